@@ -1,0 +1,30 @@
+cmake_minimum_required(VERSION 3.25)
+project(dcfs VERSION 0.1.0 LANGUAGES C CXX)
+
+if(NOT CMAKE_CXX_COMPILER_ID STREQUAL "Clang" OR CMAKE_CXX_COMPILER_VERSION VERSION_LESS 19)
+  message(FATAL_ERROR "dcfs requires clang 19 or later: g++ 12 miscompiles temporaries in co_await expressions.")
+endif()
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+set(DCFS_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer
+                    -ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
+add_link_options(-fuse-ld=lld)
+if(DCFS_SANITIZERS)
+  add_compile_options(-fsanitize=${DCFS_SANITIZERS} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${DCFS_SANITIZERS})
+endif()
+
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+enable_testing()
+
+add_subdirectory(proto)
+add_subdirectory(src)
+add_subdirectory(tests)

@@ -1,0 +1,18 @@
+dcfs_add_library(common spdlog::spdlog)
+dcfs_add_library(runtime dcfs_common dcfs_proto Boost::headers OpenSSL::SSL Threads::Threads)
+dcfs_add_library(codec dcfs_common dcfs_proto PkgConfig::ISAL)
+dcfs_add_library(drive dcfs_runtime dcfs_codec PkgConfig::URING)
+dcfs_add_library(raft dcfs_runtime PkgConfig::ROCKSDB)
+dcfs_add_library(simulation dcfs_runtime dcfs_drive dcfs_raft)
+dcfs_add_library(placement dcfs_common)
+dcfs_add_library(cluster dcfs_runtime)
+
+dcfs_add_library(manager dcfs_cluster dcfs_placement dcfs_raft)
+dcfs_add_library(metadata dcfs_cluster dcfs_codec dcfs_raft)
+dcfs_add_library(storage dcfs_cluster dcfs_codec dcfs_drive)
+dcfs_add_library(client dcfs_cluster dcfs_codec)
+
+dcfs_add_library(server dcfs_manager dcfs_metadata dcfs_storage dcfs_client)
+dcfs_add_library(fuse dcfs_client PkgConfig::FUSE)
+dcfs_add_library(bench dcfs_common CLI11::CLI11 nlohmann_json::nlohmann_json Boost::headers Threads::Threads)
+dcfs_add_library(cli dcfs_server dcfs_fuse dcfs_bench PkgConfig::TOML)

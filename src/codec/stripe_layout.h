@@ -1,0 +1,50 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+#include "common/ids.h"
+#include "common/status.h"
+#include "common/units.h"
+#include "proto/stripe.pb.h"
+
+namespace dcfs {
+
+inline constexpr uint32_t kMaxGroupWidth = 32;
+inline constexpr uint32_t kMaxPieceSize = kMiB;
+
+// The values are part of the disk and wire formats.
+enum class CodecId : uint8_t { kReedSolomon = 0 };
+
+// The geometry of one stripe. Pieces [0, data_count) hold data and the rest hold parity. All have `piece_size` bytes.
+//
+// The stripe's bytes are distributed over the data pieces in rows of one cell per piece. Cells have `cell_size` bytes,
+// except that those of the last row have what is left of `piece_size`. Zeros pad the end of the stripe.
+struct StripeLayout {
+  CodecId codec = CodecId::kReedSolomon;
+  uint8_t data_count = 0;
+  uint8_t parity_count = 0;
+  uint8_t group_width = 0;
+  uint32_t piece_size = 0;  // A multiple of kBlockSize, at most kMaxPieceSize.
+  uint32_t cell_size = 0;   // A power of two from kBlockSize to kMaxPieceSize.
+
+  uint32_t get_piece_count() const { return data_count + parity_count; }
+  bool is_parity(uint32_t piece_index) const { return piece_index >= data_count; }
+  // Slots rotate with the stripe id, so that parity and short stripes spread evenly.
+  uint32_t get_slot(StripeId stripe, uint32_t piece_index) const { return (stripe + piece_index) % group_width; }
+  // The result is get_piece_count() or more if the stripe has no piece in `slot`.
+  uint32_t get_piece_index(StripeId stripe, uint32_t slot) const {
+    return (slot + group_width - stripe % group_width) % group_width;
+  }
+  // Returns the checksum bytes per block. A block of a data piece has its own checksum. A block of a parity piece has
+  // its own, followed by those of the data blocks at the same offset.
+  uint32_t get_checksum_stride(uint32_t piece_index) const { return 4 * (is_parity(piece_index) ? 1 + data_count : 1); }
+
+  auto operator<=>(const StripeLayout&) const = default;
+};
+
+// Returns kInvalidArgument unless `message` is a valid layout.
+Result<StripeLayout> parse_layout(const proto::StripeLayout& message);
+proto::StripeLayout serialize_layout(const StripeLayout& layout);
+
+}  // namespace dcfs

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "common/buffer.h"
+#include "common/status.h"
+#include "runtime/task.h"
+
+namespace dcfs {
+
+// A file or block device. Offsets, lengths and buffer addresses are multiples of kBlockSize. An operation that is
+// cancelled may still take effect; the device keeps its buffers alive until then.
+class BlockDevice {
+ public:
+  virtual ~BlockDevice() = default;
+
+  virtual uint64_t get_size() const = 0;
+  virtual Task<Status> read(uint64_t offset, Buffer destination) = 0;
+  virtual Task<Status> write(uint64_t offset, BufferChain source) = 0;
+  // Makes every write that has completed durable.
+  virtual Task<Status> sync() = 0;
+  // Fails if the path no longer names the device that was opened, or if its size changed.
+  virtual Status check_identity() = 0;
+};
+
+// Opens `path` exclusively, with O_DIRECT and io_uring. If it does not exist and `create_size` is not 0, creates a
+// regular file of that size. Requires an EventLoop as current executor.
+Result<std::unique_ptr<BlockDevice>> open_block_device(const std::filesystem::path& path, uint64_t create_size);
+
+}  // namespace dcfs

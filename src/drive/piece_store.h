@@ -1,0 +1,97 @@
+#pragma once
+
+#include <compare>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "codec/stripe_layout.h"
+#include "drive/block_device.h"
+#include "runtime/traffic_class.h"
+
+namespace dcfs {
+
+struct SlotKey {
+  GroupId group = 0;
+  uint32_t slot = 0;
+  auto operator<=>(const SlotKey&) const = default;
+};
+
+struct PieceKey {
+  SlotKey slot;
+  StripeId stripe = 0;
+  auto operator<=>(const PieceKey&) const = default;
+};
+
+struct PieceEntry {
+  StripeId stripe = 0;
+  StripeLayout layout;
+};
+
+// A block-aligned range of a piece, with get_checksum_stride() bytes of checksums per block.
+struct StoredRange {
+  Buffer data;
+  std::string checksums;
+};
+
+struct DriveIdentity {
+  ClusterId cluster_id;
+  ServerId server_id = 0;
+  uint64_t format_id = 0;  // Random and never 0. Each format draws a new one.
+};
+
+struct DriveStatistics {
+  uint64_t capacity_bytes = 0;  // Available to pieces when the drive is empty.
+  uint64_t used_bytes = 0;
+  uint64_t piece_count = 0;
+  // Bytes that passed the device since the store was opened, indexed by TrafficClass.
+  uint64_t read_bytes[kTrafficClassCount] = {};
+  uint64_t written_bytes[kTrafficClassCount] = {};
+};
+
+// The pieces and the seals of one drive, with the drive's scheduler and throttle. It stores checksums without
+// interpreting them. Every operation is safe to cancel. After a failed write or sync, or damage to the store's own
+// structures, get_failure() is set and mutations return it.
+class PieceStore {
+ public:
+  // Returns the identity on `device`, kNotFound if the device is blank, kUnsupported for a newer format version,
+  // kCorruption for a damaged dcfs drive, and kAlreadyExists if it holds data that is not from dcfs. Writes nothing.
+  static Task<Result<DriveIdentity>> read_identity(BlockDevice& device);
+  // Overwrites `device` with an empty store.
+  static Task<Status> format(BlockDevice& device, DriveIdentity identity);
+  // Loads the index. `bandwidth` is the throttle in bytes per second, or 0. `device` must outlive the store.
+  static Task<Result<std::unique_ptr<PieceStore>>> open(BlockDevice& device, uint64_t bandwidth);
+
+  virtual ~PieceStore() = default;
+
+  // Returns once the piece is durable; only then is it listed or readable. Replaces a piece with the same key
+  // atomically. Returns kNoSpace if the drive is full.
+  virtual Task<Status> write_piece(PieceKey key, StripeLayout layout, StoredRange piece,
+                                   TrafficClass traffic_class) = 0;
+  // Returns kNotFound if there is no such piece. A concurrent deletion never yields another piece's bytes.
+  virtual Task<Result<StoredRange>> read_piece(PieceKey key, uint32_t offset, uint32_t length,
+                                               TrafficClass traffic_class) = 0;
+  // Ignores missing pieces. Works on a full drive. Returns once the deletion is durable.
+  virtual Task<Status> delete_pieces(std::vector<PieceKey> keys) = 0;
+
+  // Raises the sealed version of `group` at once, and returns when it is durable. Concurrent calls share a sync.
+  virtual Task<Status> seal_group(GroupId group, uint64_t version) = 0;
+  // Returns 0 if the group was never sealed.
+  virtual uint64_t get_sealed_version(GroupId group) const = 0;
+
+  virtual std::optional<StripeLayout> find_piece(const PieceKey& key) const = 0;
+  // Returns the slots that hold pieces, in ascending order.
+  virtual std::vector<SlotKey> list_slots() const = 0;
+  // Returns the pieces of `slot` in ascending order of stripe id.
+  virtual std::vector<PieceEntry> list_pieces(SlotKey slot) const = 0;
+
+  virtual const DriveIdentity& get_identity() const = 0;
+  virtual DriveStatistics get_statistics() const = 0;
+  virtual Duration estimate_queue_delay(TrafficClass traffic_class) const = 0;
+  virtual Status get_failure() const = 0;
+  // Sets the failure if the device was removed, resized, overwritten or rolled back. Call it every second.
+  virtual Task<Status> check_device() = 0;
+};
+
+}  // namespace dcfs

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <concepts>
+#include <optional>
+#include <vector>
+
+#include "runtime/synchronization.h"
+
+namespace dcfs {
+
+// Owns concurrently running tasks and cancels them on destruction. Declare it as the last member or local variable, so
+// that its tasks are destroyed before what they use. A task must not destroy or cancel the scope that runs it.
+class TaskScope {
+ public:
+  TaskScope() = default;
+  TaskScope(const TaskScope&) = delete;
+  TaskScope& operator=(const TaskScope&) = delete;
+  ~TaskScope();
+
+  // The task starts on a later turn of the executor. Tasks start in the order of these calls.
+  void spawn(Task<> task);
+  // Keeps `function` alive while its coroutine runs, which makes lambda captures safe.
+  template <std::invocable Function>
+  void spawn(Function function) {
+    spawn(invoke_function(std::move(function)));
+  }
+
+  // Waits until no task is left.
+  Task<> join();
+  // Destroys every task. The scope remains usable.
+  void cancel();
+  size_t get_task_count() const;
+
+ private:
+  template <typename Function>
+  static Task<> invoke_function(Function function) {
+    co_await function();
+  }
+};
+
+// Runs `tasks` concurrently and returns their results in the same order.
+template <typename T>
+Task<std::vector<T>> when_all(std::vector<Task<T>> tasks) {
+  std::vector<std::optional<T>> outcomes(tasks.size());
+  TaskScope scope;
+  for (size_t index = 0; index < tasks.size(); ++index) {
+    scope.spawn([&, index]() -> Task<> { outcomes[index].emplace(co_await tasks[index]); });
+  }
+  co_await scope.join();
+  std::vector<T> results;
+  results.reserve(outcomes.size());
+  for (auto& outcome : outcomes) results.push_back(std::move(*outcome));
+  co_return results;
+}
+
+// Returns the result of `task`, or cancels it at `deadline` and returns nothing.
+template <typename T>
+Task<std::optional<T>> run_with_deadline(Task<T> task, TimePoint deadline) {
+  std::optional<T> result;
+  Condition finished;
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> {
+    Task<T> owned_task = std::move(task);
+    result.emplace(co_await owned_task);
+    finished.notify_all();
+  });
+  co_await finished.wait_until(deadline);
+  co_return std::move(result);
+}
+
+}  // namespace dcfs

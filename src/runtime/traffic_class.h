@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace dcfs {
+
+// The scheduling class of a request, on drives and on the network. The values are part of the wire format.
+enum class TrafficClass : uint8_t {
+  kControl,  // Raft, metadata, heartbeats and maps. Always encrypted, never scheduled or throttled.
+  kClientRead,
+  kClientWrite,
+  kUrgentRebuild,
+  kGentleRebuild,
+  kMaintenance,  // Scrub, compaction and rebalancing.
+};
+
+inline constexpr size_t kTrafficClassCount = 6;
+
+}  // namespace dcfs
