@@ -1,0 +1,106 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_client.h"
+#include "proto/manager.pb.h"
+#include "proto/metadata.pb.h"
+
+namespace dcfs {
+
+using FileHandle = uint64_t;
+
+struct FileSystemOptions {
+  uint64_t memory_limit = kGiB;  // For buffered writes, read-ahead and cached data together. At least 64 MiB.
+};
+
+struct NewInode {
+  uint32_t mode = 0;  // With the file type.
+  uint32_t user_id = 0;
+  uint32_t group_id = 0;
+  std::string symlink_target;
+  uint64_t device_number = 0;
+};
+
+struct OpenFlags {
+  bool is_writable = false;
+  bool is_append = false;       // Writes ignore their offset and go to the end of the file.
+  bool is_direct = false;       // Reads bypass the data cache and read-ahead.
+  bool is_synchronous = false;  // Each write is durable when it returns.
+  bool truncate = false;
+};
+
+struct CreatedFile {
+  proto::Attributes attributes;
+  FileHandle handle = 0;
+};
+
+struct DirectoryPage {
+  std::vector<proto::ReadDirectory::Entry> entries;
+  bool is_last = false;
+};
+
+// Describes a request that may be one part of a larger system call, which the kernel has cut inside a block.
+struct CallContinuation {
+  uint64_t thread_id = 0;     // 0 if the request is a whole call.
+  bool may_continue = false;  // The thread's next request may start where this one ends.
+};
+
+// One client of the file system, by inode id. It is coherent with every other client, and checks no permissions.
+// The FUSE mount and the libraries are thin layers over it. Operations run concurrently, on one executor.
+class FileSystem {
+ public:
+  FileSystem(ClusterClient& cluster, FileSystemOptions options);
+  ~FileSystem();
+
+  // Waits until the root directory can be read.
+  Task<Status> connect(Duration timeout);
+  // Commits buffered writes and closes the sessions.
+  Task<Status> disconnect();
+
+  Task<Result<proto::Attributes>> lookup(InodeId directory, std::string name);
+  // Includes the effect of this client's buffered writes.
+  Task<Result<proto::Attributes>> get_attributes(InodeId inode);
+  // `changes.header` is ignored.
+  Task<Result<proto::Attributes>> set_attributes(proto::SetAttributes::Request changes);
+  // Returns the next entries after `after_name`. It also caches their attributes, for the lookups that follow.
+  Task<Result<DirectoryPage>> read_directory(InodeId directory, std::string after_name);
+
+  Task<Result<proto::Attributes>> create_inode(InodeId directory, std::string name, NewInode inode);
+  Task<Result<proto::Attributes>> link(InodeId inode, InodeId directory, std::string name);
+  Task<Status> remove(InodeId directory, std::string name, bool is_directory);
+  // `request.header` is ignored.
+  Task<Status> rename(proto::Rename::Request request);
+
+  // Creates and opens a regular file. Returns kAlreadyExists if the name exists.
+  Task<Result<CreatedFile>> create_file(InodeId directory, std::string name, NewInode inode, OpenFlags flags);
+  // Returns kStaleInode if the file was unlinked and this client does not have it open.
+  Task<Result<FileHandle>> open(InodeId inode, OpenFlags flags);
+  // Returns fewer than `length` bytes only at the end of the file.
+  Task<Result<BufferChain>> read(FileHandle handle, uint64_t offset, uint64_t length, CallContinuation call = {});
+  // Keeps a reference to `data`, which the caller must not modify afterwards. Returns the offset that it wrote at.
+  Task<Result<uint64_t>> write(FileHandle handle, uint64_t offset, Buffer data, CallContinuation call = {});
+  // Makes the file's writes so far durable: fsync, and each close of a descriptor. Once writes made through `handle`
+  // have been lost, it fails every time.
+  Task<Status> sync(FileHandle handle);
+  // Syncs, then frees the handle whatever the result.
+  Task<Status> close(FileHandle handle);
+
+  Task<Result<std::string>> get_extended_attribute(InodeId inode, std::string name);
+  Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId inode);
+  // `request.header` is ignored.
+  Task<Status> set_extended_attribute(proto::SetExtendedAttribute::Request request);
+  // Returns the conflicting lock, or nothing on success. `request.header` is ignored.
+  Task<Result<std::optional<proto::FileLock>>> set_lock(proto::SetLock::Request request);
+  // Releases the locks of `owner` on `inode`. Makes no call if it has none.
+  Task<Status> release_locks(InodeId inode, uint64_t owner, bool is_flock);
+
+  Task<Result<proto::GetCapacity::Response>> get_capacity();
+  // Returns all committed extents of a file, in ascending order.
+  Task<Result<std::vector<proto::Extent>>> list_extents(InodeId inode);
+};
+
+}  // namespace dcfs

@@ -1,0 +1,84 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "cluster/settings.h"
+#include "common/ids.h"
+#include "proto/cluster_map.pb.h"
+
+namespace dcfs {
+
+// Records by id, with an index by epoch for deltas.
+template <typename Id, typename Record>
+class RecordTable {
+ public:
+  const std::map<Id, Record>& get_records() const { return records_; }
+
+  const Record* find(const Id& id) const {
+    const auto position = records_.find(id);
+    return position == records_.end() ? nullptr : &position->second;
+  }
+
+  void put(const Id& id, const Record& record) {
+    Record& stored = records_[id];
+    by_epoch_.erase({stored.epoch(), id});
+    stored = record;
+    by_epoch_[{record.epoch(), id}] = &stored;
+  }
+
+  // Visits the records whose epoch is above `epoch`, oldest first, until `visitor` returns false.
+  void visit_changes(uint64_t epoch, const auto& visitor) const {
+    for (auto position = by_epoch_.lower_bound({epoch + 1, Id{}}); position != by_epoch_.end(); ++position) {
+      if (!visitor(*position->second)) return;
+    }
+  }
+
+ private:
+  std::map<Id, Record> records_;
+  std::map<std::pair<uint64_t, Id>, const Record*> by_epoch_;
+};
+
+// One copy of the cluster map. Pointers to records stay valid, but their contents change with each apply().
+class ClusterMap {
+ public:
+  ClusterMap() = default;
+  ClusterMap(const ClusterMap&) = delete;
+  ClusterMap& operator=(const ClusterMap&) = delete;
+
+  // 0 until the first delta.
+  uint64_t get_epoch() const { return epoch_; }
+  const ClusterSettings& get_settings() const { return settings_; }
+
+  const RecordTable<ServerId, proto::ServerRecord>& get_servers() const { return servers_; }
+  const RecordTable<DriveId, proto::DriveRecord>& get_drives() const { return drives_; }
+  const RecordTable<GroupId, proto::GroupRecord>& get_groups() const { return groups_; }
+  const RecordTable<RaftGroupId, proto::RaftGroupRecord>& get_raft_groups() const { return raft_groups_; }
+
+  // The shards are 0 to this count - 1. A shard appears in the map only once it has a leader.
+  uint32_t get_shard_count() const;
+  // Returns null for an unknown drive.
+  const proto::ServerRecord* find_server_of_drive(DriveId drive) const;
+  bool is_drive_up(DriveId drive) const;
+  // True if clients may put new stripes in `group`.
+  bool is_group_writable(const proto::GroupRecord& group) const;
+
+  // Stores the records of `delta` and advances to its epoch. Each record must carry its own epoch.
+  void apply(const proto::MapDelta& delta);
+  // Returns the changes after `since_epoch`, cut at an epoch boundary if there are too many for one message.
+  proto::MapDelta make_delta(uint64_t since_epoch) const;
+
+ private:
+  uint64_t epoch_ = 0;
+  ClusterSettings settings_;
+  RecordTable<ServerId, proto::ServerRecord> servers_;
+  RecordTable<DriveId, proto::DriveRecord> drives_;
+  RecordTable<GroupId, proto::GroupRecord> groups_;
+  RecordTable<RaftGroupId, proto::RaftGroupRecord> raft_groups_;
+  RecordTable<std::string, proto::SettingRecord> setting_records_;
+};
+
+// Returns a number that is equal for exactly the servers of one failure domain.
+uint64_t get_failure_domain(const proto::ServerRecord& server);
+
+}  // namespace dcfs

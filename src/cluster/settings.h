@@ -1,0 +1,36 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/status.h"
+#include "common/units.h"
+
+namespace dcfs {
+
+// The settings that apply to a whole cluster. The manager stores them and publishes them in the map.
+struct ClusterSettings {
+  Duration grace_period = 60s;
+  Duration down_timeout = 2s;
+  Duration scrub_interval = 168h;
+  uint64_t data_piece_count = 8;
+  uint64_t parity_piece_count = 2;
+  uint64_t piece_size = kMiB;
+  uint64_t cell_size = 128 * kKiB;
+  uint64_t shard_count = 0;  // 0 derives it from the number of servers.
+};
+
+struct SettingDescription {
+  std::string key;
+  std::string value;
+  std::string summary;
+};
+
+// Parses `value` into the field that `key` names. Letter case and surrounding spaces are ignored.
+Status apply_setting(ClusterSettings& settings, std::string_view key, std::string_view value);
+// Returns the spelling of `key` that is stored in the map.
+std::string normalize_setting_key(std::string_view key);
+std::vector<SettingDescription> describe_settings(const ClusterSettings& settings);
+
+}  // namespace dcfs

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/cluster_client.h"
+#include "raft/replica.h"
+
+namespace dcfs {
+
+// Serves proto/metadata.proto on every server, for the shards that the server leads.
+class MetadataService {
+ public:
+  explicit MetadataService(ClusterClient& cluster);
+  ~MetadataService();
+
+  // For a replica of any shard. The state machine is destroyed before this service.
+  std::unique_ptr<StateMachine> create_state_machine(Replica& replica);
+};
+
+}  // namespace dcfs
