@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <functional>
+#include <string>
 #include <string_view>
 
 namespace dcfs {
@@ -13,6 +15,11 @@ enum class LogLevel { kDebug, kInfo, kWarning, kError };
 void configure_logging(LogLevel default_level);
 bool is_log_enabled(LogLevel level);
 void write_log(LogLevel level, std::string_view message);
+
+// Makes the calling thread's messages start with the result of `get_prefix` instead of the system time. A simulator
+// uses it for the simulated time and host. Null restores the default. Returns the previous value.
+using LogPrefixFunction = std::function<std::string()>;
+const LogPrefixFunction* exchange_log_prefix(const LogPrefixFunction* get_prefix);
 
 template <typename... Args>
 void log_message(LogLevel level, fmt::format_string<Args...> format, Args&&... args) {

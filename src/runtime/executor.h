@@ -6,6 +6,7 @@
 
 #include "common/units.h"
 #include "runtime/task.h"
+#include "runtime/waiter.h"
 
 namespace dcfs {
 
@@ -26,10 +27,41 @@ class Executor {
   virtual std::mt19937_64& get_random() = 0;
   // Runs `function` on this executor. Thread-safe.
   virtual void post(std::function<void()> function) = 0;
+  // Runs `work` on a worker thread and then `on_completion` on this executor. Prefer run_blocking.
+  virtual void submit_blocking(std::function<void()> work, std::function<void()> on_completion) = 0;
+
+ protected:
+  // Makes an executor the current one of this thread for its lifetime.
+  class Activation {
+   public:
+    explicit Activation(Executor& executor);
+    Activation(const Activation&) = delete;
+    Activation& operator=(const Activation&) = delete;
+    ~Activation();
+
+   private:
+    Executor* previous_;
+  };
+
+  // Expires the timers that are due and resumes the coroutines that are then ready, in FIFO order.
+  void run_turn();
+  // Returns when run_turn is next needed: TimePoint::min() if a coroutine is ready, max() if there is no timer.
+  TimePoint get_next_turn_time() const;
+  // Called when get_next_turn_time() may have decreased.
+  virtual void request_turn() = 0;
+
+ private:
+  friend class Waiter;
+
+  IntrusiveList<Waiter> ready_queue_;
+  IntrusiveMultiset<Waiter> timers_;
 };
 
 inline TimePoint get_time() { return Executor::get_current().get_time(); }
 inline std::mt19937_64& get_random() { return Executor::get_current().get_random(); }
+
+// Returns the time `duration` from now. Saturates at TimePoint::max(), which means no deadline.
+TimePoint get_deadline(Duration duration);
 
 Task<> sleep_until(TimePoint deadline);
 Task<> sleep_for(Duration duration);

@@ -29,13 +29,28 @@ class TaskScope {
   Task<> join();
   // Destroys every task. The scope remains usable.
   void cancel();
-  size_t get_task_count() const;
+  size_t get_task_count() const { return task_count_; }
 
  private:
+  // The outermost coroutine of a spawned task. It destroys itself when the task ends.
+  struct Root {
+    struct promise_type;
+  };
+  struct Entry : ListHook {
+    std::coroutine_handle<> handle;
+  };
+
+  Root run_root(Task<> task);
+  void destroy_entry(Entry& entry);
+
   template <typename Function>
   static Task<> invoke_function(Function function) {
     co_await function();
   }
+
+  IntrusiveList<Entry> entries_;
+  size_t task_count_ = 0;
+  Condition became_empty_;
 };
 
 // Runs `tasks` concurrently and returns their results in the same order.
@@ -67,5 +82,33 @@ Task<std::optional<T>> run_with_deadline(Task<T> task, TimePoint deadline) {
   co_await finished.wait_until(deadline);
   co_return std::move(result);
 }
+
+namespace detail {
+
+// Awaits the Task that `function` returns and stores its result.
+template <typename Function>
+class TaskRunner {
+ public:
+  using Value = decltype(std::declval<Function&>()().await_resume());
+
+  explicit TaskRunner(Function function) : function_(std::move(function)) {}
+
+  Task<> run() {
+    if constexpr (std::is_void_v<Value>) {
+      co_await function_();
+    } else {
+      result_.emplace(co_await function_());
+    }
+  }
+  Value take_result() {
+    if constexpr (!std::is_void_v<Value>) return std::move(*result_);
+  }
+
+ private:
+  Function function_;
+  std::optional<std::conditional_t<std::is_void_v<Value>, bool, Value>> result_;
+};
+
+}  // namespace detail
 
 }  // namespace dcfs

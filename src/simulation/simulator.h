@@ -1,19 +1,28 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <random>
 #include <string>
+#include <vector>
 
+#include "common/log.h"
 #include "runtime/task_scope.h"
 #include "runtime/transport.h"
 
 namespace dcfs {
 
+class SimulatedNetwork;
+class Simulator;
+
 // One simulated process: an executor with its own clock, on a named host. To crash it, destroy its service objects
 // and its transport inside run_function; its connections are then reset.
 class SimulatedProcess : public Executor {
  public:
+  SimulatedProcess(Simulator& simulator, std::string host, uint64_t seed);
+
+  const std::string& get_host() const { return host_; }
   // The transport listens on addresses of the form "<host>:<port>".
   std::unique_ptr<Transport> create_transport(Role role);
   // Calls `function` at once, with this process as the current executor.
@@ -25,6 +34,35 @@ class SimulatedProcess : public Executor {
   // Sets the speed of the monotonic clock relative to simulated time, such as 1.01.
   void set_clock_rate(double rate);
   void step_wall_clock(Duration offset);
+
+  TimePoint get_time() const override;
+  int64_t get_wall_time() const override;
+  std::mt19937_64& get_random() override { return random_; }
+  void post(std::function<void()> function) override;
+  // Runs `work` at once, so that it cannot outlive a crash, and completes after a random delay.
+  void submit_blocking(std::function<void()> work, std::function<void()> on_completion) override;
+
+ private:
+  void request_turn() override;
+  void run_scheduled_turn(TimePoint scheduled_time);
+  TimePoint convert_to_simulated_time(TimePoint local_time) const;
+
+  Simulator& simulator_;
+  std::string host_;
+  std::mt19937_64 random_;
+  LogPrefixFunction get_log_prefix_;
+  std::vector<std::function<void()>> posted_functions_;
+  bool is_paused_ = false;
+  bool is_in_turn_ = false;
+  TimePoint scheduled_turn_time_ = TimePoint::max();
+  TimePoint last_turn_time_;
+  size_t turns_at_same_time_ = 0;
+
+  // The local clock showed local_origin_ at the simulated time simulated_origin_.
+  TimePoint simulated_origin_;
+  TimePoint local_origin_;
+  double clock_rate_ = 1;
+  Duration wall_clock_offset_;
 };
 
 // Runs any number of processes in the calling thread, on simulated time. A run is a function of the seed.
@@ -36,8 +74,10 @@ class Simulator {
   // The process lives as long as the simulator.
   SimulatedProcess& create_process(std::string host);
   // For the choices of a test. Processes have their own generators.
-  std::mt19937_64& get_random();
-  TimePoint get_time() const;
+  std::mt19937_64& get_random() { return random_; }
+  TimePoint get_time() const { return time_; }
+  // Calls `function` at the simulated `time`, outside any process. Events of equal time run in the order of the calls.
+  void schedule_event(TimePoint time, std::function<void()> function);
 
   void run_for(Duration duration);
   // Runs until `predicate` holds. Returns false if `timeout` of simulated time passed first.
@@ -45,7 +85,11 @@ class Simulator {
   // Runs the Task that `function` returns on `process`, and returns its result. Aborts after `timeout`.
   template <typename Function>
   auto run_task(SimulatedProcess& process, Function function, Duration timeout = 10min)
-      -> decltype(function().await_resume());
+      -> decltype(function().await_resume()) {
+    detail::TaskRunner<Function> runner(std::move(function));
+    run_to_completion(process, runner.run(), timeout);
+    return runner.take_result();
+  }
 
   // Each frame takes a random time in this range. Frames of one connection stay in order.
   void set_network_delay(Duration minimum, Duration maximum);
@@ -56,6 +100,17 @@ class Simulator {
   void unblock_all_links();
   // Resets the connections of `host` and drops their frames in flight.
   void reset_connections(const std::string& host);
+
+ private:
+  friend class SimulatedProcess;
+
+  bool run_next_event(TimePoint deadline);
+  void run_to_completion(SimulatedProcess& process, Task<> task, Duration timeout);
+
+  std::mt19937_64 random_;
+  TimePoint time_;
+  std::vector<std::unique_ptr<SimulatedProcess>> processes_;
+  std::multimap<TimePoint, std::function<void()>> events_;
 };
 
 }  // namespace dcfs

@@ -1,0 +1,56 @@
+#include "simulation/simulator.h"
+
+#include <algorithm>
+
+namespace dcfs {
+namespace {
+
+// As on a real machine, the monotonic clock is well past TimePoint() when a process starts.
+constexpr TimePoint kStartTime(1000s);
+
+}  // namespace
+
+Simulator::Simulator(uint64_t seed) : random_(seed), time_(kStartTime) {}
+
+Simulator::~Simulator() = default;
+
+SimulatedProcess& Simulator::create_process(std::string host) {
+  return *processes_.emplace_back(std::make_unique<SimulatedProcess>(*this, std::move(host), random_()));
+}
+
+void Simulator::schedule_event(TimePoint time, std::function<void()> function) {
+  events_.emplace(std::max(time, time_), std::move(function));
+}
+
+void Simulator::run_for(Duration duration) {
+  run_until([] { return false; }, duration);
+}
+
+bool Simulator::run_until(const std::function<bool()>& predicate, Duration timeout) {
+  const TimePoint deadline = time_ + timeout;
+  while (!predicate()) {
+    if (!run_next_event(deadline)) {
+      time_ = std::max(time_, deadline);
+      return predicate();
+    }
+  }
+  return true;
+}
+
+bool Simulator::run_next_event(TimePoint deadline) {
+  if (events_.empty() || events_.begin()->first > deadline) return false;
+  const auto event = events_.extract(events_.begin());
+  time_ = event.key();
+  event.mapped()();
+  return true;
+}
+
+void Simulator::run_to_completion(SimulatedProcess& process, Task<> task, Duration timeout) {
+  TaskScope scope;
+  process.run_function([&] { scope.spawn(std::move(task)); });
+  if (!run_until([&] { return scope.get_task_count() == 0; }, timeout)) {
+    fail_check(fmt::format("a task on {} did not end within {}", process.get_host(), format_duration(timeout)));
+  }
+}
+
+}  // namespace dcfs
