@@ -1,7 +1,6 @@
 #pragma once
 
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "codec/stripe_layout.h"
@@ -16,6 +15,16 @@ struct PieceRange {
   Buffer data;
   std::string checksums;
 };
+
+// A whole piece, with get_checksum_stride() bytes of checksums per block.
+struct EncodedPiece {
+  BufferChain data;
+  std::string checksums;
+};
+
+// Returns all pieces of a stripe that holds `data`, by piece index. `data` must fit the layout's capacity. Data pieces
+// are slices of `data`: only a block that spans two of its buffers, or its end, is copied.
+std::vector<EncodedPiece> encode_stripe(StripeId stripe, const StripeLayout& layout, const BufferChain& data);
 
 // Returns kCorruption unless `range` has a valid shape, and every block matches its checksum, which is bound to the
 // stripe id, the piece index and the offset.

@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <vector>
 
 #include "common/ids.h"
 #include "common/status.h"
@@ -15,6 +16,15 @@ inline constexpr uint32_t kMaxPieceSize = kMiB;
 
 // The values are part of the disk and wire formats.
 enum class CodecId : uint8_t { kReedSolomon = 0 };
+
+// A contiguous range of a stripe's bytes inside one cell.
+struct CellRange {
+  uint32_t piece_index = 0;
+  uint32_t piece_offset = 0;
+  uint32_t length = 0;
+
+  auto operator<=>(const CellRange&) const = default;
+};
 
 // The geometry of one stripe. Pieces [0, data_count) hold data and the rest hold parity. All have `piece_size` bytes.
 //
@@ -39,9 +49,17 @@ struct StripeLayout {
   // Returns the checksum bytes per block. A block of a data piece has its own checksum. A block of a parity piece has
   // its own, followed by those of the data blocks at the same offset.
   uint32_t get_checksum_stride(uint32_t piece_index) const { return 4 * (is_parity(piece_index) ? 1 + data_count : 1); }
+  // Returns the stripe's bytes, padding included.
+  uint32_t get_capacity() const { return data_count * piece_size; }
+  // Returns where the bytes [offset, offset + length) of the stripe are, in order. They must be within the capacity.
+  std::vector<CellRange> map_range(uint32_t offset, uint32_t length) const;
 
   auto operator<=>(const StripeLayout&) const = default;
 };
+
+// Returns the layout for `length` bytes, from 1 to the capacity of `full_layout`, which is that of the group's largest
+// stripe. A short stripe has smaller and fewer data pieces, and no piece holds only padding.
+StripeLayout choose_layout(const StripeLayout& full_layout, uint32_t length);
 
 // Returns kInvalidArgument unless `message` is a valid layout.
 Result<StripeLayout> parse_layout(const proto::StripeLayout& message);

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "client/file_system.h"
+#include "runtime/event_loop.h"
+
+namespace dcfs {
+
+struct MountOptions {
+  std::filesystem::path mount_point;
+  // Called on the calling thread once the mount is in place.
+  std::function<void()> on_mounted;
+};
+
+// Serves `file_system`, which is connected and belongs to `loop`, at the mount point. Blocks until it is unmounted or
+// the process receives SIGINT or SIGTERM. The caller then disconnects the file system. Call it from outside the loop.
+Status run_fuse_mount(EventLoop& loop, FileSystem& file_system, const MountOptions& options);
+
+}  // namespace dcfs
