@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
+#include "common/units.h"
 #include "drive/block_device.h"
 
 namespace dcfs {
@@ -10,21 +12,42 @@ namespace dcfs {
 // independent snapshot that shares unchanged blocks.
 class SimulatedDrive {
  public:
-  explicit SimulatedDrive(uint64_t size);
+  explicit SimulatedDrive(uint64_t size) : size_(size) {}
 
   // The device enforces alignment and completes operations after a random delay. It must not outlive this object.
+  // Writes that are in flight when it is destroyed take effect then, unsynced.
   std::unique_ptr<BlockDevice> open_device();
 
-  // Keeps or drops each block written since the last sync, at random from `seed`.
+  // Keeps or drops each block written since the last sync, at random from `seed`. Destroy the devices first.
   void lose_power(uint64_t seed);
   // Replaces the contents with those of `snapshot`, as a rollback or a swap for an empty drive does.
   void restore(const SimulatedDrive& snapshot);
   // Makes every operation fail with kIoError.
-  void set_failing(bool is_failing);
+  void set_failing(bool is_failing) { is_failing_ = is_failing; }
   // Adds `delay` to every operation.
-  void set_extra_delay(std::chrono::nanoseconds delay);
+  void set_extra_delay(std::chrono::nanoseconds delay) { extra_delay_ = delay; }
   // Damages one written block, chosen from `seed`: flips a bit, zeroes it, or copies another block over it.
   void corrupt_random_block(uint64_t seed);
+  // Inverts the lowest bit of the byte at `offset`.
+  void flip_bit(uint64_t offset);
+
+ private:
+  class Device;
+
+  struct UnsyncedWrite {
+    uint64_t block_index = 0;
+    Buffer previous_contents;
+  };
+
+  Buffer get_block(uint64_t block_index) const;
+  void write_blocks(uint64_t offset, const BufferChain& source);
+
+  uint64_t size_;
+  std::map<uint64_t, Buffer> blocks_;                  // By block index. The buffers are immutable.
+  std::map<uint64_t, UnsyncedWrite> unsynced_writes_;  // By write number.
+  uint64_t next_write_number_ = 0;
+  bool is_failing_ = false;
+  Duration extra_delay_{};
 };
 
 }  // namespace dcfs
