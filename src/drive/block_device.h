@@ -18,7 +18,7 @@ class BlockDevice {
   virtual uint64_t get_size() const = 0;
   virtual Task<Status> read(uint64_t offset, Buffer destination) = 0;
   virtual Task<Status> write(uint64_t offset, BufferChain source) = 0;
-  // Makes every write that has completed durable.
+  // Makes every write that has completed durable. Also waits for cancelled writes to take effect.
   virtual Task<Status> sync() = 0;
   // Fails if the path no longer names the device that was opened, or if its size changed.
   virtual Status check_identity() = 0;

@@ -45,7 +45,8 @@ struct DriveStatistics {
   uint64_t capacity_bytes = 0;  // Available to pieces when the drive is empty.
   uint64_t used_bytes = 0;
   uint64_t piece_count = 0;
-  // Bytes that passed the device since the store was opened, indexed by TrafficClass.
+  // Bytes that passed the device since the store was opened, indexed by TrafficClass. The journal and the
+  // superblocks count as kControl.
   uint64_t read_bytes[kTrafficClassCount] = {};
   uint64_t written_bytes[kTrafficClassCount] = {};
 };
@@ -63,12 +64,14 @@ class PieceStore {
   // Loads the index. `bandwidth` is the throttle in bytes per second, or 0. `device` must outlive the store.
   static Task<Result<std::unique_ptr<PieceStore>>> open(BlockDevice& device, uint64_t bandwidth);
 
+  // Destroy the tasks of all operations first.
   virtual ~PieceStore() = default;
 
   // Returns once the piece is durable; only then is it listed or readable. Replaces a piece with the same key
   // atomically. Returns kNoSpace if the drive is full.
   virtual Task<Status> write_piece(PieceKey key, StripeLayout layout, StoredRange piece,
                                    TrafficClass traffic_class) = 0;
+  // `offset` and `length` are multiples of kBlockSize. A kMaintenance read takes nothing from a cache.
   // Returns kNotFound if there is no such piece. A concurrent deletion never yields another piece's bytes.
   virtual Task<Result<StoredRange>> read_piece(PieceKey key, uint32_t offset, uint32_t length,
                                                TrafficClass traffic_class) = 0;
@@ -79,6 +82,8 @@ class PieceStore {
   virtual Task<Status> seal_group(GroupId group, uint64_t version) = 0;
   // Returns 0 if the group was never sealed.
   virtual uint64_t get_sealed_version(GroupId group) const = 0;
+  // Drops the seal of `group`, but none of its pieces. Returns once that is durable.
+  virtual Task<Status> forget_group(GroupId group) = 0;
 
   virtual std::optional<StripeLayout> find_piece(const PieceKey& key) const = 0;
   // Returns the slots that hold pieces, in ascending order.

@@ -1,0 +1,38 @@
+#include "drive/extent.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace dcfs::drive {
+
+uint64_t count_blocks(const ExtentList& extents) {
+  uint64_t block_count = 0;
+  for (const Extent& extent : extents) block_count += extent.block_count;
+  return block_count;
+}
+
+ExtentList slice_extents(const ExtentList& extents, uint64_t block_index, uint64_t block_count) {
+  ExtentList slice;
+  for (const Extent& extent : extents) {
+    const uint64_t skipped_count = std::min(block_index, extent.block_count);
+    const uint64_t taken_count = std::min(block_count, extent.block_count - skipped_count);
+    if (taken_count > 0) slice.push_back({extent.first_block + skipped_count, taken_count});
+    block_index -= skipped_count;
+    block_count -= taken_count;
+  }
+  DCFS_CHECK(block_count == 0);
+  return slice;
+}
+
+void append_extents(ExtentList& extents, const ExtentList& suffix) {
+  for (const Extent& extent : suffix) {
+    if (!extents.empty() && extents.back().get_end_block() == extent.first_block) {
+      extents.back().block_count += extent.block_count;
+    } else {
+      extents.push_back(extent);
+    }
+  }
+}
+
+}  // namespace dcfs::drive

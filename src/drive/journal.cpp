@@ -1,0 +1,193 @@
+#include "drive/journal.h"
+
+#include <algorithm>
+
+namespace dcfs::drive {
+
+namespace {
+
+// Limits on the live records, as fractions of the ring. Compaction frees a block from every batch that is under 7/8
+// full, and two batches of headroom take up to 1/8 of the ring, so below (7/8)^2 it always makes enough space.
+constexpr double kMaxLiveFractionForPuts = 0.70;
+constexpr double kMaxLiveFractionForSeals = 0.75;
+// The ring stays within twice its live blocks plus this many, which bounds the time to load it.
+constexpr uint64_t kMaxSlackBlockCount = 4 * kMiB / kBlockSize;
+constexpr uint64_t kCompactedBlocksPerCommittedBlock = 16;
+constexpr Duration kSuperblockUpdateInterval = 200ms;
+
+// Removes records from the front of `records` and distributes them over at most `max_block_count` blocks.
+std::vector<std::vector<JournalRecord>> pack_records(std::deque<JournalRecord>& records, uint64_t max_block_count) {
+  std::vector<std::vector<JournalRecord>> blocks;
+  size_t free_size = 0;
+  for (; !records.empty(); records.pop_front()) {
+    const size_t size = get_record_size(records.front());
+    if (size > free_size) {
+      if (blocks.size() == max_block_count) break;
+      blocks.emplace_back();
+      free_size = kJournalPayloadSize;
+    }
+    free_size -= size;
+    blocks.back().push_back(std::move(records.front()));
+  }
+  return blocks;
+}
+
+bool has_put_record(const std::vector<std::vector<JournalRecord>>& blocks) {
+  const auto is_put = [](const JournalRecord& record) { return std::holds_alternative<PutRecord>(record); };
+  return std::ranges::any_of(blocks, [&](const auto& records) { return std::ranges::any_of(records, is_put); });
+}
+
+}  // namespace
+
+Task<Status> Journal::recover() {
+  const Superblock& superblock = superblock_writer_.get_superblock();
+  DCFS_CO_RETURN_IF_ERROR(co_await ring_.replay(
+      superblock.journal_bounds.head_sequence,
+      [this](const JournalRecord& record, uint32_t position) { index_.apply_record(record, position); }));
+  DCFS_CO_RETURN_IF_ERROR(allocator_.initialize(superblock.geometry.get_data_area(), index_.list_used_extents()));
+  // After a crash of the process, the replayed blocks may not be durable yet.
+  DCFS_CO_RETURN_IF_ERROR(co_await device_.sync());
+  DCFS_CO_RETURN_IF_ERROR(co_await superblock_writer_.initialize_copies(ring_.get_bounds()));
+  loops_.spawn(run_commit_loop());
+  loops_.spawn(run_superblock_loop());
+  co_return Status();
+}
+
+Status Journal::append_record(JournalRecord record) {
+  DCFS_RETURN_IF_ERROR(device_.get_failure());
+  if (!has_space_for(record)) {
+    return make_error(ErrorCode::kNoSpace, "the drive's index is full at {} pieces", index_.get_piece_count());
+  }
+  ++appended_count_;
+  uncommitted_weight_ += get_record_weight(record);
+  queue_.push_back(std::move(record));
+  record_appended_.notify_all();
+  return {};
+}
+
+Task<Status> Journal::wait_for_commit() {
+  const uint64_t record_count = appended_count_;
+  while (committed_count_ < record_count && device_.get_failure().is_ok()) co_await batch_committed_.wait();
+  co_return device_.get_failure();
+}
+
+Task<Result<std::optional<std::string>>> Journal::read_inline_checksums(const PieceLocation& location,
+                                                                        TrafficClass traffic_class) {
+  const uint64_t sequence = ring_.get_sequence(location.journal_position);
+  DCFS_CO_ASSIGN_OR_RETURN(std::optional<JournalRing::Block> block, co_await read_block(sequence, traffic_class));
+  if (!block) co_return std::optional<std::string>();
+  for (JournalRecord& record : block->records) {
+    auto* put = std::get_if<PutRecord>(&record);
+    if (put != nullptr && put->extents == location.extents) co_return std::optional(std::move(put->inline_checksums));
+  }
+  co_return device_.record_status(make_error(ErrorCode::kCorruption, "journal block {} lacks a record", sequence));
+}
+
+Task<Status> Journal::verify_device() {
+  DCFS_CO_RETURN_IF_ERROR(co_await superblock_writer_.verify_copies());
+  if (ring_.get_used_block_count() == 0) co_return Status();
+  const auto block = co_await read_block(ring_.get_bounds().head_sequence - 1, TrafficClass::kControl);
+  co_return device_.record_status(block.get_status());
+}
+
+Task<> Journal::run_commit_loop() {
+  while (device_.get_failure().is_ok()) {
+    while (queue_.empty()) co_await record_appended_.wait();
+    const uint64_t head_sequence = ring_.get_bounds().head_sequence;
+    const Status status = device_.record_status(co_await commit_batch());
+    batch_committed_.notify_all();
+    if (status.is_ok() && is_compaction_due()) {
+      // One step per batch, in proportion to its size: commits are never delayed long, and an idle drive does no I/O.
+      const uint64_t batch_size = ring_.get_bounds().head_sequence - head_sequence;
+      std::ignore = device_.record_status(co_await compact_tail(kCompactedBlocksPerCommittedBlock * batch_size));
+    }
+  }
+  batch_committed_.notify_all();
+}
+
+// Records the head in the superblock, without which damage to the last batch would look like a torn write.
+Task<> Journal::run_superblock_loop() {
+  while (true) {
+    while (superblock_writer_.get_superblock().journal_bounds == ring_.get_bounds()) co_await batch_committed_.wait();
+    if (!(co_await superblock_writer_.update_bounds(ring_.get_bounds())).is_ok()) co_return;
+    co_await sleep_for(kSuperblockUpdateInterval);
+  }
+}
+
+Task<Status> Journal::commit_batch() {
+  auto blocks = pack_records(queue_, ring_.get_max_batch_size());
+  // A batch always leaves space for one more, so that compaction can proceed.
+  DCFS_CO_RETURN_IF_ERROR(co_await reclaim_space(blocks.size() + ring_.get_max_batch_size()));
+  // The data of a piece is durable before its record can be.
+  if (has_put_record(blocks)) DCFS_CO_RETURN_IF_ERROR(co_await device_.sync());
+  co_return co_await ring_.append_batch(std::move(blocks), [this](const JournalRecord& record, uint32_t position) {
+    allocator_.release(index_.apply_record(record, position));
+    uncommitted_weight_ -= get_record_weight(record);
+    ++committed_count_;
+  });
+}
+
+Task<Status> Journal::reclaim_space(uint64_t block_count) {
+  while (ring_.get_used_block_count() + block_count > ring_.get_capacity()) {
+    DCFS_CO_RETURN_IF_ERROR(co_await compact_tail(ring_.get_max_batch_size()));
+  }
+  co_return co_await persist_tail(block_count);
+}
+
+// Returns once neither superblock copy needs the next `block_count` blocks of the ring.
+Task<Status> Journal::persist_tail(uint64_t block_count) {
+  DCFS_CHECK(ring_.get_used_block_count() + block_count <= ring_.get_capacity());
+  const uint64_t end_sequence = ring_.get_bounds().head_sequence + block_count;
+  while (end_sequence > superblock_writer_.get_oldest_tail_sequence() + ring_.get_capacity()) {
+    DCFS_CO_RETURN_IF_ERROR(co_await superblock_writer_.update_bounds(ring_.get_bounds()));
+  }
+  co_return Status();
+}
+
+Task<Status> Journal::compact_tail(uint64_t block_count) {
+  block_count = std::min({block_count, ring_.get_max_batch_size(), ring_.get_used_block_count()});
+  DCFS_CO_ASSIGN_OR_RETURN(
+      std::vector<JournalRing::Block> old_blocks,
+      co_await ring_.read_blocks(ring_.get_bounds().tail.sequence, block_count, TrafficClass::kControl));
+  std::deque<JournalRecord> live_records;
+  for (JournalRing::Block& block : old_blocks) {
+    const uint32_t position = ring_.get_position(block.header.sequence);
+    for (JournalRecord& record : block.records) {
+      if (index_.is_live(record, position)) live_records.push_back(std::move(record));
+    }
+  }
+  auto new_blocks = pack_records(live_records, block_count);
+  DCFS_CHECK(live_records.empty());
+  DCFS_CO_RETURN_IF_ERROR(co_await persist_tail(new_blocks.size()));
+  // A copied record replaces itself, so its extents stay allocated.
+  DCFS_CO_RETURN_IF_ERROR(co_await ring_.append_batch(
+      std::move(new_blocks),
+      [this](const JournalRecord& record, uint32_t position) { index_.apply_record(record, position); }));
+  ring_.advance_tail(old_blocks.back().header);
+  batch_committed_.notify_all();
+  co_return Status();
+}
+
+Task<Result<std::optional<JournalRing::Block>>> Journal::read_block(uint64_t sequence, TrafficClass traffic_class) {
+  auto blocks = co_await ring_.read_blocks(sequence, 1, traffic_class);
+  if (blocks.is_ok()) co_return std::optional(std::move(blocks->front()));
+  if (sequence < ring_.get_bounds().tail.sequence) co_return std::optional<JournalRing::Block>();
+  co_return blocks.get_code() == ErrorCode::kCorruption ? device_.record_status(blocks.get_status())
+                                                        : blocks.get_status();
+}
+
+bool Journal::has_space_for(const JournalRecord& record) const {
+  const auto weight = static_cast<double>(index_.get_live_weight() + uncommitted_weight_ + get_record_weight(record));
+  const double fraction = weight / static_cast<double>(ring_.get_capacity() * kJournalBlockWeight);
+  if (std::holds_alternative<PutRecord>(record)) return fraction <= kMaxLiveFractionForPuts;
+  const auto* seal = std::get_if<SealRecord>(&record);
+  return seal == nullptr || index_.get_sealed_version(seal->group) > 0 || fraction <= kMaxLiveFractionForSeals;
+}
+
+bool Journal::is_compaction_due() const {
+  const uint64_t live_block_count = index_.get_live_weight() / kJournalBlockWeight;
+  const uint64_t slack_block_count = std::min(kMaxSlackBlockCount, ring_.get_capacity() / 4);
+  return ring_.get_used_block_count() > 2 * live_block_count + slack_block_count;
+}
+
+}  // namespace dcfs::drive

@@ -1,0 +1,108 @@
+#include "drive/journal_ring.h"
+
+#include <algorithm>
+
+namespace dcfs::drive {
+
+namespace {
+
+constexpr uint64_t kMaxBatchSize = 64;
+constexpr uint64_t kMinBatchesPerRing = 16;
+constexpr uint64_t kBatchesPerReplayRead = 4;
+
+std::span<uint8_t> get_block(const Buffer& buffer, uint64_t index) {
+  return buffer.get_span().subspan(index * kBlockSize, kBlockSize);
+}
+
+Status make_invalid_block_error(uint64_t sequence) {
+  return make_error(ErrorCode::kCorruption, "journal block {} was durable, but is now invalid", sequence);
+}
+
+}  // namespace
+
+JournalRing::JournalRing(ScheduledDevice& device, const Superblock& superblock)
+    : device_(device),
+      area_(superblock.geometry.get_journal_area()),
+      format_id_(superblock.identity.format_id),
+      epoch_(static_cast<uint32_t>(superblock.generation)),
+      tail_(superblock.journal_bounds.tail),
+      head_(tail_) {}
+
+Task<Status> JournalRing::replay(uint64_t durable_sequence, RecordVisitor visit_record) {
+  const uint64_t chunk_size = kBatchesPerReplayRead * get_max_batch_size();
+  const Buffer chunk = Buffer::allocate(chunk_size * kBlockSize);
+  // The scan goes one batch beyond the end of the chain, to find the first block of any later batch.
+  for (uint64_t sequence = tail_.sequence; sequence <= head_.sequence + get_max_batch_size(); sequence += chunk_size) {
+    DCFS_CO_RETURN_IF_ERROR(co_await device_.read(get_extents(sequence, chunk_size), chunk, TrafficClass::kControl));
+    for (uint64_t index = 0; index < chunk_size; ++index) {
+      DCFS_CO_RETURN_IF_ERROR(replay_block(sequence + index, get_block(chunk, index), durable_sequence, visit_record));
+    }
+    co_await yield_now();
+  }
+  co_return head_.sequence < durable_sequence ? make_invalid_block_error(head_.sequence) : Status();
+}
+
+Status JournalRing::replay_block(uint64_t sequence, std::span<const uint8_t> block, uint64_t& durable_sequence,
+                                 const RecordVisitor& visit_record) {
+  const std::optional<JournalBlockHeader> header = decode_journal_header(block, format_id_, sequence);
+  if (!header) return {};
+  durable_sequence = std::max(durable_sequence, sequence - header->index_in_batch);
+  if (JournalCursor{sequence, header->previous_checksum} != head_) return {};
+  DCFS_ASSIGN_OR_RETURN(const std::vector<JournalRecord> records, decode_journal_records(*header, block));
+  for (const JournalRecord& record : records) visit_record(record, get_position(sequence));
+  head_ = {sequence + 1, header->checksum};
+  return {};
+}
+
+Task<Status> JournalRing::append_batch(std::vector<std::vector<JournalRecord>> blocks, RecordVisitor visit_record) {
+  if (blocks.empty()) co_return Status();
+  DCFS_CHECK(blocks.size() <= get_max_batch_size());
+  const uint64_t first_sequence = head_.sequence;
+  const Buffer batch = Buffer::allocate(blocks.size() * kBlockSize);
+  uint32_t checksum = head_.previous_checksum;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    const JournalBlockHeader header{.previous_checksum = checksum,
+                                    .format_id = format_id_,
+                                    .sequence = first_sequence + index,
+                                    .epoch = epoch_,
+                                    .index_in_batch = static_cast<uint16_t>(index)};
+    checksum = encode_journal_block(header, blocks[index], get_block(batch, index));
+  }
+  const ExtentList extents = get_extents(first_sequence, blocks.size());
+  DCFS_CO_RETURN_IF_ERROR(co_await device_.write(extents, {batch}, TrafficClass::kControl));
+  DCFS_CO_RETURN_IF_ERROR(co_await device_.sync());
+
+  head_ = {first_sequence + blocks.size(), checksum};
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    for (const JournalRecord& record : blocks[index]) visit_record(record, get_position(first_sequence + index));
+  }
+  co_return Status();
+}
+
+Task<Result<std::vector<JournalRing::Block>>> JournalRing::read_blocks(uint64_t first_sequence, uint64_t block_count,
+                                                                       TrafficClass traffic_class) {
+  const Buffer buffer = Buffer::allocate(block_count * kBlockSize);
+  DCFS_CO_RETURN_IF_ERROR(co_await device_.read(get_extents(first_sequence, block_count), buffer, traffic_class));
+  std::vector<Block> blocks(block_count);
+  for (uint64_t index = 0; index < block_count; ++index) {
+    const auto header = decode_journal_header(get_block(buffer, index), format_id_, first_sequence + index);
+    if (!header) co_return make_invalid_block_error(first_sequence + index);
+    blocks[index].header = *header;
+    DCFS_CO_ASSIGN_OR_RETURN(blocks[index].records, decode_journal_records(*header, get_block(buffer, index)));
+  }
+  co_return blocks;
+}
+
+uint64_t JournalRing::get_max_batch_size() const {
+  return std::min(kMaxBatchSize, get_capacity() / kMinBatchesPerRing);
+}
+
+uint64_t JournalRing::get_sequence(uint32_t position) const {
+  return tail_.sequence + (position + get_capacity() - get_position(tail_.sequence)) % get_capacity();
+}
+
+ExtentList JournalRing::get_extents(uint64_t first_sequence, uint64_t block_count) const {
+  return slice_extents({area_, area_}, get_position(first_sequence), block_count);
+}
+
+}  // namespace dcfs::drive

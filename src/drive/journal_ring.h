@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+
+#include "drive/journal_format.h"
+#include "drive/superblock.h"
+
+namespace dcfs::drive {
+
+// The journal area as a circular sequence of blocks, each chained to its predecessor by checksum. A block is written
+// once, so no write can tear a record that was acknowledged.
+class JournalRing {
+ public:
+  using RecordVisitor = std::function<void(const JournalRecord& record, uint32_t position)>;
+
+  struct Block {
+    JournalBlockHeader header;
+    std::vector<JournalRecord> records;
+  };
+
+  JournalRing(ScheduledDevice& device, const Superblock& superblock);
+
+  // Visits every record from the tail, and finds the head. Discards a torn last batch, but returns kCorruption for an
+  // invalid block that the superblock or a later block shows to have been durable.
+  Task<Status> replay(uint64_t durable_sequence, RecordVisitor visit_record);
+  // Writes and syncs one batch: at most get_max_batch_size() blocks of records. Then advances the head and visits them.
+  Task<Status> append_batch(std::vector<std::vector<JournalRecord>> blocks, RecordVisitor visit_record);
+  // Returns kCorruption if a block is invalid, which is expected once the tail has passed it.
+  Task<Result<std::vector<Block>>> read_blocks(uint64_t first_sequence, uint64_t block_count,
+                                               TrafficClass traffic_class);
+  // Discards the blocks up to and including `last_block`.
+  void advance_tail(const JournalBlockHeader& last_block) { tail_ = {last_block.sequence + 1, last_block.checksum}; }
+
+  JournalBounds get_bounds() const { return {tail_, head_.sequence}; }
+  uint64_t get_capacity() const { return area_.block_count; }
+  uint64_t get_used_block_count() const { return head_.sequence - tail_.sequence; }
+  uint64_t get_max_batch_size() const;
+  uint32_t get_position(uint64_t sequence) const { return sequence % area_.block_count; }
+  // Returns the sequence of the block in use at `position`.
+  uint64_t get_sequence(uint32_t position) const;
+
+ private:
+  ExtentList get_extents(uint64_t first_sequence, uint64_t block_count) const;
+  Status replay_block(uint64_t sequence, std::span<const uint8_t> block, uint64_t& durable_sequence,
+                      const RecordVisitor& visit_record);
+
+  ScheduledDevice& device_;
+  Extent area_;
+  uint64_t format_id_;
+  uint32_t epoch_;
+  JournalCursor tail_;
+  JournalCursor head_;
+};
+
+}  // namespace dcfs::drive

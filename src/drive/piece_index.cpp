@@ -1,0 +1,146 @@
+#include "drive/piece_index.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace dcfs::drive {
+
+namespace {
+
+// Below this load factor, a slot's table returns its unused memory.
+constexpr float kMinLoadFactor = 0.2F;
+
+}  // namespace
+
+StripeLayout PieceIndex::Entry::get_layout() const {
+  const auto piece_size = static_cast<uint32_t>(data_block_count * kBlockSize);
+  return {codec, data_count, parity_count, group_width, piece_size, uint32_t{1} << cell_shift};
+}
+
+ExtentList PieceIndex::apply_record(const JournalRecord& record, uint32_t journal_position) {
+  if (const auto* put = std::get_if<PutRecord>(&record)) return put_piece(*put, journal_position);
+  if (const auto* deletion = std::get_if<DeleteRecord>(&record)) return delete_piece(deletion->key);
+  if (const auto* seal = std::get_if<SealRecord>(&record)) {
+    const auto [entry, is_new] = seals_.try_emplace(seal->group);
+    if (is_new) live_weight_ += get_record_weight(record);
+    if (seal->version >= entry->second.version) entry->second = {seal->version, journal_position};
+  } else if (seals_.erase(std::get<ForgetRecord>(record).group) > 0) {
+    live_weight_ -= get_record_weight(SealRecord{});
+  }
+  return {};
+}
+
+bool PieceIndex::is_live(const JournalRecord& record, uint32_t journal_position) const {
+  // One block may hold several records for a key, so the position alone does not identify the live one.
+  if (const auto* put = std::get_if<PutRecord>(&record)) {
+    const Entry* entry = find_entry(put->key);
+    return entry != nullptr && entry->journal_position == journal_position &&
+           entry->first_block == put->extents.front().first_block;
+  }
+  if (const auto* seal = std::get_if<SealRecord>(&record)) {
+    const auto entry = seals_.find(seal->group);
+    return entry != seals_.end() && entry->second.journal_position == journal_position &&
+           entry->second.version == seal->version;
+  }
+  return false;
+}
+
+std::optional<PieceLocation> PieceIndex::find_location(const PieceKey& key) const {
+  const Entry* entry = find_entry(key);
+  if (entry == nullptr) return std::nullopt;
+  return PieceLocation{entry->get_layout(), get_extents(key, *entry), entry->journal_position};
+}
+
+std::optional<StripeLayout> PieceIndex::find_layout(const PieceKey& key) const {
+  const Entry* entry = find_entry(key);
+  return entry == nullptr ? std::nullopt : std::optional(entry->get_layout());
+}
+
+std::vector<SlotKey> PieceIndex::list_slots() const {
+  std::vector<SlotKey> slots;
+  slots.reserve(slots_.size());
+  for (const auto& [slot, entries] : slots_) slots.push_back(slot);
+  return slots;
+}
+
+std::vector<PieceEntry> PieceIndex::list_pieces(SlotKey slot) const {
+  const auto entries = slots_.find(slot);
+  if (entries == slots_.end()) return {};
+  std::vector<PieceEntry> pieces;
+  pieces.reserve(entries->second.size());
+  for (const auto& [stripe, entry] : entries->second) pieces.push_back({stripe, entry.get_layout()});
+  std::ranges::sort(pieces, {}, &PieceEntry::stripe);
+  return pieces;
+}
+
+ExtentList PieceIndex::list_used_extents() const {
+  ExtentList used_extents;
+  used_extents.reserve(piece_count_);
+  for (const auto& [slot, entries] : slots_) {
+    for (const auto& [stripe, entry] : entries) {
+      std::ranges::copy(get_extents({slot, stripe}, entry), std::back_inserter(used_extents));
+    }
+  }
+  return used_extents;
+}
+
+uint64_t PieceIndex::get_sealed_version(GroupId group) const {
+  const auto seal = seals_.find(group);
+  return seal == seals_.end() ? 0 : seal->second.version;
+}
+
+const PieceIndex::Entry* PieceIndex::find_entry(const PieceKey& key) const {
+  const auto entries = slots_.find(key.slot);
+  if (entries == slots_.end()) return nullptr;
+  const auto entry = entries->second.find(key.stripe);
+  return entry == entries->second.end() ? nullptr : &entry->second;
+}
+
+ExtentList PieceIndex::get_extents(const PieceKey& key, const Entry& entry) const {
+  if (entry.is_fragmented) return fragmented_extents_.at(key);
+  return {{entry.first_block, get_piece_shape(key, entry.get_layout()).get_block_count()}};
+}
+
+ExtentList PieceIndex::put_piece(const PutRecord& record, uint32_t journal_position) {
+  const auto [position, is_new] = slots_[record.key.slot].try_emplace(record.key.stripe);
+  Entry& entry = position->second;
+  ExtentList replaced_extents = is_new ? ExtentList() : retire_entry(record.key, entry);
+  entry = {.first_block = record.extents.front().first_block,
+           .data_block_count = record.layout.piece_size / kBlockSize,
+           .cell_shift = static_cast<uint64_t>(std::countr_zero(record.layout.cell_size)),
+           .is_fragmented = record.extents.size() > 1,
+           .journal_position = journal_position,
+           .codec = record.layout.codec,
+           .data_count = record.layout.data_count,
+           .parity_count = record.layout.parity_count,
+           .group_width = record.layout.group_width};
+  if (entry.is_fragmented) fragmented_extents_.emplace(record.key, record.extents);
+  ++piece_count_;
+  live_weight_ += get_put_record_weight(record.extents.size(), record.inline_checksums.size());
+  return replaced_extents;
+}
+
+ExtentList PieceIndex::delete_piece(const PieceKey& key) {
+  const Entry* entry = find_entry(key);
+  if (entry == nullptr) return {};
+  ExtentList extents = retire_entry(key, *entry);
+  auto& entries = slots_.at(key.slot);
+  entries.erase(key.stripe);
+  if (entries.empty()) {
+    slots_.erase(key.slot);
+  } else if (entries.load_factor() < kMinLoadFactor) {
+    entries.rehash(2 * entries.size());
+  }
+  return extents;
+}
+
+ExtentList PieceIndex::retire_entry(const PieceKey& key, const Entry& entry) {
+  ExtentList extents = get_extents(key, entry);
+  if (entry.is_fragmented) fragmented_extents_.erase(key);
+  --piece_count_;
+  const PieceShape shape = get_piece_shape(key, entry.get_layout());
+  live_weight_ -= get_put_record_weight(extents.size(), shape.get_inline_checksum_size());
+  return extents;
+}
+
+}  // namespace dcfs::drive

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+
+#include "drive/journal_format.h"
+
+namespace dcfs::drive {
+
+struct PieceLocation {
+  StripeLayout layout;
+  ExtentList extents;
+  uint32_t journal_position = 0;  // The block of the journal area that holds the piece's record.
+};
+
+// The durable pieces and seals of a drive: the result of applying its journal records in order.
+class PieceIndex {
+ public:
+  // Returns the extents of the piece that `record` replaced or deleted, if any.
+  ExtentList apply_record(const JournalRecord& record, uint32_t journal_position);
+  // Returns whether the index would be different without `record`, were it the oldest in the journal.
+  bool is_live(const JournalRecord& record, uint32_t journal_position) const;
+  // The total weight of the live records.
+  uint64_t get_live_weight() const { return live_weight_; }
+
+  std::optional<PieceLocation> find_location(const PieceKey& key) const;
+  std::optional<StripeLayout> find_layout(const PieceKey& key) const;
+  std::vector<SlotKey> list_slots() const;
+  std::vector<PieceEntry> list_pieces(SlotKey slot) const;
+  ExtentList list_used_extents() const;
+  uint64_t get_piece_count() const { return piece_count_; }
+  // Returns 0 if `group` has no seal.
+  uint64_t get_sealed_version(GroupId group) const;
+
+ private:
+  struct Entry {
+    uint64_t first_block : 40;
+    uint64_t data_block_count : 16;
+    uint64_t cell_shift : 7;
+    uint64_t is_fragmented : 1;
+    uint32_t journal_position;
+    CodecId codec;
+    uint8_t data_count;
+    uint8_t parity_count;
+    uint8_t group_width;
+
+    StripeLayout get_layout() const;
+  };
+  static_assert(sizeof(Entry) == 16);
+
+  struct Seal {
+    uint64_t version = 0;
+    uint32_t journal_position = 0;
+  };
+
+  const Entry* find_entry(const PieceKey& key) const;
+  ExtentList get_extents(const PieceKey& key, const Entry& entry) const;
+  ExtentList put_piece(const PutRecord& record, uint32_t journal_position);
+  ExtentList delete_piece(const PieceKey& key);
+  // Removes everything about a piece except `entry` itself, and returns its extents.
+  ExtentList retire_entry(const PieceKey& key, const Entry& entry);
+
+  std::map<SlotKey, boost::unordered_flat_map<StripeId, Entry>> slots_;
+  std::map<PieceKey, ExtentList> fragmented_extents_;
+  std::map<GroupId, Seal> seals_;
+  uint64_t piece_count_ = 0;
+  uint64_t live_weight_ = 0;
+};
+
+}  // namespace dcfs::drive

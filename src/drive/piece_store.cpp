@@ -1,0 +1,243 @@
+#include "drive/piece_store.h"
+
+#include <algorithm>
+#include <cstring>
+#include <map>
+
+#include "drive/checksum_cache.h"
+#include "drive/journal.h"
+
+namespace dcfs {
+
+namespace drive {
+
+namespace {
+
+// Holds the checksums of about 3,600 data pieces of 1 MiB.
+constexpr uint64_t kChecksumCacheBytes = 4 * kMiB;
+constexpr size_t kMaxQueuedDeletionsPerCall = 4096;
+
+std::string describe_key(const PieceKey& key) {
+  return fmt::format("the piece of stripe {} in group {}, slot {}", key.stripe, key.slot.group, key.slot.slot);
+}
+
+Status validate_piece(const PieceKey& key, const StripeLayout& layout, const StoredRange& piece) {
+  if (!is_storable(key, layout)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has an invalid slot or layout", describe_key(key));
+  }
+  const uint32_t checksum_size = get_piece_shape(key, layout).get_checksum_size();
+  if (piece.data.size() == layout.piece_size && piece.checksums.size() == checksum_size) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} has {} data bytes and {} checksum bytes, expected {} and {}",
+                    describe_key(key), piece.data.size(), piece.checksums.size(), layout.piece_size, checksum_size);
+}
+
+Status validate_range(const StripeLayout& layout, uint32_t offset, uint32_t length) {
+  if (offset % kBlockSize == 0 && length % kBlockSize == 0 && uint64_t{offset} + length <= layout.piece_size) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "offset {} and length {} are not an aligned range of a piece of {} bytes", offset, length,
+                    layout.piece_size);
+}
+
+// Returns the blocks that store `piece`. They share its data unless that is unaligned.
+BufferChain encode_piece(const PieceShape& shape, const StoredRange& piece) {
+  const bool is_aligned = reinterpret_cast<uintptr_t>(piece.data.data()) % kBlockSize == 0;
+  BufferChain blocks{is_aligned ? piece.data : Buffer::copy_from(piece.data.get_span())};
+  if (shape.checksum_block_count > 0) {
+    blocks.push_back(Buffer::allocate_zeroed(shape.checksum_block_count * kBlockSize));
+    std::memcpy(blocks.back().data(), piece.checksums.data(), piece.checksums.size());
+  }
+  return blocks;
+}
+
+std::string slice_checksums(const std::string& checksums, const PieceShape& shape, Extent range) {
+  return checksums.substr(range.first_block * shape.checksum_stride, range.block_count * shape.checksum_stride);
+}
+
+class JournaledPieceStore final : public PieceStore {
+ public:
+  JournaledPieceStore(BlockDevice& device, uint64_t bandwidth) : device_(device, bandwidth) {}
+
+  Task<Status> load() {
+    // Waits for the cancelled writes of an earlier store on the same device.
+    DCFS_CO_RETURN_IF_ERROR(co_await device_.sync());
+    DCFS_CO_ASSIGN_OR_RETURN(const Superblock superblock, co_await load_superblock(device_));
+    identity_ = superblock.identity;
+    capacity_bytes_ = superblock.geometry.get_data_area().block_count * kBlockSize;
+    co_return co_await journal_.emplace(device_, superblock, index_, allocator_).recover();
+  }
+
+  Task<Status> write_piece(PieceKey key, StripeLayout layout, StoredRange piece, TrafficClass traffic_class) override {
+    DCFS_CO_RETURN_IF_ERROR(get_failure());
+    DCFS_CO_RETURN_IF_ERROR(validate_piece(key, layout, piece));
+    DCFS_CO_RETURN_IF_ERROR(co_await write_and_append(key, layout, std::move(piece), traffic_class));
+    co_return co_await journal_->wait_for_commit();
+  }
+
+  Task<Result<StoredRange>> read_piece(PieceKey key, uint32_t offset, uint32_t length,
+                                       TrafficClass traffic_class) override {
+    while (true) {
+      const std::optional<PieceLocation> location = index_.find_location(key);
+      if (!location) co_return make_error(ErrorCode::kNotFound, "{} is not on the drive", describe_key(key));
+      DCFS_CO_RETURN_IF_ERROR(validate_range(location->layout, offset, length));
+      const Extent range{offset / kBlockSize, length / kBlockSize};
+      DCFS_CO_ASSIGN_OR_RETURN(
+          std::optional<StoredRange> result,
+          co_await read_range(*location, get_piece_shape(key, location->layout), range, traffic_class));
+      if (result) co_return *std::move(result);
+    }
+  }
+
+  Task<Status> delete_pieces(std::vector<PieceKey> keys) override {
+    size_t deletion_count = 0;
+    for (const PieceKey& key : keys) {
+      if (!index_.find_layout(key)) continue;
+      DCFS_CO_RETURN_IF_ERROR(journal_->append_record(DeleteRecord{key}));
+      if (++deletion_count % kMaxQueuedDeletionsPerCall == 0)
+        DCFS_CO_RETURN_IF_ERROR(co_await journal_->wait_for_commit());
+    }
+    co_return co_await journal_->wait_for_commit();
+  }
+
+  Task<Status> seal_group(GroupId group, uint64_t version) override {
+    if (version > get_sealed_version(group)) {
+      DCFS_CO_RETURN_IF_ERROR(journal_->append_record(SealRecord{group, version}));
+      requested_seals_[group] = {version, ++seal_record_count_};
+    }
+    co_return co_await wait_for_seal(group);
+  }
+
+  uint64_t get_sealed_version(GroupId group) const override {
+    const auto seal = requested_seals_.find(group);
+    return seal == requested_seals_.end() ? index_.get_sealed_version(group) : seal->second.version;
+  }
+
+  Task<Status> forget_group(GroupId group) override {
+    if (get_sealed_version(group) > 0) {
+      DCFS_CO_RETURN_IF_ERROR(journal_->append_record(ForgetRecord{group}));
+      requested_seals_[group] = {0, ++seal_record_count_};
+    }
+    co_return co_await wait_for_seal(group);
+  }
+
+  std::optional<StripeLayout> find_piece(const PieceKey& key) const override { return index_.find_layout(key); }
+  std::vector<SlotKey> list_slots() const override { return index_.list_slots(); }
+  std::vector<PieceEntry> list_pieces(SlotKey slot) const override { return index_.list_pieces(slot); }
+  const DriveIdentity& get_identity() const override { return identity_; }
+
+  DriveStatistics get_statistics() const override {
+    DriveStatistics statistics = device_.get_statistics();
+    statistics.capacity_bytes = capacity_bytes_;
+    statistics.used_bytes = capacity_bytes_ - allocator_.get_free_block_count() * kBlockSize;
+    statistics.piece_count = index_.get_piece_count();
+    return statistics;
+  }
+
+  Duration estimate_queue_delay(TrafficClass traffic_class) const override {
+    return device_.estimate_queue_delay(traffic_class);
+  }
+  Status get_failure() const override { return device_.get_failure(); }
+  Task<Status> check_device() override { return journal_->verify_device(); }
+
+ private:
+  Task<Status> write_and_append(PieceKey key, StripeLayout layout, StoredRange piece, TrafficClass traffic_class) {
+    const PieceShape shape = get_piece_shape(key, layout);
+    DCFS_CO_ASSIGN_OR_RETURN(const ExtentList extents, allocator_.allocate(shape.get_block_count()));
+    // Until the journal takes the extents over, an error or a cancellation frees them.
+    const auto pin = allocator_.pin_allocation(extents);
+    pin->deferred_extents = extents;
+    DCFS_CO_RETURN_IF_ERROR(co_await device_.write(extents, encode_piece(shape, piece), traffic_class, pin));
+    std::string inline_checksums = piece.checksums.substr(0, shape.get_inline_checksum_size());
+    DCFS_CO_RETURN_IF_ERROR(journal_->append_record(PutRecord{key, layout, extents, std::move(inline_checksums)}));
+    pin->deferred_extents.clear();
+
+    // The cache may still hold the entry of an earlier piece at this block. Parity is rarely read.
+    checksum_cache_.erase(extents.front().first_block);
+    if (!layout.is_parity(layout.get_piece_index(key.stripe, key.slot.slot))) {
+      checksum_cache_.insert(extents.front().first_block, std::move(piece.checksums));
+    }
+    co_return Status();
+  }
+
+  // Reads the logical blocks `range` of a piece. Returns nothing if `location` became outdated.
+  Task<Result<std::optional<StoredRange>>> read_range(const PieceLocation& location, PieceShape shape, Extent range,
+                                                      TrafficClass traffic_class) {
+    const auto pin = allocator_.pin_allocation(location.extents);
+    const bool is_cacheable = traffic_class != TrafficClass::kMaintenance;
+    ExtentList extents = slice_extents(location.extents, range.first_block, range.block_count);
+    if (const std::string* checksums = is_cacheable ? checksum_cache_.find(pin->first_block) : nullptr) {
+      StoredRange result{Buffer::allocate(range.block_count * kBlockSize), slice_checksums(*checksums, shape, range)};
+      DCFS_CO_RETURN_IF_ERROR(co_await device_.read(std::move(extents), result.data, traffic_class));
+      co_return std::optional(std::move(result));
+    }
+
+    std::optional<std::string> checksums;
+    if (shape.checksum_block_count == 0) {
+      DCFS_CO_ASSIGN_OR_RETURN(checksums, co_await journal_->read_inline_checksums(location, traffic_class));
+      if (!checksums) co_return std::optional<StoredRange>();
+    }
+    append_extents(extents, slice_extents(location.extents, shape.data_block_count, shape.checksum_block_count));
+    const Buffer blocks = Buffer::allocate(count_blocks(extents) * kBlockSize);
+    DCFS_CO_RETURN_IF_ERROR(co_await device_.read(std::move(extents), blocks, traffic_class));
+    const uint64_t data_size = range.block_count * kBlockSize;
+    if (!checksums) checksums = blocks.get_string_view().substr(data_size, shape.get_checksum_size());
+
+    StoredRange result{blocks.slice(0, data_size), slice_checksums(*checksums, shape, range)};
+    if (is_cacheable) checksum_cache_.insert(pin->first_block, *std::move(checksums));
+    co_return std::optional(std::move(result));
+  }
+
+  // Waits until the latest request for `group` is durable.
+  Task<Status> wait_for_seal(GroupId group) {
+    const auto request = requested_seals_.find(group);
+    if (request == requested_seals_.end()) co_return get_failure();
+    const uint64_t record_number = request->second.record_number;
+    DCFS_CO_RETURN_IF_ERROR(co_await journal_->wait_for_commit());
+    const auto latest = requested_seals_.find(group);
+    if (latest != requested_seals_.end() && latest->second.record_number == record_number)
+      requested_seals_.erase(latest);
+    co_return Status();
+  }
+
+  struct SealRequest {
+    uint64_t version = 0;  // 0 drops the seal.
+    uint64_t record_number = 0;
+  };
+
+  DriveIdentity identity_;
+  uint64_t capacity_bytes_ = 0;
+  PieceIndex index_;
+  std::map<GroupId, SealRequest> requested_seals_;  // Overrides the index until a caller has seen the commit.
+  uint64_t seal_record_count_ = 0;
+  ChecksumCache checksum_cache_{kChecksumCacheBytes};
+  ExtentAllocator allocator_;  // Declared before the device, whose writes hold pins.
+  ScheduledDevice device_;
+  std::optional<Journal> journal_;
+};
+
+}  // namespace
+
+}  // namespace drive
+
+Task<Result<DriveIdentity>> PieceStore::read_identity(BlockDevice& device) {
+  drive::ScheduledDevice scheduled_device(device, 0);
+  DCFS_CO_ASSIGN_OR_RETURN(drive::Superblock superblock, co_await drive::load_superblock(scheduled_device));
+  co_return std::move(superblock.identity);
+}
+
+Task<Status> PieceStore::format(BlockDevice& device, DriveIdentity identity) {
+  drive::ScheduledDevice scheduled_device(device, 0);
+  DCFS_CO_ASSIGN_OR_RETURN(drive::Superblock superblock,
+                           drive::create_superblock(std::move(identity), scheduled_device.get_block_count()));
+  // Waits for the cancelled writes of an earlier store. Its journal blocks are invalid under the new format id.
+  DCFS_CO_RETURN_IF_ERROR(co_await scheduled_device.sync());
+  drive::SuperblockWriter writer(scheduled_device, std::move(superblock));
+  co_return co_await writer.initialize_copies({});
+}
+
+Task<Result<std::unique_ptr<PieceStore>>> PieceStore::open(BlockDevice& device, uint64_t bandwidth) {
+  auto store = std::make_unique<drive::JournaledPieceStore>(device, bandwidth);
+  DCFS_CO_RETURN_IF_ERROR(co_await store->load());
+  co_return std::unique_ptr<PieceStore>(std::move(store));
+}
+
+}  // namespace dcfs

@@ -1,0 +1,74 @@
+#include "drive/scheduled_device.h"
+
+#include "common/log.h"
+
+namespace dcfs::drive {
+
+namespace {
+
+Task<Status> run_concurrently(std::vector<Task<Status>> tasks) {
+  if (tasks.size() == 1) co_return co_await tasks.front();
+  for (const Status& status : co_await when_all(std::move(tasks))) DCFS_CO_RETURN_IF_ERROR(status);
+  co_return Status();
+}
+
+}  // namespace
+
+Task<Status> ScheduledDevice::read(ExtentList extents, Buffer destination, TrafficClass traffic_class) {
+  return transfer(
+      std::move(extents), traffic_class, statistics_.read_bytes[static_cast<size_t>(traffic_class)],
+      [this, destination = std::move(destination)](uint64_t device_offset, uint64_t offset, uint64_t length) {
+        return device_.read(device_offset, destination.slice(offset, length));
+      });
+}
+
+Task<Status> ScheduledDevice::write(ExtentList extents, BufferChain source, TrafficClass traffic_class,
+                                    std::shared_ptr<void> pin) {
+  return transfer(std::move(extents), traffic_class, statistics_.written_bytes[static_cast<size_t>(traffic_class)],
+                  [this, source = std::move(source), pin = std::move(pin)](uint64_t device_offset, uint64_t offset,
+                                                                           uint64_t length) {
+                    return write_detached(device_offset, slice_chain(source, offset, length), pin);
+                  });
+}
+
+Task<Status> ScheduledDevice::sync() {
+  DCFS_CO_RETURN_IF_ERROR(failure_);
+  co_return record_status(co_await device_.sync());
+}
+
+Status ScheduledDevice::record_status(const Status& status) {
+  if (failure_.is_ok() && !status.is_ok()) {
+    // An error such as ENOSPC from the file system below must not look like a drive that is merely full.
+    failure_ = status.get_code() == ErrorCode::kCorruption ? status : Status(ErrorCode::kIoError, status.get_message());
+    DCFS_LOG_WARNING("drive failure: {}", failure_.to_string());
+  }
+  return failure_;
+}
+
+Task<Status> ScheduledDevice::transfer(ExtentList extents, TrafficClass traffic_class, uint64_t& byte_counter,
+                                       ExtentFunction transfer_extent) {
+  const auto transfer_slice = [&](uint64_t offset, uint64_t length) -> Task<Status> {
+    byte_counter += length;
+    const TimePoint throttled_completion = throttle_.reserve(length);
+    std::vector<Task<Status>> parts;
+    for (const Extent& extent : slice_extents(extents, offset / kBlockSize, length / kBlockSize)) {
+      parts.push_back(transfer_extent(extent.first_block * kBlockSize, offset, extent.block_count * kBlockSize));
+      offset += extent.block_count * kBlockSize;
+    }
+    Status status = co_await run_concurrently(std::move(parts));
+    if (throttled_completion > get_time()) co_await sleep_until(throttled_completion);
+    co_return status;
+  };
+  co_return co_await scheduler_.run(traffic_class, count_blocks(extents) * kBlockSize, std::cref(transfer_slice));
+}
+
+Task<Status> ScheduledDevice::write_detached(uint64_t device_offset, BufferChain source, std::shared_ptr<void> pin) {
+  DCFS_CO_RETURN_IF_ERROR(failure_);
+  const Future<Status> result;
+  detached_writes_.spawn([this, device_offset, source = std::move(source), pin = std::move(pin), result]() -> Task<> {
+    result.set(record_status(co_await device_.write(device_offset, source)));
+  });
+  co_return co_await result.wait();
+}
+
+}  // namespace dcfs::drive

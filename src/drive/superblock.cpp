@@ -1,0 +1,187 @@
+#include "drive/superblock.h"
+
+#include <algorithm>
+
+#include "drive/block_encoding.h"
+
+namespace dcfs::drive {
+
+namespace {
+
+constexpr std::string_view kMagic = "dcfs drive\r\n";
+constexpr size_t kMaxClusterIdSize = 255;
+constexpr uint64_t kMinBlockCount = 2 * kMiB / kBlockSize;
+constexpr uint64_t kMaxBlockCount = uint64_t{1} << 40;
+// 102 bytes of journal per block index a drive that is full of 4 KiB pieces, and leave room for compaction.
+constexpr uint64_t kBlocksPerJournalBlock = 40;
+constexpr uint64_t kMinJournalBlockCount = 128;
+constexpr uint64_t kMaxJournalBlockCount = 64 * kGiB / kBlockSize;
+// Partition tables and the common file systems have a signature in this many leading blocks.
+constexpr uint64_t kBlankCheckBlockCount = 64;
+
+Buffer encode_superblock(const Superblock& superblock) {
+  Buffer block = Buffer::allocate_zeroed(kBlockSize);
+  ByteWriter writer(block.get_span().subspan(kBlockChecksumSize));
+  writer.write_bytes(kMagic);
+  writer.write_integer(kDriveFormatVersion, 4);
+  writer.write_integer(superblock.identity.server_id, 4);
+  writer.write_integer(superblock.identity.format_id, 8);
+  writer.write_integer(superblock.geometry.block_count, 8);
+  writer.write_integer(superblock.geometry.journal_block_count, 8);
+  writer.write_integer(superblock.generation, 8);
+  writer.write_integer(superblock.journal_bounds.head_sequence, 8);
+  writer.write_integer(superblock.journal_bounds.tail.sequence, 8);
+  writer.write_integer(superblock.journal_bounds.tail.previous_checksum, 4);
+  writer.write_integer(superblock.identity.cluster_id.size(), 1);
+  writer.write_bytes(superblock.identity.cluster_id);
+  store_block_checksum(block.get_span());
+  return block;
+}
+
+bool is_valid_geometry(const Geometry& geometry) {
+  return geometry.block_count <= kMaxBlockCount && geometry.journal_block_count >= kMinJournalBlockCount &&
+         geometry.journal_block_count <= std::min(kMaxJournalBlockCount, geometry.block_count / 2);
+}
+
+bool is_zero(const Buffer& buffer) { return buffer.get_string_view().find_first_not_of('\0') == std::string::npos; }
+
+Status make_foreign_data_error() {
+  return make_error(ErrorCode::kAlreadyExists, "the device holds data that is not from dcfs");
+}
+
+Result<Superblock> decode_superblock(const Buffer& block) {
+  if (is_zero(block)) return make_error(ErrorCode::kNotFound, "the device is blank");
+  ByteReader reader(block.get_span().subspan(kBlockChecksumSize));
+  if (reader.read_bytes(kMagic.size()) != kMagic) return make_foreign_data_error();
+  if (!has_valid_block_checksum(block.get_span())) {
+    return make_error(ErrorCode::kCorruption, "the superblock does not match its checksum");
+  }
+  if (const uint64_t version = reader.read_integer(4); version != kDriveFormatVersion) {
+    return make_error(ErrorCode::kUnsupported, "the drive has format version {}, but this program supports version {}",
+                      version, kDriveFormatVersion);
+  }
+  Superblock superblock;
+  superblock.identity.server_id = reader.read_integer(4);
+  superblock.identity.format_id = reader.read_integer(8);
+  superblock.geometry.block_count = reader.read_integer(8);
+  superblock.geometry.journal_block_count = reader.read_integer(8);
+  superblock.generation = reader.read_integer(8);
+  superblock.journal_bounds.head_sequence = reader.read_integer(8);
+  superblock.journal_bounds.tail.sequence = reader.read_integer(8);
+  superblock.journal_bounds.tail.previous_checksum = reader.read_integer(4);
+  superblock.identity.cluster_id = reader.read_bytes(reader.read_integer(1));
+  if (!is_valid_geometry(superblock.geometry)) {
+    return make_error(ErrorCode::kCorruption, "the superblock has an invalid geometry: {} blocks, {} of them journal",
+                      superblock.geometry.block_count, superblock.geometry.journal_block_count);
+  }
+  return superblock;
+}
+
+Task<Result<Buffer>> read_blocks(ScheduledDevice& device, Extent extent) {
+  Buffer blocks = Buffer::allocate(extent.block_count * kBlockSize);
+  DCFS_CO_RETURN_IF_ERROR(co_await device.read({extent}, blocks, TrafficClass::kControl));
+  co_return blocks;
+}
+
+Task<Result<Superblock>> read_copy(ScheduledDevice& device, uint64_t block_index) {
+  DCFS_CO_ASSIGN_OR_RETURN(const Buffer block, co_await read_blocks(device, {block_index, 1}));
+  co_return decode_superblock(block);
+}
+
+// Returns the error for a device on which the two copies have the errors `first` and `second`.
+Task<Status> classify_device(ScheduledDevice& device, Status first, Status second) {
+  const auto lacks_magic = [](const Status& status) {
+    return status.get_code() == ErrorCode::kNotFound || status.get_code() == ErrorCode::kAlreadyExists;
+  };
+  if (!lacks_magic(first)) co_return first;
+  if (second.get_code() != ErrorCode::kNotFound) co_return second;
+  DCFS_CO_ASSIGN_OR_RETURN(const Buffer prefix, co_await read_blocks(device, {0, kBlankCheckBlockCount}));
+  co_return is_zero(prefix) ? second : make_foreign_data_error();
+}
+
+Status check_device_size(uint64_t block_count, uint64_t expected_block_count) {
+  if (block_count >= expected_block_count) return {};
+  return make_error(ErrorCode::kCorruption, "the device is truncated: it has {} bytes, expected at least {}",
+                    block_count * kBlockSize, expected_block_count * kBlockSize);
+}
+
+}  // namespace
+
+Task<Result<Superblock>> load_superblock(ScheduledDevice& device) {
+  uint64_t block_count = device.get_block_count();
+  DCFS_CO_RETURN_IF_ERROR(check_device_size(block_count, kMinBlockCount));
+  const Result<Superblock> first = co_await read_copy(device, 0);
+  if (first.get_code() == ErrorCode::kUnsupported) co_return first;
+  if (first.is_ok()) {
+    DCFS_CO_RETURN_IF_ERROR(check_device_size(block_count, first->geometry.block_count));
+    block_count = first->geometry.block_count;
+  }
+  const Result<Superblock> second = co_await read_copy(device, block_count - 1);
+  if (second.get_code() == ErrorCode::kUnsupported) co_return second;
+  if (first.is_ok()) {
+    // The format ids differ after an interrupted format, which writes the first copy first.
+    const bool is_second_newer = second.is_ok() && second->identity.format_id == first->identity.format_id &&
+                                 second->generation > first->generation;
+    co_return is_second_newer ? second : first;
+  }
+  if (!second.is_ok()) co_return co_await classify_device(device, first.get_status(), second.get_status());
+  DCFS_CO_RETURN_IF_ERROR(check_device_size(block_count, second->geometry.block_count));
+  co_return second;
+}
+
+Result<Superblock> create_superblock(DriveIdentity identity, uint64_t block_count) {
+  if (block_count < kMinBlockCount || block_count > kMaxBlockCount) {
+    return make_error(ErrorCode::kInvalidArgument, "the drive size {} is not between {} and {}",
+                      format_size(block_count * kBlockSize), format_size(kMinBlockCount * kBlockSize),
+                      format_size(kMaxBlockCount * kBlockSize));
+  }
+  if (identity.format_id == 0 || identity.cluster_id.size() > kMaxClusterIdSize) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid drive identity: format_id {}, cluster_id '{}'",
+                      identity.format_id, identity.cluster_id);
+  }
+  const uint64_t journal_block_count =
+      std::clamp(block_count / kBlocksPerJournalBlock, kMinJournalBlockCount, kMaxJournalBlockCount);
+  // The first write has generation 2, and so goes to the first copy.
+  return Superblock{std::move(identity), {block_count, journal_block_count}, 1};
+}
+
+Task<Status> SuperblockWriter::initialize_copies(JournalBounds bounds) {
+  DCFS_CO_RETURN_IF_ERROR(co_await write_next_copy(bounds));
+  co_return co_await write_next_copy(bounds);
+}
+
+Task<Status> SuperblockWriter::update_bounds(JournalBounds bounds) {
+  const Semaphore::Permit lock = co_await mutex_.acquire();
+  DCFS_CO_RETURN_IF_ERROR(device_.record_status(co_await compare_copies()));
+  co_return co_await write_next_copy(bounds);
+}
+
+Task<Status> SuperblockWriter::verify_copies() {
+  const Semaphore::Permit lock = co_await mutex_.acquire();
+  co_return device_.record_status(co_await compare_copies());
+}
+
+Task<Status> SuperblockWriter::write_next_copy(JournalBounds bounds) {
+  superblock_.journal_bounds = bounds;
+  const size_t copy_index = ++superblock_.generation % kSuperblockCopyCount;
+  const Buffer block = encode_superblock(superblock_);
+  const Extent extent{superblock_.geometry.get_superblock_index(copy_index), 1};
+  DCFS_CO_RETURN_IF_ERROR(co_await device_.write({extent}, {block}, TrafficClass::kControl));
+  DCFS_CO_RETURN_IF_ERROR(co_await device_.sync());
+  copies_[copy_index] = {block, bounds.tail.sequence};
+  co_return Status();
+}
+
+Task<Status> SuperblockWriter::compare_copies() {
+  DCFS_CO_RETURN_IF_ERROR(device_.check_identity());
+  for (size_t copy_index = 0; copy_index < kSuperblockCopyCount; ++copy_index) {
+    const Extent extent{superblock_.geometry.get_superblock_index(copy_index), 1};
+    DCFS_CO_ASSIGN_OR_RETURN(const Buffer block, co_await read_blocks(device_, extent));
+    if (block.get_string_view() != copies_[copy_index].contents.get_string_view()) {
+      co_return make_error(ErrorCode::kCorruption, "superblock copy {} was overwritten or rolled back", copy_index);
+    }
+  }
+  co_return Status();
+}
+
+}  // namespace dcfs::drive

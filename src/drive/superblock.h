@@ -1,0 +1,80 @@
+#pragma once
+
+#include <array>
+
+#include "drive/scheduled_device.h"
+
+namespace dcfs::drive {
+
+inline constexpr uint32_t kDriveFormatVersion = 1;
+inline constexpr size_t kSuperblockCopyCount = 2;
+
+// A drive holds a superblock, the journal, the data area and a second superblock, in this order.
+struct Geometry {
+  uint64_t block_count = 0;
+  uint64_t journal_block_count = 0;
+
+  uint64_t get_superblock_index(size_t copy_index) const { return copy_index == 0 ? 0 : block_count - 1; }
+  Extent get_journal_area() const { return {1, journal_block_count}; }
+  Extent get_data_area() const { return {1 + journal_block_count, block_count - journal_block_count - 2}; }
+};
+
+// A point in the chain of journal blocks.
+struct JournalCursor {
+  uint64_t sequence = 0;           // Of the next block.
+  uint32_t previous_checksum = 0;  // Of the block before it.
+  bool operator==(const JournalCursor&) const = default;
+};
+
+struct JournalBounds {
+  JournalCursor tail;          // Replay starts here.
+  uint64_t head_sequence = 0;  // The blocks before this one are durable.
+  bool operator==(const JournalBounds&) const = default;
+};
+
+struct Superblock {
+  DriveIdentity identity;
+  Geometry geometry;
+  uint64_t generation = 0;  // Grows with each write. Generation g is stored in copy g % 2.
+  JournalBounds journal_bounds;
+};
+
+// Returns the newest valid copy, or an error of PieceStore::read_identity.
+Task<Result<Superblock>> load_superblock(ScheduledDevice& device);
+// Returns the superblock of an empty drive of `block_count` blocks.
+Result<Superblock> create_superblock(DriveIdentity identity, uint64_t block_count);
+
+// Updates the two copies alternately, so that one of them is durable and sufficient for recovery at any time.
+// Any error sets the device's failure.
+class SuperblockWriter {
+ public:
+  SuperblockWriter(ScheduledDevice& device, Superblock superblock)
+      : device_(device), superblock_(std::move(superblock)) {}
+
+  // Overwrites both copies, whatever they hold. Call it first.
+  Task<Status> initialize_copies(JournalBounds bounds);
+  // Verifies both copies, so that the write cannot hide a rollback, and overwrites the older one. Do not cancel it.
+  Task<Status> update_bounds(JournalBounds bounds);
+  // Fails unless both copies are as last written.
+  Task<Status> verify_copies();
+
+  const Superblock& get_superblock() const { return superblock_; }
+  // No copy needs the journal blocks before this sequence.
+  uint64_t get_oldest_tail_sequence() const { return std::min(copies_[0].tail_sequence, copies_[1].tail_sequence); }
+
+ private:
+  struct Copy {
+    Buffer contents;
+    uint64_t tail_sequence = 0;
+  };
+
+  Task<Status> write_next_copy(JournalBounds bounds);
+  Task<Status> compare_copies();
+
+  ScheduledDevice& device_;
+  Superblock superblock_;
+  std::array<Copy, kSuperblockCopyCount> copies_;
+  Semaphore mutex_{1};
+};
+
+}  // namespace dcfs::drive
