@@ -35,6 +35,13 @@ class StorageService {
   static Task<Result<std::unique_ptr<StorageService>>> start(ClusterClient& cluster, StorageOptions options);
 
   ~StorageService();
+
+ private:
+  struct Components;
+
+  explicit StorageService(std::unique_ptr<Components> components);
+
+  std::unique_ptr<Components> components_;
 };
 
 }  // namespace dcfs

@@ -1,0 +1,130 @@
+#include "storage/drive_set.h"
+
+#include "common/log.h"
+#include "storage/map_queries.h"
+
+namespace dcfs::storage {
+namespace {
+
+constexpr Duration kCheckInterval = 1s;
+constexpr Duration kReleasePollInterval = 50ms;
+constexpr Duration kReformatRetryDelay = 5s;
+
+}  // namespace
+
+DriveSet::DriveSet(ClusterClient& cluster, const StorageOptions& options, std::vector<DriveState> states)
+    : cluster_(cluster),
+      options_(options),
+      incarnation_(std::max<uint64_t>(get_random()(), 1)),
+      states_(std::move(states)),
+      is_reformat_requested_(states_.size()) {
+  for (uint32_t index = 0; index < states_.size(); ++index) {
+    if (const Status& failure = states_[index].failure; !failure.is_ok()) {
+      DCFS_LOG_WARNING("drive {} cannot be opened: {}", options_.drives[index].name, failure.to_string());
+    }
+    scope_.spawn(monitor_drive(index));
+  }
+}
+
+std::optional<DriveId> DriveSet::find_drive_id(uint32_t index) {
+  const ClusterMap& map = cluster_.get_map();
+  map.get_drives().visit_changes(scanned_epoch_, [&](const proto::DriveRecord& record) {
+    if (record.server_id() == options_.server.id()) ids_by_format_[record.format_id()] = record.id();
+    return true;
+  });
+  scanned_epoch_ = map.get_epoch();
+  const auto position = ids_by_format_.find(states_[index].format_id);
+  return position == ids_by_format_.end() ? std::nullopt : std::optional(position->second);
+}
+
+std::vector<DriveId> DriveSet::list_drive_ids() {
+  std::vector<DriveId> ids;
+  for (uint32_t index = 0; index < states_.size(); ++index) {
+    if (const auto id = find_drive_id(index); id && states_[index].drive) ids.push_back(*id);
+  }
+  return ids;
+}
+
+Result<std::shared_ptr<LocalDrive>> DriveSet::find_readable_drive(DriveId id) const {
+  const proto::DriveRecord* record = cluster_.get_map().get_drives().find(id);
+  if (record != nullptr && record->server_id() == options_.server.id()) {
+    for (const DriveState& state : states_) {
+      if (state.drive && state.format_id == record->format_id()) return state.drive;
+    }
+  }
+  return make_error(ErrorCode::kUnavailable, "drive {} is not open on server {}", id, options_.server.id());
+}
+
+Result<std::shared_ptr<LocalDrive>> DriveSet::find_writable_drive(DriveId id) const {
+  if (!is_map_current()) {
+    return make_error(ErrorCode::kUnavailable, "server {} has no current cluster map yet", options_.server.id());
+  }
+  DCFS_ASSIGN_OR_RETURN(auto drive, find_readable_drive(id));
+  if (const Status failure = drive->get_store().get_failure(); !failure.is_ok()) {
+    return make_error(ErrorCode::kUnavailable, "drive {} has failed: {}", id, failure.get_message());
+  }
+  return drive;
+}
+
+bool DriveSet::is_map_current() const {
+  return registration_epoch_ && cluster_.get_map().get_epoch() >= *registration_epoch_;
+}
+
+void DriveSet::set_registration_epoch(uint64_t epoch) {
+  if (registration_epoch_) return;
+  registration_epoch_ = epoch;
+  registered_.notify_all();
+}
+
+Task<bool> DriveSet::wait_for_current_map(TimePoint deadline, std::function<bool()> predicate) {
+  while (!registration_epoch_) {
+    if (!co_await registered_.wait_until(deadline)) co_return false;
+  }
+  co_return co_await wait_for_map(cluster_, deadline, [&] { return is_map_current() && predicate(); });
+}
+
+void DriveSet::request_reformat(uint32_t index) {
+  if (index < states_.size() && !states_[index].failure.is_ok()) is_reformat_requested_[index] = true;
+}
+
+Task<> DriveSet::monitor_drive(uint32_t index) {
+  while (true) {
+    co_await sleep_for(kCheckInterval);
+    if (states_[index].failure.is_ok()) {
+      co_await check_drive(index);
+    } else if (is_reformat_requested_[index]) {
+      co_await restore_drive(index);
+      is_reformat_requested_[index] = false;
+    }
+  }
+}
+
+Task<> DriveSet::check_drive(uint32_t index) {
+  DriveState& state = states_[index];
+  PieceStore& store = state.drive->get_store();
+  const Status check_status = co_await store.check_device();
+  state.failure = store.get_failure();
+  if (!check_status.is_ok() || !state.failure.is_ok()) {
+    DCFS_LOG_WARNING("drive {} failed its check: {}", options_.drives[index].name,
+                     (state.failure.is_ok() ? check_status : state.failure).to_string());
+  }
+  if (!state.failure.is_ok()) state_change_.notify_all();
+}
+
+Task<> DriveSet::restore_drive(uint32_t index) {
+  // The device is opened exclusively, so the old handle has to be closed first.
+  const std::weak_ptr<LocalDrive> old_drive = std::exchange(states_[index].drive, nullptr);
+  while (!old_drive.expired()) co_await sleep_for(kReleasePollInterval);
+
+  auto state = co_await reformat_drive(cluster_.get_map(), options_, index);
+  if (!state.is_ok()) {
+    DCFS_LOG_WARNING("drive {} cannot be reformatted: {}", options_.drives[index].name, state.get_status().to_string());
+    co_await sleep_for(kReformatRetryDelay);
+    co_return;
+  }
+  DCFS_LOG_INFO("drive {} was reformatted and returns empty", options_.drives[index].name);
+  states_[index] = *std::move(state);
+  state_change_.notify_all();
+}
+
+}  // namespace dcfs::storage

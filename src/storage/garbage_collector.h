@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "storage/drive_set.h"
+#include "storage/map_queries.h"
+
+namespace dcfs::storage {
+
+// Finds the garbage that DeleteStripes does not reach: stripes that were never committed, and stripes that were
+// deleted while this server was away or while a task was rebuilding them. It asks the shards about each candidate
+// until the stripe is either referenced or garbage.
+class GarbageCollector {
+ public:
+  GarbageCollector(ClusterClient& cluster, ServerId server_id, DriveSet& drives);
+
+  // Schedules a check of one piece, for when its stripe has had time to commit.
+  void schedule_piece(DriveId drive, const PieceKey& key);
+  // Schedules a check of all pieces of a slot, for when no task writes to it any more.
+  void schedule_slot(const DriveSlot& location);
+
+ private:
+  struct Candidate {
+    DriveId drive = 0;
+    PieceKey key;
+  };
+
+  Task<> collect_garbage();
+  void schedule_slot_at(const DriveSlot& location, TimePoint due_time);
+  void schedule_all_slots_after_absence();
+  std::vector<Candidate> take_due_candidates();
+  Task<> check_candidates(std::vector<Candidate> candidates);
+
+  ClusterClient& cluster_;
+  const ServerId server_id_;
+  DriveSet& drives_;
+  std::deque<std::pair<TimePoint, Candidate>> piece_queue_;  // In order of due time.
+  std::set<std::pair<TimePoint, DriveSlot>> slot_queue_;
+  std::set<DriveSlot> queued_slots_;
+  uint64_t server_record_epoch_ = 0;
+  TaskScope scope_;
+};
+
+}  // namespace dcfs::storage

@@ -1,0 +1,170 @@
+#include "storage/group_task_run.h"
+
+#include <bit>
+
+#include "storage/drive_call.h"
+#include "storage/stripe_resolver.h"
+
+namespace dcfs::storage {
+namespace {
+
+constexpr Duration kTaskMapTimeout = 10s;
+// What a piece counts for in the window at least. It bounds the number of small requests in flight.
+constexpr uint64_t kMinPieceCharge = 32 * kKiB;
+
+uint64_t get_piece_charge(const StripeLayout& layout) { return std::max<uint64_t>(layout.piece_size, kMinPieceCharge); }
+
+bool has_enough_sources(const FetchRequest& request) {
+  std::set<uint32_t> indexes;
+  for (const PieceSource& source : request.sources) indexes.insert(source.piece_index);
+  return indexes.size() >= request.layout.data_count ||
+         std::ranges::all_of(request.target_indexes, [&](uint32_t index) { return indexes.contains(index); });
+}
+
+}  // namespace
+
+GroupTaskRun::GroupTaskRun(const TaskEnvironment& environment, const proto::GroupTask& task)
+    : environment_(environment), task_(task) {}
+
+GroupTaskRun::~GroupTaskRun() { environment_.scheduler.remove_queue(*this); }
+
+Task<proto::GroupTaskResult> GroupTaskRun::run_task() {
+  result_.set_group_id(task_.group_id());
+  result_.set_group_version(task_.group_version());
+  result_.set_task_id(task_.task_id());
+  if (const Status status = co_await run_phases(); !status.is_ok()) result_.set_failure(status.to_string());
+  co_return result_;
+}
+
+Task<Status> GroupTaskRun::run_phases() {
+  if (!co_await environment_.cluster.wait_for_epoch(task_.map_epoch(), get_time() + kTaskMapTimeout)) {
+    co_return make_error(ErrorCode::kTimeout, "the worker's map did not reach epoch {}", task_.map_epoch());
+  }
+  DCFS_CO_ASSIGN_OR_RETURN(plan_, co_await plan_task(environment_.inventories, task_));
+  remove_infeasible_jobs();
+  DCFS_CO_RETURN_IF_ERROR(co_await transfer_stripes());
+  DCFS_CO_RETURN_IF_ERROR(co_await resolve_incomplete_stripes());
+  co_return co_await describe_destinations();
+}
+
+void GroupTaskRun::remove_infeasible_jobs() {
+  std::erase_if(plan_.jobs, [&](const StripeJob& job) {
+    if (has_enough_sources(make_fetch_request(task_, plan_, job))) return false;
+    add_incomplete_stripe(job, {});
+    return true;
+  });
+}
+
+void GroupTaskRun::add_incomplete_stripe(const StripeJob& job, Status transient_error) {
+  const uint32_t slot_mask = get_slot_mask(job.stripe, job.layout);
+  for (const Holder& holder : plan_.holders) {
+    if (transient_error.is_ok() && (slot_mask >> holder.slot & 1) != 0) transient_error = holder.summary.get_status();
+  }
+  incomplete_stripes_.push_back({job.stripe, std::move(transient_error)});
+}
+
+Task<Status> GroupTaskRun::transfer_stripes() {
+  if (!plan_.jobs.empty()) environment_.scheduler.add_queue(*this);
+  while (ended_job_count_ < plan_.jobs.size() && store_error_.is_ok()) co_await job_ended_.wait();
+  environment_.scheduler.remove_queue(*this);
+  transfers_.cancel();
+  co_return store_error_;
+}
+
+TrafficClass GroupTaskRun::get_traffic_class() const { return static_cast<TrafficClass>(task_.traffic_class()); }
+
+double GroupTaskRun::estimate_wait_seconds() const {
+  const FetchRequest request = make_fetch_request(task_, plan_, plan_.jobs[started_job_count_]);
+  const std::vector<PieceSource> sources = select_sources(request, environment_.loads);
+  double total_seconds = 0;
+  for (const PieceSource& source : sources) total_seconds += environment_.loads.estimate_wait_seconds(source.drive);
+  return total_seconds / static_cast<double>(sources.size());
+}
+
+void GroupTaskRun::start_next_transfer() {
+  const StripeJob& job = plan_.jobs[started_job_count_++];
+  if (started_job_count_ == plan_.jobs.size()) environment_.scheduler.remove_queue(*this);
+  FetchRequest request = make_fetch_request(task_, plan_, job);
+  const size_t piece_count =
+      std::max(select_sources(request, environment_.loads).size(), request.target_indexes.size());
+  auto reservation = std::make_unique<TransferScheduler::Reservation>(environment_.scheduler, get_traffic_class(),
+                                                                      piece_count * get_piece_charge(job.layout));
+  auto fetch = std::make_unique<StripeFetch>(environment_.cluster, environment_.loads, std::move(request));
+  transfers_.spawn(transfer_stripe(job, std::move(fetch), std::move(reservation)));
+}
+
+Task<> GroupTaskRun::transfer_stripe(const StripeJob& job, std::unique_ptr<StripeFetch> fetch,
+                                     std::unique_ptr<TransferScheduler::Reservation> reservation) {
+  Result<std::vector<PieceRange>> pieces = co_await fetch->wait_for_pieces();
+  fetch.reset();
+  if (pieces.is_ok()) {
+    reservation->shrink_to(pieces->size() * get_piece_charge(job.layout));
+    std::vector<Task<Status>> stores;
+    HolderMask destinations = job.destinations;
+    for (PieceRange& piece : *pieces) {
+      const DriveId drive = plan_.holders[std::countr_zero(destinations)].drive;
+      destinations &= destinations - 1;
+      stores.push_back(
+          store_piece({drive, task_.group_id(), task_.group_version(), job.stripe, job.layout, std::move(piece)}));
+    }
+    for (Status& status : co_await when_all(std::move(stores))) {
+      if (status.is_ok()) {
+        result_.set_reconstructed_bytes(result_.reconstructed_bytes() + job.layout.piece_size);
+      } else {
+        store_error_ = std::move(status);
+      }
+    }
+  } else {
+    add_incomplete_stripe(job, pieces.get_code() == ErrorCode::kUnavailable ? pieces.get_status() : Status());
+  }
+  ++ended_job_count_;
+  job_ended_.notify_all();
+}
+
+Task<Status> GroupTaskRun::store_piece(PieceWrite write) {
+  if (environment_.drives.find_readable_drive(write.drive).is_ok()) {
+    co_return co_await environment_.writer.write_rebuilt_piece(std::move(write), get_traffic_class());
+  }
+  proto::StoreRebuiltPiece::Request request;
+  *request.mutable_piece() = serialize_piece_write(write);
+  const auto reply =
+      co_await call_drive<proto::StoreRebuiltPiece>(environment_.cluster, write.drive, std::move(request),
+                                                    {write.piece.data}, {kBackgroundTimeout, get_traffic_class()});
+  co_return reply.get_status().add_context(fmt::format("storing on drive {}", write.drive));
+}
+
+// Most are aborted writes, or stripes that are being deleted. Closing their ranges rules out a later commit.
+Task<Status> GroupTaskRun::resolve_incomplete_stripes() {
+  std::vector<StripeId> stripes;
+  stripes.reserve(incomplete_stripes_.size());
+  for (const IncompleteStripe& incomplete : incomplete_stripes_) stripes.push_back(incomplete.stripe);
+  const std::vector<Fate> fates = co_await resolve_stripes(environment_.cluster, stripes, OpenRanges::kClose);
+  for (size_t index = 0; index < stripes.size(); ++index) {
+    if (fates[index] == proto::ResolveStripes::GARBAGE) continue;
+    DCFS_CO_RETURN_IF_ERROR(incomplete_stripes_[index].transient_error);
+    if (fates[index] != proto::ResolveStripes::REFERENCED) {
+      co_return make_error(ErrorCode::kUnavailable, "shard {} did not resolve the incomplete stripe {}",
+                           get_owner_shard(stripes[index]), stripes[index]);
+    }
+    result_.set_unavailable_stripe_count(result_.unavailable_stripe_count() + 1);
+  }
+  co_return Status();
+}
+
+Task<Status> GroupTaskRun::describe_destinations() {
+  for (int index = 0; index < task_.destinations_size(); ++index) {
+    const Holder& holder = plan_.holders[index];
+    DCFS_CO_ASSIGN_OR_RETURN(const Inventory inventory,
+                             co_await environment_.inventories.query_inventory(
+                                 make_inventory_query(task_, holder, proto::InventorySlots::FINAL)));
+    // After a restart the drive may be an older copy, without the pieces that were listed or stored.
+    if (inventory.incarnation() != holder.summary->incarnation()) {
+      co_return make_error(ErrorCode::kUnavailable, "the server of drive {} restarted", holder.drive);
+    }
+    *result_.add_usage() = inventory.usage();
+    result_.add_destination_incarnations(inventory.incarnation());
+  }
+  co_return Status();
+}
+
+}  // namespace dcfs::storage

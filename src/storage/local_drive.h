@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "drive/piece_store.h"
+#include "runtime/task_scope.h"
+#include "storage/slot_usage_table.h"
+
+namespace dcfs::storage {
+
+// An open drive of this server. All mutations of its pieces pass through here, which keeps the usage exact: a piece
+// has at most one mutation at a time, and a mutation runs to its end even if its caller is cancelled.
+//
+// A mutation is admitted before its coroutine first suspends, so no other code runs between a caller's check and it.
+class LocalDrive {
+ public:
+  LocalDrive(std::unique_ptr<BlockDevice> device, std::unique_ptr<PieceStore> store);
+
+  // Do not write or delete pieces through it.
+  PieceStore& get_store() { return *store_; }
+  SlotUsageTable& get_usage() { return usage_; }
+
+  // Returns when `key` has no mutation.
+  Task<> wait_for_piece(PieceKey key);
+  // Returns when the mutations in `slot` that were admitted before this call have ended.
+  Task<> wait_for_slot(SlotKey slot);
+
+  // Stores or replaces a piece, which is then no longer damaged. `key` must have no mutation.
+  Task<Status> write_piece(PieceKey key, StripeLayout layout, StoredRange piece, TrafficClass traffic_class);
+  // Deletes the pieces and forgets their damage. Skips those that have a mutation.
+  Task<Status> delete_pieces(std::vector<PieceKey> keys);
+
+ private:
+  // Runs `operation`, which affects only `keys`, and then brings their usage up to date.
+  Task<Status> run_mutation(std::vector<PieceKey> keys, Task<Status> operation);
+  Task<> complete_mutation(std::vector<PieceKey> keys, Task<Status> operation, Future<Status> outcome);
+
+  std::unique_ptr<BlockDevice> device_;
+  std::unique_ptr<PieceStore> store_;
+  SlotUsageTable usage_;
+  std::map<PieceKey, uint64_t> mutation_numbers_;  // Of the running mutations.
+  uint64_t mutation_count_ = 0;
+  Condition mutation_ended_;
+  TaskScope scope_;
+};
+
+}  // namespace dcfs::storage

@@ -1,0 +1,105 @@
+#include "storage/piece_repairer.h"
+
+#include "common/log.h"
+#include "storage/map_queries.h"
+#include "storage/stripe_fetch.h"
+#include "storage/stripe_resolver.h"
+
+namespace dcfs::storage {
+namespace {
+
+constexpr uint64_t kConcurrentRepairCount = 4;
+constexpr size_t kMaxQueuedRepairCount = 16384;
+
+Task<Fate> resolve_stripe(ClusterClient& cluster, StripeId stripe) {
+  co_return (co_await resolve_stripes(cluster, {stripe}, OpenRanges::kKeep)).front();
+}
+
+Task<Status> read_and_verify(PieceStore& store, PieceKey key, StripeLayout layout, TrafficClass traffic_class) {
+  DCFS_CO_ASSIGN_OR_RETURN(StoredRange stored, co_await store.read_piece(key, 0, layout.piece_size, traffic_class));
+  const uint32_t piece_index = layout.get_piece_index(key.stripe, key.slot.slot);
+  co_return verify_piece_range(key.stripe, layout,
+                               {piece_index, 0, std::move(stored.data), std::move(stored.checksums)});
+}
+
+}  // namespace
+
+PieceRepairer::PieceRepairer(ClusterClient& cluster, DriveSet& drives, SourceLoadTracker& loads)
+    : cluster_(cluster), drives_(drives), loads_(loads), repair_permits_(kConcurrentRepairCount) {}
+
+Task<Result<proto::VerifyPieces::Outcome>> PieceRepairer::verify_piece(DriveId id, PieceKey key,
+                                                                       StripeLayout expected_layout,
+                                                                       TrafficClass traffic_class) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto drive, drives_.find_readable_drive(id));
+  PieceStore& store = drive->get_store();
+  Status status;
+  if (const auto layout = store.find_piece(key)) {
+    status = co_await read_and_verify(store, key, *layout, traffic_class);
+    if (status.is_ok()) co_return proto::VerifyPieces::INTACT;
+  }
+  // The failure of the whole drive is not repaired piece by piece.
+  DCFS_CO_RETURN_IF_ERROR(store.get_failure());
+
+  const auto layout = store.find_piece(key);
+  queue_repair(id, key, layout.value_or(expected_layout));
+  if (!layout || status.get_code() == ErrorCode::kNotFound) co_return proto::VerifyPieces::MISSING;
+  DCFS_LOG_WARNING("drive {} has a corrupt piece of stripe {}: {}", id, key.stripe, status.to_string());
+  drive->get_usage().set_damaged(key, true);
+  co_return proto::VerifyPieces::CORRUPT;
+}
+
+void PieceRepairer::queue_repair(DriveId id, const PieceKey& key, const StripeLayout& layout) {
+  if (queued_pieces_.size() >= kMaxQueuedRepairCount || !queued_pieces_.emplace(id, key).second) return;
+  scope_.spawn(run_repair(id, key, layout));
+}
+
+Task<> PieceRepairer::run_repair(DriveId id, PieceKey key, StripeLayout layout) {
+  const Semaphore::Permit permit = co_await repair_permits_.acquire();
+  if (const Status status = co_await repair_piece(id, key, layout); !status.is_ok()) {
+    DCFS_LOG_WARNING("cannot repair the piece of stripe {} on drive {}: {}", key.stripe, id, status.to_string());
+  }
+  queued_pieces_.erase({id, key});
+}
+
+Task<Status> PieceRepairer::repair_piece(DriveId id, PieceKey key, StripeLayout layout) {
+  if (!is_member(cluster_.get_map(), {id, key.slot})) co_return Status();
+  if (!needs_repair(id, key)) {
+    // Most reports of a missing piece come from a reader that raced with a deletion.
+    if (co_await resolve_stripe(cluster_, key.stripe) != proto::ResolveStripes::REFERENCED) co_return Status();
+    DCFS_CO_ASSIGN_OR_RETURN(const auto drive, drives_.find_writable_drive(id));
+    if (!drive->get_store().find_piece(key)) drive->get_usage().set_damaged(key, true);
+  }
+  const Status status = co_await rebuild_piece(id, key, layout);
+  // A deletion of the stripe may have made the repair fail, or may have been undone by it.
+  if (co_await resolve_stripe(cluster_, key.stripe) != proto::ResolveStripes::GARBAGE) co_return status;
+  DCFS_CO_ASSIGN_OR_RETURN(const auto drive, drives_.find_writable_drive(id));
+  co_return co_await drive->delete_pieces({key});
+}
+
+Task<Status> PieceRepairer::rebuild_piece(DriveId id, PieceKey key, StripeLayout layout) {
+  if (!needs_repair(id, key)) co_return Status();
+  const proto::GroupRecord& group = *cluster_.get_map().get_groups().find(key.slot.group);
+  const uint32_t target_index = layout.get_piece_index(key.stripe, key.slot.slot);
+  FetchRequest request{group.id(), key.stripe, layout, {}, {target_index}, TrafficClass::kGentleRebuild};
+  for (int slot = 0; slot < group.drive_ids_size(); ++slot) {
+    const uint32_t index = layout.get_piece_index(key.stripe, slot);
+    if (index < layout.get_piece_count() && index != target_index) {
+      request.sources.push_back({group.drive_ids(slot), index});
+    }
+  }
+  StripeFetch fetch(cluster_, loads_, std::move(request));
+  DCFS_CO_ASSIGN_OR_RETURN(std::vector<PieceRange> pieces, co_await fetch.wait_for_pieces());
+
+  DCFS_CO_ASSIGN_OR_RETURN(const auto drive, drives_.find_writable_drive(id));
+  co_await drive->wait_for_piece(key);
+  if (!needs_repair(id, key)) co_return Status();
+  co_return co_await drive->write_piece(key, layout, {std::move(pieces[0].data), std::move(pieces[0].checksums)},
+                                        TrafficClass::kGentleRebuild);
+}
+
+bool PieceRepairer::needs_repair(DriveId id, const PieceKey& key) const {
+  const auto drive = drives_.find_writable_drive(id);
+  return drive.is_ok() && (*drive)->get_usage().is_damaged(key) && is_member(cluster_.get_map(), {id, key.slot});
+}
+
+}  // namespace dcfs::storage

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <set>
+
+#include "proto/storage.pb.h"
+#include "storage/drive_set.h"
+#include "storage/source_load_tracker.h"
+
+namespace dcfs::storage {
+
+// Verifies local pieces, and replaces the corrupt or missing ones by decoding from the other members. Stripes are
+// immutable, so this needs no seal. Each piece gets one attempt: if that fails, it stays in the slot's
+// damaged_piece_count and the manager runs a task.
+class PieceRepairer {
+ public:
+  PieceRepairer(ClusterClient& cluster, DriveSet& drives, SourceLoadTracker& loads);
+
+  // Reads the whole piece, and queues a repair if it is bad. `expected_layout` is used only if the piece is missing.
+  Task<Result<proto::VerifyPieces::Outcome>> verify_piece(DriveId id, PieceKey key, StripeLayout expected_layout,
+                                                          TrafficClass traffic_class);
+
+ private:
+  void queue_repair(DriveId id, const PieceKey& key, const StripeLayout& layout);
+  Task<> run_repair(DriveId id, PieceKey key, StripeLayout layout);
+  Task<Status> repair_piece(DriveId id, PieceKey key, StripeLayout layout);
+  Task<Status> rebuild_piece(DriveId id, PieceKey key, StripeLayout layout);
+  // True if the drive is the slot's member and the piece is marked as damaged.
+  bool needs_repair(DriveId id, const PieceKey& key) const;
+
+  ClusterClient& cluster_;
+  DriveSet& drives_;
+  SourceLoadTracker& loads_;
+  std::set<std::pair<DriveId, PieceKey>> queued_pieces_;
+  Semaphore repair_permits_;
+  TaskScope scope_;
+};
+
+}  // namespace dcfs::storage

@@ -1,0 +1,67 @@
+#include "storage/slot_cleaner.h"
+
+#include "common/log.h"
+
+namespace dcfs::storage {
+namespace {
+
+// Readers with an old map still find the pieces, and so does a task that is retried on the same destination.
+constexpr Duration kDeletionDelay = 10s;
+constexpr Duration kScanInterval = 2s;
+// Bounds how long a task's inventory can wait for a deletion.
+constexpr size_t kDeletionBatchSize = 16384;
+
+}  // namespace
+
+SlotCleaner::SlotCleaner(ClusterClient& cluster, DriveSet& drives) : cluster_(cluster), drives_(drives) {
+  scope_.spawn(clean_slots());
+}
+
+// It scans even if the map is unchanged, because a write that was admitted before a change can end long after it.
+Task<> SlotCleaner::clean_slots() {
+  while (true) {
+    co_await sleep_for(kScanInterval);
+    for (const DriveId id : drives_.list_drive_ids()) {
+      find_obsolete_slots(id);
+      co_await delete_due_slots(id);
+      co_await yield_now();
+    }
+  }
+}
+
+bool SlotCleaner::is_obsolete(const DriveSlot& location) const {
+  const ClusterMap& map = cluster_.get_map();
+  return map.get_groups().find(location.slot.group) != nullptr && !is_assigned(map, location);
+}
+
+void SlotCleaner::find_obsolete_slots(DriveId id) {
+  std::map<SlotKey, TimePoint> previous_due_times = std::exchange(due_times_[id], {});
+  const auto drive = drives_.find_writable_drive(id);
+  if (!drive.is_ok()) return;
+  for (const SlotKey slot : (*drive)->get_usage().list_slots()) {
+    if (!is_obsolete({id, slot})) continue;
+    due_times_[id][slot] = previous_due_times.try_emplace(slot, get_time() + kDeletionDelay).first->second;
+  }
+}
+
+Task<> SlotCleaner::delete_due_slots(DriveId id) {
+  auto position = due_times_[id].begin();
+  while (position != due_times_[id].end()) {
+    const auto drive = drives_.find_writable_drive(id);
+    if (!drive.is_ok()) co_return;
+    // Nothing suspends between this check of the map and the admission of the deletion. A task that is assigned the
+    // slot later takes its inventory only after the deletion has ended.
+    std::vector<PieceKey> keys;
+    for (; position != due_times_[id].end() && keys.size() < kDeletionBatchSize; ++position) {
+      const auto& [slot, due_time] = *position;
+      if (due_time > get_time() || !is_obsolete({id, slot})) continue;
+      for (const PieceEntry& piece : (*drive)->get_store().list_pieces(slot)) keys.push_back({slot, piece.stripe});
+      for (const StripeId stripe : (*drive)->get_usage().list_damaged_stripes(slot)) keys.push_back({slot, stripe});
+    }
+    if (const Status status = co_await (*drive)->delete_pieces(std::move(keys)); !status.is_ok()) {
+      DCFS_LOG_WARNING("cannot delete obsolete slots on drive {}: {}", id, status.to_string());
+    }
+  }
+}
+
+}  // namespace dcfs::storage

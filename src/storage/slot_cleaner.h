@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+
+#include "storage/drive_set.h"
+#include "storage/map_queries.h"
+
+namespace dcfs::storage {
+
+// Deletes the pieces of slots that the map no longer assigns to their drive.
+class SlotCleaner {
+ public:
+  SlotCleaner(ClusterClient& cluster, DriveSet& drives);
+
+ private:
+  Task<> clean_slots();
+  bool is_obsolete(const DriveSlot& location) const;
+  void find_obsolete_slots(DriveId id);
+  // Deletes the drive's slots that are due and still obsolete.
+  Task<> delete_due_slots(DriveId id);
+
+  ClusterClient& cluster_;
+  DriveSet& drives_;
+  std::map<DriveId, std::map<SlotKey, TimePoint>> due_times_;
+  TaskScope scope_;
+};
+
+}  // namespace dcfs::storage

@@ -1,0 +1,38 @@
+#include "storage/source_load_tracker.h"
+
+#include <cmath>
+
+namespace dcfs::storage {
+namespace {
+
+// A drive that is avoided sends no new reports, so the last one has to fade for the drive to be tried again.
+constexpr Duration kQueueDelayHalfLife = 4s;
+
+}  // namespace
+
+SourceLoadTracker::PendingRead::PendingRead(SourceLoadTracker& tracker, DriveId drive, uint64_t byte_count)
+    : source_(tracker.sources_[drive]), byte_count_(byte_count), start_time_(source_.start_times.insert(get_time())) {
+  source_.pending_bytes += byte_count_;
+}
+
+SourceLoadTracker::PendingRead::~PendingRead() {
+  source_.queue_delay = queue_delay_.value_or(std::max(source_.queue_delay, get_time() - *start_time_));
+  source_.queue_delay_time = get_time();
+  source_.pending_bytes -= byte_count_;
+  source_.start_times.erase(start_time_);
+}
+
+double SourceLoadTracker::estimate_wait_seconds(DriveId drive) const {
+  const auto position = sources_.find(drive);
+  if (position == sources_.end()) return 0;
+  const Source& source = position->second;
+  const TimePoint now = get_time();
+  const double half_life_count = to_seconds(now - source.queue_delay_time) / to_seconds(kQueueDelayHalfLife);
+  const double reported_seconds = to_seconds(source.queue_delay) * std::exp2(-half_life_count);
+  // A drive that has stalled reports nothing, but its oldest read keeps ageing.
+  const double waited_seconds = source.start_times.empty() ? 0 : to_seconds(now - *source.start_times.begin());
+  return std::max(reported_seconds, waited_seconds) +
+         static_cast<double>(source.pending_bytes) / static_cast<double>(drive_bandwidth_);
+}
+
+}  // namespace dcfs::storage

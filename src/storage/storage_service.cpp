@@ -1,0 +1,71 @@
+#include "storage/storage_service.h"
+
+#include <algorithm>
+
+#include "storage/group_task_worker.h"
+#include "storage/heartbeat_sender.h"
+#include "storage/piece_service.h"
+#include "storage/scrubber.h"
+#include "storage/slot_cleaner.h"
+
+namespace dcfs {
+namespace {
+
+constexpr uint64_t kUnthrottledDriveBandwidth = kGiB;
+constexpr uint64_t kMinWindowSize = 16 * kMiB;
+constexpr uint64_t kMaxWindowSizePerDrive = 64 * kMiB;
+constexpr uint64_t kMaxWindowSize = 512 * kMiB;
+
+uint64_t get_nominal_drive_bandwidth(const StorageOptions& options) {
+  return options.drive_bandwidth == 0 ? kUnthrottledDriveBandwidth : options.drive_bandwidth;
+}
+
+// Every server rebuilds, so on average a drive has one window per drive queued: about a second of its work.
+uint64_t get_rebuild_window_size(const StorageOptions& options) {
+  const uint64_t size_per_drive = std::min(get_nominal_drive_bandwidth(options), kMaxWindowSizePerDrive);
+  return std::clamp(size_per_drive * options.drives.size(), kMinWindowSize, kMaxWindowSize);
+}
+
+}  // namespace
+
+// Each member uses only those before it.
+struct StorageService::Components {
+  Components(ClusterClient& cluster, StorageOptions storage_options, std::vector<storage::DriveState> drive_states)
+      : options(std::move(storage_options)),
+        drives(cluster, options, std::move(drive_states)),
+        loads(get_nominal_drive_bandwidth(options)),
+        garbage_collector(cluster, options.server.id(), drives),
+        writer(cluster, drives, garbage_collector),
+        repairer(cluster, drives, loads),
+        scrubber(cluster, drives, repairer, garbage_collector),
+        slot_cleaner(cluster, drives),
+        worker(cluster, drives, writer, loads, get_rebuild_window_size(options)),
+        inventory_service(cluster, drives),
+        piece_service(cluster, drives, writer, repairer),
+        heartbeat_sender(cluster, options, drives) {}
+
+  const StorageOptions options;
+  storage::DriveSet drives;
+  storage::SourceLoadTracker loads;
+  storage::GarbageCollector garbage_collector;
+  storage::PieceWriter writer;
+  storage::PieceRepairer repairer;
+  storage::Scrubber scrubber;
+  storage::SlotCleaner slot_cleaner;
+  storage::GroupTaskWorker worker;
+  storage::InventoryService inventory_service;
+  storage::PieceService piece_service;
+  storage::HeartbeatSender heartbeat_sender;
+};
+
+Task<Result<std::unique_ptr<StorageService>>> StorageService::start(ClusterClient& cluster, StorageOptions options) {
+  DCFS_CO_ASSIGN_OR_RETURN(auto drive_states, co_await storage::open_drives(cluster, options));
+  auto components = std::make_unique<Components>(cluster, std::move(options), std::move(drive_states));
+  co_return std::unique_ptr<StorageService>(new StorageService(std::move(components)));
+}
+
+StorageService::StorageService(std::unique_ptr<Components> components) : components_(std::move(components)) {}
+
+StorageService::~StorageService() = default;
+
+}  // namespace dcfs

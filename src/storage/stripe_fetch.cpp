@@ -1,0 +1,190 @@
+#include "storage/stripe_fetch.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "proto/storage.pb.h"
+#include "storage/drive_call.h"
+
+namespace dcfs::storage {
+namespace {
+
+// A spare source is preferred only to one whose wait is this many times longer.
+constexpr double kSpareWaitFactor = 1.5;
+constexpr double kSpareWaitSeconds = 0.002;
+// A further source is read when no read has ended for this long, and for twice as long as the others took.
+constexpr Duration kMinHedgeDelay = 2s;
+constexpr Duration kReportTimeout = 1s;
+
+using PieceMask = uint32_t;  // Bit i stands for piece index i.
+
+PieceMask get_target_mask(const FetchRequest& request) {
+  PieceMask mask = 0;
+  for (const uint32_t index : request.target_indexes) mask |= 1U << index;
+  return mask;
+}
+
+// Returns the least loaded sources that bring the pieces in `covered` up to what the targets require, plus
+// `extra_count`.
+std::vector<PieceSource> select_further_sources(const FetchRequest& request, const SourceLoadTracker& loads,
+                                                PieceMask covered, size_t extra_count) {
+  PieceMask obtainable = covered;
+  for (const PieceSource& source : request.sources) obtainable |= 1U << source.piece_index;
+  const PieceMask targets = get_target_mask(request);
+  const bool is_copy = (targets & ~obtainable) == 0 && extra_count == 0;
+  const int required_count =
+      is_copy ? std::popcount(targets | covered) : request.layout.data_count + static_cast<int>(extra_count);
+
+  std::vector<std::pair<double, PieceSource>> ranking;
+  for (const PieceSource& source : request.sources) {
+    if (is_copy && (targets >> source.piece_index & 1) == 0) continue;
+    const double wait_seconds = loads.estimate_wait_seconds(source.drive);
+    ranking.emplace_back(source.is_spare ? wait_seconds * kSpareWaitFactor + kSpareWaitSeconds : wait_seconds, source);
+  }
+  std::ranges::sort(ranking, {}, [](const auto& entry) { return std::pair(entry.first, entry.second.piece_index); });
+
+  std::vector<PieceSource> selection;
+  for (const auto& [cost, source] : ranking) {
+    if (std::popcount(covered) >= required_count) break;
+    if ((covered >> source.piece_index & 1) != 0) continue;
+    covered |= 1U << source.piece_index;
+    selection.push_back(source);
+  }
+  return selection;
+}
+
+bool is_piece_damaged(ErrorCode code) { return code == ErrorCode::kCorruption || code == ErrorCode::kIoError; }
+
+}  // namespace
+
+std::vector<PieceSource> select_sources(const FetchRequest& request, const SourceLoadTracker& loads) {
+  return select_further_sources(request, loads, 0, 0);
+}
+
+StripeFetch::StripeFetch(ClusterClient& cluster, SourceLoadTracker& loads, FetchRequest request)
+    : cluster_(cluster),
+      loads_(loads),
+      request_(std::move(request)),
+      start_time_(get_time()),
+      last_progress_time_(start_time_) {
+  start_missing_reads(0);
+}
+
+Task<Result<std::vector<PieceRange>>> StripeFetch::wait_for_pieces() {
+  size_t hedge_count = 0;
+  while (!has_all_targets() && pieces_.size() < request_.layout.data_count) {
+    start_missing_reads(hedge_count);
+    if (pending_indexes_.empty()) {
+      co_await scope_.join();
+      if (!transient_error_.is_ok()) co_return Status(ErrorCode::kUnavailable, transient_error_.get_message());
+      co_return make_error(ErrorCode::kCorruption, "stripe {} has {} intact pieces and needs {}", request_.stripe,
+                           pieces_.size(), request_.layout.data_count);
+    }
+    if (!co_await read_ended_.wait_until(get_hedge_time())) {
+      ++hedge_count;
+      last_progress_time_ = get_time();
+    }
+  }
+  scope_.cancel();
+  co_return assemble_targets();
+}
+
+void StripeFetch::start_missing_reads(size_t extra_count) {
+  PieceMask covered = 0;
+  for (const PieceRange& piece : pieces_) covered |= 1U << piece.piece_index;
+  for (const uint32_t index : pending_indexes_) covered |= 1U << index;
+  for (const PieceSource& source : select_further_sources(request_, loads_, covered, extra_count)) {
+    std::erase_if(request_.sources, [&](const PieceSource& other) {
+      return other.drive == source.drive && other.piece_index == source.piece_index;
+    });
+    pending_indexes_.insert(source.piece_index);
+    last_progress_time_ = get_time();
+    scope_.spawn(read_source(
+        source, std::make_unique<SourceLoadTracker::PendingRead>(loads_, source.drive, request_.layout.piece_size)));
+  }
+}
+
+Task<> StripeFetch::read_source(PieceSource source, std::unique_ptr<SourceLoadTracker::PendingRead> pending_read) {
+  Result<PieceRange> piece = co_await read_piece(source, *pending_read);
+  pending_read.reset();
+  if (piece.is_ok()) {
+    pieces_.push_back(*std::move(piece));
+    last_progress_time_ = get_time();
+  } else if (is_piece_damaged(piece.get_code())) {
+    DCFS_LOG_WARNING("drive {} has a damaged piece of stripe {}: {}", source.drive, request_.stripe,
+                     piece.get_status().to_string());
+    co_await report_corruption(source);
+  } else if (piece.get_code() != ErrorCode::kNotFound) {
+    transient_error_ = piece.get_status().add_context(fmt::format("reading from drive {}", source.drive));
+  }
+  pending_indexes_.erase(source.piece_index);
+  read_ended_.notify_all();
+}
+
+Task<Result<PieceRange>> StripeFetch::read_piece(PieceSource source, SourceLoadTracker::PendingRead& pending_read) {
+  const StripeLayout& layout = request_.layout;
+  proto::ReadPiece::Request request;
+  request.set_drive_id(source.drive);
+  request.set_group_id(request_.group);
+  request.set_slot(layout.get_slot(request_.stripe, source.piece_index));
+  request.set_stripe_id(request_.stripe);
+  request.set_length(layout.piece_size);
+  *request.mutable_expected_layout() = serialize_layout(layout);
+  DCFS_CO_ASSIGN_OR_RETURN(auto reply,
+                           co_await call_drive<proto::ReadPiece>(cluster_, source.drive, std::move(request), {},
+                                                                 {kBackgroundTimeout, request_.traffic_class}));
+  pending_read.set_queue_delay(std::chrono::microseconds(reply.response.queue_delay_us()));
+  if (reply.payload.size() != layout.piece_size) {
+    co_return make_error(ErrorCode::kCorruption, "the reply has {} bytes, expected {}", reply.payload.size(),
+                         layout.piece_size);
+  }
+  PieceRange piece{source.piece_index, 0, std::move(reply.payload), std::move(*reply.response.mutable_checksums())};
+  DCFS_CO_RETURN_IF_ERROR(verify_piece_range(request_.stripe, layout, piece));
+  co_return piece;
+}
+
+// The handler outlives a call that times out, so the report takes effect without this fetch waiting for it.
+Task<> StripeFetch::report_corruption(PieceSource source) {
+  proto::VerifyPieces::Request request;
+  request.set_drive_id(source.drive);
+  proto::VerifyPieces::Piece& piece = *request.add_pieces();
+  piece.mutable_stripe()->set_id(request_.stripe);
+  piece.mutable_stripe()->set_group_id(request_.group);
+  *piece.mutable_stripe()->mutable_layout() = serialize_layout(request_.layout);
+  piece.set_piece_index(source.piece_index);
+  std::ignore = co_await call_drive<proto::VerifyPieces>(cluster_, source.drive, std::move(request), {},
+                                                         {kReportTimeout, request_.traffic_class});
+}
+
+TimePoint StripeFetch::get_hedge_time() const {
+  // With no reply at all, the cause is more likely client traffic than one source, and a hedge would only add load.
+  const Duration minimum_delay = pieces_.empty() ? kBackgroundTimeout / 4 : kMinHedgeDelay;
+  return last_progress_time_ + std::max(minimum_delay, 2 * (last_progress_time_ - start_time_));
+}
+
+bool StripeFetch::has_all_targets() const {
+  return std::ranges::all_of(request_.target_indexes, [&](uint32_t index) {
+    return std::ranges::count(pieces_, index, &PieceRange::piece_index) > 0;
+  });
+}
+
+Result<std::vector<PieceRange>> StripeFetch::assemble_targets() {
+  std::vector<PieceRange> pieces = std::move(pieces_);
+  std::vector<uint32_t> missing_indexes = request_.target_indexes;
+  std::erase_if(missing_indexes,
+                [&](uint32_t index) { return std::ranges::count(pieces, index, &PieceRange::piece_index) > 0; });
+  if (!missing_indexes.empty()) {
+    const std::vector<PieceRange> inputs(pieces.begin(), pieces.begin() + request_.layout.data_count);
+    DCFS_ASSIGN_OR_RETURN(auto decoded,
+                          reconstruct_piece_ranges(request_.stripe, request_.layout, inputs, missing_indexes));
+    std::ranges::move(decoded, std::back_inserter(pieces));
+  }
+  std::vector<PieceRange> targets;
+  targets.reserve(request_.target_indexes.size());
+  for (const uint32_t index : request_.target_indexes) {
+    targets.push_back(std::move(*std::ranges::find(pieces, index, &PieceRange::piece_index)));
+  }
+  return targets;
+}
+
+}  // namespace dcfs::storage

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "cluster/cluster_client.h"
+#include "codec/stripe_codec.h"
+#include "storage/source_load_tracker.h"
+
+namespace dcfs::storage {
+
+// A drive that is believed to hold one piece of a stripe.
+struct PieceSource {
+  DriveId drive = 0;
+  uint32_t piece_index = 0;
+  bool is_spare = false;
+};
+
+struct FetchRequest {
+  GroupId group = 0;
+  StripeId stripe = 0;
+  StripeLayout layout;
+  std::vector<PieceSource> sources;
+  std::vector<uint32_t> target_indexes;  // The pieces to produce. Distinct.
+  TrafficClass traffic_class = TrafficClass::kGentleRebuild;
+};
+
+// Returns the sources that a fetch would read first, or fewer if `request` has too few.
+std::vector<PieceSource> select_sources(const FetchRequest& request, const SourceLoadTracker& loads);
+
+// Produces verified pieces of one stripe: by copy if sources have all of them, and by decoding otherwise. It replaces
+// a source that fails or is far slower than the others, and reports a corrupt piece to its server.
+class StripeFetch {
+ public:
+  // The first reads count as load at once, so that the choice for the next stripe already sees them.
+  StripeFetch(ClusterClient& cluster, SourceLoadTracker& loads, FetchRequest request);
+
+  // Returns the pieces in the order of `target_indexes`. The error is kCorruption if too few intact pieces exist on
+  // the sources, and kUnavailable if a source that did not answer might have made the difference.
+  Task<Result<std::vector<PieceRange>>> wait_for_pieces();
+
+ private:
+  void start_missing_reads(size_t extra_count);
+  Task<> read_source(PieceSource source, std::unique_ptr<SourceLoadTracker::PendingRead> pending_read);
+  Task<Result<PieceRange>> read_piece(PieceSource source, SourceLoadTracker::PendingRead& pending_read);
+  Task<> report_corruption(PieceSource source);
+  TimePoint get_hedge_time() const;
+  bool has_all_targets() const;
+  Result<std::vector<PieceRange>> assemble_targets();
+
+  ClusterClient& cluster_;
+  SourceLoadTracker& loads_;
+  FetchRequest request_;  // Its sources are those not yet read.
+  std::vector<PieceRange> pieces_;
+  std::set<uint32_t> pending_indexes_;
+  Status transient_error_;
+  const TimePoint start_time_;
+  TimePoint last_progress_time_;  // When a read last started or succeeded.
+  Condition read_ended_;
+  TaskScope scope_;
+};
+
+}  // namespace dcfs::storage

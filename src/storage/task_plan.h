@@ -1,0 +1,44 @@
+#pragma once
+
+#include <vector>
+
+#include "storage/inventory_client.h"
+#include "storage/stripe_fetch.h"
+
+namespace dcfs::storage {
+
+using HolderMask = uint64_t;  // Bit i stands for TaskPlan::holders[i].
+inline constexpr int kMaxHolderCount = 64;
+
+// One drive's copy of one slot: a source of a task, a destination, or both.
+struct Holder {
+  uint32_t slot = 0;
+  DriveId drive = 0;
+  bool is_reconciled = false;
+  bool is_spare = false;
+  Result<Inventory> summary = Inventory();  // The usage and the digests right after the seal.
+};
+
+// A stripe that some destination lacks.
+struct StripeJob {
+  StripeId stripe = 0;
+  StripeLayout layout;
+  HolderMask sources = 0;
+  HolderMask destinations = 0;
+};
+
+struct TaskPlan {
+  std::vector<Holder> holders;  // The task's destinations come first, in their order.
+  std::vector<StripeJob> jobs;
+};
+
+// Seals the group on the task's drives, and finds what its destinations lack. Every stripe that is committed or can
+// still commit is covered: it has all of its pieces on members, each acknowledged before that member's seal.
+Task<Result<TaskPlan>> plan_task(InventoryClient& inventories, const proto::GroupTask& task);
+
+InventoryQuery make_inventory_query(const proto::GroupTask& task, const Holder& holder,
+                                    proto::InventorySlots::Kind kind);
+// Its `target_indexes` are in the order of the bits of `job.destinations`.
+FetchRequest make_fetch_request(const proto::GroupTask& task, const TaskPlan& plan, const StripeJob& job);
+
+}  // namespace dcfs::storage

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "runtime/task_scope.h"
+#include "runtime/traffic_class.h"
+
+namespace dcfs::storage {
+
+// Decides which task rebuilds a stripe next, within a window of memory. The window is what keeps requests queued at
+// the source drives. Each traffic class has its own, so that slow gentle transfers never hold back urgent ones.
+class TransferScheduler {
+ public:
+  // Bytes of a window, which return to it on destruction.
+  class Reservation {
+   public:
+    Reservation(TransferScheduler& scheduler, TrafficClass traffic_class, uint64_t byte_count);
+    Reservation(const Reservation&) = delete;
+    Reservation& operator=(const Reservation&) = delete;
+    ~Reservation() { shrink_to(0); }
+
+    void shrink_to(uint64_t byte_count);
+
+   private:
+    TransferScheduler& scheduler_;
+    uint64_t& reserved_bytes_;
+    uint64_t byte_count_;
+  };
+
+  // The stripes of one task that are yet to start.
+  class Queue {
+   public:
+    virtual ~Queue() = default;
+    virtual TrafficClass get_traffic_class() const = 0;
+    // Estimates how long the next stripe would wait at its sources.
+    virtual double estimate_wait_seconds() const = 0;
+    // Starts the next stripe, which holds a Reservation from then on. Removes the queue if that was its last.
+    virtual void start_next_transfer() = 0;
+  };
+
+  explicit TransferScheduler(uint64_t window_size);
+
+  void add_queue(Queue& queue);
+  // Does nothing if `queue` was already removed.
+  void remove_queue(Queue& queue);
+  // Only urgent transfers start before `deadline`. Call it also after a queue's traffic class has changed.
+  void suspend_gentle_transfers(TimePoint deadline);
+
+ private:
+  Task<> dispatch_transfers();
+  Queue* select_queue() const;
+
+  const uint64_t window_size_;
+  std::array<uint64_t, kTrafficClassCount> reserved_bytes_{};
+  std::vector<Queue*> queues_;  // Oldest first.
+  TimePoint suspension_deadline_;
+  Condition changed_;
+  TaskScope scope_;
+};
+
+}  // namespace dcfs::storage
