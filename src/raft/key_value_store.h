@@ -6,8 +6,10 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/status.h"
+#include "runtime/task.h"
 
 namespace dcfs {
 
@@ -31,10 +33,48 @@ class KeyValueTransaction : public KeyValueReader {
   virtual void erase(std::string_view key) = 0;
 };
 
+// Updates that a store makes atomically, in order.
+struct WriteBatch {
+  enum class Kind : uint8_t { kPut, kErase, kEraseRange };
+  struct Operation {
+    Kind kind;
+    std::string key;
+    std::string operand;  // The value of kPut, or the exclusive end of kEraseRange.
+  };
+
+  void put(std::string key, std::string value) { operations.push_back({Kind::kPut, std::move(key), std::move(value)}); }
+  void erase(std::string key) { operations.push_back({Kind::kErase, std::move(key), {}}); }
+  void erase_range(std::string begin, std::string end) {
+    operations.push_back({Kind::kEraseRange, std::move(begin), std::move(end)});
+  }
+
+  std::vector<Operation> operations;
+};
+
+// The store of one replica. After a crash it holds a prefix of the written batches that includes every synced one.
+// The first error is permanent: get_status() reports it, and later writes are dropped.
+class KeyValueStore : public KeyValueReader {
+ public:
+  virtual Status get_status() const = 0;
+  // Reads see the batch at once.
+  virtual void write(const WriteBatch& batch) = 0;
+  // Makes durable every batch written before the task started.
+  virtual Task<Status> sync() = 0;
+  // Returns a view that later writes do not change. It must not outlive the store.
+  virtual std::unique_ptr<KeyValueReader> create_snapshot() const = 0;
+};
+
 // Creates, lists and deletes the key-value stores of one server.
 class KeyValueEngine {
  public:
   virtual ~KeyValueEngine() = default;
+
+  // Returns the names in ascending order.
+  virtual Result<std::vector<std::string>> list_stores() const = 0;
+  // Opens the store `name`, or durably creates an empty one.
+  virtual Task<Result<std::unique_ptr<KeyValueStore>>> open_store(std::string name) = 0;
+  // Atomically deletes the store `name`, which must exist and be closed.
+  virtual Task<Status> delete_store(std::string name) = 0;
 };
 
 // Keeps each store in a RocksDB database under `directory`, which it creates.

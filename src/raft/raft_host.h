@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "raft/raft_options.h"
 #include "raft/replica.h"
 #include "runtime/rpc.h"
 
@@ -22,12 +23,18 @@ class RaftHost {
     bool is_leader = false;
   };
 
-  RaftHost(ServerId server_id, RpcEndpoint& endpoint, KeyValueEngine& engine, StateMachineFactory factory);
+  RaftHost(ServerId server_id, RpcEndpoint& endpoint, KeyValueEngine& engine, StateMachineFactory factory,
+           RaftOptions options = {});
   ~RaftHost();
 
   // Opens the stored replicas. A damaged one is logged and left out, so that the manager replaces it.
   Task<Status> start();
   std::vector<HostedReplica> list_replicas() const;
+
+ private:
+  class Implementation;
+
+  std::unique_ptr<Implementation> implementation_;
 };
 
 }  // namespace dcfs

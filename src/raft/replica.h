@@ -25,6 +25,7 @@ class Replica {
 
   // Appends `command` to the log as soon as the task starts, and returns the result of StateMachine::apply. After
   // kNotLeader or a cancellation, the command may still commit. Concurrent proposals share one write and one sync.
+  // Appends nothing and returns kValueTooLarge above 8 MiB, or kUnavailable while 256 MiB of commands are unapplied.
   virtual Task<Result<std::string>> propose(std::string command) = 0;
   // Returns once a quorum has confirmed this leader after the call began, and everything committed before it is
   // applied. Concurrent calls share one round of messages. Otherwise returns kNotLeader.

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "raft/rollback_detector.h"
+
+namespace dcfs::raft {
+
+// Counts the votes of one election or pre-vote.
+//
+// A quorum of voters that are not recovering wins at once. A quorum that needs recovering voters wins only if no
+// reachable voter rejects: with at most two voters rolled back or unreachable, one of the three that hold a committed
+// entry is then consulted, and rejects a candidate that lacks it.
+class Election {
+ public:
+  enum class Kind : uint8_t { kPreVote, kVote, kTransfer };
+  enum class Outcome : uint8_t {
+    kUndecided,
+    kContested,       // A quorum has responded, but a rejection prevents a win.
+    kAwaitingVetoes,  // Wins with recovering voters unless a silent voter rejects in time.
+    kWon,
+    kWonWithRecoveringVoters,
+  };
+
+  Election(Kind kind, Membership membership, const RollbackDetector& detector)
+      : kind_(kind), membership_(std::move(membership)), detector_(detector) {}
+
+  Kind get_kind() const { return kind_; }
+  // `send_time` is when the request was sent.
+  void record_vote(ReplicaId voter_id, const proto::RaftResponseHeader& header, Vote::Decision decision,
+                   TimePoint send_time, TimePoint now);
+  Outcome get_outcome(TimePoint now) const;
+  // The boot ids of the voters whose votes count.
+  std::set<BootId> list_supporters() const;
+
+ private:
+  struct Ballot {
+    proto::RaftResponseHeader header;
+    Vote::Decision decision = Vote::ABSTAINED;
+    TimePoint send_time;
+  };
+
+  bool is_supporting(ReplicaId voter_id, const Ballot& ballot) const;
+
+  Kind kind_;
+  Membership membership_;
+  const RollbackDetector& detector_;
+  std::map<ReplicaId, Ballot> ballots_;
+  TimePoint veto_deadline_ = TimePoint::min();
+};
+
+}  // namespace dcfs::raft

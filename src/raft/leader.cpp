@@ -1,0 +1,260 @@
+#include "raft/leader.h"
+
+#include <algorithm>
+
+#include "raft/membership.h"
+
+namespace dcfs::raft {
+namespace {
+
+// Timeouts count ticks rather than time, so that a leader that was descheduled does not blame its followers.
+constexpr int kTimeoutTickCount = kMaxElectionTimeout / kHeartbeatInterval;
+constexpr int kMaxAppendsInFlight = 8;
+constexpr int kMaxHeartbeatsInFlight = 8;
+constexpr uint64_t kMaxAppendBytes = 512 * kKiB;
+constexpr int kMaxAppendEntryCount = 2048;
+
+}  // namespace
+
+Leader::Leader(ReplicaIdentity identity, RaftStorage& storage, RollbackDetector& detector,
+               std::set<BootId> confirmed_boot_ids)
+    : identity_(identity),
+      storage_(storage),
+      detector_(detector),
+      confirmed_boot_ids_(std::move(confirmed_boot_ids)),
+      first_index_(storage.get_last_index() + 1),
+      recent_commit_indexes_{first_index_} {
+  append_entry({});
+  update_followers();
+}
+
+uint64_t Leader::append_entry(Entry entry) {
+  const bool changes_membership = entry.has_membership();
+  entry.set_term(storage_.get_term());
+  std::vector<Entry> entries;
+  entries.push_back(std::move(entry));
+  storage_.write_entries(storage_.get_last_index() + 1, std::move(entries));
+  if (changes_membership) update_followers();
+  return storage_.get_last_index();
+}
+
+void Leader::update_followers() {
+  const Membership& membership = storage_.get_membership();
+  std::erase_if(followers_, [&](const auto& follower) { return find_member(membership, follower.first) == nullptr; });
+  for (const auto& member : membership.members()) {
+    if (member.replica_id() == identity_.replica_id) continue;
+    followers_.try_emplace(member.replica_id(), Follower{.next_index = storage_.get_last_index()});
+  }
+}
+
+uint64_t Leader::get_quorum_value(uint64_t own_value, uint64_t (*get_value)(const Follower&)) const {
+  std::vector<uint64_t> values;
+  values.reserve(followers_.size() + 1);
+  for (const auto& member : storage_.get_membership().members()) {
+    if (member.is_learner()) continue;
+    const bool is_self = member.replica_id() == identity_.replica_id;
+    values.push_back(is_self ? own_value : get_value(followers_.at(member.replica_id())));
+  }
+  std::ranges::sort(values, std::greater());
+  return values[values.size() / 2];
+}
+
+uint64_t Leader::get_commit_index() const {
+  const uint64_t index = get_quorum_value(storage_.get_durable_point().last_index, [](const Follower& follower) {
+    return follower.recovery == Recovery::kComplete ? follower.match_index : 0;
+  });
+  // Counting replicas cannot commit an entry of an earlier term (figure 8 of the Raft paper).
+  return index >= first_index_ ? index : 0;
+}
+
+void Leader::update_confirmed_round() {
+  const uint64_t round = get_quorum_value(round_, [](const Follower& follower) { return follower.confirmed_round; });
+  if (round <= confirmed_round_) return;
+  confirmed_round_ = round;
+  unconfirmed_tick_count_ = 0;
+  for (auto& [follower_id, follower] : followers_) {
+    if (follower.recovery == Recovery::kConfirming && follower.recovery_round <= round) {
+      follower.recovery = Recovery::kCatchingUp;
+      follower.is_heartbeat_due = true;
+    }
+  }
+}
+
+bool Leader::tick(TimePoint now) {
+  start_round();
+  for (auto& [follower_id, follower] : followers_) {
+    follower.is_heartbeat_due = true;
+    follower.silent_tick_count = std::min(follower.silent_tick_count + 1, kTimeoutTickCount);
+    if (follower.recovery == Recovery::kDelayed && now >= follower.recovery_time) {
+      follower.recovery = Recovery::kConfirming;
+      follower.recovery_round = round_;
+      follower.recovery_index = storage_.get_last_index();
+    }
+  }
+  recent_commit_indexes_.push_back(std::max(recent_commit_indexes_.back(), get_commit_index()));
+  if (recent_commit_indexes_.size() > kTimeoutTickCount) recent_commit_indexes_.pop_front();
+  return ++unconfirmed_tick_count_ <= kTimeoutTickCount;
+}
+
+void Leader::collect_requests(uint64_t commit_index, Outbox& outbox) {
+  update_confirmed_round();
+  for (const auto& member : storage_.get_membership().members()) {
+    if (member.replica_id() != identity_.replica_id) collect_follower_requests(member, commit_index, outbox);
+  }
+}
+
+void Leader::collect_follower_requests(const proto::RaftMember& member, uint64_t commit_index, Outbox& outbox) {
+  Follower& follower = followers_.at(member.replica_id());
+  if (follower.mode == Mode::kSnapshotNeeded) {
+    follower.mode = Mode::kSendingSnapshot;
+    follower.next_index = storage_.get_applied_index() + 1;
+    outbox.snapshot_destinations.push_back(member);
+  }
+  if (follower.next_index <= storage_.get_base_index()) start_probing(follower, storage_.get_base_index() + 1);
+
+  // Rounds use heartbeats, because the response to an append waits for a sync.
+  const bool is_round_due = follower.sent_round < round_ && !member.is_learner() && !follower.has_failed;
+  if ((follower.is_heartbeat_due || is_round_due) && follower.heartbeats_in_flight < kMaxHeartbeatsInFlight) {
+    Append::Request& request = add_request(member, commit_index, /*has_entries=*/false, outbox);
+    if (follower.is_heartbeat_due) *request.mutable_remembered_counters() = detector_.list_counters();
+    follower.is_heartbeat_due = false;
+    follower.sent_round = round_;
+  }
+  while (follower.mode == Mode::kReplicating && follower.next_index <= storage_.get_last_index() &&
+         follower.appends_in_flight < kMaxAppendsInFlight) {
+    if (!add_entries(follower, add_request(member, commit_index, /*has_entries=*/true, outbox))) return;
+  }
+}
+
+Append::Request& Leader::add_request(const proto::RaftMember& member, uint64_t commit_index, bool has_entries,
+                                     Outbox& outbox) {
+  Follower& follower = followers_.at(member.replica_id());
+  ++(has_entries ? follower.appends_in_flight : follower.heartbeats_in_flight);
+  const uint64_t previous_index = std::max(follower.next_index - 1, storage_.get_base_index());
+  auto& [address, ticket, request] = outbox.appends.emplace_back();
+  address = member.address();
+  ticket = {member.replica_id(), storage_.get_term(), ++follower.sent_sequence, round_, previous_index, has_entries};
+  *request.mutable_header() = identity_.make_header(member.replica_id(), storage_.get_term());
+  request.set_previous_index(previous_index);
+  request.set_previous_term(storage_.get_entry_term(previous_index));
+  request.set_commit_index(commit_index);
+  if (follower.recovery == Recovery::kComplete) request.set_recovered_boot_id(follower.boot_id);
+  return request;
+}
+
+// Returns false after a storage error.
+bool Leader::add_entries(Follower& follower, Append::Request& request) const {
+  const uint64_t unsent_bytes = storage_.count_bytes_after(follower.next_index - 1);
+  do {
+    const auto entry = storage_.read_entry(follower.next_index);
+    if (!entry) return false;
+    *request.add_entries() = *entry;
+    ++follower.next_index;
+  } while (follower.next_index <= storage_.get_last_index() && request.entries_size() < kMaxAppendEntryCount &&
+           unsent_bytes - storage_.count_bytes_after(follower.next_index) <= kMaxAppendBytes);
+  return true;
+}
+
+bool Leader::send_transfer(ReplicaId follower_id, uint64_t commit_index, Outbox& outbox) {
+  if (!is_voter(storage_.get_membership(), follower_id)) return false;
+  const Follower& follower = followers_.at(follower_id);
+  if (follower.mode != Mode::kReplicating || follower.next_index <= storage_.get_last_index()) return false;
+  const proto::RaftMember& member = *find_member(storage_.get_membership(), follower_id);
+  add_request(member, commit_index, /*has_entries=*/false, outbox).set_should_campaign(true);
+  return true;
+}
+
+void Leader::handle_append_result(const AppendTicket& ticket, const Append::Response* response, TimePoint now) {
+  const auto position = followers_.find(ticket.follower_id);
+  if (position == followers_.end()) return;
+  Follower& follower = position->second;
+  --(ticket.has_entries ? follower.appends_in_flight : follower.heartbeats_in_flight);
+  if (response == nullptr) {
+    if (follower.mode == Mode::kReplicating) start_probing(follower, follower.next_index);
+    follower.has_failed = true;
+    follower.is_heartbeat_due = false;
+    return;
+  }
+
+  const proto::RaftResponseHeader& header = response->header();
+  if (header.boot_id() != follower.boot_id) {
+    if (ticket.sequence < follower.received_sequence) return;
+    handle_new_boot(follower, header.boot_id(), now);
+  }
+  follower.received_sequence = std::max(follower.received_sequence, ticket.sequence);
+  follower.silent_tick_count = 0;
+  follower.has_failed = false;
+  detector_.remember_counter(ticket.follower_id, header.counter());
+  update_position(follower, ticket, *response);
+
+  if (!header.is_recovering()) follower.recovery = Recovery::kComplete;
+  if (follower.recovery == Recovery::kCatchingUp && follower.match_index >= follower.recovery_index) {
+    follower.recovery = Recovery::kComplete;
+    follower.is_heartbeat_due = true;
+  }
+  if (follower.recovery >= Recovery::kCatchingUp) {
+    follower.confirmed_round = std::max(follower.confirmed_round, ticket.round);
+  }
+}
+
+// The follower may have been rolled back, so nothing that it acknowledged before counts any longer.
+void Leader::handle_new_boot(Follower& follower, BootId boot_id, TimePoint now) {
+  follower.boot_id = boot_id;
+  follower.match_index = 0;
+  follower.confirmed_round = 0;
+  follower.recovery = confirmed_boot_ids_.contains(boot_id) ? Recovery::kCatchingUp : Recovery::kDelayed;
+  follower.recovery_time = now + kRecoveryDelay;
+  follower.recovery_index = first_index_;
+}
+
+void Leader::update_position(Follower& follower, const AppendTicket& ticket, const Append::Response& response) const {
+  if (response.is_accepted()) {
+    follower.match_index = std::max(follower.match_index, std::min(response.index(), storage_.get_last_index()));
+  }
+  if (ticket.sequence <= follower.probe_sequence || follower.mode >= Mode::kSnapshotNeeded) return;
+  if (response.is_accepted()) {
+    follower.mode = Mode::kReplicating;
+  } else if (ticket.previous_index <= storage_.get_base_index()) {
+    follower.mode = Mode::kSnapshotNeeded;
+  } else {
+    start_probing(follower, std::clamp(response.index(), storage_.get_base_index(), ticket.previous_index - 1) + 1);
+  }
+}
+
+void Leader::start_probing(Follower& follower, uint64_t next_index) {
+  if (follower.mode >= Mode::kSnapshotNeeded) return;
+  follower.mode = Mode::kProbing;
+  follower.next_index = next_index;
+  follower.probe_sequence = follower.sent_sequence;
+  follower.is_heartbeat_due = true;
+}
+
+void Leader::handle_snapshot_result(ReplicaId follower_id, bool is_installed) {
+  const auto position = followers_.find(follower_id);
+  if (position == followers_.end()) return;
+  Follower& follower = position->second;
+  follower.mode = Mode::kProbing;
+  start_probing(follower, follower.next_index);
+  follower.is_heartbeat_due = is_installed;
+  follower.has_failed = !is_installed;
+}
+
+bool Leader::is_responsive(const Follower& follower) { return follower.silent_tick_count < kTimeoutTickCount; }
+
+bool Leader::is_current(ReplicaId replica_id) const {
+  const auto position = followers_.find(replica_id);
+  if (position == followers_.end()) return replica_id == identity_.replica_id;
+  const Follower& follower = position->second;
+  return is_responsive(follower) && follower.recovery == Recovery::kComplete &&
+         follower.match_index >= recent_commit_indexes_.front();
+}
+
+uint64_t Leader::get_needed_index() const {
+  uint64_t index = storage_.get_last_index();
+  for (const auto& [follower_id, follower] : followers_) {
+    if (is_responsive(follower)) index = std::min(index, follower.next_index - 1);
+  }
+  return index;
+}
+
+}  // namespace dcfs::raft

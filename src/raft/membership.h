@@ -1,0 +1,18 @@
+#pragma once
+
+#include "raft/protocol.h"
+
+namespace dcfs::raft {
+
+// Returns null if `replica_id` is not a member.
+const proto::RaftMember* find_member(const Membership& membership, ReplicaId replica_id);
+bool is_voter(const Membership& membership, ReplicaId replica_id);
+size_t count_voters(const Membership& membership);
+inline size_t get_quorum_size(const Membership& membership) { return count_voters(membership) / 2 + 1; }
+
+// Requires a voter, an address for every member, and distinct replica and server ids.
+Status validate_membership(const Membership& membership);
+// Returns `membership` with the change of `request` made.
+Result<Membership> apply_membership_change(Membership membership, const proto::ChangeMembership::Request& request);
+
+}  // namespace dcfs::raft

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <vector>
+
+#include "common/ids.h"
+#include "common/units.h"
+#include "proto/raft_replication.pb.h"
+
+// The vocabulary that the parts of the Raft core share.
+namespace dcfs::raft {
+
+inline constexpr Duration kHeartbeatInterval = 100ms;
+inline constexpr Duration kMinElectionTimeout = 450ms;
+inline constexpr Duration kMaxElectionTimeout = 800ms;
+// A candidate counts a vote for this long after it sent the request.
+inline constexpr Duration kVoteLifetime = 700ms;
+// After this time, votes that a replica cast before its restart, and may have forgotten, have expired.
+inline constexpr Duration kRecoveryDelay = 800ms;
+static_assert(kRecoveryDelay > kVoteLifetime * 11 / 10, "the margin must cover clock drift");
+
+using BootId = uint64_t;
+using Entry = proto::RaftEntry;
+using Membership = proto::RaftMembership;
+using Vote = proto::RequestRaftVote;
+using Append = proto::AppendRaftEntries;
+
+// A ticket identifies a request. The driver hands it back with the response.
+struct VoteTicket {
+  ReplicaId voter_id = 0;
+  uint64_t election_id = 0;
+  TimePoint send_time;
+};
+
+struct AppendTicket {
+  ReplicaId follower_id = 0;
+  uint64_t term = 0;
+  uint64_t sequence = 0;
+  uint64_t round = 0;
+  uint64_t previous_index = 0;
+  bool has_entries = false;
+};
+
+template <typename Method, typename Ticket>
+struct OutgoingRequest {
+  std::string address;
+  Ticket ticket;
+  Method::Request request;
+};
+
+// What the core asks its driver to send.
+struct Outbox {
+  std::vector<OutgoingRequest<Vote, VoteTicket>> votes;
+  std::vector<OutgoingRequest<Append, AppendTicket>> appends;
+  std::vector<proto::RaftMember> snapshot_destinations;
+};
+
+struct ReplicaIdentity {
+  RaftGroupId raft_group_id = 0;
+  ReplicaId replica_id = 0;
+
+  proto::RaftRequestHeader make_header(ReplicaId destination_id, uint64_t term) const {
+    proto::RaftRequestHeader header;
+    header.set_raft_group_id(raft_group_id);
+    header.set_destination_replica_id(destination_id);
+    header.set_source_replica_id(replica_id);
+    header.set_term(term);
+    return header;
+  }
+};
+
+}  // namespace dcfs::raft

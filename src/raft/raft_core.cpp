@@ -1,0 +1,344 @@
+#include "raft/raft_core.h"
+
+#include <algorithm>
+
+#include "raft/membership.h"
+
+namespace dcfs::raft {
+namespace {
+
+// The range of the election timeout when this replica knows that the group has no leader.
+constexpr Duration kMinShortTimeout = 30ms;
+constexpr Duration kMaxShortTimeout = 250ms;
+
+}  // namespace
+
+RaftCore::RaftCore(ReplicaIdentity identity, RaftStorage& storage, uint64_t seed, TimePoint now)
+    : identity_(identity),
+      storage_(storage),
+      random_(seed),
+      boot_id_(random_() | 1),
+      detector_(storage, identity.replica_id),
+      voted_boot_id_(boot_id_) {
+  // A pre-vote disturbs no leader, so there is no reason to wait for one.
+  reset_election_timer(now);
+  shorten_election_timer(now);
+}
+
+Outbox RaftCore::poll(TimePoint now) {
+  Outbox outbox;
+  if (!leader_ && !election_ && now >= election_deadline_) start_election(Election::Kind::kPreVote, now);
+  if (election_) poll_election(now, outbox);
+  if (leader_) poll_leader(now, outbox);
+  return outbox;
+}
+
+TimePoint RaftCore::get_deadline() const {
+  if (leader_) return next_tick_time_;
+  return election_ ? std::min(next_tick_time_, election_deadline_) : election_deadline_;
+}
+
+Duration RaftCore::choose_duration(Duration minimum, Duration maximum) {
+  return minimum + Duration(random_() % (maximum - minimum).count());
+}
+
+void RaftCore::reset_election_timer(TimePoint now) {
+  election_deadline_ = now + choose_duration(kMinElectionTimeout, kMaxElectionTimeout);
+}
+
+void RaftCore::shorten_election_timer(TimePoint now) {
+  if (election_deadline_ <= now + kMaxShortTimeout) return;
+  election_deadline_ = now + choose_duration(kMinShortTimeout, kMaxShortTimeout);
+}
+
+void RaftCore::advance_term(uint64_t term, TimePoint now) {
+  proto::RaftHardState hard_state = storage_.get_hard_state();
+  hard_state.set_term(term);
+  storage_.save_hard_state(std::move(hard_state));
+  voted_boot_id_.reset();
+  become_follower(now);
+}
+
+void RaftCore::become_follower(TimePoint now) {
+  if (leader_) reset_election_timer(now);
+  leader_.reset();
+  election_.reset();
+  leader_id_ = 0;
+  transfer_deadline_ = TimePoint::min();
+}
+
+// For a leader that knows of no successor. Its pre-vote tells the followers that it no longer leads.
+void RaftCore::resign_leadership(TimePoint now) {
+  become_follower(now);
+  election_deadline_ = now;
+}
+
+proto::RaftResponseHeader RaftCore::make_response_header() const {
+  proto::RaftResponseHeader header;
+  header.set_term(storage_.get_term());
+  header.set_boot_id(boot_id_);
+  header.set_is_recovering(is_recovering_);
+  header.set_counter(storage_.get_durable_point().counter);
+  return header;
+}
+
+// A legitimate voter has a log, because only a learner that has caught up is promoted.
+bool RaftCore::has_lost_state() const {
+  return is_recovering_ && (storage_.get_last_index() == 0 ||
+                            detector_.is_behind(identity_.replica_id, storage_.get_hard_state().counter()));
+}
+
+bool RaftCore::can_campaign() const {
+  if (has_lost_state()) return false;
+  if (is_voter(storage_.get_membership(), identity_.replica_id)) return true;
+  // Until its removal commits, a voter may be the only one whose log can win.
+  const uint64_t index = storage_.get_membership_index();
+  return index > get_commit_index() && is_voter(storage_.describe_prefix(index - 1).membership(), identity_.replica_id);
+}
+
+bool RaftCore::has_live_leader(TimePoint now) const {
+  return leader_ || (leader_id_ != 0 && now - leader_contact_time_ < kMinElectionTimeout);
+}
+
+Vote::Response RaftCore::handle_vote_request(const Vote::Request& request, TimePoint now) {
+  detector_.remember_counters(request.remembered_counters());
+  Vote::Response response;
+  const Vote::Decision decision = decide_vote(request, now);
+  response.set_decision(has_lost_state() ? Vote::ABSTAINED : decision);
+  *response.mutable_header() = make_response_header();
+  *response.mutable_remembered_counters() = detector_.list_counters();
+  return response;
+}
+
+Vote::Decision RaftCore::decide_vote(const Vote::Request& request, TimePoint now) {
+  const uint64_t term = request.header().term();
+  if (request.header().source_replica_id() == leader_id_ && term > storage_.get_term()) leader_id_ = 0;
+  if (term < storage_.get_term() || (has_live_leader(now) && !request.is_transfer())) return Vote::REJECTED;
+  if (!request.is_pre_vote() && term > storage_.get_term()) advance_term(term, now);
+
+  const bool is_vote_available =
+      term > storage_.get_term() ||
+      (!request.is_pre_vote() && voted_boot_id_.value_or(request.boot_id()) == request.boot_id());
+  if (!is_vote_available) return Vote::REJECTED;
+  if (std::pair(request.last_term(), request.last_index()) <
+      std::pair(storage_.get_last_term(), storage_.get_last_index())) {
+    // This replica is the better candidate.
+    if (!request.is_pre_vote()) shorten_election_timer(now);
+    return Vote::REJECTED;
+  }
+  if (!request.is_pre_vote()) {
+    voted_boot_id_ = request.boot_id();
+    election_.reset();
+    reset_election_timer(now);
+  }
+  return Vote::GRANTED;
+}
+
+void RaftCore::handle_vote_response(const VoteTicket& ticket, const Vote::Response& response, TimePoint now) {
+  detector_.remember_counters(response.remembered_counters());
+  if (!election_ || ticket.election_id != election_id_) return;
+  if (response.header().term() > storage_.get_term()) {
+    advance_term(response.header().term(), now);
+    shorten_election_timer(now);
+    return;
+  }
+  election_->record_vote(ticket.voter_id, response.header(), response.decision(), ticket.send_time, now);
+}
+
+void RaftCore::start_election(Election::Kind kind, TimePoint now) {
+  become_follower(now);
+  reset_election_timer(now);
+  if (!can_campaign()) return;
+  if (kind != Election::Kind::kPreVote) {
+    advance_term(storage_.get_term() + 1, now);
+    voted_boot_id_ = boot_id_;
+  }
+  election_.emplace(kind, storage_.get_membership(), detector_);
+  ++election_id_;
+  next_tick_time_ = now;
+}
+
+void RaftCore::poll_election(TimePoint now, Outbox& outbox) {
+  if (has_lost_state()) return become_follower(now);
+  const bool is_pre_vote = election_->get_kind() == Election::Kind::kPreVote;
+  // The candidate's own sync runs in parallel with the voters'. It cannot win, or time out, before that ends.
+  const bool can_decide = is_pre_vote || storage_.get_durable_point().term == storage_.get_term();
+  election_->record_vote(identity_.replica_id, make_response_header(), Vote::GRANTED, now, now);
+  const Election::Outcome outcome = can_decide ? election_->get_outcome(now) : Election::Outcome::kAwaitingVetoes;
+
+  if (outcome == Election::Outcome::kWon || outcome == Election::Outcome::kWonWithRecoveringVoters) {
+    if (!is_pre_vote) {
+      return become_leader(outcome == Election::Outcome::kWon ? std::set<BootId>() : election_->list_supporters(), now);
+    }
+    start_election(Election::Kind::kVote, now);
+  } else if (outcome == Election::Outcome::kAwaitingVetoes) {
+    reset_election_timer(now);
+  } else if (now >= election_deadline_) {
+    start_election(Election::Kind::kPreVote, now);
+  } else if (outcome == Election::Outcome::kContested && !is_pre_vote) {
+    shorten_election_timer(now);
+  }
+  if (election_ && now >= next_tick_time_) request_votes(now, outbox);
+}
+
+// Repeated requests reach voters that are starting, renew votes, and keep the voters from campaigning.
+void RaftCore::request_votes(TimePoint now, Outbox& outbox) {
+  next_tick_time_ = now + kHeartbeatInterval;
+  const bool is_pre_vote = election_->get_kind() == Election::Kind::kPreVote;
+  for (const auto& member : storage_.get_membership().members()) {
+    if (member.is_learner() || member.replica_id() == identity_.replica_id) continue;
+    auto& [address, ticket, request] = outbox.votes.emplace_back();
+    address = member.address();
+    ticket = {member.replica_id(), election_id_, now};
+    *request.mutable_header() = identity_.make_header(member.replica_id(), storage_.get_term() + (is_pre_vote ? 1 : 0));
+    request.set_boot_id(boot_id_);
+    request.set_last_index(storage_.get_last_index());
+    request.set_last_term(storage_.get_last_term());
+    request.set_is_pre_vote(is_pre_vote);
+    request.set_is_transfer(election_->get_kind() == Election::Kind::kTransfer);
+    *request.mutable_remembered_counters() = detector_.list_counters();
+  }
+}
+
+void RaftCore::become_leader(std::set<BootId> confirmed_boot_ids, TimePoint now) {
+  election_.reset();
+  is_recovering_ = false;
+  leader_id_ = identity_.replica_id;
+  leader_.emplace(identity_, storage_, detector_, std::move(confirmed_boot_ids));
+  next_tick_time_ = now + kHeartbeatInterval;
+}
+
+void RaftCore::poll_leader(TimePoint now, Outbox& outbox) {
+  if (now >= next_tick_time_) {
+    next_tick_time_ = now + kHeartbeatInterval;
+    if (!leader_->tick(now)) return resign_leadership(now);
+    detector_.advance_counter(now);
+  }
+  commit_index_ = std::max(get_commit_index(), leader_->get_commit_index());
+  leader_->collect_requests(commit_index_, outbox);
+
+  if (now < transfer_deadline_ && leader_->send_transfer(transfer_target_id_, commit_index_, outbox)) {
+    return become_follower(now);
+  }
+  const Membership& membership = storage_.get_membership();
+  if (storage_.get_membership_index() > commit_index_ || is_voter(membership, identity_.replica_id)) return;
+  // This leader's removal has committed.
+  for (const auto& member : membership.members()) {
+    const ReplicaId successor_id = member.replica_id();
+    if (leader_->is_current(successor_id) && leader_->send_transfer(successor_id, commit_index_, outbox)) break;
+  }
+  become_follower(now);
+}
+
+bool RaftCore::accept_leader(const proto::RaftRequestHeader& header, TimePoint now) {
+  if (header.term() < storage_.get_term()) return false;
+  if (header.term() > storage_.get_term()) advance_term(header.term(), now);
+  become_follower(now);
+  voted_boot_id_ = boot_id_;
+  leader_id_ = header.source_replica_id();
+  leader_contact_time_ = now;
+  reset_election_timer(now);
+  return true;
+}
+
+Result<Append::Response> RaftCore::handle_append_request(Append::Request request, TimePoint now) {
+  Append::Response response;
+  if (accept_leader(request.header(), now)) {
+    detector_.remember_counters(request.remembered_counters());
+    if (request.recovered_boot_id() == boot_id_) is_recovering_ = false;
+    if (!is_recovering_) detector_.advance_counter(now);
+    if (storage_.has_entry(request.previous_index(), request.previous_term())) {
+      const uint64_t last_index = request.previous_index() + request.entries_size();
+      const bool is_heartbeat = request.entries().empty();
+      DCFS_RETURN_IF_ERROR(append_new_entries(request));
+      commit_index_ = std::max(commit_index_, std::min(request.commit_index(), last_index));
+      response.set_is_accepted(true);
+      response.set_index(is_heartbeat ? std::min(last_index, storage_.get_durable_point().last_index) : last_index);
+    } else {
+      response.set_index(find_retry_index(request.previous_index()));
+    }
+  }
+  *response.mutable_header() = make_response_header();
+  if (response.is_accepted() && request.should_campaign()) start_election(Election::Kind::kTransfer, now);
+  return response;
+}
+
+Status RaftCore::append_new_entries(Append::Request& request) {
+  auto& entries = *request.mutable_entries();
+  auto entry = entries.begin();
+  uint64_t index = request.previous_index() + 1;
+  for (; entry != entries.end() && storage_.has_entry(index, entry->term()); ++entry) ++index;
+  if (entry == entries.end()) return {};
+  if (index <= get_commit_index()) {
+    return make_error(ErrorCode::kCorruption, "entry {} of term {} conflicts with the log committed up to index {}",
+                      index, entry->term(), get_commit_index());
+  }
+  storage_.write_entries(index, {std::make_move_iterator(entry), std::make_move_iterator(entries.end())});
+  return {};
+}
+
+// Skips the whole conflicting term, so that a long divergence costs few round trips.
+uint64_t RaftCore::find_retry_index(uint64_t rejected_index) const {
+  if (rejected_index > storage_.get_last_index()) return storage_.get_last_index();
+  const uint64_t conflicting_term = storage_.get_entry_term(rejected_index);
+  uint64_t index = rejected_index;
+  while (index > get_commit_index() && storage_.get_entry_term(index) == conflicting_term) --index;
+  return index;
+}
+
+void RaftCore::handle_append_result(const AppendTicket& ticket, const Append::Response* response, TimePoint now) {
+  if (!leader_ || ticket.term != storage_.get_term()) return;
+  if (response != nullptr && response->header().term() > storage_.get_term()) {
+    advance_term(response->header().term(), now);
+    return resign_leadership(now);
+  }
+  leader_->handle_append_result(ticket, response, now);
+}
+
+Result<uint64_t> RaftCore::change_membership(const proto::ChangeMembership::Request& request) {
+  const uint64_t membership_index = storage_.get_membership_index();
+  if (request.expected_membership_index() != membership_index) {
+    return make_error(ErrorCode::kStaleVersion, "expected_membership_index is {}, but the membership has index {}",
+                      request.expected_membership_index(), membership_index);
+  }
+  // Without a committed entry of this term, a change by an earlier leader could still commit with a disjoint quorum.
+  if (const uint64_t index = std::max(membership_index, leader_->get_first_index()); index > commit_index_) {
+    return make_error(ErrorCode::kUnavailable, "entry {} must commit before the next membership change", index);
+  }
+  Entry entry;
+  DCFS_ASSIGN_OR_RETURN(*entry.mutable_membership(), apply_membership_change(storage_.get_membership(), request));
+  if (request.has_promote_replica_id() && !leader_->is_current(request.promote_replica_id())) {
+    return make_error(ErrorCode::kUnavailable, "learner {} has not caught up", request.promote_replica_id());
+  }
+  return leader_->append_entry(std::move(entry));
+}
+
+Status RaftCore::transfer_leadership(ReplicaId replica_id, TimePoint now) {
+  if (!is_voter(storage_.get_membership(), replica_id)) {
+    return make_error(ErrorCode::kInvalidArgument, "replica_id {} is not a voter", replica_id);
+  }
+  if (!leader_->is_current(replica_id)) {
+    return make_error(ErrorCode::kUnavailable, "replica {} has not caught up", replica_id);
+  }
+  transfer_target_id_ = replica_id;
+  transfer_deadline_ = replica_id == identity_.replica_id ? TimePoint::min() : now + kMaxElectionTimeout;
+  return {};
+}
+
+proto::GetRaftStatus::Response RaftCore::get_status() const {
+  const Membership& membership = storage_.get_membership();
+  proto::GetRaftStatus::Response status;
+  status.set_replica_id(identity_.replica_id);
+  status.set_term(storage_.get_term());
+  status.set_is_leader(is_leader());
+  if (const auto* leader = find_member(membership, leader_id_)) status.set_leader_address(leader->address());
+  *status.mutable_members() = membership.members();
+  status.set_membership_index(storage_.get_membership_index());
+  status.set_is_membership_committed(storage_.get_membership_index() <= get_commit_index());
+  for (const auto& member : membership.members()) {
+    if (leader_ && leader_->is_current(member.replica_id())) status.add_current_replica_ids(member.replica_id());
+  }
+  return status;
+}
+
+}  // namespace dcfs::raft

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <random>
+
+#include "raft/election.h"
+#include "raft/leader.h"
+
+namespace dcfs::raft {
+
+// The Raft protocol of one replica, as a state machine that neither waits nor communicates. The driver passes in
+// messages and the time, calls poll() after every input and sync and at get_deadline(), and sends what it returns.
+//
+// Every replica starts out recovering, because its disk may be old or empty. docs/raft.md has the rules.
+class RaftCore {
+ public:
+  RaftCore(ReplicaIdentity identity, RaftStorage& storage, uint64_t seed, TimePoint now);
+
+  Outbox poll(TimePoint now);
+  TimePoint get_deadline() const;
+
+  // A granted vote may be sent once the term is durable.
+  Vote::Response handle_vote_request(const Vote::Request& request, TimePoint now);
+  void handle_vote_response(const VoteTicket& ticket, const Vote::Response& response, TimePoint now);
+  // The response may be sent once the term and the entries of `request` are durable.
+  Result<Append::Response> handle_append_request(Append::Request request, TimePoint now);
+  // `response` is null if the call failed.
+  void handle_append_result(const AppendTicket& ticket, const Append::Response* response, TimePoint now);
+  // Follows the sender of `header`, unless its term is outdated.
+  bool accept_leader(const proto::RaftRequestHeader& header, TimePoint now);
+
+  // Returns null unless this replica leads.
+  Leader* get_leader() { return leader_ ? &*leader_ : nullptr; }
+  bool is_leader() const { return leader_.has_value(); }
+  uint64_t get_commit_index() const { return std::max(commit_index_, storage_.get_applied_index()); }
+  proto::GetRaftStatus::Response get_status() const;
+
+  // These two require a leader. The first returns the index of the entry that it appended.
+  Result<uint64_t> change_membership(const proto::ChangeMembership::Request& request);
+  Status transfer_leadership(ReplicaId replica_id, TimePoint now);
+
+ private:
+  Duration choose_duration(Duration minimum, Duration maximum);
+  void reset_election_timer(TimePoint now);
+  void shorten_election_timer(TimePoint now);
+  void advance_term(uint64_t term, TimePoint now);
+  void become_follower(TimePoint now);
+  void resign_leadership(TimePoint now);
+  proto::RaftResponseHeader make_response_header() const;
+
+  bool has_lost_state() const;
+  bool can_campaign() const;
+  bool has_live_leader(TimePoint now) const;
+  Vote::Decision decide_vote(const Vote::Request& request, TimePoint now);
+  void start_election(Election::Kind kind, TimePoint now);
+  void poll_election(TimePoint now, Outbox& outbox);
+  void request_votes(TimePoint now, Outbox& outbox);
+  void become_leader(std::set<BootId> confirmed_boot_ids, TimePoint now);
+  void poll_leader(TimePoint now, Outbox& outbox);
+
+  Status append_new_entries(Append::Request& request);
+  uint64_t find_retry_index(uint64_t rejected_index) const;
+
+  ReplicaIdentity identity_;
+  RaftStorage& storage_;
+  std::mt19937_64 random_;
+  BootId boot_id_;
+  RollbackDetector detector_;
+  bool is_recovering_ = true;
+  uint64_t commit_index_ = 0;
+
+  // The candidate process that has this term's vote. Our own id also stands for a vote that is unknown or pointless.
+  std::optional<BootId> voted_boot_id_;
+  ReplicaId leader_id_ = 0;
+  TimePoint leader_contact_time_;
+  TimePoint election_deadline_;
+  TimePoint next_tick_time_;  // Of a leader's heartbeats, or of a candidate's repeated requests.
+
+  std::optional<Election> election_;
+  uint64_t election_id_ = 0;
+  std::optional<Leader> leader_;
+  ReplicaId transfer_target_id_ = 0;
+  TimePoint transfer_deadline_ = TimePoint::min();
+};
+
+}  // namespace dcfs::raft

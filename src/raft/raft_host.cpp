@@ -1,0 +1,225 @@
+#include "raft/raft_host.h"
+
+#include <charconv>
+#include <map>
+
+#include "common/log.h"
+#include "raft/membership.h"
+#include "raft/replica_driver.h"
+
+namespace dcfs {
+namespace {
+
+using raft::ReplicaDriver;
+using raft::ReplicaIdentity;
+
+std::string make_store_name(const ReplicaIdentity& identity) {
+  return fmt::format("{}-{}", identity.raft_group_id, identity.replica_id);
+}
+
+std::optional<ReplicaIdentity> parse_store_name(std::string_view name) {
+  ReplicaIdentity identity;
+  const char* end = name.data() + name.size();
+  const char* separator = std::from_chars(name.data(), end, identity.raft_group_id).ptr;
+  if (separator != end) std::from_chars(separator + 1, end, identity.replica_id);
+  return make_store_name(identity) == name ? std::optional(identity) : std::nullopt;
+}
+
+Result<raft::Membership> get_founding_membership(const proto::CreateReplica::Request& request, ServerId server_id) {
+  raft::Membership membership;
+  if (request.founding_members().empty()) return membership;
+  *membership.mutable_members() = request.founding_members();
+  DCFS_RETURN_IF_ERROR(raft::validate_membership(membership));
+  const auto* member = raft::find_member(membership, request.replica_id());
+  if (member == nullptr || member->server_id() != server_id) {
+    return make_error(ErrorCode::kInvalidArgument, "founding_members has no replica {} on server {}",
+                      request.replica_id(), server_id);
+  }
+  return membership;
+}
+
+}  // namespace
+
+// A handler must not use a replica after a co_await, because the replica may have been deleted.
+class RaftHost::Implementation {
+ public:
+  Implementation(ServerId server_id, RpcEndpoint& endpoint, KeyValueEngine& engine, StateMachineFactory factory,
+                 RaftOptions options)
+      : server_id_(server_id),
+        endpoint_(endpoint),
+        engine_(engine),
+        factory_(std::move(factory)),
+        options_(options),
+        service_(endpoint) {}
+
+  Task<Status> start() {
+    DCFS_CO_ASSIGN_OR_RETURN(const auto identities, list_stored_replicas());
+    for (const ReplicaIdentity& identity : identities) {
+      const Status status = co_await open_replica(identity, std::nullopt);
+      if (status.get_code() == ErrorCode::kUnsupported) co_return status;
+      if (!status.is_ok())
+        DCFS_LOG_ERROR("cannot open Raft store {}: {}", make_store_name(identity), status.to_string());
+    }
+    add_method<proto::CreateReplica>(Role::kServer, &Implementation::create_replica);
+    add_method<proto::DeleteReplica>(Role::kServer, &Implementation::delete_replica);
+    add_method<proto::GetRaftStatus>(Role::kClient, &Implementation::get_raft_status);
+    add_method<proto::ChangeMembership>(Role::kAdministrator, &Implementation::change_membership);
+    add_method<proto::TransferLeadership>(Role::kAdministrator, &Implementation::transfer_leadership);
+    add_peer_method<proto::RequestRaftVote>();
+    add_peer_method<proto::AppendRaftEntries>();
+    add_peer_method<proto::InstallRaftSnapshot>();
+    co_return Status();
+  }
+
+  std::vector<HostedReplica> list_replicas() const {
+    std::vector<HostedReplica> replicas;
+    for (const auto& [raft_group_id, replica] : replicas_) {
+      if (!replica->check_store().is_ok()) continue;
+      replicas.push_back({raft_group_id, replica->get_replica_id(), replica->get_term(), replica->is_leader()});
+    }
+    return replicas;
+  }
+
+ private:
+  template <typename Method>
+  using Response = Task<Result<typename Method::Response>>;
+
+  template <typename Method>
+  void add_method(Role minimum_role, Response<Method> (Implementation::*handler)(typename Method::Request)) {
+    service_.add_method<Method>(minimum_role, [this, handler](typename Method::Request request, CallContext&) {
+      return (this->*handler)(std::move(request));
+    });
+  }
+
+  template <typename Method>
+  void add_peer_method() {
+    add_method<Method>(Role::kServer, &Implementation::handle_peer_request<Method>);
+  }
+
+  Result<ReplicaDriver*> find_replica(RaftGroupId raft_group_id) const {
+    const auto replica = replicas_.find(raft_group_id);
+    if (replica != replicas_.end() && replica->second->check_store().is_ok()) return replica->second.get();
+    return make_error(ErrorCode::kNotFound, "server {} has no replica of Raft group {}", server_id_, raft_group_id);
+  }
+
+  Result<std::vector<ReplicaIdentity>> list_stored_replicas() const {
+    DCFS_ASSIGN_OR_RETURN(const auto names, engine_.list_stores());
+    std::vector<ReplicaIdentity> identities;
+    for (const std::string& name : names) {
+      if (const auto identity = parse_store_name(name)) identities.push_back(*identity);
+    }
+    return identities;
+  }
+
+  // With `founding_membership`, which may have no members, the store is new.
+  Task<Status> open_replica(ReplicaIdentity identity, std::optional<raft::Membership> founding_membership) {
+    DCFS_CO_ASSIGN_OR_RETURN(auto store, co_await engine_.open_store(make_store_name(identity)));
+    if (founding_membership) raft::RaftStorage::format_store(*store, *founding_membership);
+    // The previous process may have left writes that are visible but not durable.
+    DCFS_CO_RETURN_IF_ERROR(co_await store->sync());
+    DCFS_CO_ASSIGN_OR_RETURN(auto storage, raft::RaftStorage::load(std::move(store)));
+    replicas_.erase(identity.raft_group_id);
+    auto replica = std::make_unique<ReplicaDriver>(identity, std::move(storage), endpoint_, factory_, options_);
+    replicas_.emplace(identity.raft_group_id, std::move(replica));
+    co_return Status();
+  }
+
+  // Deletes the replica `replica_id`, or else any replica of the group, whether it is running or damaged.
+  Task<Status> delete_replicas(RaftGroupId raft_group_id, std::optional<ReplicaId> replica_id) {
+    const auto is_selected = [&](RaftGroupId other_group_id, ReplicaId other_id) {
+      return other_group_id == raft_group_id && replica_id.value_or(other_id) == other_id;
+    };
+    const auto replica = replicas_.find(raft_group_id);
+    if (replica != replicas_.end() && is_selected(raft_group_id, replica->second->get_replica_id())) {
+      // Extracted first, so that the state machine's destructor sees a consistent map.
+      replicas_.extract(replica).mapped().reset();
+    }
+    DCFS_CO_ASSIGN_OR_RETURN(const auto identities, list_stored_replicas());
+    for (const ReplicaIdentity& identity : identities) {
+      if (!is_selected(identity.raft_group_id, identity.replica_id)) continue;
+      DCFS_CO_RETURN_IF_ERROR(co_await engine_.delete_store(make_store_name(identity)));
+    }
+    co_return Status();
+  }
+
+  // A late or repeated request can recreate a replica that a wiped disk has lost. That is safe, because every replica
+  // starts out recovering: its empty store is just a very old disk.
+  Response<proto::CreateReplica> create_replica(proto::CreateReplica::Request request) {
+    const ReplicaIdentity identity{request.raft_group_id(), request.replica_id()};
+    if (identity.replica_id == 0) co_return make_error(ErrorCode::kInvalidArgument, "replica_id is 0");
+    DCFS_CO_ASSIGN_OR_RETURN(raft::Membership membership, get_founding_membership(request, server_id_));
+    const auto permit = co_await store_mutex_.acquire();
+    if (const auto existing = find_replica(identity.raft_group_id); existing.is_ok()) {
+      const ReplicaId existing_id = (*existing)->get_replica_id();
+      if (existing_id == identity.replica_id) co_return proto::CreateReplica::Response();
+      if (!membership.members().empty() && (*existing)->get_applied_index() > 0) {
+        co_return make_error(ErrorCode::kAlreadyExists, "cannot found Raft group {}: server {} has its replica {}",
+                             identity.raft_group_id, server_id_, existing_id);
+      }
+    }
+    DCFS_CO_RETURN_IF_ERROR(co_await delete_replicas(identity.raft_group_id, std::nullopt));
+    DCFS_CO_RETURN_IF_ERROR(co_await open_replica(identity, std::move(membership)));
+    co_return proto::CreateReplica::Response();
+  }
+
+  Response<proto::DeleteReplica> delete_replica(proto::DeleteReplica::Request request) {
+    const auto permit = co_await store_mutex_.acquire();
+    DCFS_CO_RETURN_IF_ERROR(co_await delete_replicas(request.raft_group_id(), request.replica_id()));
+    co_return proto::DeleteReplica::Response();
+  }
+
+  Response<proto::GetRaftStatus> get_raft_status(proto::GetRaftStatus::Request request) {
+    DCFS_CO_ASSIGN_OR_RETURN(const ReplicaDriver* replica, find_replica(request.raft_group_id()));
+    co_return replica->get_status();
+  }
+
+  Response<proto::ChangeMembership> change_membership(proto::ChangeMembership::Request request) {
+    DCFS_CO_ASSIGN_OR_RETURN(ReplicaDriver * replica, find_replica(request.raft_group_id()));
+    DCFS_CO_ASSIGN_OR_RETURN(const auto outcome, replica->change_membership(request));
+    DCFS_CO_RETURN_IF_ERROR(co_await outcome.wait());
+    co_return proto::ChangeMembership::Response();
+  }
+
+  Response<proto::TransferLeadership> transfer_leadership(proto::TransferLeadership::Request request) {
+    DCFS_CO_ASSIGN_OR_RETURN(ReplicaDriver * replica, find_replica(request.raft_group_id()));
+    DCFS_CO_ASSIGN_OR_RETURN(const auto ended, replica->transfer_leadership(request.replica_id()));
+    if (co_await run_with_deadline(ended.wait(), get_time() + raft::kMaxElectionTimeout)) {
+      co_return proto::TransferLeadership::Response();
+    }
+    co_return make_error(ErrorCode::kUnavailable, "replica {} did not catch up in time", request.replica_id());
+  }
+
+  template <typename Method>
+  Response<Method> handle_peer_request(Method::Request request) {
+    const proto::RaftRequestHeader& header = request.header();
+    DCFS_CO_ASSIGN_OR_RETURN(ReplicaDriver * replica, find_replica(header.raft_group_id()));
+    if (replica->get_replica_id() != header.destination_replica_id()) {
+      co_return make_error(ErrorCode::kNotFound, "destination_replica_id is {}, but server {} has replica {}",
+                           header.destination_replica_id(), server_id_, replica->get_replica_id());
+    }
+    DCFS_CO_ASSIGN_OR_RETURN(auto deferred, replica->handle_request(std::move(request)));
+    DCFS_CO_RETURN_IF_ERROR(co_await deferred.permission.wait());
+    co_return std::move(deferred.response);
+  }
+
+  ServerId server_id_;
+  RpcEndpoint& endpoint_;
+  KeyValueEngine& engine_;
+  StateMachineFactory factory_;
+  RaftOptions options_;
+  Semaphore store_mutex_{1};  // Serializes the creation and deletion of replicas.
+  std::map<RaftGroupId, std::unique_ptr<ReplicaDriver>> replicas_;
+  RpcService service_;
+};
+
+RaftHost::RaftHost(ServerId server_id, RpcEndpoint& endpoint, KeyValueEngine& engine, StateMachineFactory factory,
+                   RaftOptions options)
+    : implementation_(std::make_unique<Implementation>(server_id, endpoint, engine, std::move(factory), options)) {}
+
+RaftHost::~RaftHost() = default;
+
+Task<Status> RaftHost::start() { return implementation_->start(); }
+
+std::vector<RaftHost::HostedReplica> RaftHost::list_replicas() const { return implementation_->list_replicas(); }
+
+}  // namespace dcfs

@@ -1,0 +1,309 @@
+#include "raft/replica_driver.h"
+
+#include "common/log.h"
+
+namespace dcfs::raft {
+namespace {
+
+constexpr uint64_t kMaxCommandBytes = 8 * kMiB;
+constexpr uint64_t kMaxUnappliedBytes = 256 * kMiB;
+// Keeps a long backlog from delaying heartbeats.
+constexpr int kMaxAppliedEntriesPerStep = 256;
+constexpr Duration kAppendTimeout = 5s;
+constexpr Duration kHeartbeatTimeout = 2s;
+
+Future<Status> make_ready_future() {
+  Future<Status> future;
+  future.set({});
+  return future;
+}
+
+}  // namespace
+
+ReplicaDriver::ReplicaDriver(ReplicaIdentity identity, std::unique_ptr<RaftStorage> storage, RpcEndpoint& endpoint,
+                             RaftHost::StateMachineFactory factory, RaftOptions options)
+    : identity_(identity),
+      storage_(std::move(storage)),
+      endpoint_(endpoint),
+      factory_(std::move(factory)),
+      options_(options),
+      core_(identity, *storage_, get_random()(), get_time()),
+      current_sync_(make_ready_future()) {
+  state_machine_ = factory_(*this);
+  tasks_.spawn(run());
+  tasks_.spawn(run_syncs());
+}
+
+ReplicaDriver::~ReplicaDriver() { shut_down(make_not_leader_error()); }
+
+Status ReplicaDriver::check_store() const {
+  const Status status = storage_->get_status();
+  if (status.is_ok()) return {};
+  return make_error(ErrorCode::kUnavailable, "the store of replica {} of Raft group {} has failed: {}",
+                    identity_.replica_id, identity_.raft_group_id, status.get_message());
+}
+
+Task<> ReplicaDriver::run() {
+  while (storage_->get_status().is_ok()) {
+    is_step_requested_ = false;
+    run_step();
+    if (is_step_requested_) {
+      co_await yield_now();
+    } else {
+      co_await step_requested_.wait_until(core_.get_deadline());
+    }
+  }
+  DCFS_LOG_ERROR("{}", check_store().get_message());
+  shut_down(check_store());
+}
+
+// Everything that arrived since the last step shares one sync and one request per follower.
+void ReplicaDriver::run_step() {
+  is_read_round_open_ = false;
+  send_requests(core_.poll(get_time()));
+  if (storage_->needs_sync()) sync_requested_.notify_all();
+  if (!is_serving()) stop_serving();
+  apply_entries();
+  if (is_serving()) {
+    complete_reads();
+  } else {
+    fail_pending_calls();
+    start_serving();
+  }
+  const Leader* leader = core_.get_leader();
+  storage_->compact_log(options_, leader != nullptr ? leader->get_needed_index() : storage_->get_last_index());
+  if (!storage_->get_status().is_ok()) request_step();
+}
+
+void ReplicaDriver::request_step() {
+  is_step_requested_ = true;
+  step_requested_.notify_all();
+}
+
+void ReplicaDriver::shut_down(const Status& reason) {
+  stop_serving();
+  state_machine_.reset();
+  fail_pending_calls();
+  current_sync_.set(reason);
+  next_sync_.set(reason);
+}
+
+Task<> ReplicaDriver::run_syncs() {
+  for (Status status; status.is_ok();) {
+    while (!storage_->needs_sync()) co_await sync_requested_.wait();
+    current_sync_ = std::exchange(next_sync_, {});
+    status = co_await storage_->sync();
+    current_sync_.set(check_store());
+    request_step();
+  }
+  next_sync_.set(check_store());
+}
+
+// The future is set once everything written so far is durable.
+Future<Status> ReplicaDriver::get_sync_future() {
+  if (!storage_->needs_sync()) return current_sync_;
+  sync_requested_.notify_all();
+  return next_sync_;
+}
+
+Future<Status> ReplicaDriver::get_term_sync_future() {
+  return storage_->get_durable_point().term == get_term() ? make_ready_future() : get_sync_future();
+}
+
+void ReplicaDriver::send_requests(Outbox outbox) {
+  if (!storage_->get_status().is_ok()) return;
+  for (auto& outgoing : outbox.votes) tasks_.spawn(send_vote_request(std::move(outgoing)));
+  for (auto& outgoing : outbox.appends) tasks_.spawn(send_append_request(std::move(outgoing)));
+  for (auto& destination : outbox.snapshot_destinations) {
+    auto sender = std::make_unique<SnapshotSender>(
+        *storage_, identity_.make_header(destination.replica_id(), get_term()), options_.snapshot_chunk_bytes);
+    snapshot_tasks_.spawn(send_snapshot(std::move(sender), std::move(destination), get_term()));
+  }
+  if (!core_.is_leader()) snapshot_tasks_.cancel();
+}
+
+Task<> ReplicaDriver::send_vote_request(OutgoingRequest<Vote, VoteTicket> outgoing) {
+  const auto response =
+      co_await endpoint_.call<Vote>(outgoing.address, std::move(outgoing.request), {.timeout = kHeartbeatTimeout});
+  if (!response.is_ok()) co_return;
+  core_.handle_vote_response(outgoing.ticket, *response, get_time());
+  request_step();
+}
+
+Task<> ReplicaDriver::send_append_request(OutgoingRequest<Append, AppendTicket> outgoing) {
+  const CallOptions options{.timeout = outgoing.ticket.has_entries ? kAppendTimeout : kHeartbeatTimeout};
+  const auto response = co_await endpoint_.call<Append>(outgoing.address, std::move(outgoing.request), options);
+  core_.handle_append_result(outgoing.ticket, response.is_ok() ? &*response : nullptr, get_time());
+  request_step();
+}
+
+Task<> ReplicaDriver::send_snapshot(std::unique_ptr<SnapshotSender> sender, proto::RaftMember destination,
+                                    uint64_t term) {
+  const Status status = co_await sender->send(endpoint_, destination.address());
+  DCFS_LOG_INFO("Raft group {}: snapshot for replica {} ended: {}", identity_.raft_group_id, destination.replica_id(),
+                status.to_string());
+  if (!core_.is_leader() || get_term() != term) co_return;
+  core_.get_leader()->handle_snapshot_result(destination.replica_id(), status.is_ok());
+  request_step();
+}
+
+Result<ReplicaDriver::DeferredResponse<Vote>> ReplicaDriver::handle_request(const Vote::Request& request) {
+  Vote::Response response = core_.handle_vote_request(request, get_time());
+  request_step();
+  const bool is_promise = response.decision() == Vote::GRANTED && !request.is_pre_vote();
+  return DeferredResponse<Vote>{std::move(response), is_promise ? get_term_sync_future() : make_ready_future()};
+}
+
+Result<ReplicaDriver::DeferredResponse<Append>> ReplicaDriver::handle_request(Append::Request request) {
+  const bool has_entries = !request.entries().empty();
+  request_step();
+  auto response = core_.handle_append_request(std::move(request), get_time());
+  if (!response.is_ok()) {
+    DCFS_LOG_ERROR("Raft group {}: {}", identity_.raft_group_id, response.get_status().get_message());
+    return response.get_status();
+  }
+  return DeferredResponse<Append>{*std::move(response), has_entries ? get_sync_future() : get_term_sync_future()};
+}
+
+Result<ReplicaDriver::DeferredResponse<proto::InstallRaftSnapshot>> ReplicaDriver::handle_request(
+    const proto::InstallRaftSnapshot::Request& chunk) {
+  const proto::RaftLogBase& base = chunk.base();
+  if (base.membership_index() > base.index()) {
+    return make_error(ErrorCode::kInvalidArgument, "snapshot has membership_index {} above its index {}",
+                      base.membership_index(), base.index());
+  }
+  request_step();
+  if (!core_.accept_leader(chunk.header(), get_time())) {
+    return make_error(ErrorCode::kStaleVersion, "snapshot has term {}, below {}", chunk.header().term(), get_term());
+  }
+  // Installing discards the log, which must not happen to acknowledged entries that follow the snapshot.
+  if (base.index() <= core_.get_commit_index() || storage_->has_entry(base.index(), base.term())) {
+    return make_error(ErrorCode::kAlreadyExists, "the log already reaches the snapshot's index {}", base.index());
+  }
+  if (chunk.chunk_index() != 0 && expected_chunk_ != std::pair(chunk.transfer_id(), chunk.chunk_index())) {
+    return make_error(ErrorCode::kStaleVersion, "chunk_index {} of snapshot transfer {} is out of sequence",
+                      chunk.chunk_index(), chunk.transfer_id());
+  }
+  expected_chunk_ = {chunk.transfer_id(), chunk.chunk_index() + 1};
+  storage_->stage_snapshot_chunk(chunk);
+  if (chunk.is_last()) install_snapshot(base);
+  return DeferredResponse<proto::InstallRaftSnapshot>{{}, get_sync_future()};
+}
+
+void ReplicaDriver::install_snapshot(const proto::RaftLogBase& base) {
+  stop_serving();
+  fail_pending_calls();
+  state_machine_.reset();
+  storage_->install_staged_snapshot(base);
+  expected_chunk_ = {};
+  state_machine_ = factory_(*this);
+}
+
+Status ReplicaDriver::make_not_leader_error() const {
+  return make_error(ErrorCode::kNotLeader, "replica {} does not lead Raft group {}", identity_.replica_id,
+                    identity_.raft_group_id);
+}
+
+Status ReplicaDriver::check_serving() const {
+  DCFS_RETURN_IF_ERROR(check_store());
+  return is_serving() ? Status() : make_not_leader_error();
+}
+
+// Does nothing until this replica leads and has applied the first entry of its term.
+void ReplicaDriver::start_serving() {
+  const Leader* leader = core_.get_leader();
+  if (leader == nullptr || get_applied_index() < leader->get_first_index() || !check_store().is_ok()) return;
+  DCFS_LOG_INFO("Raft group {}: replica {} leads term {}", identity_.raft_group_id, identity_.replica_id, get_term());
+  serving_term_ = get_term();
+  serving_ended_ = {};
+  state_machine_->start_leadership();
+}
+
+void ReplicaDriver::stop_serving() {
+  if (serving_term_ == 0) return;
+  DCFS_LOG_INFO("Raft group {}: replica {} stops leading term {}", identity_.raft_group_id, identity_.replica_id,
+                serving_term_);
+  serving_term_ = 0;
+  serving_ended_.set({});
+  state_machine_->stop_leadership();
+}
+
+Task<Result<std::string>> ReplicaDriver::propose(std::string command) {
+  DCFS_CO_RETURN_IF_ERROR(check_serving());
+  if (command.size() > kMaxCommandBytes) {
+    co_return make_error(ErrorCode::kValueTooLarge, "command has {} bytes, above the limit of {}", command.size(),
+                         kMaxCommandBytes);
+  }
+  if (const uint64_t bytes = storage_->count_bytes_after(get_applied_index()); bytes > kMaxUnappliedBytes) {
+    co_return make_error(ErrorCode::kUnavailable, "Raft group {} has {} unapplied bytes, above the limit of {}",
+                         identity_.raft_group_id, bytes, kMaxUnappliedBytes);
+  }
+  Entry entry;
+  entry.set_command(std::move(command));
+  co_return co_await track_proposal(core_.get_leader()->append_entry(std::move(entry))).wait();
+}
+
+ReplicaDriver::Outcome ReplicaDriver::track_proposal(uint64_t index) {
+  request_step();
+  pending_proposals_.push_back({index, get_term(), {}});
+  return pending_proposals_.back().outcome;
+}
+
+Task<Status> ReplicaDriver::confirm_leadership() {
+  DCFS_CO_RETURN_IF_ERROR(check_serving());
+  // The commit index advances only in a step, so all calls between two steps can share one record.
+  if (!std::exchange(is_read_round_open_, true)) {
+    pending_reads_.push_back({core_.get_leader()->start_round(), core_.get_commit_index(), {}});
+    request_step();
+  }
+  co_return co_await pending_reads_.back().outcome.wait();
+}
+
+Result<ReplicaDriver::Outcome> ReplicaDriver::change_membership(const proto::ChangeMembership::Request& request) {
+  DCFS_RETURN_IF_ERROR(check_serving());
+  DCFS_ASSIGN_OR_RETURN(const uint64_t index, core_.change_membership(request));
+  return track_proposal(index);
+}
+
+Result<Future<Status>> ReplicaDriver::transfer_leadership(ReplicaId replica_id) {
+  DCFS_RETURN_IF_ERROR(check_serving());
+  DCFS_RETURN_IF_ERROR(core_.transfer_leadership(replica_id, get_time()));
+  request_step();
+  return replica_id == identity_.replica_id ? make_ready_future() : serving_ended_;
+}
+
+void ReplicaDriver::apply_entries() {
+  for (int count = 0; get_applied_index() < core_.get_commit_index(); ++count) {
+    if (count == kMaxAppliedEntriesPerStep) return request_step();
+    const uint64_t index = get_applied_index() + 1;
+    const auto entry = storage_->read_entry(index);
+    if (!entry) return;
+    StateTransaction transaction(storage_->get_state());
+    std::string result = entry->has_command() ? state_machine_->apply(index, entry->command(), transaction) : "";
+    storage_->apply_next_entry(transaction.take_batch());
+    if (!storage_->get_status().is_ok()) return;
+    if (pending_proposals_.empty()) continue;
+    if (const auto& proposal = pending_proposals_.front(); proposal.index == index && proposal.term == entry->term()) {
+      proposal.outcome.set(std::move(result));
+      pending_proposals_.pop_front();
+    }
+  }
+}
+
+void ReplicaDriver::complete_reads() {
+  const uint64_t confirmed_round = core_.get_leader()->get_confirmed_round();
+  while (!pending_reads_.empty() && pending_reads_.front().round <= confirmed_round &&
+         pending_reads_.front().commit_index <= get_applied_index()) {
+    pending_reads_.front().outcome.set(check_store());
+    pending_reads_.pop_front();
+  }
+}
+
+void ReplicaDriver::fail_pending_calls() {
+  if (pending_proposals_.empty() && pending_reads_.empty()) return;
+  const Status reason = check_serving();
+  for (const auto& proposal : std::exchange(pending_proposals_, {})) proposal.outcome.set(reason);
+  for (const auto& read : std::exchange(pending_reads_, {})) read.outcome.set(reason);
+}
+
+}  // namespace dcfs::raft

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "common/units.h"
+#include "raft/key_value_store.h"
+
+namespace dcfs {
+
+// The key-value stores of a simulated server. They outlive the processes that open them. A copy is an independent
+// snapshot. The engine must outlive its open stores.
+class SimulatedKeyValueEngine : public KeyValueEngine {
+ public:
+  SimulatedKeyValueEngine() = default;
+  SimulatedKeyValueEngine(const SimulatedKeyValueEngine& other) { restore(other); }
+  SimulatedKeyValueEngine& operator=(const SimulatedKeyValueEngine& other);
+
+  Result<std::vector<std::string>> list_stores() const override;
+  Task<Result<std::unique_ptr<KeyValueStore>>> open_store(std::string name) override;
+  Task<Status> delete_store(std::string name) override;
+
+  // Drops a suffix of each store's unsynced batches, chosen from `seed`. Call it while no store is open.
+  void lose_power(uint64_t seed);
+  // Replaces the contents with those of `snapshot`, as a rollback or a swap for an empty disk does.
+  void restore(const SimulatedKeyValueEngine& snapshot);
+  // Makes every existing store fail with kCorruption, open or not. Stores created later work.
+  void corrupt_stores();
+  // Adds `delay` to every sync.
+  void set_extra_delay(Duration delay) { extra_delay_ = delay; }
+
+ private:
+  struct Contents;
+  class Store;
+
+  std::map<std::string, std::shared_ptr<Contents>> stores_;
+  Duration extra_delay_{};
+};
+
+}  // namespace dcfs
