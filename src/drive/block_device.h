@@ -13,6 +13,7 @@ namespace dcfs {
 // cancelled may still take effect; the device keeps its buffers alive until then.
 class BlockDevice {
  public:
+  // Destroy the tasks of all operations first.
   virtual ~BlockDevice() = default;
 
   virtual uint64_t get_size() const = 0;
@@ -25,7 +26,7 @@ class BlockDevice {
 };
 
 // Opens `path` exclusively, with O_DIRECT and io_uring. If it does not exist and `create_size` is not 0, creates a
-// regular file of that size. Requires an EventLoop as current executor.
+// regular file of that size. Requires an EventLoop as current executor. A file on tmpfs uses plain system calls.
 Result<std::unique_ptr<BlockDevice>> open_block_device(const std::filesystem::path& path, uint64_t create_size);
 
 }  // namespace dcfs

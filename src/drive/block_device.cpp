@@ -1,0 +1,209 @@
+#include "drive/block_device.h"
+
+#include <fcntl.h>
+#include <linux/fs.h>
+#include <linux/magic.h>
+#include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "drive/io_ring.h"
+
+namespace dcfs {
+
+namespace drive {
+
+namespace {
+
+// How long closing waits for operations in flight. After that, the kernel keeps the file locked until they complete.
+constexpr Duration kCloseTimeout = 1s;
+
+FileOperation make_transfer(FileOperation::Kind kind, int descriptor, uint64_t offset, BufferChain buffers) {
+  if (buffers.size() > IOV_MAX) buffers.resize(IOV_MAX);
+  FileOperation operation{kind, descriptor, offset, std::move(buffers)};
+  for (const Buffer& buffer : operation.buffers) {
+    // tmpfs accepts unaligned direct I/O, and would hide the error.
+    DCFS_CHECK((offset | buffer.size() | reinterpret_cast<uintptr_t>(buffer.data())) % kBlockSize == 0);
+    operation.vectors.push_back({buffer.data(), buffer.size()});
+  }
+  return operation;
+}
+
+int64_t execute_synchronously(const FileOperation& operation) {
+  if (operation.kind == FileOperation::Kind::kSync) return 0;
+  const auto transfer = operation.kind == FileOperation::Kind::kRead ? preadv : pwritev;
+  const ssize_t result = transfer(operation.descriptor, operation.vectors.data(),
+                                  static_cast<int>(operation.vectors.size()), static_cast<off_t>(operation.offset));
+  return result < 0 ? -errno : result;
+}
+
+Status sync_directory(const std::filesystem::path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  Status status = descriptor >= 0 && fsync(descriptor) == 0 ? Status() : make_system_error(errno, path.native());
+  if (descriptor >= 0) close(descriptor);
+  return status;
+}
+
+class FileDevice final : public BlockDevice {
+ public:
+  FileDevice(std::filesystem::path path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
+
+  ~FileDevice() override {
+    const TimePoint deadline = std::chrono::steady_clock::now() + kCloseTimeout;
+    const auto complete = [&](const auto& operation) { return ring_->block_until_complete(*operation, deadline); };
+    // The kernel may drop its references to the file only later, which would make an immediate reopening fail.
+    if (std::ranges::all_of(cancelled_operations_, complete)) flock(descriptor_, LOCK_UN);
+    close(descriptor_);
+  }
+
+  Status initialize(uint64_t create_size) {
+    if (flock(descriptor_, LOCK_EX | LOCK_NB) != 0) {
+      if (errno != EWOULDBLOCK) return make_file_error(errno, "lock");
+      return make_error(ErrorCode::kUnavailable, "the drive {} is in use by another server", path_.native());
+    }
+    DCFS_ASSIGN_OR_RETURN(size_, read_size());
+    // An empty file is new, or its creation was interrupted.
+    if (size_ == 0 && create_size > 0) DCFS_RETURN_IF_ERROR(set_file_size(create_size));
+    if (!is_memory_file()) {
+      DCFS_ASSIGN_OR_RETURN(ring_, IoRing::get_for_current_thread());
+      const int flags = fcntl(descriptor_, F_GETFL);
+      if (fcntl(descriptor_, F_SETFL, flags | O_DIRECT) != 0) return make_file_error(errno, "enable O_DIRECT on");
+    }
+    return {};
+  }
+
+  uint64_t get_size() const override { return size_; }
+
+  Task<Status> read(uint64_t offset, Buffer destination) override {
+    return transfer(FileOperation::Kind::kRead, offset, {std::move(destination)});
+  }
+
+  Task<Status> write(uint64_t offset, BufferChain source) override {
+    return transfer(FileOperation::Kind::kWrite, offset, std::move(source));
+  }
+
+  Task<Status> sync() override {
+    const auto cancelled_operations = cancelled_operations_;
+    for (const auto& operation : cancelled_operations) co_await operation->result.wait();
+    const int64_t result = co_await execute({FileOperation::Kind::kSync, descriptor_});
+    co_return result < 0 ? make_file_error(static_cast<int>(-result), "sync") : Status();
+  }
+
+  Status check_identity() override {
+    DCFS_ASSIGN_OR_RETURN(const uint64_t size, read_size());
+    if (size == size_) return {};
+    return make_error(ErrorCode::kIoError, "the size of the drive {} changed from {} to {} bytes", path_.native(),
+                      size_, size);
+  }
+
+ private:
+  // Records an operation whose task ends before it has a result.
+  struct CancellationGuard {
+    ~CancellationGuard() {
+      std::erase_if(device.cancelled_operations_, [](const auto& other) { return other->result.is_ready(); });
+      if (!operation->result.is_ready()) device.cancelled_operations_.push_back(operation);
+    }
+
+    FileDevice& device;
+    std::shared_ptr<FileOperation> operation;
+  };
+
+  Status make_file_error(int error_number, std::string_view action) const {
+    return {
+        ErrorCode::kIoError,
+        make_system_error(error_number, fmt::format("cannot {} the drive {}", action, path_.native())).get_message()};
+  }
+
+  // Fails if the path no longer names the open file.
+  Result<uint64_t> read_size() const {
+    struct stat opened{};
+    struct stat named{};
+    if (fstat(descriptor_, &opened) != 0 || stat(path_.c_str(), &named) != 0) return make_file_error(errno, "find");
+    if (opened.st_dev != named.st_dev || opened.st_ino != named.st_ino) {
+      return make_error(ErrorCode::kIoError, "the drive {} was replaced by another file", path_.native());
+    }
+    if (S_ISREG(opened.st_mode)) return static_cast<uint64_t>(opened.st_size);
+    if (!S_ISBLK(opened.st_mode)) {
+      return make_error(ErrorCode::kInvalidArgument, "the drive {} is neither a regular file nor a block device",
+                        path_.native());
+    }
+    uint64_t size = 0;
+    if (ioctl(descriptor_, BLKGETSIZE64, &size) != 0) return make_file_error(errno, "get the size of");
+    return size;
+  }
+
+  Status set_file_size(uint64_t size) {
+    if (ftruncate(descriptor_, static_cast<off_t>(size)) != 0 || fsync(descriptor_) != 0) {
+      return make_file_error(errno, "set the size of");
+    }
+    size_ = size;
+    return sync_directory(path_.has_parent_path() ? path_.parent_path() : ".");
+  }
+
+  // I/O on tmpfs is a memory copy that io_uring would hand to a worker thread: see journal/piece-store.md.
+  bool is_memory_file() const {
+    struct stat file{};
+    struct statfs file_system{};
+    return fstat(descriptor_, &file) == 0 && S_ISREG(file.st_mode) && fstatfs(descriptor_, &file_system) == 0 &&
+           file_system.f_type == TMPFS_MAGIC;
+  }
+
+  Task<int64_t> execute(FileOperation operation) {
+    if (!ring_) co_return execute_synchronously(operation);
+    const auto shared_operation = std::make_shared<FileOperation>(std::move(operation));
+    co_await ring_->start_operation(shared_operation);
+    const CancellationGuard guard{*this, shared_operation};
+    co_return co_await shared_operation->result.wait();
+  }
+
+  Task<Status> transfer(FileOperation::Kind kind, uint64_t offset, BufferChain buffers) {
+    const std::string_view action = kind == FileOperation::Kind::kRead ? "read" : "write";
+    const uint64_t length = get_total_size(buffers);
+    for (uint64_t position = 0; position < length;) {
+      const int64_t result = co_await execute(
+          make_transfer(kind, descriptor_, offset + position, slice_chain(buffers, position, length - position)));
+      if (result == -EINTR) continue;
+      if (result < 0) co_return make_file_error(static_cast<int>(-result), action);
+      // A short transfer continues at a block boundary. One that moves no whole block has reached the end of the file.
+      const uint64_t transferred_length = align_down(result, kBlockSize);
+      if (transferred_length == 0) {
+        co_return make_error(ErrorCode::kIoError, "cannot {} the drive {}: short transfer at offset {}", action,
+                             path_.native(), offset + position);
+      }
+      position += transferred_length;
+    }
+    co_return Status();
+  }
+
+  std::filesystem::path path_;
+  int descriptor_;
+  uint64_t size_ = 0;
+  std::shared_ptr<IoRing> ring_;  // Null for a file on tmpfs.
+  std::vector<std::shared_ptr<FileOperation>> cancelled_operations_;
+};
+
+}  // namespace
+
+}  // namespace drive
+
+Result<std::unique_ptr<BlockDevice>> open_block_device(const std::filesystem::path& path, uint64_t create_size) {
+  // Without O_CREAT, O_EXCL refuses a block device that is mounted, and has no effect on a regular file.
+  int descriptor = ::open(path.c_str(), O_RDWR | O_CLOEXEC | O_EXCL);
+  if (descriptor < 0 && errno == ENOENT && create_size > 0) {
+    descriptor = ::open(path.c_str(), O_RDWR | O_CLOEXEC | O_CREAT, S_IRUSR | S_IWUSR);
+  }
+  if (descriptor < 0) {
+    const int error_number = errno;
+    return make_system_error(error_number, fmt::format("cannot open the drive {}", path.native()));
+  }
+  auto device = std::make_unique<drive::FileDevice>(path, descriptor);
+  DCFS_RETURN_IF_ERROR(device->initialize(create_size));
+  return std::unique_ptr<BlockDevice>(std::move(device));
+}
+
+}  // namespace dcfs
