@@ -1,8 +1,11 @@
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <vector>
 
 #include "cluster/cluster_map.h"
+#include "cluster/leader_locator.h"
 #include "runtime/rpc.h"
 
 namespace dcfs {
@@ -16,21 +19,61 @@ class ClusterClient {
     kAnyServer,  // Starts with the first seed.
   };
 
-  // `seeds` are control addresses of any servers.
+  // `seeds` are control addresses of any servers. There is at least one.
   ClusterClient(RpcEndpoint& endpoint, std::vector<Address> seeds, MapSource map_source);
-  ~ClusterClient();
 
-  RpcEndpoint& get_endpoint();
-  // Its epoch never decreases.
-  const ClusterMap& get_map() const;
+  RpcEndpoint& get_endpoint() { return endpoint_; }
+  // Its epoch never decreases, and it is always a state that the manager has committed.
+  const ClusterMap& get_map() const { return map_; }
   // Returns false if `deadline` passes before the map reaches `epoch`.
   Task<bool> wait_for_epoch(uint64_t epoch, TimePoint deadline);
+  // Waits for the first map. The error names the last failure to fetch one.
+  Task<Status> wait_for_map(Duration timeout);
+  // False if the map's source has not answered for a few seconds.
+  bool is_map_current() const;
 
   // Calls the leader of `raft_group`. Finds it, and retries after kNotLeader, kUnreachable, kUnavailable and a
   // change of leader, so the request must be idempotent. Returns kTimeout with the last cause after `timeout`.
   template <typename Method>
   Task<Result<typename Method::Response>> call_leader(RaftGroupId raft_group, typename Method::Request request,
-                                                      Duration timeout);
+                                                      Duration timeout) {
+    Duration long_poll_duration = 0s;
+    if constexpr (requires { request.wait_ms(); }) long_poll_duration = std::chrono::milliseconds(request.wait_ms());
+    typename Method::Response response;
+    const Attempt attempt = [&](Address address, Duration attempt_timeout) -> Task<Status> {
+      DCFS_CO_ASSIGN_OR_RETURN(response,
+                               co_await endpoint_.call<Method>(std::move(address), request, {attempt_timeout}));
+      if constexpr (requires { response.is_leader(); }) {
+        if (!response.is_leader()) co_return Status(ErrorCode::kNotLeader, "the replica is not the leader");
+      }
+      co_return Status();
+    };
+    DCFS_CO_RETURN_IF_ERROR(co_await retry_at_leader(raft_group, attempt, timeout, long_poll_duration));
+    co_return response;
+  }
+
+ private:
+  using Attempt = std::function<Task<Status>(Address, Duration)>;
+
+  Task<Status> retry_at_leader(RaftGroupId raft_group, const Attempt& attempt, Duration timeout,
+                               Duration long_poll_duration);
+  // Abandons the attempt as soon as another server is known to lead.
+  Task<Status> run_attempt(RaftGroupId raft_group, Address leader, Task<Status> attempt, Duration silence);
+
+  Task<> follow_map(MapSource map_source);
+  // Fetches from the manager if `server` is unset.
+  Task<Status> update_map(std::optional<Address> server, Duration wait);
+  Task<Result<proto::MapDelta>> fetch_delta(const std::optional<Address>& server, uint64_t since_epoch, Duration wait);
+  Address choose_map_server() const;
+
+  RpcEndpoint& endpoint_;
+  const std::vector<Address> seeds_;
+  ClusterMap map_;
+  Condition map_changed_;
+  TimePoint map_current_until_;
+  Status last_map_error_;
+  LeaderLocator locator_;
+  TaskScope scope_;
 };
 
 }  // namespace dcfs

@@ -55,7 +55,7 @@ class ClusterMap {
   const RecordTable<GroupId, proto::GroupRecord>& get_groups() const { return groups_; }
   const RecordTable<RaftGroupId, proto::RaftGroupRecord>& get_raft_groups() const { return raft_groups_; }
 
-  // The shards are 0 to this count - 1. A shard appears in the map only once it has a leader.
+  // The usable shards are 0 to this count - 1. A shard counts once it has had a leader.
   uint32_t get_shard_count() const;
   // Returns null for an unknown drive.
   const proto::ServerRecord* find_server_of_drive(DriveId drive) const;

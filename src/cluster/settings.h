@@ -21,6 +21,9 @@ struct ClusterSettings {
   uint64_t shard_count = 0;  // 0 derives it from the number of servers.
 };
 
+// Metadata survives as many losses as data does. This is also the fewest failure domains that a cluster can have.
+inline uint32_t get_raft_replica_count(const ClusterSettings& settings) { return 2 * settings.parity_piece_count + 1; }
+
 struct SettingDescription {
   std::string key;
   std::string value;

@@ -2,7 +2,7 @@
 
 #include <functional>
 #include <map>
-#include <random>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -40,6 +40,51 @@ class ReplicaPlacer {
   void enable_shards();
   // Reflects the server states now in the map.
   Summary get_summary() const;
+
+ private:
+  // Ordered from best to worst.
+  enum class MemberState { kHealthy, kDown, kLost };
+
+  struct ServerReport {
+    TimePoint time;
+    std::vector<proto::ReplicaReport> replicas;
+  };
+
+  struct MemberObservation {
+    TimePoint first_seen_time;
+    std::optional<TimePoint> lagging_since;
+  };
+
+  using RaftStatus = proto::GetRaftStatus::Response;
+
+  Task<> manage_groups();
+  Task<Status> add_shard();
+  Task<> supervise_group(RaftGroupId raft_group);
+  Task<> found_group(proto::RaftGroupRecord record);
+  // Returns true if it changed the membership.
+  Task<Result<bool>> repair_group(RaftGroupId raft_group, const RaftStatus& status);
+  Task<Status> add_learner(RaftGroupId raft_group, const RaftStatus& status, const proto::RaftMember& learner);
+  Task<Status> change_membership(RaftGroupId raft_group, const RaftStatus& status,
+                                 proto::ChangeMembership::Request request);
+  Task<Status> publish_status(RaftGroupId raft_group, const RaftStatus& status);
+  Task<> delete_removed_replicas(RaftGroupId raft_group, const RaftStatus& status, TimePoint status_request_time);
+  Task<> spread_leader(RaftGroupId raft_group, const RaftStatus& status);
+
+  void observe_members(RaftGroupId raft_group, const RaftStatus& status);
+  MemberState get_member_state(RaftGroupId raft_group, const proto::RaftMember& member) const;
+  uint32_t count_missing_replicas(const proto::RaftGroupRecord& record) const;
+  // Returns a new member on the least loaded live server outside the failure domains of `members`.
+  std::optional<proto::RaftMember> choose_member(const std::vector<proto::RaftMember>& members) const;
+  uint32_t get_target_replica_count() const;
+  uint32_t get_target_shard_count() const;
+
+  ClusterClient& cluster_;
+  const ClusterMap& map_;
+  const Callbacks callbacks_;
+  bool are_shards_enabled_ = false;
+  std::map<ServerId, ServerReport> reports_;
+  std::map<RaftGroupId, std::map<ReplicaId, MemberObservation>> observations_;
+  TaskScope scope_;
 };
 
 }  // namespace dcfs

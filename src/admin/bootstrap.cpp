@@ -1,0 +1,153 @@
+#include "admin/bootstrap.h"
+
+#include <algorithm>
+#include <set>
+
+#include "proto/metadata.pb.h"
+
+namespace dcfs {
+namespace {
+
+constexpr Duration kPollInterval = 50ms;
+constexpr Duration kCallTimeout = 10s;
+
+using Description = proto::DescribeServer::Response;
+
+Task<Result<std::vector<Description>>> describe_servers(RpcEndpoint& endpoint, const std::vector<Address>& addresses) {
+  std::vector<Task<Result<Description>>> calls;
+  calls.reserve(addresses.size());
+  for (const Address& address : addresses)
+    calls.push_back(endpoint.call<proto::DescribeServer>(address, {}, {kCallTimeout}));
+  std::vector<Description> descriptions;
+  std::map<ServerId, Address> addresses_by_id;
+  for (auto& result : co_await when_all(std::move(calls))) {
+    const Address& address = addresses[descriptions.size()];
+    if (!result.is_ok()) co_return result.get_status().add_context(fmt::format("server at {}", address));
+    const auto [existing, is_new] = addresses_by_id.emplace(result->server().id(), address);
+    if (!is_new) {
+      co_return make_error(ErrorCode::kInvalidArgument, "the servers at {} and {} both have id {}", existing->second,
+                           address, existing->first);
+    }
+    descriptions.push_back(*std::move(result));
+  }
+  std::ranges::sort(descriptions, {}, [](const Description& description) { return description.server().id(); });
+  co_return descriptions;
+}
+
+// The founders are a function of the servers, so that a repeated attempt completes the same group.
+Result<std::vector<proto::RaftMember>> choose_founders(const std::vector<Description>& descriptions,
+                                                       const ClusterSettings& settings) {
+  std::vector<proto::RaftMember> founders;
+  std::set<uint64_t> domains;
+  for (const Description& description : descriptions) {
+    const proto::ServerRecord& server = description.server();
+    if (!domains.insert(get_failure_domain(server)).second || founders.size() == get_raft_replica_count(settings))
+      continue;
+    auto& founder = founders.emplace_back();
+    founder.set_replica_id(founders.size());
+    founder.set_server_id(server.id());
+    founder.set_address(server.address());
+  }
+  DCFS_RETURN_IF_ERROR(check_domain_count(settings, domains.size(), descriptions.front().server().has_rack()));
+  return founders;
+}
+
+// True if some server has run as part of a cluster whose manager was elected.
+Task<bool> has_manager_history(RpcEndpoint& endpoint, const std::vector<Description>& descriptions) {
+  for (const Description& description : descriptions) {
+    if (!description.is_initialized()) continue;
+    const auto status =
+        co_await endpoint.call<proto::GetRaftStatus>(description.server().address(), {}, {kCallTimeout});
+    if (!status.is_ok() || status->term() > 1 || !status->leader_address().empty()) co_return true;
+  }
+  co_return false;
+}
+
+Task<Status> found_manager(RpcEndpoint& endpoint, const std::vector<proto::RaftMember>& founders) {
+  std::vector<Task<Result<proto::CreateReplica::Response>>> calls;
+  for (const auto& founder : founders) {
+    proto::CreateReplica::Request request;
+    request.set_raft_group_id(kManagerRaftGroup);
+    request.set_replica_id(founder.replica_id());
+    request.mutable_founding_members()->Assign(founders.begin(), founders.end());
+    calls.push_back(endpoint.call<proto::CreateReplica>(founder.address(), request, {kCallTimeout}));
+  }
+  for (const auto& result : co_await when_all(std::move(calls))) DCFS_CO_RETURN_IF_ERROR(result);
+  co_return Status();
+}
+
+Task<Status> check_ready(ClusterClient& cluster, const std::vector<ServerId>& server_ids, TimePoint deadline) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster, deadline - get_time()));
+  if (!co_await cluster.wait_for_epoch(status.map_epoch(), deadline)) {
+    co_return make_error(ErrorCode::kUnavailable, "no server has map epoch {}", status.map_epoch());
+  }
+  const ClusterMap& map = cluster.get_map();
+  for (const ServerId id : server_ids) {
+    const auto* server = map.get_servers().find(id);
+    if (server == nullptr || server->state() != proto::UP) {
+      co_return make_error(ErrorCode::kUnavailable, "server {} is not up", id);
+    }
+  }
+  if (!status.accepts_writes()) co_return Status(ErrorCode::kUnavailable, "no placement group is writable");
+  if (map.get_shard_count() == 0 || map.get_shard_count() + 1 < map.get_raft_groups().get_records().size()) {
+    co_return Status(ErrorCode::kUnavailable, "the metadata shards are being created");
+  }
+  for (ShardId shard = 0; shard < map.get_shard_count(); ++shard) {
+    proto::GetShardStatistics::Request request;
+    request.mutable_header()->set_shard_id(shard);
+    DCFS_CO_RETURN_IF_ERROR(co_await cluster.call_leader<proto::GetShardStatistics>(get_raft_group_of_shard(shard),
+                                                                                    request, deadline - get_time()));
+  }
+  co_return Status();
+}
+
+}  // namespace
+
+Result<ClusterSettings> parse_settings(const std::vector<proto::SettingRecord>& records) {
+  ClusterSettings settings;
+  for (const auto& record : records) DCFS_RETURN_IF_ERROR(apply_setting(settings, record.key(), record.value()));
+  return settings;
+}
+
+Status check_domain_count(const ClusterSettings& settings, size_t domain_count, bool has_racks) {
+  if (domain_count >= get_raft_replica_count(settings)) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument, "too few {0}: surviving {1} losses takes at least {2} {0}, but there are {3}",
+      has_racks ? "racks" : "servers", settings.parity_piece_count, get_raft_replica_count(settings), domain_count);
+}
+
+Task<Status> initialize_cluster(ClusterClient& cluster, std::vector<Address> addresses,
+                                std::vector<proto::SettingRecord> settings, Duration timeout) {
+  const TimePoint deadline = get_time() + timeout;
+  RpcEndpoint& endpoint = cluster.get_endpoint();
+  DCFS_CO_ASSIGN_OR_RETURN(const ClusterSettings parsed_settings, parse_settings(settings));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto descriptions, co_await describe_servers(endpoint, addresses));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto founders, choose_founders(descriptions, parsed_settings));
+  if (!co_await has_manager_history(endpoint, descriptions)) {
+    DCFS_CO_RETURN_IF_ERROR(co_await found_manager(endpoint, founders));
+  }
+
+  proto::InitializeCluster::Request request;
+  request.set_server_count(descriptions.size());
+  request.mutable_settings()->Assign(settings.begin(), settings.end());
+  DCFS_CO_RETURN_IF_ERROR(
+      co_await cluster.call_leader<proto::InitializeCluster>(kManagerRaftGroup, request, deadline - get_time()));
+  co_return co_await wait_until_ready(cluster, {}, deadline - get_time());
+}
+
+Task<Result<proto::GetClusterStatus::Response>> get_cluster_status(ClusterClient& cluster, Duration timeout) {
+  return cluster.call_leader<proto::GetClusterStatus>(kManagerRaftGroup, {}, timeout);
+}
+
+Task<Status> wait_until_ready(ClusterClient& cluster, std::vector<ServerId> server_ids, Duration timeout) {
+  const TimePoint deadline = get_time() + timeout;
+  while (true) {
+    const Status status = co_await check_ready(cluster, server_ids, deadline);
+    if (status.is_ok() || get_time() + 2 * kPollInterval >= deadline) {
+      co_return status.add_context(fmt::format("the cluster is not ready after {}", format_duration(timeout)));
+    }
+    co_await sleep_for(kPollInterval);
+  }
+}
+
+}  // namespace dcfs

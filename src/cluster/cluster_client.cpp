@@ -1,0 +1,167 @@
+#include "cluster/cluster_client.h"
+
+#include <algorithm>
+
+namespace dcfs {
+namespace {
+
+// Longer than a wait for an expired session's lease.
+constexpr Duration kAttemptTimeout = 5s;
+// How long the leader may be silent during a call before the other replicas are asked who leads.
+constexpr Duration kCallSilence = 250ms;
+constexpr Duration kLongPollSilence = 1s;
+constexpr Duration kFirstRetryDelay = 2ms;
+constexpr Duration kMaxRetryDelay = 100ms;
+
+constexpr Duration kMapPollDuration = 900ms;
+constexpr Duration kMapReplyTimeout = 1s;
+constexpr Duration kFirstMapReplyTimeout = 500ms;
+constexpr Duration kMapLifetime = 4s;
+constexpr Duration kMapRetryDelay = 20ms;
+// Bounds the deltas that the manager sends to all servers together at 10,000 per second.
+constexpr Duration kMapIntervalPerServer = 100us;
+
+bool is_retryable(ErrorCode code) {
+  return code == ErrorCode::kNotLeader || code == ErrorCode::kUnreachable || code == ErrorCode::kUnavailable ||
+         code == ErrorCode::kTimeout;
+}
+
+std::string describe_raft_group(RaftGroupId raft_group) {
+  if (raft_group == kManagerRaftGroup) return "the manager";
+  return fmt::format("metadata shard {}", get_shard_of_raft_group(raft_group));
+}
+
+}  // namespace
+
+ClusterClient::ClusterClient(RpcEndpoint& endpoint, std::vector<Address> seeds, MapSource map_source)
+    : endpoint_(endpoint), seeds_(std::move(seeds)), locator_(endpoint, map_, seeds_) {
+  DCFS_CHECK(!seeds_.empty());
+  scope_.spawn(follow_map(map_source));
+}
+
+Task<bool> ClusterClient::wait_for_epoch(uint64_t epoch, TimePoint deadline) {
+  while (map_.get_epoch() < epoch) {
+    if (!co_await map_changed_.wait_until(deadline)) break;
+  }
+  co_return map_.get_epoch() >= epoch;
+}
+
+Task<Status> ClusterClient::wait_for_map(Duration timeout) {
+  if (co_await wait_for_epoch(1, get_time() + timeout)) co_return Status();
+  co_return make_error(ErrorCode::kUnreachable, "none of the {} configured servers returned the cluster map in {}{}{}",
+                       seeds_.size(), format_duration(timeout), last_map_error_.is_ok() ? "" : ": ",
+                       last_map_error_.get_message());
+}
+
+bool ClusterClient::is_map_current() const { return get_time() < map_current_until_; }
+
+Task<Status> ClusterClient::retry_at_leader(RaftGroupId raft_group, const Attempt& attempt, Duration timeout,
+                                            Duration long_poll_duration) {
+  const TimePoint deadline = get_time() + timeout;
+  const Duration silence = long_poll_duration > 0s ? kLongPollSilence : kCallSilence;
+  Status status(ErrorCode::kNotLeader, "no replica reports that it leads");
+  for (Duration delay = kFirstRetryDelay; get_time() < deadline; delay = std::min(2 * delay, kMaxRetryDelay)) {
+    const Address leader = locator_.get_leader(raft_group);
+    if (!leader.empty()) {
+      const Duration attempt_timeout = std::min(deadline - get_time(), long_poll_duration + kAttemptTimeout);
+      status = co_await run_attempt(raft_group, leader, attempt(leader, attempt_timeout), silence);
+      if (!is_retryable(status.get_code())) {
+        locator_.record_response(raft_group, leader);
+        co_return status;
+      }
+      if (locator_.get_leader(raft_group) != leader) continue;
+    }
+    co_await locator_.search_leader(raft_group, deadline);
+    co_await locator_.wait_for_change(raft_group, leader, std::min(deadline, get_time() + delay));
+  }
+  co_return make_error(ErrorCode::kTimeout, "{} did not answer within {}: {}", describe_raft_group(raft_group),
+                       format_duration(timeout), status.get_message());
+}
+
+Task<Status> ClusterClient::run_attempt(RaftGroupId raft_group, Address leader, Task<Status> attempt,
+                                        Duration silence) {
+  const Future<Status> outcome;
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> {
+    Task<Status> owned_attempt = std::move(attempt);
+    outcome.set(co_await owned_attempt);
+  });
+  scope.spawn([&]() -> Task<> {
+    while (!co_await locator_.wait_for_change(raft_group, leader, get_time() + silence)) {
+      locator_.verify_leader(raft_group, silence);
+    }
+    outcome.set(make_error(ErrorCode::kNotLeader, "{} no longer leads", leader));
+  });
+  co_return co_await outcome.wait();
+}
+
+Task<> ClusterClient::follow_map(MapSource map_source) {
+  std::optional<Address> server;
+  if (map_source == MapSource::kAnyServer) server = seeds_.front();
+  while (true) {
+    const Status status = co_await update_map(server, kMapPollDuration);
+    if (status.is_ok()) {
+      map_current_until_ = get_time() + kMapLifetime;
+      co_await sleep_for(kMapIntervalPerServer * map_.get_servers().get_records().size());
+      continue;
+    }
+    if (last_map_error_.get_code() != ErrorCode::kPermissionDenied) last_map_error_ = status;
+    co_await sleep_for(kMapRetryDelay);
+    if (server) {
+      server = choose_map_server();
+    } else {
+      // A peer may know where the manager's replicas have moved.
+      static_cast<void>(co_await update_map(choose_map_server(), 0s));
+    }
+  }
+}
+
+Task<Status> ClusterClient::update_map(std::optional<Address> server, Duration wait) {
+  // The pages of a long delta are applied together, because one page can refer to records of a later one.
+  std::vector<proto::MapDelta> pages;
+  for (uint64_t epoch = map_.get_epoch(); pages.empty() || epoch < pages.back().latest_epoch();) {
+    DCFS_CO_ASSIGN_OR_RETURN(proto::MapDelta page, co_await fetch_delta(server, epoch, wait));
+    if (page.epoch() < epoch) {
+      co_return make_error(ErrorCode::kStaleVersion, "received map epoch {} after epoch {}", page.epoch(), epoch);
+    }
+    epoch = page.epoch();
+    pages.push_back(std::move(page));
+  }
+  if (pages.back().epoch() == map_.get_epoch()) co_return Status();
+  for (const proto::MapDelta& page : pages) map_.apply(page);
+  map_changed_.notify_all();
+  co_return Status();
+}
+
+Task<Result<proto::MapDelta>> ClusterClient::fetch_delta(const std::optional<Address>& server, uint64_t since_epoch,
+                                                         Duration wait) {
+  const auto fill_request = [&](auto request) {
+    request.set_since_epoch(since_epoch);
+    request.set_wait_ms(wait / 1ms);
+    return request;
+  };
+  if (server) {
+    // A new client soon skips a silent first seed, and is more tolerant once it has seen a failure.
+    const bool is_first_fetch = since_epoch == 0 && last_map_error_.is_ok();
+    const Duration timeout = is_first_fetch ? kFirstMapReplyTimeout : wait + kMapReplyTimeout;
+    DCFS_CO_ASSIGN_OR_RETURN(auto response, co_await endpoint_.call<proto::WatchMap>(
+                                                *server, fill_request(proto::WatchMap::Request()), {timeout}));
+    co_return std::move(*response.mutable_delta());
+  }
+  DCFS_CO_ASSIGN_OR_RETURN(auto response,
+                           co_await call_leader<proto::WatchManagerMap>(
+                               kManagerRaftGroup, fill_request(proto::WatchManagerMap::Request()), wait + 2s));
+  co_return std::move(*response.mutable_delta());
+}
+
+Address ClusterClient::choose_map_server() const {
+  std::vector<const Address*> candidates;
+  for (const auto& [id, server] : map_.get_servers().get_records()) {
+    if (server.state() == proto::UP) candidates.push_back(&server.address());
+  }
+  // The seeds keep a share, in case every address in the map is outdated.
+  if (candidates.empty() || get_random()() % 8 == 0) return seeds_[get_random()() % seeds_.size()];
+  return *candidates[get_random()() % candidates.size()];
+}
+
+}  // namespace dcfs

@@ -1,0 +1,84 @@
+#include "cluster/cluster_map.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "common/log.h"
+
+namespace dcfs {
+namespace {
+
+constexpr size_t kMaxGroupsPerDelta = 20'000;
+
+}  // namespace
+
+uint32_t ClusterMap::get_shard_count() const {
+  for (ShardId shard = 0;; ++shard) {
+    const auto* record = raft_groups_.find(get_raft_group_of_shard(shard));
+    if (record == nullptr || record->leader_address().empty()) return shard;
+  }
+}
+
+const proto::ServerRecord* ClusterMap::find_server_of_drive(DriveId drive) const {
+  const auto* record = drives_.find(drive);
+  return record == nullptr ? nullptr : servers_.find(record->server_id());
+}
+
+bool ClusterMap::is_drive_up(DriveId drive) const {
+  const auto* record = drives_.find(drive);
+  return record != nullptr && record->state() == proto::UP;
+}
+
+bool ClusterMap::is_group_writable(const proto::GroupRecord& group) const {
+  if (group.is_closed() || group.is_retired() || !group.task_destinations().empty()) return false;
+  return std::ranges::all_of(group.drive_ids(), [&](DriveId drive) {
+    const auto* record = drives_.find(drive);
+    return record != nullptr && record->state() == proto::UP && record->accepts_writes();
+  });
+}
+
+void ClusterMap::apply(const proto::MapDelta& delta) {
+  for (const auto& record : delta.servers()) servers_.put(record.id(), record);
+  for (const auto& record : delta.drives()) drives_.put(record.id(), record);
+  for (const auto& record : delta.groups()) groups_.put(record.id(), record);
+  for (const auto& record : delta.raft_groups()) raft_groups_.put(record.id(), record);
+  for (const auto& record : delta.settings()) {
+    setting_records_.put(record.key(), record);
+    // A newer release may have stored a setting that this one lacks.
+    const Status status = apply_setting(settings_, record.key(), record.value());
+    if (!status.is_ok()) DCFS_LOG_WARNING("ignoring a setting of the cluster map: {}", status.get_message());
+  }
+  epoch_ = std::max(epoch_, delta.epoch());
+}
+
+proto::MapDelta ClusterMap::make_delta(uint64_t since_epoch) const {
+  proto::MapDelta delta;
+  delta.set_since_epoch(since_epoch);
+  delta.set_latest_epoch(epoch_);
+  delta.set_epoch(epoch_);
+  // Only the group table is large enough to need cutting.
+  groups_.visit_changes(since_epoch, [&](const proto::GroupRecord& group) {
+    if (group.epoch() > delta.epoch()) return false;
+    *delta.add_groups() = group;
+    if (delta.groups_size() == kMaxGroupsPerDelta) delta.set_epoch(group.epoch());
+    return true;
+  });
+  const auto copy_changes = [&](const auto& table, auto* records) {
+    table.visit_changes(since_epoch, [&](const auto& record) {
+      if (record.epoch() > delta.epoch()) return false;
+      *records->Add() = record;
+      return true;
+    });
+  };
+  copy_changes(servers_, delta.mutable_servers());
+  copy_changes(drives_, delta.mutable_drives());
+  copy_changes(raft_groups_, delta.mutable_raft_groups());
+  copy_changes(setting_records_, delta.mutable_settings());
+  return delta;
+}
+
+uint64_t get_failure_domain(const proto::ServerRecord& server) {
+  return server.has_rack() ? uint64_t{1} << 32 | server.rack() : server.id();
+}
+
+}  // namespace dcfs

@@ -1,0 +1,119 @@
+#include "cluster/settings.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/trim.hpp>
+#include <charconv>
+#include <variant>
+
+namespace dcfs {
+namespace {
+
+struct DurationField {
+  Duration ClusterSettings::* member;
+  Duration minimum;
+  Duration maximum;
+
+  Status parse(ClusterSettings& settings, std::string_view text) const {
+    DCFS_ASSIGN_OR_RETURN(const Duration value, parse_duration(text));
+    if (value < minimum || value > maximum) {
+      return make_error(ErrorCode::kInvalidArgument, "'{}' is not between {} and {}", text, format_duration(minimum),
+                        format_duration(maximum));
+    }
+    settings.*member = value;
+    return {};
+  }
+  std::string format(const ClusterSettings& settings) const { return format_duration(settings.*member); }
+};
+
+struct CountField {
+  uint64_t ClusterSettings::* member;
+  uint64_t minimum;
+  uint64_t maximum;
+
+  Status parse(ClusterSettings& settings, std::string_view text) const {
+    uint64_t value = 0;
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+    if (error != std::errc() || end != text.end() || value < minimum || value > maximum) {
+      return make_error(ErrorCode::kInvalidArgument, "'{}' is not an integer from {} to {}", text, minimum, maximum);
+    }
+    settings.*member = value;
+    return {};
+  }
+  std::string format(const ClusterSettings& settings) const { return std::to_string(settings.*member); }
+};
+
+struct PowerOfTwoSizeField {
+  uint64_t ClusterSettings::* member;
+  uint64_t minimum;
+  uint64_t maximum;
+
+  Status parse(ClusterSettings& settings, std::string_view text) const {
+    DCFS_ASSIGN_OR_RETURN(const uint64_t value, parse_size(text));
+    if (!std::has_single_bit(value) || value < minimum || value > maximum) {
+      return make_error(ErrorCode::kInvalidArgument, "'{}' is not a power of two from {} to {}", text,
+                        format_size(minimum), format_size(maximum));
+    }
+    settings.*member = value;
+    return {};
+  }
+  std::string format(const ClusterSettings& settings) const { return format_size(settings.*member); }
+};
+
+struct Definition {
+  std::string_view key;
+  std::variant<DurationField, CountField, PowerOfTwoSizeField> field;
+  std::string_view summary;
+};
+
+constexpr auto kDefinitions = std::to_array<Definition>({
+    {"rebuild.grace_period", DurationField{&ClusterSettings::grace_period, 0s, 8760h},
+     "How long a server may be unreachable before stripes that lost one piece are rebuilt."},
+    {"membership.down_timeout", DurationField{&ClusterSettings::down_timeout, 1s, 10min},
+     "How long heartbeats may be missing before a server is down."},
+    {"scrub.interval", DurationField{&ClusterSettings::scrub_interval, 1s, 8760h},
+     "The time in which each drive verifies all of its pieces once."},
+    {"layout.data_pieces", CountField{&ClusterSettings::data_piece_count, 1, 28},
+     "Data pieces per stripe, in groups that are created from now on."},
+    {"layout.parity_pieces", CountField{&ClusterSettings::parity_piece_count, 2, 4},
+     "Parity pieces per stripe, in groups that are created from now on."},
+    {"layout.piece_size", PowerOfTwoSizeField{&ClusterSettings::piece_size, 16 * kKiB, kMiB},
+     "The size of each piece of a full stripe."},
+    {"layout.cell_size", PowerOfTwoSizeField{&ClusterSettings::cell_size, kBlockSize, kMiB},
+     "The consecutive file bytes that one piece holds."},
+    {"metadata.shards", CountField{&ClusterSettings::shard_count, 0, 1024},
+     "The number of metadata shards; 0 means one per six servers. Shards are never removed."},
+});
+
+}  // namespace
+
+std::string normalize_setting_key(std::string_view key) {
+  return boost::to_lower_copy(boost::trim_copy(std::string(key)));
+}
+
+Status apply_setting(ClusterSettings& settings, std::string_view key, std::string_view value) {
+  const auto* definition = std::ranges::find(kDefinitions, normalize_setting_key(key), &Definition::key);
+  if (definition == kDefinitions.end()) {
+    std::string keys;
+    for (const Definition& known : kDefinitions) keys += fmt::format("{}{}", keys.empty() ? "" : ", ", known.key);
+    return make_error(ErrorCode::kInvalidArgument, "unknown setting '{}'; the settings are {}", key, keys);
+  }
+  const std::string text = boost::trim_copy(std::string(value));
+  return std::visit([&](const auto& field) { return field.parse(settings, text); }, definition->field)
+      .add_context(definition->key);
+}
+
+std::vector<SettingDescription> describe_settings(const ClusterSettings& settings) {
+  std::vector<SettingDescription> descriptions;
+  descriptions.reserve(kDefinitions.size());
+  for (const Definition& definition : kDefinitions) {
+    descriptions.push_back({std::string(definition.key),
+                            std::visit([&](const auto& field) { return field.format(settings); }, definition.field),
+                            std::string(definition.summary)});
+  }
+  return descriptions;
+}
+
+}  // namespace dcfs

@@ -1,0 +1,77 @@
+#include "server/control_services.h"
+
+#include <algorithm>
+
+namespace dcfs {
+namespace {
+
+constexpr Duration kReplicaReportInterval = 250ms;
+constexpr Duration kMaxMapWait = 10s;
+
+}  // namespace
+
+ControlServices::ControlServices(RpcEndpoint& endpoint, KeyValueEngine& engine, proto::ServerRecord server,
+                                 std::vector<Address> seeds)
+    : server_(std::move(server)),
+      cluster_(endpoint, std::move(seeds), ClusterClient::MapSource::kManager),
+      manager_(cluster_),
+      metadata_(cluster_),
+      raft_(server_.id(), endpoint, engine,
+            [this](Replica& replica) {
+              return replica.get_raft_group_id() == kManagerRaftGroup ? manager_.create_state_machine(replica)
+                                                                      : metadata_.create_state_machine(replica);
+            }),
+      service_(endpoint) {}
+
+Task<Status> ControlServices::start() {
+  DCFS_CO_RETURN_IF_ERROR(co_await raft_.start());
+  update_replica_reports();
+  scope_.spawn([this]() -> Task<> {
+    while (true) {
+      co_await sleep_for(kReplicaReportInterval);
+      update_replica_reports();
+    }
+  });
+  service_.add_method<proto::WatchMap>(
+      Role::kClient, [this](proto::WatchMap::Request request, CallContext&) { return watch_map(std::move(request)); });
+  service_.add_method<proto::DescribeServer>(
+      Role::kClient,
+      [this](proto::DescribeServer::Request, CallContext&) -> Task<Result<proto::DescribeServer::Response>> {
+        proto::DescribeServer::Response response;
+        *response.mutable_server() = server_;
+        response.set_is_initialized(!raft_.list_replicas().empty() || cluster_.get_map().get_epoch() > 0);
+        co_return response;
+      });
+  co_return Status();
+}
+
+std::vector<proto::ReplicaReport> ControlServices::list_replicas() const {
+  const std::lock_guard lock(replica_reports_mutex_);
+  return replica_reports_;
+}
+
+void ControlServices::update_replica_reports() {
+  std::vector<proto::ReplicaReport> reports;
+  for (const auto& replica : raft_.list_replicas()) {
+    auto& report = reports.emplace_back();
+    report.set_raft_group_id(replica.raft_group_id);
+    report.set_replica_id(replica.replica_id);
+    report.set_term(replica.term);
+    report.set_is_leader(replica.is_leader);
+  }
+  const std::lock_guard lock(replica_reports_mutex_);
+  replica_reports_ = std::move(reports);
+}
+
+Task<Result<proto::WatchMap::Response>> ControlServices::watch_map(proto::WatchMap::Request request) {
+  const Duration wait = std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kMaxMapWait);
+  const bool has_changes = co_await cluster_.wait_for_epoch(request.since_epoch() + 1, get_time() + wait);
+  if (!has_changes && !cluster_.is_map_current()) {
+    co_return make_error(ErrorCode::kUnavailable, "server {} has no contact with the manager", server_.id());
+  }
+  proto::WatchMap::Response response;
+  *response.mutable_delta() = cluster_.get_map().make_delta(request.since_epoch());
+  co_return response;
+}
+
+}  // namespace dcfs

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "cluster/cluster_client.h"
+#include "manager/manager_service.h"
+#include "metadata/metadata_service.h"
+#include "raft/raft_host.h"
+
+namespace dcfs {
+
+// The services behind a server's control address: Raft replicas, the manager, metadata shards and the map.
+class ControlServices {
+ public:
+  // `endpoint` listens on `server.address()`.
+  ControlServices(RpcEndpoint& endpoint, KeyValueEngine& engine, proto::ServerRecord server,
+                  std::vector<Address> seeds);
+
+  Task<Status> start();
+  // Thread-safe. Lags by a fraction of a heartbeat interval.
+  std::vector<proto::ReplicaReport> list_replicas() const;
+
+ private:
+  void update_replica_reports();
+  Task<Result<proto::WatchMap::Response>> watch_map(proto::WatchMap::Request request);
+
+  const proto::ServerRecord server_;
+  ClusterClient cluster_;
+  ManagerService manager_;
+  MetadataService metadata_;
+  RaftHost raft_;
+  mutable std::mutex replica_reports_mutex_;
+  std::vector<proto::ReplicaReport> replica_reports_;
+  RpcService service_;
+  TaskScope scope_;
+};
+
+}  // namespace dcfs

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "cluster/cluster_client.h"
+#include "storage/storage_service.h"
+
+namespace dcfs {
+
+// The services behind a server's data address. They run on their own executor, so that piece traffic and metadata
+// traffic do not delay each other.
+class DataServices {
+ public:
+  // `endpoint` listens on `options.server.data_address()`.
+  static Task<Result<std::unique_ptr<DataServices>>> start(RpcEndpoint& endpoint, StorageOptions options,
+                                                           std::vector<Address> seeds);
+
+ private:
+  DataServices(RpcEndpoint& endpoint, std::vector<Address> seeds);
+
+  ClusterClient cluster_;
+  std::unique_ptr<StorageService> storage_;
+};
+
+}  // namespace dcfs

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/file_system.h"
+#include "server/control_services.h"
+#include "server/data_services.h"
+#include "simulation/simulated_drive.h"
+#include "simulation/simulated_key_value_engine.h"
+#include "simulation/simulator.h"
+
+namespace dcfs {
+
+struct SimulatedClusterOptions {
+  uint64_t seed = 1;
+  uint32_t server_count = 12;
+  uint32_t drives_per_server = 1;
+  uint32_t rack_count = 0;
+  uint64_t drive_size = 256 * kMiB;
+  uint64_t drive_bandwidth = 0;
+  uint64_t network_bandwidth = 0;
+  std::map<std::string, std::string> settings;
+};
+
+// A server's production code on a simulated process. Its drives and its key-value engine outlive crashes.
+struct SimulatedServer {
+  bool is_running() const { return control != nullptr; }
+
+  proto::ServerRecord record;
+  std::string host;
+  SimulatedProcess* process = nullptr;
+  SimulatedKeyValueEngine engine;
+  std::vector<std::unique_ptr<SimulatedDrive>> drives;
+
+  std::unique_ptr<Transport> transport;
+  std::unique_ptr<RpcEndpoint> control_endpoint;
+  std::unique_ptr<RpcEndpoint> data_endpoint;
+  std::unique_ptr<ControlServices> control;
+  std::unique_ptr<DataServices> data;
+};
+
+// A client process. Use its objects only inside SimulatedCluster::run or process->run_function.
+struct SimulatedClient {
+  std::string host;
+  SimulatedProcess* process = nullptr;
+
+  std::unique_ptr<Transport> transport;
+  std::unique_ptr<RpcEndpoint> endpoint;
+  std::unique_ptr<ClusterClient> cluster;
+  std::unique_ptr<FileSystem> file_system;  // Null for a client from add_rpc_client.
+  std::unique_ptr<TaskScope> scope;         // For a test's background tasks. A crash cancels them.
+};
+
+// A whole cluster in one thread, on simulated time. The constructor returns once it accepts writes.
+// To pause a server, use get_server(id).process->pause(); for network faults, get_simulator() and the host names.
+class SimulatedCluster {
+ public:
+  explicit SimulatedCluster(SimulatedClusterOptions options = {});
+  ~SimulatedCluster();
+
+  Simulator& get_simulator() { return simulator_; }
+  SimulatedServer& get_server(ServerId id) { return *servers_.at(id); }
+  uint32_t get_server_count() const { return servers_.size(); }
+
+  // Returns a connected file system client.
+  SimulatedClient& add_client(FileSystemOptions options = {.memory_limit = 64 * kMiB});
+  // Returns a client that has the map but no file system, for tests that make their own calls.
+  SimulatedClient& add_rpc_client(Role role = Role::kServer);
+  // Has the server role.
+  SimulatedClient& get_administrator() { return *clients_.front(); }
+  void crash_client(SimulatedClient& client);
+
+  // Runs the Task that `function` returns on the process of `client`, and returns its result.
+  template <typename Function>
+  auto run(SimulatedClient& client, Function function) {
+    return simulator_.run_task(*client.process, std::move(function));
+  }
+
+  ServerId add_server();
+  // Ends the process, if it runs, and drops a random part of its unsynced writes.
+  void crash_server(ServerId id);
+  // Crashes the server and empties its drives and its key-value engine.
+  void wipe_server(ServerId id);
+  void start_server(ServerId id);
+
+  Result<proto::GetClusterStatus::Response> get_status();
+  // Polls the status until `predicate` holds. Returns false after `timeout`.
+  bool wait_for_status(const std::function<bool(const proto::GetClusterStatus::Response&)>& predicate,
+                       Duration timeout);
+  // Waits until the health is HEALTHY and no rebuild is active. That also holds until a new fault is detected.
+  bool wait_until_healthy(Duration timeout = 5min);
+  bool wait_for_server_state(ServerId id, proto::Availability state, Duration timeout = 5min);
+  ServerId find_leader(RaftGroupId raft_group);
+
+ private:
+  void create_server();
+  std::vector<Address> list_addresses() const;
+
+  const SimulatedClusterOptions options_;
+  Simulator simulator_;
+  std::vector<std::unique_ptr<SimulatedServer>> servers_;
+  std::vector<std::unique_ptr<SimulatedClient>> clients_;
+};
+
+// Returns `size` pseudo-random bytes that depend only on `seed`.
+Buffer make_test_data(size_t size, uint64_t seed);
+// Creates the file `name` in `directory` with the contents `data`, durably.
+Task<Result<InodeId>> write_file(FileSystem& file_system, InodeId directory, std::string name, Buffer data);
+Task<Result<Buffer>> read_file(FileSystem& file_system, InodeId directory, std::string name);
+
+}  // namespace dcfs
