@@ -136,8 +136,8 @@ Task<Result<bool>> ReplicaPlacer::repair_group(RaftGroupId raft_group, const Raf
   std::vector<proto::RaftMember> voters;
   std::vector<proto::RaftMember> learners;
   for (const auto& member : status.members()) (member.is_learner() ? learners : voters).push_back(member);
-  std::ranges::stable_sort(voters, {}, [&](const proto::RaftMember& member) {
-    return std::pair(get_state(member), member.replica_id() != status.replica_id());
+  std::ranges::sort(voters, {}, [&](const proto::RaftMember& member) {
+    return std::tuple(get_state(member), member.replica_id() != status.replica_id(), member.replica_id());
   });
 
   const size_t target_count = get_target_replica_count();

@@ -7,6 +7,7 @@
 #include "cluster/cluster_client.h"
 #include "manager/manager_service.h"
 #include "metadata/metadata_service.h"
+#include "proto/manager.pb.h"
 #include "raft/raft_host.h"
 
 namespace dcfs {
