@@ -1,0 +1,97 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/cluster_client.h"
+
+namespace dcfs {
+
+// One client's view of the drives that it exchanges pieces with: which to avoid, and how much it has queued on each.
+// It reacts much sooner than the cluster map, and is only ever a preference.
+//
+// A late request may be waiting in the queue of a busy drive, where more requests would do harm. A probe bypasses that
+// queue, so it tells a silent server from an overloaded one.
+class DriveMonitor {
+ public:
+  // How often an operation with outstanding requests calls check_request().
+  static constexpr Duration kCheckInterval = 20ms;
+
+  // Counts bytes as being written to a drive, for its lifetime.
+  class WriteReservation {
+   public:
+    WriteReservation(DriveMonitor& monitor, DriveId drive, uint64_t bytes);
+    WriteReservation(const WriteReservation&) = delete;
+    WriteReservation& operator=(const WriteReservation&) = delete;
+    ~WriteReservation();
+
+   private:
+    DriveMonitor& monitor_;
+    DriveId drive_;
+    uint64_t bytes_;
+  };
+
+  explicit DriveMonitor(ClusterClient& cluster) : cluster_(cluster) {}
+
+  // Calls the server of `drive`, and records whether it answered.
+  template <typename Method>
+  Task<Result<Reply<Method>>> call_drive(DriveId drive, typename Method::Request request, BufferChain payload,
+                                         CallOptions options) {
+    const proto::ServerRecord* server = cluster_.get_map().find_server_of_drive(drive);
+    if (server == nullptr) co_return make_error(ErrorCode::kStaleVersion, "drive {} is not in the cluster map", drive);
+    request.set_drive_id(drive);
+    auto reply = co_await cluster_.get_endpoint().call_with_payload<Method>(server->data_address(), std::move(request),
+                                                                            std::move(payload), options);
+    record_outcome(server->id(), reply.get_code());
+    co_return reply;
+  }
+
+  // Probes the server of `drive` if it has been silent for a while since a request was sent at `send_time`.
+  void check_request(DriveId drive, TimePoint send_time);
+  // True from when a probe is overdue or a connection fails, until the server answers.
+  bool is_server_silent(DriveId drive) const;
+
+  // Avoids a drive that is far slower than its peers, for a time that grows if it stays slow. Returns false if too many
+  // drives are avoided already: the cause is then overload, which redirected requests would only make worse.
+  bool try_mark_slow(DriveId drive);
+  // Avoids writing to a drive for a moment, after it refused a piece.
+  void mark_refusing(DriveId drive);
+  bool should_avoid_reading(DriveId drive) const;
+  bool should_avoid_writing(DriveId drive) const;
+
+  // Waits until the drive's queue of this client's read-ahead has room for `bytes`.
+  Task<Semaphore::Permit> admit_read_ahead(DriveId drive, uint64_t bytes);
+  bool has_room_for_write(DriveId drive, uint64_t bytes) const;
+  // Returns when a WriteReservation ends, or at `deadline`.
+  Task<bool> wait_for_write_room(TimePoint deadline) { return write_finished_.wait_until(deadline); }
+
+ private:
+  // Enough to keep a drive busy across a round trip. More would only lengthen its queue.
+  static constexpr uint64_t kMaxReadAheadBytes = 3 * kMiB;
+  static constexpr uint64_t kMaxWriteBytes = 4 * kMiB;
+
+  struct ServerState {
+    TimePoint last_answer_time = TimePoint::min();
+    TimePoint silent_from = TimePoint::max();
+    bool is_probing = false;
+  };
+  struct DriveState {
+    TimePoint slow_until = TimePoint::min();
+    Duration slow_period{};
+    TimePoint refusing_until = TimePoint::min();
+    uint64_t write_bytes = 0;
+    Semaphore read_ahead_bytes{kMaxReadAheadBytes};
+  };
+
+  void record_outcome(ServerId server, ErrorCode code);
+  void start_probing(ServerId server, TimePoint silent_from);
+  Task<> probe_until_answered(ServerId server);
+  const DriveState* find_drive(DriveId drive) const;
+
+  ClusterClient& cluster_;
+  std::map<ServerId, ServerState> servers_;
+  std::map<DriveId, DriveState> drives_;
+  Condition write_finished_;
+  TaskScope probes_;
+};
+
+}  // namespace dcfs

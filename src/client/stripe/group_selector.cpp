@@ -1,0 +1,120 @@
+#include "client/stripe/group_selector.h"
+
+#include <algorithm>
+
+namespace dcfs {
+
+namespace {
+
+// A stripe this small adds little to a queue and usually has an fsync waiting for it, so it is never held back.
+constexpr uint64_t kMaxUnqueuedBytes = 64 * kKiB;
+// After finding this many groups with a full queue, waiting is better than searching on.
+constexpr size_t kMaxFullGroupCount = 64;
+// Bounds the search for a better group when one drive that is to be avoided is in nearly all of them.
+constexpr size_t kMaxExaminedGroupCount = 4096;
+
+int get_data_count(const proto::GroupRecord& group) { return group.drive_ids_size() - group.parity_count(); }
+
+}  // namespace
+
+const std::vector<const proto::GroupRecord*>& WritableGroups::list_groups(Duration max_age) const {
+  if (epoch_ == map_.get_epoch() || (!groups_.empty() && get_time() < refresh_time_ + max_age)) return groups_;
+  epoch_ = map_.get_epoch();
+  refresh_time_ = get_time();
+  groups_.clear();
+  widest_group_ = nullptr;
+  for (const auto& [id, group] : map_.get_groups().get_records()) {
+    if (!map_.is_group_writable(group) || !parse_layout(serialize_layout(get_full_layout(group))).is_ok()) continue;
+    groups_.push_back(&group);
+    if (widest_group_ == nullptr || get_data_count(group) > get_data_count(*widest_group_)) widest_group_ = &group;
+  }
+  return groups_;
+}
+
+StripeLayout WritableGroups::get_widest_layout() const {
+  list_groups();
+  if (widest_group_ != nullptr && !widest_group_->is_retired()) return get_full_layout(*widest_group_);
+  const ClusterSettings& settings = map_.get_settings();
+  return make_layout(settings.data_piece_count + settings.parity_piece_count, settings.parity_piece_count);
+}
+
+StripeLayout WritableGroups::get_full_layout(const proto::GroupRecord& group) const {
+  return make_layout(group.drive_ids_size(), group.parity_count());
+}
+
+StripeLayout WritableGroups::make_layout(uint32_t width, uint32_t parity_count) const {
+  return {.data_count = static_cast<uint8_t>(width - parity_count),
+          .parity_count = static_cast<uint8_t>(parity_count),
+          .group_width = static_cast<uint8_t>(width),
+          .piece_size = static_cast<uint32_t>(map_.get_settings().piece_size),
+          .cell_size = static_cast<uint32_t>(map_.get_settings().cell_size)};
+}
+
+Task<Result<GroupSelector::Placement>> GroupSelector::place_stripe(uint64_t offered_bytes) {
+  const bool is_queued = offered_bytes > kMaxUnqueuedBytes;
+  Semaphore::Permit turn;
+  if (is_queued) turn = co_await turn_.acquire();
+  while (true) {
+    std::optional<Candidate> candidate = find_candidate(offered_bytes);
+    if (!candidate || candidate->rank == Rank::kHasAvoidedMember) {
+      // The manager may just have created groups without the failed drive.
+      groups_.list_groups(0s);
+      candidate = find_candidate(offered_bytes);
+    }
+    if (!candidate) co_return explain_unwritable_cluster();
+    if (candidate->has_room || !is_queued) co_return reserve_group(*candidate, offered_bytes);
+    co_await monitor_.wait_for_write_room(get_time() + DriveMonitor::kCheckInterval);
+  }
+}
+
+std::optional<GroupSelector::Candidate> GroupSelector::find_candidate(uint64_t offered_bytes) {
+  const int widest_data_count = groups_.get_widest_layout().data_count;
+  const std::vector<const proto::GroupRecord*>& groups = groups_.list_groups();
+  if (groups.empty()) return std::nullopt;
+  if (last_group_ == 0) last_group_ = groups[get_random()() % groups.size()]->id();
+  const size_t start = std::ranges::upper_bound(groups, last_group_, {}, &proto::GroupRecord::id) - groups.begin();
+
+  std::optional<Candidate> best;
+  size_t full_count = 0;
+  for (size_t step = 0; step < groups.size() && (!best || step < kMaxExaminedGroupCount); ++step) {
+    const proto::GroupRecord& group = *groups[(start + step) % groups.size()];
+    if (!map_.is_group_writable(group)) continue;
+    const uint64_t piece_bytes = std::min(offered_bytes / get_data_count(group), map_.get_settings().piece_size);
+    Candidate candidate{&group, get_data_count(group) < widest_data_count ? Rank::kNarrow : Rank::kWidest, true};
+    for (const DriveId drive : group.drive_ids()) {
+      if (monitor_.should_avoid_writing(drive)) candidate.rank = Rank::kHasAvoidedMember;
+      candidate.has_room = candidate.has_room && monitor_.has_room_for_write(drive, piece_bytes);
+    }
+    if (!best || std::pair(candidate.rank, !candidate.has_room) < std::pair(best->rank, !best->has_room))
+      best = candidate;
+    if (candidate.rank == Rank::kWidest && (candidate.has_room || ++full_count == kMaxFullGroupCount)) break;
+  }
+  return best;
+}
+
+GroupSelector::Placement GroupSelector::reserve_group(const Candidate& candidate, uint64_t offered_bytes) {
+  const proto::GroupRecord& group = *candidate.group;
+  last_group_ = group.id();
+  const StripeLayout full_layout = groups_.get_full_layout(group);
+  const uint32_t length = std::min<uint64_t>(offered_bytes, full_layout.get_capacity());
+  Placement placement{group, choose_layout(full_layout, length), length, candidate.rank == Rank::kHasAvoidedMember, {}};
+  for (const DriveId drive : group.drive_ids()) {
+    placement.reservations.push_back(
+        std::make_unique<DriveMonitor::WriteReservation>(monitor_, drive, placement.layout.piece_size));
+  }
+  return placement;
+}
+
+Status GroupSelector::explain_unwritable_cluster() const {
+  size_t up_count = 0;
+  size_t accepting_count = 0;
+  for (const auto& [id, drive] : map_.get_drives().get_records()) {
+    up_count += drive.state() == proto::UP;
+    accepting_count += drive.state() == proto::UP && drive.accepts_writes();
+  }
+  return make_error(2 * accepting_count < up_count ? ErrorCode::kNoSpace : ErrorCode::kUnavailable,
+                    "no placement group is writable: {} drives are up, and {} of them accept writes", up_count,
+                    accepting_count);
+}
+
+}  // namespace dcfs

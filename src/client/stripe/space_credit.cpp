@@ -1,0 +1,160 @@
+#include <algorithm>
+
+#include "client/stripe_io.h"
+#include "proto/manager.pb.h"
+
+namespace dcfs {
+
+namespace {
+
+// The target follows usage, so that the credit in hand outlasts an election of the manager.
+constexpr Duration kTargetRefillInterval = 3s;
+constexpr int64_t kMinTargetBytes = kMiB;
+constexpr int64_t kInitialTargetBytes = 32 * kMiB;
+// One client's unused credit is at most this fraction of the cluster.
+constexpr int64_t kCapacityPerTargetByte = 64;
+constexpr Duration kIdleTime = 2s;
+constexpr Duration kRenewalInterval = 8s;  // The manager drops a reservation after 30 s.
+constexpr Duration kPartialGrantRetryDelay = 100ms;
+constexpr Duration kCallTimeout = 60s;
+constexpr Duration kReserveTimeout = 60s;
+
+// Adds to a counter for its lifetime.
+class ScopedIncrement {
+ public:
+  ScopedIncrement(int64_t& counter, int64_t amount) : counter_(counter), amount_(amount) { counter_ += amount_; }
+  ScopedIncrement(const ScopedIncrement&) = delete;
+  ScopedIncrement& operator=(const ScopedIncrement&) = delete;
+  ~ScopedIncrement() { counter_ -= amount_; }
+
+ private:
+  int64_t& counter_;
+  int64_t amount_;
+};
+
+}  // namespace
+
+SpaceCredit::SpaceCredit(ClusterClient& cluster)
+    : cluster_(cluster),
+      groups_(cluster.get_map()),
+      client_id_(get_random()()),
+      target_bytes_(kInitialTargetBytes),
+      last_use_time_(TimePoint::min()),
+      last_call_time_(TimePoint::min()),
+      last_refill_time_(TimePoint::min()) {
+  scope_.spawn(maintain_credit());
+}
+
+Task<Status> SpaceCredit::reserve(uint64_t file_bytes) {
+  last_use_time_ = get_time();
+  const int64_t raw_bytes = estimate_raw_bytes(file_bytes);
+  const TimePoint deadline = last_use_time_ + kReserveTimeout;
+  const uint64_t initial_refusal_count = refusal_count_;
+  while (get_unreserved_bytes() < raw_bytes) {
+    if (refusal_count_ != initial_refusal_count) co_return last_refusal_;
+    const ScopedIncrement demand(demanded_bytes_, raw_bytes);
+    demand_changed_.notify_all();
+    if (!co_await credit_changed_.wait_until(deadline)) {
+      co_return make_error(was_grant_partial_ ? ErrorCode::kNoSpace : ErrorCode::kTimeout,
+                           "the manager granted no space for {} bytes in {}", file_bytes,
+                           format_duration(kReserveTimeout));
+    }
+  }
+  reserved_file_bytes_ += file_bytes;
+  if (needs_refill()) demand_changed_.notify_all();
+  co_return {};
+}
+
+void SpaceCredit::release(uint64_t file_bytes, bool was_stored) {
+  DCFS_CHECK(file_bytes <= reserved_file_bytes_);
+  reserved_file_bytes_ -= file_bytes;
+  if (was_stored) {
+    const int64_t raw_bytes = estimate_raw_bytes(file_bytes);
+    held_bytes_ -= raw_bytes;
+    unreported_bytes_ += raw_bytes;
+  }
+  credit_changed_.notify_all();
+}
+
+int64_t SpaceCredit::estimate_raw_bytes(uint64_t file_bytes) const {
+  const StripeLayout full_layout = groups_.get_widest_layout();
+  const auto get_raw_size = [](const StripeLayout& layout) { return layout.get_piece_count() * layout.piece_size; };
+  const uint32_t remainder = file_bytes % full_layout.get_capacity();
+  return file_bytes / full_layout.get_capacity() * get_raw_size(full_layout) +
+         (remainder == 0 ? 0 : get_raw_size(choose_layout(full_layout, remainder)));
+}
+
+// Small writes usually merge before they are stored, so the reservations count as one run of stripes. If they do not
+// merge, release() charges the difference.
+int64_t SpaceCredit::get_unreserved_bytes() const { return held_bytes_ - estimate_raw_bytes(reserved_file_bytes_); }
+
+int64_t SpaceCredit::get_max_target_bytes() const {
+  int64_t capacity = 0;
+  for (const auto& [id, drive] : cluster_.get_map().get_drives().get_records()) {
+    if (drive.state() == proto::UP) capacity += drive.capacity_bytes();
+  }
+  return std::max(kMinTargetBytes, capacity / kCapacityPerTargetByte);
+}
+
+bool SpaceCredit::is_idle() const { return demanded_bytes_ == 0 && get_time() >= last_use_time_ + kIdleTime; }
+
+bool SpaceCredit::needs_refill() const {
+  return !is_idle() && get_unreserved_bytes() < demanded_bytes_ + target_bytes_ / 2;
+}
+
+TimePoint SpaceCredit::get_next_call_time() const {
+  if (needs_refill()) return last_call_time_ + (was_grant_partial_ ? kPartialGrantRetryDelay : 0s);
+  if (held_bytes_ <= 0 && unreported_bytes_ == 0) return TimePoint::max();
+  const bool has_surplus = is_idle() && (get_unreserved_bytes() > 0 || unreported_bytes_ > 0);
+  return last_call_time_ + (has_surplus ? kIdleTime : kRenewalInterval);
+}
+
+Task<> SpaceCredit::maintain_credit() {
+  while (true) {
+    const TimePoint call_time = get_next_call_time();
+    if (get_time() >= call_time) {
+      co_await exchange_credit();
+    } else if (call_time == TimePoint::max() && reserved_file_bytes_ == 0) {
+      co_await demand_changed_.wait();
+    } else {
+      co_await demand_changed_.wait_until(std::min(call_time, get_time() + kIdleTime / 2));
+    }
+  }
+}
+
+Task<> SpaceCredit::exchange_credit() {
+  proto::AcquireSpaceCredit::Request request;
+  if (needs_refill()) {
+    const bool should_grow = !was_grant_partial_ && get_time() < last_refill_time_ + kTargetRefillInterval;
+    const bool should_shrink = was_grant_partial_ || get_time() > last_refill_time_ + 4 * kTargetRefillInterval;
+    if (should_grow) target_bytes_ *= 2;
+    if (should_shrink) target_bytes_ /= 2;
+    target_bytes_ = std::clamp(target_bytes_, kMinTargetBytes, get_max_target_bytes());
+    last_refill_time_ = get_time();
+    request.set_requested_bytes(std::max<int64_t>(0, demanded_bytes_ + target_bytes_ - get_unreserved_bytes()));
+  } else if (is_idle()) {
+    held_bytes_ -= std::max<int64_t>(0, get_unreserved_bytes());
+  }
+  request.set_client_id(client_id_);
+  request.set_held_bytes(std::max<int64_t>(0, held_bytes_));
+  request.set_stored_bytes(std::exchange(unreported_bytes_, 0));
+  // The manager learns of an overdraft through `stored_bytes`.
+  held_bytes_ = request.held_bytes();
+
+  const auto response =
+      co_await cluster_.call_leader<proto::AcquireSpaceCredit>(kManagerRaftGroup, request, kCallTimeout);
+  last_call_time_ = get_time();
+  const uint64_t granted_bytes = response.is_ok() ? std::min(response->granted_bytes(), request.requested_bytes()) : 0;
+  held_bytes_ += granted_bytes;
+  was_grant_partial_ = granted_bytes < request.requested_bytes();
+  if (was_grant_partial_ && (!response.is_ok() || response->is_full())) {
+    ++refusal_count_;
+    last_refusal_ = response.is_ok() ? make_error(ErrorCode::kNoSpace, "the cluster is full")
+                                     : response.get_status().add_context("cannot reserve space");
+  }
+  credit_changed_.notify_all();
+  // Lets the waiting reservations take the credit before the demand is measured again.
+  co_await yield_now();
+}
+
+}  // namespace dcfs
