@@ -1,0 +1,138 @@
+#include "drive/block_encoding.h"
+#include "simulation/drive/simulated_store.h"
+
+namespace dcfs {
+namespace {
+
+constexpr uint64_t kDriveSize = 8 * kMiB;
+constexpr uint64_t kSuperblockOffsets[] = {0, kDriveSize - kBlockSize};
+
+// Each piece is one batch, so piece i has its record in journal block i.
+void write_pieces(SimulatedStore& store, uint64_t count) {
+  for (StripeId stripe = 0; stripe < count; ++stripe) ASSERT_TRUE(is_success(store.write(make_test_piece(stripe, 1))));
+}
+
+void damage_journal_block(SimulatedStore& store, uint64_t position) {
+  store.drive.flip_bit((store.geometry.get_journal_area().first_block + position) * kBlockSize + 100);
+}
+
+TEST(DriveIdentity, DistinguishesBlankForeignDamagedAndNewerDrives) {
+  SimulatedStore store(kDriveSize);
+  EXPECT_EQ(store.read_identity()->cluster_id, "cluster");
+  EXPECT_EQ(store.read_identity()->server_id, 7);
+  const SimulatedDrive formatted = store.drive;
+
+  const Buffer block = Buffer::allocate(kBlockSize);
+  ASSERT_TRUE(is_success(store.read_raw(0, block)));
+  block.data()[16] = drive::kDriveFormatVersion + 1;
+  drive::store_block_checksum(block.get_span());
+  ASSERT_TRUE(is_success(store.overwrite(0, block)));
+  EXPECT_EQ(store.read_identity().get_code(), ErrorCode::kUnsupported);
+
+  store.drive.restore(formatted);
+  for (const uint64_t offset : kSuperblockOffsets) store.drive.flip_bit(offset + 100);
+  EXPECT_EQ(store.read_identity().get_code(), ErrorCode::kCorruption);
+
+  store.drive.restore(SimulatedDrive(kDriveSize));
+  EXPECT_EQ(store.read_identity().get_code(), ErrorCode::kNotFound);
+  store.drive.flip_bit(64 * kKiB);
+  EXPECT_EQ(store.read_identity().get_code(), ErrorCode::kAlreadyExists);
+}
+
+TEST(DriveCorruption, FormatInvalidatesTheOldJournal) {
+  SimulatedStore store(kDriveSize);
+  write_pieces(store, 5);
+  ASSERT_TRUE(is_success(store.format(2)));
+  ASSERT_TRUE(is_success(store.reopen()));
+  EXPECT_EQ(store->get_statistics().piece_count, 0);
+}
+
+TEST(DriveCorruption, EitherSuperblockSufficesAtAnyTime) {
+  SimulatedStore store(kDriveSize);
+  for (StripeId stripe = 0; stripe < 400; ++stripe) {
+    ASSERT_TRUE(is_success(store.write(make_test_piece(stripe, 1))));
+    if (stripe % 150 < 140) continue;
+    store.crash();
+    store.drive.flip_bit(kSuperblockOffsets[stripe / 150 % 2] + 100);
+    ASSERT_TRUE(is_success(store.reopen()));
+    ASSERT_EQ(store->get_statistics().piece_count, stripe + 1);
+  }
+}
+
+TEST(DriveCorruption, LaterBatchProvesThatADamagedBlockWasDurable) {
+  SimulatedStore store(kDriveSize);
+  write_pieces(store, 5);
+  store.crash();
+  damage_journal_block(store, 3);
+  EXPECT_EQ(store.reopen().get_code(), ErrorCode::kCorruption);
+}
+
+TEST(DriveCorruption, SuperblockProvesThatTheLastBatchWasDurable) {
+  SimulatedStore store(kDriveSize);
+  write_pieces(store, 5);
+  store.simulator.run_for(250ms);
+  store.crash();
+  damage_journal_block(store, 4);
+  EXPECT_EQ(store.reopen().get_code(), ErrorCode::kCorruption);
+}
+
+TEST(DriveCorruption, DamagedJournalFailsTheOpenStore) {
+  SimulatedStore store(kDriveSize);
+  write_pieces(store, 5);
+  damage_journal_block(store, 2);
+  EXPECT_EQ(store.verify(make_test_piece(2, 1)).get_code(), ErrorCode::kCorruption);
+  EXPECT_EQ(store.write(make_test_piece(9, 1)).get_code(), ErrorCode::kCorruption);
+}
+
+TEST(DriveCorruption, CheckDetectsEveryRollback) {
+  for (const Duration delay : {Duration(0s), Duration(1s)}) {
+    SimulatedStore store(kDriveSize);
+    write_pieces(store, 5);
+    ASSERT_TRUE(is_success(store.run(store->check_device())));
+    const SimulatedDrive snapshot = store.drive;
+    ASSERT_TRUE(is_success(store.write(make_test_piece(9, 1))));
+    store.simulator.run_for(delay);
+    store.drive.restore(snapshot);
+    store.simulator.run_for(1s);
+    EXPECT_EQ(store.run(store->check_device()).get_code(), ErrorCode::kCorruption);
+    EXPECT_FALSE(store->get_failure().is_ok());
+  }
+}
+
+TEST(DriveCorruption, FailedReadIsTransientButFailedWriteIsPermanent) {
+  SimulatedStore store(kDriveSize);
+  write_pieces(store, 1);
+  store.simulator.run_for(1s);
+  store.drive.set_failing(true);
+  EXPECT_EQ(store.verify(make_test_piece(0, 1)).get_code(), ErrorCode::kIoError);
+  EXPECT_TRUE(is_success(store->get_failure()));
+  EXPECT_EQ(store.write(make_test_piece(1, 1)).get_code(), ErrorCode::kIoError);
+  store.drive.set_failing(false);
+  EXPECT_EQ(store.run(store->seal_group(1, 1)).get_code(), ErrorCode::kIoError);
+  EXPECT_TRUE(is_success(store.verify(make_test_piece(0, 1))));
+}
+
+TEST(DriveCorruption, RandomDamageNeverShrinksTheIndexSilently) {
+  SimulatedStore store(kDriveSize);
+  write_pieces(store, 200);
+  store.simulator.run_for(1s);
+  store.crash();
+  const SimulatedDrive snapshot = store.drive;
+  int detected_count = 0;
+  for (uint64_t seed = 0; seed < 500; ++seed) {
+    store.crash();
+    store.drive.restore(snapshot);
+    store.drive.corrupt_random_block(seed);
+    const Status status = store.reopen();
+    if (status.get_code() == ErrorCode::kCorruption) {
+      ++detected_count;
+      continue;
+    }
+    ASSERT_TRUE(is_success(status));
+    ASSERT_EQ(store->get_statistics().piece_count, 200) << "seed " << seed;
+  }
+  EXPECT_GT(detected_count, 0);
+}
+
+}  // namespace
+}  // namespace dcfs
