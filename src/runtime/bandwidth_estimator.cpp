@@ -11,6 +11,8 @@ constexpr uint64_t kMinQuantumBytes = 16 * kKiB;
 constexpr uint64_t kMaxQuantumBytes = 16 * kMiB;
 constexpr double kMaxBandwidth = 64.0 * kGiB;
 constexpr double kSampleDecay = 31.0 / 32;
+constexpr int kMaxProbeQuanta = 8;
+constexpr int kProbeSmoothingFactor = 4;
 
 }  // namespace
 
@@ -32,9 +34,9 @@ void BandwidthEstimator::record_completion(uint64_t bytes, TimePoint now) {
 void BandwidthEstimator::record_probe(uint64_t bytes, Duration latency) {
   const std::chrono::duration<double> service_time(static_cast<double>(bytes) / get_bandwidth());
   const Duration probe_latency = latency - std::chrono::duration_cast<Duration>(service_time);
-  // The minimum of two probes ignores a single preemption of the thread.
-  completion_latency_ = std::min(probe_latency, last_probe_latency_);
-  last_probe_latency_ = probe_latency;
+  // The upper limit keeps one long preemption of the thread from inflating the quantum.
+  const Duration sample = std::clamp(probe_latency, Duration(0), kMaxProbeQuanta * get_quantum_duration());
+  completion_latency_ += (sample - completion_latency_) / kProbeSmoothingFactor;
 }
 
 double BandwidthEstimator::get_bandwidth() const {
@@ -42,9 +44,8 @@ double BandwidthEstimator::get_bandwidth() const {
 }
 
 Duration BandwidthEstimator::get_quantum_duration() const {
-  // While latency limits the throughput, two quanta complete per round trip and a probe reports half a round trip.
-  // A factor above 1 then makes the quantum grow until bandwidth is the limit.
-  return std::max(kMinQuantumDuration, completion_latency_ * 3 / 2);
+  // One slice must keep the device busy until the completion of the previous one is noticed, also when that is late.
+  return std::max(kMinQuantumDuration, 2 * completion_latency_);
 }
 
 uint64_t BandwidthEstimator::get_quantum_bytes() const {

@@ -29,7 +29,6 @@ class BandwidthEstimator {
 
   uint64_t sample_bytes_ = 0;
   TimePoint sample_start_;
-  Duration last_probe_latency_{};
   Duration completion_latency_{};
 };
 

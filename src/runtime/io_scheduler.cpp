@@ -17,8 +17,12 @@ constexpr Duration kShareWindow = 50ms;
 // Above the largest piece with its checksums, which a fast device therefore transfers in one operation.
 constexpr uint64_t kMaxSliceBytes = 2 * kMiB;
 constexpr size_t kMaxInFlightCount = 128;
+// Reads need not wait for the background slices on the device, and may overlap each other.
+constexpr uint64_t kClientReadWindowQuanta = 8;
+// A probe is small, so that an error in the bandwidth barely affects the latency that it reports.
+constexpr uint64_t kMaxProbeBytes = 16 * kKiB;
 constexpr Duration kMinProbeInterval = 100ms;
-constexpr int kMinQuantaPerProbe = 32;
+constexpr int kMinQuantaPerProbe = 64;
 
 }  // namespace
 
@@ -40,7 +44,7 @@ class IoScheduler::Slice {
       : scheduler_(&scheduler), length_(length), start_time_(get_time()) {
     if (scheduler.in_flight_count_++ == 0) {
       scheduler.estimator_.start_busy_period(start_time_);
-      is_probe_ = scheduler.probe_state_ == ProbeState::kDraining;
+      is_probe_ = scheduler.probe_state_ == ProbeState::kDraining && length <= kMaxProbeBytes;
       if (is_probe_) scheduler.probe_state_ = ProbeState::kRunning;
     }
     scheduler.in_flight_bytes_ += length;
@@ -142,20 +146,27 @@ bool IoScheduler::has_background_requests() const {
 
 bool IoScheduler::has_capacity(size_t class_index) const {
   if (in_flight_count_ == 0) return true;
-  if (probe_state_ != ProbeState::kNone || in_flight_count_ >= kMaxInFlightCount) return false;
-  // Unsliced reads may exceed the quantum, and still need a successor on the device.
-  if (in_flight_count_ == 1 && class_index == kClientReadIndex && !has_background_requests()) return true;
+  if (in_flight_count_ >= kMaxInFlightCount) return false;
+  const uint64_t quantum = estimator_.get_quantum_bytes();
+  const bool is_probing = probe_state_ != ProbeState::kNone;
   // The margin admits a second slice even if the quantum has shrunk since the first.
-  return in_flight_bytes_ <= estimator_.get_quantum_bytes() * 5 / 4;
+  if (class_index != kClientReadIndex) return !is_probing && in_flight_bytes_ <= quantum * 5 / 4;
+  // A probe delays reads only if no other class can supply it.
+  if (is_probing && !has_background_requests()) return false;
+  return in_flight_count_ == 1 || in_flight_bytes_ <= kClientReadWindowQuanta * quantum;
 }
 
 uint64_t IoScheduler::get_slice_length(size_t class_index, uint64_t remaining_bytes) const {
-  // While other classes wait, reads are sliced too: the completion of a read's second-last slice then starts the next
-  // background slice, which neither leaves the device idle nor gets ahead of a read that has arrived meanwhile.
-  const bool is_unsliced = class_index == kClientReadIndex && !has_background_requests();
-  const uint64_t limit = is_unsliced ? kMaxSliceBytes : std::min(kMaxSliceBytes, estimator_.get_quantum_bytes());
-  const uint64_t slice_count = divide_round_up(remaining_bytes, limit);
-  return std::min(remaining_bytes, align_up(divide_round_up(remaining_bytes, slice_count), kBlockSize));
+  if (probe_state_ == ProbeState::kDraining && in_flight_count_ == 0) return std::min(remaining_bytes, kMaxProbeBytes);
+  const uint64_t quantum = std::min(kMaxSliceBytes, estimator_.get_quantum_bytes());
+  if (class_index != kClientReadIndex) {
+    const uint64_t slice_count = divide_round_up(remaining_bytes, quantum);
+    return std::min(remaining_bytes, align_up(divide_round_up(remaining_bytes, slice_count), kBlockSize));
+  }
+  // While other classes wait, the last quantum of a read is a slice of its own. The completion before it starts the
+  // next background slice: early enough to keep the device busy, and too late to get ahead of most later reads.
+  const bool is_split = has_background_requests() && remaining_bytes >= 2 * quantum;
+  return std::min(kMaxSliceBytes, is_split ? align_up(remaining_bytes - quantum, kBlockSize) : remaining_bytes);
 }
 
 std::optional<size_t> IoScheduler::select_class() const {

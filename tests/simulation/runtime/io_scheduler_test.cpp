@@ -1,0 +1,222 @@
+#include "runtime/io_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "simulation/simulator.h"
+
+namespace dcfs {
+namespace {
+
+constexpr uint64_t kReadSize = 128 * kKiB;
+
+struct DeviceModel {
+  uint64_t bandwidth = 50 * kMiB;
+  // Each completion is noticed late, by the fixed latency plus an exponentially distributed one.
+  Duration fixed_latency = 50us;
+  Duration mean_random_latency = 50us;
+};
+
+struct Workload {
+  double read_load = 0;  // Open-loop reads, as a fraction of the bandwidth.
+  std::vector<TrafficClass> saturating_classes;
+  Duration duration = 60s;
+};
+
+struct Measurement {
+  double get_share(TrafficClass traffic_class) const { return shares[static_cast<size_t>(traffic_class)]; }
+  double get_latency_ms(double quantile) const {
+    return 1e3 * to_seconds(read_latencies[static_cast<size_t>(quantile * static_cast<double>(read_latencies.size()))]);
+  }
+
+  std::array<double, kTrafficClassCount> shares{};  // Fractions of the bandwidth.
+  double utilization = 0;
+  uint64_t byte_count = 0;
+  uint64_t slice_count = 0;
+  std::vector<Duration> read_latencies;  // Sorted.
+};
+
+class LoadGenerator {
+ public:
+  LoadGenerator(DeviceModel device, Workload workload) : device_(device), workload_(std::move(workload)) {}
+
+  Task<Measurement> run() {
+    TaskScope scope;
+    if (workload_.read_load > 0) scope.spawn(generate_reads());
+    for (const TrafficClass traffic_class : workload_.saturating_classes) {
+      for (int stream = 0; stream < 32; ++stream) scope.spawn(saturate_class(traffic_class));
+    }
+    co_await sleep_for(1s);
+    measurement_ = {};
+    co_await sleep_for(workload_.duration);
+    std::ranges::sort(measurement_.read_latencies);
+    co_return measurement_;
+  }
+
+ private:
+  Task<> transfer(TrafficClass traffic_class, uint64_t length) {
+    const Status status = co_await scheduler_.run(traffic_class, length, [&](uint64_t, uint64_t bytes) -> Task<Status> {
+      const double random_factor = std::exponential_distribution<double>(1)(get_random());
+      const auto random_latency = std::chrono::duration_cast<Duration>(random_factor * device_.mean_random_latency);
+      co_await sleep_until(throttle_.reserve(bytes) + device_.fixed_latency + random_latency);
+      const double share = static_cast<double>(bytes) / device_.bandwidth / to_seconds(workload_.duration);
+      measurement_.shares[static_cast<size_t>(traffic_class)] += share;
+      measurement_.utilization += share;
+      measurement_.byte_count += bytes;
+      ++measurement_.slice_count;
+      co_return Status();
+    });
+    EXPECT_TRUE(status.is_ok());
+  }
+
+  Task<> saturate_class(TrafficClass traffic_class) {
+    while (true) co_await transfer(traffic_class, kMiB);
+  }
+
+  Task<> generate_reads() {
+    // The arrivals have their own generator, so that they are the same with and without background load.
+    std::mt19937_64 random(1);
+    std::exponential_distribution<double> gap(workload_.read_load * device_.bandwidth / kReadSize);
+    TaskScope reads;
+    while (true) {
+      co_await sleep_for(std::chrono::duration_cast<Duration>(std::chrono::duration<double>(gap(random))));
+      reads.spawn([this]() -> Task<> {
+        const TimePoint start_time = get_time();
+        co_await transfer(TrafficClass::kClientRead, kReadSize);
+        measurement_.read_latencies.push_back(get_time() - start_time);
+      });
+    }
+  }
+
+  DeviceModel device_;
+  Workload workload_;
+  Throttle throttle_{device_.bandwidth};
+  IoScheduler scheduler_;
+  Measurement measurement_;
+};
+
+template <typename Function>
+auto simulate(Function function) {
+  Simulator simulator(1);
+  return simulator.run_task(simulator.create_process("host"), function);
+}
+
+Measurement measure(DeviceModel device, Workload workload) {
+  return simulate([&]() -> Task<Measurement> { co_return co_await LoadGenerator(device, workload).run(); });
+}
+
+TEST(Throttle, ServesInOrderAndSavesNoBurst) {
+  simulate([]() -> Task<> {
+    Throttle throttle(kMiB);
+    co_await sleep_for(10s);
+    const TimePoint start_time = get_time();
+    EXPECT_EQ(throttle.reserve(kMiB), start_time + 1s);
+    co_await throttle.transfer(kMiB / 2);
+    EXPECT_EQ(get_time(), start_time + 1500ms);
+  });
+}
+
+TEST(IoScheduler, BackgroundLoadFillsTheDeviceAndBarelyDelaysReads) {
+  for (const double read_load : {0.2, 0.5}) {
+    const Measurement healthy = measure({}, {read_load});
+    for (const TrafficClass traffic_class : {TrafficClass::kGentleRebuild, TrafficClass::kClientWrite}) {
+      const Measurement loaded = measure({}, {read_load, {traffic_class}});
+      fmt::print("reads {}, class {}: utilization {:.3f}, p99 {:.2f} -> {:.2f} ms, p99.9 {:.2f} -> {:.2f} ms\n",
+                 read_load, static_cast<int>(traffic_class), loaded.utilization, healthy.get_latency_ms(0.99),
+                 loaded.get_latency_ms(0.99), healthy.get_latency_ms(0.999), loaded.get_latency_ms(0.999));
+      EXPECT_GT(loaded.utilization, 0.99);
+      EXPECT_LT(loaded.get_latency_ms(0.99), 1.25 * healthy.get_latency_ms(0.99));
+      EXPECT_LT(loaded.get_latency_ms(0.999), 1.25 * healthy.get_latency_ms(0.999));
+    }
+  }
+}
+
+TEST(IoScheduler, SlowTimersLeaveTheDeviceMostlyBusy) {
+  const DeviceModel device{.mean_random_latency = 500us};
+  const Measurement healthy = measure(device, {0.2});
+  const Measurement loaded = measure(device, {0.2, {TrafficClass::kGentleRebuild}});
+  fmt::print("utilization {:.3f}, p99 {:.2f} -> {:.2f} ms\n", loaded.utilization, healthy.get_latency_ms(0.99),
+             loaded.get_latency_ms(0.99));
+  EXPECT_GT(loaded.utilization, 0.9);
+  EXPECT_LT(loaded.get_latency_ms(0.99), 1.4 * healthy.get_latency_ms(0.99));
+}
+
+TEST(IoScheduler, EveryClassGetsItsGuaranteedShare) {
+  using enum TrafficClass;
+  const Measurement result =
+      measure({}, {0, {kClientRead, kClientWrite, kUrgentRebuild, kGentleRebuild, kMaintenance}, 10s});
+  EXPECT_NEAR(result.get_share(kClientRead), 0.28, 0.01);
+  EXPECT_NEAR(result.get_share(kClientWrite), 0.15, 0.01);
+  EXPECT_NEAR(result.get_share(kUrgentRebuild), 0.50, 0.01);
+  EXPECT_NEAR(result.get_share(kGentleRebuild), 0.05, 0.005);
+  EXPECT_NEAR(result.get_share(kMaintenance), 0.02, 0.005);
+}
+
+TEST(IoScheduler, FastDeviceGetsWholeRequests) {
+  const Measurement result = measure({.bandwidth = 7 * kGiB}, {0, {TrafficClass::kGentleRebuild}, 2s});
+  EXPECT_GT(result.utilization, 0.98);
+  // Only the requests that supply a latency probe are sliced.
+  EXPECT_GT(result.byte_count / result.slice_count, 0.99 * kMiB);
+}
+
+TEST(IoScheduler, QueueDepthGrowsToCoverTheLatency) {
+  for (const Duration latency : {Duration(2ms), Duration(20ms)}) {
+    const Measurement result = measure({200 * kMiB, latency}, {0, {TrafficClass::kClientWrite}, 30s});
+    fmt::print("latency {}: utilization {:.3f}\n", format_duration(latency), result.utilization);
+    EXPECT_GT(result.utilization, 0.85);
+  }
+}
+
+TEST(IoScheduler, CancelledRequestsLeaveTheQueue) {
+  simulate([]() -> Task<> {
+    Throttle throttle(50 * kMiB);
+    IoScheduler scheduler;
+    const auto transfer_slice = [&](uint64_t, uint64_t length) -> Task<Status> {
+      co_await throttle.transfer(length);
+      co_return Status();
+    };
+    TaskScope requests;
+    for (int index = 0; index < 100; ++index) {
+      requests.spawn(
+          [&]() -> Task<> { std::ignore = co_await scheduler.run(TrafficClass::kClientWrite, kMiB, transfer_slice); });
+    }
+    co_await sleep_for(1s);
+    EXPECT_NEAR(to_seconds(scheduler.estimate_queue_delay(TrafficClass::kClientWrite)), 1.0, 0.05);
+    EXPECT_LT(scheduler.estimate_queue_delay(TrafficClass::kClientRead), 2ms);
+
+    requests.cancel();
+    EXPECT_EQ(scheduler.estimate_queue_delay(TrafficClass::kClientWrite), 0s);
+    const TimePoint start_time = get_time();
+    EXPECT_TRUE((co_await scheduler.run(TrafficClass::kClientWrite, kMiB, transfer_slice)).is_ok());
+    EXPECT_LT(get_time() - start_time, 22ms);
+  });
+}
+
+TEST(IoScheduler, SlicesCoverTheRequestAndStopAtAnError) {
+  simulate([]() -> Task<> {
+    IoScheduler scheduler;
+    uint64_t next_offset = 0;
+    uint64_t failing_offset = UINT64_MAX;
+    int running_count = 0;
+    const auto transfer_slice = [&](uint64_t offset, uint64_t length) -> Task<Status> {
+      EXPECT_EQ(offset, std::exchange(next_offset, offset + length));
+      EXPECT_EQ(offset % kBlockSize, 0);
+      ++running_count;
+      co_await sleep_for(1ms);
+      --running_count;
+      co_return offset >= failing_offset ? Status(ErrorCode::kIoError, "injected") : Status();
+    };
+    EXPECT_TRUE((co_await scheduler.run(TrafficClass::kMaintenance, kMiB + 1, transfer_slice)).is_ok());
+    EXPECT_EQ(next_offset, kMiB + 1);
+
+    next_offset = failing_offset = 0;
+    EXPECT_EQ((co_await scheduler.run(TrafficClass::kMaintenance, kGiB, transfer_slice)).get_code(),
+              ErrorCode::kIoError);
+    EXPECT_EQ(running_count, 0);
+    EXPECT_LT(next_offset, kMiB);
+  });
+}
+
+}  // namespace
+}  // namespace dcfs
