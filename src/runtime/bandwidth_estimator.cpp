@@ -37,6 +37,8 @@ void BandwidthEstimator::record_probe(uint64_t bytes, Duration latency) {
   // The upper limit keeps one long preemption of the thread from inflating the quantum.
   const Duration sample = std::clamp(probe_latency, Duration(0), kMaxProbeQuanta * get_quantum_duration());
   completion_latency_ += (sample - completion_latency_) / kProbeSmoothingFactor;
+  // Probes are rare while the quantum is long, so a device that has recovered is not left to the slow average.
+  completion_latency_ = std::min(completion_latency_, kMaxProbeQuanta * (sample + kMinQuantumDuration));
 }
 
 double BandwidthEstimator::get_bandwidth() const {

@@ -49,13 +49,17 @@ TEST(DriveCorruption, FormatInvalidatesTheOldJournal) {
 
 TEST(DriveCorruption, EitherSuperblockSufficesAtAnyTime) {
   SimulatedStore store(kDriveSize);
-  for (StripeId stripe = 0; stripe < 400; ++stripe) {
+  SimulatedStore damaged_store(kDriveSize);
+  // The ring wraps three times.
+  for (StripeId stripe = 0; stripe < 3 * store.geometry.journal_block_count; ++stripe) {
     ASSERT_TRUE(is_success(store.write(make_test_piece(stripe, 1))));
-    if (stripe % 150 < 140) continue;
-    store.crash();
-    store.drive.flip_bit(kSuperblockOffsets[stripe / 150 % 2] + 100);
-    ASSERT_TRUE(is_success(store.reopen()));
-    ASSERT_EQ(store->get_statistics().piece_count, stripe + 1);
+    for (const uint64_t offset : kSuperblockOffsets) {
+      damaged_store.crash();
+      damaged_store.drive.restore(store.drive);
+      damaged_store.drive.flip_bit(offset + 100);
+      ASSERT_TRUE(is_success(damaged_store.reopen()));
+      ASSERT_EQ(damaged_store->get_statistics().piece_count, stripe + 1);
+    }
   }
 }
 

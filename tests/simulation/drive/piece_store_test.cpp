@@ -4,13 +4,15 @@ namespace dcfs {
 namespace {
 
 constexpr auto kClientReadIndex = static_cast<size_t>(TrafficClass::kClientRead);
+constexpr uint64_t kConcurrency = 20;
 
 // Writes pieces of `block_count` blocks with consecutive stripe ids until the drive is full. Returns those stored.
 std::vector<TestPiece> fill_drive(SimulatedStore& store, StripeId first_stripe, uint32_t block_count) {
   std::vector<TestPiece> pieces;
-  for (bool is_full = false; !is_full; first_stripe += 20) {
+  for (bool is_full = false; !is_full; first_stripe += kConcurrency) {
     std::vector<Task<Status>> writes;
-    for (uint64_t index = 0; index < 20; ++index) {
+    writes.reserve(kConcurrency);
+    for (uint64_t index = 0; index < kConcurrency; ++index) {
       writes.push_back(write_test_piece(*store, make_test_piece(first_stripe + index, block_count)));
     }
     const std::vector<Status> statuses = store.run(when_all(std::move(writes)));
