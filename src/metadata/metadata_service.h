@@ -15,6 +15,11 @@ class MetadataService {
 
   // For a replica of any shard. The state machine is destroyed before this service.
   std::unique_ptr<StateMachine> create_state_machine(Replica& replica);
+
+ private:
+  class Dispatcher;
+
+  std::unique_ptr<Dispatcher> dispatcher_;
 };
 
 }  // namespace dcfs

@@ -1,0 +1,86 @@
+#include "metadata/leader/claim_table.h"
+
+namespace dcfs::metadata {
+namespace {
+
+constexpr size_t to_index(ClaimMode mode) { return static_cast<size_t>(mode); }
+
+}  // namespace
+
+Claim::Claim(ClaimTable& table, InodeId inode_id, std::list<Node>::iterator node)
+    : table_(&table), inode_id_(inode_id), node_(node) {}
+
+Claim::Claim(Claim&& other) noexcept
+    : table_(std::exchange(other.table_, nullptr)), inode_id_(other.inode_id_), node_(other.node_) {}
+
+Claim::~Claim() {
+  if (table_ != nullptr) table_->remove(inode_id_, node_);
+}
+
+// The added bytes overlap no other claim, so every blocker count stays right.
+Range Claim::extend_range(uint64_t max_end) {
+  Range& range = node_->range;
+  for (const Node& other : table_->queues_.at(inode_id_).nodes) {
+    if (other.range.end > range.end) max_end = std::min(max_end, other.range.begin);
+  }
+  range.end = std::max(range.end, max_end);
+  return range;
+}
+
+bool Claim::has_waiters() const {
+  return std::any_of(std::next(node_), table_->queues_.at(inode_id_).nodes.end(),
+                     [&](const Node& later) { return has_conflict(*node_, later); });
+}
+
+Task<Claim> ClaimTable::acquire(InodeId inode_id, ClaimMode mode, Range range) {
+  Claim claim = enqueue(inode_id, mode, range);
+  while (claim.node_->blocker_count > 0) co_await claim.node_->admitted.wait();
+  co_return std::move(claim);
+}
+
+Claim ClaimTable::enqueue(InodeId inode_id, ClaimMode mode, Range range) {
+  Queue& queue = queues_[inode_id];
+  const auto node = queue.nodes.emplace(queue.nodes.end());
+  node->mode = mode;
+  node->range = range;
+  if (may_conflict(queue, mode)) {
+    node->blocker_count =
+        std::count_if(queue.nodes.begin(), node, [&](const Node& earlier) { return has_conflict(earlier, *node); });
+  }
+  ++queue.mode_counts[to_index(mode)];
+  return {*this, inode_id, node};
+}
+
+bool ClaimTable::has_pending_change(InodeId inode_id) const {
+  const auto queue = queues_.find(inode_id);
+  return queue != queues_.end() && queue->second.nodes.size() > queue->second.mode_counts[to_index(ClaimMode::kRead)];
+}
+
+bool ClaimTable::has_exclusive_claim(InodeId inode_id) const {
+  const auto queue = queues_.find(inode_id);
+  return queue != queues_.end() && queue->second.mode_counts[to_index(ClaimMode::kExclusive)] > 0;
+}
+
+bool ClaimTable::has_conflict(const Node& left, const Node& right) {
+  if (left.mode == ClaimMode::kExclusive || right.mode == ClaimMode::kExclusive) return true;
+  return (left.mode == ClaimMode::kWrite || right.mode == ClaimMode::kWrite) && left.range.overlaps(right.range);
+}
+
+bool ClaimTable::may_conflict(const Queue& queue, ClaimMode mode) {
+  return mode == ClaimMode::kWrite || mode == ClaimMode::kExclusive ||
+         queue.mode_counts[to_index(ClaimMode::kWrite)] + queue.mode_counts[to_index(ClaimMode::kExclusive)] > 0;
+}
+
+void ClaimTable::remove(InodeId inode_id, std::list<Node>::iterator node) {
+  Queue& queue = queues_.at(inode_id);
+  --queue.mode_counts[to_index(node->mode)];
+  if (may_conflict(queue, node->mode)) {
+    for (auto later = std::next(node); later != queue.nodes.end(); ++later) {
+      if (has_conflict(*node, *later) && --later->blocker_count == 0) later->admitted.notify_all();
+    }
+  }
+  queue.nodes.erase(node);
+  if (queue.nodes.empty()) queues_.erase(inode_id);
+}
+
+}  // namespace dcfs::metadata

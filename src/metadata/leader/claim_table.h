@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+#include <list>
+#include <unordered_map>
+
+#include "common/ids.h"
+#include "metadata/range.h"
+#include "runtime/synchronization.h"
+
+namespace dcfs::metadata {
+
+enum class ClaimMode {
+  kRead,       // Reads a range. Excludes overlapping kWrite claims.
+  kUpdate,     // A mutation that the log alone orders, so that any number of them share a batch.
+  kWrite,      // Leases or changes a range. Excludes overlapping kRead and kWrite claims.
+  kExclusive,  // Belongs to a prepared transaction. Excludes every other claim.
+};
+
+// The operations in flight on each inode. A claim is admitted once no earlier claim conflicts with it, so nothing
+// starves. An operation takes its claims in ascending order of inode id, on all shards, so nothing deadlocks.
+class ClaimTable {
+  struct Node {
+    ClaimMode mode;
+    Range range;
+    size_t blocker_count = 0;  // Earlier claims that conflict with this one.
+    Condition admitted;
+  };
+  struct Queue {
+    std::list<Node> nodes;
+    std::array<size_t, 4> mode_counts{};
+  };
+
+ public:
+  // Leaves the queue on destruction. Must not outlive the table.
+  class Claim {
+   public:
+    Claim(Claim&& other) noexcept;
+    ~Claim();
+
+    // Moves the end of the range as far as no other claim reaches, and returns the range.
+    Range extend_range(uint64_t max_end);
+    bool has_waiters() const;
+
+   private:
+    friend ClaimTable;
+    Claim(ClaimTable& table, InodeId inode_id, std::list<Node>::iterator node);
+
+    ClaimTable* table_;
+    InodeId inode_id_;
+    std::list<Node>::iterator node_;
+  };
+
+  Task<Claim> acquire(InodeId inode_id, ClaimMode mode, Range range = {});
+  // Returns a claim that may not be admitted yet, but already holds back later ones.
+  Claim enqueue(InodeId inode_id, ClaimMode mode, Range range = {});
+
+  bool has_pending_change(InodeId inode_id) const;
+  bool has_exclusive_claim(InodeId inode_id) const;
+
+ private:
+  static bool has_conflict(const Node& left, const Node& right);
+  // False if no claim in `queue` can conflict with one of `mode`. It keeps a busy directory's claims O(1).
+  static bool may_conflict(const Queue& queue, ClaimMode mode);
+  void remove(InodeId inode_id, std::list<Node>::iterator node);
+
+  std::unordered_map<InodeId, Queue> queues_;
+};
+
+using Claim = ClaimTable::Claim;
+
+}  // namespace dcfs::metadata

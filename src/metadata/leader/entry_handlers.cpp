@@ -1,0 +1,142 @@
+#include <sys/stat.h>
+
+#include "metadata/leader/coordinator.h"
+#include "metadata/leader/handlers.h"
+#include "metadata/leader/mutation.h"
+
+namespace dcfs::metadata {
+namespace {
+
+// Directories down to this depth go to the shards in turn. Below it, one in kDeepSpreadInterval does: a directory on
+// another shard than its parent costs a two-phase commit.
+constexpr uint32_t kMaxSpreadDepth = 2;
+constexpr uint64_t kDeepSpreadInterval = 32;
+
+ShardId choose_directory_shard(Leadership& leadership, uint32_t depth) {
+  const uint32_t shard_count = leadership.cluster.get_map().get_shard_count();
+  if (shard_count <= 1 || (depth > kMaxSpreadDepth && get_random()() % kDeepSpreadInterval != 0)) {
+    return leadership.shard_id;
+  }
+  return (leadership.shard_id + ++leadership.spread_directory_count) % shard_count;
+}
+
+Status check_new_inode(const proto::CreateInode::Request& request) {
+  const uint32_t mode = request.mode();
+  if (!(S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) || S_ISCHR(mode) || S_ISBLK(mode) || S_ISFIFO(mode) ||
+        S_ISSOCK(mode))) {
+    return make_error(ErrorCode::kInvalidArgument, "mode {:#o} has no valid file type", mode);
+  }
+  if (request.symlink_target().size() > kMaxSymlinkLength) {
+    return make_error(ErrorCode::kNameTooLong, "symlink_target has {} bytes, expected at most {}",
+                      request.symlink_target().size(), kMaxSymlinkLength);
+  }
+  if (S_ISLNK(mode) && request.symlink_target().empty()) {
+    return make_error(ErrorCode::kNotFound, "symlink_target is empty");
+  }
+  return {};
+}
+
+proto::InodeRecord make_inode(const proto::CreateInode::Request& request, const proto::InodeRecord& parent) {
+  const bool inherits_group = (parent.attributes().mode() & S_ISGID) != 0;
+  uint32_t mode = request.mode() & (S_IFMT | ALLPERMS);
+  proto::InodeRecord inode;
+  proto::Attributes& attributes = *inode.mutable_attributes();
+  if (S_ISDIR(mode)) {
+    if (inherits_group) mode |= S_ISGID;
+    attributes.set_parent_id(request.directory_id());
+    inode.set_depth(parent.depth() + 1);
+  } else if (S_ISLNK(mode)) {
+    attributes.set_symlink_target(request.symlink_target());
+    attributes.set_size(request.symlink_target().size());
+  } else if (S_ISCHR(mode) || S_ISBLK(mode)) {
+    attributes.set_device_number(request.device_number());
+  }
+  attributes.set_mode(mode);
+  attributes.set_user_id(request.user_id());
+  attributes.set_group_id(inherits_group ? parent.attributes().group_id() : request.group_id());
+  return inode;
+}
+
+proto::EntryRecord make_entry(InodeId inode_id, uint32_t mode) {
+  proto::EntryRecord entry;
+  entry.set_inode_id(inode_id);
+  entry.set_file_type(mode & S_IFMT);
+  return entry;
+}
+
+// Returns the directory, if `name` is valid and absent from it.
+Task<Result<proto::InodeRecord>> inspect_free_name(Leadership& leadership, InodeId directory_id, std::string name) {
+  DCFS_CO_ASSIGN_OR_RETURN(auto found, co_await inspect_name(leadership, directory_id, std::move(name)));
+  if (found.entry().inode_id() == 0) co_return std::move(*found.mutable_inode());
+  co_return make_error(ErrorCode::kAlreadyExists, "directory {} already has the name", directory_id);
+}
+
+Task<Result<proto::Outcome>> create_inode(Leadership& leadership, const proto::CreateInode::Request& request) {
+  DCFS_CO_RETURN_IF_ERROR(check_new_inode(request));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto parent,
+                           co_await inspect_free_name(leadership, request.directory_id(), request.name()));
+  const ShardId shard_id =
+      S_ISDIR(request.mode()) ? choose_directory_shard(leadership, parent.depth() + 1) : leadership.shard_id;
+  NamespacePlan plan;
+  plan.add_set_entry(request.directory_id(), request.name(), 0, make_entry(0, request.mode()));
+  *plan.changes[shard_id].mutable_new_inode() = make_inode(request, parent);
+  plan.grants_write_lease = request.acquire_write_lease() && S_ISREG(request.mode());
+  co_return co_await execute_plan(leadership, request.header(), std::move(plan));
+}
+
+Task<Result<uint32_t>> read_file_mode(Leadership& leadership, InodeId inode_id) {
+  const auto found = co_await inspect_inode(leadership, inode_id, "");
+  if (found.get_code() == ErrorCode::kStaleInode)
+    co_return Status(ErrorCode::kNotFound, found.get_status().get_message());
+  DCFS_CO_RETURN_IF_ERROR(found);
+  co_return found->inode().attributes().mode();
+}
+
+Task<Result<proto::Outcome>> link_inode(Leadership& leadership, const proto::Link::Request& request) {
+  DCFS_CO_RETURN_IF_ERROR(co_await inspect_free_name(leadership, request.directory_id(), request.name()));
+  DCFS_CO_ASSIGN_OR_RETURN(const uint32_t mode, co_await read_file_mode(leadership, request.inode_id()));
+  NamespacePlan plan;
+  plan.add_set_entry(request.directory_id(), request.name(), 0, make_entry(request.inode_id(), mode));
+  plan.add_change_links(request.inode_id(), 1);
+  co_return co_await execute_plan(leadership, request.header(), std::move(plan));
+}
+
+Task<Result<proto::Outcome>> remove_entry(Leadership& leadership, const proto::Remove::Request& request) {
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::EntryRecord entry,
+                           co_await inspect_existing_entry(leadership, request.directory_id(), request.name()));
+  DCFS_CO_RETURN_IF_ERROR(check_entry_type(entry, request.is_directory()));
+  NamespacePlan plan;
+  plan.add_set_entry(request.directory_id(), request.name(), entry.inode_id(), std::nullopt);
+  plan.add_change_links(entry.inode_id(), -1);
+  co_return co_await execute_plan(leadership, request.header(), std::move(plan));
+}
+
+// Runs `attempt` as a mutation of the request's name.
+template <typename Request>
+Task<Result<proto::Outcome>> mutate_entry(Leadership& leadership, const Request& request,
+                                          Task<Result<proto::Outcome>> (*attempt)(Leadership&, const Request&)) {
+  DCFS_CO_RETURN_IF_ERROR(check_local_directory(leadership, request.directory_id()));
+  const auto guard = co_await lock_name(leadership, request.directory_id(), request.name());
+  co_return co_await run_mutation(leadership, request.header(), [&] { return attempt(leadership, request); });
+}
+
+}  // namespace
+
+Response<proto::CreateInode> handle_request(Leadership& leadership, const proto::CreateInode::Request& request) {
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Outcome outcome, co_await mutate_entry(leadership, request, create_inode));
+  proto::CreateInode::Response response;
+  *response.mutable_changes() = outcome.changes();
+  *response.mutable_inode() = lease_outcome_attributes(leadership, outcome.inode(), request.header().session_id());
+  if (outcome.has_write_lease()) *response.mutable_write_lease() = outcome.write_lease().order();
+  co_return response;
+}
+
+Response<proto::Link> handle_request(Leadership& leadership, const proto::Link::Request& request) {
+  co_return make_changes_response<proto::Link>(co_await mutate_entry(leadership, request, link_inode));
+}
+
+Response<proto::Remove> handle_request(Leadership& leadership, const proto::Remove::Request& request) {
+  co_return make_changes_response<proto::Remove>(co_await mutate_entry(leadership, request, remove_entry));
+}
+
+}  // namespace dcfs::metadata

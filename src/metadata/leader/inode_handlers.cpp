@@ -1,0 +1,128 @@
+#include "metadata/leader/handlers.h"
+#include "metadata/leader/mutation.h"
+#include "metadata/leader/recall.h"
+#include "metadata/state/locks.h"
+
+namespace dcfs::metadata {
+namespace {
+
+// A contended write lease is not recalled for this long, so that its holder can use it before the recall arrives.
+constexpr Duration kMinimumLeaseTenure = 2ms;
+constexpr Duration kMaxLockWait = 1min;
+
+// Returns a claim under which no other session holds a read lease, or a write lease in `range`.
+Task<Claim> claim_for_writing(Leadership& leadership, InodeId inode_id, Range range, SessionId session_id) {
+  Claim claim = co_await leadership.claims.acquire(inode_id, ClaimMode::kWrite, range);
+  co_await recall_write_leases(leadership, inode_id, range, session_id);
+  co_await recall_read_leases(leadership, inode_id, session_id);
+  co_return std::move(claim);
+}
+
+Task<> hold_claim([[maybe_unused]] Claim claim, Duration duration) { co_await sleep_for(duration); }
+
+Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
+                                                 const proto::AcquireWriteLease::Request& request) {
+  const InodeId inode_id = request.inode_id();
+  const SessionId session_id = request.header().session_id();
+  DCFS_CO_RETURN_IF_ERROR(check_range(request.range()));
+  const Range range = to_range(request.range()).align_to_blocks();
+  leadership.write_leases.recall_if_fragmented(inode_id, session_id);
+  Claim claim = co_await claim_for_writing(leadership, inode_id, range, session_id);
+
+  proto::ShardCommand command = make_command(request.header());
+  command.mutable_grant_write_lease()->set_inode_id(inode_id);
+  proto::WriteLease& lease = *command.mutable_grant_write_lease()->mutable_lease();
+  *lease.mutable_range() =
+      to_message(claim.extend_range(leadership.write_leases.find_next_other_lease(inode_id, range.end, session_id)));
+  *lease.mutable_order() = leadership.sessions.make_order();
+  Result<proto::Outcome> outcome = co_await leadership.propose(std::move(command));
+  if (claim.has_waiters()) leadership.scope.spawn(hold_claim(std::move(claim), kMinimumLeaseTenure));
+  co_return outcome;
+}
+
+// Returns the lock that still conflicts at `deadline`. Waits beyond it for an expired holder to be fenced.
+Task<std::optional<proto::HeldLock>> wait_for_lock(Leadership& leadership, const proto::SetLock::Request& request,
+                                                   TimePoint deadline) {
+  while (true) {
+    auto conflict = find_conflicting_lock(leadership.get_state(), request.inode_id(), request.header().session_id(),
+                                          request.lock());
+    if (!conflict) co_return std::nullopt;
+    TimePoint wake_time = fence_if_expired(leadership, conflict->session_id());
+    if (const auto holder = leadership.sessions.find(conflict->session_id()); !holder || !holder->is_closing) {
+      if (get_time() >= deadline) co_return conflict;
+      wake_time = std::min(wake_time, deadline);
+    }
+    co_await leadership.signals.wait_until(request.inode_id(), wake_time);
+  }
+}
+
+}  // namespace
+
+Response<proto::SetAttributes> handle_request(Leadership& leadership, const proto::SetAttributes::Request& request) {
+  co_return make_changes_response<proto::SetAttributes>(
+      co_await run_mutation(leadership, request.header(), [&]() -> Task<Result<proto::Outcome>> {
+        const Claim claim =
+            co_await claim_for_writing(leadership, request.inode_id(), kWholeFile, request.header().session_id());
+        proto::ShardCommand command = make_command(request.header());
+        *command.mutable_set_attributes() = request;
+        co_return co_await leadership.propose(std::move(command));
+      }));
+}
+
+Response<proto::SetExtendedAttribute> handle_request(Leadership& leadership,
+                                                     const proto::SetExtendedAttribute::Request& request) {
+  co_return make_changes_response<proto::SetExtendedAttribute>(
+      co_await run_mutation(leadership, request.header(), [&]() -> Task<Result<proto::Outcome>> {
+        const Claim claim = co_await leadership.claims.acquire(request.inode_id(), ClaimMode::kUpdate);
+        co_await recall_read_leases(leadership, request.inode_id(), request.header().session_id());
+        proto::ShardCommand command = make_command(request.header());
+        *command.mutable_set_extended_attribute() = request;
+        co_return co_await leadership.propose(std::move(command));
+      }));
+}
+
+Response<proto::AcquireWriteLease> handle_request(Leadership& leadership,
+                                                  const proto::AcquireWriteLease::Request& request) {
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Outcome outcome, co_await run_mutation(leadership, request.header(), [&] {
+                             return acquire_write_lease(leadership, request);
+                           }));
+  proto::AcquireWriteLease::Response response;
+  *response.mutable_granted() = outcome.write_lease().range();
+  *response.mutable_write_lease() = outcome.write_lease().order();
+  *response.mutable_inode() = lease_outcome_attributes(leadership, outcome.inode(), request.header().session_id());
+  co_return response;
+}
+
+// The write lease already excludes other sessions' read leases, and a commit cannot invalidate a prepared transaction.
+// So it waits for nothing, and its claim only keeps read leases from being granted meanwhile.
+Response<proto::Commit> handle_request(Leadership& leadership, const proto::Commit::Request& request) {
+  const Claim claim = leadership.claims.enqueue(request.inode_id(), ClaimMode::kUpdate);
+  co_return make_changes_response<proto::Commit>(co_await run_mutation(leadership, request.header(), [&] {
+    proto::ShardCommand command = make_command(request.header());
+    *command.mutable_commit() = request;
+    return leadership.propose(std::move(command));
+  }));
+}
+
+Response<proto::SetLock> handle_request(Leadership& leadership, const proto::SetLock::Request& request) {
+  proto::SetLock::Response response;
+  if (request.test_only()) {
+    DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+    if (const auto held = co_await wait_for_lock(leadership, request, get_time()))
+      *response.mutable_conflict() = held->lock();
+    co_return response;
+  }
+  const TimePoint deadline = get_time() + std::min<Duration>(request.wait_ms() * 1ms, kMaxLockWait);
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Outcome outcome,
+                           co_await run_mutation(leadership, request.header(), [&]() -> Task<Result<proto::Outcome>> {
+                             co_await wait_for_lock(leadership, request, deadline);
+                             proto::ShardCommand command = make_command(request.header());
+                             *command.mutable_set_lock() = request;
+                             if (get_time() >= deadline) command.mutable_set_lock()->clear_wait_ms();
+                             co_return co_await leadership.propose(std::move(command));
+                           }));
+  if (outcome.has_conflict()) *response.mutable_conflict() = outcome.conflict();
+  co_return response;
+}
+
+}  // namespace dcfs::metadata

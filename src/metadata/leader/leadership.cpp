@@ -1,0 +1,87 @@
+#include "metadata/leader/leadership.h"
+
+#include "metadata/state/sessions.h"
+
+namespace dcfs::metadata {
+
+Leadership::Leadership(Replica& replica, ClusterClient& cluster)
+    : replica(replica),
+      cluster(cluster),
+      shard_id(get_shard_of_raft_group(replica.get_raft_group_id())),
+      term(replica.get_term()) {
+  scan_prefix(get_state(), make_key(Table::kSessions),
+              [&](std::string_view key, std::string_view) { sessions.add(get_key_id(key, 0), true); });
+  for (const Table table :
+       {Table::kShard, Table::kWriteLeases, Table::kOrphans, Table::kDiscards, Table::kStripeRanges}) {
+    scan_prefix(get_state(), make_key(table),
+                [&](std::string_view key, std::string_view value) { mirror_write(key, value); });
+  }
+}
+
+void Leadership::mirror_write(std::string_view key, std::optional<std::string_view> value) {
+  const uint64_t id = get_key_id(key, 0);
+  switch (get_key_table(key)) {
+    case Table::kShard:
+      is_initialized = true;
+      break;
+    case Table::kSessions:
+      if (value) {
+        sessions.add(id, false);
+      } else {
+        read_leases.revoke_all(id);
+        sessions.remove(id);
+      }
+      break;
+    case Table::kWriteLeases:
+      write_leases.set_leases(id, get_key_id(key, 1), parse_record<proto::WriteLeaseList>(value.value_or("")));
+      break;
+    case Table::kOrphans:
+      orphan_log_indexes.erase(id);
+      if (value) orphan_log_indexes.emplace(id, parse_record<proto::OrphanRecord>(*value).log_index());
+      break;
+    case Table::kDiscards:
+      discarding_inode_ids.erase(id);
+      if (value) discarding_inode_ids.insert(id);
+      break;
+    case Table::kStripeRanges:
+      stripe_range_grant_times.erase(id);
+      if (value) stripe_range_grant_times.emplace(id, get_time());
+      break;
+    case Table::kDeletions:
+      if (value) deletion_queued.notify_all();
+      break;
+    case Table::kLocks:
+      signals.notify(id);
+      break;
+    default:
+      break;
+  }
+}
+
+Task<Result<proto::Outcome>> Leadership::propose(proto::ShardCommand command) {
+  command.set_format_version(kSchemaVersion);
+  command.set_time_ns(Executor::get_current().get_wall_time());
+  DCFS_CO_ASSIGN_OR_RETURN(const std::string outcome, co_await replica.propose(command.SerializeAsString()));
+  co_return to_result(parse_record<proto::Outcome>(outcome));
+}
+
+Task<Status> Leadership::confirm(const proto::RequestHeader& header) {
+  if (is_initialized) {
+    DCFS_CO_RETURN_IF_ERROR(co_await replica.confirm_leadership());
+  } else {
+    DCFS_CO_RETURN_IF_ERROR(co_await propose({}));
+  }
+  const SessionId session_id = header.session_id();
+  co_return session_id == 0 || sessions.find(session_id) ? Status() : make_session_closed_error(session_id);
+}
+
+proto::LeasedAttributes Leadership::lease_attributes(const proto::Attributes& attributes, SessionId session_id) {
+  proto::LeasedAttributes result;
+  *result.mutable_attributes() = attributes;
+  const InodeId inode_id = attributes.inode_id();
+  if (claims.has_pending_change(inode_id) || write_leases.has_other_holder(inode_id, session_id)) return result;
+  if (auto order = read_leases.grant(inode_id, session_id)) *result.mutable_read_lease() = *std::move(order);
+  return result;
+}
+
+}  // namespace dcfs::metadata

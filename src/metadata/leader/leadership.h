@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "cluster/cluster_client.h"
+#include "metadata/leader/claim_table.h"
+#include "metadata/leader/keyed_mutex.h"
+#include "metadata/leader/read_lease_table.h"
+#include "metadata/leader/write_lease_table.h"
+#include "metadata/state/schema.h"
+#include "raft/replica.h"
+#include "runtime/task_scope.h"
+
+namespace dcfs::metadata {
+
+// What a shard's leader keeps in memory for one term. Every request and background task runs in `scope`, so it is
+// cancelled only when the whole leadership ends, and a claim always outlasts the proposal that it protects.
+struct Leadership {
+  // Loads the tables that mirror the store.
+  Leadership(Replica& replica, ClusterClient& cluster);
+
+  // Keeps the tables equal to the applied state. Called for every write to the store.
+  void mirror_write(std::string_view key, std::optional<std::string_view> value);
+
+  const KeyValueReader& get_state() const { return replica.get_state(); }
+  // Returns once the command is applied, with its error if it failed.
+  Task<Result<proto::Outcome>> propose(proto::ShardCommand command);
+  // Makes later reads of the state linearizable, and refuses a closed session.
+  Task<Status> confirm(const proto::RequestHeader& header);
+
+  // Returns `attributes`, which must be current, with a read lease if the session may have one.
+  proto::LeasedAttributes lease_attributes(const proto::Attributes& attributes, SessionId session_id);
+
+  // Calls the leader of `target_shard_id`, with a header that it fills in.
+  template <typename Method>
+  Task<Result<typename Method::Response>> call_shard(ShardId target_shard_id, Method::Request request,
+                                                     Duration timeout) {
+    request.mutable_header()->set_shard_id(target_shard_id);
+    return cluster.call_leader<Method>(get_raft_group_of_shard(target_shard_id), std::move(request), timeout);
+  }
+
+  Replica& replica;
+  ClusterClient& cluster;
+  const ShardId shard_id;
+  const uint64_t term;
+  bool is_initialized = false;  // The store has a shard record, and on shard 0 the root.
+
+  SessionTable sessions{term};
+  InodeSignals signals;
+  ReadLeaseTable read_leases{sessions, signals};
+  WriteLeaseTable write_leases{sessions, signals};
+  ClaimTable claims;
+  // By store key, and taken before any claim: entry keys in ascending order, then one outcome or transaction key.
+  KeyedMutex key_mutex;
+
+  std::map<InodeId, uint64_t> orphan_log_indexes;
+  std::set<InodeId> discarding_inode_ids;
+  std::map<StripeId, TimePoint> stripe_range_grant_times;  // By the last id of the range.
+  Condition deletion_queued;
+
+  std::set<Order> running_transactions;                    // Those that this shard coordinates.
+  std::map<uint64_t, std::vector<Claim>> prepared_claims;  // By prepare index.
+  uint32_t spread_directory_count = 0;
+
+  TaskScope scope;
+};
+
+}  // namespace dcfs::metadata

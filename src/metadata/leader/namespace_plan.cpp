@@ -1,0 +1,123 @@
+#include "metadata/leader/namespace_plan.h"
+
+#include <sys/stat.h>
+
+#include "metadata/leader/handlers.h"
+#include "metadata/leader/recall.h"
+#include "metadata/state/namespace_change.h"
+
+namespace dcfs::metadata {
+namespace {
+
+using proto::InspectInode;
+
+constexpr Duration kInspectTimeout = 10s;
+
+Response<InspectInode> inspect_local_inode(Leadership& leadership, const InspectInode::Request& request) {
+  const Claim claim = co_await leadership.claims.acquire(request.inode_id(), ClaimMode::kRead);
+  InspectInode::Response response;
+  DCFS_CO_ASSIGN_OR_RETURN(*response.mutable_inode(), read_inode(leadership.get_state(), request.inode_id()));
+  *response.mutable_entry() = read_entry(leadership.get_state(), request.inode_id(), request.name());
+  co_return response;
+}
+
+}  // namespace
+
+void NamespacePlan::add_set_entry(InodeId directory_id, const std::string& name, InodeId expected_inode_id,
+                                  const std::optional<proto::EntryRecord>& entry) {
+  proto::NamespaceStep::SetEntry& step = *add_step(directory_id).mutable_set_entry();
+  step.set_name(name);
+  step.set_expected_inode_id(expected_inode_id);
+  if (entry) *step.mutable_entry() = *entry;
+}
+
+void NamespacePlan::add_change_links(InodeId inode_id, int link_delta, InodeId new_parent_id) {
+  proto::NamespaceStep::ChangeLinks& step = *add_step(inode_id).mutable_change_links();
+  step.set_link_delta(link_delta);
+  step.set_new_parent_id(new_parent_id);
+}
+
+void NamespacePlan::add_parent_check(InodeId directory_id, InodeId expected_parent_id) {
+  add_step(directory_id).set_expected_parent_id(expected_parent_id);
+}
+
+proto::NamespaceStep& NamespacePlan::add_step(InodeId inode_id) {
+  proto::NamespaceStep& step = *changes[get_owner_shard(inode_id)].add_steps();
+  step.set_inode_id(inode_id);
+  return step;
+}
+
+Status check_name(const std::string& name) {
+  if (name.size() > kMaxNameLength) {
+    return make_error(ErrorCode::kNameTooLong, "name has {} bytes, expected at most {}", name.size(), kMaxNameLength);
+  }
+  if (name.empty() || name == "." || name == ".." || name.find_first_of(std::string_view("/\0", 2)) != name.npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "name is empty, \".\" or \"..\", or contains a slash or a null byte");
+  }
+  return {};
+}
+
+Status check_local_directory(const Leadership& leadership, InodeId directory_id) {
+  if (get_owner_shard(directory_id) == leadership.shard_id) return {};
+  return make_error(ErrorCode::kInvalidArgument, "directory {} does not belong to shard {}", directory_id,
+                    leadership.shard_id);
+}
+
+Status check_entry_type(const proto::EntryRecord& entry, bool expects_directory) {
+  if (S_ISDIR(entry.file_type()) == expects_directory) return {};
+  if (expects_directory) return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory", entry.inode_id());
+  return make_error(ErrorCode::kIsDirectory, "inode {} is a directory", entry.inode_id());
+}
+
+Response<InspectInode> inspect_inode(Leadership& leadership, InodeId inode_id, std::string name) {
+  InspectInode::Request request;
+  request.set_inode_id(inode_id);
+  request.set_name(std::move(name));
+  const ShardId owner_id = get_owner_shard(inode_id);
+  if (owner_id == leadership.shard_id) co_return co_await inspect_local_inode(leadership, request);
+  co_return co_await leadership.call_shard<InspectInode>(owner_id, std::move(request), kInspectTimeout);
+}
+
+Response<InspectInode> inspect_name(Leadership& leadership, InodeId directory_id, std::string name) {
+  DCFS_CO_RETURN_IF_ERROR(check_name(name));
+  DCFS_CO_ASSIGN_OR_RETURN(auto found, co_await inspect_inode(leadership, directory_id, std::move(name)));
+  DCFS_CO_RETURN_IF_ERROR(check_live_directory(found.inode().attributes()));
+  co_return found;
+}
+
+Task<Result<proto::EntryRecord>> inspect_existing_entry(Leadership& leadership, InodeId directory_id,
+                                                        std::string name) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto found, co_await inspect_name(leadership, directory_id, std::move(name)));
+  if (found.entry().inode_id() != 0) co_return found.entry();
+  co_return make_error(ErrorCode::kNotFound, "directory {} has no such entry", directory_id);
+}
+
+Response<InspectInode> handle_request(Leadership& leadership, const InspectInode::Request& request) {
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  co_return co_await inspect_local_inode(leadership, request);
+}
+
+Task<KeyedMutex::Guard> lock_name(Leadership& leadership, InodeId directory_id, const std::string& name) {
+  return leadership.key_mutex.lock(make_name_key(Table::kEntries, directory_id, name));
+}
+
+Task<std::vector<Claim>> claim_change(Leadership& leadership, const proto::NamespaceChange& change,
+                                      SessionId requester_id, bool is_participant) {
+  std::map<InodeId, bool> modifies_inode;
+  for (const proto::NamespaceStep& step : change.steps()) {
+    modifies_inode[step.inode_id()] |= !step.has_expected_parent_id();
+  }
+  std::vector<Claim> claims;
+  for (const auto& [inode_id, is_modified] : modifies_inode) {
+    const ClaimMode shared_mode = is_modified ? ClaimMode::kUpdate : ClaimMode::kRead;
+    claims.push_back(
+        co_await leadership.claims.acquire(inode_id, is_participant ? ClaimMode::kExclusive : shared_mode));
+  }
+  for (const auto& [inode_id, is_modified] : modifies_inode) {
+    if (is_modified) co_await recall_read_leases(leadership, inode_id, requester_id);
+  }
+  co_return claims;
+}
+
+}  // namespace dcfs::metadata

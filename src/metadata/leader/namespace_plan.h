@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "metadata/leader/leadership.h"
+
+namespace dcfs::metadata {
+
+// A namespace operation as a change on each shard. It is built from unlocked reads, which its steps check again.
+struct NamespacePlan {
+  // An `entry` without a value removes the name.
+  void add_set_entry(InodeId directory_id, const std::string& name, InodeId expected_inode_id,
+                     const std::optional<proto::EntryRecord>& entry);
+  void add_change_links(InodeId inode_id, int link_delta, InodeId new_parent_id = 0);
+  void add_parent_check(InodeId directory_id, InodeId expected_parent_id);
+  proto::NamespaceStep& add_step(InodeId inode_id);
+
+  std::map<ShardId, proto::NamespaceChange> changes;
+  bool grants_write_lease = false;  // On the new inode.
+  proto::Outcome outcome;
+};
+
+Status check_name(const std::string& name);
+Status check_local_directory(const Leadership& leadership, InodeId directory_id);
+Status check_entry_type(const proto::EntryRecord& entry, bool expects_directory);
+
+// Reads an inode of any shard and its entry `name`, once no transaction is prepared on it. Recalls nothing.
+Task<Result<proto::InspectInode::Response>> inspect_inode(Leadership& leadership, InodeId inode_id, std::string name);
+// The same, but `name` must be valid and the inode must be a directory that was not removed.
+Task<Result<proto::InspectInode::Response>> inspect_name(Leadership& leadership, InodeId directory_id,
+                                                         std::string name);
+Task<Result<proto::EntryRecord>> inspect_existing_entry(Leadership& leadership, InodeId directory_id, std::string name);
+
+// Serializes the operations on one name. Without it, all but one of them would fail validation in every round.
+Task<KeyedMutex::Guard> lock_name(Leadership& leadership, InodeId directory_id, const std::string& name);
+
+// Claims the inodes of this shard's `change`, and recalls the read leases on those that it modifies, except for
+// `requester_id`. A participant's claims are exclusive.
+Task<std::vector<Claim>> claim_change(Leadership& leadership, const proto::NamespaceChange& change,
+                                      SessionId requester_id, bool is_participant);
+
+}  // namespace dcfs::metadata

@@ -1,0 +1,89 @@
+#include "metadata/leader/participant.h"
+
+#include "metadata/leader/handlers.h"
+#include "metadata/leader/namespace_plan.h"
+
+namespace dcfs::metadata {
+namespace {
+
+using proto::GetTransactionState;
+
+constexpr Duration kInquiryInterval = 500ms;
+constexpr Duration kInquiryTimeout = 5s;
+
+std::optional<proto::PreparedRecord> read_prepared(const Leadership& leadership, const proto::TransactionId& id) {
+  return read_record<proto::PreparedRecord>(leadership.get_state(), make_transaction_key(Table::kPrepared, id));
+}
+
+// Ends the transaction if its coordinator does not.
+Task<> resolve_transaction(Leadership& leadership, proto::TransactionId id, uint64_t prepare_index) {
+  GetTransactionState::Request inquiry;
+  *inquiry.mutable_id() = id;
+  inquiry.mutable_participant()->set_shard_id(leadership.shard_id);
+  inquiry.mutable_participant()->set_prepare_index(prepare_index);
+  while (true) {
+    co_await sleep_for(kInquiryInterval);
+    if (!leadership.prepared_claims.contains(prepare_index)) co_return;
+    const auto answer =
+        co_await leadership.call_shard<GetTransactionState>(id.coordinator_shard_id(), inquiry, kInquiryTimeout);
+    if (!answer.is_ok() || answer->state() == GetTransactionState::RUNNING) continue;
+    proto::FinishTransaction::Request finish;
+    *finish.mutable_id() = id;
+    finish.set_prepare_index(prepare_index);
+    finish.set_is_committed(answer->state() == GetTransactionState::COMMITTED);
+    std::ignore = co_await handle_request(leadership, finish);
+  }
+}
+
+void hold_until_finished(Leadership& leadership, const proto::PreparedRecord& record, std::vector<Claim> claims) {
+  if (record.change().has_new_inode()) {
+    // The coordinator publishes the entry before the inode exists here.
+    const InodeId inode_id = record.change().new_inode().attributes().inode_id();
+    claims.push_back(leadership.claims.enqueue(inode_id, ClaimMode::kExclusive));
+  }
+  leadership.prepared_claims.emplace(record.prepare_index(), std::move(claims));
+  leadership.scope.spawn(resolve_transaction(leadership, record.id(), record.prepare_index()));
+}
+
+}  // namespace
+
+void recover_prepared_transactions(Leadership& leadership) {
+  scan_prefix(leadership.get_state(), make_key(Table::kPrepared), [&](std::string_view, std::string_view value) {
+    const auto record = parse_record<proto::PreparedRecord>(value);
+    std::vector<Claim> claims;
+    for (const proto::NamespaceStep& step : record.change().steps()) {
+      claims.push_back(leadership.claims.enqueue(step.inode_id(), ClaimMode::kExclusive));
+    }
+    hold_until_finished(leadership, record, std::move(claims));
+  });
+}
+
+Response<proto::PrepareTransaction> handle_request(Leadership& leadership,
+                                                   const proto::PrepareTransaction::Request& request) {
+  const auto guard = co_await leadership.key_mutex.lock(make_transaction_key(Table::kPrepared, request.id()));
+  std::optional<proto::PreparedRecord> record = read_prepared(leadership, request.id());
+  if (!record) {
+    std::vector<Claim> claims = co_await claim_change(leadership, request.change(), 0, true);
+    proto::ShardCommand command;
+    *command.mutable_prepare_transaction() = request;
+    DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
+    record = read_prepared(leadership, request.id());
+    if (!record) co_return make_error(ErrorCode::kUnavailable, "shard {} cannot read its store", leadership.shard_id);
+    hold_until_finished(leadership, *record, std::move(claims));
+  }
+  proto::PrepareTransaction::Response response;
+  response.set_prepare_index(record->prepare_index());
+  *response.mutable_new_inode() = record->change().new_inode().attributes();
+  co_return response;
+}
+
+Response<proto::FinishTransaction> handle_request(Leadership& leadership,
+                                                  const proto::FinishTransaction::Request& request) {
+  proto::ShardCommand command;
+  *command.mutable_finish_transaction() = request;
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
+  leadership.prepared_claims.erase(request.prepare_index());
+  co_return proto::FinishTransaction::Response();
+}
+
+}  // namespace dcfs::metadata

@@ -1,0 +1,158 @@
+// A read confirms leadership, takes a claim, and then reads the state and grants its leases without suspending.
+#include "metadata/leader/handlers.h"
+#include "metadata/leader/namespace_plan.h"
+#include "metadata/leader/recall.h"
+#include "metadata/state/extents.h"
+
+namespace dcfs::metadata {
+namespace {
+
+constexpr int kMaxExtentsPerResponse = 4096;
+// A response with a lease is filled up to this many extents from beyond the requested range.
+constexpr int kPrefetchedExtentCount = 256;
+constexpr uint32_t kMaxEntriesPerResponse = 2048;
+
+// Returns nothing if the attributes cannot be had without waiting.
+std::optional<proto::LeasedAttributes> lease_child(Leadership& leadership, InodeId inode_id, SessionId session_id) {
+  if (get_owner_shard(inode_id) != leadership.shard_id || leadership.claims.has_exclusive_claim(inode_id) ||
+      leadership.write_leases.has_other_holder(inode_id, session_id)) {
+    return std::nullopt;
+  }
+  const auto inode = read_inode(leadership.get_state(), inode_id);
+  if (!inode.is_ok()) return std::nullopt;
+  return leadership.lease_attributes(inode->attributes(), session_id);
+}
+
+// Returns a claim under which no other session has buffered writes to `range`.
+Task<Claim> claim_for_reading(Leadership& leadership, InodeId inode_id, Range range, SessionId session_id) {
+  Claim claim = co_await leadership.claims.acquire(inode_id, ClaimMode::kRead, range);
+  co_await recall_write_leases(leadership, inode_id, range, session_id);
+  co_return std::move(claim);
+}
+
+// A read that passes the end of the file depends on the size, which any write after the end changes.
+Range get_dependent_range(Range range, uint64_t file_size) {
+  return (range.end > file_size ? Range{std::min(range.begin, file_size), kUnboundedEnd} : range).align_to_blocks();
+}
+
+void list_extents(const KeyValueReader& state, const proto::InodeRecord& inode, Range range,
+                  proto::GetExtents::Response& response) {
+  const Range requested = range.align_to_blocks();
+  Range covered{requested.begin, response.inode().has_read_lease() ? kUnboundedEnd : requested.end};
+  visit_extents(state, inode, covered, [&](proto::Extent extent) {
+    const int max_count = extent.file_offset() < requested.end ? kMaxExtentsPerResponse : kPrefetchedExtentCount;
+    if (response.extents_size() >= max_count) {
+      covered.end = std::min(covered.end, align_up(extent.file_offset(), kBlockSize));
+    }
+    if (extent.file_offset() >= covered.end) return false;
+    *response.add_extents() = clip_extent(std::move(extent), covered);
+    return true;
+  });
+  *response.mutable_covered() = to_message(covered);
+}
+
+}  // namespace
+
+Response<proto::Lookup> handle_request(Leadership& leadership, const proto::Lookup::Request& request) {
+  const SessionId session_id = request.header().session_id();
+  DCFS_CO_RETURN_IF_ERROR(check_name(request.name()));
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  const Claim claim = co_await leadership.claims.acquire(request.directory_id(), ClaimMode::kRead);
+  DCFS_CO_ASSIGN_OR_RETURN(const auto directory, read_directory(leadership.get_state(), request.directory_id()));
+  proto::Lookup::Response response;
+  *response.mutable_directory() = leadership.lease_attributes(directory.attributes(), session_id);
+  response.set_inode_id(read_entry(leadership.get_state(), request.directory_id(), request.name()).inode_id());
+  if (response.inode_id() == 0) co_return response;
+  if (auto child = lease_child(leadership, response.inode_id(), session_id))
+    *response.mutable_inode() = *std::move(child);
+  co_return response;
+}
+
+Response<proto::GetAttributes> handle_request(Leadership& leadership, const proto::GetAttributes::Request& request) {
+  const SessionId session_id = request.header().session_id();
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  const Claim claim = co_await claim_for_reading(leadership, request.inode_id(), kWholeFile, session_id);
+  DCFS_CO_ASSIGN_OR_RETURN(const auto inode, read_inode(leadership.get_state(), request.inode_id()));
+  proto::GetAttributes::Response response;
+  *response.mutable_inode() = leadership.lease_attributes(inode.attributes(), session_id);
+  co_return response;
+}
+
+Response<proto::GetExtents> handle_request(Leadership& leadership, const proto::GetExtents::Request& request) {
+  const SessionId session_id = request.header().session_id();
+  const Range range = to_range(request.range());
+  DCFS_CO_RETURN_IF_ERROR(check_range(request.range()));
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  // The range to claim depends on the size, which a truncation can reduce until the claim is admitted.
+  std::optional<Claim> claim;
+  Range claimed;
+  while (true) {
+    DCFS_CO_ASSIGN_OR_RETURN(const auto inode, read_regular_file(leadership.get_state(), request.inode_id()));
+    const Range dependent = get_dependent_range(range, inode.attributes().size());
+    if (claim && claimed.contains(dependent)) {
+      proto::GetExtents::Response response;
+      *response.mutable_inode() = leadership.lease_attributes(inode.attributes(), session_id);
+      list_extents(leadership.get_state(), inode, range, response);
+      co_return response;
+    }
+    claim.reset();
+    claimed = dependent;
+    claim.emplace(co_await claim_for_reading(leadership, request.inode_id(), claimed, session_id));
+  }
+}
+
+Response<proto::ReadDirectory> handle_request(Leadership& leadership, const proto::ReadDirectory::Request& request) {
+  const SessionId session_id = request.header().session_id();
+  const InodeId directory_id = request.directory_id();
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  const Claim claim = co_await leadership.claims.acquire(directory_id, ClaimMode::kRead);
+  DCFS_CO_ASSIGN_OR_RETURN(const auto directory, read_directory(leadership.get_state(), directory_id));
+  proto::ReadDirectory::Response response;
+  *response.mutable_directory() = leadership.lease_attributes(directory.attributes(), session_id);
+  response.set_is_last(true);
+  if (directory.entry_count() == 0) co_return response;
+
+  const int max_count = request.max_entry_count() == 0 ? kMaxEntriesPerResponse
+                                                       : std::min(request.max_entry_count(), kMaxEntriesPerResponse);
+  leadership.get_state().scan(make_name_key(Table::kEntries, directory_id, request.after_name()) + '\0',
+                              make_prefix_end(make_key(Table::kEntries, directory_id)),
+                              [&](std::string_view key, std::string_view value) {
+                                response.set_is_last(response.entries_size() < max_count);
+                                if (!response.is_last()) return false;
+                                const auto record = parse_record<proto::EntryRecord>(value);
+                                proto::ReadDirectory::Entry& entry = *response.add_entries();
+                                entry.set_name(std::string(get_key_name(key)));
+                                entry.set_inode_id(record.inode_id());
+                                entry.set_file_type(record.file_type());
+                                return true;
+                              });
+  if (!request.with_attributes()) co_return response;
+  for (proto::ReadDirectory::Entry& entry : *response.mutable_entries()) {
+    if (auto child = lease_child(leadership, entry.inode_id(), session_id)) *entry.mutable_inode() = *std::move(child);
+  }
+  co_return response;
+}
+
+Response<proto::GetExtendedAttributes> handle_request(Leadership& leadership,
+                                                      const proto::GetExtendedAttributes::Request& request) {
+  const InodeId inode_id = request.inode_id();
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  const Claim claim = co_await leadership.claims.acquire(inode_id, ClaimMode::kRead);
+  const KeyValueReader& state = leadership.get_state();
+  DCFS_CO_RETURN_IF_ERROR(read_inode(state, inode_id));
+  proto::GetExtendedAttributes::Response response;
+  if (!request.has_name()) {
+    scan_prefix(state, make_key(Table::kExtendedAttributes, inode_id), [&](std::string_view key, std::string_view) {
+      response.add_entries()->set_name(std::string(get_key_name(key)));
+    });
+    co_return response;
+  }
+  std::optional<std::string> value = state.get(make_name_key(Table::kExtendedAttributes, inode_id, request.name()));
+  if (!value) co_return make_error(ErrorCode::kNoAttribute, "inode {} has no such extended attribute", inode_id);
+  proto::GetExtendedAttributes::Entry& entry = *response.add_entries();
+  entry.set_name(request.name());
+  entry.set_value(*std::move(value));
+  co_return response;
+}
+
+}  // namespace dcfs::metadata

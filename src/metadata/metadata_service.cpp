@@ -1,0 +1,141 @@
+#include "metadata/metadata_service.h"
+
+#include <map>
+
+#include "metadata/leader/coordinator.h"
+#include "metadata/leader/handlers.h"
+#include "metadata/leader/maintenance.h"
+#include "metadata/leader/participant.h"
+#include "metadata/state/apply.h"
+
+namespace dcfs {
+namespace {
+
+using metadata::Leadership;
+using LeadershipMap = std::map<ShardId, Leadership*>;
+
+constexpr size_t kMaxTasksPerShard = 200'000;
+
+Status make_not_leader_error(ShardId shard_id) {
+  return make_error(ErrorCode::kNotLeader, "this server does not lead shard {}", shard_id);
+}
+
+class ShardStateMachine final : public StateMachine {
+ public:
+  ShardStateMachine(Replica& replica, ClusterClient& cluster, LeadershipMap& leaderships)
+      : replica_(replica),
+        cluster_(cluster),
+        leaderships_(leaderships),
+        shard_id_(get_shard_of_raft_group(replica.get_raft_group_id())) {
+    if (const Status status = metadata::check_schema_version(replica.get_state()); !status.is_ok()) {
+      fail_check(status.to_string());
+    }
+  }
+
+  std::string apply(uint64_t log_index, std::string_view command, KeyValueTransaction& transaction) override {
+    const proto::Outcome outcome = metadata::apply_command(
+        shard_id_, log_index, metadata::parse_record<proto::ShardCommand>(command), transaction, observer_);
+    return outcome.SerializeAsString();
+  }
+
+  void start_leadership() override {
+    leadership_ = std::make_unique<Leadership>(replica_, cluster_);
+    observer_ = std::bind_front(&Leadership::mirror_write, leadership_.get());
+    metadata::recover_prepared_transactions(*leadership_);
+    metadata::recover_decisions(*leadership_);
+    metadata::start_maintenance(*leadership_);
+    leaderships_[shard_id_] = leadership_.get();
+  }
+
+  void stop_leadership() override {
+    std::erase_if(leaderships_, [&](const auto& entry) { return entry.second == leadership_.get(); });
+    observer_ = nullptr;
+    leadership_.reset();
+  }
+
+ private:
+  Replica& replica_;
+  ClusterClient& cluster_;
+  LeadershipMap& leaderships_;
+  ShardId shard_id_;
+  std::unique_ptr<Leadership> leadership_;
+  metadata::WriteObserver observer_;
+};
+
+// A request that a leadership owns. If that ends first, the destructor answers kNotLeader.
+template <typename Method>
+struct PendingCall {
+  explicit PendingCall(Method::Request request) : request(std::move(request)) {}
+  ~PendingCall() {
+    if (!result.is_ready()) result.set(make_not_leader_error(request.header().shard_id()));
+  }
+
+  Method::Request request;
+  Future<Result<typename Method::Response>> result;
+};
+
+template <typename Method>
+Task<> run_call(Leadership& leadership, std::unique_ptr<PendingCall<Method>> call) {
+  auto result = co_await metadata::handle_request(leadership, call->request);
+  // A failed store reads as empty, which must never reach a caller as an answer.
+  if (Status status = leadership.replica.check_store(); !status.is_ok()) result = std::move(status);
+  call->result.set(std::move(result));
+}
+
+}  // namespace
+
+// Routes each request to the leadership of its shard.
+class MetadataService::Dispatcher {
+ public:
+  explicit Dispatcher(ClusterClient& cluster) : cluster_(cluster), service_(cluster.get_endpoint()) {
+    using namespace proto;
+    add_methods<OpenSession, RenewSession, CloseSession, WaitForRecalls, ReleaseLeases, Lookup, GetAttributes,
+                GetExtents, ReadDirectory, CreateInode, Link, Remove, Rename, SetAttributes, AcquireWriteLease,
+                AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock, GetShardStatistics>(
+        Role::kClient);
+    add_methods<ListStripes>(Role::kAdministrator);
+    add_methods<ResolveStripes, InspectInode, PrepareTransaction, FinishTransaction, GetTransactionState>(
+        Role::kServer);
+  }
+
+  std::unique_ptr<StateMachine> create_state_machine(Replica& replica) {
+    return std::make_unique<ShardStateMachine>(replica, cluster_, leaderships_);
+  }
+
+ private:
+  template <typename... Methods>
+  void add_methods(Role minimum_role) {
+    (service_.add_method<Methods>(minimum_role, [this](Methods::Request request,
+                                                       CallContext&) { return dispatch<Methods>(std::move(request)); }),
+     ...);
+  }
+
+  template <typename Method>
+  metadata::Response<Method> dispatch(Method::Request request) {
+    const ShardId shard_id = request.header().shard_id();
+    const auto entry = leaderships_.find(shard_id);
+    if (entry == leaderships_.end()) co_return make_not_leader_error(shard_id);
+    Leadership& leadership = *entry->second;
+    if (leadership.scope.get_task_count() >= kMaxTasksPerShard) {
+      co_return make_error(ErrorCode::kUnavailable, "shard {} has {} requests in flight", shard_id, kMaxTasksPerShard);
+    }
+    auto call = std::make_unique<PendingCall<Method>>(std::move(request));
+    const auto result = call->result;
+    leadership.scope.spawn(run_call(leadership, std::move(call)));
+    co_return co_await result.wait();
+  }
+
+  ClusterClient& cluster_;
+  LeadershipMap leaderships_;
+  RpcService service_;
+};
+
+MetadataService::MetadataService(ClusterClient& cluster) : dispatcher_(std::make_unique<Dispatcher>(cluster)) {}
+
+MetadataService::~MetadataService() = default;
+
+std::unique_ptr<StateMachine> MetadataService::create_state_machine(Replica& replica) {
+  return dispatcher_->create_state_machine(replica);
+}
+
+}  // namespace dcfs

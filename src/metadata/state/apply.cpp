@@ -1,0 +1,117 @@
+#include "metadata/state/apply.h"
+
+#include "metadata/state/attributes.h"
+#include "metadata/state/commit.h"
+#include "metadata/state/extents.h"
+#include "metadata/state/locks.h"
+#include "metadata/state/namespace_change.h"
+#include "metadata/state/sessions.h"
+#include "metadata/state/stripes.h"
+#include "metadata/state/write_leases.h"
+
+namespace dcfs::metadata {
+namespace {
+
+using Command = proto::ShardCommand;
+
+Status apply_operation(Update& update, const Command& command) {
+  switch (command.operation_case()) {
+    case Command::kRecordFailure:
+      return to_result(command.record_failure()).get_status();
+    case Command::kChangeNamespace:
+      return change_namespace(update, command.change_namespace());
+    case Command::kSetAttributes:
+      return set_attributes(update, command.set_attributes());
+    case Command::kSetExtendedAttribute:
+      return set_extended_attribute(update, command.set_extended_attribute());
+    case Command::kSetLock:
+      return set_lock(update, command.set_lock());
+    case Command::kGrantWriteLease:
+      return grant_write_lease(update, command.grant_write_lease().inode_id(), command.grant_write_lease().lease());
+    case Command::kAllocateStripeIdCount:
+      return allocate_stripe_ids(update, command.allocate_stripe_id_count());
+    case Command::kCommit:
+      return commit_extents(update, command.commit());
+    case Command::kPrepareTransaction:
+      return prepare_transaction(update, command.prepare_transaction());
+    case Command::kOpenSessionId:
+      open_session(update, command.open_session_id());
+      break;
+    case Command::kCloseSessionId:
+      close_session(update, command.close_session_id());
+      break;
+    case Command::kReleaseWriteLeases:
+      for (const proto::Recall& release : command.release_write_leases().releases()) {
+        release_write_leases(update, release.inode_id(), to_range(release.write_range()), to_order(release.order()));
+      }
+      break;
+    case Command::kCloseStripeRanges:
+      for (const StripeId id : command.close_stripe_ranges().ids()) update.erase(make_key(Table::kStripeRanges, id));
+      break;
+    case Command::kPurgeOrphans:
+      purge_orphans(update, command.purge_orphans());
+      break;
+    case Command::kContinueDiscardInodeId:
+      continue_discard(update, command.continue_discard_inode_id());
+      break;
+    case Command::kNewDeletionHead:
+      advance_deletion_queue(update, command.new_deletion_head());
+      break;
+    case Command::kFinishTransaction:
+      finish_transaction(update, command.finish_transaction());
+      break;
+    case Command::kForgetTransaction:
+      update.erase(make_transaction_key(Table::kDecisions, command.forget_transaction()));
+      break;
+    case Command::OPERATION_NOT_SET:
+      break;
+  }
+  return {};
+}
+
+// Executes a client's request at most once.
+proto::Outcome apply_request(Update& update, const Command& command) {
+  const proto::RequestHeader& header = command.header();
+  if (header.session_id() != 0) {
+    if (const Status status = admit_request(update, header); !status.is_ok()) return make_failure_outcome(status);
+  }
+  const bool is_deduplicated = header.request_id() != 0;
+  if (is_deduplicated) {
+    if (auto outcome = read_outcome(update.get_state(), header)) return *std::move(outcome);
+  }
+  const Status status = apply_operation(update, command);
+  proto::Outcome outcome = status.is_ok() ? std::move(update.get_outcome()) : make_failure_outcome(status);
+  if (is_deduplicated && (status.is_ok() || is_final_error(status.get_code()))) {
+    update.put(make_outcome_key(header), outcome);
+  }
+  return outcome;
+}
+
+}  // namespace
+
+proto::Outcome apply_command(ShardId shard_id, uint64_t log_index, const Command& command,
+                             KeyValueTransaction& transaction, const WriteObserver& observer) {
+  // Skipping the command would make this replica diverge.
+  if (command.format_version() > kSchemaVersion) {
+    fail_check(fmt::format("log entry {} of shard {} has format version {}, but this binary supports up to {}",
+                           log_index, shard_id, command.format_version(), kSchemaVersion));
+  }
+  Update update(shard_id, log_index, command, transaction, observer);
+  if (update.get_shard_record().schema_version() == 0) {
+    update.get_shard_record().set_schema_version(kSchemaVersion);
+    if (shard_id == get_owner_shard(kRootInode)) create_root(update);
+  }
+  proto::Outcome outcome = apply_request(update, command);
+  update.finish();
+  return outcome;
+}
+
+Status check_schema_version(const KeyValueReader& state) {
+  const uint32_t version = read_shard_record(state).schema_version();
+  if (version <= kSchemaVersion) return {};
+  return make_error(ErrorCode::kUnsupported,
+                    "the metadata store has schema version {}, but this binary supports up to {}", version,
+                    kSchemaVersion);
+}
+
+}  // namespace dcfs::metadata

@@ -1,0 +1,89 @@
+#include "metadata/state/attributes.h"
+
+#include <sys/stat.h>
+
+#include "metadata/state/extents.h"
+
+namespace dcfs::metadata {
+namespace {
+
+Status change_contents(Update& update, proto::InodeRecord& inode, const proto::SetAttributes::Request& request) {
+  proto::Attributes& attributes = *inode.mutable_attributes();
+  const uint64_t old_size = attributes.size();
+  const uint64_t new_size = std::max(request.has_size() ? request.size() : old_size, request.minimum_size());
+  if (new_size > kMaxFileSize) {
+    return make_error(ErrorCode::kFileTooLarge, "size {} exceeds the maximum of {}", new_size, kMaxFileSize);
+  }
+  if (request.has_punch_hole()) {
+    DCFS_RETURN_IF_ERROR(check_range(request.punch_hole()));
+  }
+  DCFS_RETURN_IF_ERROR(require_finished_discards(update, inode));
+
+  if (request.has_size() && request.size() < old_size) discard_range(update, inode, {request.size(), old_size});
+  if (request.has_punch_hole()) discard_range(update, inode, to_range(request.punch_hole()).intersect({0, old_size}));
+  attributes.set_size(new_size);
+  if (request.has_size() || request.has_punch_hole() || new_size != old_size) {
+    attributes.set_modification_time_ns(update.get_time_ns());
+  }
+  return {};
+}
+
+Status check_extended_attribute(const proto::SetExtendedAttribute::Request& request, bool exists, uint32_t count) {
+  const std::string& name = request.name();
+  if (name.empty() || name.size() > kMaxExtendedAttributeNameLength) {
+    return make_error(name.empty() ? ErrorCode::kInvalidArgument : ErrorCode::kNameTooLong,
+                      "an extended attribute name has {} bytes, expected 1 to {}", name.size(),
+                      kMaxExtendedAttributeNameLength);
+  }
+  if (request.value().size() > kMaxExtendedAttributeValueSize) {
+    return make_error(ErrorCode::kValueTooLarge, "an extended attribute value has {} bytes, expected at most {}",
+                      request.value().size(), kMaxExtendedAttributeValueSize);
+  }
+  if (exists && request.must_create()) {
+    return make_error(ErrorCode::kAlreadyExists, "inode {} already has the extended attribute", request.inode_id());
+  }
+  if (!exists && (request.must_replace() || !request.has_value())) {
+    return make_error(ErrorCode::kNoAttribute, "inode {} has no such extended attribute", request.inode_id());
+  }
+  if (!exists && count >= kMaxExtendedAttributeCount) {
+    return make_error(ErrorCode::kNoSpace, "inode {} already has {} extended attributes", request.inode_id(), count);
+  }
+  return {};
+}
+
+}  // namespace
+
+Status set_attributes(Update& update, const proto::SetAttributes::Request& request) {
+  const bool changes_contents = request.has_size() || request.has_minimum_size() || request.has_punch_hole();
+  DCFS_ASSIGN_OR_RETURN(proto::InodeRecord inode,
+                        (changes_contents ? read_regular_file : read_inode)(update.get_state(), request.inode_id()));
+  if (changes_contents) {
+    DCFS_RETURN_IF_ERROR(change_contents(update, inode, request));
+  }
+  proto::Attributes& attributes = *inode.mutable_attributes();
+  if (request.has_permissions()) attributes.set_mode((attributes.mode() & S_IFMT) | (request.permissions() & ALLPERMS));
+  if (request.has_user_id()) attributes.set_user_id(request.user_id());
+  if (request.has_group_id()) attributes.set_group_id(request.group_id());
+  if (request.has_access_time_ns()) attributes.set_access_time_ns(request.access_time_ns());
+  if (request.has_modification_time_ns()) attributes.set_modification_time_ns(request.modification_time_ns());
+  update.publish_inode(inode);
+  return {};
+}
+
+Status set_extended_attribute(Update& update, const proto::SetExtendedAttribute::Request& request) {
+  DCFS_ASSIGN_OR_RETURN(proto::InodeRecord inode, read_inode(update.get_state(), request.inode_id()));
+  const std::string key = make_name_key(Table::kExtendedAttributes, request.inode_id(), request.name());
+  const bool exists = update.get_state().get(key).has_value();
+  const uint32_t count = inode.attributes().extended_attribute_count();
+  DCFS_RETURN_IF_ERROR(check_extended_attribute(request, exists, count));
+  if (request.has_value()) {
+    update.put(key, request.value());
+  } else {
+    update.erase(key);
+  }
+  inode.mutable_attributes()->set_extended_attribute_count(count + request.has_value() - exists);
+  update.publish_inode(inode);
+  return {};
+}
+
+}  // namespace dcfs::metadata

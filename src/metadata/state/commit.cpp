@@ -1,0 +1,86 @@
+#include "metadata/state/commit.h"
+
+#include <map>
+
+#include "codec/stripe_layout.h"
+#include "metadata/state/extents.h"
+#include "metadata/state/stripes.h"
+#include "metadata/state/write_leases.h"
+
+namespace dcfs::metadata {
+namespace {
+
+using StripeRecords = std::map<StripeId, proto::StripeRecord>;
+
+Status check_extent(const proto::Extent& extent, const proto::WriteLeaseList& leases) {
+  if (extent.file_offset() > kMaxFileSize - extent.length()) {
+    return make_error(ErrorCode::kFileTooLarge, "the extent at file_offset {} ends after the maximum file size {}",
+                      extent.file_offset(), kMaxFileSize);
+  }
+  DCFS_ASSIGN_OR_RETURN(const StripeLayout layout, parse_layout(extent.stripe().layout()));
+  const uint64_t stripe_size = uint64_t{layout.data_count} * layout.piece_size;
+  if (extent.length() == 0 || uint64_t{extent.stripe_offset()} + extent.length() > stripe_size) {
+    return make_error(ErrorCode::kInvalidArgument, "stripe_offset {} and length {} are invalid in a stripe of {} bytes",
+                      extent.stripe_offset(), extent.length(), stripe_size);
+  }
+  if (!is_range_leased(leases, to_range(extent))) {
+    return make_error(ErrorCode::kInvalidArgument, "the session has no write lease for {} bytes at file_offset {}",
+                      extent.length(), extent.file_offset());
+  }
+  return {};
+}
+
+Status check_new_stripe(const Update& update, StripeId stripe_id) {
+  const std::optional<StripeRange> range = find_open_range(update.get_state(), stripe_id);
+  if (!range || range->session_id != update.get_session_id()) {
+    return make_error(ErrorCode::kRangeClosed, "stripe {} is not in an open range of the session", stripe_id);
+  }
+  if (update.get_state().get(make_key(Table::kStripes, stripe_id))) {
+    return make_error(ErrorCode::kInvalidArgument, "stripe {} is already committed", stripe_id);
+  }
+  return {};
+}
+
+// Validates the request's extents, and returns the records of their stripes.
+Result<StripeRecords> collect_stripes(const Update& update, const proto::Commit::Request& request) {
+  const auto leases = read_write_leases(update.get_state(), update.get_session_id(), request.inode_id());
+  StripeRecords stripes;
+  for (const proto::Extent& extent : request.extents()) {
+    DCFS_RETURN_IF_ERROR(check_extent(extent, leases));
+    proto::StripeRecord& record = stripes[extent.stripe().id()];
+    if (!record.has_stripe()) {
+      DCFS_RETURN_IF_ERROR(check_new_stripe(update, extent.stripe().id()));
+      *record.mutable_stripe() = extent.stripe();
+      record.set_inode_id(request.inode_id());
+    }
+    record.set_live_bytes(record.live_bytes() + extent.length());
+  }
+  return stripes;
+}
+
+Status write_extents(Update& update, const proto::Commit::Request& request) {
+  DCFS_ASSIGN_OR_RETURN(proto::InodeRecord inode, read_regular_file(update.get_state(), request.inode_id()));
+  DCFS_ASSIGN_OR_RETURN(const StripeRecords stripes, collect_stripes(update, request));
+  DCFS_RETURN_IF_ERROR(require_finished_discards(update, inode));
+  // All references first: an extent may overwrite an earlier one of a stripe that a later one still uses.
+  for (const auto& [stripe_id, record] : stripes) add_stripe(update, record);
+  for (const proto::Extent& extent : request.extents()) write_extent(update, inode, extent);
+  inode.mutable_attributes()->set_modification_time_ns(
+      request.modification_time_ns() != 0 ? request.modification_time_ns() : update.get_time_ns());
+  update.publish_inode(inode);
+  return {};
+}
+
+}  // namespace
+
+Status commit_extents(Update& update, const proto::Commit::Request& request) {
+  if (!request.extents().empty()) {
+    DCFS_RETURN_IF_ERROR(write_extents(update, request));
+  }
+  if (request.has_release_write_leases()) {
+    release_write_leases(update, request.inode_id(), kWholeFile, to_order(request.release_write_leases()));
+  }
+  return {};
+}
+
+}  // namespace dcfs::metadata

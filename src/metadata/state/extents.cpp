@@ -1,0 +1,177 @@
+#include "metadata/state/extents.h"
+
+#include <limits>
+#include <vector>
+
+#include "metadata/state/stripes.h"
+
+namespace dcfs::metadata {
+namespace {
+
+// The longest possible extent. It bounds how far after a range the key of an overlapping extent can lie.
+constexpr uint64_t kMaxExtentLength = std::numeric_limits<uint32_t>::max();
+
+std::string make_extent_key(InodeId inode_id, const proto::Extent& extent) {
+  return make_key(Table::kExtents, inode_id, to_range(extent).end);
+}
+
+// Visits the stored extents that overlap `range`, whole.
+void scan_extents(const KeyValueReader& state, InodeId inode_id, Range range,
+                  const std::function<bool(proto::Extent)>& visitor) {
+  range.end = std::min(range.end, kMaxFileSize);
+  if (range.empty()) return;
+  state.scan(make_key(Table::kExtents, inode_id, range.begin + 1),
+             make_key(Table::kExtents, inode_id, range.end + kMaxExtentLength),
+             [&](std::string_view, std::string_view value) {
+               auto extent = parse_record<proto::Extent>(value);
+               return extent.file_offset() < range.end && visitor(std::move(extent));
+             });
+}
+
+void set_extent_bytes(Update& update, proto::InodeRecord& inode, uint64_t byte_count) {
+  proto::ShardRecord& shard = update.get_shard_record();
+  shard.set_file_bytes(shard.file_bytes() - inode.extent_bytes() + byte_count);
+  inode.set_extent_bytes(byte_count);
+}
+
+// Erases `range` from at most `budget` extents, which it reduces. Returns the part of `range` that is left to do.
+Range erase_extents(Update& update, proto::InodeRecord& inode, Range range, size_t& budget) {
+  const InodeId inode_id = inode.attributes().inode_id();
+  std::vector<proto::Extent> extents;
+  Range remainder;
+  scan_extents(update.get_state(), inode_id, range, [&](proto::Extent extent) {
+    if (extents.size() == budget) {
+      remainder = range.intersect({extent.file_offset(), kUnboundedEnd});
+      return false;
+    }
+    extents.push_back(std::move(extent));
+    return true;
+  });
+  budget -= extents.size();
+  for (const proto::Extent& extent : extents) {
+    update.erase(make_extent_key(inode_id, extent));
+    for (const Range part : to_range(extent).subtract(range)) {
+      const proto::Extent kept = clip_extent(extent, part);
+      update.put(make_extent_key(inode_id, kept), kept);
+    }
+    const Range erased = to_range(extent).intersect(range);
+    release_stripe_bytes(update, extent.stripe().id(), erased.end - erased.begin);
+    set_extent_bytes(update, inode, inode.extent_bytes() - (erased.end - erased.begin));
+  }
+  return remainder;
+}
+
+void set_discarded_ranges(Update& update, proto::InodeRecord& inode, const std::vector<Range>& ranges) {
+  const bool was_queued = !inode.discarded_ranges().empty();
+  inode.clear_discarded_ranges();
+  for (const Range range : ranges) *inode.add_discarded_ranges() = to_message(range);
+  if (was_queued == !ranges.empty()) return;
+
+  proto::ShardRecord& shard = update.get_shard_record();
+  const std::string key = make_key(Table::kDiscards, inode.attributes().inode_id());
+  if (was_queued) {
+    update.erase(key);
+    shard.set_discard_count(shard.discard_count() - 1);
+  } else {
+    update.put(key, "");
+    shard.set_discard_count(shard.discard_count() + 1);
+  }
+}
+
+// Works on the inode's discarded ranges and on `new_range`, within `budget`.
+void erase_discarded_extents(Update& update, proto::InodeRecord& inode, Range new_range, size_t& budget) {
+  std::vector<Range> ranges;
+  for (const proto::ByteRange& range : inode.discarded_ranges()) ranges.push_back(to_range(range));
+  ranges.push_back(new_range);
+  for (Range& range : ranges) range = inode.extent_bytes() == 0 ? Range() : erase_extents(update, inode, range, budget);
+  std::erase_if(ranges, [](Range range) { return range.empty(); });
+  set_discarded_ranges(update, inode, ranges);
+}
+
+void put_or_erase_inode(Update& update, proto::InodeRecord& inode) {
+  if (inode.is_purged() && inode.discarded_ranges().empty()) {
+    update.erase(make_key(Table::kInodes, inode.attributes().inode_id()));
+  } else {
+    update.put_inode(inode);
+  }
+}
+
+}  // namespace
+
+proto::Extent clip_extent(proto::Extent extent, Range range) {
+  const Range kept = to_range(extent).intersect(range);
+  extent.set_stripe_offset(extent.stripe_offset() + (kept.begin - extent.file_offset()));
+  extent.set_file_offset(kept.begin);
+  extent.set_length(kept.end - kept.begin);
+  return extent;
+}
+
+void visit_extents(const KeyValueReader& state, const proto::InodeRecord& inode, Range range,
+                   const std::function<bool(proto::Extent)>& visitor) {
+  if (inode.extent_bytes() == 0) return;
+  std::vector<Range> parts{range.intersect({0, inode.attributes().size()})};
+  for (const proto::ByteRange& discarded : inode.discarded_ranges()) {
+    std::vector<Range> kept_parts;
+    for (const Range part : parts)
+      std::ranges::copy(part.subtract(to_range(discarded)), std::back_inserter(kept_parts));
+    parts = std::move(kept_parts);
+  }
+  bool should_continue = true;
+  for (const Range part : parts) {
+    scan_extents(state, inode.attributes().inode_id(), part, [&](proto::Extent extent) {
+      should_continue = visitor(clip_extent(std::move(extent), part));
+      return should_continue;
+    });
+    if (!should_continue) return;
+  }
+}
+
+void write_extent(Update& update, proto::InodeRecord& inode, const proto::Extent& extent) {
+  proto::Attributes& attributes = *inode.mutable_attributes();
+  const Range range = to_range(extent);
+  size_t budget = std::numeric_limits<size_t>::max();  // The extent's length bounds the work.
+  erase_extents(update, inode, range.intersect({0, attributes.size()}), budget);
+  update.put(make_extent_key(attributes.inode_id(), extent), extent);
+  set_extent_bytes(update, inode, inode.extent_bytes() + extent.length());
+  attributes.set_size(std::max(attributes.size(), range.end));
+}
+
+void discard_range(Update& update, proto::InodeRecord& inode, Range range) {
+  size_t budget = kMaxDiscardedExtentCount;
+  erase_discarded_extents(update, inode, range, budget);
+}
+
+void continue_discard(Update& update, InodeId inode_id) {
+  auto inode = read_record<proto::InodeRecord>(update.get_state(), make_key(Table::kInodes, inode_id));
+  if (!inode) return;
+  discard_range(update, *inode, Range());
+  put_or_erase_inode(update, *inode);
+}
+
+Status require_finished_discards(Update& update, const proto::InodeRecord& inode) {
+  if (inode.discarded_ranges().empty()) return {};
+  const InodeId inode_id = inode.attributes().inode_id();
+  continue_discard(update, inode_id);
+  return make_error(ErrorCode::kStaleVersion, "inode {} still had discarded extents", inode_id);
+}
+
+void purge_orphans(Update& update, const proto::ShardCommand::Ids& inode_ids) {
+  proto::ShardRecord& shard = update.get_shard_record();
+  size_t budget = kMaxDiscardedExtentCount;
+  for (const InodeId inode_id : inode_ids.ids()) {
+    if (budget == 0) return;  // The leader proposes the rest again.
+    auto inode = read_inode(update.get_state(), inode_id);
+    if (!inode.is_ok() || inode->attributes().link_count() != 0) continue;
+    if (inode->attributes().extended_attribute_count() > 0) {
+      update.erase_prefix(make_key(Table::kExtendedAttributes, inode_id));
+    }
+    update.erase(make_key(Table::kOrphans, inode_id));
+    shard.set_orphan_count(shard.orphan_count() - 1);
+    shard.set_inode_count(shard.inode_count() - 1);
+    inode->set_is_purged(true);
+    erase_discarded_extents(update, *inode, {0, inode->attributes().size()}, budget);
+    put_or_erase_inode(update, *inode);
+  }
+}
+
+}  // namespace dcfs::metadata

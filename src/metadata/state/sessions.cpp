@@ -1,0 +1,57 @@
+#include "metadata/state/sessions.h"
+
+#include "metadata/state/locks.h"
+
+namespace dcfs::metadata {
+
+void open_session(Update& update, SessionId session_id) {
+  const std::string key = make_key(Table::kSessions, session_id);
+  if (!update.get_state().get(key)) update.put(key, proto::SessionRecord());
+}
+
+void close_session(Update& update, SessionId session_id) {
+  const std::string key = make_key(Table::kSessions, session_id);
+  const auto session = read_record<proto::SessionRecord>(update.get_state(), key);
+  if (!session) return;
+  release_session_locks(update, session_id);
+  update.erase_prefix(make_key(Table::kWriteLeases, session_id));
+  update.erase_range(make_key(Table::kOutcomes, session_id, session->lowest_pending_request_id()),
+                     make_prefix_end(make_key(Table::kOutcomes, session_id)));
+  update.erase(key);
+}
+
+Status admit_request(Update& update, const proto::RequestHeader& header) {
+  const SessionId session_id = header.session_id();
+  const std::string key = make_key(Table::kSessions, session_id);
+  auto session = read_record<proto::SessionRecord>(update.get_state(), key);
+  if (!session) return make_session_closed_error(session_id);
+  if (header.request_id() == 0) return {};
+
+  const uint64_t old_lowest_id = session->lowest_pending_request_id();
+  if (header.request_id() < old_lowest_id) {
+    return make_error(ErrorCode::kInvalidArgument, "request_id {} is below lowest_pending_request_id {}",
+                      header.request_id(), old_lowest_id);
+  }
+  const uint64_t new_lowest_id = std::min(header.lowest_pending_request_id(), header.request_id());
+  if (new_lowest_id > old_lowest_id) {
+    update.erase_range(make_key(Table::kOutcomes, session_id, old_lowest_id),
+                       make_key(Table::kOutcomes, session_id, new_lowest_id));
+    session->set_lowest_pending_request_id(new_lowest_id);
+    update.put(key, *session);
+  }
+  return {};
+}
+
+Status make_session_closed_error(SessionId session_id) {
+  return make_error(ErrorCode::kSessionClosed, "session {} is closed", session_id);
+}
+
+std::string make_outcome_key(const proto::RequestHeader& header) {
+  return make_key(Table::kOutcomes, header.session_id(), header.request_id());
+}
+
+std::optional<proto::Outcome> read_outcome(const KeyValueReader& state, const proto::RequestHeader& header) {
+  return read_record<proto::Outcome>(state, make_outcome_key(header));
+}
+
+}  // namespace dcfs::metadata

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "metadata/state/update.h"
+
+namespace dcfs::metadata {
+
+void open_session(Update& update, SessionId session_id);
+// Releases the session's write leases and locks. Its stripe id ranges count as closed from now on.
+void close_session(Update& update, SessionId session_id);
+
+// Refuses a request of a closed session or one that the client no longer waits for, and forgets the outcomes that
+// `header` acknowledges.
+Status admit_request(Update& update, const proto::RequestHeader& header);
+
+Status make_session_closed_error(SessionId session_id);
+std::string make_outcome_key(const proto::RequestHeader& header);
+std::optional<proto::Outcome> read_outcome(const KeyValueReader& state, const proto::RequestHeader& header);
+
+}  // namespace dcfs::metadata

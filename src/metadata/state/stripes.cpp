@@ -1,0 +1,68 @@
+#include "metadata/state/stripes.h"
+
+#include "metadata/limits.h"
+
+namespace dcfs::metadata {
+
+Status allocate_stripe_ids(Update& update, uint32_t count) {
+  if (count == 0) return make_error(ErrorCode::kInvalidArgument, "count of stripe ids is 0");
+  count = std::min(count, kMaxStripeRangeSize);
+  proto::ShardRecord& shard = update.get_shard_record();
+  const uint64_t last_counter = shard.last_stripe_counter() + count;
+  if (last_counter >> kShardShift != 0) {
+    return make_error(ErrorCode::kNoSpace, "shard {} has no stripe ids left", update.get_shard_id());
+  }
+  proto::StripeRangeRecord range;
+  range.set_first_id(make_sharded_id(update.get_shard_id(), shard.last_stripe_counter() + 1));
+  range.set_session_id(update.get_session_id());
+  update.put(make_key(Table::kStripeRanges, make_sharded_id(update.get_shard_id(), last_counter)), range);
+  shard.set_last_stripe_counter(last_counter);
+  update.get_outcome().mutable_stripe_ids()->set_first_id(range.first_id());
+  update.get_outcome().mutable_stripe_ids()->set_count(count);
+  return {};
+}
+
+std::optional<StripeRange> find_open_range(const KeyValueReader& state, StripeId stripe_id) {
+  std::optional<StripeRange> range;
+  // The end key keeps the scan from passing over the tombstones of every later closed range.
+  state.scan(make_key(Table::kStripeRanges, stripe_id), make_key(Table::kStripeRanges, stripe_id + kMaxStripeRangeSize),
+             [&](std::string_view key, std::string_view value) {
+               const auto record = parse_record<proto::StripeRangeRecord>(value);
+               if (record.first_id() <= stripe_id) range = StripeRange{get_key_id(key, 0), record.session_id()};
+               return false;
+             });
+  if (range && !state.get(make_key(Table::kSessions, range->session_id))) return std::nullopt;
+  return range;
+}
+
+void add_stripe(Update& update, const proto::StripeRecord& record) {
+  update.put(make_key(Table::kStripes, record.stripe().id()), record);
+  proto::ShardRecord& shard = update.get_shard_record();
+  shard.set_stripe_count(shard.stripe_count() + 1);
+}
+
+void release_stripe_bytes(Update& update, StripeId stripe_id, uint64_t byte_count) {
+  const std::string key = make_key(Table::kStripes, stripe_id);
+  auto record = read_record<proto::StripeRecord>(update.get_state(), key);
+  if (!record) return;  // The store has failed, and this update will not commit.
+  if (record->live_bytes() > byte_count) {
+    record->set_live_bytes(record->live_bytes() - byte_count);
+    update.put(key, *record);
+    return;
+  }
+  proto::ShardRecord& shard = update.get_shard_record();
+  update.erase(key);
+  update.put(make_key(Table::kDeletions, shard.deletion_tail()), record->stripe());
+  shard.set_deletion_tail(shard.deletion_tail() + 1);
+  shard.set_stripe_count(shard.stripe_count() - 1);
+}
+
+void advance_deletion_queue(Update& update, uint64_t new_head) {
+  proto::ShardRecord& shard = update.get_shard_record();
+  while (shard.deletion_head() < std::min(new_head, shard.deletion_tail())) {
+    update.erase(make_key(Table::kDeletions, shard.deletion_head()));
+    shard.set_deletion_head(shard.deletion_head() + 1);
+  }
+}
+
+}  // namespace dcfs::metadata

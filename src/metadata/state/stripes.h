@@ -1,0 +1,22 @@
+#pragma once
+
+#include "metadata/state/update.h"
+
+// Stripe id ranges, stripe references and the deletion queue.
+namespace dcfs::metadata {
+
+struct StripeRange {
+  StripeId last_id = 0;
+  SessionId session_id = 0;
+};
+
+Status allocate_stripe_ids(Update& update, uint32_t count);
+// Returns the range that contains `stripe_id`, unless it or its session is closed.
+std::optional<StripeRange> find_open_range(const KeyValueReader& state, StripeId stripe_id);
+
+void add_stripe(Update& update, const proto::StripeRecord& record);
+// Queues the stripe for deletion if these were its last live bytes.
+void release_stripe_bytes(Update& update, StripeId stripe_id, uint64_t byte_count);
+void advance_deletion_queue(Update& update, uint64_t new_head);
+
+}  // namespace dcfs::metadata

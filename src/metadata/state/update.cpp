@@ -1,0 +1,62 @@
+#include "metadata/state/update.h"
+
+#include <algorithm>
+#include <vector>
+
+namespace dcfs::metadata {
+
+Update::Update(ShardId shard_id, uint64_t log_index, const proto::ShardCommand& command,
+               KeyValueTransaction& transaction, const WriteObserver& observer)
+    : shard_id_(shard_id),
+      log_index_(log_index),
+      command_(command),
+      transaction_(transaction),
+      observer_(observer),
+      stored_shard_record_(transaction.get(make_key(Table::kShard)).value_or("")),
+      shard_record_(parse_record<proto::ShardRecord>(stored_shard_record_)) {}
+
+void Update::put(std::string_view key, std::string_view value) {
+  transaction_.put(key, value);
+  if (observer_) observer_(key, value);
+}
+
+void Update::put(std::string_view key, const google::protobuf::MessageLite& record) {
+  put(key, record.SerializeAsString());
+}
+
+void Update::erase(std::string_view key) {
+  transaction_.erase(key);
+  if (observer_) observer_(key, std::nullopt);
+}
+
+void Update::erase_range(std::string_view begin, std::string_view end) {
+  std::vector<std::string> keys;
+  transaction_.scan(begin, end, [&](std::string_view key, std::string_view) {
+    keys.emplace_back(key);
+    return true;
+  });
+  for (const std::string& key : keys) erase(key);
+}
+
+void Update::erase_prefix(const std::string& prefix) { erase_range(prefix, make_prefix_end(prefix)); }
+
+void Update::put_inode(proto::InodeRecord& inode) {
+  proto::Attributes& attributes = *inode.mutable_attributes();
+  attributes.set_allocated_bytes(std::min(inode.extent_bytes(), attributes.size()));
+  put(make_key(Table::kInodes, attributes.inode_id()), inode);
+}
+
+void Update::publish_inode(proto::InodeRecord& inode) {
+  proto::Attributes& attributes = *inode.mutable_attributes();
+  attributes.set_version(attributes.version() + 1);
+  attributes.set_change_time_ns(get_time_ns());
+  put_inode(inode);
+  *outcome_.mutable_changes()->add_inodes() = attributes;
+}
+
+void Update::finish() {
+  const std::string value = shard_record_.SerializeAsString();
+  if (value != stored_shard_record_) put(make_key(Table::kShard), value);
+}
+
+}  // namespace dcfs::metadata

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "metadata/state/schema.h"
+
+namespace dcfs::metadata {
+
+// Told of every write as it happens. An absent value is an erasure.
+using WriteObserver = std::function<void(std::string_view key, std::optional<std::string_view> value)>;
+
+// The application of one command to the store. There is no rollback: an operation validates before it writes.
+class Update {
+ public:
+  Update(ShardId shard_id, uint64_t log_index, const proto::ShardCommand& command, KeyValueTransaction& transaction,
+         const WriteObserver& observer);
+
+  ShardId get_shard_id() const { return shard_id_; }
+  uint64_t get_log_index() const { return log_index_; }
+  int64_t get_time_ns() const { return command_.time_ns(); }
+  SessionId get_session_id() const { return command_.header().session_id(); }
+  const KeyValueReader& get_state() const { return transaction_; }
+
+  // Changes to it are stored by finish().
+  proto::ShardRecord& get_shard_record() { return shard_record_; }
+  proto::Outcome& get_outcome() { return outcome_; }
+
+  void put(std::string_view key, std::string_view value);
+  void put(std::string_view key, const google::protobuf::MessageLite& record);
+  void erase(std::string_view key);
+  void erase_range(std::string_view begin, std::string_view end);
+  void erase_prefix(const std::string& prefix);
+
+  // Stores `inode` without a change that clients can see.
+  void put_inode(proto::InodeRecord& inode);
+  // Raises the version and the change time of `inode`, stores it and adds it to the outcome. Once per command.
+  void publish_inode(proto::InodeRecord& inode);
+
+  void finish();
+
+ private:
+  ShardId shard_id_;
+  uint64_t log_index_;
+  const proto::ShardCommand& command_;
+  KeyValueTransaction& transaction_;
+  const WriteObserver& observer_;
+  std::string stored_shard_record_;
+  proto::ShardRecord shard_record_;
+  proto::Outcome outcome_;
+};
+
+}  // namespace dcfs::metadata
