@@ -1,0 +1,44 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/files.h"
+#include "common/units.h"
+
+namespace dcfs {
+
+// Names one process, even after its pid has been reused.
+struct ProcessIdentity {
+  pid_t pid = 0;
+  uint64_t start_time = 0;  // Field 22 of /proc/PID/stat.
+};
+
+// A `dcfs` subcommand that runs in its own session and outlives its parent.
+class BackgroundProcess {
+ public:
+  // Runs this executable with `arguments`, and appends its output to `log_path`.
+  static Result<BackgroundProcess> spawn(std::vector<std::string> arguments, const std::filesystem::path& log_path);
+
+  const ProcessIdentity& get_identity() const { return identity_; }
+  // Returns what the process passes to report_start(), or an error if it ends first or `timeout` passes.
+  Status wait_until_started(Duration timeout);
+
+ private:
+  ProcessIdentity identity_;
+  UniqueDescriptor report_pipe_;
+};
+
+// Tells the parent the result of starting, if this is a BackgroundProcess. Only the first call has an effect.
+void report_start(const Status& status);
+
+bool is_process_running(const ProcessIdentity& process);
+// Does nothing if the process has ended.
+void send_signal(const ProcessIdentity& process, int signal_number);
+// Sends `signal_number`, and SIGKILL if that is not enough. Returns once the processes have ended.
+void stop_processes(const std::vector<ProcessIdentity>& processes, int signal_number);
+
+}  // namespace dcfs

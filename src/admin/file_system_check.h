@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/file_system.h"
+
+namespace dcfs {
+
+struct AffectedFile {
+  InodeId inode = 0;
+  std::string path;  // Empty if no name of the inode was found.
+  uint64_t degraded_stripe_count = 0;
+  uint64_t unavailable_stripe_count = 0;
+};
+
+struct CheckReport {
+  bool is_clean() const { return affected_files.empty() && errors.empty() && is_metadata_fully_replicated; }
+
+  uint64_t stripe_count = 0;
+  uint64_t piece_count = 0;
+  uint64_t verified_bytes = 0;
+  uint64_t missing_piece_count = 0;
+  uint64_t corrupt_piece_count = 0;
+  uint64_t unreachable_piece_count = 0;
+  uint64_t degraded_stripe_count = 0;     // Readable, with less than full redundancy.
+  uint64_t unavailable_stripe_count = 0;  // Unreadable.
+  bool is_metadata_fully_replicated = false;
+  std::vector<AffectedFile> affected_files;
+  std::vector<std::string> errors;  // Parts that could not be checked.
+};
+
+// Has the servers read and verify every piece of every referenced stripe, and repair the bad ones in the background.
+// It may run while clients write and delete. Requires the administrator role.
+Task<CheckReport> check_file_system(ClusterClient& cluster, FileSystem& file_system);
+
+}  // namespace dcfs

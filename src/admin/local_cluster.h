@@ -1,0 +1,67 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <vector>
+
+#include "admin/background_process.h"
+#include "common/config_values.h"
+#include "common/ids.h"
+#include "proto/cluster_map.pb.h"
+
+namespace dcfs {
+
+struct LocalClusterShape {
+  uint32_t server_count = 0;
+  uint32_t drives_per_server = 1;
+  uint32_t rack_count = 0;  // 0 makes each server its own failure domain.
+  uint32_t base_port = 7000;
+  uint64_t drive_size = 0;
+  uint64_t drive_bandwidth = 0;
+  uint64_t network_bandwidth = 0;
+};
+
+// A cluster whose servers are processes on this machine, described by DIRECTORY/cluster.json.
+class LocalCluster {
+ public:
+  static bool is_present(const std::filesystem::path& directory);
+  // Creates and starts a cluster in `directory`. If that fails, it removes what it created.
+  static Result<LocalCluster> create(const std::filesystem::path& directory, const LocalClusterShape& shape,
+                                     const std::vector<proto::SettingRecord>& settings);
+  static Result<LocalCluster> open(const std::filesystem::path& directory);
+
+  // Starts the servers that are not running, and returns once the cluster accepts writes.
+  Status start_all();
+  // Starts one server on what its directory now holds, after stopping it if it runs.
+  Status restart_server(ServerId id);
+  Status add_servers(uint32_t count);
+  void stop_all();
+
+  const LocalClusterShape& get_shape() const { return shape_; }
+  const ProcessIdentity& get_process(ServerId id) const { return processes_.at(id); }
+  std::filesystem::path get_server_directory(ServerId id) const;
+  std::vector<std::string> list_drives(ServerId id) const;
+  std::filesystem::path get_client_config_path() const { return directory_ / "client.toml"; }
+
+ private:
+  LocalCluster(const std::filesystem::path& directory, const LocalClusterShape& shape);
+
+  Status validate_shape() const;
+  Status initialize(const std::vector<proto::SettingRecord>& settings);
+  // Starts `ids` concurrently and records their pids. Returns the first failure, with the other servers running.
+  Status start_servers(const std::vector<ServerId>& ids);
+  Status wait_for_servers(const std::vector<ServerId>& ids) const;
+
+  std::string get_address(ServerId id) const;
+  std::vector<std::string> list_addresses(uint32_t max_count) const;
+  std::filesystem::path get_server_config_path(ServerId id) const;
+  ConfigValues make_server_config(ServerId id) const;
+  Status write_configs(ServerId first_id) const;
+  Status write_description() const;
+
+  std::filesystem::path directory_;
+  LocalClusterShape shape_;
+  std::vector<ProcessIdentity> processes_;
+};
+
+}  // namespace dcfs

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "common/status.h"
+#include "proto/cluster_map.pb.h"
+
+namespace dcfs {
+
+// Validates all of `settings`, then stores them in the running cluster that the client configuration names.
+Status change_settings(const std::filesystem::path& config_path, const std::vector<proto::SettingRecord>& settings);
+
+}  // namespace dcfs

@@ -1,0 +1,141 @@
+#include "admin/status_report.h"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "common/units.h"
+#include "runtime/traffic_class.h"
+
+namespace dcfs {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+uint64_t sum_rebuild_classes(const google::protobuf::RepeatedField<uint64_t>& counters) {
+  if (std::cmp_less(counters.size(), kTrafficClassCount)) return 0;
+  return counters[static_cast<int>(TrafficClass::kUrgentRebuild)] +
+         counters[static_cast<int>(TrafficClass::kGentleRebuild)];
+}
+
+std::string format_state(proto::Availability state) { return boost::to_lower_copy(proto::Availability_Name(state)); }
+
+std::string format_health(const ClusterStatus& status) {
+  return boost::to_lower_copy(proto::GetClusterStatus::Health_Name(status.health()));
+}
+
+Json convert_server(const proto::GetClusterStatus::Server& server) {
+  Json drives = Json::array();
+  uint64_t used_bytes = 0;
+  uint64_t read_bytes = 0;
+  uint64_t written_bytes = 0;
+  for (const auto& drive : server.drives()) {
+    drives.push_back({{"state", format_state(drive.state())},
+                      {"index", drive.index()},
+                      {"raw_bytes", drive.capacity_bytes()},
+                      {"used_raw_bytes", drive.used_bytes()},
+                      {"rebuild_read_bytes", get_rebuild_read_bytes(drive)},
+                      {"rebuild_write_bytes", get_rebuild_written_bytes(drive)}});
+    if (!drive.failure().empty()) drives.back()["failure"] = drive.failure();
+    used_bytes += drive.used_bytes();
+    read_bytes += get_rebuild_read_bytes(drive);
+    written_bytes += get_rebuild_written_bytes(drive);
+  }
+  return {{"id", server.record().id()},
+          {"state", format_state(server.record().state())},
+          {"address", server.record().address()},
+          {"used_raw_bytes", used_bytes},
+          {"rebuild_read_bytes", read_bytes},
+          {"rebuild_write_bytes", written_bytes},
+          {"drives", drives}};
+}
+
+std::string_view explain_health(const ClusterStatus& status) {
+  switch (status.health()) {
+    case proto::GetClusterStatus::HEALTHY:
+      return "all data and metadata are at full redundancy";
+    case proto::GetClusterStatus::DEGRADED:
+      return "everything is readable, and survives one more loss";
+    case proto::GetClusterStatus::CRITICAL:
+      return "everything is readable, but one more loss can destroy data";
+    default:
+      return "some data cannot be read; `dcfs fsck` names the files";
+  }
+}
+
+std::string format_faults(const ClusterStatus& status) {
+  std::string text;
+  for (const auto& server : status.servers()) {
+    const auto& record = server.record();
+    if (record.state() != proto::UP) {
+      text += fmt::format("  server {} ({}) is {}, last heard {} ago\n", record.id(), record.address(),
+                          format_state(record.state()), format_duration(server.heartbeat_age_ms() * 1ms));
+      continue;
+    }
+    for (const auto& drive : server.drives()) {
+      if (drive.state() == proto::UP) continue;
+      text += fmt::format("  drive {} of server {} ({}) is {}: {}\n", drive.index(), record.id(), record.address(),
+                          format_state(drive.state()), drive.failure());
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+uint64_t get_rebuild_read_bytes(const proto::GetClusterStatus::Drive& drive) {
+  return sum_rebuild_classes(drive.read_bytes());
+}
+
+uint64_t get_rebuild_written_bytes(const proto::GetClusterStatus::Drive& drive) {
+  return sum_rebuild_classes(drive.written_bytes());
+}
+
+Json convert_status_to_json(const ClusterStatus& status) {
+  Json servers = Json::array();
+  for (const auto& server : status.servers()) servers.push_back(convert_server(server));
+  return {{"health", format_health(status)},
+          {"accepts_writes", status.accepts_writes()},
+          {"capacity",
+           {{"raw_bytes", status.raw_bytes()},
+            {"used_raw_bytes", status.used_raw_bytes()},
+            {"file_bytes", status.file_bytes()}}},
+          {"stripes",
+           {{"total", status.stripe_count()},
+            {"one_piece_lost", status.one_piece_lost_count()},
+            {"two_pieces_lost", status.two_pieces_lost_count()},
+            {"unavailable", status.unavailable_count()}}},
+          {"rebuild",
+           {{"active", status.is_rebuild_active()},
+            {"bytes_remaining", status.rebuild_remaining_bytes()},
+            {"bytes_rebuilt", status.rebuilt_bytes()},
+            {"eta_seconds", status.has_rebuild_eta_seconds() ? Json(status.rebuild_eta_seconds()) : Json()}}},
+          {"metadata",
+           {{"fully_replicated", status.is_metadata_fully_replicated()},
+            {"leader_servers", status.leader_servers()},
+            {"replica_servers", status.replica_servers()}}},
+          {"servers", servers}};
+}
+
+std::string format_status(const ClusterStatus& status) {
+  const auto up_count =
+      std::ranges::count(status.servers(), proto::UP, [](const auto& server) { return server.record().state(); });
+  std::string rebuild = "idle";
+  if (status.is_rebuild_active()) {
+    rebuild = format_size(status.rebuild_remaining_bytes()) + " remaining";
+    if (status.has_rebuild_eta_seconds()) rebuild += fmt::format(", about {:.0f} s", status.rebuild_eta_seconds());
+  }
+  return fmt::format("Health    {}: {}\n", format_health(status), explain_health(status)) +
+         fmt::format("Servers   {} of {} up\n{}", up_count, status.servers_size(), format_faults(status)) +
+         fmt::format("Stripes   {}: {} lack one piece, {} lack two, {} are unavailable\n", status.stripe_count(),
+                     status.one_piece_lost_count(), status.two_pieces_lost_count(), status.unavailable_count()) +
+         fmt::format("Rebuild   {}; {} rebuilt so far\n", rebuild, format_size(status.rebuilt_bytes())) +
+         fmt::format("Metadata  {}; leaders on servers {}\n",
+                     status.is_metadata_fully_replicated() ? "fully replicated" : "not fully replicated",
+                     fmt::join(status.leader_servers(), ", ")) +
+         fmt::format("Capacity  {} of files; {} of {} raw used{}\n", format_size(status.file_bytes()),
+                     format_size(status.used_raw_bytes()), format_size(status.raw_bytes()),
+                     status.accepts_writes() ? "" : "; not accepting writes");
+}
+
+}  // namespace dcfs

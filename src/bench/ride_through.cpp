@@ -1,0 +1,273 @@
+#include "bench/ride_through.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <future>
+
+#include "bench/data_pattern.h"
+#include "bench/scratch_cluster.h"
+#include "server/server_config.h"
+
+namespace dcfs::bench {
+namespace {
+
+constexpr double kDataFraction = 0.8;  // Of the raw bytes, at 8+2.
+constexpr uint64_t kCheckpointsPerDataset = 24;
+constexpr size_t kDatasetFileCount = 128;
+constexpr double kSettleSeconds = 2;
+constexpr double kForever = 1e9;
+
+Status run_shell_command(const std::string& command) {
+  // Standard output is reserved for the report.
+  const int exit_status = std::system(fmt::format("exec >&2\n{}", command).c_str());
+  if (exit_status == 0) return {};
+  return make_error(ErrorCode::kInternal, "`{}` ended with wait status {}", command, exit_status);
+}
+
+Status validate_options(const RideThroughOptions& options) {
+  const auto reject = [](const char* message) { return Status(ErrorCode::kInvalidArgument, message); };
+  if (options.read_size == 0 || options.read_size % kBlockSize != 0)
+    return reject("--read-size is not a multiple of 4KiB");
+  if (options.read_rate == 0 && options.get_cluster_bandwidth() == 0) {
+    return reject("without a drive or network bandwidth, --read-rate is required");
+  }
+  if (!options.mounts.empty() &&
+      (options.fault_command.empty() || options.recovery_command.empty() == options.config_path.empty())) {
+    return reject("--mounts requires --fault-command, and one of --recovery-command and --config");
+  }
+  return {};
+}
+
+class RideThrough {
+ public:
+  RideThrough(RunState& run, const RideThroughOptions& options)
+      : run_(run), options_(options), root_(fmt::format("ride-through-{}", ::getpid())) {
+    const auto dataset_size =
+        static_cast<uint64_t>(kDataFraction * options.bytes_per_server * options.shape.server_count);
+    dataset_ = make_file_set("dataset", 0, kDatasetFileCount, dataset_size);
+    const uint64_t checkpoint_size =
+        options.checkpoint_size != 0 ? options.checkpoint_size : dataset_size / kCheckpointsPerDataset;
+    for (uint64_t number = 1; number <= 3; ++number) {
+      checkpoints_.push_back(
+          make_file_set(fmt::format("checkpoint-{}", number), number, options.writer_count, checkpoint_size));
+    }
+    record_.dataset_size = dataset_.get_total_size();
+    record_.checkpoint_size = checkpoints_[0].get_total_size();
+    record_.read_rate =
+        options.read_rate != 0 ? options.read_rate : options.read_load * options.get_cluster_bandwidth();
+  }
+
+  Result<RideThroughRecord> run() {
+    DCFS_RETURN_IF_ERROR(options_.mounts.empty() ? start_cluster() : attach_to_mounts());
+    save(dataset_, "Writing the dataset");
+    run_.report_progress(fmt::format("Readers start, at {}/s", format_size(record_.read_rate)));
+    OpenLoopReaders readers(run_, dataset_, mounts_, options_.read_size, record_.read_rate / options_.read_size);
+    for (const auto phase :
+         {&RideThrough::measure_healthy_cluster, &RideThrough::lose_server, &RideThrough::ride_rebuild}) {
+      if (!run_.is_aborted()) (this->*phase)();
+    }
+    record_.reads = readers.stop();
+    if (monitor_) record_.statuses = monitor_->get_samples();
+    if (!run_.is_aborted()) run_.record(read_everything_back());
+    if (!scratch_) run_.record(delete_tree(mounts_[0] / root_));
+    return std::move(record_);
+  }
+
+ private:
+  FileSet make_file_set(const std::string& name, uint64_t number, size_t file_count, uint64_t total_size) const {
+    return {.directory = fmt::format("{}/{}", root_, name),
+            .seed = derive_seed(options_.seed, number),
+            .file_count = file_count,
+            .file_size = align_up(divide_round_up(total_size + 1, file_count), options_.read_size)};
+  }
+
+  Status start_cluster() {
+    LocalClusterShape shape = options_.shape;
+    const double stored_bytes = (record_.dataset_size + 3.0 * record_.checkpoint_size) / kDataFraction;
+    if (shape.drive_size == 0) {
+      // Drive files are sparse. The margin holds the rebuilds of three servers and the narrow stripes of a small
+      // cluster.
+      shape.drive_size =
+          align_up(kMinDriveSize + 3 * stored_bytes / shape.server_count / shape.drives_per_server, kMiB);
+    }
+    std::error_code error;
+    const uint64_t available_bytes = std::filesystem::space(options_.directory, error).available;
+    if (!error && available_bytes < 1.2 * stored_bytes) {
+      return make_error(ErrorCode::kNoSpace,
+                        "{} has {} free, but the run stores {}; change --dir or --bytes-per-server", options_.directory,
+                        format_size(available_bytes), format_size(1.2 * stored_bytes));
+    }
+    std::vector<proto::SettingRecord> settings = options_.settings;
+    settings.emplace_back().set_key("rebuild.grace_period");
+    settings.back().set_value(fmt::format("{}ms", options_.grace_period / 1ms));
+    run_.report_progress(fmt::format("Starting {} servers and {} mounts", shape.server_count, options_.mount_count));
+    DCFS_ASSIGN_OR_RETURN(scratch_, ScratchCluster::create(options_.directory, shape, settings));
+    scratch_->keep_logs(options_.log_directory);
+    DCFS_ASSIGN_OR_RETURN(mounts_, scratch_->add_mounts(options_.mount_count));
+    return start_monitor(scratch_->get_cluster().get_client_config_path());
+  }
+
+  Status attach_to_mounts() {
+    mounts_.assign(options_.mounts.begin(), options_.mounts.end());
+    return options_.config_path.empty() ? Status() : start_monitor(options_.config_path);
+  }
+
+  Status start_monitor(const std::filesystem::path& config_path) {
+    DCFS_ASSIGN_OR_RETURN(auto client, ClientRuntime::create(config_path, Role::kClient));
+    monitor_.emplace(run_, std::move(client));
+    return monitor_->fetch_status().get_status();
+  }
+
+  using Transfer = void (*)(RunState&, const FileSet&, const MountList&, size_t, std::atomic<uint64_t>&);
+
+  Interval time_transfer(Transfer transfer, const FileSet& files, std::string_view description) {
+    if (run_.is_aborted()) return {};
+    run_.report_progress(fmt::format("{} ({})", description, format_size(files.get_total_size())));
+    const double begin = run_.get_seconds();
+    transfer(run_, files, mounts_, options_.writer_count, transferred_bytes_);
+    return {begin, run_.get_seconds()};
+  }
+  Interval save(const FileSet& files, std::string_view description) {
+    return time_transfer(save_file_set, files, description);
+  }
+  Interval verify(const FileSet& files, std::string_view description) {
+    return time_transfer(verify_file_set, files, description);
+  }
+
+  void pause(double seconds) const {
+    run_.wait_until([] { return false; }, run_.get_seconds() + seconds);
+  }
+
+  std::optional<ClusterStatus> fetch_status() {
+    if (!monitor_) return std::nullopt;
+    Result<ClusterStatus> status = monitor_->fetch_status();
+    run_.record(status.get_status());
+    return status.is_ok() ? std::optional(*std::move(status)) : std::nullopt;
+  }
+
+  void measure_healthy_cluster() {
+    pause(kSettleSeconds);
+    record_.healthy.begin = run_.get_seconds();
+    pause(to_seconds(options_.healthy_duration));
+    record_.healthy.end = run_.get_seconds();
+    record_.healthy_checkpoint = save(checkpoints_[0], "Saving a checkpoint");
+    record_.healthy_restore = verify(checkpoints_[0], "Restoring it");
+    pause(kSettleSeconds);
+    record_.status_before = fetch_status();
+  }
+
+  void lose_server() {
+    const uint64_t fault_threshold = transferred_bytes_ + record_.checkpoint_size / 3;
+    std::jthread writers([&] { record_.failure_checkpoint = save(checkpoints_[1], "Saving a checkpoint"); });
+    if (!run_.wait_until([&] { return transferred_bytes_ >= fault_threshold; }, kForever)) return;
+    record_.grace.begin = run_.get_seconds();
+    if (scratch_) {
+      record_.lost_server = derive_seed(options_.seed, 0) % options_.shape.server_count;
+      send_signal(scratch_->get_cluster().get_process(*record_.lost_server), SIGSTOP);
+      run_.report_progress(fmt::format("Server {} goes silent", *record_.lost_server));
+    } else {
+      run_.report_progress("Running the fault command");
+      run_.record(run_shell_command(options_.fault_command));
+    }
+    if (!monitor_) {
+      recovery_time_ = std::async(std::launch::async, [this] {
+        run_.record(run_shell_command(options_.recovery_command));
+        return run_.get_seconds();
+      });
+    }
+    writers.join();
+    run_.record(delete_tree(mounts_[0] / checkpoints_[0].directory));
+  }
+
+  std::optional<double> find_recovery_time() const {
+    if (!monitor_) {
+      return recovery_time_.wait_for(0s) == std::future_status::ready ? std::optional(recovery_time_.get())
+                                                                      : std::nullopt;
+    }
+    const auto detection_time =
+        monitor_->find_time(record_.grace.begin, [](const auto& sample) { return !sample.is_healthy; });
+    if (!detection_time) return std::nullopt;
+    return monitor_->find_time(*detection_time, [](const auto& sample) { return sample.is_healthy; });
+  }
+
+  void ride_rebuild() {
+    const double grace_end = record_.grace.begin + to_seconds(options_.grace_period);
+    // The checkpoint starts once the rebuild is at full speed.
+    pause(grace_end + record_.healthy_checkpoint.get_duration() - run_.get_seconds());
+    record_.rebuild_checkpoint = save(checkpoints_[2], "Saving a checkpoint during the rebuild");
+    run_.record(delete_tree(mounts_[0] / checkpoints_[1].directory));
+    record_.rebuild_restore = verify(checkpoints_[2], "Restoring it");
+    if (!run_.wait_until([&] { return find_recovery_time().has_value(); },
+                         grace_end + to_seconds(options_.recovery_timeout))) {
+      if (!run_.is_aborted())
+        run_.record(Status(ErrorCode::kTimeout, "redundancy did not return within --recovery-timeout"));
+      return;
+    }
+    // The grace period counts from the last heartbeat, so the rebuild can start before `grace_end`.
+    const auto active_time =
+        monitor_ ? monitor_->find_time(record_.grace.begin, [](const auto& sample) { return sample.is_rebuild_active; })
+                 : std::nullopt;
+    record_.grace.end = std::min(grace_end, active_time.value_or(grace_end));
+    record_.rebuild = {record_.grace.end, *find_recovery_time()};
+    run_.report_progress("Redundancy is restored");
+    pause(1);  // The byte counters lag.
+    record_.status_after = fetch_status();
+  }
+
+  Status destroy_two_servers() {
+    DCFS_ASSIGN_OR_RETURN(const ClusterStatus status, monitor_->fetch_status());
+    monitor_.reset();
+    std::vector<ServerId> candidates(status.leader_servers().rbegin(), status.leader_servers().rend());
+    candidates.insert(candidates.end(), status.replica_servers().begin(), status.replica_servers().end());
+    for (const ServerId id : candidates) {
+      if (record_.destroyed_servers.size() < 2 && std::ranges::count(record_.destroyed_servers, id) == 0) {
+        record_.destroyed_servers.push_back(id);
+      }
+    }
+    scratch_->unmount_all();
+    run_.report_progress(fmt::format("Destroying the silent server, and servers {} with their metadata leaders",
+                                     fmt::join(record_.destroyed_servers, " and ")));
+    DCFS_RETURN_IF_ERROR(scratch_->destroy_server(*record_.lost_server));
+    for (const ServerId id : record_.destroyed_servers) DCFS_RETURN_IF_ERROR(scratch_->destroy_server(id));
+    DCFS_ASSIGN_OR_RETURN(mounts_, scratch_->add_mounts(options_.mount_count));
+    return {};
+  }
+
+  Status read_everything_back() {
+    if (scratch_) DCFS_RETURN_IF_ERROR(destroy_two_servers());
+    const uint64_t bytes_before = transferred_bytes_;
+    verify(checkpoints_[2], "Reading the last checkpoint back");
+    verify(dataset_, "Reading the dataset back");
+    record_.read_back_bytes = transferred_bytes_ - bytes_before;
+    return {};
+  }
+
+  RunState& run_;
+  const RideThroughOptions& options_;
+  const std::string root_;
+  FileSet dataset_;
+  std::vector<FileSet> checkpoints_;
+  RideThroughRecord record_;
+  std::atomic<uint64_t> transferred_bytes_ = 0;
+  std::unique_ptr<ScratchCluster> scratch_;
+  MountList mounts_;
+  std::optional<StatusMonitor> monitor_;
+  std::shared_future<double> recovery_time_;
+};
+
+}  // namespace
+
+double RideThroughOptions::get_cluster_bandwidth() const {
+  const uint64_t drives = shape.drive_bandwidth * shape.drives_per_server;
+  const uint64_t network = shape.network_bandwidth;
+  return static_cast<double>(drives == 0 || network == 0 ? drives + network : std::min(drives, network)) *
+         shape.server_count;
+}
+
+Result<RideThroughRecord> run_ride_through(RunState& run, const RideThroughOptions& options) {
+  DCFS_RETURN_IF_ERROR(validate_options(options));
+  return RideThrough(run, options).run();
+}
+
+}  // namespace dcfs::bench

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/local_cluster.h"
+#include "bench/open_loop_readers.h"
+#include "bench/status_monitor.h"
+
+namespace dcfs::bench {
+
+// The defaults are the reference run.
+struct RideThroughOptions {
+  // Bytes per second that the drives or the network of `shape`, whichever is slower, can deliver to readers.
+  double get_cluster_bandwidth() const;
+
+  LocalClusterShape shape{.server_count = 24, .drive_bandwidth = 50 * kMiB};  // A drive size of 0 is derived.
+  std::vector<proto::SettingRecord> settings;
+  std::string directory = "/dev/shm";
+  std::string log_directory;
+  uint64_t bytes_per_server = 2 * kGiB;  // Of dataset pieces, parity included.
+  uint64_t checkpoint_size = 0;          // 0 means 1/24 of the dataset.
+  uint32_t mount_count = 8;
+  uint32_t writer_count = 32;
+  uint64_t read_size = kMiB;
+  double read_load = 0.2;  // The readers' share of the cluster's bandwidth.
+  uint64_t read_rate = 0;  // Bytes per second. Overrides `read_load`.
+  Duration grace_period = 10s;
+  Duration healthy_duration = 15s;
+  Duration recovery_timeout = 20min;
+  uint64_t seed = 1;
+
+  // For a file system that is already running, which `shape` then describes.
+  std::vector<std::string> mounts;
+  std::string fault_command;     // Fails one server.
+  std::string recovery_command;  // Returns at full redundancy.
+  std::string config_path;       // Replaces `recovery_command` for a dcfs cluster.
+};
+
+struct Interval {
+  double get_duration() const { return end - begin; }
+  bool contains(double time) const { return begin <= time && time < end; }
+
+  double begin = 0;
+  double end = 0;
+};
+
+// What one run observed. Times are seconds since it began.
+struct RideThroughRecord {
+  uint64_t dataset_size = 0;
+  uint64_t checkpoint_size = 0;
+  double read_rate = 0;
+
+  Interval healthy;
+  Interval healthy_checkpoint;
+  Interval healthy_restore;
+  Interval failure_checkpoint;
+  Interval grace;  // From the loss to the start of the rebuild.
+  Interval rebuild;
+  Interval rebuild_checkpoint;
+  Interval rebuild_restore;
+
+  std::vector<ReadSample> reads;
+  std::vector<StatusSample> statuses;
+  std::optional<ClusterStatus> status_before;
+  std::optional<ClusterStatus> status_after;
+  std::optional<ServerId> lost_server;
+  std::vector<ServerId> destroyed_servers;
+  uint64_t read_back_bytes = 0;
+};
+
+// Runs the main job: readers and checkpoints continue while a server is lost and rebuilt. A wrong byte or a failed
+// operation ends it early, and is recorded in `run`.
+Result<RideThroughRecord> run_ride_through(RunState& run, const RideThroughOptions& options);
+
+}  // namespace dcfs::bench

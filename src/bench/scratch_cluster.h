@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "admin/local_cluster.h"
+#include "bench/file_set.h"
+
+namespace dcfs::bench {
+
+// A local cluster with mounts, in a new directory. Destruction unmounts, stops the servers and deletes the directory.
+class ScratchCluster {
+ public:
+  static Result<std::unique_ptr<ScratchCluster>> create(const std::filesystem::path& parent_directory,
+                                                        const LocalClusterShape& shape,
+                                                        const std::vector<proto::SettingRecord>& settings);
+  ~ScratchCluster();
+
+  LocalCluster& get_cluster() { return *cluster_; }
+  // Starts `count` new clients.
+  Result<MountList> add_mounts(size_t count);
+  void unmount_all();
+  // Kills a server and deletes its directory.
+  Status destroy_server(ServerId id);
+  // Makes the destructor copy the logs of the servers and the mounts to `directory`.
+  void keep_logs(std::filesystem::path directory) { log_copy_directory_ = std::move(directory); }
+
+ private:
+  ScratchCluster() = default;
+
+  std::filesystem::path directory_;
+  std::filesystem::path log_copy_directory_;
+  std::optional<LocalCluster> cluster_;
+  std::vector<ProcessIdentity> mount_processes_;
+};
+
+}  // namespace dcfs::bench

@@ -1,0 +1,54 @@
+#include "bench/status_monitor.h"
+
+#include "admin/bootstrap.h"
+
+namespace dcfs::bench {
+namespace {
+
+constexpr double kPollSeconds = 0.1;
+constexpr double kProgressSeconds = 4;
+
+}  // namespace
+
+StatusMonitor::StatusMonitor(RunState& run, std::unique_ptr<ClientRuntime> client)
+    : run_(run), client_(std::move(client)), thread_([this](const std::stop_token& token) { poll(token); }) {}
+
+Result<ClusterStatus> StatusMonitor::fetch_status() {
+  return client_->get_loop().run_task([&] { return get_cluster_status(client_->get_cluster(), 5s); });
+}
+
+std::vector<StatusSample> StatusMonitor::get_samples() const {
+  const std::lock_guard lock(mutex_);
+  return samples_;
+}
+
+std::optional<double> StatusMonitor::find_time(double begin, bool (*predicate)(const StatusSample&)) const {
+  const std::lock_guard lock(mutex_);
+  const auto first = std::ranges::lower_bound(samples_, begin, {}, &StatusSample::time);
+  const auto match = std::find_if(first, samples_.end(), predicate);
+  return match == samples_.end() ? std::nullopt : std::optional(match->time);
+}
+
+void StatusMonitor::poll(const std::stop_token& stop_token) {
+  for (double next_progress_time = 0; !stop_token.stop_requested();
+       run_.sleep_until(run_.get_seconds() + kPollSeconds)) {
+    const Result<ClusterStatus> status = fetch_status();
+    if (!status.is_ok()) continue;
+    const StatusSample sample{run_.get_seconds(),
+                              status->health() == proto::GetClusterStatus::HEALTHY,
+                              status->is_rebuild_active(),
+                              status->one_piece_lost_count(),
+                              status->two_pieces_lost_count(),
+                              status->rebuild_remaining_bytes()};
+    if (sample.is_rebuild_active && sample.time >= next_progress_time) {
+      run_.report_progress(fmt::format("  rebuilding: {} left, {} stripes lack one piece, {} lack two",
+                                       format_size(sample.rebuild_remaining_bytes), sample.one_piece_lost_count,
+                                       sample.two_pieces_lost_count));
+      next_progress_time = sample.time + kProgressSeconds;
+    }
+    const std::lock_guard lock(mutex_);
+    samples_.push_back(sample);
+  }
+}
+
+}  // namespace dcfs::bench

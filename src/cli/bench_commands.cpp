@@ -1,0 +1,69 @@
+#include "bench/ride_through_report.h"
+#include "cli/command.h"
+
+namespace dcfs {
+namespace {
+
+Status run_ride_through(const bench::RideThroughOptions& options, bool is_json) {
+  bench::RunState run;
+  DCFS_ASSIGN_OR_RETURN(const bench::RideThroughRecord record, bench::run_ride_through(run, options));
+  Status status = run.get_status();
+  nlohmann::ordered_json report{{"wrong_reads", run.get_wrong_read_count()},
+                                {"failed_operations", run.get_failed_operation_count()},
+                                {"valid", false}};
+  if (status.is_ok()) report.update(bench::analyze_ride_through(options, record));
+  if (is_json) {
+    print_json(report);
+  } else if (status.is_ok()) {
+    fmt::print("{}", bench::format_ride_through(report));
+  }
+  return status;
+}
+
+void add_ride_through_command(CLI::App& parent) {
+  const auto options = std::make_shared<bench::RideThroughOptions>();
+  const auto is_json = std::make_shared<bool>(false);
+  CLI::App& command =
+      *parent.add_subcommand("ride-through", "Lose a server under a training load, and time the recovery");
+  command.option_defaults()->always_capture_default();
+  add_shape_options(command, options->shape);
+  add_settings_option(command, options->settings);
+  command.add_option("--dir", options->directory, "Where to create the cluster's temporary directory");
+  command.add_option("--log-dir", options->log_directory, "Where to keep the logs of the servers and the mounts");
+  add_size_option(command, "--bytes-per-server", options->bytes_per_server, "The dataset's pieces on each server");
+  add_size_option(command, "--checkpoint-size", options->checkpoint_size, "Default: 1/24 of the dataset");
+  command.add_option("--mount-count", options->mount_count, "The number of clients")->check(CLI::Range(1, 4096));
+  command.add_option("--writers", options->writer_count, "Threads and files per checkpoint")
+      ->check(CLI::Range(1, 16384));
+  add_size_option(command, "--read-size", options->read_size, "The size of each random read");
+  command.add_option("--read-load", options->read_load, "The readers' share of the cluster's bandwidth")
+      ->check(CLI::Range(0.001, 2.0));
+  add_size_option(command, "--read-rate", options->read_rate, "The readers' bytes per second")->excludes("--read-load");
+  add_duration_option(command, "--grace-period", options->grace_period, "The cluster's rebuild.grace_period");
+  add_duration_option(command, "--healthy-duration", options->healthy_duration, "How long to measure before any fault");
+  add_duration_option(command, "--recovery-timeout", options->recovery_timeout, "How long the rebuild may take");
+  command.add_option("--seed", options->seed, "Determines the data, the reads and the lost server");
+  command
+      .add_option("--mounts", options->mounts,
+                  "Use these mounts of any running file system, which the flags above describe")
+      ->delimiter(',')
+      ->check(CLI::ExistingDirectory);
+  command.add_option("--fault-command", options->fault_command, "A shell command that fails a server")
+      ->needs("--mounts");
+  command
+      .add_option("--recovery-command", options->recovery_command, "A shell command that returns at full redundancy")
+      ->needs("--mounts");
+  command.add_option("--config", options->config_path, "The client configuration, if the mounts are dcfs")
+      ->needs("--mounts");
+  command.add_flag("--json", *is_json, "Print JSON");
+  set_action(command, [options, is_json] { return run_ride_through(*options, *is_json); });
+}
+
+}  // namespace
+
+void add_bench_commands(CLI::App& app) {
+  CLI::App& parent = *app.add_subcommand("bench", "Run a benchmark that verifies every byte")->require_subcommand(1);
+  add_ride_through_command(parent);
+}
+
+}  // namespace dcfs

@@ -1,0 +1,84 @@
+#include <boost/algorithm/string/replace.hpp>
+#include <csignal>
+
+#include "admin/background_process.h"
+#include "admin/bootstrap.h"
+#include "cli/command.h"
+#include "client/client_runtime.h"
+#include "common/log.h"
+#include "server/server_runtime.h"
+
+namespace dcfs {
+namespace {
+
+struct ServerArguments {
+  std::string config_path;
+  std::map<std::string_view, std::vector<std::string>> flags;
+};
+
+Status run_server(const ServerArguments& arguments) {
+  ConfigValues values;
+  if (!arguments.config_path.empty()) {
+    DCFS_ASSIGN_OR_RETURN(values, ConfigValues::load(arguments.config_path, kServerConfigKeys));
+  }
+  for (const auto& [key, flag_values] : arguments.flags) {
+    if (!flag_values.empty()) values.set(key, flag_values);
+  }
+  DCFS_ASSIGN_OR_RETURN(const ServerConfig config, parse_server_config(std::move(values)));
+
+  configure_logging(LogLevel::kInfo);
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGINT);
+  sigaddset(&stop_signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  DCFS_ASSIGN_OR_RETURN(const auto server, ServerRuntime::start(config));
+  report_start({});
+  int signal_number = 0;
+  sigwait(&stop_signals, &signal_number);
+  DCFS_LOG_INFO("stopping on signal {}", signal_number);
+  return {};
+}
+
+Status initialize(const std::filesystem::path& config_path, const std::vector<proto::SettingRecord>& settings) {
+  DCFS_ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(config_path));
+  DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config, Role::kAdministrator));
+  DCFS_RETURN_IF_ERROR(client->get_loop().run_task(
+      [&] { return initialize_cluster(client->get_cluster(), config.servers, settings, 3min); }));
+  fmt::print("The cluster of {} servers accepts writes.\n", config.servers.size());
+  return {};
+}
+
+}  // namespace
+
+void add_deployment_commands(CLI::App& app) {
+  const auto directory = std::make_shared<std::string>();
+  CLI::App& credentials = *app.add_subcommand("credentials", "Generate the credential files of a new cluster");
+  credentials.add_option("--dir", *directory, "The directory to write them to")->required();
+  set_action(credentials, [directory]() -> Status {
+    DCFS_RETURN_IF_ERROR(ensure_directory(*directory));
+    return generate_credentials(*directory);
+  });
+
+  const auto arguments = std::make_shared<ServerArguments>();
+  CLI::App& server = *app.add_subcommand("server", "Run one server in the foreground");
+  server.add_option("--config", arguments->config_path, "A TOML file with the keys below. Flags override it.");
+  for (const ConfigKey& key : kServerConfigKeys) {
+    CLI::Option* option = server.add_option("--" + boost::replace_all_copy(std::string(key.name), "_", "-"),
+                                            arguments->flags[key.name], std::string(key.description));
+    if (key.is_list) {
+      option->delimiter(',');
+    } else {
+      option->expected(1)->allow_extra_args(false);
+    }
+  }
+  set_action(server, [arguments] { return run_server(*arguments); });
+
+  const auto settings = std::make_shared<std::vector<proto::SettingRecord>>();
+  CLI::App& init =
+      add_client_command(app, "init", "Form a cluster from the running servers that the configuration lists",
+                         [settings](const auto& path) { return initialize(path, *settings); });
+  add_settings_option(init, *settings);
+}
+
+}  // namespace dcfs

@@ -1,0 +1,67 @@
+#include <fmt/format.h>
+
+#include "admin/file_system_check.h"
+#include "cli/command.h"
+#include "client/client_runtime.h"
+
+namespace dcfs {
+namespace {
+
+void print_json_report(const CheckReport& report) {
+  auto files = nlohmann::ordered_json::array();
+  for (const AffectedFile& file : report.affected_files) {
+    files.push_back({{"path", file.path},
+                     {"inode", file.inode},
+                     {"degraded_stripes", file.degraded_stripe_count},
+                     {"unavailable_stripes", file.unavailable_stripe_count}});
+  }
+  print_json({{"clean", report.is_clean()},
+              {"verified_bytes", report.verified_bytes},
+              {"stripes",
+               {{"total", report.stripe_count},
+                {"degraded", report.degraded_stripe_count},
+                {"unavailable", report.unavailable_stripe_count}}},
+              {"pieces",
+               {{"total", report.piece_count},
+                {"missing", report.missing_piece_count},
+                {"corrupt", report.corrupt_piece_count},
+                {"unreachable", report.unreachable_piece_count}}},
+              {"metadata", {{"fully_replicated", report.is_metadata_fully_replicated}}},
+              {"affected_files", files},
+              {"errors", report.errors}});
+}
+
+void print_text_report(const CheckReport& report) {
+  fmt::print("Verified  {}\n", format_size(report.verified_bytes));
+  fmt::print("Stripes   {}: {} degraded, {} unavailable\n", report.stripe_count, report.degraded_stripe_count,
+             report.unavailable_stripe_count);
+  fmt::print("Pieces    {}: {} missing, {} corrupt, {} unreachable\n", report.piece_count, report.missing_piece_count,
+             report.corrupt_piece_count, report.unreachable_piece_count);
+  fmt::print("Metadata  {}\n", report.is_metadata_fully_replicated ? "fully replicated" : "not fully replicated");
+  for (const AffectedFile& file : report.affected_files) {
+    fmt::print("{:<12}{}\n", file.unavailable_stripe_count > 0 ? "unavailable" : "degraded",
+               file.path.empty() ? fmt::format("inode {}", file.inode) : fmt::format("{:?}", file.path));
+  }
+  for (const std::string& error : report.errors) fmt::print("Not checked: {}\n", error);
+}
+
+Status run_fsck(const std::filesystem::path& config_path, bool is_json) {
+  DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config_path, Role::kAdministrator));
+  DCFS_RETURN_IF_ERROR(client->connect_file_system());
+  const CheckReport report =
+      client->get_loop().run_task([&] { return check_file_system(client->get_cluster(), client->get_file_system()); });
+  (is_json ? print_json_report : print_text_report)(report);
+  if (report.is_clean()) return {};
+  return {ErrorCode::kCorruption, "the file system is not at full redundancy; what can be repaired is queued"};
+}
+
+}  // namespace
+
+void add_fsck_command(CLI::App& app) {
+  const auto is_json = std::make_shared<bool>(false);
+  add_client_command(app, "fsck", "Verify every piece, and queue repairs", [is_json](const auto& path) {
+    return run_fsck(path, *is_json);
+  }).add_flag("--json", *is_json, "Print JSON");
+}
+
+}  // namespace dcfs

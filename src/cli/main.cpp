@@ -1,0 +1,34 @@
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "cli/command.h"
+
+int main(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+  // Servers and clients keep connections to every server.
+  rlimit descriptor_limit{};
+  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
+
+  CLI::App app("A declustered, erasure-coded distributed file system.", "dcfs");
+  app.set_version_flag("--version", "dcfs " DCFS_VERSION);
+  app.require_subcommand(1);
+  // A mistyped flag is the cause even when it also leaves a required one missing, which CLI11 reports first.
+  app.failure_message([](const CLI::App* root, const CLI::Error& error) {
+    const std::vector<std::string> unexpected = root->remaining(true);
+    const std::string cause =
+        unexpected.empty() ? error.what() : fmt::format("unexpected argument '{}'", unexpected[0]);
+    return fmt::format("dcfs: {}\nRun with --help for usage.\n", cause);
+  });
+  dcfs::add_cluster_commands(app);
+  dcfs::add_deployment_commands(app);
+  dcfs::add_mount_command(app);
+  dcfs::add_status_commands(app);
+  dcfs::add_config_commands(app);
+  dcfs::add_fsck_command(app);
+  dcfs::add_locate_command(app);
+  dcfs::add_bench_commands(app);
+  CLI11_PARSE(app, argc, argv);
+}

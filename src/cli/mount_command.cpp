@@ -1,0 +1,39 @@
+#include "admin/background_process.h"
+#include "admin/mount_process.h"
+#include "cli/command.h"
+#include "client/client_runtime.h"
+#include "common/log.h"
+#include "fuse/fuse_mount.h"
+
+namespace dcfs {
+namespace {
+
+struct MountArguments {
+  std::string mount_point;
+  std::string log_path = "/dev/null";
+  bool is_foreground = false;
+};
+
+Status run_mount(const std::filesystem::path& config_path, const MountArguments& arguments) {
+  if (!arguments.is_foreground) {
+    return start_mount_process(config_path, arguments.mount_point, arguments.log_path).get_status();
+  }
+  configure_logging(LogLevel::kInfo);
+  DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config_path, Role::kClient));
+  DCFS_RETURN_IF_ERROR(client->connect_file_system());
+  return run_fuse_mount(client->get_loop(), client->get_file_system(),
+                        {.mount_point = arguments.mount_point, .on_mounted = [] { report_start({}); }});
+}
+
+}  // namespace
+
+void add_mount_command(CLI::App& app) {
+  const auto arguments = std::make_shared<MountArguments>();
+  CLI::App& command = add_client_command(app, "mount", "Mount the file system",
+                                         [arguments](const auto& path) { return run_mount(path, *arguments); });
+  command.add_option("MOUNTPOINT", arguments->mount_point)->required()->check(CLI::ExistingDirectory);
+  command.add_flag("--foreground", arguments->is_foreground, "Stay attached, and log to standard error");
+  command.add_option("--log", arguments->log_path, "The log file of a background mount")->excludes("--foreground");
+}
+
+}  // namespace dcfs

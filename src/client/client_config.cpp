@@ -1,0 +1,27 @@
+#include "client/client_config.h"
+
+#include "cluster/address.h"
+
+namespace dcfs {
+
+Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
+  constexpr uint64_t kMinMemoryLimit = 64 * kMiB;
+  DCFS_ASSIGN_OR_RETURN(ConfigValues values, ConfigValues::load(path, kClientConfigKeys));
+  ClientConfig config;
+  config.servers = get_addresses(values, "servers");
+  config.credential = values.get_text("credential");
+  if (values.contains("administrator_credential")) {
+    config.administrator_credential = values.get_text("administrator_credential");
+  }
+  config.encrypt_piece_traffic = values.get_boolean("encrypt_piece_traffic", false);
+  config.file_system.memory_limit = values.get_size("memory_limit", config.file_system.memory_limit);
+  if (config.file_system.memory_limit < kMinMemoryLimit) {
+    values.record_error("memory_limit",
+                        make_error(ErrorCode::kInvalidArgument, "{} is below the minimum of {}",
+                                   format_size(config.file_system.memory_limit), format_size(kMinMemoryLimit)));
+  }
+  DCFS_RETURN_IF_ERROR(values.get_status());
+  return config;
+}
+
+}  // namespace dcfs

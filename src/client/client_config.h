@@ -1,0 +1,32 @@
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <vector>
+
+#include "client/file_system.h"
+#include "common/config_values.h"
+
+namespace dcfs {
+
+inline constexpr auto kClientConfigKeys = std::to_array<ConfigKey>({
+    {.name = "servers", .description = "Addresses of any servers of the cluster, as HOST:PORT.", .is_list = true},
+    {.name = "credential", .description = "The client credential file.", .is_path = true},
+    {.name = "administrator_credential",
+     .description = "Needed by commands that change or check the cluster. Omit it on deployed clients.",
+     .is_path = true},
+    {.name = "memory_limit", .description = "Memory for buffered and cached data. Default 1GiB, at least 64MiB."},
+    {.name = "encrypt_piece_traffic", .description = "Whether file data is encrypted on the network. Default false."},
+});
+
+struct ClientConfig {
+  std::vector<Address> servers;
+  std::filesystem::path credential;
+  std::filesystem::path administrator_credential;  // May be empty.
+  bool encrypt_piece_traffic = false;
+  FileSystemOptions file_system;
+};
+
+Result<ClientConfig> load_client_config(const std::filesystem::path& path);
+
+}  // namespace dcfs

@@ -1,0 +1,66 @@
+#include "client/client_runtime.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+
+namespace dcfs {
+namespace {
+
+constexpr Duration kMapTimeout = 4s;
+constexpr Duration kRootTimeout = 20s;
+
+}  // namespace
+
+Result<std::unique_ptr<ClientRuntime>> ClientRuntime::create(const ClientConfig& config, Role role) {
+  const std::filesystem::path& path = role == Role::kClient ? config.credential : config.administrator_credential;
+  if (path.empty()) {
+    return Status(ErrorCode::kPermissionDenied, "this command needs administrator_credential in the configuration");
+  }
+  DCFS_ASSIGN_OR_RETURN(const Credential credential, Credential::load(path));
+  return std::unique_ptr<ClientRuntime>(new ClientRuntime(config, credential));
+}
+
+Result<std::unique_ptr<ClientRuntime>> ClientRuntime::create(const std::filesystem::path& config_path, Role role) {
+  DCFS_ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(config_path));
+  return create(config, role);
+}
+
+ClientRuntime::ClientRuntime(const ClientConfig& config, const Credential& credential)
+    : file_system_options_(config.file_system) {
+  loop_.run_function([&] {
+    // Clients share one configuration, and must not all follow the map on its first server.
+    std::vector<Address> seeds = config.servers;
+    std::ranges::shuffle(seeds, get_random());
+    transport_ = create_tcp_transport(credential, config.encrypt_piece_traffic);
+    endpoint_ = std::make_unique<RpcEndpoint>(*transport_);
+    cluster_ = std::make_unique<ClusterClient>(*endpoint_, std::move(seeds), ClusterClient::MapSource::kAnyServer);
+  });
+}
+
+ClientRuntime::~ClientRuntime() {
+  if (file_system_) {
+    const Status status = loop_.run_task([&] { return file_system_->disconnect(); });
+    if (!status.is_ok()) DCFS_LOG_WARNING("cannot disconnect cleanly: {}", status.get_message());
+  }
+  loop_.run_function([&] {
+    file_system_.reset();
+    cluster_.reset();
+    endpoint_.reset();
+    transport_.reset();
+  });
+}
+
+Status ClientRuntime::connect_cluster() {
+  return loop_.run_task([&] { return cluster_->wait_for_map(kMapTimeout); });
+}
+
+Status ClientRuntime::connect_file_system() {
+  DCFS_RETURN_IF_ERROR(connect_cluster());
+  return loop_.run_task([&] {
+    file_system_ = std::make_unique<FileSystem>(*cluster_, file_system_options_);
+    return file_system_->connect(kRootTimeout);
+  });
+}
+
+}  // namespace dcfs

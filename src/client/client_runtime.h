@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+
+#include "client/client_config.h"
+#include "runtime/event_loop.h"
+
+namespace dcfs {
+
+// A client in a real process: an event loop with its connections to a cluster. Call these functions from other
+// threads, and use the objects that they return on the loop.
+class ClientRuntime {
+ public:
+  // Uses the administrator credential if `role` needs it. Makes no call yet.
+  static Result<std::unique_ptr<ClientRuntime>> create(const ClientConfig& config, Role role);
+  static Result<std::unique_ptr<ClientRuntime>> create(const std::filesystem::path& config_path, Role role);
+  ~ClientRuntime();
+
+  // Waits for the cluster map.
+  Status connect_cluster();
+  // Also creates the file system client. It is disconnected on destruction.
+  Status connect_file_system();
+
+  EventLoop& get_loop() { return loop_; }
+  ClusterClient& get_cluster() { return *cluster_; }
+  FileSystem& get_file_system() { return *file_system_; }
+
+ private:
+  ClientRuntime(const ClientConfig& config, const Credential& credential);
+
+  const FileSystemOptions file_system_options_;
+  EventLoop loop_{"dcfs-client"};
+  std::unique_ptr<Transport> transport_;
+  std::unique_ptr<RpcEndpoint> endpoint_;
+  std::unique_ptr<ClusterClient> cluster_;
+  std::unique_ptr<FileSystem> file_system_;
+};
+
+}  // namespace dcfs

@@ -1,0 +1,47 @@
+#include "server/server_config.h"
+
+#include "cluster/address.h"
+
+namespace dcfs {
+namespace {
+
+// Returns the optional size `key`, which is 0 or at least `minimum`.
+uint64_t get_size_above(ConfigValues& values, std::string_view key, uint64_t minimum) {
+  const uint64_t size = values.get_size(key, 0);
+  if (size != 0 && size < minimum) {
+    values.record_error(key, make_error(ErrorCode::kInvalidArgument, "{} is below the minimum of {}", format_size(size),
+                                        format_size(minimum)));
+  }
+  return size;
+}
+
+}  // namespace
+
+Result<ServerConfig> parse_server_config(ConfigValues values) {
+  constexpr uint64_t kMinBandwidth = 64 * kKiB;
+  ServerConfig config;
+  config.record.set_id(values.get_integer("id"));
+  if (values.contains("rack")) config.record.set_rack(values.get_integer("rack"));
+  config.record.set_address(get_addresses(values, "address").front());
+  config.seeds = get_addresses(values, "servers");
+  config.credential = values.get_text("credential");
+  config.directory = values.get_text("directory");
+  config.drives = values.get_list("drives");
+  config.drive_size = get_size_above(values, "drive_size", kMinDriveSize);
+  config.drive_bandwidth = get_size_above(values, "drive_bandwidth", kMinBandwidth);
+  config.network_bandwidth = get_size_above(values, "network_bandwidth", kMinBandwidth);
+  config.encrypt_piece_traffic = values.get_boolean("encrypt_piece_traffic", false);
+  const std::string listen_host = values.contains("listen_host") ? values.get_text("listen_host") : "";
+  DCFS_RETURN_IF_ERROR(values.get_status());
+
+  HostAndPort control = *parse_address(config.record.address());
+  if (control.port == UINT16_MAX) return Status(ErrorCode::kInvalidArgument, "address: port 65535 has no next port");
+  HostAndPort data{control.host, static_cast<uint16_t>(control.port + 1)};
+  config.record.set_data_address(data.to_string());
+  if (!listen_host.empty()) control.host = data.host = listen_host;
+  config.listen_address = control.to_string();
+  config.listen_data_address = data.to_string();
+  return config;
+}
+
+}  // namespace dcfs

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <vector>
+
+#include "common/config_values.h"
+#include "common/units.h"
+#include "proto/cluster_map.pb.h"
+
+namespace dcfs {
+
+inline constexpr uint64_t kMinDriveSize = 64 * kMiB;
+
+inline constexpr auto kServerConfigKeys = std::to_array<ConfigKey>({
+    {.name = "id", .description = "A number that is unique in the cluster."},
+    {.name = "address", .description = "HOST:PORT at which others reach this server. It also uses PORT + 1."},
+    {.name = "listen_host", .description = "The local address to listen on, if it is not HOST."},
+    {.name = "rack", .description = "The number of its failure domain. Default: the server is its own."},
+    {.name = "servers", .description = "Addresses of any servers of the cluster, as HOST:PORT.", .is_list = true},
+    {.name = "credential", .description = "The server credential file.", .is_path = true},
+    {.name = "directory", .description = "Where it keeps its Raft replicas.", .is_path = true},
+    {.name = "drives", .description = "Block devices or files.", .is_list = true, .is_path = true},
+    {.name = "drive_size", .description = "If set, a missing drive file is created with this size."},
+    {.name = "drive_bandwidth", .description = "Bytes per second for each drive. Default: unlimited."},
+    {.name = "network_bandwidth", .description = "Bytes per second in each direction. Default: unlimited."},
+    {.name = "encrypt_piece_traffic", .description = "Whether rebuild traffic is encrypted. Default false."},
+});
+
+struct ServerConfig {
+  proto::ServerRecord record;
+  std::string listen_address;
+  std::string listen_data_address;
+  std::vector<std::string> seeds;
+  std::filesystem::path credential;
+  std::filesystem::path directory;
+  std::vector<std::string> drives;
+  uint64_t drive_size = 0;
+  uint64_t drive_bandwidth = 0;
+  uint64_t network_bandwidth = 0;
+  bool encrypt_piece_traffic = false;
+};
+
+Result<ServerConfig> parse_server_config(ConfigValues values);
+
+}  // namespace dcfs

@@ -1,0 +1,100 @@
+#include "server/server_runtime.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <regex>
+
+#include "common/log.h"
+
+namespace dcfs {
+namespace {
+
+// Locks the server's directory and checks that it does not belong to another cluster or server.
+Result<UniqueDescriptor> claim_directory(const ServerConfig& config, const ClusterId& cluster_id) {
+  DCFS_RETURN_IF_ERROR(ensure_directory(config.directory));
+  DCFS_ASSIGN_OR_RETURN(UniqueDescriptor lock, open_descriptor(config.directory, O_RDONLY | O_DIRECTORY));
+  if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    return make_error(ErrorCode::kAlreadyExists, "directory {} is in use by another server", config.directory.string());
+  }
+  const std::filesystem::path path = config.directory / "owner";
+  const std::string expected = fmt::format("server {} of cluster {}", config.record.id(), cluster_id);
+  if (const auto stored = read_text_file(path); stored.is_ok()) {
+    if (*stored == expected) return lock;
+    // Anything else is damage to this file, which must not keep the server down.
+    if (std::regex_match(stored->substr(0, 80), std::regex("server [0-9]+ of cluster [0-9a-f]{32}"))) {
+      return make_error(ErrorCode::kInvalidArgument, "directory {} belongs to {}, but this is {}",
+                        config.directory.string(), *stored, expected);
+    }
+  }
+  DCFS_RETURN_IF_ERROR(replace_text_file(path, expected));
+  return lock;
+}
+
+}  // namespace
+
+ServerRuntime::Listener::~Listener() {
+  loop.run_function([&] {
+    endpoint.reset();
+    transport.reset();
+  });
+}
+
+Status ServerRuntime::Listener::listen(const ServerConfig& config, const Credential& credential, const Address& address,
+                                       uint64_t bandwidth) {
+  Status status;
+  loop.run_function([&] {
+    transport = create_tcp_transport(credential, config.encrypt_piece_traffic);
+    endpoint = std::make_unique<RpcEndpoint>(*transport, bandwidth);
+    status = endpoint->listen(address);
+  });
+  return status;
+}
+
+Result<std::unique_ptr<ServerRuntime>> ServerRuntime::start(const ServerConfig& config) {
+  DCFS_ASSIGN_OR_RETURN(const Credential credential, Credential::load(config.credential));
+  if (credential.get_role() != Role::kServer) {
+    return make_error(ErrorCode::kPermissionDenied, "{} is not a server credential", config.credential.string());
+  }
+  std::unique_ptr<ServerRuntime> server(new ServerRuntime());
+  DCFS_RETURN_IF_ERROR(server->control_.listen(config, credential, config.listen_address, 0));
+  DCFS_RETURN_IF_ERROR(server->data_.listen(config, credential, config.listen_data_address, config.network_bandwidth));
+  DCFS_ASSIGN_OR_RETURN(server->directory_lock_, claim_directory(config, credential.get_cluster_id()));
+  DCFS_RETURN_IF_ERROR(server->start_control_services(config));
+  DCFS_RETURN_IF_ERROR(server->start_data_services(config, credential.get_cluster_id()));
+  DCFS_LOG_INFO("server {} of cluster {} is listening on {}", config.record.id(), credential.get_cluster_id(),
+                config.listen_address);
+  return server;
+}
+
+ServerRuntime::~ServerRuntime() {
+  data_.loop.run_function([&] { data_services_.reset(); });
+  control_.loop.run_function([&] {
+    control_services_.reset();
+    engine_.reset();
+  });
+}
+
+Status ServerRuntime::start_control_services(const ServerConfig& config) {
+  return control_.loop.run_task([&]() -> Task<Status> {
+    DCFS_CO_ASSIGN_OR_RETURN(engine_, open_rocksdb_engine(config.directory / "raft"));
+    control_services_ = std::make_unique<ControlServices>(*control_.endpoint, *engine_, config.record, config.seeds);
+    co_return co_await control_services_->start();
+  });
+}
+
+Status ServerRuntime::start_data_services(const ServerConfig& config, const ClusterId& cluster_id) {
+  StorageOptions options{.cluster_id = cluster_id,
+                         .server = config.record,
+                         .drive_bandwidth = config.drive_bandwidth,
+                         .list_replicas = [this] { return control_services_->list_replicas(); }};
+  for (const std::string& path : config.drives) {
+    options.drives.push_back({path, [path, size = config.drive_size] { return open_block_device(path, size); }});
+  }
+  DCFS_ASSIGN_OR_RETURN(data_services_, data_.loop.run_task([&] {
+    return DataServices::start(*data_.endpoint, std::move(options), config.seeds);
+  }));
+  return {};
+}
+
+}  // namespace dcfs

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+
+#include "common/files.h"
+#include "runtime/event_loop.h"
+#include "server/control_services.h"
+#include "server/data_services.h"
+#include "server/server_config.h"
+
+namespace dcfs {
+
+// A server in a real process: one thread for the control services and one for the data services.
+class ServerRuntime {
+ public:
+  // Takes the ports before it touches the directory or a drive.
+  static Result<std::unique_ptr<ServerRuntime>> start(const ServerConfig& config);
+  ~ServerRuntime();
+
+ private:
+  // An event loop with a listening endpoint.
+  struct Listener {
+    explicit Listener(std::string thread_name) : loop(std::move(thread_name)) {}
+    ~Listener();
+
+    Status listen(const ServerConfig& config, const Credential& credential, const Address& address, uint64_t bandwidth);
+
+    EventLoop loop;
+    std::unique_ptr<Transport> transport;
+    std::unique_ptr<RpcEndpoint> endpoint;
+  };
+
+  ServerRuntime() = default;
+
+  Status start_control_services(const ServerConfig& config);
+  Status start_data_services(const ServerConfig& config, const ClusterId& cluster_id);
+
+  UniqueDescriptor directory_lock_;
+  Listener control_{"dcfs-control"};
+  Listener data_{"dcfs-data"};
+  std::unique_ptr<KeyValueEngine> engine_;
+  std::unique_ptr<ControlServices> control_services_;
+  std::unique_ptr<DataServices> data_services_;
+};
+
+}  // namespace dcfs
