@@ -1,0 +1,44 @@
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import Cluster
+
+PORTS_PER_WORKER = 256
+PORTS_PER_CLUSTER = 128
+
+
+@pytest.fixture
+def base_port():
+    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    return int(os.environ.get("DCFS_TEST_BASE_PORT", 24000)) + worker_index * PORTS_PER_WORKER
+
+
+@pytest.fixture
+def prepare_cluster(base_port):
+    """Returns a function that gives a cluster its directory and ports, without creating it."""
+    clusters = []
+
+    def prepare(parent_directory="/dev/shm"):
+        directory = Path(tempfile.mkdtemp(prefix="dcfs-test-", dir=parent_directory))
+        directory.chmod(0o755)
+        clusters.append(Cluster(directory, base_port + len(clusters) * PORTS_PER_CLUSTER))
+        return clusters[-1]
+
+    yield prepare
+    logs = "".join(cluster.shut_down() for cluster in clusters)
+    for cluster in clusters:
+        shutil.rmtree(cluster.directory)
+    print(logs)
+    for sign_of_crash in ("Sanitizer", "runtime error:", "invariant violated"):
+        assert sign_of_crash not in logs
+
+
+@pytest.fixture
+def cluster(prepare_cluster):
+    """A running cluster of 12 servers."""
+    cluster = prepare_cluster()
+    cluster.create("--set", "rebuild.grace_period=3s")
+    return cluster

@@ -1,0 +1,123 @@
+"""Drives clusters of real processes through the command line."""
+
+import contextlib
+import json
+import os
+import random
+import select
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BUILD_DIRECTORY = Path(os.environ.get("DCFS_BUILD_DIRECTORY", REPOSITORY / "build/release"))
+DCFS = BUILD_DIRECTORY / "bin/dcfs"
+KIB = 1024
+MIB = 1024 * KIB
+
+
+def run_command(*arguments, check=True, **options):
+    result = subprocess.run([str(argument) for argument in arguments], capture_output=True, text=True, **options)
+    assert not check or result.returncode == 0, f"{arguments} failed:\n{result.stdout}\n{result.stderr}"
+    return result
+
+
+def run_dcfs(*arguments, check=True):
+    return run_command(DCFS, *arguments, check=check)
+
+
+def wait_until(predicate, timeout=60):
+    deadline = time.monotonic() + timeout
+    while not predicate():
+        assert time.monotonic() < deadline, f"the condition did not hold within {timeout} s"
+        time.sleep(0.1)
+
+
+def make_data(size, seed):
+    return random.Random(seed).randbytes(size)
+
+
+def kill_processes(pids):
+    """Sends SIGKILL to all of the processes, then waits for them to end."""
+    descriptors = []
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            descriptors.append(os.pidfd_open(pid))
+            signal.pidfd_send_signal(descriptors[-1], signal.SIGKILL)
+    for descriptor in descriptors:
+        select.select([descriptor], [], [], 30)
+        os.close(descriptor)
+
+
+class Cluster:
+    def __init__(self, directory, base_port):
+        self.directory = directory
+        self.base_port = base_port
+        self.config = directory / "client.toml"
+        self.mount_processes = {}
+
+    def create(self, *arguments, servers=12, drives=1, drive_size="256MiB", check=True):
+        shape = ["--servers", servers, "--drives", drives, "--drive-size", drive_size, "--base-port", self.base_port]
+        return self.run_cluster_command("up", *shape, *arguments, check=check)
+
+    def run_cluster_command(self, name, *arguments, check=True):
+        return run_dcfs("cluster", name, "--dir", self.directory, *arguments, check=check)
+
+    def run_client_command(self, name, *arguments, check=True):
+        return run_dcfs(*name.split(), "--config", self.config, *arguments, check=check)
+
+    def get_servers(self):
+        return json.loads((self.directory / "cluster.json").read_text())["servers"]
+
+    def get_status(self):
+        return json.loads(self.run_client_command("status", "--json").stdout)
+
+    def locate(self, path):
+        return json.loads(self.run_client_command("locate", "--json", path).stdout)["stripes"]
+
+    def wait_for_state(self, server_id, *states):
+        wait_until(lambda: self.get_status()["servers"][server_id]["state"] in states)
+
+    def wait_until_healthy(self, timeout=120):
+        wait_until(lambda: self.get_status()["health"] == "healthy", timeout)
+
+    def signal_server(self, server_id, signal_number):
+        for pid in self.get_servers()[server_id]["pids"]:
+            os.kill(pid, signal_number)
+
+    def kill_servers(self, *server_ids):
+        kill_processes([pid for server_id in server_ids for pid in self.get_servers()[server_id]["pids"]])
+
+    def destroy_servers(self, *server_ids):
+        self.kill_servers(*server_ids)
+        for server_id in server_ids:
+            shutil.rmtree(self.get_servers()[server_id]["directory"])
+
+    def mount(self):
+        """Returns the mount point of a new client."""
+        name = f"mount-{len(self.mount_processes)}"
+        mount_point = self.directory / name
+        mount_point.mkdir()
+        with open(self.directory / "logs" / f"{name}.log", "w") as log:
+            process = subprocess.Popen(
+                [DCFS, "mount", "--foreground", "--config", self.config, mount_point], stderr=log
+            )
+        self.mount_processes[mount_point] = process
+        wait_until(lambda: process.poll() is not None or mount_point.is_mount())
+        assert process.poll() is None, f"{name} ended with status {process.returncode}"
+        return mount_point
+
+    def shut_down(self):
+        """Unmounts and stops everything, and returns the text of all logs."""
+        for mount_point, process in self.mount_processes.items():
+            run_command("fusermount3", "-uz", mount_point, check=False)
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(10)
+            process.kill()
+            process.wait()
+        if (self.directory / "cluster.json").exists():
+            self.run_cluster_command("down")
+        logs = sorted(self.directory.glob("logs/*.log"))
+        return "".join(f"--- {log.name}\n{log.read_text(errors='replace')}" for log in logs)

@@ -1,0 +1,94 @@
+"""Synced data survives the loss of processes and of servers."""
+
+import json
+import os
+
+import pytest
+from harness import KIB, MIB, kill_processes, make_data, run_dcfs
+
+FILE_SIZES = [0, 1, 4 * KIB, 100 * KIB + 3, 8 * MIB, 21 * MIB + 17]
+
+
+def write_files(directory):
+    directory.mkdir()
+    for size in FILE_SIZES:
+        (directory / str(size)).write_bytes(make_data(size, size))
+
+
+def check_files(directory):
+    assert sorted(int(path.name) for path in directory.iterdir()) == FILE_SIZES
+    for size in FILE_SIZES:
+        assert (directory / str(size)).read_bytes() == make_data(size, size)
+
+
+@pytest.mark.parametrize("parent_directory", ["/dev/shm", "/var/tmp"])
+def test_synced_data_survives_sigkill_of_every_process(prepare_cluster, parent_directory):
+    cluster = prepare_cluster(parent_directory)
+    cluster.create(drives=2)
+    mount = cluster.mount()
+    write_files(mount / "closed")
+    descriptor = os.open(mount / "open", os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, b"synced")
+    os.fsync(descriptor)
+    os.write(descriptor, make_data(20 * MIB, 1))
+    kill_processes([cluster.mount_processes[mount].pid, *(server["pids"][0] for server in cluster.get_servers())])
+    with pytest.raises(OSError):
+        os.close(descriptor)
+
+    cluster.run_cluster_command("up")
+    mount = cluster.mount()
+    check_files(mount / "closed")
+    assert (mount / "open").read_bytes().startswith(b"synced")
+    cluster.wait_until_healthy()
+    cluster.run_client_command("fsck")
+
+
+@pytest.mark.smoke
+def test_two_destroyed_leaders_lose_nothing_and_are_replaced(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "rebuild.grace_period=3s", servers=14)
+    write_files(cluster.mount() / "before")
+    metadata = cluster.get_status()["metadata"]
+    victims = list(dict.fromkeys(metadata["leader_servers"] + metadata["replica_servers"]))[:2]
+    cluster.destroy_servers(*victims)
+
+    mount = cluster.mount()
+    check_files(mount / "before")
+    write_files(mount / "during")
+    for victim in victims:
+        cluster.wait_for_state(victim, "out")
+    cluster.wait_until_healthy()
+    cluster.run_client_command("fsck")
+    assert not set(victims) & set(cluster.get_status()["metadata"]["replica_servers"])
+
+    pieces = cluster.locate(f"/before/{8 * MIB}")[0]["pieces"]
+    assert [piece["role"] for piece in pieces] == ["data"] * 8 + ["parity"] * 2
+    assert len({piece["server"] for piece in pieces} - set(victims)) == 10
+    cluster.destroy_servers(pieces[0]["server"], pieces[1]["server"])
+    mount = cluster.mount()
+    check_files(mount / "before")
+    check_files(mount / "during")
+
+
+def test_a_server_restarts_from_nothing_and_servers_can_be_added(cluster):
+    write_files(cluster.mount() / "files")
+    cluster.destroy_servers(0)
+    cluster.wait_for_state(0, "down", "out")
+    cluster.run_cluster_command("start", "--server", 0)
+    cluster.run_cluster_command("add", "--servers", 2)
+    cluster.wait_for_state(0, "up")
+    cluster.wait_until_healthy()
+    assert [server["state"] for server in cluster.get_status()["servers"]] == ["up"] * 14
+    cluster.run_client_command("fsck")
+    check_files(cluster.mount() / "files")
+
+
+def test_ride_through_benchmark_restores_redundancy(base_port):
+    shape = ["--servers", 16, "--drive-bandwidth", "8MiB", "--bytes-per-server", "48MiB", "--base-port", base_port]
+    load = ["--mount-count", 2, "--writers", 4, "--grace-period", "3s", "--healthy-duration", "2s"]
+    report = json.loads(run_dcfs("bench", "ride-through", *shape, *load, "--json").stdout)
+    assert report["wrong_reads"] == report["failed_operations"] == 0
+    assert report["lost_bytes"] > 30 * MIB
+    assert report["survivor_imbalance"]["server"] < 2
+    assert report["read_back_bytes"] == report["dataset_bytes"] + report["checkpoint_bytes"]
+    assert len(report["destroyed_servers"]) == 2
