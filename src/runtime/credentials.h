@@ -5,11 +5,9 @@
 
 #include "common/ids.h"
 #include "common/status.h"
+#include "runtime/role.h"
 
 namespace dcfs {
-
-// What the holder of a credential may do. Each role includes the ones before it.
-enum class Role : uint8_t { kClient, kAdministrator, kServer };
 
 // A private key, its certificate and the cluster's certificate authority, from one PEM file.
 class Credential {

@@ -1,6 +1,10 @@
 #pragma once
 
+#include <google/protobuf/message_lite.h>
+
 #include <functional>
+#include <memory>
+#include <string>
 
 #include "common/buffer.h"
 #include "common/status.h"
@@ -11,8 +15,7 @@
 // payload, which is neither parsed nor copied. A received payload is one Buffer::allocate allocation.
 namespace dcfs {
 
-inline constexpr size_t kMaxMessageSize = 16 * kMiB;
-inline constexpr size_t kMaxPayloadSize = 16 * kMiB;
+class RpcServer;
 
 struct CallOptions {
   Duration timeout = 5s;
@@ -33,8 +36,15 @@ struct CallContext {
   BufferChain response_payload;
 };
 
-// Makes and receives calls on one executor. It connects on demand, with separate connections for control traffic,
-// client reads, client writes and background traffic. It never retries a call.
+namespace detail {
+
+// Maps a serialized request to a serialized response.
+using SerializedHandler = std::function<Task<Result<std::string>>(std::string, CallContext&)>;
+
+}  // namespace detail
+
+// Makes and receives calls on one executor. It connects on demand, with one connection per peer and traffic class, and
+// never retries a call. It must outlive its calls and services, and its transport must outlive it.
 class RpcEndpoint {
  public:
   // `network_bandwidth` limits sent and received payload bytes per second, separately. 0 means unlimited.
@@ -44,17 +54,47 @@ class RpcEndpoint {
   Status listen(const Address& address);
 
   // Returns the handler's result, or kTimeout, kUnreachable, kPermissionDenied, or kUnavailable if the peer has not
-  // registered the method. Cancelling a call does not cancel its handler.
+  // registered the method. Cancelling a call does not cancel its handler, but a request that is still queued is not
+  // sent.
   template <typename Method>
   Task<Result<typename Method::Response>> call(Address address, typename Method::Request request,
-                                               CallOptions options = {});
+                                               CallOptions options = {}) {
+    typename Method::Response response;
+    DCFS_CO_RETURN_IF_ERROR(
+        co_await call_method(address, get_method_descriptor<Method>(), request, {}, options, response));
+    co_return std::move(response);
+  }
+
   template <typename Method>
   Task<Result<Reply<Method>>> call_with_payload(Address address, typename Method::Request request, BufferChain payload,
-                                                CallOptions options);
+                                                CallOptions options) {
+    Reply<Method> reply;
+    DCFS_CO_ASSIGN_OR_RETURN(reply.payload, co_await call_method(address, get_method_descriptor<Method>(), request,
+                                                                 std::move(payload), options, reply.response));
+    co_return std::move(reply);
+  }
+
+  // Estimates how long a payload would wait in the busier direction of the network throttle. 0 without a throttle.
+  Duration estimate_queue_delay(TrafficClass traffic_class) const;
+  // The totals over requests and responses since construction.
+  uint64_t get_sent_payload_bytes(TrafficClass traffic_class) const;
+  uint64_t get_received_payload_bytes(TrafficClass traffic_class) const;
+
+ private:
+  friend class RpcService;
+  struct State;
+
+  // Fills `response` and returns the response payload.
+  Task<Result<Buffer>> call_method(const Address& address, const MethodDescriptor& method,
+                                   const google::protobuf::MessageLite& request, BufferChain payload,
+                                   CallOptions options, google::protobuf::MessageLite& response);
+
+  std::unique_ptr<State> state_;
 };
 
 // A set of handlers on an endpoint. Destruction unregisters them and cancels the running ones, so declare it after
-// the members that they use. Handlers run concurrently, and start in the order of arrival on each connection.
+// the members that they use. Their callers get kUnreachable. Handlers run concurrently, and start in the order of
+// arrival on each connection.
 class RpcService {
  public:
   template <typename Method>
@@ -64,7 +104,25 @@ class RpcService {
   ~RpcService();
 
   template <typename Method>
-  void add_method(Role minimum_role, Handler<Method> handler);
+  void add_method(Role minimum_role, Handler<Method> handler) {
+    add_serialized_method(
+        get_method_descriptor<Method>(), minimum_role,
+        [handler = std::move(handler)](std::string message, CallContext& context) -> Task<Result<std::string>> {
+          typename Method::Request request;
+          if (!request.ParseFromString(message)) {
+            co_return make_error(ErrorCode::kInvalidArgument, "malformed {}", request.GetTypeName());
+          }
+          const auto response = co_await handler(std::move(request), context);
+          if (!response.is_ok()) co_return response.get_status();
+          co_return response->SerializeAsString();
+        });
+  }
+
+ private:
+  void add_serialized_method(const MethodDescriptor& method, Role minimum_role, detail::SerializedHandler handler);
+
+  RpcServer& server_;
+  TaskScope scope_;
 };
 
 }  // namespace dcfs

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "simulation/simulated_transport.h"
 #include "simulation/simulator.h"
 
 namespace dcfs {
@@ -25,6 +26,10 @@ SimulatedProcess::SimulatedProcess(Simulator& simulator, std::string host, uint6
       simulated_origin_(simulator.get_time()),
       local_origin_(simulator.get_time()),
       wall_clock_offset_(kInitialWallTime) {}
+
+std::unique_ptr<Transport> SimulatedProcess::create_transport(Role role) {
+  return create_simulated_transport(*simulator_.network_, host_, role);
+}
 
 void SimulatedProcess::run_function(const std::function<void()>& function) {
   const Activation activation(*this);

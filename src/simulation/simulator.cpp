@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "simulation/simulated_network.h"
+
 namespace dcfs {
 namespace {
 
@@ -10,7 +12,8 @@ constexpr TimePoint kStartTime(1000s);
 
 }  // namespace
 
-Simulator::Simulator(uint64_t seed) : random_(seed), time_(kStartTime) {}
+Simulator::Simulator(uint64_t seed)
+    : random_(seed), time_(kStartTime), network_(std::make_unique<SimulatedNetwork>(*this)) {}
 
 Simulator::~Simulator() = default;
 
@@ -36,6 +39,20 @@ bool Simulator::run_until(const std::function<bool()>& predicate, Duration timeo
   }
   return true;
 }
+
+void Simulator::set_network_delay(Duration minimum, Duration maximum) { network_->set_delay(minimum, maximum); }
+
+void Simulator::set_link_blocked(const std::string& from_host, const std::string& to_host, bool is_blocked) {
+  network_->set_link_blocked(from_host, to_host, is_blocked);
+}
+
+void Simulator::set_host_isolated(const std::string& host, bool is_isolated) {
+  network_->set_host_isolated(host, is_isolated);
+}
+
+void Simulator::unblock_all_links() { network_->unblock_all_links(); }
+
+void Simulator::reset_connections(const std::string& host) { network_->reset_connections(host); }
 
 bool Simulator::run_next_event(TimePoint deadline) {
   if (events_.empty() || events_.begin()->first > deadline) return false;

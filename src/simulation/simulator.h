@@ -109,6 +109,7 @@ class Simulator {
 
   std::mt19937_64 random_;
   TimePoint time_;
+  std::unique_ptr<SimulatedNetwork> network_;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;
   std::multimap<TimePoint, std::function<void()>> events_;
 };

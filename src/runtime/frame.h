@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "common/buffer.h"
+#include "common/status.h"
+#include "common/units.h"
+
+namespace dcfs {
+
+inline constexpr size_t kMaxMessageSize = 16 * kMiB;
+inline constexpr size_t kMaxPayloadSize = 16 * kMiB;
+
+using MethodId = uint64_t;
+
+// One request or response. The side that opened a connection sends requests, and the other side responses.
+struct Frame {
+  size_t get_size() const { return message.size() + get_total_size(payload); }
+
+  uint64_t call_id = 0;
+  MethodId method_id = 0;                 // Requests only.
+  ErrorCode error_code = ErrorCode::kOk;  // Responses only.
+  std::string message;                    // A serialized Protobuf message, or the text of the error.
+  BufferChain payload;                    // At most one buffer in a received frame.
+};
+
+inline Status check_frame_size(size_t message_size, size_t payload_size) {
+  if (message_size <= kMaxMessageSize && payload_size <= kMaxPayloadSize) return {};
+  return make_error(ErrorCode::kInvalidArgument, "message size {} or payload size {} exceeds its limit ({} and {})",
+                    message_size, payload_size, kMaxMessageSize, kMaxPayloadSize);
+}
+
+// The 64-bit FNV-1a hash of the method's full name.
+constexpr MethodId compute_method_id(std::string_view name) {
+  constexpr uint64_t kOffsetBasis = 0xcbf29ce484222325;
+  constexpr uint64_t kPrime = 0x100000001b3;
+  uint64_t hash = kOffsetBasis;
+  for (const char character : name) hash = (hash ^ static_cast<uint8_t>(character)) * kPrime;
+  return hash;
+}
+
+struct MethodDescriptor {
+  std::string name;
+  MethodId id = compute_method_id(name);
+};
+
+template <typename Method>
+const MethodDescriptor& get_method_descriptor() {
+  static const MethodDescriptor descriptor{Method::default_instance().GetTypeName()};
+  return descriptor;
+}
+
+}  // namespace dcfs

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "runtime/io_scheduler.h"
+
+namespace dcfs {
+
+// One direction of a network interface. It counts payload bytes and, if it has a bandwidth, delays them.
+class NetworkThrottle {
+ public:
+  // 0 means unlimited.
+  explicit NetworkThrottle(uint64_t bytes_per_second)
+      : is_limited_(bytes_per_second > 0), throttle_(bytes_per_second) {}
+
+  // Counts a transfer that needs no delay and returns true. Otherwise the caller must await transfer().
+  bool try_transfer(TrafficClass traffic_class, uint64_t bytes);
+  // Returns when the bytes have passed, or abandons them at `deadline`.
+  Task<> transfer(TrafficClass traffic_class, uint64_t bytes, TimePoint deadline = TimePoint::max());
+
+  Duration estimate_queue_delay(TrafficClass traffic_class) const;
+  uint64_t get_transferred_bytes(TrafficClass traffic_class) const;
+
+ private:
+  bool is_throttled(TrafficClass traffic_class) const { return is_limited_ && traffic_class != TrafficClass::kControl; }
+
+  bool is_limited_;
+  std::array<uint64_t, kTrafficClassCount> transferred_bytes_{};
+  Throttle throttle_;
+  IoScheduler scheduler_;
+};
+
+struct NetworkInterface {
+  explicit NetworkInterface(uint64_t bytes_per_second) : outbound(bytes_per_second), inbound(bytes_per_second) {}
+
+  NetworkThrottle outbound;
+  NetworkThrottle inbound;
+};
+
+}  // namespace dcfs

@@ -1,0 +1,100 @@
+#include "runtime/rpc.h"
+
+#include <algorithm>
+#include <map>
+
+#include "runtime/network_throttle.h"
+#include "runtime/rpc_channel.h"
+#include "runtime/rpc_server.h"
+
+namespace dcfs {
+
+struct RpcEndpoint::State {
+  using ChannelKey = std::pair<Address, TrafficClass>;
+
+  State(Transport& endpoint_transport, uint64_t network_bandwidth)
+      : transport(endpoint_transport), interface(network_bandwidth) {}
+
+  std::shared_ptr<RpcChannel> get_channel(const ChannelKey& key) {
+    std::shared_ptr<RpcChannel>& channel = channels[key];
+    if (!channel || !channel->is_accepting_calls()) {
+      channel = std::make_shared<RpcChannel>(key.first, key.second);
+      scope.spawn(run_channel(key, channel));
+    }
+    return channel;
+  }
+
+  Task<> run_channel(ChannelKey key, std::shared_ptr<RpcChannel> channel) {
+    co_await channel->run(transport, interface.inbound);
+    const auto position = channels.find(key);
+    if (position != channels.end() && position->second == channel) channels.erase(position);
+  }
+
+  Task<Result<Frame>> send_request(const Address& address, Frame request, CallOptions options) {
+    const TimePoint deadline = get_deadline(options.timeout);
+    const size_t payload_size = get_total_size(request.payload);
+    DCFS_CO_RETURN_IF_ERROR(check_frame_size(request.message.size(), payload_size));
+    if (!interface.outbound.try_transfer(options.traffic_class, payload_size)) {
+      co_await interface.outbound.transfer(options.traffic_class, payload_size, deadline);
+    }
+    if (get_time() >= deadline) {
+      co_return make_error(ErrorCode::kTimeout, "not sent within {}", format_duration(options.timeout));
+    }
+    const std::shared_ptr<RpcChannel> channel = get_channel({address, options.traffic_class});
+    co_return co_await channel->call(std::move(request), deadline);
+  }
+
+  Transport& transport;
+  NetworkInterface interface;
+  RpcServer server{interface};
+  std::map<ChannelKey, std::shared_ptr<RpcChannel>> channels;
+  TaskScope scope;
+};
+
+RpcEndpoint::RpcEndpoint(Transport& transport, uint64_t network_bandwidth)
+    : state_(std::make_unique<State>(transport, network_bandwidth)) {}
+
+RpcEndpoint::~RpcEndpoint() = default;
+
+Status RpcEndpoint::listen(const Address& address) { return state_->server.listen(state_->transport, address); }
+
+Duration RpcEndpoint::estimate_queue_delay(TrafficClass traffic_class) const {
+  return std::max(state_->interface.outbound.estimate_queue_delay(traffic_class),
+                  state_->interface.inbound.estimate_queue_delay(traffic_class));
+}
+
+uint64_t RpcEndpoint::get_sent_payload_bytes(TrafficClass traffic_class) const {
+  return state_->interface.outbound.get_transferred_bytes(traffic_class);
+}
+
+uint64_t RpcEndpoint::get_received_payload_bytes(TrafficClass traffic_class) const {
+  return state_->interface.inbound.get_transferred_bytes(traffic_class);
+}
+
+Task<Result<Buffer>> RpcEndpoint::call_method(const Address& address, const MethodDescriptor& method,
+                                              const google::protobuf::MessageLite& request, BufferChain payload,
+                                              CallOptions options, google::protobuf::MessageLite& response) {
+  Frame request_frame{.method_id = method.id, .message = request.SerializeAsString(), .payload = std::move(payload)};
+  Result<Frame> frame = co_await state_->send_request(address, std::move(request_frame), options);
+  if (!frame.is_ok()) co_return frame.get_status().add_context(fmt::format("{} at {}", method.name, address));
+  if (frame->error_code != ErrorCode::kOk) co_return Status(frame->error_code, std::move(frame->message));
+  if (!response.ParseFromString(frame->message)) {
+    co_return make_error(ErrorCode::kCorruption, "{} at {}: the response is malformed", method.name, address);
+  }
+  co_return flatten_chain(frame->payload);
+}
+
+RpcService::RpcService(RpcEndpoint& endpoint) : server_(endpoint.state_->server) {}
+
+// The running handlers refer to their registrations, so they are cancelled first.
+RpcService::~RpcService() {
+  scope_.cancel();
+  server_.remove_methods(scope_);
+}
+
+void RpcService::add_serialized_method(const MethodDescriptor& method, Role minimum_role,
+                                       detail::SerializedHandler handler) {
+  server_.add_method({method, minimum_role, std::move(handler), scope_});
+}
+
+}  // namespace dcfs

@@ -1,0 +1,55 @@
+#include "runtime/send_queue.h"
+
+namespace dcfs {
+namespace {
+
+// A batch can no longer be withdrawn, so it is only as large as amortizing a system call requires.
+constexpr size_t kBatchBytes = 512 * kKiB;
+constexpr size_t kMaxBatchFrameCount = 128;
+
+}  // namespace
+
+SendQueue::Ticket SendQueue::push(Frame frame, Semaphore::Permit permit) {
+  const size_t size = frame.get_size();
+  entries_.emplace_hint(entries_.end(), next_ticket_, Entry{std::move(frame), size, std::move(permit)});
+  queued_bytes_ += size;
+  grew_.notify_all();
+  return next_ticket_++;
+}
+
+void SendQueue::withdraw(Ticket ticket) {
+  if (const auto entry = entries_.extract(ticket)) {
+    queued_bytes_ -= entry.mapped().size;
+    shrank_.notify_all();
+  }
+}
+
+Task<> SendQueue::wait_until_drained_to(size_t bytes) {
+  while (queued_bytes_ > bytes) co_await shrank_.wait();
+}
+
+void SendQueue::clear() {
+  while (!entries_.empty()) withdraw(entries_.begin()->first);
+}
+
+Task<Status> SendQueue::run(Connection& connection) {
+  while (true) {
+    while (entries_.empty()) co_await grew_.wait();
+    DCFS_CO_RETURN_IF_ERROR(co_await connection.send(take_batch()));
+    if (!entries_.empty()) co_await yield_now();
+  }
+}
+
+std::vector<Frame> SendQueue::take_batch() {
+  std::vector<Frame> batch;
+  size_t batch_bytes = 0;
+  while (!entries_.empty() && batch_bytes < kBatchBytes && batch.size() < kMaxBatchFrameCount) {
+    auto& [ticket, entry] = *entries_.begin();
+    batch_bytes += entry.size;
+    batch.push_back(std::move(entry.frame));
+    withdraw(ticket);
+  }
+  return batch;
+}
+
+}  // namespace dcfs

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "runtime/synchronization.h"
+#include "runtime/transport.h"
+
+namespace dcfs {
+
+// The frames that wait for one connection. Frames that are queued in the same turn share one system call. The queue
+// has no limit of its own: each entry belongs to a waiting caller or holds a permit.
+class SendQueue {
+ public:
+  using Ticket = uint64_t;
+
+  // Holds `permit` until the frame leaves the queue.
+  Ticket push(Frame frame, Semaphore::Permit permit = {});
+  // Removes a frame, unless the connection has already taken it.
+  void withdraw(Ticket ticket);
+  // Waits until at most `bytes` are queued.
+  Task<> wait_until_drained_to(size_t bytes);
+  void clear();
+
+  // Sends the frames in order until `connection` fails, and returns its error.
+  Task<Status> run(Connection& connection);
+
+ private:
+  struct Entry {
+    Frame frame;
+    size_t size;
+    Semaphore::Permit permit;
+  };
+
+  std::vector<Frame> take_batch();
+
+  std::map<Ticket, Entry> entries_;
+  Ticket next_ticket_ = 0;
+  size_t queued_bytes_ = 0;
+  Condition grew_;
+  Condition shrank_;
+};
+
+}  // namespace dcfs
