@@ -1,0 +1,193 @@
+#include "manager/controller.h"
+
+#include <algorithm>
+
+#include "runtime/executor.h"
+
+namespace dcfs::manager {
+namespace {
+
+// How long a new leader waits for the slot reports, without which it would plan a rebuild as if groups were equal.
+constexpr Duration kMaxReportWait = 1s;
+
+proto::Heartbeat::Request copy_without_slots(const proto::Heartbeat::Request& heartbeat) {
+  proto::Heartbeat::Request copy;
+  *copy.mutable_server() = heartbeat.server();
+  copy.set_incarnation(heartbeat.incarnation());
+  copy.set_unanswered_count(heartbeat.unanswered_count());
+  for (const proto::DriveReport& report : heartbeat.drives()) {
+    proto::DriveReport& drive = *copy.add_drives();
+    drive.set_index(report.index());
+    drive.set_format_id(report.format_id());
+    drive.set_failure(report.failure());
+    drive.set_capacity_bytes(report.capacity_bytes());
+    drive.set_used_bytes(report.used_bytes());
+    *drive.mutable_read_bytes() = report.read_bytes();
+    *drive.mutable_written_bytes() = report.written_bytes();
+  }
+  return copy;
+}
+
+}  // namespace
+
+Controller::Controller(ManagerState& state, TaskSink& sink)
+    : state_(state),
+      start_time_(get_time()),
+      topology_(compute_topology(state)),
+      membership_(state, topology_),
+      monitor_(state, [this](GroupId group) { planner_.observe_group(group); }),
+      space_(state, topology_),
+      planner_(get_view(), sink),
+      maintainer_(get_view()),
+      rebalancer_(get_view()) {
+  table_.set_drives(topology_.drives);
+  state_.set_listener([this](const proto::StateChange& change) { observe_change(change); });
+}
+
+Controller::~Controller() { state_.set_listener({}); }
+
+void Controller::observe_change(const proto::StateChange& change) {
+  if (!change.drives().empty() || !change.servers().empty() || !change.map().settings().empty()) {
+    topology_ = compute_topology(state_);
+    table_.set_drives(topology_.drives);
+    planner_.observe_topology();
+    rebalancer_.observe_topology();
+  }
+  monitor_.observe_change(change);
+}
+
+Result<bool> Controller::admit_heartbeat(const proto::Heartbeat::Request& heartbeat) {
+  return membership_.observe_heartbeat(copy_without_slots(heartbeat));
+}
+
+Result<proto::Heartbeat::Response> Controller::answer_heartbeat(const proto::Heartbeat::Request& heartbeat) {
+  const ServerId id = heartbeat.server().id();
+  const ManagerState::Server* server = state_.find_server(id);
+  if (server == nullptr || server->state.incarnation() != heartbeat.incarnation()) {
+    return make_error(ErrorCode::kAlreadyExists, "another process has registered with server id {}", id);
+  }
+  ReportProgress& progress = reports_[id];
+  if (progress.incarnation != heartbeat.incarnation()) {
+    progress = {.incarnation = heartbeat.incarnation(), .report_id = get_random()() | 1};
+    // What a failed drive held stays known, to count the stripes that are lost with it.
+    for (const DriveId drive : server->drives) {
+      if (state_.get_drive(drive).state.failure().empty()) monitor_.forget_usage(drive);
+    }
+  }
+  for (const proto::DriveReport& report : heartbeat.drives()) {
+    const std::optional<DriveId> drive = membership_.find_drive(id, report);
+    if (!drive || !report.failure().empty()) continue;
+    space_.observe_drive(*drive, report.used_bytes());
+    if (heartbeat.report_id() != progress.report_id) continue;
+    for (const proto::SlotUsage& usage : report.slots()) monitor_.observe_usage(*drive, usage);
+  }
+  progress.is_complete |= heartbeat.completed_report_id() == progress.report_id;
+
+  proto::Heartbeat::Response response;
+  response.set_map_epoch(state_.get_map().get_epoch());
+  response.set_report_id(progress.report_id);
+  membership_.request_reformats(heartbeat, response);
+  return response;
+}
+
+bool Controller::are_reports_complete() const {
+  return std::ranges::all_of(state_.get_servers(), [&](const auto& entry) {
+    const auto& [id, server] = entry;
+    const auto progress = reports_.find(id);
+    return server.record->state() != proto::UP || (progress != reports_.end() && progress->second.is_complete &&
+                                                   progress->second.incarnation == server.state.incarnation());
+  });
+}
+
+bool Controller::assess_groups() {
+  monitor_.assess_changed_groups();
+  return monitor_.is_current();
+}
+
+bool Controller::can_plan_groups() const {
+  return state_.get_cluster().is_initialized() &&
+         (get_time() >= start_time_ + kMaxReportWait || are_reports_complete());
+}
+
+void Controller::plan_groups(StateUpdate& update) {
+  if (!assess_groups() || !can_plan_groups()) return;
+  planner_.plan_changes(update);
+  const bool is_quiet = !planner_.is_rebuilding() && are_reports_complete();
+  maintainer_.plan_changes(rebalancer_.is_balanced(), is_quiet, update);
+  if (is_quiet && !maintainer_.is_filling()) rebalancer_.plan_changes(update);
+}
+
+TimePoint Controller::get_next_deadline() const {
+  if (!monitor_.is_current()) return get_time();
+  const TimePoint deadline = membership_.get_detector().get_next_deadline();
+  if (!can_plan_groups()) return deadline;
+  return std::min({deadline, planner_.get_next_deadline(), maintainer_.get_next_deadline()});
+}
+
+bool Controller::accepts_writes() const {
+  const auto& shapes = monitor_.get_totals().shapes;
+  return !maintainer_.is_filling() &&
+         std::ranges::any_of(shapes, [](const auto& entry) { return entry.second.writable_count > 0; });
+}
+
+proto::GetClusterStatus::Response Controller::describe_cluster() const {
+  const GroupMonitor::Totals& totals = monitor_.get_totals();
+  proto::GetClusterStatus::Response status;
+  status.set_health(monitor_.get_worst_health());
+  status.set_accepts_writes(accepts_writes());
+  status.set_map_epoch(state_.get_map().get_epoch());
+  status.set_raw_bytes(topology_.capacity_bytes);
+  status.set_stripe_count(totals.stripes.total);
+  status.set_one_piece_lost_count(totals.stripes.one_piece_lost);
+  status.set_two_pieces_lost_count(totals.stripes.two_pieces_lost);
+  status.set_unavailable_count(totals.stripes.unavailable);
+  status.set_is_rebuild_active(planner_.is_rebuilding());
+  status.set_rebuild_remaining_bytes(totals.lost_bytes);
+  status.set_rebuilt_bytes(state_.get_cluster().rebuilt_bytes());
+  if (const std::optional<double> rate = planner_.get_rebuild_rate()) {
+    status.set_rebuild_eta_seconds(totals.lost_bytes / *rate);
+  }
+  for (const auto& [id, server] : state_.get_servers()) *status.add_servers() = describe_server(server);
+  for (const placement::DriveProperties& drive : topology_.drives) {
+    if (drive.capacity_bytes == 0) continue;
+    status.set_used_raw_bytes(status.used_raw_bytes() + space_.get_used_bytes(drive.id).value_or(0));
+  }
+  return status;
+}
+
+proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::Server& server) const {
+  // At each index, a working drive hides the failed ones, and a later one the earlier.
+  std::map<uint32_t, proto::GetClusterStatus::Drive> drives;
+  for (const DriveId id : server.drives) {
+    const ManagerState::Drive& drive = state_.get_drive(id);
+    const auto [position, is_new] = drives.try_emplace(drive.record->index());
+    proto::GetClusterStatus::Drive& entry = position->second;
+    if (!is_new && entry.failure().empty()) continue;
+    entry.set_state(drive.record->state());
+    entry.set_failure(drive.state.failure());
+    entry.set_capacity_bytes(drive.record->capacity_bytes());
+    entry.set_used_bytes(drive.state.failure().empty() ? space_.get_used_bytes(id).value_or(0) : 0);
+  }
+  if (const proto::Heartbeat::Request* heartbeat = membership_.find_heartbeat(server.record->id())) {
+    for (const proto::DriveReport& report : heartbeat->drives()) {
+      const auto [position, is_new] = drives.try_emplace(report.index());
+      proto::GetClusterStatus::Drive& entry = position->second;
+      if (is_new) {  // It failed before it was ever registered.
+        entry.set_state(proto::OUT);
+        entry.set_failure(report.failure());
+      }
+      *entry.mutable_read_bytes() = report.read_bytes();
+      *entry.mutable_written_bytes() = report.written_bytes();
+    }
+  }
+  proto::GetClusterStatus::Server description;
+  *description.mutable_record() = *server.record;
+  description.set_heartbeat_age_ms(membership_.get_detector().get_silence(server.record->id()) / 1ms);
+  for (auto& [index, drive] : drives) {
+    drive.set_index(index);
+    *description.add_drives() = std::move(drive);
+  }
+  return description;
+}
+
+}  // namespace dcfs::manager

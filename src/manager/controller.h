@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+
+#include "manager/membership.h"
+#include "manager/rebalancer.h"
+#include "manager/rebuild_planner.h"
+#include "manager/table_maintainer.h"
+
+namespace dcfs::manager {
+
+// All the decisions of one leader, without I/O. Its owner feeds it heartbeats and task results, and in a loop asks for
+// an update and commits it.
+class Controller {
+ public:
+  // Listens to `state` until it is destroyed.
+  Controller(ManagerState& state, TaskSink& sink);
+  ~Controller();
+
+  // The first half of a heartbeat. If it returns true, the next plan_membership() must be applied before the second.
+  Result<bool> admit_heartbeat(const proto::Heartbeat::Request& heartbeat);
+  // The second half, which takes in the usage.
+  Result<proto::Heartbeat::Response> answer_heartbeat(const proto::Heartbeat::Request& heartbeat);
+  void observe_result(proto::GroupTaskResult result) { planner_.observe_result(std::move(result)); }
+
+  // Each update must be applied before either function is called again.
+  void plan_membership(StateUpdate& update) { membership_.plan_changes(update); }
+  void plan_groups(StateUpdate& update);
+  // Returns when the two are due even if nothing else happens.
+  TimePoint get_next_deadline() const;
+
+  // True once every UP server has reported all of its slots to this leader.
+  bool are_reports_complete() const;
+  // Assesses a batch of changed groups, and returns true if none is left, which describe_cluster() requires.
+  bool assess_groups();
+  // Describes everything but the metadata.
+  proto::GetClusterStatus::Response describe_cluster() const;
+  bool accepts_writes() const;
+
+  const Topology& get_topology() const { return topology_; }
+  FailureDetector& get_detector() { return membership_.get_detector(); }
+  SpaceAllocator& get_space() { return space_; }
+
+ private:
+  struct ReportProgress {
+    uint64_t incarnation = 0;
+    uint64_t report_id = 0;
+    bool is_complete = false;
+  };
+
+  ClusterView get_view() { return {state_, topology_, monitor_, space_, table_}; }
+  void observe_change(const proto::StateChange& change);
+  bool can_plan_groups() const;
+  proto::GetClusterStatus::Server describe_server(const ManagerState::Server& server) const;
+
+  ManagerState& state_;
+  const TimePoint start_time_;
+  Topology topology_;
+  placement::GroupTable table_;
+  Membership membership_;
+  GroupMonitor monitor_;
+  SpaceAllocator space_;
+  RebuildPlanner planner_;
+  TableMaintainer maintainer_;
+  Rebalancer rebalancer_;
+  std::map<ServerId, ReportProgress> reports_;
+};
+
+}  // namespace dcfs::manager

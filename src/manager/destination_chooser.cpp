@@ -1,0 +1,137 @@
+#include "manager/destination_chooser.h"
+
+#include <algorithm>
+
+#include "manager/membership.h"
+#include "runtime/executor.h"
+
+namespace dcfs::manager {
+namespace {
+
+constexpr int64_t kTaskCostBytes = 64 * kKiB;
+constexpr int64_t kPieceCostBytes = 16 * kKiB;
+// Pieces that are rebuilt onto a server that was recently out may soon have to be rebuilt again.
+constexpr double kMaxDestinationDowntimeScore = 0.6;
+
+}  // namespace
+
+int64_t get_slot_cost(const GroupAssessment& assessment) {
+  return kTaskCostBytes + assessment.slot_bytes + kPieceCostBytes * assessment.slot_piece_count;
+}
+
+void DestinationChooser::update_candidates() {
+  stable_drives_ = select_stable_drives(view_.state, view_.topology.up_drives, kMaxDestinationDowntimeScore);
+}
+
+void DestinationChooser::forecast_task(GroupId group, const TaskGoal& goal) {
+  reset_charge(group, goal.replaced_slots);
+}
+
+Destinations DestinationChooser::choose_destinations(GroupId group, const TaskGoal& goal, const Destinations& preferred,
+                                                     const Destinations& avoided) {
+  const proto::GroupRecord& record = *view_.state.get_group(group).record;
+  const GroupAssessment& assessment = view_.monitor.get_assessment(group);
+  Destinations destinations;
+  SlotMask assigned_slots = 0;
+  const auto assign_slots = [&](SlotMask slots, const auto& choose) {
+    for (uint32_t slot = 0; slot < assessment.width; ++slot) {
+      if ((slots & ~assigned_slots & get_slot_bit(slot)) == 0) continue;
+      std::vector<DriveId> other_members = list_future_members(record, destinations);
+      other_members.erase(other_members.begin() + slot);
+      const std::optional<DriveId> drive = choose(slot, other_members);
+      if (!drive) continue;
+      destinations.push_back(make_assignment(slot, *drive));
+      assigned_slots |= get_slot_bit(slot);
+    }
+  };
+  const auto keep_preferred = [&](uint32_t slot, std::span<const DriveId> other_members) -> std::optional<DriveId> {
+    const auto position = std::ranges::find(preferred, slot, &proto::SlotAssignment::slot);
+    if (position == preferred.end()) return std::nullopt;
+    const DriveId drive = position->drive_id();
+    const bool is_valid = drive != record.drive_ids(slot) && view_.state.get_drive(drive).is_up() &&
+                          !view_.table.shares_domain(drive, other_members);
+    return is_valid ? std::optional(drive) : std::nullopt;
+  };
+  const auto choose_new = [&](uint32_t /*slot*/, std::span<const DriveId> other_members) {
+    return choose_drive(group, other_members, avoided);
+  };
+  // If there is room for only some slots, those that will not return come first.
+  assign_slots(goal.replaced_slots, keep_preferred);
+  assign_slots(goal.replaced_slots & assessment.out_slots, choose_new);
+  assign_slots(goal.replaced_slots & ~assessment.out_slots, choose_new);
+
+  const bool has_replacement = !destinations.empty();
+  assign_slots(goal.in_place_slots,
+               [&](uint32_t slot, std::span<const DriveId>) { return std::optional(record.drive_ids(slot)); });
+  if (!has_replacement && !destinations.empty()) {
+    std::swap(destinations.front(), destinations[get_random()() % destinations.size()]);
+  }
+  return destinations;
+}
+
+std::optional<DriveId> DestinationChooser::choose_drive(GroupId group, std::span<const DriveId> other_members,
+                                                        const Destinations& avoided) {
+  const GroupAssessment& assessment = view_.monitor.get_assessment(group);
+  const auto& members = view_.state.get_group(group).record->drive_ids();
+  const auto is_unfit = [&](DriveId drive) {
+    // A reachable slot moves only because of probation, and must not move to a server on probation.
+    if (assessment.unreachable_slots == 0 && view_.state.get_drive(drive).server->state.is_on_probation()) return true;
+    if (std::ranges::count(members, drive) > 0) return true;
+    return std::cmp_greater(reserved_bytes_[drive] + assessment.slot_bytes, view_.space.get_rebuild_room(drive));
+  };
+  const auto is_avoided = [&](DriveId drive) {
+    return std::ranges::find(avoided, drive, &proto::SlotAssignment::drive_id) != avoided.end();
+  };
+  std::vector<DriveId> sample = view_.table.sample_drives(stable_drives_, other_members, get_random());
+  std::erase_if(sample, [&](DriveId drive) { return is_unfit(drive) || is_avoided(drive); });
+  if (sample.empty()) {
+    sample = view_.table.sample_drives(view_.topology.up_drives, other_members, get_random());
+    std::erase_if(sample, is_unfit);
+  }
+  return load_.choose_destination(sample, other_members, get_slot_cost(assessment));
+}
+
+void DestinationChooser::charge_task(GroupId group, const Destinations& destinations) {
+  const proto::GroupRecord& record = *view_.state.get_group(group).record;
+  const SlotMask replaced_slots = get_replaced_slots(record, destinations);
+  Charge& charge = reset_charge(group, replaced_slots);
+  for (const proto::SlotAssignment& destination : destinations) {
+    if ((replaced_slots & get_slot_bit(destination.slot())) == 0) continue;
+    charge.writers.push_back(destination.drive_id());
+    load_.add_writes(destination.drive_id(), charge.bytes);
+    reserved_bytes_[destination.drive_id()] += charge.stored_bytes;
+  }
+  charge.spares = load_.choose_spares(charge.readers, record.drive_ids_size() - record.parity_count());
+  for (const DriveId spare : charge.spares) {
+    std::erase(charge.readers, spare);
+    load_.add_reads(spare, -charge.bytes);
+  }
+}
+
+DestinationChooser::Charge& DestinationChooser::reset_charge(GroupId group, SlotMask replaced_slots) {
+  release_task(group);
+  const GroupAssessment& assessment = view_.monitor.get_assessment(group);
+  Charge& charge = charges_[group];
+  charge.bytes = get_slot_cost(assessment);
+  charge.stored_bytes = assessment.slot_bytes;
+  if ((replaced_slots & assessment.unreachable_slots) == 0) return charge;
+  for (const DriveId member : view_.state.get_group(group).record->drive_ids()) {
+    if (!view_.state.get_drive(member).is_up()) continue;
+    charge.readers.push_back(member);
+    load_.add_reads(member, charge.bytes);
+  }
+  return charge;
+}
+
+void DestinationChooser::release_task(GroupId group) {
+  const auto node = charges_.extract(group);
+  if (node.empty()) return;
+  const Charge& charge = node.mapped();
+  for (const DriveId reader : charge.readers) load_.add_reads(reader, -charge.bytes);
+  for (const DriveId writer : charge.writers) {
+    load_.add_writes(writer, -charge.bytes);
+    reserved_bytes_[writer] -= charge.stored_bytes;
+  }
+}
+
+}  // namespace dcfs::manager

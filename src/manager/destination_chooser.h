@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "manager/cluster_view.h"
+#include "manager/task_rules.h"
+#include "placement/rebuild_load.h"
+
+namespace dcfs::manager {
+
+// Chooses the destinations and the spare sources of tasks, and accounts for the load of each unfinished one.
+class DestinationChooser {
+ public:
+  explicit DestinationChooser(const ClusterView& view) : view_(view), load_(view.table) {}
+
+  // Call it before each round of choices.
+  void update_candidates();
+
+  // Counts the reads of a group that is about to be planned, so that earlier choices allow for them.
+  void forecast_task(GroupId group, const TaskGoal& goal);
+  // Returns the destinations for as much of `goal` as the domains and the free space allow, the worker first. It keeps
+  // those of `preferred` that are still valid, and uses `avoided` only as a last resort.
+  Destinations choose_destinations(GroupId group, const TaskGoal& goal, const Destinations& preferred,
+                                   const Destinations& avoided);
+  // Replaces the group's load with that of a task for `destinations`, and chooses its spares.
+  void charge_task(GroupId group, const Destinations& destinations);
+  void release_task(GroupId group);
+
+  const std::vector<DriveId>& get_spares(GroupId group) const { return charges_.at(group).spares; }
+
+ private:
+  struct Charge {
+    int64_t bytes = 0;  // For each reader and writer.
+    int64_t stored_bytes = 0;
+    std::vector<DriveId> readers;
+    std::vector<DriveId> writers;
+    std::vector<DriveId> spares;
+  };
+
+  // Releases the group's load, and returns a charge with the readers that decoding `replaced_slots` would have.
+  Charge& reset_charge(GroupId group, SlotMask replaced_slots);
+  std::optional<DriveId> choose_drive(GroupId group, std::span<const DriveId> other_members,
+                                      const Destinations& avoided);
+
+  ClusterView view_;
+  placement::RebuildLoad load_;
+  std::vector<DriveId> stable_drives_;
+  std::map<GroupId, Charge> charges_;
+  std::map<DriveId, int64_t> reserved_bytes_;  // The space that unfinished tasks will take.
+};
+
+// Returns the work of one slot of a group in bytes, including an allowance for each operation.
+int64_t get_slot_cost(const GroupAssessment& assessment);
+
+}  // namespace dcfs::manager

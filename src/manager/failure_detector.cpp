@@ -1,0 +1,94 @@
+#include "manager/failure_detector.h"
+
+#include <algorithm>
+#include <set>
+
+#include "runtime/executor.h"
+
+namespace dcfs::manager {
+namespace {
+
+constexpr size_t kMassFailureDomainCount = 4;
+constexpr Duration kMassFailureDelay = 10min;
+// The suspect has already been silent for an election timeout.
+constexpr int kSuspectTimeoutDivisor = 4;
+
+}  // namespace
+
+FailureDetector::FailureDetector(const ManagerState& state) : state_(state), time_(get_time()) {
+  for (const auto& [id, server] : state.get_servers()) {
+    if (server.record->state() == proto::UP) {
+      record_contact(id);
+    } else {
+      const TimePoint last_time = server.state_time - std::chrono::milliseconds(server.state.silence_ms());
+      contacts_[id] = {.last_time = last_time, .deadline = TimePoint::min()};
+    }
+  }
+}
+
+void FailureDetector::suspect_server(ServerId server) {
+  Contact& contact = contacts_.at(server);
+  contact.deadline = std::min(contact.deadline, time_ + state_.get_settings().down_timeout / kSuspectTimeoutDivisor);
+}
+
+void FailureDetector::record_contact(ServerId server) {
+  Contact& contact = contacts_[server];
+  contact.last_time = get_time();
+  contact.deadline = contact.last_time + state_.get_settings().down_timeout;
+}
+
+void FailureDetector::record_heartbeat(const proto::Heartbeat::Request& heartbeat) {
+  const ServerId id = heartbeat.server().id();
+  const ManagerState::Server* server = state_.find_server(id);
+  const bool is_new_process = server == nullptr || server->state.incarnation() != heartbeat.incarnation();
+  const bool is_unanswered = heartbeat.unanswered_count() > 0;
+  const bool was_unanswered = std::exchange(contacts_[id].was_unanswered, is_unanswered);
+  // One missed reply is normal after a change of leader, but it is not enough evidence to bring a server back.
+  if (is_new_process || !is_unanswered || (!was_unanswered && server->record->state() == proto::UP)) record_contact(id);
+}
+
+void FailureDetector::advance() {
+  const TimePoint now = get_time();
+  const Duration stall = now - time_ - kTickInterval;
+  const Duration down_timeout = state_.get_settings().down_timeout;
+  std::set<uint64_t> down_domains;
+  for (const auto& [id, server] : state_.get_servers()) {
+    Contact& contact = contacts_.at(id);
+    if (stall > 0s && contact.deadline > time_)
+      contact.deadline = std::min(contact.deadline + stall, now + down_timeout);
+    if (contact.deadline <= now && server.record->state() != proto::OUT) {
+      down_domains.insert(get_failure_domain(*server.record));
+    }
+  }
+  time_ = now;
+  is_mass_failure_ = down_domains.size() >= kMassFailureDomainCount;
+  if (is_mass_failure_) last_mass_failure_time_ = now;
+}
+
+proto::Availability FailureDetector::get_expected_state(ServerId server) const {
+  const Contact& contact = contacts_.at(server);
+  if (contact.deadline > time_) return proto::UP;
+  const bool is_out = state_.find_server(server)->record->state() == proto::OUT || get_out_time(contact) <= time_;
+  return is_out ? proto::OUT : proto::DOWN;
+}
+
+// After a mass failure the servers return one by one, so the last ones get a new grace period.
+TimePoint FailureDetector::get_out_time(const Contact& contact) const {
+  const Duration grace_period = state_.get_settings().grace_period;
+  const TimePoint latest_time = contact.last_time + std::max(grace_period, kMassFailureDelay);
+  if (is_mass_failure_) return latest_time;
+  return std::min(latest_time, std::max(contact.last_time, last_mass_failure_time_) + grace_period);
+}
+
+Duration FailureDetector::get_silence(ServerId server) const { return get_time() - contacts_.at(server).last_time; }
+
+TimePoint FailureDetector::get_next_deadline() const {
+  TimePoint next_deadline = time_ + kTickInterval;
+  for (const auto& [id, contact] : contacts_) {
+    const TimePoint deadline = contact.deadline > time_ ? contact.deadline : get_out_time(contact);
+    if (deadline > time_) next_deadline = std::min(next_deadline, deadline);
+  }
+  return next_deadline;
+}
+
+}  // namespace dcfs::manager

@@ -1,0 +1,209 @@
+#include "manager/group_monitor.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace dcfs::manager {
+namespace {
+
+constexpr size_t kAssessmentBatchSize = 4096;
+
+bool is_member(const proto::GroupRecord& record, uint32_t slot, DriveId drive) {
+  return std::cmp_less(slot, record.drive_ids_size()) && record.drive_ids(slot) == drive;
+}
+
+bool is_assigned(const proto::GroupRecord& record, uint32_t slot, DriveId drive) {
+  return is_member(record, slot, drive) ||
+         std::ranges::any_of(record.task_destinations(), [&](const proto::SlotAssignment& destination) {
+           return destination.slot() == slot && destination.drive_id() == drive;
+         });
+}
+
+// A slot that is reachable but not verified removes redundancy, but never makes a stripe unreadable.
+uint32_t count_lost_pieces(SlotMask slots, const GroupAssessment& assessment) {
+  const uint32_t unreachable_count = std::popcount(slots & assessment.unreachable_slots);
+  const uint32_t unverified_count = std::popcount(slots & assessment.unreconciled_slots);
+  return std::max(unreachable_count, std::min<uint32_t>(unreachable_count + unverified_count, assessment.parity_count));
+}
+
+void count_stripes(int64_t stripe_count, uint32_t lost_count, GroupAssessment& assessment) {
+  if (stripe_count <= 0 || lost_count == 0) return;
+  StripeCounts& counts = assessment.stripes;
+  if (lost_count > assessment.parity_count) {
+    counts.unavailable += stripe_count;
+  } else {
+    (lost_count == 1 ? counts.one_piece_lost : counts.two_pieces_lost) += stripe_count;
+  }
+  assessment.health = std::max(assessment.health, get_health(lost_count, assessment.parity_count));
+}
+
+}  // namespace
+
+Health get_health(uint32_t lost_count, uint32_t tolerated_count) {
+  if (lost_count == 0) return proto::GetClusterStatus::HEALTHY;
+  if (lost_count < tolerated_count) return proto::GetClusterStatus::DEGRADED;
+  return lost_count == tolerated_count ? proto::GetClusterStatus::CRITICAL : proto::GetClusterStatus::UNAVAILABLE;
+}
+
+GroupMonitor::GroupMonitor(const ManagerState& state, Listener listener)
+    : state_(state), listener_(std::move(listener)), groups_(state.get_group_count()) {
+  for (GroupId group = 1; group <= state.get_group_count(); ++group) mark_changed(group, true);
+}
+
+void GroupMonitor::observe_change(const proto::StateChange& change) {
+  groups_.resize(state_.get_group_count());
+  for (const proto::GroupRecord& record : change.map().groups()) {
+    std::erase_if(groups_[record.id() - 1].reports,
+                  [&](const SlotReport& report) { return !is_assigned(record, report.slot, report.drive); });
+    mark_changed(record.id(), true);
+  }
+  const auto mark_drive = [&](DriveId drive) {
+    for (const GroupId group : state_.get_drive(drive).groups) mark_changed(group, true);
+  };
+  for (const proto::DriveState& drive : change.drives()) mark_drive(drive.id());
+  for (const proto::ServerState& server : change.servers()) {
+    std::ranges::for_each(state_.find_server(server.id())->drives, mark_drive);
+  }
+}
+
+void GroupMonitor::observe_usage(DriveId drive, const proto::SlotUsage& usage) {
+  if (usage.group_id() == 0 || usage.group_id() > groups_.size()) return;
+  const proto::GroupRecord& record = *state_.get_group(usage.group_id()).record;
+  if (!is_assigned(record, usage.slot(), drive)) return;
+  std::vector<SlotReport>& reports = groups_[usage.group_id() - 1].reports;
+  std::erase_if(reports,
+                [&](const SlotReport& report) { return report.drive == drive && report.slot == usage.slot(); });
+  SlotReport report{drive, usage.slot(), usage.damaged_piece_count(), usage.client_read_bytes(), {}};
+  report.classes.reserve(usage.classes_size());
+  for (const proto::StripeClassUsage& entry : usage.classes()) {
+    report.classes.push_back(
+        {entry.slot_mask(), static_cast<int64_t>(entry.piece_count()), static_cast<int64_t>(entry.piece_bytes())});
+  }
+  if (!report.classes.empty() || report.damaged_piece_count > 0) reports.push_back(std::move(report));
+  mark_changed(usage.group_id(), usage.damaged_piece_count() > 0 || record.is_closed());
+}
+
+void GroupMonitor::forget_usage(DriveId drive) {
+  for (const GroupId group : state_.get_drive(drive).groups) {
+    const auto is_from_drive = [&](const SlotReport& report) { return report.drive == drive; };
+    if (std::erase_if(groups_[group - 1].reports, is_from_drive) > 0) mark_changed(group, false);
+  }
+}
+
+void GroupMonitor::mark_changed(GroupId group, bool is_listener_due) {
+  Group& entry = groups_[group - 1];
+  entry.is_listener_due |= is_listener_due;
+  if (!std::exchange(entry.is_changed, true)) changed_groups_.push_back(group);
+}
+
+void GroupMonitor::assess_changed_groups() {
+  for (size_t count = 0; count < kAssessmentBatchSize && !changed_groups_.empty(); ++count) {
+    const GroupId id = changed_groups_.back();
+    changed_groups_.pop_back();
+    Group& entry = groups_[id - 1];
+    entry.is_changed = false;
+    add_to_totals(entry.assessment, -1);
+    entry.assessment = assess_members(state_.get_group(id));
+    assess_stripes(state_.get_group(id), entry.reports, entry.assessment);
+    add_to_totals(entry.assessment, 1);
+    if (std::exchange(entry.is_listener_due, false)) listener_(id);
+  }
+}
+
+GroupAssessment GroupMonitor::assess_members(const ManagerState::Group& group) const {
+  const proto::GroupRecord& record = *group.record;
+  GroupAssessment assessment;
+  assessment.width = record.drive_ids_size();
+  assessment.parity_count = record.parity_count();
+  assessment.is_open = !record.is_closed() && !record.is_retired();
+  assessment.is_writable = assessment.is_open && !group.has_task();
+  for (uint32_t slot = 0; slot < assessment.width; ++slot) {
+    const ManagerState::Drive& drive = state_.get_drive(record.drive_ids(slot));
+    const SlotMask bit = get_slot_bit(slot);
+    if (!drive.is_up()) {
+      assessment.unreachable_slots |= bit;
+    } else if (drive.state.restart_epoch() > group.state.complete_epochs(slot)) {
+      assessment.unreconciled_slots |= bit;
+    }
+    if (drive.record->state() == proto::OUT) assessment.out_slots |= bit;
+    if (drive.server->state.is_on_probation()) assessment.probation_slots |= bit;
+    assessment.is_writable &= drive.is_up() && drive.record->accepts_writes();
+  }
+  return assessment;
+}
+
+// Each slot of a class holds one piece of each of its stripes, but reports lag and pieces can be missing, so the class
+// has as many stripes as its fullest slot. An unreachable slot misses deletions and counts only if no other is left.
+std::vector<GroupMonitor::StripeClass> GroupMonitor::merge_classes(const proto::GroupRecord& record,
+                                                                   const std::vector<SlotReport>& reports,
+                                                                   SlotMask unreachable_slots) {
+  std::vector<StripeClass> merged;
+  for (const SlotReport& report : reports) {
+    if (!is_member(record, report.slot, report.drive)) continue;
+    const bool is_unreachable = (unreachable_slots & get_slot_bit(report.slot)) != 0;
+    for (const StripeClass& entry : report.classes) {
+      if (is_unreachable && (entry.slot_mask & ~unreachable_slots) != 0) continue;
+      const auto position = std::ranges::lower_bound(merged, entry.slot_mask, {}, &StripeClass::slot_mask);
+      if (position == merged.end() || position->slot_mask != entry.slot_mask) {
+        merged.insert(position, entry);
+      } else if (entry.piece_count > position->piece_count) {
+        *position = entry;
+      }
+    }
+  }
+  return merged;
+}
+
+void GroupMonitor::assess_stripes(const ManagerState::Group& group, const std::vector<SlotReport>& reports,
+                                  GroupAssessment& assessment) {
+  if (assessment.width == 0) return;
+  StripeCounts& counts = assessment.stripes;
+  for (const StripeClass& entry : merge_classes(*group.record, reports, assessment.unreachable_slots)) {
+    counts.total += entry.piece_count;
+    count_stripes(entry.piece_count, count_lost_pieces(entry.slot_mask, assessment), assessment);
+    assessment.slot_bytes += entry.piece_bytes * std::popcount(entry.slot_mask);
+    assessment.slot_piece_count += entry.piece_count * std::popcount(entry.slot_mask);
+    assessment.lost_bytes += entry.piece_bytes * std::popcount(entry.slot_mask & assessment.unreachable_slots);
+  }
+  assessment.slot_bytes /= assessment.width;
+  assessment.slot_piece_count /= assessment.width;
+
+  int64_t damaged_count = 0;
+  for (const SlotReport& report : reports) {
+    const SlotMask bit = get_slot_bit(report.slot);
+    if (!is_member(*group.record, report.slot, report.drive) || (assessment.unreachable_slots & bit) != 0) continue;
+    assessment.client_read_bytes += report.client_read_bytes;
+    damaged_count += static_cast<int64_t>(report.damaged_piece_count);
+    if (report.damaged_piece_count > 0) assessment.damaged_slots |= bit;
+  }
+  // Reports do not say which stripes are damaged. They are taken to be distinct and otherwise intact.
+  const auto unavailable_count = static_cast<int64_t>(group.state.unavailable_stripe_count());
+  count_stripes(unavailable_count - counts.unavailable, assessment.parity_count + 1, assessment);
+  const int64_t intact_count = counts.total - counts.one_piece_lost - counts.two_pieces_lost - counts.unavailable;
+  count_stripes(std::min(damaged_count, intact_count), 1, assessment);
+
+  // Reports lag, so a group that looks empty is not redundant either until the task that is due has confirmed it.
+  const bool is_task_due = assessment.unreconciled_slots != 0 || (assessment.out_slots != 0 && group.has_task());
+  if (is_task_due) assessment.health = std::max(assessment.health, proto::GetClusterStatus::DEGRADED);
+}
+
+void GroupMonitor::add_to_totals(const GroupAssessment& assessment, int sign) {
+  if (assessment.width == 0) return;
+  totals_.stripes.total += sign * assessment.stripes.total;
+  totals_.stripes.one_piece_lost += sign * assessment.stripes.one_piece_lost;
+  totals_.stripes.two_pieces_lost += sign * assessment.stripes.two_pieces_lost;
+  totals_.stripes.unavailable += sign * assessment.stripes.unavailable;
+  totals_.lost_bytes += sign * assessment.lost_bytes;
+  totals_.group_counts_by_health[assessment.health] += sign;
+  ShapeCounts& counts = totals_.shapes[{assessment.width, assessment.parity_count}];
+  if (assessment.is_open) counts.open_count += sign;
+  if (assessment.is_writable) counts.writable_count += sign;
+}
+
+Health GroupMonitor::get_worst_health() const {
+  int health = proto::GetClusterStatus::Health_MAX;
+  while (health > 0 && totals_.group_counts_by_health[health] == 0) --health;
+  return static_cast<Health>(health);
+}
+
+}  // namespace dcfs::manager

@@ -1,0 +1,119 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "manager/manager_state.h"
+
+namespace dcfs::manager {
+
+using Health = proto::GetClusterStatus::Health;
+using SlotMask = uint32_t;  // Bit i stands for slot i.
+
+constexpr SlotMask get_slot_bit(uint32_t slot) { return SlotMask{1} << slot; }
+constexpr SlotMask get_all_slots(uint32_t width) { return static_cast<SlotMask>((uint64_t{1} << width) - 1); }
+
+// Returns the health of data that lacks `lost_count` pieces or replicas and tolerates the loss of `tolerated_count`.
+Health get_health(uint32_t lost_count, uint32_t tolerated_count);
+
+struct StripeCounts {
+  int64_t total = 0;
+  int64_t one_piece_lost = 0;
+  int64_t two_pieces_lost = 0;  // Or more, if they are still readable.
+  int64_t unavailable = 0;
+};
+
+// What follows from a group's record, the states of its members and their reports.
+struct GroupAssessment {
+  SlotMask unreachable_slots = 0;  // DOWN or OUT.
+  SlotMask out_slots = 0;
+  SlotMask unreconciled_slots = 0;  // Reachable, but restarted since they were last complete.
+  SlotMask damaged_slots = 0;       // Reachable, with corrupt or missing pieces.
+  SlotMask probation_slots = 0;     // Reachable or not.
+  uint8_t width = 0;
+  uint8_t parity_count = 0;
+  bool is_open = false;
+  bool is_writable = false;
+  Health health = proto::GetClusterStatus::HEALTHY;
+  StripeCounts stripes;
+  int64_t slot_bytes = 0;  // The mean over its slots, like `slot_piece_count`.
+  int64_t slot_piece_count = 0;
+  int64_t lost_bytes = 0;  // In unreachable slots.
+  uint64_t client_read_bytes = 0;
+};
+
+// Keeps an assessment of every group and the totals over them, at a cost proportional to what changes.
+class GroupMonitor {
+ public:
+  struct Shape {
+    uint32_t width = 0;
+    uint32_t parity_count = 0;
+    auto operator<=>(const Shape&) const = default;
+  };
+  struct ShapeCounts {
+    int64_t open_count = 0;
+    int64_t writable_count = 0;
+  };
+  struct Totals {
+    StripeCounts stripes;
+    int64_t lost_bytes = 0;
+    std::array<int64_t, proto::GetClusterStatus::Health_ARRAYSIZE> group_counts_by_health{};
+    std::map<Shape, ShapeCounts> shapes;
+  };
+  using Listener = std::function<void(GroupId)>;
+
+  // `listener` is called for each group whose record or members have changed, once it is assessed again, and for those
+  // whose reports may call for a task.
+  GroupMonitor(const ManagerState& state, Listener listener);
+
+  void observe_change(const proto::StateChange& change);
+  // Ignores a slot that is not assigned to `drive`.
+  void observe_usage(DriveId drive, const proto::SlotUsage& usage);
+  void forget_usage(DriveId drive);
+
+  // Assesses a bounded number of changed groups. The results below are current once is_current() holds.
+  void assess_changed_groups();
+  bool is_current() const { return changed_groups_.empty(); }
+
+  const GroupAssessment& get_assessment(GroupId group) const { return groups_[group - 1].assessment; }
+  const Totals& get_totals() const { return totals_; }
+  Health get_worst_health() const;
+
+ private:
+  struct StripeClass {
+    SlotMask slot_mask = 0;
+    int64_t piece_count = 0;
+    int64_t piece_bytes = 0;
+  };
+  struct SlotReport {
+    DriveId drive = 0;
+    uint32_t slot = 0;
+    uint64_t damaged_piece_count = 0;
+    uint64_t client_read_bytes = 0;
+    std::vector<StripeClass> classes;
+  };
+  struct Group {
+    std::vector<SlotReport> reports;
+    GroupAssessment assessment;
+    bool is_changed = false;
+    bool is_listener_due = false;
+  };
+
+  void mark_changed(GroupId group, bool is_listener_due);
+  GroupAssessment assess_members(const ManagerState::Group& group) const;
+  static std::vector<StripeClass> merge_classes(const proto::GroupRecord& record,
+                                                const std::vector<SlotReport>& reports, SlotMask unreachable_slots);
+  static void assess_stripes(const ManagerState::Group& group, const std::vector<SlotReport>& reports,
+                             GroupAssessment& assessment);
+  void add_to_totals(const GroupAssessment& assessment, int sign);
+
+  const ManagerState& state_;
+  Listener listener_;
+  std::deque<Group> groups_;  // By id, from 1.
+  std::vector<GroupId> changed_groups_;
+  Totals totals_;
+};
+
+}  // namespace dcfs::manager

@@ -1,0 +1,242 @@
+#include "manager/leader.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "placement/table_shape.h"
+
+namespace dcfs::manager {
+namespace {
+
+constexpr Duration kProposalRetryDelay = 50ms;
+constexpr Duration kMaxWatchWait = 60s;
+constexpr Duration kPollInterval = 20ms;
+constexpr Duration kInitializationWait = 1s;
+// Longer than the default down timeout, so that after a failover each server has either reported or is down.
+constexpr Duration kStatusReportWait = 2500ms;
+constexpr uint32_t kToleratedReplicaLossCount = 2;
+
+}  // namespace
+
+Leader::Leader(ClusterClient& cluster, Replica& replica, ManagerState& state)
+    : cluster_(cluster),
+      replica_(replica),
+      state_(state),
+      dispatcher_(cluster.get_endpoint(), state.get_map(),
+                  [this](proto::GroupTaskResult result) {
+                    controller_.observe_result(std::move(result));
+                    wake_control_loop();
+                  }),
+      controller_(state, dispatcher_),
+      statistics_(cluster, state.get_map()),
+      replica_placer_(cluster, state.get_map(),
+                      {.publish_raft_group = std::bind_front(&Leader::publish_raft_group, this),
+                       .record_event = [this](std::string description) {
+                         queue_edit([description](StateUpdate& update) { update.add_event(description); });
+                       }}) {
+  if (state.get_cluster().is_initialized()) replica_placer_.enable_shards();
+  scope_.spawn(probe_previous_leader());
+  scope_.spawn(run_control_loop());
+}
+
+Task<> Leader::run_control_loop() {
+  while (true) {
+    has_work_ = false;
+    ++started_round_;
+    StateUpdate membership_update(state_);
+    for (const Edit& edit : std::exchange(edits_, {})) edit(membership_update);
+    controller_.plan_membership(membership_update);
+    co_await commit(membership_update);
+    applied_round_ = started_round_;
+    round_applied_.notify_all();
+
+    StateUpdate group_update(state_);
+    controller_.plan_groups(group_update);
+    co_await commit(group_update);
+
+    const TimePoint deadline = controller_.get_next_deadline();
+    if (has_work_ || deadline <= get_time()) {
+      co_await yield_now();
+    } else {
+      co_await work_added_.wait_until(deadline);
+    }
+  }
+}
+
+// The planners assume that their update is applied. So a failed proposal is repeated until leadership ends.
+Task<> Leader::commit(const StateUpdate& update) {
+  if (update.is_empty()) co_return;
+  const std::string command = update.get_change().SerializeAsString();
+  while (state_.get_map().get_epoch() < update.get_epoch()) {
+    if (!(co_await replica_.propose(command)).is_ok()) co_await sleep_for(kProposalRetryDelay);
+  }
+  for (const proto::ListEvents::Event& event : update.get_change().events()) DCFS_LOG_INFO("{}", event.description());
+  epoch_advanced_.notify_all();
+}
+
+void Leader::wake_control_loop() {
+  has_work_ = true;
+  work_added_.notify_all();
+}
+
+void Leader::queue_edit(Edit edit) {
+  edits_.push_back(std::move(edit));
+  wake_control_loop();
+}
+
+Task<> Leader::wait_for_next_round() {
+  const uint64_t round = started_round_ + 1;
+  wake_control_loop();
+  while (applied_round_ < round) co_await round_applied_.wait();
+}
+
+Task<Status> Leader::publish_raft_group(proto::RaftGroupRecord record) {
+  queue_edit([record = std::move(record)](StateUpdate& update) { update.put_raft_group(record); });
+  co_await wait_for_next_round();
+  co_return Status();
+}
+
+// Usually the previous leader's server is gone, and has been silent for an election timeout already.
+Task<> Leader::probe_previous_leader() {
+  const proto::RaftGroupRecord* record = state_.get_map().get_raft_groups().find(kManagerRaftGroup);
+  if (record == nullptr) co_return;
+  const auto member = std::ranges::find(record->members(), record->leader_address(), &proto::RaftMember::address);
+  if (member == record->members().end()) co_return;
+  const ServerId id = member->server_id();
+  const ManagerState::Server* server = state_.find_server(id);
+  if (server == nullptr || server->record->state() != proto::UP) co_return;
+  controller_.get_detector().suspect_server(id);
+  const auto response = co_await cluster_.get_endpoint().call<proto::DescribeServer>(member->address(), {});
+  if (response.is_ok() && server->record->state() == proto::UP) controller_.get_detector().record_contact(id);
+}
+
+Task<bool> Leader::wait_until(std::function<bool()> predicate, TimePoint deadline) {
+  while (!predicate()) {
+    if (get_time() >= deadline) co_return false;
+    co_await sleep_for(kPollInterval);
+  }
+  co_return true;
+}
+
+Leader::Answer<proto::Heartbeat> Leader::handle(proto::Heartbeat::Request request) {
+  DCFS_CO_ASSIGN_OR_RETURN(const bool needs_commit, controller_.admit_heartbeat(request));
+  if (needs_commit) co_await wait_for_next_round();
+  DCFS_CO_ASSIGN_OR_RETURN(proto::Heartbeat::Response response, controller_.answer_heartbeat(request));
+  replica_placer_.observe_heartbeat(request);
+  DCFS_CO_RETURN_IF_ERROR(co_await replica_.confirm_leadership());
+  co_return response;
+}
+
+// The results need not be durable before the reply: the next leader repeats the tasks, and the worker its results.
+Leader::Answer<proto::ReportGroupTasks> Leader::handle(proto::ReportGroupTasks::Request request) {
+  for (proto::GroupTaskResult& result : *request.mutable_results()) controller_.observe_result(std::move(result));
+  wake_control_loop();
+  co_return proto::ReportGroupTasks::Response();
+}
+
+// Applied state is committed state, so even a deposed leader's delta is right.
+Leader::Answer<proto::WatchManagerMap> Leader::handle(proto::WatchManagerMap::Request request) {
+  const TimePoint deadline =
+      get_time() + std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kMaxWatchWait);
+  while (state_.get_map().get_epoch() <= request.since_epoch() && co_await epoch_advanced_.wait_until(deadline)) {
+  }
+  proto::WatchManagerMap::Response response;
+  *response.mutable_delta() = state_.get_map().make_delta(request.since_epoch());
+  co_return response;
+}
+
+Leader::Answer<proto::AcquireSpaceCredit> Leader::handle(proto::AcquireSpaceCredit::Request request) {
+  DCFS_CO_ASSIGN_OR_RETURN(proto::AcquireSpaceCredit::Response response,
+                           controller_.get_space().acquire_credit(request));
+  if (response.is_full()) response.set_is_full((co_await statistics_.fetch_totals()).pending_deletion_count() == 0);
+  co_return response;
+}
+
+Leader::Answer<proto::GetCapacity> Leader::handle(proto::GetCapacity::Request /*request*/) {
+  DCFS_CO_ASSIGN_OR_RETURN(proto::GetCapacity::Response response, controller_.get_space().get_capacity());
+  response.set_inode_count((co_await statistics_.fetch_totals()).inode_count());
+  co_return response;
+}
+
+Leader::Answer<proto::InitializeCluster> Leader::handle(proto::InitializeCluster::Request request) {
+  ClusterSettings settings = state_.get_settings();
+  for (const proto::SettingRecord& setting : request.settings()) {
+    DCFS_CO_RETURN_IF_ERROR(apply_setting(settings, setting.key(), setting.value()));
+  }
+  if (!state_.get_cluster().is_initialized()) {
+    DCFS_CO_RETURN_IF_ERROR(check_cluster_size(request.server_count(), settings));
+    queue_edit([request](StateUpdate& update) {
+      if (update.get_change().cluster().is_initialized()) return;
+      for (const auto& setting : request.settings())
+        update.put_setting(normalize_setting_key(setting.key()), setting.value());
+      update.edit_cluster().set_is_initialized(true);
+      update.add_event(fmt::format("the cluster was initialized with {} servers", request.server_count()));
+    });
+    co_await wait_for_next_round();
+    replica_placer_.enable_shards();
+  }
+  const auto is_ready = [this] { return controller_.accepts_writes() && replica_placer_.get_summary().has_all_shards; };
+  if (!co_await wait_until(is_ready, get_time() + kInitializationWait)) {
+    co_return Status(ErrorCode::kUnavailable, "the group table or the metadata shards are not ready yet");
+  }
+  co_return proto::InitializeCluster::Response();
+}
+
+Status Leader::check_cluster_size(uint32_t server_count, const ClusterSettings& settings) const {
+  if (state_.get_servers().size() < server_count) {
+    return make_error(ErrorCode::kUnavailable, "only {} of {} servers have registered", state_.get_servers().size(),
+                      server_count);
+  }
+  const uint64_t min_domain_count = settings.parity_piece_count + 1 + placement::kSpareDomainCount;
+  if (controller_.get_topology().domain_count < min_domain_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the cluster has working drives in {} failure domains, but needs at least {}",
+                      controller_.get_topology().domain_count, min_domain_count);
+  }
+  return {};
+}
+
+Leader::Answer<proto::SetSetting> Leader::handle(proto::SetSetting::Request request) {
+  ClusterSettings settings = state_.get_settings();
+  DCFS_CO_RETURN_IF_ERROR(apply_setting(settings, request.key(), request.value()));
+  if (settings.parity_piece_count > state_.get_settings().parity_piece_count) {
+    DCFS_CO_RETURN_IF_ERROR(check_cluster_size(0, settings).add_context(request.key()));
+  }
+  queue_edit([key = normalize_setting_key(request.key()), value = request.value()](StateUpdate& update) {
+    update.put_setting(key, value);
+    update.add_event(fmt::format("{} was set to {}", key, value));
+  });
+  co_await wait_for_next_round();
+  co_return proto::SetSetting::Response();
+}
+
+Leader::Answer<proto::GetClusterStatus> Leader::handle(proto::GetClusterStatus::Request /*request*/) {
+  co_await wait_until([this] { return controller_.are_reports_complete(); }, get_time() + kStatusReportWait);
+  const uint64_t file_bytes = (co_await statistics_.fetch_totals()).file_bytes();
+  DCFS_CO_RETURN_IF_ERROR(co_await replica_.confirm_leadership());
+  while (!controller_.assess_groups()) co_await yield_now();
+
+  // Nothing suspends from here on, so every part of the reply reflects the same epoch.
+  proto::GetClusterStatus::Response status = controller_.describe_cluster();
+  const ReplicaPlacer::Summary metadata = replica_placer_.get_summary();
+  const bool is_known = metadata.has_all_shards && controller_.are_reports_complete();
+  status.set_health(std::max({status.health(), get_health(metadata.missing_replica_count, kToleratedReplicaLossCount),
+                              is_known ? proto::GetClusterStatus::HEALTHY : proto::GetClusterStatus::DEGRADED}));
+  status.set_accepts_writes(status.accepts_writes() && metadata.has_all_shards);
+  status.set_file_bytes(file_bytes);
+  status.set_is_metadata_fully_replicated(metadata.has_all_shards && metadata.missing_replica_count == 0);
+  status.mutable_leader_servers()->Assign(metadata.leader_servers.begin(), metadata.leader_servers.end());
+  status.mutable_replica_servers()->Assign(metadata.replica_servers.begin(), metadata.replica_servers.end());
+  co_return status;
+}
+
+Leader::Answer<proto::ListEvents> Leader::handle(proto::ListEvents::Request request) {
+  DCFS_CO_RETURN_IF_ERROR(co_await replica_.confirm_leadership());
+  proto::ListEvents::Response response;
+  for (const proto::ListEvents::Event& event : state_.get_events()) {
+    if (event.sequence() > request.after_sequence()) *response.add_events() = event;
+  }
+  co_return response;
+}
+
+}  // namespace dcfs::manager

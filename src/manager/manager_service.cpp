@@ -1,0 +1,73 @@
+#include "manager/manager_service.h"
+
+#include "manager/leader.h"
+
+namespace dcfs {
+namespace {
+
+Status make_not_leader_error() { return {ErrorCode::kNotLeader, "this server is not the manager's leader"}; }
+
+// The reply to a call that runs in the leader's scope. If leadership ends first, the reply is kNotLeader.
+template <typename Response>
+struct PendingReply {
+  ~PendingReply() { future.set(make_not_leader_error()); }
+  Future<Result<Response>> future;
+};
+
+}  // namespace
+
+class ManagerService::ManagerStateMachine : public StateMachine {
+ public:
+  ManagerStateMachine(ManagerService& service, Replica& replica)
+      : service_(service), replica_(replica), state_(replica.get_state()) {}
+
+  std::string apply(uint64_t /*log_index*/, std::string_view command, KeyValueTransaction& transaction) override {
+    proto::StateChange change;
+    DCFS_CHECK(change.ParseFromArray(command.data(), command.size()));
+    state_.apply(change, transaction);
+    return {};
+  }
+
+  void start_leadership() override {
+    service_.leader_ = std::make_unique<manager::Leader>(service_.cluster_, replica_, state_);
+  }
+  void stop_leadership() override { service_.leader_.reset(); }
+
+ private:
+  ManagerService& service_;
+  Replica& replica_;
+  manager::ManagerState state_;
+};
+
+template <typename Method>
+void ManagerService::add_leader_method(Role minimum_role) {
+  using Response = Method::Response;
+  service_.add_method<Method>(minimum_role, [this](Method::Request request, CallContext&) -> Task<Result<Response>> {
+    if (!leader_) co_return make_not_leader_error();
+    auto reply = std::make_shared<PendingReply<Response>>();
+    const Future<Result<Response>> future = reply->future;
+    leader_->get_scope().spawn([answer = leader_->handle(std::move(request)),
+                                reply = std::move(reply)]() mutable -> Task<> { reply->future.set(co_await answer); });
+    co_return co_await future.wait();
+  });
+}
+
+ManagerService::ManagerService(ClusterClient& cluster) : cluster_(cluster), service_(cluster.get_endpoint()) {
+  add_leader_method<proto::Heartbeat>(Role::kServer);
+  add_leader_method<proto::ReportGroupTasks>(Role::kServer);
+  add_leader_method<proto::WatchManagerMap>(Role::kClient);
+  add_leader_method<proto::AcquireSpaceCredit>(Role::kClient);
+  add_leader_method<proto::GetCapacity>(Role::kClient);
+  add_leader_method<proto::GetClusterStatus>(Role::kClient);
+  add_leader_method<proto::ListEvents>(Role::kClient);
+  add_leader_method<proto::InitializeCluster>(Role::kAdministrator);
+  add_leader_method<proto::SetSetting>(Role::kAdministrator);
+}
+
+ManagerService::~ManagerService() = default;
+
+std::unique_ptr<StateMachine> ManagerService::create_state_machine(Replica& replica) {
+  return std::make_unique<ManagerStateMachine>(*this, replica);
+}
+
+}  // namespace dcfs

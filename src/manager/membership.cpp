@@ -1,0 +1,297 @@
+#include "manager/membership.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "runtime/executor.h"
+
+namespace dcfs::manager {
+namespace {
+
+using Milliseconds = std::chrono::duration<double, std::milli>;
+
+// Downtime is measured in grace periods, but a very short grace period does not make every restart look like flapping.
+constexpr Duration kMinDowntimeUnit = 10s;
+constexpr double kDowntimeHalfLife = 10;
+constexpr double kProbationStartScore = 1.5;
+constexpr double kProbationEndScore = 0.25;
+// If many servers flap, the cause is not in them, and moving their pieces would only fill the others.
+constexpr size_t kMinProbationLimit = 2;
+constexpr size_t kServersPerProbation = 20;
+// A drive takes writes a little beyond the fill limit, so that space credit is honoured despite uneven fill.
+constexpr double kFullMargin = 0.04;
+constexpr double kFullHysteresis = 0.02;
+
+Duration get_downtime_unit(const ClusterSettings& settings) {
+  return std::max(settings.grace_period, kMinDowntimeUnit);
+}
+
+uint64_t to_milliseconds(Milliseconds duration) { return static_cast<uint64_t>(duration.count()); }
+
+bool is_working(const proto::DriveReport& report) { return report.failure().empty() && report.format_id() != 0; }
+
+Status validate_heartbeat(const proto::Heartbeat::Request& heartbeat) {
+  const proto::ServerRecord& server = heartbeat.server();
+  if (server.address().empty() || server.data_address().empty() || heartbeat.incarnation() == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "the heartbeat of server {} lacks an address or an incarnation",
+                      server.id());
+  }
+  std::set<uint32_t> indexes;
+  std::set<uint64_t> format_ids;
+  for (const proto::DriveReport& report : heartbeat.drives()) {
+    const bool is_distinct =
+        indexes.insert(report.index()).second && (!is_working(report) || format_ids.insert(report.format_id()).second);
+    if (!is_distinct || (is_working(report) && report.capacity_bytes() == 0)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "server {} reports a duplicate or zero-sized drive with index {} and format_id {}", server.id(),
+                        report.index(), report.format_id());
+    }
+  }
+  return {};
+}
+
+const proto::DriveReport* find_working_report(const proto::Heartbeat::Request& heartbeat, uint64_t format_id) {
+  const auto position = std::ranges::find_if(heartbeat.drives(), [&](const proto::DriveReport& report) {
+    return is_working(report) && report.format_id() == format_id;
+  });
+  return position == heartbeat.drives().end() ? nullptr : &*position;
+}
+
+// Explains why `heartbeat` has no working drive like `drive`.
+std::string describe_absence(const proto::Heartbeat::Request& heartbeat, const proto::DriveRecord& drive) {
+  const auto report = std::ranges::find(heartbeat.drives(), drive.index(), &proto::DriveReport::index);
+  if (report == heartbeat.drives().end()) return "the server no longer lists it";
+  return report->failure().empty() ? "a drive with another format id replaced it" : report->failure();
+}
+
+}  // namespace
+
+double get_downtime_score(const ManagerState::Server& server, const ClusterSettings& settings) {
+  const Milliseconds unit = get_downtime_unit(settings);
+  const double age = (get_time() - server.state_time) / unit;
+  return Milliseconds(server.state.downtime_ms()) / unit * std::exp2(-age / kDowntimeHalfLife);
+}
+
+std::vector<DriveId> select_stable_drives(const ManagerState& state, const std::vector<DriveId>& drives,
+                                          double max_score) {
+  std::vector<DriveId> stable_drives;
+  std::ranges::copy_if(drives, std::back_inserter(stable_drives), [&](DriveId drive) {
+    const ManagerState::Server& server = *state.get_drive(drive).server;
+    return !server.state.is_on_probation() && get_downtime_score(server, state.get_settings()) < max_score;
+  });
+  return stable_drives;
+}
+
+Membership::Membership(const ManagerState& state, const Topology& topology)
+    : state_(state), topology_(topology), detector_(state) {}
+
+Result<bool> Membership::observe_heartbeat(const proto::Heartbeat::Request& heartbeat) {
+  DCFS_RETURN_IF_ERROR(validate_heartbeat(heartbeat));
+  DCFS_RETURN_IF_ERROR(check_identity(heartbeat));
+  const ServerId id = heartbeat.server().id();
+  detector_.record_heartbeat(heartbeat);
+  heartbeats_[id] = heartbeat;
+  StateUpdate trial(state_);
+  plan_server(id, trial);
+  if (!trial.is_empty()) changed_servers_.insert(id);
+  return !trial.is_empty();
+}
+
+Status Membership::check_identity(const proto::Heartbeat::Request& heartbeat) const {
+  const proto::ServerRecord& claimed = heartbeat.server();
+  const ManagerState::Server* server = state_.find_server(claimed.id());
+  if (server == nullptr) return {};
+  if (get_failure_domain(claimed) != get_failure_domain(*server->record)) {
+    return make_error(ErrorCode::kInvalidArgument, "server {} is registered in another rack, which cannot be changed",
+                      claimed.id());
+  }
+  if (heartbeat.incarnation() == server->state.incarnation()) return {};
+  // Two live processes cannot listen on one address, so a new incarnation at the same address is a restart.
+  const bool is_duplicate = server->record->state() == proto::UP && claimed.address() != server->record->address();
+  if (is_duplicate || heartbeat.incarnation() == server->state.previous_incarnation()) {
+    return make_error(ErrorCode::kAlreadyExists, "another process with server id {} is registered at {}", claimed.id(),
+                      server->record->address());
+  }
+  return {};
+}
+
+void Membership::plan_changes(StateUpdate& update) {
+  if (get_time() >= detector_.get_next_deadline() || !changed_servers_.empty()) {
+    const bool was_mass_failure = detector_.is_mass_failure();
+    detector_.advance();
+    if (detector_.is_mass_failure() && !was_mass_failure) {
+      update.add_event("more than three failure domains are down: their grace period is extended");
+    }
+  }
+  for (const auto& [id, server] : state_.get_servers()) {
+    if (detector_.get_expected_state(id) != server.record->state()) changed_servers_.insert(id);
+  }
+  for (const ServerId id : std::exchange(changed_servers_, {})) plan_server(id, update);
+}
+
+void Membership::plan_server(ServerId id, StateUpdate& update) const {
+  const ManagerState::Server* server = state_.find_server(id);
+  const proto::Heartbeat::Request* heartbeat = find_heartbeat(id);
+  const ServerPlan plan = server ? plan_transition(*server, update) : plan_registration(*heartbeat, update);
+  if (server != nullptr) {
+    for (const DriveId drive : server->drives) plan_existing_drive(plan, state_.get_drive(drive), update);
+  }
+  if (heartbeat == nullptr) return;
+  for (const proto::DriveReport& report : heartbeat->drives()) {
+    if (is_working(report) && !find_drive(id, report)) plan_new_drive(plan, report, update);
+  }
+}
+
+Membership::ServerPlan Membership::plan_registration(const proto::Heartbeat::Request& heartbeat,
+                                                     StateUpdate& update) const {
+  ServerPlan plan{.record = heartbeat.server(), .state = {}};
+  plan.record.set_state(proto::UP);
+  plan.state.set_id(plan.record.id());
+  plan.state.set_incarnation(heartbeat.incarnation());
+  update.put_server(plan.record);
+  update.put_server_state(plan.state);
+  update.add_event(fmt::format("server {} registered at {}", plan.record.id(), plan.record.address()));
+  return plan;
+}
+
+Membership::ServerPlan Membership::plan_transition(const ManagerState::Server& server, StateUpdate& update) const {
+  ServerPlan plan{.record = *server.record, .state = server.state};
+  const ServerId id = plan.record.id();
+  const proto::Heartbeat::Request* heartbeat = find_heartbeat(id);
+  plan.has_restarted = heartbeat != nullptr && heartbeat->incarnation() != server.state.incarnation();
+  if (plan.has_restarted) {
+    plan.record.set_address(heartbeat->server().address());
+    plan.record.set_data_address(heartbeat->server().data_address());
+    plan.state.set_previous_incarnation(server.state.incarnation());
+    plan.state.set_incarnation(heartbeat->incarnation());
+    update.add_event(fmt::format("server {} restarted at {}", id, plan.record.address()));
+  }
+
+  const Milliseconds unit = get_downtime_unit(state_.get_settings());
+  double downtime_score = get_downtime_score(server, state_.get_settings());
+  plan.record.set_state(detector_.get_expected_state(id));
+  const bool has_new_state = plan.record.state() != server.record->state();
+  if (has_new_state && plan.record.state() == proto::UP) {
+    const Duration outage = get_time() - server.state_time + std::chrono::milliseconds(server.state.silence_ms());
+    if (!detector_.is_mass_failure()) downtime_score += std::min(1.0, outage / unit);
+    update.add_event(fmt::format("server {} is up after {}", id, format_duration(outage)));
+  } else if (has_new_state) {
+    update.add_event(fmt::format("server {} is {}: no heartbeat for {}", id,
+                                 plan.record.state() == proto::DOWN ? "down" : "out",
+                                 format_duration(detector_.get_silence(id))));
+  }
+  if (plan.record.state() == proto::UP) plan_probation(plan, downtime_score, update);
+
+  if (has_new_state || plan.has_restarted) update.put_server(plan.record);
+  if (has_new_state || plan.has_restarted || plan.state.is_on_probation() != server.state.is_on_probation()) {
+    plan.state.set_silence_ms(to_milliseconds(detector_.get_silence(id)));
+    plan.state.set_downtime_ms(to_milliseconds(downtime_score * unit));
+    update.put_server_state(plan.state);
+  }
+  return plan;
+}
+
+void Membership::plan_probation(ServerPlan& plan, double downtime_score, StateUpdate& update) const {
+  if (plan.state.is_on_probation()) {
+    if (downtime_score > kProbationEndScore) return;
+    plan.state.set_is_on_probation(false);
+    update.add_event(fmt::format("server {} is stable: its probation ends", plan.record.id()));
+    return;
+  }
+  if (downtime_score < kProbationStartScore) return;
+  const auto& servers = state_.get_servers();
+  const size_t probation_count =
+      std::ranges::count_if(servers, [](const auto& entry) { return entry.second.state.is_on_probation(); }) +
+      std::ranges::count_if(update.get_change().servers(), &proto::ServerState::is_on_probation);
+  if (probation_count >= std::max(kMinProbationLimit, servers.size() / kServersPerProbation)) return;
+  plan.state.set_is_on_probation(true);
+  update.add_event(fmt::format("server {} is flapping: it is on probation and its pieces move", plan.record.id()));
+}
+
+void Membership::plan_existing_drive(const ServerPlan& server, const ManagerState::Drive& drive,
+                                     StateUpdate& update) const {
+  proto::DriveRecord record = *drive.record;
+  proto::DriveState state = drive.state;
+  const bool had_failed = !state.failure().empty();
+  const proto::Heartbeat::Request* heartbeat = find_heartbeat(record.server_id());
+  if (const proto::DriveReport* report = heartbeat ? find_working_report(*heartbeat, record.format_id()) : nullptr) {
+    if (had_failed) update.add_event(fmt::format("drive {} of server {} is back", report->index(), record.server_id()));
+    // A drive that was OUT has missed deletions, even if its process only paused.
+    const bool is_returning = record.state() == proto::OUT && server.record.state() == proto::UP;
+    if (had_failed || is_returning || server.has_restarted) state.set_restart_epoch(update.get_epoch());
+    state.clear_failure();
+    state.set_is_full(is_drive_full(*report, state.is_full()));
+    record.set_index(report->index());
+    record.set_capacity_bytes(report->capacity_bytes());
+  } else if (heartbeat != nullptr && !had_failed) {
+    state.set_failure(describe_absence(*heartbeat, record));
+    update.add_event(
+        fmt::format("drive {} of server {} is out: {}", record.index(), record.server_id(), state.failure()));
+  }
+  record.set_state(state.failure().empty() ? server.record.state() : proto::OUT);
+  record.set_accepts_writes(accepts_writes(server, state));
+  if (record.SerializeAsString() != drive.record->SerializeAsString() ||
+      state.SerializeAsString() != drive.state.SerializeAsString()) {
+    update.put_drive(std::move(record), state);
+  }
+}
+
+void Membership::plan_new_drive(const ServerPlan& server, const proto::DriveReport& report, StateUpdate& update) const {
+  proto::DriveState state;
+  state.set_id(update.allocate_drive_id());
+  proto::DriveRecord record;
+  record.set_id(state.id());
+  record.set_server_id(server.record.id());
+  record.set_index(report.index());
+  record.set_format_id(report.format_id());
+  record.set_capacity_bytes(report.capacity_bytes());
+  record.set_state(server.record.state());
+  record.set_accepts_writes(accepts_writes(server, state));
+  update.put_drive(std::move(record), state);
+}
+
+bool Membership::is_drive_full(const proto::DriveReport& report, bool was_full) const {
+  const double limit = topology_.fill_limit + kFullMargin - (was_full ? kFullHysteresis : 0);
+  return report.used_bytes() > limit * report.capacity_bytes();
+}
+
+bool Membership::accepts_writes(const ServerPlan& server, const proto::DriveState& drive) const {
+  const bool is_avoided = server.state.is_on_probation() && topology_.trusted_domain_count >= topology_.group_width;
+  return drive.failure().empty() && !drive.is_full() && !is_avoided;
+}
+
+const proto::Heartbeat::Request* Membership::find_heartbeat(ServerId server) const {
+  const auto position = heartbeats_.find(server);
+  return position == heartbeats_.end() ? nullptr : &position->second;
+}
+
+std::optional<DriveId> Membership::find_drive(ServerId server, const proto::DriveReport& report) const {
+  const ManagerState::Server* entry = state_.find_server(server);
+  if (entry == nullptr) return std::nullopt;
+  const auto position = std::ranges::find(entry->drives, report.format_id(),
+                                          [&](DriveId id) { return state_.get_drive(id).record->format_id(); });
+  return position == entry->drives.end() ? std::nullopt : std::optional(*position);
+}
+
+void Membership::request_reformats(const proto::Heartbeat::Request& heartbeat,
+                                   proto::Heartbeat::Response& response) const {
+  const ManagerState::Server& server = *state_.find_server(heartbeat.server().id());
+  for (const proto::DriveReport& report : heartbeat.drives()) {
+    if (report.failure().empty()) continue;
+    // An unreadable device could be any of the server's drives that are not working, even at another index.
+    const bool is_needed = std::ranges::any_of(server.drives, [&](DriveId id) {
+      const ManagerState::Drive& drive = state_.get_drive(id);
+      const bool is_match =
+          report.format_id() == 0 ? !drive.state.failure().empty() : drive.record->format_id() == report.format_id();
+      return is_match && !drive.groups.empty();
+    });
+    if (is_needed) continue;
+    if (report.format_id() == 0) {
+      response.add_reformat_unreadable_indexes(report.index());
+    } else {
+      response.add_reformat_format_ids(report.format_id());
+    }
+  }
+}
+
+}  // namespace dcfs::manager

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "manager/failure_detector.h"
+#include "manager/topology.h"
+
+namespace dcfs::manager {
+
+// Returns the server's recent downtime, in grace periods. Each outage counts as at most one.
+double get_downtime_score(const ManagerState::Server& server, const ClusterSettings& settings);
+
+// Returns those of `drives` whose servers are not on probation and have a downtime score below `max_score`.
+std::vector<DriveId> select_stable_drives(const ManagerState& state, const std::vector<DriveId>& drives,
+                                          double max_score);
+
+// Keeps the server and drive records in line with the heartbeats. It is the only writer of those records.
+class Membership {
+ public:
+  Membership(const ManagerState& state, const Topology& topology);
+
+  FailureDetector& get_detector() { return detector_; }
+  const FailureDetector& get_detector() const { return detector_; }
+
+  // Takes note of a heartbeat without slot reports, or refuses it. Returns true if it calls for a change of state,
+  // which the next plan_changes() makes.
+  Result<bool> observe_heartbeat(const proto::Heartbeat::Request& heartbeat);
+  void plan_changes(StateUpdate& update);
+
+  // Returns null unless this leader has had a heartbeat from `server`.
+  const proto::Heartbeat::Request* find_heartbeat(ServerId server) const;
+  // Returns the registered drive that `report` describes.
+  std::optional<DriveId> find_drive(ServerId server, const proto::DriveReport& report) const;
+  // Asks for the reformat of the failed drives in `heartbeat` that no group lists.
+  void request_reformats(const proto::Heartbeat::Request& heartbeat, proto::Heartbeat::Response& response) const;
+
+ private:
+  // A server as it will be after the update.
+  struct ServerPlan {
+    proto::ServerRecord record;
+    proto::ServerState state;
+    bool has_restarted = false;
+  };
+
+  Status check_identity(const proto::Heartbeat::Request& heartbeat) const;
+  void plan_server(ServerId id, StateUpdate& update) const;
+  ServerPlan plan_registration(const proto::Heartbeat::Request& heartbeat, StateUpdate& update) const;
+  ServerPlan plan_transition(const ManagerState::Server& server, StateUpdate& update) const;
+  void plan_probation(ServerPlan& plan, double downtime_score, StateUpdate& update) const;
+  void plan_existing_drive(const ServerPlan& server, const ManagerState::Drive& drive, StateUpdate& update) const;
+  void plan_new_drive(const ServerPlan& server, const proto::DriveReport& report, StateUpdate& update) const;
+  bool is_drive_full(const proto::DriveReport& report, bool was_full) const;
+  bool accepts_writes(const ServerPlan& server, const proto::DriveState& drive) const;
+
+  const ManagerState& state_;
+  const Topology& topology_;
+  FailureDetector detector_;
+  std::map<ServerId, proto::Heartbeat::Request> heartbeats_;  // The latest of each server.
+  std::set<ServerId> changed_servers_;
+};
+
+}  // namespace dcfs::manager

@@ -1,0 +1,232 @@
+#include "manager/rebuild_planner.h"
+
+#include <algorithm>
+
+#include "common/log.h"
+#include "runtime/executor.h"
+
+namespace dcfs::manager {
+namespace {
+
+// Enough to plan the loss of two servers of 24 drives at once. Urgent tasks may use as many again.
+constexpr size_t kMaxTaskCount = 65536;
+constexpr size_t kMaxReviewsPerUpdate = 32768;
+constexpr Duration kFirstRetryDelay = 100ms;
+constexpr uint32_t kMaxRetryDoublingCount = 6;
+// The first retries go to the same destinations, which keep the pieces that they already have.
+constexpr uint32_t kMaxFailuresPerDestination = 3;
+// Lets heartbeats show the effect of a task before it is repeated.
+constexpr Duration kRepeatDelay = 1500ms;
+constexpr Duration kUnavailableRepeatDelay = 30s;
+constexpr Duration kBlockedRetryInterval = 5s;
+
+}  // namespace
+
+void RebuildPlanner::observe_group(GroupId group) {
+  const ManagerState::Group& entry = view_.state.get_group(group);
+  view_.table.set_group(group, list_future_members(*entry.record, list_destinations(*entry.record)));
+  const bool is_tracked = tasks_.contains(group) || queue_keys_.contains(group) || delays_.contains(group);
+  if (is_tracked || entry.has_task() || !get_goal(group).is_empty()) changed_groups_.insert(group);
+}
+
+void RebuildPlanner::observe_topology() { changed_groups_.merge(std::exchange(blocked_groups_, {})); }
+
+void RebuildPlanner::observe_result(proto::GroupTaskResult result) {
+  const GroupId id = result.group_id();
+  if (id == 0 || id > view_.state.get_group_count()) return;
+  const ManagerState::Group& group = view_.state.get_group(id);
+  if (group.has_task() && group.state.task_epoch() == result.task_id()) results_[id] = std::move(result);
+}
+
+void RebuildPlanner::plan_changes(StateUpdate& update) {
+  const TimePoint now = get_time();
+  while (!results_.empty() && !update.is_full()) finish_task(results_.extract(results_.begin()).mapped(), update);
+  for (; !delay_ends_.empty() && delay_ends_.begin()->first <= now; delay_ends_.erase(delay_ends_.begin())) {
+    changed_groups_.insert(delay_ends_.begin()->second);
+  }
+  if (!blocked_groups_.empty() && blocked_retry_time_ <= now) observe_topology();
+
+  // A group that is in the update is observed again once that is applied.
+  for (size_t count = 0; count < kMaxReviewsPerUpdate && !changed_groups_.empty(); ++count) {
+    const GroupId group = changed_groups_.extract(changed_groups_.begin()).value();
+    if (!update.has_group(group)) review_group(group);
+  }
+  if (can_plan_next_task()) chooser_.update_candidates();
+  while (can_plan_next_task() && !update.is_full()) {
+    const GroupId group = std::get<GroupId>(*queue_.begin());
+    dequeue_group(group);
+    if (!update.has_group(group)) plan_task(group, update);
+  }
+  track_rebuild(update);
+}
+
+TimePoint RebuildPlanner::get_next_deadline() const {
+  if (!results_.empty() || !changed_groups_.empty() || can_plan_next_task()) return get_time();
+  const TimePoint delay_end = delay_ends_.empty() ? TimePoint::max() : delay_ends_.begin()->first;
+  return blocked_groups_.empty() ? delay_end : std::min(delay_end, blocked_retry_time_);
+}
+
+TaskGoal RebuildPlanner::get_goal(GroupId group) const {
+  return get_task_goal(view_.state.get_group(group), view_.monitor.get_assessment(group), view_.topology);
+}
+
+void RebuildPlanner::finish_task(const proto::GroupTaskResult& result, StateUpdate& update) {
+  const GroupId id = result.group_id();
+  const ManagerState::Group& group = view_.state.get_group(id);
+  if (!group.has_task() || group.state.task_epoch() != result.task_id() ||
+      group.record->version() != result.group_version()) {
+    return;
+  }
+  if (!group.state.is_task_rebalancing()) {
+    proto::ClusterState& cluster = update.edit_cluster();
+    cluster.set_rebuilt_bytes(cluster.rebuilt_bytes() + result.reconstructed_bytes());
+  }
+  const Status status = check_task_result(view_.state, group, result);
+  if (status.is_ok()) {
+    if (result.unavailable_stripe_count() > group.state.unavailable_stripe_count()) {
+      update.add_event(fmt::format("group {} has {} unavailable stripes", id, result.unavailable_stripe_count()));
+    }
+    complete_task(group, result, update);
+    const Duration duration = result.unavailable_stripe_count() > 0 ? kUnavailableRepeatDelay : kRepeatDelay;
+    delay_group(id, {get_time() + duration, 0, {}});
+    return;
+  }
+  DCFS_LOG_DEBUG("the task for group {} failed: {}", id, status.get_message());
+  replace_task(group, {}, false, update);
+  const uint32_t earlier_count = delays_[id].failure_count;
+  const Duration duration = kFirstRetryDelay * (1 << std::min(earlier_count, kMaxRetryDoublingCount));
+  delay_group(id, {get_time() + duration, earlier_count + 1, list_destinations(*group.record)});
+}
+
+void RebuildPlanner::delay_group(GroupId group, Delay delay) {
+  delay_ends_.emplace(delay.end_time, group);
+  delays_[group] = std::move(delay);
+}
+
+bool RebuildPlanner::is_delayed(GroupId group, const TaskGoal& goal) const {
+  const auto position = delays_.find(group);
+  if (position == delays_.end() || position->second.end_time <= get_time()) return false;
+  return (position->second.failure_count > 0 || goal.is_repeatable) &&
+         !has_drive_changed_since_task(view_.state, view_.state.get_group(group));
+}
+
+void RebuildPlanner::review_group(GroupId id) {
+  const ManagerState::Group& group = view_.state.get_group(id);
+  const TaskGoal goal = get_goal(id);
+  if (queue_keys_.contains(id)) dequeue_group(id);
+  if (group.has_task() && is_task_adequate(id, goal)) return send_task(id, goal);
+  if (!group.has_task()) {
+    forget_task(id);
+    if (goal.is_empty()) {
+      if (const auto delay = delays_.find(id); delay != delays_.end() && delay->second.end_time <= get_time()) {
+        delays_.erase(delay);
+      }
+      return;
+    }
+    if (is_delayed(id, goal)) {
+      if (!goal.is_repeatable) rebuilding_groups_.insert(id);
+      return;
+    }
+    chooser_.forecast_task(id, goal);
+  }
+  // A cancellation makes the group writable again and needs no room, so it comes first.
+  const TrafficClass order = group.has_task() ? TrafficClass::kControl : goal.traffic_class;
+  queue_.insert(queue_keys_[id] = {order, -get_slot_cost(view_.monitor.get_assessment(id)), id});
+}
+
+// Damage and unreconciled slots that the task does not cover wait for the next one.
+bool RebuildPlanner::is_task_adequate(GroupId id, const TaskGoal& goal) const {
+  const ManagerState::Group& group = view_.state.get_group(id);
+  const GroupAssessment& assessment = view_.monitor.get_assessment(id);
+  if (is_task_outdated(view_.state, group)) return false;
+  if (group.state.is_task_rebalancing()) return assessment.unreachable_slots == 0 && goal.replaced_slots == 0;
+  return std::popcount(assessment.unreachable_slots) <= assessment.parity_count &&
+         get_replaced_slots(*group.record, list_destinations(*group.record)) == goal.replaced_slots;
+}
+
+void RebuildPlanner::send_task(GroupId id, const TaskGoal& goal) {
+  const ManagerState::Group& group = view_.state.get_group(id);
+  RunningTask& task = tasks_[id];
+  if (task.id != group.state.task_epoch()) {
+    // The rebalancer or an earlier leader started it.
+    task = {group.state.task_epoch(), std::nullopt};
+    chooser_.charge_task(id, list_destinations(*group.record));
+  }
+  if (std::exchange(task.sent_class, goal.traffic_class) == goal.traffic_class) return;
+  if (goal.traffic_class != TrafficClass::kMaintenance) rebuilding_groups_.insert(id);
+  const GroupAssessment& assessment = view_.monitor.get_assessment(id);
+  const ServerId worker = view_.state.get_drive(group.record->task_destinations(0).drive_id()).record->server_id();
+  // The most-read groups go first. Among the unread, the largest do, which shortens the tail.
+  sink_.put_task(worker, describe_task(view_.state, group, assessment, chooser_.get_spares(id), goal.traffic_class),
+                 assessment.client_read_bytes + get_slot_cost(assessment));
+}
+
+void RebuildPlanner::forget_task(GroupId group) {
+  tasks_.erase(group);
+  rebuilding_groups_.erase(group);
+  chooser_.release_task(group);
+  sink_.remove_task(group);
+}
+
+void RebuildPlanner::dequeue_group(GroupId group) { queue_.erase(queue_keys_.extract(group).mapped()); }
+
+bool RebuildPlanner::can_plan_next_task() const {
+  if (queue_.empty()) return false;
+  const TrafficClass order = std::get<TrafficClass>(*queue_.begin());
+  return order == TrafficClass::kControl ||
+         tasks_.size() < (order == TrafficClass::kUrgentRebuild ? 2 * kMaxTaskCount : kMaxTaskCount);
+}
+
+void RebuildPlanner::plan_task(GroupId id, StateUpdate& update) {
+  const ManagerState::Group& group = view_.state.get_group(id);
+  const TaskGoal goal = get_goal(id);
+  const Destinations running = list_destinations(*group.record);
+  Destinations preferred = running;
+  Destinations avoided;
+  if (const auto delay = delays_.find(id); delay != delays_.end() && !group.has_task()) {
+    const bool is_exhausted = delay->second.failure_count % kMaxFailuresPerDestination == 0;
+    (is_exhausted ? avoided : preferred) = delay->second.failed_destinations;
+  }
+  Destinations destinations = chooser_.choose_destinations(id, goal, preferred, avoided);
+
+  const SlotMask replaced_slots = get_replaced_slots(*group.record, destinations);
+  if (replaced_slots != goal.replaced_slots) {
+    if (blocked_groups_.empty()) blocked_retry_time_ = get_time() + kBlockedRetryInterval;
+    blocked_groups_.insert(id);
+    const bool is_best_possible = group.has_task() && !group.state.is_task_rebalancing() &&
+                                  !is_task_outdated(view_.state, group) &&
+                                  replaced_slots == get_replaced_slots(*group.record, running);
+    if (is_best_possible) return send_task(id, goal);
+    // Without a replacement, what is left of the goal may be a repeatable one.
+    const bool is_repeatable = replaced_slots == 0 && view_.monitor.get_assessment(id).unreconciled_slots == 0;
+    if (is_repeatable && is_delayed(id, {.is_repeatable = true})) destinations.clear();
+  }
+  if (group.has_task() || !destinations.empty()) replace_task(group, destinations, false, update);
+  if (destinations.empty()) return forget_task(id);
+  tasks_[id] = {update.get_epoch(), std::nullopt};
+  if (goal.traffic_class != TrafficClass::kMaintenance) rebuilding_groups_.insert(id);
+  chooser_.charge_task(id, destinations);
+  view_.table.set_group(id, list_future_members(*group.record, destinations));
+}
+
+void RebuildPlanner::track_rebuild(StateUpdate& update) {
+  const uint64_t rebuilt_bytes = view_.state.get_cluster().rebuilt_bytes();
+  if (!rebuild_start_ && !rebuilding_groups_.empty()) {
+    rebuild_start_ = {get_time(), rebuilt_bytes};
+    update.add_event(fmt::format("rebuild started in {} groups", rebuilding_groups_.size() + queue_.size()));
+  } else if (rebuild_start_ && rebuilding_groups_.empty() && changed_groups_.empty()) {
+    update.add_event(fmt::format("rebuild ended after {} with {} written; {} groups wait for a destination",
+                                 format_duration(get_time() - rebuild_start_->time),
+                                 format_size(rebuilt_bytes - rebuild_start_->rebuilt_bytes), blocked_groups_.size()));
+    rebuild_start_.reset();
+  }
+}
+
+std::optional<double> RebuildPlanner::get_rebuild_rate() const {
+  if (!rebuild_start_) return std::nullopt;
+  const uint64_t bytes = view_.state.get_cluster().rebuilt_bytes() - rebuild_start_->rebuilt_bytes;
+  if (bytes == 0 || get_time() == rebuild_start_->time) return std::nullopt;
+  return bytes / to_seconds(get_time() - rebuild_start_->time);
+}
+
+}  // namespace dcfs::manager

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <tuple>
+
+#include "manager/destination_chooser.h"
+#include "manager/task_sink.h"
+
+namespace dcfs::manager {
+
+// Starts, adopts, completes and cancels the tasks of groups. It is driven by changes and does no I/O: each decision
+// goes into an update, and a task is handed to the sink only once its group's committed record lists it.
+class RebuildPlanner {
+ public:
+  RebuildPlanner(const ClusterView& view, TaskSink& sink) : view_(view), sink_(sink), chooser_(view) {}
+
+  // Call it when the monitor has assessed a changed group.
+  void observe_group(GroupId group);
+  // Call it when any drive record changes.
+  void observe_topology();
+  void observe_result(proto::GroupTaskResult result);
+
+  // The monitor must be current, and `update` must be applied before the next call.
+  void plan_changes(StateUpdate& update);
+  // Returns when plan_changes() is due even if nothing is observed.
+  TimePoint get_next_deadline() const;
+
+  // True while tasks that restore redundancy are running or waiting for their turn.
+  bool is_rebuilding() const { return rebuild_start_.has_value(); }
+  // Returns the bytes per second since is_rebuilding() became true, once there are any.
+  std::optional<double> get_rebuild_rate() const;
+
+ private:
+  struct RunningTask {
+    uint64_t id = 0;
+    std::optional<TrafficClass> sent_class;  // Unset until the sink has it.
+  };
+  // Holds back a group after a task.
+  struct Delay {
+    TimePoint end_time;
+    uint32_t failure_count = 0;  // Consecutive. If it is 0, the delay applies only to repeatable goals.
+    Destinations failed_destinations;
+  };
+  struct RebuildStart {
+    TimePoint time;
+    uint64_t rebuilt_bytes = 0;
+  };
+  // The traffic class, the negated cost and the group: the most urgent come first, then the largest.
+  using QueueKey = std::tuple<TrafficClass, int64_t, GroupId>;
+
+  TaskGoal get_goal(GroupId group) const;
+  void finish_task(const proto::GroupTaskResult& result, StateUpdate& update);
+  void delay_group(GroupId group, Delay delay);
+  bool is_delayed(GroupId group, const TaskGoal& goal) const;
+  void review_group(GroupId group);
+  bool is_task_adequate(GroupId group, const TaskGoal& goal) const;
+  void send_task(GroupId group, const TaskGoal& goal);
+  void forget_task(GroupId group);
+  void dequeue_group(GroupId group);
+  void plan_task(GroupId group, StateUpdate& update);
+  bool can_plan_next_task() const;
+  void track_rebuild(StateUpdate& update);
+
+  ClusterView view_;
+  TaskSink& sink_;
+  DestinationChooser chooser_;
+  std::map<GroupId, proto::GroupTaskResult> results_;
+  std::set<GroupId> changed_groups_;
+  std::set<QueueKey> queue_;  // The groups whose task must be started, replaced or cancelled.
+  std::map<GroupId, QueueKey> queue_keys_;
+  std::map<GroupId, RunningTask> tasks_;
+  std::set<GroupId> rebuilding_groups_;  // With a task that restores redundancy, or waiting to retry one.
+  std::map<GroupId, Delay> delays_;
+  std::set<std::pair<TimePoint, GroupId>> delay_ends_;
+  std::set<GroupId> blocked_groups_;  // Some slot has no possible destination.
+  TimePoint blocked_retry_time_;
+  std::optional<RebuildStart> rebuild_start_;
+};
+
+}  // namespace dcfs::manager

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/cluster_client.h"
+#include "proto/metadata.pb.h"
+
+namespace dcfs::manager {
+
+// The totals of the metadata shards, polled on demand. A shard that does not answer keeps its last figures.
+class ShardStatistics {
+ public:
+  ShardStatistics(ClusterClient& cluster, const ClusterMap& map) : cluster_(cluster), map_(map) {}
+
+  // Concurrent callers share one poll.
+  Task<proto::GetShardStatistics::Response> fetch_totals();
+
+ private:
+  Task<> poll_shard(ShardId shard);
+
+  ClusterClient& cluster_;
+  const ClusterMap& map_;
+  std::map<ShardId, proto::GetShardStatistics::Response> shards_;
+  TimePoint poll_time_ = TimePoint::min();
+  TaskScope polls_;
+};
+
+}  // namespace dcfs::manager

@@ -1,0 +1,109 @@
+#include "manager/table_maintainer.h"
+
+#include <algorithm>
+
+#include "runtime/executor.h"
+
+namespace dcfs::manager {
+namespace {
+
+// The table's size may stray this far from the target, so that it does not change with every lost drive.
+constexpr double kMinTableFraction = 0.9;
+constexpr double kMaxTableFraction = 1.25;
+constexpr uint64_t kMinWritableGroupCount = 16;
+constexpr uint64_t kMinWritableMembershipsPerDrive = 4;
+constexpr size_t kSweepBatchSize = 16384;
+constexpr Duration kSweepInterval = 5s;
+
+}  // namespace
+
+void TableMaintainer::plan_changes(bool is_balanced, bool is_usage_known, StateUpdate& update) {
+  const Topology& topology = view_.topology;
+  const Census census = take_census();
+  const bool is_short = census.full_width_count < kMinTableFraction * topology.target_group_count;
+  const bool is_new_table = census.full_width_count == 0 || census.obsolete_count > census.full_width_count;
+  is_filling_ = (is_filling_ || (is_short && (is_balanced || is_new_table))) &&
+                census.full_width_count < topology.target_group_count && census.writable_width == topology.group_width;
+  const bool has_enough_domains = census.writable_width > view_.state.get_settings().parity_piece_count;
+  const uint64_t min_writable_count = std::max(
+      kMinWritableGroupCount, kMinWritableMembershipsPerDrive * topology.writable_drives.size() / topology.group_width);
+
+  if (is_filling_) {
+    create_groups(topology.target_group_count - census.full_width_count, topology.group_width, update);
+  } else if (has_enough_domains && census.writable_count < min_writable_count) {
+    create_groups(min_writable_count - census.writable_count, census.writable_width, update);
+  } else if (has_enough_domains && is_usage_known) {
+    return close_groups(census, update);
+  }
+  sweep_cursor_ = 0;
+}
+
+TimePoint TableMaintainer::get_next_deadline() const { return sweep_cursor_ > 0 ? get_time() : TimePoint::max(); }
+
+TableMaintainer::Census TableMaintainer::take_census() const {
+  const Topology& topology = view_.topology;
+  Census census{.writable_width = std::min(topology.group_width, topology.writable_domain_count)};
+  for (const auto& [shape, counts] : view_.monitor.get_totals().shapes) {
+    if (is_obsolete(shape, census.writable_width)) {
+      census.obsolete_count += counts.open_count;
+      continue;
+    }
+    census.writable_count += counts.writable_count;
+    if (shape.width >= topology.group_width && shape.width <= topology.domain_count) {
+      census.full_width_count += counts.open_count;
+    }
+  }
+  return census;
+}
+
+bool TableMaintainer::is_obsolete(GroupMonitor::Shape shape, uint32_t writable_width) const {
+  const ClusterSettings& settings = view_.state.get_settings();
+  return shape.parity_count != settings.parity_piece_count || shape.width < writable_width ||
+         shape.width > settings.data_piece_count + settings.parity_piece_count;
+}
+
+void TableMaintainer::create_groups(uint64_t count, uint32_t width, StateUpdate& update) {
+  for (; count > 0 && !update.is_full(); --count) {
+    const std::vector<DriveId> members =
+        view_.table.choose_members(width, view_.topology.writable_drives, get_random());
+    DCFS_CHECK(members.size() == width);
+    proto::GroupRecord record;
+    record.set_id(update.allocate_group_id());
+    record.set_version(1);
+    record.mutable_drive_ids()->Assign(members.begin(), members.end());
+    record.set_parity_count(view_.state.get_settings().parity_piece_count);
+    proto::GroupState state;
+    state.set_id(record.id());
+    state.mutable_complete_epochs()->Resize(width, update.get_epoch());
+    view_.table.set_group(record.id(), members);
+    update.put_group(std::move(record), std::move(state));
+  }
+}
+
+// The newest groups are closed first: they were made for a passing shortage, and the older ones are better balanced.
+void TableMaintainer::close_groups(const Census& census, StateUpdate& update) {
+  const auto max_count = static_cast<uint64_t>(kMaxTableFraction * view_.topology.target_group_count);
+  uint64_t surplus_count = census.full_width_count - std::min(census.full_width_count, max_count);
+  // While some drives take no writes, the surplus may be all that is writable.
+  if (view_.topology.writable_drives.size() < view_.topology.drive_count) surplus_count = 0;
+  if (sweep_cursor_ == 0) {
+    if (surplus_count + census.obsolete_count == 0 || get_time() < next_sweep_time_) return;
+    sweep_cursor_ = view_.state.get_group_count();
+  }
+  next_sweep_time_ = get_time() + kSweepInterval;
+  for (size_t count = 0; count < kSweepBatchSize && sweep_cursor_ > 0 && !update.is_full(); ++count) {
+    const GroupId id = sweep_cursor_--;
+    const GroupAssessment& assessment = view_.monitor.get_assessment(id);
+    if (!assessment.is_open || update.has_group(id)) continue;
+    if (!is_obsolete({assessment.width, assessment.parity_count}, census.writable_width)) {
+      if (surplus_count == 0 || assessment.stripes.total > 0 || !assessment.is_writable) continue;
+      --surplus_count;
+    }
+    const ManagerState::Group& group = view_.state.get_group(id);
+    proto::GroupRecord record = *group.record;
+    record.set_is_closed(true);
+    update.put_group(std::move(record), group.state);
+  }
+}
+
+}  // namespace dcfs::manager

@@ -1,0 +1,180 @@
+#include "manager/task_rules.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace dcfs::manager {
+namespace {
+
+uint32_t count_slots(SlotMask slots) { return std::popcount(slots); }
+
+TrafficClass get_traffic_class(const GroupAssessment& assessment) {
+  const uint32_t lost_count = count_slots(assessment.unreachable_slots | assessment.unreconciled_slots);
+  if (lost_count >= assessment.parity_count) return TrafficClass::kUrgentRebuild;
+  return lost_count > 0 || assessment.damaged_slots != 0 ? TrafficClass::kGentleRebuild : TrafficClass::kMaintenance;
+}
+
+}  // namespace
+
+proto::SlotAssignment make_assignment(uint32_t slot, DriveId drive) {
+  proto::SlotAssignment assignment;
+  assignment.set_slot(slot);
+  assignment.set_drive_id(drive);
+  return assignment;
+}
+
+Destinations list_destinations(const proto::GroupRecord& record) {
+  return {record.task_destinations().begin(), record.task_destinations().end()};
+}
+
+std::vector<DriveId> list_future_members(const proto::GroupRecord& record, const Destinations& destinations) {
+  std::vector<DriveId> members(record.drive_ids().begin(), record.drive_ids().end());
+  for (const proto::SlotAssignment& destination : destinations) members[destination.slot()] = destination.drive_id();
+  return members;
+}
+
+SlotMask get_replaced_slots(const proto::GroupRecord& record, const Destinations& destinations) {
+  SlotMask slots = 0;
+  for (const proto::SlotAssignment& destination : destinations) {
+    if (record.drive_ids(destination.slot()) != destination.drive_id()) slots |= get_slot_bit(destination.slot());
+  }
+  return slots;
+}
+
+TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& assessment, const Topology& topology) {
+  // The shortest stripe has one piece more than the parity count, so it could be entirely on the unreachable members.
+  const uint32_t unreachable_count = count_slots(assessment.unreachable_slots);
+  if (group.record->is_retired() || unreachable_count > assessment.parity_count) return {};
+
+  TaskGoal goal{.traffic_class = get_traffic_class(assessment)};
+  goal.replaced_slots =
+      unreachable_count == assessment.parity_count ? assessment.unreachable_slots : assessment.out_slots;
+  if (topology.trusted_domain_count >= assessment.width) goal.replaced_slots |= assessment.probation_slots;
+  goal.is_repeatable = (goal.replaced_slots | assessment.unreconciled_slots) == 0;
+
+  const bool has_lost_stripes = group.state.unavailable_stripe_count() > 0 || !group.record->former_members().empty();
+  const bool is_retirable = group.record->is_closed() && assessment.stripes.total == 0 && unreachable_count == 0;
+  goal.in_place_slots = has_lost_stripes || is_retirable
+                            ? get_all_slots(assessment.width) & ~assessment.unreachable_slots
+                            : assessment.unreconciled_slots | assessment.damaged_slots;
+  return goal;
+}
+
+bool is_task_outdated(const ManagerState& state, const ManagerState::Group& group) {
+  const auto is_unreachable = [&](const proto::SlotAssignment& destination) {
+    return !state.get_drive(destination.drive_id()).is_up();
+  };
+  const auto has_restarted = [&](DriveId drive) {
+    return state.get_drive(drive).state.restart_epoch() > group.state.task_epoch();
+  };
+  return std::ranges::any_of(group.record->task_destinations(), is_unreachable) ||
+         std::ranges::any_of(list_group_drives(*group.record), has_restarted);
+}
+
+bool has_drive_changed_since_task(const ManagerState& state, const ManagerState::Group& group) {
+  return std::ranges::any_of(list_group_drives(*group.record), [&](DriveId drive) {
+    return state.get_drive(drive).record->epoch() > group.state.task_epoch();
+  });
+}
+
+proto::GroupTask describe_task(const ManagerState& state, const ManagerState::Group& group,
+                               const GroupAssessment& assessment, std::span<const DriveId> spares,
+                               TrafficClass traffic_class) {
+  const proto::GroupRecord& record = *group.record;
+  proto::GroupTask task;
+  task.set_group_id(record.id());
+  task.set_group_version(record.version());
+  task.set_task_id(group.state.task_epoch());
+  task.set_map_epoch(group.state.task_epoch());
+  task.set_traffic_class(static_cast<uint32_t>(traffic_class));
+  *task.mutable_destinations() = record.task_destinations();
+
+  // The inventories of all but `parity_count` complete members contain every stripe. With fewer complete members, as
+  // after a power cut, the inventories of all reachable members take their place.
+  const SlotMask reachable_slots = get_all_slots(assessment.width) & ~assessment.unreachable_slots;
+  SlotMask trusted_slots = reachable_slots & ~assessment.unreconciled_slots;
+  uint32_t required_count = assessment.width - assessment.parity_count;
+  if (count_slots(trusted_slots) < required_count) {
+    trusted_slots = reachable_slots;
+    required_count = std::max(required_count, count_slots(reachable_slots));
+  }
+  task.set_required_inventory_count(required_count);
+
+  const auto add_source = [&](uint32_t slot, DriveId drive, bool is_trusted) {
+    if (!state.get_drive(drive).is_up()) return;
+    proto::GroupTask::Source& source = *task.add_sources();
+    source.set_slot(slot);
+    source.set_drive_id(drive);
+    source.set_is_reconciled(is_trusted);
+    source.set_is_spare(std::ranges::find(spares, drive) != spares.end());
+  };
+  for (uint32_t slot = 0; slot < assessment.width; ++slot) {
+    add_source(slot, record.drive_ids(slot), (trusted_slots & get_slot_bit(slot)) != 0);
+  }
+  for (const proto::SlotAssignment& member : record.former_members())
+    add_source(member.slot(), member.drive_id(), false);
+  return task;
+}
+
+Status check_task_result(const ManagerState& state, const ManagerState::Group& group,
+                         const proto::GroupTaskResult& result) {
+  if (!result.failure().empty()) return {ErrorCode::kUnavailable, result.failure()};
+  const auto& destinations = group.record->task_destinations();
+  if (result.usage_size() != destinations.size() || result.destination_incarnations_size() != destinations.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "the result does not describe all {} destinations",
+                      destinations.size());
+  }
+  for (int index = 0; index < destinations.size(); ++index) {
+    const DriveId drive = destinations[index].drive_id();
+    if (result.destination_incarnations(index) != state.get_drive(drive).server->state.incarnation()) {
+      return make_error(ErrorCode::kStaleVersion, "the server of destination drive {} has restarted", drive);
+    }
+  }
+  if (is_task_outdated(state, group)) return {ErrorCode::kStaleVersion, "one of its drives has restarted or is down"};
+  return {};
+}
+
+void replace_task(const ManagerState::Group& group, const Destinations& destinations, bool is_rebalancing,
+                  StateUpdate& update) {
+  proto::GroupRecord record = *group.record;
+  proto::GroupState state = group.state;
+  if (group.has_task()) record.set_version(record.version() + 1);
+  record.mutable_task_destinations()->Assign(destinations.begin(), destinations.end());
+  if (!destinations.empty()) state.set_task_epoch(update.get_epoch());
+  state.set_is_task_rebalancing(is_rebalancing);
+  update.put_group(std::move(record), std::move(state));
+}
+
+void complete_task(const ManagerState::Group& group, const proto::GroupTaskResult& result, StateUpdate& update) {
+  proto::GroupRecord record = *group.record;
+  proto::GroupState state = group.state;
+  auto& former_members = *record.mutable_former_members();
+  for (const proto::SlotAssignment& destination : record.task_destinations()) {
+    const DriveId member = record.drive_ids(destination.slot());
+    if (member != destination.drive_id() && result.unavailable_stripe_count() > 0) {
+      *former_members.Add() = make_assignment(destination.slot(), member);
+    }
+    record.set_drive_ids(destination.slot(), destination.drive_id());
+    state.set_complete_epochs(destination.slot(), state.task_epoch());
+  }
+  const bool is_whole =
+      record.task_destinations_size() == record.drive_ids_size() && result.unavailable_stripe_count() == 0;
+  const auto is_released = [&](const proto::SlotAssignment& member) {
+    return is_whole || record.drive_ids(member.slot()) == member.drive_id();
+  };
+  former_members.erase(std::remove_if(former_members.begin(), former_members.end(), is_released), former_members.end());
+
+  const auto is_empty = [](const proto::SlotUsage& usage) { return usage.classes().empty(); };
+  if (record.is_closed() && is_whole && std::ranges::all_of(result.usage(), is_empty)) {
+    record.set_is_retired(true);
+    record.clear_drive_ids();
+    state.clear_complete_epochs();
+  }
+  record.set_version(record.version() + 1);
+  record.clear_task_destinations();
+  state.set_is_task_rebalancing(false);
+  state.set_unavailable_stripe_count(result.unavailable_stripe_count());
+  update.put_group(std::move(record), std::move(state));
+}
+
+}  // namespace dcfs::manager

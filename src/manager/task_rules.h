@@ -1,0 +1,55 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "manager/group_monitor.h"
+#include "manager/topology.h"
+#include "proto/storage.pb.h"
+#include "runtime/traffic_class.h"
+
+// When a group needs a task, and how its record changes as tasks start and end. docs/failure-handling.md has the rules
+// as a table.
+namespace dcfs::manager {
+
+using Destinations = std::vector<proto::SlotAssignment>;
+
+struct TaskGoal {
+  SlotMask replaced_slots = 0;  // To complete on other drives.
+  SlotMask in_place_slots = 0;  // To complete on their members, unless they are replaced.
+  // True if the task only repairs damage, retries unavailable stripes or confirms that the group is empty. What calls
+  // for such a task can outlast it, so these are spaced out.
+  bool is_repeatable = false;
+  TrafficClass traffic_class = TrafficClass::kMaintenance;
+
+  bool is_empty() const { return (replaced_slots | in_place_slots) == 0; }
+};
+
+proto::SlotAssignment make_assignment(uint32_t slot, DriveId drive);
+Destinations list_destinations(const proto::GroupRecord& record);
+// Returns the members that the group has once `destinations` are swapped in.
+std::vector<DriveId> list_future_members(const proto::GroupRecord& record, const Destinations& destinations);
+// Returns the slots that `destinations` move to other drives.
+SlotMask get_replaced_slots(const proto::GroupRecord& record, const Destinations& destinations);
+
+TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& assessment, const Topology& topology);
+// True if the running task's result could not be trusted or used: a destination is unreachable, or one of the drives
+// has restarted, perhaps with older contents than the task assumes.
+bool is_task_outdated(const ManagerState& state, const ManagerState::Group& group);
+// True if the record of any of the group's drives has changed since its last task started.
+bool has_drive_changed_since_task(const ManagerState& state, const ManagerState::Group& group);
+// Returns the running task as its worker receives it.
+proto::GroupTask describe_task(const ManagerState& state, const ManagerState::Group& group,
+                               const GroupAssessment& assessment, std::span<const DriveId> spares,
+                               TrafficClass traffic_class);
+// Returns an error unless `result` of the running task allows the swap.
+Status check_task_result(const ManagerState& state, const ManagerState::Group& group,
+                         const proto::GroupTaskResult& result);
+
+// Cancels the running task, if any, and starts one for `destinations`, if any.
+void replace_task(const ManagerState::Group& group, const Destinations& destinations, bool is_rebalancing,
+                  StateUpdate& update);
+// Swaps in the destinations of the running task, or retires the group if it is closed and proved to be empty.
+void complete_task(const ManagerState::Group& group, const proto::GroupTaskResult& result, StateUpdate& update);
+
+}  // namespace dcfs::manager

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "common/ids.h"
+#include "proto/storage.pb.h"
+
+namespace dcfs::manager {
+
+// Where the rebuild planner hands committed tasks.
+class TaskSink {
+ public:
+  virtual ~TaskSink() = default;
+
+  // Replaces the group's earlier task. Of the tasks that reach a worker together, those of higher `priority` run first.
+  virtual void put_task(ServerId worker, proto::GroupTask task, uint64_t priority) = 0;
+  virtual void remove_task(GroupId group) = 0;
+};
+
+}  // namespace dcfs::manager

@@ -1,0 +1,51 @@
+#include "manager/topology.h"
+
+#include <set>
+
+#include "placement/space.h"
+#include "placement/table_shape.h"
+
+namespace dcfs::manager {
+
+Topology compute_topology(const ManagerState& state) {
+  Topology topology;
+  std::map<uint64_t, uint64_t> capacity_by_domain;
+  std::set<uint64_t> up_domains;
+  std::set<uint64_t> writable_domains;
+  std::set<uint64_t> trusted_domains;
+  for (DriveId id = 1; id <= state.get_drive_count(); ++id) {
+    const ManagerState::Drive& drive = state.get_drive(id);
+    const uint64_t domain = get_failure_domain(*drive.server->record);
+    const bool is_in_service = drive.record->state() != proto::OUT;
+    topology.drives.push_back(
+        {id, drive.record->server_id(), domain, is_in_service ? drive.record->capacity_bytes() : 0});
+    if (!is_in_service) continue;
+    ++topology.drive_count;
+    topology.capacity_bytes += drive.record->capacity_bytes();
+    capacity_by_domain[domain] += drive.record->capacity_bytes();
+    if (!drive.is_up()) continue;
+    topology.up_drives.push_back(id);
+    up_domains.insert(domain);
+    if (!drive.server->state.is_on_probation()) trusted_domains.insert(domain);
+    if (!drive.record->accepts_writes()) continue;
+    topology.writable_drives.push_back(id);
+    writable_domains.insert(domain);
+  }
+  topology.domain_count = capacity_by_domain.size();
+  topology.up_domain_count = up_domains.size();
+  topology.writable_domain_count = writable_domains.size();
+  topology.trusted_domain_count = trusted_domains.size();
+
+  const ClusterSettings& settings = state.get_settings();
+  topology.group_width =
+      placement::get_group_width(settings.data_piece_count, settings.parity_piece_count, topology.domain_count);
+  topology.target_group_count =
+      placement::get_target_group_count(topology.drive_count, topology.capacity_bytes, topology.group_width);
+  std::vector<uint64_t> domain_capacities;
+  domain_capacities.reserve(capacity_by_domain.size());
+  for (const auto& [domain, capacity] : capacity_by_domain) domain_capacities.push_back(capacity);
+  topology.fill_limit = placement::get_fill_limit(domain_capacities);
+  return topology;
+}
+
+}  // namespace dcfs::manager
