@@ -1,0 +1,146 @@
+#include "fuse/channel.h"
+
+#include <linux/fuse.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <fstream>
+
+namespace dcfs::fuse {
+
+namespace {
+
+// FUSE_DIRECT_IO_ALLOW_MMAP of protocol 7.39, as a bit of `flags2`. Older kernels ignore it.
+constexpr uint32_t kAllowSharedMmapFlag = 1U << (36 - 32);
+constexpr uint32_t kDefaultPageLimit = 256;
+constexpr uint32_t kMaxBackgroundRequestCount = 256;
+// Requests are read to this offset, so that the payload of a WRITE starts on a block boundary.
+constexpr size_t kRequestOffset = kBlockSize - sizeof(fuse_in_header) - sizeof(fuse_write_in);
+// A payload keeps its whole receive buffer alive, so one that leaves more than this unused is copied.
+constexpr size_t kMaxUnusedBufferBytes = 128 * kKiB;
+
+// Returns the most pages that a request may pin: those of 1 MiB at any alignment, if the kernel allows that many.
+uint32_t choose_max_page_count() {
+  uint32_t limit = 0;
+  if (!(std::ifstream("/proc/sys/fs/fuse/max_pages_limit") >> limit)) limit = kDefaultPageLimit;
+  return std::clamp<uint32_t>(limit, 2, kMiB / getpagesize() + 1);
+}
+
+}  // namespace
+
+// With one page to spare, the byte limit cuts a call before the page limit can, whatever the alignment of the caller's
+// buffer. A call at a block-aligned offset is therefore cut only on block boundaries.
+Channel::Channel(void* context)
+    : context_(context),
+      max_page_count_(choose_max_page_count()),
+      max_io_size_((max_page_count_ - 1) * getpagesize()) {}
+
+Channel::~Channel() {
+  if (session_ == nullptr) return;
+  fuse_session_unmount(session_);
+  fuse_session_destroy(session_);
+}
+
+Result<std::unique_ptr<Channel>> Channel::mount(const std::filesystem::path& mount_point, fuse_lowlevel_ops operations,
+                                                void* context) {
+  operations.init = [](void* channel, fuse_conn_info* connection) {
+    static_cast<Channel*>(channel)->negotiate_features(*connection);
+  };
+  std::unique_ptr<Channel> channel(new Channel(context));
+  DCFS_RETURN_IF_ERROR(channel->start_session(mount_point, operations));
+  return channel;
+}
+
+Status Channel::start_session(const std::filesystem::path& mount_point, const fuse_lowlevel_ops& operations) {
+  std::string program = "dcfs";
+  std::string options = fmt::format("-ofsname=dcfs,subtype=dcfs,default_permissions,noatime,max_read={}{}",
+                                    max_io_size_, geteuid() == 0 ? ",allow_other" : "");
+  std::array argument_values{program.data(), options.data()};
+  fuse_args arguments{.argc = argument_values.size(), .argv = argument_values.data(), .allocated = 0};
+  session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
+  fuse_opt_free_args(&arguments);
+  if (session_ == nullptr || fuse_session_mount(session_, mount_point.c_str()) != 0) {
+    return make_error(ErrorCode::kIoError,
+                      "cannot mount at {}: it needs access to /dev/fuse, and either root privileges or fusermount3",
+                      mount_point.string());
+  }
+
+  fuse_custom_io io{};
+  io.read = [](int descriptor, void* buffer, size_t size, void*) { return ::read(descriptor, buffer, size); };
+  io.writev = [](int descriptor, iovec* segments, int count, void* channel) {
+    static_cast<Channel*>(channel)->amend_reply(segments[count - 1]);
+    return ::writev(descriptor, segments, count);
+  };
+  if (const int result = fuse_session_custom_io(session_, &io, get_descriptor()); result != 0) {
+    return make_system_error(-result, "cannot install the FUSE reply hook");
+  }
+  if (fcntl(get_descriptor(), F_SETFL, O_NONBLOCK) != 0) return make_system_error(errno, "cannot configure /dev/fuse");
+  return {};
+}
+
+void Channel::negotiate_features(fuse_conn_info& connection) {
+  connection.want = connection.capable &
+                    (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
+                     FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
+  connection.max_read = connection.max_write = max_io_size_;
+  connection.max_background = connection.congestion_threshold = kMaxBackgroundRequestCount;
+  next_reply_kind_ = ReplyKind::kInit;
+}
+
+void Channel::amend_reply(iovec reply) {
+  const ReplyKind kind = std::exchange(next_reply_kind_, ReplyKind::kOther);
+  if (kind == ReplyKind::kInit && reply.iov_len == sizeof(fuse_init_out)) {
+    auto& init = *static_cast<fuse_init_out*>(reply.iov_base);
+    init.max_pages = max_page_count_;
+    init.flags |= FUSE_MAX_PAGES | FUSE_INIT_EXT;
+    init.flags2 |= kAllowSharedMmapFlag;
+  } else if (kind == ReplyKind::kOpen) {
+    // The replies to OPEN and CREATE both end with a fuse_open_out.
+    auto* end = reinterpret_cast<fuse_open_out*>(static_cast<char*>(reply.iov_base) + reply.iov_len);
+    end[-1].open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
+  }
+}
+
+Result<size_t> Channel::dispatch_request() {
+  // The kernel requires room for the largest request.
+  if (receive_buffer_.empty())
+    receive_buffer_ = Buffer::allocate(kBlockSize + std::max<size_t>(max_io_size_, 128 * kKiB));
+  fuse_buf request{};
+  request.mem = receive_buffer_.data() + kRequestOffset;
+  const ssize_t size = ::read(get_descriptor(), request.mem, receive_buffer_.size() - kRequestOffset);
+  if (size < 0) {
+    if (errno == EAGAIN) return 0;
+    if (errno == ENODEV) return make_error(ErrorCode::kNotFound, "the file system was unmounted");
+    return make_system_error(errno, "cannot read from /dev/fuse");
+  }
+  request.size = size;
+  fuse_session_process_buf(session_, &request);
+  return size;
+}
+
+Channel::WritePayload Channel::take_write_payload(const char* data, size_t size) {
+  Buffer payload = receive_buffer_.slice(kBlockSize, size);
+  DCFS_CHECK(payload.get_string_view().data() == data);
+  fuse_write_in header{};
+  std::memcpy(&header, data - sizeof(header), sizeof(header));
+  if (size + kMaxUnusedBufferBytes < max_io_size_) {
+    payload = Buffer::copy_from(payload.get_span());
+  } else {
+    receive_buffer_ = {};
+  }
+  return {std::move(payload), (header.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0};
+}
+
+bool Channel::reply_open(Request& request, const fuse_file_info& file) {
+  next_reply_kind_ = ReplyKind::kOpen;
+  return fuse_reply_open(request.release(), &file) == 0;
+}
+
+bool Channel::reply_create(Request& request, const proto::Attributes& attributes, const fuse_file_info& file) {
+  const fuse_entry_param entry = make_entry(attributes);
+  next_reply_kind_ = ReplyKind::kOpen;
+  return fuse_reply_create(request.release(), &entry, &file) == 0;
+}
+
+}  // namespace dcfs::fuse

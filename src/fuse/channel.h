@@ -1,0 +1,59 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "common/units.h"
+#include "fuse/request.h"
+
+namespace dcfs::fuse {
+
+// The connection to the kernel: a mounted libfuse session that is read without blocking, into Buffers.
+//
+// libfuse 3.14 cannot ask for some features that the mount needs, so the channel adds them to its INIT and OPEN
+// replies.
+class Channel {
+ public:
+  // The payload of the WRITE request that is being dispatched.
+  struct WritePayload {
+    Buffer data;
+    bool must_clear_set_id = false;  // The writer lacks CAP_FSETID.
+  };
+
+  // The callbacks in `operations` get `context` from get_context().
+  static Result<std::unique_ptr<Channel>> mount(const std::filesystem::path& mount_point, fuse_lowlevel_ops operations,
+                                                void* context);
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+  // Unmounts. No Request may be left.
+  ~Channel();
+
+  static void* get_context(fuse_req_t request) { return static_cast<Channel*>(fuse_req_userdata(request))->context_; }
+  int get_descriptor() const { return fuse_session_fd(session_); }
+
+  // Reads one request and calls its callback. Returns its size, 0 if there is none, or kNotFound once unmounted.
+  Result<size_t> dispatch_request();
+  // For the WRITE callback, with its arguments. Copies only a payload that would waste much of the receive buffer.
+  WritePayload take_write_payload(const char* data, size_t size);
+
+  // Both return false if the kernel no longer waits for the reply, and so will not release the handle.
+  bool reply_open(Request& request, const fuse_file_info& file);
+  bool reply_create(Request& request, const proto::Attributes& attributes, const fuse_file_info& file);
+
+ private:
+  enum class ReplyKind : uint8_t { kOther, kInit, kOpen };
+
+  explicit Channel(void* context);
+  Status start_session(const std::filesystem::path& mount_point, const fuse_lowlevel_ops& operations);
+  void negotiate_features(fuse_conn_info& connection);
+  void amend_reply(iovec reply);
+
+  void* context_;
+  uint32_t max_page_count_;
+  uint32_t max_io_size_;  // The kernel cuts larger read and write calls into requests of this size.
+  fuse_session* session_ = nullptr;
+  Buffer receive_buffer_;
+  ReplyKind next_reply_kind_ = ReplyKind::kOther;
+};
+
+}  // namespace dcfs::fuse

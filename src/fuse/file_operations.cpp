@@ -1,0 +1,189 @@
+#include "fuse/file_operations.h"
+
+#include <linux/falloc.h>
+#include <unistd.h>
+
+namespace dcfs::fuse {
+
+namespace {
+
+// Bounds the race with other mounts that keep creating and removing one name.
+constexpr int kMaxCreateAttemptCount = 16;
+
+OpenFlags convert_open_flags(int flags) {
+  OpenFlags result;
+  result.is_writable = (flags & O_ACCMODE) != O_RDONLY;
+  result.is_append = flags & O_APPEND;
+  result.is_direct = flags & O_DIRECT;
+  result.truncate = flags & O_TRUNC;
+  return result;
+}
+
+// The kernel checks the permissions of every file that it has looked up. This is for one that it expected to create.
+Status check_open_permission(const Request& request, const proto::Attributes& attributes, int flags) {
+  const uid_t user = request.get_caller().uid;
+  if (user == 0) return {};
+  const bool is_reading = (flags & O_ACCMODE) != O_WRONLY;
+  const bool is_writing = (flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC);
+  const uint32_t required = (is_reading ? S_IROTH : 0) | (is_writing ? S_IWOTH : 0);
+  const int shift = user == attributes.user_id() ? 6 : request.is_caller_in_group(attributes.group_id()) ? 3 : 0;
+  if ((attributes.mode() >> shift & required) == required) return {};
+  return make_error(ErrorCode::kPermissionDenied, "user {} may not open inode {:#x}", user, attributes.inode_id());
+}
+
+}  // namespace
+
+Task<Status> FileOperations::open(Request& request, InodeId inode, fuse_file_info file) {
+  DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await open_inode(request, inode, file.flags));
+  co_return co_await finish_open(request, handle, file, nullptr);
+}
+
+Task<Status> FileOperations::create(Request& request, InodeId directory, std::string name, mode_t mode,
+                                    fuse_file_info file) {
+  for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
+    Result<CreatedFile> created = co_await file_system_.create_file(directory, name, make_new_inode(request, mode),
+                                                                    convert_open_flags(file.flags));
+    // Another mount has created the name since the kernel looked it up.
+    if (created.get_code() == ErrorCode::kAlreadyExists && !(file.flags & O_EXCL)) {
+      created = co_await open_existing_entry(request, directory, name, file.flags);
+      if (created.get_code() == ErrorCode::kNotFound || created.get_code() == ErrorCode::kStaleInode) continue;
+    }
+    DCFS_CO_RETURN_IF_ERROR(created);
+    co_return co_await finish_open(request, created->handle, file, &created->attributes);
+  }
+  co_return make_error(ErrorCode::kStaleInode, "entry {} is not a regular file or keeps changing", name);
+}
+
+Task<Result<FileHandle>> FileOperations::open_inode(const Request& request, InodeId inode, int flags) {
+  if ((flags & O_TRUNC) && request.get_caller().uid != 0) DCFS_CO_RETURN_IF_ERROR(co_await clear_set_id_bits(inode));
+  co_return co_await file_system_.open(inode, convert_open_flags(flags));
+}
+
+Task<Result<CreatedFile>> FileOperations::open_existing_entry(const Request& request, InodeId directory,
+                                                              std::string name, int flags) {
+  DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, co_await file_system_.lookup(directory, name));
+  // Only the kernel can follow a symlink or open a special file.
+  if (!S_ISREG(attributes.mode())) co_return make_error(ErrorCode::kStaleInode, "entry {} is not a regular file", name);
+  DCFS_CO_RETURN_IF_ERROR(check_open_permission(request, attributes, flags));
+  DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await open_inode(request, attributes.inode_id(), flags));
+  if (flags & O_TRUNC) attributes.set_size(0);
+  co_return CreatedFile{std::move(attributes), handle};
+}
+
+Task<Status> FileOperations::finish_open(Request& request, FileHandle handle, fuse_file_info file,
+                                         const proto::Attributes* attributes) {
+  const OpenFlags flags = convert_open_flags(file.flags);
+  file.fh = handle;
+  // O_DIRECT bypasses the page cache by itself. Without direct_io, the kernel sends the parts of a large call in
+  // parallel, but serializes the writes to the file.
+  file.direct_io = flags.is_writable || !flags.is_direct;
+  // The kernel then drops the pages that mmap, splice and sendfile have cached.
+  file.keep_cache = false;
+  if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {
+    open_files_[handle].flags = flags;
+    co_return {};
+  }
+  co_return co_await file_system_.close(handle);
+}
+
+Task<Status> FileOperations::read(Request& request, InodeId, size_t length, off_t offset, fuse_file_info file) {
+  const CallContinuation call = describe_call(request, offset, length);
+  DCFS_CO_ASSIGN_OR_RETURN(const BufferChain data, co_await file_system_.read(file.fh, offset, length, call));
+  request.reply_data(data);
+  co_return {};
+}
+
+Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::WritePayload payload, off_t offset,
+                                   fuse_file_info file) {
+  // Reading the attributes recalls other mounts' write leases, so it is not done for every write.
+  std::optional<uint64_t>& set_id_check_count = open_files_.at(file.fh).set_id_check_count;
+  if (const uint64_t count = names_.get_set_id_change_count();
+      payload.must_clear_set_id && set_id_check_count != count) {
+    DCFS_CO_RETURN_IF_ERROR(co_await clear_set_id_bits(inode));
+    set_id_check_count = count;
+  }
+  // These are the flags of this call, with those of F_SETFL and pwritev2().
+  const int flags = file.writepage ? 0 : file.flags;
+  const size_t length = payload.data.size();
+  DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await get_write_handle(inode, file.fh, flags & O_APPEND));
+  const CallContinuation call = file.writepage ? CallContinuation{} : describe_call(request, offset, length);
+  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.write(handle, offset, std::move(payload.data), call));
+  if (flags & O_DSYNC) DCFS_CO_RETURN_IF_ERROR(co_await file_system_.sync(handle));
+  fuse_reply_write(request.release(), length);
+  co_return {};
+}
+
+Task<Result<FileHandle>> FileOperations::get_write_handle(InodeId inode, FileHandle handle, bool is_append) {
+  OpenFile& open_file = open_files_.at(handle);
+  if (is_append == open_file.flags.is_append) co_return handle;
+  if (!open_file.second_handle) {
+    DCFS_CO_ASSIGN_OR_RETURN(const FileHandle opened,
+                             co_await file_system_.open(inode, {.is_writable = true, .is_append = is_append}));
+    if (!open_file.second_handle) {
+      open_file.second_handle = opened;
+    } else {
+      DCFS_CO_RETURN_IF_ERROR(co_await file_system_.close(opened));
+    }
+  }
+  co_return *open_file.second_handle;
+}
+
+Task<Status> FileOperations::clear_set_id_bits(InodeId inode) {
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await file_system_.get_attributes(inode));
+  const uint32_t cleared_bits = attributes.mode() & (attributes.mode() & S_IXGRP ? S_ISUID | S_ISGID : S_ISUID);
+  if (cleared_bits == 0) co_return {};
+  proto::SetAttributes::Request changes;
+  changes.set_inode_id(inode);
+  changes.set_permissions(attributes.mode() & ALLPERMS & ~cleared_bits);
+  co_return (co_await file_system_.set_attributes(std::move(changes))).get_status();
+}
+
+// The kernel cuts a call at the maximum request size, and a vectored call also after about 256 segments, which no field
+// of the request reveals. Holding a block delays other writers, so requests below one block are taken as whole calls.
+CallContinuation FileOperations::describe_call(const Request& request, uint64_t offset, size_t length) {
+  return {.thread_id = static_cast<uint64_t>(request.get_caller().pid),
+          .may_continue = length >= kBlockSize && (offset + length) % kBlockSize != 0};
+}
+
+// Stripes are written when their data is, so there is no space to set aside: allocation only extends the file.
+Task<Status> FileOperations::allocate(Request&, InodeId inode, int mode, off_t offset, off_t length, fuse_file_info) {
+  constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if (mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) {
+    co_return make_error(ErrorCode::kUnsupported, "fallocate mode {:#x} is not supported", mode);
+  }
+  if (mode == FALLOC_FL_KEEP_SIZE) co_return {};
+  proto::SetAttributes::Request changes;
+  changes.set_inode_id(inode);
+  if (!(mode & FALLOC_FL_KEEP_SIZE)) changes.set_minimum_size(offset + length);
+  if (mode & kZeroingModes) {
+    changes.mutable_punch_hole()->set_begin(offset);
+    changes.mutable_punch_hole()->set_end(offset + length);
+  }
+  co_return (co_await file_system_.set_attributes(std::move(changes))).get_status();
+}
+
+Task<Status> FileOperations::sync(Request&, InodeId, int, fuse_file_info file) { return sync_handles(file.fh); }
+
+Task<Status> FileOperations::sync_handles(FileHandle handle) {
+  const std::optional<FileHandle> second_handle = open_files_.at(handle).second_handle;
+  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.sync(handle));
+  co_return second_handle ? co_await file_system_.sync(*second_handle) : Status();
+}
+
+Task<Status> FileOperations::flush(Request&, InodeId inode, fuse_file_info file) {
+  const Status sync_status = open_files_.at(file.fh).flags.is_writable ? co_await sync_handles(file.fh) : Status();
+  const Status unlock_status = co_await locks_.release_process_locks(inode, file);
+  co_return sync_status.is_ok() ? unlock_status : sync_status;
+}
+
+Task<Status> FileOperations::release(Request&, InodeId inode, fuse_file_info file) {
+  const std::optional<FileHandle> second_handle = open_files_.extract(file.fh).mapped().second_handle;
+  Status status = co_await locks_.release_open_file_locks(inode, file);
+  for (const std::optional<FileHandle> handle : {second_handle, std::optional(file.fh)}) {
+    const Status close_status = handle ? co_await file_system_.close(*handle) : Status();
+    if (status.is_ok()) status = close_status;
+  }
+  co_return status;
+}
+
+}  // namespace dcfs::fuse

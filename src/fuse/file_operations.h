@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "fuse/channel.h"
+#include "fuse/lock_operations.h"
+#include "fuse/namespace_operations.h"
+
+namespace dcfs::fuse {
+
+// The requests on open regular files.
+class FileOperations {
+ public:
+  FileOperations(FileSystem& file_system, Channel& channel, const NamespaceOperations& names, LockOperations& locks)
+      : file_system_(file_system), channel_(channel), names_(names), locks_(locks) {}
+
+  Task<Status> open(Request& request, InodeId inode, fuse_file_info file);
+  Task<Status> create(Request& request, InodeId directory, std::string name, mode_t mode, fuse_file_info file);
+  Task<Status> read(Request& request, InodeId inode, size_t length, off_t offset, fuse_file_info file);
+  Task<Status> write(Request& request, InodeId inode, Channel::WritePayload payload, off_t offset, fuse_file_info file);
+  Task<Status> allocate(Request& request, InodeId inode, int mode, off_t offset, off_t length, fuse_file_info file);
+  Task<Status> sync(Request& request, InodeId inode, int is_data_only, fuse_file_info file);
+  // Each close of a descriptor.
+  Task<Status> flush(Request& request, InodeId inode, fuse_file_info file);
+  // After the last descriptor and mapping are gone. The application does not wait for it.
+  Task<Status> release(Request& request, InodeId inode, fuse_file_info file);
+
+ private:
+  struct OpenFile {
+    OpenFlags flags;
+    // A handle with the opposite of `flags.is_append`, for writes after F_SETFL and for the write-back of mappings.
+    std::optional<FileHandle> second_handle;
+    // The value of get_set_id_change_count() when the file was last known to have no set-id bits.
+    std::optional<uint64_t> set_id_check_count;
+  };
+
+  Task<Result<FileHandle>> open_inode(const Request& request, InodeId inode, int flags);
+  Task<Result<CreatedFile>> open_existing_entry(const Request& request, InodeId directory, std::string name, int flags);
+  // Sends the reply to OPEN, or to CREATE if `attributes` is set.
+  Task<Status> finish_open(Request& request, FileHandle handle, fuse_file_info file,
+                           const proto::Attributes* attributes);
+  Task<Result<FileHandle>> get_write_handle(InodeId inode, FileHandle handle, bool is_append);
+  Task<Status> clear_set_id_bits(InodeId inode);
+  Task<Status> sync_handles(FileHandle handle);
+  static CallContinuation describe_call(const Request& request, uint64_t offset, size_t length);
+
+  FileSystem& file_system_;
+  Channel& channel_;
+  const NamespaceOperations& names_;
+  LockOperations& locks_;
+  // The kernel releases a handle only after its other requests have their replies.
+  std::map<FileHandle, OpenFile> open_files_;
+};
+
+}  // namespace dcfs::fuse

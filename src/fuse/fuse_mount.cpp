@@ -1,0 +1,90 @@
+#include "fuse/fuse_mount.h"
+
+#include <semaphore.h>
+
+#include <array>
+#include <csignal>
+
+#include "fuse/request_server.h"
+
+namespace dcfs {
+
+namespace {
+
+constexpr std::array kStopSignals{SIGINT, SIGTERM};
+
+// Blocks a thread until SIGINT, SIGTERM or a call of notify(). At most one exists at a time.
+class StopEvent {
+ public:
+  StopEvent() {
+    sem_init(&semaphore_, 0, 0);
+    struct sigaction action{};
+    action.sa_handler = [](int) { notify(); };
+    action.sa_flags = SA_RESTART;
+    for (size_t index = 0; index < kStopSignals.size(); ++index) {
+      sigaction(kStopSignals[index], &action, &previous_actions_[index]);
+    }
+  }
+  StopEvent(const StopEvent&) = delete;
+  StopEvent& operator=(const StopEvent&) = delete;
+  ~StopEvent() {
+    for (size_t index = 0; index < kStopSignals.size(); ++index) {
+      sigaction(kStopSignals[index], &previous_actions_[index], nullptr);
+    }
+  }
+
+  // Async-signal-safe.
+  static void notify() { sem_post(&semaphore_); }
+  static void wait() {
+    while (sem_wait(&semaphore_) != 0) DCFS_CHECK(errno == EINTR);
+  }
+
+ private:
+  static inline sem_t semaphore_;
+  std::array<struct sigaction, kStopSignals.size()> previous_actions_{};
+};
+
+// The part of a mount that lives on the event loop.
+class RunningMount {
+ public:
+  explicit RunningMount(std::unique_ptr<fuse::RequestServer> server) : server_(std::move(server)) {
+    scope_.spawn([this]() -> Task<> {
+      outcome_.set(co_await server_->serve());
+      StopEvent::notify();
+    });
+  }
+
+  Task<Status> stop() {
+    server_->stop();
+    return outcome_.wait();
+  }
+
+ private:
+  std::unique_ptr<fuse::RequestServer> server_;
+  Future<Status> outcome_;
+  TaskScope scope_;
+};
+
+}  // namespace
+
+Status run_fuse_mount(EventLoop& loop, FileSystem& file_system, const MountOptions& options) {
+  // Unmounting needs the path again, whatever the working directory is by then.
+  std::error_code error;
+  const std::filesystem::path mount_point = std::filesystem::canonical(options.mount_point, error);
+  if (error) return make_system_error(error.value(), fmt::format("mount point {}", options.mount_point.string()));
+
+  const StopEvent stop_event;
+  std::optional<RunningMount> mount;
+  DCFS_RETURN_IF_ERROR(loop.run_task([&]() -> Task<Status> {
+    DCFS_CO_ASSIGN_OR_RETURN(auto server, fuse::RequestServer::mount(file_system, mount_point));
+    mount.emplace(std::move(server));
+    co_return {};
+  }));
+  if (options.on_mounted) options.on_mounted();
+  StopEvent::wait();
+  const Status status = loop.run_task([&] { return mount->stop(); });
+  loop.run_function([&] { mount.reset(); });
+  return status;
+}
+
+}  // namespace dcfs

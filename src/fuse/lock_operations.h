@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "client/file_system.h"
+#include "fuse/request.h"
+
+namespace dcfs::fuse {
+
+// The requests for fcntl and flock locks, which hold across mounts.
+class LockOperations {
+ public:
+  explicit LockOperations(FileSystem& file_system) : file_system_(file_system) {}
+
+  Task<Status> test_record_lock(Request& request, InodeId inode, fuse_file_info file, struct flock lock);
+  Task<Status> set_record_lock(Request& request, InodeId inode, fuse_file_info file, struct flock lock,
+                               int should_wait);
+  Task<Status> set_file_lock(Request& request, InodeId inode, fuse_file_info file, int operation);
+
+  // Each close of a descriptor releases its process's record locks.
+  Task<Status> release_process_locks(InodeId inode, const fuse_file_info& file);
+  // The last close releases the locks that the open file itself owns.
+  Task<Status> release_open_file_locks(InodeId inode, const fuse_file_info& file);
+
+ private:
+  Task<Status> acquire_lock(Request& request, proto::SetLock::Request change, bool should_wait);
+
+  FileSystem& file_system_;
+  // By file handle, the owners that have set record locks through it and have not closed it. The kernel does not say
+  // which locks are open file description locks: their owner is the one that is left at the last close.
+  std::map<uint64_t, std::set<uint64_t>> record_lock_owners_;
+};
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,181 @@
+#include "fuse/namespace_operations.h"
+
+#include <sys/xattr.h>
+
+#include <climits>
+#include <cstdio>
+
+namespace dcfs::fuse {
+
+namespace {
+
+// The file system has no fixed number of inodes. Tools treat 0 free ones as an error.
+constexpr uint64_t kReportedFreeInodeCount = uint64_t{1} << 32;
+
+Task<Status> reply_with_entry(Request& request, Task<Result<proto::Attributes>> operation) {
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await operation);
+  request.reply_entry(attributes);
+  co_return {};
+}
+
+Task<Status> reply_with_attributes(Request& request, Task<Result<proto::Attributes>> operation) {
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await operation);
+  request.reply_attributes(attributes);
+  co_return {};
+}
+
+// A `capacity` of 0 asks for the size.
+void reply_with_attribute_value(Request& request, std::string_view value, size_t capacity) {
+  if (capacity == 0) {
+    fuse_reply_xattr(request.release(), value.size());
+  } else if (value.size() > capacity) {
+    request.reply_errno(ERANGE);
+  } else {
+    request.reply_bytes(value);
+  }
+}
+
+// The "system" namespace holds access control lists, which nothing would enforce.
+Status check_attribute_name(std::string_view name) {
+  if (!name.starts_with("system.")) return {};
+  return make_error(ErrorCode::kUnsupported, "extended attribute {} is not supported", name);
+}
+
+}  // namespace
+
+NewInode make_new_inode(const Request& request, mode_t mode) {
+  NewInode inode;
+  inode.mode = mode;
+  inode.user_id = request.get_caller().uid;
+  inode.group_id = request.get_caller().gid;
+  return inode;
+}
+
+Task<Status> NamespaceOperations::lookup(Request& request, InodeId directory, std::string name) {
+  return reply_with_entry(request, file_system_.lookup(directory, std::move(name)));
+}
+
+Task<Status> NamespaceOperations::get_attributes(Request& request, InodeId inode, fuse_file_info) {
+  return reply_with_attributes(request, file_system_.get_attributes(inode));
+}
+
+Task<Status> NamespaceOperations::set_attributes(Request& request, InodeId inode, struct stat values, int field_mask,
+                                                 fuse_file_info) {
+  const auto get_time_value = [&](const timespec& time, int now_flag) {
+    return field_mask & now_flag ? Executor::get_current().get_wall_time() : convert_to_nanoseconds(time);
+  };
+  proto::SetAttributes::Request changes;
+  changes.set_inode_id(inode);
+  if (field_mask & FUSE_SET_ATTR_MODE) changes.set_permissions(values.st_mode & ALLPERMS);
+  if (field_mask & FUSE_SET_ATTR_UID) changes.set_user_id(values.st_uid);
+  if (field_mask & FUSE_SET_ATTR_GID) changes.set_group_id(values.st_gid);
+  if (field_mask & FUSE_SET_ATTR_SIZE) changes.set_size(values.st_size);
+  if (field_mask & FUSE_SET_ATTR_ATIME)
+    changes.set_access_time_ns(get_time_value(values.st_atim, FUSE_SET_ATTR_ATIME_NOW));
+  if (field_mask & FUSE_SET_ATTR_MTIME)
+    changes.set_modification_time_ns(get_time_value(values.st_mtim, FUSE_SET_ATTR_MTIME_NOW));
+  const Status status = co_await reply_with_attributes(request, file_system_.set_attributes(changes));
+  if (changes.permissions() & (S_ISUID | S_ISGID)) ++set_id_change_count_;
+  co_return status;
+}
+
+Task<Status> NamespaceOperations::read_symlink(Request& request, InodeId inode) {
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await file_system_.get_attributes(inode));
+  request.reply_bytes(attributes.symlink_target());
+  co_return {};
+}
+
+Task<Status> NamespaceOperations::get_statistics(Request& request, InodeId) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto capacity, co_await file_system_.get_capacity());
+  struct statvfs statistics{};
+  statistics.f_bsize = statistics.f_frsize = kBlockSize;
+  statistics.f_blocks = capacity.total_bytes() / kBlockSize;
+  statistics.f_bfree = statistics.f_bavail = capacity.available_bytes() / kBlockSize;
+  statistics.f_files = capacity.inode_count() + kReportedFreeInodeCount;
+  statistics.f_ffree = statistics.f_favail = kReportedFreeInodeCount;
+  statistics.f_namemax = NAME_MAX;
+  fuse_reply_statfs(request.release(), &statistics);
+  co_return {};
+}
+
+Task<Status> NamespaceOperations::create_node(Request& request, InodeId directory, std::string name, mode_t mode,
+                                              dev_t device) {
+  NewInode inode = make_new_inode(request, mode);
+  inode.device_number = device;
+  return reply_with_entry(request, file_system_.create_inode(directory, std::move(name), std::move(inode)));
+}
+
+Task<Status> NamespaceOperations::create_directory(Request& request, InodeId directory, std::string name, mode_t mode) {
+  return create_node(request, directory, std::move(name), S_IFDIR | mode, 0);
+}
+
+Task<Status> NamespaceOperations::create_symlink(Request& request, std::string target, InodeId directory,
+                                                 std::string name) {
+  NewInode inode = make_new_inode(request, S_IFLNK | ACCESSPERMS);
+  inode.symlink_target = std::move(target);
+  return reply_with_entry(request, file_system_.create_inode(directory, std::move(name), std::move(inode)));
+}
+
+Task<Status> NamespaceOperations::create_link(Request& request, InodeId inode, InodeId directory, std::string name) {
+  return reply_with_entry(request, file_system_.link(inode, directory, std::move(name)));
+}
+
+Task<Status> NamespaceOperations::remove_file(Request&, InodeId directory, std::string name) {
+  return file_system_.remove(directory, std::move(name), /*is_directory=*/false);
+}
+
+Task<Status> NamespaceOperations::remove_directory(Request&, InodeId directory, std::string name) {
+  return file_system_.remove(directory, std::move(name), /*is_directory=*/true);
+}
+
+Task<Status> NamespaceOperations::rename(Request&, InodeId source_directory, std::string source_name,
+                                         InodeId target_directory, std::string target_name, unsigned flags) {
+  if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) {
+    co_return make_error(ErrorCode::kInvalidArgument, "rename flags {:#x} are not supported", flags);
+  }
+  proto::Rename::Request rename;
+  rename.set_source_directory_id(source_directory);
+  rename.set_source_name(std::move(source_name));
+  rename.set_target_directory_id(target_directory);
+  rename.set_target_name(std::move(target_name));
+  rename.set_no_replace(flags & RENAME_NOREPLACE);
+  rename.set_exchange(flags & RENAME_EXCHANGE);
+  co_return co_await file_system_.rename(std::move(rename));
+}
+
+Task<Status> NamespaceOperations::get_extended_attribute(Request& request, InodeId inode, std::string name,
+                                                         size_t capacity) {
+  DCFS_CO_RETURN_IF_ERROR(check_attribute_name(name));
+  DCFS_CO_ASSIGN_OR_RETURN(const std::string value,
+                           co_await file_system_.get_extended_attribute(inode, std::move(name)));
+  reply_with_attribute_value(request, value, capacity);
+  co_return {};
+}
+
+Task<Status> NamespaceOperations::list_extended_attributes(Request& request, InodeId inode, size_t capacity) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto names, co_await file_system_.list_extended_attributes(inode));
+  std::string list;
+  for (const std::string& name : names) {
+    if (request.get_caller().uid == 0 || !name.starts_with("trusted.")) list.append(name).push_back('\0');
+  }
+  reply_with_attribute_value(request, list, capacity);
+  co_return {};
+}
+
+Task<Status> NamespaceOperations::set_extended_attribute(Request&, InodeId inode, std::string name,
+                                                         std::optional<std::string> value, int flags) {
+  DCFS_CO_RETURN_IF_ERROR(check_attribute_name(name));
+  proto::SetExtendedAttribute::Request change;
+  change.set_inode_id(inode);
+  change.set_name(std::move(name));
+  if (value) change.set_value(*std::move(value));
+  change.set_must_create(flags & XATTR_CREATE);
+  change.set_must_replace(flags & XATTR_REPLACE);
+  co_return co_await file_system_.set_extended_attribute(std::move(change));
+}
+
+Task<Status> NamespaceOperations::remove_extended_attribute(Request& request, InodeId inode, std::string name) {
+  return set_extended_attribute(request, inode, std::move(name), std::nullopt, XATTR_REPLACE);
+}
+
+}  // namespace dcfs::fuse

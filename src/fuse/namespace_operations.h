@@ -1,0 +1,48 @@
+#pragma once
+
+#include "client/file_system.h"
+#include "fuse/request.h"
+
+namespace dcfs::fuse {
+
+// The requests that need no open file. A FUSE node id is the inode id, so the mount keeps no table of inodes.
+//
+// Here and in the other operation classes, the parameters are those of libfuse's callback. The returned status becomes
+// the reply unless the function has replied. kStaleInode becomes ESTALE, on which the kernel resolves the path again.
+class NamespaceOperations {
+ public:
+  explicit NamespaceOperations(FileSystem& file_system) : file_system_(file_system) {}
+
+  Task<Status> lookup(Request& request, InodeId directory, std::string name);
+  Task<Status> get_attributes(Request& request, InodeId inode, fuse_file_info file);
+  Task<Status> set_attributes(Request& request, InodeId inode, struct stat values, int field_mask, fuse_file_info file);
+  Task<Status> read_symlink(Request& request, InodeId inode);
+  Task<Status> get_statistics(Request& request, InodeId inode);
+
+  Task<Status> create_node(Request& request, InodeId directory, std::string name, mode_t mode, dev_t device);
+  Task<Status> create_directory(Request& request, InodeId directory, std::string name, mode_t mode);
+  Task<Status> create_symlink(Request& request, std::string target, InodeId directory, std::string name);
+  Task<Status> create_link(Request& request, InodeId inode, InodeId directory, std::string name);
+  Task<Status> remove_file(Request& request, InodeId directory, std::string name);
+  Task<Status> remove_directory(Request& request, InodeId directory, std::string name);
+  Task<Status> rename(Request& request, InodeId source_directory, std::string source_name, InodeId target_directory,
+                      std::string target_name, unsigned flags);
+
+  Task<Status> get_extended_attribute(Request& request, InodeId inode, std::string name, size_t capacity);
+  Task<Status> list_extended_attributes(Request& request, InodeId inode, size_t capacity);
+  Task<Status> set_extended_attribute(Request& request, InodeId inode, std::string name,
+                                      std::optional<std::string> value, int flags);
+  Task<Status> remove_extended_attribute(Request& request, InodeId inode, std::string name);
+
+  // Counts the changes through this mount that may have set a set-user-id or set-group-id bit.
+  uint64_t get_set_id_change_count() const { return set_id_change_count_; }
+
+ private:
+  FileSystem& file_system_;
+  uint64_t set_id_change_count_ = 0;
+};
+
+// Returns an inode that the caller of `request` owns. The kernel has applied the umask to `mode`.
+NewInode make_new_inode(const Request& request, mode_t mode);
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,161 @@
+#include "fuse/request_server.h"
+
+#include <type_traits>
+
+#include "common/log.h"
+
+namespace dcfs::fuse {
+
+namespace {
+
+// Above this, further requests wait in the kernel, where a write's data stays in the application's own memory.
+constexpr size_t kMaxPendingWriteBytes = 32 * kMiB;
+// After receiving this much, the operations and the network get their turn.
+constexpr size_t kMaxBatchBytes = kMiB;
+constexpr size_t kMaxBatchRequestCount = 32;
+// Lets the requests in progress at an unmount finish. The last closes are among them.
+constexpr Duration kDrainTimeout = 2s;
+
+// A callback's pointers are valid only until it returns, so an operation gets what they point to.
+std::string copy_argument(const char* text) { return text; }
+
+template <typename T>
+T copy_argument(T* pointer) {
+  return pointer == nullptr ? T{} : *pointer;
+}
+
+template <typename T>
+T copy_argument(T value) {
+  return value;
+}
+
+template <typename Group>
+Group& unwrap_group(Group& group) {
+  return group;
+}
+
+template <typename Group>
+Group& unwrap_group(std::optional<Group>& group) {
+  return *group;
+}
+
+template <typename Group, typename Operation, typename... Arguments>
+Task<> run_operation(Request request, Group& group, Operation operation, Arguments... arguments) {
+  const Status status = co_await (group.*operation)(request, std::move(arguments)...);
+  // The application sees only the errno, which says little for this one.
+  if (status.to_errno() == EIO) DCFS_LOG_WARNING("a request failed: {}", status.to_string());
+  if (!request.has_reply()) request.reply_errno(status.to_errno());
+}
+
+RequestServer& get_server(fuse_req_t request) { return *static_cast<RequestServer*>(Channel::get_context(request)); }
+
+}  // namespace
+
+Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_system,
+                                                            const std::filesystem::path& mount_point) {
+  std::unique_ptr<RequestServer> server(new RequestServer(file_system));
+  DCFS_ASSIGN_OR_RETURN(server->channel_, Channel::mount(mount_point, make_callbacks(), server.get()));
+  server->files_.emplace(file_system, *server->channel_, server->names_, server->locks_);
+  return server;
+}
+
+Task<Status> RequestServer::serve() {
+  TaskScope receiver;
+  receiver.spawn([this]() -> Task<> { outcome_.set(co_await receive_requests()); });
+  const Status status = co_await outcome_.wait();
+  receiver.cancel();
+  const auto drain = [this]() -> Task<bool> {
+    co_await operations_.join();
+    co_return true;
+  };
+  co_await run_with_deadline(drain(), get_time() + kDrainTimeout);
+  co_return status;
+}
+
+void RequestServer::stop() { outcome_.set({}); }
+
+Task<Status> RequestServer::receive_requests() {
+  DescriptorWatcher watcher(channel_->get_descriptor());
+  size_t batch_bytes = 0;
+  size_t batch_request_count = 0;
+  while (true) {
+    while (pending_write_bytes_ >= kMaxPendingWriteBytes) co_await write_finished_.wait();
+    const Result<size_t> size = channel_->dispatch_request();
+    if (!size.is_ok()) co_return size.get_code() == ErrorCode::kNotFound ? Status() : size.get_status();
+    batch_bytes += *size;
+    if (*size > 0 && batch_bytes < kMaxBatchBytes && ++batch_request_count < kMaxBatchRequestCount) continue;
+    co_await (*size == 0 ? watcher.wait_readable() : yield_now());
+    batch_bytes = batch_request_count = 0;
+  }
+}
+
+Task<Status> RequestServer::write_file(Request& request, InodeId inode, Channel::WritePayload payload, off_t offset,
+                                       fuse_file_info file) {
+  const size_t size = payload.data.size();
+  const Status status = co_await files_->write(request, inode, std::move(payload), offset, file);
+  pending_write_bytes_ -= size;
+  write_finished_.notify_all();
+  co_return status;
+}
+
+template <auto kGroup, auto kOperation, typename... Arguments>
+void RequestServer::start_operation(fuse_req_t request, Arguments... arguments) {
+  RequestServer& server = get_server(request);
+  server.operations_.spawn(
+      run_operation(Request(request), unwrap_group(server.*kGroup), kOperation, copy_argument(arguments)...));
+}
+
+fuse_lowlevel_ops RequestServer::make_callbacks() {
+  constexpr auto kNames = &RequestServer::names_;
+  constexpr auto kDirectories = &RequestServer::directories_;
+  constexpr auto kLocks = &RequestServer::locks_;
+  constexpr auto kFiles = &RequestServer::files_;
+  fuse_lowlevel_ops callbacks{};
+  callbacks.lookup = start_operation<kNames, &NamespaceOperations::lookup>;
+  callbacks.getattr = start_operation<kNames, &NamespaceOperations::get_attributes>;
+  callbacks.setattr = start_operation<kNames, &NamespaceOperations::set_attributes>;
+  callbacks.readlink = start_operation<kNames, &NamespaceOperations::read_symlink>;
+  callbacks.statfs = start_operation<kNames, &NamespaceOperations::get_statistics>;
+  callbacks.mknod = start_operation<kNames, &NamespaceOperations::create_node>;
+  callbacks.mkdir = start_operation<kNames, &NamespaceOperations::create_directory>;
+  callbacks.symlink = start_operation<kNames, &NamespaceOperations::create_symlink>;
+  callbacks.link = start_operation<kNames, &NamespaceOperations::create_link>;
+  callbacks.unlink = start_operation<kNames, &NamespaceOperations::remove_file>;
+  callbacks.rmdir = start_operation<kNames, &NamespaceOperations::remove_directory>;
+  callbacks.rename = start_operation<kNames, &NamespaceOperations::rename>;
+  callbacks.getxattr = start_operation<kNames, &NamespaceOperations::get_extended_attribute>;
+  callbacks.listxattr = start_operation<kNames, &NamespaceOperations::list_extended_attributes>;
+  callbacks.removexattr = start_operation<kNames, &NamespaceOperations::remove_extended_attribute>;
+  callbacks.setxattr = [](fuse_req_t request, InodeId inode, const char* name, const char* value, size_t size,
+                          int flags) {
+    start_operation<kNames, &NamespaceOperations::set_extended_attribute>(request, inode, name,
+                                                                          std::string(value, size), flags);
+  };
+
+  callbacks.opendir = start_operation<kDirectories, &DirectoryOperations::open>;
+  callbacks.readdir = start_operation<kDirectories, &DirectoryOperations::read>;
+  callbacks.fsyncdir = start_operation<kDirectories, &DirectoryOperations::sync>;
+  callbacks.releasedir = start_operation<kDirectories, &DirectoryOperations::release>;
+
+  callbacks.getlk = start_operation<kLocks, &LockOperations::test_record_lock>;
+  callbacks.setlk = start_operation<kLocks, &LockOperations::set_record_lock>;
+  callbacks.flock = start_operation<kLocks, &LockOperations::set_file_lock>;
+
+  callbacks.open = start_operation<kFiles, &FileOperations::open>;
+  callbacks.create = start_operation<kFiles, &FileOperations::create>;
+  callbacks.read = start_operation<kFiles, &FileOperations::read>;
+  callbacks.fallocate = start_operation<kFiles, &FileOperations::allocate>;
+  callbacks.fsync = start_operation<kFiles, &FileOperations::sync>;
+  callbacks.flush = start_operation<kFiles, &FileOperations::flush>;
+  callbacks.release = start_operation<kFiles, &FileOperations::release>;
+  callbacks.write = [](fuse_req_t request, InodeId inode, const char* data, size_t size, off_t offset,
+                       fuse_file_info* file) {
+    RequestServer& server = get_server(request);
+    server.pending_write_bytes_ += size;
+    server.operations_.spawn(run_operation(Request(request), server, &RequestServer::write_file, inode,
+                                           server.channel_->take_write_payload(data, size), offset, *file));
+  };
+  return callbacks;
+}
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "fuse/directory_operations.h"
+#include "fuse/file_operations.h"
+#include "runtime/event_loop.h"
+
+namespace dcfs::fuse {
+
+// Serves one mount on the file system's own event loop, with a coroutine for each request. An operation that the
+// client's caches can answer therefore involves no other thread.
+class RequestServer {
+ public:
+  static Result<std::unique_ptr<RequestServer>> mount(FileSystem& file_system,
+                                                      const std::filesystem::path& mount_point);
+
+  // Returns when the file system is unmounted, or after stop().
+  Task<Status> serve();
+  void stop();
+
+ private:
+  explicit RequestServer(FileSystem& file_system)
+      : names_(file_system), directories_(file_system), locks_(file_system) {}
+
+  static fuse_lowlevel_ops make_callbacks();
+  // Starts `kOperation`, a function of the member `kGroup`, with copies of a callback's arguments.
+  template <auto kGroup, auto kOperation, typename... Arguments>
+  static void start_operation(fuse_req_t request, Arguments... arguments);
+  Task<Status> receive_requests();
+  Task<Status> write_file(Request& request, InodeId inode, Channel::WritePayload payload, off_t offset,
+                          fuse_file_info file);
+
+  std::unique_ptr<Channel> channel_;
+  NamespaceOperations names_;
+  DirectoryOperations directories_;
+  LockOperations locks_;
+  std::optional<FileOperations> files_;
+  // Payload bytes that were received, but that the file system has not yet accepted.
+  size_t pending_write_bytes_ = 0;
+  Condition write_finished_;
+  Future<Status> outcome_;
+  TaskScope operations_;
+};
+
+}  // namespace dcfs::fuse
