@@ -1,7 +1,5 @@
 #include "codec/stripe_codec.h"
 
-#include <isa-l/crc.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
@@ -9,6 +7,7 @@
 #include <cstring>
 #include <numeric>
 
+#include "codec/crc32c.h"
 #include "codec/reed_solomon.h"
 
 namespace dcfs {
@@ -41,10 +40,10 @@ uint64_t mix_bits(uint64_t value) {
 // block that is valid elsewhere is invalid here.
 uint32_t compute_block_checksum(BlockAddress address, uint8_t* block, std::string_view carried_checksums) {
   const uint64_t position = uint64_t{address.piece_index + 1} << 32 | address.offset;
-  const uint32_t checksum = crc32_iscsi(block, kBlockSize, mix_bits(mix_bits(address.stripe) ^ position));
+  const uint32_t checksum = compute_crc32c({block, kBlockSize}, mix_bits(mix_bits(address.stripe) ^ position));
   if (carried_checksums.empty()) return checksum;
-  auto* carried_bytes = reinterpret_cast<uint8_t*>(const_cast<char*>(carried_checksums.data()));
-  return crc32_iscsi(carried_bytes, carried_checksums.size(), checksum);
+  return compute_crc32c({reinterpret_cast<const uint8_t*>(carried_checksums.data()), carried_checksums.size()},
+                        checksum);
 }
 
 std::string_view view_bytes(const uint32_t& checksum) {
