@@ -31,7 +31,8 @@ class StripeReader {
   Task<Result<BufferChain>> read(proto::Stripe stripe, uint32_t offset, uint32_t length, ReadOptions options = {});
 
  private:
-  Task<> synchronize_map(std::vector<DriveId> drives);
+  // Returns whether the map has become as new as those of the servers of `drives`.
+  Task<bool> synchronize_map(std::vector<DriveId> drives);
 
   ClusterClient& cluster_;
   std::shared_ptr<DriveMonitor> monitor_;

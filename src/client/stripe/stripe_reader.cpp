@@ -60,8 +60,8 @@ Task<Result<BufferChain>> StripeReader::read(proto::Stripe stripe, uint32_t offs
         if (piece.is_missing) drives_without_piece.push_back(piece.drive);
       }
       if (data.is_ok()) co_return data;
-      failure = data.get_status();
-      co_await synchronize_map(std::move(drives_without_piece));
+      const bool is_map_current = co_await synchronize_map(std::move(drives_without_piece));
+      failure = is_map_current ? data.get_status() : make_error(ErrorCode::kUnavailable, "the cluster map is outdated");
       if (group->version() != group_version && get_time() < parameters.deadline) continue;
     }
 
@@ -77,7 +77,7 @@ Task<Result<BufferChain>> StripeReader::read(proto::Stripe stripe, uint32_t offs
 
 // A server deletes its pieces of a group once its map shows that it is no longer a member. So a missing piece means a
 // deleted stripe only if this client's map is as new as that server's.
-Task<> StripeReader::synchronize_map(std::vector<DriveId> drives) {
+Task<bool> StripeReader::synchronize_map(std::vector<DriveId> drives) {
   const ClusterMap& map = cluster_.get_map();
   proto::WatchMap::Request request;
   request.set_since_epoch(map.get_epoch());
@@ -91,7 +91,7 @@ Task<> StripeReader::synchronize_map(std::vector<DriveId> drives) {
   for (const auto& response : co_await when_all(std::move(calls))) {
     if (response.is_ok()) latest_epoch = std::max(latest_epoch, response->delta().latest_epoch());
   }
-  co_await cluster_.wait_for_epoch(latest_epoch, get_time() + kMapQueryTimeout);
+  co_return co_await cluster_.wait_for_epoch(latest_epoch, get_time() + kMapQueryTimeout);
 }
 
 }  // namespace dcfs
