@@ -174,6 +174,9 @@ TEST_F(StripeIo, SaturationCausesFewHedges) {
   constexpr int kReadCount = 15;
   std::vector<proto::Stripe> stripes(40);
   for (proto::Stripe& stripe : stripes) stripe = write_stripe(kMiB);
+  // After these fast reads, every read in the sudden overload looks late.
+  for (const proto::Stripe& stripe : stripes) time_read(stripe, 0, kMiB);
+  take_total(&MockPieceServer::read_bytes);
   for (const auto& server : servers_.get_members()) server->bandwidth = 10 * kMiB;
   simulator_.run_task(process_, [&]() -> Task<> {
     TaskScope scope;
