@@ -40,6 +40,7 @@ ReadAttempt::ReadAttempt(const ClusterMap& map, const proto::GroupRecord& group,
 }
 
 Task<Result<BufferChain>> ReadAttempt::run() {
+  request_ranges();
   while (true) {
     if (auto data = try_assemble()) co_return *std::move(data);
     if (have_members_changed()) co_return make_error(ErrorCode::kStaleVersion, "the group's members changed");
