@@ -20,17 +20,47 @@ class EventLoop : public Executor {
   void run_function(const std::function<void()>& function);
   // Runs the Task that `function` returns on the loop, and blocks until it has a result. Call it from another thread.
   template <typename Function>
-  auto run_task(Function function) -> decltype(function().await_resume());
+  auto run_task(Function function) -> decltype(function().await_resume()) {
+    detail::TaskRunner<Function> runner(std::move(function));
+    run_to_completion(runner.run());
+    return runner.take_result();
+  }
+
+  TimePoint get_time() const override;
+  int64_t get_wall_time() const override;
+  std::mt19937_64& get_random() override;
+  void post(std::function<void()> function) override;
+  void submit_blocking(std::function<void()> work, std::function<void()> on_completion) override;
+
+ private:
+  friend class DescriptorWatcher;
+  struct State;
+
+  void run_thread(const std::string& thread_name);
+  void run_to_completion(Task<> task);
+  void request_turn() override;
+  void run_turns();
+
+  std::unique_ptr<State> state_;
 };
 
-// Readiness notification for a file descriptor, which it does not own. Requires an EventLoop as current executor.
+// Level-triggered readiness notification for a file descriptor, which it does not own and which must outlive it.
+// Requires an EventLoop as current executor.
 class DescriptorWatcher {
  public:
   explicit DescriptorWatcher(int descriptor);
+  DescriptorWatcher(const DescriptorWatcher&) = delete;
+  DescriptorWatcher& operator=(const DescriptorWatcher&) = delete;
   ~DescriptorWatcher();
 
-  // Call it after a non-blocking read has returned EAGAIN. May return spuriously.
+  // Both may return spuriously.
   Task<> wait_readable();
+  Task<> wait_writable();
+
+ private:
+  struct State;
+
+  std::shared_ptr<State> state_;
 };
 
 }  // namespace dcfs

@@ -1,0 +1,110 @@
+#include "runtime/tcp/tls_stream.h"
+
+#include <openssl/err.h>
+
+#include <algorithm>
+
+namespace dcfs::tcp {
+namespace {
+
+constexpr size_t kRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
+
+// Each record costs a system call, so small buffers are copied together.
+Buffer take_record(ChainCursor& cursor) {
+  BufferChain parts;
+  size_t size = 0;
+  while (size < kRecordSize && !cursor.get_remaining().empty()) {
+    const Buffer& buffer = cursor.get_remaining().front();
+    parts.push_back(buffer.slice(0, std::min(buffer.size(), kRecordSize - size)));
+    size += parts.back().size();
+    cursor.advance(parts.back().size());
+  }
+  return flatten_chain(parts);
+}
+
+bool is_certificate_alert(int reason) {
+  return reason == SSL_R_TLSV1_ALERT_UNKNOWN_CA || reason == SSL_R_TLSV1_ALERT_DECRYPT_ERROR ||
+         reason == SSL_R_SSLV3_ALERT_BAD_CERTIFICATE;
+}
+
+}  // namespace
+
+TlsStream::TlsStream(std::unique_ptr<Socket> socket, const Credential& credential, Side side)
+    : socket_(std::move(socket)), session_(SSL_new(credential.get_tls_context())) {
+  DCFS_CHECK(session_ && SSL_set_fd(session_.get(), socket_->get_descriptor()) == 1);
+  if (side == Side::kConnecting) {
+    SSL_set_connect_state(session_.get());
+  } else {
+    SSL_set_accept_state(session_.get());
+  }
+}
+
+template <typename Operation>
+Task<Status> TlsStream::run_operation(Operation operation) {
+  while (true) {
+    ERR_clear_error();
+    const int result = operation();
+    if (result == 1) co_return Status();
+    const int error_number = errno;
+    switch (SSL_get_error(session_.get(), result)) {
+      case SSL_ERROR_WANT_READ:
+        co_await socket_->get_watcher().wait_readable();
+        break;
+      case SSL_ERROR_WANT_WRITE:
+        co_await socket_->get_watcher().wait_writable();
+        break;
+      case SSL_ERROR_ZERO_RETURN:
+        co_return make_closed_error();
+      case SSL_ERROR_SYSCALL:
+        co_return make_connection_error(error_number, "TLS");
+      default:
+        co_return take_protocol_error();
+    }
+  }
+}
+
+Status TlsStream::take_protocol_error() {
+  const bool is_rejected =
+      SSL_get_verify_result(session_.get()) != X509_V_OK || is_certificate_alert(ERR_GET_REASON(ERR_peek_error()));
+  const std::string text = openssl::take_error_text();
+  if (!is_rejected) return make_error(ErrorCode::kUnreachable, "TLS: {}", text);
+  return make_error(ErrorCode::kPermissionDenied, "the credential belongs to another cluster than the peer's ({})",
+                    text);
+}
+
+Task<Result<Role>> TlsStream::run_handshake() {
+  DCFS_CO_RETURN_IF_ERROR(co_await run_operation([this] { return SSL_do_handshake(session_.get()); }));
+  const X509* certificate = SSL_get0_peer_certificate(session_.get());
+  if (certificate == nullptr) co_return Status(ErrorCode::kPermissionDenied, "the peer presented no certificate");
+  co_return openssl::get_certificate_role(certificate);
+}
+
+void TlsStream::enable_read_ahead() { SSL_set_read_ahead(session_.get(), 1); }
+
+Task<Result<size_t>> TlsStream::read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) {
+  SSL* session = session_.get();
+  if (is_drained_) co_await socket_->get_watcher().wait_readable();
+  size_t size = 0;
+  DCFS_CO_RETURN_IF_ERROR(
+      co_await run_operation([&] { return SSL_read_ex(session, destination.data(), destination.size(), &size); }));
+  // The rest of the current record is already decrypted, so this read cannot block.
+  size_t overflow_size = 0;
+  if (size == destination.size() && !overflow.empty() && SSL_pending(session) > 0) {
+    SSL_read_ex(session, overflow.data(), overflow.size(), &overflow_size);
+  }
+  is_drained_ = size < kRecordSize && SSL_has_pending(session) == 0;
+  co_return size + overflow_size;
+}
+
+Task<Status> TlsStream::write_all(BufferChain chain) {
+  ChainCursor cursor(chain);
+  while (!cursor.get_remaining().empty()) {
+    const Buffer record = take_record(cursor);
+    size_t size = 0;
+    DCFS_CO_RETURN_IF_ERROR(
+        co_await run_operation([&] { return SSL_write_ex(session_.get(), record.data(), record.size(), &size); }));
+  }
+  co_return Status();
+}
+
+}  // namespace dcfs::tcp

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+
+#include "runtime/credentials.h"
+#include "runtime/openssl.h"
+#include "runtime/tcp/socket.h"
+
+namespace dcfs::tcp {
+
+// A TLS session on a socket. Until enable_read_ahead, it reads no further than the record that it needs, so that the
+// connection can continue in plain text.
+class TlsStream : public ByteStream {
+ public:
+  enum class Side { kConnecting, kAccepting };
+
+  TlsStream(std::unique_ptr<Socket> socket, const Credential& credential, Side side);
+
+  // Returns the peer's role, or kPermissionDenied if either side rejects the other's certificate.
+  Task<Result<Role>> run_handshake();
+  void enable_read_ahead();
+  // Ends the use of this object.
+  std::unique_ptr<Socket> release_socket() { return std::move(socket_); }
+
+  Task<Result<size_t>> read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) override;
+  Task<Status> write_all(BufferChain chain) override;
+
+ private:
+  // Repeats `operation`, an OpenSSL call that returns 1 on success, whenever the socket is ready for it.
+  template <typename Operation>
+  Task<Status> run_operation(Operation operation);
+  Status take_protocol_error();
+
+  std::unique_ptr<Socket> socket_;
+  openssl::Pointer<SSL> session_;
+  bool is_drained_ = false;  // The last read was short and OpenSSL has buffered nothing.
+};
+
+}  // namespace dcfs::tcp

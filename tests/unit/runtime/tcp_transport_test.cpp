@@ -1,0 +1,227 @@
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "runtime/tcp/tls_stream.h"
+#include "runtime/tcp/wire_format.h"
+#include "support/echo_method.h"
+
+namespace dcfs::tcp {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr int kFirstPort = 10000;
+constexpr int kPortCount = 400;
+
+struct Node {
+  Node(const Credential& credential, bool encrypt_piece_traffic)
+      : transport(create_tcp_transport(credential, encrypt_piece_traffic)) {}
+
+  std::unique_ptr<Transport> transport;
+  RpcEndpoint endpoint{*transport};
+  RpcService service{endpoint};
+};
+
+class TcpTransportTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(generate_credentials(directory_).is_ok());
+    ASSERT_TRUE(generate_credentials(directory_ / "foreign").is_ok());
+  }
+  void TearDown() override { std::filesystem::remove_all(directory_); }
+
+  Credential load(const std::string& name) { return *Credential::load(directory_ / (name + ".pem")); }
+
+  // Listens on a free loopback port and stores it in address_.
+  std::unique_ptr<Node> start_server(const std::string& name = "server", bool encrypt_piece_traffic = false,
+                                     Role minimum_role = Role::kClient) {
+    auto server = std::make_unique<Node>(load(name), encrypt_piece_traffic);
+    server->service.add_method<Echo>(minimum_role, Echo::handle_request);
+    for (int offset = 0; offset < kPortCount; ++offset) {
+      address_ = fmt::format("127.0.0.1:{}", kFirstPort + (getpid() + offset) % kPortCount);
+      if (server->endpoint.listen(address_).is_ok()) return server;
+    }
+    fail_check("no free port");
+  }
+
+  Task<Status> call(Node& client, TrafficClass traffic_class = TrafficClass::kControl, size_t payload_size = 0) {
+    const Buffer payload = Buffer::allocate(payload_size);
+    for (size_t offset = 0; offset < payload_size; offset += 61) {
+      std::fill_n(payload.data() + offset, std::min<size_t>(61, payload_size - offset), get_random()());
+    }
+    const size_t split = payload_size / 3;
+    const BufferChain chain = {payload.slice(0, split), Buffer(), payload.slice(split, payload_size - split)};
+    const std::string text(payload_size % 50'000, 'x');
+    DCFS_CO_ASSIGN_OR_RETURN(const auto reply, co_await client.endpoint.call_with_payload<Echo>(
+                                                   address_, Echo::make_request(text), chain, {1min, traffic_class}));
+    EXPECT_TRUE(reply.response.value() == text && reply.payload.get_string_view() == payload.get_string_view());
+    EXPECT_TRUE(payload_size < kBlockSize || reinterpret_cast<uintptr_t>(reply.payload.data()) % kBlockSize == 0);
+    co_return Status();
+  }
+
+  Task<Status> call_as(std::string name) {
+    Node client(load(name), false);
+    co_return co_await call(client);
+  }
+
+  Task<std::unique_ptr<Socket>> connect_socket() {
+    co_return *co_await Socket::connect(*resolve_address_blocking(address_));
+  }
+
+  // Returns the stream after the exchange of hellos, and stores the server's in server_hello_.
+  Task<Result<std::unique_ptr<TlsStream>>> connect_tls(Credential credential, std::array<uint8_t, kHelloSize> hello) {
+    auto stream = std::make_unique<TlsStream>(co_await connect_socket(), credential, TlsStream::Side::kConnecting);
+    DCFS_CO_RETURN_IF_ERROR(co_await stream->run_handshake());
+    DCFS_CO_RETURN_IF_ERROR(co_await stream->write_all({Buffer::copy_from(hello)}));
+    DCFS_CO_RETURN_IF_ERROR(co_await stream->read_some(hello, {}));
+    server_hello_ = *decode_hello(hello);
+    co_return std::move(stream);
+  }
+
+  static Task<> wait_for_close(ByteStream& stream) {
+    std::array<uint8_t, 256> bytes;
+    while ((co_await stream.read_some(bytes, {})).is_ok()) {
+    }
+  }
+
+  std::filesystem::path directory_ = testing::TempDir() + fmt::format("dcfs-tcp-test-{}", getpid());
+  Address address_;
+  Hello server_hello_;
+  EventLoop loop_{"test"};
+};
+
+TEST_F(TcpTransportTest, ConcurrentPayloadsOfAllSizesArriveIntact) {
+  loop_.run_task([&]() -> Task<> {
+    const auto server = start_server();
+    Node client(load("client"), false);
+    std::vector<Task<Status>> calls;
+    for (const TrafficClass traffic_class : {TrafficClass::kControl, TrafficClass::kClientWrite}) {
+      calls.push_back(call(client, traffic_class, kMaxPayloadSize));
+      for (size_t index = 0; index < 1000; ++index) {
+        calls.push_back(call(client, traffic_class, index * 7919 % (size_t{1} << index % 20)));
+      }
+    }
+    for (const Status& status : co_await when_all(std::move(calls))) EXPECT_EQ(status.to_string(), "ok");
+  });
+}
+
+TEST_F(TcpTransportTest, EitherSideCanRequireEncryption) {
+  loop_.run_task([&]() -> Task<> {
+    for (const bool server_encrypts : {false, true}) {
+      const auto server = start_server("server", server_encrypts);
+      Node client(load("client"), !server_encrypts);
+      EXPECT_TRUE((co_await call(client, TrafficClass::kClientRead, 100'000)).is_ok());
+      EXPECT_TRUE((co_await connect_tls(load("client"), encode_hello({TrafficClass::kClientRead, false}))).is_ok());
+      EXPECT_EQ(server_hello_.requires_encryption, server_encrypts);
+      EXPECT_TRUE((co_await connect_tls(load("client"), encode_hello({TrafficClass::kControl, false}))).is_ok());
+      EXPECT_TRUE(server_hello_.requires_encryption);
+    }
+  });
+}
+
+TEST_F(TcpTransportTest, CertificateDeterminesTheRole) {
+  loop_.run_task([&]() -> Task<> {
+    auto server = start_server("server", false, Role::kAdministrator);
+    EXPECT_EQ((co_await call_as("client")).get_code(), ErrorCode::kPermissionDenied);
+    EXPECT_TRUE((co_await call_as("administrator")).is_ok());
+    EXPECT_TRUE((co_await call_as("server")).is_ok());
+    server = start_server("administrator");
+    EXPECT_THAT((co_await call_as("client")).to_string(), HasSubstr("expected the server role"));
+  });
+}
+
+TEST_F(TcpTransportTest, ForeignOrMissingCertificateIsRejected) {
+  loop_.run_task([&]() -> Task<> {
+    const auto server = start_server();
+    const Status status = co_await call_as("foreign/server");
+    EXPECT_EQ(status.get_code(), ErrorCode::kPermissionDenied);
+    EXPECT_THAT(status.get_message(), HasSubstr("another cluster"));
+
+    // These clients do not check the server, so only the server's own check can stop them.
+    const Credential foreign = load("foreign/server");
+    SSL_CTX_set_verify(foreign.get_tls_context(), SSL_VERIFY_NONE, nullptr);
+    EXPECT_FALSE((co_await connect_tls(foreign, encode_hello({}))).is_ok());
+    const auto clear_certificate = [](SSL* session, void*) { return SSL_certs_clear(session), 1; };
+    SSL_CTX_set_cert_cb(foreign.get_tls_context(), clear_certificate, nullptr);
+    EXPECT_FALSE((co_await connect_tls(foreign, encode_hello({}))).is_ok());
+    EXPECT_TRUE((co_await call_as("client")).is_ok());
+  });
+}
+
+TEST_F(TcpTransportTest, InvalidBytesAndSilenceCloseOnlyTheirConnection) {
+  loop_.run_task([&]() -> Task<> {
+    const auto server = start_server();
+    const auto silent = co_await connect_socket();
+    const BufferChain garbage = {Buffer::copy_from(std::string(1000, 'g'))};
+    const auto unauthenticated = co_await connect_socket();
+    EXPECT_TRUE((co_await unauthenticated->write_all(garbage)).is_ok());
+    co_await wait_for_close(*unauthenticated);
+
+    Frame oversized;
+    append_zeros(oversized.payload, kMaxPayloadSize + 1);
+    for (const Buffer& bytes : BufferChain{garbage.front(), encode_frames({oversized}).front()}) {
+      const auto stream = *co_await connect_tls(load("client"), encode_hello({}));
+      EXPECT_TRUE((co_await stream->write_all({bytes})).is_ok());
+      co_await wait_for_close(*stream);
+    }
+    auto newer_hello = encode_hello({});
+    newer_hello[4] = kWireVersion + 1;
+    co_await wait_for_close(**co_await connect_tls(load("client"), newer_hello));
+
+    EXPECT_TRUE((co_await call_as("client")).is_ok());
+    co_await wait_for_close(*silent);
+  });
+}
+
+TEST_F(TcpTransportTest, RestartedServerIsReachedAgain) {
+  loop_.run_task([&]() -> Task<> {
+    auto server = start_server();
+    Node client(load("client"), false);
+    EXPECT_TRUE((co_await call(client)).is_ok());
+    server.reset();
+    EXPECT_EQ((co_await call(client, TrafficClass::kControl, kMiB)).get_code(), ErrorCode::kUnreachable);
+    EXPECT_THAT((co_await call(client)).get_message(), HasSubstr("refused"));
+    server = start_server();
+    address_ = "localhost" + address_.substr(address_.find(':'));
+    EXPECT_TRUE((co_await call(client)).is_ok());
+  });
+}
+
+TEST_F(TcpTransportTest, ListenErrorsNameTheAddress) {
+  loop_.run_function([&] {
+    const auto server = start_server();
+    for (const Address& address : std::vector<Address>{address_, "127.0.0.1", "127.0.0.1:65536", ":10000"}) {
+      EXPECT_THAT(server->endpoint.listen(address).get_message(), HasSubstr(address));
+    }
+  });
+}
+
+TEST_F(TcpTransportTest, CredentialFilesArePrivateAndValidated) {
+  using std::filesystem::perms;
+  EXPECT_EQ(std::filesystem::status(directory_ / "server.pem").permissions(), perms::owner_read | perms::owner_write);
+  EXPECT_EQ(generate_credentials(directory_).get_code(), ErrorCode::kAlreadyExists);
+  EXPECT_THAT(load("client").get_cluster_id(), testing::MatchesRegex("[0-9a-f]{32}"));
+  EXPECT_EQ(load("client").get_cluster_id(), load("server").get_cluster_id());
+  EXPECT_NE(load("client").get_cluster_id(), load("foreign/client").get_cluster_id());
+  EXPECT_EQ(Credential::load(directory_ / "absent.pem").get_code(), ErrorCode::kNotFound);
+
+  const auto read_file = [&](const std::string& name) {
+    std::ifstream file(directory_ / name);
+    return std::string(std::istreambuf_iterator(file), {});
+  };
+  const std::string own = read_file("client.pem");
+  const std::string foreign = read_file("foreign/client.pem");
+  const size_t certificate_offset = own.find("-----BEGIN CERTIFICATE");
+  const size_t authority_offset = own.rfind("-----BEGIN CERTIFICATE");
+  for (const std::string& contents : {std::string(), std::string("text"), own.substr(0, authority_offset),
+                                      own.substr(0, certificate_offset) + foreign.substr(certificate_offset),
+                                      own.substr(0, authority_offset) + foreign.substr(authority_offset)}) {
+    std::ofstream(directory_ / "invalid.pem") << contents;
+    EXPECT_THAT(Credential::load(directory_ / "invalid.pem").get_status().get_message(), HasSubstr("invalid.pem"));
+  }
+}
+
+}  // namespace
+}  // namespace dcfs::tcp
