@@ -84,6 +84,13 @@ ExtentList PieceIndex::list_used_extents() const {
   return used_extents;
 }
 
+std::vector<GroupId> PieceIndex::list_sealed_groups() const {
+  std::vector<GroupId> groups;
+  groups.reserve(seals_.size());
+  for (const auto& [group, seal] : seals_) groups.push_back(group);
+  return groups;
+}
+
 uint64_t PieceIndex::get_sealed_version(GroupId group) const {
   const auto seal = seals_.find(group);
   return seal == seals_.end() ? 0 : seal->second.version;

@@ -31,6 +31,7 @@ class PieceIndex {
   uint64_t get_piece_count() const { return piece_count_; }
   // Returns 0 if `group` has no seal.
   uint64_t get_sealed_version(GroupId group) const;
+  std::vector<GroupId> list_sealed_groups() const;
 
  private:
   struct Entry {

@@ -111,6 +111,8 @@ class JournaledPieceStore final : public PieceStore {
     return seal == requested_seals_.end() ? index_.get_sealed_version(group) : seal->second.version;
   }
 
+  std::vector<GroupId> list_sealed_groups() const override { return index_.list_sealed_groups(); }
+
   Task<Status> forget_group(GroupId group) override {
     if (get_sealed_version(group) > 0) {
       DCFS_CO_RETURN_IF_ERROR(journal_->append_record(ForgetRecord{group}));

@@ -82,6 +82,8 @@ class PieceStore {
   virtual Task<Status> seal_group(GroupId group, uint64_t version) = 0;
   // Returns 0 if the group was never sealed.
   virtual uint64_t get_sealed_version(GroupId group) const = 0;
+  // Returns the groups that have a durable seal, in ascending order.
+  virtual std::vector<GroupId> list_sealed_groups() const = 0;
   // Drops the seal of `group`, but none of its pieces. Returns once that is durable.
   virtual Task<Status> forget_group(GroupId group) = 0;
 

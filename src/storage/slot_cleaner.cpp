@@ -24,6 +24,7 @@ Task<> SlotCleaner::clean_slots() {
     for (const DriveId id : drives_.list_drive_ids()) {
       find_obsolete_slots(id);
       co_await delete_due_slots(id);
+      co_await drop_outdated_seals(id);
       co_await yield_now();
     }
   }
@@ -62,6 +63,25 @@ Task<> SlotCleaner::delete_due_slots(DriveId id) {
       DCFS_LOG_WARNING("cannot delete obsolete slots on drive {}: {}", id, status.to_string());
     }
   }
+}
+
+// The map refuses writes at a past version by itself, also after a restart.
+Task<> SlotCleaner::drop_outdated_seals(DriveId id) {
+  const auto drive = drives_.find_writable_drive(id);
+  if (!drive.is_ok()) co_return;
+  PieceStore& store = (*drive)->get_store();
+  const auto is_outdated = [&](GroupId group) {
+    return store.get_sealed_version(group) < get_group_version(cluster_.get_map(), group);
+  };
+  TaskScope scope;
+  for (const GroupId group : store.list_sealed_groups()) {
+    if (!is_outdated(group)) continue;
+    scope.spawn([&, group]() -> Task<> {
+      // The next task may have sealed the group since the spawn. A failure shows as the failure of the drive.
+      if (is_outdated(group)) std::ignore = co_await store.forget_group(group);
+    });
+  }
+  co_await scope.join();
 }
 
 }  // namespace dcfs::storage

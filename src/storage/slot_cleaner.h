@@ -7,7 +7,7 @@
 
 namespace dcfs::storage {
 
-// Deletes the pieces of slots that the map no longer assigns to their drive.
+// Deletes the pieces of slots that the map no longer assigns to their drive, and the seals of past versions.
 class SlotCleaner {
  public:
   SlotCleaner(ClusterClient& cluster, DriveSet& drives);
@@ -18,6 +18,7 @@ class SlotCleaner {
   void find_obsolete_slots(DriveId id);
   // Deletes the drive's slots that are due and still obsolete.
   Task<> delete_due_slots(DriveId id);
+  Task<> drop_outdated_seals(DriveId id);
 
   ClusterClient& cluster_;
   DriveSet& drives_;
