@@ -1,0 +1,127 @@
+#include <gmock/gmock.h>
+
+#include <cstring>
+
+#include "simulation/storage/storage_test.h"
+
+namespace dcfs::storage {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr uint64_t kDriveSize = 8 * kMiB;
+
+class DriveSetTest : public StorageTest {
+ protected:
+  DriveSetTest() : StorageTest({.drives_per_server = 2, .drive_size = kDriveSize}) {}
+
+  template <typename Function>
+  auto use_device(SimulatedDrive& drive, Function function) {
+    return cluster.get_simulator().run_task(*cluster.get_server(11).process, [&]() -> Task<Status> {
+      const std::unique_ptr<BlockDevice> device = drive.open_device();
+      DCFS_CO_RETURN_IF_ERROR(co_await function(*device));
+      co_return co_await device->sync();
+    });
+  }
+
+  void overwrite_drive(SimulatedDrive& drive) {
+    const Buffer data = Buffer::allocate(kDriveSize);
+    std::memset(data.data(), 0x5a, data.size());
+    ASSERT_TRUE(use_device(drive, [&](BlockDevice& device) { return device.write(0, {data}); }).is_ok());
+  }
+
+  ErrorCode read_identity(SimulatedDrive& drive) {
+    const auto read = [](BlockDevice& device) -> Task<Status> {
+      co_return (co_await PieceStore::read_identity(device)).get_status();
+    };
+    return use_device(drive, read).get_code();
+  }
+};
+
+TEST_F(DriveSetTest, FormatsNothingIfALaterDriveBelongsToAnotherServer) {
+  cluster.crash_server(0);
+  get_drive(0, 0).restore(SimulatedDrive(kDriveSize));
+  get_drive(0, 1).restore(get_drive(1, 0));
+  EXPECT_THAT(cluster.start_server(0).get_message(), HasSubstr("drive-1: belongs to server 1"));
+  EXPECT_EQ(read_identity(get_drive(0, 0)), ErrorCode::kNotFound);
+}
+
+TEST_F(DriveSetTest, RefusesTheDrivesOfAnotherCluster) {
+  cluster.crash_server(0);
+  cluster.get_server(0).cluster_id = ClusterId(32, 'b');
+  EXPECT_THAT(cluster.start_server(0).get_message(), HasSubstr("belongs to cluster aaaa"));
+}
+
+TEST_F(DriveSetTest, RefusesANewDriveWithForeignData) {
+  cluster.crash_server(0);
+  overwrite_drive(*cluster.get_server(0).drives.emplace_back(std::make_unique<SimulatedDrive>(kDriveSize)));
+  EXPECT_EQ(cluster.start_server(0).get_code(), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(read_identity(get_drive(0, 2)), ErrorCode::kAlreadyExists);
+}
+
+TEST_F(DriveSetTest, AnOverwrittenDriveFailsAloneAndReturnsOnTheManagersRequest) {
+  const TestStripe stripe = cluster.commit_stripe(group);
+  const DriveId old_id = cluster.get_drive_id(0, 1);
+  cluster.crash_server(0);
+  overwrite_drive(get_drive(0, 1));
+  restart_server(0);
+  cluster.run_for(10s);
+  expect_pieces({stripe}, {0, 0});
+  EXPECT_NE(cluster.get_drive_report(0, 1).failure(), "");
+  EXPECT_EQ(cluster.get_drive_report(0, 1).format_id(), 0);
+
+  control.reformat_unreadable_indexes = {0, 1};
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_drive_report(0, 1).failure(), "");
+  EXPECT_NE(cluster.get_drive_id(0, 1), old_id);
+  expect_pieces({stripe}, {0, 0});
+}
+
+TEST_F(DriveSetTest, ADriveThatIsEmptiedInUseIsReportedAndReformattedOnlyOnRequest) {
+  commit_stripes(3);
+  const uint64_t format_id = cluster.get_drive_report(0).format_id();
+  get_drive(0).restore(SimulatedDrive(kDriveSize));
+  cluster.run_for(1100ms);
+  EXPECT_NE(cluster.get_drive_report(0).failure(), "");
+  EXPECT_EQ(cluster.get_drive_report(0, 1).failure(), "");
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.get_drive_report(0).format_id(), format_id);
+  EXPECT_EQ(cluster.write_piece(cluster.make_stripe(group), 0).get_code(), ErrorCode::kUnavailable);
+
+  control.reformat_format_ids = {format_id, cluster.get_drive_report(1).format_id()};
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_drive_report(0).failure(), "");
+  EXPECT_NE(cluster.get_drive_report(0).format_id(), format_id);
+  EXPECT_EQ(cluster.get_piece_count(group, {1, 1}), 3) << "a healthy drive is never reformatted";
+  cluster.commit_stripe(cluster.create_group());
+}
+
+TEST_F(DriveSetTest, HeartbeatsReportUsageWithinASecondAndRepeatWhatWasLost) {
+  const std::vector<TestStripe> stripes = commit_stripes(4);
+  cluster.run_for(600ms);
+  ASSERT_EQ(cluster.get_usage(group, {2, 2}).classes_size(), 1);
+  EXPECT_EQ(cluster.get_usage(group, {2, 2}).classes(0).slot_mask(), 0x3ff);
+  EXPECT_EQ(cluster.get_usage(group, {2, 2}).classes(0).piece_bytes(), 64 * kKiB);
+
+  control.answers_heartbeats = false;
+  cluster.delete_stripe(stripes[0], 2);
+  cluster.run_for(5s);
+  control.answers_heartbeats = true;
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_piece_count(group, {2, 2}), 3);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_drive_report(2).slots_size(), 0);
+}
+
+TEST_F(DriveSetTest, ANewReportIdBringsAFullReport) {
+  commit_stripes(4);
+  cluster.run_for(2s);
+  control.slot_usage.clear();
+  control.report_id = 2;
+  cluster.run_for(600ms);
+  EXPECT_EQ(control.last_heartbeats.at(2).completed_report_id(), 2);
+  EXPECT_EQ(cluster.get_piece_count(group, {2, 2}), 4);
+}
+
+}  // namespace
+}  // namespace dcfs::storage
