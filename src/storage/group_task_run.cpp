@@ -84,12 +84,12 @@ double GroupTaskRun::estimate_wait_seconds() const {
 void GroupTaskRun::start_next_transfer() {
   const StripeJob& job = plan_.jobs[started_job_count_++];
   if (started_job_count_ == plan_.jobs.size()) environment_.scheduler.remove_queue(*this);
-  FetchRequest request = make_fetch_request(task_, plan_, job);
-  const size_t piece_count =
-      std::max(select_sources(request, environment_.loads).size(), request.target_indexes.size());
+  // A copy reserves as much as decoding does, because it may turn into that.
+  const uint64_t piece_count = std::max<uint64_t>(job.layout.data_count, std::popcount(job.destinations));
   auto reservation = std::make_unique<TransferScheduler::Reservation>(environment_.scheduler, get_traffic_class(),
                                                                       piece_count * get_piece_charge(job.layout));
-  auto fetch = std::make_unique<StripeFetch>(environment_.cluster, environment_.loads, std::move(request));
+  auto fetch =
+      std::make_unique<StripeFetch>(environment_.cluster, environment_.loads, make_fetch_request(task_, plan_, job));
   transfers_.spawn(transfer_stripe(job, std::move(fetch), std::move(reservation)));
 }
 

@@ -6,6 +6,9 @@
 namespace dcfs::storage {
 namespace {
 
+// How long a task waits for further inventories once it has the required ones.
+constexpr Duration kStragglerTimeout = 3s;
+
 // A set of stripes, by its slot mask and its digest.
 using ClassKey = std::pair<uint32_t, uint64_t>;
 // The holders of an intact piece of each stripe.
@@ -49,28 +52,38 @@ class TaskPlanner {
 
  private:
   Task<Status> seal_holders() {
-    std::vector<Task<Result<Inventory>>> queries;
-    queries.reserve(holders_.size());
-    for (const Holder& holder : holders_) {
-      queries.push_back(
-          inventories_.query_inventory(make_inventory_query(task_, holder, proto::InventorySlots::DIGESTS)));
+    Condition answered;
+    TaskScope queries;
+    for (Holder& holder : holders_) {
+      holder.summary = make_error(ErrorCode::kTimeout, "drive {} sent no inventory in time", holder.drive);
+      queries.spawn([&]() -> Task<> {
+        holder.summary =
+            co_await inventories_.query_inventory(make_inventory_query(task_, holder, proto::InventorySlots::DIGESTS));
+        answered.notify_all();
+      });
     }
-    std::vector<Result<Inventory>> summaries = co_await when_all(std::move(queries));
+    while (queries.get_task_count() > 0 && !check_summaries().is_ok()) co_await answered.wait();
+    const TimePoint deadline = get_time() + kStragglerTimeout;
+    while (queries.get_task_count() > 0 && co_await answered.wait_until(deadline)) {
+    }
+    co_return check_summaries();
+  }
+
+  Status check_summaries() const {
     std::set<uint32_t> reconciled_slots;
     Status last_error;
     for (size_t index = 0; index < holders_.size(); ++index) {
-      Holder& holder = holders_[index];
-      holder.summary = std::move(summaries[index]);
-      if (index < destination_count_) DCFS_CO_RETURN_IF_ERROR(holder.summary);
+      const Holder& holder = holders_[index];
+      if (index < destination_count_) DCFS_RETURN_IF_ERROR(holder.summary);
       if (!holder.summary.is_ok()) {
         last_error = holder.summary.get_status();
       } else if (holder.is_reconciled) {
         reconciled_slots.insert(holder.slot);
       }
     }
-    if (reconciled_slots.size() >= task_.required_inventory_count()) co_return Status();
-    co_return make_error(ErrorCode::kUnavailable, "{} reconciled members sent an inventory and {} are required: {}",
-                         reconciled_slots.size(), task_.required_inventory_count(), last_error.to_string());
+    if (reconciled_slots.size() >= task_.required_inventory_count()) return {};
+    return make_error(ErrorCode::kUnavailable, "{} reconciled members sent an inventory and {} are required: {}",
+                      reconciled_slots.size(), task_.required_inventory_count(), last_error.to_string());
   }
 
   // Groups the holders by equal sets of stripes, leaving out stripes that have no piece in a destination's slot.

@@ -209,6 +209,50 @@ TEST_F(GroupTaskTest, HedgesAroundASourceThatStallsWhileItsServerIsUp) {
   expect_pieces(stripes, {0, 10});
 }
 
+TEST_F(GroupTaskTest, DoesNotWaitLongForAnInventoryThatIsNotRequired) {
+  const std::vector<TestStripe> stripes = commit_stripes(2);
+  lose_server(0);
+  get_drive(4).set_extra_delay(10min);
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  ASSERT_EQ(cluster.run_task(cluster.announce_task(group, {{0, 10}})).failure(), "");
+  EXPECT_LT(cluster.get_simulator().get_time() - start_time, 4s);
+  expect_pieces(stripes, {0, 10});
+}
+
+// Sixty-four listings share a response, which leaves each a page of 512 pieces.
+TEST_F(GroupTaskTest, InventoriesArePaged) {
+  commit_stripes(600, 4 * kKiB);
+  proto::InventorySlots::Request request;
+  for (int count = 0; count < 64; ++count) {
+    proto::InventorySlots::Query& query = *request.add_queries();
+    query.set_drive_id(cluster.get_drive_id(0));
+    query.set_group_id(group);
+    query.set_group_version(1);
+    query.set_kind(proto::InventorySlots::PIECES);
+    query.set_first_stripe_id(count == 0 ? 0 : 513);
+  }
+  const auto response = cluster.call<proto::InventorySlots>(0, request);
+  EXPECT_TRUE(response->inventories(0).has_more_pieces());
+  EXPECT_EQ(response->inventories(0).pieces().rbegin()->stripe_id(), 512);
+  EXPECT_FALSE(response->inventories(1).has_more_pieces());
+  EXPECT_EQ(response->inventories(1).pieces_size(), 88);
+}
+
+// The same limit applies to the listings of 64 tasks that one server answers together.
+TEST_F(GroupTaskTest, ATaskCoversEveryPageOfAnInventory) {
+  constexpr uint64_t kStripeCount = 1200;
+  commit_stripes(kStripeCount, 4 * kKiB);
+  std::vector<GroupId> groups{group};
+  while (groups.size() < 64) cluster.commit_stripe(groups.emplace_back(cluster.create_group()), 4 * kKiB);
+  lose_server(0);
+  std::vector<proto::GroupTask> tasks;
+  tasks.reserve(groups.size());
+  for (const GroupId id : groups) tasks.push_back(cluster.announce_task(id, {{0, 10}}));
+  cluster.run_for(1s);
+  cluster.start_tasks(tasks);
+  EXPECT_EQ(cluster.wait_for_result(group).reconstructed_bytes(), kStripeCount * 4 * kKiB);
+}
+
 TEST_F(GroupTaskTest, UnreachableSourcesFailTheTaskInsteadOfMakingStripesUnavailable) {
   start_long_task();
   cluster.crash_server(4);
