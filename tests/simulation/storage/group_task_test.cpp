@@ -37,6 +37,7 @@ TEST_F(GroupTaskTest, RebuildsLongAndShortStripes) {
     TestStripe stripe = cluster.commit_stripe(group, 8 * kKiB, 1 + count % 8);
     if (stripe.get_piece_index(3) < stripe.pieces.size()) stripes.push_back(std::move(stripe));
   }
+  cluster.run_for(1s);
   lose_server(3);
   const proto::GroupTaskResult result = cluster.run_task(cluster.announce_task(group, {{3, 10}}));
   ASSERT_EQ(result.failure(), "");
