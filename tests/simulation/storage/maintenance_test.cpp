@@ -162,7 +162,7 @@ TEST_F(RepairTest, TheScrubIsPacedAndFindsCorruptionAndGarbage) {
   EXPECT_EQ(cluster.get_read_bytes(5, TrafficClass::kMaintenance), 0);
   cluster.corrupt_piece(stripes[7], {4, 4});
   control.fates[stripes[8].id] = proto::ResolveStripes::GARBAGE;
-  cluster.set_setting("scrub-interval", "100s");
+  cluster.set_setting("scrub.interval", "100s");
   cluster.run_for(50s);
   EXPECT_GT(cluster.get_read_bytes(5, TrafficClass::kMaintenance), 7 * 16 * kKiB);
   EXPECT_LT(cluster.get_read_bytes(5, TrafficClass::kMaintenance), 15 * 16 * kKiB);

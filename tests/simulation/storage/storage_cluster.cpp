@@ -118,7 +118,7 @@ void StorageCluster::set_server_state(ServerId id, proto::Availability state) {
 void StorageCluster::set_setting(const std::string& key, const std::string& value) {
   proto::MapDelta delta;
   proto::SettingRecord& record = *delta.add_settings();
-  record.set_key(normalize_setting_key(key));
+  record.set_key(key);
   record.set_value(value);
   publish(std::move(delta));
 }
