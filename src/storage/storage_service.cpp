@@ -12,7 +12,6 @@ namespace dcfs {
 namespace {
 
 constexpr uint64_t kUnthrottledDriveBandwidth = kGiB;
-constexpr uint64_t kMinWindowSize = 16 * kMiB;
 constexpr uint64_t kMaxWindowSizePerDrive = 64 * kMiB;
 constexpr uint64_t kMaxWindowSize = 512 * kMiB;
 
@@ -23,7 +22,7 @@ uint64_t get_nominal_drive_bandwidth(const StorageOptions& options) {
 // Every server rebuilds, so on average a drive has one window per drive queued: about a second of its work.
 uint64_t get_rebuild_window_size(const StorageOptions& options) {
   const uint64_t size_per_drive = std::min(get_nominal_drive_bandwidth(options), kMaxWindowSizePerDrive);
-  return std::clamp(size_per_drive * options.drives.size(), kMinWindowSize, kMaxWindowSize);
+  return std::min(size_per_drive * options.drives.size(), kMaxWindowSize);
 }
 
 }  // namespace

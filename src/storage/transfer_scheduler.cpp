@@ -8,20 +8,26 @@ namespace {
 // The next stripe comes from one of this many oldest tasks. More choice evens out the sources' queues, but delays
 // the end of the tasks that the manager put first.
 constexpr size_t kCandidateCount = 8;
+// Keeps the sources busy when a window holds only one or two stripes.
+constexpr size_t kMinTransferCount = 4;
 
 }  // namespace
 
 TransferScheduler::Reservation::Reservation(TransferScheduler& scheduler, TrafficClass traffic_class,
                                             uint64_t byte_count)
-    : scheduler_(scheduler),
-      reserved_bytes_(scheduler.reserved_bytes_[static_cast<size_t>(traffic_class)]),
-      byte_count_(byte_count) {
-  reserved_bytes_ += byte_count_;
+    : scheduler_(scheduler), window_(scheduler.windows_[static_cast<size_t>(traffic_class)]), byte_count_(byte_count) {
+  window_.reserved_bytes += byte_count_;
+  ++window_.transfer_count;
+}
+
+TransferScheduler::Reservation::~Reservation() {
+  --window_.transfer_count;
+  shrink_to(0);
 }
 
 void TransferScheduler::Reservation::shrink_to(uint64_t byte_count) {
   DCFS_CHECK(byte_count <= byte_count_);
-  reserved_bytes_ -= std::exchange(byte_count_, byte_count) - byte_count;
+  window_.reserved_bytes -= std::exchange(byte_count_, byte_count) - byte_count;
   scheduler_.changed_.notify_all();
 }
 
@@ -59,9 +65,10 @@ TransferScheduler::Queue* TransferScheduler::select_queue() const {
   if (queues_.empty()) return nullptr;
   const TrafficClass traffic_class = std::ranges::min(queues_, {}, &Queue::get_traffic_class)->get_traffic_class();
   if (traffic_class != TrafficClass::kUrgentRebuild && get_time() < suspension_deadline_) return nullptr;
-  if (reserved_bytes_[static_cast<size_t>(traffic_class)] >= window_size_) return nullptr;
+  const Window& window = windows_[static_cast<size_t>(traffic_class)];
+  if (window.reserved_bytes >= window_size_ && window.transfer_count >= kMinTransferCount) return nullptr;
 
-  // Preferring short queues feeds the drives that are about to run dry, and passes over tasks with a slow source.
+  // Preferring short queues feeds the drives whose queues are about to empty, and passes over tasks with a slow source.
   Queue* best_queue = nullptr;
   double best_wait_seconds = 0;
   size_t candidate_count = 0;

@@ -11,6 +11,11 @@ namespace dcfs::storage {
 // Decides which task rebuilds a stripe next, within a window of memory. The window is what keeps requests queued at
 // the source drives. Each traffic class has its own, so that slow gentle transfers never hold back urgent ones.
 class TransferScheduler {
+  struct Window {
+    uint64_t reserved_bytes = 0;
+    size_t transfer_count = 0;
+  };
+
  public:
   // Bytes of a window, which return to it on destruction.
   class Reservation {
@@ -18,13 +23,13 @@ class TransferScheduler {
     Reservation(TransferScheduler& scheduler, TrafficClass traffic_class, uint64_t byte_count);
     Reservation(const Reservation&) = delete;
     Reservation& operator=(const Reservation&) = delete;
-    ~Reservation() { shrink_to(0); }
+    ~Reservation();
 
     void shrink_to(uint64_t byte_count);
 
    private:
     TransferScheduler& scheduler_;
-    uint64_t& reserved_bytes_;
+    Window& window_;
     uint64_t byte_count_;
   };
 
@@ -52,7 +57,7 @@ class TransferScheduler {
   Queue* select_queue() const;
 
   const uint64_t window_size_;
-  std::array<uint64_t, kTrafficClassCount> reserved_bytes_{};
+  std::array<Window, kTrafficClassCount> windows_;
   std::vector<Queue*> queues_;  // Oldest first.
   TimePoint suspension_deadline_;
   Condition changed_;
