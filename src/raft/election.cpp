@@ -27,7 +27,7 @@ Election::Outcome Election::get_outcome(TimePoint now) const {
     has_rejection |= ballot.decision == Vote::REJECTED;
     if (!is_supporting(voter_id, ballot) || now - ballot.send_time > kVoteLifetime) continue;
     ++vote_count;
-    if (ballot.header.is_recovering()) ++recovering_vote_count;
+    if (ballot.header.is_recovering() || ballot.send_time < recovery_time_) ++recovering_vote_count;
   }
   const size_t quorum_size = get_quorum_size(membership_);
   if (vote_count - recovering_vote_count >= quorum_size) return Outcome::kWon;

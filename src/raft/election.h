@@ -23,8 +23,10 @@ class Election {
     kWonWithRecoveringVoters,
   };
 
-  Election(Kind kind, Membership membership, const RollbackDetector& detector)
-      : kind_(kind), membership_(std::move(membership)), detector_(detector) {}
+  // Winning ends the candidate's own recovery, so votes requested before `recovery_time`, when those that it may have
+  // forgotten expire, count like the votes of recovering voters.
+  Election(Kind kind, Membership membership, const RollbackDetector& detector, TimePoint recovery_time)
+      : kind_(kind), membership_(std::move(membership)), detector_(detector), recovery_time_(recovery_time) {}
 
   Kind get_kind() const { return kind_; }
   // `send_time` is when the request was sent.
@@ -46,6 +48,7 @@ class Election {
   Kind kind_;
   Membership membership_;
   const RollbackDetector& detector_;
+  TimePoint recovery_time_;
   std::map<ReplicaId, Ballot> ballots_;
   TimePoint veto_deadline_ = TimePoint::min();
 };

@@ -19,6 +19,7 @@ RaftCore::RaftCore(ReplicaIdentity identity, RaftStorage& storage, uint64_t seed
       random_(seed),
       boot_id_(random_() | 1),
       detector_(storage, identity.replica_id),
+      boot_time_(now),
       voted_boot_id_(boot_id_) {
   // A pre-vote disturbs no leader, so there is no reason to wait for one.
   reset_election_timer(now);
@@ -153,7 +154,8 @@ void RaftCore::start_election(Election::Kind kind, TimePoint now) {
     advance_term(storage_.get_term() + 1, now);
     voted_boot_id_ = boot_id_;
   }
-  election_.emplace(kind, storage_.get_membership(), detector_);
+  const TimePoint recovery_time = is_recovering_ ? boot_time_ + kRecoveryDelay : TimePoint::min();
+  election_.emplace(kind, storage_.get_membership(), detector_, recovery_time);
   ++election_id_;
   next_tick_time_ = now;
 }

@@ -66,6 +66,7 @@ class RaftCore {
   BootId boot_id_;
   RollbackDetector detector_;
   bool is_recovering_ = true;
+  TimePoint boot_time_;
   uint64_t commit_index_ = 0;
 
   // The candidate process that has this term's vote. Our own id also stands for a vote that is unknown or pointless.

@@ -1,0 +1,145 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <set>
+
+#include "raft/state_transaction.h"
+#include "simulation/simulated_key_value_engine.h"
+#include "simulation/simulator.h"
+#include "unit/raft/temporary_directory.h"
+
+namespace dcfs::raft {
+namespace {
+
+using Pairs = std::map<std::string, std::string>;
+
+Pairs read_pairs(const KeyValueReader& reader, std::string_view begin = "", std::string_view end = "~",
+                 size_t limit = SIZE_MAX) {
+  Pairs pairs;
+  reader.scan(begin, end, [&](std::string_view key, std::string_view value) {
+    EXPECT_TRUE(pairs.empty() || pairs.rbegin()->first < key);
+    pairs.emplace(key, value);
+    return pairs.size() < limit;
+  });
+  return pairs;
+}
+
+void put_value(KeyValueStore& store, std::string key, std::string value) {
+  WriteBatch batch;
+  batch.put(std::move(key), std::move(value));
+  store.write(batch);
+}
+
+class EngineTest : public testing::Test {
+ protected:
+  Result<std::unique_ptr<KeyValueStore>> open_store(KeyValueEngine& engine, const std::string& name = "store") {
+    return simulator.run_task(process, [&] { return engine.open_store(name); });
+  }
+  Status sync_store(KeyValueStore& store) {
+    return simulator.run_task(process, [&] { return store.sync(); });
+  }
+
+  Simulator simulator{1};
+  SimulatedProcess& process = simulator.create_process("host");
+  TemporaryDirectory directory;
+  SimulatedKeyValueEngine simulated_engine;
+  std::unique_ptr<KeyValueEngine> rocksdb_engine = *open_rocksdb_engine(directory.get_path() / "raft");
+};
+
+// The parameter selects RocksDB.
+class EitherEngineTest : public EngineTest, public testing::WithParamInterface<bool> {
+ protected:
+  KeyValueEngine& engine = GetParam() ? *rocksdb_engine : simulated_engine;
+};
+
+INSTANTIATE_TEST_SUITE_P(Engines, EitherEngineTest, testing::Bool());
+
+TEST_P(EitherEngineTest, BatchesApplyInOrderAndSnapshotsDoNotChange) {
+  auto store = *open_store(engine);
+  for (const char* key : {"a", "b", "c", "d"}) put_value(*store, key, "old");
+  auto snapshot = store->create_snapshot();
+  WriteBatch batch;
+  batch.erase("a");
+  batch.erase_range("b", "d");
+  batch.put("c", "new");
+  store->write(batch);
+  EXPECT_EQ(read_pairs(*snapshot, "a", "c"), (Pairs{{"a", "old"}, {"b", "old"}}));
+  EXPECT_EQ(store->get("b"), std::nullopt);
+  ASSERT_TRUE(sync_store(*store).is_ok());
+  snapshot.reset();
+  store.reset();
+  EXPECT_EQ(read_pairs(**open_store(engine)), (Pairs{{"c", "new"}, {"d", "old"}}));
+}
+
+TEST_P(EitherEngineTest, DeletedStoreIsNotListedAndReturnsEmpty) {
+  for (const char* name : {"second", "first"}) put_value(**open_store(engine, name), "key", "value");
+  EXPECT_THAT(*engine.list_stores(), testing::ElementsAre("first", "second"));
+  ASSERT_TRUE(simulator.run_task(process, [&] { return engine.delete_store("first"); }).is_ok());
+  EXPECT_THAT(*engine.list_stores(), testing::ElementsAre("second"));
+  EXPECT_EQ((*open_store(engine, "first"))->get("key"), std::nullopt);
+}
+
+TEST_P(EitherEngineTest, TransactionsBehaveLikeAnOrderedMap) {
+  auto store = *open_store(engine);
+  put_value(*store, "w", "below the prefix");
+  put_value(*store, "y", "above the prefix");
+  const PrefixReader state(*store, 'x');
+  std::mt19937_64& random = simulator.get_random();
+  const auto choose_key = [&] { return std::string(random() % 3, static_cast<char>('a' + random() % 5)); };
+  Pairs expected;
+  StateTransaction transaction(state);
+  for (int step = 0; step < 5000; ++step) {
+    const std::string key = choose_key();
+    if (random() % 2 == 0) {
+      transaction.put(key, expected[key] = std::to_string(step));
+    } else {
+      transaction.erase(key);
+      expected.erase(key);
+    }
+    if (random() % 5 == 0) store->write(transaction.take_batch());
+
+    const std::string begin = choose_key();
+    const std::string end = choose_key();
+    const size_t limit = 1 + random() % 6;
+    Pairs expected_range;
+    for (const auto& pair : expected) {
+      if (pair.first >= begin && pair.first < end && expected_range.size() < limit) expected_range.insert(pair);
+    }
+    ASSERT_EQ(read_pairs(transaction, begin, end, limit), expected_range);
+    ASSERT_EQ(transaction.get(begin), expected.contains(begin) ? std::optional(expected[begin]) : std::nullopt);
+  }
+}
+
+TEST_F(EngineTest, PowerLossKeepsAPrefixWithEverySyncedBatch) {
+  auto store = *open_store(simulated_engine);
+  for (int value = 0; value < 5; ++value) {
+    put_value(*store, "key", std::to_string(value));
+    if (value == 2) ASSERT_TRUE(sync_store(*store).is_ok());
+  }
+  std::set<std::string> values;
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    SimulatedKeyValueEngine copy = simulated_engine;
+    copy.lose_power(seed);
+    values.insert(*(*open_store(copy))->get("key"));
+  }
+  EXPECT_THAT(values, testing::ElementsAre("2", "3", "4"));
+}
+
+TEST_F(EngineTest, DamagedTableFailsTheStore) {
+  auto store = *open_store(*rocksdb_engine);
+  for (int index = 0; index < 10'000; ++index) put_value(*store, std::to_string(index), "value");
+  ASSERT_TRUE(sync_store(*store).is_ok());
+  store.reset();
+  // Recovery writes the write-ahead log to a table.
+  ASSERT_TRUE(open_store(*rocksdb_engine).is_ok());
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory.get_path())) {
+    if (entry.path().extension() == ".sst") std::fstream(entry.path()).seekp(10'000) << "damage";
+  }
+  store = *open_store(*rocksdb_engine);
+  EXPECT_LT(read_pairs(*store).size(), 10'000);
+  EXPECT_EQ(store->get_status().get_code(), ErrorCode::kCorruption);
+  EXPECT_EQ(sync_store(*store).get_code(), ErrorCode::kCorruption);
+}
+
+}  // namespace
+}  // namespace dcfs::raft

@@ -1,0 +1,246 @@
+#include "raft/raft_core.h"
+
+#include <gtest/gtest.h>
+
+#include "simulation/simulated_key_value_engine.h"
+#include "simulation/simulator.h"
+
+namespace dcfs::raft {
+namespace {
+
+// Drives replica 1 of five by hand, to force the orders of messages that random tests rarely reach.
+class RaftCoreTest : public testing::Test {
+ protected:
+  RaftCoreTest() {
+    for (ReplicaId replica_id = 1; replica_id <= 5; ++replica_id) {
+      proto::RaftMember& member = *membership.add_members();
+      member.set_replica_id(replica_id);
+      member.set_server_id(replica_id);
+      member.set_address("peer:1");
+    }
+    RaftStorage::format_store(*open_store(), membership);
+    restart_replica();
+  }
+
+  std::unique_ptr<KeyValueStore> open_store() {
+    return *simulator.run_task(process, [&] { return engine.open_store("store"); });
+  }
+
+  void restart_replica() {
+    core.reset();
+    storage = *RaftStorage::load(open_store());
+    core.emplace(ReplicaIdentity{0, 1}, *storage, simulator.get_random()(), now);
+  }
+
+  void sync_storage() {
+    ASSERT_TRUE(simulator.run_task(process, [&] { return storage->sync(); }).is_ok());
+  }
+
+  proto::RaftResponseHeader make_header(ReplicaId replica_id) const {
+    proto::RaftResponseHeader header;
+    header.set_term(storage->get_term());
+    header.set_boot_id(replica_id + (restarted_ids.contains(replica_id) ? 100 : 0));
+    header.set_is_recovering(restarted_ids.contains(replica_id));
+    return header;
+  }
+
+  void answer_votes(const Outbox& outbox, const std::set<ReplicaId>& voter_ids,
+                    Vote::Decision decision = Vote::GRANTED) {
+    for (const auto& [address, ticket, request] : outbox.votes) {
+      Vote::Response response;
+      *response.mutable_header() = make_header(ticket.voter_id);
+      response.set_decision(decision);
+      if (voter_ids.contains(ticket.voter_id)) core->handle_vote_response(ticket, response, now);
+    }
+  }
+
+  // Returns the requests of the real vote.
+  Outbox win_pre_vote() {
+    now += kMaxElectionTimeout;
+    answer_votes(core->poll(now), {2, 3, 4});
+    Outbox outbox = core->poll(now);
+    sync_storage();
+    core->poll(now);
+    return outbox;
+  }
+
+  void win_election() {
+    answer_votes(win_pre_vote(), {2, 3, 4});
+    core->poll(now);
+    sync_storage();
+    ASSERT_TRUE(core->is_leader());
+  }
+
+  // The followers report `match_index` in response to the next heartbeat.
+  void acknowledge_entries(const std::set<ReplicaId>& follower_ids, uint64_t match_index) {
+    now += kHeartbeatInterval;
+    for (const auto& [address, ticket, request] : core->poll(now).appends) {
+      Append::Response response;
+      *response.mutable_header() = make_header(ticket.follower_id);
+      response.set_is_accepted(true);
+      response.set_index(match_index);
+      core->handle_append_result(ticket, follower_ids.contains(ticket.follower_id) ? &response : nullptr, now);
+    }
+    core->poll(now);
+  }
+
+  // Sends `entry_count` entries that follow the founding entry.
+  Result<Append::Response> append_entries(uint64_t term, int entry_count, uint64_t commit_index = 0) {
+    Append::Request request;
+    *request.mutable_header() = ReplicaIdentity{0, 2}.make_header(1, term);
+    request.set_previous_index(1);
+    request.set_previous_term(1);
+    request.set_commit_index(commit_index);
+    for (int index = 0; index < entry_count; ++index) request.add_entries()->set_term(term);
+    return core->handle_append_request(request, now);
+  }
+
+  Vote::Decision request_vote(uint64_t term, BootId boot_id) {
+    Vote::Request request;
+    *request.mutable_header() = ReplicaIdentity{0, 2}.make_header(1, term);
+    request.set_boot_id(boot_id);
+    request.set_last_index(1);
+    request.set_last_term(1);
+    return core->handle_vote_request(request, now).decision();
+  }
+
+  Simulator simulator{1};
+  SimulatedProcess& process = simulator.create_process("host");
+  SimulatedKeyValueEngine engine;
+  Membership membership;
+  TimePoint now;
+  std::set<ReplicaId> restarted_ids;
+  std::unique_ptr<RaftStorage> storage;
+  std::optional<RaftCore> core;
+};
+
+// Figure 8 of the Raft paper.
+TEST_F(RaftCoreTest, EntryOfAnEarlierTermCommitsOnlyWithOneOfTheCurrentTerm) {
+  ASSERT_TRUE(append_entries(2, 1).is_ok());
+  win_election();
+  acknowledge_entries({2, 3, 4, 5}, 2);
+  EXPECT_EQ(core->get_commit_index(), 0);
+  acknowledge_entries({2, 3}, 3);
+  EXPECT_EQ(core->get_commit_index(), 3);
+}
+
+TEST_F(RaftCoreTest, LeaderCountsItselfOnlyAfterItsSync) {
+  win_election();
+  const uint64_t index = core->get_leader()->append_entry({});
+  acknowledge_entries({2, 3}, index);
+  EXPECT_EQ(core->get_commit_index(), index - 1);
+  sync_storage();
+  core->poll(now);
+  EXPECT_EQ(core->get_commit_index(), index);
+}
+
+TEST_F(RaftCoreTest, MembershipChangesOneAtATimeAfterACommitInTheTerm) {
+  ASSERT_TRUE(append_entries(2, 0, /*commit_index=*/1).is_ok());
+  win_election();
+  proto::ChangeMembership::Request request;
+  request.set_expected_membership_index(1);
+  request.set_remove_replica_id(5);
+  EXPECT_EQ(core->change_membership(request).get_code(), ErrorCode::kUnavailable);
+  acknowledge_entries({2, 3}, 2);
+  request.set_expected_membership_index(*core->change_membership(request));
+  request.set_remove_replica_id(4);
+  EXPECT_EQ(core->change_membership(request).get_code(), ErrorCode::kUnavailable);
+}
+
+TEST_F(RaftCoreTest, RestartedFollowerCountsOnlyAfterOthersConfirmTheLeader) {
+  win_election();
+  acknowledge_entries({2}, 2);
+  restarted_ids = {2};
+  for (int tick = 0; tick < 20 && core->is_leader(); ++tick) acknowledge_entries({2, 3}, 2);
+  EXPECT_EQ(core->get_commit_index(), 0);
+  EXPECT_FALSE(core->is_leader());
+}
+
+TEST_F(RaftCoreTest, RestartVoidsEarlierAcknowledgements) {
+  win_election();
+  acknowledge_entries({2}, 2);
+  restarted_ids = {2};
+  for (int tick = 0; tick < 20; ++tick) acknowledge_entries({2, 3, 4}, 1);
+  acknowledge_entries({3}, 2);
+  EXPECT_EQ(core->get_commit_index(), 0);
+  acknowledge_entries({2}, 2);
+  EXPECT_EQ(core->get_commit_index(), 2);
+}
+
+// The voter could have been rolled back and have recovered under the old leader since.
+TEST_F(RaftCoreTest, ExpiredVoteDoesNotCount) {
+  const Outbox requests = win_pre_vote();
+  answer_votes(requests, {2});
+  now += kRecoveryDelay;
+  answer_votes(requests, {3, 4, 5});
+  core->poll(now);
+  EXPECT_FALSE(core->is_leader());
+}
+
+// It may have voted in a later term for the silent replica, and forgotten that.
+TEST_F(RaftCoreTest, RestartedCandidateWaitsUntilItsOldVotesHaveExpired) {
+  const TimePoint boot_time = now;
+  while (!core->is_leader() && now < boot_time + 2s) {
+    now += 10ms;
+    answer_votes(core->poll(now), {2, 3, 4});
+    sync_storage();
+  }
+  EXPECT_TRUE(core->is_leader());
+  EXPECT_GE(now - boot_time, kRecoveryDelay);
+}
+
+TEST_F(RaftCoreTest, RecoveringQuorumWaitsForSilentVoters) {
+  restarted_ids = {2, 3};
+  Outbox requests = win_pre_vote();
+  const TimePoint start_time = now;
+  while (!core->is_leader() && now < start_time + 2s) {
+    answer_votes(requests, {2, 3});
+    now += kHeartbeatInterval;
+    requests = core->poll(now);
+  }
+  EXPECT_EQ(now - start_time, kRecoveryDelay);
+}
+
+TEST_F(RaftCoreTest, OneRejectionDefeatsARecoveringQuorum) {
+  restarted_ids = {2, 3};
+  const Outbox requests = win_pre_vote();
+  answer_votes(requests, {2, 3, 4});
+  answer_votes(requests, {5}, Vote::REJECTED);
+  core->poll(now);
+  EXPECT_FALSE(core->is_leader());
+}
+
+TEST_F(RaftCoreTest, VoteIsForOneProcessAndIsNotRepeatedAfterARestart) {
+  EXPECT_EQ(request_vote(2, /*boot_id=*/7), Vote::GRANTED);
+  EXPECT_EQ(request_vote(2, /*boot_id=*/7), Vote::GRANTED);
+  EXPECT_EQ(request_vote(2, /*boot_id=*/8), Vote::REJECTED);
+  restart_replica();
+  EXPECT_EQ(request_vote(2, /*boot_id=*/8), Vote::REJECTED);
+  EXPECT_EQ(request_vote(3, /*boot_id=*/8), Vote::GRANTED);
+}
+
+TEST_F(RaftCoreTest, ConflictingSuffixIsReplacedUnlessItIsCommitted) {
+  ASSERT_TRUE(append_entries(2, 3).is_ok());
+  sync_storage();
+  ASSERT_TRUE(append_entries(3, 1, /*commit_index=*/2)->is_accepted());
+  EXPECT_EQ(storage->get_durable_point().last_index, 1);
+  EXPECT_FALSE(append_entries(2, 3)->is_accepted());
+  EXPECT_EQ(append_entries(4, 1).get_code(), ErrorCode::kCorruption);
+  restart_replica();
+  EXPECT_EQ(storage->get_last_index(), 2);
+  EXPECT_EQ(storage->get_last_term(), 3);
+}
+
+TEST_F(RaftCoreTest, LoadRefusesALogWithAGapAndANewerFormat) {
+  ASSERT_TRUE(append_entries(2, 3).is_ok());
+  WriteBatch batch;
+  batch.erase(std::string("l\0\0\0\0\0\0\0\2", 9));
+  open_store()->write(batch);
+  EXPECT_EQ(RaftStorage::load(open_store()).get_code(), ErrorCode::kCorruption);
+  batch.put("v", std::string("\0\0\0\0\0\0\0\2", 8));
+  open_store()->write(batch);
+  EXPECT_EQ(RaftStorage::load(open_store()).get_code(), ErrorCode::kUnsupported);
+}
+
+}  // namespace
+}  // namespace dcfs::raft
