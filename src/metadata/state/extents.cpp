@@ -3,13 +3,14 @@
 #include <limits>
 #include <vector>
 
+#include "codec/stripe_layout.h"
 #include "metadata/state/stripes.h"
 
 namespace dcfs::metadata {
 namespace {
 
-// The longest possible extent. It bounds how far after a range the key of an overlapping extent can lie.
-constexpr uint64_t kMaxExtentLength = std::numeric_limits<uint32_t>::max();
+// An extent lies within one stripe. This bounds how far after a range the key of an overlapping extent can lie.
+constexpr uint64_t kMaxExtentLength = uint64_t{kMaxGroupWidth} * kMaxPieceSize;
 
 std::string make_extent_key(InodeId inode_id, const proto::Extent& extent) {
   return make_key(Table::kExtents, inode_id, to_range(extent).end);

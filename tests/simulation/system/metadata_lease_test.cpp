@@ -1,0 +1,281 @@
+#include <set>
+
+#include "codec/stripe_layout.h"
+#include "simulation/system/metadata_fixture.h"
+
+namespace dcfs::metadata {
+namespace {
+
+using proto::AcquireWriteLease;
+using proto::CreateInode;
+using proto::ResolveStripes;
+
+class MetadataLeaseTest : public MetadataTest {
+ protected:
+  PendingResponse<AcquireWriteLease> start_acquire(ProtocolClient& client, Range range = {0, 1}) {
+    AcquireWriteLease::Request request;
+    request.set_inode_id(file_id);
+    *request.mutable_range() = to_message(range);
+    return client.start<AcquireWriteLease>(file_id, request);
+  }
+
+  PendingResponse<CreateInode> start_create(ProtocolClient& client, const std::string& name) {
+    return client.start<CreateInode>(kRootInode, make_create(kRootInode, name, S_IFREG));
+  }
+
+  StripeId allocate_stripe_id(ProtocolClient& client) {
+    proto::AllocateStripeIds::Request request;
+    request.set_count(1);
+    return client.call<proto::AllocateStripeIds>(file_id, request)->first_id();
+  }
+
+  // Commits `extent_count` extents of 100 bytes, from offset 0.
+  PendingResponse<proto::Commit> start_commit(ProtocolClient& client, StripeId stripe_id, int extent_count = 1) {
+    proto::Commit::Request request;
+    request.set_inode_id(file_id);
+    for (int index = 0; index < extent_count; ++index) {
+      proto::Extent& extent = *request.add_extents();
+      extent.set_file_offset(index * 100);
+      extent.set_length(100);
+      extent.mutable_stripe()->set_id(stripe_id);
+      *extent.mutable_stripe()->mutable_layout() = serialize_layout(
+          {.data_count = 1, .parity_count = 2, .group_width = 5, .piece_size = kBlockSize, .cell_size = kBlockSize});
+    }
+    return client.start<proto::Commit>(file_id, request);
+  }
+
+  PendingResponse<proto::GetExtents> start_get_extents(ProtocolClient& client, Range range) {
+    proto::GetExtents::Request request;
+    request.set_inode_id(file_id);
+    *request.mutable_range() = to_message(range);
+    return client.start<proto::GetExtents>(file_id, request);
+  }
+
+  ResolveStripes::Fate resolve_stripe(StripeId stripe_id, bool close_ranges) {
+    ResolveStripes::Request request;
+    request.add_stripe_ids(stripe_id);
+    request.set_close_ranges(close_ranges);
+    return second.call<ResolveStripes>(stripe_id, request)->fates(0);
+  }
+
+  PendingResponse<proto::SetLock> start_lock(ProtocolClient& client, proto::FileLock::Type type, uint32_t wait_ms) {
+    proto::SetLock::Request request;
+    request.set_inode_id(file_id);
+    request.mutable_lock()->set_type(type);
+    request.mutable_lock()->set_is_flock(true);
+    request.set_wait_ms(wait_ms);
+    return client.start<proto::SetLock>(file_id, request);
+  }
+
+  InodeId file_id = first.create(kRootInode, "file", S_IFREG);
+};
+
+TEST_F(MetadataLeaseTest, AMutationWaitsForTheRecallAndNoLeaseIsGrantedMeanwhile) {
+  second.answers_recalls = false;
+  ASSERT_TRUE(second.look_up(kRootInode, "new")->directory().has_read_lease());
+  const auto creation = start_create(first, "new");
+  get_simulator().run_for(10s);
+  EXPECT_FALSE(creation.is_ready());
+  EXPECT_EQ(second.recalls.size(), 1);
+  const auto lookup = add_client().look_up(kRootInode, "new");
+  EXPECT_EQ(lookup->inode_id(), 0);
+  EXPECT_FALSE(lookup->directory().has_read_lease());
+
+  second.release_recalled_leases();
+  EXPECT_TRUE(first.wait(creation).is_ok());  // Its retries joined the first attempt.
+  EXPECT_TRUE(first.recalls.empty());
+}
+
+TEST_F(MetadataLeaseTest, ASilentReaderLosesItsLeaseOnlyAtExpiryAndKeepsItsSession) {
+  second.answers_recalls = second.is_renewing = false;
+  get_simulator().run_for(100ms);
+  const TimePoint renewal_time = get_simulated_time();
+  ASSERT_EQ(second.call<proto::RenewSession>(kRootInode, {})->revocation_count(), 0);
+  ASSERT_TRUE(second.get_attributes(kRootInode)->inode().has_read_lease());
+  ASSERT_TRUE(first.wait(start_create(first, "new")).is_ok());
+  EXPECT_GE(get_simulated_time() - renewal_time, 3s);
+  EXPECT_LT(get_simulated_time() - renewal_time, 3200ms);
+  EXPECT_EQ(second.call<proto::RenewSession>(kRootInode, {})->revocation_count(), 1);
+}
+
+TEST_F(MetadataLeaseTest, AReaderSeesTheCommitThatAnswersItsRecall) {
+  first.answers_recalls = false;
+  ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
+  EXPECT_FALSE(second.look_up(kRootInode, "file")->has_inode());
+  const auto read = start_get_extents(second, {0, kMiB});
+  get_simulator().run_for(1s);
+  ASSERT_FALSE(read.is_ready());
+  ASSERT_TRUE(first.wait(start_commit(first, allocate_stripe_id(first))).is_ok());
+  first.release_recalled_leases();
+  EXPECT_EQ(second.wait(read)->inode().attributes().size(), 100);
+  EXPECT_EQ(second.wait(read)->extents_size(), 1);
+}
+
+TEST_F(MetadataLeaseTest, AnExpiredWriterIsFencedOnlyWhenItsLeaseIsNeeded) {
+  ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
+  first.answers_recalls = first.is_renewing = false;
+  get_simulator().run_for(1min);
+  const StripeId stripe_id = allocate_stripe_id(first);
+  EXPECT_EQ(second.get_attributes(file_id)->inode().attributes().size(), 0);
+  EXPECT_EQ(first.wait(start_commit(first, stripe_id)).get_code(), ErrorCode::kSessionClosed);
+  EXPECT_EQ(first.call<proto::RenewSession>(kRootInode, {}).get_code(), ErrorCode::kSessionClosed);
+  EXPECT_EQ(resolve_stripe(stripe_id, false), ResolveStripes::GARBAGE);
+}
+
+TEST_F(MetadataLeaseTest, AClientThatRenewsButNeverAnswersDoesNotBlockForever) {
+  ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
+  first.answers_recalls = false;
+  EXPECT_TRUE(second.wait(start_acquire(second)).is_ok());
+  EXPECT_EQ(first.get_attributes(file_id).get_code(), ErrorCode::kSessionClosed);
+}
+
+TEST_F(MetadataLeaseTest, WritersOfDisjointRangesSplitTheFile) {
+  EXPECT_EQ(first.wait(start_acquire(first))->granted().end(), kUnboundedEnd);
+  const auto upper = second.wait(start_acquire(second, {kGiB + 1, kGiB + 2}));
+  EXPECT_EQ(upper->granted().begin(), kGiB);
+  EXPECT_FALSE(upper->inode().has_read_lease());
+  ProtocolClient& third = add_client();
+  EXPECT_EQ(third.wait(start_acquire(third, {kMiB, 2 * kMiB}))->granted().end(), kGiB);
+  EXPECT_TRUE(second.recalls.empty());
+  EXPECT_TRUE(first.wait(start_commit(first, allocate_stripe_id(first))).is_ok());
+}
+
+TEST_F(MetadataLeaseTest, AContendedRangeIsGrantedInTheOrderOfArrival) {
+  first.answers_recalls = false;
+  ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
+  std::vector<PendingResponse<AcquireWriteLease>> grants;
+  for (int index = 0; index < 6; ++index) {
+    grants.push_back(start_acquire(add_client()));
+    get_simulator().run_for(50ms);
+  }
+  first.release_recalled_leases();
+  Order last_order;
+  for (const auto& grant : grants) {
+    const Order order = to_order(first.wait(grant)->write_lease());
+    EXPECT_LT(std::exchange(last_order, order), order);
+  }
+}
+
+TEST_F(MetadataLeaseTest, AfterAFailoverReadsProceedAndMutationsWaitForOldLeases) {
+  second.answers_recalls = second.is_renewing = false;
+  ASSERT_TRUE(second.call<proto::RenewSession>(kRootInode, {}).is_ok());
+  ASSERT_TRUE(second.get_attributes(kRootInode)->inode().has_read_lease());
+  const TimePoint crash_time = get_simulated_time();
+  cluster.crash_server(cluster.find_leader(get_raft_group_of_shard(0)));
+  const auto creation = start_create(first, "new");
+  EXPECT_EQ(first.look_up(kRootInode, "file")->inode_id(), file_id);
+  EXPECT_LT(get_simulated_time() - crash_time, 2500ms);
+  EXPECT_TRUE(first.wait(creation).is_ok());
+  EXPECT_GE(get_simulated_time() - crash_time, 3s);
+}
+
+TEST_F(MetadataLeaseTest, WriteLeasesAndLocksSurviveAFailover) {
+  first.answers_recalls = false;
+  ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
+  ASSERT_FALSE(first.wait(start_lock(first, proto::FileLock::EXCLUSIVE, 0))->has_conflict());
+  const StripeId stripe_id = allocate_stripe_id(first);
+  restart_leader(0);
+  const auto read = start_get_extents(second, {0, kMiB});
+  EXPECT_TRUE(second.wait(start_lock(second, proto::FileLock::SHARED, 5000))->has_conflict());
+  EXPECT_FALSE(read.is_ready());
+  EXPECT_TRUE(first.wait(start_commit(first, stripe_id)).is_ok());
+  first.release_recalled_leases();
+  EXPECT_EQ(second.wait(read)->extents_size(), 1);
+}
+
+TEST_F(MetadataLeaseTest, ALockWaiterProceedsAfterAnUnlockOrTheHoldersExpiry) {
+  ASSERT_FALSE(first.wait(start_lock(first, proto::FileLock::EXCLUSIVE, 0))->has_conflict());
+  const auto waiter = start_lock(second, proto::FileLock::EXCLUSIVE, 10'000);
+  get_simulator().run_for(1s);
+  ASSERT_FALSE(waiter.is_ready());
+  start_lock(first, proto::FileLock::UNLOCKED, 0);
+  get_simulator().run_for(100ms);
+  ASSERT_TRUE(waiter.is_ready());
+  EXPECT_FALSE(second.wait(waiter)->has_conflict());
+  second.is_renewing = false;
+  EXPECT_FALSE(first.wait(start_lock(first, proto::FileLock::EXCLUSIVE, 10'000))->has_conflict());
+}
+
+TEST_F(MetadataLeaseTest, AContendedDirectoryStopsGrantingLeasesUntilItIsQuiet) {
+  for (int index = 0; index < 200; ++index) {
+    ASSERT_TRUE(second.look_up(kRootInode, "file").is_ok());
+    ASSERT_TRUE(first.wait(start_create(first, std::to_string(index))).is_ok());
+    get_simulator().run_for(20ms);
+  }
+  EXPECT_LE(second.recalls.size(), 2);
+  get_simulator().run_for(2s);
+  EXPECT_TRUE(second.look_up(kRootInode, "file")->directory().has_read_lease());
+}
+
+TEST_F(MetadataLeaseTest, ConcurrentCreatesInOneDirectoryShareRoundTrips) {
+  get_simulator().set_network_delay(1ms, 1ms);
+  const TimePoint start_time = get_simulated_time();
+  std::vector<PendingResponse<CreateInode>> creations;
+  creations.reserve(4096);
+  for (int index = 0; index < 4096; ++index)
+    creations.push_back(start_create(index % 2 ? first : second, std::to_string(index)));
+  for (const auto& creation : creations) ASSERT_TRUE(first.wait(creation).is_ok());
+  EXPECT_LT(get_simulated_time() - start_time, 100ms);
+}
+
+TEST_F(MetadataLeaseTest, AStripeIsNeverBothCommittedAndDeclaredGarbage) {
+  ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
+  std::set<ResolveStripes::Fate> fates;
+  for (int round = 0; round < 40; ++round) {
+    const StripeId stripe_id = allocate_stripe_id(first);
+    ASSERT_EQ(resolve_stripe(stripe_id, false), ResolveStripes::UNDECIDED);
+    ResolveStripes::Request request;
+    request.add_stripe_ids(stripe_id);
+    request.set_close_ranges(true);
+    const auto resolution = second.start<ResolveStripes>(stripe_id, request);
+    get_simulator().run_for(round * 100us);
+    const ErrorCode code = first.wait(start_commit(first, stripe_id)).get_code();
+    const ResolveStripes::Fate fate = second.wait(resolution)->fates(0);
+    EXPECT_EQ(code, fate == ResolveStripes::REFERENCED ? ErrorCode::kOk : ErrorCode::kRangeClosed);
+    fates.insert(fate);
+  }
+  EXPECT_EQ(fates, std::set({ResolveStripes::REFERENCED, ResolveStripes::GARBAGE}));
+}
+
+TEST_F(MetadataLeaseTest, AnUnusedRangeClosesByItself) {
+  const StripeId stripe_id = allocate_stripe_id(first);
+  get_simulator().run_for(15s);
+  EXPECT_EQ(resolve_stripe(stripe_id, false), ResolveStripes::UNDECIDED);
+  get_simulator().run_for(6s);
+  EXPECT_EQ(resolve_stripe(stripe_id, false), ResolveStripes::GARBAGE);
+}
+
+TEST_F(MetadataLeaseTest, ManyExtentsArriveInPagesThatEndOnBlockBoundaries) {
+  constexpr int kExtentCount = 10'000;
+  ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
+  ASSERT_TRUE(first.wait(start_commit(first, allocate_stripe_id(first), kExtentCount)).is_ok());
+  uint64_t offset = 0;
+  int page_count = 0;
+  for (; offset < kExtentCount * 100; ++page_count) {
+    const auto page = second.wait(start_get_extents(second, {offset, kUnboundedEnd}));
+    for (const proto::Extent& extent : page->extents())
+      ASSERT_EQ(extent.file_offset(), std::exchange(offset, to_range(extent).end));
+    ASSERT_TRUE(page->covered().end() == kUnboundedEnd ||
+                (page->covered().end() == offset && offset % kBlockSize == 0));
+  }
+  EXPECT_EQ(page_count, 3);
+}
+
+TEST_F(MetadataLeaseTest, AnUnlinkedFileLastsWhileItIsOpenEvenAcrossAFailover) {
+  ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
+  ASSERT_TRUE(first.wait(start_commit(first, allocate_stripe_id(first))).is_ok());
+  second.open_inode_ids = {file_id};
+  ASSERT_TRUE(first.call<proto::Remove>(kRootInode, make_remove(kRootInode, "file", false)).is_ok());
+  restart_leader(0);
+  get_simulator().run_for(10s);
+  EXPECT_EQ(second.get_attributes(file_id)->inode().attributes().link_count(), 0);
+
+  second.open_inode_ids.clear();
+  get_simulator().run_for(2s);
+  EXPECT_EQ(second.get_attributes(file_id).get_code(), ErrorCode::kStaleInode);
+  EXPECT_EQ(get_statistics().stripe_count(), 0);
+  EXPECT_EQ(get_statistics().pending_deletion_count(), 0);
+}
+
+}  // namespace
+}  // namespace dcfs::metadata
