@@ -1,0 +1,86 @@
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "common/buffer.h"
+#include "common/buffer_pool.h"
+#include "common/units.h"
+
+namespace dcfs {
+namespace {
+
+TEST(UnitsTest, ParsesSizes) {
+  EXPECT_EQ(*parse_size("4096"), 4096);
+  EXPECT_EQ(*parse_size("512MiB"), 512 * kMiB);
+  EXPECT_EQ(*parse_size(" 1.5 gib"), 1536 * kMiB);
+  EXPECT_EQ(*parse_size("0.3GB"), 300'000'000);
+  for (const char* text : {"", ".", "MiB", "-1", "1.2.3", "1e3", "1 MiBs", "8192PiB", "999999999999999999999999"}) {
+    EXPECT_THAT(parse_size(text).get_status().get_message(), testing::HasSubstr(fmt::format("\"{}\"", text)));
+  }
+}
+
+TEST(UnitsTest, ParsesDurations) {
+  EXPECT_EQ(*parse_duration("250ms"), 250ms);
+  EXPECT_EQ(*parse_duration("1.5 M"), 90s);
+  EXPECT_EQ(*parse_duration("0"), 0s);
+  for (const char* text : {"", "10", "-1s", "s", "9999999h"}) EXPECT_FALSE(parse_duration(text).is_ok()) << text;
+}
+
+TEST(UnitsTest, FormatsThreeSignificantDigits) {
+  EXPECT_EQ(format_size(0), "0 B");
+  EXPECT_EQ(format_size(1536 * kMiB), "1.50 GiB");
+  EXPECT_EQ(format_duration(12'345ms), "12.3 s");
+  EXPECT_EQ(format_duration(250ms), "250 ms");
+  EXPECT_EQ(format_duration(90s), "1.50 min");
+}
+
+TEST(StatusTest, ConvertsToAndFromErrno) {
+  for (const int error_number : {ENOENT, EEXIST, ENOSPC, EIO, ENOTEMPTY, ESTALE, EPERM, ENODATA, EINTR}) {
+    EXPECT_EQ(make_system_error(error_number, "operation").to_errno(), error_number);
+  }
+  EXPECT_FALSE(make_system_error(0, "operation").is_ok());
+  EXPECT_EQ(Status(ErrorCode::kTimeout, "").to_errno(), EIO);
+  EXPECT_EQ(Status(ErrorCode::kNotFound, "inode 7").add_context("open").to_string(), "not found: open: inode 7");
+  EXPECT_TRUE(Status().add_context("open").is_ok());
+}
+
+TEST(BufferTest, EverySliceOfAChainHasTheExpectedBytes) {
+  BufferChain chain = {Buffer::copy_from("abc"), Buffer(), Buffer::copy_from("defg")};
+  append_zeros(chain, 2);
+  const std::string expected("abcdefg\0\0", 9);
+  for (size_t offset = 0; offset <= expected.size(); ++offset) {
+    for (size_t length = 0; offset + length <= expected.size(); ++length) {
+      EXPECT_EQ(flatten_chain(slice_chain(chain, offset, length)).get_string_view(), expected.substr(offset, length));
+    }
+  }
+}
+
+TEST(BufferTest, ConcurrentAllocationsAreAlignedAndZeroed) {
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([] {
+      for (size_t size = kBlockSize; size < 256 * kKiB; size += 1021) {
+        const Buffer buffer = Buffer::allocate_zeroed(size);
+        EXPECT_EQ(reinterpret_cast<uintptr_t>(buffer.data()) % kBlockSize, 0);
+        EXPECT_EQ(buffer.get_string_view().find_first_not_of('\0'), std::string_view::npos);
+        std::fill_n(buffer.data(), size, 1);
+      }
+    });
+  }
+}
+
+TEST(BufferPoolTest, ReusesAllocationsAndEvictsTheLargestClass) {
+  BufferPool pool(kMiB);
+  std::vector<uint8_t*> allocations(8);
+  for (uint8_t*& allocation : allocations) allocation = pool.allocate(256 * kKiB);
+  for (uint8_t* allocation : allocations) pool.release(allocation, 256 * kKiB);
+  EXPECT_EQ(pool.get_cached_bytes(), kMiB);
+  uint8_t* small = pool.allocate(kBlockSize);
+  pool.release(small, kBlockSize);
+  EXPECT_EQ(pool.get_cached_bytes(), 768 * kKiB + kBlockSize);
+  EXPECT_EQ(pool.allocate(kBlockSize), small);
+  pool.release(small, kBlockSize);
+}
+
+}  // namespace
+}  // namespace dcfs

@@ -1,0 +1,79 @@
+#include "runtime/event_loop.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <latch>
+#include <thread>
+
+namespace dcfs {
+namespace {
+
+TEST(EventLoopTest, EarlierTimerFiresBeforeAnArmedLaterOne) {
+  EventLoop("test").run_task([]() -> Task<> {
+    TaskScope scope;
+    scope.spawn(sleep_for(1h));
+    for (int index = 0; index < 10; ++index) {
+      const TimePoint deadline = get_deadline(1ms);
+      co_await sleep_until(deadline);
+      EXPECT_GE(get_time(), deadline);
+    }
+  });
+}
+
+TEST(EventLoopTest, ManyThreadsCanRunTasks) {
+  EventLoop loop("test");
+  int count = 0;
+  std::vector<std::jthread> threads(4);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (int index = 0; index < 1000; ++index) loop.run_function([&] { ++count; });
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(loop.run_task([&]() -> Task<int> { co_return count; }), 4000);
+}
+
+TEST(EventLoopTest, BlockingWorkRunsConcurrentlyAndOutlivesCancellation) {
+  std::latch all_started(4);
+  std::latch cancelled(1);
+  std::atomic<int> finished_count = 0;
+  EventLoop("test").run_task([&]() -> Task<> {
+    TaskScope scope;
+    for (int index = 0; index < 3; ++index) {
+      scope.spawn(run_blocking([&] {
+        all_started.count_down();
+        cancelled.wait();
+        ++finished_count;
+      }));
+    }
+    co_await run_blocking([&] { all_started.arrive_and_wait(); });
+    scope.cancel();
+    cancelled.count_down();
+  });
+  EXPECT_EQ(finished_count, 3);
+}
+
+TEST(EventLoopTest, WatcherIsLevelTriggeredAndNotStarvedByYields) {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe2(descriptors.data(), O_NONBLOCK), 0);
+  EventLoop("test").run_task([&]() -> Task<> {
+    DescriptorWatcher watcher(descriptors[0]);
+    TaskScope scope;
+    scope.spawn(watcher.wait_readable());
+    co_await sleep_for(1ms);
+    EXPECT_EQ(scope.get_task_count(), 1);
+    scope.cancel();
+    scope.spawn([]() -> Task<> {
+      while (true) co_await yield_now();
+    });
+    EXPECT_EQ(write(descriptors[1], "x", 1), 1);
+    co_await watcher.wait_readable();
+    co_await watcher.wait_readable();
+  });
+  for (const int descriptor : descriptors) EXPECT_EQ(close(descriptor), 0);
+}
+
+}  // namespace
+}  // namespace dcfs
