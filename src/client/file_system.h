@@ -50,7 +50,8 @@ struct CallContinuation {
 };
 
 // One client of the file system, by inode id. It is coherent with every other client, and checks no permissions.
-// The FUSE mount and the libraries are thin layers over it. Operations run concurrently, on one executor.
+// The FUSE mount and the libraries are thin layers over it. Operations run concurrently, on one executor. They may be
+// cancelled, and must have ended before the FileSystem is destroyed.
 class FileSystem {
  public:
   FileSystem(ClusterClient& cluster, FileSystemOptions options);
@@ -82,6 +83,7 @@ class FileSystem {
   // Returns fewer than `length` bytes only at the end of the file.
   Task<Result<BufferChain>> read(FileHandle handle, uint64_t offset, uint64_t length, CallContinuation call = {});
   // Keeps a reference to `data`, which the caller must not modify afterwards. Returns the offset that it wrote at.
+  // Only `data.size()` counts toward the memory limit: from 64 KiB up, `data` should fill most of its allocation.
   Task<Result<uint64_t>> write(FileHandle handle, uint64_t offset, Buffer data, CallContinuation call = {});
   // Makes the file's writes so far durable: fsync, and each close of a descriptor. Once writes made through `handle`
   // have been lost, it fails every time.
@@ -101,6 +103,10 @@ class FileSystem {
   Task<Result<proto::GetCapacity::Response>> get_capacity();
   // Returns all committed extents of a file, in ascending order.
   Task<Result<std::vector<proto::Extent>>> list_extents(InodeId inode);
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
 };
 
 }  // namespace dcfs

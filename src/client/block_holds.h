@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "client/range_set.h"
+#include "client/write_scheduler.h"
+
+namespace dcfs::client {
+
+// Keeps a block atomic when the kernel cuts a system call inside it. It is unknown whether the call continues, so the
+// request is answered, and whatever conflicts with the block waits for the thread's next request or for a timeout.
+struct BlockHold {
+  enum class Kind { kRead, kWrite, kAppend };
+
+  Kind kind = Kind::kRead;
+  Range range;              // The cut block, and for an append everything after it.
+  uint64_t cut_offset = 0;  // Where the thread's next request would start.
+  // Of a write: its bytes in the block, which end at `cut_offset` and are not yet buffered.
+  // Of a read: the rest of the block.
+  Buffer data;
+  WriteReservation reservation;
+  uint64_t write_sequence = 0;
+  uint64_t cache_generation = 0;  // Of the session when a read took its snapshot.
+
+  uint64_t id = 0;
+  TimePoint start_time{};
+  TimePoint deadline{};
+};
+
+// The holds on one file, at most one per thread.
+class BlockHolds {
+ public:
+  // From the reply to a request until the next part of the same call arrives.
+  static constexpr Duration kIdleTimeout = 200ms;
+  // While a request is being served.
+  static constexpr Duration kBusyTimeout = 5s;
+
+  using Predicate = std::function<bool(const BlockHold&)>;
+
+  // `buffer_data` receives each write hold before it ends.
+  explicit BlockHolds(std::function<void(BlockHold&)> buffer_data) : buffer_data_(std::move(buffer_data)) {}
+
+  // Ends the thread's previous hold.
+  BlockHold& add(uint64_t thread_id, BlockHold::Kind kind, Duration timeout);
+  BlockHold* find(uint64_t thread_id);
+  void set_timeout(BlockHold& hold, Duration timeout);
+  void end(uint64_t thread_id);
+  void end_if(const Predicate& predicate);
+  // Buffers the data of all write holds, which continue.
+  void buffer_all();
+
+  bool is_empty() const { return holds_.empty(); }
+  bool contains(const Predicate& predicate) const;
+  // The highest cut offset of a write, or 0.
+  uint64_t get_written_end() const;
+  // Waits for the end of the holds that now exist and satisfy `predicate`. Later ones cannot starve the caller.
+  Task<> wait_for_existing(Predicate predicate);
+
+ private:
+  Task<> expire_holds();
+
+  const std::function<void(BlockHold&)> buffer_data_;
+  std::map<uint64_t, BlockHold> holds_;  // By thread id.
+  uint64_t last_id_ = 0;
+  bool is_timer_running_ = false;
+  Condition changed_;
+  TaskScope timer_;
+};
+
+}  // namespace dcfs::client

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "client/metadata_cache.h"
+#include "client/stripe_io.h"
+
+namespace dcfs::client {
+
+// Ranges of stripes, fetched or being fetched. Stripes are immutable, so nothing here is ever invalidated.
+class DataCache {
+ public:
+  // A part of a fetch, which stays usable after eviction.
+  struct Slice {
+    Future<Result<BufferChain>> fetch;
+    uint64_t offset = 0;
+    uint64_t length = 0;
+  };
+
+  DataCache(StripeReader& reader, uint64_t capacity_bytes) : reader_(reader), capacity_(capacity_bytes) {}
+
+  // Returns consecutive slices for `length` bytes at `location`, and starts to fetch what is missing.
+  std::vector<Slice> read(const StripeLocation& location, uint64_t length);
+  // Starts to fetch what is missing, and protects it from eviction until it is read or abandoned.
+  void prefetch(const StripeLocation& location, uint64_t length);
+  // The bytes that may still be prefetched.
+  uint64_t get_prefetch_room();
+
+ private:
+  using Key = std::pair<StripeId, uint64_t>;  // With the end of the range.
+
+  struct Entry {
+    Range range;
+    Future<Result<BufferChain>> fetch;
+    bool is_prefetched = false;  // And not yet read to its end.
+    TimePoint last_use_time;
+    std::list<Key>::iterator position;  // In `prefetched_` or `evictable_`.
+  };
+
+  // Calls `visitor(Entry&, Range)` for the consecutive parts of the range, which it first makes entries for.
+  void visit_entries(const StripeLocation& location, uint64_t length, bool is_prefetch, const auto& visitor);
+  Entry& add_entry(const StripeLocation& location, Range range, bool is_prefetch);
+  Task<> fetch(std::shared_ptr<const proto::Stripe> stripe, Range range, bool is_prefetch,
+               Future<Result<BufferChain>> result);
+  void make_evictable(Entry& entry);
+  void erase(Key key);
+  void evict_excess();
+
+  StripeReader& reader_;
+  const uint64_t capacity_;
+  std::map<Key, Entry> entries_;
+  std::list<Key> prefetched_;  // Both lists start with the least recently used.
+  std::list<Key> evictable_;
+  uint64_t total_bytes_ = 0;
+  uint64_t prefetched_bytes_ = 0;
+  TaskScope fetches_;
+};
+
+}  // namespace dcfs::client

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "client/data_cache.h"
+#include "client/open_file_table.h"
+
+namespace dcfs::client {
+
+// Reads files. Each read takes one snapshot of the committed extents and of this client's buffered writes, and then
+// fetches immutable stripes, so every block that it returns is from one moment.
+class FileReader {
+ public:
+  FileReader(ClusterClient& cluster, MetadataClient& metadata, MetadataCache& metadata_cache, uint64_t cache_capacity);
+
+  Task<Result<BufferChain>> read(Handle& handle, uint64_t offset, uint64_t length, CallContinuation call);
+
+ private:
+  // Buffered bytes, or else a part of a stripe.
+  struct Source {
+    Buffer data;
+    StripeLocation location;
+
+    Source slice(uint64_t offset, uint64_t length) const;
+  };
+
+  struct Snapshot {
+    Range range;  // A prefix of the requested range.
+    bool reaches_end_of_file = false;
+    IntervalMap<Source> sources;  // Gaps are holes.
+  };
+
+  struct Part {
+    BufferChain data;
+    bool reaches_end_of_file = false;
+  };
+
+  // `holding_thread` is 0, or the thread for which the last block of `range` is to be held.
+  Task<Result<Part>> read_part(Handle& handle, Range range, uint64_t holding_thread);
+  Task<Result<Snapshot>> take_snapshot(OpenFile& file, Range range, uint64_t holding_thread);
+  // On failure, sets `failed_stripe`.
+  Task<Result<BufferChain>> fetch(Handle& handle, const Snapshot& snapshot, StripeId& failed_stripe);
+  std::vector<DataCache::Slice> read_directly(const StripeLocation& location, uint64_t length, TaskScope& scope);
+  void read_ahead(Handle& handle, Range range, bool had_to_wait);
+
+  MetadataClient& metadata_;
+  MetadataCache& metadata_cache_;
+  StripeReader stripe_reader_;
+  DataCache cache_;
+};
+
+}  // namespace dcfs::client

@@ -1,0 +1,168 @@
+#include "client/file_system.h"
+
+#include "client/file_reader.h"
+#include "client/lock_table.h"
+
+namespace dcfs {
+namespace {
+
+constexpr uint64_t kMinMemoryLimit = 64 * kMiB;
+
+// Shares of the memory limit, in sixteenths. The remaining two are for the parity and copies of stripes in flight.
+constexpr uint64_t kWriteShare = 7;
+constexpr uint64_t kDataCacheShare = 6;
+constexpr uint64_t kMetadataCacheShare = 1;
+
+uint64_t get_memory_share(const FileSystemOptions& options, uint64_t sixteenths) {
+  return std::max(options.memory_limit, kMinMemoryLimit) / 16 * sixteenths;
+}
+
+}  // namespace
+
+// Wires the parts of a client together.
+struct FileSystem::Components : client::SessionObserver {
+  Components(ClusterClient& cluster_client, const FileSystemOptions& options)
+      : cluster(cluster_client),
+        sessions(cluster, *this),
+        metadata_cache(sessions, get_memory_share(options, kMetadataCacheShare)),
+        metadata(sessions, metadata_cache),
+        locks(sessions),
+        stripe_ids(sessions),
+        write_scheduler(cluster, stripe_ids, get_memory_share(options, kWriteShare)),
+        reader(cluster, metadata, metadata_cache, get_memory_share(options, kDataCacheShare)),
+        files({sessions, metadata, stripe_ids, write_scheduler}) {}
+
+  void handle_recall(const proto::Recall& recall) override {
+    metadata_cache.handle_recall(recall.inode_id(), recall.order());
+    files.answer_recall(recall);
+  }
+  void drop_read_leases(ShardId shard) override { metadata_cache.drop_shard(shard); }
+  void handle_fencing(ShardId shard) override { files.handle_fencing(shard, locks.drop_shard(shard)); }
+  std::vector<InodeId> list_open_inodes(ShardId shard) const override { return files.list_inodes(shard); }
+
+  ClusterClient& cluster;
+  client::SessionTable sessions;
+  client::MetadataCache metadata_cache;
+  client::MetadataClient metadata;
+  client::LockTable locks;
+  client::StripeIdAllocator stripe_ids;
+  client::WriteScheduler write_scheduler;
+  client::FileReader reader;
+  client::OpenFileTable files;
+};
+
+FileSystem::FileSystem(ClusterClient& cluster, FileSystemOptions options)
+    : components_(std::make_unique<Components>(cluster, options)) {}
+
+FileSystem::~FileSystem() = default;
+
+Task<Status> FileSystem::connect(Duration timeout) {
+  co_return (co_await components_->metadata.get_attributes(kRootInode, timeout)).get_status();
+}
+
+Task<Status> FileSystem::disconnect() {
+  const Status sync_status = co_await components_->files.sync_all();
+  const Status close_status = co_await components_->sessions.close_all();
+  co_return sync_status.is_ok() ? close_status : sync_status;
+}
+
+Task<Result<proto::Attributes>> FileSystem::lookup(InodeId directory, std::string name) {
+  co_return co_await components_->files.overlay_attributes(co_await components_->metadata.lookup(directory, name));
+}
+
+Task<Result<proto::Attributes>> FileSystem::get_attributes(InodeId inode) {
+  co_return co_await components_->files.overlay_attributes(co_await components_->metadata.get_attributes(inode));
+}
+
+Task<Result<proto::Attributes>> FileSystem::set_attributes(proto::SetAttributes::Request changes) {
+  co_return co_await components_->files.set_attributes(changes);
+}
+
+Task<Result<DirectoryPage>> FileSystem::read_directory(InodeId directory, std::string after_name) {
+  DCFS_CO_ASSIGN_OR_RETURN(DirectoryPage page, co_await components_->metadata.read_directory(directory, after_name));
+  for (proto::ReadDirectory::Entry& entry : page.entries) {
+    if (entry.has_inode() && !components_->files.try_overlay_attributes(*entry.mutable_inode()->mutable_attributes())) {
+      entry.clear_inode();
+    }
+  }
+  co_return page;
+}
+
+Task<Result<proto::Attributes>> FileSystem::create_inode(InodeId directory, std::string name, NewInode inode) {
+  DCFS_CO_ASSIGN_OR_RETURN(
+      auto created, co_await components_->metadata.create_inode(directory, name, inode, /*acquire_write_lease=*/false));
+  co_return std::move(created.attributes);
+}
+
+Task<Result<proto::Attributes>> FileSystem::link(InodeId inode, InodeId directory, std::string name) {
+  co_return co_await components_->files.overlay_attributes(co_await components_->metadata.link(inode, directory, name));
+}
+
+Task<Status> FileSystem::remove(InodeId directory, std::string name, bool is_directory) {
+  co_return co_await components_->metadata.remove(directory, name, is_directory);
+}
+
+Task<Status> FileSystem::rename(proto::Rename::Request request) {
+  co_return co_await components_->metadata.rename(request);
+}
+
+Task<Result<CreatedFile>> FileSystem::create_file(InodeId directory, std::string name, NewInode inode,
+                                                  OpenFlags flags) {
+  co_return co_await components_->files.create(directory, name, std::move(inode), flags);
+}
+
+Task<Result<FileHandle>> FileSystem::open(InodeId inode, OpenFlags flags) {
+  return components_->files.open(inode, flags);
+}
+
+Task<Result<BufferChain>> FileSystem::read(FileHandle handle, uint64_t offset, uint64_t length, CallContinuation call) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
+  co_return co_await components_->reader.read(*state, offset, length, call);
+}
+
+Task<Result<uint64_t>> FileSystem::write(FileHandle handle, uint64_t offset, Buffer data, CallContinuation call) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
+  co_return co_await state->file->write(*state, offset, std::move(data), call);
+}
+
+Task<Status> FileSystem::sync(FileHandle handle) { return components_->files.sync(handle); }
+
+Task<Status> FileSystem::close(FileHandle handle) { return components_->files.close(handle); }
+
+Task<Result<std::string>> FileSystem::get_extended_attribute(InodeId inode, std::string name) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await components_->metadata.get_extended_attributes(inode, name));
+  if (response.entries().empty()) {
+    co_return make_error(ErrorCode::kNoAttribute, "inode {} has no extended attribute '{}'", inode, name);
+  }
+  co_return response.entries(0).value();
+}
+
+Task<Result<std::vector<std::string>>> FileSystem::list_extended_attributes(InodeId inode) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto response,
+                           co_await components_->metadata.get_extended_attributes(inode, std::nullopt));
+  std::vector<std::string> names;
+  for (const auto& entry : response.entries()) names.push_back(entry.name());
+  co_return names;
+}
+
+Task<Status> FileSystem::set_extended_attribute(proto::SetExtendedAttribute::Request request) {
+  co_return co_await components_->metadata.set_extended_attribute(request);
+}
+
+Task<Result<std::optional<proto::FileLock>>> FileSystem::set_lock(proto::SetLock::Request request) {
+  return components_->locks.set_lock(std::move(request));
+}
+
+Task<Status> FileSystem::release_locks(InodeId inode, uint64_t owner, bool is_flock) {
+  return components_->locks.release_locks(inode, owner, is_flock);
+}
+
+Task<Result<proto::GetCapacity::Response>> FileSystem::get_capacity() {
+  return components_->cluster.call_leader<proto::GetCapacity>(kManagerRaftGroup, {}, client::kOperationTimeout);
+}
+
+Task<Result<std::vector<proto::Extent>>> FileSystem::list_extents(InodeId inode) {
+  return components_->metadata.list_extents(inode);
+}
+
+}  // namespace dcfs

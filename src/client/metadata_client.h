@@ -1,0 +1,57 @@
+#pragma once
+
+#include "client/file_system.h"
+#include "client/metadata_cache.h"
+
+namespace dcfs::client {
+
+// The committed state of a file range at one version.
+struct ExtentSnapshot {
+  uint64_t file_size = 0;
+  Range range;  // A non-empty prefix of the requested range. If it is shorter, it ends on a block boundary.
+  ExtentMap extents;
+  bool is_leased = false;
+};
+
+// Metadata operations through the cache. They know nothing of buffered writes. A result is never older than a commit or
+// write lease of this client whose response arrived first, so that the caller can lay its buffered writes over it.
+class MetadataClient {
+ public:
+  struct CreatedInode {
+    proto::Attributes attributes;
+    std::optional<proto::LeaseOrder> write_lease;  // On the whole file.
+  };
+
+  MetadataClient(SessionTable& sessions, MetadataCache& cache) : sessions_(sessions), cache_(cache) {}
+
+  Task<Result<proto::Attributes>> lookup(InodeId directory, const std::string& name);
+  Task<Result<proto::Attributes>> get_attributes(InodeId inode, Duration timeout = kOperationTimeout);
+  Task<Result<DirectoryPage>> read_directory(InodeId directory, const std::string& after_name);
+  Task<Result<ExtentSnapshot>> get_extents(InodeId inode, Range range);
+  std::optional<ExtentSnapshot> find_cached_extents(InodeId inode, Range range);
+  Task<Result<std::vector<proto::Extent>>> list_extents(InodeId inode);
+
+  Task<Result<CreatedInode>> create_inode(InodeId directory, const std::string& name, const NewInode& inode,
+                                          bool acquire_write_lease);
+  Task<Result<proto::Attributes>> link(InodeId inode, InodeId directory, const std::string& name);
+  Task<Status> remove(InodeId directory, const std::string& name, bool is_directory);
+  Task<Status> rename(const proto::Rename::Request& request);
+  Task<Result<proto::Attributes>> set_attributes(const proto::SetAttributes::Request& request);
+
+  Task<Result<proto::AcquireWriteLease::Response>> acquire_write_lease(InodeId inode, Range range);
+  // Retries until the shard answers.
+  Task<Result<proto::Changes>> commit(const proto::Commit::Request& request);
+
+  // Returns the attribute `name`, or all names if `name` is unset.
+  Task<Result<proto::GetExtendedAttributes::Response>> get_extended_attributes(InodeId inode,
+                                                                               std::optional<std::string> name);
+  Task<Status> set_extended_attribute(const proto::SetExtendedAttribute::Request& request);
+
+ private:
+  Task<Result<proto::Attributes>> lookup_once(InodeId directory, const std::string& name);
+
+  SessionTable& sessions_;
+  MetadataCache& cache_;
+};
+
+}  // namespace dcfs::client

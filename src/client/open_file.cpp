@@ -1,0 +1,280 @@
+#include "client/open_file.h"
+
+#include "client/scope_exit.h"
+
+namespace dcfs::client {
+namespace {
+
+// Back-to-back calls can look like one endless call, so a hold is extended for no longer than this.
+constexpr Duration kMaxHoldDuration = 2s;
+
+bool is_write_hold(const BlockHold& hold) { return hold.kind != BlockHold::Kind::kRead; }
+bool is_any_hold(const BlockHold& /*hold*/) { return true; }
+
+Status check_writable(const HandleState& handle) {
+  if (handle.is_closed || !handle.flags.is_writable) return {ErrorCode::kBadHandle, "handle is not open for writing"};
+  return handle.write_error;
+}
+
+Status check_file_size(uint64_t offset, uint64_t length) {
+  if (offset <= kMaxFileSize && length <= kMaxFileSize - offset) return {};
+  return make_error(ErrorCode::kFileTooLarge, "{} bytes at offset {} exceed the maximum file size", length, offset);
+}
+
+}  // namespace
+
+OpenFile::OpenFile(WriteContext context, InodeId inode)
+    : context_(context),
+      inode_(inode),
+      session_(context.sessions.get_session(inode)),
+      leases_(context.metadata, session_, inode),
+      pipeline_(context, inode, [this](uint64_t sequence, const Status& cause) { fail_handles(sequence, cause); }),
+      holds_([this](BlockHold& hold) { buffer_held_data(hold); }) {}
+
+Task<Result<uint64_t>> OpenFile::write(HandleState& handle, uint64_t offset, Buffer data, CallContinuation call) {
+  const bool is_append = handle.flags.is_append;
+  DCFS_CO_RETURN_IF_ERROR(check_writable(handle));
+  DCFS_CO_RETURN_IF_ERROR(check_file_size(is_append ? 0 : offset, data.size()));
+  if (data.empty()) co_return offset;
+
+  PendingWrite write{handle, offset, std::move(data), {}, call};
+  if (BlockHold* hold = find_continued_hold(write)) {
+    holds_.set_timeout(*hold, BlockHolds::kBusyTimeout);
+  } else {
+    holds_.end(call.thread_id);
+  }
+  DCFS_CO_ASSIGN_OR_RETURN(write.reservation, co_await context_.scheduler.reserve(write.data.size()));
+  DCFS_CO_RETURN_IF_ERROR(co_await session_.wait_until_valid(get_time() + kOperationTimeout));
+  DCFS_CO_RETURN_IF_ERROR(check_writable(handle));
+
+  // The held part is written first, so that no hold lasts while this waits for a lease.
+  if (BlockHold* hold = find_continued_hold(write)) {
+    offset = hold->cut_offset;
+    DCFS_CO_RETURN_IF_ERROR(check_file_size(offset, write.data.size()));
+    continue_hold(*hold, write);
+  }
+  if (!write.data.empty()) {
+    const Semaphore::Permit lock = co_await mutex_.acquire();
+    const Range blocks = Range{write.offset, write.offset + write.data.size()}.expand_to_blocks();
+    DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(is_append ? kWholeFile : blocks));
+    DCFS_CO_RETURN_IF_ERROR(check_writable(handle));
+    if (is_append) write.offset = offset = std::max(pipeline_.get_committed_size(), pipeline_.get_buffered_end());
+    DCFS_CO_RETURN_IF_ERROR(check_file_size(write.offset, write.data.size()));
+    buffer_write(write);
+  }
+  if (handle.flags.is_synchronous) {
+    holds_.buffer_all();
+    DCFS_CO_RETURN_IF_ERROR(co_await pipeline_.flush(/*may_time_out=*/true));
+  }
+  co_return offset;
+}
+
+BlockHold* OpenFile::find_continued_hold(const PendingWrite& write) {
+  BlockHold* hold = holds_.find(write.call.thread_id);
+  if (hold == nullptr) return nullptr;
+  const bool is_continued = write.handle.flags.is_append
+                                ? hold->kind == BlockHold::Kind::kAppend
+                                : hold->kind == BlockHold::Kind::kWrite && hold->cut_offset == write.offset;
+  return is_continued ? hold : nullptr;
+}
+
+// Takes the part of `write` that `hold` covers, and leaves the rest in `write`.
+void OpenFile::continue_hold(BlockHold& hold, PendingWrite& write) {
+  const uint64_t offset = hold.cut_offset;
+  const uint64_t length = std::min<uint64_t>(write.data.size(), hold.range.end - offset);
+  const Buffer data = write.data.slice(0, length);
+  WriteReservation reservation;
+  write.reservation.transfer(reservation, length);
+  write.offset = offset + length;
+  write.data = write.data.slice(length, write.data.size() - length);
+  write.handle.last_write_sequence = hold.write_sequence = ++last_write_sequence_;
+
+  buffer_until_cut(hold, offset, data, std::move(reservation));
+  if (write.call.may_continue && hold.cut_offset < hold.range.end && get_time() < hold.start_time + kMaxHoldDuration) {
+    holds_.set_timeout(hold, BlockHolds::kIdleTimeout);
+  } else {
+    holds_.end(write.call.thread_id);
+  }
+}
+
+void OpenFile::buffer_write(PendingWrite& write) {
+  const uint64_t sequence = write.handle.last_write_sequence = ++last_write_sequence_;
+  const uint64_t end = write.offset + write.data.size();
+  const bool is_append = write.handle.flags.is_append;
+  if (write.call.thread_id == 0 || !write.call.may_continue || (!is_append && end % kBlockSize == 0)) {
+    pipeline_.insert(write.offset, write.data, std::move(write.reservation), sequence);
+    return;
+  }
+  const auto kind = is_append ? BlockHold::Kind::kAppend : BlockHold::Kind::kWrite;
+  BlockHold& hold = holds_.add(write.call.thread_id, kind, BlockHolds::kIdleTimeout);
+  hold.range = {align_down(end, kBlockSize), is_append ? kWholeFile.end : align_up(end, kBlockSize)};
+  hold.write_sequence = sequence;
+  buffer_until_cut(hold, write.offset, write.data, std::move(write.reservation));
+}
+
+// Appends `data` to what `hold` has, and buffers everything before the block in which it ends.
+void OpenFile::buffer_until_cut(BlockHold& hold, uint64_t offset, const Buffer& data, WriteReservation reservation) {
+  const uint64_t end = offset + data.size();
+  const uint64_t cut_block = align_down(end, kBlockSize);
+  // The held bytes and the rest of their block are inserted as one, so that no stripe is sealed between them.
+  const uint64_t head_size = hold.data.empty() ? 0 : std::min(end, align_up(offset, kBlockSize)) - offset;
+  const uint64_t body_size = Range{offset + head_size, cut_block}.get_length();
+  const uint64_t tail_size = data.size() - head_size - body_size;
+  const auto append_to_hold = [&](uint64_t data_offset, uint64_t length) {
+    hold.data = flatten_chain({hold.data, data.slice(data_offset, length)});
+    hold.cut_offset = offset + data_offset + length;
+    reservation.transfer(hold.reservation, length);
+  };
+
+  append_to_hold(0, head_size);
+  if (hold.cut_offset <= cut_block) buffer_held_data(hold);
+  WriteReservation body_reservation;
+  reservation.transfer(body_reservation, body_size);
+  pipeline_.insert(offset + head_size, data.slice(head_size, body_size), std::move(body_reservation),
+                   hold.write_sequence);
+  append_to_hold(head_size + body_size, tail_size);
+  hold.range.begin = cut_block;
+}
+
+void OpenFile::buffer_held_data(BlockHold& hold) {
+  const Buffer data = std::exchange(hold.data, {});
+  pipeline_.insert(hold.cut_offset - data.size(), data, std::move(hold.reservation), hold.write_sequence);
+}
+
+void OpenFile::end_write_holds() { holds_.end_if(is_write_hold); }
+
+Task<Status> OpenFile::wait_until_writable(Range range) {
+  const TimePoint deadline = get_time() + kOperationTimeout;
+  const BlockHolds::Predicate is_conflicting = [range](const BlockHold& hold) { return hold.range.overlaps(range); };
+  while (true) {
+    if (!session_.is_valid()) {
+      DCFS_CO_RETURN_IF_ERROR(co_await session_.wait_until_valid(deadline));
+    } else if (holds_.contains(is_conflicting)) {
+      co_await holds_.wait_for_existing(is_conflicting);
+    } else if (!leases_.covers(range)) {
+      DCFS_CO_RETURN_IF_ERROR(co_await acquire_lease(range, deadline));
+    } else {
+      co_return Status();
+    }
+  }
+}
+
+Task<Status> OpenFile::acquire_lease(Range range, TimePoint deadline) {
+  // Whoever waits for our old lease goes first.
+  while (active_recall_count_ > 0 || pipeline_.is_releasing()) {
+    DCFS_CO_RETURN_IF_ERROR(co_await pipeline_.wait_for_release());
+    if (active_recall_count_ > 0 && !co_await recall_answered_.wait_until(deadline)) break;
+  }
+  if (get_time() >= deadline) {
+    co_return make_error(ErrorCode::kIoError, "no write lease on inode {} within {}", inode_,
+                         format_duration(kOperationTimeout));
+  }
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await leases_.acquire(range));
+  pipeline_.observe_attributes(attributes);
+  co_return Status();
+}
+
+Task<Status> OpenFile::sync() {
+  end_write_holds();
+  return pipeline_.flush(/*may_time_out=*/true);
+}
+
+void OpenFile::begin_close(HandleState& handle) {
+  handle.is_closed = true;
+  const auto is_open_for_writing = [](const HandleState* other) { return other->flags.is_writable && !other->is_closed; };
+  if (std::ranges::any_of(handles_, is_open_for_writing)) return;
+  end_write_holds();
+  if (std::ranges::all_of(handles_, &HandleState::is_closed)) holds_.end_if(is_any_hold);
+  if (!holds_.is_empty() || leases_.is_acquiring()) return;
+  if (const auto order = leases_.surrender_all()) pipeline_.seal_and_release(*order);
+}
+
+Task<> OpenFile::drain() {
+  // The pipeline has reported any loss to the handles.
+  std::ignore = co_await pipeline_.flush(/*may_time_out=*/false);
+  while (pipeline_.is_releasing()) std::ignore = co_await pipeline_.wait_for_release();
+}
+
+Task<Result<proto::Attributes>> OpenFile::set_attributes(const proto::SetAttributes::Request& request) {
+  const Semaphore::Permit lock = co_await mutex_.acquire();
+  end_write_holds();
+  co_await holds_.wait_for_existing(is_any_hold);
+  DCFS_CO_RETURN_IF_ERROR(co_await sync());
+  // Appends rely on the size that came with the lease. The next grant brings the new one, whatever happens here.
+  if (request.has_size() || request.has_minimum_size()) leases_.clear();
+  co_return co_await context_.metadata.set_attributes(request);
+}
+
+bool OpenFile::may_overlay_writes() const {
+  if (pipeline_.is_empty() && !holds_.contains(is_write_hold)) return true;
+  return session_.is_valid() && !pipeline_.is_releasing();
+}
+
+Task<Status> OpenFile::wait_until_overlay_allowed() {
+  DCFS_CO_RETURN_IF_ERROR(co_await pipeline_.wait_for_release());
+  co_return co_await session_.wait_until_valid(get_time() + kOperationTimeout);
+}
+
+void OpenFile::overlay_attributes(proto::Attributes& attributes) const {
+  const uint64_t end = std::max(pipeline_.get_buffered_end(), holds_.get_written_end());
+  if (end == 0) return;
+  if (end > attributes.size()) {
+    attributes.set_allocated_bytes(attributes.allocated_bytes() + end - attributes.size());
+    attributes.set_size(end);
+  }
+  if (pipeline_.is_empty()) return;
+  attributes.set_modification_time_ns(pipeline_.get_modification_time());
+  attributes.set_change_time_ns(std::max(attributes.change_time_ns(), pipeline_.get_modification_time()));
+}
+
+Task<> OpenFile::wait_for_queued_writes() { co_await mutex_.acquire(); }
+
+void OpenFile::hold_for_read(uint64_t thread_id, Range range) {
+  BlockHold& hold = holds_.add(thread_id, BlockHold::Kind::kRead, BlockHolds::kBusyTimeout);
+  const uint64_t end = range.expand_to_blocks().end;
+  hold.range = {end - kBlockSize, end};
+  hold.cache_generation = session_.get_cache_generation();
+}
+
+Task<Status> OpenFile::lease_and_hold_for_read(uint64_t thread_id, Range range) {
+  const Semaphore::Permit lock = co_await mutex_.acquire();
+  DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(range.expand_to_blocks()));
+  hold_for_read(thread_id, range);
+  co_return Status();
+}
+
+Task<> OpenFile::answer_recall(proto::Recall recall) {
+  const uint64_t incarnation = session_.get_incarnation();
+  if (recall.has_write_range()) co_await leases_.surrender(recall);
+  ++active_recall_count_;
+  const ScopeExit end_recall([this] {
+    --active_recall_count_;
+    recall_answered_.notify_all();
+  });
+  const Range range = Range::from_proto(recall.write_range());
+  co_await holds_.wait_for_existing([range](const BlockHold& hold) {
+    return !is_write_hold(hold) || hold.range.overlaps(range) || (hold.kind == BlockHold::Kind::kAppend && !range.is_empty());
+  });
+  // Writes that are lost no longer need the lease, and the pipeline has reported them to the handles.
+  if (pipeline_.overlaps(range)) std::ignore = co_await pipeline_.flush(/*may_time_out=*/false);
+  if (incarnation == session_.get_incarnation()) session_.release_lease(std::move(recall));
+}
+
+void OpenFile::handle_fencing() {
+  holds_.end_if(is_any_hold);
+  leases_.surrender_all();
+  pipeline_.abort({ErrorCode::kSessionClosed, "the session ended"});
+}
+
+void OpenFile::handle_lock_loss() {
+  const Status error = make_error(ErrorCode::kIoError, "a lock on inode {} was lost with the session", inode_);
+  for (HandleState* handle : handles_) handle->write_error = handle->read_error = error;
+}
+
+void OpenFile::fail_handles(uint64_t first_lost_sequence, const Status& cause) {
+  for (HandleState* handle : handles_) {
+    if (handle->last_write_sequence >= first_lost_sequence) handle->write_error = cause;
+  }
+}
+
+}  // namespace dcfs::client

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <list>
+
+#include "client/block_holds.h"
+#include "client/write_leases.h"
+#include "client/write_pipeline.h"
+
+namespace dcfs::client {
+
+// The part of a handle that its file maintains.
+struct HandleState {
+  OpenFlags flags;
+  uint64_t last_write_sequence = 0;
+  Status write_error;  // Fails write and sync for good.
+  Status read_error;
+  bool is_closed = false;
+};
+
+// What all handles of one file share on a client. It orders writes, holds, recalls and attribute changes, so that data
+// enters the pipeline only under a valid write lease, and no lease is released before its data is committed.
+class OpenFile {
+ public:
+  OpenFile(WriteContext context, InodeId inode);
+
+  InodeId get_inode() const { return inode_; }
+  ShardSession& get_session() const { return session_; }
+  const WritePipeline& get_pipeline() const { return pipeline_; }
+  BlockHolds& get_holds() { return holds_; }
+
+  void add_handle(HandleState& handle) { handles_.push_back(&handle); }
+  void remove_handle(HandleState& handle) { handles_.remove(&handle); }
+  bool has_handles() const { return !handles_.empty(); }
+  // Takes over the whole-file lease that came with the creation of the file.
+  void adopt_lease(const proto::LeaseOrder& order) { leases_.add_grant(kWholeFile, order); }
+
+  // Returns the offset that it wrote at.
+  Task<Result<uint64_t>> write(HandleState& handle, uint64_t offset, Buffer data, CallContinuation call);
+  // Waits until the writes so far are committed.
+  Task<Status> sync();
+  // Starts to commit and to release the write leases, unless another handle needs them.
+  void begin_close(HandleState& handle);
+  // Waits, however long it takes, until nothing is left to commit or release.
+  Task<> drain();
+  Task<Result<proto::Attributes>> set_attributes(const proto::SetAttributes::Request& request);
+
+  // False while the buffered writes may have been superseded by another client's.
+  bool may_overlay_writes() const;
+  Task<Status> wait_until_overlay_allowed();
+  // Adds the size and time of the buffered writes. Requires may_overlay_writes().
+  void overlay_attributes(proto::Attributes& attributes) const;
+
+  // Waits for the writes that are queued now.
+  Task<> wait_for_queued_writes();
+  // Holds the last block of `range` for a read. The caller has a lease that covers it.
+  void hold_for_read(uint64_t thread_id, Range range);
+  // The same for a contended file, which has no read lease: takes the write lease instead.
+  Task<Status> lease_and_hold_for_read(uint64_t thread_id, Range range);
+
+  Task<> answer_recall(proto::Recall recall);
+  void handle_fencing();
+  // Fails all I/O through the current handles, which may rely on the lock.
+  void handle_lock_loss();
+
+ private:
+  struct PendingWrite {
+    HandleState& handle;
+    uint64_t offset;
+    Buffer data;
+    WriteReservation reservation;
+    CallContinuation call;
+  };
+
+  BlockHold* find_continued_hold(const PendingWrite& write);
+  void continue_hold(BlockHold& hold, PendingWrite& write);
+  void buffer_write(PendingWrite& write);
+  void buffer_until_cut(BlockHold& hold, uint64_t offset, const Buffer& data, WriteReservation reservation);
+  void buffer_held_data(BlockHold& hold);
+  void end_write_holds();
+  Task<Status> wait_until_writable(Range range);
+  Task<Status> acquire_lease(Range range, TimePoint deadline);
+  void fail_handles(uint64_t first_lost_sequence, const Status& cause);
+
+  const WriteContext context_;
+  const InodeId inode_;
+  ShardSession& session_;
+
+  std::list<HandleState*> handles_;
+  uint64_t last_write_sequence_ = 0;
+  Semaphore mutex_{1};  // Orders writes and attribute changes. Recalls and continued writes do not take it.
+  size_t active_recall_count_ = 0;
+  Condition recall_answered_;
+
+  WriteLeases leases_;
+  WritePipeline pipeline_;
+  BlockHolds holds_;
+};
+
+}  // namespace dcfs::client

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "client/open_file.h"
+#include "client/read_ahead.h"
+
+namespace dcfs::client {
+
+struct Handle : HandleState {
+  Handle(std::shared_ptr<OpenFile> open_file, OpenFlags open_flags);
+  Handle(const Handle&) = delete;
+  Handle& operator=(const Handle&) = delete;
+  ~Handle() { file->remove_handle(*this); }
+
+  const std::shared_ptr<OpenFile> file;
+  ReadAhead read_ahead;
+};
+
+// The handles of one client. A file stays here while it has a handle, a running operation or uncommitted writes.
+class OpenFileTable {
+ public:
+  explicit OpenFileTable(WriteContext context) : context_(context) {}
+
+  Task<Result<CreatedFile>> create(InodeId directory, const std::string& name, NewInode inode, OpenFlags flags);
+  Task<Result<FileHandle>> open(InodeId inode, OpenFlags flags);
+  Result<std::shared_ptr<Handle>> get_handle(FileHandle id) const;
+  Task<Status> sync(FileHandle id);
+  Task<Status> close(FileHandle id);
+  Task<Status> sync_all();
+
+  Task<Result<proto::Attributes>> set_attributes(const proto::SetAttributes::Request& request);
+  // Adds the effect of buffered writes to attributes that have only just been read. Returns false if it cannot now.
+  bool try_overlay_attributes(proto::Attributes& attributes) const;
+  // The same, but reads the attributes again when it has to wait.
+  Task<Result<proto::Attributes>> overlay_attributes(Result<proto::Attributes> attributes);
+
+  void answer_recall(const proto::Recall& recall);
+  void handle_fencing(ShardId shard, const std::vector<InodeId>& inodes_with_lost_locks);
+  std::vector<InodeId> list_inodes(ShardId shard) const;
+
+ private:
+  std::shared_ptr<OpenFile> find_file(InodeId inode) const;
+  std::shared_ptr<OpenFile> get_file(InodeId inode);
+  FileHandle add_handle(std::shared_ptr<Handle> handle);
+
+  const WriteContext context_;
+  std::map<InodeId, std::weak_ptr<OpenFile>> files_;
+  std::map<FileHandle, std::shared_ptr<Handle>> handles_;
+  FileHandle last_handle_ = 0;
+  TaskScope tasks_;
+};
+
+}  // namespace dcfs::client

@@ -1,0 +1,38 @@
+#include "client/stripe_id_allocator.h"
+
+namespace dcfs::client {
+namespace {
+
+constexpr uint32_t kIdsPerRange = 16384;
+// Half of the time after which the shard closes a range, which leaves the other half to store and commit a stripe.
+constexpr Duration kRangeLifetime = 10s;
+
+}  // namespace
+
+Task<Result<StripeId>> StripeIdAllocator::allocate_id(InodeId inode) {
+  ShardSession& session = sessions_.get_session(inode);
+  IdRange& range = ranges_[get_owner_shard(inode)];
+  const Semaphore::Permit lock = co_await range.mutex.acquire();
+  const bool is_usable =
+      range.next_id < range.end_id && range.incarnation == session.get_incarnation() && get_time() < range.expiry_time;
+  if (!is_usable) {
+    const uint64_t incarnation = session.get_incarnation();
+    proto::AllocateStripeIds::Request request;
+    request.set_count(kIdsPerRange);
+    // The caller has buffered data, which must outlast a shard without a leader.
+    DCFS_CO_ASSIGN_OR_RETURN(const auto grant, co_await session.mutate<proto::AllocateStripeIds>(request, kNoTimeout));
+    if (grant.count() == 0) co_return make_error(ErrorCode::kInternal, "the shard granted 0 stripe ids");
+    range.first_id = range.next_id = grant.first_id();
+    range.end_id = grant.first_id() + grant.count();
+    range.incarnation = incarnation;
+    range.expiry_time = get_time() + kRangeLifetime;
+  }
+  co_return range.next_id++;
+}
+
+void StripeIdAllocator::discard_range(StripeId stripe) {
+  IdRange& range = ranges_[get_owner_shard(stripe)];
+  if (stripe >= range.first_id && stripe < range.end_id) range.next_id = range.end_id;
+}
+
+}  // namespace dcfs::client

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "client/shard_session.h"
+
+namespace dcfs::client {
+
+// Hands out stripe ids from the ranges that the shards grant to our sessions.
+class StripeIdAllocator {
+ public:
+  explicit StripeIdAllocator(SessionTable& sessions) : sessions_(sessions) {}
+
+  // Returns an unused id for a stripe of `inode`.
+  Task<Result<StripeId>> allocate_id(InodeId inode);
+  // Stops using the range of `stripe`, which may have been closed.
+  void discard_range(StripeId stripe);
+
+ private:
+  struct IdRange {
+    StripeId first_id = 0;
+    StripeId next_id = 0;
+    StripeId end_id = 0;
+    uint64_t incarnation = 0;
+    TimePoint expiry_time;
+    Semaphore mutex{1};
+  };
+
+  SessionTable& sessions_;
+  std::map<ShardId, IdRange> ranges_;
+};
+
+}  // namespace dcfs::client

@@ -1,0 +1,249 @@
+#include "client/write_pipeline.h"
+
+#include "common/log.h"
+
+namespace dcfs::client {
+namespace {
+
+// A commit takes no further batch once it has this many extents.
+constexpr int kExtentsPerCommit = 1024;
+constexpr int kMaxStoreCount = 16;
+constexpr Duration kReachabilityCheckInterval = 1s;
+
+// Returns the extents of `fragments`, whose bytes were stored in ascending order in `stripes`.
+std::vector<proto::Extent> make_extents(const FragmentMap& fragments,
+                                        const std::vector<StripeWriter::StoredStripe>& stripes) {
+  std::vector<proto::Extent> extents;
+  auto stripe = stripes.begin();
+  uint32_t stripe_offset = 0;
+  for (const auto& [end, fragment] : fragments.get_intervals()) {
+    for (uint64_t offset = fragment.range.begin; offset < end;) {
+      DCFS_CHECK(stripe != stripes.end());
+      if (stripe_offset == 0 || extents.back().file_offset() + extents.back().length() != offset) {
+        proto::Extent& extent = extents.emplace_back();
+        extent.set_file_offset(offset);
+        *extent.mutable_stripe() = stripe->stripe;
+        extent.set_stripe_offset(stripe_offset);
+      }
+      const auto length = static_cast<uint32_t>(std::min<uint64_t>(end - offset, stripe->length - stripe_offset));
+      extents.back().set_length(extents.back().length() + length);
+      offset += length;
+      stripe_offset += length;
+      if (stripe_offset == stripe->length) {
+        ++stripe;
+        stripe_offset = 0;
+      }
+    }
+  }
+  return extents;
+}
+
+BufferChain collect_data(const FragmentMap& fragments) {
+  BufferChain data;
+  data.reserve(fragments.get_interval_count());
+  for (const auto& [end, fragment] : fragments.get_intervals()) data.push_back(fragment.value.data);
+  return data;
+}
+
+}  // namespace
+
+WritePipeline::WritePipeline(WriteContext context, InodeId inode, LossHandler handle_loss)
+    : context_(context), inode_(inode), handle_loss_(std::move(handle_loss)) {}
+
+WritePipeline::~WritePipeline() { unregister_buffer(); }
+
+void WritePipeline::insert(uint64_t offset, const Buffer& data, WriteReservation reservation, uint64_t sequence) {
+  DCFS_CHECK(!is_releasing());
+  if (data.empty()) return;
+  first_buffered_sequence_ = unsealed_position_ ? std::min(first_buffered_sequence_, sequence) : sequence;
+  modification_time_ns_ = Executor::get_current().get_wall_time();
+  buffer_.insert(offset, data, std::move(reservation));
+
+  const uint64_t last_offset = offset + data.size() - 1;
+  const uint64_t stripe_size = context_.scheduler.get_full_stripe_size();
+  while (auto stripe = buffer_.take_full_stripe(last_offset, stripe_size)) {
+    add_batch(std::move(*stripe));
+    // If only the rest of this write is left, the buffer is as young as the write.
+    const FragmentMap& rest = buffer_.get_fragments();
+    if (!rest.overlaps({0, offset}) && rest.get_end() <= last_offset + 1) {
+      unregister_buffer();
+      first_buffered_sequence_ = sequence;
+    }
+  }
+  if (buffer_.get_fragments().is_empty()) {
+    unregister_buffer();
+  } else if (buffer_.is_fragmented()) {
+    seal();
+  } else if (!unsealed_position_) {
+    unsealed_position_ = context_.scheduler.add_unsealed_file([this] { seal(); });
+  }
+}
+
+void WritePipeline::seal() {
+  unregister_buffer();
+  if (buffer_.get_fragments().is_empty()) return;
+  for (FragmentMap& part : buffer_.take_all(context_.scheduler.get_full_stripe_size())) add_batch(std::move(part));
+}
+
+void WritePipeline::seal_and_release(const proto::LeaseOrder& order) {
+  seal();
+  release_ = order;
+  start_commits();
+}
+
+Task<Status> WritePipeline::flush(bool may_time_out) {
+  seal();
+  const TimePoint start = get_time();
+  const uint64_t target_count = finished_batch_count_ + batches_.size();
+  const uint64_t initial_loss_count = loss_count_;
+  while (finished_batch_count_ < target_count) {
+    const Status status = co_await wait_for_progress(start);
+    if (may_time_out && finished_batch_count_ < target_count) DCFS_CO_RETURN_IF_ERROR(status);
+  }
+  co_return loss_count_ == initial_loss_count ? Status() : last_loss_;
+}
+
+Task<Status> WritePipeline::wait_for_release() {
+  const TimePoint start = get_time();
+  while (is_releasing()) DCFS_CO_RETURN_IF_ERROR(co_await wait_for_progress(start));
+  co_return Status();
+}
+
+Task<Status> WritePipeline::wait_for_progress(TimePoint start) {
+  co_await progressed_.wait_until(get_time() + kReachabilityCheckInterval);
+  co_return context_.sessions.get_session(inode_).check_reachable(start);
+}
+
+void WritePipeline::abort(const Status& cause) {
+  commit_task_.cancel();
+  is_committing_ = false;
+  release_.reset();
+  discard(cause);
+}
+
+bool WritePipeline::overlaps(Range range) const {
+  return buffer_.get_fragments().overlaps(range) ||
+         std::ranges::any_of(batches_, [&](const Batch& batch) { return batch.fragments.overlaps(range); });
+}
+
+FragmentMap WritePipeline::get_fragments(Range range) const {
+  FragmentMap fragments;
+  for (const Batch& batch : batches_) fragments.assign_from(batch.fragments, range);
+  fragments.assign_from(buffer_.get_fragments(), range);
+  return fragments;
+}
+
+uint64_t WritePipeline::get_buffered_end() const {
+  uint64_t end = buffer_.get_fragments().get_end();
+  for (const Batch& batch : batches_) end = std::max(end, batch.fragments.get_end());
+  return end;
+}
+
+void WritePipeline::observe_attributes(const proto::Attributes& attributes) {
+  if (attributes.inode_id() != inode_ || attributes.version() < committed_version_) return;
+  committed_version_ = attributes.version();
+  committed_size_ = attributes.size();
+}
+
+void WritePipeline::add_batch(FragmentMap fragments) {
+  Batch& batch = batches_.emplace_back();
+  batch.fragments = std::move(fragments);
+  batch.first_sequence = first_buffered_sequence_;
+  batch.modification_time_ns = modification_time_ns_;
+  start_store(batch);
+}
+
+void WritePipeline::start_store(Batch& batch) {
+  BufferChain data = collect_data(batch.fragments);
+  batch.sealed_charge = context_.scheduler.charge_sealed(get_total_size(data));
+  batch.extents.reset();
+  ++batch.store_count;
+  store_tasks_.spawn(finish_store(batch, context_.scheduler.store(inode_, std::move(data))));
+}
+
+Task<> WritePipeline::finish_store(Batch& batch, Task<Result<std::vector<StripeWriter::StoredStripe>>> store) {
+  const auto stripes = co_await store;
+  if (stripes.is_ok()) {
+    for (const auto& [end, fragment] : batch.fragments.get_intervals()) fragment.value.reservation->mark_stored();
+    batch.extents = make_extents(batch.fragments, *stripes);
+  } else {
+    batch.extents = stripes.get_status();
+  }
+  start_commits();
+}
+
+bool WritePipeline::is_commit_ready() const {
+  return batches_.empty() ? is_releasing() : batches_.front().extents.has_value();
+}
+
+void WritePipeline::start_commits() {
+  if (is_committing_ || !is_commit_ready()) return;
+  is_committing_ = true;
+  commit_task_.spawn(run_commits());
+}
+
+Task<> WritePipeline::run_commits() {
+  while (is_commit_ready()) {
+    const Status status = co_await commit_stored_batches();
+    if (!status.is_ok()) discard(status);
+    progressed_.notify_all();
+  }
+  is_committing_ = false;
+}
+
+Task<Status> WritePipeline::commit_stored_batches() {
+  if (!batches_.empty()) DCFS_CO_RETURN_IF_ERROR(*batches_.front().extents);
+  proto::Commit::Request request;
+  request.set_inode_id(inode_);
+  size_t batch_count = 0;
+  for (const Batch& batch : batches_) {
+    if (!batch.extents || !batch.extents->is_ok() || request.extents_size() >= kExtentsPerCommit) break;
+    request.mutable_extents()->Add((*batch.extents)->begin(), (*batch.extents)->end());
+    request.set_modification_time_ns(batch.modification_time_ns);
+    ++batch_count;
+  }
+  if (release_ && batch_count == batches_.size()) *request.mutable_release_write_leases() = *release_;
+
+  const auto changes = co_await context_.metadata.commit(request);
+  if (changes.get_code() == ErrorCode::kRangeClosed) co_return store_again(batch_count, changes.get_status());
+  if (request.has_release_write_leases()) release_.reset();
+  DCFS_CO_RETURN_IF_ERROR(changes);
+  for (const proto::Attributes& attributes : changes->inodes()) observe_attributes(attributes);
+  for (size_t index = 0; index < batch_count; ++index) batches_.pop_front();
+  finished_batch_count_ += batch_count;
+  co_return Status();
+}
+
+Status WritePipeline::store_again(size_t batch_count, const Status& cause) {
+  for (size_t index = 0; index < batch_count; ++index) {
+    Batch& batch = batches_[index];
+    if (batch.store_count == kMaxStoreCount) return cause;
+    for (const proto::Extent& extent : **batch.extents) context_.stripe_ids.discard_range(extent.stripe().id());
+    start_store(batch);
+  }
+  return {};
+}
+
+void WritePipeline::discard(const Status& cause) {
+  progressed_.notify_all();
+  if (is_empty()) return;
+  uint64_t first_sequence = unsealed_position_ ? first_buffered_sequence_ : std::numeric_limits<uint64_t>::max();
+  for (const Batch& batch : batches_) first_sequence = std::min(first_sequence, batch.first_sequence);
+  store_tasks_.cancel();
+  finished_batch_count_ += batches_.size();
+  batches_.clear();
+  buffer_ = {};
+  unregister_buffer();
+
+  const ErrorCode code = cause.get_code() == ErrorCode::kNoSpace ? ErrorCode::kNoSpace : ErrorCode::kIoError;
+  last_loss_ = make_error(code, "buffered writes to inode {} were lost: {}", inode_, cause.to_string());
+  ++loss_count_;
+  DCFS_LOG_WARNING("{}", last_loss_.get_message());
+  handle_loss_(first_sequence, last_loss_);
+}
+
+void WritePipeline::unregister_buffer() {
+  if (unsealed_position_) context_.scheduler.remove_unsealed_file(*std::exchange(unsealed_position_, std::nullopt));
+}
+
+}  // namespace dcfs::client

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "client/metadata_client.h"
+#include "client/write_buffer.h"
+
+namespace dcfs::client {
+
+// What the files of one client share for writing.
+struct WriteContext {
+  SessionTable& sessions;
+  MetadataClient& metadata;
+  StripeIdAllocator& stripe_ids;
+  WriteScheduler& scheduler;
+};
+
+// Write-behind for one file. Data is buffered, sealed into batches of one stripe, stored concurrently, and committed in
+// the order of sealing, which keeps overlapping writes in order. The caller holds write leases for all of it.
+class WritePipeline {
+ public:
+  // Reports that the writes from `first_sequence` on may be lost.
+  using LossHandler = std::function<void(uint64_t first_sequence, const Status& cause)>;
+
+  WritePipeline(WriteContext context, InodeId inode, LossHandler handle_loss);
+  ~WritePipeline();
+
+  // `sequence` identifies the write to the LossHandler.
+  void insert(uint64_t offset, const Buffer& data, WriteReservation reservation, uint64_t sequence);
+  // Starts to store everything that is buffered.
+  void seal();
+  // Releases the write leases up to `order` with the last commit. Nothing may be inserted while is_releasing().
+  void seal_and_release(const proto::LeaseOrder& order);
+  // Waits until the writes so far are committed or lost. If `may_time_out`, fails once the shard is unreachable.
+  Task<Status> flush(bool may_time_out);
+  // Waits for the end of seal_and_release().
+  Task<Status> wait_for_release();
+  // Drops all uncommitted writes.
+  void abort(const Status& cause);
+
+  bool is_empty() const { return batches_.empty() && buffer_.get_fragments().is_empty(); }
+  bool is_releasing() const { return release_.has_value(); }
+  bool overlaps(Range range) const;
+  // Returns the newest uncommitted data in `range`.
+  FragmentMap get_fragments(Range range) const;
+  // The end of the uncommitted data, or 0.
+  uint64_t get_buffered_end() const;
+  int64_t get_modification_time() const { return modification_time_ns_; }
+
+  // The size in the newest attributes from a commit or from observe_attributes().
+  uint64_t get_committed_size() const { return committed_size_; }
+  void observe_attributes(const proto::Attributes& attributes);
+
+ private:
+  struct Batch {
+    FragmentMap fragments;
+    uint64_t first_sequence = 0;  // No write in the batch is older.
+    int64_t modification_time_ns = 0;
+    ByteCharge sealed_charge;
+    int store_count = 0;
+    std::optional<Result<std::vector<proto::Extent>>> extents;  // Set once it is stored, or has failed.
+  };
+
+  void add_batch(FragmentMap fragments);
+  void start_store(Batch& batch);
+  Task<> finish_store(Batch& batch, Task<Result<std::vector<StripeWriter::StoredStripe>>> store);
+  bool is_commit_ready() const;
+  void start_commits();
+  Task<> run_commits();
+  Task<Status> commit_stored_batches();
+  Status store_again(size_t batch_count, const Status& cause);
+  void discard(const Status& cause);
+  void unregister_buffer();
+  Task<Status> wait_for_progress(TimePoint start);
+
+  const WriteContext context_;
+  const InodeId inode_;
+  const LossHandler handle_loss_;
+
+  WriteBuffer buffer_;
+  uint64_t first_buffered_sequence_ = 0;
+  std::optional<WriteScheduler::UnsealedPosition> unsealed_position_;  // Set while `buffer_` has data.
+  int64_t modification_time_ns_ = 0;
+
+  std::deque<Batch> batches_;
+  uint64_t finished_batch_count_ = 0;  // Committed or lost.
+  uint64_t loss_count_ = 0;
+  Status last_loss_;
+  std::optional<proto::LeaseOrder> release_;
+  bool is_committing_ = false;
+
+  uint64_t committed_version_ = 0;
+  uint64_t committed_size_ = 0;
+
+  Condition progressed_;
+  TaskScope store_tasks_;
+  TaskScope commit_task_;
+};
+
+}  // namespace dcfs::client
