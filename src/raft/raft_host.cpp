@@ -60,7 +60,7 @@ class RaftHost::Implementation {
       if (!status.is_ok())
         DCFS_LOG_ERROR("cannot open Raft store {}: {}", make_store_name(identity), status.to_string());
     }
-    add_method<proto::CreateReplica>(Role::kServer, &Implementation::create_replica);
+    add_method<proto::CreateReplica>(Role::kAdministrator, &Implementation::create_replica);
     add_method<proto::DeleteReplica>(Role::kServer, &Implementation::delete_replica);
     add_method<proto::GetRaftStatus>(Role::kClient, &Implementation::get_raft_status);
     add_method<proto::ChangeMembership>(Role::kAdministrator, &Implementation::change_membership);
