@@ -200,6 +200,12 @@ void GroupMonitor::add_to_totals(const GroupAssessment& assessment, int sign) {
   if (assessment.is_writable) counts.writable_count += sign;
 }
 
+bool GroupMonitor::has_rebuilt_pieces(GroupId group) const {
+  const proto::GroupRecord& record = *state_.get_group(group).record;
+  return std::ranges::any_of(groups_[group - 1].reports,
+                             [&](const SlotReport& report) { return !is_member(record, report.slot, report.drive); });
+}
+
 Health GroupMonitor::get_worst_health() const {
   int health = proto::GetClusterStatus::Health_MAX;
   while (health > 0 && totals_.group_counts_by_health[health] == 0) --health;

@@ -78,6 +78,8 @@ class GroupMonitor {
   bool is_current() const { return changed_groups_.empty(); }
 
   const GroupAssessment& get_assessment(GroupId group) const { return groups_[group - 1].assessment; }
+  // True if a destination of the group's task that is not yet a member has reported pieces.
+  bool has_rebuilt_pieces(GroupId group) const;
   const Totals& get_totals() const { return totals_; }
   Health get_worst_health() const;
 

@@ -57,13 +57,15 @@ void RebuildPlanner::plan_changes(StateUpdate& update) {
     dequeue_group(group);
     if (!update.has_group(group)) plan_task(group, update);
   }
+  if (queue_.empty() && changed_groups_.empty()) move_tasks_off_stragglers(update);
   track_rebuild(update);
 }
 
 TimePoint RebuildPlanner::get_next_deadline() const {
   if (!results_.empty() || !changed_groups_.empty() || can_plan_next_task()) return get_time();
-  const TimePoint delay_end = delay_ends_.empty() ? TimePoint::max() : delay_ends_.begin()->first;
-  return blocked_groups_.empty() ? delay_end : std::min(delay_end, blocked_retry_time_);
+  return std::min({delay_ends_.empty() ? TimePoint::max() : delay_ends_.begin()->first,
+                   blocked_groups_.empty() ? TimePoint::max() : blocked_retry_time_,
+                   queue_.empty() ? stragglers_.get_next_deadline() : TimePoint::max()});
 }
 
 TaskGoal RebuildPlanner::get_goal(GroupId group) const {
@@ -82,6 +84,7 @@ void RebuildPlanner::finish_task(const proto::GroupTaskResult& result, StateUpda
     cluster.set_rebuilt_bytes(cluster.rebuilt_bytes() + result.reconstructed_bytes());
   }
   const Status status = check_task_result(view_.state, group, result);
+  stragglers_.remove_task(id, status.is_ok());
   if (status.is_ok()) {
     if (result.unavailable_stripe_count() > group.state.unavailable_stripe_count()) {
       update.add_event(fmt::format("group {} has {} unavailable stripes", id, result.unavailable_stripe_count()));
@@ -157,14 +160,21 @@ void RebuildPlanner::send_task(GroupId id, const TaskGoal& goal) {
   const GroupAssessment& assessment = view_.monitor.get_assessment(id);
   const ServerId worker = view_.state.get_drive(group.record->task_destinations(0).drive_id()).record->server_id();
   // The most-read groups go first. Among the unread, the largest do, which shortens the tail.
+  const uint64_t priority = assessment.client_read_bytes + get_slot_cost(assessment);
   sink_.put_task(worker, describe_task(view_.state, group, assessment, chooser_.get_spares(id), goal.traffic_class),
-                 assessment.client_read_bytes + get_slot_cost(assessment));
+                 priority);
+  // Urgent tasks stay where they are, since the backlog of suspended ones says nothing about a worker's speed.
+  stragglers_.remove_task(id, false);
+  if (goal.traffic_class == TrafficClass::kGentleRebuild && (goal.replaced_slots & assessment.unreachable_slots) != 0) {
+    stragglers_.add_task(id, worker, get_slot_cost(assessment), priority);
+  }
 }
 
 void RebuildPlanner::forget_task(GroupId group) {
   tasks_.erase(group);
   rebuilding_groups_.erase(group);
   chooser_.release_task(group);
+  stragglers_.remove_task(group, false);
   sink_.remove_task(group);
 }
 
@@ -201,12 +211,34 @@ void RebuildPlanner::plan_task(GroupId id, StateUpdate& update) {
     const bool is_repeatable = replaced_slots == 0 && view_.monitor.get_assessment(id).unreconciled_slots == 0;
     if (is_repeatable && is_delayed(id, {.is_repeatable = true})) destinations.clear();
   }
-  if (group.has_task() || !destinations.empty()) replace_task(group, destinations, false, update);
-  if (destinations.empty()) return forget_task(id);
+  if (!destinations.empty()) return start_task(id, goal, destinations, update);
+  if (group.has_task()) replace_task(group, {}, false, update);
+  forget_task(id);
+}
+
+void RebuildPlanner::start_task(GroupId id, const TaskGoal& goal, const Destinations& destinations,
+                                StateUpdate& update) {
+  const ManagerState::Group& group = view_.state.get_group(id);
+  replace_task(group, destinations, false, update);
   tasks_[id] = {update.get_epoch(), std::nullopt};
   if (goal.traffic_class != TrafficClass::kMaintenance) rebuilding_groups_.insert(id);
   chooser_.charge_task(id, destinations);
   view_.table.set_group(id, list_future_members(*group.record, destinations));
+}
+
+void RebuildPlanner::move_tasks_off_stragglers(StateUpdate& update) {
+  const std::vector<GroupId> groups = stragglers_.select_tasks_to_move(
+      [&](GroupId group) { return update.has_group(group) || view_.monitor.has_rebuilt_pieces(group); });
+  if (!groups.empty()) chooser_.update_candidates();
+  for (const GroupId id : groups) {
+    if (update.is_full()) return;
+    const TaskGoal goal = get_goal(id);
+    const Destinations running = list_destinations(*view_.state.get_group(id).record);
+    const Destinations destinations = chooser_.choose_destinations(id, goal, {}, running);
+    const bool is_elsewhere =
+        destinations.size() >= running.size() && destinations.front().drive_id() != running.front().drive_id();
+    if (is_elsewhere) start_task(id, goal, destinations, update);
+  }
 }
 
 void RebuildPlanner::track_rebuild(StateUpdate& update) {

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "manager/destination_chooser.h"
+#include "manager/straggler_detector.h"
 #include "manager/task_sink.h"
 
 namespace dcfs::manager {
@@ -60,12 +61,15 @@ class RebuildPlanner {
   void forget_task(GroupId group);
   void dequeue_group(GroupId group);
   void plan_task(GroupId group, StateUpdate& update);
+  void start_task(GroupId group, const TaskGoal& goal, const Destinations& destinations, StateUpdate& update);
   bool can_plan_next_task() const;
+  void move_tasks_off_stragglers(StateUpdate& update);
   void track_rebuild(StateUpdate& update);
 
   ClusterView view_;
   TaskSink& sink_;
   DestinationChooser chooser_;
+  StragglerDetector stragglers_;
   std::map<GroupId, proto::GroupTaskResult> results_;
   std::set<GroupId> changed_groups_;
   std::set<QueueKey> queue_;  // The groups whose task must be started, replaced or cancelled.

@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kSampleSize = 24;
 constexpr size_t kMaxDrawCount = 4 * kSampleSize;
 // The cost of one membership, in shared groups. See journal/layout.md.
-constexpr double kFillCost = 8;
+constexpr double kFillCost = 4;
 
 // Returns the mean of the non-zero `capacities` divided by each of them, and 1 for the others.
 std::vector<double> compute_inverse_weights(std::vector<double> capacities) {

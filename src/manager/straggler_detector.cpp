@@ -1,0 +1,69 @@
+#include "manager/straggler_detector.h"
+
+#include "runtime/executor.h"
+
+namespace dcfs::manager {
+namespace {
+
+constexpr Duration kWarmUpTime = 1s;
+constexpr Duration kCheckInterval = 250ms;
+// A worker is a straggler if it has this many times the mean work left, and would need a while for it.
+constexpr double kMinBacklogRatio = 1.5;
+constexpr Duration kMinRemainingTime = 500ms;
+
+}  // namespace
+
+void StragglerDetector::add_task(GroupId group, ServerId worker, int64_t cost, uint64_t priority) {
+  if (tasks_.empty()) {
+    workers_.clear();
+    moved_groups_.clear();
+    start_time_ = get_time();
+    next_check_time_ = start_time_ + kWarmUpTime;
+  }
+  remove_task(group, false);
+  tasks_[group] = {worker, cost, priority};
+  workers_[worker].queue.emplace(priority, group);
+  workers_[worker].remaining_cost += cost;
+}
+
+void StragglerDetector::remove_task(GroupId group, bool is_completed) {
+  const auto node = tasks_.extract(group);
+  if (node.empty()) return;
+  const QueuedTask& task = node.mapped();
+  Worker& worker = workers_.at(task.worker);
+  worker.queue.erase({task.priority, group});
+  worker.remaining_cost -= task.cost;
+  if (is_completed) worker.completed_cost += task.cost;
+}
+
+std::vector<GroupId> StragglerDetector::select_tasks_to_move(const std::function<bool(GroupId)>& has_started) {
+  const TimePoint now = get_time();
+  if (now < get_next_deadline()) return {};
+  next_check_time_ = now + kCheckInterval;
+  double mean_remaining = 0;
+  double mean_completed = 0;
+  for (const auto& [id, worker] : workers_) {
+    mean_remaining += static_cast<double>(worker.remaining_cost) / workers_.size();
+    mean_completed += static_cast<double>(worker.completed_cost) / workers_.size();
+  }
+  if (mean_completed == 0) return {};
+
+  std::vector<GroupId> groups;
+  for (const auto& [id, worker] : workers_) {
+    const double short_backlog = worker.completed_cost * to_seconds(kMinRemainingTime) / to_seconds(now - start_time_);
+    if (worker.remaining_cost <= std::max(kMinBacklogRatio * mean_remaining, short_backlog)) continue;
+    // It keeps what it can finish at its own rate while the others finish theirs.
+    const double kept_cost = mean_remaining * worker.completed_cost / mean_completed;
+    int64_t remaining_cost = worker.remaining_cost;
+    for (const auto& [priority, group] : worker.queue) {
+      const int64_t cost = tasks_.at(group).cost;
+      if (remaining_cost - cost < kept_cost) break;
+      if (has_started(group) || !moved_groups_.insert(group).second) continue;
+      groups.push_back(group);
+      remaining_cost -= cost;
+    }
+  }
+  return groups;
+}
+
+}  // namespace dcfs::manager

@@ -1,0 +1,155 @@
+#include <gtest/gtest.h>
+
+#include "unit/manager/model_cluster.h"
+
+namespace dcfs::manager {
+namespace {
+
+class MembershipTest : public testing::Test {
+ protected:
+  MembershipTest() {
+    cluster.store_stripes([](GroupId) { return 2; });
+    cluster.set_finishes_tasks(true);
+  }
+
+  ModelCluster cluster{{}};
+};
+
+TEST_F(MembershipTest, SilentServerIsDownAndThenOutOneGracePeriodAfterItsLastHeartbeat) {
+  cluster.get_server(3).is_silent = true;
+  cluster.run_for(1900ms);
+  EXPECT_EQ(cluster.get_server_state(3), proto::UP);
+  cluster.run_for(100ms);
+  EXPECT_EQ(cluster.get_server_state(3), proto::DOWN);
+  cluster.run_for(7900ms);
+  EXPECT_EQ(cluster.get_server_state(3), proto::DOWN);
+  EXPECT_TRUE(cluster.get_tasks().empty());
+  cluster.run_for(100ms);
+  EXPECT_EQ(cluster.get_server_state(3), proto::OUT);
+  EXPECT_EQ(cluster.get_tasks().size(), cluster.count_memberships(3));
+}
+
+TEST_F(MembershipTest, FailoverDoesNotRestartTheGracePeriod) {
+  cluster.get_server(3).is_silent = true;
+  cluster.run_for(8s);
+  cluster.fail_over();
+  cluster.run_for(2100ms);
+  EXPECT_EQ(cluster.get_server_state(3), proto::OUT);
+  EXPECT_EQ(cluster.get_server_state(4), proto::UP);
+}
+
+TEST_F(MembershipTest, StalledLeaderMarksNoServerDown) {
+  const uint64_t epoch = cluster.get_state().get_map().get_epoch();
+  cluster.stall_for(30s);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_state().get_map().get_epoch(), epoch);
+}
+
+TEST_F(MembershipTest, GracePeriodChangeAppliesToDownButNotToOutServers) {
+  cluster.get_server(3).is_silent = true;
+  cluster.run_for(4s);
+  cluster.set_setting("rebuild.grace_period", "3s");
+  cluster.run_for(300ms);
+  EXPECT_EQ(cluster.get_server_state(3), proto::OUT);
+  cluster.set_setting("rebuild.grace_period", "1h");
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_server_state(3), proto::OUT);
+}
+
+TEST_F(MembershipTest, ServerThatGetsNoRepliesIsDownUntilItDoes) {
+  cluster.get_server(3).gets_replies = false;
+  cluster.run_for(4s);
+  EXPECT_EQ(cluster.get_server_state(3), proto::DOWN);
+  cluster.fail_over();
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_server_state(3), proto::DOWN);
+  cluster.get_server(3).gets_replies = true;
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_server_state(3), proto::UP);
+}
+
+TEST_F(MembershipTest, RefusesASecondLiveServerAndAnEarlierIncarnation) {
+  const proto::Heartbeat::Request original = cluster.get_server(3).heartbeat;
+  proto::Heartbeat::Request other = original;
+  other.set_incarnation(99);
+  other.mutable_server()->set_address("elsewhere:1");
+  EXPECT_EQ(cluster.send_heartbeat(other).get_code(), ErrorCode::kAlreadyExists);
+
+  cluster.get_server(3).is_silent = true;
+  cluster.run_for(3s);
+  EXPECT_TRUE(cluster.send_heartbeat(other).is_ok());
+  EXPECT_EQ(cluster.send_heartbeat(original).get_code(), ErrorCode::kAlreadyExists);
+}
+
+TEST_F(MembershipTest, RefusesMalformedHeartbeats) {
+  proto::Heartbeat::Request heartbeat = cluster.get_server(3).heartbeat;
+  *heartbeat.add_drives() = heartbeat.drives(0);
+  EXPECT_EQ(cluster.send_heartbeat(heartbeat).get_code(), ErrorCode::kInvalidArgument);
+  heartbeat = cluster.get_server(3).heartbeat;
+  heartbeat.mutable_server()->set_rack(1);
+  EXPECT_EQ(cluster.send_heartbeat(heartbeat).get_code(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(cluster.send_heartbeat({}).get_code(), ErrorCode::kInvalidArgument);
+}
+
+TEST_F(MembershipTest, EmptyDriveReplacesTheOldOneWithoutAGracePeriod) {
+  cluster.get_server(3).heartbeat.mutable_drives(0)->set_format_id(77);
+  cluster.restart_server(3);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_state().get_drive(cluster.get_drive_id(3, 0)).record->state(), proto::OUT);
+  EXPECT_TRUE(cluster.get_state().get_drive(cluster.get_drive_id(3, 0)).groups.empty());
+  const auto status = cluster.get_status();
+  ASSERT_EQ(status.servers(3).drives_size(), 1);
+  EXPECT_EQ(status.servers(3).drives(0).state(), proto::UP);
+  EXPECT_EQ(status.health(), proto::GetClusterStatus::HEALTHY);
+}
+
+TEST_F(MembershipTest, FailedDriveIsReformattedOnlyOnceNoGroupListsIt) {
+  cluster.set_finishes_tasks(false);
+  ModelCluster::Server& readable = cluster.get_server(3);
+  ModelCluster::Server& unreadable = cluster.get_server(4);
+  readable.heartbeat.mutable_drives(0)->set_failure("I/O error");
+  unreadable.heartbeat.mutable_drives(0)->set_failure("bad superblock");
+  unreadable.heartbeat.mutable_drives(0)->set_format_id(0);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_status().servers(3).drives(0).state(), proto::OUT);
+  EXPECT_TRUE(readable.response.reformat_format_ids().empty());
+  EXPECT_TRUE(unreadable.response.reformat_unreadable_indexes().empty());
+  cluster.set_finishes_tasks(true);
+  cluster.run_for(1s);
+  EXPECT_EQ(readable.response.reformat_format_ids_size(), 1);
+  EXPECT_EQ(unreadable.response.reformat_unreadable_indexes_size(), 1);
+}
+
+TEST_F(MembershipTest, MassFailureExtendsTheGracePeriodToTenMinutes) {
+  for (ServerId id = 0; id < 4; ++id) cluster.get_server(id).is_silent = true;
+  cluster.run_for(599s);
+  EXPECT_EQ(cluster.get_server_state(0), proto::DOWN);
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_server_state(0), proto::OUT);
+}
+
+class FlappingTest : public MembershipTest, public testing::WithParamInterface<std::tuple<int, uint32_t>> {};
+
+TEST_P(FlappingTest, TwentyFlapsMoveTheDataAtMostOnce) {
+  const auto [outage_seconds, server_count] = GetParam();
+  uint64_t stored_bytes = 0;
+  for (ServerId id = 0; id < server_count; ++id) stored_bytes += cluster.count_memberships(id) * 2 * kModelPieceSize;
+  for (int flap = 0; flap < 20; ++flap) {
+    for (const bool is_silent : {true, false}) {
+      for (ServerId id = 0; id < server_count; ++id) cluster.get_server(id).is_silent = is_silent;
+      cluster.run_for(is_silent ? std::chrono::seconds(outage_seconds) : 5s);
+    }
+  }
+  EXPECT_LE(cluster.get_status().rebuilt_bytes(), stored_bytes);
+  EXPECT_TRUE(cluster.get_state().find_server(0)->state.is_on_probation());
+  EXPECT_EQ(cluster.count_memberships(0), 0);
+
+  cluster.run_for(15min);
+  EXPECT_FALSE(cluster.get_state().find_server(0)->state.is_on_probation());
+  EXPECT_NEAR(cluster.count_memberships(0), cluster.count_memberships(10), 4);
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, FlappingTest, testing::Combine(testing::Values(3, 8, 15), testing::Values(1, 2)));
+
+}  // namespace
+}  // namespace dcfs::manager

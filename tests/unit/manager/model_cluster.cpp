@@ -1,0 +1,230 @@
+#include "unit/manager/model_cluster.h"
+
+namespace dcfs::manager {
+namespace {
+
+constexpr Duration kStepDuration = 100ms;
+constexpr uint64_t kStepsPerHeartbeat = 5;
+
+}  // namespace
+
+std::optional<std::string> ModelCluster::MemoryStore::get(std::string_view key) const {
+  const auto position = values_.find(key);
+  return position == values_.end() ? std::nullopt : std::optional(position->second);
+}
+
+void ModelCluster::MemoryStore::scan(std::string_view begin, std::string_view end, const Visitor& visitor) const {
+  for (auto position = values_.lower_bound(begin); position != values_.end() && position->first < end; ++position) {
+    if (!visitor(position->first, position->second)) return;
+  }
+}
+
+ModelCluster::ModelCluster(Options options) : options_(options) {
+  fail_over(true);
+  while (servers_.size() < options.server_count) add_server();
+  set_setting("rebuild.grace_period", "10s");
+  run_for(1s);
+  process_.run_function([&] { commit([](StateUpdate& update) { update.edit_cluster().set_is_initialized(true); }); });
+  run_for(1s);
+}
+
+ModelCluster::~ModelCluster() = default;
+
+void ModelCluster::run_for(Duration duration) {
+  for (Duration elapsed = 0s; elapsed < duration; elapsed += kStepDuration) {
+    simulator_.run_for(kStepDuration);
+    if (++step_count_ % kStepsPerHeartbeat == 0) {
+      for (Server& server : servers_) send_server_heartbeat(server);
+    }
+    process_.run_function([&] {
+      for (const auto& [group, sent] : tasks_) {
+        const Server& worker = servers_[sent.worker];
+        if (finishes_tasks_ && worker.finishes_tasks && !worker.is_silent)
+          controller_->observe_result(make_result(sent.task));
+      }
+      run_controller();
+    });
+  }
+}
+
+void ModelCluster::fail_over(bool reloads_state) {
+  process_.run_function([&] {
+    controller_.reset();
+    tasks_.clear();
+    if (reloads_state) state_ = std::make_unique<ManagerState>(store_);
+    controller_ = std::make_unique<Controller>(*state_, static_cast<TaskSink&>(*this));
+  });
+}
+
+void ModelCluster::set_setting(const std::string& key, const std::string& value) {
+  process_.run_function([&] { commit([&](StateUpdate& update) { update.put_setting(key, value); }); });
+}
+
+ServerId ModelCluster::add_server() {
+  const ServerId id = servers_.size();
+  proto::Heartbeat::Request& heartbeat = servers_.emplace_back().heartbeat;
+  heartbeat.set_incarnation(1);
+  heartbeat.mutable_server()->set_id(id);
+  heartbeat.mutable_server()->set_address(fmt::format("server-{}:1", id));
+  heartbeat.mutable_server()->set_data_address(fmt::format("server-{}:2", id));
+  if (options_.rack_count > 0) heartbeat.mutable_server()->set_rack(id % options_.rack_count);
+  for (uint32_t index = 0; index < options_.drives_per_server; ++index) {
+    proto::DriveReport& drive = *heartbeat.add_drives();
+    drive.set_index(index);
+    drive.set_format_id(uint64_t{id + 1} << 32 | index);
+    drive.set_capacity_bytes(options_.drive_capacity);
+  }
+  return id;
+}
+
+void ModelCluster::restart_server(ServerId id) {
+  Server& server = get_server(id);
+  server.heartbeat.set_incarnation(server.heartbeat.incarnation() + 1);
+  server.is_silent = false;
+}
+
+void ModelCluster::store_stripes(const std::function<uint64_t(GroupId)>& get_stripe_count) {
+  for (GroupId group = 1; group <= state_->get_group_count(); ++group) stripe_counts_[group] = get_stripe_count(group);
+  for (ServerId id = 0; id < servers_.size(); ++id) unreported_servers_.insert(id);
+  run_for(1s);
+}
+
+proto::SlotUsage ModelCluster::describe_slot(GroupId group, uint32_t slot) const {
+  proto::SlotUsage usage;
+  usage.set_group_id(group);
+  usage.set_slot(slot);
+  const auto count = stripe_counts_.find(group);
+  if (count == stripe_counts_.end() || count->second == 0) return usage;
+  proto::StripeClassUsage& entry = *usage.add_classes();
+  entry.set_slot_mask(get_all_slots(state_->get_group(group).record->drive_ids_size()));
+  entry.set_piece_count(count->second);
+  entry.set_piece_bytes(count->second * kModelPieceSize);
+  return usage;
+}
+
+void ModelCluster::report_usage(DriveId drive, const proto::SlotUsage& usage) {
+  const proto::DriveRecord& record = *state_->get_drive(drive).record;
+  proto::Heartbeat::Request heartbeat = get_server(record.server_id()).heartbeat;
+  *heartbeat.mutable_drives(record.index())->add_slots() = usage;
+  DCFS_CHECK(send_heartbeat(heartbeat).is_ok());
+}
+
+Result<proto::Heartbeat::Response> ModelCluster::send_heartbeat(const proto::Heartbeat::Request& heartbeat) {
+  std::optional<Result<proto::Heartbeat::Response>> response;
+  process_.run_function([&] {
+    const Result<bool> needs_commit = controller_->admit_heartbeat(heartbeat);
+    if (needs_commit.is_ok() && *needs_commit)
+      commit([&](StateUpdate& update) { controller_->plan_membership(update); });
+    response = needs_commit.is_ok() ? controller_->answer_heartbeat(heartbeat) : needs_commit.get_status();
+  });
+  return *response;
+}
+
+void ModelCluster::send_server_heartbeat(Server& server) {
+  if (server.is_silent) return;
+  const ServerId id = server.heartbeat.server().id();
+  proto::Heartbeat::Request heartbeat = server.heartbeat;
+  if (unreported_servers_.erase(id) > 0) {
+    for (const DriveId drive : state_->find_server(id)->drives) {
+      const ManagerState::Drive& entry = state_->get_drive(drive);
+      for (const GroupId group : entry.groups) {
+        const auto& members = state_->get_group(group).record->drive_ids();
+        const auto member = std::ranges::find(members, drive);
+        if (member == members.end() || !entry.state.failure().empty()) continue;
+        *heartbeat.mutable_drives(entry.record->index())->add_slots() = describe_slot(group, member - members.begin());
+      }
+    }
+  }
+  const Result<proto::Heartbeat::Response> response = send_heartbeat(heartbeat);
+  server.status = response.get_status();
+  const bool is_answered = response.is_ok() && server.gets_replies;
+  server.heartbeat.set_unanswered_count(is_answered ? 0 : heartbeat.unanswered_count() + 1);
+  if (!is_answered) return;
+  server.response = *response;
+  if (response->report_id() == heartbeat.report_id()) return;
+  server.heartbeat.set_report_id(response->report_id());
+  server.heartbeat.set_completed_report_id(response->report_id());
+  unreported_servers_.insert(id);
+  send_server_heartbeat(server);
+}
+
+proto::GroupTaskResult ModelCluster::make_result(const proto::GroupTask& task) const {
+  proto::GroupTaskResult result;
+  result.set_group_id(task.group_id());
+  result.set_group_version(task.group_version());
+  result.set_task_id(task.task_id());
+  for (const proto::SlotAssignment& destination : task.destinations()) {
+    const proto::SlotUsage& usage = *result.add_usage() = describe_slot(task.group_id(), destination.slot());
+    const ServerId server = state_->get_drive(destination.drive_id()).record->server_id();
+    result.add_destination_incarnations(servers_[server].heartbeat.incarnation());
+    if (state_->get_group(task.group_id()).record->drive_ids(destination.slot()) != destination.drive_id() &&
+        !usage.classes().empty()) {
+      result.set_reconstructed_bytes(result.reconstructed_bytes() + usage.classes(0).piece_bytes());
+    }
+  }
+  return result;
+}
+
+void ModelCluster::report_result(const proto::GroupTaskResult& result) {
+  process_.run_function([&] {
+    controller_->observe_result(result);
+    run_controller();
+  });
+}
+
+size_t ModelCluster::count_memberships(ServerId id) const {
+  size_t count = 0;
+  for (const DriveId drive : state_->find_server(id)->drives) count += state_->get_drive(drive).groups.size();
+  return count;
+}
+
+proto::GetClusterStatus::Response ModelCluster::get_status() {
+  proto::GetClusterStatus::Response status;
+  process_.run_function([&] {
+    while (!controller_->assess_groups()) {
+    }
+    status = controller_->describe_cluster();
+  });
+  return status;
+}
+
+Result<proto::AcquireSpaceCredit::Response> ModelCluster::acquire_credit(uint64_t client, uint64_t held_bytes,
+                                                                         uint64_t requested_bytes) {
+  proto::AcquireSpaceCredit::Request request;
+  request.set_client_id(client);
+  request.set_held_bytes(held_bytes);
+  request.set_requested_bytes(requested_bytes);
+  std::optional<Result<proto::AcquireSpaceCredit::Response>> response;
+  process_.run_function([&] { response = controller_->get_space().acquire_credit(request); });
+  return *response;
+}
+
+void ModelCluster::put_task(ServerId worker, proto::GroupTask task, uint64_t /*priority*/) {
+  // A task must be committed before it is sent.
+  const ManagerState::Group& group = state_->get_group(task.group_id());
+  DCFS_CHECK(group.has_task() && group.record->version() == task.group_version());
+  const GroupId id = task.group_id();
+  tasks_[id] = {worker, std::move(task)};
+}
+
+void ModelCluster::commit(const std::function<void(StateUpdate&)>& plan) {
+  StateUpdate update(*state_);
+  plan(update);
+  if (update.is_empty()) return;
+  for (const proto::GroupRecord& group : update.get_change().map().groups()) {
+    for (const DriveId drive :
+         stripe_counts_.contains(group.id()) ? list_group_drives(group) : std::vector<DriveId>()) {
+      unreported_servers_.insert(state_->get_drive(drive).record->server_id());
+    }
+  }
+  state_->apply(update.get_change(), store_);
+}
+
+void ModelCluster::run_controller() {
+  do {
+    commit([&](StateUpdate& update) { controller_->plan_membership(update); });
+    commit([&](StateUpdate& update) { controller_->plan_groups(update); });
+  } while (controller_->get_next_deadline() <= get_time());
+}
+
+}  // namespace dcfs::manager
