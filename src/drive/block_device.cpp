@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "common/files.h"
 #include "drive/io_ring.h"
 
 namespace dcfs {
@@ -42,13 +43,6 @@ int64_t execute_synchronously(const FileOperation& operation) {
   return result < 0 ? -errno : result;
 }
 
-Status sync_directory(const std::filesystem::path& path) {
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  Status status = descriptor >= 0 && fsync(descriptor) == 0 ? Status() : make_system_error(errno, path.native());
-  if (descriptor >= 0) close(descriptor);
-  return status;
-}
-
 class FileDevice final : public BlockDevice {
  public:
   FileDevice(std::filesystem::path path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
@@ -57,12 +51,11 @@ class FileDevice final : public BlockDevice {
     const TimePoint deadline = std::chrono::steady_clock::now() + kCloseTimeout;
     const auto complete = [&](const auto& operation) { return ring_->block_until_complete(*operation, deadline); };
     // The kernel may drop its references to the file only later, which would make an immediate reopening fail.
-    if (std::ranges::all_of(cancelled_operations_, complete)) flock(descriptor_, LOCK_UN);
-    close(descriptor_);
+    if (std::ranges::all_of(cancelled_operations_, complete)) flock(descriptor_.get(), LOCK_UN);
   }
 
   Status initialize(uint64_t create_size) {
-    if (flock(descriptor_, LOCK_EX | LOCK_NB) != 0) {
+    if (flock(descriptor_.get(), LOCK_EX | LOCK_NB) != 0) {
       if (errno != EWOULDBLOCK) return make_file_error(errno, "lock");
       return make_error(ErrorCode::kUnavailable, "the drive {} is in use by another server", path_.native());
     }
@@ -71,8 +64,8 @@ class FileDevice final : public BlockDevice {
     if (size_ == 0 && create_size > 0) DCFS_RETURN_IF_ERROR(set_file_size(create_size));
     if (!is_memory_file()) {
       DCFS_ASSIGN_OR_RETURN(ring_, IoRing::get_for_current_thread());
-      const int flags = fcntl(descriptor_, F_GETFL);
-      if (fcntl(descriptor_, F_SETFL, flags | O_DIRECT) != 0) return make_file_error(errno, "enable O_DIRECT on");
+      const int flags = fcntl(descriptor_.get(), F_GETFL);
+      if (fcntl(descriptor_.get(), F_SETFL, flags | O_DIRECT) != 0) return make_file_error(errno, "enable O_DIRECT on");
     }
     return {};
   }
@@ -90,7 +83,7 @@ class FileDevice final : public BlockDevice {
   Task<Status> sync() override {
     const auto cancelled_operations = cancelled_operations_;
     for (const auto& operation : cancelled_operations) co_await operation->result.wait();
-    const int64_t result = co_await execute({FileOperation::Kind::kSync, descriptor_});
+    const int64_t result = co_await execute({FileOperation::Kind::kSync, descriptor_.get()});
     co_return result < 0 ? make_file_error(static_cast<int>(-result), "sync") : Status();
   }
 
@@ -123,7 +116,8 @@ class FileDevice final : public BlockDevice {
   Result<uint64_t> read_size() const {
     struct stat opened{};
     struct stat named{};
-    if (fstat(descriptor_, &opened) != 0 || stat(path_.c_str(), &named) != 0) return make_file_error(errno, "find");
+    if (fstat(descriptor_.get(), &opened) != 0 || stat(path_.c_str(), &named) != 0)
+      return make_file_error(errno, "find");
     if (opened.st_dev != named.st_dev || opened.st_ino != named.st_ino) {
       return make_error(ErrorCode::kIoError, "the drive {} was replaced by another file", path_.native());
     }
@@ -133,24 +127,24 @@ class FileDevice final : public BlockDevice {
                         path_.native());
     }
     uint64_t size = 0;
-    if (ioctl(descriptor_, BLKGETSIZE64, &size) != 0) return make_file_error(errno, "get the size of");
+    if (ioctl(descriptor_.get(), BLKGETSIZE64, &size) != 0) return make_file_error(errno, "get the size of");
     return size;
   }
 
   Status set_file_size(uint64_t size) {
-    if (ftruncate(descriptor_, static_cast<off_t>(size)) != 0 || fsync(descriptor_) != 0) {
+    if (ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0 || fsync(descriptor_.get()) != 0) {
       return make_file_error(errno, "set the size of");
     }
     size_ = size;
-    return sync_directory(path_.has_parent_path() ? path_.parent_path() : ".");
+    return sync_directory(std::filesystem::absolute(path_).parent_path());
   }
 
   // I/O on tmpfs is a memory copy that io_uring would hand to a worker thread: see journal/piece-store.md.
   bool is_memory_file() const {
     struct stat file{};
     struct statfs file_system{};
-    return fstat(descriptor_, &file) == 0 && S_ISREG(file.st_mode) && fstatfs(descriptor_, &file_system) == 0 &&
-           file_system.f_type == TMPFS_MAGIC;
+    return fstat(descriptor_.get(), &file) == 0 && S_ISREG(file.st_mode) &&
+           fstatfs(descriptor_.get(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
   }
 
   Task<int64_t> execute(FileOperation operation) {
@@ -166,7 +160,7 @@ class FileDevice final : public BlockDevice {
     const uint64_t length = get_total_size(buffers);
     for (uint64_t position = 0; position < length;) {
       const int64_t result = co_await execute(
-          make_transfer(kind, descriptor_, offset + position, slice_chain(buffers, position, length - position)));
+          make_transfer(kind, descriptor_.get(), offset + position, slice_chain(buffers, position, length - position)));
       if (result == -EINTR) continue;
       if (result < 0) co_return make_file_error(static_cast<int>(-result), action);
       // A short transfer continues at a block boundary. One that moves no whole block has reached the end of the file.
@@ -181,7 +175,7 @@ class FileDevice final : public BlockDevice {
   }
 
   std::filesystem::path path_;
-  int descriptor_;
+  UniqueDescriptor descriptor_;
   uint64_t size_ = 0;
   std::shared_ptr<IoRing> ring_;  // Null for a file on tmpfs.
   std::vector<std::shared_ptr<FileOperation>> cancelled_operations_;
