@@ -1,5 +1,8 @@
 include(GoogleTest)
 
+add_executable(drive_benchmark benchmark/drive_benchmark.cpp)
+target_link_libraries(drive_benchmark PRIVATE dcfs_drive)
+
 foreach(name common runtime codec drive raft placement cluster manager metadata storage client fuse bench cli)
   dcfs_add_test(unit ${name} dcfs_${name} dcfs_simulation)
   dcfs_add_test(simulation ${name} dcfs_${name} dcfs_simulation)
