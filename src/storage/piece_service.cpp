@@ -12,10 +12,6 @@ TrafficClass get_drive_class(const CallContext& context, TrafficClass default_cl
   return context.traffic_class == TrafficClass::kControl ? default_class : context.traffic_class;
 }
 
-uint32_t estimate_queue_delay_us(const PieceStore& store, TrafficClass traffic_class) {
-  return std::min<int64_t>(store.estimate_queue_delay(traffic_class) / 1us, UINT32_MAX);
-}
-
 Status validate_read(const proto::ReadPiece::Request& request, const std::optional<StripeLayout>& layout) {
   bool is_found = layout.has_value();
   if (is_found && request.has_expected_layout()) {
@@ -54,19 +50,14 @@ Task<Result<proto::ReadPiece::Response>> PieceService::read_piece(proto::ReadPie
   const PieceKey key{{request.group_id(), request.slot()}, request.stripe_id()};
   DCFS_CO_RETURN_IF_ERROR(validate_read(request, store.find_piece(key)));
   const TrafficClass traffic_class = get_drive_class(context, TrafficClass::kClientRead);
-  proto::ReadPiece::Response response;
-  if (request.max_queue_delay_us() != 0) {
-    response.set_queue_delay_us(estimate_queue_delay_us(store, traffic_class));
-    response.set_is_declined(response.queue_delay_us() > request.max_queue_delay_us());
-    if (response.is_declined()) co_return response;
-  }
   if (traffic_class == TrafficClass::kClientRead) drive->get_usage().record_client_read(key.slot, request.length());
   DCFS_CO_ASSIGN_OR_RETURN(StoredRange range,
                            co_await store.read_piece(key, request.offset(), request.length(), traffic_class));
 
   context.response_payload.push_back(std::move(range.data));
+  proto::ReadPiece::Response response;
   response.set_checksums(std::move(range.checksums));
-  response.set_queue_delay_us(estimate_queue_delay_us(store, traffic_class));
+  response.set_queue_delay_us(std::min<int64_t>(store.estimate_queue_delay(traffic_class) / 1us, UINT32_MAX));
   co_return response;
 }
 

@@ -19,9 +19,10 @@ uint64_t get_nominal_drive_bandwidth(const StorageOptions& options) {
   return options.drive_bandwidth == 0 ? kUnthrottledDriveBandwidth : options.drive_bandwidth;
 }
 
-// Every server rebuilds, so on average a drive has one window per drive queued: about a second of its work.
+// Every server rebuilds, so the reads queued at a drive average up to half a second of its work. A larger window
+// lengthens the tail of the rebuild: see journal/rebuild-worker.md.
 uint64_t get_rebuild_window_size(const StorageOptions& options) {
-  const uint64_t size_per_drive = std::min(get_nominal_drive_bandwidth(options), kMaxWindowSizePerDrive);
+  const uint64_t size_per_drive = std::min(get_nominal_drive_bandwidth(options) / 2, kMaxWindowSizePerDrive);
   return std::min(size_per_drive * options.drives.size(), kMaxWindowSize);
 }
 

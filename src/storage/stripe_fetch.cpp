@@ -10,21 +10,13 @@ namespace dcfs::storage {
 namespace {
 
 // A spare source is preferred only to one whose wait is this many times longer.
-constexpr double kSpareWaitFactor = 1.5;
+constexpr double kSpareWaitFactor = 1.2;
 constexpr double kSpareWaitSeconds = 0.002;
-// A source may decline if its queue is longer than the margin plus this multiple of the next best source's wait.
-constexpr double kDeclineWaitFactor = 1.5;
-constexpr double kDeclineMarginSeconds = 0.1;
 // A further source is read when no read has ended for this long, and for twice as long as the others took.
 constexpr Duration kMinHedgeDelay = 2s;
 constexpr Duration kReportTimeout = 1s;
 
 using PieceMask = uint32_t;  // Bit i stands for piece index i.
-
-struct Selection {
-  std::vector<PieceSource> sources;
-  Duration max_queue_delay{};  // 0 if there is no other source.
-};
 
 PieceMask get_target_mask(const FetchRequest& request) {
   PieceMask mask = 0;
@@ -34,8 +26,8 @@ PieceMask get_target_mask(const FetchRequest& request) {
 
 // Returns the least loaded sources that bring the pieces in `covered` up to what the targets require, plus
 // `extra_count`.
-Selection select_further_sources(const FetchRequest& request, const SourceLoadTracker& loads, PieceMask covered,
-                                 size_t extra_count) {
+std::vector<PieceSource> select_further_sources(const FetchRequest& request, const SourceLoadTracker& loads,
+                                                PieceMask covered, size_t extra_count) {
   PieceMask obtainable = covered;
   for (const PieceSource& source : request.sources) obtainable |= 1U << source.piece_index;
   const PieceMask targets = get_target_mask(request);
@@ -51,16 +43,12 @@ Selection select_further_sources(const FetchRequest& request, const SourceLoadTr
   }
   std::ranges::sort(ranking, {}, [](const auto& entry) { return std::pair(entry.first, entry.second.piece_index); });
 
-  Selection selection;
+  std::vector<PieceSource> selection;
   for (const auto& [cost, source] : ranking) {
+    if (std::popcount(covered) >= required_count) break;
     if ((covered >> source.piece_index & 1) != 0) continue;
-    if (std::popcount(covered) >= required_count) {
-      const std::chrono::duration<double> limit(cost * kDeclineWaitFactor + kDeclineMarginSeconds);
-      selection.max_queue_delay = std::min(std::chrono::ceil<Duration>(limit), kBackgroundTimeout);
-      break;
-    }
     covered |= 1U << source.piece_index;
-    selection.sources.push_back(source);
+    selection.push_back(source);
   }
   return selection;
 }
@@ -70,7 +58,7 @@ bool is_piece_damaged(ErrorCode code) { return code == ErrorCode::kCorruption ||
 }  // namespace
 
 std::vector<PieceSource> select_sources(const FetchRequest& request, const SourceLoadTracker& loads) {
-  return select_further_sources(request, loads, 0, 0).sources;
+  return select_further_sources(request, loads, 0, 0);
 }
 
 StripeFetch::StripeFetch(ClusterClient& cluster, SourceLoadTracker& loads, FetchRequest request)
@@ -105,28 +93,23 @@ void StripeFetch::start_missing_reads(size_t extra_count) {
   PieceMask covered = 0;
   for (const PieceRange& piece : pieces_) covered |= 1U << piece.piece_index;
   for (const uint32_t index : pending_indexes_) covered |= 1U << index;
-  const Selection selection = select_further_sources(request_, loads_, covered, extra_count);
-  for (const PieceSource& source : selection.sources) {
+  for (const PieceSource& source : select_further_sources(request_, loads_, covered, extra_count)) {
     std::erase_if(request_.sources, [&](const PieceSource& other) {
       return other.drive == source.drive && other.piece_index == source.piece_index;
     });
     pending_indexes_.insert(source.piece_index);
     last_progress_time_ = get_time();
     scope_.spawn(read_source(
-        source, source.has_declined ? 0s : selection.max_queue_delay,
-        std::make_unique<SourceLoadTracker::PendingRead>(loads_, source.drive, request_.layout.piece_size)));
+        source, std::make_unique<SourceLoadTracker::PendingRead>(loads_, source.drive, request_.layout.piece_size)));
   }
 }
 
-Task<> StripeFetch::read_source(PieceSource source, Duration max_queue_delay,
-                                std::unique_ptr<SourceLoadTracker::PendingRead> pending_read) {
-  Result<PieceRange> piece = co_await read_piece(source, max_queue_delay, *pending_read);
+Task<> StripeFetch::read_source(PieceSource source, std::unique_ptr<SourceLoadTracker::PendingRead> pending_read) {
+  Result<PieceRange> piece = co_await read_piece(source, *pending_read);
   pending_read.reset();
   if (piece.is_ok()) {
     pieces_.push_back(*std::move(piece));
     last_progress_time_ = get_time();
-  } else if (piece.get_code() == ErrorCode::kWouldBlock && max_queue_delay > 0s) {
-    request_.sources.emplace_back(source).has_declined = true;
   } else if (is_piece_damaged(piece.get_code())) {
     DCFS_LOG_WARNING("drive {} has a damaged piece of stripe {}: {}", source.drive, request_.stripe,
                      piece.get_status().to_string());
@@ -138,8 +121,7 @@ Task<> StripeFetch::read_source(PieceSource source, Duration max_queue_delay,
   read_ended_.notify_all();
 }
 
-Task<Result<PieceRange>> StripeFetch::read_piece(PieceSource source, Duration max_queue_delay,
-                                                 SourceLoadTracker::PendingRead& pending_read) {
+Task<Result<PieceRange>> StripeFetch::read_piece(PieceSource source, SourceLoadTracker::PendingRead& pending_read) {
   const StripeLayout& layout = request_.layout;
   proto::ReadPiece::Request request;
   request.set_drive_id(source.drive);
@@ -147,13 +129,11 @@ Task<Result<PieceRange>> StripeFetch::read_piece(PieceSource source, Duration ma
   request.set_slot(layout.get_slot(request_.stripe, source.piece_index));
   request.set_stripe_id(request_.stripe);
   request.set_length(layout.piece_size);
-  request.set_max_queue_delay_us(max_queue_delay / 1us);
   *request.mutable_expected_layout() = serialize_layout(layout);
   DCFS_CO_ASSIGN_OR_RETURN(auto reply,
                            co_await call_drive<proto::ReadPiece>(cluster_, source.drive, std::move(request), {},
                                                                  {kBackgroundTimeout, request_.traffic_class}));
   pending_read.set_queue_delay(std::chrono::microseconds(reply.response.queue_delay_us()));
-  if (reply.response.is_declined()) co_return Status(ErrorCode::kWouldBlock, "the read was declined");
   if (reply.payload.size() != layout.piece_size) {
     co_return make_error(ErrorCode::kCorruption, "the reply has {} bytes, expected {}", reply.payload.size(),
                          layout.piece_size);

@@ -14,7 +14,6 @@ struct PieceSource {
   DriveId drive = 0;
   uint32_t piece_index = 0;
   bool is_spare = false;
-  bool has_declined = false;  // It does so at most once in a fetch.
 };
 
 struct FetchRequest {
@@ -30,8 +29,7 @@ struct FetchRequest {
 std::vector<PieceSource> select_sources(const FetchRequest& request, const SourceLoadTracker& loads);
 
 // Produces verified pieces of one stripe: by copy if sources have all of them, and by decoding otherwise. It replaces
-// a source that fails or is far slower than the others, and reports a corrupt piece to its server. While it has a
-// source to spare, it lets a drive with a much longer queue decline, so no backlog builds up on a slow drive.
+// a source that fails or is far slower than the others, and reports a corrupt piece to its server.
 class StripeFetch {
  public:
   // The first reads count as load at once, so that the choice for the next stripe already sees them.
@@ -43,11 +41,8 @@ class StripeFetch {
 
  private:
   void start_missing_reads(size_t extra_count);
-  Task<> read_source(PieceSource source, Duration max_queue_delay,
-                     std::unique_ptr<SourceLoadTracker::PendingRead> pending_read);
-  // Returns kWouldBlock if the source declines.
-  Task<Result<PieceRange>> read_piece(PieceSource source, Duration max_queue_delay,
-                                      SourceLoadTracker::PendingRead& pending_read);
+  Task<> read_source(PieceSource source, std::unique_ptr<SourceLoadTracker::PendingRead> pending_read);
+  Task<Result<PieceRange>> read_piece(PieceSource source, SourceLoadTracker::PendingRead& pending_read);
   Task<> report_corruption(PieceSource source);
   TimePoint get_hedge_time() const;
   bool has_all_targets() const;
