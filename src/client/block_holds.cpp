@@ -2,13 +2,27 @@
 
 namespace dcfs::client {
 
-BlockHold& BlockHolds::add(uint64_t thread_id, BlockHold::Kind kind, Duration timeout) {
+namespace {
+
+constexpr Duration kRequestTimeout = 5s;
+// The wait for the next part of a call is in proportion to the length of the last one. A long request is probably cut,
+// while a short one is cut only if it came from hundreds of small vectors, and its hold delays everybody else.
+constexpr Duration kMinIdleTimeout = 10ms;
+constexpr Duration kMaxIdleTimeout = 200ms;
+constexpr uint64_t kLongRequestLength = 512 * kKiB;
+// Back-to-back appends look like one endless call. While others wait, their hold ends at the first request after the
+// shorter delay that is probably the last of its call, and at any request after the longer one.
+constexpr Duration kMinContendedDuration = 20ms;
+constexpr Duration kMaxContendedDuration = 2s;
+
+}  // namespace
+
+BlockHold& BlockHolds::add(uint64_t thread_id, BlockHold::Kind kind) {
   end(thread_id);
   BlockHold& hold = holds_[thread_id];
   hold.kind = kind;
   hold.id = ++last_id_;
-  hold.start_time = get_time();
-  set_timeout(hold, timeout);
+  begin_request(hold);
   if (!std::exchange(is_timer_running_, true)) timer_.spawn(expire_holds());
   return hold;
 }
@@ -16,6 +30,20 @@ BlockHold& BlockHolds::add(uint64_t thread_id, BlockHold::Kind kind, Duration ti
 BlockHold* BlockHolds::find(uint64_t thread_id) {
   const auto position = holds_.find(thread_id);
   return position == holds_.end() ? nullptr : &position->second;
+}
+
+void BlockHolds::begin_request(BlockHold& hold) { set_timeout(hold, kRequestTimeout); }
+
+void BlockHolds::finish_request(uint64_t thread_id, uint64_t length) {
+  BlockHold& hold = holds_.at(thread_id);
+  const bool is_probably_last = length < std::exchange(hold.last_request_length, length) || length < kLongRequestLength;
+  const Duration contended_duration = get_time() - hold.contended_since.value_or(get_time());
+  if (contended_duration >= (is_probably_last ? kMinContendedDuration : kMaxContendedDuration)) {
+    end(thread_id);
+    return;
+  }
+  const Duration timeout = kMaxIdleTimeout * std::min(length, kLongRequestLength) / kLongRequestLength;
+  set_timeout(hold, std::max(timeout, kMinIdleTimeout));
 }
 
 void BlockHolds::set_timeout(BlockHold& hold, Duration timeout) {
@@ -57,6 +85,9 @@ uint64_t BlockHolds::get_written_end() const {
 }
 
 Task<> BlockHolds::wait_for_existing(Predicate predicate) {
+  for (auto& [thread_id, hold] : holds_) {
+    if (!hold.contended_since && predicate(hold)) hold.contended_since = get_time();
+  }
   const uint64_t last_id = last_id_;
   const Predicate is_blocking = [&](const BlockHold& hold) { return hold.id <= last_id && predicate(hold); };
   while (contains(is_blocking)) co_await changed_.wait();

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "client/range_set.h"
 #include "client/write_scheduler.h"
@@ -24,27 +25,26 @@ struct BlockHold {
   uint64_t cache_generation = 0;  // Of the session when a read took its snapshot.
 
   uint64_t id = 0;
-  TimePoint start_time{};
   TimePoint deadline{};
+  std::optional<TimePoint> contended_since;  // When another operation began to wait for it.
+  uint64_t last_request_length = 0;
 };
 
 // The holds on one file, at most one per thread.
 class BlockHolds {
  public:
-  // From the reply to a request until the next part of the same call arrives.
-  static constexpr Duration kIdleTimeout = 200ms;
-  // While a request is being served.
-  static constexpr Duration kBusyTimeout = 5s;
-
   using Predicate = std::function<bool(const BlockHold&)>;
 
   // `buffer_data` receives each write hold before it ends.
   explicit BlockHolds(std::function<void(BlockHold&)> buffer_data) : buffer_data_(std::move(buffer_data)) {}
 
-  // Ends the thread's previous hold.
-  BlockHold& add(uint64_t thread_id, BlockHold::Kind kind, Duration timeout);
+  // Ends the thread's previous hold. The new one starts as after begin_request().
+  BlockHold& add(uint64_t thread_id, BlockHold::Kind kind);
   BlockHold* find(uint64_t thread_id);
-  void set_timeout(BlockHold& hold, Duration timeout);
+  // Keeps `hold` while a request of its thread is being served.
+  void begin_request(BlockHold& hold);
+  // Starts the timeout after a request of `length` bytes, or ends the thread's hold if others have waited too long.
+  void finish_request(uint64_t thread_id, uint64_t length);
   void end(uint64_t thread_id);
   void end_if(const Predicate& predicate);
   // Buffers the data of all write holds, which continue.
@@ -58,6 +58,7 @@ class BlockHolds {
   Task<> wait_for_existing(Predicate predicate);
 
  private:
+  void set_timeout(BlockHold& hold, Duration timeout);
   Task<> expire_holds();
 
   const std::function<void(BlockHold&)> buffer_data_;

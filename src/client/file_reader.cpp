@@ -38,7 +38,7 @@ void hold_excess_data(BlockHolds& holds, uint64_t thread_id, Range range, Buffer
   if (BlockHold* hold = holds.find(thread_id)) {
     hold->cut_offset = range.end;
     hold->data = flatten_chain(slice_chain(data, length, total_size - length));
-    holds.set_timeout(*hold, BlockHolds::kIdleTimeout);
+    holds.finish_request(thread_id, length);
   }
   data = slice_chain(data, 0, length);
 }
@@ -50,11 +50,11 @@ FileReader::Source FileReader::Source::slice(uint64_t offset, uint64_t length) c
   return {data.slice(offset, length), {}};
 }
 
-FileReader::FileReader(ClusterClient& cluster, MetadataClient& metadata, MetadataCache& metadata_cache,
+FileReader::FileReader(StripeReader& stripe_reader, MetadataClient& metadata, MetadataCache& metadata_cache,
                        uint64_t cache_capacity)
     : metadata_(metadata),
       metadata_cache_(metadata_cache),
-      stripe_reader_(cluster),
+      stripe_reader_(stripe_reader),
       cache_(stripe_reader_, cache_capacity) {}
 
 Task<Result<BufferChain>> FileReader::read(Handle& handle, uint64_t offset, uint64_t length, CallContinuation call) {
@@ -101,7 +101,8 @@ Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range
   while (true) {
     DCFS_CO_ASSIGN_OR_RETURN(const Snapshot snapshot, co_await take_snapshot(*handle.file, range, holding_thread));
     DCFS_CO_RETURN_IF_ERROR(handle.read_error);
-    // A stripe that cannot be read is no error if it has been overwritten, and perhaps deleted, since the last snapshot.
+    // A stripe that cannot be read is no error if it has been overwritten, and perhaps deleted, since the last
+    // snapshot.
     const auto uses_failed_stripe = [&](const auto& entry) {
       const auto& stripe = entry.second.value.location.stripe;
       return stripe && stripe->id() == failed_stripe;

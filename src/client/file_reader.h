@@ -9,7 +9,8 @@ namespace dcfs::client {
 // fetches immutable stripes, so every block that it returns is from one moment.
 class FileReader {
  public:
-  FileReader(ClusterClient& cluster, MetadataClient& metadata, MetadataCache& metadata_cache, uint64_t cache_capacity);
+  FileReader(StripeReader& stripe_reader, MetadataClient& metadata, MetadataCache& metadata_cache,
+             uint64_t cache_capacity);
 
   Task<Result<BufferChain>> read(Handle& handle, uint64_t offset, uint64_t length, CallContinuation call);
 
@@ -43,7 +44,7 @@ class FileReader {
 
   MetadataClient& metadata_;
   MetadataCache& metadata_cache_;
-  StripeReader stripe_reader_;
+  StripeReader& stripe_reader_;
   DataCache cache_;
 };
 

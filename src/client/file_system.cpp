@@ -23,13 +23,16 @@ uint64_t get_memory_share(const FileSystemOptions& options, uint64_t sixteenths)
 struct FileSystem::Components : client::SessionObserver {
   Components(ClusterClient& cluster_client, const FileSystemOptions& options)
       : cluster(cluster_client),
+        stripe_reader(cluster),
+        stripe_writer(cluster, stripe_reader.get_monitor()),
+        space_credit(cluster),
         sessions(cluster, *this),
         metadata_cache(sessions, get_memory_share(options, kMetadataCacheShare)),
         metadata(sessions, metadata_cache),
         locks(sessions),
         stripe_ids(sessions),
-        write_scheduler(cluster, stripe_ids, get_memory_share(options, kWriteShare)),
-        reader(cluster, metadata, metadata_cache, get_memory_share(options, kDataCacheShare)),
+        write_scheduler(stripe_writer, space_credit, stripe_ids, get_memory_share(options, kWriteShare)),
+        reader(stripe_reader, metadata, metadata_cache, get_memory_share(options, kDataCacheShare)),
         files({sessions, metadata, stripe_ids, write_scheduler}) {}
 
   void handle_recall(const proto::Recall& recall) override {
@@ -41,6 +44,9 @@ struct FileSystem::Components : client::SessionObserver {
   std::vector<InodeId> list_open_inodes(ShardId shard) const override { return files.list_inodes(shard); }
 
   ClusterClient& cluster;
+  StripeReader stripe_reader;
+  StripeWriter stripe_writer;
+  SpaceCredit space_credit;
   client::SessionTable sessions;
   client::MetadataCache metadata_cache;
   client::MetadataClient metadata;

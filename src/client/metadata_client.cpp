@@ -187,6 +187,7 @@ Task<Result<proto::Attributes>> MetadataClient::link(InodeId inode, InodeId dire
   DCFS_CO_ASSIGN_OR_RETURN(const auto response,
                            co_await sessions_.get_session(directory).mutate<proto::Link>(std::move(request)));
   cache_.apply_changes(response.changes(), make_entry_update(directory, name, inode));
+  if (get_owner_shard(inode) != get_owner_shard(directory)) co_return co_await get_attributes(inode);
   co_return find_changed_attributes(response.changes(), inode);
 }
 

@@ -5,9 +5,6 @@
 namespace dcfs::client {
 namespace {
 
-// Back-to-back calls can look like one endless call, so a hold is extended for no longer than this.
-constexpr Duration kMaxHoldDuration = 2s;
-
 bool is_write_hold(const BlockHold& hold) { return hold.kind != BlockHold::Kind::kRead; }
 bool is_any_hold(const BlockHold& /*hold*/) { return true; }
 
@@ -37,13 +34,15 @@ Task<Result<uint64_t>> OpenFile::write(HandleState& handle, uint64_t offset, Buf
   DCFS_CO_RETURN_IF_ERROR(check_file_size(is_append ? 0 : offset, data.size()));
   if (data.empty()) co_return offset;
 
-  PendingWrite write{handle, offset, std::move(data), {}, call};
+  PendingWrite write{handle, offset, data, {}, call, data.size()};
   if (BlockHold* hold = find_continued_hold(write)) {
-    holds_.set_timeout(*hold, BlockHolds::kBusyTimeout);
+    holds_.begin_request(*hold);
   } else {
     holds_.end(call.thread_id);
   }
-  DCFS_CO_ASSIGN_OR_RETURN(write.reservation, co_await context_.scheduler.reserve(write.data.size()));
+  auto reservation = co_await context_.scheduler.reserve(write.data.size());
+  if (!reservation.is_ok()) holds_.end(call.thread_id);
+  DCFS_CO_ASSIGN_OR_RETURN(write.reservation, std::move(reservation));
   DCFS_CO_RETURN_IF_ERROR(co_await session_.wait_until_valid(get_time() + kOperationTimeout));
   DCFS_CO_RETURN_IF_ERROR(check_writable(handle));
 
@@ -90,8 +89,8 @@ void OpenFile::continue_hold(BlockHold& hold, PendingWrite& write) {
   write.handle.last_write_sequence = hold.write_sequence = ++last_write_sequence_;
 
   buffer_until_cut(hold, offset, data, std::move(reservation));
-  if (write.call.may_continue && hold.cut_offset < hold.range.end && get_time() < hold.start_time + kMaxHoldDuration) {
-    holds_.set_timeout(hold, BlockHolds::kIdleTimeout);
+  if (write.call.may_continue && hold.cut_offset < hold.range.end) {
+    holds_.finish_request(write.call.thread_id, length);
   } else {
     holds_.end(write.call.thread_id);
   }
@@ -106,10 +105,11 @@ void OpenFile::buffer_write(PendingWrite& write) {
     return;
   }
   const auto kind = is_append ? BlockHold::Kind::kAppend : BlockHold::Kind::kWrite;
-  BlockHold& hold = holds_.add(write.call.thread_id, kind, BlockHolds::kIdleTimeout);
+  BlockHold& hold = holds_.add(write.call.thread_id, kind);
   hold.range = {align_down(end, kBlockSize), is_append ? kWholeFile.end : align_up(end, kBlockSize)};
   hold.write_sequence = sequence;
   buffer_until_cut(hold, write.offset, write.data, std::move(write.reservation));
+  holds_.finish_request(write.call.thread_id, write.request_length);
 }
 
 // Appends `data` to what `hold` has, and buffers everything before the block in which it ends.
@@ -181,7 +181,9 @@ Task<Status> OpenFile::sync() {
 
 void OpenFile::begin_close(HandleState& handle) {
   handle.is_closed = true;
-  const auto is_open_for_writing = [](const HandleState* other) { return other->flags.is_writable && !other->is_closed; };
+  const auto is_open_for_writing = [](const HandleState* other) {
+    return other->flags.is_writable && !other->is_closed;
+  };
   if (std::ranges::any_of(handles_, is_open_for_writing)) return;
   end_write_holds();
   if (std::ranges::all_of(handles_, &HandleState::is_closed)) holds_.end_if(is_any_hold);
@@ -197,9 +199,8 @@ Task<> OpenFile::drain() {
 
 Task<Result<proto::Attributes>> OpenFile::set_attributes(const proto::SetAttributes::Request& request) {
   const Semaphore::Permit lock = co_await mutex_.acquire();
-  end_write_holds();
-  co_await holds_.wait_for_existing(is_any_hold);
   DCFS_CO_RETURN_IF_ERROR(co_await sync());
+  while (!holds_.is_empty()) co_await holds_.wait_for_existing(is_any_hold);
   // Appends rely on the size that came with the lease. The next grant brings the new one, whatever happens here.
   if (request.has_size() || request.has_minimum_size()) leases_.clear();
   co_return co_await context_.metadata.set_attributes(request);
@@ -230,7 +231,7 @@ void OpenFile::overlay_attributes(proto::Attributes& attributes) const {
 Task<> OpenFile::wait_for_queued_writes() { co_await mutex_.acquire(); }
 
 void OpenFile::hold_for_read(uint64_t thread_id, Range range) {
-  BlockHold& hold = holds_.add(thread_id, BlockHold::Kind::kRead, BlockHolds::kBusyTimeout);
+  BlockHold& hold = holds_.add(thread_id, BlockHold::Kind::kRead);
   const uint64_t end = range.expand_to_blocks().end;
   hold.range = {end - kBlockSize, end};
   hold.cache_generation = session_.get_cache_generation();
@@ -252,9 +253,9 @@ Task<> OpenFile::answer_recall(proto::Recall recall) {
     recall_answered_.notify_all();
   });
   const Range range = Range::from_proto(recall.write_range());
-  co_await holds_.wait_for_existing([range](const BlockHold& hold) {
-    return !is_write_hold(hold) || hold.range.overlaps(range) || (hold.kind == BlockHold::Kind::kAppend && !range.is_empty());
-  });
+  // Every recall takes the read lease, on which a read hold may rest.
+  co_await holds_.wait_for_existing(
+      [range](const BlockHold& hold) { return !is_write_hold(hold) || hold.range.overlaps(range); });
   // Writes that are lost no longer need the lease, and the pipeline has reported them to the handles.
   if (pipeline_.overlaps(range)) std::ignore = co_await pipeline_.flush(/*may_time_out=*/false);
   if (incarnation == session_.get_incarnation()) session_.release_lease(std::move(recall));

@@ -69,6 +69,7 @@ class OpenFile {
     Buffer data;
     WriteReservation reservation;
     CallContinuation call;
+    uint64_t request_length;
   };
 
   BlockHold* find_continued_hold(const PendingWrite& write);

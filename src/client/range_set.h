@@ -27,7 +27,8 @@ struct Range {
 };
 
 inline constexpr Range kWholeFile{0, std::numeric_limits<uint64_t>::max()};
-inline constexpr uint64_t kMaxFileSize = std::numeric_limits<int64_t>::max();
+// The limit of the metadata service. A write beyond it must fail at once, not in its commit.
+inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 62;
 
 // A set of bytes, stored as maximal runs.
 class RangeSet {

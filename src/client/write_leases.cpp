@@ -24,7 +24,8 @@ Task<Result<proto::Attributes>> WriteLeases::acquire(Range range) {
   DCFS_CO_RETURN_IF_ERROR(grant);
   add_grant(Range::from_proto(grant->granted()), grant->write_lease());
   for (const proto::Recall& recall : recalls_while_acquiring_) {
-    if (!is_ordered_before(recall.order(), grant->write_lease())) ranges_.remove(Range::from_proto(recall.write_range()));
+    if (!is_ordered_before(recall.order(), grant->write_lease()))
+      ranges_.remove(Range::from_proto(recall.write_range()));
   }
   co_return grant->inode().attributes();
 }
@@ -36,7 +37,8 @@ void WriteLeases::add_grant(Range range, const proto::LeaseOrder& order) {
 
 Task<> WriteLeases::surrender(const proto::Recall& recall) {
   const Range range = Range::from_proto(recall.write_range());
-  if (is_acquiring_ && !ranges_.overlaps(range)) co_await acquisition_ended_.wait_until(get_time() + kGrantArrivalTimeout);
+  if (is_acquiring_ && !ranges_.overlaps(range))
+    co_await acquisition_ended_.wait_until(get_time() + kGrantArrivalTimeout);
   ranges_.remove(range);
   if (is_acquiring_) recalls_while_acquiring_.push_back(recall);
 }

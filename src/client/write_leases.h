@@ -16,8 +16,8 @@ class WriteLeases {
   bool covers(Range range) const { return ranges_.covers(range); }
   bool is_acquiring() const { return is_acquiring_; }
 
-  // Asks for `range`, one call at a time, and returns the file's attributes at the grant. A recall or a fencing may have
-  // overtaken the grant, so the caller tests covers() again.
+  // Asks for `range`, one call at a time, and returns the file's attributes at the grant. A recall or a fencing may
+  // have overtaken the grant, so the caller tests covers() again.
   Task<Result<proto::Attributes>> acquire(Range range);
   void add_grant(Range range, const proto::LeaseOrder& order);
 

@@ -148,6 +148,9 @@ void WritePipeline::observe_attributes(const proto::Attributes& attributes) {
 void WritePipeline::add_batch(FragmentMap fragments) {
   Batch& batch = batches_.emplace_back();
   batch.fragments = std::move(fragments);
+  for (const auto& [end, fragment] : batch.fragments.get_intervals()) {
+    fragment.value.reservation->transfer_space(batch.space, fragment.range.get_length());
+  }
   batch.first_sequence = first_buffered_sequence_;
   batch.modification_time_ns = modification_time_ns_;
   start_store(batch);
@@ -164,7 +167,7 @@ void WritePipeline::start_store(Batch& batch) {
 Task<> WritePipeline::finish_store(Batch& batch, Task<Result<std::vector<StripeWriter::StoredStripe>>> store) {
   const auto stripes = co_await store;
   if (stripes.is_ok()) {
-    for (const auto& [end, fragment] : batch.fragments.get_intervals()) fragment.value.reservation->mark_stored();
+    batch.space.consume_space();
     batch.extents = make_extents(batch.fragments, *stripes);
   } else {
     batch.extents = stripes.get_status();

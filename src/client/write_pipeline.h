@@ -59,6 +59,7 @@ class WritePipeline {
     uint64_t first_sequence = 0;  // No write in the batch is older.
     int64_t modification_time_ns = 0;
     ByteCharge sealed_charge;
+    WriteReservation space;
     int store_count = 0;
     std::optional<Result<std::vector<proto::Extent>>> extents;  // Set once it is stored, or has failed.
   };

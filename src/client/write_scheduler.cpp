@@ -44,27 +44,36 @@ WriteReservation& WriteReservation::operator=(WriteReservation&& other) noexcept
   std::swap(memory_, other.memory_);
   std::swap(credit_, other.credit_);
   std::swap(space_bytes_, other.space_bytes_);
-  std::swap(was_stored_, other.was_stored_);
+
   return *this;
 }
 
 WriteReservation::~WriteReservation() {
-  if (space_bytes_ > 0) credit_->release(space_bytes_, was_stored_);
+  if (space_bytes_ > 0) credit_->release(space_bytes_, /*was_stored=*/false);
 }
 
 void WriteReservation::transfer(WriteReservation& target, uint64_t bytes) {
+  memory_.transfer(target.memory_, bytes);
+  transfer_space(target, bytes);
+}
+
+void WriteReservation::consume_space() {
+  if (space_bytes_ > 0) credit_->release(std::exchange(space_bytes_, 0), /*was_stored=*/true);
+}
+
+void WriteReservation::transfer_space(WriteReservation& target, uint64_t bytes) {
   if (bytes == 0) return;
   DCFS_CHECK(bytes <= space_bytes_);
-  memory_.transfer(target.memory_, bytes);
   target.credit_ = credit_;
   target.space_bytes_ += bytes;
   space_bytes_ -= bytes;
 }
 
-WriteScheduler::WriteScheduler(ClusterClient& cluster, StripeIdAllocator& stripe_ids, uint64_t memory_limit)
-    : stripe_ids_(stripe_ids),
-      writer_(cluster),
-      credit_(cluster),
+WriteScheduler::WriteScheduler(StripeWriter& writer, SpaceCredit& credit, StripeIdAllocator& stripe_ids,
+                               uint64_t memory_limit)
+    : writer_(writer),
+      credit_(credit),
+      stripe_ids_(stripe_ids),
       memory_limit_(memory_limit),
       window_bytes_(kInitialWindowBytes),
       window_(window_bytes_) {

@@ -43,8 +43,10 @@ class WriteReservation {
 
   // Moves the reservation for `bytes` of data to `target`.
   void transfer(WriteReservation& target, uint64_t bytes);
+  void transfer_space(WriteReservation& target, uint64_t bytes);
+  // Turns the reserved space into used space, counted as one stripe.
+  void consume_space();
   ByteCharge& get_memory() { return memory_; }
-  void mark_stored() { was_stored_ = true; }
 
  private:
   friend class WriteScheduler;
@@ -52,7 +54,6 @@ class WriteReservation {
   ByteCharge memory_;
   SpaceCredit* credit_ = nullptr;
   uint64_t space_bytes_ = 0;
-  bool was_stored_ = false;
 };
 
 // Shares write-behind among all files of a client: admits writes in arrival order, bounds the stripes in flight, and
@@ -65,7 +66,7 @@ class WriteScheduler {
   };
   using UnsealedPosition = std::list<UnsealedFile>::iterator;
 
-  WriteScheduler(ClusterClient& cluster, StripeIdAllocator& stripe_ids, uint64_t memory_limit);
+  WriteScheduler(StripeWriter& writer, SpaceCredit& credit, StripeIdAllocator& stripe_ids, uint64_t memory_limit);
 
   uint64_t get_full_stripe_size() const { return writer_.get_full_stripe_size(); }
   // Waits until `bytes` more may be buffered. More than the memory limit is admitted once nothing else is buffered.
@@ -88,9 +89,9 @@ class WriteScheduler {
   Task<> seal_old_data();
   void seal_oldest_file();
 
+  StripeWriter& writer_;
+  SpaceCredit& credit_;
   StripeIdAllocator& stripe_ids_;
-  StripeWriter writer_;
-  SpaceCredit credit_;
   const uint64_t memory_limit_;
 
   Condition room_changed_;
