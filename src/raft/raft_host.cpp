@@ -17,7 +17,7 @@ std::string make_store_name(const ReplicaIdentity& identity) {
   return fmt::format("{}-{}", identity.raft_group_id, identity.replica_id);
 }
 
-std::optional<ReplicaIdentity> parse_store_name(std::string_view name) {
+std::optional<ReplicaIdentity> parse_store_name(const std::string& name) {
   ReplicaIdentity identity;
   const char* end = name.data() + name.size();
   const char* separator = std::from_chars(name.data(), end, identity.raft_group_id).ptr;

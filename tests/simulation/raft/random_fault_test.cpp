@@ -39,6 +39,7 @@ class FaultInjector {
   // others may only restart.
   void run_episode(bool loses_state) {
     const std::array faulty_servers{choose_leader_or_server(), choose_server()};
+    if (loses_state && choose(2) == 0) forget_recent_writes(faulty_servers[0], faulty_servers[1]);
     for (int step = 0; step < kStepsPerEpisode; ++step) {
       const ServerId server_id = loses_state ? faulty_servers[choose(2)] : choose_leader_or_server();
       const uint64_t kind = choose(10);
@@ -53,6 +54,21 @@ class FaultInjector {
       }
       simulator_.run_for(1ms * choose(choose(3) == 0 ? 1500 : 100));
     }
+  }
+
+  // Commits writes on few replicas, then rolls one server back and crashes another. Independent faults rarely do that.
+  void forget_recent_writes(ServerId crashed_id, ServerId rolled_back_id) {
+    const SimulatedKeyValueEngine old_disk = cluster_.get_engine(rolled_back_id);
+    for (int count = 0; count < 3; ++count) {
+      const ServerId lagging_id = choose_server();
+      if (lagging_id != crashed_id && lagging_id != rolled_back_id) cluster_.set_isolated(lagging_id, true);
+    }
+    simulator_.run_for(1ms * choose(400));
+    simulator_.reset_connections(cluster_.get_process(crashed_id).get_host());
+    cluster_.crash_server(crashed_id);
+    cluster_.restart_with_disk(rolled_back_id, old_disk);
+    simulator_.unblock_all_links();
+    simulator_.run_for(1ms * choose(2000));
   }
 
   void disturb_server(ServerId server_id) {
