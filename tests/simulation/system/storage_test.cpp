@@ -1,0 +1,150 @@
+#include <gtest/gtest.h>
+
+#include "simulation/system/simulated_cluster.h"
+
+namespace dcfs {
+namespace {
+
+using ClusterStatus = proto::GetClusterStatus::Response;
+
+// The storage service under the real manager, shards and client.
+class StorageSystemTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kFileSize = 3 * kMiB + 100;
+
+  static SimulatedClusterOptions make_options() {
+    return {.server_count = 14,
+            .drive_bandwidth = 8 * kMiB,
+            .settings = {{"rebuild.grace_period", "5s"}, {"scrub.interval", "60s"}}};
+  }
+
+  void write_files(int count) {
+    for (const int end = file_count + count; file_count < end; ++file_count) {
+      const auto inode = cluster.run(client, [&] {
+        return write_file(*client.file_system, kRootInode, std::to_string(file_count),
+                          make_test_data(kFileSize, file_count));
+      });
+      ASSERT_EQ(inode.get_status().get_message(), "");
+    }
+  }
+
+  // Only a cluster with full redundancy survives this, whichever two servers it loses.
+  void expect_files_after_losing(ServerId first, ServerId second) {
+    cluster.crash_server(first);
+    cluster.crash_server(second);
+    SimulatedClient& reader = cluster.add_client();
+    for (int index = 0; index < file_count; ++index) {
+      const auto data =
+          cluster.run(reader, [&] { return read_file(*reader.file_system, kRootInode, std::to_string(index)); });
+      ASSERT_EQ(data.get_status().get_message(), "");
+      EXPECT_TRUE(data->get_string_view() == make_test_data(kFileSize, index).get_string_view()) << index;
+    }
+  }
+
+  uint64_t get_used_bytes() {
+    cluster.get_simulator().run_for(1s);
+    return cluster.get_status()->used_raw_bytes();
+  }
+
+  void wait_until_recovered() {
+    cluster.get_simulator().run_for(10s);
+    ASSERT_TRUE(cluster.wait_until_healthy());
+  }
+
+  SimulatedCluster cluster{make_options()};
+  SimulatedClient& client = cluster.add_client();
+  int file_count = 0;
+};
+
+TEST_F(StorageSystemTest, WritesThatRaceWithARebuildKeepFullRedundancy) {
+  write_files(8);
+  cluster.crash_server(7);
+  for (const TimePoint end = cluster.get_simulator().get_time() + 10s; cluster.get_simulator().get_time() < end;) {
+    write_files(1);
+    cluster.get_simulator().run_for(300ms);
+  }
+  wait_until_recovered();
+  expect_files_after_losing(8, 9);
+}
+
+TEST_F(StorageSystemTest, AnEmptiedDriveIsRebuiltAndReturns) {
+  write_files(8);
+  cluster.get_server(7).drives[0]->restore(SimulatedDrive(make_options().drive_size));
+  wait_until_recovered();
+  EXPECT_TRUE(cluster.wait_for_status(
+      [](const ClusterStatus& status) { return status.servers(7).drives(0).state() == proto::UP; }, 1min));
+  expect_files_after_losing(8, 9);
+}
+
+TEST_F(StorageSystemTest, AnOldDiskRegainsItsPiecesAndLosesItsGarbage) {
+  write_files(4);
+  const uint64_t four_file_bytes = get_used_bytes();
+  const auto inode = cluster.run(
+      client, [&] { return write_file(*client.file_system, kRootInode, "deleted", make_test_data(24 * kMiB, 99)); });
+  ASSERT_TRUE(inode.is_ok());
+  const SimulatedDrive snapshot = *cluster.get_server(7).drives[0];
+  ASSERT_TRUE(cluster.run(client, [&] { return client.file_system->remove(kRootInode, "deleted", false); }).is_ok());
+  write_files(4);
+  cluster.get_simulator().run_for(10s);
+  cluster.crash_server(7);
+  cluster.get_server(7).drives[0]->restore(snapshot);
+  cluster.start_server(7);
+  wait_until_recovered();
+  // The deleted stripes are undecided until their id range is closed, and are checked again after that.
+  EXPECT_TRUE(cluster.wait_for_status(
+      [&](const ClusterStatus& status) { return status.used_raw_bytes() == 2 * four_file_bytes; }, 1min));
+  expect_files_after_losing(8, 9);
+}
+
+TEST_F(StorageSystemTest, TheScrubRepairsCorruptionBeforeItMatters) {
+  write_files(8);
+  for (uint64_t seed = 0; seed < 10; ++seed) cluster.get_server(7).drives[0]->corrupt_random_block(seed);
+  cluster.get_simulator().run_for(90s);
+  wait_until_recovered();
+  expect_files_after_losing(8, 9);
+}
+
+TEST_F(StorageSystemTest, ThePiecesOfACrashedWriterAreCollected) {
+  client.process->run_function([&] {
+    client.scope->spawn([&]() -> Task<> {
+      std::ignore = co_await write_file(*client.file_system, kRootInode, "aborted", make_test_data(32 * kMiB, 1));
+    });
+  });
+  cluster.get_simulator().run_for(100ms);
+  cluster.crash_client(client);
+  ASSERT_GT(get_used_bytes(), 0);
+  SimulatedClient& other = cluster.add_client();
+  ASSERT_TRUE(cluster.run(other, [&] { return other.file_system->remove(kRootInode, "aborted", false); }).is_ok());
+  EXPECT_TRUE(cluster.wait_for_status([](const ClusterStatus& status) { return status.used_raw_bytes() == 0; }, 2min));
+}
+
+// Includes the manager's planning, its swaps and the replacement of Raft replicas.
+TEST(RebuildLimitTest, ALostServerIsRebuiltNearTheBandwidthLimit) {
+  constexpr uint32_t kServerCount = 24;
+  constexpr uint64_t kDriveBandwidth = 4 * kMiB;
+  constexpr ServerId kLostServer = 17;
+  SimulatedCluster cluster({.server_count = kServerCount,
+                            .drive_size = kGiB,
+                            .drive_bandwidth = kDriveBandwidth,
+                            .settings = {{"rebuild.grace_period", "5s"}, {"layout.piece_size", "128KiB"}}});
+  SimulatedClient& client = cluster.add_client();
+  const Buffer data = make_test_data(64 * kMiB, 1);
+  for (int index = 0; index < 16; ++index) {
+    const auto inode =
+        cluster.run(client, [&] { return write_file(*client.file_system, kRootInode, std::to_string(index), data); });
+    ASSERT_EQ(inode.get_status().get_message(), "");
+  }
+  cluster.get_simulator().run_for(5s);
+  cluster.crash_server(kLostServer);
+  ASSERT_TRUE(cluster.wait_for_server_state(kLostServer, proto::OUT));
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  const double seconds = to_seconds(cluster.get_simulator().get_time() - start_time);
+  const auto lost_bytes = static_cast<double>(cluster.get_status()->rebuilt_bytes());
+  const double ratio = seconds / (9 * lost_bytes / ((kServerCount - 1) * kDriveBandwidth));
+  fmt::print("{:.0f} bytes in {:.2f} s, limit ratio: {:.3f}\n", lost_bytes, seconds, ratio);
+  EXPECT_LE(ratio, 1.2);
+}
+
+}  // namespace
+}  // namespace dcfs
