@@ -27,7 +27,7 @@ std::optional<proto::LeaseOrder> ReadLeaseTable::grant(InodeId inode_id, Session
   if (lease.recall_sequence != 0) return std::nullopt;
   std::map<Order, InodeId>& inodes = inodes_by_session_[session_id];
   inodes.erase(lease.order);
-  const proto::LeaseOrder order = sessions_.make_order();
+  proto::LeaseOrder order = sessions_.make_order();
   lease.order = to_order(order);
   inodes.emplace_hint(inodes.end(), lease.order, inode_id);
   lease_count_ += is_new;

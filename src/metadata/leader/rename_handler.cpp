@@ -98,6 +98,7 @@ Response<proto::Rename> handle_request(Leadership& leadership, const proto::Rena
   const std::set<std::pair<InodeId, std::string>> names{{request.source_directory_id(), request.source_name()},
                                                         {request.target_directory_id(), request.target_name()}};
   std::vector<KeyedMutex::Guard> guards;
+  guards.reserve(names.size());
   for (const auto& [directory_id, name] : names) guards.push_back(co_await lock_name(leadership, directory_id, name));
   DCFS_CO_ASSIGN_OR_RETURN(const proto::Outcome outcome, co_await run_mutation(leadership, request.header(), [&] {
                              return rename_entry(leadership, request);

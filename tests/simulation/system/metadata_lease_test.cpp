@@ -1,6 +1,7 @@
 #include <set>
 
 #include "codec/stripe_layout.h"
+#include "proto/storage.pb.h"
 #include "simulation/system/metadata_fixture.h"
 
 namespace dcfs::metadata {
@@ -275,6 +276,34 @@ TEST_F(MetadataLeaseTest, AnUnlinkedFileLastsWhileItIsOpenEvenAcrossAFailover) {
   EXPECT_EQ(second.get_attributes(file_id).get_code(), ErrorCode::kStaleInode);
   EXPECT_EQ(get_statistics().stripe_count(), 0);
   EXPECT_EQ(get_statistics().pending_deletion_count(), 0);
+}
+
+TEST_F(MetadataLeaseTest, TheDrivesDeleteTheStripesOfARemovedFileWithinThreeSeconds) {
+  SimulatedClient& writer = cluster.add_client();
+  const auto write = [&] { return write_file(*writer.file_system, kRootInode, "data", make_test_data(kMiB, 1)); };
+  ASSERT_TRUE(cluster.run(writer, write).is_ok());
+  const proto::Stripe stripe = first.call<proto::ListStripes>(kRootInode, {})->entries(0).stripe();
+  const auto count_pieces = [&] {
+    SimulatedClient& reader = cluster.get_administrator();
+    const ClusterMap& map = reader.cluster->get_map();
+    proto::ReadPiece::Request request;
+    request.set_group_id(stripe.group_id());
+    request.set_stripe_id(stripe.id());
+    request.set_length(kBlockSize);
+    uint32_t piece_count = 0;
+    for (uint32_t slot = 0; slot < stripe.layout().group_width(); ++slot) {
+      request.set_slot(slot);
+      request.set_drive_id(map.get_groups().find(stripe.group_id())->drive_ids(slot));
+      const Address address = map.find_server_of_drive(request.drive_id())->data_address();
+      piece_count +=
+          cluster.run(reader, [&] { return reader.endpoint->call<proto::ReadPiece>(address, request); }).is_ok();
+    }
+    return piece_count;
+  };
+  ASSERT_EQ(count_pieces(), parse_layout(stripe.layout())->get_piece_count());
+  ASSERT_TRUE(first.call<proto::Remove>(kRootInode, make_remove(kRootInode, "data", false)).is_ok());
+  get_simulator().run_for(3s);
+  EXPECT_EQ(count_pieces(), 0);
 }
 
 }  // namespace
