@@ -147,7 +147,7 @@ def test_direct_reads_follow_another_mount(mounts):
             assert buffer[: os.preadv(reader, [buffer], 0)] == data
 
 
-@pytest.mark.parametrize("offset, segment_size", [(0, 3 * MIB), (100, 3 * MIB), (0, 3001)])
+@pytest.mark.parametrize("offset, segment_size", [(0, 3 * MIB), (100, 3 * MIB), (0, 3101)])
 def test_large_calls_never_tear_a_block(mounts, offset, segment_size):
     first, second = mounts
     size = 3 * MIB // segment_size * segment_size
