@@ -89,7 +89,9 @@ Response<proto::GetExtents> handle_request(Leadership& leadership, const proto::
   while (true) {
     DCFS_CO_ASSIGN_OR_RETURN(const auto inode, read_regular_file(leadership.get_state(), request.inode_id()));
     const Range dependent = get_dependent_range(range, inode.attributes().size());
-    if (claim && claimed.contains(dependent)) {
+    // The holder of a write lease needs no claim, and must not queue behind one that is waiting for that lease.
+    if ((claim && claimed.contains(dependent)) ||
+        leadership.write_leases.holds_range(session_id, request.inode_id(), dependent)) {
       proto::GetExtents::Response response;
       *response.mutable_inode() = leadership.lease_attributes(inode.attributes(), session_id);
       list_extents(leadership.get_state(), inode, range, response);

@@ -28,6 +28,19 @@ bool WriteLeaseTable::has_other_holder(InodeId inode_id, SessionId requester_id)
   return find_next_other_lease(inode_id, 0, requester_id) != kUnboundedEnd;
 }
 
+bool WriteLeaseTable::holds_range(SessionId session_id, InodeId inode_id, Range range) const {
+  const auto leases = leases_by_inode_.find(inode_id);
+  if (leases == leases_by_inode_.end()) return false;
+  while (range.begin < range.end) {
+    const auto next = leases->second.upper_bound(range.begin);
+    if (next == leases->second.begin()) return false;
+    const Lease& lease = std::prev(next)->second;
+    if (lease.session_id != session_id || lease.end <= range.begin) return false;
+    range.begin = lease.end;
+  }
+  return true;
+}
+
 bool WriteLeaseTable::covers_lease(SessionId session_id, const proto::Recall& recall) const {
   const auto holding = holdings_.find({session_id, recall.inode_id()});
   return holding != holdings_.end() && std::ranges::any_of(holding->second.list.leases(), [&](const auto& lease) {

@@ -20,6 +20,8 @@ class WriteLeaseTable {
   void set_leases(SessionId session_id, InodeId inode_id, proto::WriteLeaseList list);
 
   bool has_other_holder(InodeId inode_id, SessionId requester_id) const;
+  // True if the session's leases cover every byte of `range`.
+  bool holds_range(SessionId session_id, InodeId inode_id, Range range) const;
   // True if `recall`, as a release, would free anything.
   bool covers_lease(SessionId session_id, const proto::Recall& recall) const;
   // Returns where the first lease of another session at or after `offset` begins, or kUnboundedEnd.
