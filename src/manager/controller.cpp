@@ -9,6 +9,8 @@ namespace {
 
 // How long a new leader waits for the slot reports, without which it would plan a rebuild as if groups were equal.
 constexpr Duration kMaxReportWait = 1s;
+// Servers take turns with their full reports. All at once, they would delay heartbeats beyond the down timeout.
+constexpr size_t kMaxReportingSlotCount = 65536;
 
 proto::Heartbeat::Request copy_without_slots(const proto::Heartbeat::Request& heartbeat) {
   proto::Heartbeat::Request copy;
@@ -68,26 +70,39 @@ Result<proto::Heartbeat::Response> Controller::answer_heartbeat(const proto::Hea
   }
   ReportProgress& progress = reports_[id];
   if (progress.incarnation != heartbeat.incarnation()) {
-    progress = {.incarnation = heartbeat.incarnation(), .report_id = get_random()() | 1};
+    progress = {.incarnation = heartbeat.incarnation()};
     // What a failed drive held stays known, to count the stripes that are lost with it.
     for (const DriveId drive : server->drives) {
       if (state_.get_drive(drive).state.failure().empty()) monitor_.forget_usage(drive);
     }
   }
+  if (progress.report_id == 0 && can_start_report()) progress.report_id = get_random()() | 1;
+  const bool has_current_slots = progress.report_id != 0 && heartbeat.report_id() == progress.report_id;
   for (const proto::DriveReport& report : heartbeat.drives()) {
     const std::optional<DriveId> drive = membership_.find_drive(id, report);
     if (!drive || !report.failure().empty()) continue;
     space_.observe_drive(*drive, report.used_bytes());
-    if (heartbeat.report_id() != progress.report_id) continue;
+    if (!has_current_slots) continue;
     for (const proto::SlotUsage& usage : report.slots()) monitor_.observe_usage(*drive, usage);
   }
-  progress.is_complete |= heartbeat.completed_report_id() == progress.report_id;
+  progress.is_complete |= has_current_slots && heartbeat.completed_report_id() == progress.report_id;
 
   proto::Heartbeat::Response response;
   response.set_map_epoch(state_.get_map().get_epoch());
   response.set_report_id(progress.report_id);
   membership_.request_reformats(heartbeat, response);
   return response;
+}
+
+bool Controller::can_start_report() const {
+  size_t slot_count = 0;
+  for (const auto& [id, progress] : reports_) {
+    if (progress.report_id == 0 || progress.is_complete) continue;
+    for (const DriveId drive : state_.find_server(id)->drives) {
+      if (state_.get_drive(drive).is_up()) slot_count += state_.get_drive(drive).groups.size();
+    }
+  }
+  return slot_count < kMaxReportingSlotCount;
 }
 
 bool Controller::are_reports_complete() const {
@@ -118,7 +133,7 @@ void Controller::plan_groups(StateUpdate& update) {
 }
 
 TimePoint Controller::get_next_deadline() const {
-  if (!monitor_.is_current()) return get_time();
+  if (monitor_.has_backlog()) return get_time();
   const TimePoint deadline = membership_.get_detector().get_next_deadline();
   if (!can_plan_groups()) return deadline;
   return std::min({deadline, planner_.get_next_deadline(), maintainer_.get_next_deadline()});
@@ -126,7 +141,7 @@ TimePoint Controller::get_next_deadline() const {
 
 bool Controller::accepts_writes() const {
   const auto& shapes = monitor_.get_totals().shapes;
-  return !maintainer_.is_filling() &&
+  return has_group_table() &&
          std::ranges::any_of(shapes, [](const auto& entry) { return entry.second.writable_count > 0; });
 }
 

@@ -31,11 +31,13 @@ class Controller {
 
   // True once every UP server has reported all of its slots to this leader.
   bool are_reports_complete() const;
-  // Assesses a batch of changed groups, and returns true if none is left, which describe_cluster() requires.
+  // Assesses a batch of changed groups, and returns true if describe_cluster() now reflects the replicated state.
   bool assess_groups();
   // Describes everything but the metadata.
   proto::GetClusterStatus::Response describe_cluster() const;
-  bool accepts_writes() const;
+  // True if the stripe counts include all reports so far.
+  bool are_counts_current() const { return !monitor_.has_backlog(); }
+  bool has_group_table() const { return state_.get_group_count() > 0 && !maintainer_.is_filling(); }
 
   const Topology& get_topology() const { return topology_; }
   FailureDetector& get_detector() { return membership_.get_detector(); }
@@ -44,12 +46,14 @@ class Controller {
  private:
   struct ReportProgress {
     uint64_t incarnation = 0;
-    uint64_t report_id = 0;
+    uint64_t report_id = 0;  // 0 until it is the server's turn.
     bool is_complete = false;
   };
 
   ClusterView get_view() { return {state_, topology_, monitor_, space_, table_}; }
   void observe_change(const proto::StateChange& change);
+  bool accepts_writes() const;
+  bool can_start_report() const;
   bool can_plan_groups() const;
   proto::GetClusterStatus::Server describe_server(const ManagerState::Server& server) const;
 

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMassFailureDomainCount = 4;
 constexpr Duration kMassFailureDelay = 10min;
 // The suspect has already been silent for an election timeout.
+constexpr Duration kSuspectSilence = 400ms;
 constexpr int kSuspectTimeoutDivisor = 4;
 
 }  // namespace
@@ -28,6 +29,8 @@ FailureDetector::FailureDetector(const ManagerState& state) : state_(state), tim
 
 void FailureDetector::suspect_server(ServerId server) {
   Contact& contact = contacts_.at(server);
+  if (contact.last_time > time_) return;
+  contact.last_time -= kSuspectSilence;
   contact.deadline = std::min(contact.deadline, time_ + state_.get_settings().down_timeout / kSuspectTimeoutDivisor);
 }
 

@@ -90,24 +90,30 @@ void GroupMonitor::forget_usage(DriveId drive) {
   }
 }
 
-void GroupMonitor::mark_changed(GroupId group, bool is_listener_due) {
+void GroupMonitor::mark_changed(GroupId group, bool is_awaited) {
   Group& entry = groups_[group - 1];
-  entry.is_listener_due |= is_listener_due;
-  if (!std::exchange(entry.is_changed, true)) changed_groups_.push_back(group);
+  if (std::exchange(is_awaited ? entry.is_awaited : entry.is_reported, true)) return;
+  (is_awaited ? awaited_groups_ : reported_groups_).push_back(group);
 }
 
 void GroupMonitor::assess_changed_groups() {
-  for (size_t count = 0; count < kAssessmentBatchSize && !changed_groups_.empty(); ++count) {
-    const GroupId id = changed_groups_.back();
-    changed_groups_.pop_back();
-    Group& entry = groups_[id - 1];
-    entry.is_changed = false;
-    add_to_totals(entry.assessment, -1);
-    entry.assessment = assess_members(state_.get_group(id));
-    assess_stripes(state_.get_group(id), entry.reports, entry.assessment);
-    add_to_totals(entry.assessment, 1);
-    if (std::exchange(entry.is_listener_due, false)) listener_(id);
+  for (size_t count = 0; count < kAssessmentBatchSize && has_backlog(); ++count) {
+    const bool is_awaited = !awaited_groups_.empty();
+    std::vector<GroupId>& groups = is_awaited ? awaited_groups_ : reported_groups_;
+    const GroupId id = groups.back();
+    groups.pop_back();
+    (is_awaited ? groups_[id - 1].is_awaited : groups_[id - 1].is_reported) = false;
+    assess_group(id);
+    if (is_awaited) listener_(id);
   }
+}
+
+void GroupMonitor::assess_group(GroupId group) {
+  Group& entry = groups_[group - 1];
+  add_to_totals(entry.assessment, -1);
+  entry.assessment = assess_members(state_.get_group(group));
+  assess_stripes(state_.get_group(group), entry.reports, entry.assessment);
+  add_to_totals(entry.assessment, 1);
 }
 
 GroupAssessment GroupMonitor::assess_members(const ManagerState::Group& group) const {

@@ -73,9 +73,11 @@ class GroupMonitor {
   void observe_usage(DriveId drive, const proto::SlotUsage& usage);
   void forget_usage(DriveId drive);
 
-  // Assesses a bounded number of changed groups. The results below are current once is_current() holds.
+  // Assesses a bounded number of changed groups, first those that the listener awaits.
   void assess_changed_groups();
-  bool is_current() const { return changed_groups_.empty(); }
+  // True if the results below reflect the replicated state. They may still lag behind the reports.
+  bool is_current() const { return awaited_groups_.empty(); }
+  bool has_backlog() const { return !awaited_groups_.empty() || !reported_groups_.empty(); }
 
   const GroupAssessment& get_assessment(GroupId group) const { return groups_[group - 1].assessment; }
   // True if a destination of the group's task that is not yet a member has reported pieces.
@@ -99,11 +101,12 @@ class GroupMonitor {
   struct Group {
     std::vector<SlotReport> reports;
     GroupAssessment assessment;
-    bool is_changed = false;
-    bool is_listener_due = false;
+    bool is_awaited = false;
+    bool is_reported = false;
   };
 
-  void mark_changed(GroupId group, bool is_listener_due);
+  void mark_changed(GroupId group, bool is_awaited);
+  void assess_group(GroupId group);
   GroupAssessment assess_members(const ManagerState::Group& group) const;
   static std::vector<StripeClass> merge_classes(const proto::GroupRecord& record,
                                                 const std::vector<SlotReport>& reports, SlotMask unreachable_slots);
@@ -114,7 +117,8 @@ class GroupMonitor {
   const ManagerState& state_;
   Listener listener_;
   std::deque<Group> groups_;  // By id, from 1.
-  std::vector<GroupId> changed_groups_;
+  std::vector<GroupId> awaited_groups_;
+  std::vector<GroupId> reported_groups_;  // Only their usage has changed.
   Totals totals_;
 };
 

@@ -14,6 +14,7 @@ constexpr Duration kPollInterval = 20ms;
 constexpr Duration kInitializationWait = 1s;
 // Longer than the default down timeout, so that after a failover each server has either reported or is down.
 constexpr Duration kStatusReportWait = 2500ms;
+constexpr Duration kFreedSpaceReportDelay = 700ms;
 constexpr uint32_t kToleratedReplicaLossCount = 2;
 
 }  // namespace
@@ -149,6 +150,16 @@ Leader::Answer<proto::AcquireSpaceCredit> Leader::handle(proto::AcquireSpaceCred
   DCFS_CO_ASSIGN_OR_RETURN(proto::AcquireSpaceCredit::Response response,
                            controller_.get_space().acquire_credit(request));
   if (response.is_full()) response.set_is_full((co_await statistics_.fetch_totals()).pending_deletion_count() == 0);
+  if (!response.is_full()) co_return response;
+
+  // Deletions that have just finished may not be in the heartbeats yet.
+  co_await sleep_for(kFreedSpaceReportDelay);
+  const uint64_t granted_bytes = response.granted_bytes();
+  request.set_held_bytes(request.held_bytes() + granted_bytes);
+  request.set_requested_bytes(request.requested_bytes() - granted_bytes);
+  request.clear_stored_bytes();
+  DCFS_CO_ASSIGN_OR_RETURN(response, controller_.get_space().acquire_credit(request));
+  response.set_granted_bytes(response.granted_bytes() + granted_bytes);
   co_return response;
 }
 
@@ -175,7 +186,9 @@ Leader::Answer<proto::InitializeCluster> Leader::handle(proto::InitializeCluster
     co_await wait_for_next_round();
     replica_placer_.enable_shards();
   }
-  const auto is_ready = [this] { return controller_.accepts_writes() && replica_placer_.get_summary().has_all_shards; };
+  const auto is_ready = [this] {
+    return controller_.has_group_table() && replica_placer_.get_summary().has_all_shards;
+  };
   if (!co_await wait_until(is_ready, get_time() + kInitializationWait)) {
     co_return Status(ErrorCode::kUnavailable, "the group table or the metadata shards are not ready yet");
   }
@@ -211,7 +224,10 @@ Leader::Answer<proto::SetSetting> Leader::handle(proto::SetSetting::Request requ
 }
 
 Leader::Answer<proto::GetClusterStatus> Leader::handle(proto::GetClusterStatus::Request /*request*/) {
-  co_await wait_until([this] { return controller_.are_reports_complete(); }, get_time() + kStatusReportWait);
+  const auto are_counts_complete = [this] {
+    return controller_.assess_groups() && controller_.are_counts_current() && controller_.are_reports_complete();
+  };
+  co_await wait_until(are_counts_complete, get_time() + kStatusReportWait);
   const uint64_t file_bytes = (co_await statistics_.fetch_totals()).file_bytes();
   DCFS_CO_RETURN_IF_ERROR(co_await replica_.confirm_leadership());
   while (!controller_.assess_groups()) co_await yield_now();

@@ -10,7 +10,7 @@ namespace {
 
 // Enough to plan the loss of two servers of 24 drives at once. Urgent tasks may use as many again.
 constexpr size_t kMaxTaskCount = 65536;
-constexpr size_t kMaxReviewsPerUpdate = 32768;
+constexpr size_t kMaxReviewsPerUpdate = 8192;
 constexpr Duration kFirstRetryDelay = 100ms;
 constexpr uint32_t kMaxRetryDoublingCount = 6;
 // The first retries go to the same destinations, which keep the pieces that they already have.
@@ -51,13 +51,15 @@ void RebuildPlanner::plan_changes(StateUpdate& update) {
     const GroupId group = changed_groups_.extract(changed_groups_.begin()).value();
     if (!update.has_group(group)) review_group(group);
   }
+  // Tasks are planned only once the reads of the whole loss are forecast.
+  if (!changed_groups_.empty()) return;
   if (can_plan_next_task()) chooser_.update_candidates();
   while (can_plan_next_task() && !update.is_full()) {
     const GroupId group = std::get<GroupId>(*queue_.begin());
     dequeue_group(group);
     if (!update.has_group(group)) plan_task(group, update);
   }
-  if (queue_.empty() && changed_groups_.empty()) move_tasks_off_stragglers(update);
+  if (queue_.empty()) move_tasks_off_stragglers(update);
   track_rebuild(update);
 }
 
@@ -246,7 +248,7 @@ void RebuildPlanner::track_rebuild(StateUpdate& update) {
   if (!rebuild_start_ && !rebuilding_groups_.empty()) {
     rebuild_start_ = {get_time(), rebuilt_bytes};
     update.add_event(fmt::format("rebuild started in {} groups", rebuilding_groups_.size() + queue_.size()));
-  } else if (rebuild_start_ && rebuilding_groups_.empty() && changed_groups_.empty()) {
+  } else if (rebuild_start_ && rebuilding_groups_.empty()) {
     update.add_event(fmt::format("rebuild ended after {} with {} written; {} groups wait for a destination",
                                  format_duration(get_time() - rebuild_start_->time),
                                  format_size(rebuilt_bytes - rebuild_start_->rebuilt_bytes), blocked_groups_.size()));

@@ -159,6 +159,41 @@ TEST_F(ManagerTest, StoresSettingsAndEventsAcrossAFailover) {
             1);
 }
 
+class TinyDriveManagerTest : public ManagerTest {
+ protected:
+  TinyDriveManagerTest() : ManagerTest({.server_count = 12, .drive_size = 64 * kMiB}) {}
+};
+
+TEST_F(TinyDriveManagerTest, FullClusterHoldsHalfItsRawCapacityAndStillRebuildsAndDeletes) {
+  constexpr size_t kFileSize = 16 * kMiB;
+  SimulatedClient& client = cluster.add_client();
+  const auto write_numbered_file = [&](size_t index) {
+    return cluster
+        .run(client,
+             [&] {
+               return write_file(*client.file_system, kRootInode, std::to_string(index),
+                                 make_test_data(kFileSize, index));
+             })
+        .get_code();
+  };
+  size_t file_count = 0;
+  ErrorCode code = ErrorCode::kOk;
+  while ((code = write_numbered_file(file_count)) == ErrorCode::kOk) ++file_count;
+  EXPECT_EQ(code, ErrorCode::kNoSpace);
+  EXPECT_GE(file_count * kFileSize, 12 * 64 * kMiB / 2);
+
+  cluster.wipe_server(10);
+  cluster.wipe_server(11);
+  ASSERT_TRUE(cluster.wait_for_server_state(11, proto::OUT));
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  for (size_t index = 0; index < file_count / 2; ++index) {
+    ASSERT_TRUE(
+        cluster.run(client, [&] { return client.file_system->remove(kRootInode, std::to_string(index), false); })
+            .is_ok());
+  }
+  EXPECT_EQ(write_numbered_file(file_count + 1), ErrorCode::kOk);
+}
+
 class ThrottledManagerTest : public ManagerTest {
  protected:
   static constexpr uint64_t kDriveBandwidth = 4 * kMiB;

@@ -250,6 +250,62 @@ TEST_F(RebuildPlannerTest, CountsShortStripesByTheirSlots) {
   EXPECT_EQ(status.two_pieces_lost_count(), 1);
 }
 
+TEST(RandomFaultTest, KeepsDomainsDistinctAndReturnsToFullRedundancy) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const uint32_t server_count = 5 + seed % 12;
+    ModelCluster cluster({.server_count = server_count, .drives_per_server = 1 + static_cast<uint32_t>(seed % 2)});
+    const uint64_t stripe_count = cluster.get_state().get_group_count();
+    cluster.store_stripes([](GroupId) { return 1; });
+    for (int step = 0; step < 150; ++step) {
+      const ServerId id = random() % server_count;
+      ModelCluster::Server& server = cluster.get_server(id);
+      switch (random() % 8) {
+        case 0:
+          server.is_silent = true;
+          break;
+        case 1:
+          server.heartbeat.mutable_drives(0)->set_failure("I/O error");
+          break;
+        case 2:
+          cluster.fail_over(random() % 2 == 0);
+          break;
+        case 3:
+          cluster.set_finishes_tasks(random() % 2 == 0);
+          break;
+        case 4:
+          cluster.restart_server(id);
+          break;
+        default:
+          server.is_silent = false;
+          server.heartbeat.mutable_drives(0)->clear_failure();
+      }
+      cluster.run_for(100ms * (random() % 40));
+      for (const auto& [group, record] : cluster.get_state().get_map().get_groups().get_records()) {
+        std::set<ServerId> servers;
+        for (const DriveId drive : list_future_members(record, list_destinations(record))) {
+          ASSERT_TRUE(servers.insert(cluster.get_state().get_drive(drive).record->server_id()).second);
+        }
+      }
+    }
+    for (ServerId id = 0; id < server_count; ++id) {
+      cluster.get_server(id).is_silent = false;
+      cluster.get_server(id).heartbeat.mutable_drives(0)->clear_failure();
+    }
+    cluster.set_finishes_tasks(true);
+    cluster.run_for(3s);
+    EXPECT_EQ(cluster.get_status().health(), ClusterStatus::HEALTHY);
+    EXPECT_EQ(cluster.get_status().stripe_count(), stripe_count);
+    cluster.run_for(20min);
+    const uint64_t epoch = cluster.get_state().get_map().get_epoch();
+    cluster.run_for(2min);
+    EXPECT_EQ(cluster.get_state().get_map().get_epoch(), epoch);
+    EXPECT_TRUE(cluster.get_tasks().empty());
+    EXPECT_TRUE(cluster.get_status().accepts_writes());
+  }
+}
+
 struct LoadCase {
   ModelCluster::Options options;
   uint64_t max_stripe_count;
