@@ -15,6 +15,7 @@ constexpr Duration kInitializationWait = 1s;
 // Longer than the default down timeout, so that after a failover each server has either reported or is down.
 constexpr Duration kStatusReportWait = 2500ms;
 constexpr Duration kFreedSpaceReportDelay = 700ms;
+constexpr Duration kMaxStatisticsAge = 200ms;
 constexpr uint32_t kToleratedReplicaLossCount = 2;
 
 }  // namespace
@@ -149,7 +150,7 @@ Leader::Answer<proto::WatchManagerMap> Leader::handle(proto::WatchManagerMap::Re
 Leader::Answer<proto::AcquireSpaceCredit> Leader::handle(proto::AcquireSpaceCredit::Request request) {
   DCFS_CO_ASSIGN_OR_RETURN(proto::AcquireSpaceCredit::Response response,
                            controller_.get_space().acquire_credit(request));
-  if (response.is_full()) response.set_is_full((co_await statistics_.fetch_totals()).pending_deletion_count() == 0);
+  if (response.is_full()) response.set_is_full((co_await statistics_.fetch_totals(0s)).pending_deletion_count() == 0);
   if (!response.is_full()) co_return response;
 
   // Deletions that have just finished may not be in the heartbeats yet.
@@ -165,7 +166,7 @@ Leader::Answer<proto::AcquireSpaceCredit> Leader::handle(proto::AcquireSpaceCred
 
 Leader::Answer<proto::GetCapacity> Leader::handle(proto::GetCapacity::Request /*request*/) {
   DCFS_CO_ASSIGN_OR_RETURN(proto::GetCapacity::Response response, controller_.get_space().get_capacity());
-  response.set_inode_count((co_await statistics_.fetch_totals()).inode_count());
+  response.set_inode_count((co_await statistics_.fetch_totals(kMaxStatisticsAge)).inode_count());
   co_return response;
 }
 
@@ -228,7 +229,7 @@ Leader::Answer<proto::GetClusterStatus> Leader::handle(proto::GetClusterStatus::
     return controller_.assess_groups() && controller_.are_counts_current() && controller_.are_reports_complete();
   };
   co_await wait_until(are_counts_complete, get_time() + kStatusReportWait);
-  const uint64_t file_bytes = (co_await statistics_.fetch_totals()).file_bytes();
+  const uint64_t file_bytes = (co_await statistics_.fetch_totals(kMaxStatisticsAge)).file_bytes();
   DCFS_CO_RETURN_IF_ERROR(co_await replica_.confirm_leadership());
   while (!controller_.assess_groups()) co_await yield_now();
 

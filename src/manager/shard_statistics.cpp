@@ -3,13 +3,14 @@
 namespace dcfs::manager {
 namespace {
 
-constexpr Duration kMaxAge = 200ms;
 constexpr Duration kPollTimeout = 400ms;
 
 }  // namespace
 
-Task<proto::GetShardStatistics::Response> ShardStatistics::fetch_totals() {
-  if (polls_.get_task_count() == 0 && get_time() >= poll_time_ + kMaxAge) {
+Task<proto::GetShardStatistics::Response> ShardStatistics::fetch_totals(Duration max_age) {
+  const TimePoint earliest_time = get_time() - max_age;
+  if (poll_time_ < earliest_time) co_await polls_.join();
+  if (poll_time_ < earliest_time) {
     poll_time_ = get_time();
     for (ShardId shard = map_.get_shard_count(); shard-- > 0;) polls_.spawn(poll_shard(shard));
   }

@@ -12,8 +12,8 @@ class ShardStatistics {
  public:
   ShardStatistics(ClusterClient& cluster, const ClusterMap& map) : cluster_(cluster), map_(map) {}
 
-  // Concurrent callers share one poll.
-  Task<proto::GetShardStatistics::Response> fetch_totals();
+  // Uses a poll that started at most `max_age` before the call. Concurrent callers share polls.
+  Task<proto::GetShardStatistics::Response> fetch_totals(Duration max_age);
 
  private:
   Task<> poll_shard(ShardId shard);
