@@ -256,7 +256,7 @@ bool Membership::is_drive_full(const proto::DriveReport& report, bool was_full) 
 }
 
 bool Membership::accepts_writes(const ServerPlan& server, const proto::DriveState& drive) const {
-  const bool is_avoided = server.state.is_on_probation() && topology_.trusted_domain_count >= topology_.group_width;
+  const bool is_avoided = server.state.is_on_probation() && topology_.is_probation_enforced();
   return drive.failure().empty() && !drive.is_full() && !is_avoided;
 }
 

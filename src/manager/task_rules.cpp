@@ -49,7 +49,8 @@ TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& 
   TaskGoal goal{.traffic_class = get_traffic_class(assessment)};
   goal.replaced_slots =
       unreachable_count == assessment.parity_count ? assessment.unreachable_slots : assessment.out_slots;
-  if (topology.trusted_domain_count >= assessment.width) goal.replaced_slots |= assessment.probation_slots;
+  if (topology.is_probation_enforced() && topology.trusted_domain_count >= assessment.width)
+    goal.replaced_slots |= assessment.probation_slots;
   goal.is_repeatable = (goal.replaced_slots | assessment.unreconciled_slots) == 0;
 
   const bool has_lost_stripes = group.state.unavailable_stripe_count() > 0 || !group.record->former_members().empty();

@@ -6,12 +6,27 @@
 #include "placement/table_shape.h"
 
 namespace dcfs::manager {
+namespace {
+
+void find_writable_drives(const ManagerState& state, Topology& topology) {
+  std::set<uint64_t> domains;
+  for (const DriveId id : topology.up_drives) {
+    const ManagerState::Drive& drive = state.get_drive(id);
+    // The record reflects probation only from the server's next heartbeat.
+    if (!drive.record->accepts_writes() || (drive.server->state.is_on_probation() && topology.is_probation_enforced()))
+      continue;
+    topology.writable_drives.push_back(id);
+    domains.insert(topology.drives[id - 1].domain);
+  }
+  topology.writable_domain_count = domains.size();
+}
+
+}  // namespace
 
 Topology compute_topology(const ManagerState& state) {
   Topology topology;
   std::map<uint64_t, uint64_t> capacity_by_domain;
   std::set<uint64_t> up_domains;
-  std::set<uint64_t> writable_domains;
   std::set<uint64_t> trusted_domains;
   for (DriveId id = 1; id <= state.get_drive_count(); ++id) {
     const ManagerState::Drive& drive = state.get_drive(id);
@@ -27,13 +42,9 @@ Topology compute_topology(const ManagerState& state) {
     topology.up_drives.push_back(id);
     up_domains.insert(domain);
     if (!drive.server->state.is_on_probation()) trusted_domains.insert(domain);
-    if (!drive.record->accepts_writes()) continue;
-    topology.writable_drives.push_back(id);
-    writable_domains.insert(domain);
   }
   topology.domain_count = capacity_by_domain.size();
   topology.up_domain_count = up_domains.size();
-  topology.writable_domain_count = writable_domains.size();
   topology.trusted_domain_count = trusted_domains.size();
 
   const ClusterSettings& settings = state.get_settings();
@@ -41,6 +52,7 @@ Topology compute_topology(const ManagerState& state) {
       placement::get_group_width(settings.data_piece_count, settings.parity_piece_count, topology.domain_count);
   topology.target_group_count =
       placement::get_target_group_count(topology.drive_count, topology.capacity_bytes, topology.group_width);
+  find_writable_drives(state, topology);
   std::vector<uint64_t> domain_capacities;
   domain_capacities.reserve(capacity_by_domain.size());
   for (const auto& [domain, capacity] : capacity_by_domain) domain_capacities.push_back(capacity);

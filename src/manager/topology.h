@@ -9,6 +9,9 @@ namespace dcfs::manager {
 
 // What follows from the drive records and the settings. A drive is in service unless it is OUT.
 struct Topology {
+  // Probation is a preference: it lapses when the other servers cannot hold a group.
+  bool is_probation_enforced() const { return trusted_domain_count >= group_width; }
+
   std::vector<placement::DriveProperties> drives;  // All of them.
   std::vector<DriveId> up_drives;
   std::vector<DriveId> writable_drives;  // UP and accepting writes.

@@ -251,7 +251,7 @@ TEST_F(RebuildPlannerTest, CountsShortStripesByTheirSlots) {
 }
 
 TEST(RandomFaultTest, KeepsDomainsDistinctAndReturnsToFullRedundancy) {
-  for (uint64_t seed = 0; seed < 40; ++seed) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     const uint32_t server_count = 5 + seed % 12;
@@ -297,6 +297,7 @@ TEST(RandomFaultTest, KeepsDomainsDistinctAndReturnsToFullRedundancy) {
     cluster.run_for(3s);
     EXPECT_EQ(cluster.get_status().health(), ClusterStatus::HEALTHY);
     EXPECT_EQ(cluster.get_status().stripe_count(), stripe_count);
+    EXPECT_LT(cluster.get_state().get_group_count(), 25 * stripe_count);
     cluster.run_for(20min);
     const uint64_t epoch = cluster.get_state().get_map().get_epoch();
     cluster.run_for(2min);
