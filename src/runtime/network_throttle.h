@@ -32,8 +32,10 @@ class NetworkThrottle {
 };
 
 struct NetworkInterface {
-  explicit NetworkInterface(uint64_t bytes_per_second) : outbound(bytes_per_second), inbound(bytes_per_second) {}
+  explicit NetworkInterface(uint64_t bytes_per_second)
+      : bandwidth(bytes_per_second), outbound(bytes_per_second), inbound(bytes_per_second) {}
 
+  const uint64_t bandwidth;
   NetworkThrottle outbound;
   NetworkThrottle inbound;
 };

@@ -58,6 +58,8 @@ RpcEndpoint::~RpcEndpoint() = default;
 
 Status RpcEndpoint::listen(const Address& address) { return state_->server.listen(state_->transport, address); }
 
+uint64_t RpcEndpoint::get_network_bandwidth() const { return state_->interface.bandwidth; }
+
 Duration RpcEndpoint::estimate_queue_delay(TrafficClass traffic_class) const {
   return std::max(state_->interface.outbound.estimate_queue_delay(traffic_class),
                   state_->interface.inbound.estimate_queue_delay(traffic_class));

@@ -74,6 +74,8 @@ class RpcEndpoint {
     co_return std::move(reply);
   }
 
+  // Returns the constructor's `network_bandwidth`.
+  uint64_t get_network_bandwidth() const;
   // Estimates how long a payload would wait in the busier direction of the network throttle. 0 without a throttle.
   Duration estimate_queue_delay(TrafficClass traffic_class) const;
   // The totals over requests and responses since construction.

@@ -57,7 +57,9 @@ Task<Result<proto::ReadPiece::Response>> PieceService::read_piece(proto::ReadPie
   context.response_payload.push_back(std::move(range.data));
   proto::ReadPiece::Response response;
   response.set_checksums(std::move(range.checksums));
-  response.set_queue_delay_us(std::min<int64_t>(store.estimate_queue_delay(traffic_class) / 1us, UINT32_MAX));
+  const Duration queue_delay =
+      std::max(store.estimate_queue_delay(traffic_class), cluster_.get_endpoint().estimate_queue_delay(traffic_class));
+  response.set_queue_delay_us(std::min<int64_t>(queue_delay / 1us, UINT32_MAX));
   co_return response;
 }
 

@@ -118,32 +118,43 @@ TEST_F(StorageSystemTest, ThePiecesOfACrashedWriterAreCollected) {
   EXPECT_TRUE(cluster.wait_for_status([](const ClusterStatus& status) { return status.used_raw_bytes() == 0; }, 2min));
 }
 
-// Includes the manager's planning, its swaps and the replacement of Raft replicas.
-TEST(RebuildLimitTest, ALostServerIsRebuiltNearTheBandwidthLimit) {
-  constexpr uint32_t kServerCount = 24;
-  constexpr uint64_t kDriveBandwidth = 4 * kMiB;
+// Loses one of 24 servers, and returns the time from its OUT state to full redundancy over the limit, for which each
+// lost byte costs `traffic_factor` bytes of `server_bandwidth`. That includes the manager's planning and its swaps.
+double measure_limit_ratio(SimulatedClusterOptions options, double traffic_factor, double server_bandwidth) {
   constexpr ServerId kLostServer = 17;
-  SimulatedCluster cluster({.server_count = kServerCount,
-                            .drive_size = kGiB,
-                            .drive_bandwidth = kDriveBandwidth,
-                            .settings = {{"rebuild.grace_period", "5s"}, {"layout.piece_size", "128KiB"}}});
+  options.server_count = 24;
+  options.drive_size = kGiB;
+  options.settings = {{"rebuild.grace_period", "5s"}, {"layout.piece_size", "128KiB"}};
+  SimulatedCluster cluster(options);
   SimulatedClient& client = cluster.add_client();
   const Buffer data = make_test_data(64 * kMiB, 1);
   for (int index = 0; index < 16; ++index) {
     const auto inode =
         cluster.run(client, [&] { return write_file(*client.file_system, kRootInode, std::to_string(index), data); });
-    ASSERT_EQ(inode.get_status().get_message(), "");
+    EXPECT_EQ(inode.get_status().get_message(), "");
   }
   cluster.get_simulator().run_for(5s);
   cluster.crash_server(kLostServer);
-  ASSERT_TRUE(cluster.wait_for_server_state(kLostServer, proto::OUT));
+  EXPECT_TRUE(cluster.wait_for_server_state(kLostServer, proto::OUT));
   const TimePoint start_time = cluster.get_simulator().get_time();
-  ASSERT_TRUE(cluster.wait_until_healthy());
+  EXPECT_TRUE(cluster.wait_until_healthy());
   const double seconds = to_seconds(cluster.get_simulator().get_time() - start_time);
   const auto lost_bytes = static_cast<double>(cluster.get_status()->rebuilt_bytes());
-  const double ratio = seconds / (9 * lost_bytes / ((kServerCount - 1) * kDriveBandwidth));
+  const double ratio = seconds / (traffic_factor * lost_bytes / ((options.server_count - 1) * server_bandwidth));
   fmt::print("{:.0f} bytes in {:.2f} s, limit ratio: {:.3f}\n", lost_bytes, seconds, ratio);
-  EXPECT_LE(ratio, 1.2);
+  return ratio;
+}
+
+TEST(RebuildLimitTest, IsNearTheLimitOfOneDrivePerServer) {
+  EXPECT_LE(measure_limit_ratio({.drive_bandwidth = 4 * kMiB}, 9, 4 * kMiB), 1.2);
+}
+
+TEST(RebuildLimitTest, IsNearTheLimitOfThreeDrivesPerServer) {
+  EXPECT_LE(measure_limit_ratio({.drives_per_server = 3, .drive_bandwidth = kMiB}, 9, 3 * kMiB), 1.2);
+}
+
+TEST(RebuildLimitTest, IsNearTheLimitOfTheNetwork) {
+  EXPECT_LE(measure_limit_ratio({.network_bandwidth = 4 * kMiB}, 8, 4 * kMiB), 1.25);
 }
 
 }  // namespace
