@@ -128,7 +128,8 @@ double measure_limit_ratio(SimulatedClusterOptions options, double traffic_facto
   SimulatedCluster cluster(options);
   SimulatedClient& client = cluster.add_client();
   const Buffer data = make_test_data(64 * kMiB, 1);
-  for (int index = 0; index < 16; ++index) {
+  // About 18 rebuilt pieces per drive. With a third of that, the busiest drive is 12% over the mean.
+  for (uint32_t index = 0; index < 16 * options.drives_per_server; ++index) {
     const auto inode =
         cluster.run(client, [&] { return write_file(*client.file_system, kRootInode, std::to_string(index), data); });
     EXPECT_EQ(inode.get_status().get_message(), "");
@@ -150,7 +151,7 @@ TEST(RebuildLimitTest, IsNearTheLimitOfOneDrivePerServer) {
 }
 
 TEST(RebuildLimitTest, IsNearTheLimitOfThreeDrivesPerServer) {
-  EXPECT_LE(measure_limit_ratio({.drives_per_server = 3, .drive_bandwidth = kMiB}, 9, 3 * kMiB), 1.2);
+  EXPECT_LE(measure_limit_ratio({.drives_per_server = 3, .drive_bandwidth = 4 * kMiB}, 9, 12 * kMiB), 1.2);
 }
 
 TEST(RebuildLimitTest, IsNearTheLimitOfTheNetwork) {
