@@ -1,0 +1,170 @@
+// What a client's operations cost in requests, bytes and simulated time.
+#include <set>
+
+#include "simulation/system/test_client.h"
+
+namespace dcfs {
+namespace {
+
+constexpr uint64_t kStripeSize = 8 * kMiB;
+
+Task<> write_sequentially(FileSystem& files, FileHandle handle, uint64_t begin, uint64_t end, uint64_t request_size) {
+  const Buffer data = make_test_data(request_size, 1);
+  for (uint64_t offset = begin; offset < end; offset += request_size) {
+    EXPECT_TRUE((co_await files.write(handle, offset, data.slice(0, std::min(request_size, end - offset)))).is_ok());
+  }
+}
+
+Task<> read_sequentially(FileSystem& files, FileHandle handle, uint64_t begin, uint64_t end, uint64_t request_size) {
+  for (uint64_t offset = begin; offset < end; offset += request_size) {
+    EXPECT_EQ(get_total_size(*co_await files.read(handle, offset, request_size)), request_size);
+  }
+}
+
+size_t count_stripes(TestClient& client, InodeId inode) {
+  const auto extents = client.run([&](FileSystem& files) { return files.list_extents(inode); });
+  std::set<StripeId> stripes;
+  for (const proto::Extent& extent : *extents) stripes.insert(extent.stripe().id());
+  return stripes.size();
+}
+
+InodeId write_large_file(TestClient& client, uint64_t size) {
+  const CreatedFile file = client.create("large");
+  client.run([&](FileSystem& files) { return write_sequentially(files, file.handle, 0, size, kMiB); });
+  EXPECT_TRUE(client.close(file.handle).is_ok());
+  return file.attributes.inode_id();
+}
+
+uint64_t get_received_bytes(TestClient& client) { return client.get_client().endpoint->get_received_payload_bytes(TrafficClass::kClientRead); }
+
+TEST(ClientEfficiencyTest, CachedMetadataTakesNoTime) {
+  SimulatedCluster cluster;
+  TestClient client(cluster);
+  const InodeId directory = client.make_directory("directory");
+  const CreatedFile file = client.create("file", kWritable, directory);
+  ASSERT_TRUE(client.write(file.handle, 0, "data").is_ok());
+  ASSERT_TRUE(client.run([&](FileSystem& files) { return files.read_directory(directory, ""); }).is_ok());
+  ASSERT_TRUE(client.lookup("file", directory).is_ok());
+
+  const TimePoint start = cluster.get_simulator().get_time();
+  EXPECT_EQ(client.lookup("file", directory)->size(), 4);
+  EXPECT_EQ(client.lookup("absent", directory).get_code(), ErrorCode::kNotFound);
+  EXPECT_EQ(client.read(file.handle, 0, 100), "data");
+  EXPECT_EQ(cluster.get_simulator().get_time(), start);
+}
+
+TEST(ClientEfficiencyTest, StreamsFillStripesAndScatteredWritesShareThem) {
+  SimulatedCluster cluster;
+  TestClient client(cluster, {.memory_limit = 256 * kMiB});
+  const CreatedFile streams = client.create("streams");
+  client.run([&](FileSystem& files) -> Task<> {
+    for (uint64_t offset = 0; offset < 2 * kStripeSize; offset += kMiB) {
+      co_await write_sequentially(files, streams.handle, offset, offset + kMiB, kMiB);
+      co_await write_sequentially(files, streams.handle, kGiB + offset, kGiB + offset + kMiB, 1000);
+    }
+  });
+  ASSERT_TRUE(client.close(streams.handle).is_ok());
+  EXPECT_EQ(count_stripes(client, streams.attributes.inode_id()), 4);
+
+  const CreatedFile scattered = client.create("scattered");
+  for (uint64_t index = 0; index < 1000; ++index) ASSERT_TRUE(client.write(scattered.handle, index * 9001, "x").is_ok());
+  cluster.get_simulator().run_for(1500ms);
+  EXPECT_EQ(count_stripes(client, scattered.attributes.inode_id()), 1) << "old data is committed without a sync";
+}
+
+TEST(ClientEfficiencyTest, ThousandsOfOpenFilesFitInTheMinimumMemory) {
+  constexpr size_t kFileCount = 4096;
+  constexpr uint64_t kWriteSize = 12 * kKiB;
+  SimulatedCluster cluster;
+  TestClient client(cluster);
+  std::vector<CreatedFile> created(kFileCount);
+  uint64_t written_bytes = 0;
+  for (size_t index = 0; index < kFileCount; ++index) {
+    client.spawn([&, index](FileSystem& files) -> Task<> {
+      created[index] = *co_await files.create_file(kRootInode, std::to_string(index), {.mode = 0644}, kWritable);
+    });
+  }
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return client.is_idle(); }, 1min));
+  for (const CreatedFile& file : created) {
+    client.spawn([&](FileSystem& files) -> Task<> {
+      for (uint64_t offset = 0; offset < 2 * kWriteSize; offset += kWriteSize) {
+        co_await write_sequentially(files, file.handle, offset, offset + kWriteSize, kWriteSize);
+        written_bytes += kWriteSize;
+      }
+      EXPECT_TRUE((co_await files.close(file.handle)).is_ok());
+    });
+  }
+  cluster.get_simulator().set_host_isolated(client.get_client().host, true);
+  cluster.get_simulator().run_for(1s);
+  EXPECT_LT(written_bytes, 32 * kMiB);
+  cluster.get_simulator().unblock_all_links();
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return client.is_idle(); }, 1min));
+  TestClient reader(cluster);
+  for (size_t index = 0; index < kFileCount; index += 97) {
+    EXPECT_EQ(reader.lookup(std::to_string(index))->size(), 2 * kWriteSize);
+  }
+}
+
+TEST(ClientEfficiencyTest, OneStreamKeepsSlowDrivesBusyWithAShortQueue) {
+  constexpr uint64_t kDriveBandwidth = 50 * kMiB;
+  constexpr uint64_t kFileSize = 768 * kMiB;
+  SimulatedCluster cluster({.drive_bandwidth = kDriveBandwidth, .settings = {}});
+  Simulator& simulator = cluster.get_simulator();
+  TestClient client(cluster, {.memory_limit = kGiB});
+  const auto get_utilization = [&](double raw_bytes, TimePoint start) {
+    return raw_bytes / to_seconds(simulator.get_time() - start) / (cluster.get_server_count() * kDriveBandwidth);
+  };
+
+  const CreatedFile file = client.create("large");
+  TimePoint start = simulator.get_time();
+  client.run([&](FileSystem& files) { return write_sequentially(files, file.handle, 0, kFileSize, kMiB); });
+  const TimePoint sync_start = simulator.get_time();
+  ASSERT_TRUE(client.sync(file.handle).is_ok());
+  EXPECT_LT(simulator.get_time() - sync_start, 1s);
+  EXPECT_GT(get_utilization(1.25 * kFileSize, start), 0.8);
+  fmt::print("FIG write {} sync {}\n", get_utilization(1.25 * kFileSize, start), to_seconds(simulator.get_time() - sync_start));
+
+  start = simulator.get_time();
+  client.run([&](FileSystem& files) { return read_sequentially(files, file.handle, 0, kFileSize, kMiB); });
+  EXPECT_GT(get_utilization(kFileSize, start), 0.7);
+  fmt::print("FIG read {}\n", get_utilization(kFileSize, start));
+}
+
+TEST(ClientEfficiencyTest, RandomReadsFetchLittleMoreThanTheyReturn) {
+  constexpr uint64_t kFileSize = 128 * kMiB;
+  SimulatedCluster cluster;
+  TestClient writer(cluster);
+  const InodeId inode = write_large_file(writer, kFileSize);
+  for (const uint64_t call_size : {4 * kKiB, kMiB, 8 * kMiB}) {
+    TestClient reader(cluster);
+    const FileHandle handle = reader.open(inode, kReadOnly);
+    const std::vector<uint64_t> offsets = {90 * kMiB, 10 * kMiB, 60 * kMiB, 30 * kMiB};
+    for (const uint64_t offset : offsets) {
+      reader.run([&](FileSystem& files) {
+        return read_sequentially(files, handle, offset, offset + call_size, std::min(call_size, kMiB));
+      });
+    }
+    cluster.get_simulator().run_for(1s);
+    EXPECT_LE(get_received_bytes(reader), 1.05 * offsets.size() * call_size);
+  }
+}
+
+TEST(ClientEfficiencyTest, ConcurrentReadersShareFetchesUnlessTheyAreDirect) {
+  constexpr uint64_t kFileSize = 16 * kMiB;
+  constexpr size_t kReaderCount = 3;
+  SimulatedCluster cluster;
+  TestClient writer(cluster);
+  const InodeId inode = write_large_file(writer, kFileSize);
+  for (const bool is_direct : {false, true}) {
+    TestClient reader(cluster);
+    for (size_t index = 0; index < kReaderCount; ++index) {
+      const FileHandle handle = reader.open(inode, {.is_direct = is_direct});
+      reader.spawn([handle](FileSystem& files) { return read_sequentially(files, handle, 0, kFileSize, 128 * kKiB); });
+    }
+    ASSERT_TRUE(cluster.get_simulator().run_until([&] { return reader.is_idle(); }, 1min));
+    EXPECT_NEAR(static_cast<double>(get_received_bytes(reader)) / kFileSize, is_direct ? kReaderCount : 1, 0.1);
+  }
+}
+
+}  // namespace
+}  // namespace dcfs

@@ -1,0 +1,177 @@
+// What a client does when its session expires, is fenced, or has no leader.
+#include "simulation/system/test_client.h"
+
+namespace dcfs {
+namespace {
+
+class ClientSessionTest : public testing::Test {
+ protected:
+  Result<std::optional<proto::FileLock>> lock_file(TestClient& client) {
+    proto::SetLock::Request request;
+    request.set_inode_id(inode_);
+    request.mutable_lock()->set_type(proto::FileLock::EXCLUSIVE);
+    request.mutable_lock()->mutable_range()->set_end(100);
+    request.mutable_lock()->set_owner(7);
+    return client.run([&](FileSystem& files) { return files.set_lock(request); });
+  }
+
+  void set_isolated(TestClient& client, bool is_isolated) {
+    simulator_.set_host_isolated(client.get_client().host, is_isolated);
+  }
+
+  SimulatedCluster cluster_{make_small_stripe_options(1)};
+  Simulator& simulator_ = cluster_.get_simulator();
+  TestClient first_{cluster_};
+  TestClient second_{cluster_};
+  const CreatedFile file_ = first_.create("file");
+  const InodeId inode_ = file_.attributes.inode_id();
+};
+
+TEST_F(ClientSessionTest, FencingFailsExactlyTheHandlesThatLostWrites) {
+  const FileHandle synced_handle = first_.open(inode_, kWritable);
+  ASSERT_TRUE(first_.write(synced_handle, 0, "synced").is_ok());
+  ASSERT_TRUE(first_.sync(synced_handle).is_ok());
+  ASSERT_TRUE(first_.write(file_.handle, 0, "lost, and longer").is_ok());
+  first_.get_client().process->pause();
+  const FileHandle other_handle = second_.open(inode_, kWritable);
+  ASSERT_TRUE(second_.write(other_handle, 0, "S").is_ok());
+  first_.get_client().process->resume();
+
+  EXPECT_EQ(first_.read(file_.handle, 0, 100), "Synced");
+  EXPECT_EQ(first_.write(file_.handle, 0, "x").get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(first_.sync(file_.handle).get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(first_.sync(file_.handle).get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(first_.close(file_.handle).get_code(), ErrorCode::kIoError);
+  EXPECT_TRUE(first_.close(synced_handle).is_ok());
+
+  const FileHandle reopened = first_.open(inode_, kAppending);
+  ASSERT_TRUE(first_.write(reopened, 0, "!").is_ok());
+  EXPECT_TRUE(first_.close(reopened).is_ok());
+  EXPECT_EQ(second_.read(other_handle, 0, 100), "Synced!");
+}
+
+TEST_F(ClientSessionTest, APauseAtAnyMomentLosesOnlyWritesWhoseCloseFails) {
+  const std::string data = make_test_string(300 * kKiB, 1);
+  std::set<bool> outcomes;
+  for (Duration delay = 0us; delay < 100ms; delay = delay * 3 / 2 + 50us) {
+    const CreatedFile file = first_.create(fmt::format("paused-{}", delay.count()));
+    ASSERT_TRUE(first_.write(file.handle, 0, data).is_ok());
+    Status status;
+    first_.spawn([&](FileSystem& files) -> Task<> { status = co_await files.close(file.handle); });
+    simulator_.run_for(delay);
+    first_.get_client().process->pause();
+    const FileHandle handle = second_.open(file.attributes.inode_id(), kReadOnly);
+    const std::string seen = second_.read(handle, 0, data.size());
+    first_.get_client().process->resume();
+    ASSERT_TRUE(simulator_.run_until([&] { return first_.is_idle(); }, 30s));
+    EXPECT_TRUE(status.is_ok() ? seen == data : data.starts_with(seen));
+    EXPECT_TRUE(second_.read(handle, 0, data.size()) == seen);
+    outcomes.insert(status.is_ok());
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_F(ClientSessionTest, AnUncontendedPauseLosesNothing) {
+  const std::string data = make_test_string(300 * kKiB, 1);
+  ASSERT_TRUE(first_.write(file_.handle, 0, data).is_ok());
+  // Long enough for the shard to close the range of the stripes in flight.
+  simulator_.run_for(1ms);
+  first_.get_client().process->pause();
+  simulator_.run_for(28s);
+  first_.get_client().process->resume();
+  EXPECT_TRUE(first_.close(file_.handle).is_ok());
+  EXPECT_TRUE(second_.read(second_.open(inode_, kReadOnly), 0, data.size()) == data);
+}
+
+TEST_F(ClientSessionTest, AnExpiredClientServesNothingFromItsCache) {
+  ASSERT_TRUE(first_.write(file_.handle, 0, "old").is_ok());
+  const FileHandle handle = second_.open(inode_, kReadOnly);
+  ASSERT_EQ(second_.read(handle, 0, 3), "old");
+  ASSERT_EQ(second_.lookup("new").get_code(), ErrorCode::kNotFound);
+  second_.get_client().process->pause();
+  ASSERT_TRUE(first_.write(file_.handle, 0, "new").is_ok());
+  first_.create("new");
+  second_.get_client().process->resume();
+  EXPECT_EQ(second_.read(handle, 0, 3), "new");
+  EXPECT_TRUE(second_.lookup("new").is_ok());
+}
+
+TEST_F(ClientSessionTest, OperationsFailAfterTheTimeoutAndBufferedWritesSurvive) {
+  ASSERT_TRUE(first_.write(file_.handle, 0, "buffered").is_ok());
+  set_isolated(first_, true);
+  simulator_.run_for(3s);
+  const TimePoint start = simulator_.get_time();
+  EXPECT_EQ(first_.lookup("file").get_code(), ErrorCode::kIoError);
+  EXPECT_NEAR(to_seconds(simulator_.get_time() - start), 25, 1);
+  set_isolated(first_, false);
+  EXPECT_TRUE(first_.close(file_.handle).is_ok());
+  EXPECT_EQ(second_.read(second_.open(inode_, kReadOnly), 0, 100), "buffered");
+}
+
+TEST_F(ClientSessionTest, ACancelledMutationLeavesNoStaleCache) {
+  ASSERT_TRUE(first_.lookup("file").is_ok());
+  simulator_.set_network_delay(1ms, 1ms);
+  first_.run([&](FileSystem& files) {
+    return run_with_deadline(files.remove(kRootInode, "file", /*is_directory=*/false), get_time() + 100us);
+  });
+  simulator_.run_for(1s);
+  EXPECT_EQ(second_.lookup("file").get_code(), ErrorCode::kNotFound);
+  EXPECT_EQ(first_.lookup("file").get_code(), ErrorCode::kNotFound);
+}
+
+TEST_F(ClientSessionTest, ALostLockFailsTheHandlesOfItsFile) {
+  ASSERT_FALSE(lock_file(first_)->has_value());
+  ASSERT_TRUE(lock_file(second_)->has_value());
+  set_isolated(first_, true);
+  simulator_.run_for(4s);
+  ASSERT_FALSE(lock_file(second_)->has_value());
+  set_isolated(first_, false);
+  EXPECT_EQ(first_.write(file_.handle, 0, "x").get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(first_.run([&](FileSystem& files) { return files.read(file_.handle, 0, 1); }).get_code(),
+            ErrorCode::kIoError);
+  EXPECT_EQ(first_.close(file_.handle).get_code(), ErrorCode::kIoError);
+
+  ASSERT_TRUE(second_.run([&](FileSystem& files) { return files.release_locks(inode_, 7, false); }).is_ok());
+  EXPECT_FALSE(lock_file(first_)->has_value());
+}
+
+TEST_F(ClientSessionTest, AnUnlinkedFileLivesUntilItsLastClose) {
+  ASSERT_TRUE(first_.write(file_.handle, 0, "before").is_ok());
+  ASSERT_TRUE(first_.sync(file_.handle).is_ok());
+  ASSERT_TRUE(second_.remove("file").is_ok());
+  const auto open_on_second = [&] { return second_.run([&](FileSystem& files) { return files.open(inode_, {}); }); };
+  EXPECT_EQ(open_on_second().get_code(), ErrorCode::kStaleInode);
+  simulator_.run_for(1min);
+  ASSERT_TRUE(first_.write(file_.handle, 6, " and after").is_ok());
+  ASSERT_TRUE(first_.sync(file_.handle).is_ok());
+  EXPECT_EQ(first_.read(file_.handle, 0, 100), "before and after");
+  ASSERT_TRUE(first_.close(file_.handle).is_ok());
+  simulator_.run_for(30s);
+  EXPECT_EQ(second_.run([&](FileSystem& files) { return files.get_attributes(inode_); }).get_code(),
+            ErrorCode::kStaleInode);
+}
+
+TEST_F(ClientSessionTest, DisconnectCommitsAndReleasesEverything) {
+  ASSERT_TRUE(first_.write(file_.handle, 0, "data").is_ok());
+  ASSERT_TRUE(first_.run([](FileSystem& files) { return files.disconnect(); }).is_ok());
+  const TimePoint start = simulator_.get_time();
+  EXPECT_EQ(second_.read(second_.open(inode_, kReadOnly), 0, 100), "data");
+  EXPECT_LT(simulator_.get_time() - start, 500ms);
+}
+
+TEST_F(ClientSessionTest, UnreadableDataIsAnErrorAndNeverZeros) {
+  ASSERT_TRUE(first_.write(file_.handle, 0, make_test_string(kMiB, 1)).is_ok());
+  ASSERT_TRUE(first_.close(file_.handle).is_ok());
+  const FileHandle handle = second_.open(inode_, kReadOnly);
+  for (ServerId id = 0; id < cluster_.get_server_count(); ++id) {
+    cluster_.get_server(id).process->run_function([&] { cluster_.get_server(id).data.reset(); });
+  }
+  EXPECT_EQ(second_.run([&](FileSystem& files) { return files.read(handle, 0, kMiB); }).get_code(), ErrorCode::kIoError);
+
+  const FileHandle writer = first_.open(inode_, kWritable);
+  const bool was_buffered = first_.write(writer, 0, "unwritable").is_ok();
+  EXPECT_NE(first_.close(writer).is_ok(), was_buffered);
+}
+
+}  // namespace
+}  // namespace dcfs

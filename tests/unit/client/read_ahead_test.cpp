@@ -1,0 +1,47 @@
+#include "client/read_ahead.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace dcfs::client {
+namespace {
+
+// Returns how far beyond the read its stream is now prefetched, or 0 if the read prefetched nothing.
+uint64_t simulate_read(ReadAhead& read_ahead, uint64_t offset, bool had_to_wait, uint64_t room = kGiB) {
+  const Range ahead = read_ahead.record_read({offset, offset + kMiB}, had_to_wait, room);
+  if (ahead.is_empty()) return 0;
+  read_ahead.record_prefetch(ahead.end);
+  return ahead.end - offset - kMiB;
+}
+
+uint64_t measure_window(bool had_to_wait, uint64_t room) {
+  ReadAhead read_ahead;
+  uint64_t window = 0;
+  for (uint64_t offset = 0; offset < 200 * kMiB; offset += kMiB) {
+    window = std::max(window, simulate_read(read_ahead, offset, had_to_wait, room));
+  }
+  return window;
+}
+
+TEST(ReadAheadTest, TheWindowGrowsOnlyWhileTheReaderWaitsAndThereIsRoom) {
+  EXPECT_GE(measure_window(true, kGiB), 64 * kMiB);
+  EXPECT_EQ(measure_window(false, kGiB), 4 * kMiB);
+  EXPECT_EQ(measure_window(true, 2 * kMiB), 2 * kMiB);
+}
+
+TEST(ReadAheadTest, InterleavedStreamsSurviveRandomReads) {
+  std::mt19937_64 random(1);
+  ReadAhead read_ahead;
+  std::vector<uint64_t> windows(4);
+  for (uint64_t offset = 0; offset < 100 * kMiB; offset += kMiB) {
+    for (size_t index = 0; index < windows.size(); ++index) {
+      windows[index] = std::max(windows[index], simulate_read(read_ahead, (index + 1) * kGiB + offset, true));
+      EXPECT_EQ(simulate_read(read_ahead, 100 * kGiB + random() % kGiB * kMiB, true), 0);
+    }
+  }
+  for (const uint64_t window : windows) EXPECT_GE(window, 32 * kMiB);
+}
+
+}  // namespace
+}  // namespace dcfs::client
