@@ -38,7 +38,8 @@ void BlockHolds::finish_request(uint64_t thread_id, uint64_t length) {
   BlockHold& hold = holds_.at(thread_id);
   const bool is_probably_last = length < std::exchange(hold.last_request_length, length) || length < kLongRequestLength;
   const Duration contended_duration = get_time() - hold.contended_since.value_or(get_time());
-  if (contended_duration >= (is_probably_last ? kMinContendedDuration : kMaxContendedDuration)) {
+  if (hold.kind == BlockHold::Kind::kAppend &&
+      contended_duration >= (is_probably_last ? kMinContendedDuration : kMaxContendedDuration)) {
     end(thread_id);
     return;
   }

@@ -9,6 +9,8 @@
 
 namespace dcfs::client {
 
+struct HandleState;
+
 // Keeps a block atomic when the kernel cuts a system call inside it. It is unknown whether the call continues, so the
 // request is answered, and whatever conflicts with the block waits for the thread's next request or for a timeout.
 struct BlockHold {
@@ -22,7 +24,10 @@ struct BlockHold {
   Buffer data;
   WriteReservation reservation;
   uint64_t write_sequence = 0;
-  uint64_t cache_generation = 0;  // Of the session when a read took its snapshot.
+  const HandleState* writer = nullptr;
+  // Of the session, when a read took its snapshot.
+  uint64_t term = 0;
+  uint64_t expiry_count = 0;
 
   uint64_t id = 0;
   TimePoint deadline{};

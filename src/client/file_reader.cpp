@@ -16,7 +16,7 @@ BufferChain take_held_data(OpenFile& file, uint64_t offset, uint64_t length, Cal
   const ShardSession& session = file.get_session();
   BufferChain data;
   if (hold->kind == BlockHold::Kind::kRead && hold->cut_offset == offset && !hold->data.empty() && session.is_valid() &&
-      hold->cache_generation == session.get_cache_generation()) {
+      hold->expiry_count == session.get_expiry_count()) {
     const uint64_t taken = std::min<uint64_t>(length, hold->data.size());
     data.push_back(hold->data.slice(0, taken));
     hold->data = hold->data.slice(taken, hold->data.size() - taken);
@@ -135,11 +135,10 @@ Task<Result<FileReader::Snapshot>> FileReader::take_snapshot(OpenFile& file, Ran
                       .sources = {}};
     const bool includes_cut_block = committed.range.end == range.end && size > range.end - kBlockSize;
     if (holding_thread != 0 && includes_cut_block && !std::exchange(has_tried_to_hold, true)) {
-      if (!committed.is_leased) {
+      if (!committed.is_leased || !file.try_hold_for_read(holding_thread, range)) {
         DCFS_CO_RETURN_IF_ERROR(co_await file.lease_and_hold_for_read(holding_thread, range));
         continue;
       }
-      file.hold_for_read(holding_thread, range);
     }
     committed.extents.visit(snapshot.range, [&](Range part, StripeLocation location) {
       snapshot.sources.assign(part, {{}, std::move(location)});

@@ -42,6 +42,7 @@ struct FileSystem::Components : client::SessionObserver {
   void drop_read_leases(ShardId shard) override { metadata_cache.drop_shard(shard); }
   void handle_fencing(ShardId shard) override { files.handle_fencing(shard, locks.drop_shard(shard)); }
   std::vector<InodeId> list_open_inodes(ShardId shard) const override { return files.list_inodes(shard); }
+  Task<> wait_for_lease_users(ShardId shard, uint64_t term) override { return files.wait_for_read_holds(shard, term); }
 
   ClusterClient& cluster;
   StripeReader stripe_reader;

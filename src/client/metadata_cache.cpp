@@ -132,12 +132,8 @@ void MetadataCache::handle_recall(InodeId inode, const proto::LeaseOrder& order)
 void MetadataCache::evict(InodeId inode) {
   const auto position = slots_.find(inode);
   if (position == slots_.end()) return;
-  ShardSession& session = *position->second.session;
-  proto::Recall release;
-  release.set_inode_id(inode);
-  *release.mutable_order() = position->second.lease;
-  handle_recall(inode, release.order());
-  session.release_lease(std::move(release));
+  // The session calls handle_recall(), which erases the slot.
+  position->second.session->return_read_lease(inode, position->second.lease);
 }
 
 void MetadataCache::drop_shard(ShardId shard) {

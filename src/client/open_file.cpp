@@ -70,11 +70,8 @@ Task<Result<uint64_t>> OpenFile::write(HandleState& handle, uint64_t offset, Buf
 
 BlockHold* OpenFile::find_continued_hold(const PendingWrite& write) {
   BlockHold* hold = holds_.find(write.call.thread_id);
-  if (hold == nullptr) return nullptr;
-  const bool is_continued = write.handle.flags.is_append
-                                ? hold->kind == BlockHold::Kind::kAppend
-                                : hold->kind == BlockHold::Kind::kWrite && hold->cut_offset == write.offset;
-  return is_continued ? hold : nullptr;
+  if (hold == nullptr || hold->writer != &write.handle) return nullptr;
+  return hold->kind == BlockHold::Kind::kAppend || hold->cut_offset == write.offset ? hold : nullptr;
 }
 
 // Takes the part of `write` that `hold` covers, and leaves the rest in `write`.
@@ -108,6 +105,7 @@ void OpenFile::buffer_write(PendingWrite& write) {
   BlockHold& hold = holds_.add(write.call.thread_id, kind);
   hold.range = {align_down(end, kBlockSize), is_append ? kWholeFile.end : align_up(end, kBlockSize)};
   hold.write_sequence = sequence;
+  hold.writer = &write.handle;
   buffer_until_cut(hold, write.offset, write.data, std::move(write.reservation));
   holds_.finish_request(write.call.thread_id, write.request_length);
 }
@@ -174,7 +172,13 @@ Task<Status> OpenFile::acquire_lease(Range range, TimePoint deadline) {
   co_return Status();
 }
 
-Task<Status> OpenFile::sync() {
+Task<Status> OpenFile::sync(const HandleState& handle) {
+  holds_.end_if([&](const BlockHold& hold) { return hold.writer == &handle; });
+  co_await holds_.wait_for_existing(is_write_hold);
+  co_return co_await pipeline_.flush(/*may_time_out=*/true);
+}
+
+Task<Status> OpenFile::sync_all() {
   end_write_holds();
   return pipeline_.flush(/*may_time_out=*/true);
 }
@@ -199,7 +203,7 @@ Task<> OpenFile::drain() {
 
 Task<Result<proto::Attributes>> OpenFile::set_attributes(const proto::SetAttributes::Request& request) {
   const Semaphore::Permit lock = co_await mutex_.acquire();
-  DCFS_CO_RETURN_IF_ERROR(co_await sync());
+  DCFS_CO_RETURN_IF_ERROR(co_await sync_all());
   while (!holds_.is_empty()) co_await holds_.wait_for_existing(is_any_hold);
   // Appends rely on the size that came with the lease. The next grant brings the new one, whatever happens here.
   if (request.has_size() || request.has_minimum_size()) leases_.clear();
@@ -230,17 +234,27 @@ void OpenFile::overlay_attributes(proto::Attributes& attributes) const {
 
 Task<> OpenFile::wait_for_queued_writes() { co_await mutex_.acquire(); }
 
-void OpenFile::hold_for_read(uint64_t thread_id, Range range) {
+bool OpenFile::try_hold_for_read(uint64_t thread_id, Range range) {
+  const Range block = Range{range.end - 1, range.end}.expand_to_blocks();
+  if (holds_.contains([block](const BlockHold& hold) { return is_write_hold(hold) && hold.range.overlaps(block); }))
+    return false;
   BlockHold& hold = holds_.add(thread_id, BlockHold::Kind::kRead);
-  const uint64_t end = range.expand_to_blocks().end;
-  hold.range = {end - kBlockSize, end};
-  hold.cache_generation = session_.get_cache_generation();
+  hold.range = block;
+  hold.term = session_.get_term();
+  hold.expiry_count = session_.get_expiry_count();
+  return true;
 }
 
 Task<Status> OpenFile::lease_and_hold_for_read(uint64_t thread_id, Range range) {
   const Semaphore::Permit lock = co_await mutex_.acquire();
-  DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(range.expand_to_blocks()));
-  hold_for_read(thread_id, range);
+  // The lease covers everything that the read depends on, so that fetching the extents waits for no other client.
+  Range dependency = range.expand_to_blocks();
+  DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(dependency));
+  if (dependency.end > pipeline_.get_committed_size()) {
+    dependency = {std::min(dependency.begin, align_down(pipeline_.get_committed_size(), kBlockSize)), kWholeFile.end};
+    DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(dependency));
+  }
+  DCFS_CHECK(try_hold_for_read(thread_id, range));
   co_return Status();
 }
 

@@ -36,8 +36,10 @@ class OpenFile {
 
   // Returns the offset that it wrote at.
   Task<Result<uint64_t>> write(HandleState& handle, uint64_t offset, Buffer data, CallContinuation call);
-  // Waits until the writes so far are committed.
-  Task<Status> sync();
+  // Waits until the writes so far are committed. It ends the holds of `handle`, and waits for those of other handles.
+  Task<Status> sync(const HandleState& handle);
+  // The same, but ends all write holds.
+  Task<Status> sync_all();
   // Starts to commit and to release the write leases, unless another handle needs them.
   void begin_close(HandleState& handle);
   // Waits, however long it takes, until nothing is left to commit or release.
@@ -52,9 +54,9 @@ class OpenFile {
 
   // Waits for the writes that are queued now.
   Task<> wait_for_queued_writes();
-  // Holds the last block of `range` for a read. The caller has a lease that covers it.
-  void hold_for_read(uint64_t thread_id, Range range);
-  // The same for a contended file, which has no read lease: takes the write lease instead.
+  // Holds the last block of `range` for a read under a read lease. Returns false if a write is holding it.
+  bool try_hold_for_read(uint64_t thread_id, Range range);
+  // The same for a contended file: takes the write lease instead.
   Task<Status> lease_and_hold_for_read(uint64_t thread_id, Range range);
 
   Task<> answer_recall(proto::Recall recall);

@@ -7,11 +7,11 @@ namespace {
 
 Task<Status> sync_handle(std::shared_ptr<Handle> handle) {
   DCFS_CO_RETURN_IF_ERROR(handle->write_error);
-  DCFS_CO_RETURN_IF_ERROR(co_await handle->file->sync());
+  DCFS_CO_RETURN_IF_ERROR(co_await handle->file->sync(*handle));
   co_return handle->write_error;
 }
 
-Task<Status> sync_file(std::shared_ptr<OpenFile> file) { co_return co_await file->sync(); }
+Task<Status> sync_file(std::shared_ptr<OpenFile> file) { co_return co_await file->sync_all(); }
 
 }  // namespace
 
@@ -129,6 +129,16 @@ std::vector<InodeId> OpenFileTable::list_inodes(ShardId shard) const {
     inodes.push_back(position->first);
   }
   return inodes;
+}
+
+Task<> OpenFileTable::wait_for_read_holds(ShardId shard, uint64_t term) {
+  const auto is_old_read = [term](const BlockHold& hold) {
+    return hold.kind == BlockHold::Kind::kRead && hold.term < term;
+  };
+  for (const InodeId inode : list_inodes(shard)) {
+    const std::shared_ptr<OpenFile> file = find_file(inode);
+    if (file && file->get_holds().contains(is_old_read)) co_await file->get_holds().wait_for_existing(is_old_read);
+  }
 }
 
 std::shared_ptr<OpenFile> OpenFileTable::find_file(InodeId inode) const {

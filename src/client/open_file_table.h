@@ -40,6 +40,8 @@ class OpenFileTable {
   void answer_recall(const proto::Recall& recall);
   void handle_fencing(ShardId shard, const std::vector<InodeId>& inodes_with_lost_locks);
   std::vector<InodeId> list_inodes(ShardId shard) const;
+  // Waits for the end of the read holds on the shard's files that began before `term`.
+  Task<> wait_for_read_holds(ShardId shard, uint64_t term);
 
  private:
   std::shared_ptr<OpenFile> find_file(InodeId inode) const;

@@ -56,6 +56,13 @@ void ShardSession::release_lease(proto::Recall release) {
   release_queued_.notify_all();
 }
 
+void ShardSession::return_read_lease(InodeId inode, const proto::LeaseOrder& grant) {
+  proto::Recall release;
+  release.set_inode_id(inode);
+  *release.mutable_order() = grant;
+  observer_.handle_recall(release);
+}
+
 Task<Status> ShardSession::close() {
   proto::CloseSession::Request request;
   *request.mutable_header() = make_header();
@@ -100,9 +107,13 @@ Task<> ShardSession::renew_until_fenced() {
   proto::RenewSession::Request request;
   *request.mutable_header() = make_header();
   while (id_ != 0) {
+    if (const uint64_t term = term_; term != request.acknowledged_term()) {
+      co_await observer_.wait_for_lease_users(shard_, term);
+      request.set_acknowledged_term(term);
+    }
     const std::vector<InodeId> open_inodes = observer_.list_open_inodes(shard_);
     request.mutable_open_inode_ids()->Assign(open_inodes.begin(), open_inodes.end());
-    request.set_acknowledged_term(term_);
+
     const TimePoint send_time = get_time();
     const auto response = co_await call<proto::RenewSession>(request, kLeaseDuration);
     if (id_ == 0) break;
@@ -181,6 +192,7 @@ void ShardSession::mark_fenced() {
 }
 
 void ShardSession::extend_validity(TimePoint send_time) {
+  if (!is_valid()) ++expiry_count_;
   valid_until_ = send_time + kLeaseDuration;
   last_renewal_time_ = get_time();
   last_error_ = {};

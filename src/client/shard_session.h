@@ -30,6 +30,8 @@ class SessionObserver {
   // Write leases and locks are lost. Called from the session's own task, before the next session opens.
   virtual void handle_fencing(ShardId shard) = 0;
   virtual std::vector<InodeId> list_open_inodes(ShardId shard) const = 0;
+  // Waits until no operation in progress relies on a read lease from before `term`.
+  virtual Task<> wait_for_lease_users(ShardId shard, uint64_t term) = 0;
 };
 
 // Keeps a session with one shard: opens it, renews it, polls for recalls, and replaces it when it is fenced.
@@ -46,6 +48,8 @@ class ShardSession {
   // Changes whenever all read leases are dropped, which includes those in responses still in flight.
   uint64_t get_cache_generation() const { return cache_generation_; }
   uint64_t get_term() const { return term_; }
+  // The number of times that the session became valid after it was not.
+  uint64_t get_expiry_count() const { return expiry_count_; }
 
   Task<Status> wait_until_valid(TimePoint deadline);
   // Returns an error if the session has been invalid for kOperationTimeout, all of it after `start`.
@@ -54,6 +58,8 @@ class ShardSession {
   void observe_term(uint64_t term);
   // Sends `release` in the background, until it succeeds.
   void release_lease(proto::Recall release);
+  // Gives up a read lease unasked, after whatever a recall of it would wait for.
+  void return_read_lease(InodeId inode, const proto::LeaseOrder& grant);
   // Ends the session for good.
   Task<Status> close();
 
@@ -159,6 +165,7 @@ class ShardSession {
   uint64_t incarnation_ = 0;
   uint64_t cache_generation_ = 0;
   uint64_t term_ = 0;
+  uint64_t expiry_count_ = 0;
   TimePoint valid_until_ = TimePoint::min();
   TimePoint last_renewal_time_ = TimePoint::min();
   Status last_error_;

@@ -9,6 +9,7 @@ namespace {
 
 // Bounds the race with other mounts that keep creating and removing one name.
 constexpr int kMaxCreateAttemptCount = 16;
+constexpr size_t kMinCutAppendLength = 128 * kKiB;
 
 OpenFlags convert_open_flags(int flags) {
   OpenFlags result;
@@ -106,7 +107,9 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   const int flags = file.writepage ? 0 : file.flags;
   const size_t length = payload.data.size();
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await get_write_handle(inode, file.fh, flags & O_APPEND));
-  const CallContinuation call = file.writepage ? CallContinuation{} : describe_call(request, offset, length);
+  CallContinuation call = file.writepage ? CallContinuation{} : describe_call(request, offset, length);
+  // The parts of an append must stay adjacent even if the cut is on a block boundary.
+  call.may_continue |= (flags & O_APPEND) && length >= kMinCutAppendLength;
   DCFS_CO_RETURN_IF_ERROR(co_await file_system_.write(handle, offset, std::move(payload.data), call));
   if (flags & O_DSYNC) DCFS_CO_RETURN_IF_ERROR(co_await file_system_.sync(handle));
   fuse_reply_write(request.release(), length);

@@ -35,7 +35,9 @@ InodeId write_large_file(TestClient& client, uint64_t size) {
   return file.attributes.inode_id();
 }
 
-uint64_t get_received_bytes(TestClient& client) { return client.get_client().endpoint->get_received_payload_bytes(TrafficClass::kClientRead); }
+uint64_t get_received_bytes(TestClient& client) {
+  return client.get_client().endpoint->get_received_payload_bytes(TrafficClass::kClientRead);
+}
 
 TEST(ClientEfficiencyTest, CachedMetadataTakesNoTime) {
   SimulatedCluster cluster;
@@ -67,7 +69,8 @@ TEST(ClientEfficiencyTest, StreamsFillStripesAndScatteredWritesShareThem) {
   EXPECT_EQ(count_stripes(client, streams.attributes.inode_id()), 4);
 
   const CreatedFile scattered = client.create("scattered");
-  for (uint64_t index = 0; index < 1000; ++index) ASSERT_TRUE(client.write(scattered.handle, index * 9001, "x").is_ok());
+  for (uint64_t index = 0; index < 1000; ++index)
+    ASSERT_TRUE(client.write(scattered.handle, index * 9001, "x").is_ok());
   cluster.get_simulator().run_for(1500ms);
   EXPECT_EQ(count_stripes(client, scattered.attributes.inode_id()), 1) << "old data is committed without a sync";
 }
@@ -122,12 +125,10 @@ TEST(ClientEfficiencyTest, OneStreamKeepsSlowDrivesBusyWithAShortQueue) {
   ASSERT_TRUE(client.sync(file.handle).is_ok());
   EXPECT_LT(simulator.get_time() - sync_start, 1s);
   EXPECT_GT(get_utilization(1.25 * kFileSize, start), 0.8);
-  fmt::print("FIG write {} sync {}\n", get_utilization(1.25 * kFileSize, start), to_seconds(simulator.get_time() - sync_start));
 
   start = simulator.get_time();
   client.run([&](FileSystem& files) { return read_sequentially(files, file.handle, 0, kFileSize, kMiB); });
   EXPECT_GT(get_utilization(kFileSize, start), 0.7);
-  fmt::print("FIG read {}\n", get_utilization(kFileSize, start));
 }
 
 TEST(ClientEfficiencyTest, RandomReadsFetchLittleMoreThanTheyReturn) {

@@ -166,7 +166,8 @@ TEST_F(ClientSessionTest, UnreadableDataIsAnErrorAndNeverZeros) {
   for (ServerId id = 0; id < cluster_.get_server_count(); ++id) {
     cluster_.get_server(id).process->run_function([&] { cluster_.get_server(id).data.reset(); });
   }
-  EXPECT_EQ(second_.run([&](FileSystem& files) { return files.read(handle, 0, kMiB); }).get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(second_.run([&](FileSystem& files) { return files.read(handle, 0, kMiB); }).get_code(),
+            ErrorCode::kIoError);
 
   const FileHandle writer = first_.open(inode_, kWritable);
   const bool was_buffered = first_.write(writer, 0, "unwritable").is_ok();

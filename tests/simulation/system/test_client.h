@@ -15,7 +15,8 @@ inline constexpr OpenFlags kAppending{.is_writable = true, .is_append = true};
 
 // Stripes of 128 KiB, so that small files span many.
 inline SimulatedClusterOptions make_small_stripe_options(uint64_t seed) {
-  return {.seed = seed, .settings = {{"layout.piece_size", "16KiB"}, {"layout.cell_size", "4KiB"}, {"metadata.shards", "3"}}};
+  return {.seed = seed,
+          .settings = {{"layout.piece_size", "16KiB"}, {"layout.cell_size", "4KiB"}, {"metadata.shards", "3"}}};
 }
 
 // A client with blocking calls. Those that return no Status or Result abort the test on an error.
@@ -32,9 +33,8 @@ class TestClient {
     return cluster_->run(*client_, [&] { return function(get_file_system()); });
   }
   void spawn(auto function) {
-    client_->process->run_function([&] {
-      client_->scope->spawn([function, &file_system = get_file_system()] { return function(file_system); });
-    });
+    client_->process->run_function(
+        [&] { client_->scope->spawn([function, &file_system = get_file_system()] { return function(file_system); }); });
   }
   bool is_idle() const { return client_->scope->get_task_count() == 0; }
 

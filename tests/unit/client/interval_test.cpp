@@ -46,7 +46,8 @@ TEST(IntervalMapTest, MatchesAnArray) {
     const Range range = draw_range(random);
     const bool is_assigned = random() % 3 > 0;
     is_assigned ? map.assign(range, {step * kSize + range.begin}) : map.erase(range);
-    for (uint64_t index = range.begin; index < range.end; ++index) model[index] = is_assigned ? step * kSize + index : 0;
+    for (uint64_t index = range.begin; index < range.end; ++index)
+      model[index] = is_assigned ? step * kSize + index : 0;
 
     const Range query = draw_range(random);
     std::vector<uint64_t> values(query.get_length());
