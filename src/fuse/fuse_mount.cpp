@@ -1,9 +1,12 @@
 #include "fuse/fuse_mount.h"
 
 #include <semaphore.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <array>
 #include <csignal>
+#include <fstream>
 
 #include "fuse/request_server.h"
 
@@ -12,6 +15,17 @@ namespace dcfs {
 namespace {
 
 constexpr std::array kStopSignals{SIGINT, SIGTERM};
+constexpr uint64_t kPageCacheReadAheadSize = kMiB;
+
+// Page faults on a mapping are served in requests of the kernel's read-ahead size, 128 KiB by default. The FUSE
+// protocol can only lower it. Raising it needs root, and is skipped otherwise.
+void raise_kernel_read_ahead(const std::filesystem::path& mount_point) {
+  // This also waits for the reply to INIT, which would reset the size.
+  struct stat status{};
+  if (stat(mount_point.c_str(), &status) != 0) return;
+  std::ofstream(fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(status.st_dev), minor(status.st_dev)))
+      << kPageCacheReadAheadSize / kKiB;
+}
 
 // Blocks a thread until SIGINT, SIGTERM or a call of notify(). At most one exists at a time.
 class StopEvent {
@@ -80,6 +94,7 @@ Status run_fuse_mount(EventLoop& loop, FileSystem& file_system, const MountOptio
     mount.emplace(std::move(server));
     co_return {};
   }));
+  raise_kernel_read_ahead(mount_point);
   if (options.on_mounted) options.on_mounted();
   StopEvent::wait();
   const Status status = loop.run_task([&] { return mount->stop(); });
