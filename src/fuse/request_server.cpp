@@ -13,6 +13,9 @@ constexpr size_t kMaxPendingWriteBytes = 32 * kMiB;
 // After receiving this much, the operations and the network get their turn.
 constexpr size_t kMaxBatchBytes = kMiB;
 constexpr size_t kMaxBatchRequestCount = 32;
+// One system call is a series of requests, two per path component. Polling this long for the next one costs less CPU
+// than sleeping and being woken, and cuts the latency to a third (journal/fuse.md).
+constexpr Duration kPollPeriod = 50us;
 // Lets the requests in progress at an unmount finish. The last closes are among them.
 constexpr Duration kDrainTimeout = 2s;
 
@@ -78,13 +81,15 @@ Task<Status> RequestServer::receive_requests() {
   DescriptorWatcher watcher(channel_->get_descriptor());
   size_t batch_bytes = 0;
   size_t batch_request_count = 0;
+  TimePoint poll_deadline = TimePoint::min();
   while (true) {
     while (pending_write_bytes_ >= kMaxPendingWriteBytes) co_await write_finished_.wait();
     const Result<size_t> size = channel_->dispatch_request();
     if (!size.is_ok()) co_return size.get_code() == ErrorCode::kNotFound ? Status() : size.get_status();
+    if (*size > 0) poll_deadline = get_time() + kPollPeriod;
     batch_bytes += *size;
     if (*size > 0 && batch_bytes < kMaxBatchBytes && ++batch_request_count < kMaxBatchRequestCount) continue;
-    co_await (*size == 0 ? watcher.wait_readable() : yield_now());
+    co_await (*size == 0 && get_time() >= poll_deadline ? watcher.wait_readable() : yield_now());
     batch_bytes = batch_request_count = 0;
   }
 }
