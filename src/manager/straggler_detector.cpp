@@ -7,7 +7,8 @@ namespace {
 
 constexpr Duration kWarmUpTime = 1s;
 constexpr Duration kCheckInterval = 250ms;
-// A worker is a straggler if it has this many times the mean work left, and would need a while for it.
+// A straggler has done much less than the mean, has much more left, and would need a while for it.
+constexpr double kMaxProgressRatio = 0.75;
 constexpr double kMinBacklogRatio = 1.5;
 constexpr Duration kMinRemainingTime = 500ms;
 
@@ -50,6 +51,7 @@ std::vector<GroupId> StragglerDetector::select_tasks_to_move(const std::function
 
   std::vector<GroupId> groups;
   for (const auto& [id, worker] : workers_) {
+    if (worker.completed_cost > kMaxProgressRatio * mean_completed) continue;
     const double short_backlog = worker.completed_cost * to_seconds(kMinRemainingTime) / to_seconds(now - start_time_);
     if (worker.remaining_cost <= std::max(kMinBacklogRatio * mean_remaining, short_backlog)) continue;
     // It keeps what it can finish at its own rate while the others finish theirs.

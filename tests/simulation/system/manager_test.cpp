@@ -203,32 +203,51 @@ class ThrottledManagerTest : public ManagerTest {
                      .drive_size = kGiB,
                      .drive_bandwidth = kDriveBandwidth,
                      .settings = {{"layout.piece_size", "64KiB"}, {"layout.cell_size", "64KiB"}}}) {}
+
+  struct RebuildFigures {
+    double limit_ratio = 0;
+    double imbalance = 0;  // The busiest survivor's device traffic over the mean.
+  };
+
+  // Crashes the last server.
+  RebuildFigures measure_rebuild() {
+    constexpr ServerId kSurvivorCount = 23;
+    constexpr int kGentle = static_cast<int>(TrafficClass::kGentleRebuild);
+    cluster.crash_server(kSurvivorCount);
+    EXPECT_TRUE(cluster.wait_for_server_state(kSurvivorCount, proto::OUT));
+    const TimePoint start_time = get_now();
+    EXPECT_TRUE(cluster.wait_for_status([](const auto& status) { return status.one_piece_lost_count() == 0; }, 5min));
+    const double seconds = to_seconds(get_now() - start_time);
+    cluster.get_simulator().run_for(1s);
+
+    const ClusterStatus::Response status = get_status();
+    double total_bytes = 0;
+    double peak_bytes = 0;
+    for (ServerId id = 0; id < kSurvivorCount; ++id) {
+      const ClusterStatus::Drive& drive = status.servers(id).drives(0);
+      const double bytes = drive.read_bytes(kGentle) + drive.written_bytes(kGentle);
+      total_bytes += bytes;
+      peak_bytes = std::max(peak_bytes, bytes);
+    }
+    const double limit_seconds = 9.0 * status.rebuilt_bytes() / (kSurvivorCount * kDriveBandwidth);
+    const RebuildFigures figures{seconds / limit_seconds, peak_bytes * kSurvivorCount / total_bytes};
+    fmt::print("limit {:.2f} s, limit ratio {:.3f}, imbalance {:.3f}\n", limit_seconds, figures.limit_ratio,
+               figures.imbalance);
+    return figures;
+  }
 };
 
 TEST_F(ThrottledManagerTest, EverySurvivorRebuildsItsShareNearTheBandwidthLimit) {
   write_files(300 * kMiB);
-  cluster.crash_server(23);
-  ASSERT_TRUE(cluster.wait_for_server_state(23, proto::OUT));
-  const TimePoint start_time = get_now();
-  ASSERT_TRUE(cluster.wait_for_status([](const auto& status) { return status.one_piece_lost_count() == 0; }, 5min));
-  const double seconds = to_seconds(get_now() - start_time);
-  cluster.get_simulator().run_for(1s);
+  const RebuildFigures figures = measure_rebuild();
+  EXPECT_LE(figures.imbalance, 1.2);
+  EXPECT_LE(figures.limit_ratio, 1.3);
+}
 
-  const ClusterStatus::Response status = get_status();
-  constexpr int kGentle = static_cast<int>(TrafficClass::kGentleRebuild);
-  double total_bytes = 0;
-  double peak_bytes = 0;
-  for (ServerId id = 0; id < 23; ++id) {
-    const ClusterStatus::Drive& drive = status.servers(id).drives(0);
-    const double bytes = drive.read_bytes(kGentle) + drive.written_bytes(kGentle);
-    total_bytes += bytes;
-    peak_bytes = std::max(peak_bytes, bytes);
-  }
-  const double limit_seconds = 9.0 * status.rebuilt_bytes() / (23 * kDriveBandwidth);
-  fmt::print("limit {:.2f} s, limit ratio {:.3f}, imbalance {:.3f}\n", limit_seconds, seconds / limit_seconds,
-             peak_bytes * 23 / total_bytes);
-  EXPECT_LE(peak_bytes * 23 / total_bytes, 1.2);
-  EXPECT_LE(seconds / limit_seconds, 1.3);
+TEST_F(ThrottledManagerTest, SlowSurvivorDoesNotHoldUpTheRebuild) {
+  write_files(300 * kMiB);
+  cluster.get_server(7).drives[0]->set_extra_delay(300ms);
+  EXPECT_LE(measure_rebuild().limit_ratio, 2.5);
 }
 
 }  // namespace
