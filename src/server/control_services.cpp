@@ -11,16 +11,18 @@ constexpr Duration kMaxMapWait = 10s;
 }  // namespace
 
 ControlServices::ControlServices(RpcEndpoint& endpoint, KeyValueEngine& engine, proto::ServerRecord server,
-                                 std::vector<Address> seeds)
+                                 std::vector<Address> seeds, RaftOptions raft_options)
     : server_(std::move(server)),
       cluster_(endpoint, std::move(seeds), ClusterClient::MapSource::kManager),
       manager_(cluster_),
       metadata_(cluster_),
-      raft_(server_.id(), endpoint, engine,
-            [this](Replica& replica) {
-              return replica.get_raft_group_id() == kManagerRaftGroup ? manager_.create_state_machine(replica)
-                                                                      : metadata_.create_state_machine(replica);
-            }),
+      raft_(
+          server_.id(), endpoint, engine,
+          [this](Replica& replica) {
+            return replica.get_raft_group_id() == kManagerRaftGroup ? manager_.create_state_machine(replica)
+                                                                    : metadata_.create_state_machine(replica);
+          },
+          raft_options),
       service_(endpoint) {}
 
 Task<Status> ControlServices::start() {

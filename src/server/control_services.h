@@ -16,8 +16,8 @@ namespace dcfs {
 class ControlServices {
  public:
   // `endpoint` listens on `server.address()`.
-  ControlServices(RpcEndpoint& endpoint, KeyValueEngine& engine, proto::ServerRecord server,
-                  std::vector<Address> seeds);
+  ControlServices(RpcEndpoint& endpoint, KeyValueEngine& engine, proto::ServerRecord server, std::vector<Address> seeds,
+                  RaftOptions raft_options = {});
 
   Task<Status> start();
   // Thread-safe. Lags by a fraction of a heartbeat interval.

@@ -26,7 +26,6 @@ void SimulatedNetwork::set_host_isolated(const std::string& host, bool is_isolat
     return;
   }
   isolated_hosts_.erase(host);
-  std::erase_if(blocked_links_, [&](const auto& link) { return link.first == host || link.second == host; });
   retransmit_held_segments();
 }
 

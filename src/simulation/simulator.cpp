@@ -9,6 +9,7 @@ namespace {
 
 // As on a real machine, the monotonic clock is well past TimePoint() when a process starts.
 constexpr TimePoint kStartTime(1000s);
+constexpr uint64_t kTraceHashMultiplier = 0x9e3779b97f4a7c15;
 
 }  // namespace
 
@@ -58,6 +59,7 @@ bool Simulator::run_next_event(TimePoint deadline) {
   if (events_.empty() || events_.begin()->first > deadline) return false;
   const auto event = events_.extract(events_.begin());
   time_ = event.key();
+  trace_hash_ = trace_hash_ * kTraceHashMultiplier + time_.time_since_epoch().count();
   event.mapped()();
   return true;
 }

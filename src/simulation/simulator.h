@@ -76,6 +76,8 @@ class Simulator {
   // For the choices of a test. Processes have their own generators.
   std::mt19937_64& get_random() { return random_; }
   TimePoint get_time() const { return time_; }
+  // A hash of the times of all events so far. It is equal in two runs only if they were the same.
+  uint64_t get_trace_hash() const { return trace_hash_; }
   // Calls `function` at the simulated `time`, outside any process. Events of equal time run in the order of the calls.
   void schedule_event(TimePoint time, std::function<void()> function);
 
@@ -95,7 +97,7 @@ class Simulator {
   void set_network_delay(Duration minimum, Duration maximum);
   // While a direction is blocked, its frames are held, as TCP would retransmit them. New connections time out.
   void set_link_blocked(const std::string& from_host, const std::string& to_host, bool is_blocked);
-  // Blocks or unblocks both directions between `host` and every other host.
+  // Blocks or unblocks both directions between `host` and every other host, independently of blocked links.
   void set_host_isolated(const std::string& host, bool is_isolated);
   void unblock_all_links();
   // Resets the connections of `host` and drops their frames in flight.
@@ -109,6 +111,7 @@ class Simulator {
 
   std::mt19937_64 random_;
   TimePoint time_;
+  uint64_t trace_hash_ = 0;
   std::unique_ptr<SimulatedNetwork> network_;
   std::vector<std::unique_ptr<SimulatedProcess>> processes_;
   std::multimap<TimePoint, std::function<void()>> events_;

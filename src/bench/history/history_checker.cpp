@@ -1,5 +1,7 @@
 #include "bench/history/history_checker.h"
 
+#include <algorithm>
+
 #include "bench/history/file_history.h"
 
 namespace dcfs::history {

@@ -34,7 +34,7 @@ SimulatedCluster::~SimulatedCluster() {
   for (ServerId id = 0; id < servers_.size(); ++id) crash_server(id);
 }
 
-SimulatedClient& SimulatedCluster::add_rpc_client(Role role) {
+SimulatedClient& SimulatedCluster::create_client(Role role) {
   SimulatedClient& client = *clients_.emplace_back(std::make_unique<SimulatedClient>());
   client.host = fmt::format("client-{}", clients_.size() - 1);
   client.process = &simulator_.create_process(client.host);
@@ -45,6 +45,18 @@ SimulatedClient& SimulatedCluster::add_rpc_client(Role role) {
         std::make_unique<ClusterClient>(*client.endpoint, list_addresses(), ClusterClient::MapSource::kAnyServer);
     client.scope = std::make_unique<TaskScope>();
   });
+  return client;
+}
+
+SimulatedClient& SimulatedCluster::add_unconnected_client(Role role) {
+  SimulatedClient& client = create_client(role);
+  client.process->run_function(
+      [&] { client.file_system = std::make_unique<FileSystem>(*client.cluster, kSimulatedClientOptions); });
+  return client;
+}
+
+SimulatedClient& SimulatedCluster::add_rpc_client(Role role) {
+  SimulatedClient& client = create_client(role);
   if (clients_.size() > 1) require_ok(run(client, [&] { return client.cluster->wait_for_map(1min); }));
   return client;
 }
@@ -117,8 +129,8 @@ void SimulatedCluster::start_server(ServerId id) {
     server.data_endpoint = std::make_unique<RpcEndpoint>(*server.transport, options_.network_bandwidth);
     DCFS_CO_RETURN_IF_ERROR(server.control_endpoint->listen(server.record.address()));
     DCFS_CO_RETURN_IF_ERROR(server.data_endpoint->listen(server.record.data_address()));
-    server.control =
-        std::make_unique<ControlServices>(*server.control_endpoint, server.engine, server.record, list_addresses());
+    server.control = std::make_unique<ControlServices>(*server.control_endpoint, server.engine, server.record,
+                                                       list_addresses(), options_.raft);
     DCFS_CO_RETURN_IF_ERROR(co_await server.control->start());
 
     StorageOptions storage{.cluster_id = std::string(32, 'a'),

@@ -14,6 +14,8 @@
 
 namespace dcfs {
 
+inline constexpr FileSystemOptions kSimulatedClientOptions{.memory_limit = 64 * kMiB};
+
 struct SimulatedClusterOptions {
   uint64_t seed = 1;
   uint32_t server_count = 12;
@@ -23,6 +25,7 @@ struct SimulatedClusterOptions {
   uint64_t drive_bandwidth = 0;
   uint64_t network_bandwidth = 0;
   std::map<std::string, std::string> settings;
+  RaftOptions raft;
 };
 
 // A server's production code on a simulated process. Its drives and its key-value engine outlive crashes.
@@ -66,9 +69,11 @@ class SimulatedCluster {
   uint32_t get_server_count() const { return servers_.size(); }
 
   // Returns a connected file system client.
-  SimulatedClient& add_client(FileSystemOptions options = {.memory_limit = 64 * kMiB});
+  SimulatedClient& add_client(FileSystemOptions options = kSimulatedClientOptions);
   // Returns a client that has the map but no file system, for tests that make their own calls.
   SimulatedClient& add_rpc_client(Role role = Role::kServer);
+  // Returns a file system client at once, without running the simulator.
+  SimulatedClient& add_unconnected_client(Role role = Role::kClient);
   // Has the server role.
   SimulatedClient& get_administrator() { return *clients_.front(); }
   void crash_client(SimulatedClient& client);
@@ -96,6 +101,7 @@ class SimulatedCluster {
   ServerId find_leader(RaftGroupId raft_group);
 
  private:
+  SimulatedClient& create_client(Role role);
   void create_server();
   std::vector<Address> list_addresses() const;
 

@@ -1,0 +1,406 @@
+#include "simulation/random_faults/fault_injector.h"
+
+#include <fmt/format.h>
+
+#include "common/log.h"
+
+namespace dcfs::faults {
+namespace {
+
+constexpr uint32_t kMaxServerCount = 16;
+constexpr int kVictimAttemptCount = 4;
+// A session outlasts an interruption of this length, so no operation may fail.
+constexpr Duration kHarmlessClientOutage = 1500ms;
+
+ClusterSettings get_settings(const SimulatedClusterOptions& options) {
+  ClusterSettings settings;
+  for (const auto& [key, value] : options.settings) DCFS_CHECK(apply_setting(settings, key, value).is_ok());
+  return settings;
+}
+
+}  // namespace
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster, const SimulatedClusterOptions& options, Workload& workload,
+                             history::History& history, uint64_t seed)
+    : cluster_(cluster),
+      simulator_(cluster.get_simulator()),
+      options_(options),
+      settings_(get_settings(options)),
+      workload_(workload),
+      history_(history),
+      random_(seed),
+      budget_(cluster) {
+  const std::vector<FaultType> all_types{
+      {"crash", 4, &FaultInjector::crash_servers},
+      {"pause", 4, &FaultInjector::pause_servers},
+      {"isolation", 3, &FaultInjector::isolate_servers},
+      {"partial partition", 4, &FaultInjector::partition_servers},
+      {"flapping", 2, &FaultInjector::flap_servers},
+      {"wipe", 3, &FaultInjector::wipe_servers},
+      {"rollback", 4, &FaultInjector::roll_back_servers},
+      {"drive failure", 2, &FaultInjector::fail_drive},
+      {"corrupt blocks", 2, &FaultInjector::corrupt_blocks},
+      {"corrupt Raft stores", 2, &FaultInjector::corrupt_raft_stores},
+      {"slow drives", 2, &FaultInjector::slow_down_drives},
+      {"permanent loss", 2, &FaultInjector::lose_domain},
+      {"new server", 1, &FaultInjector::add_server},
+      {"power loss", 1, &FaultInjector::cut_power},
+      {"connection reset", 2, &FaultInjector::reset_connections},
+      {"clock change", 1, &FaultInjector::change_clock},
+      {"client interruption", 2, &FaultInjector::interrupt_client},
+      {"client crash", 1, &FaultInjector::crash_client},
+  };
+  const uint32_t enabled_percent = random_.draw_element<uint32_t>({15, 30, 60});
+  while (fault_types_.empty()) {
+    for (const FaultType& type : all_types) {
+      if (random_.draw_percent(enabled_percent)) fault_types_.insert(fault_types_.end(), type.weight, type);
+    }
+  }
+}
+
+void FaultInjector::inject_faults(Duration duration) {
+  for (Duration delay = 1s; delay < duration;) {
+    schedule_action(delay, [this] { begin_random_fault(); });
+    if (!random_.draw_percent(15)) delay += random_.draw_duration(30ms, 8s);
+  }
+  while (!actions_.empty()) {
+    simulator_.run_for(actions_.begin()->first - simulator_.get_time());
+    actions_.extract(actions_.begin()).mapped()();
+  }
+}
+
+void FaultInjector::run_without_two_domains(const std::function<void()>& function) {
+  std::set<DomainId> domains = list_domains();
+  std::vector<ServerId> servers;
+  for (int count = 0; count < 2; ++count) {
+    const DomainId domain = random_.draw_element(std::vector(domains.begin(), domains.end()));
+    domains.erase(domain);
+    std::ranges::copy(list_servers(domain), std::back_inserter(servers));
+  }
+  record_fault(fmt::format("final crash of servers {}", fmt::join(servers, ", ")));
+  for (const ServerId id : servers) stop_server(cluster_.get_server(id));
+  function();
+  record_fault("final restart");
+  for (const ServerId id : servers) start_server(cluster_.get_server(id));
+}
+
+void FaultInjector::begin_random_fault() {
+  take_snapshot();
+  const FaultType type = random_.draw_element(fault_types_);
+  current_fault_name_ = type.name;
+  (this->*type.inject)();
+}
+
+void FaultInjector::schedule_action(Duration delay, std::function<void()> action) {
+  actions_.emplace(simulator_.get_time() + delay, std::move(action));
+}
+
+void FaultInjector::record_fault(std::string_view description) {
+  const TimePoint now = simulator_.get_time();
+  DCFS_LOG_INFO("{} fault: {}", history::format_time(now), description);
+  if (history_.fault_times.empty() || history_.fault_times.back() != now) history_.fault_times.push_back(now);
+  ++fault_count_;
+}
+
+// From too short to be noticed until well after the grace period.
+Duration FaultInjector::draw_fault_duration() {
+  return random_.draw_percent(30) ? random_.draw_duration(5ms, 2s) : random_.draw_duration(1s, 30s);
+}
+
+std::optional<FaultInjector::Victim> FaultInjector::draw_victim() {
+  const auto& leaders = budget_.get_last_status().leader_servers();
+  for (int attempt = 0; attempt < kVictimAttemptCount; ++attempt) {
+    const ServerId id = !leaders.empty() && random_.draw_percent(40)
+                            ? leaders[random_.draw_integer(0, leaders.size() - 1)]
+                            : random_.draw_integer(0, cluster_.get_server_count() - 1);
+    const DomainId domain = get_failure_domain(cluster_.get_server(id).record);
+    if (lost_servers_.contains(id) || !budget_.may_begin_fault(domain)) continue;
+    return Victim{domain, random_.draw_percent(50) ? list_servers(domain) : std::vector{id}};
+  }
+  return std::nullopt;
+}
+
+std::vector<ServerId> FaultInjector::list_servers(DomainId domain) const {
+  std::vector<ServerId> servers;
+  for (ServerId id = 0; id < cluster_.get_server_count(); ++id) {
+    if (!lost_servers_.contains(id) && get_failure_domain(cluster_.get_server(id).record) == domain)
+      servers.push_back(id);
+  }
+  return servers;
+}
+
+std::set<DomainId> FaultInjector::list_domains() const {
+  std::set<DomainId> domains;
+  for (ServerId id = 0; id < cluster_.get_server_count(); ++id) {
+    if (!lost_servers_.contains(id)) domains.insert(get_failure_domain(cluster_.get_server(id).record));
+  }
+  return domains;
+}
+
+void FaultInjector::impair_servers(const ServerAction& begin, const ServerAction& end, uint32_t cycle_count,
+                                   FaultBudget::Ending ending) {
+  const std::optional<Victim> victim = draw_victim();
+  if (!victim) return;
+  budget_.begin_fault(victim->domain);
+  const auto schedule_step = [&](Duration delay, std::string_view step, const ServerAction& action) {
+    const std::string description =
+        fmt::format("{} of servers {} {}", current_fault_name_, fmt::join(victim->servers, ", "), step);
+    schedule_action(delay, [this, description, action, servers = victim->servers] {
+      record_fault(description);
+      for (const ServerId id : servers) action(cluster_.get_server(id));
+    });
+  };
+  Duration delay{};
+  for (uint32_t cycle = 0; cycle < cycle_count; ++cycle) {
+    if (cycle > 0) delay += random_.draw_duration(50ms, 4s);
+    schedule_step(delay, "begins", begin);
+    delay += cycle_count == 1 ? draw_fault_duration() : random_.draw_duration(200ms, 8s);
+    schedule_step(delay, "ends", end);
+  }
+  schedule_action(delay, [this, ending, domain = victim->domain] { budget_.end_fault(domain, ending); });
+}
+
+void FaultInjector::stop_server(SimulatedServer& server) {
+  ++stop_counts_[server.record.id()];
+  cluster_.crash_server(server.record.id());
+}
+
+void FaultInjector::start_server(SimulatedServer& server) {
+  if (--stop_counts_[server.record.id()] > 0) return;
+  server.process->resume();
+  cluster_.start_server(server.record.id());
+}
+
+void FaultInjector::set_link_blocked(const std::string& from_host, const std::string& to_host, bool is_blocked) {
+  uint32_t& count = block_counts_[{from_host, to_host}];
+  count += is_blocked ? 1 : -1;
+  simulator_.set_link_blocked(from_host, to_host, count > 0);
+}
+
+// Like a snapshot of a running virtual machine's disks. Some are kept for a long time.
+void FaultInjector::take_snapshot() {
+  for (ServerId id = 0; id < cluster_.get_server_count(); ++id) {
+    if (snapshots_.contains(id) && !random_.draw_percent(15)) continue;
+    const SimulatedServer& server = cluster_.get_server(id);
+    Snapshot& snapshot = snapshots_[id];
+    snapshot.engine.restore(server.engine);
+    snapshot.drives.clear();
+    for (const auto& drive : server.drives) snapshot.drives.push_back(*drive);
+  }
+}
+
+void FaultInjector::crash_servers() {
+  impair_servers(std::bind_front(&FaultInjector::stop_server, this),
+                 std::bind_front(&FaultInjector::start_server, this));
+}
+
+void FaultInjector::pause_servers() {
+  impair_servers([](SimulatedServer& server) { server.process->pause(); },
+                 [](SimulatedServer& server) { server.process->resume(); });
+}
+
+void FaultInjector::isolate_servers() {
+  impair_servers([this](SimulatedServer& server) { simulator_.set_host_isolated(server.host, true); },
+                 [this](SimulatedServer& server) { simulator_.set_host_isolated(server.host, false); });
+}
+
+// Cuts the victim off from some or all hosts, in one direction or in both.
+void FaultInjector::partition_servers() {
+  std::vector<std::string> hosts;
+  const uint32_t percent = random_.draw_element<uint32_t>({20, 50, 100});
+  for (ServerId id = 0; id < cluster_.get_server_count(); ++id) hosts.push_back(cluster_.get_server(id).host);
+  for (size_t index = 0; index < workload_.get_client_count(); ++index) {
+    hosts.push_back(workload_.get_client(index).get_client().host);
+  }
+  std::erase_if(hosts, [&](const std::string& /*host*/) { return !random_.draw_percent(percent); });
+  const bool blocks_input = random_.draw_percent(66);
+  const bool blocks_output = !blocks_input || random_.draw_percent(50);
+  const auto set_blocked = [=, this](bool is_blocked, SimulatedServer& server) {
+    DCFS_LOG_INFO("fault: input {}, output {}, hosts {}", blocks_input, blocks_output, fmt::join(hosts, " "));
+    for (const std::string& host : hosts) {
+      if (host == server.host) continue;
+      if (blocks_input) set_link_blocked(host, server.host, is_blocked);
+      if (blocks_output) set_link_blocked(server.host, host, is_blocked);
+    }
+  };
+  impair_servers(std::bind_front(set_blocked, true), std::bind_front(set_blocked, false));
+}
+
+void FaultInjector::flap_servers() {
+  const bool is_crash = random_.draw_percent(50);
+  impair_servers([=, this](SimulatedServer& server) { is_crash ? stop_server(server) : server.process->pause(); },
+                 [=, this](SimulatedServer& server) { is_crash ? start_server(server) : server.process->resume(); },
+                 random_.draw_integer(2, 8));
+}
+
+void FaultInjector::wipe_servers() {
+  impair_servers(
+      [this](SimulatedServer& server) {
+        stop_server(server);
+        cluster_.wipe_server(server.record.id());
+      },
+      std::bind_front(&FaultInjector::start_server, this));
+}
+
+// The drives and the Raft stores may be on different disks, so one may be rolled back without the other.
+void FaultInjector::roll_back_servers() {
+  const bool restores_drives = random_.draw_percent(80);
+  const bool restores_engine = !restores_drives || random_.draw_percent(75);
+  impair_servers(
+      [=, this](SimulatedServer& server) {
+        stop_server(server);
+        const Snapshot& snapshot = snapshots_.at(server.record.id());
+        if (restores_engine) server.engine.restore(snapshot.engine);
+        for (size_t index = 0; restores_drives && index < server.drives.size(); ++index) {
+          server.drives[index]->restore(snapshot.drives[index]);
+        }
+      },
+      std::bind_front(&FaultInjector::start_server, this));
+}
+
+// The drive later works again, or is replaced by an empty one.
+void FaultInjector::fail_drive() {
+  const size_t index = random_.draw_integer(0, options_.drives_per_server - 1);
+  const bool is_replaced = random_.draw_percent(50);
+  impair_servers([=](SimulatedServer& server) { server.drives[index]->set_failing(true); },
+                 [=, this](SimulatedServer& server) {
+                   if (is_replaced) stop_server(server);
+                   if (is_replaced) server.drives[index]->restore(SimulatedDrive(options_.drive_size));
+                   server.drives[index]->set_failing(false);
+                   if (is_replaced) start_server(server);
+                 });
+}
+
+// Damage to a drive's journal shows only when it is loaded, so the fault ends with a restart.
+void FaultInjector::corrupt_blocks() {
+  impair_servers(
+      [this](SimulatedServer& server) {
+        for (uint64_t count = random_.draw_scaled(1, 200); count > 0; --count) {
+          server.drives[count % server.drives.size()]->corrupt_random_block(random_.draw_seed());
+        }
+      },
+      [this](SimulatedServer& server) {
+        stop_server(server);
+        start_server(server);
+      },
+      1, FaultBudget::Ending::kDamageIsSilent);
+}
+
+void FaultInjector::corrupt_raft_stores() {
+  impair_servers([](SimulatedServer& server) { server.engine.corrupt_stores(); }, [](SimulatedServer& /*server*/) {});
+}
+
+void FaultInjector::slow_down_drives() {
+  const bool slows_raft_stores = random_.draw_percent(50);
+  const auto set_delay = [=](Duration delay, SimulatedServer& server) {
+    DCFS_LOG_INFO("fault: delay {}, Raft stores {}", format_duration(delay), slows_raft_stores);
+    for (const auto& drive : server.drives) drive->set_extra_delay(delay);
+    if (slows_raft_stores) server.engine.set_extra_delay(delay);
+  };
+  impair_servers(std::bind_front(set_delay, random_.draw_duration(10ms, 5s)), std::bind_front(set_delay, 0s));
+}
+
+// Full redundancy must remain possible: for Raft, and for the widest groups.
+void FaultInjector::lose_domain() {
+  const std::optional<Victim> victim = draw_victim();
+  const size_t min_domain_count =
+      std::max<size_t>(get_raft_replica_count(settings_), settings_.data_piece_count + settings_.parity_piece_count);
+  if (!victim || list_domains().size() <= min_domain_count) return;
+  const std::vector<ServerId> servers = list_servers(victim->domain);
+  const bool is_silent = random_.draw_percent(50);
+  record_fault(fmt::format("permanent loss of servers {}", fmt::join(servers, ", ")));
+  budget_.begin_fault(victim->domain);
+  for (const ServerId id : servers) {
+    lost_servers_.insert(id);
+    if (is_silent) simulator_.set_host_isolated(cluster_.get_server(id).host, true);
+    stop_server(cluster_.get_server(id));
+  }
+  budget_.end_fault(victim->domain, FaultBudget::Ending::kServersAreLost);
+}
+
+void FaultInjector::add_server() {
+  if (cluster_.get_server_count() >= kMaxServerCount || budget_.is_recovering_from_power_loss()) return;
+  // A rack that was lost stays lost.
+  if (options_.rack_count > 0 && !lost_servers_.empty()) return;
+  record_fault(fmt::format("server {} is added", cluster_.get_server_count()));
+  cluster_.add_server();
+}
+
+void FaultInjector::cut_power() {
+  if (budget_.is_recovering_from_power_loss()) return;
+  record_fault("power loss");
+  budget_.begin_power_loss();
+  const Duration duration = random_.draw_duration(10ms, 8s);
+  history_.outages.push_back({.start_time = simulator_.get_time(), .end_time = simulator_.get_time() + duration});
+  for (ServerId id = 0; id < cluster_.get_server_count(); ++id) {
+    stop_server(cluster_.get_server(id));
+    schedule_action(random_.draw_duration(duration / 4, duration),
+                    [this, id] { start_server(cluster_.get_server(id)); });
+  }
+  schedule_action(duration, [this] {
+    record_fault("power is back");
+    budget_.end_power_loss();
+  });
+}
+
+void FaultInjector::reset_connections() {
+  const std::string host =
+      random_.draw_percent(50)
+          ? cluster_.get_server(random_.draw_integer(0, cluster_.get_server_count() - 1)).host
+          : workload_.get_client(random_.draw_integer(0, workload_.get_client_count() - 1)).get_client().host;
+  record_fault(fmt::format("connections of {} are reset", host));
+  // Several resets in a row are likely to hit a request in flight.
+  Duration delay{};
+  for (uint64_t count = random_.draw_scaled(1, 32); count > 0; --count, delay += random_.draw_duration(1ms, 50ms)) {
+    schedule_action(delay, [this, host] { simulator_.reset_connections(host); });
+  }
+}
+
+// Leases allow for clocks that differ by about 6%.
+void FaultInjector::change_clock() {
+  SimulatedProcess& process =
+      random_.draw_percent(50)
+          ? *cluster_.get_server(random_.draw_integer(0, cluster_.get_server_count() - 1)).process
+          : *workload_.get_client(random_.draw_integer(0, workload_.get_client_count() - 1)).get_client().process;
+  const double rate = static_cast<double>(random_.draw_integer(97, 103)) / 100;
+  const Duration step = random_.draw_duration(1ms, 48h) * (random_.draw_percent(50) ? 1 : -1);
+  DCFS_LOG_INFO("fault: the clock of {} has rate {} and steps by {} s", process.get_host(), rate, to_seconds(step));
+  process.set_clock_rate(rate);
+  process.step_wall_clock(step);
+}
+
+// Pauses a client, or cuts it off.
+void FaultInjector::interrupt_client() {
+  const size_t index = random_.draw_integer(0, workload_.get_client_count() - 1);
+  if (!interrupted_clients_.insert(index).second) return;
+  RecordingClient& client = workload_.get_client(index);
+  const bool is_pause = random_.draw_percent(50);
+  const Duration duration = draw_fault_duration();
+  history_.outages.push_back({.client = client.get_id(),
+                              .start_time = simulator_.get_time(),
+                              .end_time = simulator_.get_time() + duration,
+                              .may_fail_operations = duration > kHarmlessClientOutage});
+  const auto set_interrupted = [=, this, &client](bool is_interrupted) {
+    SimulatedProcess& process = *client.get_client().process;
+    record_fault(fmt::format("{} of client {} on {} {}", is_pause ? "pause" : "isolation", client.get_id(),
+                             process.get_host(), is_interrupted ? "begins" : "ends"));
+    if (is_pause) return is_interrupted ? process.pause() : process.resume();
+    simulator_.set_host_isolated(process.get_host(), is_interrupted);
+  };
+  set_interrupted(true);
+  schedule_action(duration, [=, this] {
+    set_interrupted(false);
+    interrupted_clients_.erase(index);
+  });
+}
+
+void FaultInjector::crash_client() {
+  const size_t index = random_.draw_integer(0, workload_.get_client_count() - 1);
+  if (interrupted_clients_.contains(index)) return;
+  const history::ClientId id = workload_.get_client(index).get_id();
+  record_fault(fmt::format("crash of client {}", id));
+  history_.outages.push_back({.client = id, .start_time = simulator_.get_time(), .may_fail_operations = true});
+  workload_.replace_client(index);
+}
+
+}  // namespace dcfs::faults

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <set>
+
+#include "simulation/random_faults/fault_budget.h"
+#include "simulation/random_faults/workload.h"
+
+namespace dcfs::faults {
+
+// Injects random faults into a cluster and its clients. Each instance enables a random subset of the fault types, so
+// that some runs repeat one type many times.
+class FaultInjector {
+ public:
+  FaultInjector(SimulatedCluster& cluster, const SimulatedClusterOptions& options, Workload& workload,
+                history::History& history, uint64_t seed);
+
+  // Runs the simulation: begins faults for `duration`, and returns once the last of them has ended.
+  void inject_faults(Duration duration);
+  // Crashes two failure domains for the duration of `function`. Requires a fully recovered cluster.
+  void run_without_two_domains(const std::function<void()>& function);
+  const FaultBudget& get_budget() const { return budget_; }
+  size_t get_fault_count() const { return fault_count_; }
+
+ private:
+  // One server, or all the servers of a rack.
+  struct Victim {
+    DomainId domain = 0;
+    std::vector<ServerId> servers;
+  };
+  struct Snapshot {
+    SimulatedKeyValueEngine engine;
+    std::vector<SimulatedDrive> drives;
+  };
+  struct FaultType {
+    std::string_view name;
+    uint32_t weight;
+    void (FaultInjector::*inject)();
+  };
+  using ServerAction = std::function<void(SimulatedServer&)>;
+
+  void begin_random_fault();
+  void schedule_action(Duration delay, std::function<void()> action);
+  void record_fault(std::string_view description);
+  Duration draw_fault_duration();
+  std::optional<Victim> draw_victim();
+  std::vector<ServerId> list_servers(DomainId domain) const;
+  std::set<DomainId> list_domains() const;
+  // Applies `begin` to a victim if the budget allows one, and `end` later, `cycle_count` times.
+  void impair_servers(const ServerAction& begin, const ServerAction& end, uint32_t cycle_count = 1,
+                      FaultBudget::Ending ending = FaultBudget::Ending::kServersReturn);
+  // A server runs while every stop has had its start.
+  void stop_server(SimulatedServer& server);
+  void start_server(SimulatedServer& server);
+  void set_link_blocked(const std::string& from_host, const std::string& to_host, bool is_blocked);
+  void take_snapshot();
+
+  void crash_servers();
+  void pause_servers();
+  void isolate_servers();
+  void partition_servers();
+  void flap_servers();
+  void wipe_servers();
+  void roll_back_servers();
+  void fail_drive();
+  void corrupt_blocks();
+  void corrupt_raft_stores();
+  void slow_down_drives();
+  void lose_domain();
+  void add_server();
+  void cut_power();
+  void reset_connections();
+  void change_clock();
+  void interrupt_client();
+  void crash_client();
+
+  SimulatedCluster& cluster_;
+  Simulator& simulator_;
+  const SimulatedClusterOptions options_;
+  const ClusterSettings settings_;
+  Workload& workload_;
+  history::History& history_;
+  Random random_;
+  FaultBudget budget_;
+
+  std::vector<FaultType> fault_types_;  // Each as often as its weight.
+  std::string_view current_fault_name_;
+  size_t fault_count_ = 0;
+  // They run between the simulator's events, because starting a server runs the simulator.
+  std::multimap<TimePoint, std::function<void()>> actions_;
+  std::map<ServerId, uint32_t> stop_counts_;
+  std::map<std::pair<std::string, std::string>, uint32_t> block_counts_;
+  std::set<ServerId> lost_servers_;
+  std::set<size_t> interrupted_clients_;
+  std::map<ServerId, Snapshot> snapshots_;
+};
+
+}  // namespace dcfs::faults

@@ -1,0 +1,102 @@
+// Runs the whole-cluster fault simulation for a range of seeds. To replay one with its faults and the servers' logs:
+//   DCFS_LOG_LEVEL=info fault_simulation --first-seed SEED
+// The level debug adds every operation.
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <map>
+
+#include "common/log.h"
+#include "simulation/random_faults/simulation_run.h"
+
+namespace dcfs::faults {
+namespace {
+
+constexpr size_t kMaxPrintedFailureCount = 3;
+// Only a livelock uses this much, even under sanitizers.
+constexpr rlim_t kCpuSecondsPerSimulatedSecond = 10;
+
+struct Options {
+  uint64_t first_seed = 1;
+  uint64_t seed_count = 1;
+  uint32_t job_count = 1;
+  uint32_t fault_seconds = 45;
+  bool check_determinism = false;
+};
+
+// Returns whether the seed passed.
+bool run_seed(uint64_t seed, const Options& options) {
+  const Duration duration = std::chrono::seconds(options.fault_seconds);
+  RunReport report = run_simulation(seed, duration);
+  if (options.check_determinism && run_simulation(seed, duration).trace_hash != report.trace_hash) {
+    report.failures.emplace_back("a second run had another trace hash");
+  }
+  std::string text = fmt::format("seed {} {}: {} operations, {} fault events, {} simulated, trace hash {:016x}\n", seed,
+                                 report.failures.empty() ? "passed" : "FAILED", report.operation_count,
+                                 report.fault_event_count, format_duration(report.simulated_time), report.trace_hash);
+  if (!report.failures.empty()) text += fmt::format("  {} failures with {}\n", report.failures.size(), report.shape);
+  report.failures.resize(std::min(report.failures.size(), kMaxPrintedFailureCount));
+  for (const std::string& failure : report.failures) text += fmt::format("  {}\n", failure);
+  std::fputs(text.c_str(), stdout);
+  std::fflush(stdout);
+  return report.failures.empty();
+}
+
+// Each seed has its own process, so that a failed assertion ends only that seed.
+pid_t start_seed(uint64_t seed, const Options& options) {
+  const pid_t child = fork();
+  DCFS_CHECK(child >= 0);
+  if (child > 0) return child;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  const rlim_t cpu_seconds = kCpuSecondsPerSimulatedSecond * options.fault_seconds;
+  const rlimit limit{cpu_seconds, cpu_seconds};
+  setrlimit(RLIMIT_CPU, &limit);
+  std::exit(run_seed(seed, options) ? EXIT_SUCCESS : EXIT_FAILURE);
+}
+
+// Returns the seeds that failed.
+std::vector<uint64_t> run_seeds(const Options& options) {
+  std::vector<uint64_t> failed_seeds;
+  std::map<pid_t, uint64_t> running_seeds;
+  for (uint64_t started_count = 0; started_count < options.seed_count || !running_seeds.empty();) {
+    if (started_count < options.seed_count && running_seeds.size() < options.job_count) {
+      const uint64_t seed = options.first_seed + started_count++;
+      running_seeds[start_seed(seed, options)] = seed;
+      continue;
+    }
+    int status = 0;
+    const uint64_t seed = running_seeds.extract(wait(&status)).mapped();
+    if (status != 0) failed_seeds.push_back(seed);
+    if (WIFSIGNALED(status)) fmt::print("seed {} FAILED: signal {}\n", seed, WTERMSIG(status));
+    std::fflush(stdout);
+  }
+  std::ranges::sort(failed_seeds);
+  return failed_seeds;
+}
+
+}  // namespace
+}  // namespace dcfs::faults
+
+int main(int argc, char** argv) {
+  dcfs::faults::Options options;
+  CLI::App app("Simulates whole clusters under load and random faults, and checks every promise.");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--first-seed", options.first_seed, "The first seed of the range");
+  app.add_option("--seed-count", options.seed_count, "The number of seeds");
+  app.add_option("--jobs", options.job_count, "Seeds to run in parallel")->check(CLI::PositiveNumber);
+  app.add_option("--fault-seconds", options.fault_seconds, "Simulated time in which faults begin")
+      ->check(CLI::PositiveNumber);
+  app.add_flag("--check-determinism", options.check_determinism, "Run each seed twice and compare the traces");
+  CLI11_PARSE(app, argc, argv);
+
+  dcfs::configure_logging(dcfs::LogLevel::kError);
+  const std::vector<uint64_t> failed_seeds = dcfs::faults::run_seeds(options);
+  fmt::print("{} of {} seeds failed", failed_seeds.size(), options.seed_count);
+  for (const uint64_t seed : failed_seeds) fmt::print(" {}", seed);
+  fmt::print("\n");
+  return failed_seeds.empty() ? EXIT_SUCCESS : EXIT_FAILURE;
+}

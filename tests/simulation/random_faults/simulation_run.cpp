@@ -1,0 +1,132 @@
+#include "simulation/random_faults/simulation_run.h"
+
+#include "admin/file_system_check.h"
+#include "bench/history/history_checker.h"
+#include "simulation/random_faults/fault_injector.h"
+
+namespace dcfs::faults {
+namespace {
+
+constexpr uint64_t kPieceSize = 16 * kKiB;
+constexpr Duration kWorkerStopTimeout = 1min;
+constexpr Duration kRecoveryTimeout = 3min;
+constexpr Duration kReclamationTimeout = 5min;
+
+SimulatedClusterOptions draw_cluster_options(Random& random) {
+  SimulatedClusterOptions options{.seed = random.draw_seed(), .drive_size = 128 * kMiB};
+  options.server_count = random.draw_integer(5, 14);
+  options.drives_per_server = random.draw_percent(25) ? 2 : 1;
+  if (options.server_count > 5 && random.draw_percent(20)) {
+    options.rack_count = random.draw_integer(5, options.server_count - 1);
+  }
+  if (random.draw_percent(40)) options.drive_bandwidth = random.draw_scaled(4 * kMiB, 64 * kMiB);
+  if (random.draw_percent(20)) options.network_bandwidth = random.draw_scaled(8 * kMiB, 64 * kMiB);
+  if (random.draw_percent(40)) {
+    options.raft = {.retained_entry_count = random.draw_scaled(8, 512), .snapshot_chunk_bytes = 4 * kKiB};
+  }
+  options.settings = {
+      {"layout.piece_size", std::to_string(kPieceSize)},
+      {"layout.cell_size", std::to_string(random.draw_element<uint64_t>({kBlockSize, kPieceSize}))},
+      {"layout.data_pieces", std::to_string(random.draw_element<uint32_t>({2, 3, 4, 8, 8}))},
+      {"metadata.shards", std::to_string(random.draw_integer(1, 3))},
+      {"rebuild.grace_period", random.draw_element<std::string>({"0s", "3s", "3s", "10s", "60s"})},
+      {"scrub.interval", random.draw_element<std::string>({"30s", "168h", "168h"})},
+  };
+  return options;
+}
+
+std::string describe_shape(const SimulatedClusterOptions& options, Duration network_delay) {
+  std::string text = fmt::format("servers={}x{} racks={} drive={}/s network={}/s delay={} raft_log={}",
+                                 options.server_count, options.drives_per_server, options.rack_count,
+                                 format_size(options.drive_bandwidth), format_size(options.network_bandwidth),
+                                 format_duration(network_delay), options.raft.retained_entry_count);
+  for (const auto& [key, value] : options.settings) text += fmt::format(" {}={}", key, value);
+  return text;
+}
+
+std::string summarize_status(proto::GetClusterStatus::Response status) {
+  std::string servers;
+  for (const auto& server : status.servers()) {
+    for (const auto& drive : server.drives()) {
+      servers +=
+          fmt::format(" {}:{}:{}", server.record().id(), proto::Availability_Name(drive.state()), drive.used_bytes());
+    }
+  }
+  status.clear_servers();
+  return status.ShortDebugString() + " drives:" + servers;
+}
+
+Status verify_pieces(SimulatedCluster& cluster, SimulatedClient& administrator) {
+  const CheckReport report =
+      cluster.run(administrator, [&] { return check_file_system(*administrator.cluster, *administrator.file_system); });
+  if (report.is_clean()) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "P4: the check of a healthy cluster found {} missing, {} corrupt and {} unreachable pieces, {} "
+                    "errors, and metadata replication {}",
+                    report.missing_piece_count, report.corrupt_piece_count, report.unreachable_piece_count,
+                    report.errors.size(), report.is_metadata_fully_replicated);
+}
+
+Status wait_until_empty(SimulatedCluster& cluster, SimulatedClient& administrator, const FaultBudget& budget) {
+  const proto::GetClusterStatus::Response& status = budget.get_last_status();
+  uint64_t inode_count = 0;
+  for (Duration elapsed{}; elapsed < kReclamationTimeout; elapsed += 1s) {
+    cluster.get_simulator().run_for(1s);
+    if (status.health() != proto::GetClusterStatus::HEALTHY || status.used_raw_bytes() > 0) continue;
+    const auto capacity = cluster.run(administrator, [&] { return administrator.file_system->get_capacity(); });
+    inode_count = capacity.is_ok() ? capacity->inode_count() : 0;
+    if (inode_count == 1 && status.stripe_count() == 0 && status.file_bytes() == 0) return {};
+  }
+  return make_error(ErrorCode::kNoSpace, "space was not reclaimed: inode_count: {} {}", inode_count,
+                    summarize_status(status));
+}
+
+Status verify_recovery(SimulatedCluster& cluster, Workload& workload, FaultInjector& injector) {
+  const FaultBudget& budget = injector.get_budget();
+  if (!workload.stop_workers(kWorkerStopTimeout)) return {ErrorCode::kTimeout, "P3: the workers did not stop"};
+  const auto is_healthy = [&] {
+    return budget.is_fully_recovered() && budget.get_last_status().health() == proto::GetClusterStatus::HEALTHY;
+  };
+  if (!cluster.get_simulator().run_until(is_healthy, kRecoveryTimeout)) {
+    return make_error(ErrorCode::kTimeout, "P4: no full redundancy: {}", summarize_status(budget.get_last_status()));
+  }
+  SimulatedClient& administrator = cluster.add_unconnected_client(Role::kAdministrator);
+  DCFS_RETURN_IF_ERROR(cluster.run(administrator, [&] { return administrator.file_system->connect(1min); }));
+  DCFS_RETURN_IF_ERROR(verify_pieces(cluster, administrator));
+  injector.run_without_two_domains([&] { workload.read_everything(); });
+  workload.delete_everything();
+  return wait_until_empty(cluster, administrator, budget);
+}
+
+}  // namespace
+
+RunReport run_simulation(uint64_t seed, Duration fault_duration) {
+  Random random(seed);
+  const SimulatedClusterOptions options = draw_cluster_options(random);
+  const Duration network_delay = random.draw_duration(100us, 10ms);
+  RunReport report{.shape = describe_shape(options, network_delay)};
+  DCFS_LOG_INFO("seed {}: {}", seed, report.shape);
+
+  SimulatedCluster cluster(options);
+  Simulator& simulator = cluster.get_simulator();
+  const TimePoint start_time = simulator.get_time();
+  simulator.set_network_delay(network_delay / 10, network_delay);
+  Recorder recorder(simulator);
+  const uint64_t stripe_size = kPieceSize * std::stoul(options.settings.at("layout.data_pieces"));
+  Workload workload(cluster, recorder, random.draw_seed(), stripe_size);
+  FaultInjector injector(cluster, options, workload, recorder.get_history(), random.draw_seed());
+
+  injector.inject_faults(fault_duration);
+  const Status recovery = verify_recovery(cluster, workload, injector);
+  for (const history::Violation& violation : history::check_history(recorder.get_history())) {
+    report.failures.push_back(fmt::format("{}: {}", violation.promise, violation.description));
+  }
+  if (!recovery.is_ok()) report.failures.insert(report.failures.begin(), recovery.get_message());
+  report.operation_count = recorder.get_history().operations.size();
+  report.fault_event_count = injector.get_fault_count();
+  report.simulated_time = simulator.get_time() - start_time;
+  report.trace_hash = simulator.get_trace_hash();
+  return report;
+}
+
+}  // namespace dcfs::faults

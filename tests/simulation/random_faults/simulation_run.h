@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/units.h"
+
+namespace dcfs::faults {
+
+struct RunReport {
+  std::string shape;
+  size_t operation_count = 0;
+  size_t fault_event_count = 0;
+  Duration simulated_time{};
+  uint64_t trace_hash = 0;
+  std::vector<std::string> failures;
+};
+
+// Simulates a cluster under load and faults, and checks every promise. The run is a function of the arguments.
+RunReport run_simulation(uint64_t seed, Duration fault_duration);
+
+}  // namespace dcfs::faults
