@@ -1,6 +1,4 @@
 // Seeded random workloads of several clients, checked against models, while leaders change and connections break.
-#include <cstring>
-#include <set>
 
 #include "simulation/system/test_client.h"
 
@@ -206,7 +204,8 @@ Task<> issue_cut_call(uint64_t offset, uint64_t length, uint64_t thread_id, auto
 }
 
 TEST_P(ClientCoherenceTest, ContendedUnalignedCallsAreFreshAndBlockAtomic) {
-  constexpr uint64_t kCellCount = 48 * kCellsPerBlock;
+  // The last block is partial, so that held reads meet the end of the file.
+  constexpr uint64_t kCellCount = 24 * kCellsPerBlock - 100;
   const CreatedFile file = clients_[0].create("file");
   const InodeId inode = file.attributes.inode_id();
   ASSERT_TRUE(clients_[0].write(file.handle, 0, std::string(kCellCount * kCellSize, 0)).is_ok());

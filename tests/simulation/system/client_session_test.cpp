@@ -1,4 +1,6 @@
 // What a client does when its session expires, is fenced, or has no leader.
+#include <set>
+
 #include "simulation/system/test_client.h"
 
 namespace dcfs {
@@ -74,7 +76,7 @@ TEST_F(ClientSessionTest, APauseAtAnyMomentLosesOnlyWritesWhoseCloseFails) {
 TEST_F(ClientSessionTest, AnUncontendedPauseLosesNothing) {
   const std::string data = make_test_string(300 * kKiB, 1);
   ASSERT_TRUE(first_.write(file_.handle, 0, data).is_ok());
-  // Long enough for the shard to close the range of the stripes in flight.
+
   simulator_.run_for(1ms);
   first_.get_client().process->pause();
   simulator_.run_for(28s);
@@ -149,6 +151,73 @@ TEST_F(ClientSessionTest, AnUnlinkedFileLivesUntilItsLastClose) {
   simulator_.run_for(30s);
   EXPECT_EQ(second_.run([&](FileSystem& files) { return files.get_attributes(inode_); }).get_code(),
             ErrorCode::kStaleInode);
+}
+
+TEST_F(ClientSessionTest, EvictedLeasesAreReleased) {
+  const InodeId directory = first_.make_directory("many");
+  const auto create_fifo = [&](int index) {
+    return first_
+        .run([&](FileSystem& files) {
+          return files.create_inode(directory, std::to_string(index), {.mode = S_IFIFO | 0600});
+        })
+        ->inode_id();
+  };
+  const InodeId oldest = create_fifo(0);
+  for (int index = 1; index < 8000; ++index) create_fifo(index);
+  simulator_.run_for(100ms);
+
+  first_.get_client().process->pause();
+  const TimePoint start = simulator_.get_time();
+  proto::SetAttributes::Request request;
+  request.set_inode_id(oldest);
+  request.set_permissions(0644);
+  ASSERT_TRUE(second_.run([&](FileSystem& files) { return files.set_attributes(request); }).is_ok());
+  EXPECT_LT(simulator_.get_time() - start, 500ms);
+  first_.get_client().process->resume();
+  EXPECT_EQ(first_.get_attributes(oldest).mode(), S_IFIFO | 0644);
+}
+
+TEST_F(ClientSessionTest, StripesWhoseIdRangeWasClosedAreRewritten) {
+  const auto list_extents = [&] { return *first_.run([&](FileSystem& files) { return files.list_extents(inode_); }); };
+  ASSERT_TRUE(first_.write(file_.handle, 0, "first").is_ok());
+  ASSERT_TRUE(first_.sync(file_.handle).is_ok());
+  const StripeId next_id = list_extents().back().stripe().id() + 1;
+  proto::ResolveStripes::Request request;
+  request.mutable_header()->set_shard_id(get_owner_shard(inode_));
+  request.add_stripe_ids(next_id);
+  request.set_close_ranges(true);
+  SimulatedClient& administrator = cluster_.get_administrator();
+  const RaftGroupId raft_group = get_raft_group_of_shard(get_owner_shard(inode_));
+  ASSERT_TRUE(
+      cluster_
+          .run(administrator,
+               [&] { return administrator.cluster->call_leader<proto::ResolveStripes>(raft_group, request, 5s); })
+          .is_ok());
+
+  const std::string data = make_test_string(kMiB, 1);
+  ASSERT_TRUE(first_.write(file_.handle, 0, data).is_ok());
+  ASSERT_TRUE(first_.write(file_.handle, 0, "last").is_ok());
+  ASSERT_TRUE(first_.close(file_.handle).is_ok());
+  EXPECT_GT(list_extents().back().stripe().id(), next_id + 1000);
+  EXPECT_TRUE(second_.read(second_.open(inode_, kReadOnly), 0, kMiB) == "last" + data.substr(4));
+}
+
+TEST_F(ClientSessionTest, AReadWhoseStripeIsDeletedUnderItStartsOver) {
+  ASSERT_TRUE(first_.write(file_.handle, 0, std::string(kMiB, 'a')).is_ok());
+  const FileHandle handle = second_.open(inode_, {.is_direct = true});
+  ASSERT_EQ(second_.read(handle, 0, 1), "a");
+  std::string seen;
+  second_.spawn([&](FileSystem& files) -> Task<> {
+    seen = flatten_chain(*co_await files.read(handle, 0, kMiB)).get_string_view();
+  });
+  // The read takes its snapshot from the cache, and its requests arrive only after the pieces are gone.
+  set_isolated(second_, true);
+  ASSERT_TRUE(first_.write(file_.handle, 0, std::string(kMiB, 'b')).is_ok());
+  ASSERT_TRUE(first_.sync(file_.handle).is_ok());
+  simulator_.run_for(15s);
+  set_isolated(second_, false);
+  ASSERT_TRUE(simulator_.run_until([&] { return second_.is_idle(); }, 30s));
+  EXPECT_TRUE(seen == std::string(kMiB, 'b'));
 }
 
 TEST_F(ClientSessionTest, DisconnectCommitsAndReleasesEverything) {
