@@ -1,0 +1,72 @@
+# The FUSE mount
+
+Figures are from 24 servers on memory drives, on a 32-core virtual machine with an unrelated load average of 17 to 27.
+Variants ran alternately, three times each. They rank the options and are no baseline.
+
+## Path resolution is wake-ups
+
+The kernel may cache neither entries nor attributes, because it would go on serving them while the daemon is paused. With
+`default_permissions`, each path component then costs a GETATTR and a LOOKUP. The daemon answers from its cache on the
+thread that read the request, and still `stat` of a six-component path took 0.8 ms. `cp -a` of 29,000 headers had not
+finished after 200 s.
+
+The next request of a system call follows within microseconds, so the daemon now polls for it before it sleeps:
+
+| Poll period | `stat`, µs | Daemon CPU for the run, s |
+| --- | --- | --- |
+| none | 790, 734, 812 | 0.36, 0.32, 0.33 |
+| **50 µs** | 240, 300, 269 | 0.27, 0.33, 0.28 |
+| 100 µs | 263, 292, 276 | 0.29, 0.31, 0.30 |
+
+I expected to trade CPU for latency, but sleeping and waking cost as much as the polling. Removing the requests themselves
+needs kernel timeouts that end with the lease, and an invalidation before each recall is answered. That is not built.
+
+## Request size
+
+The kernel pins at most 256 pages per request. With requests of 1 MiB, a call from an unaligned buffer is cut inside a
+block, and block atomicity then depends on a hold with a timeout. With 1020 KiB and `max_pages` forced to 256, a call at an
+aligned offset is cut only on block boundaries, but a 1 MiB call becomes two requests. Where `fs.fuse.max_pages_limit` is
+above 256, the mount uses 1 MiB and 257 pages and has both.
+
+For read-only `O_DIRECT` descriptors the mount leaves `direct_io` off. The kernel then sends the parts of a call in parallel.
+
+| Variant | Stream, MiB/s | `O_DIRECT` 1 MiB, p50 µs | `O_DIRECT` 4 MiB, p50 µs |
+| --- | --- | --- | --- |
+| **1020 KiB** | 966, 849, 722 | 937, 872, 1613 | 2179, 1990, 2801 |
+| 1 MiB | 786, 965, 707 | 897, 692, 1859 | 2408, 2113, 4620 |
+| `direct_io` on every descriptor | 1186, 988, 753 | 790, 864, 1335 | 3031, 3358, 6848 |
+| Replies of 256 KiB or more sent by worker threads | 930, 1013, 598 | 1171, 954, 1368 | 2932, 2113, 3227 |
+
+The first and third rows run the same code for the stream, so they show the noise. The request size makes no difference
+that stands out from it, and the safe size stays. Parallel parts gain a third or more at 4 MiB. Worker threads gained
+nothing and used more CPU (1.06-1.27 s per GiB against 0.99-1.10), although copying and pinning for the reply were about 30%
+of the daemon's profile. That deserves another trial on an idle machine.
+
+## Calls that are cut inside a block
+
+A vectored call is also cut after 256 segments, and nothing in the request says so. Every request of 4 KiB or more that
+ends inside a block is therefore reported as possibly continuing. Smaller ones are not, because a hold delays other mounts:
+a vectored call whose segments average under 16 bytes can still tear.
+
+The test with two mounts and 3 MiB calls at offset 100 found a torn block at once. The reader held its cut block under a
+write lease and then asked for the extents. That request queued behind the writer, which was waiting for the reader's lease,
+until the hold timed out after 5 s. A lease holder's request for extents now bypasses that queue.
+
+## Mappings
+
+| Kernel read-ahead | Cold sequential copy from a mapping, MB/s |
+| --- | --- |
+| 128 KiB, the default | 611, 419, 472 |
+| **1 MiB** | 825, 627, 696 |
+| 4 MiB | 1005, 730, 1185 |
+
+A random page fault reads the whole window too, so the mount takes the smallest size that is well within 2x of `read()`.
+
+## Smaller decisions
+
+- A directory offset stands for a name, not an index, so `seekdir` survives removals. An open directory keeps the names that
+  it has returned.
+- Clearing set-user-id bits needs the mode, and reading it recalls other mounts' write leases. It is checked at a descriptor's
+  first unprivileged write and after a `chmod` on this mount. A `chmod` on another mount in between is missed.
+- The mount stops reading `/dev/fuse` while 32 MiB of writes wait for memory. That bounds the daemon under thousands of
+  writers, but the kernel has one queue, so other requests wait behind them.
