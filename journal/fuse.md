@@ -52,6 +52,9 @@ The test with two mounts and 3 MiB calls at offset 100 found a torn block at onc
 write lease and then asked for the extents. That request queued behind the writer, which was waiting for the reader's lease,
 until the hold timed out after 5 s. A lease holder's request for extents now bypasses that queue.
 
+The parallel parts of an `O_DIRECT` read at offset 512 tore a block in three runs of three, because the second part ran before
+the first had left its hold. Parts that meet inside a block now run in order.
+
 ## Mappings
 
 | Kernel read-ahead | Cold sequential copy from a mapping, MB/s |

@@ -3,6 +3,8 @@
 #include <linux/falloc.h>
 #include <unistd.h>
 
+#include "client/scope_exit.h"
+
 namespace dcfs::fuse {
 
 namespace {
@@ -89,6 +91,15 @@ Task<Status> FileOperations::finish_open(Request& request, FileHandle handle, fu
 
 Task<Status> FileOperations::read(Request& request, InodeId, size_t length, off_t offset, fuse_file_info file) {
   const CallContinuation call = describe_call(request, offset, length);
+  const auto entry = call.may_continue ? cut_reads_.emplace(call.thread_id, offset + length) : cut_reads_.end();
+  const client::ScopeExit remove_entry([this, entry] {
+    if (entry == cut_reads_.end()) return;
+    cut_reads_.erase(entry);
+    cut_read_finished_.notify_all();
+  });
+  // The parts of an O_DIRECT call arrive in parallel. One that starts inside a block must get the rest of that block
+  // from the hold that the previous part leaves.
+  while (cut_reads_.contains({call.thread_id, offset})) co_await cut_read_finished_.wait();
   DCFS_CO_ASSIGN_OR_RETURN(const BufferChain data, co_await file_system_.read(file.fh, offset, length, call));
   request.reply_data(data);
   co_return {};

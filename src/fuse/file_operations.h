@@ -1,7 +1,7 @@
 #pragma once
 
 #include <map>
-#include <memory>
+#include <set>
 
 #include "fuse/channel.h"
 #include "fuse/lock_operations.h"
@@ -51,6 +51,9 @@ class FileOperations {
   LockOperations& locks_;
   // The kernel releases a handle only after its other requests have their replies.
   std::map<FileHandle, OpenFile> open_files_;
+  // The reads in progress that end inside a block, by thread id and end offset.
+  std::multiset<std::pair<uint64_t, uint64_t>> cut_reads_;
+  Condition cut_read_finished_;
 };
 
 }  // namespace dcfs::fuse

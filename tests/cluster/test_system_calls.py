@@ -147,18 +147,20 @@ def test_direct_reads_follow_another_mount(mounts):
             assert buffer[: os.preadv(reader, [buffer], 0)] == data
 
 
-@pytest.mark.parametrize("offset, segment_size", [(0, 3 * MIB), (100, 3 * MIB), (0, 3101)])
-def test_large_calls_never_tear_a_block(mounts, offset, segment_size):
+@pytest.mark.parametrize(
+    "offset, segment_size, read_flags", [(0, 3 * MIB, 0), (100, 3 * MIB, 0), (0, 3101, 0), (512, 3 * MIB, os.O_DIRECT)]
+)
+def test_large_calls_never_tear_a_block(mounts, offset, segment_size, read_flags):
     first, second = mounts
     size = 3 * MIB // segment_size * segment_size
     (first / "file").write_bytes(bytes(offset + size))
 
     def overwrite():
         with open_descriptor(first / "file", os.O_WRONLY) as writer:
-            for value in range(1, 30):
+            for value in range(1, 100):
                 os.pwritev(writer, [bytes([value]) * segment_size] * (size // segment_size), offset)
 
-    with concurrent.futures.ThreadPoolExecutor() as pool, open_descriptor(second / "file", os.O_RDONLY) as reader:
+    with concurrent.futures.ThreadPoolExecutor() as pool, open_descriptor(second / "file", read_flags) as reader:
         writing = pool.submit(overwrite)
         while not writing.done():
             data = bytes(offset) + os.pread(reader, size, offset)
