@@ -34,6 +34,8 @@ class LocalCluster {
   Status start_all();
   // Starts one server on what its directory now holds, after stopping it if it runs.
   Status restart_server(ServerId id);
+  // Starts the sorted `ids` and records their pids. Returns the first failure, with the other servers running.
+  Status start_servers(const std::vector<ServerId>& ids);
   Status add_servers(uint32_t count);
   void stop_all();
 
@@ -48,8 +50,6 @@ class LocalCluster {
 
   Status validate_shape() const;
   Status initialize(const std::vector<proto::SettingRecord>& settings);
-  // Starts `ids` concurrently and records their pids. Returns the first failure, with the other servers running.
-  Status start_servers(const std::vector<ServerId>& ids);
   Status wait_for_servers(const std::vector<ServerId>& ids) const;
 
   std::string get_address(ServerId id) const;

@@ -64,6 +64,7 @@ void add_ride_through_command(CLI::App& parent) {
 void add_bench_commands(CLI::App& app) {
   CLI::App& parent = *app.add_subcommand("bench", "Run a benchmark that verifies every byte")->require_subcommand(1);
   add_ride_through_command(parent);
+  add_fault_commands(parent);
 }
 
 }  // namespace dcfs

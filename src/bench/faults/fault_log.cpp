@@ -1,0 +1,43 @@
+#include "bench/faults/fault_log.h"
+
+namespace dcfs::bench {
+namespace {
+
+// Faults that are closer together count as one.
+constexpr Duration kSimultaneousInterval = 100ms;
+
+}  // namespace
+
+TimePoint get_history_time() {
+  using std::chrono::steady_clock;
+  static const Duration kOffset =
+      std::chrono::system_clock::now().time_since_epoch() - steady_clock::now().time_since_epoch();
+  return steady_clock::now() + kOffset;
+}
+
+void FaultLog::record_fault() {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = get_history_time();
+  if (fault_times_.empty() || now > fault_times_.back() + kSimultaneousInterval) fault_times_.push_back(now);
+}
+
+void FaultLog::begin_outage(std::optional<history::ClientId> client, bool may_fail_operations) {
+  record_fault();
+  const std::lock_guard lock(mutex_);
+  outages_.push_back({.client = client, .start_time = get_history_time(), .may_fail_operations = may_fail_operations});
+}
+
+void FaultLog::end_outage(std::optional<history::ClientId> client) {
+  const std::lock_guard lock(mutex_);
+  for (history::Outage& outage : outages_) {
+    if (outage.client == client) outage.end_time = std::min(outage.end_time, get_history_time());
+  }
+}
+
+void FaultLog::copy_to(history::History& history) const {
+  const std::lock_guard lock(mutex_);
+  history.outages = outages_;
+  history.fault_times = fault_times_;
+}
+
+}  // namespace dcfs::bench

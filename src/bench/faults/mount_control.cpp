@@ -1,0 +1,71 @@
+#include "bench/faults/mount_control.h"
+
+#include <csignal>
+
+#include "admin/mount_process.h"
+
+namespace dcfs::bench {
+namespace {
+
+namespace fs = std::filesystem;
+
+void detach_mounts(const std::vector<fs::path>& mount_points) {
+  for (const fs::path& path : mount_points) {
+    std::ignore = std::system(fmt::format("fusermount3 -uzq {:?}", path.string()).c_str());
+  }
+}
+
+}  // namespace
+
+MountControl::~MountControl() {
+  stop_processes(processes_, SIGTERM);
+  detach_mounts(dead_mount_points_);
+}
+
+Status MountControl::add_client() {
+  mounts_.push_back(config_path_.parent_path() / fmt::format("client-{}", processes_.size()));
+  processes_.emplace_back();
+  return start_daemon(mounts_.size() - 1);
+}
+
+Status MountControl::pause_client(size_t index) {
+  DCFS_RETURN_IF_ERROR(check_running(index));
+  fault_log_.begin_outage(index, /*may_fail_operations=*/true);
+  send_signal(processes_[index], SIGSTOP);
+  return {};
+}
+
+Status MountControl::kill_client(size_t index) {
+  DCFS_RETURN_IF_ERROR(check_running(index));
+  fault_log_.begin_outage(index, /*may_fail_operations=*/true);
+  stop_processes({processes_[index]}, SIGKILL);
+  dead_mount_points_.push_back(fs::read_symlink(mounts_[index]));
+  return {};
+}
+
+Status MountControl::restore_client(size_t index) {
+  const bool is_paused = is_process_running(processes_[index]);
+  send_signal(processes_[index], SIGCONT);
+  if (!is_paused) DCFS_RETURN_IF_ERROR(start_daemon(index));
+  fault_log_.end_outage(index);
+  return {};
+}
+
+Status MountControl::check_running(size_t index) const {
+  if (is_process_running(processes_[index])) return {};
+  return make_error(ErrorCode::kInternal, "the mount daemon of client {} ended by itself", index);
+}
+
+Status MountControl::start_daemon(size_t index) {
+  const fs::path directory = config_path_.parent_path();
+  const fs::path mount_point = directory / fmt::format("mount-{}", start_count_++);
+  DCFS_RETURN_IF_ERROR(ensure_directory(mount_point));
+  DCFS_ASSIGN_OR_RETURN(processes_[index], start_mount_process(config_path_, mount_point,
+                                                               directory / fmt::format("logs/client-{}.log", index)));
+  std::error_code error;
+  fs::create_symlink(mount_point, directory / "new-link", error);
+  if (!error) fs::rename(directory / "new-link", mounts_[index], error);
+  return error ? make_system_error(error.value(), fmt::format("cannot link to {}", mount_point.string())) : Status();
+}
+
+}  // namespace dcfs::bench

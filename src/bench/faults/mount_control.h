@@ -1,0 +1,37 @@
+#pragma once
+
+#include "admin/background_process.h"
+#include "bench/faults/fault_log.h"
+#include "bench/file_set.h"
+
+namespace dcfs::bench {
+
+// Mount daemons that can be paused and killed. Each client's path is a symbolic link to its current mount point, so
+// that the workload never sees the bare directory under a mount.
+class MountControl {
+ public:
+  MountControl(std::filesystem::path config_path, FaultLog& fault_log)
+      : config_path_(std::move(config_path)), fault_log_(fault_log) {}
+  ~MountControl();
+
+  const MountList& get_mounts() const { return mounts_; }
+  Status add_client();
+  // These two begin an outage. They return an error if the daemon has ended by itself.
+  Status pause_client(size_t index);
+  Status kill_client(size_t index);
+  // Resumes or replaces the daemon.
+  Status restore_client(size_t index);
+  Status check_running(size_t index) const;
+
+ private:
+  Status start_daemon(size_t index);
+
+  const std::filesystem::path config_path_;
+  FaultLog& fault_log_;
+  MountList mounts_;
+  std::vector<ProcessIdentity> processes_;
+  std::vector<std::filesystem::path> dead_mount_points_;
+  size_t start_count_ = 0;
+};
+
+}  // namespace dcfs::bench

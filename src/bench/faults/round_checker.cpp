@@ -1,0 +1,127 @@
+#include "bench/faults/round_checker.h"
+
+#include <set>
+
+#include "bench/history/history_checker.h"
+
+namespace dcfs::bench {
+namespace {
+
+using history::History;
+using history::Operation;
+using history::OperationType;
+
+constexpr size_t kMaxPrintedViolationsPerRound = 6;
+
+// write(2) does not return the offset of an append, so it is taken from a read. An append that no read returned is
+// moved beyond any real size: if it was synced, the read-back then shows a file that is too small.
+void resolve_append_offsets(History& history) {
+  constexpr uint64_t kUnreachableOffset = uint64_t{1} << 60;
+  std::map<history::WriteId, uint64_t> offsets;
+  for (const Operation& operation : history.operations) {
+    for (const history::DataRun& run : operation.runs) offsets.emplace(run.write_id, run.write_offset);
+  }
+  for (Operation& operation : history.operations) {
+    if (operation.type != OperationType::kAppend || !operation.has_succeeded()) continue;
+    const auto [position, is_new] = offsets.emplace(operation.write_id, kUnreachableOffset);
+    operation.offset = position->second;
+    if (is_new) operation.type = OperationType::kWrite;
+  }
+}
+
+// The workload does not record the creation of the directories that it works in.
+void add_fixed_directories(History& history) {
+  std::set<InodeId> directories;
+  for (const Operation& operation : history.operations) {
+    directories.insert({operation.entry.directory, operation.target.directory});
+    if (operation.type == OperationType::kList) directories.insert(operation.inode);
+  }
+  directories.erase(0);
+  for (const InodeId directory : directories) {
+    Operation& operation = history.operations.emplace_back();
+    operation.type = OperationType::kCreateDirectory;
+    operation.end_time = operation.start_time;
+    operation.entry = {history.root_directory, std::to_string(directory)};
+    operation.inode = directory;
+  }
+}
+
+const char* get_category(const Operation& operation) {
+  switch (operation.type) {
+    case OperationType::kRead:
+      return operation.is_file_complete ? "read" : "read_during_writes";
+    case OperationType::kWrite:
+    case OperationType::kAppend:
+    case OperationType::kTruncate:
+      return "write";
+    case OperationType::kSync:
+      return "fsync";
+    default:
+      return "namespace";
+  }
+}
+
+bool overlaps_outage(const History& history, const Operation& operation) {
+  return std::ranges::any_of(history.outages, [&](const history::Outage& outage) {
+    return outage.client.value_or(operation.client) == operation.client && outage.start_time <= operation.end_time &&
+           operation.start_time <= outage.end_time;
+  });
+}
+
+}  // namespace
+
+bool RoundChecker::check_round(uint64_t round, History history) {
+  add_statistics(history);
+  resolve_append_offsets(history);
+  add_fixed_directories(history);
+  for (Operation& operation : history.operations) {
+    if (operation.start_time != TimePoint() && operation.has_returned()) operation.end_time += clock_error_;
+  }
+  const std::vector<history::Violation> violations = history::check_history(history);
+  for (size_t index = 0; index < violations.size(); ++index) {
+    const auto& [promise, description] = violations[index];
+    ++violation_counts_[promise];
+    if (index >= kMaxPrintedViolationsPerRound) continue;
+    run_.report_progress(fmt::format("VIOLATION of {} in round {}: {}", promise, round, description));
+  }
+  ++round_count_;
+  return violations.empty();
+}
+
+Status RoundChecker::get_status() const {
+  if (violation_counts_.empty()) return {};
+  return make_error(ErrorCode::kCorruption, "violations by promise: {}", nlohmann::json(violation_counts_).dump());
+}
+
+nlohmann::ordered_json RoundChecker::make_report() const {
+  nlohmann::ordered_json report{{"violations", violation_counts_},
+                                {"rounds", round_count_},
+                                {"read_bytes", read_bytes_},
+                                {"written_bytes", written_bytes_},
+                                {"failed_operations", failure_count_}};
+  for (const auto& [category, statistics] : statistics_) {
+    report["operations"][category] = {{"count", statistics.count}, {"longest_seconds", to_seconds(statistics.longest)}};
+  }
+  return report;
+}
+
+void RoundChecker::add_statistics(const History& history) {
+  for (const Operation& operation : history.operations) {
+    if (operation.start_time == TimePoint()) continue;
+    if (!operation.has_known_outcome()) {
+      ++failure_count_;
+      continue;
+    }
+    Statistics& statistics = statistics_[get_category(operation)];
+    ++statistics.count;
+    const Duration latency = operation.end_time - operation.start_time;
+    if (latency > statistics.longest && !overlaps_outage(history, operation)) statistics.longest = latency;
+    if (operation.type == OperationType::kRead) {
+      read_bytes_ += operation.get_read_end() - operation.offset;
+    } else {
+      written_bytes_ += operation.length;
+    }
+  }
+}
+
+}  // namespace dcfs::bench
