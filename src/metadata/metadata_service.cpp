@@ -7,7 +7,6 @@
 #include "metadata/leader/maintenance.h"
 #include "metadata/leader/participant.h"
 #include "metadata/state/apply.h"
-#include "metadata/state/record_cache.h"
 
 namespace dcfs {
 namespace {
@@ -27,22 +26,20 @@ class ShardStateMachine final : public StateMachine {
       : replica_(replica),
         cluster_(cluster),
         leaderships_(leaderships),
-        shard_id_(get_shard_of_raft_group(replica.get_raft_group_id())),
-        cache_(replica.get_state()) {
+        shard_id_(get_shard_of_raft_group(replica.get_raft_group_id())) {
     if (const Status status = metadata::check_schema_version(replica.get_state()); !status.is_ok()) {
       fail_check(status.to_string());
     }
   }
 
   std::string apply(uint64_t log_index, std::string_view command, KeyValueTransaction& transaction) override {
-    metadata::RecordCache::Transaction cached_transaction(cache_, transaction);
     const proto::Outcome outcome = metadata::apply_command(
-        shard_id_, log_index, metadata::parse_record<proto::ShardCommand>(command), cached_transaction, observer_);
+        shard_id_, log_index, metadata::parse_record<proto::ShardCommand>(command), transaction, observer_);
     return outcome.SerializeAsString();
   }
 
   void start_leadership() override {
-    leadership_ = std::make_unique<Leadership>(replica_, cache_, cluster_);
+    leadership_ = std::make_unique<Leadership>(replica_, cluster_);
     observer_ = std::bind_front(&Leadership::mirror_write, leadership_.get());
     metadata::recover_prepared_transactions(*leadership_);
     metadata::recover_decisions(*leadership_);
@@ -61,7 +58,6 @@ class ShardStateMachine final : public StateMachine {
   ClusterClient& cluster_;
   LeadershipMap& leaderships_;
   ShardId shard_id_;
-  metadata::RecordCache cache_;
   std::unique_ptr<Leadership> leadership_;
   metadata::WriteObserver observer_;
 };

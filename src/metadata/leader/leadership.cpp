@@ -4,9 +4,8 @@
 
 namespace dcfs::metadata {
 
-Leadership::Leadership(Replica& replica, const KeyValueReader& state, ClusterClient& cluster)
+Leadership::Leadership(Replica& replica, ClusterClient& cluster)
     : replica(replica),
-      state(state),
       cluster(cluster),
       shard_id(get_shard_of_raft_group(replica.get_raft_group_id())),
       term(replica.get_term()) {

@@ -21,12 +21,12 @@ namespace dcfs::metadata {
 // cancelled only when the whole leadership ends, and a claim always outlasts the proposal that it protects.
 struct Leadership {
   // Loads the tables that mirror the store.
-  Leadership(Replica& replica, const KeyValueReader& state, ClusterClient& cluster);
+  Leadership(Replica& replica, ClusterClient& cluster);
 
   // Keeps the tables equal to the applied state. Called for every write to the store.
   void mirror_write(std::string_view key, std::optional<std::string_view> value);
 
-  const KeyValueReader& get_state() const { return state; }
+  const KeyValueReader& get_state() const { return replica.get_state(); }
   // Returns once the command is applied, with its error if it failed.
   Task<Result<proto::Outcome>> propose(proto::ShardCommand command);
   // Makes later reads of the state linearizable, and refuses a closed session.
@@ -44,7 +44,6 @@ struct Leadership {
   }
 
   Replica& replica;
-  const KeyValueReader& state;  // The replica's applied state, through its cache.
   ClusterClient& cluster;
   const ShardId shard_id;
   const uint64_t term;

@@ -2,7 +2,6 @@
 #include <random>
 
 #include "metadata/state/locks.h"
-#include "metadata/state/record_cache.h"
 #include "metadata/state/stripes.h"
 #include "unit/metadata/test_shard.h"
 
@@ -119,19 +118,6 @@ TEST_F(ShardStateTest, ANewerSchemaIsRefused) {
   record.set_schema_version(kSchemaVersion + 1);
   store.put(make_key(Table::kShard), record.SerializeAsString());
   EXPECT_EQ(check_schema_version(store).get_code(), ErrorCode::kUnsupported);
-}
-
-TEST(RecordCacheTest, ReadsMatchTheStoreThroughCollisionsAndOversizedValues) {
-  MemoryStore store;
-  RecordCache cache(store);
-  RecordCache::Transaction transaction(cache, store);
-  std::mt19937_64 random(1);
-  for (int step = 0; step < 200'000; ++step) {
-    const std::string key = std::to_string(random() % 5000);
-    if (step % 3 == 0) transaction.put(key, std::string(random() % 1000, 'v'));
-    if (step % 7 == 0) transaction.erase(key);
-    ASSERT_EQ(step % 2 == 0 ? cache.get(key) : transaction.get(key), store.get(key));
-  }
 }
 
 }  // namespace
