@@ -41,11 +41,14 @@ class ClusterClient {
     if constexpr (requires { request.wait_ms(); }) long_poll_duration = std::chrono::milliseconds(request.wait_ms());
     typename Method::Response response;
     const Attempt attempt = [&](Address address, Duration attempt_timeout) -> Task<Status> {
-      DCFS_CO_ASSIGN_OR_RETURN(response,
-                               co_await endpoint_.call<Method>(std::move(address), request, {attempt_timeout}));
+      auto result = co_await endpoint_.call<Method>(std::move(address), request, {attempt_timeout});
       if constexpr (requires { response.is_leader(); }) {
-        if (!response.is_leader()) co_return Status(ErrorCode::kNotLeader, "the replica is not the leader");
+        // A former leader whose replica was removed answers kNotFound.
+        if (result.is_ok() ? !result->is_leader() : result.get_code() == ErrorCode::kNotFound) {
+          co_return Status(ErrorCode::kNotLeader, "the replica is not the leader");
+        }
       }
+      DCFS_CO_ASSIGN_OR_RETURN(response, std::move(result));
       co_return Status();
     };
     DCFS_CO_RETURN_IF_ERROR(co_await retry_at_leader(raft_group, attempt, timeout, long_poll_duration));
