@@ -24,6 +24,16 @@ bool has_replica(const auto& members, ReplicaId replica) {
   return std::ranges::any_of(members, [&](const auto& member) { return member.replica_id() == replica; });
 }
 
+// `voters` are ordered from best to worst. One that was replaced from its own rack may have returned since.
+const proto::RaftMember& choose_surplus_voter(const ClusterMap& map, const std::vector<proto::RaftMember>& voters) {
+  std::set<uint64_t> domains;
+  for (const proto::RaftMember& voter : voters) {
+    const auto* server = map.get_servers().find(voter.server_id());
+    if (server != nullptr && !domains.insert(get_failure_domain(*server)).second) return voter;
+  }
+  return voters.back();
+}
+
 }  // namespace
 
 ReplicaPlacer::ReplicaPlacer(ClusterClient& cluster, const ClusterMap& map, Callbacks callbacks)
@@ -156,7 +166,7 @@ Task<Result<bool>> ReplicaPlacer::repair_group(RaftGroupId raft_group, const Raf
         fmt::format("Raft group {}: removed the replica on server {}", raft_group, member.server_id()));
     co_return true;
   };
-  if (voters.size() > target_count) co_return co_await remove_member(voters.back());
+  if (voters.size() > target_count) co_return co_await remove_member(choose_surplus_voter(map_, voters));
   for (const auto& learner : learners) {
     if (kept.size() >= target_count || get_state(learner) != MemberState::kHealthy) {
       co_return co_await remove_member(learner);
@@ -165,6 +175,9 @@ Task<Result<bool>> ReplicaPlacer::repair_group(RaftGroupId raft_group, const Raf
   }
   if (kept.size() < target_count) {
     if (const auto learner = choose_member(kept)) {
+      // A server holds one replica of a group, so the one that it lost has to go first.
+      const auto predecessor = std::ranges::find(voters, learner->server_id(), &proto::RaftMember::server_id);
+      if (predecessor != voters.end()) co_return co_await remove_member(*predecessor);
       DCFS_CO_RETURN_IF_ERROR(co_await add_learner(raft_group, status, *learner));
       co_return true;
     }
