@@ -8,6 +8,8 @@ namespace {
 
 // By then a stripe is normally committed, or its id range is closed.
 constexpr Duration kCheckDelay = 25s;
+// The shards skip a server with their deletions until their maps show that it is back.
+constexpr Duration kSweepDelay = 6s;
 constexpr Duration kIdleInterval = 2s;
 // Together they limit the load on the shards to about 40,000 stripes per second from each server.
 constexpr size_t kBatchSize = 4096;
@@ -48,11 +50,17 @@ Task<> GarbageCollector::collect_garbage() {
   }
 }
 
-// A map may skip from UP to UP, so any change of the server's record counts as an absence. So does the start.
+// A map may skip from UP to UP, so any change of the record of the server or of a drive counts as an absence. So does
+// the start.
 void GarbageCollector::schedule_all_slots_after_absence() {
-  const proto::ServerRecord* server = cluster_.get_map().get_servers().find(server_id_);
-  if (server == nullptr || server->state() != proto::UP || server->epoch() == server_record_epoch_) return;
-  server_record_epoch_ = server->epoch();
+  const ClusterMap& map = cluster_.get_map();
+  const proto::ServerRecord* server = map.get_servers().find(server_id_);
+  if (server == nullptr || server->state() != proto::UP) return;
+  uint64_t epoch = server->epoch();
+  for (const DriveId id : drives_.list_drive_ids()) epoch = std::max(epoch, map.get_drives().find(id)->epoch());
+  if (std::exchange(record_epoch_, epoch) != epoch) sweep_time_ = get_time() + kSweepDelay;
+  if (get_time() < sweep_time_) return;
+  sweep_time_ = TimePoint::max();
   for (const DriveId id : drives_.list_drive_ids()) {
     const auto drive = drives_.find_writable_drive(id);
     if (!drive.is_ok()) continue;

@@ -39,7 +39,8 @@ class GarbageCollector {
   std::deque<std::pair<TimePoint, Candidate>> piece_queue_;  // In order of due time.
   std::set<std::pair<TimePoint, DriveSlot>> slot_queue_;
   std::set<DriveSlot> queued_slots_;
-  uint64_t server_record_epoch_ = 0;
+  uint64_t record_epoch_ = 0;
+  TimePoint sweep_time_ = TimePoint::max();
   TaskScope scope_;
 };
 

@@ -98,30 +98,39 @@ std::set<Address> list_group_servers(const ClusterMap& map, GroupId group_id) {
   return addresses;
 }
 
-// Best effort: a server that misses the message finds the pieces later through ResolveStripes.
-Task<> send_deletions(Leadership& leadership, uint64_t begin_index, uint64_t end_index) {
+// Sends a range of the deletion queue to the servers that are up, or only to those among `recipients`. Returns the ones
+// that did not answer. A server that is down finds its garbage through ResolveStripes when it returns.
+Task<std::set<Address>> send_deletions(Leadership& leadership, uint64_t begin_index, uint64_t end_index,
+                                       const std::set<Address>* recipients) {
   std::map<Address, proto::DeleteStripes::Request> requests;
   leadership.get_state().scan(
       make_key(Table::kDeletions, begin_index), make_key(Table::kDeletions, end_index),
       [&](std::string_view, std::string_view value) {
         const auto stripe = parse_record<proto::Stripe>(value);
         for (const Address& address : list_group_servers(leadership.cluster.get_map(), stripe.group_id())) {
-          *requests[address].add_stripes() = stripe;
+          if (recipients == nullptr || recipients->contains(address)) *requests[address].add_stripes() = stripe;
         }
         return true;
       });
-  std::vector<Task<Result<proto::DeleteStripes::Response>>> calls;
-  calls.reserve(requests.size());
+  std::set<Address> failed_servers;
+  TaskScope calls;
   for (auto& [address, request] : requests) {
-    calls.push_back(leadership.cluster.get_endpoint().call<proto::DeleteStripes>(address, std::move(request),
-                                                                                 {.timeout = kDeletionTimeout}));
+    calls.spawn([&]() -> Task<> {
+      const auto response = co_await leadership.cluster.get_endpoint().call<proto::DeleteStripes>(
+          address, std::move(request), {.timeout = kDeletionTimeout});
+      if (!response.is_ok()) failed_servers.insert(address);
+    });
   }
-  co_await when_all(std::move(calls));
+  co_await calls.join();
+  co_return failed_servers;
 }
 
+// A server that misses a message keeps the head of the queue from advancing, but does not delay the other servers.
 Task<> drain_deletion_queue(Leadership& leadership) {
   while (!co_await leadership.cluster.wait_for_epoch(1, get_time() + 1min)) {
   }
+  uint64_t sent_index = 0;
+  std::set<Address> lagging_servers;  // They may have missed entries before `sent_index`.
   while (true) {
     const proto::ShardRecord shard = read_shard_record(leadership.get_state());
     if (shard.deletion_head() == shard.deletion_tail()) {
@@ -129,12 +138,23 @@ Task<> drain_deletion_queue(Leadership& leadership) {
       co_await sleep_for(kDeletionDelay);
       continue;
     }
+    const uint64_t begin_index = std::max(sent_index, shard.deletion_head());
+    sent_index = std::min(shard.deletion_tail(), begin_index + kDeletionBatchSize);
+    lagging_servers.merge(co_await send_deletions(leadership, begin_index, sent_index, nullptr));
+
+    uint64_t head = sent_index;
+    if (!lagging_servers.empty()) {
+      head = std::min(sent_index, shard.deletion_head() + kDeletionBatchSize);
+      const auto failed_servers = co_await send_deletions(leadership, shard.deletion_head(), head, &lagging_servers);
+      if (head == sent_index) lagging_servers = failed_servers;
+      if (!failed_servers.empty()) head = shard.deletion_head();
+    }
     proto::ShardCommand command;
-    command.set_new_deletion_head(std::min(shard.deletion_tail(), shard.deletion_head() + kDeletionBatchSize));
-    co_await send_deletions(leadership, shard.deletion_head(), command.new_deletion_head());
-    const bool is_applied = (co_await leadership.propose(std::move(command))).is_ok();
-    if (!is_applied || shard.deletion_tail() - shard.deletion_head() < kDeletionBatchSize)
+    command.set_new_deletion_head(head);
+    const bool has_advanced = head > shard.deletion_head() && (co_await leadership.propose(std::move(command))).is_ok();
+    if (!has_advanced || shard.deletion_tail() - shard.deletion_head() < kDeletionBatchSize) {
       co_await sleep_for(kDeletionDelay);
+    }
   }
 }
 

@@ -56,6 +56,25 @@ std::string summarize_status(proto::GetClusterStatus::Response status) {
   return status.ShortDebugString() + " drives:" + servers;
 }
 
+Status verify_failure_domains(const ClusterMap& map) {
+  for (const auto& [id, group] : map.get_groups().get_records()) {
+    std::set<uint64_t> domains;
+    for (const DriveId drive : group.drive_ids()) {
+      if (domains.insert(get_failure_domain(*map.find_server_of_drive(drive))).second) continue;
+      return make_error(ErrorCode::kInternal, "P1: group {} has two members in one failure domain", id);
+    }
+  }
+  for (const auto& [id, group] : map.get_raft_groups().get_records()) {
+    std::set<uint64_t> domains;
+    for (const proto::RaftMember& member : group.members()) {
+      if (!member.is_learner()) domains.insert(get_failure_domain(*map.get_servers().find(member.server_id())));
+    }
+    if (domains.size() >= get_raft_replica_count(map.get_settings())) continue;
+    return make_error(ErrorCode::kInternal, "P1: Raft group {} has voters in {} failure domains", id, domains.size());
+  }
+  return {};
+}
+
 Status verify_pieces(SimulatedCluster& cluster, SimulatedClient& administrator) {
   const CheckReport report =
       cluster.run(administrator, [&] { return check_file_system(*administrator.cluster, *administrator.file_system); });
@@ -92,6 +111,7 @@ Status verify_recovery(SimulatedCluster& cluster, Workload& workload, FaultInjec
   }
   SimulatedClient& administrator = cluster.add_unconnected_client(Role::kAdministrator);
   DCFS_RETURN_IF_ERROR(cluster.run(administrator, [&] { return administrator.file_system->connect(1min); }));
+  DCFS_RETURN_IF_ERROR(verify_failure_domains(administrator.cluster->get_map()));
   DCFS_RETURN_IF_ERROR(verify_pieces(cluster, administrator));
   injector.run_without_two_domains([&] { workload.read_everything(); });
   workload.delete_everything();
