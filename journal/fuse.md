@@ -21,6 +21,10 @@ The next request of a system call follows within microseconds, so the daemon now
 I expected to trade CPU for latency, but sleeping and waking cost as much as the polling. Removing the requests themselves
 needs kernel timeouts that end with the lease, and an invalidation before each recall is answered. That is not built.
 
+Polling did not rescue `cp -a`, which was still unfinished after 280 s at a load average of up to 50. Under `strace`, three
+quarters of its 10 ms per file are calls that wait for a commit: `utimensat`, which first commits the data, `openat` and
+`fchmod`.
+
 ## Request size
 
 The kernel pins at most 256 pages per request. With requests of 1 MiB, a call from an unaligned buffer is cut inside a
