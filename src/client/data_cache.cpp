@@ -68,8 +68,9 @@ DataCache::Entry& DataCache::add_entry(const StripeLocation& location, Range ran
 
 Task<> DataCache::fetch(std::shared_ptr<const proto::Stripe> stripe, Range range, bool is_prefetch,
                         Future<Result<BufferChain>> result) {
+  const TrafficClass traffic_class = is_prefetch ? TrafficClass::kReadAhead : TrafficClass::kClientRead;
   auto data = co_await reader_.read(*stripe, static_cast<uint32_t>(range.begin),
-                                    static_cast<uint32_t>(range.get_length()), {.is_read_ahead = is_prefetch});
+                                    static_cast<uint32_t>(range.get_length()), {.traffic_class = traffic_class});
   if (!data.is_ok()) erase({stripe->id(), range.end});
   result.set(std::move(data));
 }

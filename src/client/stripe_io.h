@@ -12,8 +12,7 @@
 namespace dcfs {
 
 struct ReadOptions {
-  // Read-ahead is hedged only after a longer delay than a read that an application waits for.
-  bool is_read_ahead = false;
+  // Classes other than kClientRead are hedged after a longer delay, and have a limit on the bytes queued per drive.
   TrafficClass traffic_class = TrafficClass::kClientRead;
 };
 

@@ -9,8 +9,8 @@ namespace {
 constexpr auto kControlIndex = static_cast<size_t>(TrafficClass::kControl);
 constexpr auto kClientReadIndex = static_cast<size_t>(TrafficClass::kClientRead);
 
-// Indexed by TrafficClass. Client reads have the highest priority, so they get at least the remaining 28%.
-constexpr std::array<double, kTrafficClassCount> kGuaranteedShares = {0, 0, 0.15, 0.50, 0.05, 0.02};
+// Indexed by TrafficClass. Client reads have the highest priority, so they get at least the remaining 18%.
+constexpr std::array<double, kTrafficClassCount> kGuaranteedShares = {0, 0, 0.10, 0.15, 0.50, 0.05, 0.02};
 // Idle capacity that a class used counts against its share for this long, so shorter client bursts run uninterrupted.
 constexpr Duration kShareWindow = 50ms;
 

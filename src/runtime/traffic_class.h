@@ -9,12 +9,13 @@ namespace dcfs {
 enum class TrafficClass : uint8_t {
   kControl,  // Raft, metadata, heartbeats and maps. Always encrypted, never scheduled or throttled.
   kClientRead,
+  kReadAhead,
   kClientWrite,
   kUrgentRebuild,
   kGentleRebuild,
   kMaintenance,  // Scrub, compaction and rebalancing.
 };
 
-inline constexpr size_t kTrafficClassCount = 6;
+inline constexpr size_t kTrafficClassCount = 7;
 
 }  // namespace dcfs

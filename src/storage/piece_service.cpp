@@ -50,7 +50,7 @@ Task<Result<proto::ReadPiece::Response>> PieceService::read_piece(proto::ReadPie
   const PieceKey key{{request.group_id(), request.slot()}, request.stripe_id()};
   DCFS_CO_RETURN_IF_ERROR(validate_read(request, store.find_piece(key)));
   const TrafficClass traffic_class = get_drive_class(context, TrafficClass::kClientRead);
-  if (traffic_class == TrafficClass::kClientRead) drive->get_usage().record_client_read(key.slot, request.length());
+  if (traffic_class <= TrafficClass::kReadAhead) drive->get_usage().record_client_read(key.slot, request.length());
   DCFS_CO_ASSIGN_OR_RETURN(StoredRange range,
                            co_await store.read_piece(key, request.offset(), request.length(), traffic_class));
 

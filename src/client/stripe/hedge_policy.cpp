@@ -19,22 +19,23 @@ constexpr uint64_t kReadBytesPerHedgeByte = 32;
 
 }  // namespace
 
-void HedgePolicy::record_latency(uint32_t length, Duration latency) {
-  LatencyEstimate& estimate = estimates_[get_size_class(length)];
+void HedgePolicy::record_latency(TrafficClass traffic_class, uint32_t length, Duration latency) {
+  LatencyEstimate& estimate = estimates_[get_estimate_index(traffic_class, length)];
   const Duration error = latency - estimate.mean;
   estimate.mean += error / kAveragedSampleCount;
   estimate.deviation += (std::chrono::abs(error) - estimate.deviation) / kAveragedSampleCount;
 }
 
-Duration HedgePolicy::get_hedge_delay(uint32_t length, bool is_read_ahead) const {
-  const LatencyEstimate& estimate = estimates_[get_size_class(length)];
+Duration HedgePolicy::get_hedge_delay(TrafficClass traffic_class, uint32_t length) const {
+  const LatencyEstimate& estimate = estimates_[get_estimate_index(traffic_class, length)];
   const Duration delay = estimate.mean + kLateDeviationCount * estimate.deviation;
-  return is_read_ahead ? std::max(kMinReadAheadHedgeDelay, kReadAheadDelayFactor * delay)
-                       : std::max(kMinHedgeDelay, delay);
+  return traffic_class == TrafficClass::kClientRead ? std::max(kMinHedgeDelay, delay)
+                                                    : std::max(kMinReadAheadHedgeDelay, kReadAheadDelayFactor * delay);
 }
 
-Duration HedgePolicy::get_slow_drive_delay(uint32_t length) const {
-  return std::clamp(kSlowDriveDelayFactor * get_hedge_delay(length, false), kMinSlowDriveDelay, kMaxSlowDriveDelay);
+Duration HedgePolicy::get_slow_drive_delay(TrafficClass traffic_class, uint32_t length) const {
+  return std::clamp(kSlowDriveDelayFactor * get_hedge_delay(traffic_class, length), kMinSlowDriveDelay,
+                    kMaxSlowDriveDelay);
 }
 
 void HedgePolicy::earn_budget(uint64_t read_bytes) {

@@ -4,17 +4,18 @@
 #include <bit>
 
 #include "codec/stripe_layout.h"
+#include "runtime/traffic_class.h"
 
 namespace dcfs {
 
 // Decides when a piece request is late, and whether the client can afford to hedge it by reconstruction.
 class HedgePolicy {
  public:
-  void record_latency(uint32_t length, Duration latency);
+  void record_latency(TrafficClass traffic_class, uint32_t length, Duration latency);
   // Returns the age at which a request for `length` bytes is worth hedging.
-  Duration get_hedge_delay(uint32_t length, bool is_read_ahead) const;
+  Duration get_hedge_delay(TrafficClass traffic_class, uint32_t length) const;
   // Returns the age at which a request for `length` bytes shows that its drive is abnormally slow.
-  Duration get_slow_drive_delay(uint32_t length) const;
+  Duration get_slow_drive_delay(TrafficClass traffic_class, uint32_t length) const;
 
   // Hedges may add a small fraction to the bytes that are read, so they cannot overload a saturated cluster.
   void earn_budget(uint64_t read_bytes);
@@ -29,9 +30,14 @@ class HedgePolicy {
     Duration deviation = 10ms;
   };
 
-  static size_t get_size_class(uint32_t length) { return std::bit_width(length / kBlockSize); }
+  static constexpr size_t kSizeClassCount = std::bit_width(kMaxPieceSize / kBlockSize) + 1;
 
-  std::array<LatencyEstimate, std::bit_width(kMaxPieceSize / kBlockSize) + 1> estimates_;
+  // Each traffic class has its own queue on a drive, so the latency of one says nothing about another.
+  static size_t get_estimate_index(TrafficClass traffic_class, uint32_t length) {
+    return static_cast<size_t>(traffic_class) * kSizeClassCount + std::bit_width(length / kBlockSize);
+  }
+
+  std::array<LatencyEstimate, kTrafficClassCount * kSizeClassCount> estimates_;
   uint64_t budget_ = kMaxBudget / 4;
 };
 

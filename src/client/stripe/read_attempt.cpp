@@ -176,6 +176,7 @@ Status ReadAttempt::check_failures() const {
 
 TimePoint ReadAttempt::check_pending_fetches() {
   const TimePoint now = get_time();
+  const TrafficClass traffic_class = parameters_.options.traffic_class;
   TimePoint next_check_time = now + DriveMonitor::kCheckInterval;
   for (const Fetch& fetch : fetches_) {
     if (!fetch.is_pending) continue;
@@ -183,9 +184,9 @@ TimePoint ReadAttempt::check_pending_fetches() {
     Piece& piece = pieces_[fetch.piece_index];
     monitor_.check_request(piece.drive, send_time);
     const uint32_t length = fetch.interval.get_length();
-    const TimePoint hedge_time = send_time + hedge_policy_.get_hedge_delay(length, parameters_.options.is_read_ahead);
-    if (now >= send_time + hedge_policy_.get_slow_drive_delay(length) && !monitor_.is_server_silent(piece.drive) &&
-        monitor_.try_mark_slow(piece.drive)) {
+    const TimePoint hedge_time = send_time + hedge_policy_.get_hedge_delay(traffic_class, length);
+    if (now >= send_time + hedge_policy_.get_slow_drive_delay(traffic_class, length) &&
+        !monitor_.is_server_silent(piece.drive) && monitor_.try_mark_slow(piece.drive)) {
       piece.is_hedged = true;
     } else if (now < hedge_time) {
       next_check_time = std::min(next_check_time, hedge_time);
@@ -274,7 +275,8 @@ Task<> ReadAttempt::run_fetch(Fetch& fetch) {
   Result<PieceRange> range = co_await read_piece(fetch);
   fetch.is_pending = false;
   if (range.is_ok()) {
-    hedge_policy_.record_latency(fetch.interval.get_length(), get_time() - *fetch.send_time);
+    hedge_policy_.record_latency(parameters_.options.traffic_class, fetch.interval.get_length(),
+                                 get_time() - *fetch.send_time);
     fetch.result = *std::move(range);
   } else {
     pieces_[fetch.piece_index].failure = range.get_status();
@@ -286,7 +288,9 @@ Task<Result<PieceRange>> ReadAttempt::read_piece(Fetch& fetch) {
   const DriveId drive = pieces_[fetch.piece_index].drive;
   const uint32_t length = fetch.interval.get_length();
   Semaphore::Permit permit;
-  if (parameters_.options.is_read_ahead) permit = co_await monitor_.admit_read_ahead(drive, length);
+  if (parameters_.options.traffic_class != TrafficClass::kClientRead) {
+    permit = co_await monitor_.admit_read_ahead(drive, length);
+  }
 
   proto::ReadPiece::Request request;
   request.set_group_id(group_.id());

@@ -120,7 +120,8 @@ TEST(Throttle, ServesInOrderAndSavesNoBurst) {
 TEST(IoScheduler, BackgroundLoadFillsTheDeviceAndBarelyDelaysReads) {
   for (const double read_load : {0.2, 0.5}) {
     const Measurement healthy = measure({}, {read_load});
-    for (const TrafficClass traffic_class : {TrafficClass::kGentleRebuild, TrafficClass::kClientWrite}) {
+    for (const TrafficClass traffic_class :
+         {TrafficClass::kGentleRebuild, TrafficClass::kClientWrite, TrafficClass::kReadAhead}) {
       const Measurement loaded = measure({}, {read_load, {traffic_class}});
       fmt::print("reads {}, class {}: utilization {:.3f}, p99 {:.2f} -> {:.2f} ms, p99.9 {:.2f} -> {:.2f} ms\n",
                  read_load, static_cast<int>(traffic_class), loaded.utilization, healthy.get_latency_ms(0.99),
@@ -145,8 +146,9 @@ TEST(IoScheduler, SlowTimersLeaveTheDeviceMostlyBusy) {
 TEST(IoScheduler, EveryClassGetsItsGuaranteedShare) {
   using enum TrafficClass;
   const Measurement result =
-      measure({}, {0, {kClientRead, kClientWrite, kUrgentRebuild, kGentleRebuild, kMaintenance}, 10s});
-  EXPECT_NEAR(result.get_share(kClientRead), 0.28, 0.01);
+      measure({}, {0, {kClientRead, kReadAhead, kClientWrite, kUrgentRebuild, kGentleRebuild, kMaintenance}, 10s});
+  EXPECT_NEAR(result.get_share(kClientRead), 0.18, 0.01);
+  EXPECT_NEAR(result.get_share(kReadAhead), 0.10, 0.01);
   EXPECT_NEAR(result.get_share(kClientWrite), 0.15, 0.01);
   EXPECT_NEAR(result.get_share(kUrgentRebuild), 0.50, 0.01);
   EXPECT_NEAR(result.get_share(kGentleRebuild), 0.05, 0.005);

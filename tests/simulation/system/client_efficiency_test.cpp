@@ -36,7 +36,9 @@ InodeId write_large_file(TestClient& client, uint64_t size) {
 }
 
 uint64_t get_received_bytes(TestClient& client) {
-  return client.get_client().endpoint->get_received_payload_bytes(TrafficClass::kClientRead);
+  const RpcEndpoint& endpoint = *client.get_client().endpoint;
+  return endpoint.get_received_payload_bytes(TrafficClass::kClientRead) +
+         endpoint.get_received_payload_bytes(TrafficClass::kReadAhead);
 }
 
 TEST(ClientEfficiencyTest, CachedMetadataTakesNoTime) {
