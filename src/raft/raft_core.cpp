@@ -115,6 +115,8 @@ Vote::Decision RaftCore::decide_vote(const Vote::Request& request, TimePoint now
   const uint64_t term = request.header().term();
   if (request.header().source_replica_id() == leader_id_ && term > storage_.get_term()) leader_id_ = 0;
   if (term < storage_.get_term() || (has_live_leader(now) && !request.is_transfer())) return Vote::REJECTED;
+  // Two candidates that cannot reach each other would otherwise take turns to end each other's wait for vetoes.
+  if (request.is_pre_vote() && now < candidate_support_deadline_) return Vote::REJECTED;
   if (!request.is_pre_vote() && term > storage_.get_term()) advance_term(term, now);
 
   const bool is_vote_available =
@@ -129,6 +131,7 @@ Vote::Decision RaftCore::decide_vote(const Vote::Request& request, TimePoint now
   }
   if (!request.is_pre_vote()) {
     voted_boot_id_ = request.boot_id();
+    if (request.is_awaiting_vetoes()) candidate_support_deadline_ = now + kMinElectionTimeout;
     election_.reset();
     reset_election_timer(now);
   }
@@ -197,6 +200,7 @@ void RaftCore::request_votes(TimePoint now, Outbox& outbox) {
     request.set_last_index(storage_.get_last_index());
     request.set_last_term(storage_.get_last_term());
     request.set_is_pre_vote(is_pre_vote);
+    request.set_is_awaiting_vetoes(election_->get_outcome(now) == Election::Outcome::kAwaitingVetoes);
     request.set_is_transfer(election_->get_kind() == Election::Kind::kTransfer);
     *request.mutable_remembered_counters() = detector_.list_counters();
   }

@@ -73,6 +73,7 @@ class RaftCore {
   std::optional<BootId> voted_boot_id_;
   ReplicaId leader_id_ = 0;
   TimePoint leader_contact_time_;
+  TimePoint candidate_support_deadline_ = TimePoint::min();
   TimePoint election_deadline_;
   TimePoint next_tick_time_;  // Of a leader's heartbeats, or of a candidate's repeated requests.
 
