@@ -1,6 +1,7 @@
 #include "client/stripe/drive_monitor.h"
 
 #include <algorithm>
+#include <set>
 
 #include "proto/storage.pb.h"
 
@@ -17,8 +18,8 @@ constexpr Duration kProbeRetryInterval = 100ms;
 constexpr Duration kMinSlowPeriod = 2s;
 constexpr Duration kMaxSlowPeriod = 30s;
 constexpr Duration kRefusalPeriod = 1s;
-// At most this many drives, or this fraction of those in use, are marked slow at once.
-constexpr size_t kMinSlowDriveLimit = 2;
+// The drives that are marked slow at once are in at most this many failure domains, or this fraction of those in use.
+constexpr size_t kSlowDomainLimit = 2;
 constexpr size_t kDrivesPerSlowDrive = 16;
 
 bool is_answer(ErrorCode code) { return code != ErrorCode::kTimeout && code != ErrorCode::kUnreachable; }
@@ -55,8 +56,15 @@ bool DriveMonitor::try_mark_slow(DriveId drive) {
   const TimePoint now = get_time();
   DriveState& state = drives_[drive];
   if (now < state.slow_until) return true;
-  const size_t slow_count = std::ranges::count_if(drives_, [&](auto& entry) { return now < entry.second.slow_until; });
-  if (slow_count >= std::max(kMinSlowDriveLimit, drives_.size() / kDrivesPerSlowDrive)) return false;
+  size_t slow_count = 0;
+  std::set<uint64_t> slow_domains;
+  for (const auto& [id, other] : drives_) {
+    const proto::ServerRecord* server = cluster_.get_map().find_server_of_drive(id);
+    if (server == nullptr || (id != drive && now >= other.slow_until)) continue;
+    ++slow_count;
+    slow_domains.insert(get_failure_domain(*server));
+  }
+  if (slow_domains.size() > kSlowDomainLimit && slow_count > drives_.size() / kDrivesPerSlowDrive) return false;
   const bool was_slow_recently = now < state.slow_until + kMaxSlowPeriod;
   state.slow_period = was_slow_recently ? std::min(2 * state.slow_period, kMaxSlowPeriod) : kMinSlowPeriod;
   state.slow_until = now + state.slow_period;

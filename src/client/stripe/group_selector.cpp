@@ -56,7 +56,7 @@ Task<Result<GroupSelector::Placement>> GroupSelector::place_stripe(uint64_t offe
   if (is_queued) turn = co_await turn_.acquire();
   while (true) {
     std::optional<Candidate> candidate = find_candidate(offered_bytes);
-    if (!candidate || candidate->rank == Rank::kHasAvoidedMember) {
+    if (!candidate || candidate->rank >= Rank::kPartial) {
       // The manager may just have created groups without the failed drive.
       groups_.list_groups(0s);
       candidate = find_candidate(offered_bytes);
@@ -74,30 +74,63 @@ std::optional<GroupSelector::Candidate> GroupSelector::find_candidate(uint64_t o
   if (last_group_ == 0) last_group_ = groups[get_random()() % groups.size()]->id();
   const size_t start = std::ranges::upper_bound(groups, last_group_, {}, &proto::GroupRecord::id) - groups.begin();
 
+  const auto get_order = [](const Candidate& candidate) {
+    const int64_t partial_slot_count = candidate.rank == Rank::kPartial ? candidate.slots.count : 0;
+    return std::tuple(candidate.rank, !candidate.has_room, -partial_slot_count);
+  };
   std::optional<Candidate> best;
   size_t full_count = 0;
   for (size_t step = 0; step < groups.size() && (!best || step < kMaxExaminedGroupCount); ++step) {
     const proto::GroupRecord& group = *groups[(start + step) % groups.size()];
     if (!map_.is_group_writable(group)) continue;
-    const uint64_t piece_bytes = std::min(offered_bytes / get_data_count(group), map_.get_settings().piece_size);
-    Candidate candidate{&group, get_data_count(group) < widest_data_count ? Rank::kNarrow : Rank::kWidest, true};
-    for (const DriveId drive : group.drive_ids()) {
-      if (monitor_.should_avoid_writing(drive)) candidate.rank = Rank::kHasAvoidedMember;
-      candidate.has_room = candidate.has_room && monitor_.has_room_for_write(drive, piece_bytes);
-    }
-    if (!best || std::pair(candidate.rank, !candidate.has_room) < std::pair(best->rank, !best->has_room))
-      best = candidate;
+    const Candidate candidate = rate_group(group, offered_bytes, widest_data_count);
+    if (!best || get_order(candidate) < get_order(*best)) best = candidate;
     if (candidate.rank == Rank::kWidest && (candidate.has_room || ++full_count == kMaxFullGroupCount)) break;
   }
   return best;
 }
 
+GroupSelector::Candidate GroupSelector::rate_group(const proto::GroupRecord& group, uint64_t offered_bytes,
+                                                   int widest_data_count) const {
+  const uint32_t width = group.drive_ids_size();
+  Candidate candidate{&group, get_data_count(group) < widest_data_count ? Rank::kNarrow : Rank::kWidest, true,
+                      find_longest_usable_range(group)};
+  if (candidate.slots.count <= group.parity_count()) {
+    candidate.rank = Rank::kHasAvoidedMember;
+    candidate.slots = {0, width};
+  } else if (candidate.slots.count < width) {
+    candidate.rank = Rank::kPartial;
+  }
+  const uint64_t piece_bytes =
+      std::min(offered_bytes / (candidate.slots.count - group.parity_count()), map_.get_settings().piece_size);
+  for (uint32_t step = 0; step < candidate.slots.count && candidate.has_room; ++step) {
+    candidate.has_room =
+        monitor_.has_room_for_write(group.drive_ids((candidate.slots.first + step) % width), piece_bytes);
+  }
+  return candidate;
+}
+
+GroupSelector::SlotRange GroupSelector::find_longest_usable_range(const proto::GroupRecord& group) const {
+  const uint32_t width = group.drive_ids_size();
+  SlotRange longest;
+  for (uint32_t position = 0, start = 0; start < width && longest.count < width; ++position) {
+    if (monitor_.should_avoid_writing(group.drive_ids(position % width))) {
+      start = position + 1;
+    } else if (position + 1 - start > longest.count) {
+      longest = {start, position + 1 - start};
+    }
+  }
+  return longest;
+}
+
 GroupSelector::Placement GroupSelector::reserve_group(const Candidate& candidate, uint64_t offered_bytes) {
   const proto::GroupRecord& group = *candidate.group;
   last_group_ = group.id();
-  const StripeLayout full_layout = groups_.get_full_layout(group);
+  StripeLayout full_layout = groups_.get_full_layout(group);
+  full_layout.data_count = candidate.slots.count - group.parity_count();
   const uint32_t length = std::min<uint64_t>(offered_bytes, full_layout.get_capacity());
-  Placement placement{group, choose_layout(full_layout, length), length, candidate.rank == Rank::kHasAvoidedMember, {}};
+  Placement placement{group, choose_layout(full_layout, length), length, candidate.rank == Rank::kHasAvoidedMember};
+  if (candidate.rank == Rank::kPartial) placement.first_slot = candidate.slots.first;
   for (const DriveId drive : group.drive_ids()) {
     placement.reservations.push_back(
         std::make_unique<DriveMonitor::WriteReservation>(monitor_, drive, placement.layout.piece_size));

@@ -16,6 +16,14 @@ constexpr uint32_t kImmediateRetryCount = 3;
 constexpr Duration kRetryDelayStep = 10ms;
 constexpr Duration kMaxRetryDelay = 250ms;
 
+Task<Result<StripeId>> allocate_id_for_placement(const GroupSelector::Placement& placement,
+                                                 const StripeWriter::StripeIdSource& allocate_id) {
+  while (true) {
+    DCFS_CO_ASSIGN_OR_RETURN(const StripeId id, co_await allocate_id());
+    if (!placement.first_slot || placement.layout.get_slot(id, 0) == *placement.first_slot) co_return id;
+  }
+}
+
 }  // namespace
 
 StripeWriter::StripeWriter(ClusterClient& cluster, std::shared_ptr<DriveMonitor> monitor)
@@ -50,7 +58,7 @@ Task<Result<StripeWriter::StoredStripe>> StripeWriter::write_stripe(const Buffer
     Status failure = placement.get_status();
     if (placement.is_ok()) {
       // Only now, because an id could expire during the wait for a placement.
-      DCFS_CO_ASSIGN_OR_RETURN(const StripeId id, co_await allocate_id());
+      DCFS_CO_ASSIGN_OR_RETURN(const StripeId id, co_await allocate_id_for_placement(*placement, allocate_id));
       const uint32_t length = placement->length;
       WriteAttempt attempt(cluster_.get_map(), *monitor_, *std::move(placement), id, attempt_count);
       Result<proto::Stripe> stripe = co_await attempt.run(slice_chain(data, 0, length), traffic_class);
