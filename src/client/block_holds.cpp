@@ -67,12 +67,6 @@ void BlockHolds::end_if(const Predicate& predicate) {
   }
 }
 
-void BlockHolds::buffer_all() {
-  for (auto& [thread_id, hold] : holds_) {
-    if (hold.kind != BlockHold::Kind::kRead) buffer_data_(hold);
-  }
-}
-
 bool BlockHolds::contains(const Predicate& predicate) const {
   return std::ranges::any_of(holds_, [&](const auto& entry) { return predicate(entry.second); });
 }

@@ -52,8 +52,6 @@ class BlockHolds {
   void finish_request(uint64_t thread_id, uint64_t length);
   void end(uint64_t thread_id);
   void end_if(const Predicate& predicate);
-  // Buffers the data of all write holds, which continue.
-  void buffer_all();
 
   bool is_empty() const { return holds_.empty(); }
   bool contains(const Predicate& predicate) const;

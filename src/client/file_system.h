@@ -45,8 +45,9 @@ struct DirectoryPage {
 
 // Describes a request that may be one part of a larger system call, which the kernel has cut inside a block.
 struct CallContinuation {
-  uint64_t thread_id = 0;     // 0 if the request is a whole call.
-  bool may_continue = false;  // The thread's next request may start where this one ends.
+  uint64_t thread_id = 0;       // 0 if the request is a whole call.
+  bool may_continue = false;    // The thread's next request may start where this one ends.
+  bool is_synchronous = false;  // Like the flag of the handle, for this write only.
 };
 
 // One client of the file system, by inode id. It is coherent with every other client, and checks no permissions.

@@ -61,11 +61,21 @@ Task<Result<uint64_t>> OpenFile::write(HandleState& handle, uint64_t offset, Buf
     DCFS_CO_RETURN_IF_ERROR(check_file_size(write.offset, write.data.size()));
     buffer_write(write);
   }
-  if (handle.flags.is_synchronous) {
-    holds_.buffer_all();
-    DCFS_CO_RETURN_IF_ERROR(co_await pipeline_.flush(/*may_time_out=*/true));
+  if (handle.flags.is_synchronous || call.is_synchronous) {
+    DCFS_CO_RETURN_IF_ERROR(co_await flush_request(call.thread_id, write.request_length));
   }
   co_return offset;
+}
+
+// The request may be the last of its call, so its held bytes must become durable too. The hold keeps them unseen.
+Task<Status> OpenFile::flush_request(uint64_t thread_id, uint64_t request_length) {
+  if (BlockHold* hold = holds_.find(thread_id)) {
+    holds_.begin_request(*hold);
+    buffer_held_data(*hold);
+  }
+  const Status status = co_await pipeline_.flush(/*may_time_out=*/true);
+  if (holds_.find(thread_id) != nullptr) holds_.finish_request(thread_id, request_length);
+  co_return status;
 }
 
 BlockHold* OpenFile::find_continued_hold(const PendingWrite& write) {

@@ -121,8 +121,8 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   CallContinuation call = file.writepage ? CallContinuation{} : describe_call(request, offset, length);
   // The parts of an append must stay adjacent even if the cut is on a block boundary.
   call.may_continue |= (flags & O_APPEND) && length >= kMinCutAppendLength;
+  call.is_synchronous = (flags & O_DSYNC) != 0;
   DCFS_CO_RETURN_IF_ERROR(co_await file_system_.write(handle, offset, std::move(payload.data), call));
-  if (flags & O_DSYNC) DCFS_CO_RETURN_IF_ERROR(co_await file_system_.sync(handle));
   fuse_reply_write(request.release(), length);
   co_return {};
 }
