@@ -168,7 +168,7 @@ void FaultInjector::stop_server(SimulatedServer& server) {
 void FaultInjector::start_server(SimulatedServer& server) {
   if (--stop_counts_[server.record.id()] > 0) return;
   server.process->resume();
-  cluster_.start_server(server.record.id());
+  cluster_.begin_server_start(server.record.id());
 }
 
 void FaultInjector::set_link_blocked(const std::string& from_host, const std::string& to_host, bool is_blocked) {

@@ -85,7 +85,7 @@ class FaultInjector {
   std::vector<FaultType> fault_types_;  // Each as often as its weight.
   std::string_view current_fault_name_;
   size_t fault_count_ = 0;
-  // They run between the simulator's events, because starting a server runs the simulator.
+  // They run between the simulator's events, because adding a server runs the simulator.
   std::multimap<TimePoint, std::function<void()>> actions_;
   std::map<ServerId, uint32_t> stop_counts_;
   std::map<std::pair<std::string, std::string>, uint32_t> block_counts_;

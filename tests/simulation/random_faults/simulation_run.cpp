@@ -10,7 +10,8 @@ namespace {
 constexpr uint64_t kPieceSize = 16 * kKiB;
 constexpr Duration kWorkerStopTimeout = 1min;
 constexpr Duration kRecoveryTimeout = 3min;
-constexpr Duration kReclamationTimeout = 5min;
+// The files that a crashed client had open are kept for 5 minutes, in case it is only paused.
+constexpr Duration kReclamationTimeout = 6min;
 
 SimulatedClusterOptions draw_cluster_options(Random& random) {
   SimulatedClusterOptions options{.seed = random.draw_seed(), .drive_size = 128 * kMiB};

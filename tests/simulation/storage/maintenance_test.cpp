@@ -61,6 +61,7 @@ TEST_F(CleanupTest, ATaskThatRacesWithTheCleanupOfItsDestinationLosesNothing) {
 }
 
 TEST_F(GarbageTest, ACommittedPieceIsCheckedOnce) {
+  cluster.run_for(15s);  // Each server checks all of its pieces shortly after its start.
   const TestStripe stripe = cluster.commit_stripe(group);
   cluster.run_for(5min);
   EXPECT_EQ(control.resolution_counts[stripe.id], StorageCluster::kWidth);
@@ -83,11 +84,13 @@ TEST_F(GarbageTest, AnAbortedWriteIsKeptWhileUndecidedAndThenDeleted) {
 TEST_F(GarbageTest, DeletionsThatWereMissedAreFoundAfterARestartOrAnAbsence) {
   const std::vector<TestStripe> stripes = commit_stripes(2);
   cluster.run_for(1min);
-  control.fates[stripes[0].id] = proto::ResolveStripes::GARBAGE;
   restart_server(0);
   cluster.set_server_state(1, proto::DOWN);
   cluster.set_server_state(1, proto::UP);
-  cluster.run_for(5s);
+  // A shard whose map still shows the servers as down skips them.
+  cluster.run_for(4s);
+  control.fates[stripes[0].id] = proto::ResolveStripes::GARBAGE;
+  cluster.run_for(8s);
   for (const uint32_t slot : {0, 1}) {
     EXPECT_FALSE(has_piece(stripes[0], {slot, slot}));
     EXPECT_TRUE(has_piece(stripes[1], {slot, slot}));

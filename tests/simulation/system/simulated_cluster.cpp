@@ -102,6 +102,7 @@ ServerId SimulatedCluster::add_server() {
 void SimulatedCluster::crash_server(ServerId id) {
   SimulatedServer& server = get_server(id);
   server.process->run_function([&] {
+    server.startup.cancel();
     server.data.reset();
     server.control.reset();
     server.data_endpoint.reset();
@@ -121,30 +122,39 @@ void SimulatedCluster::wipe_server(ServerId id) {
 }
 
 void SimulatedCluster::start_server(ServerId id) {
+  begin_server_start(id);
+  const TaskScope& startup = get_server(id).startup;
+  DCFS_CHECK(simulator_.run_until([&] { return startup.get_task_count() == 0; }, 10min));
+}
+
+void SimulatedCluster::begin_server_start(ServerId id) {
   SimulatedServer& server = get_server(id);
   DCFS_CHECK(!server.is_running());
-  require_ok(simulator_.run_task(*server.process, [&]() -> Task<Status> {
-    server.transport = server.process->create_transport(Role::kServer);
-    server.control_endpoint = std::make_unique<RpcEndpoint>(*server.transport);
-    server.data_endpoint = std::make_unique<RpcEndpoint>(*server.transport, options_.network_bandwidth);
-    DCFS_CO_RETURN_IF_ERROR(server.control_endpoint->listen(server.record.address()));
-    DCFS_CO_RETURN_IF_ERROR(server.data_endpoint->listen(server.record.data_address()));
-    server.control = std::make_unique<ControlServices>(*server.control_endpoint, server.engine, server.record,
-                                                       list_addresses(), options_.raft);
-    DCFS_CO_RETURN_IF_ERROR(co_await server.control->start());
+  server.process->run_function(
+      [&] { server.startup.spawn([this, &server]() -> Task<> { require_ok(co_await start_services(server)); }); });
+}
 
-    StorageOptions storage{.cluster_id = std::string(32, 'a'),
-                           .server = server.record,
-                           .drive_bandwidth = options_.drive_bandwidth,
-                           .list_replicas = [&server] { return server.control->list_replicas(); }};
-    for (const auto& drive : server.drives) {
-      storage.drives.push_back({fmt::format("{}/drive-{}", server.host, storage.drives.size()),
-                                [&drive]() -> Result<std::unique_ptr<BlockDevice>> { return drive->open_device(); }});
-    }
-    DCFS_CO_ASSIGN_OR_RETURN(server.data,
-                             co_await DataServices::start(*server.data_endpoint, std::move(storage), list_addresses()));
-    co_return Status();
-  }));
+Task<Status> SimulatedCluster::start_services(SimulatedServer& server) {
+  server.transport = server.process->create_transport(Role::kServer);
+  server.control_endpoint = std::make_unique<RpcEndpoint>(*server.transport);
+  server.data_endpoint = std::make_unique<RpcEndpoint>(*server.transport, options_.network_bandwidth);
+  DCFS_CO_RETURN_IF_ERROR(server.control_endpoint->listen(server.record.address()));
+  DCFS_CO_RETURN_IF_ERROR(server.data_endpoint->listen(server.record.data_address()));
+  server.control = std::make_unique<ControlServices>(*server.control_endpoint, server.engine, server.record,
+                                                     list_addresses(), options_.raft);
+  DCFS_CO_RETURN_IF_ERROR(co_await server.control->start());
+
+  StorageOptions storage{.cluster_id = std::string(32, 'a'),
+                         .server = server.record,
+                         .drive_bandwidth = options_.drive_bandwidth,
+                         .list_replicas = [&server] { return server.control->list_replicas(); }};
+  for (const auto& drive : server.drives) {
+    storage.drives.push_back({fmt::format("{}/drive-{}", server.host, storage.drives.size()),
+                              [&drive]() -> Result<std::unique_ptr<BlockDevice>> { return drive->open_device(); }});
+  }
+  DCFS_CO_ASSIGN_OR_RETURN(server.data,
+                           co_await DataServices::start(*server.data_endpoint, std::move(storage), list_addresses()));
+  co_return Status();
 }
 
 Result<proto::GetClusterStatus::Response> SimulatedCluster::get_status() {

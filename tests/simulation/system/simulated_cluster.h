@@ -43,6 +43,7 @@ struct SimulatedServer {
   std::unique_ptr<RpcEndpoint> data_endpoint;
   std::unique_ptr<ControlServices> control;
   std::unique_ptr<DataServices> data;
+  TaskScope startup;
 };
 
 // A client process. Use its objects only inside SimulatedCluster::run or process->run_function.
@@ -90,6 +91,8 @@ class SimulatedCluster {
   // Crashes the server and empties its drives and its key-value engine.
   void wipe_server(ServerId id);
   void start_server(ServerId id);
+  // Like start_server, but returns without running the simulator.
+  void begin_server_start(ServerId id);
 
   Result<proto::GetClusterStatus::Response> get_status();
   // Polls the status until `predicate` holds. Returns false after `timeout`.
@@ -103,6 +106,7 @@ class SimulatedCluster {
  private:
   SimulatedClient& create_client(Role role);
   void create_server();
+  Task<Status> start_services(SimulatedServer& server);
   std::vector<Address> list_addresses() const;
 
   const SimulatedClusterOptions options_;
