@@ -60,8 +60,8 @@ Task<Status> ClusterClient::retry_at_leader(RaftGroupId raft_group, const Attemp
   const Duration silence = long_poll_duration > 0s ? kLongPollSilence : kCallSilence;
   Status status(ErrorCode::kNotLeader, "no replica reports that it leads");
   for (Duration delay = kFirstRetryDelay; get_time() < deadline; delay = std::min(2 * delay, kMaxRetryDelay)) {
-    const Address leader = locator_.get_leader(raft_group);
-    if (!leader.empty()) {
+    const Route leader = locator_.get_leader(raft_group);
+    if (!leader.destination.empty()) {
       const Duration attempt_timeout = std::min(deadline - get_time(), long_poll_duration + kAttemptTimeout);
       status = co_await run_attempt(raft_group, leader, attempt(leader, attempt_timeout), silence);
       if (!is_retryable(status.get_code())) {
@@ -77,8 +77,7 @@ Task<Status> ClusterClient::retry_at_leader(RaftGroupId raft_group, const Attemp
                        format_duration(timeout), status.get_message());
 }
 
-Task<Status> ClusterClient::run_attempt(RaftGroupId raft_group, Address leader, Task<Status> attempt,
-                                        Duration silence) {
+Task<Status> ClusterClient::run_attempt(RaftGroupId raft_group, Route leader, Task<Status> attempt, Duration silence) {
   const Future<Status> outcome;
   TaskScope scope;
   scope.spawn([&]() -> Task<> {
@@ -89,7 +88,7 @@ Task<Status> ClusterClient::run_attempt(RaftGroupId raft_group, Address leader, 
     while (!co_await locator_.wait_for_change(raft_group, leader, get_time() + silence)) {
       locator_.verify_leader(raft_group, silence);
     }
-    outcome.set(make_error(ErrorCode::kNotLeader, "{} no longer leads", leader));
+    outcome.set(make_error(ErrorCode::kNotLeader, "{} no longer leads", leader.destination));
   });
   co_return co_await outcome.wait();
 }

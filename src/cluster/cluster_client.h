@@ -40,8 +40,8 @@ class ClusterClient {
     Duration long_poll_duration = 0s;
     if constexpr (requires { request.wait_ms(); }) long_poll_duration = std::chrono::milliseconds(request.wait_ms());
     typename Method::Response response;
-    const Attempt attempt = [&](Address address, Duration attempt_timeout) -> Task<Status> {
-      auto result = co_await endpoint_.call<Method>(std::move(address), request, {attempt_timeout});
+    const Attempt attempt = [&](Route route, Duration attempt_timeout) -> Task<Status> {
+      auto result = co_await call_on_route<Method>(endpoint_, std::move(route), request, attempt_timeout);
       if constexpr (requires { response.is_leader(); }) {
         // A former leader whose replica was removed answers kNotFound.
         if (result.is_ok() ? !result->is_leader() : result.get_code() == ErrorCode::kNotFound) {
@@ -56,12 +56,12 @@ class ClusterClient {
   }
 
  private:
-  using Attempt = std::function<Task<Status>(Address, Duration)>;
+  using Attempt = std::function<Task<Status>(Route, Duration)>;
 
   Task<Status> retry_at_leader(RaftGroupId raft_group, const Attempt& attempt, Duration timeout,
                                Duration long_poll_duration);
-  // Abandons the attempt as soon as another server is known to lead.
-  Task<Status> run_attempt(RaftGroupId raft_group, Address leader, Task<Status> attempt, Duration silence);
+  // Abandons the attempt as soon as another server is known to lead, or the leader needs another route.
+  Task<Status> run_attempt(RaftGroupId raft_group, Route leader, Task<Status> attempt, Duration silence);
 
   Task<> follow_map(MapSource map_source);
   // Fetches from the manager if `server` is unset.

@@ -1,6 +1,7 @@
 #include "cluster/leader_locator.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 namespace dcfs {
@@ -12,6 +13,7 @@ constexpr Duration kLeaderHeadStart = 100ms;
 // A search asks again at this interval, so that a silent replica does not delay news of an election.
 constexpr Duration kQueryInterval = 100ms;
 constexpr Duration kSearchDuration = 1s;
+constexpr Duration kDirectQueryInterval = 2s;
 constexpr size_t kSeedsPerRound = 8;
 
 }  // namespace
@@ -19,17 +21,22 @@ constexpr size_t kSeedsPerRound = 8;
 LeaderLocator::LeaderLocator(RpcEndpoint& endpoint, const ClusterMap& map, std::vector<Address> seeds)
     : endpoint_(endpoint), map_(map), seeds_(std::move(seeds)) {}
 
-Address LeaderLocator::get_leader(RaftGroupId raft_group) {
+Route LeaderLocator::get_leader(RaftGroupId raft_group) {
   Group& group = groups_[raft_group];
-  if (const auto* record = map_.get_raft_groups().find(raft_group); record != nullptr && group.leader.empty()) {
-    group.leader = record->leader_address();
+  const auto* record = map_.get_raft_groups().find(raft_group);
+  if (record != nullptr && group.leader.destination.empty()) group.leader.destination = record->leader_address();
+  if (!group.leader.relay.empty() && get_time() >= group.next_direct_query_time) {
+    group.next_direct_query_time = get_time() + kDirectQueryInterval;
+    searches_.spawn([this, raft_group, route = Route{group.leader.destination}]() -> Task<> {
+      co_await query_replica(raft_group, route);
+    });
   }
   return group.leader;
 }
 
-void LeaderLocator::record_response(RaftGroupId raft_group, const Address& address) {
+void LeaderLocator::record_response(RaftGroupId raft_group, const Route& route) {
   Group& group = groups_[raft_group];
-  if (group.leader == address) group.last_response_time = get_time();
+  if (group.leader == route) group.last_response_time = get_time();
 }
 
 void LeaderLocator::verify_leader(RaftGroupId raft_group, Duration silence) {
@@ -43,9 +50,9 @@ Task<> LeaderLocator::search_leader(RaftGroupId raft_group, TimePoint deadline) 
   }
 }
 
-Task<bool> LeaderLocator::wait_for_change(RaftGroupId raft_group, Address address, TimePoint deadline) {
+Task<bool> LeaderLocator::wait_for_change(RaftGroupId raft_group, Route route, TimePoint deadline) {
   Group& group = groups_[raft_group];
-  while (group.leader == address) {
+  while (group.leader == route) {
     if (!co_await group.changed.wait_until(deadline)) co_return false;
   }
   co_return true;
@@ -60,25 +67,29 @@ Task<> LeaderLocator::run_search(RaftGroupId raft_group, bool ask_leader_first) 
   Group& group = groups_[raft_group];
   bool is_found = false;
   Condition found;
-  std::set<Address> pending;
+  const TimePoint relay_time = get_time() + kLeaderHeadStart;
+  std::set<Route> pending;
   TaskScope queries;
-  const auto start_query = [&](const Address& address) {
-    if (!pending.insert(address).second) return;
-    queries.spawn([&, address]() -> Task<> {
-      if (co_await query_replica(raft_group, address)) {
+  const std::function<void(const Route&)> start_query = [&](const Route& route) {
+    if (!pending.insert(route).second) return;
+    queries.spawn([&, route]() -> Task<> {
+      const std::optional<Route> leader = co_await query_replica(raft_group, route);
+      if (leader == route) {
         is_found = true;
         found.notify_all();
+      } else if (leader && get_time() >= relay_time) {
+        start_query(*leader);
       }
-      pending.erase(address);
+      pending.erase(route);
     });
   };
 
-  if (ask_leader_first && !group.leader.empty()) {
+  if (ask_leader_first && !group.leader.destination.empty()) {
     start_query(group.leader);
     co_await found.wait_until(get_time() + kLeaderHeadStart);
   }
   for (const TimePoint deadline = get_time() + kSearchDuration; !is_found && get_time() < deadline;) {
-    for (const Address& address : list_candidates(raft_group)) start_query(address);
+    for (const Address& address : list_candidates(raft_group)) start_query({address});
     co_await found.wait_until(get_time() + kQueryInterval);
   }
   // A group that was restored from a backup can lead at a lower term.
@@ -103,21 +114,25 @@ std::vector<Address> LeaderLocator::list_candidates(RaftGroupId raft_group) {
   return candidates;
 }
 
-Task<bool> LeaderLocator::query_replica(RaftGroupId raft_group, Address address) {
+Task<std::optional<Route>> LeaderLocator::query_replica(RaftGroupId raft_group, Route route) {
   proto::GetRaftStatus::Request request;
   request.set_raft_group_id(raft_group);
-  const auto status = co_await endpoint_.call<proto::GetRaftStatus>(address, request, {.timeout = kQueryTimeout});
+  const auto status = co_await call_on_route<proto::GetRaftStatus>(endpoint_, route, request, kQueryTimeout);
   Group& group = groups_[raft_group];
-  if (!status.is_ok() || status->term() < group.leader_term) co_return false;
+  if (!status.is_ok() || status->term() < group.leader_term) co_return std::nullopt;
   if (!status->leader_address().empty() || group.reported_members.empty()) {
     group.reported_members.clear();
     for (const auto& member : status->members()) group.reported_members.push_back(member.address());
   }
-  if (!status->is_leader()) co_return false;
-  group.leader = status->leader_address().empty() ? address : status->leader_address();
+  if (!status->is_leader()) {
+    if (status->leader_address().empty() || !route.relay.empty()) co_return std::nullopt;
+    co_return Route{status->leader_address(), route.destination};
+  }
+  group.leader = {status->leader_address().empty() ? route.destination : status->leader_address(), route.relay};
   group.leader_term = status->term();
   group.last_response_time = get_time();
-  co_return true;
+  group.changed.notify_all();
+  co_return route;
 }
 
 }  // namespace dcfs

@@ -86,6 +86,16 @@ Task<Result<Buffer>> RpcEndpoint::call_method(const Address& address, const Meth
   co_return flatten_chain(frame->payload);
 }
 
+Task<Result<std::string>> RpcEndpoint::forward_call(Address address, MethodId method_id, std::string message,
+                                                    Role caller_role, CallOptions options) {
+  DCFS_CO_RETURN_IF_ERROR(state_->server.find_method(method_id, caller_role));
+  DCFS_CO_ASSIGN_OR_RETURN(
+      Frame response,
+      co_await state_->send_request(address, {.method_id = method_id, .message = std::move(message)}, options));
+  if (response.error_code != ErrorCode::kOk) co_return Status(response.error_code, std::move(response.message));
+  co_return std::move(response.message);
+}
+
 RpcService::RpcService(RpcEndpoint& endpoint) : server_(endpoint.state_->server) {}
 
 // The running handlers refer to their registrations, so they are cancelled first.

@@ -74,6 +74,11 @@ class RpcEndpoint {
     co_return std::move(reply);
   }
 
+  // Makes a call for a peer that has `caller_role`, with serialized messages. The destination sees the role of this
+  // endpoint, so the method must be one that this endpoint serves and that the peer may call.
+  Task<Result<std::string>> forward_call(Address address, MethodId method_id, std::string message, Role caller_role,
+                                         CallOptions options);
+
   // Returns the constructor's `network_bandwidth`.
   uint64_t get_network_bandwidth() const;
   // Estimates how long a payload would wait in the busier direction of the network throttle. 0 without a throttle.

@@ -151,18 +151,21 @@ Task<> RpcServer::dispatch_after_throttle(std::unique_ptr<IncomingCall> call) {
   dispatch_call(std::move(call));
 }
 
-void RpcServer::dispatch_call(std::unique_ptr<IncomingCall> call) {
-  const auto position = methods_.find(call->method_id);
-  if (position == methods_.end()) {
-    return call->fail(make_error(ErrorCode::kUnavailable, "method {:016x} is not registered", call->method_id));
-  }
+Result<const RpcServer::Method*> RpcServer::find_method(MethodId id, Role caller_role) const {
+  const auto position = methods_.find(id);
+  if (position == methods_.end()) return make_error(ErrorCode::kUnavailable, "method {:016x} is not registered", id);
   const Method& method = position->second;
-  if (call->context.caller_role < method.minimum_role) {
-    return call->fail(make_error(ErrorCode::kPermissionDenied,
-                                 "{} requires the {} role, but the caller has the {} role", method.descriptor.name,
-                                 get_role_name(method.minimum_role), get_role_name(call->context.caller_role)));
+  if (caller_role < method.minimum_role) {
+    return make_error(ErrorCode::kPermissionDenied, "{} requires the {} role, but the caller has the {} role",
+                      method.descriptor.name, get_role_name(method.minimum_role), get_role_name(caller_role));
   }
-  method.scope.spawn(run_handler(method, std::move(call)));
+  return &method;
+}
+
+void RpcServer::dispatch_call(std::unique_ptr<IncomingCall> call) {
+  const Result<const Method*> method = find_method(call->method_id, call->context.caller_role);
+  if (!method.is_ok()) return call->fail(method.get_status());
+  (*method)->scope.spawn(run_handler(**method, std::move(call)));
 }
 
 Task<> RpcServer::run_handler(const Method& method, std::unique_ptr<IncomingCall> call) {

@@ -25,6 +25,8 @@ class RpcServer {
   Status listen(Transport& transport, const Address& address);
   void add_method(Method method);
   void remove_methods(const TaskScope& scope);
+  // Fails unless the method is registered and `caller_role` may call it.
+  Result<const Method*> find_method(MethodId id, Role caller_role) const;
 
  private:
   struct Peer;

@@ -1,0 +1,31 @@
+#include "cluster/route.h"
+
+#include <algorithm>
+
+namespace dcfs {
+namespace {
+
+// Longer than any long poll.
+constexpr Duration kMaxForwardTimeout = 2min;
+
+}  // namespace
+
+Task<Result<proto::ForwardCall::Response>> forward_call(RpcEndpoint& endpoint, const ClusterMap& map,
+                                                        proto::ForwardCall::Request request, Role caller_role) {
+  if (request.method_id() == get_method_descriptor<proto::ForwardCall>().id) {
+    co_return Status(ErrorCode::kInvalidArgument, "method_id names ForwardCall itself");
+  }
+  if (std::ranges::none_of(map.get_servers().get_records(),
+                           [&](const auto& entry) { return entry.second.address() == request.address(); })) {
+    co_return make_error(ErrorCode::kUnavailable, "address '{}' is not in the cluster map", request.address());
+  }
+  const Duration timeout = std::min<Duration>(request.timeout_ms() * 1ms, kMaxForwardTimeout);
+  proto::ForwardCall::Response response;
+  DCFS_CO_ASSIGN_OR_RETURN(
+      *response.mutable_message(),
+      co_await endpoint.forward_call(request.address(), request.method_id(), std::move(*request.mutable_message()),
+                                     caller_role, {timeout}));
+  co_return response;
+}
+
+}  // namespace dcfs
