@@ -1,16 +1,32 @@
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include "cli/command.h"
+#include "common/files.h"
 
-int main(int argc, char** argv) {
-  std::signal(SIGPIPE, SIG_IGN);
-  // Servers and clients keep connections to every server.
+namespace {
+
+// Servers and clients keep connections to every server.
+void reserve_descriptors() {
+  constexpr rlim_t kReservedDescriptorCount = 8192;
   rlimit descriptor_limit{};
   getrlimit(RLIMIT_NOFILE, &descriptor_limit);
   descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  // Once a process has threads, each doubling of its descriptor table blocks for an RCU grace period.
+  const auto last_descriptor = static_cast<int>(std::min(descriptor_limit.rlim_max, kReservedDescriptorCount) - 1);
+  const dcfs::UniqueDescriptor duplicate(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last_descriptor));
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+  reserve_descriptors();
 
   CLI::App app("A declustered, erasure-coded distributed file system.", "dcfs");
   app.set_version_flag("--version", "dcfs " DCFS_VERSION);

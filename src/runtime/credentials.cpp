@@ -98,9 +98,11 @@ Result<std::shared_ptr<SSL_CTX>> create_tls_context(const Identity& identity, X5
   std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();
   // Session tickets are disabled because they would arrive after a connection has switched to plain text.
+  // The key exchange is part of the protocol, like the cipher: with P-384, a handshake takes five times the CPU time.
   const bool is_configured =
       context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 && SSL_CTX_set_num_tickets(context, 0) == 1 &&
+      SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
       SSL_CTX_use_certificate(context, identity.certificate.get()) == 1 &&
       SSL_CTX_use_PrivateKey(context, identity.key.get()) == 1 && SSL_CTX_check_private_key(context) == 1 &&
       X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority) == 1;

@@ -45,8 +45,13 @@ std::unique_ptr<Connection> create_connection(std::unique_ptr<TlsStream> stream,
 
 class TcpListener : public Listener {
  public:
-  TcpListener(Address address, std::unique_ptr<Socket> socket, const SecurityOptions& options, AcceptFunction on_accept)
-      : address_(std::move(address)), socket_(std::move(socket)), options_(options), on_accept_(std::move(on_accept)) {
+  TcpListener(Address address, std::unique_ptr<Socket> socket, const SecurityOptions& options,
+              Semaphore& handshake_step_lock, AcceptFunction on_accept)
+      : address_(std::move(address)),
+        socket_(std::move(socket)),
+        options_(options),
+        handshake_step_lock_(handshake_step_lock),
+        on_accept_(std::move(on_accept)) {
     scope_.spawn(accept_connections());
   }
 
@@ -76,7 +81,7 @@ class TcpListener : public Listener {
   Task<Result<std::unique_ptr<Connection>>> authenticate_peer(std::unique_ptr<Socket> socket) {
     co_await socket->get_watcher().wait_readable();  // A silent peer costs no TLS state.
     auto stream = std::make_unique<TlsStream>(std::move(socket), options_.credential, TlsStream::Side::kAccepting);
-    DCFS_CO_ASSIGN_OR_RETURN(const Role peer_role, co_await stream->run_handshake());
+    DCFS_CO_ASSIGN_OR_RETURN(const Role peer_role, co_await stream->run_handshake(handshake_step_lock_));
     const Result<Hello> peer_hello = co_await receive_hello(*stream);
     // Even an unsupported hello is answered, so that the peer can report both versions.
     const Hello own_hello = peer_hello.is_ok() ? options_.make_hello(peer_hello->traffic_class) : Hello();
@@ -89,6 +94,7 @@ class TcpListener : public Listener {
   Address address_;
   std::unique_ptr<Socket> socket_;
   const SecurityOptions& options_;
+  Semaphore& handshake_step_lock_;
   AcceptFunction on_accept_;
   Semaphore handshake_slots_{kMaxConcurrentHandshakes};
   TaskScope scope_;
@@ -102,7 +108,7 @@ class TcpTransport : public Transport {
     DCFS_CO_ASSIGN_OR_RETURN(const SocketAddress socket_address, co_await resolve_address(address));
     DCFS_CO_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, co_await Socket::connect(socket_address));
     auto stream = std::make_unique<TlsStream>(std::move(socket), options_.credential, TlsStream::Side::kConnecting);
-    DCFS_CO_ASSIGN_OR_RETURN(const Role peer_role, co_await stream->run_handshake());
+    DCFS_CO_ASSIGN_OR_RETURN(const Role peer_role, co_await stream->run_handshake(handshake_step_lock_));
     DCFS_CO_RETURN_IF_ERROR(check_listener_role(peer_role));
     const Hello own_hello = options_.make_hello(traffic_class);
     DCFS_CO_RETURN_IF_ERROR(co_await send_hello(*stream, own_hello));
@@ -115,11 +121,13 @@ class TcpTransport : public Transport {
     DCFS_ASSIGN_OR_RETURN(const SocketAddress socket_address, resolve_address_blocking(address));
     Result<std::unique_ptr<Socket>> socket = Socket::listen(socket_address);
     if (!socket.is_ok()) return socket.get_status().add_context("cannot listen on " + address);
-    return {std::make_unique<TcpListener>(address, std::move(*socket), options_, std::move(on_accept))};
+    return {std::make_unique<TcpListener>(address, std::move(*socket), options_, handshake_step_lock_,
+                                          std::move(on_accept))};
   }
 
  private:
   SecurityOptions options_;
+  Semaphore handshake_step_lock_{1};
 };
 
 }  // namespace

@@ -40,8 +40,12 @@ TlsStream::TlsStream(std::unique_ptr<Socket> socket, const Credential& credentia
 }
 
 template <typename Operation>
-Task<Status> TlsStream::run_operation(Operation operation) {
+Task<Status> TlsStream::run_operation(Operation operation, Semaphore* step_lock) {
   while (true) {
+    if (step_lock != nullptr) {
+      const Semaphore::Permit permit = co_await step_lock->acquire();
+      co_await yield_now();
+    }
     ERR_clear_error();
     const int result = operation();
     if (result == 1) co_return Status();
@@ -72,8 +76,8 @@ Status TlsStream::take_protocol_error() {
                     text);
 }
 
-Task<Result<Role>> TlsStream::run_handshake() {
-  DCFS_CO_RETURN_IF_ERROR(co_await run_operation([this] { return SSL_do_handshake(session_.get()); }));
+Task<Result<Role>> TlsStream::run_handshake(Semaphore& step_lock) {
+  DCFS_CO_RETURN_IF_ERROR(co_await run_operation([this] { return SSL_do_handshake(session_.get()); }, &step_lock));
   const X509* certificate = SSL_get0_peer_certificate(session_.get());
   if (certificate == nullptr) co_return Status(ErrorCode::kPermissionDenied, "the peer presented no certificate");
   co_return openssl::get_certificate_role(certificate);

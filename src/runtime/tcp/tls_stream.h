@@ -4,6 +4,7 @@
 
 #include "runtime/credentials.h"
 #include "runtime/openssl.h"
+#include "runtime/synchronization.h"
 #include "runtime/tcp/socket.h"
 
 namespace dcfs::tcp {
@@ -16,8 +17,9 @@ class TlsStream : public ByteStream {
 
   TlsStream(std::unique_ptr<Socket> socket, const Credential& credential, Side side);
 
-  // Returns the peer's role, or kPermissionDenied if either side rejects the other's certificate.
-  Task<Result<Role>> run_handshake();
+  // Returns the peer's role, or kPermissionDenied if either side rejects the other's certificate. Handshakes that
+  // share `step_lock` run one step per turn of the event loop, so a burst of them barely delays other connections.
+  Task<Result<Role>> run_handshake(Semaphore& step_lock);
   void enable_read_ahead();
   // Ends the use of this object.
   std::unique_ptr<Socket> release_socket() { return std::move(socket_); }
@@ -28,7 +30,7 @@ class TlsStream : public ByteStream {
  private:
   // Repeats `operation`, an OpenSSL call that returns 1 on success, whenever the socket is ready for it.
   template <typename Operation>
-  Task<Status> run_operation(Operation operation);
+  Task<Status> run_operation(Operation operation, Semaphore* step_lock = nullptr);
   Status take_protocol_error();
 
   std::unique_ptr<Socket> socket_;

@@ -73,7 +73,8 @@ class TcpTransportTest : public testing::Test {
   // Returns the stream after the exchange of hellos, and stores the server's in server_hello_.
   Task<Result<std::unique_ptr<TlsStream>>> connect_tls(Credential credential, std::array<uint8_t, kHelloSize> hello) {
     auto stream = std::make_unique<TlsStream>(co_await connect_socket(), credential, TlsStream::Side::kConnecting);
-    DCFS_CO_RETURN_IF_ERROR(co_await stream->run_handshake());
+    Semaphore step_lock(1);
+    DCFS_CO_RETURN_IF_ERROR(co_await stream->run_handshake(step_lock));
     DCFS_CO_RETURN_IF_ERROR(co_await stream->write_all({Buffer::copy_from(hello)}));
     DCFS_CO_RETURN_IF_ERROR(co_await stream->read_some(hello, {}));
     server_hello_ = *decode_hello(hello);
