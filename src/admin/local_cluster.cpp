@@ -106,6 +106,13 @@ Status LocalCluster::restart_server(ServerId id) {
   return start_servers({id});
 }
 
+Status LocalCluster::restart_with_drive_bandwidth(ServerId id, uint64_t drive_bandwidth) {
+  ConfigValues values = make_server_config(id);
+  values.set("drive_bandwidth", {std::to_string(drive_bandwidth)});
+  DCFS_RETURN_IF_ERROR(values.save(get_server_config_path(id), kServerConfigKeys));
+  return restart_server(id);
+}
+
 Status LocalCluster::add_servers(uint32_t count) {
   const ServerId first_id = shape_.server_count;
   shape_.server_count += count;

@@ -36,6 +36,7 @@ class LocalCluster {
   Status restart_server(ServerId id);
   // Starts the sorted `ids` and records their pids. Returns the first failure, with the other servers running.
   Status start_servers(const std::vector<ServerId>& ids);
+  Status restart_with_drive_bandwidth(ServerId id, uint64_t drive_bandwidth);
   Status add_servers(uint32_t count);
   void stop_all();
 

@@ -31,7 +31,7 @@ void process_files(RunState& run, size_t file_count, size_t thread_count,
 Status write_file(const RunState& run, const FileSet& files, size_t index, const std::filesystem::path& path,
                   std::atomic<uint64_t>& transferred_bytes) {
   DCFS_ASSIGN_OR_RETURN(UniqueDescriptor file, open_descriptor(path, O_WRONLY | O_CREAT | O_EXCL));
-  const Buffer buffer = Buffer::allocate(kTransferSize);
+  const Buffer buffer = Buffer::allocate(std::min(kTransferSize, files.file_size));
   for (uint64_t offset = 0; offset < files.file_size && !run.is_aborted(); offset += kTransferSize) {
     const Buffer chunk = buffer.slice(0, std::min(kTransferSize, files.file_size - offset));
     fill_pattern(derive_seed(files.seed, index), offset, chunk.get_span());
@@ -82,7 +82,7 @@ void verify_file_set(RunState& run, const FileSet& files, const MountList& mount
   process_files(run, files.file_count, thread_count, [&](size_t index) -> Status {
     DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor file,
                           open_descriptor(files.get_path(mounts[(index + 1) % mounts.size()], index), O_RDONLY));
-    const Buffer buffer = Buffer::allocate(kTransferSize);
+    const Buffer buffer = Buffer::allocate(std::min(kTransferSize, files.file_size));
     for (uint64_t offset = 0; offset < files.file_size && !run.is_aborted(); offset += kTransferSize) {
       const auto chunk = buffer.get_span().first(std::min(kTransferSize, files.file_size - offset));
       DCFS_RETURN_IF_ERROR(read_and_verify(file.get(), files, index, offset, chunk));

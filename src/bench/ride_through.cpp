@@ -36,6 +36,9 @@ Status validate_options(const RideThroughOptions& options) {
       (options.fault_command.empty() || options.recovery_command.empty() == options.config_path.empty())) {
     return reject("--mounts requires --fault-command, and one of --recovery-command and --config");
   }
+  if (options.survivor_slowdown > 1 && options.shape.drive_bandwidth == 0) {
+    return reject("--survivor-slowdown requires a drive bandwidth");
+  }
   return {};
 }
 
@@ -52,6 +55,10 @@ class RideThrough {
       checkpoints_.push_back(
           make_file_set(fmt::format("checkpoint-{}", number), number, options.writer_count, checkpoint_size));
     }
+    small_files_ = {.directory = root_ + "/small-files",
+                    .seed = derive_seed(options.seed, checkpoints_.size() + 1),
+                    .file_count = options.small_file_count,
+                    .file_size = kSmallFileSize};
     record_.dataset_size = dataset_.get_total_size();
     record_.checkpoint_size = checkpoints_[0].get_total_size();
     record_.read_rate =
@@ -61,6 +68,8 @@ class RideThrough {
   Result<RideThroughRecord> run() {
     DCFS_RETURN_IF_ERROR(options_.mounts.empty() ? start_cluster() : attach_to_mounts());
     save(dataset_, "Writing the dataset");
+    save(small_files_, "Writing the small files");
+    if (options_.survivor_slowdown > 1) run_.record(slow_down_survivor());
     run_.report_progress(fmt::format("Readers start, at {}/s", format_size(record_.read_rate)));
     OpenLoopReaders readers(run_, dataset_, mounts_, options_.read_size, record_.read_rate / options_.read_size);
     for (const auto phase :
@@ -84,7 +93,8 @@ class RideThrough {
 
   Status start_cluster() {
     LocalClusterShape shape = options_.shape;
-    const double stored_bytes = (record_.dataset_size + 3.0 * record_.checkpoint_size) / kDataFraction;
+    const double stored_bytes =
+        (record_.dataset_size + 3.0 * record_.checkpoint_size) / kDataFraction + 3.0 * small_files_.get_total_size();
     if (shape.drive_size == 0) {
       // Drive files are sparse. The margin holds the rebuilds of three servers and the narrow stripes of a small
       // cluster.
@@ -115,14 +125,46 @@ class RideThrough {
 
   Status start_monitor(const std::filesystem::path& config_path) {
     DCFS_ASSIGN_OR_RETURN(auto client, ClientRuntime::create(config_path, Role::kClient));
-    monitor_.emplace(run_, std::move(client));
+    monitor_.emplace(run_, std::move(client),
+                     scratch_ ? scratch_->list_server_processes() : std::vector<ProcessIdentity>());
     return monitor_->fetch_status().get_status();
+  }
+
+  // Returns a different server for each `index`.
+  ServerId select_server(uint32_t index) const {
+    return (derive_seed(options_.seed, 0) % options_.shape.server_count + index) % options_.shape.server_count;
+  }
+
+  // It happens after the dataset is written, so that the slow server holds its full share.
+  Status slow_down_survivor() {
+    const ServerId id = select_server(2);
+    const uint64_t bandwidth = options_.shape.drive_bandwidth / options_.survivor_slowdown;
+    run_.report_progress(fmt::format("Server {} restarts with drives of {}/s", id, format_size(bandwidth)));
+    DCFS_RETURN_IF_ERROR(scratch_->get_cluster().restart_with_drive_bandwidth(id, bandwidth));
+    const auto is_healthy = [&] { return monitor_->get_samples().back().is_healthy; };
+    pause(kSettleSeconds);
+    if (!run_.wait_until(is_healthy, run_.get_seconds() + to_seconds(options_.recovery_timeout))) {
+      return make_error(ErrorCode::kTimeout, "server {} was not reconciled within --recovery-timeout", id);
+    }
+    return start_monitor(scratch_->get_cluster().get_client_config_path());
+  }
+
+  Status inject_fault(ServerId id) {
+    record_.lost_servers.push_back(id);
+    if (options_.fault == RideThroughFault::kDrive) {
+      run_.report_progress(fmt::format("A drive of server {} fails", id));
+      return scratch_->destroy_drive(id);
+    }
+    const bool is_kill = options_.fault == RideThroughFault::kKill;
+    send_signal(scratch_->get_cluster().get_process(id), is_kill ? SIGKILL : SIGSTOP);
+    run_.report_progress(fmt::format("Server {} {}", id, is_kill ? "is killed" : "goes silent"));
+    return {};
   }
 
   using Transfer = void (*)(RunState&, const FileSet&, const MountList&, size_t, std::atomic<uint64_t>&);
 
   Interval time_transfer(Transfer transfer, const FileSet& files, std::string_view description) {
-    if (run_.is_aborted()) return {};
+    if (run_.is_aborted() || files.file_count == 0) return {};
     run_.report_progress(fmt::format("{} ({})", description, format_size(files.get_total_size())));
     const double begin = run_.get_seconds();
     transfer(run_, files, mounts_, options_.writer_count, transferred_bytes_);
@@ -163,9 +205,7 @@ class RideThrough {
     if (!run_.wait_until([&] { return transferred_bytes_ >= fault_threshold; }, kForever)) return;
     record_.grace.begin = run_.get_seconds();
     if (scratch_) {
-      record_.lost_server = derive_seed(options_.seed, 0) % options_.shape.server_count;
-      send_signal(scratch_->get_cluster().get_process(*record_.lost_server), SIGSTOP);
-      run_.report_progress(fmt::format("Server {} goes silent", *record_.lost_server));
+      run_.record(inject_fault(select_server(0)));
     } else {
       run_.report_progress("Running the fault command");
       run_.record(run_shell_command(options_.fault_command));
@@ -191,8 +231,25 @@ class RideThrough {
     return monitor_->find_time(*detection_time, [](const auto& sample) { return sample.is_healthy; });
   }
 
+  // Returns the last time after the fault at which the rebuild was seen not to have started.
+  double find_last_idle_time() const {
+    if (!monitor_) return kForever;
+    double idle_time = record_.grace.begin;
+    for (const StatusSample& sample : monitor_->get_samples()) {
+      if (sample.time < record_.grace.begin) continue;
+      if (sample.is_rebuild_active) return idle_time;
+      idle_time = sample.time;
+    }
+    return kForever;
+  }
+
   void ride_rebuild() {
-    const double grace_end = record_.grace.begin + to_seconds(options_.grace_period);
+    const double grace_end = record_.grace.begin + options_.get_grace_seconds();
+    const std::jthread second_loss([&] {
+      if (options_.second_loss_delay == 0s) return;
+      pause(grace_end + to_seconds(options_.second_loss_delay) - run_.get_seconds());
+      if (!run_.is_aborted()) run_.record(inject_fault(select_server(1)));
+    });
     // The checkpoint starts once the rebuild is at full speed.
     pause(grace_end + record_.healthy_checkpoint.get_duration() - run_.get_seconds());
     record_.rebuild_checkpoint = save(checkpoints_[2], "Saving a checkpoint during the rebuild");
@@ -205,10 +262,7 @@ class RideThrough {
       return;
     }
     // The grace period counts from the last heartbeat, so the rebuild can start before `grace_end`.
-    const auto active_time =
-        monitor_ ? monitor_->find_time(record_.grace.begin, [](const auto& sample) { return sample.is_rebuild_active; })
-                 : std::nullopt;
-    record_.grace.end = std::min(grace_end, active_time.value_or(grace_end));
+    record_.grace.end = std::min(grace_end, find_last_idle_time());
     record_.rebuild = {record_.grace.end, *find_recovery_time()};
     run_.report_progress("Redundancy is restored");
     pause(1);  // The byte counters lag.
@@ -226,9 +280,11 @@ class RideThrough {
       }
     }
     scratch_->unmount_all();
-    run_.report_progress(fmt::format("Destroying the silent server, and servers {} with their metadata leaders",
+    run_.report_progress(fmt::format("Destroying servers {} with their metadata leaders",
                                      fmt::join(record_.destroyed_servers, " and ")));
-    DCFS_RETURN_IF_ERROR(scratch_->destroy_server(*record_.lost_server));
+    if (options_.fault != RideThroughFault::kDrive) {
+      for (const ServerId id : record_.lost_servers) DCFS_RETURN_IF_ERROR(scratch_->destroy_server(id));
+    }
     for (const ServerId id : record_.destroyed_servers) DCFS_RETURN_IF_ERROR(scratch_->destroy_server(id));
     DCFS_ASSIGN_OR_RETURN(mounts_, scratch_->add_mounts(options_.mount_count));
     return {};
@@ -239,6 +295,7 @@ class RideThrough {
     const uint64_t bytes_before = transferred_bytes_;
     verify(checkpoints_[2], "Reading the last checkpoint back");
     verify(dataset_, "Reading the dataset back");
+    verify(small_files_, "Reading the small files back");
     record_.read_back_bytes = transferred_bytes_ - bytes_before;
     return {};
   }
@@ -247,6 +304,7 @@ class RideThrough {
   const RideThroughOptions& options_;
   const std::string root_;
   FileSet dataset_;
+  FileSet small_files_;
   std::vector<FileSet> checkpoints_;
   RideThroughRecord record_;
   std::atomic<uint64_t> transferred_bytes_ = 0;

@@ -10,10 +10,20 @@
 
 namespace dcfs::bench {
 
+enum class RideThroughFault {
+  kStop,   // A server stops answering, and its connections stay open.
+  kKill,   // A server's process ends.
+  kDrive,  // One drive fails, and its server keeps running.
+};
+
+inline constexpr uint64_t kSmallFileSize = 4 * kKiB;
+
 // The defaults are the reference run.
 struct RideThroughOptions {
   // Bytes per second that the drives or the network of `shape`, whichever is slower, can deliver to readers.
   double get_cluster_bandwidth() const;
+  // A drive failure is certain, so it has no grace period.
+  double get_grace_seconds() const { return fault == RideThroughFault::kDrive ? 0 : to_seconds(grace_period); }
 
   LocalClusterShape shape{.server_count = 24, .drive_bandwidth = 50 * kMiB};  // A drive size of 0 is derived.
   std::vector<proto::SettingRecord> settings;
@@ -21,6 +31,7 @@ struct RideThroughOptions {
   std::string log_directory;
   uint64_t bytes_per_server = 2 * kGiB;  // Of dataset pieces, parity included.
   uint64_t checkpoint_size = 0;          // 0 means 1/24 of the dataset.
+  uint32_t small_file_count = 0;         // Stored beside the dataset.
   uint32_t mount_count = 8;
   uint32_t writer_count = 32;
   uint64_t read_size = kMiB;
@@ -30,6 +41,9 @@ struct RideThroughOptions {
   Duration healthy_duration = 15s;
   Duration recovery_timeout = 20min;
   uint64_t seed = 1;
+  RideThroughFault fault = RideThroughFault::kStop;
+  Duration second_loss_delay{};    // From the start of the rebuild to the loss of another server. 0 means never.
+  uint32_t survivor_slowdown = 1;  // Divides the drive bandwidth of one survivor.
 
   // For a file system that is already running, which `shape` then describes.
   std::vector<std::string> mounts;
@@ -65,7 +79,7 @@ struct RideThroughRecord {
   std::vector<StatusSample> statuses;
   std::optional<ClusterStatus> status_before;
   std::optional<ClusterStatus> status_after;
-  std::optional<ServerId> lost_server;
+  std::vector<ServerId> lost_servers;  // Or the one whose drive was lost.
   std::vector<ServerId> destroyed_servers;
   uint64_t read_back_bytes = 0;
 };

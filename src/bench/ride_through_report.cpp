@@ -2,20 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
+
+#include "bench/rebuild_analysis.h"
 
 namespace dcfs::bench {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-// The limit is defined for Reed-Solomon 8+2.
-constexpr double kSourcePieceCount = 8;
-constexpr double kWriteAmplification = 1.25;
-
-double get_overlap(const Interval& left, const Interval& right) {
-  return std::max(0.0, std::min(left.end, right.end) - std::max(left.begin, right.begin));
-}
 
 Json summarize_latencies(std::vector<double> latencies) {
   std::ranges::sort(latencies);
@@ -76,64 +69,29 @@ Json build_timeline(const RideThroughRecord& record) {
   return timeline;
 }
 
-struct SurvivorLoad {
-  std::vector<double> server_bytes;
-  std::vector<double> drive_bytes;
-  uint64_t lost_used_bytes = 0;
-};
-
-// Takes the rebuild traffic from the drives' own counters.
-SurvivorLoad measure_survivors(const ClusterStatus& before, const ClusterStatus& after) {
-  const auto get_bytes = [](const auto& drive) {
-    return get_rebuild_read_bytes(drive) + get_rebuild_written_bytes(drive);
-  };
-  SurvivorLoad load;
-  for (int server_index = 0; server_index < before.servers_size(); ++server_index) {
-    const auto& old_drives = before.servers(server_index).drives();
-    const auto& new_drives = after.servers(server_index).drives();
-    if (after.servers(server_index).record().state() == proto::UP) load.server_bytes.push_back(0);
-    for (int index = 0; index < std::min(old_drives.size(), new_drives.size()); ++index) {
-      if (new_drives[index].state() != proto::UP) {
-        load.lost_used_bytes += std::max(old_drives[index].used_bytes(), new_drives[index].used_bytes());
-        continue;
-      }
-      load.drive_bytes.push_back(get_bytes(new_drives[index]) - get_bytes(old_drives[index]));
-      load.server_bytes.back() += load.drive_bytes.back();
-    }
-  }
-  return load;
-}
-
-double compute_imbalance(const std::vector<double>& loads) {
-  return std::ranges::max(loads) * loads.size() / std::reduce(loads.begin(), loads.end());
-}
-
-// Returns the shortest rebuild that the survivors' bandwidth allows beside the clients, or null if it is unlimited.
-Json compute_limit_seconds(const RideThroughOptions& options, const RideThroughRecord& record, const SurvivorLoad& load,
-                           double lost_bytes) {
-  const auto get_bytes_in_rebuild = [&](const Interval& transfer) {
-    return record.checkpoint_size * get_overlap(transfer, record.rebuild) / transfer.get_duration();
-  };
-  const double read_count = std::ranges::count_if(
-      record.reads, [&](const ReadSample& read) { return record.rebuild.contains(read.scheduled_time); });
-  const double seconds = record.rebuild.get_duration();
-  const double read_rate = (read_count * options.read_size + get_bytes_in_rebuild(record.rebuild_restore)) / seconds;
-  const double write_rate =
-      kWriteAmplification / seconds *
-      (get_bytes_in_rebuild(record.failure_checkpoint) + get_bytes_in_rebuild(record.rebuild_checkpoint));
-  double limit = 0;
-  if (const double bandwidth = options.shape.drive_bandwidth * load.drive_bytes.size(); bandwidth > 0) {
-    limit = (kSourcePieceCount + 1) * lost_bytes / (bandwidth - read_rate - write_rate);
-  }
-  if (const double bandwidth = options.shape.network_bandwidth * load.server_bytes.size(); bandwidth > 0) {
-    limit = std::max(limit, kSourcePieceCount * lost_bytes / (bandwidth - std::max(read_rate, write_rate)));
-  }
-  return limit > 0 ? Json(limit) : Json();
-}
+Json convert_optional(std::optional<double> value) { return value ? Json(*value) : Json(); }
 
 Json divide(const Json& numerator, const Json& denominator) {
   return numerator.is_null() || denominator.is_null() ? Json()
                                                       : Json(numerator.get<double>() / denominator.get<double>());
+}
+
+Json summarize_rebuild(const RideThroughOptions& options, const RideThroughRecord& record) {
+  const RebuildAnalysis analysis = analyze_rebuild(options, record);
+  const Json limit = convert_optional(analysis.limit_seconds);
+  Json summary{{"lost_bytes", analysis.lost_bytes},
+               {"lost_pieces", analysis.lost_piece_count},
+               {"limit_seconds", limit},
+               {"limit_ratio", divide(record.rebuild.get_duration(), limit)},
+               {"survivor_imbalance", {{"server", analysis.server_imbalance}, {"drive", analysis.drive_imbalance}}},
+               {"pieces_per_second", analysis.lost_piece_count / analysis.data_seconds},
+               {"cpu_seconds_per_gb", divide(convert_optional(analysis.cpu_seconds), analysis.lost_bytes / 1e9)}};
+  if (const auto& loss = analysis.second_loss) {
+    summary["second_loss"] = {{"stripes", loss->stripe_count},
+                              {"seconds", loss->seconds},
+                              {"limit_seconds", convert_optional(loss->limit_seconds)}};
+  }
+  return summary;
 }
 
 Json check_conditions(const Json& report) {
@@ -168,22 +126,13 @@ Json analyze_ride_through(const RideThroughOptions& options, const RideThroughRe
               {"checkpoint_bytes", record.checkpoint_size},
               {"read_load", bandwidth == 0 ? Json() : Json(std::round(1e6 * record.read_rate / bandwidth) / 1e6)},
               {"exposure_seconds", exposure},
-              {"grace_period_seconds", to_seconds(options.grace_period)},
+              {"grace_period_seconds", options.get_grace_seconds()},
+              {"rebuild_seconds", record.rebuild.get_duration()},
               {"lost_bytes", nullptr},
               {"limit_seconds", nullptr},
               {"limit_ratio", nullptr},
               {"survivor_imbalance", {{"server", nullptr}, {"drive", nullptr}}}};
-  if (record.status_before && record.status_after) {
-    const SurvivorLoad load = measure_survivors(*record.status_before, *record.status_after);
-    // Pieces that were deleted before their turn are not lost, and rebuilding a piece twice earns nothing.
-    const uint64_t lost_bytes =
-        std::min(load.lost_used_bytes, record.status_after->rebuilt_bytes() - record.status_before->rebuilt_bytes());
-    report["lost_bytes"] = lost_bytes;
-    report["limit_seconds"] = compute_limit_seconds(options, record, load, lost_bytes);
-    report["limit_ratio"] = divide(exposure - to_seconds(options.grace_period), report["limit_seconds"]);
-    report["survivor_imbalance"] = {{"server", compute_imbalance(load.server_bytes)},
-                                    {"drive", compute_imbalance(load.drive_bytes)}};
-  }
+  if (record.status_before && record.status_after) report.update(summarize_rebuild(options, record));
   const Json phases = summarize_phases(record);
   report["reader_p99_ratio"] = divide(phases["rebuild"]["p99_ms"], phases["healthy"]["p99_ms"]);
   report["reader_p999_ratio"] = divide(phases["rebuild"]["p999_ms"], phases["healthy"]["p999_ms"]);
@@ -211,6 +160,14 @@ std::string format_ride_through(const Json& report) {
     text +=
         fmt::format("Limit ratio    {} (the bandwidth limit for {} is {} s)\n", format_number(report["limit_ratio"], 2),
                     format_size(report["lost_bytes"]), format_number(report["limit_seconds"], 1));
+    text += fmt::format("Rebuild        {} s, {} pieces/s, {} CPU-s per rebuilt GB in the servers\n",
+                        format_number(report["rebuild_seconds"], 1), format_number(report["pieces_per_second"], 0),
+                        format_number(report["cpu_seconds_per_gb"], 1));
+  }
+  if (const auto loss = report.find("second_loss"); loss != report.end()) {
+    text += fmt::format("Second loss    {} stripes had no spare piece for {} s (their bandwidth limit is {} s)\n",
+                        loss->at("stripes").dump(), format_number(loss->at("seconds"), 1),
+                        format_number(loss->at("limit_seconds"), 1));
   }
   const Json& checkpoint = report["checkpoint_seconds"];
   text += fmt::format("Checkpoint     {}: {} s healthy, {} s through the failure, {} s during the rebuild\n",

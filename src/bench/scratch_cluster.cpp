@@ -51,4 +51,19 @@ Status ScratchCluster::destroy_server(ServerId id) {
   return delete_tree(cluster_->get_server_directory(id));
 }
 
+// The directory that replaces the file keeps the server from reformatting it.
+Status ScratchCluster::destroy_drive(ServerId id) {
+  const fs::path path = cluster_->list_drives(id).front();
+  if (::truncate(path.c_str(), 0) != 0)
+    return make_system_error(errno, fmt::format("cannot truncate {}", path.string()));
+  DCFS_RETURN_IF_ERROR(delete_tree(path));
+  return ensure_directory(path);
+}
+
+std::vector<ProcessIdentity> ScratchCluster::list_server_processes() const {
+  std::vector<ProcessIdentity> processes(cluster_->get_shape().server_count);
+  for (ServerId id = 0; id < processes.size(); ++id) processes[id] = cluster_->get_process(id);
+  return processes;
+}
+
 }  // namespace dcfs::bench

@@ -22,6 +22,9 @@ class ScratchCluster {
   void unmount_all();
   // Kills a server and deletes its directory.
   Status destroy_server(ServerId id);
+  // Makes the first drive of a running server fail permanently.
+  Status destroy_drive(ServerId id);
+  std::vector<ProcessIdentity> list_server_processes() const;
   // Makes the destructor copy the logs of the servers and the mounts to `directory`.
   void keep_logs(std::filesystem::path directory) { log_copy_directory_ = std::move(directory); }
 

@@ -1,17 +1,33 @@
 #include "bench/status_monitor.h"
 
+#include <ctime>
+
 #include "admin/bootstrap.h"
 
 namespace dcfs::bench {
 namespace {
 
-constexpr double kPollSeconds = 0.1;
+constexpr double kPollSeconds = 0.05;
 constexpr double kProgressSeconds = 4;
+
+double sum_cpu_seconds(const std::vector<ProcessIdentity>& processes) {
+  Duration total{};
+  for (const ProcessIdentity& process : processes) {
+    clockid_t clock = 0;
+    timespec time{};
+    if (clock_getcpuclockid(process.pid, &clock) != 0 || clock_gettime(clock, &time) != 0) continue;
+    total += std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  }
+  return to_seconds(total);
+}
 
 }  // namespace
 
-StatusMonitor::StatusMonitor(RunState& run, std::unique_ptr<ClientRuntime> client)
-    : run_(run), client_(std::move(client)), thread_([this](const std::stop_token& token) { poll(token); }) {}
+StatusMonitor::StatusMonitor(RunState& run, std::unique_ptr<ClientRuntime> client, std::vector<ProcessIdentity> servers)
+    : run_(run),
+      client_(std::move(client)),
+      servers_(std::move(servers)),
+      thread_([this](const std::stop_token& token) { poll(token); }) {}
 
 Result<ClusterStatus> StatusMonitor::fetch_status() {
   return client_->get_loop().run_task([&] { return get_cluster_status(client_->get_cluster(), 5s); });
@@ -39,7 +55,8 @@ void StatusMonitor::poll(const std::stop_token& stop_token) {
                               status->is_rebuild_active(),
                               status->one_piece_lost_count(),
                               status->two_pieces_lost_count(),
-                              status->rebuild_remaining_bytes()};
+                              status->rebuild_remaining_bytes(),
+                              sum_cpu_seconds(servers_)};
     if (sample.is_rebuild_active && sample.time >= next_progress_time) {
       run_.report_progress(fmt::format("  rebuilding: {} left, {} stripes lack one piece, {} lack two",
                                        format_size(sample.rebuild_remaining_bytes), sample.one_piece_lost_count,

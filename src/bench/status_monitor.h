@@ -6,6 +6,7 @@
 #include <thread>
 #include <vector>
 
+#include "admin/background_process.h"
 #include "admin/status_report.h"
 #include "bench/run_state.h"
 #include "client/client_runtime.h"
@@ -19,12 +20,14 @@ struct StatusSample {
   uint64_t one_piece_lost_count = 0;
   uint64_t two_pieces_lost_count = 0;
   uint64_t rebuild_remaining_bytes = 0;
+  double server_cpu_seconds = 0;  // The sum over the servers, since they started.
 };
 
 // Polls a cluster's status from a thread.
 class StatusMonitor {
  public:
-  StatusMonitor(RunState& run, std::unique_ptr<ClientRuntime> client);
+  // `servers` are the processes whose CPU time is sampled.
+  StatusMonitor(RunState& run, std::unique_ptr<ClientRuntime> client, std::vector<ProcessIdentity> servers);
 
   Result<ClusterStatus> fetch_status();
   std::vector<StatusSample> get_samples() const;
@@ -36,6 +39,7 @@ class StatusMonitor {
 
   RunState& run_;
   const std::unique_ptr<ClientRuntime> client_;
+  const std::vector<ProcessIdentity> servers_;
   mutable std::mutex mutex_;
   std::vector<StatusSample> samples_;
   std::jthread thread_;

@@ -20,6 +20,25 @@ Status run_ride_through(const bench::RideThroughOptions& options, bool is_json) 
   return status;
 }
 
+// These need the benchmark's own cluster.
+void add_scenario_options(CLI::App& command, bench::RideThroughOptions& options) {
+  using enum bench::RideThroughFault;
+  const std::map<std::string, bench::RideThroughFault> faults{{"stop", kStop}, {"kill", kKill}, {"drive", kDrive}};
+  command
+      .add_option_function<std::string>(
+          "--fault", [&options, faults](const std::string& name) { options.fault = faults.at(name); },
+          "Stop a server with SIGSTOP, kill it, or fail one drive")
+      ->check(CLI::IsMember(faults))
+      ->default_str("stop")
+      ->excludes("--mounts");
+  add_duration_option(command, "--second-loss-delay", options.second_loss_delay,
+                      "Repeat the fault on another server this long after the grace period")
+      ->excludes("--mounts");
+  command.add_option("--survivor-slowdown", options.survivor_slowdown, "Divides the drive bandwidth of one survivor")
+      ->check(CLI::Range(1, 1000))
+      ->excludes("--mounts");
+}
+
 void add_ride_through_command(CLI::App& parent) {
   const auto options = std::make_shared<bench::RideThroughOptions>();
   const auto is_json = std::make_shared<bool>(false);
@@ -32,6 +51,7 @@ void add_ride_through_command(CLI::App& parent) {
   command.add_option("--log-dir", options->log_directory, "Where to keep the logs of the servers and the mounts");
   add_size_option(command, "--bytes-per-server", options->bytes_per_server, "The dataset's pieces on each server");
   add_size_option(command, "--checkpoint-size", options->checkpoint_size, "Default: 1/24 of the dataset");
+  command.add_option("--small-files", options->small_file_count, "Files of 4KiB to store beside the dataset");
   command.add_option("--mount-count", options->mount_count, "The number of clients")->check(CLI::Range(1, 4096));
   command.add_option("--writers", options->writer_count, "Threads and files per checkpoint")
       ->check(CLI::Range(1, 16384));
@@ -48,6 +68,7 @@ void add_ride_through_command(CLI::App& parent) {
                   "Use these mounts of any running file system, which the flags above describe")
       ->delimiter(',')
       ->check(CLI::ExistingDirectory);
+  add_scenario_options(command, *options);
   command.add_option("--fault-command", options->fault_command, "A shell command that fails a server")
       ->needs("--mounts");
   command

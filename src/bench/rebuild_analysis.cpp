@@ -1,0 +1,138 @@
+#include "bench/rebuild_analysis.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace dcfs::bench {
+namespace {
+
+// The limit is defined for Reed-Solomon 8+2.
+constexpr double kSourcePieceCount = 8;
+constexpr double kWriteAmplification = 1.25;
+// A small file has one data piece and two parity pieces, of one block each. A drive transfers a block per operation,
+// and rebuilding one piece takes three: its read, its write and its index record.
+constexpr double kPiecesPerSmallFile = 3;
+constexpr double kOperationsPerSmallPiece = 3;
+
+struct SurvivorLoad {
+  std::vector<double> server_bytes;
+  std::vector<double> drive_bytes;
+  uint64_t lost_used_bytes = 0;
+};
+
+// Bytes on all drives, and in each direction of the network.
+struct Traffic {
+  double drive_bytes = 0;
+  double network_bytes = 0;
+};
+
+SurvivorLoad measure_survivors(const ClusterStatus& before, const ClusterStatus& after) {
+  const auto get_bytes = [](const auto& drive) {
+    return get_rebuild_read_bytes(drive) + get_rebuild_written_bytes(drive);
+  };
+  SurvivorLoad load;
+  for (int server_index = 0; server_index < before.servers_size(); ++server_index) {
+    const auto& old_drives = before.servers(server_index).drives();
+    const auto& new_drives = after.servers(server_index).drives();
+    std::optional<double> server_bytes;
+    for (int index = 0; index < std::min(old_drives.size(), new_drives.size()); ++index) {
+      if (new_drives[index].state() != proto::UP) {
+        load.lost_used_bytes += std::max(old_drives[index].used_bytes(), new_drives[index].used_bytes());
+        continue;
+      }
+      load.drive_bytes.push_back(get_bytes(new_drives[index]) - get_bytes(old_drives[index]));
+      server_bytes = server_bytes.value_or(0) + load.drive_bytes.back();
+    }
+    if (server_bytes) load.server_bytes.push_back(*server_bytes);
+  }
+  return load;
+}
+
+double compute_imbalance(const std::vector<double>& loads) {
+  return std::ranges::max(loads) * loads.size() / std::reduce(loads.begin(), loads.end());
+}
+
+// Counts requested bytes and parity, without hedges or unused read-ahead.
+Traffic measure_client_traffic(const RideThroughOptions& options, const RideThroughRecord& record, Interval interval) {
+  const auto get_bytes_in_interval = [&](const Interval& transfer) {
+    const double overlap = std::min(transfer.end, interval.end) - std::max(transfer.begin, interval.begin);
+    return overlap > 0 ? record.checkpoint_size * overlap / transfer.get_duration() : 0;
+  };
+  const double read_count = std::ranges::count_if(
+      record.reads, [&](const ReadSample& read) { return interval.contains(read.scheduled_time + read.latency); });
+  const double read_bytes = read_count * options.read_size + get_bytes_in_interval(record.rebuild_restore);
+  const double written_bytes = kWriteAmplification * (get_bytes_in_interval(record.failure_checkpoint) +
+                                                      get_bytes_in_interval(record.rebuild_checkpoint));
+  return {read_bytes + written_bytes, std::max(read_bytes, written_bytes)};
+}
+
+Traffic compute_rebuild_traffic(double large_piece_bytes, double small_piece_bytes) {
+  return {(kSourcePieceCount + 1) * large_piece_bytes + kOperationsPerSmallPiece * small_piece_bytes,
+          kSourcePieceCount * large_piece_bytes + small_piece_bytes};
+}
+
+// Returns the time that `rebuild` needs beside the clients' traffic of `interval`.
+std::optional<double> compute_limit_seconds(const RideThroughOptions& options, const RideThroughRecord& record,
+                                            const SurvivorLoad& load, Interval interval, Traffic rebuild) {
+  const LocalClusterShape& shape = options.shape;
+  const Traffic clients = measure_client_traffic(options, record, interval);
+  double limit = 0;
+  const auto apply_bandwidth = [&](double bandwidth, double Traffic::* bytes) {
+    if (bandwidth == 0) return;
+    limit = std::max(limit, rebuild.*bytes / (bandwidth - clients.*bytes / interval.get_duration()));
+  };
+  const double drive_count = load.drive_bytes.size() - shape.drives_per_server * (1 - 1.0 / options.survivor_slowdown);
+  apply_bandwidth(shape.drive_bandwidth * drive_count, &Traffic::drive_bytes);
+  apply_bandwidth(shape.network_bandwidth * load.server_bytes.size(), &Traffic::network_bytes);
+  return limit > 0 ? std::optional(limit) : std::nullopt;
+}
+
+// The limit allows each stripe only one rebuilt piece, although it regains two.
+std::optional<RebuildAnalysis::SecondLoss> analyze_second_loss(const RideThroughOptions& options,
+                                                               const RideThroughRecord& record,
+                                                               const SurvivorLoad& load) {
+  const auto is_critical = [](const StatusSample& sample) { return sample.two_pieces_lost_count > 0; };
+  const auto first = std::ranges::find_if(record.statuses, is_critical);
+  const auto end = std::find_if(record.statuses.rbegin(), record.statuses.rend(), is_critical).base();
+  if (first == record.statuses.end() || end == record.statuses.end()) return std::nullopt;
+  const Interval interval{first->time, end->time};
+  const double piece_size = static_cast<double>(first->rebuild_remaining_bytes) /
+                            (first->one_piece_lost_count + 2 * first->two_pieces_lost_count);
+  const Traffic traffic = compute_rebuild_traffic(first->two_pieces_lost_count * piece_size, 0);
+  return {{first->two_pieces_lost_count, interval.get_duration(),
+           compute_limit_seconds(options, record, load, interval, traffic)}};
+}
+
+}  // namespace
+
+RebuildAnalysis analyze_rebuild(const RideThroughOptions& options, const RideThroughRecord& record) {
+  const SurvivorLoad load = measure_survivors(*record.status_before, *record.status_after);
+  RebuildAnalysis analysis;
+  // Pieces that were deleted before their turn are not lost, and rebuilding a piece twice earns nothing.
+  analysis.lost_bytes =
+      std::min(load.lost_used_bytes, record.status_after->rebuilt_bytes() - record.status_before->rebuilt_bytes());
+  analysis.server_imbalance = compute_imbalance(load.server_bytes);
+  analysis.drive_imbalance = compute_imbalance(load.drive_bytes);
+
+  const auto first = std::ranges::lower_bound(record.statuses, record.rebuild.begin, {}, &StatusSample::time);
+  auto last = first;
+  for (auto sample = first; sample + 1 < record.statuses.end() && sample->time < record.rebuild.end; ++sample) {
+    analysis.lost_piece_count = std::max(analysis.lost_piece_count, sample->one_piece_lost_count);
+    if (sample->rebuild_remaining_bytes > 0) last = sample + 1;
+  }
+  analysis.data_seconds = last->time - first->time;
+  if (first->server_cpu_seconds > 0) analysis.cpu_seconds = last->server_cpu_seconds - first->server_cpu_seconds;
+
+  if (record.lost_servers.size() > 1) {
+    analysis.second_loss = analyze_second_loss(options, record, load);
+    return analysis;
+  }
+  const double small_piece_bytes = kPiecesPerSmallFile * options.small_file_count * kSmallFileSize /
+                                   (options.shape.server_count * options.shape.drives_per_server) *
+                                   (options.fault == RideThroughFault::kDrive ? 1 : options.shape.drives_per_server);
+  const Traffic traffic = compute_rebuild_traffic(analysis.lost_bytes - small_piece_bytes, small_piece_bytes);
+  analysis.limit_seconds = compute_limit_seconds(options, record, load, record.rebuild, traffic);
+  return analysis;
+}
+
+}  // namespace dcfs::bench

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "bench/ride_through.h"
+
+namespace dcfs::bench {
+
+// Compares a rebuild with its bandwidth limit: the time that the least possible traffic needs in the bandwidth that
+// the clients leave on the survivors. A limit is absent if nothing is throttled.
+struct RebuildAnalysis {
+  // The stripes that had no spare piece, from the detection of the second loss until there were none.
+  struct SecondLoss {
+    uint64_t stripe_count = 0;
+    double seconds = 0;
+    std::optional<double> limit_seconds;
+  };
+
+  uint64_t lost_bytes = 0;
+  uint64_t lost_piece_count = 0;
+  std::optional<double> limit_seconds;  // Absent after a second loss, which has a grace period of its own.
+  // The highest rebuild traffic over the mean, from the drives' own counters.
+  double server_imbalance = 0;
+  double drive_imbalance = 0;
+  double data_seconds = 0;            // From the start of the rebuild until no stripe lacked a piece.
+  std::optional<double> cpu_seconds;  // Of all servers in that time, client requests included.
+  std::optional<SecondLoss> second_loss;
+};
+
+// `record` has `status_before` and `status_after`.
+RebuildAnalysis analyze_rebuild(const RideThroughOptions& options, const RideThroughRecord& record);
+
+}  // namespace dcfs::bench
