@@ -32,7 +32,8 @@ block, and block atomicity then depends on a hold with a timeout. With 1020 KiB 
 aligned offset is cut only on block boundaries, but a 1 MiB call becomes two requests. Where `fs.fuse.max_pages_limit` is
 above 256, the mount uses 1 MiB and 257 pages and has both.
 
-For read-only `O_DIRECT` descriptors the mount leaves `direct_io` off. The kernel then sends the parts of a call in parallel.
+For read-only `O_DIRECT` descriptors the mount at first left `direct_io` off, so that the kernel sent the parts of a call in
+parallel. That returned wrong data (`audit.md`), and the client now prefetches the rest of the call instead.
 
 | Variant | Stream, MiB/s | `O_DIRECT` 1 MiB, p50 µs | `O_DIRECT` 4 MiB, p50 µs |
 | --- | --- | --- | --- |

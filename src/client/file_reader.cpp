@@ -54,14 +54,15 @@ FileReader::FileReader(StripeReader& stripe_reader, MetadataClient& metadata, Me
                        uint64_t cache_capacity)
     : metadata_(metadata),
       metadata_cache_(metadata_cache),
-      stripe_reader_(stripe_reader),
-      cache_(stripe_reader_, cache_capacity) {}
+      cache_(stripe_reader, cache_capacity),
+      call_prefetcher_(stripe_reader) {}
 
 Task<Result<BufferChain>> FileReader::read(Handle& handle, uint64_t offset, uint64_t length, CallContinuation call) {
   DCFS_CO_RETURN_IF_ERROR(handle.read_error);
   if (offset >= kMaxFileSize || length == 0) co_return BufferChain();
   const Range range{offset, offset + std::min(length, kMaxFileSize - offset)};
   OpenFile& file = *handle.file;
+  const auto direct_call = handle.flags.is_direct ? call_prefetcher_.record_request(range, call) : nullptr;
   BufferChain data = take_held_data(file, offset, length, call);
   Range rest{offset + get_total_size(data), range.end};
   if (rest.is_empty()) co_return data;
@@ -80,7 +81,7 @@ Task<Result<BufferChain>> FileReader::read(Handle& handle, uint64_t offset, uint
     co_await file.wait_for_queued_writes();
   }
   while (!rest.is_empty()) {
-    auto part = co_await read_part(handle, rest, holding_thread);
+    auto part = co_await read_part(handle, rest, holding_thread, direct_call.get());
     if (!part.is_ok()) {
       file.get_holds().end(holding_thread);
       co_return part.get_status();
@@ -93,7 +94,8 @@ Task<Result<BufferChain>> FileReader::read(Handle& handle, uint64_t offset, uint
   co_return data;
 }
 
-Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range, uint64_t holding_thread) {
+Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range, uint64_t holding_thread,
+                                                     CallPrefetcher::Call* direct_call) {
   const InodeId inode = handle.file->get_inode();
   const TimePoint deadline = get_time() + kOperationTimeout;
   StripeId failed_stripe = 0;
@@ -112,7 +114,7 @@ Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range
       co_return make_error(ErrorCode::kIoError, "cannot read stripe {} of inode {}: {}", failed_stripe, inode,
                            failure.to_string());
     }
-    auto data = co_await fetch(handle, snapshot, failed_stripe);
+    auto data = co_await fetch(handle, snapshot, direct_call, failed_stripe);
     if (data.is_ok()) co_return Part{*std::move(data), snapshot.reaches_end_of_file};
     failure = data.get_status();
     handle.file->get_holds().end(holding_thread);
@@ -150,20 +152,24 @@ Task<Result<FileReader::Snapshot>> FileReader::take_snapshot(OpenFile& file, Ran
   }
 }
 
-Task<Result<BufferChain>> FileReader::fetch(Handle& handle, const Snapshot& snapshot, StripeId& failed_stripe) {
+Task<Result<BufferChain>> FileReader::fetch(Handle& handle, const Snapshot& snapshot, CallPrefetcher::Call* direct_call,
+                                            StripeId& failed_stripe) {
   // All fetches start before any is awaited.
   std::vector<std::vector<DataCache::Slice>> slices;
-  TaskScope direct_reads;
   bool has_to_wait = false;
   for (const auto& [end, source] : snapshot.sources.get_intervals()) {
     const StripeLocation& location = source.value.location;
     if (!location.stripe) continue;
     const uint64_t length = source.range.get_length();
-    slices.push_back(handle.flags.is_direct ? read_directly(location, length, direct_reads)
+    slices.push_back(direct_call != nullptr ? std::vector{direct_call->read(location, length)}
                                             : cache_.read(location, length));
     has_to_wait |= std::ranges::any_of(slices.back(), [](const auto& slice) { return !slice.fetch.is_ready(); });
   }
-  if (!handle.flags.is_direct && !snapshot.reaches_end_of_file) read_ahead(handle, snapshot.range, has_to_wait);
+  if (direct_call != nullptr) {
+    prefetch_call(handle.file->get_inode(), *direct_call);
+  } else if (!snapshot.reaches_end_of_file) {
+    read_ahead(handle, snapshot.range, has_to_wait);
+  }
 
   BufferChain data;
   uint64_t offset = snapshot.range.begin;
@@ -187,14 +193,14 @@ Task<Result<BufferChain>> FileReader::fetch(Handle& handle, const Snapshot& snap
   co_return data;
 }
 
-std::vector<DataCache::Slice> FileReader::read_directly(const StripeLocation& location, uint64_t length,
-                                                        TaskScope& scope) {
-  const DataCache::Slice slice{.fetch = {}, .offset = 0, .length = length};
-  scope.spawn([this, location, slice]() -> Task<> {
-    slice.fetch.set(
-        co_await stripe_reader_.read(*location.stripe, location.stripe_offset, static_cast<uint32_t>(slice.length)));
-  });
-  return {slice};
+void FileReader::prefetch_call(InodeId inode, CallPrefetcher::Call& call) {
+  for (Range request; !(request = call.take_expected_request()).is_empty();) {
+    const auto committed = metadata_.find_cached_extents(inode, request);
+    if (!committed) return;
+    committed->extents.visit(committed->range, [&](Range part, const StripeLocation& location) {
+      call.prefetch(location, part.get_length());
+    });
+  }
 }
 
 void FileReader::read_ahead(Handle& handle, Range range, bool had_to_wait) {

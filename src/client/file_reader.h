@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/call_prefetcher.h"
 #include "client/data_cache.h"
 #include "client/open_file_table.h"
 
@@ -34,18 +35,20 @@ class FileReader {
     bool reaches_end_of_file = false;
   };
 
-  // `holding_thread` is 0, or the thread for which the last block of `range` is to be held.
-  Task<Result<Part>> read_part(Handle& handle, Range range, uint64_t holding_thread);
+  // `holding_thread` is 0, or the thread for which the last block of `range` is to be held. `direct_call` is null
+  // unless the handle has O_DIRECT.
+  Task<Result<Part>> read_part(Handle& handle, Range range, uint64_t holding_thread, CallPrefetcher::Call* direct_call);
   Task<Result<Snapshot>> take_snapshot(OpenFile& file, Range range, uint64_t holding_thread);
   // On failure, sets `failed_stripe`.
-  Task<Result<BufferChain>> fetch(Handle& handle, const Snapshot& snapshot, StripeId& failed_stripe);
-  std::vector<DataCache::Slice> read_directly(const StripeLocation& location, uint64_t length, TaskScope& scope);
+  Task<Result<BufferChain>> fetch(Handle& handle, const Snapshot& snapshot, CallPrefetcher::Call* direct_call,
+                                  StripeId& failed_stripe);
+  void prefetch_call(InodeId inode, CallPrefetcher::Call& call);
   void read_ahead(Handle& handle, Range range, bool had_to_wait);
 
   MetadataClient& metadata_;
   MetadataCache& metadata_cache_;
-  StripeReader& stripe_reader_;
   DataCache cache_;
+  CallPrefetcher call_prefetcher_;
 };
 
 }  // namespace dcfs::client

@@ -48,6 +48,7 @@ struct CallContinuation {
   uint64_t thread_id = 0;       // 0 if the request is a whole call.
   bool may_continue = false;    // The thread's next request may start where this one ends.
   bool is_synchronous = false;  // Like the flag of the handle, for this write only.
+  bool has_max_length = false;  // The kernel sends no longer requests, so the call probably continues.
 };
 
 // One client of the file system, by inode id. It is coherent with every other client, and checks no permissions.

@@ -29,6 +29,7 @@ class Channel {
   ~Channel();
 
   static void* get_context(fuse_req_t request) { return static_cast<Channel*>(fuse_req_userdata(request))->context_; }
+  uint32_t get_max_io_size() const { return max_io_size_; }
   int get_descriptor() const { return fuse_session_fd(session_); }
 
   // Reads one request and calls its callback. Returns its size, 0 if there is none, or kNotFound once unmounted.

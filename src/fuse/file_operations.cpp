@@ -77,9 +77,9 @@ Task<Status> FileOperations::finish_open(Request& request, FileHandle handle, fu
                                          const proto::Attributes* attributes) {
   const OpenFlags flags = convert_open_flags(file.flags);
   file.fh = handle;
-  // O_DIRECT bypasses the page cache by itself. Without direct_io, the kernel sends the parts of a large call in
-  // parallel, but serializes the writes to the file.
-  file.direct_io = flags.is_writable || !flags.is_direct;
+  // Also for O_DIRECT: without direct_io, the kernel ends a read at its own, possibly outdated, file size, and
+  // completes a short read from the page cache.
+  file.direct_io = true;
   // The kernel then drops the pages that mmap, splice and sendfile have cached.
   file.keep_cache = false;
   if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {
@@ -97,8 +97,8 @@ Task<Status> FileOperations::read(Request& request, InodeId, size_t length, off_
     cut_reads_.erase(entry);
     cut_read_finished_.notify_all();
   });
-  // The parts of an O_DIRECT call arrive in parallel. One that starts inside a block must get the rest of that block
-  // from the hold that the previous part leaves.
+  // The parts of an asynchronous call arrive in parallel. One that starts inside a block must get the rest of that
+  // block from the hold that the previous part leaves.
   while (cut_reads_.contains({call.thread_id, offset})) co_await cut_read_finished_.wait();
   DCFS_CO_ASSIGN_OR_RETURN(const BufferChain data, co_await file_system_.read(file.fh, offset, length, call));
   request.reply_data(data);
@@ -154,9 +154,10 @@ Task<Status> FileOperations::clear_set_id_bits(InodeId inode) {
 
 // The kernel cuts a call at the maximum request size, and a vectored call also after about 256 segments, which no field
 // of the request reveals. Holding a block delays other writers, so requests below one block are taken as whole calls.
-CallContinuation FileOperations::describe_call(const Request& request, uint64_t offset, size_t length) {
+CallContinuation FileOperations::describe_call(const Request& request, uint64_t offset, size_t length) const {
   return {.thread_id = static_cast<uint64_t>(request.get_caller().pid),
-          .may_continue = length >= kBlockSize && (offset + length) % kBlockSize != 0};
+          .may_continue = length >= kBlockSize && (offset + length) % kBlockSize != 0,
+          .has_max_length = length == channel_.get_max_io_size()};
 }
 
 // Stripes are written when their data is, so there is no space to set aside: allocation only extends the file.

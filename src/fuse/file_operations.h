@@ -43,7 +43,7 @@ class FileOperations {
   Task<Result<FileHandle>> get_write_handle(InodeId inode, FileHandle handle, bool is_append);
   Task<Status> clear_set_id_bits(InodeId inode);
   Task<Status> sync_handles(FileHandle handle);
-  static CallContinuation describe_call(const Request& request, uint64_t offset, size_t length);
+  CallContinuation describe_call(const Request& request, uint64_t offset, size_t length) const;
 
   FileSystem& file_system_;
   Channel& channel_;
