@@ -12,11 +12,12 @@ dcfs_add_library(metadata dcfs_cluster dcfs_codec dcfs_raft)
 dcfs_add_library(storage dcfs_cluster dcfs_codec dcfs_drive)
 dcfs_add_library(client dcfs_cluster dcfs_codec)
 
+dcfs_add_library(projection dcfs_manager dcfs_simulation)
 dcfs_add_library(server dcfs_manager dcfs_metadata dcfs_storage)
 dcfs_add_library(admin dcfs_client dcfs_server nlohmann_json::nlohmann_json)
 dcfs_add_library(fuse dcfs_client PkgConfig::FUSE)
 dcfs_add_library(bench dcfs_admin)
-dcfs_add_library(cli dcfs_admin dcfs_bench dcfs_fuse CLI11::CLI11)
+dcfs_add_library(cli dcfs_admin dcfs_bench dcfs_fuse dcfs_projection CLI11::CLI11)
 
 add_executable(dcfs cli/main.cpp)
 target_compile_definitions(dcfs PRIVATE DCFS_VERSION="${PROJECT_VERSION}")

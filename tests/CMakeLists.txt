@@ -3,10 +3,11 @@ include(GoogleTest)
 add_executable(drive_benchmark benchmark/drive_benchmark.cpp)
 target_link_libraries(drive_benchmark PRIVATE dcfs_drive)
 
-foreach(name common runtime codec drive raft placement cluster manager metadata storage client fuse bench cli)
+foreach(name common runtime codec drive raft placement cluster metadata storage client fuse bench cli)
   dcfs_add_test(unit ${name} dcfs_${name} dcfs_simulation)
   dcfs_add_test(simulation ${name} dcfs_${name} dcfs_simulation)
 endforeach()
+dcfs_add_test(unit manager dcfs_projection)
 dcfs_add_test(simulation system dcfs_admin dcfs_server dcfs_simulation)
 
 file(GLOB fault_simulation_sources CONFIGURE_DEPENDS simulation/random_faults/*.cpp)

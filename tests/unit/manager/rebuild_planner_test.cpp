@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "unit/manager/model_cluster.h"
+#include "projection/model_cluster.h"
 
 namespace dcfs::manager {
 namespace {

@@ -1,4 +1,4 @@
-#include "unit/manager/model_cluster.h"
+#include "projection/model_cluster.h"
 
 namespace dcfs::manager {
 namespace {
