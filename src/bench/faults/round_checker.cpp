@@ -78,11 +78,20 @@ const char* get_category(const Operation& operation) {
   }
 }
 
-bool overlaps_outage(const History& history, const Operation& operation) {
-  return std::ranges::any_of(history.outages, [&](const history::Outage& outage) {
-    return outage.client.value_or(operation.client) == operation.client && outage.start_time <= operation.end_time &&
-           operation.start_time <= outage.end_time;
-  });
+bool overlaps(const history::Outage& outage, const Operation& operation) {
+  return outage.client.value_or(operation.client) == operation.client && outage.start_time <= operation.end_time &&
+         operation.start_time <= outage.end_time;
+}
+
+// If a later request of a call fails, read(2) returns the bytes of the earlier ones. That is no end of the file.
+void shorten_interrupted_reads(History& history) {
+  for (Operation& operation : history.operations) {
+    const auto is_interrupting = [&](const history::Outage& outage) {
+      return outage.may_fail_operations && overlaps(outage, operation);
+    };
+    if (operation.runs.empty() || std::ranges::none_of(history.outages, is_interrupting)) continue;
+    operation.length = operation.get_read_end() - operation.offset;
+  }
 }
 
 }  // namespace
@@ -90,6 +99,7 @@ bool overlaps_outage(const History& history, const Operation& operation) {
 bool RoundChecker::check_round(uint64_t round, History history) {
   add_statistics(history);
   unchecked_size_count_ += remove_sizes_during_own_extension(history);
+  shorten_interrupted_reads(history);
   resolve_append_offsets(history);
   add_fixed_directories(history);
   for (Operation& operation : history.operations) {
@@ -131,7 +141,9 @@ void RoundChecker::add_statistics(const History& history) {
     Statistics& statistics = statistics_[get_category(operation)];
     ++statistics.count;
     const Duration latency = operation.end_time - operation.start_time;
-    if (latency > statistics.longest && !overlaps_outage(history, operation)) statistics.longest = latency;
+    const auto is_delaying = [&](const history::Outage& outage) { return overlaps(outage, operation); };
+    if (latency > statistics.longest && std::ranges::none_of(history.outages, is_delaying))
+      statistics.longest = latency;
     if (operation.type == OperationType::kRead) {
       read_bytes_ += operation.get_read_end() - operation.offset;
     } else {
