@@ -16,20 +16,21 @@ uint64_t compute_word(uint64_t seed, uint64_t offset) {
   return word ^ word >> 29;
 }
 
-}  // namespace
+// With AVX-512, which has 64-bit vector multiplication, the benchmark's own threads do not limit one stream.
+#ifdef __x86_64__
+#define DCFS_VECTORIZED __attribute__((target_clones("arch=x86-64-v4", "default")))
+#else
+#define DCFS_VECTORIZED
+#endif
 
-uint64_t derive_seed(uint64_t seed, uint64_t index) { return compute_word(compute_word(seed, 1), index); }
-
-void fill_pattern(uint64_t seed, uint64_t offset, std::span<uint8_t> bytes) {
-  DCFS_CHECK(offset % kWordSize == 0 && bytes.size() % kWordSize == 0);
+DCFS_VECTORIZED void fill_words(uint64_t seed, uint64_t offset, std::span<uint8_t> bytes) {
   for (size_t index = 0; index < bytes.size(); index += kWordSize) {
     const uint64_t word = compute_word(seed, offset + index);
     std::memcpy(&bytes[index], &word, kWordSize);
   }
 }
 
-bool matches_pattern(uint64_t seed, uint64_t offset, std::span<const uint8_t> bytes) {
-  DCFS_CHECK(offset % kWordSize == 0 && bytes.size() % kWordSize == 0);
+DCFS_VECTORIZED bool compare_words(uint64_t seed, uint64_t offset, std::span<const uint8_t> bytes) {
   uint64_t difference = 0;
   for (size_t index = 0; index < bytes.size(); index += kWordSize) {
     uint64_t word = 0;
@@ -37,6 +38,20 @@ bool matches_pattern(uint64_t seed, uint64_t offset, std::span<const uint8_t> by
     difference |= word ^ compute_word(seed, offset + index);
   }
   return difference == 0;
+}
+
+}  // namespace
+
+uint64_t derive_seed(uint64_t seed, uint64_t index) { return compute_word(compute_word(seed, 1), index); }
+
+void fill_pattern(uint64_t seed, uint64_t offset, std::span<uint8_t> bytes) {
+  DCFS_CHECK(offset % kWordSize == 0 && bytes.size() % kWordSize == 0);
+  fill_words(seed, offset, bytes);
+}
+
+bool matches_pattern(uint64_t seed, uint64_t offset, std::span<const uint8_t> bytes) {
+  DCFS_CHECK(offset % kWordSize == 0 && bytes.size() % kWordSize == 0);
+  return compare_words(seed, offset, bytes);
 }
 
 }  // namespace dcfs::bench

@@ -20,6 +20,7 @@ class ScratchCluster {
   // Starts `count` new clients.
   Result<MountList> add_mounts(size_t count);
   void unmount_all();
+  const std::vector<ProcessIdentity>& get_mount_processes() const { return mount_processes_; }
   // Kills a server and deletes its directory.
   Status destroy_server(ServerId id);
   // Makes the first drive of a running server fail permanently.
