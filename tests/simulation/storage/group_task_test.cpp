@@ -329,7 +329,7 @@ TEST_F(GroupTaskTest, SuspensionHoldsGentleTasksUntilTheyBecomeUrgentOrItLapses)
 TEST_F(GroupTaskTest, RefusesInvalidTasks) {
   const proto::GroupTask valid_task = cluster.announce_task(group, {{0, 10}});
   const std::function<void(proto::GroupTask&)> changes[] = {
-      [](auto& task) { task.set_traffic_class(6); },
+      [](auto& task) { task.set_traffic_class(kTrafficClassCount); },
       [](auto& task) { task.clear_destinations(); },
       [](auto& task) { task.add_destinations()->set_slot(0); },
       [](auto& task) { task.add_sources()->set_slot(32); },
