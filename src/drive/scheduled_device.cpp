@@ -6,6 +6,10 @@ namespace dcfs::drive {
 
 namespace {
 
+// The timeout is counted in intervals, because a pause of the process must not expire it.
+constexpr Duration kTimeoutInterval = 1s;
+constexpr int kTimeoutIntervalCount = 30;
+
 Task<Status> run_concurrently(std::vector<Task<Status>> tasks) {
   if (tasks.size() == 1) co_return co_await tasks.front();
   for (const Status& status : co_await when_all(std::move(tasks))) DCFS_CO_RETURN_IF_ERROR(status);
@@ -18,7 +22,7 @@ Task<Status> ScheduledDevice::read(ExtentList extents, Buffer destination, Traff
   return transfer(
       std::move(extents), traffic_class, statistics_.read_bytes[static_cast<size_t>(traffic_class)],
       [this, destination = std::move(destination)](uint64_t device_offset, uint64_t offset, uint64_t length) {
-        return device_.read(device_offset, destination.slice(offset, length));
+        return run_with_timeout(device_.read(device_offset, destination.slice(offset, length)));
       });
 }
 
@@ -33,7 +37,7 @@ Task<Status> ScheduledDevice::write(ExtentList extents, BufferChain source, Traf
 
 Task<Status> ScheduledDevice::sync() {
   DCFS_CO_RETURN_IF_ERROR(failure_);
-  co_return record_status(co_await device_.sync());
+  co_return record_status(co_await run_with_timeout(device_.sync()));
 }
 
 Status ScheduledDevice::record_status(const Status& status) {
@@ -66,9 +70,30 @@ Task<Status> ScheduledDevice::write_detached(uint64_t device_offset, BufferChain
   DCFS_CO_RETURN_IF_ERROR(failure_);
   const Future<Status> result;
   detached_writes_.spawn([this, device_offset, source = std::move(source), pin = std::move(pin), result]() -> Task<> {
-    result.set(record_status(co_await device_.write(device_offset, source)));
+    result.set(record_status(co_await run_with_timeout(device_.write(device_offset, source))));
   });
   co_return co_await result.wait();
+}
+
+Task<Status> ScheduledDevice::run_with_timeout(Task<Status> operation) {
+  std::optional<Status> status;
+  Condition finished;
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> {
+    status = co_await operation;
+    finished.notify_all();
+  });
+  for (int count = 0; count < kTimeoutIntervalCount && !has_timed_out_; ++count) {
+    co_await finished.wait_until(get_deadline(kTimeoutInterval));
+    if (status) co_return *std::move(status);
+  }
+  has_timed_out_ = true;
+  if (failure_.is_ok()) {
+    failure_ = make_error(ErrorCode::kUnavailable, "an operation did not complete within {}",
+                          format_duration(kTimeoutIntervalCount * kTimeoutInterval));
+    DCFS_LOG_WARNING("drive failure: {}", failure_.to_string());
+  }
+  co_return failure_;
 }
 
 }  // namespace dcfs::drive

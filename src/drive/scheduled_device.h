@@ -9,6 +9,9 @@
 namespace dcfs::drive {
 
 // The only path to a drive's device: it schedules, throttles and counts every transfer, and latches the first failure.
+//
+// An operation that the device does not complete within 30 s is a failure with the code kUnavailable. From then on all
+// operations fail, reads included, so that no request holds its server's resources for a drive that hangs.
 class ScheduledDevice {
  public:
   ScheduledDevice(BlockDevice& device, uint64_t bandwidth) : device_(device), throttle_(bandwidth) {}
@@ -39,12 +42,14 @@ class ScheduledDevice {
   Task<Status> transfer(ExtentList extents, TrafficClass traffic_class, uint64_t& byte_counter,
                         ExtentFunction transfer_extent);
   Task<Status> write_detached(uint64_t device_offset, BufferChain source, std::shared_ptr<void> pin);
+  Task<Status> run_with_timeout(Task<Status> operation);
 
   BlockDevice& device_;
   Throttle throttle_;
   IoScheduler scheduler_;
   DriveStatistics statistics_;
   Status failure_;
+  bool has_timed_out_ = false;
   TaskScope detached_writes_;
 };
 

@@ -111,6 +111,17 @@ Task<Result<std::vector<DriveState>>> open_drives(ClusterClient& cluster, const 
   co_return co_await when_all(std::move(openings));
 }
 
+Task<Result<DriveState>> reopen_drive(const StorageOptions& options, uint32_t index, uint64_t format_id) {
+  Probe probe = co_await probe_drive(options.drives[index]);
+  DCFS_CO_RETURN_IF_ERROR(probe.identity);
+  if (probe.identity->format_id != format_id) {
+    co_return make_error(ErrorCode::kIoError, "the format id is {}, expected {}", probe.identity->format_id, format_id);
+  }
+  DriveState state = co_await load_drive(std::move(probe.device), format_id, options);
+  DCFS_CO_RETURN_IF_ERROR(state.failure);
+  co_return state;
+}
+
 Task<Result<DriveState>> reformat_drive(const ClusterMap& map, const StorageOptions& options, uint32_t index) {
   Probe probe = co_await probe_drive(options.drives[index]);
   DCFS_CO_RETURN_IF_ERROR(check_ownership(probe, options));

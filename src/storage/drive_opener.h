@@ -18,6 +18,9 @@ struct DriveState {
 // Opens every drive and formats the blank ones, after all have passed the checks of StorageService::start.
 Task<Result<std::vector<DriveState>>> open_drives(ClusterClient& cluster, const StorageOptions& options);
 
+// Opens the drive at `index` again with its contents, if it still has `format_id`.
+Task<Result<DriveState>> reopen_drive(const StorageOptions& options, uint32_t index, uint64_t format_id);
+
 // Opens the drive at `index` again and formats it, unless it now fails the checks of StorageService::start.
 Task<Result<DriveState>> reformat_drive(const ClusterMap& map, const StorageOptions& options, uint32_t index);
 

@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kCheckInterval = 1s;
 constexpr Duration kReleasePollInterval = 50ms;
-constexpr Duration kReformatRetryDelay = 5s;
+constexpr Duration kRestoreRetryDelay = 5s;
 
 }  // namespace
 
@@ -93,8 +93,10 @@ Task<> DriveSet::monitor_drive(uint32_t index) {
     if (states_[index].failure.is_ok()) {
       co_await check_drive(index);
     } else if (is_reformat_requested_[index]) {
-      co_await restore_drive(index);
-      is_reformat_requested_[index] = false;
+      co_await restore_drive(index, /*should_reformat=*/true);
+    } else if (states_[index].failure.get_code() == ErrorCode::kUnavailable && states_[index].format_id != 0) {
+      // A timeout damages nothing, and one stalled controller can cause it on many drives at once.
+      co_await restore_drive(index, /*should_reformat=*/false);
     }
   }
 }
@@ -111,18 +113,21 @@ Task<> DriveSet::check_drive(uint32_t index) {
   if (!state.failure.is_ok()) state_change_.notify_all();
 }
 
-Task<> DriveSet::restore_drive(uint32_t index) {
+Task<> DriveSet::restore_drive(uint32_t index, bool should_reformat) {
   // The device is opened exclusively, so the old handle has to be closed first.
   const std::weak_ptr<LocalDrive> old_drive = std::exchange(states_[index].drive, nullptr);
   while (!old_drive.expired()) co_await sleep_for(kReleasePollInterval);
 
-  auto state = co_await reformat_drive(cluster_.get_map(), options_, index);
+  const char* action = should_reformat ? "reformatted" : "reopened";
+  auto state = co_await (should_reformat ? reformat_drive(cluster_.get_map(), options_, index)
+                                         : reopen_drive(options_, index, states_[index].format_id));
+  if (should_reformat || state.is_ok()) is_reformat_requested_[index] = false;
   if (!state.is_ok()) {
-    DCFS_LOG_WARNING("drive {} cannot be reformatted: {}", options_.drives[index].name, state.get_status().to_string());
-    co_await sleep_for(kReformatRetryDelay);
+    DCFS_LOG_WARNING("drive {} cannot be {}: {}", options_.drives[index].name, action, state.get_status().to_string());
+    co_await sleep_for(kRestoreRetryDelay);
     co_return;
   }
-  DCFS_LOG_INFO("drive {} was reformatted and returns empty", options_.drives[index].name);
+  DCFS_LOG_INFO("drive {} was {}", options_.drives[index].name, action);
   states_[index] = *std::move(state);
   state_change_.notify_all();
 }

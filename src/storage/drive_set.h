@@ -45,7 +45,7 @@ class DriveSet {
  private:
   Task<> monitor_drive(uint32_t index);
   Task<> check_drive(uint32_t index);
-  Task<> restore_drive(uint32_t index);
+  Task<> restore_drive(uint32_t index, bool should_reformat);
 
   ClusterClient& cluster_;
   const StorageOptions& options_;

@@ -76,6 +76,28 @@ TEST_F(StorageSystemTest, AnEmptiedDriveIsRebuiltAndReturns) {
   expect_files_after_losing(8, 9);
 }
 
+TEST_F(StorageSystemTest, ADriveThatHangsIsRebuilt) {
+  write_files(8);
+  cluster.get_server(7).drives[0]->set_extra_delay(24h);
+  write_files(4);
+  ASSERT_TRUE(cluster.wait_for_status(
+      [](const ClusterStatus& status) { return status.servers(7).drives(0).state() == proto::OUT; }, 35s));
+  wait_until_recovered();
+  expect_files_after_losing(8, 9);
+}
+
+TEST_F(StorageSystemTest, DrivesThatHangTogetherReturnWithTheirPieces) {
+  write_files(8);
+  for (const Duration delay : {Duration(45s), Duration(0s)}) {
+    for (ServerId id = 0; id < cluster.get_server_count(); ++id)
+      cluster.get_server(id).drives[0]->set_extra_delay(delay);
+    cluster.get_simulator().run_for(40s);
+  }
+  wait_until_recovered();
+  write_files(4);
+  expect_files_after_losing(8, 9);
+}
+
 TEST_F(StorageSystemTest, AnOldDiskRegainsItsPiecesAndLosesItsGarbage) {
   write_files(4);
   const uint64_t four_file_bytes = get_used_bytes();
