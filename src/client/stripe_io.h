@@ -7,7 +7,7 @@
 #include "client/stripe/hedge_policy.h"
 #include "client/stripe/piece_reporter.h"
 #include "cluster/cluster_client.h"
-#include "proto/stripe.pb.h"
+#include "proto/metadata.pb.h"
 
 namespace dcfs {
 
@@ -69,6 +69,15 @@ class StripeWriter {
   std::shared_ptr<DriveMonitor> monitor_;
   GroupSelector selector_;
 };
+
+struct FileRun {
+  uint64_t file_offset = 0;
+  uint64_t length = 0;
+};
+
+// Returns the extents of `runs`, whose bytes were stored in this order in `stripes`. Adjacent runs share an extent.
+std::vector<proto::Extent> make_extents(const std::vector<FileRun>& runs,
+                                        const std::vector<StripeWriter::StoredStripe>& stripes);
 
 // A client's reservation of cluster space, which keeps buffered data from meeting kNoSpace.
 class SpaceCredit {

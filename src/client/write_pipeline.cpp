@@ -10,32 +10,12 @@ constexpr int kExtentsPerCommit = 1024;
 constexpr int kMaxStoreCount = 16;
 constexpr Duration kReachabilityCheckInterval = 1s;
 
-// Returns the extents of `fragments`, whose bytes were stored in ascending order in `stripes`.
-std::vector<proto::Extent> make_extents(const FragmentMap& fragments,
-                                        const std::vector<StripeWriter::StoredStripe>& stripes) {
-  std::vector<proto::Extent> extents;
-  auto stripe = stripes.begin();
-  uint32_t stripe_offset = 0;
-  for (const auto& [end, fragment] : fragments.get_intervals()) {
-    for (uint64_t offset = fragment.range.begin; offset < end;) {
-      DCFS_CHECK(stripe != stripes.end());
-      if (stripe_offset == 0 || extents.back().file_offset() + extents.back().length() != offset) {
-        proto::Extent& extent = extents.emplace_back();
-        extent.set_file_offset(offset);
-        *extent.mutable_stripe() = stripe->stripe;
-        extent.set_stripe_offset(stripe_offset);
-      }
-      const auto length = static_cast<uint32_t>(std::min<uint64_t>(end - offset, stripe->length - stripe_offset));
-      extents.back().set_length(extents.back().length() + length);
-      offset += length;
-      stripe_offset += length;
-      if (stripe_offset == stripe->length) {
-        ++stripe;
-        stripe_offset = 0;
-      }
-    }
-  }
-  return extents;
+std::vector<FileRun> list_runs(const FragmentMap& fragments) {
+  std::vector<FileRun> runs;
+  runs.reserve(fragments.get_interval_count());
+  for (const auto& [end, fragment] : fragments.get_intervals())
+    runs.push_back({fragment.range.begin, fragment.range.get_length()});
+  return runs;
 }
 
 BufferChain collect_data(const FragmentMap& fragments) {
@@ -168,7 +148,7 @@ Task<> WritePipeline::finish_store(Batch& batch, Task<Result<std::vector<StripeW
   const auto stripes = co_await store;
   if (stripes.is_ok()) {
     batch.space.consume_space();
-    batch.extents = make_extents(batch.fragments, *stripes);
+    batch.extents = make_extents(list_runs(batch.fragments), *stripes);
   } else {
     batch.extents = stripes.get_status();
   }

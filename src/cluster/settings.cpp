@@ -75,6 +75,8 @@ constexpr auto kDefinitions = std::to_array<Definition>({
      "How long heartbeats may be missing before a server is down."},
     {"scrub.interval", DurationField{&ClusterSettings::scrub_interval, 1s, 8760h},
      "The time in which each drive verifies all of its pieces once."},
+    {"compaction.quiet_period", DurationField{&ClusterSettings::compaction_quiet_period, 0s, 8760h},
+     "How long a file must be unchanged before it is compacted. A file that keeps changing waits six times as long."},
     {"layout.data_pieces", CountField{&ClusterSettings::data_piece_count, 1, 28},
      "Data pieces per stripe, in groups that are created from now on."},
     {"layout.parity_pieces", CountField{&ClusterSettings::parity_piece_count, 2, 4},

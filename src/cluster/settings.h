@@ -14,6 +14,7 @@ struct ClusterSettings {
   Duration grace_period = 60s;
   Duration down_timeout = 2s;
   Duration scrub_interval = 168h;
+  Duration compaction_quiet_period = 5s;
   uint64_t data_piece_count = 8;
   uint64_t parity_piece_count = 2;
   uint64_t piece_size = kMiB;

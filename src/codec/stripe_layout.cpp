@@ -41,6 +41,13 @@ StripeLayout choose_layout(const StripeLayout& full_layout, uint32_t length) {
   return layout;
 }
 
+uint64_t get_raw_size(const StripeLayout& full_layout, uint64_t length) {
+  const auto get_stripe_size = [](const StripeLayout& layout) { return layout.get_piece_count() * layout.piece_size; };
+  const uint32_t remainder = length % full_layout.get_capacity();
+  return length / full_layout.get_capacity() * get_stripe_size(full_layout) +
+         (remainder == 0 ? 0 : get_stripe_size(choose_layout(full_layout, remainder)));
+}
+
 Result<StripeLayout> parse_layout(const proto::StripeLayout& message) {
   constexpr ErrorCode kCode = ErrorCode::kInvalidArgument;
   if (message.codec() != static_cast<uint32_t>(CodecId::kReedSolomon)) {

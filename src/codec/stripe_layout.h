@@ -60,6 +60,8 @@ struct StripeLayout {
 // Returns the layout for `length` bytes, from 1 to the capacity of `full_layout`, which is that of the group's largest
 // stripe. A short stripe has smaller and fewer data pieces, and no piece holds only padding.
 StripeLayout choose_layout(const StripeLayout& full_layout, uint32_t length);
+// Returns the bytes of all pieces of the stripes that hold `length` bytes, if only the last stripe is short.
+uint64_t get_raw_size(const StripeLayout& full_layout, uint64_t length);
 
 // Returns kInvalidArgument unless `message` is a valid layout.
 Result<StripeLayout> parse_layout(const proto::StripeLayout& message);

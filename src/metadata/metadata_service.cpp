@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "metadata/leader/compactor.h"
 #include "metadata/leader/coordinator.h"
 #include "metadata/leader/handlers.h"
 #include "metadata/leader/maintenance.h"
@@ -44,6 +45,7 @@ class ShardStateMachine final : public StateMachine {
     metadata::recover_prepared_transactions(*leadership_);
     metadata::recover_decisions(*leadership_);
     metadata::start_maintenance(*leadership_);
+    metadata::start_compaction(*leadership_);
     leaderships_[shard_id_] = leadership_.get();
   }
 

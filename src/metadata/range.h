@@ -24,6 +24,11 @@ struct Range {
   Range intersect(Range other) const { return {std::max(begin, other.begin), std::min(end, other.end)}; }
   bool overlaps(Range other) const { return !intersect(other).empty(); }
   bool contains(Range other) const { return begin <= other.begin && other.end <= end; }
+  // Returns the smallest range that contains both.
+  Range enclose(Range other) const {
+    if (empty() || other.empty()) return empty() ? other : *this;
+    return {std::min(begin, other.begin), std::max(end, other.end)};
+  }
   Range align_to_blocks() const {
     return {align_down(begin, kBlockSize), end > kMaxFileSize ? kUnboundedEnd : align_up(end, kBlockSize)};
   }

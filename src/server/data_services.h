@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "cluster/cluster_client.h"
+#include "compaction/copy_service.h"
 #include "storage/storage_service.h"
 
 namespace dcfs {
@@ -20,6 +21,7 @@ class DataServices {
   DataServices(RpcEndpoint& endpoint, std::vector<Address> seeds);
 
   ClusterClient cluster_;
+  CopyService copy_service_{cluster_};
   std::unique_ptr<StorageService> storage_;
 };
 

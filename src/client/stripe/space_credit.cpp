@@ -77,11 +77,7 @@ void SpaceCredit::release(uint64_t file_bytes, bool was_stored) {
 }
 
 int64_t SpaceCredit::estimate_raw_bytes(uint64_t file_bytes) const {
-  const StripeLayout full_layout = groups_.get_widest_layout();
-  const auto get_raw_size = [](const StripeLayout& layout) { return layout.get_piece_count() * layout.piece_size; };
-  const uint32_t remainder = file_bytes % full_layout.get_capacity();
-  return file_bytes / full_layout.get_capacity() * get_raw_size(full_layout) +
-         (remainder == 0 ? 0 : get_raw_size(choose_layout(full_layout, remainder)));
+  return get_raw_size(groups_.get_widest_layout(), file_bytes);
 }
 
 // Small writes usually merge before they are stored, so the reservations count as one run of stripes. If they do not

@@ -78,4 +78,32 @@ Task<Result<StripeWriter::StoredStripe>> StripeWriter::write_stripe(const Buffer
   }
 }
 
+std::vector<proto::Extent> make_extents(const std::vector<FileRun>& runs,
+                                        const std::vector<StripeWriter::StoredStripe>& stripes) {
+  std::vector<proto::Extent> extents;
+  auto stripe = stripes.begin();
+  uint32_t stripe_offset = 0;
+  for (const FileRun& run : runs) {
+    const uint64_t end = run.file_offset + run.length;
+    for (uint64_t offset = run.file_offset; offset < end;) {
+      DCFS_CHECK(stripe != stripes.end());
+      if (stripe_offset == 0 || extents.back().file_offset() + extents.back().length() != offset) {
+        proto::Extent& extent = extents.emplace_back();
+        extent.set_file_offset(offset);
+        *extent.mutable_stripe() = stripe->stripe;
+        extent.set_stripe_offset(stripe_offset);
+      }
+      const auto length = static_cast<uint32_t>(std::min<uint64_t>(end - offset, stripe->length - stripe_offset));
+      extents.back().set_length(extents.back().length() + length);
+      offset += length;
+      stripe_offset += length;
+      if (stripe_offset == stripe->length) {
+        ++stripe;
+        stripe_offset = 0;
+      }
+    }
+  }
+  return extents;
+}
+
 }  // namespace dcfs

@@ -2,6 +2,7 @@
 
 #include "metadata/state/attributes.h"
 #include "metadata/state/commit.h"
+#include "metadata/state/compaction_queue.h"
 #include "metadata/state/extents.h"
 #include "metadata/state/locks.h"
 #include "metadata/state/namespace_change.h"
@@ -32,6 +33,8 @@ Status apply_operation(Update& update, const Command& command) {
       return allocate_stripe_ids(update, command.allocate_stripe_id_count());
     case Command::kCommit:
       return commit_extents(update, command.commit());
+    case Command::kReplaceExtents:
+      return replace_extents(update, command.replace_extents());
     case Command::kPrepareTransaction:
       return prepare_transaction(update, command.prepare_transaction());
     case Command::kOpenSessionId:
@@ -56,6 +59,12 @@ Status apply_operation(Update& update, const Command& command) {
       break;
     case Command::kNewDeletionHead:
       advance_deletion_queue(update, command.new_deletion_head());
+      break;
+    case Command::kBeginCompactionPassInodeId:
+      begin_compaction_pass(update, command.begin_compaction_pass_inode_id());
+      break;
+    case Command::kEndCompactionPass:
+      end_compaction_pass(update, command.end_compaction_pass());
       break;
     case Command::kFinishTransaction:
       finish_transaction(update, command.finish_transaction());

@@ -1,6 +1,7 @@
 #include "metadata/state/commit.h"
 
 #include <map>
+#include <set>
 
 #include "codec/stripe_layout.h"
 #include "metadata/state/extents.h"
@@ -11,8 +12,9 @@ namespace dcfs::metadata {
 namespace {
 
 using StripeRecords = std::map<StripeId, proto::StripeRecord>;
+using Extents = google::protobuf::RepeatedPtrField<proto::Extent>;
 
-Status check_extent(const proto::Extent& extent, const proto::WriteLeaseList& leases) {
+Status check_extent(const proto::Extent& extent) {
   if (extent.file_offset() > kMaxFileSize - extent.length()) {
     return make_error(ErrorCode::kFileTooLarge, "the extent at file_offset {} ends after the maximum file size {}",
                       extent.file_offset(), kMaxFileSize);
@@ -23,7 +25,13 @@ Status check_extent(const proto::Extent& extent, const proto::WriteLeaseList& le
     return make_error(ErrorCode::kInvalidArgument, "stripe_offset {} and length {} are invalid in a stripe of {} bytes",
                       extent.stripe_offset(), extent.length(), stripe_size);
   }
-  if (!is_range_leased(leases, to_range(extent))) {
+  return {};
+}
+
+Status check_write_leases(const Update& update, const proto::Commit::Request& request) {
+  const auto leases = read_write_leases(update.get_state(), update.get_session_id(), request.inode_id());
+  for (const proto::Extent& extent : request.extents()) {
+    if (is_range_leased(leases, to_range(extent))) continue;
     return make_error(ErrorCode::kInvalidArgument, "the session has no write lease for {} bytes at file_offset {}",
                       extent.length(), extent.file_offset());
   }
@@ -41,30 +49,54 @@ Status check_new_stripe(const Update& update, StripeId stripe_id) {
   return {};
 }
 
-// Validates the request's extents, and returns the records of their stripes.
-Result<StripeRecords> collect_stripes(const Update& update, const proto::Commit::Request& request) {
-  const auto leases = read_write_leases(update.get_state(), update.get_session_id(), request.inode_id());
+// Validates new extents, and returns the records of their stripes.
+Result<StripeRecords> collect_stripes(const Update& update, InodeId inode_id, const Extents& extents) {
   StripeRecords stripes;
-  for (const proto::Extent& extent : request.extents()) {
-    DCFS_RETURN_IF_ERROR(check_extent(extent, leases));
+  for (const proto::Extent& extent : extents) {
+    DCFS_RETURN_IF_ERROR(check_extent(extent));
     proto::StripeRecord& record = stripes[extent.stripe().id()];
     if (!record.has_stripe()) {
       DCFS_RETURN_IF_ERROR(check_new_stripe(update, extent.stripe().id()));
       *record.mutable_stripe() = extent.stripe();
-      record.set_inode_id(request.inode_id());
+      record.set_inode_id(inode_id);
     }
     record.set_live_bytes(record.live_bytes() + extent.length());
+    *record.mutable_file_range() = to_message(to_range(extent).enclose(to_range(record.file_range())));
   }
   return stripes;
 }
 
-Status write_extents(Update& update, const proto::Commit::Request& request) {
-  DCFS_ASSIGN_OR_RETURN(proto::InodeRecord inode, read_regular_file(update.get_state(), request.inode_id()));
-  DCFS_ASSIGN_OR_RETURN(const StripeRecords stripes, collect_stripes(update, request));
-  DCFS_RETURN_IF_ERROR(require_finished_discards(update, inode));
+void write_extents(Update& update, proto::InodeRecord& inode, const StripeRecords& stripes, const Extents& extents) {
   // All references first: an extent may overwrite an earlier one of a stripe that a later one still uses.
   for (const auto& [stripe_id, record] : stripes) add_stripe(update, record);
-  for (const proto::Extent& extent : request.extents()) write_extent(update, inode, extent);
+  for (const proto::Extent& extent : extents) write_extent(update, inode, extent);
+}
+
+// A stripe is committed once and its extents only ever shrink, so bytes that are still in a source stripe are
+// unchanged.
+Extents clip_to_unchanged_bytes(const KeyValueReader& state, const proto::InodeRecord& inode,
+                                const proto::ShardCommand::ReplaceExtents& command) {
+  const std::set<StripeId> source_ids(command.source_stripe_ids().begin(), command.source_stripe_ids().end());
+  Extents clipped;
+  for (const proto::Extent& copy : command.copies()) {
+    std::vector<Range> runs;
+    visit_extents(state, inode, to_range(copy), [&](const proto::Extent& current) {
+      if (!source_ids.contains(current.stripe().id())) return true;
+      if (runs.empty() || runs.back().end != current.file_offset()) runs.push_back(to_range(current));
+      runs.back().end = to_range(current).end;
+      return true;
+    });
+    for (const Range run : runs) *clipped.Add() = clip_extent(copy, run);
+  }
+  return clipped;
+}
+
+Status commit_writes(Update& update, const proto::Commit::Request& request) {
+  DCFS_ASSIGN_OR_RETURN(proto::InodeRecord inode, read_regular_file(update.get_state(), request.inode_id()));
+  DCFS_ASSIGN_OR_RETURN(const StripeRecords stripes, collect_stripes(update, request.inode_id(), request.extents()));
+  DCFS_RETURN_IF_ERROR(check_write_leases(update, request));
+  DCFS_RETURN_IF_ERROR(require_finished_discards(update, inode));
+  write_extents(update, inode, stripes, request.extents());
   inode.mutable_attributes()->set_modification_time_ns(
       request.modification_time_ns() != 0 ? request.modification_time_ns() : update.get_time_ns());
   update.publish_inode(inode);
@@ -75,11 +107,20 @@ Status write_extents(Update& update, const proto::Commit::Request& request) {
 
 Status commit_extents(Update& update, const proto::Commit::Request& request) {
   if (!request.extents().empty()) {
-    DCFS_RETURN_IF_ERROR(write_extents(update, request));
+    DCFS_RETURN_IF_ERROR(commit_writes(update, request));
   }
   if (request.has_release_write_leases()) {
     release_write_leases(update, request.inode_id(), kWholeFile, to_order(request.release_write_leases()));
   }
+  return {};
+}
+
+Status replace_extents(Update& update, const proto::ShardCommand::ReplaceExtents& command) {
+  DCFS_ASSIGN_OR_RETURN(proto::InodeRecord inode, read_regular_file(update.get_state(), command.inode_id()));
+  // These lie outside the inode's discarded ranges, so unfinished discards do not matter.
+  const Extents extents = clip_to_unchanged_bytes(update.get_state(), inode, command);
+  DCFS_ASSIGN_OR_RETURN(const StripeRecords stripes, collect_stripes(update, command.inode_id(), extents));
+  write_extents(update, inode, stripes, extents);
   return {};
 }
 

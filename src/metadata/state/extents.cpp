@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "codec/stripe_layout.h"
+#include "metadata/state/compaction_queue.h"
 #include "metadata/state/stripes.h"
 
 namespace dcfs::metadata {
@@ -11,6 +12,8 @@ namespace {
 
 // An extent lies within one stripe. This bounds how far after a range the key of an overlapping extent can lie.
 constexpr uint64_t kMaxExtentLength = uint64_t{kMaxGroupWidth} * kMaxPieceSize;
+// The padding of a longer extent and the cost of its record are too small to justify a rewrite.
+constexpr uint64_t kMinEfficientExtentLength = kMiB;
 
 std::string make_extent_key(InodeId inode_id, const proto::Extent& extent) {
   return make_key(Table::kExtents, inode_id, to_range(extent).end);
@@ -49,6 +52,7 @@ Range erase_extents(Update& update, proto::InodeRecord& inode, Range range, size
     return true;
   });
   budget -= extents.size();
+  Range affected;  // Where the cost of the remaining extents may have risen.
   for (const proto::Extent& extent : extents) {
     update.erase(make_extent_key(inode_id, extent));
     for (const Range part : to_range(extent).subtract(range)) {
@@ -56,9 +60,11 @@ Range erase_extents(Update& update, proto::InodeRecord& inode, Range range, size
       update.put(make_extent_key(inode_id, kept), kept);
     }
     const Range erased = to_range(extent).intersect(range);
-    release_stripe_bytes(update, extent.stripe().id(), erased.end - erased.begin);
+    affected =
+        affected.enclose(erased).enclose(release_stripe_bytes(update, extent.stripe().id(), erased.end - erased.begin));
     set_extent_bytes(update, inode, inode.extent_bytes() - (erased.end - erased.begin));
   }
+  if (inode.extent_bytes() > 0 && !inode.is_purged()) queue_compaction(update, inode_id, affected);
   return remainder;
 }
 
@@ -133,6 +139,9 @@ void write_extent(Update& update, proto::InodeRecord& inode, const proto::Extent
   size_t budget = std::numeric_limits<size_t>::max();  // The extent's length bounds the work.
   erase_extents(update, inode, range.intersect({0, attributes.size()}), budget);
   update.put(make_extent_key(attributes.inode_id(), extent), extent);
+  if (extent.length() < kMinEfficientExtentLength && inode.extent_bytes() > 0) {
+    queue_compaction(update, attributes.inode_id(), range);
+  }
   set_extent_bytes(update, inode, inode.extent_bytes() + extent.length());
   attributes.set_size(std::max(attributes.size(), range.end));
 }

@@ -26,6 +26,7 @@ enum class Table : char {
   kStripes = 'S',             // (stripe) -> StripeRecord
   kStripeRanges = 'R',        // (last stripe id) -> StripeRangeRecord
   kDeletions = 'Q',           // (queue index) -> Stripe
+  kCompactions = 'M',         // (inode) -> CompactionRecord
   kSessions = 'C',            // (session) -> SessionRecord
   kOutcomes = 'D',            // (session, request) -> Outcome
   kWriteLeases = 'W',         // (session, inode) -> WriteLeaseList

@@ -3,6 +3,33 @@
 #include "metadata/limits.h"
 
 namespace dcfs::metadata {
+namespace {
+
+auto find_shape(proto::ShardRecord& shard, const proto::StripeLayout& layout) {
+  return std::ranges::find_if(*shard.mutable_stripe_shapes(), [&](const proto::StripeShapeRecord& shape) {
+    return shape.group_width() == layout.group_width() && shape.parity_count() == layout.parity_count();
+  });
+}
+
+void add_to_shape(proto::ShardRecord& shard, const proto::Stripe& stripe) {
+  const auto position = find_shape(shard, stripe.layout());
+  const bool is_new = position == shard.mutable_stripe_shapes()->end();
+  proto::StripeShapeRecord& shape = is_new ? *shard.add_stripe_shapes() : *position;
+  shape.set_group_width(stripe.layout().group_width());
+  shape.set_parity_count(stripe.layout().parity_count());
+  shape.set_stripe_count(shape.stripe_count() + 1);
+  shape.set_first_stripe_id(is_new ? stripe.id() : std::min(shape.first_stripe_id(), stripe.id()));
+  shape.set_last_stripe_id(std::max(shape.last_stripe_id(), stripe.id()));
+}
+
+void remove_from_shape(proto::ShardRecord& shard, const proto::Stripe& stripe) {
+  const auto shape = find_shape(shard, stripe.layout());
+  if (shape == shard.mutable_stripe_shapes()->end()) return;  // The store has failed.
+  shape->set_stripe_count(shape->stripe_count() - 1);
+  if (shape->stripe_count() == 0) shard.mutable_stripe_shapes()->erase(shape);
+}
+
+}  // namespace
 
 Status allocate_stripe_ids(Update& update, uint32_t count) {
   if (count == 0) return make_error(ErrorCode::kInvalidArgument, "count of stripe ids is 0");
@@ -31,7 +58,7 @@ std::optional<StripeRange> find_open_range(const KeyValueReader& state, StripeId
                if (record.first_id() <= stripe_id) range = StripeRange{get_key_id(key, 0), record.session_id()};
                return false;
              });
-  if (range && !state.get(make_key(Table::kSessions, range->session_id))) return std::nullopt;
+  if (range && range->session_id != 0 && !state.get(make_key(Table::kSessions, range->session_id))) return std::nullopt;
   return range;
 }
 
@@ -39,22 +66,25 @@ void add_stripe(Update& update, const proto::StripeRecord& record) {
   update.put(make_key(Table::kStripes, record.stripe().id()), record);
   proto::ShardRecord& shard = update.get_shard_record();
   shard.set_stripe_count(shard.stripe_count() + 1);
+  add_to_shape(shard, record.stripe());
 }
 
-void release_stripe_bytes(Update& update, StripeId stripe_id, uint64_t byte_count) {
+Range release_stripe_bytes(Update& update, StripeId stripe_id, uint64_t byte_count) {
   const std::string key = make_key(Table::kStripes, stripe_id);
   auto record = read_record<proto::StripeRecord>(update.get_state(), key);
-  if (!record) return;  // The store has failed, and this update will not commit.
+  if (!record) return {};  // The store has failed, and this update will not commit.
   if (record->live_bytes() > byte_count) {
     record->set_live_bytes(record->live_bytes() - byte_count);
     update.put(key, *record);
-    return;
+    return to_range(record->file_range());
   }
   proto::ShardRecord& shard = update.get_shard_record();
   update.erase(key);
   update.put(make_key(Table::kDeletions, shard.deletion_tail()), record->stripe());
   shard.set_deletion_tail(shard.deletion_tail() + 1);
   shard.set_stripe_count(shard.stripe_count() - 1);
+  remove_from_shape(shard, record->stripe());
+  return {};
 }
 
 void advance_deletion_queue(Update& update, uint64_t new_head) {

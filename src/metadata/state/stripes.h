@@ -1,5 +1,6 @@
 #pragma once
 
+#include "metadata/range.h"
 #include "metadata/state/update.h"
 
 // Stripe id ranges, stripe references and the deletion queue.
@@ -15,8 +16,9 @@ Status allocate_stripe_ids(Update& update, uint32_t count);
 std::optional<StripeRange> find_open_range(const KeyValueReader& state, StripeId stripe_id);
 
 void add_stripe(Update& update, const proto::StripeRecord& record);
-// Queues the stripe for deletion if these were its last live bytes.
-void release_stripe_bytes(Update& update, StripeId stripe_id, uint64_t byte_count);
+// Queues the stripe for deletion if these were its last live bytes. Otherwise returns a file range that contains
+// the remaining ones.
+Range release_stripe_bytes(Update& update, StripeId stripe_id, uint64_t byte_count);
 void advance_deletion_queue(Update& update, uint64_t new_head);
 
 }  // namespace dcfs::metadata

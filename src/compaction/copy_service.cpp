@@ -1,0 +1,89 @@
+#include "compaction/copy_service.h"
+
+namespace dcfs {
+namespace {
+
+using proto::CopyExtents;
+
+// Together these bound the memory of a server's copies.
+constexpr uint64_t kMaxRunningCopyCount = 2;
+constexpr uint64_t kMaxCopyBytes = 64 * kMiB;
+constexpr int kMaxSourceCount = 4096;
+constexpr size_t kMaxWaitingCopyCount = 16;
+constexpr uint64_t kMaxRunningReadCount = 32;
+// The shard closes the range of stripe ids by then, so a later result could not commit.
+constexpr Duration kCopyTimeout = 20s;
+
+Status check_request(const CopyExtents::Request& request) {
+  uint64_t byte_count = 0;
+  for (const proto::Extent& source : request.sources()) {
+    if (source.length() == 0) return make_error(ErrorCode::kInvalidArgument, "a source has length 0");
+    byte_count += source.length();
+  }
+  if (request.sources_size() <= kMaxSourceCount && byte_count <= kMaxCopyBytes) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} sources with {} bytes exceed the limits of {} and {}",
+                    request.sources_size(), byte_count, kMaxSourceCount, kMaxCopyBytes);
+}
+
+}  // namespace
+
+CopyService::CopyService(ClusterClient& cluster)
+    : reader_(cluster),
+      writer_(cluster, reader_.get_monitor()),
+      copy_slots_(kMaxRunningCopyCount),
+      read_slots_(kMaxRunningReadCount),
+      service_(cluster.get_endpoint()) {
+  service_.add_method<CopyExtents>(
+      Role::kServer, [this](CopyExtents::Request request, CallContext&) { return handle_request(std::move(request)); });
+}
+
+Task<Result<CopyExtents::Response>> CopyService::handle_request(CopyExtents::Request request) {
+  DCFS_CO_RETURN_IF_ERROR(check_request(request));
+  if (copy_slots_.get_waiter_count() >= kMaxWaitingCopyCount) {
+    co_return make_error(ErrorCode::kUnavailable, "{} copies are already waiting", kMaxWaitingCopyCount);
+  }
+  auto response = co_await run_with_deadline(copy_extents(request), get_time() + kCopyTimeout);
+  if (!response) co_return make_error(ErrorCode::kTimeout, "the copy took over {}", format_duration(kCopyTimeout));
+  co_return *std::move(response);
+}
+
+Task<Result<CopyExtents::Response>> CopyService::copy_extents(const CopyExtents::Request& request) {
+  const Semaphore::Permit slot = co_await copy_slots_.acquire();
+  std::vector<Task<Result<BufferChain>>> reads;
+  reads.reserve(request.sources_size());
+  for (const proto::Extent& source : request.sources()) reads.push_back(read_extent(source));
+  const std::vector<Result<BufferChain>> contents = co_await when_all(std::move(reads));
+
+  CopyExtents::Response response;
+  BufferChain data;
+  std::vector<FileRun> runs;
+  for (int index = 0; index < request.sources_size(); ++index) {
+    const proto::Extent& source = request.sources(index);
+    // A writer may have replaced the source meanwhile, which must not keep the others from being copied.
+    if (contents[index].get_code() == ErrorCode::kNotFound) {
+      response.add_missing_stripe_ids(source.stripe().id());
+      continue;
+    }
+    DCFS_CO_RETURN_IF_ERROR(contents[index]);
+    data.insert(data.end(), contents[index]->begin(), contents[index]->end());
+    runs.push_back({source.file_offset(), source.length()});
+  }
+
+  uint32_t used_id_count = 0;
+  const auto allocate_id = [&]() -> Task<Result<StripeId>> {
+    if (used_id_count < request.stripe_ids().count()) co_return request.stripe_ids().first_id() + used_id_count++;
+    co_return make_error(ErrorCode::kIoError, "all {} stripe ids of the copy are used", used_id_count);
+  };
+  DCFS_CO_ASSIGN_OR_RETURN(const auto stripes,
+                           co_await writer_.write(std::move(data), allocate_id, TrafficClass::kMaintenance));
+  for (proto::Extent& copy : make_extents(runs, stripes)) *response.add_copies() = std::move(copy);
+  co_return response;
+}
+
+Task<Result<BufferChain>> CopyService::read_extent(const proto::Extent& extent) {
+  const Semaphore::Permit slot = co_await read_slots_.acquire();
+  co_return co_await reader_.read(extent.stripe(), extent.stripe_offset(), extent.length(),
+                                  {.is_read_ahead = true, .traffic_class = TrafficClass::kMaintenance});
+}
+
+}  // namespace dcfs

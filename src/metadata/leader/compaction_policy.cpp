@@ -1,0 +1,118 @@
+#include "metadata/leader/compaction_policy.h"
+
+#include <set>
+
+#include "metadata/state/extents.h"
+#include "placement/table_shape.h"
+
+namespace dcfs::metadata {
+namespace {
+
+// A segment is rewritten once it costs this much more than its copy would. So each rewritten byte frees a third of a
+// byte or its equivalent in extents, which bounds the write amplification as well as the waste.
+constexpr double kMaxCostRatio = 4.0 / 3;
+// An avoidable extent costs a record and a request in each read. It counts as this many raw bytes.
+constexpr uint64_t kExtentCostBytes = 8 * kKiB;
+// A file that is never quiet gets a pass after this many quiet periods.
+constexpr int kMaxQuietPeriodCount = 6;
+constexpr Duration kMinRetryDelay = 5s;
+constexpr uint32_t kMaxRetryDoublingCount = 8;
+
+// Calls `visitor` with the extents that start at or after `offset`, whole.
+void visit_later_extents(const KeyValueReader& state, InodeId inode_id, uint64_t offset,
+                         const std::function<bool(proto::Extent)>& visitor) {
+  const auto inode = read_inode(state, inode_id);
+  if (!inode.is_ok()) return;
+  // An extent that starts earlier is clipped to the byte before `offset`, and so can be told apart.
+  visit_extents(state, *inode, {offset - std::min<uint64_t>(offset, 1), kUnboundedEnd},
+                [&](proto::Extent extent) { return extent.file_offset() < offset || visitor(std::move(extent)); });
+}
+
+// Each live byte of a stripe bears an equal part of its raw bytes, so the shares of all extents sum to the space used.
+double get_raw_share(const KeyValueReader& state, const proto::Extent& extent) {
+  const auto record = read_record<proto::StripeRecord>(state, make_key(Table::kStripes, extent.stripe().id()));
+  if (!record) return 0;  // The store has failed.
+  const proto::StripeLayout& layout = extent.stripe().layout();
+  const double raw_bytes = static_cast<double>(layout.data_count() + layout.parity_count()) * layout.piece_size();
+  return raw_bytes * extent.length() / record->live_bytes();
+}
+
+}  // namespace
+
+bool TargetLayout::is_obsolete(uint32_t group_width, uint32_t parity_count) const {
+  return group_width > domain_count ||
+         (group_width < full_layout.group_width && parity_count <= full_layout.parity_count);
+}
+
+std::optional<TargetLayout> choose_target_layout(const ClusterMap& map) {
+  std::set<uint64_t> domains;
+  std::set<uint64_t> writable_domains;
+  for (const auto& [id, drive] : map.get_drives().get_records()) {
+    const proto::ServerRecord* server = map.find_server_of_drive(id);
+    if (server == nullptr || drive.state() == proto::OUT) continue;
+    domains.insert(get_failure_domain(*server));
+    if (drive.state() == proto::UP && drive.accepts_writes()) writable_domains.insert(get_failure_domain(*server));
+  }
+  const ClusterSettings& settings = map.get_settings();
+  const uint64_t width = std::min<uint64_t>(
+      writable_domains.size(),
+      placement::get_group_width(settings.data_piece_count, settings.parity_piece_count, domains.size()));
+  if (width <= settings.parity_piece_count) return std::nullopt;
+  return TargetLayout{.full_layout = {.data_count = static_cast<uint8_t>(width - settings.parity_piece_count),
+                                      .parity_count = static_cast<uint8_t>(settings.parity_piece_count),
+                                      .group_width = static_cast<uint8_t>(width),
+                                      .piece_size = static_cast<uint32_t>(settings.piece_size),
+                                      .cell_size = static_cast<uint32_t>(settings.cell_size)},
+                      .domain_count = static_cast<uint32_t>(domains.size())};
+}
+
+std::optional<uint64_t> find_next_extent(const KeyValueReader& state, InodeId inode_id, uint64_t offset) {
+  std::optional<uint64_t> next_offset;
+  visit_later_extents(state, inode_id, offset, [&](const proto::Extent& extent) {
+    next_offset = extent.file_offset();
+    return false;
+  });
+  return next_offset;
+}
+
+std::vector<proto::Extent> list_segment_extents(const KeyValueReader& state, InodeId inode_id, uint64_t offset) {
+  const uint64_t segment_end = align_down(offset, kSegmentSize) + kSegmentSize;
+  std::vector<proto::Extent> extents;
+  visit_later_extents(state, inode_id, offset, [&](proto::Extent extent) {
+    if (extent.file_offset() >= segment_end) return false;
+    extents.push_back(std::move(extent));
+    return extents.size() < kMaxDiscardedExtentCount;
+  });
+  return extents;
+}
+
+bool should_rewrite(const KeyValueReader& state, const std::vector<proto::Extent>& extents,
+                    const TargetLayout& target) {
+  double cost = 0;
+  uint64_t live_bytes = 0;
+  std::optional<uint64_t> previous_end;
+  for (const proto::Extent& extent : extents) {
+    const proto::StripeLayout& layout = extent.stripe().layout();
+    if (target.is_obsolete(layout.group_width(), layout.parity_count())) return true;
+    cost += get_raw_share(state, extent) + (previous_end == extent.file_offset() ? kExtentCostBytes : 0);
+    live_bytes += extent.length();
+    previous_end = to_range(extent).end;
+  }
+  return cost > kMaxCostRatio * get_raw_size(target.full_layout, live_bytes);
+}
+
+Duration get_retry_delay(uint32_t failure_count) {
+  return kMinRetryDelay * (1 << std::min(failure_count - std::min(failure_count, 1U), kMaxRetryDoublingCount));
+}
+
+bool is_pass_due(const proto::CompactionRecord& record, int64_t wall_time_ns, Duration quiet_period) {
+  // The times come from the wall clocks of any leaders. A step in either direction delays a pass by a bounded time.
+  const auto get_age = [&](int64_t time_ns) {
+    return std::chrono::abs(std::chrono::nanoseconds(wall_time_ns - time_ns));
+  };
+  if (record.failure_count() > 0) return get_age(record.failure_time_ns()) >= get_retry_delay(record.failure_count());
+  return get_age(record.last_change_time_ns()) >= quiet_period ||
+         get_age(record.first_change_time_ns()) >= kMaxQuietPeriodCount * quiet_period;
+}
+
+}  // namespace dcfs::metadata

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+#include "codec/stripe_layout.h"
+#include "metadata/range.h"
+#include "metadata/state/schema.h"
+
+// Decides what to compact and when, without I/O. docs/space.md derives the bound on wasted space.
+namespace dcfs::metadata {
+
+// A file is judged and rewritten in segments. An extent belongs, whole, to the segment in which it starts: cutting it
+// would leave dead bytes in the next segment, whose rewrite would do the same to the one after it.
+inline constexpr uint64_t kSegmentSize = 8 * kMiB;
+
+// What the cluster can store now.
+struct TargetLayout {
+  // True if stripes of this shape are narrower than necessary, or too wide to regain their redundancy.
+  bool is_obsolete(uint32_t group_width, uint32_t parity_count) const;
+
+  bool operator==(const TargetLayout&) const = default;
+
+  StripeLayout full_layout;
+  uint32_t domain_count = 0;  // Those with a drive that is not out.
+};
+
+// Returns nothing if too few failure domains accept writes.
+std::optional<TargetLayout> choose_target_layout(const ClusterMap& map);
+
+// Returns the offset of the first extent that starts at or after `offset`.
+std::optional<uint64_t> find_next_extent(const KeyValueReader& state, InodeId inode_id, uint64_t offset);
+// Returns the extents that start from `offset` to the end of its segment, or as many as one log entry may replace.
+std::vector<proto::Extent> list_segment_extents(const KeyValueReader& state, InodeId inode_id, uint64_t offset);
+// True if a copy of `extents`, which are current and in ascending order, would be enough of an improvement.
+bool should_rewrite(const KeyValueReader& state, const std::vector<proto::Extent>& extents, const TargetLayout& target);
+
+// Returns the delay before the next attempt, which doubles with each of `failure_count` consecutive failures.
+Duration get_retry_delay(uint32_t failure_count);
+bool is_pass_due(const proto::CompactionRecord& record, int64_t wall_time_ns, Duration quiet_period);
+
+}  // namespace dcfs::metadata

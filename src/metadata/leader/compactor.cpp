@@ -1,0 +1,127 @@
+#include "metadata/leader/compactor.h"
+
+#include "common/log.h"
+#include "metadata/leader/range_rewrite.h"
+
+namespace dcfs::metadata {
+namespace {
+
+constexpr Duration kQueueScanInterval = 1s;
+constexpr Duration kShapeCheckInterval = 5s;
+constexpr size_t kRecordsPerScan = 256;
+// For the queue and for restriping, each. It bounds the stripes in flight that no space credit covers.
+constexpr uint64_t kMaxRunningPassCount = 4;
+
+// Visits the records with ids in [first_id, last_id] of `table`, with the executor free between pages. `process` runs
+// concurrently for the ids that `select` accepts.
+template <typename Record>
+Task<> process_records(Leadership& leadership, Table table, uint64_t first_id, uint64_t last_id,
+                       std::function<bool(const Record&)> select, std::function<Task<>(uint64_t)> process) {
+  Semaphore slots(kMaxRunningPassCount);
+  TaskScope scope;
+  std::string begin_key = make_key(table, first_id);
+  const std::string end_key = make_key(table, last_id) + '\0';
+  for (size_t record_count = kRecordsPerScan; record_count == kRecordsPerScan;) {
+    record_count = 0;
+    std::vector<uint64_t> ids;
+    leadership.get_state().scan(std::string(begin_key), end_key, [&](std::string_view key, std::string_view value) {
+      if (select(parse_record<Record>(value))) ids.push_back(get_key_id(key, 0));
+      begin_key = std::string(key) + '\0';
+      return ++record_count < kRecordsPerScan;
+    });
+    for (const uint64_t id : ids) {
+      scope.spawn([&process, id, slot = co_await slots.acquire()]() -> Task<> { co_await process(id); });
+    }
+    co_await yield_now();
+  }
+  co_await scope.join();
+}
+
+std::optional<proto::CompactionRecord> read_compaction(const Leadership& leadership, InodeId inode_id) {
+  return read_record<proto::CompactionRecord>(leadership.get_state(), make_key(Table::kCompactions, inode_id));
+}
+
+// If a proposal fails, the file stays queued.
+Task<> run_pass(Leadership& leadership, InodeId inode_id) {
+  proto::ShardCommand command;
+  command.set_begin_compaction_pass_inode_id(inode_id);
+  if (!(co_await leadership.propose(command)).is_ok()) co_return;
+  const auto record = read_compaction(leadership, inode_id);
+  if (!record) co_return;
+  const Status status = co_await compact_range(leadership, inode_id, to_range(record->pass_range()));
+  if (!status.is_ok()) DCFS_LOG_INFO("cannot compact inode {} now: {}", inode_id, status.to_string());
+  command.mutable_end_compaction_pass()->set_inode_id(inode_id);
+  command.mutable_end_compaction_pass()->set_has_failed(!status.is_ok());
+  std::ignore = co_await leadership.propose(std::move(command));
+}
+
+Task<> drain_compaction_queue(Leadership& leadership) {
+  while (true) {
+    co_await sleep_for(kQueueScanInterval);
+    const Duration quiet_period = leadership.cluster.get_map().get_settings().compaction_quiet_period;
+    co_await process_records<proto::CompactionRecord>(
+        leadership, Table::kCompactions, 0, std::numeric_limits<InodeId>::max(),
+        [&](const auto& record) { return is_pass_due(record, Executor::get_current().get_wall_time(), quiet_period); },
+        [&](InodeId inode_id) { return run_pass(leadership, inode_id); });
+  }
+}
+
+// Returns the first failure. Stripe ids grow with time, so the stripes from one outage are close together.
+Task<Status> restripe_shape(Leadership& leadership, const proto::StripeShapeRecord& shape) {
+  Status first_failure;
+  co_await process_records<proto::StripeRecord>(
+      leadership, Table::kStripes, shape.first_stripe_id(), shape.last_stripe_id(),
+      [&](const auto& record) {
+        const proto::StripeLayout& layout = record.stripe().layout();
+        return layout.group_width() == shape.group_width() && layout.parity_count() == shape.parity_count();
+      },
+      [&](StripeId id) -> Task<> {
+        const auto record = read_record<proto::StripeRecord>(leadership.get_state(), make_key(Table::kStripes, id));
+        if (!record) co_return;
+        Status status = co_await compact_range(leadership, record->inode_id(), to_range(record->file_range()));
+        if (first_failure.is_ok()) first_failure = std::move(status);
+      });
+  co_return first_failure;
+}
+
+Task<Status> restripe_obsolete_shapes(Leadership& leadership, TargetLayout target) {
+  const proto::ShardRecord shard = read_shard_record(leadership.get_state());
+  Status first_failure;
+  for (const proto::StripeShapeRecord& shape : shard.stripe_shapes()) {
+    if (!target.is_obsolete(shape.group_width(), shape.parity_count())) continue;
+    DCFS_LOG_INFO("shard {} restripes {} stripes from width {} to width {}", leadership.shard_id, shape.stripe_count(),
+                  shape.group_width(), target.full_layout.group_width);
+    Status status = co_await restripe_shape(leadership, shape);
+    if (first_failure.is_ok()) first_failure = std::move(status);
+  }
+  co_return first_failure;
+}
+
+Task<> maintain_stripe_shapes(Leadership& leadership) {
+  std::optional<TargetLayout> previous_target;
+  uint32_t failure_count = 0;
+  TimePoint retry_time;
+  while (true) {
+    co_await sleep_for(kShapeCheckInterval);
+    const std::optional<TargetLayout> target = choose_target_layout(leadership.cluster.get_map());
+    // A target counts once it has lasted for an interval, in which the manager creates groups for it.
+    if (std::exchange(previous_target, target) != target || !target) {
+      failure_count = 0;
+      continue;
+    }
+    if (failure_count > 0 && get_time() < retry_time) continue;
+    const Status status = co_await restripe_obsolete_shapes(leadership, *target);
+    if (!status.is_ok()) DCFS_LOG_WARNING("shard {} cannot restripe now: {}", leadership.shard_id, status.to_string());
+    failure_count = status.is_ok() ? 0 : failure_count + 1;
+    retry_time = get_time() + get_retry_delay(failure_count);
+  }
+}
+
+}  // namespace
+
+void start_compaction(Leadership& leadership) {
+  leadership.scope.spawn(drain_compaction_queue(leadership));
+  leadership.scope.spawn(maintain_stripe_shapes(leadership));
+}
+
+}  // namespace dcfs::metadata

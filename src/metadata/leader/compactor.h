@@ -1,0 +1,11 @@
+#pragma once
+
+#include "metadata/leader/leadership.h"
+
+namespace dcfs::metadata {
+
+// Starts the tasks that rewrite wasteful file ranges and stripes of an obsolete width. They keep no state outside the
+// store, so the next leader continues their work.
+void start_compaction(Leadership& leadership);
+
+}  // namespace dcfs::metadata
