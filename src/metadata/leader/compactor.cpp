@@ -12,30 +12,48 @@ constexpr size_t kRecordsPerScan = 256;
 // For the queue and for restriping, each. It bounds the stripes in flight that no space credit covers.
 constexpr uint64_t kMaxRunningPassCount = 4;
 
-// Visits the records with ids in [first_id, last_id] of `table`, with the executor free between pages. `process` runs
-// concurrently for the ids that `select` accepts.
-template <typename Record>
-Task<> process_records(Leadership& leadership, Table table, uint64_t first_id, uint64_t last_id,
-                       std::function<bool(const Record&)> select, std::function<Task<>(uint64_t)> process) {
-  Semaphore slots(kMaxRunningPassCount);
-  TaskScope scope;
-  std::string begin_key = make_key(table, first_id);
-  const std::string end_key = make_key(table, last_id) + '\0';
-  for (size_t record_count = kRecordsPerScan; record_count == kRecordsPerScan;) {
-    record_count = 0;
-    std::vector<uint64_t> ids;
-    leadership.get_state().scan(std::string(begin_key), end_key, [&](std::string_view key, std::string_view value) {
-      if (select(parse_record<Record>(value))) ids.push_back(get_key_id(key, 0));
-      begin_key = std::string(key) + '\0';
-      return ++record_count < kRecordsPerScan;
-    });
-    for (const uint64_t id : ids) {
-      scope.spawn([&process, id, slot = co_await slots.acquire()]() -> Task<> { co_await process(id); });
+// Runs a task for each selected record of a table, a few at a time and at most one for each id.
+class RecordProcessor {
+ public:
+  RecordProcessor(const Leadership& leadership, Table table, std::function<Task<>(uint64_t id)> process)
+      : leadership_(leadership), table_(table), process_(std::move(process)) {}
+
+  // Returns once the tasks have started for the records with ids in [first_id, last_id] that `select` accepts.
+  template <typename Record>
+  Task<> scan(uint64_t first_id, uint64_t last_id, std::function<bool(const Record&)> select) {
+    std::string begin_key = make_key(table_, first_id);
+    const std::string end_key = make_key(table_, last_id) + '\0';
+    for (size_t record_count = kRecordsPerScan; record_count == kRecordsPerScan;) {
+      record_count = 0;
+      std::vector<uint64_t> ids;
+      leadership_.get_state().scan(std::string(begin_key), end_key, [&](std::string_view key, std::string_view value) {
+        const uint64_t id = get_key_id(key, 0);
+        if (!running_ids_.contains(id) && select(parse_record<Record>(value))) ids.push_back(id);
+        begin_key = std::string(key) + '\0';
+        return ++record_count < kRecordsPerScan;
+      });
+      for (const uint64_t id : ids) {
+        scope_.spawn(run_task(id, co_await slots_.acquire()));
+        running_ids_.insert(id);
+      }
+      co_await yield_now();
     }
-    co_await yield_now();
   }
-  co_await scope.join();
-}
+  Task<> join() { return scope_.join(); }
+
+ private:
+  Task<> run_task(uint64_t id, [[maybe_unused]] Semaphore::Permit slot) {
+    co_await process_(id);
+    running_ids_.erase(id);
+  }
+
+  const Leadership& leadership_;
+  Table table_;
+  std::function<Task<>(uint64_t)> process_;
+  std::set<uint64_t> running_ids_;
+  Semaphore slots_{kMaxRunningPassCount};
+  TaskScope scope_;
+};
 
 std::optional<proto::CompactionRecord> read_compaction(const Leadership& leadership, InodeId inode_id) {
   return read_record<proto::CompactionRecord>(leadership.get_state(), make_key(Table::kCompactions, inode_id));
@@ -56,31 +74,30 @@ Task<> run_pass(Leadership& leadership, InodeId inode_id) {
 }
 
 Task<> drain_compaction_queue(Leadership& leadership) {
+  RecordProcessor passes(leadership, Table::kCompactions, [&](InodeId id) { return run_pass(leadership, id); });
   while (true) {
     co_await sleep_for(kQueueScanInterval);
     const Duration quiet_period = leadership.cluster.get_map().get_settings().compaction_quiet_period;
-    co_await process_records<proto::CompactionRecord>(
-        leadership, Table::kCompactions, 0, std::numeric_limits<InodeId>::max(),
-        [&](const auto& record) { return is_pass_due(record, Executor::get_current().get_wall_time(), quiet_period); },
-        [&](InodeId inode_id) { return run_pass(leadership, inode_id); });
+    co_await passes.scan<proto::CompactionRecord>(0, std::numeric_limits<InodeId>::max(), [&](const auto& record) {
+      return is_pass_due(record, Executor::get_current().get_wall_time(), quiet_period);
+    });
   }
 }
 
 // Returns the first failure. Stripe ids grow with time, so the stripes from one outage are close together.
 Task<Status> restripe_shape(Leadership& leadership, const proto::StripeShapeRecord& shape) {
   Status first_failure;
-  co_await process_records<proto::StripeRecord>(
-      leadership, Table::kStripes, shape.first_stripe_id(), shape.last_stripe_id(),
-      [&](const auto& record) {
-        const proto::StripeLayout& layout = record.stripe().layout();
-        return layout.group_width() == shape.group_width() && layout.parity_count() == shape.parity_count();
-      },
-      [&](StripeId id) -> Task<> {
-        const auto record = read_record<proto::StripeRecord>(leadership.get_state(), make_key(Table::kStripes, id));
-        if (!record) co_return;
-        Status status = co_await compact_range(leadership, record->inode_id(), to_range(record->file_range()));
-        if (first_failure.is_ok()) first_failure = std::move(status);
-      });
+  RecordProcessor rewrites(leadership, Table::kStripes, [&](StripeId id) -> Task<> {
+    const auto record = read_record<proto::StripeRecord>(leadership.get_state(), make_key(Table::kStripes, id));
+    if (!record) co_return;
+    Status status = co_await compact_range(leadership, record->inode_id(), to_range(record->file_range()));
+    if (first_failure.is_ok()) first_failure = std::move(status);
+  });
+  co_await rewrites.scan<proto::StripeRecord>(shape.first_stripe_id(), shape.last_stripe_id(), [&](const auto& record) {
+    const proto::StripeLayout& layout = record.stripe().layout();
+    return layout.group_width() == shape.group_width() && layout.parity_count() == shape.parity_count();
+  });
+  co_await rewrites.join();
   co_return first_failure;
 }
 

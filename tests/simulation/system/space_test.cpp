@@ -1,0 +1,182 @@
+#include "simulation/system/space_fixture.h"
+
+namespace dcfs {
+namespace {
+
+constexpr uint64_t kDriveSize = 64 * kMiB;
+constexpr Duration kMaxOperationLatency = 5s;
+
+// Fills a cluster from concurrent clients, and checks every result against the rules for a full cluster.
+class FullCluster : public SpaceFixture {
+ public:
+  explicit FullCluster(uint32_t server_count, uint64_t drive_size = kDriveSize)
+      : SpaceFixture(
+            {.server_count = server_count, .drive_size = drive_size, .settings = {{"rebuild.grace_period", "5s"}}}) {}
+
+  // Each writer keeps `open_file_count` files open at a time, and ends at its first kNoSpace.
+  void fill(int client_count, uint64_t file_size, int open_file_count = 1) {
+    while (std::ssize(writers_) < client_count) writers_.emplace_back(cluster);
+    for (int index = 0; index < client_count; ++index) {
+      for (int count = 0; count < open_file_count; ++count) {
+        writers_[index].spawn([this, file_size](FileSystem& files) -> Task<> {
+          while (co_await write_next_file(files, file_size)) {
+          }
+        });
+      }
+    }
+    ASSERT_TRUE(
+        cluster.get_simulator().run_until([&] { return std::ranges::all_of(writers_, &TestClient::is_idle); }, 10min));
+  }
+
+  // Removes every `stride`th file.
+  void remove_files(size_t stride) {
+    std::vector<std::string> names;
+    for (const auto& [name, data] : contents) names.push_back(name);
+    for (size_t index = 0; index < names.size(); index += stride) remove_file(names[index]);
+  }
+
+  void destroy_and_recover(const std::vector<ServerId>& ids) {
+    for (const ServerId id : ids) cluster.wipe_server(id);
+    for (const ServerId id : ids) ASSERT_TRUE(cluster.wait_for_server_state(id, proto::OUT));
+    ASSERT_TRUE(cluster.wait_until_healthy()) << cluster.get_status()->DebugString();
+  }
+
+ private:
+  Task<bool> write_next_file(FileSystem& files, uint64_t size) {
+    const std::string name = std::to_string(++file_count_);
+    const Buffer data = make_test_data(size, file_count_);
+    const auto file = co_await files.create_file(kRootInode, name, {.mode = S_IFREG | 0644}, kWritable);
+    uint64_t accepted_bytes = 0;
+    while (accepted_bytes < size) {
+      const Buffer chunk = data.slice(accepted_bytes, std::min(kMiB, size - accepted_bytes));
+      const TimePoint start = dcfs::get_time();
+      const Status status = (co_await files.write(file->handle, accepted_bytes, chunk)).get_status();
+      EXPECT_LE(dcfs::get_time() - start, kMaxOperationLatency);
+      if (status.get_code() == ErrorCode::kNoSpace) break;
+      EXPECT_EQ(status.get_message(), "");
+      accepted_bytes += chunk.size();
+    }
+    const TimePoint start = dcfs::get_time();
+    EXPECT_EQ((co_await files.close(file->handle)).get_message(), "");
+    EXPECT_LE(dcfs::get_time() - start, kMaxOperationLatency);
+    contents[name] = data.get_string_view().substr(0, accepted_bytes);
+    co_return accepted_bytes == size;
+  }
+
+  std::vector<TestClient> writers_;
+  uint64_t file_count_ = 0;
+};
+
+class FullClusterTest : public testing::TestWithParam<uint32_t> {};
+
+TEST_P(FullClusterTest, RefusesWritesAndStillDeletesAndRebuilds) {
+  const uint32_t server_count = GetParam();
+  FullCluster fixture(server_count);
+  fixture.fill(/*client_count=*/3, 10 * kMiB);
+  const double usable_fraction = static_cast<double>(fixture.get_live_bytes()) / (server_count * kDriveSize);
+  fmt::print("{} servers: {:.3f} of the raw capacity is usable\n", server_count, usable_fraction);
+  if (server_count >= 12) EXPECT_GE(usable_fraction, 0.5);
+
+  const uint64_t full_bytes = fixture.get_live_bytes();
+  fixture.remove_files(/*stride=*/2);
+  fixture.fill(/*client_count=*/1, 10 * kMiB);
+  EXPECT_GE(fixture.get_live_bytes(), 0.9 * full_bytes);
+
+  // Five replicas of the metadata need five servers.
+  if (server_count < 7) {
+    for (const ServerId id : {1, 2}) fixture.cluster.wipe_server(id);
+    fixture.run_for(1min);
+  } else {
+    fixture.destroy_and_recover({1, 2});
+    for (const ServerId id : {3, 4}) fixture.cluster.wipe_server(id);
+  }
+  fixture.expect_contents();
+}
+
+INSTANTIATE_TEST_SUITE_P(ServerCounts, FullClusterTest, testing::Values(5, 6, 7, 9, 12, 16));
+
+TEST(SpaceTest, ManyClientsShareTheLastSpace) {
+  FullCluster fixture(12);
+  fixture.fill(/*client_count=*/24, 3 * kMiB);
+  EXPECT_GE(fixture.get_live_bytes(), 6 * kDriveSize);
+  fixture.expect_contents();
+}
+
+TEST(SpaceTest, TinyFilesMeetTheLimitInWrite) {
+  FullCluster fixture(12, 16 * kMiB);
+  fixture.fill(/*client_count=*/3, 10, /*open_file_count=*/500);
+  EXPECT_GE(fixture.get_used_bytes(), 8 * 16 * kMiB);
+  fixture.expect_contents();
+}
+
+TEST(SpaceTest, ARebuildThatUsesTheReserveFailsNoAcceptedWrite) {
+  FullCluster fixture(12);
+  fixture.fill(/*client_count=*/1, 10 * kMiB);
+  fixture.remove_files(/*stride=*/20);
+  fixture.run_for(3s);
+  const FileHandle handle = fixture.client.create("log").handle;
+  for (int count = 0; count < 300; ++count) {
+    if (count == 10) {
+      for (const ServerId id : {1, 2}) fixture.cluster.wipe_server(id);
+    }
+    const Status status = fixture.client.write(handle, count, "x").get_status();
+    ASSERT_TRUE(status.is_ok() || status.get_code() == ErrorCode::kNoSpace) << status.to_string();
+    ASSERT_EQ(fixture.client.sync(handle).get_message(), "");
+    fixture.run_for(100ms);
+  }
+}
+
+TEST(SpaceTest, CompactionFreesSpaceInAFullCluster) {
+  FullCluster fixture(12);
+  fixture.fill(/*client_count=*/1, 8 * kMiB);
+  for (const auto& [name, data] : fixture.contents) fixture.truncate_file(name, std::min(data.size(), kMiB));
+  fixture.run_for(20s);
+  EXPECT_LE(fixture.get_used_bytes(), 1.3 * fixture.get_live_bytes());
+  fixture.fill(/*client_count=*/1, 8 * kMiB);
+  EXPECT_GE(fixture.get_live_bytes(), 6 * kDriveSize);
+  fixture.expect_contents();
+}
+
+TEST(SpaceTest, SpaceReturnsAfterOverwritesTruncationAndDeletion) {
+  SpaceFixture fixture({});
+  fixture.create_file("file", 32 * kMiB);
+  const uint64_t used_bytes = fixture.get_used_bytes();
+  for (int count = 0; count < 3; ++count) fixture.write_and_sync("file", 0, 32 * kMiB);
+  EXPECT_EQ(fixture.get_used_bytes(), used_bytes);
+  fixture.truncate_file("file", 16 * kMiB);
+  EXPECT_EQ(fixture.get_used_bytes(), used_bytes / 2);
+  fixture.remove_file("file");
+  fixture.run_for(1s);
+  EXPECT_EQ(fixture.get_used_bytes(), 0);
+}
+
+TEST(SpaceTest, ACrashedClientsCreditAndUnlinkedFilesReturn) {
+  FullCluster fixture(12);
+  TestClient victim(fixture.cluster);
+  const FileHandle handle = victim.create("unlinked").handle;
+  for (uint64_t offset = 0; offset < 200 * kMiB; offset += 4 * kMiB) {
+    ASSERT_TRUE(victim.write(handle, offset, std::string(4 * kMiB, 'x')).is_ok());
+  }
+  ASSERT_TRUE(victim.remove("unlinked").is_ok());
+  fixture.cluster.crash_client(victim.get_client());
+  fixture.fill(/*client_count=*/1, 10 * kMiB);
+  fixture.run_for(7min);
+  fixture.fill(/*client_count=*/1, 10 * kMiB);
+  EXPECT_GE(fixture.get_live_bytes(), 6.5 * kDriveSize);
+}
+
+// Below ten domains the 8+2 groups cannot be rebuilt, and only restriping restores their redundancy.
+TEST(SpaceTest, RedundancyReturnsAfterEachPermanentLossDownToFiveServers) {
+  FullCluster fixture(12);
+  fixture.create_file("large", 20 * kMiB);
+  fixture.create_file("small", 100);
+  for (const std::vector<ServerId>& ids : std::vector<std::vector<ServerId>>{{0}, {1}, {2}, {3, 4}, {5}, {6}}) {
+    ASSERT_NO_FATAL_FAILURE(fixture.destroy_and_recover(ids)) << ids.front();
+    fixture.create_file(std::to_string(ids.front()), kMiB);
+  }
+  for (const ServerId id : {7, 8}) fixture.cluster.wipe_server(id);
+  fixture.expect_contents();
+}
+
+}  // namespace
+}  // namespace dcfs
