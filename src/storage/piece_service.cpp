@@ -66,7 +66,8 @@ Task<Result<proto::ReadPiece::Response>> PieceService::read_piece(proto::ReadPie
 Task<Result<proto::WritePiece::Response>> PieceService::write_piece(proto::WritePiece::Request request,
                                                                     CallContext& context) {
   DCFS_CO_ASSIGN_OR_RETURN(PieceWrite write, parse_piece_write(std::move(request), std::move(context.request_payload)));
-  DCFS_CO_RETURN_IF_ERROR(co_await writer_.write_new_piece(std::move(write)));
+  DCFS_CO_RETURN_IF_ERROR(
+      co_await writer_.write_new_piece(std::move(write), get_drive_class(context, TrafficClass::kClientWrite)));
   co_return proto::WritePiece::Response();
 }
 

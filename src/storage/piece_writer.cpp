@@ -54,7 +54,7 @@ proto::WritePiece::Request serialize_piece_write(const PieceWrite& write) {
 PieceWriter::PieceWriter(ClusterClient& cluster, DriveSet& drives, GarbageCollector& garbage_collector)
     : cluster_(cluster), drives_(drives), garbage_collector_(garbage_collector) {}
 
-Task<Status> PieceWriter::write_new_piece(PieceWrite write) {
+Task<Status> PieceWriter::write_new_piece(PieceWrite write, TrafficClass traffic_class) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto drive, co_await prepare_write(write));
   // Nothing suspends between this check and the admission, so a seal either refuses the write or waits for it.
   DCFS_CO_RETURN_IF_ERROR(check_new_piece(write, drive->get_store()));
@@ -64,8 +64,8 @@ Task<Status> PieceWriter::write_new_piece(PieceWrite write) {
     co_return make_error(ErrorCode::kAlreadyExists, "stripe {} is already committed", write.stripe);
   }
   garbage_collector_.schedule_piece(write.drive, key);
-  co_return co_await drive->write_piece(
-      key, write.layout, {std::move(write.piece.data), std::move(write.piece.checksums)}, TrafficClass::kClientWrite);
+  co_return co_await drive->write_piece(key, write.layout,
+                                        {std::move(write.piece.data), std::move(write.piece.checksums)}, traffic_class);
 }
 
 Task<Status> PieceWriter::write_rebuilt_piece(PieceWrite write, TrafficClass traffic_class) {
