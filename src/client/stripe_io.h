@@ -94,6 +94,7 @@ class SpaceCredit {
   int64_t estimate_raw_bytes(uint64_t file_bytes) const;
   int64_t get_unreserved_bytes() const;
   int64_t get_max_target_bytes() const;
+  int64_t get_spare_target_bytes() const;
   bool needs_refill() const;
   bool is_idle() const;
   TimePoint get_next_call_time() const;
@@ -108,6 +109,7 @@ class SpaceCredit {
   int64_t unreported_bytes_ = 0;  // Raw, stored since the last call.
   int64_t demanded_bytes_ = 0;    // Raw, what the waiting reservations need.
   int64_t target_bytes_;          // The unreserved credit that a refill aims for.
+  int64_t max_spare_bytes_;       // The limit on it that the manager last set.
   TimePoint last_use_time_;
   TimePoint last_call_time_;
   TimePoint last_refill_time_;

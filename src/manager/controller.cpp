@@ -36,9 +36,9 @@ Controller::Controller(ManagerState& state, TaskSink& sink)
     : state_(state),
       start_time_(get_time()),
       topology_(compute_topology(state)),
-      membership_(state, topology_),
-      monitor_(state, [this](GroupId group) { planner_.observe_group(group); }),
       space_(state, topology_),
+      membership_(state, topology_, space_),
+      monitor_(state, [this](GroupId group) { planner_.observe_group(group); }),
       planner_(get_view(), sink),
       maintainer_(get_view()),
       rebalancer_(get_view()) {

@@ -61,9 +61,9 @@ class Controller {
   const TimePoint start_time_;
   Topology topology_;
   placement::GroupTable table_;
+  SpaceAllocator space_;
   Membership membership_;
   GroupMonitor monitor_;
-  SpaceAllocator space_;
   RebuildPlanner planner_;
   TableMaintainer maintainer_;
   Rebalancer rebalancer_;

@@ -18,8 +18,10 @@ constexpr double kProbationEndScore = 0.25;
 // If many servers flap, the cause is not in them, and moving their pieces would only fill the others.
 constexpr size_t kMinProbationLimit = 2;
 constexpr size_t kServersPerProbation = 20;
-// A drive takes writes a little beyond the fill limit, so that space credit is honoured despite uneven fill.
+// A drive takes writes a little beyond the fill limit, so that space credit is honoured despite uneven fill. Once a
+// rebuild has used the reserve, the margin counts from the mean fill, for credit from before and for compaction.
 constexpr double kFullMargin = 0.04;
+constexpr double kMaxWritableFill = 0.97;
 constexpr double kFullHysteresis = 0.02;
 
 Duration get_downtime_unit(const ClusterSettings& settings) {
@@ -82,8 +84,8 @@ std::vector<DriveId> select_stable_drives(const ManagerState& state, const std::
   return stable_drives;
 }
 
-Membership::Membership(const ManagerState& state, const Topology& topology)
-    : state_(state), topology_(topology), detector_(state) {}
+Membership::Membership(const ManagerState& state, const Topology& topology, SpaceAllocator& space)
+    : state_(state), topology_(topology), space_(space), detector_(state) {}
 
 Result<bool> Membership::observe_heartbeat(const proto::Heartbeat::Request& heartbeat) {
   DCFS_RETURN_IF_ERROR(validate_heartbeat(heartbeat));
@@ -251,8 +253,8 @@ void Membership::plan_new_drive(const ServerPlan& server, const proto::DriveRepo
 }
 
 bool Membership::is_drive_full(const proto::DriveReport& report, bool was_full) const {
-  const double limit = topology_.fill_limit + kFullMargin - (was_full ? kFullHysteresis : 0);
-  return report.used_bytes() > limit * report.capacity_bytes();
+  const double limit = std::min(kMaxWritableFill, std::max(topology_.fill_limit, space_.get_mean_fill()) + kFullMargin);
+  return report.used_bytes() > (limit - (was_full ? kFullHysteresis : 0)) * report.capacity_bytes();
 }
 
 bool Membership::accepts_writes(const ServerPlan& server, const proto::DriveState& drive) const {

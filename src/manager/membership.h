@@ -5,6 +5,7 @@
 #include <set>
 
 #include "manager/failure_detector.h"
+#include "manager/space_allocator.h"
 #include "manager/topology.h"
 
 namespace dcfs::manager {
@@ -19,7 +20,7 @@ std::vector<DriveId> select_stable_drives(const ManagerState& state, const std::
 // Keeps the server and drive records in line with the heartbeats. It is the only writer of those records.
 class Membership {
  public:
-  Membership(const ManagerState& state, const Topology& topology);
+  Membership(const ManagerState& state, const Topology& topology, SpaceAllocator& space);
 
   FailureDetector& get_detector() { return detector_; }
   const FailureDetector& get_detector() const { return detector_; }
@@ -56,6 +57,7 @@ class Membership {
 
   const ManagerState& state_;
   const Topology& topology_;
+  SpaceAllocator& space_;
   FailureDetector detector_;
   std::map<ServerId, proto::Heartbeat::Request> heartbeats_;  // The latest of each server.
   std::set<ServerId> changed_servers_;

@@ -12,6 +12,10 @@ constexpr Duration kCreditTerm = 30s;
 constexpr Duration kReportDelay = 1s;  // Two heartbeat intervals.
 constexpr Duration kRefreshInterval = 100ms;
 constexpr double kMaxRebuildFill = 0.99;
+// Once less than this fraction of the capacity is free, a write does not wait for other clients to return credit.
+constexpr double kNegligibleFreeFraction = 1.0 / 64;
+// Spare credit is shared as if there were this many more clients, so that some is left for those that come later.
+constexpr uint64_t kAnticipatedClientCount = 4;
 
 constexpr uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
@@ -24,6 +28,11 @@ void SpaceAllocator::observe_drive(DriveId drive, uint64_t used_bytes) {
 
 std::optional<uint64_t> SpaceAllocator::get_used_bytes(DriveId drive) const {
   return drive < used_bytes_.size() ? used_bytes_[drive] : std::nullopt;
+}
+
+double SpaceAllocator::get_mean_fill() {
+  std::ignore = refresh();  // Until enough drives have reported, the last value stands.
+  return mean_fill_;
 }
 
 uint64_t SpaceAllocator::get_rebuild_room(DriveId drive) const {
@@ -50,11 +59,11 @@ Status SpaceAllocator::refresh() {
   next_refresh_time_ = now + kRefreshInterval;
 
   // A drive that has not reported is taken to be as full as the others.
-  const double mean_fill = reported_bytes / reported_capacity;
+  mean_fill_ = reported_bytes / reported_capacity;
   std::map<uint64_t, uint64_t> free_bytes_by_domain;
   for (const DriveId drive : topology_.up_drives) {
     const placement::DriveProperties& properties = topology_.drives[drive - 1];
-    const uint64_t used_bytes = get_used_bytes(drive).value_or(mean_fill * properties.capacity_bytes);
+    const uint64_t used_bytes = get_used_bytes(drive).value_or(mean_fill_ * properties.capacity_bytes);
     free_bytes_by_domain[properties.domain] +=
         subtract_saturating(topology_.fill_limit * properties.capacity_bytes, used_bytes);
   }
@@ -63,7 +72,7 @@ Status SpaceAllocator::refresh() {
   for (const auto& [domain, bytes] : free_bytes_by_domain) domain_free_bytes.push_back(bytes);
   free_bytes_ = std::min<uint64_t>(
       placement::get_placeable_bytes(domain_free_bytes, std::min(topology_.group_width, topology_.up_domain_count)),
-      std::max(0.0, topology_.fill_limit - mean_fill) * reported_capacity * topology_.up_drives.size() /
+      std::max(0.0, topology_.fill_limit - mean_fill_) * reported_capacity * topology_.up_drives.size() /
           reported_count);
 
   std::erase_if(credits_, [&](const auto& entry) {
@@ -90,8 +99,11 @@ Result<proto::AcquireSpaceCredit::Response> SpaceAllocator::acquire_credit(
 
   proto::AcquireSpaceCredit::Response response;
   response.set_granted_bytes(std::min(request.requested_bytes(), subtract_saturating(unheld_bytes, other_bytes)));
-  response.set_is_full(response.granted_bytes() < request.requested_bytes() &&
-                       response.granted_bytes() == unheld_bytes);
+  response.set_is_full(
+      response.granted_bytes() < request.requested_bytes() &&
+      (response.granted_bytes() == unheld_bytes || free_bytes_ < kNegligibleFreeFraction * topology_.capacity_bytes));
+  response.set_max_spare_bytes(subtract_saturating(free_bytes_, other_bytes) /
+                               (credits_.size() + kAnticipatedClientCount));
   credit_bytes_ += held_bytes + response.granted_bytes() - credit.bytes;
   credit = {held_bytes + response.granted_bytes(), get_time() + kCreditTerm};
   return response;

@@ -18,6 +18,8 @@ class SpaceAllocator {
   void observe_drive(DriveId drive, uint64_t used_bytes);
   // Returns nothing until the drive has reported to this leader.
   std::optional<uint64_t> get_used_bytes(DriveId drive) const;
+  // Returns the used fraction of the drives that are up.
+  double get_mean_fill();
   // Returns the raw bytes that a rebuild may still write to `drive`, which includes its reserve.
   uint64_t get_rebuild_room(DriveId drive) const;
 
@@ -41,6 +43,7 @@ class SpaceAllocator {
   std::deque<Credit> recent_stores_;                 // Until heartbeats are sure to include them.
   uint64_t credit_bytes_ = 0;
   uint64_t recently_stored_bytes_ = 0;
+  double mean_fill_ = 0;
   uint64_t free_bytes_ = 0;  // Raw, below the fill limit.
   TimePoint next_refresh_time_ = TimePoint::min();
 };

@@ -14,7 +14,10 @@ constexpr int64_t kInitialTargetBytes = 32 * kMiB;
 // One client's unused credit is at most this fraction of the cluster.
 constexpr int64_t kCapacityPerTargetByte = 64;
 constexpr Duration kIdleTime = 2s;
-constexpr Duration kRenewalInterval = 8s;  // The manager drops a reservation after 30 s.
+// Each renewal gives up what has become too much spare credit, which other clients may be waiting for.
+constexpr Duration kRenewalInterval = 1s;
+// Credit that others return and the space of deleted files arrive within this time. The rest may never arrive.
+constexpr Duration kPartialGrantTimeout = 4s;
 constexpr Duration kPartialGrantRetryDelay = 100ms;
 constexpr Duration kCallTimeout = 60s;
 constexpr Duration kReserveTimeout = 60s;
@@ -39,6 +42,7 @@ SpaceCredit::SpaceCredit(ClusterClient& cluster)
       groups_(cluster.get_map()),
       client_id_(get_random()()),
       target_bytes_(kInitialTargetBytes),
+      max_spare_bytes_(kInitialTargetBytes),
       last_use_time_(TimePoint::min()),
       last_call_time_(TimePoint::min()),
       last_refill_time_(TimePoint::min()) {
@@ -48,15 +52,18 @@ SpaceCredit::SpaceCredit(ClusterClient& cluster)
 Task<Status> SpaceCredit::reserve(uint64_t file_bytes) {
   last_use_time_ = get_time();
   const int64_t raw_bytes = estimate_raw_bytes(file_bytes);
-  const TimePoint deadline = last_use_time_ + kReserveTimeout;
+  const TimePoint start = last_use_time_;
   const uint64_t initial_refusal_count = refusal_count_;
   while (get_unreserved_bytes() < raw_bytes) {
     if (refusal_count_ != initial_refusal_count) co_return last_refusal_;
+    if (was_grant_partial_ && last_call_time_ >= start + kPartialGrantTimeout) {
+      co_return make_error(ErrorCode::kNoSpace, "no space for {} bytes became free in {}", file_bytes,
+                           format_duration(kPartialGrantTimeout));
+    }
     const ScopedIncrement demand(demanded_bytes_, raw_bytes);
     demand_changed_.notify_all();
-    if (!co_await credit_changed_.wait_until(deadline)) {
-      co_return make_error(was_grant_partial_ ? ErrorCode::kNoSpace : ErrorCode::kTimeout,
-                           "the manager granted no space for {} bytes in {}", file_bytes,
+    if (!co_await credit_changed_.wait_until(start + kReserveTimeout)) {
+      co_return make_error(ErrorCode::kTimeout, "the manager granted no space for {} bytes in {}", file_bytes,
                            format_duration(kReserveTimeout));
     }
   }
@@ -92,17 +99,18 @@ int64_t SpaceCredit::get_max_target_bytes() const {
   return std::max(kMinTargetBytes, capacity / kCapacityPerTargetByte);
 }
 
+int64_t SpaceCredit::get_spare_target_bytes() const { return std::min(target_bytes_, max_spare_bytes_); }
+
 bool SpaceCredit::is_idle() const { return demanded_bytes_ == 0 && get_time() >= last_use_time_ + kIdleTime; }
 
 bool SpaceCredit::needs_refill() const {
-  return !is_idle() && get_unreserved_bytes() < demanded_bytes_ + target_bytes_ / 2;
+  return !is_idle() && get_unreserved_bytes() < demanded_bytes_ + get_spare_target_bytes() / 2;
 }
 
 TimePoint SpaceCredit::get_next_call_time() const {
   if (needs_refill()) return last_call_time_ + (was_grant_partial_ ? kPartialGrantRetryDelay : 0s);
   if (held_bytes_ <= 0 && unreported_bytes_ == 0) return TimePoint::max();
-  const bool has_surplus = is_idle() && (get_unreserved_bytes() > 0 || unreported_bytes_ > 0);
-  return last_call_time_ + (has_surplus ? kIdleTime : kRenewalInterval);
+  return last_call_time_ + kRenewalInterval;
 }
 
 Task<> SpaceCredit::maintain_credit() {
@@ -127,7 +135,8 @@ Task<> SpaceCredit::exchange_credit() {
     if (should_shrink) target_bytes_ /= 2;
     target_bytes_ = std::clamp(target_bytes_, kMinTargetBytes, get_max_target_bytes());
     last_refill_time_ = get_time();
-    request.set_requested_bytes(std::max<int64_t>(0, demanded_bytes_ + target_bytes_ - get_unreserved_bytes()));
+    request.set_requested_bytes(
+        std::max<int64_t>(0, demanded_bytes_ + get_spare_target_bytes() - get_unreserved_bytes()));
   } else if (is_idle()) {
     held_bytes_ -= std::max<int64_t>(0, get_unreserved_bytes());
   }
@@ -142,6 +151,10 @@ Task<> SpaceCredit::exchange_credit() {
   last_call_time_ = get_time();
   const uint64_t granted_bytes = response.is_ok() ? std::min(response->granted_bytes(), request.requested_bytes()) : 0;
   held_bytes_ += granted_bytes;
+  if (response.is_ok()) {
+    max_spare_bytes_ = std::min<uint64_t>(response->max_spare_bytes(), get_max_target_bytes());
+    held_bytes_ -= std::max<int64_t>(0, get_unreserved_bytes() - demanded_bytes_ - max_spare_bytes_);
+  }
   was_grant_partial_ = granted_bytes < request.requested_bytes();
   if (was_grant_partial_ && (!response.is_ok() || response->is_full())) {
     ++refusal_count_;

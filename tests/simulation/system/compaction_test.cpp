@@ -108,8 +108,7 @@ TEST_F(CompactionTest, AFileThatNeverRestsIsCompactedRarelyAndItsWriterNeverWait
     }
     max_used_bytes = std::max(max_used_bytes, get_used_bytes());
   }
-  printf("usable %lu\n", max_used_bytes);
-  EXPECT_LE(max_used_bytes, 24 * kMiB);
+  EXPECT_LE(max_used_bytes, 20 * kMiB);
   EXPECT_LE(get_maintenance_written_bytes(), 5 * 5.1 * kMiB);
   EXPECT_GE(get_maintenance_written_bytes(), 4 * 5 * kMiB);
   EXPECT_LT(max_latency, 50ms);

@@ -102,10 +102,25 @@ TEST(SpaceTest, ManyClientsShareTheLastSpace) {
   fixture.expect_contents();
 }
 
+TEST(SpaceTest, SpareCreditOfSlowWritersDoesNotFillAnEmptyCluster) {
+  FullCluster fixture(12);
+  for (int index = 0; index < 100; ++index) {
+    TestClient writer(fixture.cluster);
+    writer.spawn([handle = writer.create(std::to_string(index)).handle](FileSystem& files) -> Task<> {
+      for (uint64_t offset = 0;; ++offset) {
+        EXPECT_EQ((co_await files.write(handle, offset, Buffer::copy_from("x"))).get_status().get_message(), "");
+        co_await sleep_for(1s);
+      }
+    });
+  }
+  fixture.run_for(3s);
+  fixture.create_file("large", 32 * kMiB);
+}
+
 TEST(SpaceTest, TinyFilesMeetTheLimitInWrite) {
-  FullCluster fixture(12, 16 * kMiB);
+  FullCluster fixture(12, 8 * kMiB);
   fixture.fill(/*client_count=*/3, 10, /*open_file_count=*/500);
-  EXPECT_GE(fixture.get_used_bytes(), 8 * 16 * kMiB);
+  EXPECT_GE(fixture.get_used_bytes(), 8 * 8 * kMiB);
   fixture.expect_contents();
 }
 
