@@ -83,7 +83,7 @@ Task<Result<CopyExtents::Response>> CopyService::copy_extents(const CopyExtents:
 Task<Result<BufferChain>> CopyService::read_extent(const proto::Extent& extent) {
   const Semaphore::Permit slot = co_await read_slots_.acquire();
   co_return co_await reader_.read(extent.stripe(), extent.stripe_offset(), extent.length(),
-                                  {.is_read_ahead = true, .traffic_class = TrafficClass::kMaintenance});
+                                  {.traffic_class = TrafficClass::kMaintenance});
 }
 
 }  // namespace dcfs
