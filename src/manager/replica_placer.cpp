@@ -14,8 +14,10 @@ constexpr Duration kIdleQueryInterval = 1s;
 constexpr Duration kCallTimeout = 2s;
 // How long a new replica may be absent from its server's heartbeats.
 constexpr Duration kCreationTimeout = 3s;
-// How long a replica may lag before it stops counting as redundant.
-constexpr Duration kLagTimeout = 2s;
+// How long a replica counts as redundant after it was last seen to have caught up.
+constexpr Duration kLagTimeout = 3s;
+// How long a heartbeat or a Raft leader's status can lag behind a replica's creation or loss.
+constexpr Duration kReportDelay = 1s;
 constexpr Duration kLeaderTransferInterval = 10s;
 constexpr uint32_t kServersPerShard = 6;
 constexpr uint32_t kMaxAutomaticShardCount = 64;
@@ -42,7 +44,11 @@ ReplicaPlacer::ReplicaPlacer(ClusterClient& cluster, const ClusterMap& map, Call
 }
 
 void ReplicaPlacer::observe_heartbeat(const proto::Heartbeat::Request& heartbeat) {
-  reports_[heartbeat.server().id()] = {get_time(), {heartbeat.replicas().begin(), heartbeat.replicas().end()}};
+  ServerReport& report = reports_[heartbeat.server().id()];
+  report.time = get_time();
+  report.replicas.assign(heartbeat.replicas().begin(), heartbeat.replicas().end());
+  if (report.incarnation != 0 && report.incarnation != heartbeat.incarnation()) report.restart_time = report.time;
+  report.incarnation = heartbeat.incarnation();
 }
 
 void ReplicaPlacer::enable_shards() { are_shards_enabled_ = true; }
@@ -120,7 +126,7 @@ Task<> ReplicaPlacer::supervise_group(RaftGroupId raft_group) {
       co_await sleep_for(kCheckInterval);
       continue;
     }
-    observe_members(raft_group, *status);
+    observe_members(raft_group, *status, request_time);
     const Status published = co_await publish_status(raft_group, *status);
     const Result<bool> changed = published.is_ok() ? co_await repair_group(raft_group, *status) : published;
     if (!changed.is_ok()) DCFS_LOG_DEBUG("Raft group {}: {}", raft_group, changed.get_status().to_string());
@@ -269,15 +275,15 @@ Task<> ReplicaPlacer::spread_leader(RaftGroupId raft_group, const RaftStatus& st
   }
 }
 
-void ReplicaPlacer::observe_members(RaftGroupId raft_group, const RaftStatus& status) {
+void ReplicaPlacer::observe_members(RaftGroupId raft_group, const RaftStatus& status, TimePoint status_request_time) {
+  const auto* record = map_.get_raft_groups().find(raft_group);
+  const bool is_new_group = record == nullptr || record->leader_address().empty();
   auto& observations = observations_[raft_group];
   std::erase_if(observations, [&](const auto& entry) { return !has_replica(status.members(), entry.first); });
   for (const auto& member : status.members()) {
-    auto& observation = observations.try_emplace(member.replica_id(), MemberObservation{get_time()}).first->second;
-    if (std::ranges::count(status.current_replica_ids(), member.replica_id()) > 0) {
-      observation.lagging_since.reset();
-    } else if (!observation.lagging_since) {
-      observation.lagging_since = get_time();
+    auto& observation = observations.try_emplace(member.replica_id(), get_time(), TimePoint::min()).first->second;
+    if (is_new_group || std::ranges::count(status.current_replica_ids(), member.replica_id()) > 0) {
+      observation.last_current_time = status_request_time;
     }
   }
 }
@@ -299,21 +305,30 @@ ReplicaPlacer::MemberState ReplicaPlacer::get_member_state(RaftGroupId raft_grou
   return is_absent ? MemberState::kLost : MemberState::kHealthy;
 }
 
+// An operator takes the next server down once the status is healthy, so this needs evidence, not the absence of news.
+bool ReplicaPlacer::is_redundant(RaftGroupId raft_group, const proto::RaftMember& member) const {
+  const auto observations = observations_.find(raft_group);
+  if (observations == observations_.end() || !observations->second.contains(member.replica_id())) return false;
+  const MemberObservation& observation = observations->second.at(member.replica_id());
+  if (get_member_state(raft_group, member) != MemberState::kHealthy ||
+      observation.last_current_time < get_time() - kLagTimeout) {
+    return false;
+  }
+  const auto position = reports_.find(member.server_id());
+  if (position == reports_.end()) return true;
+  const ServerReport& report = position->second;
+  return report.restart_time < observation.last_current_time - kReportDelay &&
+         (has_replica(report.replicas, member.replica_id()) ||
+          report.time < observation.first_seen_time + kReportDelay);
+}
+
 uint32_t ReplicaPlacer::count_missing_replicas(const proto::RaftGroupRecord& record) const {
-  const auto is_lagging = [&](ReplicaId replica) {
-    const auto observations = observations_.find(record.id());
-    if (observations == observations_.end() || !observations->second.contains(replica)) return false;
-    const auto& lagging_since = observations->second.at(replica).lagging_since;
-    return lagging_since && get_time() > *lagging_since + kLagTimeout;
-  };
   uint32_t voter_count = 0;
   uint32_t redundant_count = 0;
   for (const auto& member : record.members()) {
     if (member.is_learner()) continue;
     ++voter_count;
-    if (get_member_state(record.id(), member) == MemberState::kHealthy && !is_lagging(member.replica_id())) {
-      ++redundant_count;
-    }
+    if (is_redundant(record.id(), member)) ++redundant_count;
   }
   const uint32_t target_count = get_target_replica_count();
   if (redundant_count < target_count) return target_count - redundant_count;

@@ -48,11 +48,13 @@ class ReplicaPlacer {
   struct ServerReport {
     TimePoint time;
     std::vector<proto::ReplicaReport> replicas;
+    uint64_t incarnation = 0;
+    TimePoint restart_time = TimePoint::min();  // When this leader last saw the incarnation change.
   };
 
   struct MemberObservation {
     TimePoint first_seen_time;
-    std::optional<TimePoint> lagging_since;
+    TimePoint last_current_time;  // When the last status was requested that showed it to have caught up.
   };
 
   using RaftStatus = proto::GetRaftStatus::Response;
@@ -70,8 +72,9 @@ class ReplicaPlacer {
   Task<> delete_removed_replicas(RaftGroupId raft_group, const RaftStatus& status, TimePoint status_request_time);
   Task<> spread_leader(RaftGroupId raft_group, const RaftStatus& status);
 
-  void observe_members(RaftGroupId raft_group, const RaftStatus& status);
+  void observe_members(RaftGroupId raft_group, const RaftStatus& status, TimePoint status_request_time);
   MemberState get_member_state(RaftGroupId raft_group, const proto::RaftMember& member) const;
+  bool is_redundant(RaftGroupId raft_group, const proto::RaftMember& member) const;
   uint32_t count_missing_replicas(const proto::RaftGroupRecord& record) const;
   // Returns a new member on the least loaded live server outside the failure domains of `members`.
   std::optional<proto::RaftMember> choose_member(const std::vector<proto::RaftMember>& members) const;

@@ -245,7 +245,7 @@ bool Leader::is_current(ReplicaId replica_id) const {
   const auto position = followers_.find(replica_id);
   if (position == followers_.end()) return replica_id == identity_.replica_id;
   const Follower& follower = position->second;
-  return is_responsive(follower) && follower.recovery == Recovery::kComplete &&
+  return is_responsive(follower) && !follower.has_failed && follower.recovery == Recovery::kComplete &&
          follower.match_index >= recent_commit_indexes_.front();
 }
 
