@@ -34,8 +34,8 @@ void forget_missing_pieces(LocalDrive& drive, SlotKey slot) {
 
 }  // namespace
 
-InventoryService::InventoryService(ClusterClient& cluster, DriveSet& drives)
-    : cluster_(cluster), drives_(drives), service_(cluster.get_endpoint()) {
+InventoryService::InventoryService(ClusterClient& cluster, DriveSet& drives, GarbageCollector& garbage_collector)
+    : cluster_(cluster), drives_(drives), garbage_collector_(garbage_collector), service_(cluster.get_endpoint()) {
   service_.add_method<proto::InventorySlots>(Role::kServer, std::bind_front(&InventoryService::inventory_slots, this));
 }
 
@@ -80,6 +80,10 @@ Task<Result<Inventory>> InventoryService::take_inventory(const InventoryQuery& q
   if (query.kind() == proto::InventorySlots::PIECES)
     add_page(*drive, slot, query.first_stripe_id(), page_size, inventory);
   if (query.kind() == proto::InventorySlots::FINAL) forget_missing_pieces(*drive, slot);
+  // A new member may have pieces from an earlier assignment, and has missed the deletions since.
+  if (query.kind() == proto::InventorySlots::FINAL && !is_member(cluster_.get_map(), get_location(query))) {
+    garbage_collector_.schedule_slot(get_location(query));
+  }
   inventory.set_incarnation(drives_.get_incarnation());
   *inventory.mutable_usage() = drive->get_usage().get_usage(slot);
   for (const uint64_t digest : drive->get_usage().get_digests(slot)) inventory.add_digests(digest);

@@ -2,6 +2,7 @@
 
 #include "proto/storage.pb.h"
 #include "storage/drive_set.h"
+#include "storage/garbage_collector.h"
 
 namespace dcfs::storage {
 
@@ -13,7 +14,7 @@ inline constexpr int kMaxInventoryQueryCount = 256;
 // Serves InventorySlots.
 class InventoryService {
  public:
-  InventoryService(ClusterClient& cluster, DriveSet& drives);
+  InventoryService(ClusterClient& cluster, DriveSet& drives, GarbageCollector& garbage_collector);
 
  private:
   Task<Result<proto::InventorySlots::Response>> inventory_slots(proto::InventorySlots::Request request,
@@ -23,6 +24,7 @@ class InventoryService {
 
   ClusterClient& cluster_;
   DriveSet& drives_;
+  GarbageCollector& garbage_collector_;
   RpcService service_;
 };
 

@@ -44,7 +44,7 @@ struct StorageService::Components {
         scrubber(cluster, drives, repairer, garbage_collector),
         slot_cleaner(cluster, drives),
         worker(cluster, drives, writer, loads, get_rebuild_window_size(cluster, options)),
-        inventory_service(cluster, drives),
+        inventory_service(cluster, drives, garbage_collector),
         piece_service(cluster, drives, writer, repairer),
         heartbeat_sender(cluster, options, drives) {}
 
