@@ -43,7 +43,12 @@ void BlockHolds::finish_request(uint64_t thread_id, uint64_t length) {
     end(thread_id);
     return;
   }
-  const Duration timeout = kMaxIdleTimeout * std::min(length, kLongRequestLength) / kLongRequestLength;
+  restart_idle_timeout(hold);
+}
+
+void BlockHolds::restart_idle_timeout(BlockHold& hold) {
+  const Duration timeout =
+      kMaxIdleTimeout * std::min(hold.last_request_length, kLongRequestLength) / kLongRequestLength;
   set_timeout(hold, std::max(timeout, kMinIdleTimeout));
 }
 

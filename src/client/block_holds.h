@@ -22,6 +22,7 @@ struct BlockHold {
   // Of a write: its bytes in the block, which end at `cut_offset` and are not yet buffered.
   // Of a read: the rest of the block.
   Buffer data;
+  bool is_flushed = false;  // A synchronous write has buffered its bytes in the block all the same.
   WriteReservation reservation;
   uint64_t write_sequence = 0;
   const HandleState* writer = nullptr;
@@ -50,6 +51,8 @@ class BlockHolds {
   void begin_request(BlockHold& hold);
   // Starts the timeout after a request of `length` bytes, or ends the thread's hold if others have waited too long.
   void finish_request(uint64_t thread_id, uint64_t length);
+  // Starts the timeout for the thread's next request again.
+  void restart_idle_timeout(BlockHold& hold);
   void end(uint64_t thread_id);
   void end_if(const Predicate& predicate);
 

@@ -3,6 +3,11 @@
 namespace dcfs::client {
 namespace {
 
+// A stripe that is still referenced looks deleted if the only servers that answer have old disks, as when a cluster
+// starts after a power cut.
+constexpr Duration kMissingStripeTimeout = 10s;
+constexpr Duration kMissingStripeRetryDelay = 250ms;
+
 void append_chain(BufferChain& chain, BufferChain suffix) {
   chain.insert(chain.end(), std::make_move_iterator(suffix.begin()), std::make_move_iterator(suffix.end()));
 }
@@ -97,7 +102,7 @@ Task<Result<BufferChain>> FileReader::read(Handle& handle, uint64_t offset, uint
 Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range, uint64_t holding_thread,
                                                      CallPrefetcher::Call* direct_call) {
   const InodeId inode = handle.file->get_inode();
-  const TimePoint deadline = get_time() + kOperationTimeout;
+  const TimePoint start_time = get_time();
   StripeId failed_stripe = 0;
   Status failure;
   while (true) {
@@ -109,11 +114,14 @@ Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range
       const auto& stripe = entry.second.value.location.stripe;
       return stripe && stripe->id() == failed_stripe;
     };
-    if (!failure.is_ok() &&
-        (get_time() >= deadline || std::ranges::any_of(snapshot.sources.get_intervals(), uses_failed_stripe))) {
+    const bool is_retry = !failure.is_ok() && std::ranges::any_of(snapshot.sources.get_intervals(), uses_failed_stripe);
+    const Duration elapsed = get_time() - start_time;
+    const bool may_reappear = failure.get_code() == ErrorCode::kNotFound && elapsed < kMissingStripeTimeout;
+    if (!failure.is_ok() && (elapsed >= kOperationTimeout || (is_retry && !may_reappear))) {
       co_return make_error(ErrorCode::kIoError, "cannot read stripe {} of inode {}: {}", failed_stripe, inode,
                            failure.to_string());
     }
+    if (is_retry) co_await sleep_for(kMissingStripeRetryDelay);
     auto data = co_await fetch(handle, snapshot, direct_call, failed_stripe);
     if (data.is_ok()) co_return Part{*std::move(data), snapshot.reaches_end_of_file};
     failure = data.get_status();
@@ -128,6 +136,13 @@ Task<Result<FileReader::Snapshot>> FileReader::take_snapshot(OpenFile& file, Ran
     DCFS_CO_ASSIGN_OR_RETURN(const ExtentSnapshot committed, co_await metadata_.get_extents(file.get_inode(), range));
     if (!file.may_overlay_writes()) {
       DCFS_CO_RETURN_IF_ERROR(co_await file.wait_until_overlay_allowed());
+      continue;
+    }
+    const BlockHolds::Predicate is_half_written = [range](const BlockHold& hold) {
+      return hold.is_flushed && hold.range.overlaps(range);
+    };
+    if (file.get_holds().contains(is_half_written)) {
+      co_await file.get_holds().wait_for_existing(is_half_written);
       continue;
     }
     const WritePipeline& pipeline = file.get_pipeline();

@@ -62,19 +62,20 @@ Task<Result<uint64_t>> OpenFile::write(HandleState& handle, uint64_t offset, Buf
     buffer_write(write);
   }
   if (handle.flags.is_synchronous || call.is_synchronous) {
-    DCFS_CO_RETURN_IF_ERROR(co_await flush_request(call.thread_id, write.request_length));
+    DCFS_CO_RETURN_IF_ERROR(co_await flush_request(call.thread_id));
   }
   co_return offset;
 }
 
 // The request may be the last of its call, so its held bytes must become durable too. The hold keeps them unseen.
-Task<Status> OpenFile::flush_request(uint64_t thread_id, uint64_t request_length) {
+Task<Status> OpenFile::flush_request(uint64_t thread_id) {
   if (BlockHold* hold = holds_.find(thread_id)) {
     holds_.begin_request(*hold);
+    hold->is_flushed = true;
     buffer_held_data(*hold);
   }
   const Status status = co_await pipeline_.flush(/*may_time_out=*/true);
-  if (holds_.find(thread_id) != nullptr) holds_.finish_request(thread_id, request_length);
+  if (BlockHold* hold = holds_.find(thread_id)) holds_.restart_idle_timeout(*hold);
   co_return status;
 }
 

@@ -79,7 +79,7 @@ class OpenFile {
   void buffer_write(PendingWrite& write);
   void buffer_until_cut(BlockHold& hold, uint64_t offset, const Buffer& data, WriteReservation reservation);
   void buffer_held_data(BlockHold& hold);
-  Task<Status> flush_request(uint64_t thread_id, uint64_t request_length);
+  Task<Status> flush_request(uint64_t thread_id);
   void end_write_holds();
   Task<Status> wait_until_writable(Range range);
   Task<Status> acquire_lease(Range range, TimePoint deadline);
