@@ -27,7 +27,9 @@ Mutation make_mutation(const Operation& operation, uint64_t begin, uint64_t end)
           .is_definite = operation.has_succeeded()};
 }
 
-bool overlaps(const Mutation& write, const DataRun& run) { return write.begin < run.get_end() && run.offset < write.end; }
+bool overlaps(const Mutation& write, const DataRun& run) {
+  return write.begin < run.get_end() && run.offset < write.end;
+}
 
 // `run` shows inside the range of `write`, of which the same block shows another part. So it must be the later one.
 bool may_follow(const FileHistory& file, const Operation& read, const DataRun& run, const Mutation& write,
@@ -119,6 +121,7 @@ std::optional<Violation> find_torn_block(const FileHistory& file) {
       write_ids.erase(DataRun::kZeros);
       for (const WriteId id : write_ids) {
         const Mutation& write = file.writes.at(id);
+        if (write.operation->is_committed_in_parts && !write.operation->has_succeeded()) continue;
         for (const DataRun& run : block) {
           if (run.write_id == id || !overlaps(write, run) || may_follow(file, *read, run, write, block)) continue;
           return make_violation("P2",

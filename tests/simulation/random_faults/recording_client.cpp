@@ -132,6 +132,7 @@ Task<bool> RecordingClient::write(OpenedFile file, uint64_t offset, uint64_t len
   history::fill_write_data(operation.write_id, data.get_span());
 
   const bool is_cut = cut_length > 0;
+  operation.is_committed_in_parts = is_cut && file.flags.is_synchronous;
   const uint64_t thread_id = is_cut ? ++last_thread_id_ : 0;
   auto result = co_await get_file_system().write(file.handle, offset, data.slice(0, is_cut ? cut_length : length),
                                                  {thread_id, is_cut});
