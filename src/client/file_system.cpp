@@ -132,6 +132,8 @@ Task<Result<uint64_t>> FileSystem::write(FileHandle handle, uint64_t offset, Buf
   co_return co_await state->file->write(*state, offset, std::move(data), call);
 }
 
+void FileSystem::end_call(InodeId inode, uint64_t thread_id) { components_->files.end_call(inode, thread_id); }
+
 Task<Status> FileSystem::sync(FileHandle handle) { return components_->files.sync(handle); }
 
 Task<Status> FileSystem::close(FileHandle handle) { return components_->files.close(handle); }

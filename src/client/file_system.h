@@ -87,6 +87,9 @@ class FileSystem {
   // Keeps a reference to `data`, which the caller must not modify afterwards. Returns the offset that it wrote at.
   // Only `data.size()` counts toward the memory limit: from 64 KiB up, `data` should fill most of its allocation.
   Task<Result<uint64_t>> write(FileHandle handle, uint64_t offset, Buffer data, CallContinuation call = {});
+  // Tells that the thread's last read or write of `inode` does not continue. Until then, or until a timeout, sync and
+  // set_attributes wait for it.
+  void end_call(InodeId inode, uint64_t thread_id);
   // Makes the file's writes so far durable: fsync, and each close of a descriptor. Once writes made through `handle`
   // have been lost, it fails every time.
   Task<Status> sync(FileHandle handle);

@@ -183,8 +183,7 @@ Task<Status> OpenFile::acquire_lease(Range range, TimePoint deadline) {
   co_return Status();
 }
 
-Task<Status> OpenFile::sync(const HandleState& handle) {
-  holds_.end_if([&](const BlockHold& hold) { return hold.writer == &handle; });
+Task<Status> OpenFile::sync() {
   co_await holds_.wait_for_existing(is_write_hold);
   co_return co_await pipeline_.flush(/*may_time_out=*/true);
 }
@@ -214,7 +213,7 @@ Task<> OpenFile::drain() {
 
 Task<Result<proto::Attributes>> OpenFile::set_attributes(const proto::SetAttributes::Request& request) {
   const Semaphore::Permit lock = co_await mutex_.acquire();
-  DCFS_CO_RETURN_IF_ERROR(co_await sync_all());
+  DCFS_CO_RETURN_IF_ERROR(co_await sync());
   while (!holds_.is_empty()) co_await holds_.wait_for_existing(is_any_hold);
   // Appends rely on the size that came with the lease. The next grant brings the new one, whatever happens here.
   if (request.has_size() || request.has_minimum_size()) leases_.clear();

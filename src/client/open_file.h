@@ -36,8 +36,8 @@ class OpenFile {
 
   // Returns the offset that it wrote at.
   Task<Result<uint64_t>> write(HandleState& handle, uint64_t offset, Buffer data, CallContinuation call);
-  // Waits until the writes so far are committed. It ends the holds of `handle`, and waits for those of other handles.
-  Task<Status> sync(const HandleState& handle);
+  // Waits until the writes so far are committed. That includes the held blocks, whose calls may continue.
+  Task<Status> sync();
   // The same, but ends all write holds.
   Task<Status> sync_all();
   // Starts to commit and to release the write leases, unless another handle needs them.

@@ -7,7 +7,7 @@ namespace {
 
 Task<Status> sync_handle(std::shared_ptr<Handle> handle) {
   DCFS_CO_RETURN_IF_ERROR(handle->write_error);
-  DCFS_CO_RETURN_IF_ERROR(co_await handle->file->sync(*handle));
+  DCFS_CO_RETURN_IF_ERROR(co_await handle->file->sync());
   co_return handle->write_error;
 }
 
@@ -105,6 +105,10 @@ Task<Result<proto::Attributes>> OpenFileTable::overlay_attributes(Result<proto::
     attributes = co_await context_.metadata.get_attributes(file->get_inode());
   }
   co_return attributes;
+}
+
+void OpenFileTable::end_call(InodeId inode, uint64_t thread_id) {
+  if (const std::shared_ptr<OpenFile> file = find_file(inode)) file->get_holds().end(thread_id);
 }
 
 void OpenFileTable::answer_recall(const proto::Recall& recall) {

@@ -30,6 +30,7 @@ class OpenFileTable {
   Task<Status> sync(FileHandle id);
   Task<Status> close(FileHandle id);
   Task<Status> sync_all();
+  void end_call(InodeId inode, uint64_t thread_id);
 
   Task<Result<proto::Attributes>> set_attributes(const proto::SetAttributes::Request& request);
   // Adds the effect of buffered writes to attributes that have only just been read. Returns false if it cannot now.

@@ -177,7 +177,10 @@ Task<Status> FileOperations::allocate(Request&, InodeId inode, int mode, off_t o
   co_return (co_await file_system_.set_attributes(std::move(changes))).get_status();
 }
 
-Task<Status> FileOperations::sync(Request&, InodeId, int, fuse_file_info file) { return sync_handles(file.fh); }
+Task<Status> FileOperations::sync(Request& request, InodeId inode, int, fuse_file_info file) {
+  file_system_.end_call(inode, request.get_caller().pid);
+  return sync_handles(file.fh);
+}
 
 Task<Status> FileOperations::sync_handles(FileHandle handle) {
   const std::optional<FileHandle> second_handle = open_files_.at(handle).second_handle;
@@ -185,7 +188,8 @@ Task<Status> FileOperations::sync_handles(FileHandle handle) {
   co_return second_handle ? co_await file_system_.sync(*second_handle) : Status();
 }
 
-Task<Status> FileOperations::flush(Request&, InodeId inode, fuse_file_info file) {
+Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_info file) {
+  file_system_.end_call(inode, request.get_caller().pid);
   const Status sync_status = open_files_.at(file.fh).flags.is_writable ? co_await sync_handles(file.fh) : Status();
   const Status unlock_status = co_await locks_.release_process_locks(inode, file);
   co_return sync_status.is_ok() ? unlock_status : sync_status;

@@ -74,6 +74,7 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, InodeId inode
     changes.set_access_time_ns(get_time_value(values.st_atim, FUSE_SET_ATTR_ATIME_NOW));
   if (field_mask & FUSE_SET_ATTR_MTIME)
     changes.set_modification_time_ns(get_time_value(values.st_mtim, FUSE_SET_ATTR_MTIME_NOW));
+  file_system_.end_call(inode, request.get_caller().pid);
   const Status status = co_await reply_with_attributes(request, file_system_.set_attributes(changes));
   if (changes.permissions() & (S_ISUID | S_ISGID)) ++set_id_change_count_;
   co_return status;

@@ -9,6 +9,13 @@ namespace dcfs::faults {
 
 using history::Operation;
 
+namespace {
+
+// A mount often cannot tell that a request is the last of its call.
+CallContinuation describe_last_request(uint64_t thread_id) { return {thread_id, /*may_continue=*/thread_id % 2 == 0}; }
+
+}  // namespace
+
 Operation& Recorder::begin_operation(Operation operation) {
   operation.start_time = get_distinct_time();
   return history_.operations.emplace_back(std::move(operation));
@@ -138,8 +145,9 @@ Task<bool> RecordingClient::write(OpenedFile file, uint64_t offset, uint64_t len
                                                  {thread_id, is_cut});
   if (result.is_ok()) operation.offset = *result;
   if (result.is_ok() && is_cut) {
-    result = co_await get_file_system().write(file.handle, *result + cut_length,
-                                              data.slice(cut_length, length - cut_length), {thread_id, false});
+    result =
+        co_await get_file_system().write(file.handle, *result + cut_length, data.slice(cut_length, length - cut_length),
+                                         describe_last_request(thread_id));
   }
   if (!recorder_.end_operation(operation, result.get_status())) co_return false;
   if (file.flags.is_synchronous) recorder_.end_operation(begin_file_operation(OperationType::kSync, file), {});
@@ -156,8 +164,8 @@ Task<uint64_t> RecordingClient::read(OpenedFile file, uint64_t offset, uint64_t 
   const uint64_t thread_id = is_cut ? ++last_thread_id_ : 0;
   auto data = co_await get_file_system().read(file.handle, offset, is_cut ? cut_length : length, {thread_id, is_cut});
   if (is_cut && data.is_ok() && get_total_size(*data) == cut_length) {
-    auto rest =
-        co_await get_file_system().read(file.handle, offset + cut_length, length - cut_length, {thread_id, false});
+    auto rest = co_await get_file_system().read(file.handle, offset + cut_length, length - cut_length,
+                                                describe_last_request(thread_id));
     if (rest.is_ok()) rest->insert(rest->begin(), data->begin(), data->end());
     data = std::move(rest);
   }
