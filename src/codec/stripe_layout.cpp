@@ -87,4 +87,10 @@ proto::StripeLayout serialize_layout(const StripeLayout& layout) {
   return message;
 }
 
+uint32_t get_slot_mask(StripeId stripe, const StripeLayout& layout) {
+  uint32_t mask = 0;
+  for (uint32_t index = 0; index < layout.get_piece_count(); ++index) mask |= 1U << layout.get_slot(stripe, index);
+  return mask;
+}
+
 }  // namespace dcfs

@@ -67,4 +67,7 @@ uint64_t get_raw_size(const StripeLayout& full_layout, uint64_t length);
 Result<StripeLayout> parse_layout(const proto::StripeLayout& message);
 proto::StripeLayout serialize_layout(const StripeLayout& layout);
 
+// Returns the slots in which the stripe has a piece, as a bit mask.
+uint32_t get_slot_mask(StripeId stripe, const StripeLayout& layout);
+
 }  // namespace dcfs

@@ -94,6 +94,11 @@ Result<proto::Heartbeat::Response> Controller::answer_heartbeat(const proto::Hea
   return response;
 }
 
+void Controller::observe_audit(const GroupAudit& audit) {
+  monitor_.observe_audit(audit);
+  if (audit.stripe_count == 0) cleared_groups_.insert(audit.group);
+}
+
 bool Controller::can_start_report() const {
   size_t slot_count = 0;
   for (const auto& [id, progress] : reports_) {
@@ -127,6 +132,11 @@ bool Controller::can_plan_groups() const {
 void Controller::plan_groups(StateUpdate& update) {
   if (!assess_groups() || !can_plan_groups()) return;
   planner_.plan_changes(update);
+  for (const GroupId group : std::exchange(cleared_groups_, {})) {
+    const GroupAssessment& assessment = monitor_.get_assessment(group);
+    if (update.has_group(group) || !assessment.is_audited || assessment.stripes.unavailable > 0) continue;
+    release_unlisted_slots(state_, state_.get_group(group), update);
+  }
   const bool is_quiet = !planner_.is_rebuilding() && are_reports_complete();
   maintainer_.plan_changes(rebalancer_.is_balanced(), is_quiet, update);
   if (is_quiet && !maintainer_.is_filling()) rebalancer_.plan_changes(update);

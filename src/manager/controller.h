@@ -22,6 +22,7 @@ class Controller {
   // The second half, which takes in the usage.
   Result<proto::Heartbeat::Response> answer_heartbeat(const proto::Heartbeat::Request& heartbeat);
   void observe_result(proto::GroupTaskResult result) { planner_.observe_result(std::move(result)); }
+  void observe_audit(const GroupAudit& audit);
 
   // Each update must be applied before either function is called again.
   void plan_membership(StateUpdate& update) { membership_.plan_changes(update); }
@@ -35,11 +36,14 @@ class Controller {
   bool assess_groups();
   // Describes everything but the metadata.
   proto::GetClusterStatus::Response describe_cluster() const;
-  // True if the stripe counts include all reports so far.
-  bool are_counts_current() const { return !monitor_.has_backlog(); }
+  // True if the stripe counts include all reports so far, and an audit where they need one.
+  bool are_counts_current() const {
+    return !monitor_.has_backlog() && monitor_.get_totals().unaudited_group_count == 0;
+  }
   bool has_group_table() const { return state_.get_group_count() > 0 && !maintainer_.is_filling(); }
 
   const Topology& get_topology() const { return topology_; }
+  const GroupMonitor& get_monitor() const { return monitor_; }
   FailureDetector& get_detector() { return membership_.get_detector(); }
   SpaceAllocator& get_space() { return space_; }
 
@@ -68,6 +72,7 @@ class Controller {
   TableMaintainer maintainer_;
   Rebalancer rebalancer_;
   std::map<ServerId, ReportProgress> reports_;
+  std::set<GroupId> cleared_groups_;  // An audit has just found no stripes in their hidden slots.
 };
 
 }  // namespace dcfs::manager

@@ -80,13 +80,33 @@ void GroupMonitor::observe_usage(DriveId drive, const proto::SlotUsage& usage) {
         {entry.slot_mask(), static_cast<int64_t>(entry.piece_count()), static_cast<int64_t>(entry.piece_bytes())});
   }
   if (!report.classes.empty() || report.damaged_piece_count > 0) reports.push_back(std::move(report));
-  mark_changed(usage.group_id(), usage.damaged_piece_count() > 0 || record.is_closed());
+  mark_changed(usage.group_id(), usage.damaged_piece_count() > 0 || record.is_closed() ||
+                                     get_assessment(usage.group_id()).hidden_slots != 0);
 }
 
 void GroupMonitor::forget_usage(DriveId drive) {
   for (const GroupId group : state_.get_drive(drive).groups) {
     const auto is_from_drive = [&](const SlotReport& report) { return report.drive == drive; };
     if (std::erase_if(groups_[group - 1].reports, is_from_drive) > 0) mark_changed(group, false);
+  }
+}
+
+std::vector<GroupAudit> GroupMonitor::list_audits(size_t max_count) const {
+  std::vector<GroupAudit> audits;
+  for (const bool is_audited : {false, true}) {
+    for (const auto& [group, stripe_count] : hidden_stripe_counts_) {
+      if (audits.size() == max_count) return audits;
+      if (stripe_count.has_value() != is_audited) continue;
+      audits.push_back({group, get_assessment(group).hidden_slots, stripe_count.value_or(0)});
+    }
+  }
+  return audits;
+}
+
+void GroupMonitor::observe_audit(const GroupAudit& audit) {
+  if (get_assessment(audit.group).hidden_slots != audit.slots) return;
+  if (std::exchange(hidden_stripe_counts_.at(audit.group), audit.stripe_count) != audit.stripe_count) {
+    mark_changed(audit.group, true);
   }
 }
 
@@ -111,8 +131,13 @@ void GroupMonitor::assess_changed_groups() {
 void GroupMonitor::assess_group(GroupId group) {
   Group& entry = groups_[group - 1];
   add_to_totals(entry.assessment, -1);
+  const SlotMask old_hidden_slots = entry.assessment.hidden_slots;
   entry.assessment = assess_members(state_.get_group(group));
-  assess_stripes(state_.get_group(group), entry.reports, entry.assessment);
+  if (entry.assessment.hidden_slots != old_hidden_slots) hidden_stripe_counts_.erase(group);
+  const std::optional<int64_t> hidden_count =
+      entry.assessment.hidden_slots == 0 ? std::nullopt : hidden_stripe_counts_[group];
+  entry.assessment.is_audited = hidden_count.has_value();
+  assess_stripes(state_.get_group(group), entry.reports, hidden_count.value_or(0), entry.assessment);
   add_to_totals(entry.assessment, 1);
 }
 
@@ -134,21 +159,30 @@ GroupAssessment GroupMonitor::assess_members(const ManagerState::Group& group) c
     if (drive.record->state() == proto::OUT) assessment.out_slots |= bit;
     if (drive.server->state.is_on_probation()) assessment.probation_slots |= bit;
     assessment.is_writable &= drive.is_up() && drive.record->accepts_writes();
+    if ((group.state.unlisted_slots() & bit) != 0) {
+      assessment.can_list_stripes |= state_.get_drive(get_original_member(record, slot)).is_up();
+    }
+  }
+  assessment.hidden_slots = group.state.unlisted_slots();
+  if (std::popcount(assessment.unreachable_slots) > assessment.parity_count) {
+    assessment.hidden_slots |= assessment.unreachable_slots;
   }
   return assessment;
 }
 
 // Each slot of a class holds one piece of each of its stripes, but reports lag and pieces can be missing, so the class
-// has as many stripes as its fullest slot. An unreachable slot misses deletions and counts only if no other is left.
+// has as many stripes as its fullest slot. An unreachable slot misses deletions and counts only if no other is left,
+// until an audit replaces it.
 std::vector<GroupMonitor::StripeClass> GroupMonitor::merge_classes(const proto::GroupRecord& record,
                                                                    const std::vector<SlotReport>& reports,
-                                                                   SlotMask unreachable_slots) {
+                                                                   const GroupAssessment& assessment) {
+  const SlotMask unreachable_slots = assessment.unreachable_slots;
   std::vector<StripeClass> merged;
   for (const SlotReport& report : reports) {
     if (!is_member(record, report.slot, report.drive)) continue;
     const bool is_unreachable = (unreachable_slots & get_slot_bit(report.slot)) != 0;
     for (const StripeClass& entry : report.classes) {
-      if (is_unreachable && (entry.slot_mask & ~unreachable_slots) != 0) continue;
+      if (is_unreachable && (assessment.is_audited || (entry.slot_mask & ~unreachable_slots) != 0)) continue;
       const auto position = std::ranges::lower_bound(merged, entry.slot_mask, {}, &StripeClass::slot_mask);
       if (position == merged.end() || position->slot_mask != entry.slot_mask) {
         merged.insert(position, entry);
@@ -161,10 +195,10 @@ std::vector<GroupMonitor::StripeClass> GroupMonitor::merge_classes(const proto::
 }
 
 void GroupMonitor::assess_stripes(const ManagerState::Group& group, const std::vector<SlotReport>& reports,
-                                  GroupAssessment& assessment) {
+                                  int64_t hidden_count, GroupAssessment& assessment) {
   if (assessment.width == 0) return;
   StripeCounts& counts = assessment.stripes;
-  for (const StripeClass& entry : merge_classes(*group.record, reports, assessment.unreachable_slots)) {
+  for (const StripeClass& entry : merge_classes(*group.record, reports, assessment)) {
     counts.total += entry.piece_count;
     count_stripes(entry.piece_count, count_lost_pieces(entry.slot_mask, assessment), assessment);
     assessment.slot_bytes += entry.piece_bytes * std::popcount(entry.slot_mask);
@@ -187,6 +221,9 @@ void GroupMonitor::assess_stripes(const ManagerState::Group& group, const std::v
   count_stripes(unavailable_count - counts.unavailable, assessment.parity_count + 1, assessment);
   const int64_t intact_count = counts.total - counts.one_piece_lost - counts.two_pieces_lost - counts.unavailable;
   count_stripes(std::min(damaged_count, intact_count), 1, assessment);
+  counts.total += hidden_count;
+  count_stripes(hidden_count, assessment.parity_count + 1, assessment);
+  if (assessment.hidden_slots != 0 && !assessment.is_audited) assessment.health = proto::GetClusterStatus::UNAVAILABLE;
 
   // Reports lag, so a group that looks empty is not redundant either until the task that is due has confirmed it.
   const bool is_task_due = assessment.unreconciled_slots != 0 || (assessment.out_slots != 0 && group.has_task());
@@ -200,6 +237,7 @@ void GroupMonitor::add_to_totals(const GroupAssessment& assessment, int sign) {
   totals_.stripes.two_pieces_lost += sign * assessment.stripes.two_pieces_lost;
   totals_.stripes.unavailable += sign * assessment.stripes.unavailable;
   totals_.lost_bytes += sign * assessment.lost_bytes;
+  if (assessment.hidden_slots != 0 && !assessment.is_audited) totals_.unaudited_group_count += sign;
   totals_.group_counts_by_health[assessment.health] += sign;
   ShapeCounts& counts = totals_.shapes[{assessment.width, assessment.parity_count}];
   if (assessment.is_open) counts.open_count += sign;

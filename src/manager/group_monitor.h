@@ -32,6 +32,10 @@ struct GroupAssessment {
   SlotMask unreconciled_slots = 0;  // Reachable, but restarted since they were last complete.
   SlotMask damaged_slots = 0;       // Reachable, with corrupt or missing pieces.
   SlotMask probation_slots = 0;     // Reachable or not.
+  // Slots that can hold whole stripes which no reachable drive reports. Only an audit of the shards counts those.
+  SlotMask hidden_slots = 0;
+  bool is_audited = false;        // `stripes` includes an audit of `hidden_slots`.
+  bool can_list_stripes = false;  // The original member of an unlisted slot is reachable.
   uint8_t width = 0;
   uint8_t parity_count = 0;
   bool is_open = false;
@@ -42,6 +46,13 @@ struct GroupAssessment {
   int64_t slot_piece_count = 0;
   int64_t lost_bytes = 0;  // In unreachable slots.
   uint64_t client_read_bytes = 0;
+};
+
+// The number of referenced stripes of a group that lie entirely in `slots`.
+struct GroupAudit {
+  GroupId group = 0;
+  SlotMask slots = 0;
+  int64_t stripe_count = 0;
 };
 
 // Keeps an assessment of every group and the totals over them, at a cost proportional to what changes.
@@ -59,6 +70,7 @@ class GroupMonitor {
   struct Totals {
     StripeCounts stripes;
     int64_t lost_bytes = 0;
+    int64_t unaudited_group_count = 0;
     std::array<int64_t, proto::GetClusterStatus::Health_ARRAYSIZE> group_counts_by_health{};
     std::map<Shape, ShapeCounts> shapes;
   };
@@ -72,6 +84,10 @@ class GroupMonitor {
   // Ignores a slot that is not assigned to `drive`.
   void observe_usage(DriveId drive, const proto::SlotUsage& usage);
   void forget_usage(DriveId drive);
+  // Returns up to `max_count` groups that have hidden slots, with their last counts. The unaudited come first.
+  std::vector<GroupAudit> list_audits(size_t max_count) const;
+  // Ignores an audit of other slots than are hidden now.
+  void observe_audit(const GroupAudit& audit);
 
   // Assesses a bounded number of changed groups, first those that the listener awaits.
   void assess_changed_groups();
@@ -109,16 +125,18 @@ class GroupMonitor {
   void assess_group(GroupId group);
   GroupAssessment assess_members(const ManagerState::Group& group) const;
   static std::vector<StripeClass> merge_classes(const proto::GroupRecord& record,
-                                                const std::vector<SlotReport>& reports, SlotMask unreachable_slots);
+                                                const std::vector<SlotReport>& reports,
+                                                const GroupAssessment& assessment);
   static void assess_stripes(const ManagerState::Group& group, const std::vector<SlotReport>& reports,
-                             GroupAssessment& assessment);
+                             int64_t hidden_count, GroupAssessment& assessment);
   void add_to_totals(const GroupAssessment& assessment, int sign);
 
   const ManagerState& state_;
   Listener listener_;
   std::deque<Group> groups_;  // By id, from 1.
   std::vector<GroupId> awaited_groups_;
-  std::vector<GroupId> reported_groups_;  // Only their usage has changed.
+  std::vector<GroupId> reported_groups_;                            // Only their usage has changed.
+  std::map<GroupId, std::optional<int64_t>> hidden_stripe_counts_;  // Of the groups with hidden slots.
   Totals totals_;
 };
 

@@ -31,6 +31,11 @@ Leader::Leader(ClusterClient& cluster, Replica& replica, ManagerState& state)
                   }),
       controller_(state, dispatcher_),
       statistics_(cluster, state.get_map()),
+      auditor_(cluster, state.get_map(), controller_.get_monitor(),
+               [this](const GroupAudit& audit) {
+                 controller_.observe_audit(audit);
+                 wake_control_loop();
+               }),
       replica_placer_(cluster, state.get_map(),
                       {.publish_raft_group = std::bind_front(&Leader::publish_raft_group, this),
                        .record_event = [this](std::string description) {

@@ -7,6 +7,7 @@
 #include "manager/controller.h"
 #include "manager/replica_placer.h"
 #include "manager/shard_statistics.h"
+#include "manager/stripe_auditor.h"
 #include "manager/task_dispatcher.h"
 #include "raft/replica.h"
 
@@ -62,6 +63,7 @@ class Leader {
   TaskDispatcher dispatcher_;
   Controller controller_;
   ShardStatistics statistics_;
+  StripeAuditor auditor_;
   ReplicaPlacer replica_placer_;
   TaskScope scope_;
 };

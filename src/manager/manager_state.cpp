@@ -157,6 +157,11 @@ std::vector<DriveId> list_group_drives(const proto::GroupRecord& group) {
   return drives;
 }
 
+DriveId get_original_member(const proto::GroupRecord& group, uint32_t slot) {
+  const auto former = std::ranges::find(group.former_members(), slot, &proto::SlotAssignment::slot);
+  return former == group.former_members().end() ? group.drive_ids(slot) : former->drive_id();
+}
+
 StateUpdate::StateUpdate(const ManagerState& state)
     : last_drive_id_(state.get_drive_count()), last_group_id_(state.get_group_count()) {
   const uint64_t epoch = state.get_map().get_epoch();

@@ -96,7 +96,8 @@ bool Rebalancer::start_move_from(DriveId source, DriveId destination, StateUpdat
     std::vector<DriveId> other_members = list_future_members(*group.record, {});
     const uint32_t slot = std::ranges::find(other_members, source) - other_members.begin();
     if (std::erase(other_members, source) == 0 || group.has_task() || update.has_group(id) ||
-        assessment.unreachable_slots != 0 || !get_task_goal(group, assessment, view_.topology).is_empty() ||
+        (assessment.unreachable_slots | assessment.hidden_slots) != 0 ||
+        !get_task_goal(group, assessment, view_.topology).is_empty() ||
         view_.table.shares_domain(destination, other_members)) {
       continue;
     }
@@ -108,7 +109,7 @@ bool Rebalancer::start_move_from(DriveId source, DriveId destination, StateUpdat
   const auto [cost, id, slot] = *best;
   const ManagerState::Group& group = view_.state.get_group(id);
   const Destinations destinations{make_assignment(slot, destination)};
-  replace_task(group, destinations, true, update);
+  replace_task(view_.state, group, destinations, true, update);
   view_.table.set_group(id, list_future_members(*group.record, destinations));
   moves_[id] = destination;
   return true;

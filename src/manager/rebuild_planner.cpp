@@ -81,10 +81,8 @@ void RebuildPlanner::finish_task(const proto::GroupTaskResult& result, StateUpda
       group.record->version() != result.group_version()) {
     return;
   }
-  if (!group.state.is_task_rebalancing()) {
-    proto::ClusterState& cluster = update.edit_cluster();
-    cluster.set_rebuilt_bytes(cluster.rebuilt_bytes() + result.reconstructed_bytes());
-  }
+  proto::ClusterState& cluster = update.edit_cluster();
+  cluster.set_rebuilt_bytes(cluster.rebuilt_bytes() + result.reconstructed_bytes());
   const Status status = check_task_result(view_.state, group, result);
   stragglers_.remove_task(id, status.is_ok());
   if (status.is_ok()) {
@@ -97,7 +95,7 @@ void RebuildPlanner::finish_task(const proto::GroupTaskResult& result, StateUpda
     return;
   }
   DCFS_LOG_DEBUG("the task for group {} failed: {}", id, status.get_message());
-  replace_task(group, {}, false, update);
+  cancel_task(group, update);
   const uint32_t earlier_count = delays_[id].failure_count;
   const Duration duration = kFirstRetryDelay * (1 << std::min(earlier_count, kMaxRetryDoublingCount));
   delay_group(id, {get_time() + duration, earlier_count + 1, list_destinations(*group.record)});
@@ -145,8 +143,7 @@ bool RebuildPlanner::is_task_adequate(GroupId id, const TaskGoal& goal) const {
   const GroupAssessment& assessment = view_.monitor.get_assessment(id);
   if (is_task_outdated(view_.state, group)) return false;
   if (group.state.is_task_rebalancing()) return assessment.unreachable_slots == 0 && goal.replaced_slots == 0;
-  return std::popcount(assessment.unreachable_slots) <= assessment.parity_count &&
-         get_replaced_slots(*group.record, list_destinations(*group.record)) == goal.replaced_slots;
+  return get_replaced_slots(*group.record, list_destinations(*group.record)) == goal.replaced_slots;
 }
 
 void RebuildPlanner::send_task(GroupId id, const TaskGoal& goal) {
@@ -214,14 +211,14 @@ void RebuildPlanner::plan_task(GroupId id, StateUpdate& update) {
     if (is_repeatable && is_delayed(id, {.is_repeatable = true})) destinations.clear();
   }
   if (!destinations.empty()) return start_task(id, goal, destinations, update);
-  if (group.has_task()) replace_task(group, {}, false, update);
+  if (group.has_task()) cancel_task(group, update);
   forget_task(id);
 }
 
 void RebuildPlanner::start_task(GroupId id, const TaskGoal& goal, const Destinations& destinations,
                                 StateUpdate& update) {
   const ManagerState::Group& group = view_.state.get_group(id);
-  replace_task(group, destinations, false, update);
+  replace_task(view_.state, group, destinations, false, update);
   tasks_[id] = {update.get_epoch(), std::nullopt};
   if (goal.traffic_class != TrafficClass::kMaintenance) rebuilding_groups_.insert(id);
   chooser_.charge_task(id, destinations);

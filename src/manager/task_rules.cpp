@@ -14,6 +14,34 @@ TrafficClass get_traffic_class(const GroupAssessment& assessment) {
   return lost_count > 0 || assessment.damaged_slots != 0 ? TrafficClass::kGentleRebuild : TrafficClass::kMaintenance;
 }
 
+// Returns the unreachable slots if a whole stripe fits in them: the shortest has one piece more than the parity count.
+SlotMask get_unlistable_slots(const ManagerState& state, const proto::GroupRecord& record) {
+  SlotMask slots = 0;
+  for (int slot = 0; slot < record.drive_ids_size(); ++slot) {
+    if (!state.get_drive(record.drive_ids(slot)).is_up()) slots |= get_slot_bit(slot);
+  }
+  return count_slots(slots) > record.parity_count() ? slots : 0;
+}
+
+// Returns the slots that are still unlisted after a task that gave `result`.
+SlotMask get_remaining_unlisted_slots(const ManagerState::Group& group, const proto::GroupTaskResult& result) {
+  SlotMask slots = group.state.unlisted_slots();
+  for (int slot = 0; slot < group.record->drive_ids_size(); ++slot) {
+    if (std::ranges::count(result.inventoried_drive_ids(), get_original_member(*group.record, slot)) > 0) {
+      slots &= ~get_slot_bit(slot);
+    }
+  }
+  return count_slots(slots) > group.record->parity_count() ? slots : 0;
+}
+
+// Swapping out more members than there are parity pieces delays the return of the wide stripes, if the members come
+// back. So it is done only for stripes that it saves, or once it has no such cost.
+bool is_partial_rebuild_useful(const GroupAssessment& assessment) {
+  const StripeCounts& stripes = assessment.stripes;
+  return assessment.out_slots != 0 &&
+         (stripes.one_piece_lost + stripes.two_pieces_lost > 0 || (assessment.is_audited && stripes.unavailable == 0));
+}
+
 }  // namespace
 
 proto::SlotAssignment make_assignment(uint32_t slot, DriveId drive) {
@@ -42,9 +70,9 @@ SlotMask get_replaced_slots(const proto::GroupRecord& record, const Destinations
 }
 
 TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& assessment, const Topology& topology) {
-  // The shortest stripe has one piece more than the parity count, so it could be entirely on the unreachable members.
   const uint32_t unreachable_count = count_slots(assessment.unreachable_slots);
-  if (group.record->is_retired() || unreachable_count > assessment.parity_count) return {};
+  if (group.record->is_retired()) return {};
+  if (unreachable_count > assessment.parity_count && !is_partial_rebuild_useful(assessment)) return {};
 
   TaskGoal goal{.traffic_class = get_traffic_class(assessment)};
   goal.replaced_slots =
@@ -53,11 +81,17 @@ TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& 
     goal.replaced_slots |= assessment.probation_slots;
   goal.is_repeatable = (goal.replaced_slots | assessment.unreconciled_slots) == 0;
 
-  const bool has_lost_stripes = group.state.unavailable_stripe_count() > 0 || !group.record->former_members().empty();
-  const bool is_retirable = group.record->is_closed() && assessment.stripes.total == 0 && unreachable_count == 0;
-  goal.in_place_slots = has_lost_stripes || is_retirable
+  const SlotMask unlisted_slots = group.state.unlisted_slots();
+  const SlotMask incomplete_slots = assessment.unreconciled_slots | assessment.damaged_slots;
+  // Any task may find unlisted stripes, and must then complete them on every member.
+  const bool may_find_stripes =
+      unlisted_slots == 0 ? !group.record->former_members().empty() || unreachable_count > assessment.parity_count
+                          : assessment.can_list_stripes || (goal.replaced_slots | incomplete_slots) != 0;
+  const bool is_retirable =
+      group.record->is_closed() && assessment.stripes.total == 0 && unreachable_count == 0 && unlisted_slots == 0;
+  goal.in_place_slots = group.state.unavailable_stripe_count() > 0 || may_find_stripes || is_retirable
                             ? get_all_slots(assessment.width) & ~assessment.unreachable_slots
-                            : assessment.unreconciled_slots | assessment.damaged_slots;
+                            : incomplete_slots;
   return goal;
 }
 
@@ -68,7 +102,8 @@ bool is_task_outdated(const ManagerState& state, const ManagerState::Group& grou
   const auto has_restarted = [&](DriveId drive) {
     return state.get_drive(drive).state.restart_epoch() > group.state.task_epoch();
   };
-  return std::ranges::any_of(group.record->task_destinations(), is_unreachable) ||
+  return (get_unlistable_slots(state, *group.record) & ~group.state.unlisted_slots()) != 0 ||
+         std::ranges::any_of(group.record->task_destinations(), is_unreachable) ||
          std::ranges::any_of(list_group_drives(*group.record), has_restarted);
 }
 
@@ -97,7 +132,7 @@ proto::GroupTask describe_task(const ManagerState& state, const ManagerState::Gr
   uint32_t required_count = assessment.width - assessment.parity_count;
   if (count_slots(trusted_slots) < required_count) {
     trusted_slots = reachable_slots;
-    required_count = std::max(required_count, count_slots(reachable_slots));
+    required_count = count_slots(reachable_slots);
   }
   task.set_required_inventory_count(required_count);
 
@@ -135,31 +170,46 @@ Status check_task_result(const ManagerState& state, const ManagerState::Group& g
   return {};
 }
 
-void replace_task(const ManagerState::Group& group, const Destinations& destinations, bool is_rebalancing,
-                  StateUpdate& update) {
+void cancel_task(const ManagerState::Group& group, StateUpdate& update) {
   proto::GroupRecord record = *group.record;
   proto::GroupState state = group.state;
+  record.set_version(record.version() + 1);
+  record.clear_task_destinations();
+  state.set_is_task_rebalancing(false);
+  update.put_group(std::move(record), std::move(state));
+}
+
+void replace_task(const ManagerState& state, const ManagerState::Group& group, const Destinations& destinations,
+                  bool is_rebalancing, StateUpdate& update) {
+  proto::GroupRecord record = *group.record;
+  proto::GroupState group_state = group.state;
   if (group.has_task()) record.set_version(record.version() + 1);
   record.mutable_task_destinations()->Assign(destinations.begin(), destinations.end());
-  if (!destinations.empty()) state.set_task_epoch(update.get_epoch());
-  state.set_is_task_rebalancing(is_rebalancing);
-  update.put_group(std::move(record), std::move(state));
+  group_state.set_task_epoch(update.get_epoch());
+  group_state.set_is_task_rebalancing(is_rebalancing);
+  group_state.set_unlisted_slots(group_state.unlisted_slots() | get_unlistable_slots(state, record));
+  // An audit could not tell new stripes in the unlisted slots from the lost ones.
+  if (group_state.unlisted_slots() != 0) record.set_is_closed(true);
+  update.put_group(std::move(record), std::move(group_state));
 }
 
 void complete_task(const ManagerState::Group& group, const proto::GroupTaskResult& result, StateUpdate& update) {
   proto::GroupRecord record = *group.record;
   proto::GroupState state = group.state;
+  state.set_unlisted_slots(get_remaining_unlisted_slots(group, result));
   auto& former_members = *record.mutable_former_members();
   for (const proto::SlotAssignment& destination : record.task_destinations()) {
     const DriveId member = record.drive_ids(destination.slot());
-    if (member != destination.drive_id() && result.unavailable_stripe_count() > 0) {
+    const bool has_unlisted_pieces = (state.unlisted_slots() & get_slot_bit(destination.slot())) != 0 &&
+                                     member == get_original_member(record, destination.slot());
+    if (member != destination.drive_id() && (result.unavailable_stripe_count() > 0 || has_unlisted_pieces)) {
       *former_members.Add() = make_assignment(destination.slot(), member);
     }
     record.set_drive_ids(destination.slot(), destination.drive_id());
     state.set_complete_epochs(destination.slot(), state.task_epoch());
   }
-  const bool is_whole =
-      record.task_destinations_size() == record.drive_ids_size() && result.unavailable_stripe_count() == 0;
+  const bool is_whole = record.task_destinations_size() == record.drive_ids_size() &&
+                        result.unavailable_stripe_count() == 0 && state.unlisted_slots() == 0;
   const auto is_released = [&](const proto::SlotAssignment& member) {
     return is_whole || record.drive_ids(member.slot()) == member.drive_id();
   };
@@ -176,6 +226,17 @@ void complete_task(const ManagerState::Group& group, const proto::GroupTaskResul
   state.set_is_task_rebalancing(false);
   state.set_unavailable_stripe_count(result.unavailable_stripe_count());
   update.put_group(std::move(record), std::move(state));
+}
+
+void release_unlisted_slots(const ManagerState& state, const ManagerState::Group& group, StateUpdate& update) {
+  if (group.state.unlisted_slots() == 0 || group.has_task()) return;
+  for (int slot = 0; slot < group.record->drive_ids_size(); ++slot) {
+    const bool is_unlisted = (group.state.unlisted_slots() & get_slot_bit(slot)) != 0;
+    if (is_unlisted && state.get_drive(get_original_member(*group.record, slot)).state.failure().empty()) return;
+  }
+  proto::GroupState group_state = group.state;
+  group_state.clear_unlisted_slots();
+  update.put_group(*group.record, std::move(group_state));
 }
 
 }  // namespace dcfs::manager

@@ -33,8 +33,8 @@ std::vector<DriveId> list_future_members(const proto::GroupRecord& record, const
 SlotMask get_replaced_slots(const proto::GroupRecord& record, const Destinations& destinations);
 
 TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& assessment, const Topology& topology);
-// True if the running task's result could not be trusted or used: a destination is unreachable, or one of the drives
-// has restarted, perhaps with older contents than the task assumes.
+// True if the running task's result could not be trusted or used: a destination is unreachable, more members
+// are than it allows for, or one of the drives has restarted, perhaps with older contents than the task assumes.
 bool is_task_outdated(const ManagerState& state, const ManagerState::Group& group);
 // True if the record of any of the group's drives has changed since its last task started.
 bool has_drive_changed_since_task(const ManagerState& state, const ManagerState::Group& group);
@@ -46,10 +46,15 @@ proto::GroupTask describe_task(const ManagerState& state, const ManagerState::Gr
 Status check_task_result(const ManagerState& state, const ManagerState::Group& group,
                          const proto::GroupTaskResult& result);
 
-// Cancels the running task, if any, and starts one for `destinations`, if any.
-void replace_task(const ManagerState::Group& group, const Destinations& destinations, bool is_rebalancing,
-                  StateUpdate& update);
+void cancel_task(const ManagerState::Group& group, StateUpdate& update);
+// Cancels the running task, if any, and starts one for `destinations`.
+void replace_task(const ManagerState& state, const ManagerState::Group& group, const Destinations& destinations,
+                  bool is_rebalancing, StateUpdate& update);
 // Swaps in the destinations of the running task, or retires the group if it is closed and proved to be empty.
 void complete_task(const ManagerState::Group& group, const proto::GroupTaskResult& result, StateUpdate& update);
+
+// Lets the next task release the former members of a group that has no stripes in its unlisted slots, provided that
+// those drives have failed. One that is merely unreachable could yet take the pieces of a client with an outdated map.
+void release_unlisted_slots(const ManagerState& state, const ManagerState::Group& group, StateUpdate& update);
 
 }  // namespace dcfs::manager

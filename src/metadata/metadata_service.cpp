@@ -96,7 +96,7 @@ class MetadataService::Dispatcher {
                 AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock, GetShardStatistics>(
         Role::kClient);
     add_methods<ListStripes>(Role::kAdministrator);
-    add_methods<ResolveStripes, InspectInode, PrepareTransaction, FinishTransaction, GetTransactionState>(
+    add_methods<ResolveStripes, CountStripes, InspectInode, PrepareTransaction, FinishTransaction, GetTransactionState>(
         Role::kServer);
   }
 

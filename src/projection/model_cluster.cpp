@@ -42,6 +42,9 @@ void ModelCluster::run_for(Duration duration) {
         if (finishes_tasks_ && worker.finishes_tasks && !worker.is_silent)
           controller_->observe_result(make_result(sent.task));
       }
+      // Every modelled stripe is as wide as its group, so reports cover it.
+      for (const GroupAudit& audit : controller_->get_monitor().list_audits(SIZE_MAX))
+        controller_->observe_audit(audit);
       run_controller();
     });
   }
@@ -153,12 +156,13 @@ proto::GroupTaskResult ModelCluster::make_result(const proto::GroupTask& task) c
   result.set_group_id(task.group_id());
   result.set_group_version(task.group_version());
   result.set_task_id(task.task_id());
+  for (const proto::GroupTask::Source& source : task.sources()) result.add_inventoried_drive_ids(source.drive_id());
   for (const proto::SlotAssignment& destination : task.destinations()) {
     const proto::SlotUsage& usage = *result.add_usage() = describe_slot(task.group_id(), destination.slot());
     const ServerId server = state_->get_drive(destination.drive_id()).record->server_id();
     result.add_destination_incarnations(servers_[server].heartbeat.incarnation());
-    if (state_->get_group(task.group_id()).record->drive_ids(destination.slot()) != destination.drive_id() &&
-        !usage.classes().empty()) {
+    const bool is_copy = std::ranges::count(task.sources(), destination.slot(), &proto::GroupTask::Source::slot) > 0;
+    if (!is_copy && !usage.classes().empty()) {
       result.set_reconstructed_bytes(result.reconstructed_bytes() + usage.classes(0).piece_bytes());
     }
   }

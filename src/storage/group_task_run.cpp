@@ -21,6 +21,16 @@ bool has_enough_sources(const FetchRequest& request) {
          std::ranges::all_of(request.target_indexes, [&](uint32_t index) { return indexes.contains(index); });
 }
 
+// Returns how many of the job's pieces cannot be copied, because no source has them.
+uint64_t count_lost_pieces(const TaskPlan& plan, const StripeJob& job) {
+  const auto get_slots = [&](HolderMask holders) {
+    uint32_t slots = 0;
+    for (; holders != 0; holders &= holders - 1) slots |= 1U << plan.holders[std::countr_zero(holders)].slot;
+    return slots;
+  };
+  return std::popcount(get_slots(job.destinations) & ~get_slots(job.sources));
+}
+
 }  // namespace
 
 GroupTaskRun::GroupTaskRun(const TaskEnvironment& environment, const proto::GroupTask& task)
@@ -41,6 +51,9 @@ Task<Status> GroupTaskRun::run_phases() {
     co_return make_error(ErrorCode::kTimeout, "the worker's map did not reach epoch {}", task_.map_epoch());
   }
   DCFS_CO_ASSIGN_OR_RETURN(plan_, co_await plan_task(environment_.inventories, task_));
+  for (const Holder& holder : plan_.holders) {
+    if (holder.summary.is_ok()) result_.add_inventoried_drive_ids(holder.drive);
+  }
   remove_infeasible_jobs();
   DCFS_CO_RETURN_IF_ERROR(co_await transfer_stripes());
   DCFS_CO_RETURN_IF_ERROR(co_await resolve_incomplete_stripes());
@@ -108,11 +121,11 @@ Task<> GroupTaskRun::transfer_stripe(const StripeJob& job, std::unique_ptr<Strip
           store_piece({drive, task_.group_id(), task_.group_version(), job.stripe, job.layout, std::move(piece)}));
     }
     for (Status& status : co_await when_all(std::move(stores))) {
-      if (status.is_ok()) {
-        result_.set_reconstructed_bytes(result_.reconstructed_bytes() + job.layout.piece_size);
-      } else {
-        store_error_ = std::move(status);
-      }
+      if (!status.is_ok()) store_error_ = std::move(status);
+    }
+    if (store_error_.is_ok()) {
+      result_.set_reconstructed_bytes(result_.reconstructed_bytes() +
+                                      count_lost_pieces(plan_, job) * job.layout.piece_size);
     }
   } else {
     add_incomplete_stripe(job, pieces.get_code() == ErrorCode::kUnavailable ? pieces.get_status() : Status());

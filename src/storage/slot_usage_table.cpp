@@ -18,12 +18,6 @@ uint64_t hash_stripe(StripeId stripe, const StripeLayout& layout) {
 
 }  // namespace
 
-uint32_t get_slot_mask(StripeId stripe, const StripeLayout& layout) {
-  uint32_t mask = 0;
-  for (uint32_t index = 0; index < layout.get_piece_count(); ++index) mask |= 1U << layout.get_slot(stripe, index);
-  return mask;
-}
-
 void SlotUsageTable::add_piece(const PieceKey& key, const StripeLayout& layout) {
   StripeClass& stripe_class = slots_[key.slot].classes[get_slot_mask(key.stripe, layout)];
   ++stripe_class.piece_count;

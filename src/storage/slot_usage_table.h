@@ -10,9 +10,6 @@
 
 namespace dcfs::storage {
 
-// Returns the slots in which the stripe has a piece, as a bit mask.
-uint32_t get_slot_mask(StripeId stripe, const StripeLayout& layout);
-
 // Running totals of one drive's slots, and which of them the manager has yet to hear about.
 class SlotUsageTable {
  public:

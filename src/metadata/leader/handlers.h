@@ -43,6 +43,7 @@ Response<proto::SetLock> handle_request(Leadership& leadership, const proto::Set
 Response<proto::AllocateStripeIds> handle_request(Leadership& leadership,
                                                   const proto::AllocateStripeIds::Request& request);
 Response<proto::ResolveStripes> handle_request(Leadership& leadership, const proto::ResolveStripes::Request& request);
+Response<proto::CountStripes> handle_request(Leadership& leadership, const proto::CountStripes::Request& request);
 Response<proto::ListStripes> handle_request(Leadership& leadership, const proto::ListStripes::Request& request);
 Response<proto::GetShardStatistics> handle_request(Leadership& leadership,
                                                    const proto::GetShardStatistics::Request& request);

@@ -1,3 +1,4 @@
+#include "codec/stripe_layout.h"
 #include "metadata/leader/handlers.h"
 #include "metadata/leader/mutation.h"
 #include "metadata/state/stripes.h"
@@ -26,6 +27,14 @@ ResolveStripes::Response read_fates(const Leadership& leadership, const ResolveS
     }
   }
   return response;
+}
+
+// Visits the referenced stripes above `after_stripe_id` in ascending order, until `visitor` returns false.
+void scan_stripes(const Leadership& leadership, StripeId after_stripe_id,
+                  const std::function<bool(const proto::StripeRecord&)>& visitor) {
+  leadership.get_state().scan(
+      make_key(Table::kStripes, after_stripe_id) + '\0', make_prefix_end(make_key(Table::kStripes)),
+      [&](std::string_view, std::string_view value) { return visitor(parse_record<proto::StripeRecord>(value)); });
 }
 
 }  // namespace
@@ -61,15 +70,35 @@ Response<proto::ListStripes> handle_request(Leadership& leadership, const proto:
   const int max_count = request.max_entry_count() == 0 ? kMaxStripesPerResponse
                                                        : std::min(request.max_entry_count(), kMaxStripesPerResponse);
   proto::ListStripes::Response response;
-  leadership.get_state().scan(make_key(Table::kStripes, request.after_stripe_id()) + '\0',
-                              make_prefix_end(make_key(Table::kStripes)),
-                              [&](std::string_view, std::string_view value) {
-                                const auto record = parse_record<proto::StripeRecord>(value);
-                                proto::ListStripes::Entry& entry = *response.add_entries();
-                                *entry.mutable_stripe() = record.stripe();
-                                entry.set_inode_id(record.inode_id());
-                                return response.entries_size() < max_count;
-                              });
+  scan_stripes(leadership, request.after_stripe_id(), [&](const proto::StripeRecord& record) {
+    proto::ListStripes::Entry& entry = *response.add_entries();
+    *entry.mutable_stripe() = record.stripe();
+    entry.set_inode_id(record.inode_id());
+    return response.entries_size() < max_count;
+  });
+  co_return response;
+}
+
+Response<proto::CountStripes> handle_request(Leadership& leadership, const proto::CountStripes::Request& request) {
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  std::map<GroupId, int> filter_indexes;
+  for (int index = 0; index < request.filters_size(); ++index)
+    filter_indexes[request.filters(index).group_id()] = index;
+  proto::CountStripes::Response response;
+  response.mutable_stripe_counts()->Resize(request.filters_size(), 0);
+  uint32_t scanned_count = 0;
+  scan_stripes(leadership, request.after_stripe_id(), [&](const proto::StripeRecord& record) {
+    const proto::Stripe& stripe = record.stripe();
+    if (const auto filter = filter_indexes.find(stripe.group_id()); filter != filter_indexes.end()) {
+      const Result<StripeLayout> layout = parse_layout(stripe.layout());
+      const int index = filter->second;
+      if (layout.is_ok() && (get_slot_mask(stripe.id(), *layout) & ~request.filters(index).slot_mask()) == 0) {
+        response.set_stripe_counts(index, response.stripe_counts(index) + 1);
+      }
+    }
+    if (++scanned_count == kMaxStripesPerResponse) response.set_last_stripe_id(stripe.id());
+    return scanned_count < kMaxStripesPerResponse;
+  });
   co_return response;
 }
 

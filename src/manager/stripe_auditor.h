@@ -1,0 +1,29 @@
+#pragma once
+
+#include "cluster/cluster_client.h"
+#include "manager/group_monitor.h"
+
+namespace dcfs::manager {
+
+// Asks the shards how many stripes lie entirely in hidden slots, which no reachable drive can report. An audit scans
+// every stripe record, so it runs only while some group has lost more members than it has parity pieces.
+class StripeAuditor {
+ public:
+  using Listener = std::function<void(const GroupAudit&)>;
+
+  StripeAuditor(ClusterClient& cluster, const ClusterMap& map, const GroupMonitor& monitor, Listener listener);
+
+ private:
+  Task<> run_audits();
+  // Replaces the counts of `audits`.
+  Task<Status> count_stripes(std::vector<GroupAudit>& audits);
+  Task<Status> add_shard_counts(ShardId shard, std::vector<GroupAudit>& audits);
+
+  ClusterClient& cluster_;
+  const ClusterMap& map_;
+  const GroupMonitor& monitor_;
+  const Listener listener_;
+  TaskScope scope_;
+};
+
+}  // namespace dcfs::manager
