@@ -1,6 +1,7 @@
 #include "manager/controller.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "runtime/executor.h"
 
@@ -90,13 +91,22 @@ Result<proto::Heartbeat::Response> Controller::answer_heartbeat(const proto::Hea
   proto::Heartbeat::Response response;
   response.set_map_epoch(state_.get_map().get_epoch());
   response.set_report_id(progress.report_id);
-  membership_.request_reformats(heartbeat, response);
+  membership_.request_reformats(heartbeat, std::bind_front(&Controller::can_spare_failed_drive, this), response);
   return response;
 }
 
 void Controller::observe_audit(const GroupAudit& audit) {
   monitor_.observe_audit(audit);
   if (audit.stripe_count == 0) cleared_groups_.insert(audit.group);
+}
+
+// A failed drive keeps its pieces until its slots are rebuilt, unless it is the only possible destination for them.
+bool Controller::can_spare_failed_drive(GroupId group) const {
+  const GroupAssessment& assessment = monitor_.get_assessment(group);
+  const SlotMask doubtful_slots =
+      assessment.unreachable_slots | assessment.unreconciled_slots | assessment.damaged_slots;
+  return planner_.is_blocked(group) && monitor_.is_current() && assessment.stripes.unavailable == 0 &&
+         std::cmp_less_equal(std::popcount(doubtful_slots), assessment.parity_count);
 }
 
 bool Controller::can_start_report() const {

@@ -59,6 +59,7 @@ class Controller {
   bool accepts_writes() const;
   bool can_start_report() const;
   bool can_plan_groups() const;
+  bool can_spare_failed_drive(GroupId group) const;
   proto::GetClusterStatus::Server describe_server(const ManagerState::Server& server) const;
 
   ManagerState& state_;

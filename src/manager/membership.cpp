@@ -276,6 +276,7 @@ std::optional<DriveId> Membership::find_drive(ServerId server, const proto::Driv
 }
 
 void Membership::request_reformats(const proto::Heartbeat::Request& heartbeat,
+                                   const std::function<bool(GroupId)>& can_spare,
                                    proto::Heartbeat::Response& response) const {
   const ManagerState::Server& server = *state_.find_server(heartbeat.server().id());
   for (const proto::DriveReport& report : heartbeat.drives()) {
@@ -285,7 +286,7 @@ void Membership::request_reformats(const proto::Heartbeat::Request& heartbeat,
       const ManagerState::Drive& drive = state_.get_drive(id);
       const bool is_match =
           report.format_id() == 0 ? !drive.state.failure().empty() : drive.record->format_id() == report.format_id();
-      return is_match && !drive.groups.empty();
+      return is_match && !std::ranges::all_of(drive.groups, can_spare);
     });
     if (is_needed) continue;
     if (report.format_id() == 0) {

@@ -34,8 +34,9 @@ class Membership {
   const proto::Heartbeat::Request* find_heartbeat(ServerId server) const;
   // Returns the registered drive that `report` describes.
   std::optional<DriveId> find_drive(ServerId server, const proto::DriveReport& report) const;
-  // Asks for the reformat of the failed drives in `heartbeat` that no group lists.
-  void request_reformats(const proto::Heartbeat::Request& heartbeat, proto::Heartbeat::Response& response) const;
+  // Asks for the reformat of the failed drives in `heartbeat` whose groups, if they have any, all satisfy `can_spare`.
+  void request_reformats(const proto::Heartbeat::Request& heartbeat, const std::function<bool(GroupId)>& can_spare,
+                         proto::Heartbeat::Response& response) const;
 
  private:
   // A server as it will be after the update.

@@ -30,6 +30,8 @@ class RebuildPlanner {
 
   // True while tasks that restore redundancy are running or waiting for their turn.
   bool is_rebuilding() const { return rebuild_start_.has_value(); }
+  // True if a slot of `group` needs another drive and none is possible.
+  bool is_blocked(GroupId group) const { return blocked_groups_.contains(group); }
   // Returns the bytes per second since is_rebuilding() became true, once there are any.
   std::optional<double> get_rebuild_rate() const;
 

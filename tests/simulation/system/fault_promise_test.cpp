@@ -143,6 +143,21 @@ TEST(SmallestClusterTest, AWipedServerGetsItsReplicasBack) {
   }
 }
 
+TEST(SmallestClusterTest, ADamagedDriveIsReformattedIfNoOtherCanTakeItsSlots) {
+  SimulatedClusterOptions options = make_options(7, "0s");
+  options.settings["layout.data_pieces"] = "3";
+  ClusterWithFiles cluster(options);
+  cluster.write_files(4, kMiB);
+  for (const ServerId id : {5, 6}) {
+    cluster.wipe_server(id);
+    ASSERT_TRUE(cluster.wait_for_server_state(id, proto::OUT));
+    ASSERT_TRUE(cluster.wait_until_healthy());
+  }
+  cluster.get_server(4).drives[0]->restore(SimulatedDrive(options.drive_size));
+  cluster.run_for(5s);
+  cluster.expect_full_redundancy();
+}
+
 TEST(PartialPartitionTest, AClientThatCannotReachTheLeadersKeepsItsSession) {
   ClusterWithFiles cluster(make_options(12, "60s"));
   TestClient client(cluster);
