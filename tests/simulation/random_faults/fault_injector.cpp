@@ -12,12 +12,6 @@ constexpr int kVictimAttemptCount = 4;
 // A session outlasts an interruption of this length, so no operation may fail.
 constexpr Duration kHarmlessClientOutage = 1500ms;
 
-ClusterSettings get_settings(const SimulatedClusterOptions& options) {
-  ClusterSettings settings;
-  for (const auto& [key, value] : options.settings) DCFS_CHECK(apply_setting(settings, key, value).is_ok());
-  return settings;
-}
-
 }  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, const SimulatedClusterOptions& options, Workload& workload,
@@ -25,7 +19,6 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SimulatedClusterOp
     : cluster_(cluster),
       simulator_(cluster.get_simulator()),
       options_(options),
-      settings_(get_settings(options)),
       workload_(workload),
       history_(history),
       random_(seed),
@@ -300,12 +293,10 @@ void FaultInjector::slow_down_drives() {
   impair_servers(std::bind_front(set_delay, random_.draw_duration(10ms, 5s)), std::bind_front(set_delay, 0s));
 }
 
-// Full redundancy must remain possible: for Raft, and for the widest groups.
+// Full redundancy must remain possible for Raft. Stripes that become too wide are rewritten.
 void FaultInjector::lose_domain() {
   const std::optional<Victim> victim = draw_victim();
-  const size_t min_domain_count =
-      std::max<size_t>(get_raft_replica_count(settings_), settings_.data_piece_count + settings_.parity_piece_count);
-  if (!victim || list_domains().size() <= min_domain_count) return;
+  if (!victim || list_domains().size() <= get_raft_replica_count(ClusterSettings())) return;
   const std::vector<ServerId> servers = list_servers(victim->domain);
   const bool is_silent = random_.draw_percent(50);
   record_fault(fmt::format("permanent loss of servers {}", fmt::join(servers, ", ")));

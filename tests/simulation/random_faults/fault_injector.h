@@ -76,7 +76,6 @@ class FaultInjector {
   SimulatedCluster& cluster_;
   Simulator& simulator_;
   const SimulatedClusterOptions options_;
-  const ClusterSettings settings_;
   Workload& workload_;
   history::History& history_;
   Random random_;

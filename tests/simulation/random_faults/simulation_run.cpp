@@ -31,6 +31,7 @@ SimulatedClusterOptions draw_cluster_options(Random& random) {
       {"layout.data_pieces", std::to_string(random.draw_element<uint32_t>({2, 3, 4, 8, 8}))},
       {"metadata.shards", std::to_string(random.draw_integer(1, 3))},
       {"rebuild.grace_period", random.draw_element<std::string>({"0s", "3s", "3s", "10s", "60s"})},
+      {"compaction.quiet_period", random.draw_element<std::string>({"0s", "1s", "5s"})},
       {"scrub.interval", random.draw_element<std::string>({"30s", "168h", "168h"})},
   };
   return options;
