@@ -1,0 +1,180 @@
+#include "bench/history/history_checker.h"
+
+#include <gmock/gmock.h>
+
+#include <cerrno>
+
+#include "bench/history/write_pattern.h"
+
+namespace dcfs::history {
+namespace {
+
+using enum OperationType;
+
+constexpr InodeId kFile = 10;
+constexpr int kNever = -1;
+
+// Times are in milliseconds, and each client has one handle.
+class HistoryCheckerTest : public testing::Test {
+ protected:
+  Operation& add(ClientId client, int start, int end, Operation operation) {
+    operation.client = client;
+    operation.start_time = TimePoint(start * 1ms);
+    operation.end_time = end == kNever ? TimePoint::max() : TimePoint(end * 1ms);
+    if (!operation.is_namespace_operation()) {
+      operation.inode = kFile;
+      operation.handle = 1;
+    }
+    return history.operations.emplace_back(std::move(operation));
+  }
+  void add_write(ClientId client, int start, int end, WriteId id, uint64_t length = kBlockSize) {
+    add(client, start, end, {.type = kWrite, .write_id = id, .length = length});
+  }
+  void add_sync(ClientId client) { add(client, 100, 101, {.type = kSync}); }
+  // The read returns one block, in equal parts from `sources`.
+  void add_read(ClientId client, int start, int end, const std::vector<WriteId>& sources) {
+    Operation& read = add(client, start, end, {.type = kRead, .length = kBlockSize});
+    for (const WriteId id : sources) read.runs.push_back({read.get_read_end(), kBlockSize / sources.size(), id});
+  }
+  void add_crash(ClientId client) { history.outages.push_back({.client = client, .may_fail_operations = true}); }
+
+  void expect_clean() {
+    for (const Violation& violation : check_history(history)) ADD_FAILURE() << violation.description;
+  }
+  void expect_violation(const std::string& text) {
+    EXPECT_THAT(check_history(history),
+                testing::ElementsAre(testing::Field(&Violation::description, testing::HasSubstr(text))));
+  }
+
+  History history;
+};
+
+TEST(WritePatternTest, DecodingTellsWritesZerosAndGarbageApart) {
+  std::vector<uint8_t> data(6 * kCellSize);
+  fill_write_data(7, std::span(data).first(4 * kCellSize));
+  data[3 * kCellSize] ^= 1;
+  const std::vector<DataRun> runs = decode_read_data(1024 + kCellSize, std::span(data).subspan(kCellSize));
+  ASSERT_EQ(runs.size(), 3);
+  EXPECT_EQ(std::tuple(runs[0].write_id, runs[0].write_offset, runs[0].length), std::tuple(7, 1024, 2 * kCellSize));
+  EXPECT_EQ(runs[1].write_id, DataRun::kGarbage);
+  EXPECT_EQ(runs[2].write_id, DataRun::kZeros);
+}
+
+TEST_F(HistoryCheckerTest, ReadsDuringAWriteMayReturnEitherValueButNeverGoBack) {
+  add_write(1, 0, 1, 1);
+  add_write(1, 2, 20, 2);
+  add_sync(1);
+  add_read(2, 3, 4, {1});
+  add_read(2, 5, 6, {2});
+  expect_clean();
+  add_read(3, 7, 8, {1});
+  expect_violation("stale or lost data");
+}
+
+TEST_F(HistoryCheckerTest, OnlyAnUnsyncedWriteMayBeLost) {
+  add_write(1, 0, 1, 1);
+  add_sync(1);
+  add_write(2, 2, 3, 2);
+  add_read(2, 4, 5, {2});
+  add_read(3, 6, 7, {1});
+  expect_clean();
+  add_sync(2);
+  expect_violation("stale or lost data");
+}
+
+TEST_F(HistoryCheckerTest, AWriteThatAnotherClientHasSeenMayNotBeLost) {
+  add_write(1, 0, 1, 1);
+  add_read(2, 2, 3, {1});
+  add_read(2, 4, 5, {DataRun::kZeros});
+  expect_violation("zeros instead of a write");
+}
+
+TEST_F(HistoryCheckerTest, AFencedClientMayNotReadItsOverwrittenBuffer) {
+  add_write(1, 0, 1, 1);
+  add_write(2, 2, 3, 2);
+  add_sync(2);
+  add_read(1, 4, 5, {1});
+  expect_violation("stale or lost data");
+}
+
+TEST_F(HistoryCheckerTest, AHalfWrittenBlockIsTorn) {
+  add_write(1, 0, 1, 1);
+  add_write(1, 2, 20, 2);
+  add_read(2, 3, 4, {2, 1});
+  expect_violation("torn");
+}
+
+TEST_F(HistoryCheckerTest, GarbageIsCorruption) {
+  add_write(1, 0, 1, 1);
+  add_read(2, 3, 4, {1, DataRun::kGarbage});
+  expect_violation("corrupt");
+}
+
+TEST_F(HistoryCheckerTest, OnlyATruncationExplainsASmallerSize) {
+  add_write(1, 0, 1, 1);
+  add_sync(1);
+  add(2, 4, 5, {.type = kGetSize, .size = 0});
+  expect_violation("too small");
+  add(3, 2, 6, {.type = kTruncate, .size = 0});
+  expect_clean();
+  add(2, 7, 8, {.type = kGetSize, .size = kBlockSize});
+  expect_violation("too large");
+}
+
+TEST_F(HistoryCheckerTest, ConcurrentAppendsMayNotOverlap) {
+  for (const ClientId client : {1, 2}) {
+    add(client, 0, 1, {.type = kAppend, .write_id = client, .length = kCellSize});
+    add_sync(client);
+  }
+  expect_violation("appends overlap");
+}
+
+TEST_F(HistoryCheckerTest, ALookupMustSeeACompletedRename) {
+  add(1, 0, 1, {.type = kCreateFile, .inode = kFile, .entry = {kRootInode, "a"}});
+  add(1, 2, 5, {.type = kRename, .entry = {kRootInode, "a"}, .target = {kRootInode, "b"}});
+  add(2, 3, 4, {.type = kLookup, .inode = kFile, .entry = {kRootInode, "a"}});
+  expect_clean();
+  add(2, 6, 7, {.type = kLookup, .inode = kFile, .entry = {kRootInode, "a"}});
+  expect_violation("no order");
+}
+
+TEST_F(HistoryCheckerTest, TwoMovesMayNotCloseACycle) {
+  add(1, 0, 1, {.type = kCreateDirectory, .inode = 2, .entry = {kRootInode, "a"}});
+  add(1, 2, 3, {.type = kCreateDirectory, .inode = 3, .entry = {kRootInode, "b"}});
+  add(1, 4, 5, {.type = kRename, .entry = {kRootInode, "a"}, .target = {3, "a"}});
+  Operation& second = add(2, 4, 5, {.type = kRename, .entry = {kRootInode, "b"}, .target = {2, "b"}});
+  expect_violation("no order");
+  second.error = EINVAL;
+  expect_clean();
+}
+
+TEST_F(HistoryCheckerTest, TheCreationOfACrashedClientMayTakeEffectLateButOnlyOnce) {
+  add_crash(1);
+  add(1, 0, kNever, {.type = kCreateDirectory, .entry = {kRootInode, "a"}});
+  add(2, 1, 2, {.type = kList, .inode = kRootInode});
+  add(2, 3, 4, {.type = kList, .inode = kRootInode, .listing = {{"a", 5}}});
+  add(2, 5, 6, {.type = kGetLinkCount, .inode = kRootInode, .link_count = 3});
+  add(2, 7, 8, {.type = kRemoveDirectory, .entry = {kRootInode, "a"}});
+  expect_clean();
+  add(2, 9, 10, {.type = kLookup, .inode = 6, .entry = {kRootInode, "a"}});
+  expect_violation("no order");
+}
+
+TEST_F(HistoryCheckerTest, OnlyAnOutageOfItsOwnClientExcusesAFailure) {
+  add(1, 0, 1, {.type = kSync, .error = EIO});
+  add_crash(2);
+  expect_violation("an operation failed");
+  add_crash(1);
+  expect_clean();
+}
+
+TEST_F(HistoryCheckerTest, EachFaultAllowsOneMoreLatencyLimit) {
+  add(1, 0, 8000, {.type = kSync});
+  history.fault_times = {TimePoint(1s)};
+  expect_violation("latency");
+  history.fault_times.emplace_back(4s);
+  expect_clean();
+}
+
+}  // namespace
+}  // namespace dcfs::history
