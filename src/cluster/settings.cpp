@@ -62,9 +62,27 @@ struct PowerOfTwoSizeField {
   std::string format(const ClusterSettings& settings) const { return format_size(settings.*member); }
 };
 
+struct ChoiceField {
+  bool ClusterSettings::* member;
+  std::string_view false_name;
+  std::string_view true_name;
+
+  Status parse(ClusterSettings& settings, std::string_view text) const {
+    const std::string name = boost::to_lower_copy(std::string(text));
+    if (name != false_name && name != true_name) {
+      return make_error(ErrorCode::kInvalidArgument, "'{}' is neither {} nor {}", text, false_name, true_name);
+    }
+    settings.*member = name == true_name;
+    return {};
+  }
+  std::string format(const ClusterSettings& settings) const {
+    return std::string(settings.*member ? true_name : false_name);
+  }
+};
+
 struct Definition {
   std::string_view key;
-  std::variant<DurationField, CountField, PowerOfTwoSizeField> field;
+  std::variant<DurationField, CountField, PowerOfTwoSizeField, ChoiceField> field;
   std::string_view summary;
 };
 
@@ -81,6 +99,8 @@ constexpr auto kDefinitions = std::to_array<Definition>({
      "Data pieces per stripe, in groups that are created from now on."},
     {"layout.parity_pieces", CountField{&ClusterSettings::parity_piece_count, 2, 4},
      "Parity pieces per stripe, in groups that are created from now on."},
+    {"layout.codec", ChoiceField{&ClusterSettings::uses_clay_codec, "reed-solomon", "clay"},
+     "The code of new 8+2 stripes. Short stripes and other widths always use reed-solomon."},
     {"layout.piece_size", PowerOfTwoSizeField{&ClusterSettings::piece_size, 16 * kKiB, kMiB},
      "The size of each piece of a full stripe."},
     {"layout.cell_size", PowerOfTwoSizeField{&ClusterSettings::cell_size, kBlockSize, kMiB},

@@ -17,6 +17,7 @@ struct ClusterSettings {
   Duration compaction_quiet_period = 5s;
   uint64_t data_piece_count = 8;
   uint64_t parity_piece_count = 2;
+  bool uses_clay_codec = true;
   uint64_t piece_size = kMiB;
   uint64_t cell_size = 128 * kKiB;
   uint64_t shard_count = 0;  // 0 derives it from the number of servers.

@@ -1,25 +1,16 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <vector>
 
+#include "codec/coding_program.h"
+
+// A systematic Cauchy Reed-Solomon code over GF(2^8): parity piece i is the sum over j of data piece j / (i xor j).
+// The number of sources is the code's data piece count. Encoding is the case in which they are the data pieces.
 namespace dcfs {
 
-// Computes some pieces of a systematic Cauchy Reed-Solomon code over GF(2^8) from `data_count` others. Encoding is the
-// case in which the sources are the data pieces. Parity piece i is the sum over j of data piece j / (i xor j).
-class ReedSolomonTransform {
- public:
-  // `source_indexes` are distinct, and their number is the code's data piece count. All indexes are below 32.
-  ReedSolomonTransform(std::span<const uint32_t> source_indexes, std::span<const uint32_t> target_indexes);
-
-  // `sources` and `targets` point to `length` bytes of each piece, in the order given to the constructor.
-  void apply(uint8_t** sources, uint8_t** targets, uint32_t length);
-
- private:
-  int source_count_;
-  int target_count_;
-  std::vector<uint8_t> tables_;
-};
+// Returns the matrix that computes `targets` (rows) from `sources` (columns), each in ascending order.
+std::vector<uint8_t> compute_reed_solomon_matrix(PieceMask sources, PieceMask targets);
+CodingProgram make_reed_solomon_program(PieceMask sources, PieceMask targets);
 
 }  // namespace dcfs

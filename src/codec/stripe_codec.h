@@ -3,17 +3,26 @@
 #include <string>
 #include <vector>
 
-#include "codec/stripe_layout.h"
+#include "codec/block_set.h"
 #include "common/buffer.h"
 
 namespace dcfs {
 
 // A block-aligned range of one piece, with get_checksum_stride() bytes of checksums per block.
 struct PieceRange {
+  uint64_t get_length() const { return data.size() + omitted.count() * kBlockSize; }
+  BlockSet get_blocks() const { return make_block_set(offset, get_length()) & ~omitted; }
+  // Returns the bytes of the piece from `piece_offset`, none of which may be omitted.
+  Buffer slice(uint32_t piece_offset, uint32_t length) const {
+    const uint64_t omitted_size = (omitted & make_block_set(0, piece_offset)).count() * kBlockSize;
+    return data.slice(piece_offset - offset - omitted_size, length);
+  }
+
   uint32_t piece_index = 0;
   uint32_t offset = 0;
   Buffer data;
   std::string checksums;
+  BlockSet omitted;  // Blocks of the range that `data` skips. Their checksums are present, but cannot be verified.
 };
 
 // A whole piece, with get_checksum_stride() bytes of checksums per block.
@@ -29,11 +38,7 @@ std::vector<EncodedPiece> encode_stripe(StripeId stripe, const StripeLayout& lay
 // Returns kCorruption unless `range` has a valid shape, and every block matches its checksum, which is bound to the
 // stripe id, the piece index and the offset.
 Status verify_piece_range(StripeId stripe, const StripeLayout& layout, const PieceRange& range);
-
-// Computes the same range of the pieces `target_indexes`, with their checksums, from `layout.data_count` verified
-// `sources` of distinct pieces. Returns kCorruption if a result differs from the checksums that the parity carries.
-Result<std::vector<PieceRange>> reconstruct_piece_ranges(StripeId stripe, const StripeLayout& layout,
-                                                         const std::vector<PieceRange>& sources,
-                                                         const std::vector<uint32_t>& target_indexes);
+// The same without the checksums.
+Status check_range_shape(const StripeLayout& layout, const PieceRange& range);
 
 }  // namespace dcfs

@@ -12,6 +12,11 @@ constexpr uint32_t kBytesPerShortPiece = 16 * kKiB;
 
 bool is_valid_size(uint32_t size) { return size > 0 && size <= kMaxPieceSize && size % kBlockSize == 0; }
 
+bool fits_clay(uint32_t data_count, uint32_t parity_count, uint32_t piece_size) {
+  return data_count == kClayDataCount && parity_count == kClayParityCount &&
+         piece_size % (kClayDepth * kBlockSize) == 0;
+}
+
 }  // namespace
 
 std::vector<CellRange> StripeLayout::map_range(uint32_t offset, uint32_t length) const {
@@ -38,6 +43,7 @@ StripeLayout choose_layout(const StripeLayout& full_layout, uint32_t length) {
   layout.piece_size = align_up(divide_round_up(length, data_count), kBlockSize);
   // Rounding the piece size up can make the last pieces unnecessary.
   layout.data_count = divide_round_up(length, layout.piece_size);
+  if (!fits_clay(layout.data_count, layout.parity_count, layout.piece_size)) layout.codec = CodecId::kReedSolomon;
   return layout;
 }
 
@@ -50,7 +56,7 @@ uint64_t get_raw_size(const StripeLayout& full_layout, uint64_t length) {
 
 Result<StripeLayout> parse_layout(const proto::StripeLayout& message) {
   constexpr ErrorCode kCode = ErrorCode::kInvalidArgument;
-  if (message.codec() != static_cast<uint32_t>(CodecId::kReedSolomon)) {
+  if (message.codec() > static_cast<uint32_t>(CodecId::kClay)) {
     return make_error(kCode, "layout codec {} is not supported by this version", message.codec());
   }
   if (message.group_width() > kMaxGroupWidth) {
@@ -67,6 +73,11 @@ Result<StripeLayout> parse_layout(const proto::StripeLayout& message) {
   if (!is_valid_size(message.cell_size()) || !std::has_single_bit(message.cell_size())) {
     return make_error(kCode, "layout cell_size {} is not a power of two from {} to {}", message.cell_size(), kBlockSize,
                       kMaxPieceSize);
+  }
+  if (message.codec() == static_cast<uint32_t>(CodecId::kClay) &&
+      !fits_clay(message.data_count(), message.parity_count(), message.piece_size())) {
+    return make_error(kCode, "the Clay codec is not defined for {}+{} pieces of {} bytes", message.data_count(),
+                      message.parity_count(), message.piece_size());
   }
   return StripeLayout{.codec = static_cast<CodecId>(message.codec()),
                       .data_count = static_cast<uint8_t>(message.data_count()),

@@ -15,7 +15,12 @@ inline constexpr uint32_t kMaxGroupWidth = 32;
 inline constexpr uint32_t kMaxPieceSize = kMiB;
 
 // The values are part of the disk and wire formats.
-enum class CodecId : uint8_t { kReedSolomon = 0 };
+enum class CodecId : uint8_t { kReedSolomon = 0, kClay = 1 };
+
+// Clay is defined for 8+2 pieces, each a whole number of codewords.
+inline constexpr uint32_t kClayDataCount = 8;
+inline constexpr uint32_t kClayParityCount = 2;
+inline constexpr uint32_t kClayDepth = 32;
 
 // A contiguous range of a stripe's bytes inside one cell.
 struct CellRange {
@@ -49,6 +54,8 @@ struct StripeLayout {
   // Returns the checksum bytes per block. A block of a data piece has its own checksum. A block of a parity piece has
   // its own, followed by those of the data blocks at the same offset.
   uint32_t get_checksum_stride(uint32_t piece_index) const { return 4 * (is_parity(piece_index) ? 1 + data_count : 1); }
+  // Returns how many consecutive blocks of each piece are coded together.
+  uint32_t get_codeword_depth() const { return codec == CodecId::kClay ? kClayDepth : 1; }
   // Returns the stripe's bytes, padding included.
   uint32_t get_capacity() const { return data_count * piece_size; }
   // Returns where the bytes [offset, offset + length) of the stripe are, in order. They must be within the capacity.
@@ -58,7 +65,8 @@ struct StripeLayout {
 };
 
 // Returns the layout for `length` bytes, from 1 to the capacity of `full_layout`, which is that of the group's largest
-// stripe. A short stripe has smaller and fewer data pieces, and no piece holds only padding.
+// stripe. A short stripe has smaller and fewer data pieces, and no piece holds only padding. It uses Reed-Solomon
+// if the codec of `full_layout` is not defined for its shape.
 StripeLayout choose_layout(const StripeLayout& full_layout, uint32_t length);
 // Returns the bytes of all pieces of the stripes that hold `length` bytes, if only the last stripe is short.
 uint64_t get_raw_size(const StripeLayout& full_layout, uint64_t length);

@@ -53,6 +53,16 @@ std::string slice_checksums(const std::string& checksums, const PieceShape& shap
   return checksums.substr(range.first_block * shape.checksum_stride, range.block_count * shape.checksum_stride);
 }
 
+// Returns the extents of the piece's blocks in `range` that are not in `omitted`.
+ExtentList select_extents(const ExtentList& piece_extents, Extent range, const BlockSet& omitted) {
+  ExtentList extents;
+  for (uint64_t begin = range.first_block, end = begin; begin < range.get_end_block(); begin = ++end) {
+    while (end < range.get_end_block() && !omitted[end]) ++end;
+    if (end > begin) append_extents(extents, slice_extents(piece_extents, begin, end - begin));
+  }
+  return extents;
+}
+
 class JournaledPieceStore final : public PieceStore {
  public:
   JournaledPieceStore(BlockDevice& device, uint64_t bandwidth) : device_(device, bandwidth) {}
@@ -73,8 +83,8 @@ class JournaledPieceStore final : public PieceStore {
     co_return co_await journal_->wait_for_commit();
   }
 
-  Task<Result<StoredRange>> read_piece(PieceKey key, uint32_t offset, uint32_t length,
-                                       TrafficClass traffic_class) override {
+  Task<Result<StoredRange>> read_piece(PieceKey key, uint32_t offset, uint32_t length, TrafficClass traffic_class,
+                                       BlockSet omitted) override {
     while (true) {
       const std::optional<PieceLocation> location = index_.find_location(key);
       if (!location) co_return make_error(ErrorCode::kNotFound, "{} is not on the drive", describe_key(key));
@@ -82,7 +92,7 @@ class JournaledPieceStore final : public PieceStore {
       const Extent range{offset / kBlockSize, length / kBlockSize};
       DCFS_CO_ASSIGN_OR_RETURN(
           std::optional<StoredRange> result,
-          co_await read_range(*location, get_piece_shape(key, location->layout), range, traffic_class));
+          co_await read_range(*location, get_piece_shape(key, location->layout), range, omitted, traffic_class));
       if (result) co_return *std::move(result);
     }
   }
@@ -162,12 +172,13 @@ class JournaledPieceStore final : public PieceStore {
 
   // Reads the logical blocks `range` of a piece. Returns nothing if `location` became outdated.
   Task<Result<std::optional<StoredRange>>> read_range(const PieceLocation& location, PieceShape shape, Extent range,
-                                                      TrafficClass traffic_class) {
+                                                      const BlockSet& omitted, TrafficClass traffic_class) {
     const auto pin = allocator_.pin_allocation(location.extents);
     const bool is_cacheable = traffic_class != TrafficClass::kMaintenance;
-    ExtentList extents = slice_extents(location.extents, range.first_block, range.block_count);
+    ExtentList extents = select_extents(location.extents, range, omitted);
+    const uint64_t data_size = count_blocks(extents) * kBlockSize;
     if (const std::string* checksums = is_cacheable ? checksum_cache_.find(pin->first_block) : nullptr) {
-      StoredRange result{Buffer::allocate(range.block_count * kBlockSize), slice_checksums(*checksums, shape, range)};
+      StoredRange result{Buffer::allocate(data_size), slice_checksums(*checksums, shape, range)};
       DCFS_CO_RETURN_IF_ERROR(co_await device_.read(std::move(extents), result.data, traffic_class));
       co_return std::optional(std::move(result));
     }
@@ -180,7 +191,6 @@ class JournaledPieceStore final : public PieceStore {
     append_extents(extents, slice_extents(location.extents, shape.data_block_count, shape.checksum_block_count));
     const Buffer blocks = Buffer::allocate(count_blocks(extents) * kBlockSize);
     DCFS_CO_RETURN_IF_ERROR(co_await device_.read(std::move(extents), blocks, traffic_class));
-    const uint64_t data_size = range.block_count * kBlockSize;
     if (!checksums) checksums = blocks.get_string_view().substr(data_size, shape.get_checksum_size());
 
     StoredRange result{blocks.slice(0, data_size), slice_checksums(*checksums, shape, range)};

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "codec/stripe_layout.h"
+#include "codec/block_set.h"
 #include "drive/block_device.h"
 #include "runtime/traffic_class.h"
 
@@ -73,8 +73,9 @@ class PieceStore {
                                    TrafficClass traffic_class) = 0;
   // `offset` and `length` are multiples of kBlockSize. A kMaintenance read takes nothing from a cache.
   // Returns kNotFound if there is no such piece. A concurrent deletion never yields another piece's bytes.
+  // The data skips the blocks in `omitted`, which are not read. The checksums cover the whole range.
   virtual Task<Result<StoredRange>> read_piece(PieceKey key, uint32_t offset, uint32_t length,
-                                               TrafficClass traffic_class) = 0;
+                                               TrafficClass traffic_class, BlockSet omitted = {}) = 0;
   // Ignores missing pieces. Works on a full drive. Returns once the deletion is durable.
   virtual Task<Status> delete_pieces(std::vector<PieceKey> keys) = 0;
 

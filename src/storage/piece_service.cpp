@@ -49,10 +49,13 @@ Task<Result<proto::ReadPiece::Response>> PieceService::read_piece(proto::ReadPie
   PieceStore& store = drive->get_store();
   const PieceKey key{{request.group_id(), request.slot()}, request.stripe_id()};
   DCFS_CO_RETURN_IF_ERROR(validate_read(request, store.find_piece(key)));
+  const std::optional<BlockSet> omitted = parse_block_set(request.omitted_blocks());
+  if (!omitted)
+    co_return make_error(ErrorCode::kInvalidArgument, "omitted_blocks has {} bytes", request.omitted_blocks().size());
   const TrafficClass traffic_class = get_drive_class(context, TrafficClass::kClientRead);
   if (traffic_class <= TrafficClass::kReadAhead) drive->get_usage().record_client_read(key.slot, request.length());
   DCFS_CO_ASSIGN_OR_RETURN(StoredRange range,
-                           co_await store.read_piece(key, request.offset(), request.length(), traffic_class));
+                           co_await store.read_piece(key, request.offset(), request.length(), traffic_class, *omitted));
 
   context.response_payload.push_back(std::move(range.data));
   proto::ReadPiece::Response response;

@@ -16,7 +16,9 @@ constexpr double kSpareWaitSeconds = 0.002;
 constexpr Duration kMinHedgeDelay = 2s;
 constexpr Duration kReportTimeout = 1s;
 
-using PieceMask = uint32_t;  // Bit i stands for piece index i.
+// A repair waits for all of its sources, so it is not used if one has a far longer wait than the others.
+constexpr double kRepairWaitFactor = 3;
+constexpr double kRepairWaitSeconds = 0.5;
 
 PieceMask get_target_mask(const FetchRequest& request) {
   PieceMask mask = 0;
@@ -53,24 +55,83 @@ std::vector<PieceSource> select_further_sources(const FetchRequest& request, con
   return selection;
 }
 
+// Returns one source for each of the other pieces if a repair is possible and worthwhile, and nothing otherwise.
+std::vector<PieceSource> select_repair_sources(const FetchRequest& request, const SourceLoadTracker& loads) {
+  const PieceMask targets = get_target_mask(request);
+  if (!can_repair(request.layout, targets)) return {};
+  const std::vector<PieceSource> sources = select_further_sources(request, loads, 0, 1);
+  const auto is_target = [&](const PieceSource& source) { return (targets >> source.piece_index & 1) != 0; };
+  if (sources.size() <= request.layout.data_count || std::ranges::any_of(request.sources, is_target)) return {};
+  const double typical_wait = loads.estimate_wait_seconds(sources[sources.size() / 2].drive);
+  const bool has_straggler =
+      loads.estimate_wait_seconds(sources.back().drive) > kRepairWaitFactor * typical_wait + kRepairWaitSeconds;
+  return has_straggler ? std::vector<PieceSource>() : sources;
+}
+
+PieceMask get_source_mask(const auto& sources) {
+  PieceMask mask = 0;
+  for (const auto& source : sources) mask |= 1U << source.piece_index;
+  return mask;
+}
+
+StripeBlocks list_whole_pieces(const StripeLayout& layout, PieceMask pieces) {
+  StripeBlocks blocks(layout.get_piece_count());
+  for (const uint32_t index : list_pieces(pieces)) blocks[index] = make_block_set(0, layout.piece_size);
+  return blocks;
+}
+
 bool is_piece_damaged(ErrorCode code) { return code == ErrorCode::kCorruption || code == ErrorCode::kIoError; }
 
 }  // namespace
 
 std::vector<PieceSource> select_sources(const FetchRequest& request, const SourceLoadTracker& loads) {
-  return select_further_sources(request, loads, 0, 0);
+  const std::vector<PieceSource> sources = select_repair_sources(request, loads);
+  return sources.empty() ? select_further_sources(request, loads, 0, 0) : sources;
 }
 
 StripeFetch::StripeFetch(ClusterClient& cluster, SourceLoadTracker& loads, FetchRequest request)
     : cluster_(cluster),
       loads_(loads),
       request_(std::move(request)),
+      repair_sources_(select_repair_sources(request_, loads)),
       start_time_(get_time()),
       last_progress_time_(start_time_) {
-  start_missing_reads(0);
+  if (repair_sources_.empty()) {
+    start_missing_reads(0);
+    return;
+  }
+  const StripeBlocks required = list_required_blocks(request_.layout, get_source_mask(repair_sources_),
+                                                     list_whole_pieces(request_.layout, get_target_mask(request_)));
+  for (const PieceSource& source : repair_sources_) start_read(source, required[source.piece_index]);
+}
+
+Task<std::optional<std::vector<PieceRange>>> StripeFetch::wait_for_repair() {
+  while (!pending_indexes_.empty() && pieces_.size() + pending_indexes_.size() == repair_sources_.size()) {
+    if (!co_await read_ended_.wait_until(get_hedge_time())) break;
+  }
+  scope_.cancel();
+  pending_indexes_.clear();
+  const std::vector<PieceRange> ranges = std::exchange(pieces_, {});
+  const std::vector<PieceSource> sources = std::exchange(repair_sources_, {});
+  if (ranges.size() < sources.size()) co_return std::nullopt;
+  auto targets = reconstruct_blocks(request_.stripe, request_.layout, ranges, get_source_mask(sources),
+                                    list_whole_pieces(request_.layout, get_target_mask(request_)));
+  co_return targets.is_ok() ? std::optional(*std::move(targets)) : std::nullopt;
+}
+
+void StripeFetch::start_read(PieceSource source, const BlockSet& blocks) {
+  pending_indexes_.insert(source.piece_index);
+  last_progress_time_ = get_time();
+  scope_.spawn(
+      read_source(source, blocks,
+                  std::make_unique<SourceLoadTracker::PendingRead>(loads_, source.drive, blocks.count() * kBlockSize)));
 }
 
 Task<Result<std::vector<PieceRange>>> StripeFetch::wait_for_pieces() {
+  if (!repair_sources_.empty()) {
+    if (auto repaired = co_await wait_for_repair()) co_return *std::move(repaired);
+    transient_error_ = {};
+  }
   size_t hedge_count = 0;
   while (!has_all_targets() && pieces_.size() < request_.layout.data_count) {
     start_missing_reads(hedge_count);
@@ -90,22 +151,19 @@ Task<Result<std::vector<PieceRange>>> StripeFetch::wait_for_pieces() {
 }
 
 void StripeFetch::start_missing_reads(size_t extra_count) {
-  PieceMask covered = 0;
-  for (const PieceRange& piece : pieces_) covered |= 1U << piece.piece_index;
+  PieceMask covered = get_source_mask(pieces_);
   for (const uint32_t index : pending_indexes_) covered |= 1U << index;
   for (const PieceSource& source : select_further_sources(request_, loads_, covered, extra_count)) {
     std::erase_if(request_.sources, [&](const PieceSource& other) {
       return other.drive == source.drive && other.piece_index == source.piece_index;
     });
-    pending_indexes_.insert(source.piece_index);
-    last_progress_time_ = get_time();
-    scope_.spawn(read_source(
-        source, std::make_unique<SourceLoadTracker::PendingRead>(loads_, source.drive, request_.layout.piece_size)));
+    start_read(source, make_block_set(0, request_.layout.piece_size));
   }
 }
 
-Task<> StripeFetch::read_source(PieceSource source, std::unique_ptr<SourceLoadTracker::PendingRead> pending_read) {
-  Result<PieceRange> piece = co_await read_piece(source, *pending_read);
+Task<> StripeFetch::read_source(PieceSource source, BlockSet blocks,
+                                std::unique_ptr<SourceLoadTracker::PendingRead> pending_read) {
+  Result<PieceRange> piece = co_await read_piece(source, blocks, *pending_read);
   pending_read.reset();
   if (piece.is_ok()) {
     pieces_.push_back(*std::move(piece));
@@ -121,7 +179,8 @@ Task<> StripeFetch::read_source(PieceSource source, std::unique_ptr<SourceLoadTr
   read_ended_.notify_all();
 }
 
-Task<Result<PieceRange>> StripeFetch::read_piece(PieceSource source, SourceLoadTracker::PendingRead& pending_read) {
+Task<Result<PieceRange>> StripeFetch::read_piece(PieceSource source, BlockSet blocks,
+                                                 SourceLoadTracker::PendingRead& pending_read) {
   const StripeLayout& layout = request_.layout;
   proto::ReadPiece::Request request;
   request.set_drive_id(source.drive);
@@ -129,16 +188,19 @@ Task<Result<PieceRange>> StripeFetch::read_piece(PieceSource source, SourceLoadT
   request.set_slot(layout.get_slot(request_.stripe, source.piece_index));
   request.set_stripe_id(request_.stripe);
   request.set_length(layout.piece_size);
+  const BlockSet omitted = make_block_set(0, layout.piece_size) & ~blocks;
+  request.set_omitted_blocks(serialize_block_set(omitted));
   *request.mutable_expected_layout() = serialize_layout(layout);
   DCFS_CO_ASSIGN_OR_RETURN(auto reply,
                            co_await call_drive<proto::ReadPiece>(cluster_, source.drive, std::move(request), {},
                                                                  {kBackgroundTimeout, request_.traffic_class}));
   pending_read.set_queue_delay(std::chrono::microseconds(reply.response.queue_delay_us()));
-  if (reply.payload.size() != layout.piece_size) {
+  if (reply.payload.size() != blocks.count() * kBlockSize) {
     co_return make_error(ErrorCode::kCorruption, "the reply has {} bytes, expected {}", reply.payload.size(),
-                         layout.piece_size);
+                         blocks.count() * kBlockSize);
   }
-  PieceRange piece{source.piece_index, 0, std::move(reply.payload), std::move(*reply.response.mutable_checksums())};
+  PieceRange piece{source.piece_index, 0, std::move(reply.payload), std::move(*reply.response.mutable_checksums()),
+                   omitted};
   DCFS_CO_RETURN_IF_ERROR(verify_piece_range(request_.stripe, layout, piece));
   co_return piece;
 }
@@ -170,13 +232,10 @@ bool StripeFetch::has_all_targets() const {
 
 Result<std::vector<PieceRange>> StripeFetch::assemble_targets() {
   std::vector<PieceRange> pieces = std::move(pieces_);
-  std::vector<uint32_t> missing_indexes = request_.target_indexes;
-  std::erase_if(missing_indexes,
-                [&](uint32_t index) { return std::ranges::count(pieces, index, &PieceRange::piece_index) > 0; });
-  if (!missing_indexes.empty()) {
-    const std::vector<PieceRange> inputs(pieces.begin(), pieces.begin() + request_.layout.data_count);
-    DCFS_ASSIGN_OR_RETURN(auto decoded,
-                          reconstruct_piece_ranges(request_.stripe, request_.layout, inputs, missing_indexes));
+  if (const PieceMask missing = get_target_mask(request_) & ~get_source_mask(pieces); missing != 0) {
+    const PieceMask sources = get_source_mask(std::span(pieces).first(request_.layout.data_count));
+    DCFS_ASSIGN_OR_RETURN(auto decoded, reconstruct_blocks(request_.stripe, request_.layout, pieces, sources,
+                                                           list_whole_pieces(request_.layout, missing)));
     std::ranges::move(decoded, std::back_inserter(pieces));
   }
   std::vector<PieceRange> targets;

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "cluster/cluster_client.h"
-#include "codec/stripe_codec.h"
+#include "codec/reconstruction.h"
 #include "storage/source_load_tracker.h"
 
 namespace dcfs::storage {
@@ -28,8 +28,9 @@ struct FetchRequest {
 // Returns the sources that a fetch would read first, or fewer if `request` has too few.
 std::vector<PieceSource> select_sources(const FetchRequest& request, const SourceLoadTracker& loads);
 
-// Produces verified pieces of one stripe: by copy if sources have all of them, and by decoding otherwise. It replaces
-// a source that fails or is far slower than the others, and reports a corrupt piece to its server.
+// Produces verified pieces of one stripe: by copy if sources have all of them, by repair if the codec and the sources
+// allow it, and by decoding otherwise. It replaces a source that fails or is far slower than the others, and reports a
+// corrupt piece to its server.
 class StripeFetch {
  public:
   // The first reads count as load at once, so that the choice for the next stripe already sees them.
@@ -40,9 +41,13 @@ class StripeFetch {
   Task<Result<std::vector<PieceRange>>> wait_for_pieces();
 
  private:
+  // Returns nothing if any source fails or is late, or if the result is wrong. It then leaves no read pending.
+  Task<std::optional<std::vector<PieceRange>>> wait_for_repair();
+  void start_read(PieceSource source, const BlockSet& blocks);
   void start_missing_reads(size_t extra_count);
-  Task<> read_source(PieceSource source, std::unique_ptr<SourceLoadTracker::PendingRead> pending_read);
-  Task<Result<PieceRange>> read_piece(PieceSource source, SourceLoadTracker::PendingRead& pending_read);
+  Task<> read_source(PieceSource source, BlockSet blocks, std::unique_ptr<SourceLoadTracker::PendingRead> pending_read);
+  Task<Result<PieceRange>> read_piece(PieceSource source, BlockSet blocks,
+                                      SourceLoadTracker::PendingRead& pending_read);
   Task<> report_corruption(PieceSource source);
   TimePoint get_hedge_time() const;
   bool has_all_targets() const;
@@ -50,7 +55,8 @@ class StripeFetch {
 
   ClusterClient& cluster_;
   SourceLoadTracker& loads_;
-  FetchRequest request_;  // Its sources are those not yet read.
+  FetchRequest request_;                     // Its sources are those not yet read.
+  std::vector<PieceSource> repair_sources_;  // Not empty while a repair is attempted.
   std::vector<PieceRange> pieces_;
   std::set<uint32_t> pending_indexes_;
   Status transient_error_;

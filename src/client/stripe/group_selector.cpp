@@ -24,7 +24,9 @@ const std::vector<const proto::GroupRecord*>& WritableGroups::list_groups(Durati
   groups_.clear();
   widest_group_ = nullptr;
   for (const auto& [id, group] : map_.get_groups().get_records()) {
-    if (!map_.is_group_writable(group) || !parse_layout(serialize_layout(get_full_layout(group))).is_ok()) continue;
+    if (!map_.is_group_writable(group) ||
+        !parse_layout(serialize_layout(choose_layout(get_full_layout(group), 1))).is_ok())
+      continue;
     groups_.push_back(&group);
     if (widest_group_ == nullptr || get_data_count(group) > get_data_count(*widest_group_)) widest_group_ = &group;
   }
@@ -43,7 +45,8 @@ StripeLayout WritableGroups::get_full_layout(const proto::GroupRecord& group) co
 }
 
 StripeLayout WritableGroups::make_layout(uint32_t width, uint32_t parity_count) const {
-  return {.data_count = static_cast<uint8_t>(width - parity_count),
+  return {.codec = map_.get_settings().uses_clay_codec ? CodecId::kClay : CodecId::kReedSolomon,
+          .data_count = static_cast<uint8_t>(width - parity_count),
           .parity_count = static_cast<uint8_t>(parity_count),
           .group_width = static_cast<uint8_t>(width),
           .piece_size = static_cast<uint32_t>(map_.get_settings().piece_size),

@@ -13,12 +13,11 @@ constexpr Duration kDownDriveTimeout = 1s;
 // With too few good sources, the read first relies on the pieces that hold its data, and then asks every piece.
 constexpr Duration kDirectReadPeriod = 200ms;
 
-}  // namespace
-
-void ReadAttempt::Interval::include(Interval other) {
-  if (other.is_empty()) return;
-  *this = is_empty() ? other : Interval{std::min(begin, other.begin), std::max(end, other.end)};
+BlockSet list_codeword_blocks(const StripeLayout& layout, const StripeBlocks& targets) {
+  return expand_to_codewords(layout, merge_blocks(targets));
 }
+
+}  // namespace
 
 ReadAttempt::ReadAttempt(const ClusterMap& map, const proto::GroupRecord& group, DriveMonitor& monitor,
                          HedgePolicy& hedge_policy, const Parameters& parameters)
@@ -28,14 +27,14 @@ ReadAttempt::ReadAttempt(const ClusterMap& map, const proto::GroupRecord& group,
       hedge_policy_(hedge_policy),
       parameters_(parameters),
       layout_(parameters.layout),
-      pieces_(layout_.get_piece_count()) {
+      pieces_(layout_.get_piece_count()),
+      needed_(pieces_.size()),
+      received_(pieces_.size()) {
   for (uint32_t index = 0; index < pieces_.size(); ++index) {
     pieces_[index].drive = group.drive_ids(layout_.get_slot(parameters.stripe, index));
   }
   for (const CellRange& cell : parameters.cells) {
-    pieces_[cell.piece_index].needed.include(
-        {static_cast<uint32_t>(align_down(cell.piece_offset, kBlockSize)),
-         static_cast<uint32_t>(align_up(cell.piece_offset + cell.length, kBlockSize))});
+    needed_[cell.piece_index] |= make_block_set(cell.piece_offset, cell.length);
   }
 }
 
@@ -68,77 +67,58 @@ ReadAttempt::Health ReadAttempt::get_health(const Piece& piece) const {
   return piece.is_hedged || monitor_.should_avoid_reading(piece.drive) ? Health::kAvoided : Health::kGood;
 }
 
-std::vector<ReadAttempt::Interval> ReadAttempt::find_gaps(const Piece& piece, Interval interval) {
-  std::vector<Interval> gaps;
-  for (const Fetch* fetch : piece.fetches) {
-    if (fetch->interval.begin >= interval.end) break;
-    if (fetch->interval.begin > interval.begin) gaps.push_back({interval.begin, fetch->interval.begin});
-    interval.begin = std::max(interval.begin, fetch->interval.end);
-  }
-  if (interval.begin < interval.end) gaps.push_back(interval);
-  return gaps;
-}
-
-uint32_t ReadAttempt::count_unrequested_bytes(const Piece& piece, Interval interval) {
-  uint32_t bytes = 0;
-  for (const Interval gap : find_gaps(piece, interval)) bytes += gap.get_length();
-  return bytes;
-}
-
-bool ReadAttempt::has_received(const Piece& piece, Interval interval) {
-  for (const Fetch* fetch : piece.fetches) {
-    if (fetch->result && fetch->interval.begin <= interval.begin) {
-      interval.begin = std::max(interval.begin, fetch->interval.end);
-    }
-  }
-  return interval.begin >= interval.end;
-}
-
-PieceRange ReadAttempt::extract_range(uint32_t piece_index, Interval interval) const {
-  const uint32_t stride = layout_.get_checksum_stride(piece_index);
-  BufferChain parts;
-  std::string checksums;
-  for (const Fetch* fetch : pieces_[piece_index].fetches) {
-    const uint32_t begin = std::max(interval.begin, fetch->interval.begin);
-    const uint32_t end = std::min(interval.end, fetch->interval.end);
-    if (begin >= end) continue;
-    const uint32_t offset = begin - fetch->interval.begin;
-    parts.push_back(fetch->result->data.slice(offset, end - begin));
-    checksums.append(fetch->result->checksums, offset / kBlockSize * stride, (end - begin) / kBlockSize * stride);
-  }
-  return {piece_index, interval.begin, flatten_chain(parts), std::move(checksums)};
-}
-
-std::optional<Result<BufferChain>> ReadAttempt::try_assemble() const {
-  std::vector<uint32_t> absent_indexes;
-  Interval absent_interval;
+StripeBlocks ReadAttempt::list_absent_blocks() const {
+  StripeBlocks absent(pieces_.size());
   for (uint32_t index = 0; index < layout_.data_count; ++index) {
-    if (has_received(pieces_[index], pieces_[index].needed)) continue;
-    if (absent_indexes.size() == layout_.parity_count) return std::nullopt;
-    absent_indexes.push_back(index);
-    absent_interval.include(pieces_[index].needed);
+    if (!is_subset(needed_[index], received_[index])) absent[index] = needed_[index];
   }
+  return absent;
+}
 
-  std::vector<PieceRange> ranges(layout_.data_count);
-  if (!absent_indexes.empty()) {
-    const auto is_source = [&](const Piece& piece) { return has_received(piece, absent_interval); };
-    if (std::ranges::count_if(pieces_, is_source) < layout_.data_count) return std::nullopt;
-    std::vector<PieceRange> sources;
-    for (uint32_t index = 0; sources.size() < layout_.data_count; ++index) {
-      if (is_source(pieces_[index])) sources.push_back(extract_range(index, absent_interval));
+Buffer ReadAttempt::extract_bytes(const CellRange& cell) const {
+  const BlockSet blocks = make_block_set(cell.piece_offset, cell.length);
+  for (const PieceRange& range : ranges_) {
+    if (range.piece_index == cell.piece_index && is_subset(blocks, range.get_blocks())) {
+      return range.slice(cell.piece_offset, cell.length);
     }
-    DCFS_ASSIGN_OR_RETURN(auto targets, reconstruct_piece_ranges(parameters_.stripe, layout_, sources, absent_indexes));
-    for (PieceRange& target : targets) ranges[target.piece_index] = std::move(target);
   }
+  // The blocks arrived in several replies.
+  const uint32_t head_length = kBlockSize - cell.piece_offset % kBlockSize;
+  DCFS_CHECK(head_length < cell.length);
+  BufferChain parts;
+  for (uint32_t offset = 0, length = head_length; offset < cell.length; offset += length, length = kBlockSize) {
+    parts.push_back(
+        extract_bytes({cell.piece_index, cell.piece_offset + offset, std::min(length, cell.length - offset)}));
+  }
+  return flatten_chain(parts);
+}
 
+std::optional<Result<BufferChain>> ReadAttempt::try_assemble() {
+  if (const StripeBlocks absent = list_absent_blocks(); get_piece_mask(absent) != 0) {
+    const std::optional<PieceMask> sources = find_sufficient_sources(layout_, received_, absent);
+    if (!sources) return std::nullopt;
+    auto targets = reconstruct_blocks(parameters_.stripe, layout_, ranges_, *sources, absent);
+    if (!targets.is_ok()) {
+      if (reads_whole_codewords_ || layout_.get_codeword_depth() == 1) return targets.get_status();
+      restart_with_whole_codewords();
+      return std::nullopt;
+    }
+    std::ranges::move(*targets, std::back_inserter(ranges_));
+  }
   BufferChain data;
   data.reserve(parameters_.cells.size());
-  for (const CellRange& cell : parameters_.cells) {
-    PieceRange& range = ranges[cell.piece_index];
-    if (range.data.empty()) range = extract_range(cell.piece_index, pieces_[cell.piece_index].needed);
-    data.push_back(range.data.slice(cell.piece_offset - range.offset, cell.length));
-  }
+  for (const CellRange& cell : parameters_.cells) data.push_back(extract_bytes(cell));
   return data;
+}
+
+// The checksums of omitted blocks are unverified. Reading those blocks too shows which piece has a damaged one.
+void ReadAttempt::restart_with_whole_codewords() {
+  reads_whole_codewords_ = true;
+  scope_.cancel();
+  fetches_.clear();
+  ranges_.clear();
+  std::ranges::fill(received_, BlockSet());
+  for (Piece& piece : pieces_) piece.requested.reset();
 }
 
 bool ReadAttempt::have_members_changed() const {
@@ -163,8 +143,7 @@ Status ReadAttempt::check_failures() const {
     return fetch.is_pending && get_health(pieces_[fetch.piece_index]) == Health::kGood;
   };
   if (!is_overdue && std::ranges::any_of(fetches_, may_answer)) return {};
-  const bool has_any_piece = missing_count < damaged.size() ||
-                             std::ranges::any_of(fetches_, [](const Fetch& fetch) { return fetch.result.has_value(); });
+  const bool has_any_piece = missing_count < damaged.size() || !ranges_.empty();
   if (missing_count > 0 && !has_any_piece) return make_error(ErrorCode::kNotFound, "no reachable server has a piece");
 
   std::string causes = is_overdue ? "the read timed out" : "too few pieces are readable";
@@ -183,91 +162,77 @@ TimePoint ReadAttempt::check_pending_fetches() {
     const TimePoint send_time = fetch.send_time.value_or(now);
     Piece& piece = pieces_[fetch.piece_index];
     monitor_.check_request(piece.drive, send_time);
-    const uint32_t length = fetch.interval.get_length();
+    const uint32_t length = fetch.get_size();
     const TimePoint hedge_time = send_time + hedge_policy_.get_hedge_delay(traffic_class, length);
     if (now >= send_time + hedge_policy_.get_slow_drive_delay(traffic_class, length) &&
         !monitor_.is_server_silent(piece.drive) && monitor_.try_mark_slow(piece.drive)) {
       piece.is_hedged = true;
     } else if (now < hedge_time) {
       next_check_time = std::min(next_check_time, hedge_time);
-    } else if (get_health(piece) == Health::kGood && rank_sources(fetch.interval).second > layout_.data_count) {
-      piece.is_hedged = hedge_policy_.try_spend_budget(estimate_hedge_bytes(fetch));
+    } else if (get_health(piece) == Health::kGood) {
+      piece.is_hedged = try_hedge(fetch);
     }
   }
   return next_check_time;
 }
 
-uint64_t ReadAttempt::estimate_hedge_bytes(const Fetch& late_fetch) const {
-  std::vector<uint32_t> sources = rank_sources(late_fetch.interval).first;
-  std::erase(sources, late_fetch.piece_index);
-  uint64_t bytes = 0;
-  for (uint32_t rank = 0; rank < layout_.data_count; ++rank) {
-    bytes += count_unrequested_bytes(pieces_[sources[rank]], late_fetch.interval);
-  }
-  return bytes;
+bool ReadAttempt::try_hedge(const Fetch& late_fetch) {
+  StripeBlocks targets(pieces_.size());
+  targets[late_fetch.piece_index] = late_fetch.blocks;
+  const std::optional<StripeBlocks> plan = plan_reconstruction(targets);
+  if (!plan) return false;
+  uint64_t block_count = 0;
+  for (uint32_t index = 0; index < pieces_.size(); ++index)
+    block_count += ((*plan)[index] & ~pieces_[index].requested).count();
+  return hedge_policy_.try_spend_budget(block_count * kBlockSize);
 }
 
-std::pair<std::vector<uint32_t>, uint32_t> ReadAttempt::rank_sources(Interval interval) const {
+std::optional<StripeBlocks> ReadAttempt::plan_reconstruction(const StripeBlocks& targets) const {
   // Among equals, the piece index decides. Slots rotate with the stripe id, so that spreads the load.
-  std::vector<std::tuple<Health, uint32_t, uint32_t>> candidates;
+  const BlockSet codewords = list_codeword_blocks(layout_, targets);
+  std::vector<std::pair<size_t, uint32_t>> candidates;
   for (uint32_t index = 0; index < pieces_.size(); ++index) {
-    const Piece& piece = pieces_[index];
-    const Health health = has_received(piece, interval) ? Health::kGood : get_health(piece);
+    const bool is_good = get_health(pieces_[index]) == Health::kGood || is_subset(codewords, received_[index]);
     // What a piece supplies to the caller in any case costs nothing extra.
-    Interval combined = piece.needed;
-    combined.include(interval);
-    const uint32_t extra_bytes =
-        count_unrequested_bytes(piece, combined) - count_unrequested_bytes(piece, piece.needed);
-    if (health != Health::kFailed) candidates.emplace_back(health, extra_bytes, index);
+    const size_t extra_block_count = (codewords & ~pieces_[index].requested & ~needed_[index]).count();
+    if (is_good && targets[index].none()) candidates.emplace_back(extra_block_count, index);
   }
+  if (candidates.size() < layout_.data_count) return std::nullopt;
   std::ranges::sort(candidates);
-  std::vector<uint32_t> sources;
-  uint32_t good_count = 0;
-  for (const auto& [health, extra_bytes, index] : candidates) {
-    sources.push_back(index);
-    good_count += health == Health::kGood;
-  }
-  return {std::move(sources), good_count};
+  // A repair has one more source to wait for, which pays only if it spares blocks of the data pieces.
+  const bool is_repair = can_repair(layout_, get_piece_mask(targets)) && candidates[layout_.data_count - 2].first > 0;
+  if (!is_repair) candidates.resize(layout_.data_count);
+  PieceMask sources = 0;
+  for (const auto& [extra_block_count, index] : candidates) sources |= 1U << index;
+  return list_required_blocks(layout_, sources, targets);
 }
 
 void ReadAttempt::request_ranges() {
-  std::array<Interval, kMaxGroupWidth> direct_intervals;
-  Interval bypassed_interval;
+  StripeBlocks plan = list_absent_blocks();
+  StripeBlocks bypassed(pieces_.size());
   Health worst_health = Health::kGood;
-  for (uint32_t index = 0; index < layout_.data_count; ++index) {
-    const Piece& piece = pieces_[index];
-    if (has_received(piece, piece.needed)) continue;
-    const Health health = get_health(piece);
-    (health == Health::kGood ? direct_intervals[index] : bypassed_interval).include(piece.needed);
+  for (const uint32_t index : list_pieces(get_piece_mask(plan))) {
+    const Health health = get_health(pieces_[index]);
+    if (health != Health::kGood) std::swap(plan[index], bypassed[index]);
     worst_health = std::max(worst_health, health);
   }
 
-  if (!bypassed_interval.is_empty()) {
-    auto [sources, good_count] = rank_sources(bypassed_interval);
-    const bool has_enough_sources = good_count >= layout_.data_count;
-    const bool is_direct =
-        !has_enough_sources && worst_health == Health::kAvoided && get_time() < start_time_ + kDirectReadPeriod;
-    if (has_enough_sources) sources.resize(layout_.data_count);
-    for (const uint32_t index : sources) {
-      Interval interval = is_direct ? pieces_[index].needed : bypassed_interval;
-      // One request serves both purposes if its ranges touch.
-      const Interval direct = direct_intervals[index];
-      if (direct.begin <= interval.end && interval.begin <= direct.end) interval.include(direct);
-      request_interval(index, interval);
+  if (worst_health != Health::kGood) {
+    const bool prefers_direct_read = worst_health == Health::kAvoided && get_time() < start_time_ + kDirectReadPeriod;
+    std::optional<StripeBlocks> additions = plan_reconstruction(bypassed);
+    if (!additions) {
+      additions =
+          prefers_direct_read ? bypassed : StripeBlocks(pieces_.size(), list_codeword_blocks(layout_, bypassed));
     }
+    std::ranges::transform(plan, *additions, plan.begin(), std::bit_or());
   }
-  for (uint32_t index = 0; index < layout_.data_count; ++index) request_interval(index, direct_intervals[index]);
-}
-
-void ReadAttempt::request_interval(uint32_t piece_index, Interval interval) {
-  Piece& piece = pieces_[piece_index];
-  for (const Interval gap : find_gaps(piece, interval)) {
-    Fetch& fetch = fetches_.emplace_back();
-    fetch.piece_index = piece_index;
-    fetch.interval = gap;
-    const auto get_begin = [](const Fetch* other) { return other->interval.begin; };
-    piece.fetches.insert(std::ranges::lower_bound(piece.fetches, gap.begin, {}, get_begin), &fetch);
-    scope_.spawn(run_fetch(fetch));
+  for (const uint32_t index : list_pieces(get_piece_mask(plan))) {
+    Piece& piece = pieces_[index];
+    const BlockSet blocks =
+        (reads_whole_codewords_ ? expand_to_codewords(layout_, plan[index]) : plan[index]) & ~piece.requested;
+    if (blocks.none() || !piece.failure.is_ok()) continue;
+    piece.requested |= blocks;
+    scope_.spawn(run_fetch(fetches_.emplace_back(Fetch{index, blocks})));
   }
 }
 
@@ -275,9 +240,9 @@ Task<> ReadAttempt::run_fetch(Fetch& fetch) {
   Result<PieceRange> range = co_await read_piece(fetch);
   fetch.is_pending = false;
   if (range.is_ok()) {
-    hedge_policy_.record_latency(parameters_.options.traffic_class, fetch.interval.get_length(),
-                                 get_time() - *fetch.send_time);
-    fetch.result = *std::move(range);
+    hedge_policy_.record_latency(parameters_.options.traffic_class, fetch.get_size(), get_time() - *fetch.send_time);
+    received_[fetch.piece_index] |= fetch.blocks;
+    ranges_.push_back(*std::move(range));
   } else {
     pieces_[fetch.piece_index].failure = range.get_status();
   }
@@ -286,7 +251,7 @@ Task<> ReadAttempt::run_fetch(Fetch& fetch) {
 
 Task<Result<PieceRange>> ReadAttempt::read_piece(Fetch& fetch) {
   const DriveId drive = pieces_[fetch.piece_index].drive;
-  const uint32_t length = fetch.interval.get_length();
+  const uint32_t length = fetch.get_size();
   Semaphore::Permit permit;
   if (parameters_.options.traffic_class != TrafficClass::kClientRead) {
     permit = co_await monitor_.admit_read_ahead(drive, length);
@@ -296,8 +261,11 @@ Task<Result<PieceRange>> ReadAttempt::read_piece(Fetch& fetch) {
   request.set_group_id(group_.id());
   request.set_slot(layout_.get_slot(parameters_.stripe, fetch.piece_index));
   request.set_stripe_id(parameters_.stripe);
-  request.set_offset(fetch.interval.begin);
-  request.set_length(length);
+  const BlockSpan span = get_read_span(layout_, fetch.piece_index, fetch.blocks);
+  const BlockSet omitted = make_block_set(span) & ~fetch.blocks;
+  request.set_offset(span.offset);
+  request.set_length(span.length);
+  request.set_omitted_blocks(serialize_block_set(omitted));
   fetch.send_time = get_time();
   const CallOptions options{.timeout = map_.is_drive_up(drive) ? parameters_.deadline - start_time_ : kDownDriveTimeout,
                             .traffic_class = parameters_.options.traffic_class};
@@ -306,8 +274,8 @@ Task<Result<PieceRange>> ReadAttempt::read_piece(Fetch& fetch) {
   if (reply.payload.size() != length) {
     co_return make_error(ErrorCode::kCorruption, "received {} bytes instead of {}", reply.payload.size(), length);
   }
-  PieceRange range{fetch.piece_index, fetch.interval.begin, std::move(reply.payload),
-                   std::move(*reply.response.mutable_checksums())};
+  PieceRange range{fetch.piece_index, span.offset, std::move(reply.payload),
+                   std::move(*reply.response.mutable_checksums()), omitted};
   DCFS_CO_RETURN_IF_ERROR(verify_piece_range(parameters_.stripe, layout_, range));
   co_return range;
 }

@@ -55,9 +55,14 @@ class MockPieceServer {
     proto::ReadPiece::Response response;
     response.set_checksums(
         piece.checksums.substr(request.offset() / kBlockSize * stride, request.length() / kBlockSize * stride));
-    context.response_payload = slice_chain(piece.data, request.offset(), request.length());
-    read_bytes += request.length();
-    co_await transfer(request.length());
+    const BlockSet omitted = *parse_block_set(request.omitted_blocks());
+    const Buffer data = flatten_chain(slice_chain(piece.data, request.offset(), request.length()));
+    for (uint32_t position = 0; position < request.length(); position += kBlockSize) {
+      if (!omitted[(request.offset() + position) / kBlockSize])
+        context.response_payload.push_back(data.slice(position, kBlockSize));
+    }
+    read_bytes += get_total_size(context.response_payload);
+    co_await transfer(get_total_size(context.response_payload));
     co_return response;
   }
 

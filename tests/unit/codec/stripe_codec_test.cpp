@@ -6,6 +6,8 @@
 #include <functional>
 #include <random>
 
+#include "codec/reconstruction.h"
+
 namespace dcfs {
 namespace {
 
@@ -52,6 +54,16 @@ PieceRange slice_range(const StripeLayout& layout, const PieceRange& piece, uint
           piece.checksums.substr(offset / kBlockSize * stride, length / kBlockSize * stride)};
 }
 
+// Reconstructs the range that all of `sources` cover.
+Result<std::vector<PieceRange>> reconstruct_range(const StripeLayout& layout, const std::vector<PieceRange>& sources,
+                                                  const std::vector<uint32_t>& target_indexes) {
+  PieceMask source_mask = 0;
+  for (const PieceRange& source : sources) source_mask |= 1U << source.piece_index;
+  StripeBlocks targets(layout.get_piece_count());
+  for (const uint32_t index : target_indexes) targets[index] = sources[0].get_blocks();
+  return reconstruct_blocks(kStripe, layout, sources, source_mask, targets);
+}
+
 // Reconstructs the pieces in `lost_mask` from the last `data_count` of the others.
 void expect_reconstruction(const StripeLayout& layout, const std::vector<PieceRange>& pieces, uint32_t lost_mask) {
   std::vector<PieceRange> sources;
@@ -63,7 +75,7 @@ void expect_reconstruction(const StripeLayout& layout, const std::vector<PieceRa
       sources.push_back(pieces[index]);
     }
   }
-  const auto results = reconstruct_piece_ranges(kStripe, layout, sources, targets);
+  const auto results = reconstruct_range(layout, sources, targets);
   ASSERT_TRUE(results.is_ok()) << results.get_status().to_string();
   ASSERT_EQ(results->size(), targets.size());
   for (const PieceRange& result : *results) {
@@ -146,7 +158,7 @@ TEST(StripeCodec, EveryLossPatternIsRecoverable) {
     for (uint8_t parity_count = 1; parity_count <= 4; ++parity_count) {
       const StripeLayout layout{CodecId::kReedSolomon, data_count, parity_count, 14, 8 * kKiB, 4 * kKiB};
       const auto pieces = encode_to_ranges(layout, {make_random_buffer(random, layout.get_capacity())});
-      for (uint32_t mask = 0; mask < 1U << pieces.size(); ++mask) {
+      for (uint32_t mask = 1; mask < 1U << pieces.size(); ++mask) {
         if (std::popcount(mask) <= parity_count) expect_reconstruction(layout, pieces, mask);
       }
     }
@@ -186,7 +198,7 @@ TEST(StripeCodec, ReconstructionDetectsBadSources) {
   const auto pieces = encode_to_ranges(layout, {make_random_buffer(random, 32 * kKiB)});
   const auto other_pieces = encode_to_ranges(layout, {make_random_buffer(random, 32 * kKiB)});
   const auto reconstruct = [&](const std::vector<PieceRange>& sources) {
-    return reconstruct_piece_ranges(kStripe, layout, sources, {0}).get_code();
+    return reconstruct_range(layout, sources, {0}).get_code();
   };
   EXPECT_EQ(reconstruct({pieces[1], pieces[2]}), ErrorCode::kOk);
   EXPECT_EQ(reconstruct({pieces[1]}), ErrorCode::kInvalidArgument);

@@ -1,0 +1,226 @@
+#include "codec/reconstruction.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "codec/block_checksum.h"
+#include "codec/program_cache.h"
+
+namespace dcfs {
+namespace {
+
+// Returns the operands that stand for `blocks` in the codeword that starts at `first_block`.
+CodingProgram::OperandSet get_operands(const StripeBlocks& blocks, uint32_t first_block, uint32_t depth) {
+  CodingProgram::OperandSet operands;
+  for (uint32_t piece = 0; piece < blocks.size(); ++piece) {
+    for (uint32_t block = 0; block < depth; ++block)
+      operands[piece * depth + block] = blocks[piece][first_block + block];
+  }
+  return operands;
+}
+
+// The blocks and checksums of one stripe's codewords within a span, by piece and block index.
+class BlockTable {
+ public:
+  BlockTable(const StripeLayout& layout, BlockSpan span)
+      : layout_(layout),
+        first_block_(span.offset / kBlockSize),
+        block_count_(span.length / kBlockSize),
+        addresses_(block_count_ * layout.get_piece_count()),
+        data_checksums_(block_count_ * layout.data_count * kChecksumSize, '\0'),
+        is_checksum_known_(block_count_ * layout.data_count) {}
+
+  // Returns false if a checksum of `range` differs from one that an earlier range gave for the same data block.
+  bool add_range(const PieceRange& range) {
+    const uint32_t stride = layout_.get_checksum_stride(range.piece_index);
+    const bool is_parity = layout_.is_parity(range.piece_index);
+    uint8_t* next_address = range.data.data();
+    for (uint32_t position = 0, count = range.get_length() / kBlockSize; position < count; ++position) {
+      const uint32_t block = range.offset / kBlockSize + position;
+      uint8_t* address = range.omitted[block] ? nullptr : std::exchange(next_address, next_address + kBlockSize);
+      if (block - first_block_ >= block_count_) continue;
+      if (address != nullptr) get_address(range.piece_index, block) = address;
+      if (range.checksums.empty()) continue;
+      const auto checksums = std::string_view(range.checksums).substr(position * stride, stride);
+      if (!(is_parity ? merge_checksums(0, block, checksums.substr(kChecksumSize))
+                      : merge_checksums(range.piece_index, block, checksums))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  uint8_t*& get_address(uint32_t piece, uint32_t block) {
+    return addresses_[(block - first_block_) * layout_.get_piece_count() + piece];
+  }
+
+  // Returns the checksums of the data blocks at `block`, or nothing unless all are known.
+  std::optional<std::string_view> get_data_checksums(uint32_t block) const {
+    const size_t first_entry = (block - first_block_) * layout_.data_count;
+    for (size_t piece = 0; piece < layout_.data_count; ++piece) {
+      if (!is_checksum_known_[first_entry + piece]) return std::nullopt;
+    }
+    return std::string_view(data_checksums_).substr(first_entry * kChecksumSize, layout_.data_count * kChecksumSize);
+  }
+
+ private:
+  bool merge_checksums(uint32_t first_piece, uint32_t block, std::string_view checksums) {
+    for (size_t entry = (block - first_block_) * layout_.data_count + first_piece; !checksums.empty(); ++entry) {
+      char* stored = &data_checksums_[entry * kChecksumSize];
+      if (is_checksum_known_[entry] && !checksums.starts_with({stored, kChecksumSize})) return false;
+      checksums.remove_prefix(checksums.copy(stored, kChecksumSize));
+      is_checksum_known_[entry] = true;
+    }
+    return true;
+  }
+
+  const StripeLayout& layout_;
+  const uint32_t first_block_;
+  const uint32_t block_count_;
+  std::vector<uint8_t*> addresses_;
+  std::string data_checksums_;
+  std::vector<uint8_t> is_checksum_known_;
+};
+
+Status check_arguments(const StripeLayout& layout, const std::vector<PieceRange>& ranges, PieceMask sources,
+                       const StripeBlocks& targets) {
+  const PieceMask target_pieces = get_piece_mask(targets);
+  const int surplus = std::popcount(sources) - layout.data_count;
+  if (targets.size() != layout.get_piece_count() || target_pieces == 0 || (sources & target_pieces) != 0 ||
+      sources > make_piece_mask(targets.size()) ||
+      (surplus != 0 && !(surplus == 1 && can_repair(layout, target_pieces)))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "cannot reconstruct pieces {:#b} of a {}+{} stripe from pieces {:#b}", target_pieces,
+                      layout.data_count, layout.parity_count, sources);
+  }
+  StripeBlocks missing = list_required_blocks(layout, sources, targets);
+  for (const PieceRange& range : ranges) {
+    DCFS_RETURN_IF_ERROR(check_range_shape(layout, range));
+    missing[range.piece_index] &= ~range.get_blocks();
+  }
+  if (get_piece_mask(missing) == 0) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the ranges lack blocks of pieces {:#b}", get_piece_mask(missing));
+}
+
+// Appends the checksums of a computed block to `target`. A data block must match the checksum that the parity carries.
+Status finish_block(StripeId stripe, const StripeLayout& layout, BlockTable& table, PieceRange& target,
+                    uint32_t block) {
+  const BlockAddress address{stripe, target.piece_index, static_cast<uint32_t>(block * kBlockSize)};
+  const bool is_parity = layout.is_parity(target.piece_index);
+  if (const auto expected = table.get_data_checksums(block)) {
+    append_block_checksums(target.checksums, address, table.get_address(target.piece_index, block),
+                           is_parity ? *expected : "");
+    if (is_parity || target.checksums.ends_with(expected->substr(kChecksumSize * target.piece_index, kChecksumSize)))
+      return {};
+  }
+  return make_error(ErrorCode::kCorruption, "reconstructed piece {} of stripe {:#x} fails its checksum at offset {}",
+                    address.piece_index, stripe, address.offset);
+}
+
+}  // namespace
+
+bool can_repair(const StripeLayout& layout, PieceMask target_pieces) {
+  return layout.codec == CodecId::kClay && std::has_single_bit(target_pieces);
+}
+
+BlockSet expand_to_codewords(const StripeLayout& layout, const BlockSet& blocks) {
+  const uint32_t codeword_size = layout.get_codeword_depth() * kBlockSize;
+  if (codeword_size == kBlockSize) return blocks;
+  BlockSet expanded;
+  for (uint32_t offset = 0; offset < layout.piece_size; offset += codeword_size) {
+    const BlockSet codeword = make_block_set(offset, codeword_size);
+    if ((codeword & blocks).any()) expanded |= codeword;
+  }
+  return expanded;
+}
+
+StripeBlocks list_required_blocks(const StripeLayout& layout, PieceMask sources, const StripeBlocks& targets) {
+  StripeBlocks required(targets.size());
+  const BlockSet target_blocks = merge_blocks(targets);
+  const std::vector<uint32_t> source_pieces = list_pieces(sources);
+  const uint32_t depth = layout.get_codeword_depth();
+  if (depth == 1) {
+    for (const uint32_t piece : source_pieces) required[piece] = target_blocks;
+    return required;
+  }
+  const auto program = get_program(layout, sources, get_piece_mask(targets));
+  const BlockSet codewords = expand_to_codewords(layout, target_blocks);
+  for (uint32_t first_block = 0; first_block < kMaxBlocksPerPiece; first_block += depth) {
+    if (!codewords[first_block]) continue;
+    const auto dependencies = program->find_dependencies(get_operands(targets, first_block, depth));
+    for (const uint32_t piece : source_pieces) {
+      for (uint32_t block = 0; block < depth; ++block)
+        required[piece][first_block + block] = dependencies[piece * depth + block];
+    }
+  }
+  return required;
+}
+
+BlockSpan get_read_span(const StripeLayout& layout, uint32_t piece_index, const BlockSet& blocks) {
+  return get_span(layout.is_parity(piece_index) ? expand_to_codewords(layout, blocks) : blocks);
+}
+
+std::optional<PieceMask> find_sufficient_sources(const StripeLayout& layout, const StripeBlocks& available,
+                                                 const StripeBlocks& targets) {
+  const PieceMask target_pieces = get_piece_mask(targets);
+  const PieceMask candidates = get_piece_mask(available) & ~target_pieces;
+  if (layout.codec == CodecId::kReedSolomon) {
+    const BlockSet required = merge_blocks(targets);
+    PieceMask sources = 0;
+    for (const uint32_t piece : list_pieces(candidates)) {
+      if (is_subset(required, available[piece])) sources |= 1U << piece;
+      if (std::popcount(sources) == layout.data_count) return sources;
+    }
+    return std::nullopt;
+  }
+  const auto is_sufficient = [&](PieceMask sources) {
+    return std::popcount(sources) >= layout.data_count &&
+           std::ranges::equal(list_required_blocks(layout, sources, targets), available, is_subset);
+  };
+  if (is_sufficient(candidates)) return candidates;
+  for (const uint32_t piece : list_pieces(candidates)) {
+    if (is_sufficient(candidates ^ 1U << piece)) return candidates ^ 1U << piece;
+  }
+  return std::nullopt;
+}
+
+Result<std::vector<PieceRange>> reconstruct_blocks(StripeId stripe, const StripeLayout& layout,
+                                                   const std::vector<PieceRange>& ranges, PieceMask sources,
+                                                   const StripeBlocks& targets) {
+  DCFS_RETURN_IF_ERROR(check_arguments(layout, ranges, sources, targets));
+  const BlockSet codewords = expand_to_codewords(layout, merge_blocks(targets));
+  BlockTable table(layout, get_span(codewords));
+  for (const PieceRange& range : ranges) {
+    if ((sources >> range.piece_index & 1) == 0 || table.add_range(range)) continue;
+    return make_error(ErrorCode::kCorruption, "piece {} of stripe {:#x} disagrees with the other sources",
+                      range.piece_index, stripe);
+  }
+  std::vector<PieceRange> results;
+  for (const uint32_t piece : list_pieces(get_piece_mask(targets))) {
+    const BlockSpan span = get_span(targets[piece]);
+    DCFS_CHECK(make_block_set(span) == targets[piece]);
+    table.add_range(results.emplace_back(PieceRange{piece, span.offset, Buffer::allocate(span.length)}));
+  }
+
+  const auto program = get_program(layout, sources, get_piece_mask(targets));
+  const uint32_t depth = layout.get_codeword_depth();
+  CodingProgram::Addresses addresses;
+  std::vector<Buffer> scratch;
+  for (uint32_t first_block = 0; first_block < kMaxBlocksPerPiece; first_block += depth) {
+    if (!codewords[first_block]) continue;
+    addresses.fill(nullptr);
+    for (uint32_t operand = 0; operand < targets.size() * depth; ++operand) {
+      addresses[operand] = table.get_address(operand / depth, first_block + operand % depth);
+    }
+    program->run(program->find_dependencies(get_operands(targets, first_block, depth)), addresses, scratch);
+    for (PieceRange& result : results) {
+      for (uint32_t block = first_block; block < first_block + depth; ++block) {
+        if (targets[result.piece_index][block])
+          DCFS_RETURN_IF_ERROR(finish_block(stripe, layout, table, result, block));
+      }
+    }
+  }
+  return results;
+}
+
+}  // namespace dcfs
