@@ -74,7 +74,7 @@ Task<Status> FileSystem::disconnect() {
 }
 
 Task<Result<proto::Attributes>> FileSystem::lookup(InodeId directory, std::string name) {
-  co_return co_await components_->files.overlay_attributes(co_await components_->metadata.lookup(directory, name));
+  return components_->files.lookup(directory, std::move(name));
 }
 
 Task<Result<proto::Attributes>> FileSystem::get_attributes(InodeId inode) {

@@ -5,6 +5,8 @@
 namespace dcfs::client {
 namespace {
 
+constexpr size_t kMaxRecentLookupCount = 256;
+
 Task<Status> sync_handle(std::shared_ptr<Handle> handle) {
   DCFS_CO_RETURN_IF_ERROR(handle->write_error);
   DCFS_CO_RETURN_IF_ERROR(co_await handle->file->sync());
@@ -20,6 +22,17 @@ Handle::Handle(std::shared_ptr<OpenFile> open_file, OpenFlags open_flags) : file
   file->add_handle(*this);
 }
 
+Task<Result<proto::Attributes>> OpenFileTable::lookup(InodeId directory, std::string name) {
+  const TimePoint start_time = get_time();
+  Result<proto::Attributes> attributes =
+      co_await overlay_attributes(co_await context_.metadata.lookup(directory, name));
+  if (attributes.is_ok() && S_ISREG(attributes->mode())) {
+    if (recent_lookups_.size() == kMaxRecentLookupCount) recent_lookups_.pop_front();
+    recent_lookups_.emplace_back(attributes->inode_id(), start_time);
+  }
+  co_return attributes;
+}
+
 Task<Result<CreatedFile>> OpenFileTable::create(InodeId directory, const std::string& name, NewInode inode,
                                                 OpenFlags flags) {
   inode.mode = (inode.mode & ~S_IFMT) | S_IFREG;
@@ -33,9 +46,12 @@ Task<Result<CreatedFile>> OpenFileTable::create(InodeId directory, const std::st
 }
 
 Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags) {
-  // From here on renewals list the inode, so it is not purged if it still has a link below.
+  // From here on renewals list the inode, so it is not purged if it still has a link below, or has only just lost it.
   const std::shared_ptr<OpenFile> file = get_file(inode);
-  if (!file->has_handles()) {
+  const bool is_retained = std::ranges::any_of(recent_lookups_, [&](const auto& lookup) {
+    return lookup.first == inode && file->get_session().delays_purges_since(lookup.second);
+  });
+  if (!file->has_handles() && !is_retained) {
     DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await context_.metadata.get_attributes(inode));
     if (S_ISDIR(attributes.mode())) co_return make_error(ErrorCode::kIsDirectory, "inode {} is a directory", inode);
     if (!S_ISREG(attributes.mode())) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <vector>
@@ -24,6 +25,8 @@ class OpenFileTable {
  public:
   explicit OpenFileTable(WriteContext context) : context_(context) {}
 
+  // Like that of MetadataClient, with buffered writes. An open() that follows at once succeeds despite an unlink.
+  Task<Result<proto::Attributes>> lookup(InodeId directory, std::string name);
   Task<Result<CreatedFile>> create(InodeId directory, const std::string& name, NewInode inode, OpenFlags flags);
   Task<Result<FileHandle>> open(InodeId inode, OpenFlags flags);
   Result<std::shared_ptr<Handle>> get_handle(FileHandle id) const;
@@ -52,6 +55,7 @@ class OpenFileTable {
   const WriteContext context_;
   std::map<InodeId, std::weak_ptr<OpenFile>> files_;
   std::map<FileHandle, std::shared_ptr<Handle>> handles_;
+  std::deque<std::pair<InodeId, TimePoint>> recent_lookups_;  // With their start times.
   FileHandle last_handle_ = 0;
   TaskScope tasks_;
 };

@@ -111,6 +111,7 @@ Task<> ShardSession::renew_until_fenced() {
       co_await observer_.wait_for_lease_users(shard_, term);
       request.set_acknowledged_term(term);
     }
+    last_listing_time_ = get_time();
     const std::vector<InodeId> open_inodes = observer_.list_open_inodes(shard_);
     request.mutable_open_inode_ids()->Assign(open_inodes.begin(), open_inodes.end());
 

@@ -47,6 +47,8 @@ class ShardSession {
   uint64_t get_incarnation() const { return incarnation_; }
   // Changes whenever all read leases are dropped, which includes those in responses still in flight.
   uint64_t get_cache_generation() const { return cache_generation_; }
+  // True if an inode that had a link at `time` cannot be purged before the next renewal, which lists the open inodes.
+  bool delays_purges_since(TimePoint time) const { return is_valid() && last_listing_time_ < time; }
   uint64_t get_term() const { return term_; }
   // The number of times that the session became valid after it was not.
   uint64_t get_expiry_count() const { return expiry_count_; }
@@ -168,6 +170,7 @@ class ShardSession {
   uint64_t expiry_count_ = 0;
   TimePoint valid_until_ = TimePoint::min();
   TimePoint last_renewal_time_ = TimePoint::min();
+  TimePoint last_listing_time_ = TimePoint::max();
   Status last_error_;
   bool is_closed_ = false;
 
