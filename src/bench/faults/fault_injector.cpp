@@ -57,9 +57,12 @@ Status FaultInjector::kill_everything() {
 }
 
 Status FaultInjector::impair_domains() {
-  std::vector<ServerId> excluded = std::exchange(absent_servers_, {});
+  std::vector<ServerId> excluded;
   std::vector<Action> actions;
-  if (!excluded.empty()) actions.emplace_back([this, ids = excluded] { return servers_.start_servers(ids); });
+  if (!absent_servers_.empty()) {
+    excluded = servers_.list_domain(absent_servers_[0]);
+    actions.emplace_back([this, ids = std::exchange(absent_servers_, {})] { return servers_.start_servers(ids); });
+  }
   bool is_silent = false;
   for (int count = random_.draw_boolean(kSecondDomainProbability) ? 2 : 1; count > 0; --count) {
     const std::vector<ServerId> victims = draw_victims(excluded);

@@ -1,0 +1,394 @@
+"""The promises of docs/guarantees.md under specific faults. `dcfs bench faults` checks their latency bounds."""
+
+import errno
+import json
+import os
+import random
+import shutil
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import KIB, MIB, kill_processes, make_data, run_command, run_dcfs, wait_until
+
+FILE_SIZES = [*range(4 * KIB, 4 * KIB + 24), 100 * KIB, 8 * MIB, 9 * MIB, 24 * MIB + 1]
+
+
+def write_files(directory, seed=0):
+    directory.mkdir(exist_ok=True)
+    for size in FILE_SIZES:
+        (directory / str(size)).write_bytes(make_data(size, size + seed))
+
+
+def check_files(directory, seed=0):
+    assert sorted(int(path.name) for path in directory.iterdir()) == FILE_SIZES
+    for size in FILE_SIZES:
+        assert (directory / str(size)).read_bytes() == make_data(size, size + seed)
+
+
+def run_fsck(cluster):
+    return json.loads(cluster.run_client_command("fsck", "--json", check=False).stdout)
+
+
+def wait_until_clean(cluster):
+    wait_until(lambda: run_fsck(cluster)["clean"])
+    cluster.wait_until_healthy()
+
+
+def list_leaders_first(cluster):
+    metadata = cluster.get_status()["metadata"]
+    return list(dict.fromkeys(metadata["leader_servers"] + metadata["replica_servers"]))
+
+
+def list_piece_servers(cluster, path):
+    """Returns the servers of each stripe of `path`."""
+    return [[piece["server"] for piece in stripe["pieces"]] for stripe in cluster.locate(path)]
+
+
+def check_full_redundancy(cluster, server_id, seed=0):
+    """Reads /files from a new mount while two servers other than `server_id` are destroyed."""
+    servers = list_piece_servers(cluster, f"/files/{8 * MIB}")[0]
+    cluster.destroy_servers(*[server for server in servers if server != server_id][:2])
+    check_files(cluster.mount() / "files", seed)
+
+
+def sum_rebuild_writes(status):
+    return sum(server["rebuild_write_bytes"] for server in status["servers"])
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
+def test_everything_works_while_two_leaders_are_away(cluster, signal_number):
+    cluster.run_client_command("config set", "rebuild.grace_period", "1h")
+    mount = cluster.mount()
+    write_files(mount / "files")
+    victims = list_leaders_first(cluster)[:2]
+    for victim in victims:
+        cluster.signal_server(victim, signal_number)
+
+    write_files(mount / "new")
+    (mount / "new").rename(mount / "files/moved")
+    new_mount = cluster.mount()
+    (new_mount / "files/moved").rename(new_mount / "renamed")
+    check_files(new_mount / "files")
+    check_files(new_mount / "renamed")
+    for servers in list_piece_servers(cluster, f"/renamed/{8 * MIB}"):
+        assert len(set(servers) - set(victims)) == len(servers)
+    for victim in victims:
+        cluster.wait_for_state(victim, "down")
+    status = cluster.get_status()
+    assert status["health"] in ("degraded", "critical")
+    assert not set(victims) & set(status["metadata"]["leader_servers"])
+
+
+def test_status_reflects_a_server_from_the_moment_it_is_down(cluster):
+    cluster.run_client_command("config set", "rebuild.grace_period", "1h")
+    write_files(cluster.mount() / "files")
+    victim = list_leaders_first(cluster)[-1]
+    wait_until(lambda: cluster.get_status()["stripes"]["total"] >= len(FILE_SIZES))
+    cluster.signal_server(victim, signal.SIGSTOP)
+    statuses = []
+    wait_until(lambda: statuses.append(cluster.get_status()) or statuses[-1]["servers"][victim]["state"] == "down")
+    assert statuses[-1]["health"] == "degraded"
+    assert statuses[-1]["stripes"]["one_piece_lost"] > 0
+    assert not statuses[-1]["metadata"]["fully_replicated"]
+    assert not run_fsck(cluster)["clean"]
+
+    cluster.run_client_command("config set", "rebuild.grace_period", "1s")
+    cluster.wait_for_state(victim, "out")
+    cluster.run_client_command("config set", "rebuild.grace_period", "1h")
+    cluster.wait_until_healthy()
+    status = cluster.get_status()
+    assert status["servers"][victim]["state"] == "out"
+    assert status["rebuild"]["bytes_rebuilt"] > 0
+    assert status["stripes"]["one_piece_lost"] == status["rebuild"]["bytes_remaining"] == 0
+
+
+def test_three_losses_fail_only_the_affected_files_until_one_returns(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "rebuild.grace_period=3s", "--set", "metadata.shards=1", servers=20)
+    mount = cluster.mount()
+    for index in range(8):
+        (mount / f"large-{index}").write_bytes(make_data(8 * MIB, index))
+        (mount / f"small-{index}").write_bytes(make_data(4 * KIB, index))
+    stripes = {path.name: cluster.locate(f"/{path.name}") for path in mount.iterdir()}
+    # At most two of the victims hold a Raft replica, so that every group keeps its quorum.
+    replicas = set(cluster.get_status()["metadata"]["replica_servers"])
+    victims = sorted(list_piece_servers(cluster, "/large-0")[0], key=lambda server: server in replicas)[:3]
+    assert not set(victims) <= replicas
+    affected = {
+        name
+        for name, layout in stripes.items()
+        if any(set(victims) <= {piece["server"] for piece in stripe["pieces"]} for stripe in layout)
+    }
+    cluster.kill_servers(*victims)
+    cluster.destroy_servers(*victims[:2])
+
+    def read_file(path):
+        try:
+            return path.read_bytes() == make_data(path.stat().st_size, int(path.name[-1]))
+        except OSError as error:
+            return errno.errorcode[error.errno]
+
+    mount = cluster.mount()
+    with ThreadPoolExecutor(len(stripes)) as pool:
+        results = dict(zip(stripes, pool.map(read_file, [mount / name for name in stripes]), strict=True))
+    assert results == {name: "EIO" if name in affected else True for name in stripes}
+    write_files(mount / "new")
+    wait_until(lambda: cluster.get_status()["health"] == "unavailable")
+    report = run_fsck(cluster)
+    assert {file["path"][1:] for file in report["affected_files"] if file["unavailable_stripes"]} == affected
+
+    cluster.wait_for_state(victims[2], "out")
+    cluster.run_cluster_command("start", "--server", victims[2])
+    wait_until_clean(cluster)
+    assert all(read_file(mount / name) is True for name in stripes)
+
+
+def test_a_pause_of_40_seconds_rebuilds_nothing(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create()
+    mount = cluster.mount()
+    write_files(mount / "files")
+    victim = list_leaders_first(cluster)[0]
+    cluster.signal_server(victim, signal.SIGSTOP)
+    resume_time = time.monotonic() + 40
+    write_files(mount / "files", seed=1)
+    write_files(mount / "new")
+    time.sleep(max(resume_time - time.monotonic(), 0))
+    cluster.signal_server(victim, signal.SIGCONT)
+
+    cluster.wait_for_state(victim, "up")
+    wait_until_clean(cluster)
+    status = cluster.get_status()
+    assert status["rebuild"]["bytes_rebuilt"] == sum_rebuild_writes(status) == 0
+    check_full_redundancy(cluster, victim, seed=1)
+
+
+@pytest.mark.parametrize("victim_count", [1, 2])
+def test_twenty_flaps_move_the_data_at_most_once(prepare_cluster, victim_count):
+    cluster = prepare_cluster()
+    cluster.create("--set", "rebuild.grace_period=1s", "--set", "membership.down_timeout=1s", servers=14)
+    mount = cluster.mount()
+    write_files(mount / "files")
+    (mount / "large").write_bytes(make_data(128 * MIB, 0))
+    victims = list_piece_servers(cluster, "/large")[0][:victim_count]
+    paths = ["/large", *(f"/files/{size}" for size in FILE_SIZES)]
+    pieces = [piece for path in paths for stripe in cluster.locate(path) for piece in stripe["pieces"]]
+    held_bytes = sum(-(-piece["size"] // (4 * KIB)) * 4 * KIB for piece in pieces if piece["server"] in victims)
+
+    for pause_seconds in [0.3, 1.5, 0.7, 2.5] * 5:
+        for signal_number, seconds in [(signal.SIGSTOP, pause_seconds), (signal.SIGCONT, 0.4)]:
+            for victim in victims:
+                cluster.signal_server(victim, signal_number)
+            time.sleep(seconds)
+    wait_until_clean(cluster)
+    assert 0 < cluster.get_status()["rebuild"]["bytes_rebuilt"] <= held_bytes
+    check_files(cluster.mount() / "files")
+
+
+def test_two_whole_racks_can_be_lost(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--racks", 8, "--set", "rebuild.grace_period=3s", servers=16)
+    write_files(cluster.mount() / "files")
+    racks = [server["rack"] for server in cluster.get_servers()]
+    for size in FILE_SIZES:
+        for servers in list_piece_servers(cluster, f"/files/{size}"):
+            assert len({racks[server] for server in servers}) == len(servers)
+    lost_racks = list(dict.fromkeys(racks[server] for server in list_leaders_first(cluster)))[:2]
+    cluster.destroy_servers(*[server for server, rack in enumerate(racks) if rack in lost_racks])
+
+    mount = cluster.mount()
+    check_files(mount / "files")
+    write_files(mount / "new")
+    wait_until_clean(cluster)
+
+
+@pytest.mark.parametrize("server_count", [5, 6, 7, 9, 11])
+def test_a_small_cluster_works_without_two_servers(prepare_cluster, server_count):
+    cluster = prepare_cluster()
+    cluster.create("--set", "rebuild.grace_period=3s", servers=server_count)
+    write_files(cluster.mount() / "files")
+    victims = list_leaders_first(cluster)[:2]
+    cluster.destroy_servers(*victims)
+
+    mount = cluster.mount()
+    check_files(mount / "files")
+    write_files(mount / "new")
+    for stripe in cluster.locate(f"/new/{8 * MIB}"):
+        assert [piece["role"] for piece in stripe["pieces"]].count("parity") == 2
+    for victim in victims:
+        cluster.run_cluster_command("start", "--server", victim)
+    wait_until_clean(cluster)
+    cluster.destroy_servers(*[server for server in range(server_count) if server not in victims][:2])
+    mount = cluster.mount()
+    check_files(mount / "files")
+    check_files(mount / "new")
+
+
+def test_servers_can_be_lost_one_after_another(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "rebuild.grace_period=1s", servers=16)
+    write_files(cluster.mount() / "files")
+    for _ in range(6):
+        victim = list_leaders_first(cluster)[0]
+        cluster.destroy_servers(victim)
+        cluster.wait_for_state(victim, "out")
+        cluster.wait_until_healthy()
+    cluster.run_client_command("fsck")
+    check_files(cluster.mount() / "files")
+
+
+def flip_bits(path):
+    """Flips one bit in every 64 KiB that holds data, after the drive's own structures."""
+    with open(path, "r+b") as drive:
+        size = os.fstat(drive.fileno()).st_size
+        for offset in range(size // 32, size - MIB, 64 * KIB):
+            if any(block := os.pread(drive.fileno(), 64, offset)):
+                os.pwrite(drive.fileno(), bytes([block[0] ^ 1]), offset)
+
+
+def overwrite_drive(path):
+    with open(path, "r+b") as drive:
+        drive.write(random.Random(0).randbytes(64 * MIB))
+
+
+def truncate_drive(path):
+    os.truncate(path, MIB)
+
+
+@pytest.mark.parametrize("damage_drive", [os.unlink, truncate_drive, flip_bits, overwrite_drive])
+def test_a_damaged_drive_returns_no_wrong_data_and_is_repaired(prepare_cluster, damage_drive):
+    cluster = prepare_cluster()
+    cluster.create(drives=2, drive_size="128MiB")
+    write_files(cluster.mount() / "files")
+    piece = cluster.locate(f"/files/{8 * MIB}")[0]["pieces"][0]
+    damage_drive(cluster.get_servers()[piece["server"]]["drives"][piece["drive"]])
+
+    check_files(cluster.mount() / "files")
+    wait_until_clean(cluster)
+    server = cluster.get_status()["servers"][piece["server"]]
+    assert server["state"] == server["drives"][1 - piece["drive"]]["state"] == "up"
+    check_full_redundancy(cluster, piece["server"])
+
+
+def test_fsck_finds_and_repairs_damage_that_nobody_read(cluster):
+    write_files(cluster.mount() / "files")
+    victim = list_piece_servers(cluster, f"/files/{8 * MIB}")[0][-1]
+    flip_bits(cluster.get_servers()[victim]["drives"][0])
+    report = run_fsck(cluster)
+    assert report["pieces"]["corrupt"] > 0
+    assert report["affected_files"] and all(file["path"].startswith("/files/") for file in report["affected_files"])
+    wait_until_clean(cluster)
+    check_full_redundancy(cluster, victim)
+
+
+@pytest.mark.parametrize("is_empty", [False, True], ids=["old", "empty"])
+def test_two_leaders_that_return_with_outdated_directories_catch_up(cluster, is_empty):
+    cluster.run_client_command("config set", "rebuild.grace_period", "1h")
+    mount = cluster.mount()
+    write_files(mount / "files")
+    write_files(mount / "deleted")
+    directories = {victim: cluster.get_servers()[victim]["directory"] for victim in list_leaders_first(cluster)[:2]}
+    for victim, directory in directories.items():
+        cluster.kill_servers(victim)
+        run_command("cp", "-a", "--sparse=always", directory, f"{directory}.old")
+        cluster.run_cluster_command("start", "--server", victim)
+    wait_until_clean(cluster)
+    write_files(mount / "files", seed=1)
+    shutil.rmtree(mount / "deleted")
+
+    cluster.destroy_servers(*directories)
+    for victim, directory in directories.items():
+        if not is_empty:
+            os.rename(f"{directory}.old", directory)
+        cluster.run_cluster_command("start", "--server", victim)
+    mount = cluster.mount()
+    assert os.listdir(mount) == ["files"]
+    check_files(mount / "files", seed=1)
+    wait_until_clean(cluster)
+    cluster.destroy_servers(*[server for server in list_leaders_first(cluster) if server not in directories][:2])
+    check_files(cluster.mount() / "files", seed=1)
+
+
+@pytest.mark.parametrize("is_killed", [False, True], ids=["paused", "killed"])
+def test_a_silent_client_loses_only_its_unsynced_writes(cluster, is_killed):
+    silent_mount, mount = cluster.mount(), cluster.mount()
+    daemon = cluster.mount_processes[silent_mount]
+    descriptor = os.open(silent_mount / "file", os.O_RDWR | os.O_CREAT)
+    os.write(descriptor, b"synced..")
+    os.fsync(descriptor)
+    os.write(descriptor, b"buffered")
+    if is_killed:
+        kill_processes([daemon.pid])
+    else:
+        daemon.send_signal(signal.SIGSTOP)
+
+    with open(mount / "file", "r+b", buffering=0) as file:
+        contents = file.read()
+        assert contents in (b"synced..", b"synced..buffered")
+        os.pwrite(file.fileno(), b"replaced", 8)
+    daemon.send_signal(signal.SIGCONT)
+    for finish in (os.fsync, os.close):
+        try:
+            finish(descriptor)
+            assert contents == b"synced..buffered", f"{finish.__name__} succeeded although a write was lost"
+        except OSError:
+            pass
+    for reader in [mount] if is_killed else [mount, silent_mount]:
+        assert (reader / "file").read_bytes() == b"synced..replaced"
+
+
+def test_a_paused_client_serves_nothing_stale(cluster):
+    paused_mount, mount = cluster.mount(), cluster.mount()
+    (mount / "file").write_bytes(b"old")
+    (mount / "removed").touch()
+    with open(paused_mount / "file", "rb", buffering=0) as file:
+        assert file.read() == b"old" and (paused_mount / "removed").exists()
+        cluster.mount_processes[paused_mount].send_signal(signal.SIGSTOP)
+        (mount / "file").write_bytes(b"newer")
+        (mount / "removed").unlink()
+        cluster.mount_processes[paused_mount].send_signal(signal.SIGCONT)
+        assert os.pread(file.fileno(), 10, 0) == b"newer"
+        assert not (paused_mount / "removed").exists()
+
+
+def test_a_direct_reader_sees_each_append_of_another_mount(cluster):
+    reading_mount, mount = cluster.mount(), cluster.mount()
+    with open(mount / "file", "wb", buffering=0) as writer, ThreadPoolExecutor(1) as pool:
+        descriptor = os.open(reading_mount / "file", os.O_RDONLY | os.O_DIRECT)
+
+        def write_first_byte():
+            # Each write makes the kernel discard the attribute replies that are in flight.
+            with open(reading_mount / "file", "r+b", buffering=0) as file:
+                while os.fstat(descriptor).st_size < 200 * 4 * KIB:
+                    for _ in range(100):
+                        os.pwrite(file.fileno(), b"x", 0)
+
+        writer.write(bytes(4 * KIB))
+        writes = pool.submit(write_first_byte)
+        sizes = [len(os.pread(descriptor, 4 * KIB, index * writer.write(bytes(4 * KIB)))) for index in range(1, 200)]
+        writes.result()
+        os.close(descriptor)
+    assert set(sizes) == {4 * KIB}
+
+
+def test_a_file_that_is_replaced_all_the_time_can_always_be_opened(cluster):
+    mounts = [cluster.mount() for _ in range(4)]
+    (mounts[0] / "file").write_bytes(b"contents")
+
+    def replace_and_read(mount):
+        for _ in range(150):
+            (mount / mount.name).write_bytes(b"contents")
+            (mount / mount.name).rename(mount / "file")
+            assert (mount / "file").read_bytes() == b"contents"
+
+    with ThreadPoolExecutor(len(mounts)) as pool:
+        list(pool.map(replace_and_read, mounts))
+
+
+def test_the_fault_benchmark_finds_no_violation(base_port):
+    arguments = ["--duration", "20s", "--drives", 1, "--base-port", base_port, "--json"]
+    report = json.loads(run_dcfs("bench", "faults", *arguments).stdout)
+    assert report["violations"] == {} and report["faults"]
+    assert all(entry["count"] > 0 for entry in report["operations"].values())
