@@ -117,10 +117,33 @@ TEST_F(StripeIo, DegradedReadOfWholeRowsFetchesNoExtraBytes) {
   EXPECT_EQ(take_total(&MockPieceServer::read_bytes), 16 * kCellSize);
 }
 
+TEST_F(StripeIo, DegradedReadOfAClayStripeUsesTheRepair) {
+  const proto::Stripe stripe = write_stripe(8 * kMiB);
+  take_down(find_holder(stripe, 2));
+  EXPECT_EQ(read_stripe(stripe, 2 * kCellSize, kCellSize), ErrorCode::kOk);
+  EXPECT_EQ(take_total(&MockPieceServer::read_bytes), 9 * kCellSize / 2);
+  EXPECT_EQ(read_stripe(stripe, 2 * kCellSize + 5000, 100), ErrorCode::kOk);
+  EXPECT_EQ(take_total(&MockPieceServer::read_bytes), 13 * kBlockSize);
+  EXPECT_EQ(read_stripe(stripe, 0, 8 * kMiB), ErrorCode::kOk);
+  EXPECT_EQ(take_total(&MockPieceServer::read_bytes), 8 * kMiB);
+}
+
+TEST_F(StripeIo, RepairSurvivesADamagedChecksumOfABlockThatItOmits) {
+  const proto::Stripe stripe = write_stripe(kMiB);
+  take_down(find_holder(stripe, 0));
+  // The repair of piece 0 reads the even blocks. This is the checksum of its block 1, as the first parity carries it.
+  get_holder(stripe, 8).pieces.at(stripe.id()).checksums[parse_layout(stripe.layout())->get_checksum_stride(8) + 4] ^=
+      1;
+  EXPECT_EQ(read_stripe(stripe, 0, kCellSize), ErrorCode::kOk);
+  simulator_.run_for(1s);
+  EXPECT_EQ(get_holder(stripe, 8).reported_piece_count, 1);
+}
+
 TEST_F(StripeIo, RandomRangesSurviveAnyTwoFaults) {
   std::mt19937_64& random = simulator_.get_random();
-  for (int iteration = 0; iteration < 150; ++iteration) {
-    const uint32_t size = 1 + random() % (3 * kMiB >> random() % 8);
+  for (int iteration = 0; iteration < 300; ++iteration) {
+    // Whole rows of cells make a Clay stripe.
+    const uint32_t size = iteration < 150 ? 1 + random() % (3 * kMiB >> random() % 8) : (1 + random() % 3) * kMiB;
     const proto::Stripe stripe = write_stripe(size);
     const uint32_t piece_count = parse_layout(stripe.layout())->get_piece_count();
     const std::array victims{find_holder(stripe, random() % piece_count), find_holder(stripe, random() % piece_count)};

@@ -62,6 +62,42 @@ TEST_F(GroupTaskTest, RebuildsTwoSlotsFromOneRead) {
   expect_pieces(stripes, {5, 11});
 }
 
+TEST_F(GroupTaskTest, RepairsClayPiecesFromHalfOfNineOthers) {
+  cluster.codec = CodecId::kClay;
+  const std::vector<TestStripe> stripes = commit_stripes(10, 256 * kKiB);
+  lose_server(0);
+  ASSERT_EQ(cluster.run_task(cluster.announce_task(group, {{0, 10}})).failure(), "");
+  EXPECT_THAT(count_rebuild_reads(), testing::AllOf(testing::Ge(45), testing::Le(47)));  // With the checksum blocks.
+  expect_pieces(stripes, {0, 10});
+}
+
+TEST_F(GroupTaskTest, DecodesClayPiecesWhenAHelperIsCorrupt) {
+  cluster.codec = CodecId::kClay;
+  const std::vector<TestStripe> stripes = commit_stripes(10, 256 * kKiB);
+  for (const TestStripe& stripe : stripes) cluster.corrupt_piece(stripe, {4, 4});
+  lose_server(0);
+  ASSERT_EQ(cluster.run_task(cluster.announce_task(group, {{0, 10}})).failure(), "");
+  expect_pieces(stripes, {0, 10});
+}
+
+TEST_F(GroupTaskTest, DecodesClayPiecesWhenAHelperStalls) {
+  cluster.codec = CodecId::kClay;
+  const std::vector<TestStripe> stripes = start_long_task();
+  get_drive(4).set_extra_delay(10min);
+  ASSERT_EQ(cluster.wait_for_result(group).failure(), "");
+  expect_pieces(stripes, {0, 10});
+}
+
+TEST_F(GroupTaskTest, DecodesTwoLostClayPieces) {
+  cluster.codec = CodecId::kClay;
+  const std::vector<TestStripe> stripes = commit_stripes(10, 256 * kKiB);
+  lose_server(0);
+  lose_server(7);
+  ASSERT_EQ(cluster.run_task(cluster.announce_task(group, {{0, 10}, {7, 11}})).failure(), "");
+  expect_pieces(stripes, {0, 10});
+  expect_pieces(stripes, {7, 11});
+}
+
 TEST_F(GroupTaskTest, CopiesFromALiveMemberAndDecodesWhatIsCorruptThere) {
   const std::vector<TestStripe> stripes = commit_stripes(10, 256 * kKiB);
   ASSERT_EQ(cluster.run_task(cluster.announce_task(group, {{0, 10}})).failure(), "");

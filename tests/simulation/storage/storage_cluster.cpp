@@ -174,7 +174,7 @@ ServerId StorageCluster::get_member(GroupId group, uint32_t slot) const {
 }
 
 TestStripe StorageCluster::make_stripe(GroupId group, uint32_t piece_size, uint8_t data_count) {
-  TestStripe stripe{next_stripe_id_++, group, {CodecId::kReedSolomon, data_count, 2, kWidth, piece_size, kBlockSize}};
+  TestStripe stripe{next_stripe_id_++, group, {codec, data_count, 2, kWidth, piece_size, kBlockSize}};
   const Buffer data = Buffer::allocate(stripe.layout.get_capacity());
   for (size_t offset = 0; offset < data.size(); offset += sizeof(uint64_t)) {
     const uint64_t word = simulator_.get_random()();

@@ -112,6 +112,8 @@ class StorageCluster {
   // Runs `function` in the background on the client.
   void spawn(std::function<Task<>()> function);
 
+  CodecId codec = CodecId::kReedSolomon;  // Of the stripes that it makes.
+
  private:
   static Address get_data_address(ServerId server) { return fmt::format("server-{}:7001", server); }
   void publish(proto::MapDelta delta);

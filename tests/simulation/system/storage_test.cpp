@@ -146,7 +146,8 @@ double measure_limit_ratio(SimulatedClusterOptions options, double traffic_facto
   constexpr ServerId kLostServer = 17;
   options.server_count = 24;
   options.drive_size = kGiB;
-  options.settings = {{"rebuild.grace_period", "5s"}, {"layout.piece_size", "128KiB"}};
+  options.settings.insert(
+      {{"rebuild.grace_period", "5s"}, {"layout.piece_size", "128KiB"}, {"layout.codec", "reed-solomon"}});
   SimulatedCluster cluster(options);
   SimulatedClient& client = cluster.add_client();
   const Buffer data = make_test_data(64 * kMiB, 1);
@@ -174,6 +175,16 @@ TEST(RebuildLimitTest, IsNearTheLimitOfOneDrivePerServer) {
 
 TEST(RebuildLimitTest, IsNearTheLimitOfThreeDrivesPerServer) {
   EXPECT_LE(measure_limit_ratio({.drives_per_server = 3, .drive_bandwidth = 4 * kMiB}, 9, 12 * kMiB), 1.2);
+}
+
+TEST(RebuildLimitTest, ClayBeatsTheDriveLimitOfReedSolomon) {
+  EXPECT_LE(measure_limit_ratio({.drive_bandwidth = 2 * kMiB, .settings = {{"layout.codec", "clay"}}}, 9, 2 * kMiB),
+            0.75);
+}
+
+TEST(RebuildLimitTest, ClayBeatsTheNetworkLimitOfReedSolomon) {
+  EXPECT_LE(measure_limit_ratio({.network_bandwidth = 2 * kMiB, .settings = {{"layout.codec", "clay"}}}, 8, 2 * kMiB),
+            0.75);
 }
 
 TEST(RebuildLimitTest, IsNearTheLimitOfTheNetwork) {
