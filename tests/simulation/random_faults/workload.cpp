@@ -15,6 +15,9 @@ constexpr uint64_t kCheckpointCount = 12;
 constexpr uint64_t kTreeNameCount = 3;
 constexpr size_t kRememberedInodeCount = 6;
 constexpr uint64_t kMaxCallLength = 256 * kKiB;
+constexpr uint64_t kMarkerPollCount = 50;
+constexpr Duration kMarkerPollInterval = 150ms;
+constexpr Duration kMaxMarkerUpdateInterval = 10s;
 
 }  // namespace
 
@@ -47,7 +50,8 @@ void Workload::replace_client(size_t index) {
 void Workload::start_workers(RecordingClient& client) {
   client.get_client().process->run_function([&] {
     for (const Step step : {&Workload::use_shared_file, &Workload::use_shared_file, &Workload::replace_checkpoint,
-                            &Workload::read_complete_file, &Workload::change_tree}) {
+                            &Workload::read_complete_file, &Workload::change_tree, &Workload::poll_marker_file,
+                            &Workload::update_marker_file}) {
       client.get_client().scope->spawn(run_worker(client, step));
     }
   });
@@ -75,6 +79,9 @@ Task<> Workload::create_initial_files(RecordingClient& client) {
         (co_await client.create_directory({kRootInode, fmt::format("directory-{}", index)})).value());
   }
   tree_root_ = (co_await client.create_directory({kRootInode, "tree"})).value();
+  const OpenedFile marker = (co_await client.create_file(make_entry("marker", 0))).value();
+  marker_file_ = marker.inode;
+  co_await client.close(marker);
   for (uint64_t index = 0; index < kDatasetFileCount; ++index) {
     co_await write_complete_file(client, make_entry("dataset", index), draw_length(stripe_size_) + 3 * stripe_size_);
   }
@@ -128,6 +135,26 @@ Task<> Workload::access_shared_file(RecordingClient& client, OpenedFile file) {
   } else {
     co_await client.write(file, offset, length, draw_cut_length(length));
   }
+}
+
+// The marker changes rarely enough to stay cached. So these reads go on while a client is cut off, which soon blocks
+// its other workers, and they are stale if a lease outlives its term.
+Task<> Workload::poll_marker_file(RecordingClient& client) {
+  const std::optional<OpenedFile> file = co_await client.open(marker_file_, {});
+  if (!file) co_return;
+  for (uint64_t count = 0; count < kMarkerPollCount && !is_stopping_; ++count) {
+    co_await client.get_size(*file);
+    co_await sleep_for(kMarkerPollInterval);
+  }
+  co_await client.close(*file);
+}
+
+Task<> Workload::update_marker_file(RecordingClient& client) {
+  co_await sleep_for(random_.draw_integer(1, kMaxMarkerUpdateInterval / 1ms) * 1ms);
+  const auto file = co_await client.open(marker_file_, {.is_writable = true, .is_append = true});
+  if (!file) co_return;
+  co_await client.write(*file, 0, kCellSize);
+  co_await client.close(*file);
 }
 
 Task<> Workload::replace_checkpoint(RecordingClient& client) {

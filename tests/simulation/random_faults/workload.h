@@ -36,6 +36,8 @@ class Workload {
 
   Task<> use_shared_file(RecordingClient& client);
   Task<> access_shared_file(RecordingClient& client, OpenedFile file);
+  Task<> poll_marker_file(RecordingClient& client);
+  Task<> update_marker_file(RecordingClient& client);
   Task<> replace_checkpoint(RecordingClient& client);
   Task<> write_complete_file(RecordingClient& client, EntryName entry, uint64_t size);
   Task<> read_complete_file(RecordingClient& client);
@@ -63,6 +65,7 @@ class Workload {
   std::vector<InodeId> tree_directories_;  // Seen recently, and perhaps removed since.
   std::vector<InodeId> tree_files_;
   InodeId tree_root_ = 0;
+  InodeId marker_file_ = 0;
   uint64_t temporary_file_count_ = 0;
   bool is_stopping_ = false;
 };
