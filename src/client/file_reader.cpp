@@ -12,16 +12,22 @@ void append_chain(BufferChain& chain, BufferChain suffix) {
   chain.insert(chain.end(), std::make_move_iterator(suffix.begin()), std::make_move_iterator(suffix.end()));
 }
 
+// A hold is void once the session has expired, because other clients could then write the block.
+bool has_valid_read_hold(OpenFile& file, uint64_t thread_id) {
+  const BlockHold* hold = file.get_holds().find(thread_id);
+  const ShardSession& session = file.get_session();
+  return hold != nullptr && hold->kind == BlockHold::Kind::kRead && session.is_valid() &&
+         hold->expiry_count == session.get_expiry_count();
+}
+
 // Returns up to `length` bytes that the thread's previous request has left for `offset`. Ends the thread's hold, unless
 // this request is cut inside the same block again.
 BufferChain take_held_data(OpenFile& file, uint64_t offset, uint64_t length, CallContinuation call) {
   BlockHolds& holds = file.get_holds();
   BlockHold* hold = holds.find(call.thread_id);
   if (hold == nullptr) return {};
-  const ShardSession& session = file.get_session();
   BufferChain data;
-  if (hold->kind == BlockHold::Kind::kRead && hold->cut_offset == offset && !hold->data.empty() && session.is_valid() &&
-      hold->expiry_count == session.get_expiry_count()) {
+  if (has_valid_read_hold(file, call.thread_id) && hold->cut_offset == offset && !hold->data.empty()) {
     const uint64_t taken = std::min<uint64_t>(length, hold->data.size());
     data.push_back(hold->data.slice(0, taken));
     hold->data = hold->data.slice(taken, hold->data.size() - taken);
@@ -122,7 +128,15 @@ Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range
                            failure.to_string());
     }
     if (is_retry) co_await sleep_for(kMissingStripeRetryDelay);
+    const bool has_hold = handle.file->get_holds().find(holding_thread) != nullptr;
     auto data = co_await fetch(handle, snapshot, direct_call, failed_stripe);
+    // The thread's next request would get the rest of the cut block from a later snapshot.
+    if (data.is_ok() && has_hold && !has_valid_read_hold(*handle.file, holding_thread) &&
+        get_time() < start_time + kOperationTimeout) {
+      handle.file->get_holds().end(holding_thread);
+      failure = {};
+      continue;
+    }
     if (data.is_ok()) co_return Part{*std::move(data), snapshot.reaches_end_of_file};
     failure = data.get_status();
     handle.file->get_holds().end(holding_thread);
