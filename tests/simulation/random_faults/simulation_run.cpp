@@ -2,6 +2,7 @@
 
 #include "admin/file_system_check.h"
 #include "bench/history/history_checker.h"
+#include "codec/stripe_layout.h"
 #include "simulation/random_faults/fault_injector.h"
 
 namespace dcfs::faults {
@@ -34,6 +35,13 @@ SimulatedClusterOptions draw_cluster_options(Random& random) {
       {"compaction.quiet_period", random.draw_element<std::string>({"0s", "1s", "5s"})},
       {"scrub.interval", random.draw_element<std::string>({"30s", "168h", "168h"})},
   };
+  // The Clay codec needs groups of 8+2 and large pieces, which make a run several times as expensive.
+  if (options.server_count >= 12 && options.rack_count == 0 && options.drive_bandwidth == 0 &&
+      random.draw_percent(30)) {
+    options.settings["layout.codec"] = "clay";
+    options.settings["layout.data_pieces"] = std::to_string(kClayDataCount);
+    options.settings["layout.piece_size"] = std::to_string(kClayDepth * kBlockSize);
+  }
   return options;
 }
 
@@ -134,7 +142,8 @@ RunReport run_simulation(uint64_t seed, Duration fault_duration) {
   const TimePoint start_time = simulator.get_time();
   simulator.set_network_delay(network_delay / 10, network_delay);
   Recorder recorder(simulator);
-  const uint64_t stripe_size = kPieceSize * std::stoul(options.settings.at("layout.data_pieces"));
+  const uint64_t stripe_size =
+      std::stoul(options.settings.at("layout.piece_size")) * std::stoul(options.settings.at("layout.data_pieces"));
   Workload workload(cluster, recorder, random.draw_seed(), stripe_size);
   FaultInjector injector(cluster, options, workload, recorder.get_history(), random.draw_seed());
 

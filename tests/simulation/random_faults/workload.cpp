@@ -27,7 +27,7 @@ Workload::Workload(SimulatedCluster& cluster, Recorder& recorder, uint64_t seed,
       random_(seed),
       stripe_size_(stripe_size),
       shared_file_count_(random_.draw_scaled(1, 8)),
-      shared_file_size_(random_.draw_scaled(2 * kBlockSize, 2 * stripe_size)),
+      shared_file_size_(random_.draw_scaled(2 * kBlockSize, std::min(2 * stripe_size, kMaxCallLength))),
       truncation_percent_(random_.draw_element<uint32_t>({0, 2, 10})),
       cut_call_percent_(random_.draw_element<uint32_t>({0, 25})) {
   for (uint64_t count = random_.draw_integer(2, 4); count > 0; --count) active_clients_.push_back(&add_client());
