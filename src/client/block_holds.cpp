@@ -9,6 +9,7 @@ constexpr Duration kRequestTimeout = 5s;
 // while a short one is cut only if it came from hundreds of small vectors, and its hold delays everybody else.
 constexpr Duration kMinIdleTimeout = 10ms;
 constexpr Duration kMaxIdleTimeout = 200ms;
+constexpr Duration kStallDuration = 50ms;
 constexpr uint64_t kLongRequestLength = 512 * kKiB;
 // Back-to-back appends look like one endless call. While others wait, their hold ends at the first request after the
 // shorter delay that is probably the last of its call, and at any request after the longer one.
@@ -98,6 +99,8 @@ Task<> BlockHolds::expire_holds() {
     TimePoint deadline = TimePoint::max();
     for (const auto& [thread_id, hold] : holds_) deadline = std::min(deadline, hold.deadline);
     co_await changed_.wait_until(deadline);
+    // If this process was paused, the next parts of the calls are waiting to be received.
+    if (get_time() - deadline > kStallDuration) co_await sleep_for(kMinIdleTimeout);
     end_if([now = get_time()](const BlockHold& hold) { return hold.deadline <= now; });
   }
   is_timer_running_ = false;

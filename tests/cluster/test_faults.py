@@ -1,6 +1,7 @@
 """The promises of docs/guarantees.md under specific faults. `dcfs bench faults` checks their latency bounds."""
 
 import errno
+import itertools
 import json
 import os
 import random
@@ -392,3 +393,31 @@ def test_the_fault_benchmark_finds_no_violation(base_port):
     report = json.loads(run_dcfs("bench", "faults", *arguments).stdout)
     assert report["violations"] == {} and report["faults"]
     assert all(entry["count"] > 0 for entry in report["operations"].values())
+
+
+def test_pauses_of_mount_daemons_tear_no_block(cluster):
+    mounts = [cluster.mount(), cluster.mount()]
+    size, offset, deadline = 3 * MIB, 100, time.monotonic() + 10
+    (mounts[0] / "file").write_bytes(bytes(offset + size))
+
+    def write_repeatedly():
+        with open(mounts[0] / "file", "r+b", buffering=0) as file:
+            for data in itertools.cycle([b"a" * size, b"b" * size, b"c" * size]):
+                if os.pwrite(file.fileno(), data, offset) and time.monotonic() > deadline:
+                    return
+
+    def read_repeatedly():
+        with open(mounts[1] / "file", "rb", buffering=0) as file:
+            while time.monotonic() < deadline:
+                data = os.pread(file.fileno(), size, offset)
+                for start in range(4 * KIB - offset, size - 4 * KIB, 4 * KIB):
+                    assert data[start] == data[start + 4 * KIB - 1], f"the block at {start + offset} is torn"
+
+    with ThreadPoolExecutor(2) as pool:
+        results = [pool.submit(write_repeatedly), pool.submit(read_repeatedly)]
+        for mount in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.cycle(mounts)):
+            for signal_number, seconds in [(signal.SIGSTOP, 0.25), (signal.SIGCONT, 0.05)]:
+                cluster.mount_processes[mount].send_signal(signal_number)
+                time.sleep(seconds)
+        for result in results:
+            result.result()
