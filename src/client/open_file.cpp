@@ -258,11 +258,13 @@ bool OpenFile::try_hold_for_read(uint64_t thread_id, Range range) {
 Task<Status> OpenFile::lease_and_hold_for_read(uint64_t thread_id, Range range) {
   const Semaphore::Permit lock = co_await mutex_.acquire();
   // The lease covers everything that the read depends on, so that fetching the extents waits for no other client.
-  Range dependency = range.expand_to_blocks();
-  DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(dependency));
-  if (dependency.end > pipeline_.get_committed_size()) {
-    dependency = {std::min(dependency.begin, align_down(pipeline_.get_committed_size(), kBlockSize)), kWholeFile.end};
-    DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(dependency));
+  // That depends on the size, which another client can reduce before each grant.
+  for (Range leased = range.expand_to_blocks();;) {
+    DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(leased));
+    const uint64_t size = pipeline_.get_committed_size();
+    const Range extended{std::min(leased.begin, align_down(size, kBlockSize)), kWholeFile.end};
+    if (leased.end <= size || (leased.begin == extended.begin && leased.end == extended.end)) break;
+    leased = extended;
   }
   DCFS_CHECK(try_hold_for_read(thread_id, range));
   co_return Status();

@@ -247,6 +247,28 @@ TEST_P(ClientCoherenceTest, ContendedUnalignedCallsAreFreshAndBlockAtomic) {
   for (const auto& [read, cells] : reads) ASSERT_NO_FATAL_FAILURE(check_read(writes, read, cells));
 }
 
+TEST_P(ClientCoherenceTest, HeldReadsDoNotDeadlockWithTruncations) {
+  constexpr uint64_t kMaxSize = 16 * kBlockSize;
+  const InodeId inode = clients_[0].create("file").attributes.inode_id();
+  Duration longest_read{};
+  for (uint64_t thread_id = 1; thread_id <= 2 * kClientCount; ++thread_id) {
+    clients_[thread_id % kClientCount].spawn([&, thread_id](FileSystem& files) -> Task<> {
+      const FileHandle handle = *co_await files.open(inode, kWritable);
+      proto::SetAttributes::Request truncation;
+      truncation.set_inode_id(inode);
+      for (int step = 0; step < 100; ++step) {
+        const TimePoint start_time = simulator_.get_time();
+        EXPECT_TRUE((co_await files.read(handle, draw(kMaxSize), 100, {thread_id, true})).is_ok());
+        longest_read = std::max(longest_read, simulator_.get_time() - start_time);
+        truncation.set_size(draw(kMaxSize));
+        EXPECT_TRUE((co_await files.set_attributes(truncation)).is_ok());
+      }
+    });
+  }
+  while (!std::ranges::all_of(clients_, &TestClient::is_idle)) simulator_.run_for(1s);
+  EXPECT_LT(longest_read, 2s);
+}
+
 TEST_P(ClientCoherenceTest, ConcurrentAppendsAreAtomic) {
   const InodeId inode = clients_[0].create("log").attributes.inode_id();
   std::map<uint64_t, std::string> records;  // By offset.
