@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "admin/bootstrap.h"
+#include "admin/root_directory.h"
 #include "client/client_runtime.h"
 #include "server/server_config.h"
 
@@ -160,9 +161,10 @@ Status LocalCluster::initialize(const std::vector<proto::SettingRecord>& setting
   DCFS_RETURN_IF_ERROR(write_configs(0));
   DCFS_RETURN_IF_ERROR(start_servers(make_id_range(0, shape_.server_count)));
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(get_client_config_path(), Role::kAdministrator));
-  return client->get_loop().run_task([&] {
+  DCFS_RETURN_IF_ERROR(client->get_loop().run_task([&] {
     return initialize_cluster(client->get_cluster(), list_addresses(shape_.server_count), settings, kStartTimeout);
-  });
+  }));
+  return assign_root_directory(*client);
 }
 
 Status LocalCluster::start_servers(const std::vector<ServerId>& ids) {

@@ -3,6 +3,7 @@
 
 #include "admin/background_process.h"
 #include "admin/bootstrap.h"
+#include "admin/root_directory.h"
 #include "cli/command.h"
 #include "client/client_runtime.h"
 #include "common/log.h"
@@ -45,6 +46,7 @@ Status initialize(const std::filesystem::path& config_path, const std::vector<pr
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config, Role::kAdministrator));
   DCFS_RETURN_IF_ERROR(client->get_loop().run_task(
       [&] { return initialize_cluster(client->get_cluster(), config.servers, settings, 3min); }));
+  DCFS_RETURN_IF_ERROR(assign_root_directory(*client));
   fmt::print("The cluster of {} servers accepts writes.\n", config.servers.size());
   return {};
 }

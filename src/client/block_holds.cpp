@@ -11,6 +11,8 @@ constexpr Duration kMinIdleTimeout = 10ms;
 constexpr Duration kMaxIdleTimeout = 200ms;
 constexpr Duration kStallDuration = 50ms;
 constexpr uint64_t kLongRequestLength = 512 * kKiB;
+// Well below the timeout of the operations that wait for a hold.
+constexpr Duration kMaxPostponement = 10s;
 // Back-to-back appends look like one endless call. While others wait, their hold ends at the first request after the
 // shorter delay that is probably the last of its call, and at any request after the longer one.
 constexpr Duration kMinContendedDuration = 20ms;
@@ -101,7 +103,10 @@ Task<> BlockHolds::expire_holds() {
     co_await changed_.wait_until(deadline);
     // If this process was paused, the next parts of the calls are waiting to be received.
     if (get_time() - deadline > kStallDuration) co_await sleep_for(kMinIdleTimeout);
-    end_if([now = get_time()](const BlockHold& hold) { return hold.deadline <= now; });
+    const bool is_postponed = are_requests_delayed_();
+    const TimePoint cutoff = is_postponed ? get_time() - kMaxPostponement : get_time();
+    end_if([cutoff](const BlockHold& hold) { return hold.deadline <= cutoff; });
+    if (is_postponed && deadline <= get_time()) co_await sleep_for(kMinIdleTimeout);
   }
   is_timer_running_ = false;
 }

@@ -41,8 +41,9 @@ class BlockHolds {
  public:
   using Predicate = std::function<bool(const BlockHold&)>;
 
-  // `buffer_data` receives each write hold before it ends.
-  explicit BlockHolds(std::function<void(BlockHold&)> buffer_data) : buffer_data_(std::move(buffer_data)) {}
+  // `buffer_data` receives each write hold before it ends. Timeouts are postponed while `are_requests_delayed`.
+  BlockHolds(std::function<void(BlockHold&)> buffer_data, std::function<bool()> are_requests_delayed)
+      : buffer_data_(std::move(buffer_data)), are_requests_delayed_(std::move(are_requests_delayed)) {}
 
   // Ends the thread's previous hold. The new one starts as after begin_request().
   BlockHold& add(uint64_t thread_id, BlockHold::Kind kind);
@@ -68,6 +69,7 @@ class BlockHolds {
   Task<> expire_holds();
 
   const std::function<void(BlockHold&)> buffer_data_;
+  const std::function<bool()> are_requests_delayed_;
   std::map<uint64_t, BlockHold> holds_;  // By thread id.
   uint64_t last_id_ = 0;
   bool is_timer_running_ = false;

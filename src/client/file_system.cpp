@@ -134,6 +134,8 @@ Task<Result<uint64_t>> FileSystem::write(FileHandle handle, uint64_t offset, Buf
 
 void FileSystem::end_call(InodeId inode, uint64_t thread_id) { components_->files.end_call(inode, thread_id); }
 
+Task<> FileSystem::wait_for_write_admission() { return components_->write_scheduler.wait_for_admission(); }
+
 Task<Status> FileSystem::sync(FileHandle handle) { return components_->files.sync(handle); }
 
 Task<Status> FileSystem::close(FileHandle handle) { return components_->files.close(handle); }

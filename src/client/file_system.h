@@ -31,6 +31,7 @@ struct OpenFlags {
   bool is_direct = false;       // Reads bypass the data cache and read-ahead.
   bool is_synchronous = false;  // Each write is durable when it returns.
   bool truncate = false;
+  bool must_clear_set_id = false;  // When it truncates. The caller lacks CAP_FSETID.
 };
 
 struct CreatedFile {
@@ -45,10 +46,11 @@ struct DirectoryPage {
 
 // Describes a request that may be one part of a larger system call, which the kernel has cut inside a block.
 struct CallContinuation {
-  uint64_t thread_id = 0;       // 0 if the request is a whole call.
-  bool may_continue = false;    // The thread's next request may start where this one ends.
-  bool is_synchronous = false;  // Like the flag of the handle, for this write only.
-  bool has_max_length = false;  // The kernel sends no longer requests, so the call probably continues.
+  uint64_t thread_id = 0;          // 0 if the request is a whole call.
+  bool may_continue = false;       // The thread's next request may start where this one ends.
+  bool is_synchronous = false;     // Like the flag of the handle, for this write only.
+  bool has_max_length = false;     // The kernel sends no longer requests, so the call probably continues.
+  bool must_clear_set_id = false;  // The writer lacks CAP_FSETID.
 };
 
 // One client of the file system, by inode id. It is coherent with every other client, and checks no permissions.
@@ -90,6 +92,9 @@ class FileSystem {
   // Tells that the thread's last read or write of `inode` does not continue. Until then, or until a timeout, sync and
   // set_attributes wait for it.
   void end_call(InodeId inode, uint64_t thread_id);
+  // For a caller that queues requests: waits while too many writes wait for memory. The next part of a cut call may be
+  // in that queue, so the holds on cut blocks do not time out meanwhile.
+  Task<> wait_for_write_admission();
   // Makes the file's writes so far durable: fsync, and each close of a descriptor. Once writes made through `handle`
   // have been lost, it fails every time.
   Task<Status> sync(FileHandle handle);

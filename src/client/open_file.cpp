@@ -1,6 +1,7 @@
 #include "client/open_file.h"
 
 #include "client/scope_exit.h"
+#include "common/file_mode.h"
 
 namespace dcfs::client {
 namespace {
@@ -26,7 +27,13 @@ OpenFile::OpenFile(WriteContext context, InodeId inode)
       session_(context.sessions.get_session(inode)),
       leases_(context.metadata, session_, inode),
       pipeline_(context, inode, [this](uint64_t sequence, const Status& cause) { fail_handles(sequence, cause); }),
-      holds_([this](BlockHold& hold) { buffer_held_data(hold); }) {}
+      holds_([this](BlockHold& hold) { buffer_held_data(hold); },
+             [&scheduler = context.scheduler] { return scheduler.is_delaying_requests(); }) {}
+
+void OpenFile::adopt_lease(const proto::LeaseOrder& order, const proto::Attributes& attributes) {
+  leases_.add_grant(kWholeFile, order);
+  may_have_set_id_bits_ = get_set_id_bits(attributes.mode()) != 0;
+}
 
 Task<Result<uint64_t>> OpenFile::write(HandleState& handle, uint64_t offset, Buffer data, CallContinuation call) {
   const bool is_append = handle.flags.is_append;
@@ -55,7 +62,12 @@ Task<Result<uint64_t>> OpenFile::write(HandleState& handle, uint64_t offset, Buf
   if (!write.data.empty()) {
     const Semaphore::Permit lock = co_await mutex_.acquire();
     const Range blocks = Range{write.offset, write.offset + write.data.size()}.expand_to_blocks();
-    DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(is_append ? kWholeFile : blocks));
+    const Range leased_range = is_append ? kWholeFile : blocks;
+    DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(leased_range));
+    while (call.must_clear_set_id && may_have_set_id_bits_) {
+      DCFS_CO_RETURN_IF_ERROR(co_await clear_set_id_bits());
+      DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(leased_range));
+    }
     DCFS_CO_RETURN_IF_ERROR(check_writable(handle));
     if (is_append) write.offset = offset = std::max(pipeline_.get_committed_size(), pipeline_.get_buffered_end());
     DCFS_CO_RETURN_IF_ERROR(check_file_size(write.offset, write.data.size()));
@@ -180,6 +192,16 @@ Task<Status> OpenFile::acquire_lease(Range range, TimePoint deadline) {
   }
   DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await leases_.acquire(range));
   pipeline_.observe_attributes(attributes);
+  may_have_set_id_bits_ = get_set_id_bits(attributes.mode()) != 0;
+  co_return Status();
+}
+
+Task<Status> OpenFile::clear_set_id_bits() {
+  proto::SetAttributes::Request request;
+  request.set_inode_id(inode_);
+  request.set_clear_set_id_bits(true);
+  DCFS_CO_RETURN_IF_ERROR(co_await context_.metadata.set_attributes(request));
+  may_have_set_id_bits_ = false;
   co_return Status();
 }
 
@@ -217,6 +239,7 @@ Task<Result<proto::Attributes>> OpenFile::set_attributes(const proto::SetAttribu
   while (!holds_.is_empty()) co_await holds_.wait_for_existing(is_any_hold);
   // Appends rely on the size that came with the lease. The next grant brings the new one, whatever happens here.
   if (request.has_size() || request.has_minimum_size()) leases_.clear();
+  may_have_set_id_bits_ |= get_set_id_bits(request.permissions()) != 0;
   co_return co_await context_.metadata.set_attributes(request);
 }
 

@@ -32,7 +32,7 @@ class OpenFile {
   void remove_handle(HandleState& handle) { handles_.remove(&handle); }
   bool has_handles() const { return !handles_.empty(); }
   // Takes over the whole-file lease that came with the creation of the file.
-  void adopt_lease(const proto::LeaseOrder& order) { leases_.add_grant(kWholeFile, order); }
+  void adopt_lease(const proto::LeaseOrder& order, const proto::Attributes& attributes);
 
   // Returns the offset that it wrote at.
   Task<Result<uint64_t>> write(HandleState& handle, uint64_t offset, Buffer data, CallContinuation call);
@@ -83,6 +83,7 @@ class OpenFile {
   void end_write_holds();
   Task<Status> wait_until_writable(Range range);
   Task<Status> acquire_lease(Range range, TimePoint deadline);
+  Task<Status> clear_set_id_bits();
   void fail_handles(uint64_t first_lost_sequence, const Status& cause);
 
   const WriteContext context_;
@@ -92,6 +93,8 @@ class OpenFile {
   std::list<HandleState*> handles_;
   uint64_t last_write_sequence_ = 0;
   Semaphore mutex_{1};  // Orders writes and attribute changes. Recalls and continued writes do not take it.
+  // Known while a write lease is held, because a chmod by another client recalls every write lease.
+  bool may_have_set_id_bits_ = true;
   size_t active_recall_count_ = 0;
   Condition recall_answered_;
 

@@ -41,7 +41,7 @@ Task<Result<CreatedFile>> OpenFileTable::create(InodeId directory, const std::st
   // If another thread has opened the file already, it may have changed the size or released the lease.
   const bool is_first_user = !find_file(created.attributes.inode_id());
   const std::shared_ptr<OpenFile> file = get_file(created.attributes.inode_id());
-  if (created.write_lease && is_first_user) file->adopt_lease(*created.write_lease);
+  if (created.write_lease && is_first_user) file->adopt_lease(*created.write_lease, created.attributes);
   co_return CreatedFile{std::move(created.attributes), add_handle(std::make_shared<Handle>(file, flags))};
 }
 
@@ -63,6 +63,7 @@ Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags) {
     proto::SetAttributes::Request request;
     request.set_inode_id(inode);
     request.set_size(0);
+    request.set_clear_set_id_bits(flags.must_clear_set_id);
     DCFS_CO_RETURN_IF_ERROR(co_await file->set_attributes(request));
   }
   co_return add_handle(std::make_shared<Handle>(file, flags));

@@ -14,6 +14,9 @@ constexpr uint64_t kMinWindowBytes = 16 * kMiB;
 constexpr uint64_t kInitialWindowBytes = 32 * kMiB;
 // Enough sealed data to refill the window without a gap. More would only delay sync and recalls.
 constexpr uint64_t kMaxBacklogBytes = 16 * kMiB;
+constexpr uint64_t kMaxUnadmittedBytes = 32 * kMiB;
+// A request queue that advances for this long without waiting for admission counts as drained.
+constexpr Duration kQueueDrainTime = 200ms;
 // What a small stripe counts for in the window, which thereby bounds the number of requests as well.
 constexpr uint64_t kMinStripeCost = 64 * kKiB;
 
@@ -84,6 +87,7 @@ Task<Result<WriteReservation>> WriteScheduler::reserve(uint64_t bytes) {
   const TimePoint start = get_time();
   WriteReservation reservation;
   {
+    const ByteCharge unadmitted(unadmitted_, bytes);
     const Semaphore::Permit turn = co_await admission_.acquire();
     DCFS_CO_RETURN_IF_ERROR(co_await wait_for_room(bytes, start));
     reservation.memory_ = {memory_, bytes};
@@ -94,6 +98,18 @@ Task<Result<WriteReservation>> WriteScheduler::reserve(uint64_t bytes) {
   reservation.credit_ = &credit_;
   reservation.space_bytes_ = bytes;
   co_return reservation;
+}
+
+Task<> WriteScheduler::wait_for_admission() {
+  while (unadmitted_.bytes >= kMaxUnadmittedBytes) {
+    co_await admitted_.wait();
+    queue_drain_deadline_ = get_time() + kQueueDrainTime;
+  }
+}
+
+bool WriteScheduler::is_delaying_requests() const {
+  // Without stripes in flight, the memory belongs to writes that may themselves be waiting for a hold.
+  return unadmitted_.bytes >= kMaxUnadmittedBytes ? sealed_.bytes > 0 : get_time() < queue_drain_deadline_;
 }
 
 Task<Status> WriteScheduler::wait_for_room(uint64_t bytes, TimePoint start) {

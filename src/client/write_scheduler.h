@@ -71,6 +71,10 @@ class WriteScheduler {
   uint64_t get_full_stripe_size() const { return writer_.get_full_stripe_size(); }
   // Waits until `bytes` more may be buffered. More than the memory limit is admitted once nothing else is buffered.
   Task<Result<WriteReservation>> reserve(uint64_t bytes);
+  // Waits while too many bytes wait in reserve().
+  Task<> wait_for_admission();
+  // Whether requests may be queued behind wait_for_admission(), and stripes in flight will let them advance.
+  bool is_delaying_requests() const;
 
   // Counts sealed data until it is committed.
   ByteCharge charge_sealed(uint64_t bytes) { return {sealed_, bytes}; }
@@ -99,6 +103,9 @@ class WriteScheduler {
   ByteCharge::Counter sealed_{room_changed_};
   ByteCharge::Counter backlog_{room_changed_};  // Sealed, and waiting for the window.
   Semaphore admission_{1};
+  Condition admitted_;
+  ByteCharge::Counter unadmitted_{admitted_};
+  TimePoint queue_drain_deadline_ = TimePoint::min();
 
   uint64_t window_bytes_;
   Semaphore window_;

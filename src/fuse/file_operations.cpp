@@ -11,24 +11,14 @@ namespace {
 
 // Bounds the race with other mounts that keep creating and removing one name.
 constexpr int kMaxCreateAttemptCount = 16;
+constexpr size_t kMinCutLength = 256;
 constexpr size_t kMinCutAppendLength = 128 * kKiB;
-
-OpenFlags convert_open_flags(int flags) {
-  OpenFlags result;
-  result.is_writable = (flags & O_ACCMODE) != O_RDONLY;
-  result.is_append = flags & O_APPEND;
-  result.is_direct = flags & O_DIRECT;
-  result.truncate = flags & O_TRUNC;
-  return result;
-}
 
 // The kernel checks the permissions of every file that it has looked up. This is for one that it expected to create.
 Status check_open_permission(const Request& request, const proto::Attributes& attributes, int flags) {
   const uid_t user = request.get_caller().uid;
   if (user == 0) return {};
-  const bool is_reading = (flags & O_ACCMODE) != O_WRONLY;
-  const bool is_writing = (flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC);
-  const uint32_t required = (is_reading ? S_IROTH : 0) | (is_writing ? S_IWOTH : 0);
+  const uint32_t required = get_required_access(flags);
   const int shift = user == attributes.user_id() ? 6 : request.is_caller_in_group(attributes.group_id()) ? 3 : 0;
   if ((attributes.mode() >> shift & required) == required) return {};
   return make_error(ErrorCode::kPermissionDenied, "user {} may not open inode {:#x}", user, attributes.inode_id());
@@ -58,8 +48,9 @@ Task<Status> FileOperations::create(Request& request, InodeId directory, std::st
 }
 
 Task<Result<FileHandle>> FileOperations::open_inode(const Request& request, InodeId inode, int flags) {
-  if ((flags & O_TRUNC) && request.get_caller().uid != 0) DCFS_CO_RETURN_IF_ERROR(co_await clear_set_id_bits(inode));
-  co_return co_await file_system_.open(inode, convert_open_flags(flags));
+  OpenFlags open_flags = convert_open_flags(flags);
+  open_flags.must_clear_set_id = request.get_caller().uid != 0;
+  return file_system_.open(inode, open_flags);
 }
 
 Task<Result<CreatedFile>> FileOperations::open_existing_entry(const Request& request, InodeId directory,
@@ -107,13 +98,6 @@ Task<Status> FileOperations::read(Request& request, InodeId, size_t length, off_
 
 Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::WritePayload payload, off_t offset,
                                    fuse_file_info file) {
-  // Reading the attributes recalls other mounts' write leases, so it is not done for every write.
-  std::optional<uint64_t>& set_id_check_count = open_files_.at(file.fh).set_id_check_count;
-  if (const uint64_t count = names_.get_set_id_change_count();
-      payload.must_clear_set_id && set_id_check_count != count) {
-    DCFS_CO_RETURN_IF_ERROR(co_await clear_set_id_bits(inode));
-    set_id_check_count = count;
-  }
   // These are the flags of this call, with those of F_SETFL and pwritev2().
   const int flags = file.writepage ? 0 : file.flags;
   const size_t length = payload.data.size();
@@ -121,6 +105,7 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   CallContinuation call = file.writepage ? CallContinuation{} : describe_call(request, offset, length);
   // The parts of an append must stay adjacent even if the cut is on a block boundary.
   call.may_continue |= (flags & O_APPEND) && length >= kMinCutAppendLength;
+  call.must_clear_set_id = payload.must_clear_set_id;
   call.is_synchronous = (flags & O_DSYNC) != 0;
   DCFS_CO_RETURN_IF_ERROR(co_await file_system_.write(handle, offset, std::move(payload.data), call));
   fuse_reply_write(request.release(), length);
@@ -142,26 +127,17 @@ Task<Result<FileHandle>> FileOperations::get_write_handle(InodeId inode, FileHan
   co_return *open_file.second_handle;
 }
 
-Task<Status> FileOperations::clear_set_id_bits(InodeId inode) {
-  DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await file_system_.get_attributes(inode));
-  const uint32_t cleared_bits = attributes.mode() & (attributes.mode() & S_IXGRP ? S_ISUID | S_ISGID : S_ISUID);
-  if (cleared_bits == 0) co_return {};
-  proto::SetAttributes::Request changes;
-  changes.set_inode_id(inode);
-  changes.set_permissions(attributes.mode() & ALLPERMS & ~cleared_bits);
-  co_return (co_await file_system_.set_attributes(std::move(changes))).get_status();
-}
-
 // The kernel cuts a call at the maximum request size, and a vectored call also after about 256 segments, which no field
-// of the request reveals. Holding a block delays other writers, so requests below one block are taken as whole calls.
+// of the request reveals. Each segment has a byte, so only a shorter request is certainly the end of its call.
 CallContinuation FileOperations::describe_call(const Request& request, uint64_t offset, size_t length) const {
   return {.thread_id = static_cast<uint64_t>(request.get_caller().pid),
-          .may_continue = length >= kBlockSize && (offset + length) % kBlockSize != 0,
+          .may_continue = length >= kMinCutLength && (offset + length) % kBlockSize != 0,
           .has_max_length = length == channel_.get_max_io_size()};
 }
 
 // Stripes are written when their data is, so there is no space to set aside: allocation only extends the file.
-Task<Status> FileOperations::allocate(Request&, InodeId inode, int mode, off_t offset, off_t length, fuse_file_info) {
+Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode, off_t offset, off_t length,
+                                      fuse_file_info) {
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if (mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) {
     co_return make_error(ErrorCode::kUnsupported, "fallocate mode {:#x} is not supported", mode);
@@ -169,6 +145,7 @@ Task<Status> FileOperations::allocate(Request&, InodeId inode, int mode, off_t o
   if (mode == FALLOC_FL_KEEP_SIZE) co_return {};
   proto::SetAttributes::Request changes;
   changes.set_inode_id(inode);
+  changes.set_clear_set_id_bits(request.get_caller().uid != 0);
   if (!(mode & FALLOC_FL_KEEP_SIZE)) changes.set_minimum_size(offset + length);
   if (mode & kZeroingModes) {
     changes.mutable_punch_hole()->set_begin(offset);

@@ -12,8 +12,8 @@ namespace dcfs::fuse {
 // The requests on open regular files.
 class FileOperations {
  public:
-  FileOperations(FileSystem& file_system, Channel& channel, const NamespaceOperations& names, LockOperations& locks)
-      : file_system_(file_system), channel_(channel), names_(names), locks_(locks) {}
+  FileOperations(FileSystem& file_system, Channel& channel, LockOperations& locks)
+      : file_system_(file_system), channel_(channel), locks_(locks) {}
 
   Task<Status> open(Request& request, InodeId inode, fuse_file_info file);
   Task<Status> create(Request& request, InodeId directory, std::string name, mode_t mode, fuse_file_info file);
@@ -31,8 +31,6 @@ class FileOperations {
     OpenFlags flags;
     // A handle with the opposite of `flags.is_append`, for writes after F_SETFL and for the write-back of mappings.
     std::optional<FileHandle> second_handle;
-    // The value of get_set_id_change_count() when the file was last known to have no set-id bits.
-    std::optional<uint64_t> set_id_check_count;
   };
 
   Task<Result<FileHandle>> open_inode(const Request& request, InodeId inode, int flags);
@@ -41,13 +39,11 @@ class FileOperations {
   Task<Status> finish_open(Request& request, FileHandle handle, fuse_file_info file,
                            const proto::Attributes* attributes);
   Task<Result<FileHandle>> get_write_handle(InodeId inode, FileHandle handle, bool is_append);
-  Task<Status> clear_set_id_bits(InodeId inode);
   Task<Status> sync_handles(FileHandle handle);
   CallContinuation describe_call(const Request& request, uint64_t offset, size_t length) const;
 
   FileSystem& file_system_;
   Channel& channel_;
-  const NamespaceOperations& names_;
   LockOperations& locks_;
   // The kernel releases a handle only after its other requests have their replies.
   std::map<FileHandle, OpenFile> open_files_;

@@ -2,15 +2,11 @@
 
 #include <sys/xattr.h>
 
-#include <climits>
 #include <cstdio>
 
 namespace dcfs::fuse {
 
 namespace {
-
-// The file system has no fixed number of inodes. Tools treat 0 free ones as an error.
-constexpr uint64_t kReportedFreeInodeCount = uint64_t{1} << 32;
 
 Task<Status> reply_with_entry(Request& request, Task<Result<proto::Attributes>> operation) {
   DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await operation);
@@ -75,9 +71,9 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, InodeId inode
   if (field_mask & FUSE_SET_ATTR_MTIME)
     changes.set_modification_time_ns(get_time_value(values.st_mtim, FUSE_SET_ATTR_MTIME_NOW));
   file_system_.end_call(inode, request.get_caller().pid);
-  const Status status = co_await reply_with_attributes(request, file_system_.set_attributes(changes));
-  if (changes.permissions() & (S_ISUID | S_ISGID)) ++set_id_change_count_;
-  co_return status;
+  // The kernel asks for this itself only if the mode that it saw last has the bits.
+  changes.set_clear_set_id_bits(changes.has_size() && request.get_caller().uid != 0);
+  return reply_with_attributes(request, file_system_.set_attributes(std::move(changes)));
 }
 
 Task<Status> NamespaceOperations::read_symlink(Request& request, InodeId inode) {
@@ -88,13 +84,7 @@ Task<Status> NamespaceOperations::read_symlink(Request& request, InodeId inode) 
 
 Task<Status> NamespaceOperations::get_statistics(Request& request, InodeId) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto capacity, co_await file_system_.get_capacity());
-  struct statvfs statistics{};
-  statistics.f_bsize = statistics.f_frsize = kBlockSize;
-  statistics.f_blocks = capacity.total_bytes() / kBlockSize;
-  statistics.f_bfree = statistics.f_bavail = capacity.available_bytes() / kBlockSize;
-  statistics.f_files = capacity.inode_count() + kReportedFreeInodeCount;
-  statistics.f_ffree = statistics.f_favail = kReportedFreeInodeCount;
-  statistics.f_namemax = NAME_MAX;
+  const struct statvfs statistics = make_statvfs(capacity);
   fuse_reply_statfs(request.release(), &statistics);
   co_return {};
 }

@@ -34,12 +34,8 @@ class NamespaceOperations {
                                       std::optional<std::string> value, int flags);
   Task<Status> remove_extended_attribute(Request& request, InodeId inode, std::string name);
 
-  // Counts the changes through this mount that may have set a set-user-id or set-group-id bit.
-  uint64_t get_set_id_change_count() const { return set_id_change_count_; }
-
  private:
   FileSystem& file_system_;
-  uint64_t set_id_change_count_ = 0;
 };
 
 // Returns an inode that the caller of `request` owns. The kernel has applied the umask to `mode`.

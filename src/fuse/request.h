@@ -7,6 +7,7 @@
 
 #include <string_view>
 
+#include "client/posix_types.h"
 #include "common/buffer.h"
 #include "common/status.h"
 #include "proto/metadata.pb.h"
@@ -43,6 +44,5 @@ class Request {
 };
 
 fuse_entry_param make_entry(const proto::Attributes& attributes);
-int64_t convert_to_nanoseconds(const timespec& time);
 
 }  // namespace dcfs::fuse

@@ -8,8 +8,6 @@ namespace dcfs::fuse {
 
 namespace {
 
-// Above this, further requests wait in the kernel, where a write's data stays in the application's own memory.
-constexpr size_t kMaxPendingWriteBytes = 32 * kMiB;
 // After receiving this much, the operations and the network get their turn.
 constexpr size_t kMaxBatchBytes = kMiB;
 constexpr size_t kMaxBatchRequestCount = 32;
@@ -58,7 +56,7 @@ Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_sys
                                                             const std::filesystem::path& mount_point) {
   std::unique_ptr<RequestServer> server(new RequestServer(file_system));
   DCFS_ASSIGN_OR_RETURN(server->channel_, Channel::mount(mount_point, make_callbacks(), server.get()));
-  server->files_.emplace(file_system, *server->channel_, server->names_, server->locks_);
+  server->files_.emplace(file_system, *server->channel_, server->locks_);
   return server;
 }
 
@@ -83,7 +81,6 @@ Task<Status> RequestServer::receive_requests() {
   size_t batch_request_count = 0;
   TimePoint poll_deadline = TimePoint::min();
   while (true) {
-    while (pending_write_bytes_ >= kMaxPendingWriteBytes) co_await write_finished_.wait();
     const Result<size_t> size = channel_->dispatch_request();
     if (!size.is_ok()) co_return size.get_code() == ErrorCode::kNotFound ? Status() : size.get_status();
     if (*size > 0) poll_deadline = get_time() + kPollPeriod;
@@ -91,16 +88,9 @@ Task<Status> RequestServer::receive_requests() {
     if (*size > 0 && batch_bytes < kMaxBatchBytes && ++batch_request_count < kMaxBatchRequestCount) continue;
     co_await (*size == 0 && get_time() >= poll_deadline ? watcher.wait_readable() : yield_now());
     batch_bytes = batch_request_count = 0;
+    // Meanwhile requests wait in the kernel, where a write's data stays in the application's own memory.
+    co_await file_system_.wait_for_write_admission();
   }
-}
-
-Task<Status> RequestServer::write_file(Request& request, InodeId inode, Channel::WritePayload payload, off_t offset,
-                                       fuse_file_info file) {
-  const size_t size = payload.data.size();
-  const Status status = co_await files_->write(request, inode, std::move(payload), offset, file);
-  pending_write_bytes_ -= size;
-  write_finished_.notify_all();
-  co_return status;
 }
 
 template <auto kGroup, auto kOperation, typename... Arguments>
@@ -156,8 +146,7 @@ fuse_lowlevel_ops RequestServer::make_callbacks() {
   callbacks.write = [](fuse_req_t request, InodeId inode, const char* data, size_t size, off_t offset,
                        fuse_file_info* file) {
     RequestServer& server = get_server(request);
-    server.pending_write_bytes_ += size;
-    server.operations_.spawn(run_operation(Request(request), server, &RequestServer::write_file, inode,
+    server.operations_.spawn(run_operation(Request(request), *server.files_, &FileOperations::write, inode,
                                            server.channel_->take_write_payload(data, size), offset, *file));
   };
   return callbacks;

@@ -19,24 +19,20 @@ class RequestServer {
 
  private:
   explicit RequestServer(FileSystem& file_system)
-      : names_(file_system), directories_(file_system), locks_(file_system) {}
+      : file_system_(file_system), names_(file_system), directories_(file_system), locks_(file_system) {}
 
   static fuse_lowlevel_ops make_callbacks();
   // Starts `kOperation`, a function of the member `kGroup`, with copies of a callback's arguments.
   template <auto kGroup, auto kOperation, typename... Arguments>
   static void start_operation(fuse_req_t request, Arguments... arguments);
   Task<Status> receive_requests();
-  Task<Status> write_file(Request& request, InodeId inode, Channel::WritePayload payload, off_t offset,
-                          fuse_file_info file);
 
+  FileSystem& file_system_;
   std::unique_ptr<Channel> channel_;
   NamespaceOperations names_;
   DirectoryOperations directories_;
   LockOperations locks_;
   std::optional<FileOperations> files_;
-  // Payload bytes that were received, but that the file system has not yet accepted.
-  size_t pending_write_bytes_ = 0;
-  Condition write_finished_;
   Future<Status> outcome_;
   TaskScope operations_;
 };

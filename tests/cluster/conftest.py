@@ -42,3 +42,8 @@ def cluster(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create("--set", "rebuild.grace_period=3s")
     return cluster
+
+
+@pytest.fixture
+def mounts(cluster):
+    return cluster.mount(), cluster.mount()

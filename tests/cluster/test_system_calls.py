@@ -9,59 +9,26 @@ import mmap
 import os
 import signal
 import stat
-import struct
 import subprocess
 import sys
 
 import pytest
-from harness import KIB, MIB, make_data, run_command, wait_until
+from harness import MIB, make_data, run_command, wait_until
+from system_calls import (
+    BLOCK_SIZE,
+    LIBC,
+    NOBODY,
+    RENAME_EXCHANGE,
+    RENAME_NOREPLACE,
+    expect_errno,
+    open_descriptor,
+    pack_lock,
+    rename_with_flags,
+    requires_root,
+    try_lock,
+)
 
-LIBC = ctypes.CDLL(None, use_errno=True)
-BLOCK_SIZE = 4 * KIB
-NOBODY = 65534
-AT_FDCWD = -100
-RENAME_NOREPLACE = 1
-RENAME_EXCHANGE = 2
 DIRENT_NAME_OFFSET = 19
-requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="changes the user id")
-
-
-@pytest.fixture
-def mounts(cluster):
-    return cluster.mount(), cluster.mount()
-
-
-@contextlib.contextmanager
-def open_descriptor(path, flags):
-    descriptor = os.open(path, flags, 0o644)
-    try:
-        yield descriptor
-    finally:
-        os.close(descriptor)
-
-
-@contextlib.contextmanager
-def expect_errno(error_number):
-    with pytest.raises(OSError) as raised:
-        yield
-    assert raised.value.errno == error_number
-
-
-def rename_with_flags(source, target, flags):
-    if LIBC.renameat2(AT_FDCWD, bytes(source), AT_FDCWD, bytes(target), flags) != 0:
-        raise OSError(ctypes.get_errno(), "renameat2")
-
-
-def pack_lock(lock_type, start, length):
-    return struct.pack("hhqqi4x", lock_type, os.SEEK_SET, start, length, 0)
-
-
-def try_lock(lock_function):
-    try:
-        lock_function()
-    except BlockingIOError:
-        return False
-    return True
 
 
 def test_attributes_links_and_special_files(mounts):

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "common/file_mode.h"
 #include "metadata/state/extents.h"
 
 namespace dcfs::metadata {
@@ -62,6 +63,7 @@ Status set_attributes(Update& update, const proto::SetAttributes::Request& reque
   }
   proto::Attributes& attributes = *inode.mutable_attributes();
   if (request.has_permissions()) attributes.set_mode((attributes.mode() & S_IFMT) | (request.permissions() & ALLPERMS));
+  if (request.clear_set_id_bits()) attributes.set_mode(attributes.mode() & ~get_set_id_bits(attributes.mode()));
   if (request.has_user_id()) attributes.set_user_id(request.user_id());
   if (request.has_group_id()) attributes.set_group_id(request.group_id());
   if (request.has_access_time_ns()) attributes.set_access_time_ns(request.access_time_ns());

@@ -1,0 +1,102 @@
+"""System calls that the os module lacks, and running them as other users."""
+
+import contextlib
+import ctypes
+import fcntl
+import multiprocessing
+import os
+import struct
+import traceback
+
+import pytest
+
+LIBC = ctypes.CDLL(None, use_errno=True)
+BLOCK_SIZE = 4096
+NOBODY = 65534
+AT_FDCWD = -100
+RENAME_NOREPLACE = 1
+RENAME_EXCHANGE = 2
+FALLOC_FL_KEEP_SIZE = 1
+FALLOC_FL_PUNCH_HOLE = 2
+LOCK_FORMAT = "hhqqi4x"
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="changes the user id")
+
+
+@contextlib.contextmanager
+def open_descriptor(path, flags):
+    descriptor = os.open(path, flags, 0o644)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@contextlib.contextmanager
+def expect_errno(error_number):
+    with pytest.raises(OSError) as raised:
+        yield
+    assert raised.value.errno == error_number
+
+
+def rename_with_flags(source, target, flags):
+    if LIBC.renameat2(AT_FDCWD, os.fsencode(source), AT_FDCWD, os.fsencode(target), flags) != 0:
+        raise OSError(ctypes.get_errno(), "renameat2")
+
+
+def allocate_range(descriptor, mode, offset, length):
+    if LIBC.fallocate(descriptor, mode, ctypes.c_long(offset), ctypes.c_long(length)) != 0:
+        raise OSError(ctypes.get_errno(), "fallocate")
+
+
+def pack_lock(lock_type, start, length):
+    return struct.pack(LOCK_FORMAT, lock_type, os.SEEK_SET, start, length, 0)
+
+
+def set_record_lock(descriptor, lock_type, start, length):
+    fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, pack_lock(lock_type, start, length))
+
+
+def try_lock(lock_function):
+    try:
+        lock_function()
+    except BlockingIOError:
+        return False
+    return True
+
+
+def switch_user(user, group, groups=()):
+    """Changes the effective ids of a process that was started by root. It can be called again."""
+    os.seteuid(0)
+    os.setgroups(groups)
+    os.setegid(group)
+    os.seteuid(user)
+
+
+def run_in_children(function, argument_lists):
+    """Calls `function` once for each list, concurrently in forked processes. Returns the results or raises an error."""
+    context = multiprocessing.get_context("fork")
+
+    def send_result(sender, arguments):
+        try:
+            sender.send((None, function(*arguments)))
+        except Exception as error:
+            traceback.print_exc()
+            sender.send((error, None))
+
+    children = []
+    for arguments in argument_lists:
+        receiver, sender = context.Pipe(duplex=False)
+        children.append((context.Process(target=send_result, args=(sender, arguments)), receiver))
+        children[-1][0].start()
+        sender.close()
+    outcomes = [receiver.recv() for _, receiver in children]
+    for process, _ in children:
+        process.join()
+    for error, _ in outcomes:
+        if error is not None:
+            raise error
+    return [result for _, result in outcomes]
+
+
+def run_in_child(function, *arguments):
+    return run_in_children(function, [arguments])[0]

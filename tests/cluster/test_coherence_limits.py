@@ -1,0 +1,105 @@
+"""Coherence between two mounts in the cases where the kernel cuts, queues or caches a call."""
+
+import concurrent.futures
+import contextlib
+import fcntl
+import itertools
+import os
+import stat
+import time
+
+from harness import MIB, make_data
+from system_calls import BLOCK_SIZE, NOBODY, open_descriptor, requires_root, run_in_child, switch_user
+
+
+def find_torn_block(data):
+    blocks = (data[start : start + BLOCK_SIZE] for start in range(0, len(data), BLOCK_SIZE))
+    return next((index for index, block in enumerate(blocks) if block.count(block[0]) != len(block)), None)
+
+
+def test_vectored_writes_of_tiny_segments_never_tear_a_block(mounts):
+    first, second = mounts
+    segment_size = 4
+    (first / "file").write_bytes(bytes(BLOCK_SIZE))
+
+    def overwrite():
+        with open_descriptor(first / "file", os.O_WRONLY) as writer:
+            deadline = time.monotonic() + 1.5
+            while time.monotonic() < deadline:
+                for value in (b"a", b"b"):
+                    os.pwritev(writer, [value * segment_size] * (BLOCK_SIZE // segment_size), 0)
+
+    with concurrent.futures.ThreadPoolExecutor() as pool, open_descriptor(second / "file", os.O_RDONLY) as reader:
+        writing = pool.submit(overwrite)
+        while not writing.done():
+            assert find_torn_block(os.pread(reader, BLOCK_SIZE, 0)) is None
+        writing.result()
+
+
+def test_writers_that_wait_for_memory_do_not_tear_the_block_of_another_call(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "10MiB")
+    with open(cluster.config, "a") as config:
+        config.write('memory_limit = "64MiB"\n')
+    first, second = cluster.mount(), cluster.mount()
+    offset, size = 100, MIB + BLOCK_SIZE
+    (first / "file").write_bytes(bytes(offset + size))
+    filler = bytes(MIB - BLOCK_SIZE)
+
+    def fill_queue(descriptor):
+        while time.monotonic() < deadline:
+            os.write(descriptor, filler)
+
+    def overwrite():
+        for value in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.cycle(range(1, 256))):
+            os.pwrite(writer, bytes([value]) * size, offset)
+
+    with contextlib.ExitStack() as stack:
+        paths = [first / f"filler-{index}" for index in range(96)]
+        fillers = [stack.enter_context(open_descriptor(path, os.O_CREAT | os.O_WRONLY)) for path in paths]
+        writer = stack.enter_context(open_descriptor(first / "file", os.O_WRONLY))
+        reader = stack.enter_context(open_descriptor(second / "file", os.O_RDONLY))
+        pool = stack.enter_context(concurrent.futures.ThreadPoolExecutor(len(fillers) + 1))
+        deadline = time.monotonic() + 3
+        tasks = [pool.submit(fill_queue, descriptor) for descriptor in fillers]
+        writing = pool.submit(overwrite)
+        while not writing.done():
+            assert find_torn_block(os.pread(reader, 4 * BLOCK_SIZE, MIB - 3 * BLOCK_SIZE)) is None
+        for task in (writing, *tasks):
+            task.result()
+
+
+@requires_root
+def test_open_descriptor_clears_set_id_bits_that_either_mount_has_set(mounts):
+    first, second = mounts
+    changes = [
+        lambda descriptor: os.write(descriptor, b"x"),
+        lambda descriptor: os.ftruncate(descriptor, 1),
+        lambda descriptor: os.posix_fallocate(descriptor, 0, 100),
+    ]
+    with open_descriptor(first / "file", os.O_CREAT | os.O_WRONLY) as descriptor:
+
+        def change_as_nobody(change):
+            switch_user(NOBODY, NOBODY)
+            change(descriptor)
+
+        for change in changes:
+            for mount in (second, second, first):
+                (mount / "file").chmod(0o6777)
+                run_in_child(change_as_nobody, change)
+                assert stat.S_IMODE((second / "file").stat().st_mode) == 0o777
+        (second / "file").chmod(0o6777)
+        os.write(descriptor, b"x")
+        assert stat.S_IMODE((second / "file").stat().st_mode) == 0o6777
+
+
+def test_reads_follow_another_mount_after_direct_io_is_cleared(mounts):
+    first, second = mounts
+    (first / "file").touch()
+    with open_descriptor(second / "file", os.O_RDONLY | os.O_DIRECT) as reader:
+        fcntl.fcntl(reader, fcntl.F_SETFL, 0)
+        for seed in range(3):
+            data = make_data(3 * BLOCK_SIZE, seed)
+            (first / "file").write_bytes(data)
+            os.utime(first / "file", ns=(0, 0))
+            assert os.pread(reader, MIB, 0) == data

@@ -1,0 +1,60 @@
+"""The stated limits give the proper errno, and a cluster belongs to the user who creates it."""
+
+import errno
+import os
+import shutil
+
+from harness import DCFS, KIB, run_command
+from system_calls import NOBODY, expect_errno, open_descriptor, requires_root
+
+MAX_FILE_SIZE = 1 << 62
+
+
+def test_limits_give_the_proper_errno(cluster):
+    mount = cluster.mount()
+    file = mount / ("n" * 255)
+    with open_descriptor(file, os.O_CREAT | os.O_RDWR) as descriptor:
+        assert os.pwrite(descriptor, b"x", MAX_FILE_SIZE - 1) == 1
+        os.fsync(descriptor)
+        assert os.pread(descriptor, 10, MAX_FILE_SIZE - 2) == b"\0x"
+        with expect_errno(errno.EFBIG):
+            os.pwrite(descriptor, b"x", MAX_FILE_SIZE)
+        with expect_errno(errno.EFBIG):
+            os.ftruncate(descriptor, MAX_FILE_SIZE + 1)
+        with expect_errno(errno.EFBIG):
+            os.posix_fallocate(descriptor, MAX_FILE_SIZE, 1)
+    for create in (os.mkdir, os.mknod, file.rename, lambda path: os.link(file, path)):
+        with expect_errno(errno.ENAMETOOLONG):
+            create(mount / ("n" * 256))
+
+    os.symlink("t" * 4095, mount / "symlink")
+    assert os.readlink(mount / "symlink") == "t" * 4095
+    with expect_errno(errno.ENAMETOOLONG):
+        os.symlink("t" * 4096, mount / "other")
+
+    names = [f"user.{index:0250}" for index in range(256)]
+    for name in names:
+        os.setxattr(file, name, b"")
+    assert os.listxattr(file) == names
+    os.setxattr(file, names[0], bytes(64 * KIB))
+    assert os.getxattr(file, names[0]) == bytes(64 * KIB)
+    for error_number, name, size in [
+        (errno.ENOSPC, "user.excess", 0),
+        (errno.E2BIG, names[0], 64 * KIB + 1),
+        (errno.ERANGE, names[0] + "x", 0),
+    ]:
+        with expect_errno(error_number):
+            os.setxattr(file, name, bytes(size))
+
+
+@requires_root
+def test_root_directory_belongs_to_the_user_who_creates_the_cluster(prepare_cluster):
+    cluster = prepare_cluster()
+    shutil.chown(cluster.directory, NOBODY, NOBODY)
+    # The build directory may be closed to other users.
+    program = shutil.copy(DCFS, prepare_cluster("/tmp").directory)
+    shape = ["--servers", 6, "--drives", 1, "--drive-size", "64MiB", "--base-port", cluster.base_port]
+    run_command(program, "cluster", "up", "--dir", cluster.directory, *shape, user=NOBODY, group=NOBODY)
+    mount = cluster.mount()
+    assert (mount.stat().st_uid, mount.stat().st_gid) == (NOBODY, NOBODY)
+    run_command("sh", "-c", "mkdir directory && echo text > directory/file", user=NOBODY, group=NOBODY, cwd=mount)
