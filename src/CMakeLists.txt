@@ -23,3 +23,13 @@ dcfs_add_library(cli dcfs_admin dcfs_bench dcfs_fuse dcfs_projection CLI11::CLI1
 add_executable(dcfs cli/main.cpp)
 target_compile_definitions(dcfs PRIVATE DCFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(dcfs PRIVATE dcfs_cli)
+
+file(GLOB library_sources CONFIGURE_DEPENDS library/*.cpp)
+set(library_exports ${CMAKE_CURRENT_SOURCE_DIR}/library/exports.map)
+add_library(libdcfs SHARED ${library_sources})
+target_include_directories(libdcfs PUBLIC ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(libdcfs PRIVATE dcfs_client)
+# The library installs handlers for fork() and exit(), so it must never be unloaded.
+target_link_options(libdcfs PRIVATE LINKER:--version-script=${library_exports},--as-needed,-z,nodelete)
+set_target_properties(libdcfs PROPERTIES OUTPUT_NAME dcfs SOVERSION 1 LINK_DEPENDS ${library_exports}
+                                         LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)

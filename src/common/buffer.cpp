@@ -1,5 +1,6 @@
 #include "common/buffer.h"
 
+#include <pthread.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -61,6 +62,11 @@ Buffer Buffer::copy_from(std::span<const uint8_t> bytes) {
 
 Buffer Buffer::copy_from(std::string_view bytes) {
   return copy_from(std::span(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()));
+}
+
+void protect_buffer_pool_from_fork() {
+  const auto unlock = [] { get_pool().get_mutex().unlock(); };
+  DCFS_CHECK(pthread_atfork([] { get_pool().get_mutex().lock(); }, unlock, unlock) == 0);
 }
 
 size_t get_total_size(const BufferChain& chain) {

@@ -40,6 +40,9 @@ class Buffer {
   size_t size_ = 0;
 };
 
+// Makes fork() wait until no thread holds the allocator's lock, so that the child can allocate buffers. Call it once.
+void protect_buffer_pool_from_fork();
+
 // A byte sequence stored in several buffers.
 using BufferChain = std::vector<Buffer>;
 

@@ -21,6 +21,7 @@ class BufferPool {
   uint8_t* allocate(size_t size_class);
   void release(uint8_t* allocation, size_t size_class);
   size_t get_cached_bytes() const;
+  std::mutex& get_mutex() const { return mutex_; }
 
  private:
   uint8_t* evict_allocation();

@@ -47,6 +47,10 @@ constexpr auto kDescriptions = std::to_array<ErrorDescription>({
     {ErrorCode::kWouldBlock, "would block", EAGAIN},
     {ErrorCode::kInterrupted, "interrupted", EINTR},
     {ErrorCode::kInternal, "internal error", EIO},
+    {ErrorCode::kBusy, "busy", EBUSY},
+    {ErrorCode::kOutOfRange, "out of range", ERANGE},
+    {ErrorCode::kForked, "forked", ECHILD},
+    {ErrorCode::kShutDown, "shut down", ESHUTDOWN},
 });
 
 // A code from a newer peer is described as kInternal.

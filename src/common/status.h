@@ -45,6 +45,10 @@ enum class ErrorCode : uint8_t {
   kWouldBlock,
   kInterrupted,
   kInternal,
+  kBusy,
+  kOutOfRange,
+  kForked,  // The object belongs to the parent process.
+  kShutDown,
 };
 
 // Success, or an error code with a message that names the cause.

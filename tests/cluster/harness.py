@@ -1,6 +1,7 @@
 """Drives clusters of real processes through the command line."""
 
 import contextlib
+import importlib
 import json
 import os
 import random
@@ -8,12 +9,15 @@ import select
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("DCFS_BUILD_DIRECTORY", REPOSITORY / "build/release"))
 DCFS = BUILD_DIRECTORY / "bin/dcfs"
+LIBRARY = BUILD_DIRECTORY / "lib/libdcfs.so"
+PACKAGE_PATH = BUILD_DIRECTORY / "python"
 KIB = 1024
 MIB = 1024 * KIB
 
@@ -33,6 +37,13 @@ def wait_until(predicate, timeout=60):
     while not predicate():
         assert time.monotonic() < deadline, f"the condition did not hold within {timeout} s"
         time.sleep(0.1)
+
+
+def import_package():
+    """Returns the Python package dcfs of the build directory."""
+    if str(PACKAGE_PATH) not in sys.path:
+        sys.path.insert(0, str(PACKAGE_PATH))
+    return importlib.import_module("dcfs")
 
 
 def make_data(size, seed):
@@ -94,6 +105,16 @@ class Cluster:
         self.kill_servers(*server_ids)
         for server_id in server_ids:
             shutil.rmtree(self.get_servers()[server_id]["directory"])
+
+    def copy_client_config(self, user_id):
+        """Returns a client configuration whose credential `user_id` can read."""
+        directory = self.directory / f"user-{user_id}"
+        directory.mkdir()
+        credential = self.directory / "credentials/client.pem"
+        shutil.chown(shutil.copy(credential, directory), user_id)
+        config = directory / "client.toml"
+        config.write_text(self.config.read_text().replace(str(credential), credential.name))
+        return config
 
     def mount(self):
         """Returns the mount point of a new client."""

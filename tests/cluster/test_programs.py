@@ -1,7 +1,13 @@
 """Ordinary programs work on a mount, and a second mount sees the results at once."""
 
+import os
+
 import pytest
 from harness import MIB, REPOSITORY, make_data, run_command, wait_until
+from system_calls import NOBODY
+
+STRESSORS = """access chmod chown copy-file dentry dir fallocate fcntl filename flock fpunch hdd link lockf
+lockofd mknod msync rename seek symlink touch utime xattr"""
 
 
 @pytest.mark.parametrize(
@@ -49,3 +55,50 @@ def test_deleted_space_comes_back(cluster):
     wait_until(lambda: 100 * MIB <= cluster.get_status()["capacity"]["used_raw_bytes"] < 104 * MIB)
     (mount / "file").unlink()
     wait_until(lambda: cluster.get_status()["capacity"]["used_raw_bytes"] < MIB)
+
+
+def test_git_repository_is_intact_on_another_mount(mounts):
+    first, second = mounts
+
+    def run_git(directory, *arguments):
+        identity = ["-c", "user.name=test", "-c", "user.email=test@localhost"]
+        return run_command("git", *identity, "-C", directory, *arguments).stdout
+
+    run_command("cp", "-r", REPOSITORY / "src/common", first / "origin")
+    for arguments in (["init"], ["add", "."], ["commit", "-m", "first"]):
+        run_git(first / "origin", *arguments)
+    (second / "origin/status.h").write_text("changed")
+    for arguments in (["commit", "-am", "second"], ["gc"], ["clone", ".", "../clone"]):
+        run_git(second / "origin", *arguments)
+    run_git(first / "clone", "fsck", "--strict")
+    assert run_git(first / "clone", "status", "--porcelain") == ""
+    assert run_git(first / "clone", "diff", "--name-only", "HEAD~") == "status.h\n"
+
+
+def test_rsync_preserves_contents_and_attributes(mounts, tmp_path):
+    first, second = mounts
+    run_command("cp", "-a", REPOSITORY / "src/common", tmp_path)
+    with open(tmp_path / "sparse", "wb") as file:
+        file.seek(20 * MIB)
+        file.write(make_data(MIB, 0))
+    os.link(tmp_path / "sparse", tmp_path / "link")
+    (tmp_path / "symlink").symlink_to("sparse")
+    os.setxattr(tmp_path / "sparse", "user.name", b"value")
+    rsync = ["rsync", "--archive", "--hard-links", "--xattrs", "--sparse", "--delete", f"{tmp_path}/"]
+    run_command(*rsync, first / "copy")
+    assert (second / "copy/sparse").stat().st_blocks * 512 < 2 * MIB
+    (tmp_path / "common/status.h").unlink()
+    (tmp_path / "common/log.h").write_text("changed")
+    run_command(*rsync, "--inplace", second / "copy")
+    assert run_command(*rsync, "--checksum", "--dry-run", "--itemize-changes", first / "copy").stdout == ""
+
+
+def test_stress_ng_verifies_its_file_stressors(cluster):
+    mount = cluster.mount()
+    stressors = [argument for name in STRESSORS.split() for argument in (f"--{name}", 1)]
+    limits = [argument for name in ("copy-file", "fallocate", "hdd") for argument in (f"--{name}-bytes", "128M")]
+    counts = ["--dentries", 64, "--dir-dirs", 64]
+    # As root, some stressors would drop the machine's caches.
+    mount.chmod(0o777)
+    options = {"cwd": mount, "user": NOBODY if os.geteuid() == 0 else None}
+    run_command("stress-ng", "--verify", "--timeout", 3, *stressors, *limits, *counts, **options)

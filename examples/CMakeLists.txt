@@ -1,0 +1,4 @@
+add_executable(example_copy_in copy_in.c)
+target_link_libraries(example_copy_in PRIVATE libdcfs)
+add_executable(example_copy_out copy_out.cpp)
+target_link_libraries(example_copy_out PRIVATE libdcfs)

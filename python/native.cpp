@@ -1,0 +1,267 @@
+// The extension module dcfs._native: dcfs.hpp for Python. Every call that can block releases the GIL.
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+
+#include <algorithm>
+#include <deque>
+#include <functional>
+
+#include "dcfs/dcfs.hpp"
+
+namespace py = pybind11;
+
+namespace {
+
+constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
+constexpr size_t kBatchQueueDepth = 256;
+constexpr size_t kMaxBatchPartSize = size_t{1} << 20;
+constexpr size_t kMaxBatchBytesInFlight = size_t{64} << 20;
+
+template <typename Function>
+auto run_without_gil(Function function) {
+  const py::gil_scoped_release release;
+  return function();
+}
+
+// Pins the memory of a C-contiguous Python buffer. Construction and destruction need the GIL.
+class PinnedBuffer {
+ public:
+  PinnedBuffer(py::handle object, int flags) {
+    if (PyObject_GetBuffer(object.ptr(), &view_, flags) != 0) throw py::error_already_set();
+  }
+  PinnedBuffer(const PinnedBuffer&) = delete;
+  PinnedBuffer& operator=(const PinnedBuffer&) = delete;
+  ~PinnedBuffer() { PyBuffer_Release(&view_); }
+
+  std::span<std::byte> get_span() const { return {static_cast<std::byte*>(view_.buf), static_cast<size_t>(view_.len)}; }
+
+ private:
+  Py_buffer view_{};
+};
+
+// Lets one thread close an object while others use it. The last call in progress then destroys it.
+template <typename Object>
+class Closable {
+ public:
+  explicit Closable(Object object) : object_(std::make_shared<Object>(std::move(object))) {}
+
+  std::shared_ptr<Object> share() const {
+    if (!object_) throw py::value_error("the file or client is closed");
+    return object_;
+  }
+  template <typename Function>
+  auto run(Function function) const {
+    std::shared_ptr<Object> object = share();
+    return run_without_gil([&] { return function(*std::exchange(object, nullptr)); });
+  }
+  std::shared_ptr<Object> release() { return std::exchange(object_, nullptr); }
+
+ private:
+  std::shared_ptr<Object> object_;  // Guarded by the GIL.
+};
+
+using Client = Closable<dcfs::Client>;
+using File = Closable<dcfs::File>;
+
+// Returns a method of Closable that runs `method` without the GIL.
+template <typename Object, typename Value, typename... Arguments>
+auto wrap_method(Value (Object::*method)(Arguments...) const) {
+  return [method](const Closable<Object>& self, Arguments... arguments) {
+    return self.run([&](const Object& object) { return (object.*method)(arguments...); });
+  };
+}
+
+py::str decode_name(const std::string& name) {
+  PyObject* text = PyUnicode_DecodeFSDefaultAndSize(name.data(), static_cast<Py_ssize_t>(name.size()));
+  if (text == nullptr) throw py::error_already_set();
+  return py::reinterpret_steal<py::str>(text);
+}
+
+timespec make_timespec(int64_t nanoseconds) {
+  const int64_t fraction = (nanoseconds % kNanosecondsPerSecond + kNanosecondsPerSecond) % kNanosecondsPerSecond;
+  return {.tv_sec = nanoseconds / kNanosecondsPerSecond - (nanoseconds < 0 && fraction != 0), .tv_nsec = fraction};
+}
+
+// The fields of os.stat_result, in its order.
+py::tuple convert_status(const struct stat& status) {
+  const auto get_nanoseconds = [](const timespec& time) { return time.tv_sec * kNanosecondsPerSecond + time.tv_nsec; };
+  const auto get_seconds = [&](const timespec& time) {
+    return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
+  };
+  return py::make_tuple(status.st_mode, status.st_ino, status.st_dev, status.st_nlink, status.st_uid, status.st_gid,
+                        status.st_size, status.st_atime, status.st_mtime, status.st_ctime, get_seconds(status.st_atim),
+                        get_seconds(status.st_mtim), get_seconds(status.st_ctim), get_nanoseconds(status.st_atim),
+                        get_nanoseconds(status.st_mtim), get_nanoseconds(status.st_ctim), status.st_blksize,
+                        status.st_blocks, status.st_rdev);
+}
+
+// Runs `requests` of any length and number with bounded memory. Returns the byte count of each.
+std::vector<size_t> run_reads(const dcfs::Client& client, const std::vector<dcfs_read_request>& requests) {
+  // Parts end on block boundaries, so that each block is read atomically.
+  std::vector<dcfs_read_request> parts;
+  std::vector<size_t> request_indexes;
+  for (size_t index = 0; index < requests.size(); ++index) {
+    for (dcfs_read_request rest = requests[index]; rest.length > 0;) {
+      dcfs_read_request& part = parts.emplace_back(rest);
+      if (rest.length > kMaxBatchPartSize) part.length = kMaxBatchPartSize - rest.offset % kMaxBatchPartSize;
+      part.user_data = request_indexes.size();
+      request_indexes.push_back(index);
+      rest.buffer = static_cast<std::byte*>(rest.buffer) + part.length;
+      rest.offset = static_cast<int64_t>(rest.offset + part.length);
+      rest.length -= part.length;
+    }
+  }
+
+  std::vector<size_t> counts(requests.size());
+  std::ranges::transform(requests, counts.begin(), &dcfs_read_request::length);
+  const dcfs::ReadQueue queue = client.create_read_queue(kBatchQueueDepth);
+  std::vector<dcfs_read_completion> completions(kBatchQueueDepth);
+  for (size_t submitted = 0, completed = 0, bytes_in_flight = 0; completed < parts.size();) {
+    const size_t first = submitted;
+    while (submitted < std::min(parts.size(), completed + kBatchQueueDepth) &&
+           bytes_in_flight < kMaxBatchBytesInFlight) {
+      bytes_in_flight += parts[submitted++].length;
+    }
+    queue.submit(std::span(parts).subspan(first, submitted - first));
+    for (const dcfs_read_completion& completion : queue.wait(completions, (submitted - completed + 3) / 4)) {
+      const auto size = static_cast<size_t>(dcfs::detail::check_result(completion.result));
+      const dcfs_read_request& part = parts[completion.user_data];
+      const size_t index = request_indexes[completion.user_data];
+      if (size < part.length) counts[index] = std::min(counts[index], part.offset - requests[index].offset + size);
+      bytes_in_flight -= part.length;
+      ++completed;
+    }
+  }
+  return counts;
+}
+
+std::vector<size_t> read_batch(const Client& self,
+                               const std::vector<std::tuple<const File*, py::object, int64_t>>& batch) {
+  std::deque<PinnedBuffer> buffers;
+  std::vector<std::shared_ptr<dcfs::File>> files;
+  std::vector<dcfs_read_request> requests;
+  for (const auto& [file, object, offset] : batch) {
+    if (file == nullptr || offset < 0) throw py::value_error("a request has no file or a negative offset");
+    const std::span<std::byte> buffer = buffers.emplace_back(object, PyBUF_WRITABLE).get_span();
+    requests.push_back({files.emplace_back(file->share())->get(), buffer.data(), buffer.size(), offset, 0});
+  }
+  return self.run([&](const dcfs::Client& client) { return run_reads(client, requests); });
+}
+
+void close_file(File& self) {
+  std::shared_ptr<dcfs::File> released = self.release();
+  run_without_gil([&] {
+    const std::shared_ptr<dcfs::File> file = std::move(released);
+    if (file) file.use_count() == 1 ? file->close() : file->sync();
+  });
+}
+
+void define_file(py::module_& module) {
+  py::class_<File>(module, "File")
+      .def("read_into",
+           [](const File& self, py::handle object, std::optional<int64_t> offset) {
+             const PinnedBuffer buffer(object, PyBUF_WRITABLE);
+             return self.run([&](const dcfs::File& file) {
+               return offset ? file.pread(buffer.get_span(), *offset) : file.read(buffer.get_span());
+             });
+           })
+      .def("read_bytes",
+           [](const File& self, size_t length, std::optional<int64_t> offset) {
+             const py::bytes data(nullptr, length);
+             char* address = PyBytes_AS_STRING(data.ptr());
+             const auto buffer = std::as_writable_bytes(std::span(address, length));
+             const size_t size = self.run(
+                 [&](const dcfs::File& file) { return offset ? file.pread(buffer, *offset) : file.read(buffer); });
+             return size == length ? data : py::bytes(address, size);
+           })
+      .def("write",
+           [](const File& self, py::handle object, std::optional<int64_t> offset) {
+             const PinnedBuffer data(object, PyBUF_SIMPLE);
+             return self.run([&](const dcfs::File& file) {
+               return offset ? file.pwrite(data.get_span(), *offset) : file.write(data.get_span());
+             });
+           })
+      .def("stat", [](const File& self) { return convert_status(self.run(std::mem_fn(&dcfs::File::stat))); })
+      .def("seek", wrap_method(&dcfs::File::seek))
+      .def("sync", wrap_method(&dcfs::File::sync))
+      .def("truncate", wrap_method(&dcfs::File::truncate))
+      .def("flock", wrap_method(&dcfs::File::flock))
+      .def("close", close_file);
+}
+
+void define_client(py::module_& module) {
+  using Path = const std::string&;
+  py::class_<Client>(module, "Client")
+      .def(
+          py::init([](Path config_path) { return run_without_gil([&] { return Client(dcfs::Client(config_path)); }); }))
+      .def("close",
+           [](Client& self) {
+             std::shared_ptr<dcfs::Client> client = self.release();
+             run_without_gil([&] { client.reset(); });
+           })
+      .def("open", [](const Client& self, Path path, int flags,
+                      mode_t mode) { return File(wrap_method(&dcfs::Client::open)(self, path, flags, mode)); })
+      .def("stat",
+           [](const Client& self, Path path, bool follow_symlinks) {
+             return convert_status(wrap_method(&dcfs::Client::stat)(self, path, follow_symlinks));
+           })
+      .def("statvfs",
+           [](const Client& self) {
+             const struct statvfs result = wrap_method(&dcfs::Client::statvfs)(self);
+             return py::make_tuple(result.f_bsize, result.f_frsize, result.f_blocks, result.f_bfree, result.f_bavail,
+                                   result.f_files, result.f_ffree, result.f_favail, result.f_flag, result.f_namemax);
+           })
+      .def("list_directory",
+           [](const Client& self, Path path) {
+             py::list entries;
+             for (const dcfs::DirectoryEntry& entry : wrap_method (&dcfs::Client::list_directory)(self, path)) {
+               entries.append(py::make_tuple(decode_name(entry.name), entry.inode_id, entry.file_type));
+             }
+             return entries;
+           })
+      .def("readlink",
+           [](const Client& self, Path path) { return decode_name(wrap_method(&dcfs::Client::readlink)(self, path)); })
+      .def("utime",
+           [](const Client& self, Path path, std::optional<std::pair<int64_t, int64_t>> times) {
+             constexpr timespec kNow{.tv_sec = 0, .tv_nsec = UTIME_NOW};
+             wrap_method (&dcfs::Client::utimens)(self, path, times ? make_timespec(times->first) : kNow,
+                                                  times ? make_timespec(times->second) : kNow);
+           })
+      .def("getxattr", [](const Client& self, Path path,
+                          Path name) { return py::bytes(wrap_method(&dcfs::Client::getxattr)(self, path, name)); })
+      .def("listxattr",
+           [](const Client& self, Path path) {
+             py::list names;
+             for (Path name : wrap_method (&dcfs::Client::listxattr)(self, path)) names.append(decode_name(name));
+             return names;
+           })
+      .def("setxattr", wrap_method(&dcfs::Client::setxattr))
+      .def("removexattr", wrap_method(&dcfs::Client::removexattr))
+      .def("mkdir", wrap_method(&dcfs::Client::mkdir))
+      .def("rmdir", wrap_method(&dcfs::Client::rmdir))
+      .def("unlink", wrap_method(&dcfs::Client::unlink))
+      .def("rename", wrap_method(&dcfs::Client::rename))
+      .def("link", wrap_method(&dcfs::Client::link))
+      .def("symlink", wrap_method(&dcfs::Client::symlink))
+      .def("chmod", wrap_method(&dcfs::Client::chmod))
+      .def("chown", wrap_method(&dcfs::Client::chown))
+      .def("truncate", wrap_method(&dcfs::Client::truncate))
+      .def("read_batch", read_batch);
+}
+
+// OSError selects its subclass by the errno value.
+void translate_error(std::exception_ptr exception) {
+  try {
+    if (exception) std::rethrow_exception(std::move(exception));
+  } catch (const dcfs::Error& error) {
+    PyErr_SetObject(PyExc_OSError, py::make_tuple(error.code().value(), decode_name(error.what())).ptr());
+  }
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_native, module) {
+  py::register_local_exception_translator(translate_error);
+  define_file(module);
+  define_client(module);
+}

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+
+#include "library/connection.h"
+
+namespace dcfs::library {
+
+// Runs batches of reads on the event loop, with one wake-up per batch in each direction. Thread-safe.
+class ReadQueue {
+ public:
+  struct Read {
+    FileHandle handle = 0;
+    uint64_t offset = 0;
+    std::span<uint8_t> buffer;
+    uint64_t user_data = 0;
+  };
+  // The caller copies `data` to `read.buffer`.
+  struct FinishedRead {
+    Read read;
+    Result<BufferChain> data;
+  };
+
+  ReadQueue(std::shared_ptr<Connection> connection, size_t depth) : connection_(std::move(connection)), depth_(depth) {}
+  // Cancels the reads.
+  ~ReadQueue();
+
+  Connection& get_connection() const { return *connection_; }
+  // Returns kWouldBlock, and starts nothing, if the reads would exceed the depth.
+  Status submit(std::vector<Read> reads);
+  // Waits until `min_count` reads have finished, or all of them, or for `timeout`. Removes up to `max_count`.
+  std::vector<FinishedRead> take_finished(size_t min_count, size_t max_count, std::optional<Duration> timeout);
+
+ private:
+  Task<> run_read(Read read);
+
+  const std::shared_ptr<Connection> connection_;
+  const size_t depth_;
+  std::mutex mutex_;
+  std::condition_variable finished_changed_;
+  size_t running_count_ = 0;
+  std::deque<FinishedRead> finished_;
+  size_t wake_count_ = SIZE_MAX;  // The smallest `min_count` since the waiters were last woken.
+  TaskScope tasks_;               // Belongs to the loop.
+};
+
+}  // namespace dcfs::library

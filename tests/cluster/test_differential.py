@@ -1,0 +1,59 @@
+"""Random system calls give the same results and errno values as on a local file system.
+
+DCFS_DIFFERENTIAL_SEEDS=FIRST:END selects other seeds.
+"""
+
+import importlib
+import os
+import tempfile
+from pathlib import Path
+
+from harness import import_package
+from random_calls import USERS, CallGenerator, DirectoryClient, Subject, compare_subjects
+from system_calls import requires_root, run_in_child, switch_user
+
+SEEDS = range(*map(int, os.environ.get("DCFS_DIFFERENTIAL_SEEDS", "0:3").split(":")))
+CALL_COUNT = 600
+pytestmark = requires_root
+
+
+def compare_with_local_directory(seed, get_client, has_kernel_calls):
+    with tempfile.TemporaryDirectory() as directory:
+        Path(directory).chmod(0o777)
+        local = DirectoryClient(directory)
+        get_client(0, 0).chmod(".", 0o777)
+        print(f"seed {seed}", flush=True)
+        compare_subjects(
+            Subject(lambda *_: local), Subject(get_client), CallGenerator(seed, has_kernel_calls), CALL_COUNT
+        )
+
+
+def test_two_mounts_behave_like_a_local_directory(mounts):
+    def run_seed(seed):
+        os.umask(0o002)
+        (mounts[0] / str(seed)).mkdir()
+        clients = [DirectoryClient(mount / str(seed)) for mount in mounts]
+        compare_with_local_directory(seed, lambda _, mount_index: clients[mount_index], has_kernel_calls=True)
+
+    for seed in SEEDS:
+        run_in_child(run_seed, seed)
+
+
+def test_library_behaves_like_a_local_directory(cluster):
+    dcfs = import_package()
+    configs = [cluster.copy_client_config(user_id) for user_id, _, _ in USERS]
+    file_system = importlib.import_module("dcfs.fsspec").DcfsFileSystem(cluster.config, skip_instance_cache=True)
+
+    def run_seed(seed):
+        os.umask(0o002)
+        clients = []
+        for user, config in zip(USERS, configs, strict=True):
+            switch_user(*user)
+            clients.append(dcfs.Client(config))
+        switch_user(*USERS[0])
+        compare_with_local_directory(seed, lambda user_index, _: clients[user_index], has_kernel_calls=False)
+        file_system.rm([f"/{name}" for name in clients[0].listdir()], recursive=True)
+
+    for seed in SEEDS:
+        run_in_child(run_seed, seed)
+    file_system.client.close()

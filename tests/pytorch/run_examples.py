@@ -1,0 +1,38 @@
+"""Runs the PyTorch examples while two servers are killed. Each example compares its tensors itself."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from harness import MIB, REPOSITORY, wait_until
+
+EXAMPLES = {
+    "data_loader": lambda mounts: ["data_loader.py", "/shards"],
+    "torch_save": lambda mounts: ["torch_save.py", "/model.pt"],
+    "checkpoint_on_mounts": lambda mounts: ["distributed_checkpoint.py", *(mount / "step" for mount in mounts)],
+    "checkpoint_by_fsspec": lambda mounts: ["distributed_checkpoint.py", *["dcfs:///step"] * 4],
+    "safetensors": lambda mounts: ["load_safetensors.py", mounts[0], "/model.safetensors"],
+}
+
+
+@pytest.mark.parametrize("name", EXAMPLES)
+def test_example_survives_the_loss_of_two_servers(prepare_cluster, name):
+    cluster = prepare_cluster()
+    # Slow drives make each example last for seconds, so that the servers die while it writes.
+    cluster.create("--drive-bandwidth", "3MiB", servers=14)
+    script, *arguments = EXAMPLES[name]([cluster.mount() for _ in range(4)])
+    command = [sys.executable, REPOSITORY / "examples" / script, *arguments]
+    environment = os.environ | {"DCFS_CONFIG": str(cluster.config), "OMP_NUM_THREADS": "1"}
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            wait_until(
+                lambda: process.poll() is not None or cluster.get_status()["capacity"]["used_raw_bytes"] > 10 * MIB, 200
+            )
+            assert process.poll() is None, "the example ended before the servers were killed"
+            cluster.kill_servers(0, 1)
+            output = process.communicate(timeout=180)[0]
+        finally:
+            process.kill()
+    assert process.returncode == 0
+    assert "are equal" in output
