@@ -30,7 +30,7 @@ def load_tensors(client: dcfs.Client, path: str) -> dict[str, torch.Tensor]:
 
 
 def main(mount_point: str, path: str) -> None:
-    state = torch.nn.Transformer().to(torch.bfloat16).state_dict()
+    state = torch.nn.Transformer(batch_first=True).to(torch.bfloat16).state_dict()
     with dcfs.Client() as client:
         with client.open(path, "wb") as file:
             file.write(safetensors.torch.save(state))

@@ -8,7 +8,7 @@ import torch
 
 
 def main(path: str) -> None:
-    state = torch.nn.Transformer(d_model=256).state_dict()
+    state = torch.nn.Transformer(d_model=256, batch_first=True).state_dict()
     with dcfs.Client() as client:
         with client.open(f"{path}.partial", "wb") as file:
             torch.save(state, file)

@@ -49,9 +49,10 @@ of the daemon's profile. That deserves another trial on an idle machine.
 
 ## Calls that are cut inside a block
 
-A vectored call is also cut after 256 segments, and nothing in the request says so. Every request of 4 KiB or more that
-ends inside a block is therefore reported as possibly continuing. Smaller ones are not, because a hold delays other mounts:
-a vectored call whose segments average under 16 bytes can still tear.
+A vectored call is also cut after 256 segments, and nothing in the request says so. Every request of 256 bytes or more that
+ends inside a block is therefore reported as possibly continuing. The threshold was 4 KiB at first, because a hold delays
+other mounts, and a `pwritev` of 4-byte segments tore a block at once. Reading `/proc/TID/syscall` would spare plain writes
+the hold, but it takes a lock of the calling process on the event loop and needs ptrace rights, so I did not try it.
 
 The test with two mounts and 3 MiB calls at offset 100 found a torn block at once. The reader held its cut block under a
 write lease and then asked for the extents. That request queued behind the writer, which was waiting for the reader's lease,
@@ -74,7 +75,10 @@ A random page fault reads the whole window too, so the mount takes the smallest 
 
 - A directory offset stands for a name, not an index, so `seekdir` survives removals. An open directory keeps the names that
   it has returned.
-- Clearing set-user-id bits needs the mode, and reading it recalls other mounts' write leases. It is checked at a descriptor's
-  first unprivileged write and after a `chmod` on this mount. A `chmod` on another mount in between is missed.
+- Clearing set-user-id bits needs the mode, and reading it recalls other mounts' write leases. A check at a descriptor's first
+  write missed a `chmod` on another mount. But a `chmod` recalls every write lease, and each grant carries the mode, so the
+  holder of a lease knows it without a call.
 - The mount stops reading `/dev/fuse` while 32 MiB of writes wait for memory. That bounds the daemon under thousands of
-  writers, but the kernel has one queue, so other requests wait behind them.
+  writers, but the kernel has one queue, so other requests wait behind them. So did the second part of a cut call, until its
+  hold timed out: 96 writers on slow drives tore a block. Holds are now postponed during that time. Writes that wait for a hold
+  no longer count toward the 32 MiB, or they would keep postponing the timeout that they wait for.

@@ -85,6 +85,8 @@ class Client:
         if buffering <= 0:
             raise ValueError(f"buffering is {buffering}, expected a size in bytes; open_raw() is unbuffered")
         raw = self.open_raw(path, _parse_mode(mode))
+        if "a" in mode:
+            raw.seek(0, os.SEEK_END)
         buffer_type = io.BufferedRandom if "+" in mode else io.BufferedWriter if raw.writable() else io.BufferedReader
         buffered: BinaryIO = buffer_type(raw, buffering)
         if "b" in mode:

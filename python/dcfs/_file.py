@@ -32,8 +32,6 @@ class File(io.RawIOBase):
         self.name = os.fsdecode(path)
         self._file = connection.get_client().open(path, flags, mode)
         self._inode_id = None if self.writable() else self._file.stat()[1]
-        if flags & os.O_APPEND:
-            self.seek(0, os.SEEK_END)
 
     def readable(self) -> bool:
         return self._flags & os.O_ACCMODE != os.O_WRONLY

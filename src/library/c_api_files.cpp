@@ -23,12 +23,6 @@ Result<ReadQueue::Read> convert_read_request(const ReadQueue& queue, const dcfs_
                          .user_data = request.user_data};
 }
 
-Result<size_t> deliver_data(const ReadQueue::FinishedRead& finished) {
-  DCFS_RETURN_IF_ERROR(finished.data);
-  copy_chain(*finished.data, finished.read.buffer);
-  return get_total_size(*finished.data);
-}
-
 }  // namespace
 
 int dcfs_readdir(dcfs_directory* directory, dcfs_directory_entry* entry) {
@@ -131,7 +125,7 @@ ssize_t dcfs_wait_for_reads(dcfs_read_queue* queue, dcfs_read_completion* comple
     const auto timeout = timeout_ms < 0 ? std::nullopt : std::optional<Duration>(timeout_ms * 1ms);
     const std::vector<ReadQueue::FinishedRead> reads = queue->take_finished(min_count, max_count, timeout);
     for (const ReadQueue::FinishedRead& finished : reads) {
-      *completions++ = {.user_data = finished.read.user_data, .result = convert_result(deliver_data(finished))};
+      *completions++ = {.user_data = finished.read.user_data, .result = convert_result(finished.copy_to_buffer())};
     }
     return reads.size();
   });

@@ -3,11 +3,14 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include "library/read_queue.h"
+
 namespace dcfs::library {
 namespace {
 
 // Longer calls are cut at multiples of this in the file, which bounds their memory and keeps every block whole.
 constexpr size_t kPartSize = 4 * kMiB;
+constexpr size_t kMaxPartsInFlight = 8;
 // An append is atomic only if it is one request.
 constexpr size_t kMaxAppendPartSize = 64 * kMiB;
 constexpr uint32_t kLockWaitMilliseconds = 10'000;
@@ -44,16 +47,32 @@ Status File::check_readable(int64_t offset, size_t length) const {
 
 Result<size_t> File::read_at(std::span<uint8_t> buffer, int64_t offset) {
   DCFS_RETURN_IF_ERROR(check_readable(offset, buffer.size()));
-  size_t total_size = 0;
-  while (total_size < buffer.size()) {
-    const size_t length = get_part_size(offset + total_size, buffer.size() - total_size);
-    DCFS_ASSIGN_OR_RETURN(const BufferChain data, connection_->run_task([&](FileSystem& file_system) {
-      return file_system.read(opened_.handle, offset + total_size, length);
-    }));
-    copy_chain(data, buffer.subspan(total_size));
-    const size_t size = get_total_size(data);
-    total_size += size;
-    if (size < length) break;
+  if (buffer.size() > kPartSize) return read_parts(buffer, offset);
+  DCFS_ASSIGN_OR_RETURN(const BufferChain data, connection_->run_task([&](FileSystem& file_system) {
+    return file_system.read(opened_.handle, offset, buffer.size());
+  }));
+  copy_chain(data, buffer);
+  return get_total_size(data);
+}
+
+// Later parts are fetched while earlier ones are copied.
+Result<size_t> File::read_parts(std::span<uint8_t> buffer, uint64_t offset) {
+  ReadQueue queue(connection_, kMaxPartsInFlight);
+  size_t total_size = buffer.size();  // Falls when a part meets the end of the file.
+  size_t submitted_size = 0;
+  for (size_t pending_count = 0; pending_count > 0 || submitted_size < total_size;) {
+    std::vector<ReadQueue::Read> parts;
+    for (; pending_count < kMaxPartsInFlight && submitted_size < total_size; ++pending_count) {
+      const size_t length = get_part_size(offset + submitted_size, total_size - submitted_size);
+      parts.push_back({opened_.handle, offset + submitted_size, buffer.subspan(submitted_size, length)});
+      submitted_size += length;
+    }
+    DCFS_RETURN_IF_ERROR(queue.submit(std::move(parts)));
+    for (const ReadQueue::FinishedRead& finished : queue.take_finished(1, 1, std::nullopt)) {
+      DCFS_ASSIGN_OR_RETURN(const size_t size, finished.copy_to_buffer());
+      if (size < finished.read.buffer.size()) total_size = std::min(total_size, finished.read.offset - offset + size);
+      --pending_count;
+    }
   }
   return total_size;
 }

@@ -32,6 +32,7 @@ class File {
 
  private:
   bool is_writable() const;
+  Result<size_t> read_parts(std::span<uint8_t> buffer, uint64_t offset);
 
   const std::shared_ptr<Connection> connection_;
   const OpenedFile opened_;

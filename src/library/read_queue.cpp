@@ -2,12 +2,19 @@
 
 namespace dcfs::library {
 
+Result<size_t> ReadQueue::FinishedRead::copy_to_buffer() const {
+  DCFS_RETURN_IF_ERROR(data);
+  copy_chain(*data, read.buffer);
+  return get_total_size(*data);
+}
+
 // The loop runs this after the functions that submit() has posted.
 ReadQueue::~ReadQueue() {
   connection_->get_loop().run_function([this] { tasks_.cancel(); });
 }
 
 Status ReadQueue::submit(std::vector<Read> reads) {
+  if (reads.empty()) return {};
   {
     const std::lock_guard lock(mutex_);
     if (const size_t used_count = running_count_ + finished_.size(); reads.size() > depth_ - used_count) {

@@ -17,8 +17,10 @@ class ReadQueue {
     std::span<uint8_t> buffer;
     uint64_t user_data = 0;
   };
-  // The caller copies `data` to `read.buffer`.
   struct FinishedRead {
+    // Returns the byte count.
+    Result<size_t> copy_to_buffer() const;
+
     Read read;
     Result<BufferChain> data;
   };

@@ -24,6 +24,7 @@ from harness import KIB, MIB, Cluster, import_package, make_data
 
 BLOCK = bytearray(make_data(8 * MIB, 0))
 CALL_SIZE = 4 * MIB
+LARGE_CALL_SIZE = 128 * MIB
 DIRECTORY_SIZE = 2000
 SAMPLE_COUNT = 200
 
@@ -202,6 +203,15 @@ def measure_small_operations(interface, directory):
     return {f"{name}, us": value for name, value in results.items()}
 
 
+def measure_large_call(interface):
+    buffer = bytearray(b"x") * LARGE_CALL_SIZE
+    file = interface.open("/large-0", os.O_RDONLY | os.O_DIRECT)
+    duration_us = measure_median_us(lambda _: interface.read(file, buffer, 0), 5)
+    interface.close(file)
+    assert buffer == b"".join(get_contents(offset, CALL_SIZE) for offset in range(0, len(buffer), CALL_SIZE))
+    return {"one O_DIRECT read of 128 MiB, GB/s": len(buffer) / duration_us / 1e3}
+
+
 def get_cpu_seconds(process_ids):
     fields = [Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in process_ids]
     return sum(int(field[11]) + int(field[12]) for field in fields) / os.sysconf("SC_CLK_TCK")
@@ -247,6 +257,7 @@ def measure_interface(cluster, interface_type, directory, arguments):
     interface = interface_type(cluster)
     results = measure_streams(cluster, interface, "streaming write", write_stream, arguments)
     results |= measure_streams(cluster, interface, "streaming read", read_stream, arguments)
+    results |= measure_large_call(interface)
     results |= measure_small_operations(interface, directory)
     interface.disconnect()
     return results

@@ -23,9 +23,11 @@ def compare_with_local_directory(seed, get_client, has_kernel_calls):
         local = DirectoryClient(directory)
         get_client(0, 0).chmod(".", 0o777)
         print(f"seed {seed}", flush=True)
-        compare_subjects(
-            Subject(lambda *_: local), Subject(get_client), CallGenerator(seed, has_kernel_calls), CALL_COUNT
-        )
+        generator = CallGenerator(seed, has_kernel_calls)
+        try:
+            compare_subjects(Subject(lambda *_: local), Subject(get_client), generator, CALL_COUNT)
+        finally:
+            switch_user(*USERS[0])
 
 
 def test_two_mounts_behave_like_a_local_directory(mounts):

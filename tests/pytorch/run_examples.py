@@ -2,7 +2,6 @@
 
 import os
 import subprocess
-import sys
 
 import pytest
 from harness import MIB, REPOSITORY, wait_until
@@ -22,7 +21,7 @@ def test_example_survives_the_loss_of_two_servers(prepare_cluster, name):
     # Slow drives make each example last for seconds, so that the servers die while it writes.
     cluster.create("--drive-bandwidth", "3MiB", servers=14)
     script, *arguments = EXAMPLES[name]([cluster.mount() for _ in range(4)])
-    command = [sys.executable, REPOSITORY / "examples" / script, *arguments]
+    command = [os.environ["DCFS_PYTORCH_PYTHON"], REPOSITORY / "examples" / script, *arguments]
     environment = os.environ | {"DCFS_CONFIG": str(cluster.config), "OMP_NUM_THREADS": "1"}
     with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) as process:
         try:

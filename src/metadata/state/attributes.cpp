@@ -23,9 +23,7 @@ Status change_contents(Update& update, proto::InodeRecord& inode, const proto::S
   if (request.has_size() && request.size() < old_size) discard_range(update, inode, {request.size(), old_size});
   if (request.has_punch_hole()) discard_range(update, inode, to_range(request.punch_hole()).intersect({0, old_size}));
   attributes.set_size(new_size);
-  if (request.has_size() || request.has_punch_hole() || new_size != old_size) {
-    attributes.set_modification_time_ns(update.get_time_ns());
-  }
+  attributes.set_modification_time_ns(update.get_time_ns());
   return {};
 }
 
