@@ -1,4 +1,7 @@
-"""Runs the PyTorch examples while two servers are killed. Each example compares its tensors itself."""
+"""Runs the PyTorch examples while two servers are killed. Each example compares its tensors itself.
+
+scripts/test-pytorch runs this file. Its name keeps it out of the other runs of pytest.
+"""
 
 import os
 import subprocess
