@@ -77,6 +77,12 @@ Result<proto::Heartbeat::Response> Controller::answer_heartbeat(const proto::Hea
       if (state_.get_drive(drive).state.failure().empty()) monitor_.forget_usage(drive);
     }
   }
+  // One that timed out can still arrive, and would replace newer slot reports that are never sent again.
+  if (heartbeat.sequence() < progress.sequence) {
+    return make_error(ErrorCode::kStaleVersion, "heartbeat {} of server {} arrived after heartbeat {}",
+                      heartbeat.sequence(), id, progress.sequence);
+  }
+  progress.sequence = heartbeat.sequence();
   if (progress.report_id == 0 && can_start_report()) progress.report_id = get_random()() | 1;
   const bool has_current_slots = progress.report_id != 0 && heartbeat.report_id() == progress.report_id;
   for (const proto::DriveReport& report : heartbeat.drives()) {

@@ -50,6 +50,7 @@ class Controller {
  private:
   struct ReportProgress {
     uint64_t incarnation = 0;
+    uint64_t sequence = 0;
     uint64_t report_id = 0;  // 0 until it is the server's turn.
     bool is_complete = false;
   };

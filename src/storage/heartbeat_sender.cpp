@@ -77,6 +77,7 @@ proto::Heartbeat::Request HeartbeatSender::build_request() {
   request.set_incarnation(drives_.get_incarnation());
   request.set_unanswered_count(unanswered_count_);
   request.set_report_id(report_id_);
+  request.set_sequence(++last_sequence_);
   if (options_.list_replicas) {
     for (proto::ReplicaReport& replica : options_.list_replicas()) *request.add_replicas() = std::move(replica);
   }

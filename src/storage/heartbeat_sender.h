@@ -24,6 +24,7 @@ class HeartbeatSender {
   ClusterClient& cluster_;
   const StorageOptions& options_;
   DriveSet& drives_;
+  uint64_t last_sequence_ = 0;
   uint64_t report_id_ = 0;
   uint64_t completed_report_id_ = 0;
   uint32_t unanswered_count_ = 0;
