@@ -51,6 +51,7 @@ struct CallContinuation {
   bool is_synchronous = false;     // Like the flag of the handle, for this write only.
   bool has_max_length = false;     // The kernel sends no longer requests, so the call probably continues.
   bool must_clear_set_id = false;  // The writer lacks CAP_FSETID.
+  bool excludes_appends = false;   // No append by another thread is in progress.
 };
 
 // One client of the file system, by inode id. It is coherent with every other client, and checks no permissions.

@@ -41,6 +41,11 @@ Task<Result<uint64_t>> OpenFile::write(HandleState& handle, uint64_t offset, Buf
   DCFS_CO_RETURN_IF_ERROR(check_file_size(is_append ? 0 : offset, data.size()));
   if (data.empty()) co_return offset;
 
+  if (call.excludes_appends) {
+    const BlockHold* own_hold = holds_.find(call.thread_id);
+    holds_.end_if(
+        [own_hold](const BlockHold& hold) { return hold.kind == BlockHold::Kind::kAppend && &hold != own_hold; });
+  }
   PendingWrite write{handle, offset, data, {}, call, data.size()};
   if (BlockHold* hold = find_continued_hold(write)) {
     holds_.begin_request(*hold);

@@ -105,6 +105,8 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   CallContinuation call = file.writepage ? CallContinuation{} : describe_call(request, offset, length);
   // The parts of an append must stay adjacent even if the cut is on a block boundary.
   call.may_continue |= (flags & O_APPEND) && length >= kMinCutAppendLength;
+  // The kernel locks the inode for a whole write call, and exclusively for an append.
+  call.excludes_appends = !file.writepage;
   call.must_clear_set_id = payload.must_clear_set_id;
   call.is_synchronous = (flags & O_DSYNC) != 0;
   DCFS_CO_RETURN_IF_ERROR(co_await file_system_.write(handle, offset, std::move(payload.data), call));

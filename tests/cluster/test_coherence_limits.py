@@ -36,6 +36,21 @@ def test_vectored_writes_of_tiny_segments_never_tear_a_block(mounts):
         writing.result()
 
 
+def test_cut_appends_from_several_threads_stay_whole(mounts):
+    segment_size, segment_count = 7, 700
+
+    def append_records(mount, value):
+        with open_descriptor(mount / "file", os.O_CREAT | os.O_WRONLY | os.O_APPEND) as descriptor:
+            for _ in range(50):
+                os.writev(descriptor, [bytes([value]) * segment_size] * segment_count)
+
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        list(pool.map(append_records, [mounts[0]] * 4, range(4)))
+    data, size = (mounts[1] / "file").read_bytes(), segment_size * segment_count
+    records = [data[start : start + size] for start in range(0, len(data), size)]
+    assert sorted(records) == [bytes([value]) * size for value in range(4) for _ in range(50)]
+
+
 def test_writers_that_wait_for_memory_do_not_tear_the_block_of_another_call(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create("--drive-bandwidth", "10MiB")
