@@ -62,3 +62,22 @@ With it, seed 6 catches the missing recovering state, and the real code passes s
 The only failure of the random test in its first 3,400 seeds was its own: it began an episode before the leader had
 noticed the last rollback of the previous one. Three replicas were then rolled back, and the group rightly elected
 nobody. The test now lets the leader notice first.
+
+## Review of that change to the random test
+
+A second person replayed seed 543 without the wait, with a trace of rollbacks and recoveries. Server 1 is rolled back at
+1010.319 s. At 1010.603 s the test declares the group repaired, because the leader still lists that replica as current. It
+cannot be: recovery takes at least 800 ms, and the trace shows that it never recovers. The next episode rolls back server 4
+at 1011.849 s, and corrupts and rolls back server 3 from 1013.872 s. That is three replicas with lost state at once, where
+the fault model and the test's own comment allow two. Only liveness failed. **The old test exceeded the fault model.**
+
+**Within the model, the new test is as strict.** The safety checks are unchanged. The 10 s limit on progress is checked
+before the wait. Two overlapping rollbacks, with restarts of all others, still occur inside an episode. The wait did
+lengthen the limit on repair from 30 s to 31 s, so the review took that second off again.
+
+## A delayed CreateReplica
+
+A request to create a learner deleted any other replica of the group on its server. Delayed past the removal of that
+learner and the addition of a successor, it deleted a voter. Replica ids are random, so they cannot order the two. The
+request now carries the index of the membership that its learner was added to, and a replica that is listed in a later
+one stays. `ADelayedCreationDoesNotDeleteANewerReplica` is the race.

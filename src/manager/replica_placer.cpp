@@ -209,6 +209,7 @@ Task<Status> ReplicaPlacer::add_learner(RaftGroupId raft_group, const RaftStatus
   proto::CreateReplica::Request request;
   request.set_raft_group_id(raft_group);
   request.set_replica_id(learner.replica_id());
+  request.set_previous_membership_index(status.membership_index());
   co_return (co_await cluster_.get_endpoint().call<proto::CreateReplica>(learner.address(), request, {kCallTimeout}))
       .get_status();
 }

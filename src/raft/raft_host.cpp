@@ -156,6 +156,15 @@ class RaftHost::Implementation {
         co_return make_error(ErrorCode::kAlreadyExists, "cannot found Raft group {}: server {} has its replica {}",
                              identity.raft_group_id, server_id_, existing_id);
       }
+      // The later membership can only list it if it was added after the requested replica was removed. A replica whose
+      // log does not reach its own addition yet has never voted, so deleting that one loses nothing.
+      const proto::GetRaftStatus::Response status = (*existing)->get_status();
+      if (membership.members().empty() && status.membership_index() > request.previous_membership_index() &&
+          std::ranges::count(status.members(), existing_id, &proto::RaftMember::replica_id) > 0) {
+        co_return make_error(ErrorCode::kAlreadyExists,
+                             "server {} has replica {} of Raft group {}, which is newer than {}", server_id_,
+                             existing_id, identity.raft_group_id, identity.replica_id);
+      }
     }
     DCFS_CO_RETURN_IF_ERROR(co_await delete_replicas(identity.raft_group_id, std::nullopt));
     DCFS_CO_RETURN_IF_ERROR(co_await open_replica(identity, std::move(membership)));

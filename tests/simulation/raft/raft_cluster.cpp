@@ -260,6 +260,8 @@ Status RaftCluster::change_membership(ServerId leader, proto::ChangeMembership::
 Status RaftCluster::add_learner(ServerId leader, ServerId server_id) {
   proto::CreateReplica::Request creation;
   creation.set_replica_id(next_replica_id_++);
+  if (const auto status = get_status(leader); status.is_ok())
+    creation.set_previous_membership_index(status->membership_index());
   proto::ChangeMembership::Request request;
   *request.mutable_add_learner() = make_member(server_id, creation.replica_id());
   // The leader refuses a server that has a member, whose replica the creation would delete.

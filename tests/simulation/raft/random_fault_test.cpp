@@ -143,7 +143,7 @@ class FaultInjector {
     // Until the leader has noticed the last rollback, it reports that replica as current. The next episode would then
     // start with a fault left over, and exceed two.
     simulator_.run_for(1s);
-    ASSERT_TRUE(cluster_.wait_until_repaired(30s)) << describe_servers();
+    ASSERT_TRUE(cluster_.wait_until_repaired(29s)) << describe_servers();
   }
 
   std::string describe_servers() {

@@ -283,6 +283,21 @@ TEST_P(RaftScenario, InvalidAdministrationIsRefused) {
   EXPECT_EQ(cluster.add_learner(leader, followers[0]).get_code(), ErrorCode::kAlreadyExists);
 }
 
+TEST_P(RaftScenario, ADelayedCreationDoesNotDeleteANewerReplica) {
+  const ServerId spare = RaftCluster::kVoterCount;
+  proto::CreateReplica::Request delayed;
+  delayed.set_replica_id(RaftCluster::kVoterCount + 1);
+  delayed.set_previous_membership_index(cluster.get_status(leader)->membership_index());
+  ASSERT_TRUE(cluster.add_learner(leader, spare).is_ok());
+  simulator.run_for(2s);
+  ASSERT_TRUE(cluster.remove_member(leader, delayed.replica_id()).is_ok());
+  ASSERT_TRUE(cluster.add_learner(leader, spare).is_ok());
+  simulator.run_for(2s);
+  ASSERT_TRUE(cluster.promote_member(leader, delayed.replica_id() + 1).is_ok());
+  EXPECT_EQ(cluster.call<proto::CreateReplica>(spare, delayed).get_code(), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(cluster.get_status(spare)->replica_id(), delayed.replica_id() + 1);
+}
+
 TEST_P(RaftScenario, CreationIsIdempotentAndDeletionNamesTheReplica) {
   const ServerId server_id = followers[0];
   Replica* const replica = cluster.get_replica(server_id);
