@@ -1,0 +1,152 @@
+"""A full cluster refuses writes cleanly, and the space of dead data comes back."""
+
+import errno
+import itertools
+import os
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import KIB, MIB, kill_processes, make_data, wait_until
+
+MAX_CALL_SECONDS = 10
+MAX_RAW_BYTES_PER_LIVE_BYTE = 1.7  # See docs/space.md.
+PATTERN = make_data(11 * MIB, 1)
+
+
+def get_contents(name, size):
+    offset = random.Random(name).randrange(MIB)
+    return PATTERN[offset : offset + size]
+
+
+def write_until_refused(path, data):
+    """Returns the number of bytes that write() accepted. Only write() may fail, and only with ENOSPC."""
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT)
+    size = 0
+    while size < len(data):
+        start = time.monotonic()
+        try:
+            size += os.write(descriptor, data[size : size + MIB])
+        except OSError as error:
+            assert error.errno == errno.ENOSPC
+            break
+        finally:
+            assert time.monotonic() - start < MAX_CALL_SECONDS
+    os.fsync(descriptor)
+    os.close(descriptor)
+    return size
+
+
+def fill(mounts, prefix, file_size):
+    """Writes files through each of `mounts` at once until ENOSPC, and returns their sizes by name."""
+    sizes = {}
+
+    def write_files(writer_index, mount):
+        for index in itertools.count():
+            name = f"{prefix}-{writer_index}-{index}"
+            sizes[name] = write_until_refused(mount / name, get_contents(name, file_size))
+            if sizes[name] < file_size:
+                return
+
+    with ThreadPoolExecutor(len(mounts)) as pool:
+        list(pool.map(write_files, itertools.count(), mounts))
+    return sizes
+
+
+def check_files(mount, sizes):
+    for name, size in sizes.items():
+        assert (mount / name).read_bytes() == get_contents(name, size), name
+
+
+def get_used_bytes(cluster):
+    return cluster.get_status()["capacity"]["used_raw_bytes"]
+
+
+def destroy_and_recover(cluster, *server_ids):
+    cluster.destroy_servers(*server_ids)
+    for server_id in server_ids:
+        cluster.wait_for_state(server_id, "out")
+    cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("server_count", [7, 12])
+def test_a_full_cluster_refuses_writes_and_still_deletes_and_rebuilds(prepare_cluster, server_count):
+    cluster = prepare_cluster()
+    cluster.create("--set", "rebuild.grace_period=3s", servers=server_count, drive_size="64MiB")
+    mounts = [cluster.mount() for _ in range(3)]
+    sizes = fill(mounts, "first", 10 * MIB)
+    full_bytes = sum(sizes.values())
+    assert server_count < 12 or full_bytes >= server_count * 64 * MIB / 2
+
+    for name in list(sizes)[::2]:
+        (mounts[0] / name).unlink()
+        del sizes[name]
+    sizes |= fill(mounts[1:2], "second", 10 * MIB)
+    assert sum(sizes.values()) >= 0.9 * full_bytes
+
+    destroy_and_recover(cluster, 0, 1)
+    cluster.destroy_servers(2, 3)
+    check_files(cluster.mount(), sizes)
+
+
+def test_tiny_files_fill_the_last_space(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(drive_size="64MiB")
+    mounts = [cluster.mount() for _ in range(2)]
+    sizes = fill(mounts[:1], "large", 10 * MIB)
+    for name in list(sizes)[:2]:
+        (mounts[0] / name).unlink()
+        del sizes[name]
+    tiny_sizes = fill(mounts * 8, "tiny", 100)
+    # The deletions free 25 MiB of raw space, and ENOSPC may come while 1/64 of the capacity is left.
+    assert len(tiny_sizes) * 12 * KIB >= (25 - 12) * MIB
+    sizes |= tiny_sizes
+    check_files(mounts[0], sizes)
+
+
+def test_space_returns_after_overwrites_truncation_and_deletion(cluster):
+    path = cluster.mount() / "file"
+    expected = bytearray(make_data(32 * MIB, 1))
+    path.write_bytes(expected)
+    generator = random.Random(1)
+    with open(path, "r+b", buffering=0) as file:
+        for length in [3 * MIB] * 30 + [4 * KIB] * 1000:
+            offset = generator.randrange(len(expected) - length)
+            expected[offset : offset + length] = generator.randbytes(length)
+            os.pwrite(file.fileno(), expected[offset : offset + length], offset)
+            os.fsync(file.fileno())
+    modification_time = path.stat().st_mtime_ns
+    wait_until(lambda: get_used_bytes(cluster) <= MAX_RAW_BYTES_PER_LIVE_BYTE * len(expected))
+    assert path.read_bytes() == expected
+    assert path.stat().st_mtime_ns == modification_time
+
+    os.truncate(path, MIB)
+    wait_until(lambda: get_used_bytes(cluster) <= MAX_RAW_BYTES_PER_LIVE_BYTE * MIB)
+    assert path.read_bytes() == expected[:MIB]
+    cluster.run_client_command("fsck")
+    path.unlink()
+    wait_until(lambda: get_used_bytes(cluster) == 0)
+
+
+def test_the_uncommitted_stripes_of_a_killed_client_are_collected(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "2MiB")
+    mount = cluster.mount()
+    descriptor = os.open(mount / "aborted", os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, make_data(64 * MIB, 1))
+    kill_processes([cluster.mount_processes[mount].pid])
+    with pytest.raises(OSError):
+        os.close(descriptor)
+    wait_until(lambda: get_used_bytes(cluster) > 0)
+    (cluster.mount() / "aborted").unlink()
+    wait_until(lambda: get_used_bytes(cluster) == 0, timeout=90)
+
+
+def test_redundancy_returns_after_losses_leave_fewer_servers_than_a_stripe_has_pieces(cluster):
+    mount = cluster.mount()
+    sizes = {name: write_until_refused(mount / name, get_contents(name, 10 * MIB)) for name in "abcd"}
+    for server_ids in [(0, 1), (2, 3), (4,)]:
+        destroy_and_recover(cluster, *server_ids)
+    cluster.destroy_servers(5, 6)
+    check_files(cluster.mount(), sizes)
