@@ -20,6 +20,11 @@ if(DCFS_SANITIZERS)
   add_compile_options(-fsanitize=${DCFS_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${DCFS_SANITIZERS})
 endif()
+option(DCFS_FUZZERS "Build the libFuzzer targets, and add the coverage counters that guide them" OFF)
+if(DCFS_FUZZERS)
+  # Less than -fsanitize=fuzzer-no-link, whose tracing of comparisons would slow the other tests of the same build.
+  add_compile_options(-fsanitize-coverage=inline-8bit-counters,pc-table)
+endif()
 
 include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)

@@ -31,3 +31,5 @@ set_tests_properties(${fault_simulation_tests} PROPERTIES LABELS simulation TIME
 add_executable(rpc_benchmark benchmark/rpc_benchmark.cpp)
 target_include_directories(rpc_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(rpc_benchmark PRIVATE dcfs_runtime)
+
+add_subdirectory(fuzz)

@@ -17,6 +17,9 @@ constexpr char kLogPrefix = 'l';
 constexpr char kFirstStatePrefix = 'x';
 constexpr char kSecondStatePrefix = 'y';
 
+// No real index or term comes near this, and the margin keeps arithmetic on them from overflowing.
+constexpr uint64_t kMaxIndexOrTerm = uint64_t{1} << 62;
+
 constexpr uint64_t kMaxCachedBytes = 4 * kMiB;
 constexpr uint64_t kMaxCachedEntryCount = 4096;
 // How far the log may exceed the retention of RaftOptions for the sake of a follower that is catching up.
@@ -91,6 +94,10 @@ Status RaftStorage::load_records() {
   if (!version || !applied_index || !has_state_prefix || !parse_record(store_->get(kBaseKey), base) ||
       !parse_record(store_->get(kHardStateKey), hard_state_)) {
     return make_error(ErrorCode::kCorruption, "Raft store has a missing or invalid header record");
+  }
+  if (std::max({base.index(), base.term(), get_term()}) > kMaxIndexOrTerm || base.membership_index() > base.index()) {
+    return make_error(ErrorCode::kCorruption, "Raft store has term {} and the invalid log base {}", get_term(),
+                      base.ShortDebugString());
   }
   applied_index_ = *applied_index;
   state_.set_prefix(state_prefix->front());
