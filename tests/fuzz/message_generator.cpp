@@ -11,7 +11,7 @@ constexpr int kMaxDepth = 5;
 
 // Returns one name for the fields that hold the same kind of value.
 std::string get_value_kind(const google::protobuf::FieldDescriptor& field) {
-  const std::string name = field.name() == "id" ? field.full_name() : field.name();
+  const std::string& name = field.name() == "id" ? field.full_name() : field.name();
   for (const char* word : {"inode_id", "directory_id", "parent_id"}) {
     if (name.find(word) != std::string::npos) return "inode_id";
   }
