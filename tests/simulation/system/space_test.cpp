@@ -31,6 +31,7 @@ class FullCluster : public SpaceFixture {
   // Removes every `stride`th file.
   void remove_files(size_t stride) {
     std::vector<std::string> names;
+    names.reserve(contents.size());
     for (const auto& [name, data] : contents) names.push_back(name);
     for (size_t index = 0; index < names.size(); index += stride) remove_file(names[index]);
   }
