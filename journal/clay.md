@@ -1,0 +1,58 @@
+# Rebuilding faster than Reed-Solomon allows
+
+## Problem
+
+The Reed-Solomon rebuild ran within about 1.1x of its bandwidth limit, so only reading less could make it faster.
+Clay (10, 8, 9) reads 4.5 pieces instead of 8. With the write, the best possible limit ratio is 5.5 / 9 = 0.61 on
+drives and 4.5 / 8 = 0.56 on the network.
+
+## Where to put the 32 sub-pieces
+
+| Option | Repair reads | A degraded 1 MiB read |
+| --- | --- | --- |
+| 32 KiB sub-pieces across the whole piece | Runs of 32 KiB or more | Needs companions from other rows, so some drives serve two cells |
+| 4 KiB sub-pieces inside each 128 KiB cell | Runs of 4 to 64 KiB, 10 KiB on average | Needs nothing beyond its own row |
+
+The second was chosen by argument and the first was not built: reader latency is a condition of the main job, and a
+third of the reads are degraded on 24 servers. A sub-piece is then exactly one checksum block. The price is about 50
+device operations per helper and piece. The throttle charges bytes only, so the figures below do not show that price;
+it has not been measured on flash.
+
+## One mechanism for both codecs
+
+Encoding, decoding and repair are all a `CodingProgram`, a list of ISA-L matrix multiplications over blocks. The
+pairwise transform is folded into the coefficients, so a layer is one 12-input multiplication instead of a transform
+and an 8-input one. Walking the list backwards gives the blocks that a target needs, which is how a one-block degraded
+read costs 13 blocks with no code of its own. The reader's interval arithmetic became a set of blocks, and got shorter.
+
+A helper sends the checksums of the blocks that it skips, because they verify the result. Those checksums cannot
+themselves be verified, so a damaged one fails the repair without naming a piece. Both the reader and the rebuild
+worker then read whole codewords, which finds it.
+
+## Measurements
+
+`scripts/compare-codecs`: 24 servers, 512 MiB each, readers at 20%, on an otherwise idle 32-core machine with two
+clusters at a time. Three runs of each codec, alternately. Commit 85abdd5.
+
+| Case | Reed-Solomon | Clay |
+| --- | --- | --- |
+| Drives at 50 MiB/s: rebuild seconds | 5.99, 6.45, 6.63 | 4.15, 4.23, 4.53 |
+| The same: limit ratio | 1.12, 1.13, 1.22 | 0.73, 0.74, 0.77 |
+| Network at 50 MiB/s: limit ratio | 1.18, 1.19, 1.36 | 0.72, 0.72, 0.80 |
+| 32 KiB reads: limit ratio | 1.17, 1.19, 1.19 | 0.79, 0.82, 0.84 |
+| 32 KiB reads: p99 with the server down, ms | 2.91, 2.96, 3.09 | 2.89, 2.92, 3.09 |
+| 32 KiB reads: p99 during the rebuild, ms (healthy 2.4 to 2.7) | 6.41, 6.42, 7.04 | 7.32, 7.46, 7.75 |
+| Unthrottled: rebuild seconds | 0.54, 0.68, 0.74 | 0.59, 0.91, 0.93 |
+| Unthrottled checkpoint, GB/s | 2.30, 2.30, 2.33 | 2.13, 2.31, 2.36 |
+
+Clay rebuilds 1.5x faster wherever bandwidth is the limit, and is slower where the processor is. It is the default.
+
+At that commit neither codec met the p99 condition with 1 MiB reads: 16 to 58 ms during the rebuild with Reed-Solomon
+and 16 to 36 ms with Clay, against 10 ms healthy.
+
+## Failures
+
+- The two-loss case passed a delay of 0 s, which means no second loss, so it only repeated the first case: 1.10 to 1.15
+  against 0.72 to 0.74, with p99 ratios of 1.25 to 1.41 and 1.35 to 1.56.
+- The straggler case did not finish in the time allowed, with either codec.
+- A piggybacked code was not tried, because Clay's costs were small.
