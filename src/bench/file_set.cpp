@@ -52,6 +52,13 @@ std::filesystem::path FileSet::get_path(const std::filesystem::path& mount, size
 
 Status read_and_verify(int descriptor, const FileSet& files, size_t index, uint64_t offset, std::span<uint8_t> buffer) {
   const ssize_t count = ::pread(descriptor, buffer.data(), buffer.size(), static_cast<off_t>(offset));
+  // A call that fails after some of its bytes returns those. Only the next call tells an error from a wrong size.
+  uint8_t next_byte = 0;
+  if (count > 0 && std::cmp_less(count, buffer.size()) &&
+      ::pread(descriptor, &next_byte, 1, static_cast<off_t>(offset + count)) != 0) {
+    return make_error(ErrorCode::kIoError, "reading {} at offset {} failed after {} bytes",
+                      files.get_path("", index).string(), offset, count);
+  }
   const int error_number = errno;
   if (std::cmp_equal(count, buffer.size()) && matches_pattern(derive_seed(files.seed, index), offset, buffer))
     return {};

@@ -34,11 +34,14 @@ Json summarize_phases(const RideThroughRecord& record) {
                                                              {"rebuild_restore", record.rebuild_restore},
                                                              {"rebuild", record.rebuild}};
   std::vector<std::vector<double>> latencies(phases.size());
+  const Interval exposure{record.grace.begin, record.rebuild.end};
+  std::vector<double> exposure_latencies;
   std::vector<double> all_latencies;
   for (const ReadSample& read : record.reads) {
     const auto phase =
         std::ranges::find_if(phases, [&](const auto& entry) { return entry.second.contains(read.scheduled_time); });
     if (phase != phases.end()) latencies[phase - phases.begin()].push_back(read.latency);
+    if (exposure.contains(read.scheduled_time)) exposure_latencies.push_back(read.latency);
     all_latencies.push_back(read.latency);
   }
   Json summary;
@@ -47,6 +50,7 @@ Json summarize_phases(const RideThroughRecord& record) {
     summary[phases[index].first]["begin_seconds"] = phases[index].second.begin - record.grace.begin;
     summary[phases[index].first]["end_seconds"] = phases[index].second.end - record.grace.begin;
   }
+  summary["exposure"] = summarize_latencies(std::move(exposure_latencies));
   summary["all"] = summarize_latencies(std::move(all_latencies));
   return summary;
 }
