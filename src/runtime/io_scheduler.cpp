@@ -13,6 +13,8 @@ constexpr auto kClientReadIndex = static_cast<size_t>(TrafficClass::kClientRead)
 constexpr std::array<double, kTrafficClassCount> kGuaranteedShares = {0, 0, 0.10, 0.15, 0.50, 0.05, 0.02};
 // Idle capacity that a class used counts against its share for this long, so shorter client bursts run uninterrupted.
 constexpr Duration kShareWindow = 50ms;
+// Flash completes an operation in about the time of this many bytes, so a smaller one costs its class as much.
+constexpr uint64_t kMinOperationCost = 8 * kKiB;
 
 // Above the largest piece with its checksums, which a fast device therefore transfers in one operation.
 constexpr uint64_t kMaxSliceBytes = 2 * kMiB;
@@ -180,7 +182,7 @@ std::optional<size_t> IoScheduler::select_class() const {
 }
 
 void IoScheduler::charge_class(size_t class_index, uint64_t bytes) {
-  const auto cost = static_cast<double>(bytes);
+  const auto cost = static_cast<double>(std::max(bytes, kMinOperationCost));
   for (size_t index = 0; index < kTrafficClassCount; ++index) {
     if (!queues_[index].requests.empty()) queues_[index].credit += kGuaranteedShares[index] * cost;
   }

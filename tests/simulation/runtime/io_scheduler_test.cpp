@@ -16,12 +16,14 @@ struct DeviceModel {
   // Each completion is noticed late, by the fixed latency plus an exponentially distributed one.
   Duration fixed_latency = 50us;
   Duration mean_random_latency = 50us;
+  uint64_t min_operation_bytes = 0;  // A shorter operation takes as long as one of this size.
 };
 
 struct Workload {
   double read_load = 0;  // Open-loop reads, as a fraction of the bandwidth.
   std::vector<TrafficClass> saturating_classes;
   Duration duration = 60s;
+  uint64_t rebuild_request_size = kMiB;
 };
 
 struct Measurement {
@@ -57,6 +59,7 @@ class LoadGenerator {
  private:
   Task<> transfer(TrafficClass traffic_class, uint64_t length) {
     const Status status = co_await scheduler_.run(traffic_class, length, [&](uint64_t, uint64_t bytes) -> Task<Status> {
+      bytes = std::max(bytes, device_.min_operation_bytes);
       const double random_factor = std::exponential_distribution<double>(1)(get_random());
       const auto random_latency = std::chrono::duration_cast<Duration>(random_factor * device_.mean_random_latency);
       co_await sleep_until(throttle_.reserve(bytes) + device_.fixed_latency + random_latency);
@@ -71,7 +74,8 @@ class LoadGenerator {
   }
 
   Task<> saturate_class(TrafficClass traffic_class) {
-    while (true) co_await transfer(traffic_class, kMiB);
+    const uint64_t size = traffic_class == TrafficClass::kGentleRebuild ? workload_.rebuild_request_size : kMiB;
+    while (true) co_await transfer(traffic_class, size);
   }
 
   Task<> generate_reads() {
@@ -153,6 +157,13 @@ TEST(IoScheduler, EveryClassGetsItsGuaranteedShare) {
   EXPECT_NEAR(result.get_share(kUrgentRebuild), 0.50, 0.01);
   EXPECT_NEAR(result.get_share(kGentleRebuild), 0.05, 0.005);
   EXPECT_NEAR(result.get_share(kMaintenance), 0.02, 0.005);
+}
+
+TEST(IoScheduler, SmallOperationsGetNoMoreThanTheirShareOfDeviceTime) {
+  using enum TrafficClass;
+  const Measurement result =
+      measure({.min_operation_bytes = 8 * kKiB}, {0, {kClientRead, kGentleRebuild}, 10s, kBlockSize});
+  EXPECT_NEAR(result.get_share(kGentleRebuild), 0.05, 0.005);
 }
 
 TEST(IoScheduler, FastDeviceGetsWholeRequests) {
