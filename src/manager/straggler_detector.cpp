@@ -11,13 +11,17 @@ constexpr Duration kCheckInterval = 250ms;
 constexpr double kMaxProgressRatio = 0.75;
 constexpr double kMinBacklogRatio = 1.5;
 constexpr Duration kMinRemainingTime = 500ms;
+// The new destination may be a straggler too.
+constexpr int kMaxMoveCount = 3;
+// Another worker repeats a started task sooner than a worker this slow finishes it.
+constexpr double kMaxProgressRatioForRestart = 0.33;
 
 }  // namespace
 
 void StragglerDetector::add_task(GroupId group, ServerId worker, int64_t cost, uint64_t priority) {
   if (tasks_.empty()) {
     workers_.clear();
-    moved_groups_.clear();
+    move_counts_.clear();
     start_time_ = get_time();
     next_check_time_ = start_time_ + kWarmUpTime;
   }
@@ -56,11 +60,14 @@ std::vector<GroupId> StragglerDetector::select_tasks_to_move(const std::function
     if (worker.remaining_cost <= std::max(kMinBacklogRatio * mean_remaining, short_backlog)) continue;
     // It keeps what it can finish at its own rate while the others finish theirs.
     const double kept_cost = mean_remaining * worker.completed_cost / mean_completed;
+    const bool may_restart = worker.completed_cost < kMaxProgressRatioForRestart * mean_completed;
     int64_t remaining_cost = worker.remaining_cost;
     for (const auto& [priority, group] : worker.queue) {
       const int64_t cost = tasks_.at(group).cost;
-      if (remaining_cost - cost < kept_cost) break;
-      if (has_started(group) || !moved_groups_.insert(group).second) continue;
+      // Rounding to the nearest task lets the last one move too.
+      if (remaining_cost - cost / 2 < kept_cost) break;
+      if ((has_started(group) && !may_restart) || move_counts_[group] == kMaxMoveCount) continue;
+      ++move_counts_[group];
       groups.push_back(group);
       remaining_cost -= cost;
     }

@@ -17,8 +17,8 @@ class StragglerDetector {
   void add_task(GroupId group, ServerId worker, int64_t cost, uint64_t priority);
   void remove_task(GroupId group, bool is_completed);
 
-  // Returns the last-queued tasks of the stragglers, leaving out those for which `has_started` holds. No group is
-  // returned twice in one rebuild.
+  // Returns the last-queued tasks of the stragglers. Those for which `has_started` holds are taken only from a very
+  // slow worker. No group is returned more than three times in one rebuild.
   std::vector<GroupId> select_tasks_to_move(const std::function<bool(GroupId)>& has_started);
   TimePoint get_next_deadline() const { return tasks_.empty() ? TimePoint::max() : next_check_time_; }
 
@@ -36,7 +36,7 @@ class StragglerDetector {
 
   std::map<GroupId, QueuedTask> tasks_;
   std::map<ServerId, Worker> workers_;
-  std::set<GroupId> moved_groups_;
+  std::map<GroupId, int> move_counts_;
   TimePoint start_time_;
   TimePoint next_check_time_;
 };
