@@ -28,8 +28,8 @@ void DataCache::visit_entries(const StripeLocation& location, uint64_t length, b
 std::vector<DataCache::Slice> DataCache::read(const StripeLocation& location, uint64_t length) {
   std::vector<Slice> slices;
   visit_entries(location, length, /*is_prefetch=*/false, [&](Entry& entry, Range part) {
-    slices.push_back({entry.fetch, part.begin - entry.range.begin, part.get_length()});
-    if (entry.is_prefetched && part.end < entry.range.end) {
+    slices.push_back({entry.fetch, part.begin - entry.range.begin, part.get_length(), entry.is_prefetch});
+    if (entry.is_protected && part.end < entry.range.end) {
       entry.last_use_time = get_time();
       prefetched_.splice(prefetched_.end(), prefetched_, entry.position);
     } else {
@@ -56,7 +56,7 @@ DataCache::Entry& DataCache::add_entry(const StripeLocation& location, Range ran
   const Key key{location.stripe->id(), range.end};
   Entry& entry = entries_[key];
   entry.range = range;
-  entry.is_prefetched = is_prefetch;
+  entry.is_prefetch = entry.is_protected = is_prefetch;
   entry.last_use_time = get_time();
   std::list<Key>& list = is_prefetch ? prefetched_ : evictable_;
   entry.position = list.insert(list.end(), key);
@@ -76,8 +76,8 @@ Task<> DataCache::fetch(std::shared_ptr<const proto::Stripe> stripe, Range range
 }
 
 void DataCache::make_evictable(Entry& entry) {
-  evictable_.splice(evictable_.end(), entry.is_prefetched ? prefetched_ : evictable_, entry.position);
-  if (std::exchange(entry.is_prefetched, false)) prefetched_bytes_ -= estimate_size(entry.range);
+  evictable_.splice(evictable_.end(), entry.is_protected ? prefetched_ : evictable_, entry.position);
+  if (std::exchange(entry.is_protected, false)) prefetched_bytes_ -= estimate_size(entry.range);
 }
 
 void DataCache::erase(Key key) {

@@ -18,6 +18,7 @@ class DataCache {
     Future<Result<BufferChain>> fetch;
     uint64_t offset = 0;
     uint64_t length = 0;
+    bool is_prefetch = false;  // It has a lower priority, so its failure does not show that a demand read would fail.
   };
 
   DataCache(StripeReader& reader, uint64_t capacity_bytes) : reader_(reader), capacity_(capacity_bytes) {}
@@ -35,7 +36,8 @@ class DataCache {
   struct Entry {
     Range range;
     Future<Result<BufferChain>> fetch;
-    bool is_prefetched = false;  // And not yet read to its end.
+    bool is_prefetch = false;
+    bool is_protected = false;  // Prefetched, and not yet read to its end.
     TimePoint last_use_time;
     std::list<Key>::iterator position;  // In `prefetched_` or `evictable_`.
   };

@@ -124,8 +124,7 @@ Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range
     const Duration elapsed = get_time() - start_time;
     const bool may_reappear = failure.get_code() == ErrorCode::kNotFound && elapsed < kMissingStripeTimeout;
     if (!failure.is_ok() && (elapsed >= kOperationTimeout || (is_retry && !may_reappear))) {
-      co_return make_error(ErrorCode::kIoError, "cannot read stripe {} of inode {}: {}", failed_stripe, inode,
-                           failure.to_string());
+      co_return make_error(ErrorCode::kIoError, "cannot read inode {}: {}", inode, failure.to_string());
     }
     if (is_retry) co_await sleep_for(kMissingStripeRetryDelay);
     const bool has_hold = handle.file->get_holds().find(holding_thread) != nullptr;
@@ -216,7 +215,7 @@ Task<Result<BufferChain>> FileReader::fetch(Handle& handle, const Snapshot& snap
     for (const DataCache::Slice& slice : *next_slices++) {
       const Result<BufferChain> fetched = co_await slice.fetch.wait();
       if (!fetched.is_ok()) {
-        failed_stripe = source.value.location.stripe->id();
+        failed_stripe = slice.is_prefetch ? 0 : source.value.location.stripe->id();
         co_return fetched.get_status();
       }
       append_chain(data, slice_chain(*fetched, slice.offset, slice.length));

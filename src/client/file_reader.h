@@ -39,7 +39,7 @@ class FileReader {
   // unless the handle has O_DIRECT.
   Task<Result<Part>> read_part(Handle& handle, Range range, uint64_t holding_thread, CallPrefetcher::Call* direct_call);
   Task<Result<Snapshot>> take_snapshot(OpenFile& file, Range range, uint64_t holding_thread);
-  // On failure, sets `failed_stripe`.
+  // On failure, sets `failed_stripe`, to 0 if only a prefetch failed.
   Task<Result<BufferChain>> fetch(Handle& handle, const Snapshot& snapshot, CallPrefetcher::Call* direct_call,
                                   StripeId& failed_stripe);
   void prefetch_call(InodeId inode, CallPrefetcher::Call& call);
