@@ -97,6 +97,8 @@ class PieceStore {
   virtual const DriveIdentity& get_identity() const = 0;
   virtual DriveStatistics get_statistics() const = 0;
   virtual Duration estimate_queue_delay(TrafficClass traffic_class) const = 0;
+  // In bytes per second.
+  virtual double get_measured_bandwidth() const = 0;
   virtual Status get_failure() const = 0;
   // Sets the failure if the device was removed, resized, overwritten or rolled back. Call it every second.
   virtual Task<Status> check_device() = 0;

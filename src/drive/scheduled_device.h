@@ -34,6 +34,7 @@ class ScheduledDevice {
   Duration estimate_queue_delay(TrafficClass traffic_class) const {
     return scheduler_.estimate_queue_delay(traffic_class);
   }
+  double get_measured_bandwidth() const { return scheduler_.get_measured_bandwidth(); }
 
  private:
   // Transfers one contiguous part, which starts at `request_offset` of its request.

@@ -48,6 +48,8 @@ class IoScheduler {
   Task<Status> run(TrafficClass traffic_class, uint64_t length, SliceFunction transfer_slice);
   // Estimates how long a new request of `traffic_class` would wait, from the queued bytes and the measured bandwidth.
   Duration estimate_queue_delay(TrafficClass traffic_class) const;
+  // Bytes per second of busy time.
+  double get_measured_bandwidth() const { return estimator_.get_bandwidth(); }
 
  private:
   struct Request;

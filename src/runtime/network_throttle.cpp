@@ -1,5 +1,7 @@
 #include "runtime/network_throttle.h"
 
+#include <limits>
+
 namespace dcfs {
 
 bool NetworkThrottle::try_transfer(TrafficClass traffic_class, uint64_t bytes) {
@@ -19,6 +21,10 @@ Task<> NetworkThrottle::transfer(TrafficClass traffic_class, uint64_t bytes, Tim
 
 Duration NetworkThrottle::estimate_queue_delay(TrafficClass traffic_class) const {
   return is_throttled(traffic_class) ? scheduler_.estimate_queue_delay(traffic_class) : Duration::zero();
+}
+
+double NetworkThrottle::get_measured_bandwidth() const {
+  return is_limited_ ? scheduler_.get_measured_bandwidth() : std::numeric_limits<double>::infinity();
 }
 
 uint64_t NetworkThrottle::get_transferred_bytes(TrafficClass traffic_class) const {

@@ -20,6 +20,8 @@ class NetworkThrottle {
   Task<> transfer(TrafficClass traffic_class, uint64_t bytes, TimePoint deadline = TimePoint::max());
 
   Duration estimate_queue_delay(TrafficClass traffic_class) const;
+  // Infinite without a limit.
+  double get_measured_bandwidth() const;
   uint64_t get_transferred_bytes(TrafficClass traffic_class) const;
 
  private:
@@ -32,10 +34,8 @@ class NetworkThrottle {
 };
 
 struct NetworkInterface {
-  explicit NetworkInterface(uint64_t bytes_per_second)
-      : bandwidth(bytes_per_second), outbound(bytes_per_second), inbound(bytes_per_second) {}
+  explicit NetworkInterface(uint64_t bytes_per_second) : outbound(bytes_per_second), inbound(bytes_per_second) {}
 
-  const uint64_t bandwidth;
   NetworkThrottle outbound;
   NetworkThrottle inbound;
 };

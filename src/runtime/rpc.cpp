@@ -58,7 +58,9 @@ RpcEndpoint::~RpcEndpoint() = default;
 
 Status RpcEndpoint::listen(const Address& address) { return state_->server.listen(state_->transport, address); }
 
-uint64_t RpcEndpoint::get_network_bandwidth() const { return state_->interface.bandwidth; }
+double RpcEndpoint::get_measured_outbound_bandwidth() const {
+  return state_->interface.outbound.get_measured_bandwidth();
+}
 
 Duration RpcEndpoint::estimate_queue_delay(TrafficClass traffic_class) const {
   return std::max(state_->interface.outbound.estimate_queue_delay(traffic_class),
@@ -105,8 +107,8 @@ RpcService::~RpcService() {
 }
 
 void RpcService::add_serialized_method(const MethodDescriptor& method, Role minimum_role,
-                                       detail::SerializedHandler handler) {
-  server_.add_method({method, minimum_role, std::move(handler), scope_});
+                                       OnCancellation on_cancellation, detail::SerializedHandler handler) {
+  server_.add_method({method, minimum_role, std::move(handler), scope_, on_cancellation});
 }
 
 }  // namespace dcfs

@@ -36,6 +36,10 @@ struct CallContext {
   BufferChain response_payload;
 };
 
+// What becomes of a running handler when its caller stops waiting, or its connection closes. kStop frees the queues
+// of a drive from abandoned reads. Calls in the control class do not signal that they have stopped waiting.
+enum class OnCancellation { kContinue, kStop };
+
 namespace detail {
 
 // Maps a serialized request to a serialized response.
@@ -54,8 +58,8 @@ class RpcEndpoint {
   Status listen(const Address& address);
 
   // Returns the handler's result, or kTimeout, kUnreachable, kPermissionDenied, or kUnavailable if the peer has not
-  // registered the method. Cancelling a call does not cancel its handler, but a request that is still queued is not
-  // sent.
+  // registered the method. If the call is cancelled or times out, a request that is still queued is not sent, and a
+  // handler keeps running unless it was added with OnCancellation::kStop.
   template <typename Method>
   Task<Result<typename Method::Response>> call(Address address, typename Method::Request request,
                                                CallOptions options = {}) {
@@ -79,8 +83,8 @@ class RpcEndpoint {
   Task<Result<std::string>> forward_call(Address address, MethodId method_id, std::string message, Role caller_role,
                                          CallOptions options);
 
-  // Returns the constructor's `network_bandwidth`.
-  uint64_t get_network_bandwidth() const;
+  // In bytes per second. Infinite without a throttle.
+  double get_measured_outbound_bandwidth() const;
   // Estimates how long a payload would wait in the busier direction of the network throttle. 0 without a throttle.
   Duration estimate_queue_delay(TrafficClass traffic_class) const;
   // The totals over requests and responses since construction.
@@ -111,9 +115,10 @@ class RpcService {
   ~RpcService();
 
   template <typename Method>
-  void add_method(Role minimum_role, Handler<Method> handler) {
+  void add_method(Role minimum_role, Handler<Method> handler,
+                  OnCancellation on_cancellation = OnCancellation::kContinue) {
     add_serialized_method(
-        get_method_descriptor<Method>(), minimum_role,
+        get_method_descriptor<Method>(), minimum_role, on_cancellation,
         [handler = std::move(handler)](std::string message, CallContext& context) -> Task<Result<std::string>> {
           typename Method::Request request;
           if (!request.ParseFromString(message)) {
@@ -126,7 +131,8 @@ class RpcService {
   }
 
  private:
-  void add_serialized_method(const MethodDescriptor& method, Role minimum_role, detail::SerializedHandler handler);
+  void add_serialized_method(const MethodDescriptor& method, Role minimum_role, OnCancellation on_cancellation,
+                             detail::SerializedHandler handler);
 
   RpcServer& server_;
   TaskScope scope_;

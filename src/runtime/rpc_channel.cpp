@@ -25,7 +25,10 @@ RpcChannel::PendingCall::PendingCall(RpcChannel& owner, Frame request, TimePoint
 }
 
 RpcChannel::PendingCall::~PendingCall() {
-  channel.send_queue_.withdraw(ticket);
+  const bool was_sent = !channel.send_queue_.withdraw(ticket);
+  if (was_sent && !result && channel.traffic_class_ != TrafficClass::kControl) {
+    channel.send_queue_.push({.call_id = call_id, .method_id = get_method_descriptor<proto::CancelCall>().id});
+  }
   channel.pending_calls_.erase(call_id);
   channel.last_call_end_time_ = channel.executor_.get_time();
   const Duration silence = channel.last_call_end_time_ - std::max(start_time, channel.last_receive_time_);

@@ -30,6 +30,8 @@ struct RpcServer::Peer {
   bool is_connected = true;
   size_t running_call_count = 0;
   bool was_active = false;  // A call ended since the last idle check.
+  // The unanswered calls of cancellable methods. Setting the value stops the handler.
+  std::map<uint64_t, Future<bool>> stop_signals;
 };
 
 // An admitted request. It gets exactly one response, even if its handler is cancelled.
@@ -48,12 +50,16 @@ class RpcServer::IncomingCall {
   }
 
   ~IncomingCall() {
+    if (const auto signal = peer_->stop_signals.extract(call_id_)) signal.mapped().set(true);
     --peer_->running_call_count;
     peer_->was_active = true;
     if (is_response_expected()) fail({ErrorCode::kUnreachable, "the service stopped during the call"});
   }
 
   bool is_response_expected() const { return !has_responded_ && peer_->is_connected; }
+
+  // Returns a signal that is set when the call is cancelled or has ended.
+  Future<bool> make_stop_signal() { return peer_->stop_signals[call_id_]; }
 
   void respond(Frame response) {
     response.call_id = call_id_;
@@ -124,6 +130,7 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Connection> connection) {
   DCFS_LOG_DEBUG("closing an accepted connection: {}", error.is_ok() ? "idle" : error.to_string());
   peer->is_connected = false;
   peer->responses.clear();
+  for (const auto& [call_id, signal] : peer->stop_signals) signal.set(true);
 }
 
 Task<Status> RpcServer::receive_requests(Connection& connection, std::shared_ptr<Peer> peer) {
@@ -132,6 +139,10 @@ Task<Status> RpcServer::receive_requests(Connection& connection, std::shared_ptr
   Semaphore& class_budget = request_budgets_[static_cast<size_t>(traffic_class)];
   while (true) {
     DCFS_CO_ASSIGN_OR_RETURN(Frame request, co_await connection.receive());
+    if (request.method_id == get_method_descriptor<proto::CancelCall>().id) {
+      if (const auto signal = peer->stop_signals.extract(request.call_id)) signal.mapped().set(true);
+      continue;
+    }
     const uint64_t cost = std::max<uint64_t>(request.get_size(), min_cost);
     co_await peer->responses.wait_until_drained_to(kMaxQueuedResponseBytes);
     Semaphore::Permit peer_permit = co_await peer->request_budget.acquire(cost);
@@ -165,7 +176,16 @@ Result<const RpcServer::Method*> RpcServer::find_method(MethodId id, Role caller
 void RpcServer::dispatch_call(std::unique_ptr<IncomingCall> call) {
   const Result<const Method*> method = find_method(call->method_id, call->context.caller_role);
   if (!method.is_ok()) return call->fail(method.get_status());
-  (*method)->scope.spawn(run_handler(**method, std::move(call)));
+  const bool is_cancellable = (*method)->on_cancellation == OnCancellation::kStop;
+  (*method)->scope.spawn(is_cancellable ? run_until_cancelled(**method, std::move(call))
+                                        : run_handler(**method, std::move(call)));
+}
+
+Task<> RpcServer::run_until_cancelled(const Method& method, std::unique_ptr<IncomingCall> call) {
+  const Future<bool> stop_signal = call->make_stop_signal();
+  TaskScope scope;
+  scope.spawn(run_handler(method, std::move(call)));
+  co_await stop_signal.wait();
 }
 
 Task<> RpcServer::run_handler(const Method& method, std::unique_ptr<IncomingCall> call) {

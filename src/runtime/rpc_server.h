@@ -18,6 +18,7 @@ class RpcServer {
     Role minimum_role;
     detail::SerializedHandler handler;
     TaskScope& scope;  // Runs the handlers. Its owner removes the method before destroying it.
+    OnCancellation on_cancellation = OnCancellation::kContinue;
   };
 
   explicit RpcServer(NetworkInterface& interface);
@@ -36,6 +37,7 @@ class RpcServer {
   Task<Status> receive_requests(Connection& connection, std::shared_ptr<Peer> peer);
   Task<> dispatch_after_throttle(std::unique_ptr<IncomingCall> call);
   void dispatch_call(std::unique_ptr<IncomingCall> call);
+  Task<> run_until_cancelled(const Method& method, std::unique_ptr<IncomingCall> call);
   Task<> run_handler(const Method& method, std::unique_ptr<IncomingCall> call);
 
   NetworkInterface& interface_;

@@ -17,11 +17,12 @@ SendQueue::Ticket SendQueue::push(Frame frame, Semaphore::Permit permit) {
   return next_ticket_++;
 }
 
-void SendQueue::withdraw(Ticket ticket) {
-  if (const auto entry = entries_.extract(ticket)) {
-    queued_bytes_ -= entry.mapped().size;
-    shrank_.notify_all();
-  }
+bool SendQueue::withdraw(Ticket ticket) {
+  const auto entry = entries_.extract(ticket);
+  if (entry.empty()) return false;
+  queued_bytes_ -= entry.mapped().size;
+  shrank_.notify_all();
+  return true;
 }
 
 Task<> SendQueue::wait_until_drained_to(size_t bytes) {

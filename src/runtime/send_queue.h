@@ -15,8 +15,8 @@ class SendQueue {
 
   // Holds `permit` until the frame leaves the queue.
   Ticket push(Frame frame, Semaphore::Permit permit = {});
-  // Removes a frame, unless the connection has already taken it.
-  void withdraw(Ticket ticket);
+  // Removes a frame, unless the connection has already taken it. Returns whether it was removed.
+  bool withdraw(Ticket ticket);
   // Waits until at most `bytes` are queued.
   Task<> wait_until_drained_to(size_t bytes);
   void clear();

@@ -109,6 +109,7 @@ void GroupTaskRun::start_next_transfer() {
 Task<> GroupTaskRun::transfer_stripe(const StripeJob& job, std::unique_ptr<StripeFetch> fetch,
                                      std::unique_ptr<TransferScheduler::Reservation> reservation) {
   Result<std::vector<PieceRange>> pieces = co_await fetch->wait_for_pieces();
+  if (pieces.is_ok()) reservation->record_fetch_time(fetch->get_median_read_time());
   fetch.reset();
   if (pieces.is_ok()) {
     reservation->shrink_to(pieces->size() * get_piece_charge(job.layout));

@@ -11,9 +11,9 @@ namespace dcfs::storage {
 // until the map shows a later version of its group, and is cancelled then if it still runs.
 class GroupTaskWorker {
  public:
-  // `window_size` is the memory for pieces in transit, for each traffic class.
+  // `max_window_size` is the memory for pieces in transit, for each traffic class.
   GroupTaskWorker(ClusterClient& cluster, DriveSet& drives, PieceWriter& writer, SourceLoadTracker& loads,
-                  uint64_t window_size);
+                  uint64_t max_window_size);
 
  private:
   struct Entry {

@@ -35,7 +35,8 @@ Status validate_read(const proto::ReadPiece::Request& request, const std::option
 
 PieceService::PieceService(ClusterClient& cluster, DriveSet& drives, PieceWriter& writer, PieceRepairer& repairer)
     : cluster_(cluster), drives_(drives), writer_(writer), repairer_(repairer), service_(cluster.get_endpoint()) {
-  service_.add_method<proto::ReadPiece>(Role::kClient, std::bind_front(&PieceService::read_piece, this));
+  service_.add_method<proto::ReadPiece>(Role::kClient, std::bind_front(&PieceService::read_piece, this),
+                                        OnCancellation::kStop);
   service_.add_method<proto::WritePiece>(Role::kClient, std::bind_front(&PieceService::write_piece, this));
   service_.add_method<proto::VerifyPieces>(Role::kClient, std::bind_front(&PieceService::verify_pieces, this));
   service_.add_method<proto::DeleteStripes>(Role::kServer, std::bind_front(&PieceService::delete_stripes, this));
@@ -63,6 +64,8 @@ Task<Result<proto::ReadPiece::Response>> PieceService::read_piece(proto::ReadPie
   const Duration queue_delay =
       std::max(store.estimate_queue_delay(traffic_class), cluster_.get_endpoint().estimate_queue_delay(traffic_class));
   response.set_queue_delay_us(std::min<int64_t>(queue_delay / 1us, UINT32_MAX));
+  response.set_bandwidth(static_cast<uint64_t>(
+      std::min(store.get_measured_bandwidth(), cluster_.get_endpoint().get_measured_outbound_bandwidth())));
   co_return response;
 }
 

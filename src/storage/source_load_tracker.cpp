@@ -11,7 +11,10 @@ constexpr Duration kQueueDelayHalfLife = 4s;
 }  // namespace
 
 SourceLoadTracker::PendingRead::PendingRead(SourceLoadTracker& tracker, DriveId drive, uint64_t byte_count)
-    : source_(tracker.sources_[drive]), byte_count_(byte_count), start_time_(source_.start_times.insert(get_time())) {
+    : tracker_(tracker),
+      source_(tracker.sources_[drive]),
+      byte_count_(byte_count),
+      start_time_(source_.start_times.insert(get_time())) {
   source_.pending_bytes += byte_count_;
 }
 
@@ -20,6 +23,11 @@ SourceLoadTracker::PendingRead::~PendingRead() {
   source_.queue_delay_time = get_time();
   source_.pending_bytes -= byte_count_;
   source_.start_times.erase(start_time_);
+}
+
+void SourceLoadTracker::PendingRead::record_reply(Duration queue_delay, uint64_t bandwidth) {
+  queue_delay_ = queue_delay;
+  if (bandwidth > 0) source_.bandwidth = tracker_.last_bandwidth_ = bandwidth;
 }
 
 double SourceLoadTracker::estimate_wait_seconds(DriveId drive) const {
@@ -32,7 +40,8 @@ double SourceLoadTracker::estimate_wait_seconds(DriveId drive) const {
   // A drive that has stalled reports nothing, but its oldest read keeps ageing.
   const double waited_seconds = source.start_times.empty() ? 0 : to_seconds(now - *source.start_times.begin());
   return std::max(reported_seconds, waited_seconds) +
-         static_cast<double>(source.pending_bytes) / static_cast<double>(drive_bandwidth_);
+         static_cast<double>(source.pending_bytes) /
+             static_cast<double>(source.bandwidth > 0 ? source.bandwidth : last_bandwidth_);
 }
 
 }  // namespace dcfs::storage

@@ -22,17 +22,15 @@ class SourceLoadTracker {
     ~PendingRead();
 
     // Takes the backlog from the drive's reply. Without a reply, the time that the read has waited stands in for it.
-    void set_queue_delay(Duration queue_delay) { queue_delay_ = queue_delay; }
+    void record_reply(Duration queue_delay, uint64_t bandwidth);
 
    private:
+    SourceLoadTracker& tracker_;
     Source& source_;
     const uint64_t byte_count_;
     const std::multiset<TimePoint>::iterator start_time_;
     std::optional<Duration> queue_delay_;
   };
-
-  // `drive_bandwidth` is the nominal bandwidth of a drive, in bytes per second.
-  explicit SourceLoadTracker(uint64_t drive_bandwidth) : drive_bandwidth_(drive_bandwidth) {}
 
   double estimate_wait_seconds(DriveId drive) const;
 
@@ -42,9 +40,10 @@ class SourceLoadTracker {
     std::multiset<TimePoint> start_times;
     Duration queue_delay{};
     TimePoint queue_delay_time;
+    uint64_t bandwidth = 0;  // 0 until the drive has reported it.
   };
 
-  const uint64_t drive_bandwidth_;
+  uint64_t last_bandwidth_ = 32 * kMiB;  // Reported by any drive. It stands in for those that have not replied yet.
   std::map<DriveId, Source> sources_;
 };
 

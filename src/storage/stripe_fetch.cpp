@@ -150,6 +150,8 @@ Task<Result<std::vector<PieceRange>>> StripeFetch::wait_for_pieces() {
   co_return assemble_targets();
 }
 
+Duration StripeFetch::get_median_read_time() const { return read_times_.at(read_times_.size() / 2); }
+
 void StripeFetch::start_missing_reads(size_t extra_count) {
   PieceMask covered = get_source_mask(pieces_);
   for (const uint32_t index : pending_indexes_) covered |= 1U << index;
@@ -167,6 +169,7 @@ Task<> StripeFetch::read_source(PieceSource source, BlockSet blocks,
   pending_read.reset();
   if (piece.is_ok()) {
     pieces_.push_back(*std::move(piece));
+    read_times_.push_back(get_time() - start_time_);
     last_progress_time_ = get_time();
   } else if (is_piece_damaged(piece.get_code())) {
     DCFS_LOG_WARNING("drive {} has a damaged piece of stripe {}: {}", source.drive, request_.stripe,
@@ -194,7 +197,7 @@ Task<Result<PieceRange>> StripeFetch::read_piece(PieceSource source, BlockSet bl
   DCFS_CO_ASSIGN_OR_RETURN(auto reply,
                            co_await call_drive<proto::ReadPiece>(cluster_, source.drive, std::move(request), {},
                                                                  {kBackgroundTimeout, request_.traffic_class}));
-  pending_read.set_queue_delay(std::chrono::microseconds(reply.response.queue_delay_us()));
+  pending_read.record_reply(std::chrono::microseconds(reply.response.queue_delay_us()), reply.response.bandwidth());
   if (reply.payload.size() != blocks.count() * kBlockSize) {
     co_return make_error(ErrorCode::kCorruption, "the reply has {} bytes, expected {}", reply.payload.size(),
                          blocks.count() * kBlockSize);

@@ -39,6 +39,8 @@ class StripeFetch {
   // Returns the pieces in the order of `target_indexes`. The error is kCorruption if too few intact pieces exist on
   // the sources, and kUnavailable if a source that did not answer might have made the difference.
   Task<Result<std::vector<PieceRange>>> wait_for_pieces();
+  // The median time that the successful reads took. One slow source does not change it.
+  Duration get_median_read_time() const;
 
  private:
   // Returns nothing if any source fails or is late, or if the result is wrong. It then leaves no read pending.
@@ -59,6 +61,7 @@ class StripeFetch {
   std::vector<PieceSource> repair_sources_;  // Not empty while a repair is attempted.
   std::vector<PieceRange> pieces_;
   std::set<uint32_t> pending_indexes_;
+  std::vector<Duration> read_times_;  // Ascending.
   Status transient_error_;
   const TimePoint start_time_;
   TimePoint last_progress_time_;  // When a read last started or succeeded.

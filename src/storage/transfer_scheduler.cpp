@@ -10,8 +10,16 @@ namespace {
 constexpr size_t kCandidateCount = 8;
 // Keeps the sources busy when a window holds only one or two stripes.
 constexpr size_t kMinTransferCount = 4;
+// The time that a read should wait at a source. A longer one lengthens the tail of the rebuild, and a shorter one lets
+// drives idle: see journal/rebuild-speed.md.
+constexpr Duration kTargetFetchTime = 500ms;
+constexpr double kMaxShrinkFactor = 0.5;
 
 }  // namespace
+
+bool TransferScheduler::Window::is_full() const {
+  return reserved_bytes >= size && transfer_count >= kMinTransferCount;
+}
 
 TransferScheduler::Reservation::Reservation(TransferScheduler& scheduler, TrafficClass traffic_class,
                                             uint64_t byte_count)
@@ -21,8 +29,18 @@ TransferScheduler::Reservation::Reservation(TransferScheduler& scheduler, Traffi
 }
 
 TransferScheduler::Reservation::~Reservation() {
-  --window_.transfer_count;
+  // The next rebuild may meet another load.
+  if (--window_.transfer_count == 0 && scheduler_.queues_.empty()) window_.size = 0;
   shrink_to(0);
+}
+
+void TransferScheduler::Reservation::record_fetch_time(Duration fetch_time) {
+  // Over one window of stripes, this at most doubles or halves the size.
+  const double factor = std::max(1 - to_seconds(fetch_time) / to_seconds(kTargetFetchTime), -kMaxShrinkFactor);
+  if (factor > 0 && !window_.is_full()) return;
+  const uint64_t size = factor > 0 ? std::max(window_.size, window_.reserved_bytes - byte_count_) : window_.size;
+  window_.size = static_cast<uint64_t>(std::clamp<double>(
+      static_cast<double>(size) + factor * static_cast<double>(byte_count_), 0, scheduler_.max_window_size_));
 }
 
 void TransferScheduler::Reservation::shrink_to(uint64_t byte_count) {
@@ -31,7 +49,7 @@ void TransferScheduler::Reservation::shrink_to(uint64_t byte_count) {
   scheduler_.changed_.notify_all();
 }
 
-TransferScheduler::TransferScheduler(uint64_t window_size) : window_size_(window_size) {
+TransferScheduler::TransferScheduler(uint64_t max_window_size) : max_window_size_(max_window_size) {
   scope_.spawn(dispatch_transfers());
 }
 
@@ -65,8 +83,7 @@ TransferScheduler::Queue* TransferScheduler::select_queue() const {
   if (queues_.empty()) return nullptr;
   const TrafficClass traffic_class = std::ranges::min(queues_, {}, &Queue::get_traffic_class)->get_traffic_class();
   if (traffic_class != TrafficClass::kUrgentRebuild && get_time() < suspension_deadline_) return nullptr;
-  const Window& window = windows_[static_cast<size_t>(traffic_class)];
-  if (window.reserved_bytes >= window_size_ && window.transfer_count >= kMinTransferCount) return nullptr;
+  if (windows_[static_cast<size_t>(traffic_class)].is_full()) return nullptr;
 
   // Preferring short queues feeds the drives whose queues are about to empty, and passes over tasks with a slow source.
   Queue* best_queue = nullptr;

@@ -10,8 +10,14 @@ namespace dcfs::storage {
 
 // Decides which task rebuilds a stripe next, within a window of memory. The window is what keeps requests queued at
 // the source drives. Each traffic class has its own, so that slow gentle transfers never hold back urgent ones.
+//
+// A window grows while its stripes arrive sooner than a target time and shrinks while they arrive later, so it follows
+// the bandwidth that the sources and the network can spare.
 class TransferScheduler {
   struct Window {
+    bool is_full() const;
+
+    uint64_t size = 0;
     uint64_t reserved_bytes = 0;
     size_t transfer_count = 0;
   };
@@ -25,6 +31,8 @@ class TransferScheduler {
     Reservation& operator=(const Reservation&) = delete;
     ~Reservation();
 
+    // Adapts the window to the time that the sources took.
+    void record_fetch_time(Duration fetch_time);
     void shrink_to(uint64_t byte_count);
 
    private:
@@ -44,7 +52,7 @@ class TransferScheduler {
     virtual void start_next_transfer() = 0;
   };
 
-  explicit TransferScheduler(uint64_t window_size);
+  explicit TransferScheduler(uint64_t max_window_size);
 
   void add_queue(Queue& queue);
   // Does nothing if `queue` was already removed.
@@ -56,7 +64,7 @@ class TransferScheduler {
   Task<> dispatch_transfers();
   Queue* select_queue() const;
 
-  const uint64_t window_size_;
+  const uint64_t max_window_size_;
   std::array<Window, kTrafficClassCount> windows_;
   std::vector<Queue*> queues_;  // Oldest first.
   TimePoint suspension_deadline_;

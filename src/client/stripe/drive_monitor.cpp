@@ -21,6 +21,10 @@ constexpr Duration kRefusalPeriod = 1s;
 // The drives that are marked slow at once are in at most this many failure domains, or this fraction of those in use.
 constexpr size_t kSlowDomainLimit = 2;
 constexpr size_t kDrivesPerSlowDrive = 16;
+constexpr double kSlowBandwidthFactor = 4;
+constexpr double kAveragedBandwidthCount = 64;
+// A shorter service time is not worth a reconstruction, and its measurement is noisy.
+constexpr Duration kMinSlowServiceTime = 10ms;
 
 bool is_answer(ErrorCode code) { return code != ErrorCode::kTimeout && code != ErrorCode::kUnreachable; }
 
@@ -69,6 +73,21 @@ bool DriveMonitor::try_mark_slow(DriveId drive) {
   state.slow_period = was_slow_recently ? std::min(2 * state.slow_period, kMaxSlowPeriod) : kMinSlowPeriod;
   state.slow_until = now + state.slow_period;
   return true;
+}
+
+void DriveMonitor::record_bandwidth(DriveId drive, uint64_t bandwidth, uint32_t length) {
+  if (bandwidth == 0) return;
+  const auto sample = static_cast<double>(bandwidth);
+  mean_bandwidth_ += (sample - mean_bandwidth_) / kAveragedBandwidthCount;
+  const bool is_low =
+      kSlowBandwidthFactor * sample < mean_bandwidth_ && length / sample >= to_seconds(kMinSlowServiceTime);
+  drives_[drive].has_low_bandwidth = is_low;
+  if (is_low) try_mark_slow(drive);
+}
+
+bool DriveMonitor::has_low_bandwidth(DriveId drive) const {
+  const DriveState* state = find_drive(drive);
+  return state != nullptr && state->has_low_bandwidth;
 }
 
 void DriveMonitor::mark_refusing(DriveId drive) { drives_[drive].refusing_until = get_time() + kRefusalPeriod; }

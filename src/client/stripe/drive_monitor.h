@@ -53,6 +53,11 @@ class DriveMonitor {
   // Avoids a drive that is far slower than its peers, for a time that grows if it stays slow. Returns false if too many
   // drives are avoided already: the cause is then overload, which redirected requests would only make worse.
   bool try_mark_slow(DriveId drive);
+  // Takes the measured `bandwidth` from a drive's reply to a read of `length` bytes. Marks the drive slow if that is
+  // far below its peers', which shows long before a queue has built up.
+  void record_bandwidth(DriveId drive, uint64_t bandwidth, uint32_t length);
+  // According to the drive's last reply.
+  bool has_low_bandwidth(DriveId drive) const;
   // Avoids writing to a drive for a moment, after it refused a piece.
   void mark_refusing(DriveId drive);
   bool should_avoid_reading(DriveId drive) const;
@@ -77,6 +82,7 @@ class DriveMonitor {
   struct DriveState {
     TimePoint slow_until = TimePoint::min();
     Duration slow_period{};
+    bool has_low_bandwidth = false;
     TimePoint refusing_until = TimePoint::min();
     uint64_t write_bytes = 0;
     Semaphore read_ahead_bytes{kMaxReadAheadBytes};
@@ -90,6 +96,7 @@ class DriveMonitor {
   ClusterClient& cluster_;
   std::map<ServerId, ServerState> servers_;
   std::map<DriveId, DriveState> drives_;
+  double mean_bandwidth_ = 0;  // A moving average over the replies of all drives.
   Condition write_finished_;
   TaskScope probes_;
 };

@@ -164,8 +164,10 @@ TimePoint ReadAttempt::check_pending_fetches() {
     monitor_.check_request(piece.drive, send_time);
     const uint32_t length = fetch.get_size();
     const TimePoint hedge_time = send_time + hedge_policy_.get_hedge_delay(traffic_class, length);
-    if (now >= send_time + hedge_policy_.get_slow_drive_delay(traffic_class, length) &&
-        !monitor_.is_server_silent(piece.drive) && monitor_.try_mark_slow(piece.drive)) {
+    const TimePoint slow_time = monitor_.has_low_bandwidth(piece.drive)
+                                    ? hedge_time
+                                    : send_time + hedge_policy_.get_slow_drive_delay(traffic_class, length);
+    if (now >= slow_time && !monitor_.is_server_silent(piece.drive) && monitor_.try_mark_slow(piece.drive)) {
       piece.is_hedged = true;
     } else if (now < hedge_time) {
       next_check_time = std::min(next_check_time, hedge_time);
@@ -271,6 +273,7 @@ Task<Result<PieceRange>> ReadAttempt::read_piece(Fetch& fetch) {
                             .traffic_class = parameters_.options.traffic_class};
   DCFS_CO_ASSIGN_OR_RETURN(auto reply,
                            co_await monitor_.call_drive<proto::ReadPiece>(drive, std::move(request), {}, options));
+  monitor_.record_bandwidth(drive, reply.response.bandwidth(), length);
   if (reply.payload.size() != length) {
     co_return make_error(ErrorCode::kCorruption, "received {} bytes instead of {}", reply.payload.size(), length);
   }

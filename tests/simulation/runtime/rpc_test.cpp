@@ -89,6 +89,22 @@ class RpcTest : public testing::Test {
   TaskScope calls_;
 };
 
+TEST_F(RpcTest, ACancellableHandlerStopsWithItsCall) {
+  server_process_.run_function([&] {
+    server_->service.emplace(server_->endpoint);
+    const auto handler = [this](Echo::Request request, CallContext& context) {
+      return handle_request(std::move(request), context);
+    };
+    server_->service->add_method<Echo>(Role::kClient, handler, OnCancellation::kStop);
+  });
+  spawn_call("sleep", {1s, TrafficClass::kClientRead});
+  spawn_call("sleep", {1min, TrafficClass::kClientRead});
+  simulator_.run_for(20s);
+  EXPECT_EQ(results_, std::vector({ErrorCode::kTimeout, ErrorCode::kOk}));
+  EXPECT_EQ(started_.size(), 2);
+  EXPECT_EQ(finished_count_, 1);
+}
+
 TEST_F(RpcTest, HandlerErrorReachesTheCaller) {
   EXPECT_TRUE(run_call("hello", {}, 5000).is_ok());
   const Status status = run_call("fail");

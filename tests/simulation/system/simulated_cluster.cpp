@@ -83,6 +83,7 @@ void SimulatedCluster::create_server() {
   const ServerId id = servers_.size();
   SimulatedServer& server = *servers_.emplace_back(std::make_unique<SimulatedServer>());
   server.host = fmt::format("server-{}", id);
+  server.drive_bandwidth = options_.drive_bandwidth;
   server.process = &simulator_.create_process(server.host);
   server.record.set_id(id);
   server.record.set_address(server.host + ":7000");
@@ -146,7 +147,7 @@ Task<Status> SimulatedCluster::start_services(SimulatedServer& server) {
 
   StorageOptions storage{.cluster_id = std::string(32, 'a'),
                          .server = server.record,
-                         .drive_bandwidth = options_.drive_bandwidth,
+                         .drive_bandwidth = server.drive_bandwidth,
                          .list_replicas = [&server] { return server.control->list_replicas(); }};
   for (const auto& drive : server.drives) {
     storage.drives.push_back({fmt::format("{}/drive-{}", server.host, storage.drives.size()),

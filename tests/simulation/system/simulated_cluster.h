@@ -37,6 +37,7 @@ struct SimulatedServer {
   SimulatedProcess* process = nullptr;
   SimulatedKeyValueEngine engine;
   std::vector<std::unique_ptr<SimulatedDrive>> drives;
+  uint64_t drive_bandwidth = 0;  // Takes effect at the next start.
 
   std::unique_ptr<Transport> transport;
   std::unique_ptr<RpcEndpoint> control_endpoint;

@@ -142,7 +142,8 @@ TEST_F(StorageSystemTest, ThePiecesOfACrashedWriterAreCollected) {
 
 // Loses one of 24 servers, and returns the time from its OUT state to full redundancy over the limit, for which each
 // lost byte costs `traffic_factor` bytes of `server_bandwidth`. That includes the manager's planning and its swaps.
-double measure_limit_ratio(SimulatedClusterOptions options, double traffic_factor, double server_bandwidth) {
+double measure_limit_ratio(SimulatedClusterOptions options, double traffic_factor, double server_bandwidth,
+                           uint32_t file_count = 16) {
   constexpr ServerId kLostServer = 17;
   options.server_count = 24;
   options.drive_size = kGiB;
@@ -151,8 +152,7 @@ double measure_limit_ratio(SimulatedClusterOptions options, double traffic_facto
   SimulatedCluster cluster(options);
   SimulatedClient& client = cluster.add_client();
   const Buffer data = make_test_data(64 * kMiB, 1);
-  // About 18 rebuilt pieces per drive. With a third of that, the busiest drive is 12% over the mean.
-  for (uint32_t index = 0; index < 16 * options.drives_per_server; ++index) {
+  for (uint32_t index = 0; index < file_count; ++index) {
     const auto inode =
         cluster.run(client, [&] { return write_file(*client.file_system, kRootInode, std::to_string(index), data); });
     EXPECT_EQ(inode.get_status().get_message(), "");
@@ -174,7 +174,13 @@ TEST(RebuildLimitTest, IsNearTheLimitOfOneDrivePerServer) {
 }
 
 TEST(RebuildLimitTest, IsNearTheLimitOfThreeDrivesPerServer) {
-  EXPECT_LE(measure_limit_ratio({.drives_per_server = 3, .drive_bandwidth = 4 * kMiB}, 9, 12 * kMiB), 1.2);
+  EXPECT_LE(measure_limit_ratio({.drives_per_server = 3, .drive_bandwidth = 4 * kMiB}, 9, 12 * kMiB, 48), 1.2);
+}
+
+// A known miss, at 1.18 to 1.22: with 6 rebuilt pieces per drive, the busiest drive is 12% over the mean. See
+// journal/rebuild-speed.md.
+TEST(RebuildLimitTest, DISABLED_IsNearTheLimitWithFewPiecesPerDrive) {
+  EXPECT_LE(measure_limit_ratio({.drives_per_server = 3, .drive_bandwidth = kMiB}, 9, 3 * kMiB), 1.2);
 }
 
 TEST(RebuildLimitTest, ClayBeatsTheDriveLimitOfReedSolomon) {
