@@ -19,11 +19,20 @@ struct DeviceModel {
   uint64_t min_operation_bytes = 0;  // A shorter operation takes as long as one of this size.
 };
 
+// The alternatives to IoScheduler that journal/rebuild-speed.md compares.
+enum class Policy {
+  kScheduler,
+  kStrictPriority,   // One whole background request at a time, started only while no read is outstanding.
+  kLatencyFeedback,  // Small background requests at a rate that falls when reads are late, and otherwise rises.
+};
+
 struct Workload {
   double read_load = 0;  // Open-loop reads, as a fraction of the bandwidth.
   std::vector<TrafficClass> saturating_classes;
   Duration duration = 60s;
   uint64_t rebuild_request_size = kMiB;
+  Policy policy = Policy::kScheduler;
+  Duration latency_target{};  // For kLatencyFeedback.
 };
 
 struct Measurement {
@@ -47,6 +56,9 @@ class LoadGenerator {
     TaskScope scope;
     if (workload_.read_load > 0) scope.spawn(generate_reads());
     for (const TrafficClass traffic_class : workload_.saturating_classes) {
+      if (workload_.policy == Policy::kStrictPriority) scope.spawn(run_in_idle_periods(traffic_class));
+      if (workload_.policy == Policy::kLatencyFeedback) scope.spawn(run_with_feedback(traffic_class));
+      if (workload_.policy != Policy::kScheduler) continue;
       for (int stream = 0; stream < 32; ++stream) scope.spawn(saturate_class(traffic_class));
     }
     co_await sleep_for(1s);
@@ -58,7 +70,7 @@ class LoadGenerator {
 
  private:
   Task<> transfer(TrafficClass traffic_class, uint64_t length) {
-    const Status status = co_await scheduler_.run(traffic_class, length, [&](uint64_t, uint64_t bytes) -> Task<Status> {
+    const auto transfer_slice = [&](uint64_t, uint64_t bytes) -> Task<Status> {
       bytes = std::max(bytes, device_.min_operation_bytes);
       const double random_factor = std::exponential_distribution<double>(1)(get_random());
       const auto random_latency = std::chrono::duration_cast<Duration>(random_factor * device_.mean_random_latency);
@@ -69,7 +81,10 @@ class LoadGenerator {
       measurement_.byte_count += bytes;
       ++measurement_.slice_count;
       co_return Status();
-    });
+    };
+    const Status status =
+        co_await (workload_.policy == Policy::kScheduler ? scheduler_.run(traffic_class, length, transfer_slice)
+                                                         : transfer_slice(0, length));
     EXPECT_TRUE(status.is_ok());
   }
 
@@ -78,17 +93,36 @@ class LoadGenerator {
     while (true) co_await transfer(traffic_class, size);
   }
 
+  Task<> run_in_idle_periods(TrafficClass traffic_class) {
+    while (true) {
+      co_await reads_.join();
+      co_await transfer(traffic_class, kMiB);
+    }
+  }
+
+  Task<> run_with_feedback(TrafficClass traffic_class) {
+    constexpr uint64_t kRequestSize = 32 * kKiB;
+    TaskScope requests;
+    for (double share = 0.1;;) {
+      Throttle pacer(static_cast<uint64_t>(share * device_.bandwidth));
+      for (const TimePoint end = get_time() + 100ms; get_time() < end; co_await pacer.transfer(kRequestSize)) {
+        requests.spawn(transfer(traffic_class, kRequestSize));
+      }
+      share = std::exchange(max_latency_, {}) > workload_.latency_target ? std::max(0.01, 0.7 * share) : share + 0.02;
+    }
+  }
+
   Task<> generate_reads() {
     // The arrivals have their own generator, so that they are the same with and without background load.
     std::mt19937_64 random(1);
     std::exponential_distribution<double> gap(workload_.read_load * device_.bandwidth / kReadSize);
-    TaskScope reads;
     while (true) {
       co_await sleep_for(std::chrono::duration_cast<Duration>(std::chrono::duration<double>(gap(random))));
-      reads.spawn([this]() -> Task<> {
+      reads_.spawn([this]() -> Task<> {
         const TimePoint start_time = get_time();
         co_await transfer(TrafficClass::kClientRead, kReadSize);
         measurement_.read_latencies.push_back(get_time() - start_time);
+        max_latency_ = std::max(max_latency_, get_time() - start_time);
       });
     }
   }
@@ -98,6 +132,8 @@ class LoadGenerator {
   Throttle throttle_{device_.bandwidth};
   IoScheduler scheduler_;
   Measurement measurement_;
+  Duration max_latency_{};  // Since the last adjustment of the rate.
+  TaskScope reads_;
 };
 
 template <typename Function>
@@ -133,6 +169,25 @@ TEST(IoScheduler, BackgroundLoadFillsTheDeviceAndBarelyDelaysReads) {
       EXPECT_GT(loaded.utilization, 0.99);
       EXPECT_LT(loaded.get_latency_ms(0.99), 1.25 * healthy.get_latency_ms(0.99));
       EXPECT_LT(loaded.get_latency_ms(0.999), 1.25 * healthy.get_latency_ms(0.999));
+    }
+  }
+}
+
+TEST(IoScheduler, BeatsStrictPriorityAndLatencyFeedback) {
+  for (const double read_load : {0.2, 0.5}) {
+    const double healthy_p99 = measure({}, {read_load}).get_latency_ms(0.99);
+    for (const Policy policy : {Policy::kScheduler, Policy::kStrictPriority, Policy::kLatencyFeedback}) {
+      const Measurement result =
+          measure({}, {.read_load = read_load,
+                       .saturating_classes = {TrafficClass::kGentleRebuild},
+                       .policy = policy,
+                       .latency_target = std::chrono::duration_cast<Duration>(1.5ms * healthy_p99)});
+      const double limit_ratio =
+          (1 - result.get_share(TrafficClass::kClientRead)) / result.get_share(TrafficClass::kGentleRebuild);
+      const double p99_ratio = result.get_latency_ms(0.99) / healthy_p99;
+      fmt::print("reads {}, policy {}: limit ratio {:.2f}, p99 ratio {:.2f}\n", read_load, static_cast<int>(policy),
+                 limit_ratio, p99_ratio);
+      EXPECT_EQ(limit_ratio <= 1.2 && p99_ratio <= 1.5, policy == Policy::kScheduler);
     }
   }
 }

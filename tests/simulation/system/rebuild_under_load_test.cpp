@@ -30,13 +30,14 @@ class LoadedCluster {
  public:
   explicit LoadedCluster(const Scenario& scenario)
       : scenario_(scenario),
-        cluster_(
-            {.server_count = kServerCount,
-             .drive_size = 4 * kGiB,
-             .drive_bandwidth = scenario.is_network_the_limit ? 0 : kBandwidth,
-             .network_bandwidth = scenario.is_network_the_limit ? kBandwidth : 0,
-             .settings = {
-                 {"rebuild.grace_period", "6s"}, {"layout.piece_size", "256KiB"}, {"layout.cell_size", "32KiB"}}}) {
+        cluster_({.server_count = kServerCount,
+                  .drive_size = 4 * kGiB,
+                  .drive_bandwidth = scenario.is_network_the_limit ? 0 : kBandwidth,
+                  .network_bandwidth = scenario.is_network_the_limit ? kBandwidth : 0,
+                  .settings = {{"rebuild.grace_period", "6s"},
+                               {"layout.piece_size", "256KiB"},
+                               {"layout.cell_size", "32KiB"},
+                               {"layout.codec", "reed-solomon"}}}) {
     for (uint32_t index = 0; index < kClientCount; ++index) clients_.emplace_back(cluster_);
     for (uint32_t index = 0; index < kFileCount; ++index) {
       files_.push_back(*clients_[0].run(
