@@ -84,7 +84,7 @@ Task<Status> check_ready(ClusterClient& cluster, const std::vector<ServerId>& se
   const ClusterMap& map = cluster.get_map();
   for (const ServerId id : server_ids) {
     const auto* server = map.get_servers().find(id);
-    if (server == nullptr || server->state() != proto::UP) {
+    if (server == nullptr || (server->state() != proto::UP && server->mode() != proto::REMOVED)) {
       co_return make_error(ErrorCode::kUnavailable, "server {} is not up", id);
     }
   }

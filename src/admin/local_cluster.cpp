@@ -9,6 +9,7 @@
 
 #include "admin/bootstrap.h"
 #include "admin/root_directory.h"
+#include "admin/service_modes.h"
 #include "client/client_runtime.h"
 #include "server/server_config.h"
 
@@ -30,6 +31,12 @@ std::vector<ServerId> make_id_range(ServerId begin, ServerId end) {
   std::vector<ServerId> ids(end - begin);
   std::iota(ids.begin(), ids.end(), begin);
   return ids;
+}
+
+Status check_drive_size(uint64_t drive_size) {
+  if (drive_size >= kMinDriveSize) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the drive size {} is below the minimum of {}",
+                    format_size(drive_size), format_size(kMinDriveSize));
 }
 
 }  // namespace
@@ -114,12 +121,31 @@ Status LocalCluster::restart_with_drive_bandwidth(ServerId id, uint64_t drive_ba
   return restart_server(id);
 }
 
-Status LocalCluster::add_servers(uint32_t count) {
+Status LocalCluster::restart_one_by_one(const std::function<void(ServerId)>& report_progress) {
+  DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(get_client_config_path(), Role::kAdministrator));
+  DCFS_RETURN_IF_ERROR(client->connect_cluster());
+  ClusterClient& cluster = client->get_cluster();
+  EventLoop& loop = client->get_loop();
+  DCFS_ASSIGN_OR_RETURN(const auto status, loop.run_task([&] { return get_cluster_status(cluster, kStartTimeout); }));
+  for (const auto& server : status.servers()) {
+    const ServerId id = server.record().id();
+    if (server.record().mode() > proto::MAINTENANCE) continue;
+    report_progress(id);
+    DCFS_RETURN_IF_ERROR(loop.run_task([&] { return enter_maintenance(cluster, id, kStartTimeout); }));
+    DCFS_RETURN_IF_ERROR(restart_server(id));
+    DCFS_RETURN_IF_ERROR(loop.run_task([&] { return leave_maintenance(cluster, id, kStartTimeout); }));
+  }
+  return {};
+}
+
+Status LocalCluster::add_servers(uint32_t count, uint64_t drive_size) {
+  if (drive_size == 0) drive_size = shape_.drive_size;
+  DCFS_RETURN_IF_ERROR(check_drive_size(drive_size));
   const ServerId first_id = shape_.server_count;
   shape_.server_count += count;
   DCFS_RETURN_IF_ERROR(validate_shape());
   processes_.resize(shape_.server_count);
-  DCFS_RETURN_IF_ERROR(write_configs(first_id));
+  DCFS_RETURN_IF_ERROR(write_configs(first_id, drive_size));
   const std::vector<ServerId> ids = make_id_range(first_id, shape_.server_count);
   DCFS_RETURN_IF_ERROR(start_servers(ids));
   return wait_for_servers(ids);
@@ -147,10 +173,7 @@ Status LocalCluster::validate_shape() const {
     return make_error(ErrorCode::kInvalidArgument, "{} racks are more than the {} servers", shape_.rack_count,
                       shape_.server_count);
   }
-  if (shape_.drive_size < kMinDriveSize) {
-    return make_error(ErrorCode::kInvalidArgument, "the drive size {} is below the minimum of {}",
-                      format_size(shape_.drive_size), format_size(kMinDriveSize));
-  }
+  DCFS_RETURN_IF_ERROR(check_drive_size(shape_.drive_size));
   return parse_server_config(make_server_config(0)).get_status();
 }
 
@@ -158,7 +181,7 @@ Status LocalCluster::initialize(const std::vector<proto::SettingRecord>& setting
   processes_.resize(shape_.server_count);
   for (const char* name : {"credentials", "config"}) DCFS_RETURN_IF_ERROR(ensure_directory(directory_ / name));
   DCFS_RETURN_IF_ERROR(generate_credentials(directory_ / "credentials"));
-  DCFS_RETURN_IF_ERROR(write_configs(0));
+  DCFS_RETURN_IF_ERROR(write_configs(0, shape_.drive_size));
   DCFS_RETURN_IF_ERROR(start_servers(make_id_range(0, shape_.server_count)));
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(get_client_config_path(), Role::kAdministrator));
   DCFS_RETURN_IF_ERROR(client->get_loop().run_task([&] {
@@ -234,9 +257,11 @@ ConfigValues LocalCluster::make_server_config(ServerId id) const {
   return values;
 }
 
-Status LocalCluster::write_configs(ServerId first_id) const {
+Status LocalCluster::write_configs(ServerId first_id, uint64_t drive_size) const {
   for (ServerId id = first_id; id < shape_.server_count; ++id) {
-    DCFS_RETURN_IF_ERROR(make_server_config(id).save(get_server_config_path(id), kServerConfigKeys));
+    ConfigValues values = make_server_config(id);
+    values.set("drive_size", {std::to_string(drive_size)});
+    DCFS_RETURN_IF_ERROR(values.save(get_server_config_path(id), kServerConfigKeys));
   }
   ConfigValues client;
   if (first_id > 0) {

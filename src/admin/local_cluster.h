@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -37,7 +38,10 @@ class LocalCluster {
   // Starts the sorted `ids` and records their pids. Returns the first failure, with the other servers running.
   Status start_servers(const std::vector<ServerId>& ids);
   Status restart_with_drive_bandwidth(ServerId id, uint64_t drive_bandwidth);
-  Status add_servers(uint32_t count);
+  // Restarts every server in turn, in maintenance mode. `report_progress` gets the id of each before its turn.
+  Status restart_one_by_one(const std::function<void(ServerId)>& report_progress);
+  // A `drive_size` of 0 means that of the first servers.
+  Status add_servers(uint32_t count, uint64_t drive_size = 0);
   void stop_all();
 
   const LocalClusterShape& get_shape() const { return shape_; }
@@ -57,7 +61,7 @@ class LocalCluster {
   std::vector<std::string> list_addresses(uint32_t max_count) const;
   std::filesystem::path get_server_config_path(ServerId id) const;
   ConfigValues make_server_config(ServerId id) const;
-  Status write_configs(ServerId first_id) const;
+  Status write_configs(ServerId first_id, uint64_t drive_size) const;
   Status write_description() const;
 
   std::filesystem::path directory_;

@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "cluster/cluster_map.h"
 #include "common/units.h"
 #include "runtime/traffic_class.h"
 
@@ -20,6 +21,12 @@ uint64_t sum_rebuild_classes(const google::protobuf::RepeatedField<uint64_t>& co
 
 std::string format_state(proto::Availability state) { return boost::to_lower_copy(proto::Availability_Name(state)); }
 
+std::string format_mode(proto::ServiceMode mode) { return boost::to_lower_copy(proto::ServiceMode_Name(mode)); }
+
+std::string format_code(const proto::GetClusterStatus::Code& code) {
+  return fmt::format("{}+{}", code.data_count(), code.parity_count());
+}
+
 std::string format_health(const ClusterStatus& status) {
   return boost::to_lower_copy(proto::GetClusterStatus::Health_Name(status.health()));
 }
@@ -32,6 +39,8 @@ Json convert_server(const proto::GetClusterStatus::Server& server) {
   for (const auto& drive : server.drives()) {
     drives.push_back({{"state", format_state(drive.state())},
                       {"index", drive.index()},
+                      {"mode", format_mode(drive.mode())},
+                      {"groups", drive.group_count()},
                       {"raw_bytes", drive.capacity_bytes()},
                       {"used_raw_bytes", drive.used_bytes()},
                       {"rebuild_read_bytes", get_rebuild_read_bytes(drive)},
@@ -43,6 +52,7 @@ Json convert_server(const proto::GetClusterStatus::Server& server) {
   }
   return {{"id", server.record().id()},
           {"state", format_state(server.record().state())},
+          {"mode", format_mode(server.record().mode())},
           {"address", server.record().address()},
           {"used_raw_bytes", used_bytes},
           {"rebuild_read_bytes", read_bytes},
@@ -55,7 +65,7 @@ std::string_view explain_health(const ClusterStatus& status) {
     case proto::GetClusterStatus::HEALTHY:
       return "all data and metadata are at full redundancy";
     case proto::GetClusterStatus::DEGRADED:
-      return "everything is readable, and survives one more loss";
+      return "everything is readable, and survives at least one more loss";
     case proto::GetClusterStatus::CRITICAL:
       return "everything is readable, but one more loss can destroy data";
     default:
@@ -67,16 +77,32 @@ std::string format_faults(const ClusterStatus& status) {
   std::string text;
   for (const auto& server : status.servers()) {
     const auto& record = server.record();
+    if (record.mode() == proto::REMOVED) continue;
+    if (record.mode() != proto::IN_SERVICE) {
+      text += fmt::format("  server {} ({}) is {}\n", record.id(), record.address(), describe_mode(record.mode()));
+    }
     if (record.state() != proto::UP) {
       text += fmt::format("  server {} ({}) is {}, last heard {} ago\n", record.id(), record.address(),
                           format_state(record.state()), format_duration(server.heartbeat_age_ms() * 1ms));
       continue;
     }
     for (const auto& drive : server.drives()) {
-      if (drive.state() == proto::UP) continue;
+      if (drive.mode() == proto::DRAINING) {
+        text += fmt::format("  drive {} of server {} ({}) is draining\n", drive.index(), record.id(), record.address());
+      }
+      if (drive.state() == proto::UP || drive.mode() == proto::REMOVED) continue;
       text += fmt::format("  drive {} of server {} ({}) is {}: {}\n", drive.index(), record.id(), record.address(),
                           format_state(drive.state()), drive.failure());
     }
+  }
+  return text;
+}
+
+std::string format_codes(const ClusterStatus& status) {
+  std::string text = format_code(status.current_code());
+  for (const auto& code : status.stored_codes()) {
+    if (format_code(code) == format_code(status.current_code())) continue;
+    text += fmt::format("; {} stripes are stored at {}", code.stripe_count(), format_code(code));
   }
   return text;
 }
@@ -94,6 +120,8 @@ uint64_t get_rebuild_written_bytes(const proto::GetClusterStatus::Drive& drive) 
 Json convert_status_to_json(const ClusterStatus& status) {
   Json servers = Json::array();
   for (const auto& server : status.servers()) servers.push_back(convert_server(server));
+  Json stored_codes = Json::object();
+  for (const auto& code : status.stored_codes()) stored_codes[format_code(code)] = code.stripe_count();
   return {{"health", format_health(status)},
           {"accepts_writes", status.accepts_writes()},
           {"capacity",
@@ -105,6 +133,8 @@ Json convert_status_to_json(const ClusterStatus& status) {
             {"one_piece_lost", status.one_piece_lost_count()},
             {"two_pieces_lost", status.two_pieces_lost_count()},
             {"unavailable", status.unavailable_count()}}},
+          {"code", {{"current", format_code(status.current_code())}, {"stripes", stored_codes}}},
+          {"rebalancing", status.is_rebalancing()},
           {"rebuild",
            {{"active", status.is_rebuild_active()},
             {"bytes_remaining", status.rebuild_remaining_bytes()},
@@ -120,15 +150,19 @@ Json convert_status_to_json(const ClusterStatus& status) {
 std::string format_status(const ClusterStatus& status) {
   const auto up_count =
       std::ranges::count(status.servers(), proto::UP, [](const auto& server) { return server.record().state(); });
-  std::string rebuild = "idle";
+  const auto removed_count =
+      std::ranges::count(status.servers(), proto::REMOVED, [](const auto& server) { return server.record().mode(); });
+  std::string rebuild = status.is_rebalancing() ? "idle, rebalancing" : "idle";
   if (status.is_rebuild_active()) {
     rebuild = format_size(status.rebuild_remaining_bytes()) + " remaining";
     if (status.has_rebuild_eta_seconds()) rebuild += fmt::format(", about {:.0f} s", status.rebuild_eta_seconds());
   }
   return fmt::format("Health    {}: {}\n", format_health(status), explain_health(status)) +
-         fmt::format("Servers   {} of {} up\n{}", up_count, status.servers_size(), format_faults(status)) +
-         fmt::format("Stripes   {}: {} lack one piece, {} lack two, {} are unavailable\n", status.stripe_count(),
+         fmt::format("Servers   {} of {} up\n{}", up_count, status.servers_size() - removed_count,
+                     format_faults(status)) +
+         fmt::format("Stripes   {}: {} lack one piece, {} lack more, {} are unavailable\n", status.stripe_count(),
                      status.one_piece_lost_count(), status.two_pieces_lost_count(), status.unavailable_count()) +
+         fmt::format("Code      {}\n", format_codes(status)) +
          fmt::format("Rebuild   {}; {} rebuilt so far\n", rebuild, format_size(status.rebuilt_bytes())) +
          fmt::format("Metadata  {}; leaders on servers {}\n",
                      status.is_metadata_fully_replicated() ? "fully replicated" : "not fully replicated",

@@ -103,12 +103,16 @@ void add_cluster_commands(CLI::App& app) {
                          [arguments](LocalCluster& cluster) { return cluster.restart_server(arguments->server); })
       .add_option("--server", arguments->server, "The server's id")
       ->required();
-  add_command_on_cluster(
-      "add", "Add empty servers",
-      [arguments](LocalCluster& cluster) { return cluster.add_servers(arguments->shape.server_count); })
-      .add_option("--servers", shape.server_count, "The number of servers to add")
+  add_command_on_cluster("restart", "Restart every server in turn, with no rebuild", [](LocalCluster& cluster) {
+    return cluster.restart_one_by_one([](ServerId id) { fmt::print(stderr, "restarting server {}\n", id); });
+  });
+  CLI::App& add = add_command_on_cluster("add", "Add empty servers", [arguments](LocalCluster& cluster) {
+    return cluster.add_servers(arguments->shape.server_count, arguments->shape.drive_size);
+  });
+  add.add_option("--servers", shape.server_count, "The number of servers to add")
       ->check(CLI::Range(1U, kMaxServerCount))
       ->required();
+  add_size_option(add, "--drive-size", shape.drive_size, "The size of their drives, if it differs");
 }
 
 }  // namespace dcfs

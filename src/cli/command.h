@@ -36,6 +36,8 @@ void add_deployment_commands(CLI::App& app);
 void add_mount_command(CLI::App& app);
 void add_status_commands(CLI::App& app);
 void add_config_commands(CLI::App& app);
+void add_operations_commands(CLI::App& app);
+void add_simulate_command(CLI::App& app);
 void add_fsck_command(CLI::App& app);
 void add_locate_command(CLI::App& app);
 void add_bench_commands(CLI::App& app);

@@ -81,4 +81,17 @@ uint64_t get_failure_domain(const proto::ServerRecord& server) {
   return server.has_rack() ? uint64_t{1} << 32 | server.rack() : server.id();
 }
 
+std::string_view describe_mode(proto::ServiceMode mode) {
+  switch (mode) {
+    case proto::MAINTENANCE:
+      return "in maintenance";
+    case proto::DRAINING:
+      return "draining";
+    case proto::REMOVED:
+      return "removed";
+    default:
+      return "in service";
+  }
+}
+
 }  // namespace dcfs

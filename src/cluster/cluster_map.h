@@ -81,4 +81,7 @@ class ClusterMap {
 // Returns a number that is equal for exactly the servers of one failure domain.
 uint64_t get_failure_domain(const proto::ServerRecord& server);
 
+// Returns a phrase that completes "the server is".
+std::string_view describe_mode(proto::ServiceMode mode);
+
 }  // namespace dcfs

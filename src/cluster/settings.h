@@ -12,6 +12,7 @@ namespace dcfs {
 // The settings that apply to a whole cluster. The manager stores them and publishes them in the map.
 struct ClusterSettings {
   Duration grace_period = 60s;
+  Duration maintenance_grace_period = 30min;
   Duration down_timeout = 2s;
   Duration scrub_interval = 168h;
   Duration compaction_quiet_period = 5s;

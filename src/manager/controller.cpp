@@ -31,6 +31,14 @@ proto::Heartbeat::Request copy_without_slots(const proto::Heartbeat::Request& he
   return copy;
 }
 
+proto::GetClusterStatus::Code describe_code(GroupMonitor::Shape shape, uint64_t stripe_count) {
+  proto::GetClusterStatus::Code code;
+  code.set_data_count(shape.width - shape.parity_count);
+  code.set_parity_count(shape.parity_count);
+  code.set_stripe_count(stripe_count);
+  return code;
+}
+
 }  // namespace
 
 Controller::Controller(ManagerState& state, TaskSink& sink)
@@ -115,6 +123,15 @@ bool Controller::can_spare_failed_drive(GroupId group) const {
          std::cmp_less_equal(std::popcount(doubtful_slots), assessment.parity_count);
 }
 
+Status Controller::request_mode(const proto::SetServiceMode::Request& request, bool is_metadata_redundant) {
+  if (!are_reports_complete() || !assess_groups()) {
+    return {ErrorCode::kUnavailable, "the manager's leader does not have the reports of all servers yet"};
+  }
+  DCFS_ASSIGN_OR_RETURN(const ModeChange change, check_mode_request(get_view(), request, is_metadata_redundant));
+  membership_.request_mode(change);
+  return {};
+}
+
 bool Controller::can_start_report() const {
   size_t slot_count = 0;
   for (const auto& [id, progress] : reports_) {
@@ -188,6 +205,12 @@ proto::GetClusterStatus::Response Controller::describe_cluster() const {
   if (const std::optional<double> rate = planner_.get_rebuild_rate()) {
     status.set_rebuild_eta_seconds(totals.lost_bytes / *rate);
   }
+  status.set_is_rebalancing(rebalancer_.is_active());
+  const uint32_t parity_count = state_.get_settings().parity_piece_count;
+  *status.mutable_current_code() = describe_code({topology_.group_width, parity_count}, 0);
+  for (const auto& [shape, counts] : totals.shapes) {
+    if (counts.stripe_count > 0) *status.add_stored_codes() = describe_code(shape, counts.stripe_count);
+  }
   for (const auto& [id, server] : state_.get_servers()) *status.add_servers() = describe_server(server);
   for (const placement::DriveProperties& drive : topology_.drives) {
     if (drive.capacity_bytes == 0) continue;
@@ -206,6 +229,8 @@ proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::
     if (!is_new && entry.failure().empty()) continue;
     entry.set_state(drive.record->state());
     entry.set_failure(drive.state.failure());
+    entry.set_mode(drive.record->mode());
+    entry.set_group_count(drive.groups.size());
     entry.set_capacity_bytes(drive.record->capacity_bytes());
     entry.set_used_bytes(drive.state.failure().empty() ? space_.get_used_bytes(id).value_or(0) : 0);
   }

@@ -23,6 +23,8 @@ class Controller {
   Result<proto::Heartbeat::Response> answer_heartbeat(const proto::Heartbeat::Request& heartbeat);
   void observe_result(proto::GroupTaskResult result) { planner_.observe_result(std::move(result)); }
   void observe_audit(const GroupAudit& audit);
+  // Refuses `request`, or leaves it to the next plan_membership(), which must be applied before the next request.
+  Status request_mode(const proto::SetServiceMode::Request& request, bool is_metadata_redundant);
 
   // Each update must be applied before either function is called again.
   void plan_membership(StateUpdate& update) { membership_.plan_changes(update); }

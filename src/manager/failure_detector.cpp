@@ -8,7 +8,7 @@
 namespace dcfs::manager {
 namespace {
 
-constexpr size_t kMassFailureDomainCount = 4;
+constexpr size_t kMassFailureMargin = 2;  // Failure domains beyond the parity count.
 constexpr Duration kMassFailureDelay = 10min;
 // The suspect has already been silent for an election timeout.
 constexpr Duration kSuspectSilence = 400ms;
@@ -64,20 +64,26 @@ void FailureDetector::advance() {
     }
   }
   time_ = now;
-  is_mass_failure_ = down_domains.size() >= kMassFailureDomainCount;
+  is_mass_failure_ = down_domains.size() >= state_.get_settings().parity_piece_count + kMassFailureMargin;
   if (is_mass_failure_) last_mass_failure_time_ = now;
 }
 
 proto::Availability FailureDetector::get_expected_state(ServerId server) const {
   const Contact& contact = contacts_.at(server);
+  if (state_.find_server(server)->record->mode() == proto::REMOVED) return proto::OUT;
   if (contact.deadline > time_) return proto::UP;
-  const bool is_out = state_.find_server(server)->record->state() == proto::OUT || get_out_time(contact) <= time_;
+  const bool is_out = state_.find_server(server)->record->state() == proto::OUT || get_out_time(server) <= time_;
   return is_out ? proto::OUT : proto::DOWN;
 }
 
 // After a mass failure the servers return one by one, so the last ones get a new grace period.
-TimePoint FailureDetector::get_out_time(const Contact& contact) const {
-  const Duration grace_period = state_.get_settings().grace_period;
+TimePoint FailureDetector::get_out_time(ServerId server) const {
+  const Contact& contact = contacts_.at(server);
+  const ManagerState::Server* entry = state_.find_server(server);
+  Duration grace_period = state_.get_settings().grace_period;
+  if (entry != nullptr && entry->record->mode() == proto::MAINTENANCE) {
+    grace_period = std::max(grace_period, state_.get_settings().maintenance_grace_period);
+  }
   const TimePoint latest_time = contact.last_time + std::max(grace_period, kMassFailureDelay);
   if (is_mass_failure_) return latest_time;
   return std::min(latest_time, std::max(contact.last_time, last_mass_failure_time_) + grace_period);
@@ -88,7 +94,7 @@ Duration FailureDetector::get_silence(ServerId server) const { return get_time()
 TimePoint FailureDetector::get_next_deadline() const {
   TimePoint next_deadline = time_ + kTickInterval;
   for (const auto& [id, contact] : contacts_) {
-    const TimePoint deadline = contact.deadline > time_ ? contact.deadline : get_out_time(contact);
+    const TimePoint deadline = contact.deadline > time_ ? contact.deadline : get_out_time(id);
     if (deadline > time_) next_deadline = std::min(next_deadline, deadline);
   }
   return next_deadline;

@@ -29,7 +29,7 @@ class FailureDetector {
   Duration get_silence(ServerId server) const;
   // Returns the earliest time at which advance() is due.
   TimePoint get_next_deadline() const;
-  // True while more than three failure domains are DOWN.
+  // True while at least two more failure domains are DOWN than there are parity pieces.
   bool is_mass_failure() const { return is_mass_failure_; }
 
  private:
@@ -39,7 +39,7 @@ class FailureDetector {
     bool was_unanswered = false;
   };
 
-  TimePoint get_out_time(const Contact& contact) const;
+  TimePoint get_out_time(ServerId server) const;
 
   const ManagerState& state_;
   std::map<ServerId, Contact> contacts_;

@@ -158,6 +158,7 @@ GroupAssessment GroupMonitor::assess_members(const ManagerState::Group& group) c
     }
     if (drive.record->state() == proto::OUT) assessment.out_slots |= bit;
     if (drive.server->state.is_on_probation()) assessment.probation_slots |= bit;
+    if (drive.is_leaving()) assessment.leaving_slots |= bit;
     assessment.is_writable &= drive.is_up() && drive.record->accepts_writes();
     if ((group.state.unlisted_slots() & bit) != 0) {
       assessment.can_list_stripes |= state_.get_drive(get_original_member(record, slot)).is_up();
@@ -240,6 +241,8 @@ void GroupMonitor::add_to_totals(const GroupAssessment& assessment, int sign) {
   if (assessment.hidden_slots != 0 && !assessment.is_audited) totals_.unaudited_group_count += sign;
   totals_.group_counts_by_health[assessment.health] += sign;
   ShapeCounts& counts = totals_.shapes[{assessment.width, assessment.parity_count}];
+  counts.group_count += sign;
+  counts.stripe_count += sign * assessment.stripes.total;
   if (assessment.is_open) counts.open_count += sign;
   if (assessment.is_writable) counts.writable_count += sign;
 }

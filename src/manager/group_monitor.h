@@ -31,7 +31,8 @@ struct GroupAssessment {
   SlotMask out_slots = 0;
   SlotMask unreconciled_slots = 0;  // Reachable, but restarted since they were last complete.
   SlotMask damaged_slots = 0;       // Reachable, with corrupt or missing pieces.
-  SlotMask probation_slots = 0;     // Reachable or not.
+  SlotMask probation_slots = 0;     // Reachable or not, like `leaving_slots`.
+  SlotMask leaving_slots = 0;
   // Slots that can hold whole stripes which no reachable drive reports. Only an audit of the shards counts those.
   SlotMask hidden_slots = 0;
   bool is_audited = false;        // `stripes` includes an audit of `hidden_slots`.
@@ -64,6 +65,8 @@ class GroupMonitor {
     auto operator<=>(const Shape&) const = default;
   };
   struct ShapeCounts {
+    int64_t group_count = 0;
+    int64_t stripe_count = 0;
     int64_t open_count = 0;
     int64_t writable_count = 0;
   };

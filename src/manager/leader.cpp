@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/log.h"
-#include "placement/table_shape.h"
 
 namespace dcfs::manager {
 namespace {
@@ -16,7 +15,6 @@ constexpr Duration kInitializationWait = 1s;
 constexpr Duration kStatusReportWait = 2500ms;
 constexpr Duration kFreedSpaceReportDelay = 700ms;
 constexpr Duration kMaxStatisticsAge = 200ms;
-constexpr uint32_t kToleratedReplicaLossCount = 2;
 
 }  // namespace
 
@@ -206,11 +204,11 @@ Status Leader::check_cluster_size(uint32_t server_count, const ClusterSettings& 
     return make_error(ErrorCode::kUnavailable, "only {} of {} servers have registered", state_.get_servers().size(),
                       server_count);
   }
-  const uint64_t min_domain_count = settings.parity_piece_count + 1 + placement::kSpareDomainCount;
+  const uint64_t min_domain_count = get_raft_replica_count(settings);
   if (controller_.get_topology().domain_count < min_domain_count) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "the cluster has working drives in {} failure domains, but needs at least {}",
-                      controller_.get_topology().domain_count, min_domain_count);
+                      "the cluster has working drives in {} failure domains, but {} parity pieces need at least {}",
+                      controller_.get_topology().domain_count, settings.parity_piece_count, min_domain_count);
   }
   return {};
 }
@@ -229,6 +227,19 @@ Leader::Answer<proto::SetSetting> Leader::handle(proto::SetSetting::Request requ
   co_return proto::SetSetting::Response();
 }
 
+// Each change is checked against a state that includes the previous one.
+Leader::Answer<proto::SetServiceMode> Leader::handle(proto::SetServiceMode::Request request) {
+  const auto is_metadata_redundant = [this] { return replica_placer_.get_summary().is_fully_replicated(); };
+  // A new leader has yet to see the replicas.
+  if (request.mode() == proto::MAINTENANCE) co_await wait_until(is_metadata_redundant, get_time() + kStatusReportWait);
+  while (is_changing_mode_) co_await sleep_for(kPollInterval);
+  DCFS_CO_RETURN_IF_ERROR(controller_.request_mode(request, is_metadata_redundant()));
+  is_changing_mode_ = true;
+  co_await wait_for_next_round();
+  is_changing_mode_ = false;
+  co_return proto::SetServiceMode::Response();
+}
+
 Leader::Answer<proto::GetClusterStatus> Leader::handle(proto::GetClusterStatus::Request /*request*/) {
   const auto are_counts_complete = [this] {
     return controller_.assess_groups() && controller_.are_counts_current() && controller_.are_reports_complete();
@@ -242,11 +253,11 @@ Leader::Answer<proto::GetClusterStatus> Leader::handle(proto::GetClusterStatus::
   proto::GetClusterStatus::Response status = controller_.describe_cluster();
   const ReplicaPlacer::Summary metadata = replica_placer_.get_summary();
   const bool is_known = metadata.has_all_shards && controller_.are_reports_complete();
-  status.set_health(std::max({status.health(), get_health(metadata.missing_replica_count, kToleratedReplicaLossCount),
+  status.set_health(std::max({status.health(), metadata.health,
                               is_known ? proto::GetClusterStatus::HEALTHY : proto::GetClusterStatus::DEGRADED}));
   status.set_accepts_writes(status.accepts_writes() && metadata.has_all_shards);
   status.set_file_bytes(file_bytes);
-  status.set_is_metadata_fully_replicated(metadata.has_all_shards && metadata.missing_replica_count == 0);
+  status.set_is_metadata_fully_replicated(metadata.is_fully_replicated());
   status.mutable_leader_servers()->Assign(metadata.leader_servers.begin(), metadata.leader_servers.end());
   status.mutable_replica_servers()->Assign(metadata.replica_servers.begin(), metadata.replica_servers.end());
   co_return status;

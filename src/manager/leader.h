@@ -32,6 +32,7 @@ class Leader {
   Answer<proto::GetCapacity> handle(proto::GetCapacity::Request request);
   Answer<proto::InitializeCluster> handle(proto::InitializeCluster::Request request);
   Answer<proto::SetSetting> handle(proto::SetSetting::Request request);
+  Answer<proto::SetServiceMode> handle(proto::SetServiceMode::Request request);
   Answer<proto::GetClusterStatus> handle(proto::GetClusterStatus::Request request);
   Answer<proto::ListEvents> handle(proto::ListEvents::Request request);
 
@@ -57,6 +58,7 @@ class Leader {
   uint64_t started_round_ = 0;
   uint64_t applied_round_ = 0;
   bool has_work_ = false;
+  bool is_changing_mode_ = false;
   Condition work_added_;
   Condition round_applied_;
   Condition epoch_advanced_;

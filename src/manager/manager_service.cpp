@@ -62,6 +62,7 @@ ManagerService::ManagerService(ClusterClient& cluster) : cluster_(cluster), serv
   add_leader_method<proto::ListEvents>(Role::kClient);
   add_leader_method<proto::InitializeCluster>(Role::kAdministrator);
   add_leader_method<proto::SetSetting>(Role::kAdministrator);
+  add_leader_method<proto::SetServiceMode>(Role::kAdministrator);
 }
 
 ManagerService::~ManagerService() = default;

@@ -29,6 +29,8 @@ class ManagerState {
     std::vector<GroupId> groups;  // Sorted. Those that list it as a member, a former member or a destination.
 
     bool is_up() const { return record->state() == proto::UP; }
+    // True if it or its server is draining or removed.
+    bool is_leaving() const { return std::max(record->mode(), server->record->mode()) >= proto::DRAINING; }
   };
   struct Group {
     const proto::GroupRecord* record = nullptr;

@@ -79,7 +79,8 @@ std::vector<DriveId> select_stable_drives(const ManagerState& state, const std::
   std::vector<DriveId> stable_drives;
   std::ranges::copy_if(drives, std::back_inserter(stable_drives), [&](DriveId drive) {
     const ManagerState::Server& server = *state.get_drive(drive).server;
-    return !server.state.is_on_probation() && get_downtime_score(server, state.get_settings()) < max_score;
+    return server.record->mode() == proto::IN_SERVICE && !server.state.is_on_probation() &&
+           get_downtime_score(server, state.get_settings()) < max_score;
   });
   return stable_drives;
 }
@@ -103,6 +104,9 @@ Status Membership::check_identity(const proto::Heartbeat::Request& heartbeat) co
   const proto::ServerRecord& claimed = heartbeat.server();
   const ManagerState::Server* server = state_.find_server(claimed.id());
   if (server == nullptr) return {};
+  if (server->record->mode() == proto::REMOVED) {
+    return make_error(ErrorCode::kInvalidArgument, "server {} was removed; it can rejoin under a new id", claimed.id());
+  }
   if (get_failure_domain(claimed) != get_failure_domain(*server->record)) {
     return make_error(ErrorCode::kInvalidArgument, "server {} is registered in another rack, which cannot be changed",
                       claimed.id());
@@ -117,18 +121,24 @@ Status Membership::check_identity(const proto::Heartbeat::Request& heartbeat) co
   return {};
 }
 
+void Membership::request_mode(const ModeChange& change) {
+  mode_change_ = change;
+  changed_servers_.insert(change.server);
+}
+
 void Membership::plan_changes(StateUpdate& update) {
   if (get_time() >= detector_.get_next_deadline() || !changed_servers_.empty()) {
     const bool was_mass_failure = detector_.is_mass_failure();
     detector_.advance();
     if (detector_.is_mass_failure() && !was_mass_failure) {
-      update.add_event("more than three failure domains are down: their grace period is extended");
+      update.add_event("many failure domains are down: their grace period is extended");
     }
   }
   for (const auto& [id, server] : state_.get_servers()) {
     if (detector_.get_expected_state(id) != server.record->state()) changed_servers_.insert(id);
   }
   for (const ServerId id : std::exchange(changed_servers_, {})) plan_server(id, update);
+  mode_change_.reset();
 }
 
 void Membership::plan_server(ServerId id, StateUpdate& update) const {
@@ -138,7 +148,7 @@ void Membership::plan_server(ServerId id, StateUpdate& update) const {
   if (server != nullptr) {
     for (const DriveId drive : server->drives) plan_existing_drive(plan, state_.get_drive(drive), update);
   }
-  if (heartbeat == nullptr) return;
+  if (heartbeat == nullptr || plan.record.mode() == proto::REMOVED) return;
   for (const proto::DriveReport& report : heartbeat->drives()) {
     if (is_working(report) && !find_drive(id, report)) plan_new_drive(plan, report, update);
   }
@@ -148,6 +158,7 @@ Membership::ServerPlan Membership::plan_registration(const proto::Heartbeat::Req
                                                      StateUpdate& update) const {
   ServerPlan plan{.record = heartbeat.server(), .state = {}};
   plan.record.set_state(proto::UP);
+  plan.record.clear_mode();
   plan.state.set_id(plan.record.id());
   plan.state.set_incarnation(heartbeat.incarnation());
   update.put_server(plan.record);
@@ -175,7 +186,8 @@ Membership::ServerPlan Membership::plan_transition(const ManagerState::Server& s
   const bool has_new_state = plan.record.state() != server.record->state();
   if (has_new_state && plan.record.state() == proto::UP) {
     const Duration outage = get_time() - server.state_time + std::chrono::milliseconds(server.state.silence_ms());
-    if (!detector_.is_mass_failure()) downtime_score += std::min(1.0, outage / unit);
+    const bool is_excused = detector_.is_mass_failure() || plan.record.mode() == proto::MAINTENANCE;
+    if (!is_excused) downtime_score += std::min(1.0, outage / unit);
     update.add_event(fmt::format("server {} is up after {}", id, format_duration(outage)));
   } else if (has_new_state) {
     update.add_event(fmt::format("server {} is {}: no heartbeat for {}", id,
@@ -183,14 +195,34 @@ Membership::ServerPlan Membership::plan_transition(const ManagerState::Server& s
                                  format_duration(detector_.get_silence(id))));
   }
   if (plan.record.state() == proto::UP) plan_probation(plan, downtime_score, update);
+  plan_server_mode(plan, update);
 
-  if (has_new_state || plan.has_restarted) update.put_server(plan.record);
-  if (has_new_state || plan.has_restarted || plan.state.is_on_probation() != server.state.is_on_probation()) {
+  const bool has_new_record = has_new_state || plan.has_restarted || plan.record.mode() != server.record->mode();
+  if (has_new_record) update.put_server(plan.record);
+  if (has_new_record || plan.state.is_on_probation() != server.state.is_on_probation()) {
     plan.state.set_silence_ms(to_milliseconds(detector_.get_silence(id)));
     plan.state.set_downtime_ms(to_milliseconds(downtime_score * unit));
     update.put_server_state(plan.state);
   }
   return plan;
+}
+
+void Membership::plan_server_mode(ServerPlan& plan, StateUpdate& update) const {
+  if (!mode_change_ || mode_change_->server != plan.record.id() || mode_change_->drive) return;
+  plan.record.set_mode(mode_change_->mode);
+  if (mode_change_->mode == proto::REMOVED) plan.record.set_state(proto::OUT);
+  update.add_event(fmt::format("server {} is {}", plan.record.id(), describe_mode(mode_change_->mode)));
+}
+
+void Membership::plan_drive_mode(const ServerPlan& server, proto::DriveRecord& record, proto::DriveState& state,
+                                 StateUpdate& update) const {
+  if (mode_change_ && mode_change_->drive == record.id()) {
+    record.set_mode(mode_change_->mode);
+    update.add_event(
+        fmt::format("drive {} of server {} is {}", record.index(), record.server_id(), describe_mode(record.mode())));
+  }
+  if (server.record.mode() == proto::REMOVED) record.set_mode(proto::REMOVED);
+  if (record.mode() == proto::REMOVED) state.set_failure("it was removed");
 }
 
 void Membership::plan_probation(ServerPlan& plan, double downtime_score, StateUpdate& update) const {
@@ -215,7 +247,9 @@ void Membership::plan_existing_drive(const ServerPlan& server, const ManagerStat
   proto::DriveRecord record = *drive.record;
   proto::DriveState state = drive.state;
   const bool had_failed = !state.failure().empty();
-  const proto::Heartbeat::Request* heartbeat = find_heartbeat(record.server_id());
+  plan_drive_mode(server, record, state, update);
+  const proto::Heartbeat::Request* heartbeat =
+      record.mode() == proto::REMOVED ? nullptr : find_heartbeat(record.server_id());
   if (const proto::DriveReport* report = heartbeat ? find_working_report(*heartbeat, record.format_id()) : nullptr) {
     if (had_failed) update.add_event(fmt::format("drive {} of server {} is back", report->index(), record.server_id()));
     // A drive that was OUT has missed deletions, even if its process only paused.
@@ -231,7 +265,7 @@ void Membership::plan_existing_drive(const ServerPlan& server, const ManagerStat
         fmt::format("drive {} of server {} is out: {}", record.index(), record.server_id(), state.failure()));
   }
   record.set_state(state.failure().empty() ? server.record.state() : proto::OUT);
-  record.set_accepts_writes(accepts_writes(server, state));
+  record.set_accepts_writes(accepts_writes(server, state) && record.mode() == proto::IN_SERVICE);
   if (record.SerializeAsString() != drive.record->SerializeAsString() ||
       state.SerializeAsString() != drive.state.SerializeAsString()) {
     update.put_drive(std::move(record), state);
@@ -259,7 +293,7 @@ bool Membership::is_drive_full(const proto::DriveReport& report, bool was_full) 
 
 bool Membership::accepts_writes(const ServerPlan& server, const proto::DriveState& drive) const {
   const bool is_avoided = server.state.is_on_probation() && topology_.is_probation_enforced();
-  return drive.failure().empty() && !drive.is_full() && !is_avoided;
+  return server.record.mode() == proto::IN_SERVICE && drive.failure().empty() && !drive.is_full() && !is_avoided;
 }
 
 const proto::Heartbeat::Request* Membership::find_heartbeat(ServerId server) const {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "manager/failure_detector.h"
+#include "manager/mode_rules.h"
 #include "manager/space_allocator.h"
 #include "manager/topology.h"
 
@@ -13,7 +14,8 @@ namespace dcfs::manager {
 // Returns the server's recent downtime, in grace periods. Each outage counts as at most one.
 double get_downtime_score(const ManagerState::Server& server, const ClusterSettings& settings);
 
-// Returns those of `drives` whose servers are not on probation and have a downtime score below `max_score`.
+// Returns those of `drives` whose servers are in service, are not on probation and have a downtime score below
+// `max_score`.
 std::vector<DriveId> select_stable_drives(const ManagerState& state, const std::vector<DriveId>& drives,
                                           double max_score);
 
@@ -28,6 +30,8 @@ class Membership {
   // Takes note of a heartbeat without slot reports, or refuses it. Returns true if it calls for a change of state,
   // which the next plan_changes() makes.
   Result<bool> observe_heartbeat(const proto::Heartbeat::Request& heartbeat);
+  // The next plan_changes() makes `change`.
+  void request_mode(const ModeChange& change);
   void plan_changes(StateUpdate& update);
 
   // Returns null unless this leader has had a heartbeat from `server`.
@@ -50,6 +54,9 @@ class Membership {
   void plan_server(ServerId id, StateUpdate& update) const;
   ServerPlan plan_registration(const proto::Heartbeat::Request& heartbeat, StateUpdate& update) const;
   ServerPlan plan_transition(const ManagerState::Server& server, StateUpdate& update) const;
+  void plan_server_mode(ServerPlan& plan, StateUpdate& update) const;
+  void plan_drive_mode(const ServerPlan& server, proto::DriveRecord& record, proto::DriveState& state,
+                       StateUpdate& update) const;
   void plan_probation(ServerPlan& plan, double downtime_score, StateUpdate& update) const;
   void plan_existing_drive(const ServerPlan& server, const ManagerState::Drive& drive, StateUpdate& update) const;
   void plan_new_drive(const ServerPlan& server, const proto::DriveReport& report, StateUpdate& update) const;
@@ -62,6 +69,7 @@ class Membership {
   FailureDetector detector_;
   std::map<ServerId, proto::Heartbeat::Request> heartbeats_;  // The latest of each server.
   std::set<ServerId> changed_servers_;
+  std::optional<ModeChange> mode_change_;
 };
 
 }  // namespace dcfs::manager

@@ -13,13 +13,15 @@ namespace {
 constexpr Duration kSettleTime = 3s;
 constexpr Duration kActiveInterval = 50ms;
 constexpr Duration kIdleInterval = 30s;
-// Moves start once some drive has less than this fraction of its share, and go on until all have theirs.
-constexpr double kStartFraction = 0.85;
+constexpr GroupId kMeasurementBatchSize = 16384;
+// Moves start once a drive is this far from its share, and go on until all are within the second fraction of theirs.
+constexpr double kStartDeviation = 0.1;
+constexpr double kEndDeviation = 0.02;
 constexpr size_t kMaxMovesPerDrive = 16;
 // A group takes no writes while it moves.
 constexpr size_t kGroupsPerMove = 4;
 constexpr int kSourceAttemptCount = 4;
-constexpr int kGroupSampleSize = 16;
+constexpr int kGroupSampleSize = 32;
 // Slots move back to a server that was down only once it has been stable for many grace periods.
 constexpr double kMaxDowntimeScore = 0.25;
 
@@ -29,80 +31,120 @@ Rebalancer::Rebalancer(const ClusterView& view) : view_(view), next_check_time_(
 
 void Rebalancer::observe_topology() {
   is_balanced_ = false;
+  measured_count_ = 0;
   next_check_time_ = get_time() + kSettleTime;
 }
 
 void Rebalancer::plan_changes(StateUpdate& update) {
   const Topology& topology = view_.topology;
   if (get_time() < next_check_time_ || topology.up_drives.size() < topology.drive_count || update.is_full()) return;
+  if (!measure_groups()) return;
   std::erase_if(moves_,
                 [&](const auto& move) { return !view_.state.get_group(move.first).state.is_task_rebalancing(); });
-  std::map<DriveId, size_t> move_counts;
-  for (const auto& [group, destination] : moves_) ++move_counts[destination];
 
   const std::vector<DriveId> destinations =
       select_stable_drives(view_.state, topology.writable_drives, kMaxDowntimeScore);
-  double membership_count = 0;
-  double total_weight = 0;
-  for (const DriveId drive : topology.up_drives) {
-    const double weight = 1 / view_.table.get_fill_step(drive);
-    const double fill = view_.table.get_fill(drive);
-    // A drive that may not receive slots and has few must not lower the share of the others.
-    if (!std::ranges::binary_search(destinations, drive) && view_.state.get_drive(drive).record->accepts_writes())
-      continue;
-    membership_count += fill * weight;
-    total_weight += weight;
+  const double mean_fill = compute_mean_fill(destinations);
+  const auto is_underfull = [&](DriveId drive) { return sizes_.get_fill(drive) < (1 - kStartDeviation) * mean_fill; };
+  if (is_active_ || std::ranges::any_of(destinations, is_underfull) ||
+      !list_drives_above((1 + kStartDeviation) * mean_fill).empty()) {
+    start_moves(destinations, mean_fill, update);
   }
-  const double mean_fill = total_weight > 0 ? membership_count / total_weight : 0;
-  const auto is_below = [&](DriveId drive, double fill) {
-    return view_.table.get_fill(drive) + view_.table.get_fill_step(drive) <= fill;
-  };
-  const bool was_active = is_active_;
-  is_active_ = is_active_ || std::ranges::any_of(destinations, [&](DriveId drive) {
-                 return is_below(drive, kStartFraction * mean_fill);
-               });
 
-  const size_t max_move_count = view_.state.get_group_count() / kGroupsPerMove;
-  for (size_t round = 0; is_active_ && round < kMaxMovesPerDrive; ++round) {
-    for (const DriveId drive : destinations) {
-      if (update.is_full() || moves_.size() >= max_move_count) break;
-      if (move_counts[drive] <= round && is_below(drive, mean_fill)) start_move(drive, mean_fill, update);
-    }
+  if (std::exchange(is_active_, !moves_.empty()) == moves_.empty()) {
+    update.add_event(is_active_ ? "rebalancing started" : "rebalancing ended");
   }
-  is_active_ = !moves_.empty();
   is_balanced_ = !is_active_;
   next_check_time_ = get_time() + (is_active_ ? kActiveInterval : kIdleInterval);
-  if (is_active_ != was_active) update.add_event(is_active_ ? "rebalancing started" : "rebalancing ended");
+  if (is_active_) return;
+  sizes_ = {};
+  measured_count_ = 0;
 }
 
-void Rebalancer::start_move(DriveId destination, double mean_fill, StateUpdate& update) {
-  std::vector<DriveId> sources = view_.table.sample_drives(view_.topology.up_drives, {}, get_random());
-  std::erase_if(sources, [&](DriveId drive) { return view_.table.get_fill(drive) <= mean_fill; });
-  std::ranges::sort(sources, std::greater{}, [&](DriveId drive) { return view_.table.get_fill(drive); });
-  sources.resize(std::min<size_t>(sources.size(), kSourceAttemptCount));
-  for (const DriveId source : sources) {
-    if (start_move_from(source, destination, update)) return;
+// An open group counts one piece more than it holds, so that the memberships of a nearly empty cluster even out too.
+bool Rebalancer::measure_groups() {
+  if (measured_count_ == 0) sizes_.set_drives(view_.topology.drives);
+  const auto piece_size = static_cast<int64_t>(view_.state.get_settings().piece_size);
+  const GroupId end = std::min(view_.state.get_group_count(), measured_count_ + kMeasurementBatchSize);
+  while (measured_count_ < end) {
+    const proto::GroupRecord& record = *view_.state.get_group(++measured_count_).record;
+    const GroupAssessment& assessment = view_.monitor.get_assessment(record.id());
+    sizes_.set_group(record.id(), list_future_members(record, list_destinations(record)),
+                     assessment.slot_bytes + (assessment.is_open ? piece_size : 0));
+  }
+  return measured_count_ == view_.state.get_group_count();
+}
+
+double Rebalancer::compute_mean_fill(const std::vector<DriveId>& destinations) const {
+  double total_bytes = 0;
+  double total_weight = 0;
+  for (const DriveId drive : view_.topology.up_drives) {
+    // A drive that may not receive slots and has few must not lower the share of the others.
+    if (!std::ranges::binary_search(destinations, drive) && !view_.state.get_drive(drive).state.is_full()) continue;
+    const double weight = 1 / sizes_.get_fill_step(drive);
+    total_bytes += sizes_.get_fill(drive) * weight;
+    total_weight += weight;
+  }
+  return total_weight > 0 ? total_bytes / total_weight : 0;
+}
+
+std::vector<DriveId> Rebalancer::list_drives_above(double fill) const {
+  std::vector<DriveId> drives = view_.topology.up_drives;
+  std::erase_if(drives, [&](DriveId drive) { return sizes_.get_fill(drive) <= fill; });
+  return drives;
+}
+
+// The destinations take turns, so that they all fill at the same rate.
+void Rebalancer::start_moves(std::vector<DriveId> destinations, double mean_fill, StateUpdate& update) {
+  std::map<DriveId, size_t> move_counts;
+  for (const auto& [group, destination] : moves_) ++move_counts[destination];
+  const size_t max_move_count = view_.state.get_group_count() / kGroupsPerMove;
+  const double high_fill = (1 + kEndDeviation) * mean_fill;
+  const std::vector<DriveId> above_mean = list_drives_above(mean_fill);
+  const std::vector<DriveId> overfull = list_drives_above(high_fill);
+  for (size_t round = 0; round < kMaxMovesPerDrive; ++round) {
+    std::vector<DriveId> next_destinations;
+    for (const DriveId drive : destinations) {
+      if (update.is_full() || moves_.size() >= max_move_count) return;
+      const double fill = sizes_.get_fill(drive);
+      if (fill >= mean_fill) continue;
+      const bool is_underfull = fill < (1 - kEndDeviation) * mean_fill;
+      if (move_counts[drive] > round || (is_underfull ? start_move(above_mean, drive, mean_fill, update)
+                                                      : start_move(overfull, drive, high_fill, update))) {
+        next_destinations.push_back(drive);
+      }
+    }
+    destinations = std::move(next_destinations);
   }
 }
 
-// Groups are sampled without regard to their size, so the bytes move in proportion to the memberships.
+bool Rebalancer::start_move(std::span<const DriveId> sources, DriveId destination, double min_source_fill,
+                            StateUpdate& update) {
+  std::vector<DriveId> sample = sizes_.sample_drives(sources, {}, get_random());
+  std::erase_if(sample, [&](DriveId drive) { return sizes_.get_fill(drive) <= min_source_fill; });
+  std::ranges::sort(sample, std::greater{}, [&](DriveId drive) { return sizes_.get_fill(drive); });
+  sample.resize(std::min<size_t>(sample.size(), kSourceAttemptCount));
+  for (const DriveId source : sample) {
+    if (start_move_from(source, destination, update)) return true;
+  }
+  return false;
+}
+
+// Of a sample of the source's groups, it moves the one that best evens out the bytes that pairs of servers share.
 bool Rebalancer::start_move_from(DriveId source, DriveId destination, StateUpdate& update) {
+  // A larger slot would leave the two drives further apart than they are, and could move back and forth.
+  const double max_weight = 2 * (sizes_.get_fill(source) - sizes_.get_fill(destination)) /
+                            (sizes_.get_fill_step(source) + sizes_.get_fill_step(destination));
   const std::vector<GroupId>& groups = view_.state.get_drive(source).groups;
   std::optional<std::tuple<double, GroupId, uint32_t>> best;  // The change in overlap, the group and the slot.
   for (int draw = 0; draw < kGroupSampleSize && !groups.empty(); ++draw) {
     const GroupId id = groups[get_random()() % groups.size()];
-    const ManagerState::Group& group = view_.state.get_group(id);
-    const GroupAssessment& assessment = view_.monitor.get_assessment(id);
-    std::vector<DriveId> other_members = list_future_members(*group.record, {});
+    const int64_t weight = sizes_.get_weight(id);
+    if (weight == 0 || weight + 1 >= max_weight || !is_movable(id, update)) continue;
+    std::vector<DriveId> other_members = list_future_members(*view_.state.get_group(id).record, {});
     const uint32_t slot = std::ranges::find(other_members, source) - other_members.begin();
-    if (std::erase(other_members, source) == 0 || group.has_task() || update.has_group(id) ||
-        (assessment.unreachable_slots | assessment.hidden_slots) != 0 ||
-        !get_task_goal(group, assessment, view_.topology).is_empty() ||
-        view_.table.shares_domain(destination, other_members)) {
-      continue;
-    }
-    const double cost =
-        view_.table.get_overlap(destination, other_members) - view_.table.get_overlap(source, other_members);
+    if (std::erase(other_members, source) == 0 || sizes_.shares_domain(destination, other_members)) continue;
+    const double cost = sizes_.get_overlap(destination, other_members) - sizes_.get_overlap(source, other_members);
     if (!best || cost < std::get<double>(*best)) best = {cost, id, slot};
   }
   if (!best) return false;
@@ -110,9 +152,18 @@ bool Rebalancer::start_move_from(DriveId source, DriveId destination, StateUpdat
   const ManagerState::Group& group = view_.state.get_group(id);
   const Destinations destinations{make_assignment(slot, destination)};
   replace_task(view_.state, group, destinations, true, update);
-  view_.table.set_group(id, list_future_members(*group.record, destinations));
+  const std::vector<DriveId> members = list_future_members(*group.record, destinations);
+  view_.table.set_group(id, members);
+  sizes_.set_group(id, members, sizes_.get_weight(id));
   moves_[id] = destination;
   return true;
+}
+
+bool Rebalancer::is_movable(GroupId id, const StateUpdate& update) const {
+  const ManagerState::Group& group = view_.state.get_group(id);
+  const GroupAssessment& assessment = view_.monitor.get_assessment(id);
+  return !group.has_task() && !update.has_group(id) && (assessment.unreachable_slots | assessment.hidden_slots) == 0 &&
+         get_task_goal(group, assessment, view_.topology).is_empty();
 }
 
 }  // namespace dcfs::manager

@@ -7,8 +7,9 @@
 
 namespace dcfs::manager {
 
-// Moves slots, by copy, from the drives with the most memberships to those with too few, such as added ones. It only
-// starts the tasks; the rebuild planner runs them, and cancels them when a group has a greater need.
+// Moves slots, by copy, from the drives that hold more than their share of the bytes to those that hold less, such as
+// added ones. It only starts the tasks; the rebuild planner runs them, and cancels them when a group has a greater
+// need.
 class Rebalancer {
  public:
   explicit Rebalancer(const ClusterView& view);
@@ -19,12 +20,22 @@ class Rebalancer {
   void plan_changes(StateUpdate& update);
   // True if the last check found nothing to move, and no drive has changed since.
   bool is_balanced() const { return is_balanced_; }
+  bool is_active() const { return is_active_; }
 
  private:
-  void start_move(DriveId destination, double mean_fill, StateUpdate& update);
+  // Adds a batch of groups to `sizes_`, and returns true once it has all of them.
+  bool measure_groups();
+  double compute_mean_fill(const std::vector<DriveId>& destinations) const;
+  std::vector<DriveId> list_drives_above(double fill) const;
+  void start_moves(std::vector<DriveId> destinations, double mean_fill, StateUpdate& update);
+  bool start_move(std::span<const DriveId> sources, DriveId destination, double min_source_fill, StateUpdate& update);
   bool start_move_from(DriveId source, DriveId destination, StateUpdate& update);
+  bool is_movable(GroupId id, const StateUpdate& update) const;
 
   ClusterView view_;
+  // The table with each group weighted by its size when the current check began. It is empty between checks.
+  placement::GroupTable sizes_;
+  GroupId measured_count_ = 0;
   TimePoint next_check_time_;
   bool is_balanced_ = false;
   bool is_active_ = false;

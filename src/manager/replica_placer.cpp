@@ -59,12 +59,11 @@ ReplicaPlacer::Summary ReplicaPlacer::get_summary() const {
   summary.has_all_shards = records.contains(kManagerRaftGroup) && map_.get_shard_count() > 0;
   for (const auto& [raft_group, record] : records) {
     if (record.leader_address().empty()) continue;
-    summary.missing_replica_count = std::max(summary.missing_replica_count, count_missing_replicas(record));
+    summary.health = std::max(summary.health, assess_group(record));
     for (const auto& member : record.members()) {
       if (member.is_learner()) continue;
       summary.replica_servers.insert(member.server_id());
-      if (member.address() == record.leader_address() &&
-          get_member_state(raft_group, member) == MemberState::kHealthy) {
+      if (member.address() == record.leader_address() && get_member_state(raft_group, member) < MemberState::kDown) {
         summary.leader_servers.insert(member.server_id());
       }
     }
@@ -128,6 +127,7 @@ Task<> ReplicaPlacer::supervise_group(RaftGroupId raft_group) {
     }
     observe_members(raft_group, *status, request_time);
     const Status published = co_await publish_status(raft_group, *status);
+    if (published.is_ok() && co_await evict_leader(raft_group, *status)) continue;
     const Result<bool> changed = published.is_ok() ? co_await repair_group(raft_group, *status) : published;
     if (!changed.is_ok()) DCFS_LOG_DEBUG("Raft group {}: {}", raft_group, changed.get_status().to_string());
     if (changed.is_ok() && *changed) continue;
@@ -140,7 +140,7 @@ Task<> ReplicaPlacer::supervise_group(RaftGroupId raft_group) {
     do {
       co_await sleep_for(kCheckInterval);
       record = map_.get_raft_groups().find(raft_group);
-    } while (changed.is_ok() && record != nullptr && count_missing_replicas(*record) == 0 &&
+    } while (changed.is_ok() && record != nullptr && assess_group(*record) == proto::GetClusterStatus::HEALTHY &&
              get_time() < request_time + kIdleQueryInterval);
   }
 }
@@ -157,12 +157,14 @@ Task<Result<bool>> ReplicaPlacer::repair_group(RaftGroupId raft_group, const Raf
   });
 
   const size_t target_count = get_target_replica_count();
-  const size_t healthy_count = std::ranges::count(voters, MemberState::kHealthy, get_state);
+  const size_t healthy_count =
+      std::ranges::count_if(voters, [&](const auto& voter) { return get_state(voter) < MemberState::kDown; });
   // One replica that is down gets the grace period. Two do not.
   const MemberState worst_kept = healthy_count + 1 >= target_count ? MemberState::kDown : MemberState::kHealthy;
   std::vector<proto::RaftMember> kept;
-  std::ranges::copy_if(voters, std::back_inserter(kept),
-                       [&](const auto& voter) { return get_state(voter) <= worst_kept; });
+  std::ranges::copy_if(voters, std::back_inserter(kept), [&](const auto& voter) {
+    return get_state(voter) <= worst_kept && get_state(voter) != MemberState::kDraining;
+  });
 
   proto::ChangeMembership::Request request;
   const auto remove_member = [&](const proto::RaftMember& member) -> Task<Result<bool>> {
@@ -256,6 +258,30 @@ Task<> ReplicaPlacer::delete_removed_replicas(RaftGroupId raft_group, const Raft
   co_await when_all(std::move(calls));
 }
 
+Task<bool> ReplicaPlacer::evict_leader(RaftGroupId raft_group, const RaftStatus& status) {
+  const auto leader = std::ranges::find(status.members(), status.replica_id(), &proto::RaftMember::replica_id);
+  if (is_in_service(leader->server_id())) co_return false;
+  std::vector<ReplicaId> successors;
+  for (const auto& member : status.members()) {
+    if (!member.is_learner() && is_in_service(member.server_id()) && is_redundant(raft_group, member)) {
+      successors.push_back(member.replica_id());
+    }
+  }
+  if (successors.empty()) co_return false;
+  const Status transfer = co_await transfer_leadership(raft_group, successors[get_random()() % successors.size()]);
+  co_await sleep_for(kCheckInterval);
+  co_return transfer.is_ok();
+}
+
+Task<Status> ReplicaPlacer::transfer_leadership(RaftGroupId raft_group, ReplicaId successor) {
+  proto::TransferLeadership::Request request;
+  request.set_raft_group_id(raft_group);
+  request.set_replica_id(successor);
+  const Address address = map_.get_raft_groups().find(raft_group)->leader_address();
+  co_return (co_await cluster_.get_endpoint().call<proto::TransferLeadership>(address, request, {kCallTimeout}))
+      .get_status();
+}
+
 Task<> ReplicaPlacer::spread_leader(RaftGroupId raft_group, const RaftStatus& status) {
   // Of the groups that one server leads, the lowest stays, so that they do not all move at once.
   std::map<Address, RaftGroupId> lowest_led_groups;
@@ -264,14 +290,11 @@ Task<> ReplicaPlacer::spread_leader(RaftGroupId raft_group, const RaftStatus& st
   }
   const auto* record = map_.get_raft_groups().find(raft_group);
   if (record == nullptr || lowest_led_groups[record->leader_address()] == raft_group) co_return;
-  if (count_missing_replicas(*record) > 0) co_return;
+  if (assess_group(*record) != proto::GetClusterStatus::HEALTHY) co_return;
   for (const auto& member : status.members()) {
-    if (member.is_learner() || lowest_led_groups.contains(member.address())) continue;
-    proto::TransferLeadership::Request request;
-    request.set_raft_group_id(raft_group);
-    request.set_replica_id(member.replica_id());
-    static_cast<void>(co_await cluster_.get_endpoint().call<proto::TransferLeadership>(record->leader_address(),
-                                                                                       request, {kCallTimeout}));
+    if (member.is_learner() || !is_in_service(member.server_id()) || lowest_led_groups.contains(member.address()))
+      continue;
+    std::ignore = co_await transfer_leadership(raft_group, member.replica_id());
     co_return;
   }
 }
@@ -294,7 +317,9 @@ ReplicaPlacer::MemberState ReplicaPlacer::get_member_state(RaftGroupId raft_grou
   const auto* server = map_.get_servers().find(member.server_id());
   if (server == nullptr) return MemberState::kHealthy;  // A founding member that has yet to register.
   if (server->state() == proto::OUT || server->address() != member.address()) return MemberState::kLost;
-  if (server->state() == proto::DOWN) return MemberState::kDown;
+  if (server->state() == proto::DOWN)
+    return server->mode() == proto::DRAINING ? MemberState::kLost : MemberState::kDown;
+  if (server->mode() == proto::DRAINING) return MemberState::kDraining;
 
   const auto report = reports_.find(member.server_id());
   const auto observations = observations_.find(raft_group);
@@ -311,7 +336,7 @@ bool ReplicaPlacer::is_redundant(RaftGroupId raft_group, const proto::RaftMember
   const auto observations = observations_.find(raft_group);
   if (observations == observations_.end() || !observations->second.contains(member.replica_id())) return false;
   const MemberObservation& observation = observations->second.at(member.replica_id());
-  if (get_member_state(raft_group, member) != MemberState::kHealthy ||
+  if (get_member_state(raft_group, member) >= MemberState::kDown ||
       observation.last_current_time < get_time() - kLagTimeout) {
     return false;
   }
@@ -323,7 +348,12 @@ bool ReplicaPlacer::is_redundant(RaftGroupId raft_group, const proto::RaftMember
           report.time < observation.first_seen_time + kReportDelay);
 }
 
-uint32_t ReplicaPlacer::count_missing_replicas(const proto::RaftGroupRecord& record) const {
+bool ReplicaPlacer::is_in_service(ServerId server) const {
+  const auto* record = map_.get_servers().find(server);
+  return record == nullptr || record->mode() == proto::IN_SERVICE;
+}
+
+proto::GetClusterStatus::Health ReplicaPlacer::assess_group(const proto::RaftGroupRecord& record) const {
   uint32_t voter_count = 0;
   uint32_t redundant_count = 0;
   for (const auto& member : record.members()) {
@@ -331,9 +361,11 @@ uint32_t ReplicaPlacer::count_missing_replicas(const proto::RaftGroupRecord& rec
     ++voter_count;
     if (is_redundant(record.id(), member)) ++redundant_count;
   }
-  const uint32_t target_count = get_target_replica_count();
-  if (redundant_count < target_count) return target_count - redundant_count;
-  return redundant_count < voter_count ? 1 : 0;  // A lost voter that is not yet removed still raises the quorum.
+  // A lost voter that is not yet removed still raises the quorum.
+  if (redundant_count >= std::max(voter_count, get_target_replica_count())) return proto::GetClusterStatus::HEALTHY;
+  const uint32_t quorum_size = voter_count / 2 + 1;
+  if (redundant_count > quorum_size) return proto::GetClusterStatus::DEGRADED;
+  return redundant_count == quorum_size ? proto::GetClusterStatus::CRITICAL : proto::GetClusterStatus::UNAVAILABLE;
 }
 
 std::optional<proto::RaftMember> ReplicaPlacer::choose_member(const std::vector<proto::RaftMember>& members) const {
@@ -349,7 +381,8 @@ std::optional<proto::RaftMember> ReplicaPlacer::choose_member(const std::vector<
   const proto::ServerRecord* best = nullptr;
   std::pair<uint32_t, uint64_t> best_rank;
   for (const auto& [id, server] : map_.get_servers().get_records()) {
-    if (server.state() != proto::UP || !reports_.contains(id) || used_domains.contains(get_failure_domain(server)))
+    if (server.state() != proto::UP || !is_in_service(id) || !reports_.contains(id) ||
+        used_domains.contains(get_failure_domain(server)))
       continue;
     const std::pair<uint32_t, uint64_t> rank(replica_counts[id], get_random()());
     if (best == nullptr || rank < best_rank) std::tie(best, best_rank) = std::pair(&server, rank);

@@ -24,9 +24,10 @@ class ReplicaPlacer {
   };
 
   struct Summary {
-    // The most replicas that any group lacks: 1 is degraded, 2 is critical, 3 or more is unavailable.
-    uint32_t missing_replica_count = 0;
-    bool has_all_shards = false;  // False until the first shards exist.
+    bool is_fully_replicated() const { return has_all_shards && health == proto::GetClusterStatus::HEALTHY; }
+
+    proto::GetClusterStatus::Health health = proto::GetClusterStatus::HEALTHY;  // Of the worst group.
+    bool has_all_shards = false;                                                // False until the first shards exist.
     std::set<ServerId> leader_servers;
     std::set<ServerId> replica_servers;
   };
@@ -43,7 +44,7 @@ class ReplicaPlacer {
 
  private:
   // Ordered from best to worst.
-  enum class MemberState { kHealthy, kDown, kLost };
+  enum class MemberState { kHealthy, kDraining, kDown, kLost };
 
   struct ServerReport {
     TimePoint time;
@@ -70,12 +71,16 @@ class ReplicaPlacer {
                                  proto::ChangeMembership::Request request);
   Task<Status> publish_status(RaftGroupId raft_group, const RaftStatus& status);
   Task<> delete_removed_replicas(RaftGroupId raft_group, const RaftStatus& status, TimePoint status_request_time);
+  // Moves the leadership off a server that is not in service, and returns true if it has done so.
+  Task<bool> evict_leader(RaftGroupId raft_group, const RaftStatus& status);
+  Task<Status> transfer_leadership(RaftGroupId raft_group, ReplicaId successor);
   Task<> spread_leader(RaftGroupId raft_group, const RaftStatus& status);
 
   void observe_members(RaftGroupId raft_group, const RaftStatus& status, TimePoint status_request_time);
   MemberState get_member_state(RaftGroupId raft_group, const proto::RaftMember& member) const;
   bool is_redundant(RaftGroupId raft_group, const proto::RaftMember& member) const;
-  uint32_t count_missing_replicas(const proto::RaftGroupRecord& record) const;
+  bool is_in_service(ServerId server) const;
+  proto::GetClusterStatus::Health assess_group(const proto::RaftGroupRecord& record) const;
   // Returns a new member on the least loaded live server outside the failure domains of `members`.
   std::optional<proto::RaftMember> choose_member(const std::vector<proto::RaftMember>& members) const;
   uint32_t get_target_replica_count() const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "placement/table_shape.h"
 #include "runtime/executor.h"
 
 namespace dcfs::manager {
@@ -62,8 +63,43 @@ bool TableMaintainer::is_obsolete(GroupMonitor::Shape shape, uint32_t writable_w
          shape.width > settings.data_piece_count + settings.parity_piece_count;
 }
 
+int64_t TableMaintainer::get_max_slot_bytes() const {
+  const Topology& topology = view_.topology;
+  return static_cast<int64_t>(
+      placement::get_max_slot_bytes(topology.capacity_bytes, topology.target_group_count * topology.group_width));
+}
+
+// The groups that were made for one shortage serve the next one like it, so recurring faults do not grow the table.
+uint64_t TableMaintainer::reopen_groups(uint64_t count, uint32_t width, StateUpdate& update) {
+  const auto is_writable = [&](DriveId drive) {
+    return std::ranges::binary_search(view_.topology.writable_drives, drive);
+  };
+  const int64_t max_slot_bytes = get_max_slot_bytes() / 2;
+  uint64_t reopened_count = 0;
+  GroupId id = view_.state.get_group_count();
+  for (size_t step = 0; step < kSweepBatchSize && id > 0 && reopened_count < count && !update.is_full(); ++step, --id) {
+    const GroupAssessment& assessment = view_.monitor.get_assessment(id);
+    if (assessment.is_open || is_obsolete({assessment.width, assessment.parity_count}, width)) continue;
+    const ManagerState::Group& group = view_.state.get_group(id);
+    if (assessment.slot_bytes > max_slot_bytes || assessment.hidden_slots != 0 || group.has_task() ||
+        update.has_group(id) || !std::ranges::all_of(group.record->drive_ids(), is_writable)) {
+      continue;
+    }
+    set_closed(id, false, update);
+    ++reopened_count;
+  }
+  return reopened_count;
+}
+
+void TableMaintainer::set_closed(GroupId id, bool is_closed, StateUpdate& update) const {
+  const ManagerState::Group& group = view_.state.get_group(id);
+  proto::GroupRecord record = *group.record;
+  record.set_is_closed(is_closed);
+  update.put_group(std::move(record), group.state);
+}
+
 void TableMaintainer::create_groups(uint64_t count, uint32_t width, StateUpdate& update) {
-  for (; count > 0 && !update.is_full(); --count) {
+  for (count -= reopen_groups(count, width, update); count > 0 && !update.is_full(); --count) {
     const std::vector<DriveId> members =
         view_.table.choose_members(width, view_.topology.writable_drives, get_random());
     DCFS_CHECK(members.size() == width);
@@ -87,22 +123,21 @@ void TableMaintainer::close_groups(const Census& census, StateUpdate& update) {
   // While some drives take no writes, the surplus may be all that is writable.
   if (view_.topology.writable_drives.size() < view_.topology.drive_count) surplus_count = 0;
   if (sweep_cursor_ == 0) {
-    if (surplus_count + census.obsolete_count == 0 || get_time() < next_sweep_time_) return;
+    if (get_time() < next_sweep_time_) return;
     sweep_cursor_ = view_.state.get_group_count();
   }
   next_sweep_time_ = get_time() + kSweepInterval;
+  const int64_t max_slot_bytes = get_max_slot_bytes();
   for (size_t count = 0; count < kSweepBatchSize && sweep_cursor_ > 0 && !update.is_full(); ++count) {
     const GroupId id = sweep_cursor_--;
     const GroupAssessment& assessment = view_.monitor.get_assessment(id);
     if (!assessment.is_open || update.has_group(id)) continue;
-    if (!is_obsolete({assessment.width, assessment.parity_count}, census.writable_width)) {
-      if (surplus_count == 0 || assessment.stripes.total > 0 || !assessment.is_writable) continue;
+    if (assessment.slot_bytes < max_slot_bytes &&
+        !is_obsolete({assessment.width, assessment.parity_count}, census.writable_width)) {
+      if (surplus_count == 0 || !assessment.is_writable) continue;
       --surplus_count;
     }
-    const ManagerState::Group& group = view_.state.get_group(id);
-    proto::GroupRecord record = *group.record;
-    record.set_is_closed(true);
-    update.put_group(std::move(record), group.state);
+    set_closed(id, true, update);
   }
 }
 

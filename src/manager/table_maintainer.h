@@ -5,7 +5,7 @@
 namespace dcfs::manager {
 
 // Creates groups until the table has its target size and enough of them are writable, and closes those of an obsolete
-// shape and the empty surplus. The rebuild planner retires a closed group once it is empty.
+// shape, those at the size cap and the surplus. The rebuild planner retires a closed group once it is empty.
 class TableMaintainer {
  public:
   explicit TableMaintainer(const ClusterView& view) : view_(view) {}
@@ -27,6 +27,10 @@ class TableMaintainer {
 
   Census take_census() const;
   bool is_obsolete(GroupMonitor::Shape shape, uint32_t writable_width) const;
+  int64_t get_max_slot_bytes() const;
+  // Reopens up to `count` closed groups that would be writable at `width`, and returns how many.
+  uint64_t reopen_groups(uint64_t count, uint32_t width, StateUpdate& update);
+  void set_closed(GroupId id, bool is_closed, StateUpdate& update) const;
   void create_groups(uint64_t count, uint32_t width, StateUpdate& update);
   void close_groups(const Census& census, StateUpdate& update);
 

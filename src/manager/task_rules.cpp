@@ -77,6 +77,7 @@ TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& 
   TaskGoal goal{.traffic_class = get_traffic_class(assessment)};
   goal.replaced_slots =
       unreachable_count == assessment.parity_count ? assessment.unreachable_slots : assessment.out_slots;
+  goal.replaced_slots |= assessment.leaving_slots;
   if (topology.is_probation_enforced() && topology.trusted_domain_count >= assessment.width)
     goal.replaced_slots |= assessment.probation_slots;
   goal.is_repeatable = (goal.replaced_slots | assessment.unreconciled_slots) == 0;

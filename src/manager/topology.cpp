@@ -1,5 +1,6 @@
 #include "manager/topology.h"
 
+#include <algorithm>
 #include <set>
 
 #include "placement/space.h"
@@ -23,7 +24,7 @@ void find_writable_drives(const ManagerState& state, Topology& topology) {
 
 }  // namespace
 
-Topology compute_topology(const ManagerState& state) {
+Topology compute_topology(const ManagerState& state, std::span<const DriveId> excluded_drives) {
   Topology topology;
   std::map<uint64_t, uint64_t> capacity_by_domain;
   std::set<uint64_t> up_domains;
@@ -31,7 +32,8 @@ Topology compute_topology(const ManagerState& state) {
   for (DriveId id = 1; id <= state.get_drive_count(); ++id) {
     const ManagerState::Drive& drive = state.get_drive(id);
     const uint64_t domain = get_failure_domain(*drive.server->record);
-    const bool is_in_service = drive.record->state() != proto::OUT;
+    const bool is_in_service =
+        drive.record->state() != proto::OUT && !drive.is_leaving() && std::ranges::count(excluded_drives, id) == 0;
     topology.drives.push_back(
         {id, drive.record->server_id(), domain, is_in_service ? drive.record->capacity_bytes() : 0});
     if (!is_in_service) continue;
@@ -53,10 +55,8 @@ Topology compute_topology(const ManagerState& state) {
   topology.target_group_count =
       placement::get_target_group_count(topology.drive_count, topology.capacity_bytes, topology.group_width);
   find_writable_drives(state, topology);
-  std::vector<uint64_t> domain_capacities;
-  domain_capacities.reserve(capacity_by_domain.size());
-  for (const auto& [domain, capacity] : capacity_by_domain) domain_capacities.push_back(capacity);
-  topology.fill_limit = placement::get_fill_limit(domain_capacities);
+  for (const auto& [domain, capacity] : capacity_by_domain) topology.domain_capacities.push_back(capacity);
+  topology.fill_limit = placement::get_fill_limit(topology.domain_capacities, settings.parity_piece_count);
   return topology;
 }
 

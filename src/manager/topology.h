@@ -7,25 +7,27 @@
 
 namespace dcfs::manager {
 
-// What follows from the drive records and the settings. A drive is in service unless it is OUT.
+// What follows from the drive records and the settings. A drive is in service unless it is OUT or leaving.
 struct Topology {
   // Probation is a preference: it lapses when the other servers cannot hold a group.
   bool is_probation_enforced() const { return trusted_domain_count >= group_width; }
 
   std::vector<placement::DriveProperties> drives;  // All of them.
-  std::vector<DriveId> up_drives;
-  std::vector<DriveId> writable_drives;  // UP and accepting writes.
-  uint64_t drive_count = 0;              // In service.
-  uint64_t capacity_bytes = 0;           // In service.
-  uint32_t domain_count = 0;             // With a drive in service.
+  std::vector<DriveId> up_drives;                  // In service.
+  std::vector<DriveId> writable_drives;            // UP and accepting writes.
+  uint64_t drive_count = 0;                        // In service.
+  uint64_t capacity_bytes = 0;                     // In service.
+  uint32_t domain_count = 0;                       // With a drive in service.
   uint32_t up_domain_count = 0;
   uint32_t writable_domain_count = 0;
   uint32_t trusted_domain_count = 0;  // With a drive that is UP and not on probation.
   uint32_t group_width = 0;           // Of new groups, if enough domains are writable.
   uint64_t target_group_count = 0;
-  double fill_limit = 0;  // See placement::get_fill_limit().
+  std::vector<uint64_t> domain_capacities;  // In service.
+  double fill_limit = 0;                    // See placement::get_fill_limit().
 };
 
-Topology compute_topology(const ManagerState& state);
+// Treats `excluded_drives` as out of service.
+Topology compute_topology(const ManagerState& state, std::span<const DriveId> excluded_drives = {});
 
 }  // namespace dcfs::manager

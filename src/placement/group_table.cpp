@@ -47,19 +47,19 @@ void GroupTable::set_drives(std::span<const DriveProperties> drives) {
   for (size_t index = 0; index < servers_.size(); ++index) servers_[index].inverse_weight = server_weights[index];
 }
 
-void GroupTable::set_group(GroupId group, std::span<const DriveId> members) {
+void GroupTable::set_group(GroupId group, std::span<const DriveId> members, int64_t weight) {
   if (group >= groups_.size()) groups_.resize(group + 1);
-  std::vector<DriveId>& stored = groups_[group];
-  if (std::ranges::equal(stored, members)) return;
-  count_members(stored, -1);
-  stored.assign(members.begin(), members.end());
-  count_members(stored, 1);
+  Group& stored = groups_[group];
+  if (stored.weight == weight && std::ranges::equal(stored.members, members)) return;
+  count_members(stored.members, -stored.weight);
+  stored = {{members.begin(), members.end()}, weight};
+  count_members(members, weight);
 }
 
-void GroupTable::count_members(std::span<const DriveId> members, int increment) {
+void GroupTable::count_members(std::span<const DriveId> members, int64_t increment) {
   for (const DriveId member : members) {
     drives_[member].membership_count += increment;
-    std::vector<uint32_t>& shared_group_counts = servers_[get_server_index(member)].shared_group_counts;
+    std::vector<int64_t>& shared_group_counts = servers_[get_server_index(member)].shared_group_counts;
     for (const DriveId other : members) shared_group_counts[get_server_index(other)] += increment;
   }
 }

@@ -24,8 +24,9 @@ class GroupTable {
  public:
   // Lists every drive that is or was a member. A drive's server and domain never change.
   void set_drives(std::span<const DriveProperties> drives);
-  // Adds or replaces a group. No members removes it.
-  void set_group(GroupId group, std::span<const DriveId> members);
+  // Adds or replaces a group. No members removes it. Both measures count it `weight` times.
+  void set_group(GroupId group, std::span<const DriveId> members, int64_t weight = 1);
+  int64_t get_weight(GroupId group) const { return group < groups_.size() ? groups_[group].weight : 0; }
 
   // Returns `width` of the `candidates` in distinct domains, or nothing if they span too few. Each new group takes the
   // drives with the fewest memberships, so consecutive groups share few drives.
@@ -53,21 +54,25 @@ class GroupTable {
   struct Drive {
     uint64_t domain = 0;
     uint32_t server_index = 0;
-    uint32_t membership_count = 0;
+    int64_t membership_count = 0;
     double inverse_weight = 1;
   };
   struct Server {
     uint32_t drive_count = 0;  // In service.
     double inverse_weight = 1;
-    std::vector<uint32_t> shared_group_counts;  // By server index.
+    std::vector<int64_t> shared_group_counts;  // By server index.
+  };
+  struct Group {
+    std::vector<DriveId> members;
+    int64_t weight = 0;
   };
 
-  void count_members(std::span<const DriveId> members, int increment);
+  void count_members(std::span<const DriveId> members, int64_t increment);
 
   std::vector<Drive> drives_;  // By id.
   std::vector<Server> servers_;
   std::map<ServerId, uint32_t> server_indexes_;
-  std::vector<std::vector<DriveId>> groups_;  // By id.
+  std::vector<Group> groups_;  // By id.
 };
 
 }  // namespace dcfs::placement

@@ -5,8 +5,6 @@
 #include <numeric>
 #include <vector>
 
-#include "placement/table_shape.h"
-
 namespace dcfs::placement {
 namespace {
 
@@ -23,11 +21,11 @@ std::vector<uint64_t> sort_descending(std::span<const uint64_t> values) {
 
 }  // namespace
 
-double get_fill_limit(std::span<const uint64_t> domain_capacities) {
-  if (domain_capacities.size() <= kSpareDomainCount) return kMinFillLimit;
+double get_fill_limit(std::span<const uint64_t> domain_capacities, uint32_t loss_count) {
+  if (domain_capacities.size() <= loss_count) return kMinFillLimit;
   const std::vector<uint64_t> sorted = sort_descending(domain_capacities);
   const double total_bytes = std::accumulate(sorted.begin(), sorted.end(), 0.0);
-  const double surviving_bytes = std::accumulate(sorted.begin() + kSpareDomainCount, sorted.end(), 0.0);
+  const double surviving_bytes = std::accumulate(sorted.begin() + loss_count, sorted.end(), 0.0);
   return std::max(kMinFillLimit, kFillAfterRebuild * surviving_bytes / std::max(1.0, total_bytes));
 }
 

@@ -19,6 +19,8 @@ TEST(TableShapeTest, NarrowsGroupsButKeepsParity) {
   EXPECT_EQ(get_group_width(8, 2, 5), 3);
   EXPECT_EQ(get_group_width(8, 2, 0), 3);
   EXPECT_EQ(get_group_width(8, 3, 5), 4);
+  EXPECT_EQ(get_group_width(8, 3, 14), 11);
+  EXPECT_EQ(get_group_width(16, 4, 23), 19);
 }
 
 TEST(TableShapeTest, GivesTinyDrivesFewerMemberships) {
@@ -29,9 +31,9 @@ TEST(TableShapeTest, GivesTinyDrivesFewerMemberships) {
 
 TEST(SpaceTest, ReservesRoomForTheTwoLargestDomains) {
   Bytes capacities(12, 100);
-  EXPECT_GT(get_fill_limit(capacities) * 0.8, 0.6);
+  EXPECT_GT(get_fill_limit(capacities, 2) * 0.8, 0.6);
   capacities[3] = capacities[7] = 200;
-  EXPECT_LT(get_fill_limit(capacities) * 1400, 1000);
+  EXPECT_LT(get_fill_limit(capacities, 2) * 1400, 1000);
 }
 
 TEST(SpaceTest, CountsOnlySpaceThatStripesCanUse) {

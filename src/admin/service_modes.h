@@ -1,0 +1,26 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/cluster_client.h"
+
+// The operator's procedures on a running cluster. `cluster` needs the administrator role. After a timeout or an
+// interruption the mode stays set, and the procedure can be run again.
+namespace dcfs {
+
+struct ServerOrDrive {
+  ServerId server = 0;
+  std::optional<uint32_t> drive_index;
+};
+
+Task<Status> set_service_mode(ClusterClient& cluster, ServerOrDrive target, proto::ServiceMode mode,
+                              bool is_forced = false);
+// Returns once no placement group lists the target and, if it is a server, it has no Raft replica.
+Task<Status> wait_until_drained(ClusterClient& cluster, ServerOrDrive target, Duration timeout);
+
+// Returns once the server leads no Raft group, and may be stopped.
+Task<Status> enter_maintenance(ClusterClient& cluster, ServerId server, Duration timeout);
+// Waits for a heartbeat of the server, and returns once it is in service and the next one may enter maintenance.
+Task<Status> leave_maintenance(ClusterClient& cluster, ServerId server, Duration timeout);
+
+}  // namespace dcfs

@@ -1,0 +1,136 @@
+#include "manager/mode_rules.h"
+
+#include <algorithm>
+
+#include "placement/space.h"
+
+namespace dcfs::manager {
+namespace {
+
+// As in the status, a working drive hides the failed ones at its index, and a later one the earlier.
+std::optional<DriveId> find_drive_at_index(const ManagerState& state, const ManagerState::Server& server,
+                                           uint32_t index) {
+  std::optional<DriveId> match;
+  for (const DriveId id : server.drives) {
+    if (state.get_drive(id).record->index() != index) continue;
+    if (!match || !state.get_drive(*match).state.failure().empty()) match = id;
+  }
+  return match;
+}
+
+Status check_maintenance(const ClusterView& view, const ManagerState::Server& server, bool is_metadata_redundant) {
+  if (server.record->mode() == proto::DRAINING) return {ErrorCode::kInvalidArgument, "it is draining"};
+  bool is_domain_in_maintenance = false;
+  for (const auto& [id, other] : view.state.get_servers()) {
+    if (other.record->mode() != proto::MAINTENANCE || other.record->state() == proto::OUT) continue;
+    if (get_failure_domain(*other.record) != get_failure_domain(*server.record)) {
+      return make_error(ErrorCode::kInvalidArgument, "server {}, in another failure domain, is in maintenance", id);
+    }
+    is_domain_in_maintenance = true;
+  }
+  const bool is_healthy = is_metadata_redundant && view.monitor.get_worst_health() == proto::GetClusterStatus::HEALTHY;
+  if (is_healthy || is_domain_in_maintenance) return {};
+  return {ErrorCode::kInvalidArgument, "the cluster is not at full redundancy"};
+}
+
+// Includes the bytes that a rebuild has yet to restore.
+uint64_t sum_stored_bytes(const ClusterView& view) {
+  uint64_t bytes = view.monitor.get_totals().lost_bytes;
+  for (DriveId id = 1; id <= view.state.get_drive_count(); ++id) {
+    const ManagerState::Drive& drive = view.state.get_drive(id);
+    if (drive.is_up() && !drive.groups.empty()) bytes += view.space.get_used_bytes(id).value_or(0);
+  }
+  return bytes;
+}
+
+Status check_drain(const ClusterView& view, std::span<const DriveId> drives) {
+  const Topology remainder = compute_topology(view.state, drives);
+  const uint32_t replica_count = get_raft_replica_count(view.state.get_settings());
+  if (remainder.domain_count < replica_count) {
+    return make_error(ErrorCode::kInvalidArgument, "{} failure domains would remain, but metadata has {} replicas",
+                      remainder.domain_count, replica_count);
+  }
+  uint32_t max_width = 0;
+  for (const auto& [shape, counts] : view.monitor.get_totals().shapes) {
+    if (counts.group_count > 0) max_width = std::max(max_width, shape.width);
+  }
+  if (remainder.domain_count < max_width) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "{} failure domains would remain, but stripes have up to {} pieces; lower layout.data_pieces first",
+        remainder.domain_count, max_width);
+  }
+  const uint64_t stored_bytes = sum_stored_bytes(view);
+  const uint64_t max_bytes =
+      remainder.fill_limit * placement::get_placeable_bytes(remainder.domain_capacities, max_width);
+  if (stored_bytes <= max_bytes) return {};
+  return make_error(ErrorCode::kNoSpace,
+                    "{} are stored, but the other drives hold only {} beside their rebuild reserve",
+                    format_size(stored_bytes), format_size(max_bytes));
+}
+
+Status check_no_replicas(const ManagerState& state, ServerId server) {
+  for (const auto& [id, raft_group] : state.get_map().get_raft_groups().get_records()) {
+    if (std::ranges::count(raft_group.members(), server, &proto::RaftMember::server_id) == 0) continue;
+    return make_error(ErrorCode::kInvalidArgument, "it has a replica of Raft group {}; drain it first", id);
+  }
+  return {};
+}
+
+Status check_no_groups(const ManagerState& state, std::span<const DriveId> drives, bool is_forced) {
+  for (const DriveId id : drives) {
+    const ManagerState::Drive& drive = state.get_drive(id);
+    const bool is_out = drive.record->state() == proto::OUT;
+    if (drive.groups.empty() || (is_forced && is_out)) continue;
+    return make_error(ErrorCode::kInvalidArgument, "{} placement groups list drive {}; {}", drive.groups.size(),
+                      drive.record->index(),
+                      is_out ? "wait for the rebuild, or give up its pieces with --force" : "drain it first");
+  }
+  return {};
+}
+
+Status check_change(const ClusterView& view, const ModeChange& change, bool is_forced, bool is_metadata_redundant) {
+  const ManagerState::Server& server = *view.state.find_server(change.server);
+  const std::vector<DriveId> drives = change.drive ? std::vector{*change.drive} : server.drives;
+  const proto::ServiceMode old_mode =
+      change.drive ? view.state.get_drive(*change.drive).record->mode() : server.record->mode();
+  if (change.mode == old_mode) return {};
+  if (old_mode == proto::REMOVED) return {ErrorCode::kInvalidArgument, "it was removed"};
+  switch (change.mode) {
+    case proto::IN_SERVICE:
+      return {};
+    case proto::MAINTENANCE:
+      if (change.drive) return {ErrorCode::kInvalidArgument, "only servers have that mode"};
+      return check_maintenance(view, server, is_metadata_redundant);
+    case proto::DRAINING:
+      return check_drain(view, drives);
+    default:
+      DCFS_RETURN_IF_ERROR(check_no_groups(view.state, drives, is_forced));
+      return change.drive || (is_forced && server.record->state() == proto::OUT)
+                 ? Status()
+                 : check_no_replicas(view.state, change.server);
+  }
+}
+
+}  // namespace
+
+Result<ModeChange> check_mode_request(const ClusterView& view, const proto::SetServiceMode::Request& request,
+                                      bool is_metadata_redundant) {
+  if (!proto::ServiceMode_IsValid(request.mode())) {
+    return make_error(ErrorCode::kInvalidArgument, "mode {} is unknown", static_cast<int>(request.mode()));
+  }
+  const ManagerState::Server* server = view.state.find_server(request.server_id());
+  if (server == nullptr) return make_error(ErrorCode::kNotFound, "there is no server {}", request.server_id());
+  ModeChange change{request.server_id(), std::nullopt, request.mode()};
+  std::string name = fmt::format("server {}", request.server_id());
+  if (request.has_drive_index()) {
+    change.drive = find_drive_at_index(view.state, *server, request.drive_index());
+    if (!change.drive) return make_error(ErrorCode::kNotFound, "{} has no drive {}", name, request.drive_index());
+    name = fmt::format("drive {} of {}", request.drive_index(), name);
+  }
+  DCFS_RETURN_IF_ERROR(check_change(view, change, request.force(), is_metadata_redundant)
+                           .add_context(fmt::format("{} cannot be {}", name, describe_mode(change.mode))));
+  return change;
+}
+
+}  // namespace dcfs::manager
