@@ -134,7 +134,7 @@ Json convert_status_to_json(const ClusterStatus& status) {
             {"two_pieces_lost", status.two_pieces_lost_count()},
             {"unavailable", status.unavailable_count()}}},
           {"code", {{"current", format_code(status.current_code())}, {"stripes", stored_codes}}},
-          {"rebalancing", status.is_rebalancing()},
+          {"rebalance", {{"active", status.is_rebalancing()}, {"bytes_copied", status.copied_bytes()}}},
           {"rebuild",
            {{"active", status.is_rebuild_active()},
             {"bytes_remaining", status.rebuild_remaining_bytes()},

@@ -10,19 +10,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-Json summarize_latencies(std::vector<double> latencies) {
-  std::ranges::sort(latencies);
-  const auto get_quantile_ms = [&](double quantile) {
-    if (latencies.empty()) return Json();
-    return Json(1000 * latencies[static_cast<size_t>(std::ceil(quantile * latencies.size())) - 1]);
-  };
-  return {{"reads", latencies.size()},
-          {"p50_ms", get_quantile_ms(0.5)},
-          {"p99_ms", get_quantile_ms(0.99)},
-          {"p999_ms", get_quantile_ms(0.999)},
-          {"max_ms", get_quantile_ms(1)}};
-}
-
 // A read belongs to the first phase that contains its scheduled time, so checkpoints and restores are kept apart.
 Json summarize_phases(const RideThroughRecord& record) {
   const std::vector<std::pair<const char*, Interval>> phases{{"healthy", record.healthy},
@@ -118,6 +105,19 @@ std::string format_number(const Json& value, int precision) {
 }
 
 }  // namespace
+
+Json summarize_latencies(std::vector<double> latencies) {
+  std::ranges::sort(latencies);
+  const auto get_quantile_ms = [&](double quantile) {
+    if (latencies.empty()) return Json();
+    return Json(1000 * latencies[static_cast<size_t>(std::ceil(quantile * latencies.size())) - 1]);
+  };
+  return {{"reads", latencies.size()},
+          {"p50_ms", get_quantile_ms(0.5)},
+          {"p99_ms", get_quantile_ms(0.99)},
+          {"p999_ms", get_quantile_ms(0.999)},
+          {"max_ms", get_quantile_ms(1)}};
+}
 
 Json analyze_ride_through(const RideThroughOptions& options, const RideThroughRecord& record) {
   const double exposure = record.rebuild.end - record.grace.begin;

@@ -10,4 +10,7 @@ namespace dcfs::bench {
 nlohmann::ordered_json analyze_ride_through(const RideThroughOptions& options, const RideThroughRecord& record);
 std::string format_ride_through(const nlohmann::ordered_json& report);
 
+// Returns the count and the quantiles of `latencies`, which are in seconds.
+nlohmann::ordered_json summarize_latencies(std::vector<double> latencies);
+
 }  // namespace dcfs::bench

@@ -86,6 +86,7 @@ void add_bench_commands(CLI::App& app) {
   CLI::App& parent = *app.add_subcommand("bench", "Run a benchmark that verifies every byte")->require_subcommand(1);
   add_ride_through_command(parent);
   add_fault_commands(parent);
+  add_growth_command(parent);
   add_throughput_command(parent);
 }
 

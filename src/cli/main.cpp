@@ -47,5 +47,6 @@ int main(int argc, char** argv) {
   dcfs::add_fsck_command(app);
   dcfs::add_locate_command(app);
   dcfs::add_bench_commands(app);
+  dcfs::add_simulate_command(app);
   CLI11_PARSE(app, argc, argv);
 }

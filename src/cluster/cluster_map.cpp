@@ -31,6 +31,8 @@ bool ClusterMap::is_drive_up(DriveId drive) const {
 
 bool ClusterMap::is_group_writable(const proto::GroupRecord& group) const {
   if (group.is_closed() || group.is_retired() || !group.task_destinations().empty()) return false;
+  // A raised parity count applies at once, before the manager has closed the older groups.
+  if (group.parity_count() < settings_.parity_piece_count) return false;
   return std::ranges::all_of(group.drive_ids(), [&](DriveId drive) {
     const auto* record = drives_.find(drive);
     return record != nullptr && record->state() == proto::UP && record->accepts_writes();

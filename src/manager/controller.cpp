@@ -153,6 +153,10 @@ bool Controller::are_reports_complete() const {
 }
 
 bool Controller::assess_groups() {
+  // Each group would otherwise be assessed once for every member's turn.
+  monitor_.set_defers_reports(std::ranges::any_of(reports_, [&](const auto& entry) {
+    return entry.second.report_id == 0 && state_.find_server(entry.first)->record->state() == proto::UP;
+  }));
   monitor_.assess_changed_groups();
   return monitor_.is_current();
 }
@@ -205,6 +209,7 @@ proto::GetClusterStatus::Response Controller::describe_cluster() const {
   if (const std::optional<double> rate = planner_.get_rebuild_rate()) {
     status.set_rebuild_eta_seconds(totals.lost_bytes / *rate);
   }
+  status.set_copied_bytes(state_.get_cluster().copied_bytes());
   status.set_is_rebalancing(rebalancer_.is_active());
   const uint32_t parity_count = state_.get_settings().parity_piece_count;
   *status.mutable_current_code() = describe_code({topology_.group_width, parity_count}, 0);

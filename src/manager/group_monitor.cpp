@@ -73,13 +73,18 @@ void GroupMonitor::observe_usage(DriveId drive, const proto::SlotUsage& usage) {
   std::vector<SlotReport>& reports = groups_[usage.group_id() - 1].reports;
   std::erase_if(reports,
                 [&](const SlotReport& report) { return report.drive == drive && report.slot == usage.slot(); });
-  SlotReport report{drive, usage.slot(), usage.damaged_piece_count(), usage.client_read_bytes(), {}};
-  report.classes.reserve(usage.classes_size());
+  reports.reserve(record.drive_ids_size());
+  SlotReport report{.drive = drive,
+                    .slot = usage.slot(),
+                    .damaged_piece_count = static_cast<uint32_t>(usage.damaged_piece_count()),
+                    .client_read_bytes = static_cast<float>(usage.client_read_bytes())};
   for (const proto::StripeClassUsage& entry : usage.classes()) {
-    report.classes.push_back(
-        {entry.slot_mask(), static_cast<int64_t>(entry.piece_count()), static_cast<int64_t>(entry.piece_bytes())});
+    report.slot_mask = entry.slot_mask();
+    report.piece_count = entry.piece_count();
+    report.piece_bytes = static_cast<int64_t>(entry.piece_bytes());
+    reports.push_back(std::exchange(report, {.drive = drive, .slot = usage.slot()}));
   }
-  if (!report.classes.empty() || report.damaged_piece_count > 0) reports.push_back(std::move(report));
+  if (report.damaged_piece_count > 0) reports.push_back(report);
   mark_changed(usage.group_id(), usage.damaged_piece_count() > 0 || record.is_closed() ||
                                      get_assessment(usage.group_id()).hidden_slots != 0);
 }
@@ -182,14 +187,13 @@ std::vector<GroupMonitor::StripeClass> GroupMonitor::merge_classes(const proto::
   for (const SlotReport& report : reports) {
     if (!is_member(record, report.slot, report.drive)) continue;
     const bool is_unreachable = (unreachable_slots & get_slot_bit(report.slot)) != 0;
-    for (const StripeClass& entry : report.classes) {
-      if (is_unreachable && (assessment.is_audited || (entry.slot_mask & ~unreachable_slots) != 0)) continue;
-      const auto position = std::ranges::lower_bound(merged, entry.slot_mask, {}, &StripeClass::slot_mask);
-      if (position == merged.end() || position->slot_mask != entry.slot_mask) {
-        merged.insert(position, entry);
-      } else if (entry.piece_count > position->piece_count) {
-        *position = entry;
-      }
+    const StripeClass entry{report.slot_mask, report.piece_count, report.piece_bytes};
+    if (is_unreachable && (assessment.is_audited || (entry.slot_mask & ~unreachable_slots) != 0)) continue;
+    const auto position = std::ranges::lower_bound(merged, entry.slot_mask, {}, &StripeClass::slot_mask);
+    if (position == merged.end() || position->slot_mask != entry.slot_mask) {
+      merged.insert(position, entry);
+    } else if (entry.piece_count > position->piece_count) {
+      *position = entry;
     }
   }
   return merged;
@@ -213,8 +217,8 @@ void GroupMonitor::assess_stripes(const ManagerState::Group& group, const std::v
   for (const SlotReport& report : reports) {
     const SlotMask bit = get_slot_bit(report.slot);
     if (!is_member(*group.record, report.slot, report.drive) || (assessment.unreachable_slots & bit) != 0) continue;
-    assessment.client_read_bytes += report.client_read_bytes;
-    damaged_count += static_cast<int64_t>(report.damaged_piece_count);
+    assessment.client_read_bytes += static_cast<uint64_t>(report.client_read_bytes);
+    damaged_count += report.damaged_piece_count;
     if (report.damaged_piece_count > 0) assessment.damaged_slots |= bit;
   }
   // Reports do not say which stripes are damaged. They are taken to be distinct and otherwise intact.

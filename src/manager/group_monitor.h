@@ -94,9 +94,11 @@ class GroupMonitor {
 
   // Assesses a bounded number of changed groups, first those that the listener awaits.
   void assess_changed_groups();
+  // While it is set, groups whose usage alone has changed are not assessed, because more of their reports are due.
+  void set_defers_reports(bool defers_reports) { defers_reports_ = defers_reports; }
   // True if the results below reflect the replicated state. They may still lag behind the reports.
   bool is_current() const { return awaited_groups_.empty(); }
-  bool has_backlog() const { return !awaited_groups_.empty() || !reported_groups_.empty(); }
+  bool has_backlog() const { return !awaited_groups_.empty() || (!defers_reports_ && !reported_groups_.empty()); }
 
   const GroupAssessment& get_assessment(GroupId group) const { return groups_[group - 1].assessment; }
   // True if a destination of the group's task that is not yet a member has reported pieces.
@@ -110,12 +112,16 @@ class GroupMonitor {
     int64_t piece_count = 0;
     int64_t piece_bytes = 0;
   };
+  // One class of one drive's report of a slot. There are millions, so it is flat and small.
   struct SlotReport {
     DriveId drive = 0;
     uint32_t slot = 0;
-    uint64_t damaged_piece_count = 0;
-    uint64_t client_read_bytes = 0;
-    std::vector<StripeClass> classes;
+    SlotMask slot_mask = 0;
+    uint32_t piece_count = 0;
+    int64_t piece_bytes = 0;
+    // Of the whole slot, in its first class.
+    uint32_t damaged_piece_count = 0;
+    float client_read_bytes = 0;
   };
   struct Group {
     std::vector<SlotReport> reports;
@@ -140,6 +146,7 @@ class GroupMonitor {
   std::vector<GroupId> awaited_groups_;
   std::vector<GroupId> reported_groups_;                            // Only their usage has changed.
   std::map<GroupId, std::optional<int64_t>> hidden_stripe_counts_;  // Of the groups with hidden slots.
+  bool defers_reports_ = false;
   Totals totals_;
 };
 

@@ -83,6 +83,7 @@ void RebuildPlanner::finish_task(const proto::GroupTaskResult& result, StateUpda
   }
   proto::ClusterState& cluster = update.edit_cluster();
   cluster.set_rebuilt_bytes(cluster.rebuilt_bytes() + result.reconstructed_bytes());
+  cluster.set_copied_bytes(cluster.copied_bytes() + result.copied_bytes());
   const Status status = check_task_result(view_.state, group, result);
   stragglers_.remove_task(id, status.is_ok());
   if (status.is_ok()) {

@@ -1,12 +1,24 @@
 #include "projection/model_cluster.h"
 
+#include <ctime>
+
 namespace dcfs::manager {
 namespace {
 
 constexpr Duration kStepDuration = 100ms;
 constexpr uint64_t kStepsPerHeartbeat = 5;
 
+Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 }  // namespace
+
+void ModelCluster::MemoryStore::put(std::string_view key, std::string_view value) {
+  if (keeps_values_) values_[std::string(key)] = value;
+}
 
 std::optional<std::string> ModelCluster::MemoryStore::get(std::string_view key) const {
   const auto position = values_.find(key);
@@ -19,10 +31,11 @@ void ModelCluster::MemoryStore::scan(std::string_view begin, std::string_view en
   }
 }
 
-ModelCluster::ModelCluster(Options options) : options_(options) {
+ModelCluster::ModelCluster(const Options& options) : options_(options) {
   fail_over(true);
   while (servers_.size() < options.server_count) add_server();
   set_setting("rebuild.grace_period", "10s");
+  for (const auto& [key, value] : options.settings) set_setting(key, value);
   run_for(1s);
   process_.run_function([&] { commit([](StateUpdate& update) { update.edit_cluster().set_is_initialized(true); }); });
   run_for(1s);
@@ -38,9 +51,9 @@ void ModelCluster::run_for(Duration duration) {
     }
     process_.run_function([&] {
       for (const auto& [group, sent] : tasks_) {
+        if (!finishes_tasks_) break;
         const Server& worker = servers_[sent.worker];
-        if (finishes_tasks_ && worker.finishes_tasks && !worker.is_silent)
-          controller_->observe_result(make_result(sent.task));
+        if (worker.finishes_tasks && !worker.is_silent) controller_->observe_result(make_result(sent.task));
       }
       // Every modelled stripe is as wide as its group, so reports cover it.
       for (const GroupAudit& audit : controller_->get_monitor().list_audits(SIZE_MAX))
@@ -55,7 +68,7 @@ void ModelCluster::fail_over(bool reloads_state) {
     controller_.reset();
     tasks_.clear();
     if (reloads_state) state_ = std::make_unique<ManagerState>(store_);
-    controller_ = std::make_unique<Controller>(*state_, static_cast<TaskSink&>(*this));
+    measure_call([&] { controller_ = std::make_unique<Controller>(*state_, static_cast<TaskSink&>(*this)); });
   });
 }
 
@@ -63,7 +76,7 @@ void ModelCluster::set_setting(const std::string& key, const std::string& value)
   process_.run_function([&] { commit([&](StateUpdate& update) { update.put_setting(key, value); }); });
 }
 
-ServerId ModelCluster::add_server() {
+ServerId ModelCluster::add_server(uint64_t drive_capacity) {
   const ServerId id = servers_.size();
   proto::Heartbeat::Request& heartbeat = servers_.emplace_back().heartbeat;
   heartbeat.set_incarnation(1);
@@ -75,7 +88,7 @@ ServerId ModelCluster::add_server() {
     proto::DriveReport& drive = *heartbeat.add_drives();
     drive.set_index(index);
     drive.set_format_id(uint64_t{id + 1} << 32 | index);
-    drive.set_capacity_bytes(options_.drive_capacity);
+    drive.set_capacity_bytes(drive_capacity != 0 ? drive_capacity : options_.drive_capacity);
   }
   return id;
 }
@@ -87,21 +100,36 @@ void ModelCluster::restart_server(ServerId id) {
 }
 
 void ModelCluster::store_stripes(const std::function<uint64_t(GroupId)>& get_stripe_count) {
+  stripe_counts_.resize(state_->get_group_count() + 1);
   for (GroupId group = 1; group <= state_->get_group_count(); ++group) stripe_counts_[group] = get_stripe_count(group);
-  for (ServerId id = 0; id < servers_.size(); ++id) unreported_servers_.insert(id);
+  for (const auto& [id, server] : state_->get_servers()) mark_all_slots_changed(id);
   run_for(1s);
+}
+
+void ModelCluster::mark_slot_changed(DriveId drive, GroupId group, uint32_t slot) {
+  changed_slots_[state_->get_drive(drive).record->server_id()].push_back({drive, group, slot});
+}
+
+void ModelCluster::mark_all_slots_changed(ServerId id) {
+  for (const DriveId drive : state_->find_server(id)->drives) {
+    for (const GroupId group : state_->get_drive(drive).groups) {
+      const auto& members = state_->get_group(group).record->drive_ids();
+      const auto member = std::ranges::find(members, drive);
+      if (member != members.end()) mark_slot_changed(drive, group, member - members.begin());
+    }
+  }
 }
 
 proto::SlotUsage ModelCluster::describe_slot(GroupId group, uint32_t slot) const {
   proto::SlotUsage usage;
   usage.set_group_id(group);
   usage.set_slot(slot);
-  const auto count = stripe_counts_.find(group);
-  if (count == stripe_counts_.end() || count->second == 0) return usage;
+  const uint64_t stripe_count = get_stripe_count(group);
+  if (stripe_count == 0) return usage;
   proto::StripeClassUsage& entry = *usage.add_classes();
   entry.set_slot_mask(get_all_slots(state_->get_group(group).record->drive_ids_size()));
-  entry.set_piece_count(count->second);
-  entry.set_piece_bytes(count->second * kModelPieceSize);
+  entry.set_piece_count(stripe_count);
+  entry.set_piece_bytes(stripe_count * kModelPieceSize);
   return usage;
 }
 
@@ -118,7 +146,9 @@ Result<proto::Heartbeat::Response> ModelCluster::send_heartbeat(const proto::Hea
     const Result<bool> needs_commit = controller_->admit_heartbeat(heartbeat);
     if (needs_commit.is_ok() && *needs_commit)
       commit([&](StateUpdate& update) { controller_->plan_membership(update); });
-    response = needs_commit.is_ok() ? controller_->answer_heartbeat(heartbeat) : needs_commit.get_status();
+    measure_call([&] {
+      response = needs_commit.is_ok() ? controller_->answer_heartbeat(heartbeat) : needs_commit.get_status();
+    });
   });
   return *response;
 }
@@ -127,16 +157,10 @@ void ModelCluster::send_server_heartbeat(Server& server) {
   if (server.is_silent) return;
   const ServerId id = server.heartbeat.server().id();
   proto::Heartbeat::Request heartbeat = server.heartbeat;
-  if (unreported_servers_.erase(id) > 0) {
-    for (const DriveId drive : state_->find_server(id)->drives) {
-      const ManagerState::Drive& entry = state_->get_drive(drive);
-      for (const GroupId group : entry.groups) {
-        const auto& members = state_->get_group(group).record->drive_ids();
-        const auto member = std::ranges::find(members, drive);
-        if (member == members.end() || !entry.state.failure().empty()) continue;
-        *heartbeat.mutable_drives(entry.record->index())->add_slots() = describe_slot(group, member - members.begin());
-      }
-    }
+  for (const auto& [drive, group, slot] : std::exchange(changed_slots_[id], {})) {
+    const ManagerState::Drive& entry = state_->get_drive(drive);
+    if (!entry.state.failure().empty()) continue;
+    *heartbeat.mutable_drives(entry.record->index())->add_slots() = describe_slot(group, slot);
   }
   const Result<proto::Heartbeat::Response> response = send_heartbeat(heartbeat);
   server.status = response.get_status();
@@ -147,7 +171,7 @@ void ModelCluster::send_server_heartbeat(Server& server) {
   if (response->report_id() == heartbeat.report_id()) return;
   server.heartbeat.set_report_id(response->report_id());
   server.heartbeat.set_completed_report_id(response->report_id());
-  unreported_servers_.insert(id);
+  mark_all_slots_changed(id);
   send_server_heartbeat(server);
 }
 
@@ -174,6 +198,10 @@ void ModelCluster::report_result(const proto::GroupTaskResult& result) {
     controller_->observe_result(result);
     run_controller();
   });
+}
+
+void ModelCluster::finish_task(GroupId group) {
+  process_.run_function([&] { controller_->observe_result(make_result(tasks_.at(group).task)); });
 }
 
 size_t ModelCluster::count_memberships(ServerId id) const {
@@ -203,25 +231,33 @@ Result<proto::AcquireSpaceCredit::Response> ModelCluster::acquire_credit(uint64_
   return *response;
 }
 
-void ModelCluster::put_task(ServerId worker, proto::GroupTask task, uint64_t /*priority*/) {
+void ModelCluster::put_task(ServerId worker, proto::GroupTask task, uint64_t priority) {
   // A task must be committed before it is sent.
   const ManagerState::Group& group = state_->get_group(task.group_id());
   DCFS_CHECK(group.has_task() && group.record->version() == task.group_version());
   const GroupId id = task.group_id();
-  tasks_[id] = {worker, std::move(task)};
+  tasks_[id] = {worker, std::move(task), priority};
+}
+
+void ModelCluster::measure_call(const std::function<void()>& call) {
+  const Duration start_time = get_thread_cpu_time();
+  call();
+  const Duration duration = get_thread_cpu_time() - start_time;
+  cpu_usage_.total += duration;
+  cpu_usage_.longest_call = std::max(cpu_usage_.longest_call, duration);
 }
 
 void ModelCluster::commit(const std::function<void(StateUpdate&)>& plan) {
   StateUpdate update(*state_);
-  plan(update);
-  if (update.is_empty()) return;
+  measure_call([&] {
+    plan(update);
+    if (!update.is_empty()) state_->apply(update.get_change(), store_);
+  });
   for (const proto::GroupRecord& group : update.get_change().map().groups()) {
-    for (const DriveId drive :
-         stripe_counts_.contains(group.id()) ? list_group_drives(group) : std::vector<DriveId>()) {
-      unreported_servers_.insert(state_->get_drive(drive).record->server_id());
-    }
+    if (get_stripe_count(group.id()) == 0) continue;
+    for (int slot = 0; slot < group.drive_ids_size(); ++slot)
+      mark_slot_changed(group.drive_ids(slot), group.id(), slot);
   }
-  state_->apply(update.get_change(), store_);
 }
 
 void ModelCluster::run_controller() {

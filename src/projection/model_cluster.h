@@ -13,7 +13,7 @@ namespace dcfs::manager {
 inline constexpr uint64_t kModelPieceSize = kMiB;
 
 // The production controller and replicated state, with modelled servers: they send heartbeats, and finish their tasks
-// when a test says so.
+// when the owner says so. The full-size projection and the manager's unit tests use it.
 class ModelCluster : private TaskSink {
  public:
   struct Options {
@@ -21,6 +21,8 @@ class ModelCluster : private TaskSink {
     uint32_t drives_per_server = 1;
     uint64_t drive_capacity = 256 * kMiB;
     uint32_t rack_count = 0;
+    std::map<std::string, std::string> settings;
+    bool keeps_store = true;  // Without the store, the state cannot be reloaded.
   };
   struct Server {
     proto::Heartbeat::Request heartbeat;
@@ -30,13 +32,19 @@ class ModelCluster : private TaskSink {
     bool gets_replies = true;
     bool finishes_tasks = true;
   };
+  // The thread's CPU time in the production code.
+  struct CpuUsage {
+    Duration total{};
+    Duration longest_call{};
+  };
   struct SentTask {
     ServerId worker = 0;
     proto::GroupTask task;
+    uint64_t priority = 0;
   };
 
-  // Returns an initialized cluster with a grace period of 10 s.
-  explicit ModelCluster(Options options);
+  // Returns an initialized cluster whose grace period is 10 s unless `options` sets it.
+  explicit ModelCluster(const Options& options);
   ~ModelCluster() override;
 
   void run_for(Duration duration);
@@ -45,15 +53,21 @@ class ModelCluster : private TaskSink {
   // Replaces the leader. If `reloads_state`, the new one loads the state from the store.
   void fail_over(bool reloads_state = false);
   void set_setting(const std::string& key, const std::string& value);
-  ServerId add_server();
+  // A `drive_capacity` of 0 means that of the options.
+  ServerId add_server(uint64_t drive_capacity = 0);
   void restart_server(ServerId id);
   // Gives each group as many full stripes as `get_stripe_count` returns.
   void store_stripes(const std::function<uint64_t(GroupId)>& get_stripe_count);
+  uint64_t get_stripe_count(GroupId group) const { return group < stripe_counts_.size() ? stripe_counts_[group] : 0; }
+  // Has `drive` report `slot` of `group` with its next heartbeat.
+  void mark_slot_changed(DriveId drive, GroupId group, uint32_t slot);
   void report_usage(DriveId drive, const proto::SlotUsage& usage);
   Result<proto::Heartbeat::Response> send_heartbeat(const proto::Heartbeat::Request& heartbeat);
 
   proto::GroupTaskResult make_result(const proto::GroupTask& task) const;
   void report_result(const proto::GroupTaskResult& result);
+  // Like report_result(), but the controller acts on it only in its next step.
+  void finish_task(GroupId group);
   // While it is true, workers finish their tasks within 100 ms.
   void set_finishes_tasks(bool finishes_tasks) { finishes_tasks_ = finishes_tasks; }
 
@@ -64,21 +78,36 @@ class ModelCluster : private TaskSink {
   size_t count_memberships(ServerId id) const;
   const std::map<GroupId, SentTask>& get_tasks() const { return tasks_; }
   proto::GetClusterStatus::Response get_status();
+  // True once the leader has assessed the reports of all servers.
+  bool has_all_reports() const { return controller_->are_reports_complete() && controller_->are_counts_current(); }
+  // Returns the usage since the last call.
+  CpuUsage take_cpu_usage() { return std::exchange(cpu_usage_, {}); }
   Result<proto::AcquireSpaceCredit::Response> acquire_credit(uint64_t client, uint64_t held_bytes,
                                                              uint64_t requested_bytes);
 
  private:
   class MemoryStore : public KeyValueTransaction {
    public:
+    explicit MemoryStore(bool keeps_values) : keeps_values_(keeps_values) {}
+
     std::optional<std::string> get(std::string_view key) const override;
     void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override;
-    void put(std::string_view key, std::string_view value) override { values_[std::string(key)] = value; }
+    void put(std::string_view key, std::string_view value) override;
     void erase(std::string_view key) override { values_.erase(std::string(key)); }
 
    private:
+    const bool keeps_values_;
     std::map<std::string, std::string, std::less<>> values_;
   };
 
+  struct ChangedSlot {
+    DriveId drive = 0;
+    GroupId group = 0;
+    uint32_t slot = 0;
+  };
+
+  void measure_call(const std::function<void()>& call);
+  void mark_all_slots_changed(ServerId id);
   void put_task(ServerId worker, proto::GroupTask task, uint64_t priority) override;
   void remove_task(GroupId group) override { tasks_.erase(group); }
   void commit(const std::function<void(StateUpdate&)>& plan);
@@ -89,13 +118,14 @@ class ModelCluster : private TaskSink {
   const Options options_;
   Simulator simulator_{1};
   SimulatedProcess& process_ = simulator_.create_process("manager");
-  MemoryStore store_;
+  MemoryStore store_{options_.keeps_store};
   std::unique_ptr<ManagerState> state_;
   std::unique_ptr<Controller> controller_;
   std::deque<Server> servers_;
   std::map<GroupId, SentTask> tasks_;
-  std::map<GroupId, uint64_t> stripe_counts_;
-  std::set<ServerId> unreported_servers_;  // Their next heartbeat lists all of their slots.
+  std::vector<uint64_t> stripe_counts_;  // By group id.
+  std::map<ServerId, std::vector<ChangedSlot>> changed_slots_;
+  CpuUsage cpu_usage_;
   bool finishes_tasks_ = false;
   uint64_t step_count_ = 0;
 };

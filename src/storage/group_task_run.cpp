@@ -21,14 +21,14 @@ bool has_enough_sources(const FetchRequest& request) {
          std::ranges::all_of(request.target_indexes, [&](uint32_t index) { return indexes.contains(index); });
 }
 
-// Returns how many of the job's pieces cannot be copied, because no source has them.
-uint64_t count_lost_pieces(const TaskPlan& plan, const StripeJob& job) {
+// Returns the slots whose piece cannot be copied, because no source has it.
+uint32_t get_lost_slots(const TaskPlan& plan, const StripeJob& job) {
   const auto get_slots = [&](HolderMask holders) {
     uint32_t slots = 0;
     for (; holders != 0; holders &= holders - 1) slots |= 1U << plan.holders[std::countr_zero(holders)].slot;
     return slots;
   };
-  return std::popcount(get_slots(job.destinations) & ~get_slots(job.sources));
+  return get_slots(job.destinations) & ~get_slots(job.sources);
 }
 
 }  // namespace
@@ -57,6 +57,7 @@ Task<Status> GroupTaskRun::run_phases() {
   remove_infeasible_jobs();
   DCFS_CO_RETURN_IF_ERROR(co_await transfer_stripes());
   DCFS_CO_RETURN_IF_ERROR(co_await resolve_incomplete_stripes());
+  co_await count_doubtful_reconstructions();
   co_return co_await describe_destinations();
 }
 
@@ -124,15 +125,39 @@ Task<> GroupTaskRun::transfer_stripe(const StripeJob& job, std::unique_ptr<Strip
     for (Status& status : co_await when_all(std::move(stores))) {
       if (!status.is_ok()) store_error_ = std::move(status);
     }
-    if (store_error_.is_ok()) {
-      result_.set_reconstructed_bytes(result_.reconstructed_bytes() +
-                                      count_lost_pieces(plan_, job) * job.layout.piece_size);
-    }
+    if (store_error_.is_ok()) count_stored_pieces(job);
   } else {
     add_incomplete_stripe(job, pieces.get_code() == ErrorCode::kUnavailable ? pieces.get_status() : Status());
   }
   ++ended_job_count_;
   job_ended_.notify_all();
+}
+
+void GroupTaskRun::count_stored_pieces(const StripeJob& job) {
+  const uint32_t lost_slots = get_lost_slots(plan_, job);
+  const uint64_t copied_count = std::popcount(job.destinations) - std::popcount(lost_slots);
+  result_.set_copied_bytes(result_.copied_bytes() + copied_count * job.layout.piece_size);
+  if (lost_slots == 0) return;
+  uint32_t source_slots = 0;
+  for (const proto::GroupTask::Source& source : task_.sources()) source_slots |= 1U << source.slot();
+  const uint64_t bytes = uint64_t{job.layout.piece_size} * std::popcount(lost_slots);
+  if ((lost_slots & ~source_slots) == 0) {
+    doubtful_bytes_[job.stripe] = bytes;
+  } else {
+    result_.set_reconstructed_bytes(result_.reconstructed_bytes() + bytes);
+  }
+}
+
+// A reachable drive usually lacks a piece because the seal aborted its write, or because it has just been deleted.
+Task<> GroupTaskRun::count_doubtful_reconstructions() {
+  std::vector<StripeId> stripes;
+  stripes.reserve(doubtful_bytes_.size());
+  for (const auto& [stripe, bytes] : doubtful_bytes_) stripes.push_back(stripe);
+  const std::vector<Fate> fates = co_await resolve_stripes(environment_.cluster, stripes, OpenRanges::kKeep);
+  for (size_t index = 0; index < stripes.size(); ++index) {
+    if (fates[index] != proto::ResolveStripes::REFERENCED) continue;
+    result_.set_reconstructed_bytes(result_.reconstructed_bytes() + doubtful_bytes_[stripes[index]]);
+  }
 }
 
 Task<Status> GroupTaskRun::store_piece(PieceWrite write) {

@@ -43,6 +43,8 @@ class GroupTaskRun : private TransferScheduler::Queue {
   Task<Status> transfer_stripes();
   Task<> transfer_stripe(const StripeJob& job, std::unique_ptr<StripeFetch> fetch,
                          std::unique_ptr<TransferScheduler::Reservation> reservation);
+  void count_stored_pieces(const StripeJob& job);
+  Task<> count_doubtful_reconstructions();
   Task<Status> store_piece(PieceWrite write);
   Task<Status> resolve_incomplete_stripes();
   Task<Status> describe_destinations();
@@ -53,6 +55,7 @@ class GroupTaskRun : private TransferScheduler::Queue {
   size_t started_job_count_ = 0;
   size_t ended_job_count_ = 0;
   std::vector<IncompleteStripe> incomplete_stripes_;
+  std::map<StripeId, uint64_t> doubtful_bytes_;  // Reconstructed for slots whose drives are reachable.
   Status store_error_;
   proto::GroupTaskResult result_;
   Condition job_ended_;

@@ -46,18 +46,18 @@ TEST_F(CleanupTest, ARetiredGroupIsDeleted) {
 TEST_F(CleanupTest, ATaskThatRacesWithTheCleanupOfItsDestinationLosesNothing) {
   const std::vector<TestStripe> stripes = commit_stripes(3);
   get_drive(10).set_extra_delay(150ms);
-  std::set<uint64_t> reconstructed_sizes;
+  std::set<uint64_t> copied_sizes;
   ASSERT_EQ(cluster.run_task(cluster.announce_task(group, {{0, 10}})).failure(), "");
   for (Duration offset = 9s; offset < 15s; offset += 70ms) {
     cluster.end_task(group, false);
     cluster.run_for(offset);
     const proto::GroupTaskResult result = cluster.run_task(cluster.announce_task(group, {{0, 10}}));
     ASSERT_EQ(result.failure(), "");
-    reconstructed_sizes.insert(result.reconstructed_bytes());
+    copied_sizes.insert(result.copied_bytes());
     cluster.run_for(5s);
     expect_pieces(stripes, {0, 10});
   }
-  EXPECT_EQ(reconstructed_sizes, (std::set<uint64_t>{0, 48 * kKiB}));
+  EXPECT_EQ(copied_sizes, (std::set<uint64_t>{0, 48 * kKiB}));
 }
 
 TEST_F(GarbageTest, ACommittedPieceIsCheckedOnce) {

@@ -24,10 +24,10 @@ class OperationsTest : public testing::Test, public OperationsFixture {
   Status set_mode(ServerOrDrive target, proto::ServiceMode mode, bool is_forced = false) {
     return run_procedure(set_service_mode, target, mode, is_forced);
   }
-  Status set_setting(const std::string& key, uint32_t value) {
+  Status set_setting(const std::string& key, const std::string& value) {
     proto::SetSetting::Request request;
     request.set_key(key);
-    request.set_value(std::to_string(value));
+    request.set_value(value);
     return call_manager<proto::SetSetting>(request).get_status();
   }
   const ClusterMap& get_map() const { return operator_.cluster->get_map(); }
@@ -103,11 +103,12 @@ TEST_F(OperationsTest, RollingRestartWithLongOutagesRebuildsNothing) {
   EXPECT_TRUE(list_unreadable_files().empty());
 }
 
-TEST_F(OperationsTest, MaintenanceNeedsFullRedundancyAndEndsInARebuildIfTheServerStaysAway) {
+TEST_F(OperationsTest, MaintenanceEndsInARebuildIfTheServerStaysAwayAndNeedsFullRedundancy) {
   ASSERT_TRUE(set_mode({0, {}}, proto::MAINTENANCE).is_ok());
   cluster.crash_server(0);
-  cluster.get_simulator().run_for(1min);
-  ASSERT_TRUE(set_mode({0, {}}, proto::IN_SERVICE).is_ok());
+  run_for(1min);
+  EXPECT_EQ(get_status().rebuilt_bytes(), 0);
+  ASSERT_TRUE(set_setting("maintenance.grace_period", "1m").is_ok());
   ASSERT_TRUE(cluster.wait_until_healthy());
   cluster.crash_server(1);
   ASSERT_TRUE(cluster.wait_for_server_state(1, proto::DOWN));
@@ -115,11 +116,10 @@ TEST_F(OperationsTest, MaintenanceNeedsFullRedundancyAndEndsInARebuildIfTheServe
 }
 
 TEST_F(OperationsTest, RaisedParityAppliesToMetadataAndNewStripes) {
-  ASSERT_TRUE(set_setting("layout.parity_pieces", 3).is_ok());
+  ASSERT_TRUE(set_setting("layout.parity_pieces", "3").is_ok());
   EXPECT_LE(get_status().health(), ClusterStatus::DEGRADED);
-  ASSERT_TRUE(cluster.wait_until_healthy());
-  run_for(5s);
   write_files(1, 12 * kMiB);
+  ASSERT_TRUE(cluster.wait_until_healthy());
   for (const auto& [id, record] : get_map().get_raft_groups().get_records()) EXPECT_EQ(record.members_size(), 7);
   const ClusterStatus::Response status = get_status();
   EXPECT_EQ(status.current_code().data_count(), 6);
@@ -133,7 +133,7 @@ class SmallClusterTest : public OperationsTest {
 };
 
 TEST_F(SmallClusterTest, RefusesChangesThatNeedMoreServersOrSpace) {
-  EXPECT_THAT(set_setting("layout.parity_pieces", 4).get_message(), HasSubstr("4 parity pieces need at least 9"));
+  EXPECT_THAT(set_setting("layout.parity_pieces", "4").get_message(), HasSubstr("4 parity pieces need at least 9"));
   std::ignore = set_mode({0, {}}, proto::DRAINING);
   EXPECT_EQ(set_mode({1, {}}, proto::DRAINING).get_code(), ErrorCode::kNoSpace);
 }

@@ -1,0 +1,164 @@
+#include <fmt/ranges.h>
+
+#include "cli/command.h"
+#include "cluster/settings.h"
+#include "projection/projection.h"
+
+namespace dcfs {
+namespace {
+
+using projection::kGigabyte;
+using projection::kTerabyte;
+using projection::LossProjection;
+using projection::Projection;
+using projection::ProjectionOptions;
+using Json = nlohmann::ordered_json;
+using CpuUsage = manager::ModelCluster::CpuUsage;
+
+struct SimulateArguments {
+  ProjectionOptions options;
+  std::vector<std::string> codes{"8+2", "8+3"};
+  std::string codec = "clay";
+  bool is_json = false;
+};
+
+Result<projection::Code> parse_code(std::string_view text, std::string_view codec) {
+  const size_t separator = text.find('+');
+  if (separator == std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument, "--code '{}' is not DATA+PARITY", text);
+  }
+  ClusterSettings settings;
+  DCFS_RETURN_IF_ERROR(apply_setting(settings, "layout.data_pieces", text.substr(0, separator)));
+  DCFS_RETURN_IF_ERROR(apply_setting(settings, "layout.parity_pieces", text.substr(separator + 1)));
+  DCFS_RETURN_IF_ERROR(apply_setting(settings, "layout.codec", codec));
+  const bool is_clay = settings.uses_clay_codec && settings.data_piece_count == 8 && settings.parity_piece_count == 2;
+  return projection::Code(settings.data_piece_count, settings.parity_piece_count, is_clay);
+}
+
+std::string describe_codec(projection::Code code) { return code.is_clay ? "clay" : "reed-solomon"; }
+
+std::string describe_loss(const LossProjection& loss) {
+  if (loss.server_count == 0) return "1 drive";
+  return fmt::format("{} server{}", loss.server_count, loss.server_count > 1 ? "s" : "");
+}
+
+std::vector<std::string> list_assumptions(const ProjectionOptions& options) {
+  const auto to_gigabytes = [](uint64_t bytes) { return static_cast<double>(bytes) / kGigabyte; };
+  const projection::FailureRates& rates = options.failure_rates;
+  return {
+      fmt::format("{} servers x {} drives of {:g} GB and {:g} GB/s; {} of network each way; {:g} TB of files",
+                  options.server_count, options.drives_per_server, to_gigabytes(options.drive_size),
+                  to_gigabytes(options.drive_bandwidth),
+                  options.network_bandwidth == 0 ? "no limit"
+                                                 : fmt::format("{:g} GB/s", to_gigabytes(options.network_bandwidth)),
+                  static_cast<double>(options.file_bytes) / kTerabyte),
+      fmt::format("clients read {:g} GB/s, and save {:g} GB in {} as each rebuild starts; the grace period is {}",
+                  to_gigabytes(options.read_rate), to_gigabytes(options.checkpoint_size),
+                  format_duration(options.checkpoint_duration), format_duration(options.grace_period)),
+      "a rebuild gets all other bandwidth; server CPU, latency, Raft and the switches cost nothing",
+      fmt::format("a drive fails {:g} times a year, a server {:g} times; {:g} of the bits are unreadable",
+                  rates.drive_failures_per_year, rates.server_losses_per_year, rates.unreadable_bit_fraction),
+      fmt::format("correlated: each lost server takes another with it with probability {:g}", rates.correlation)};
+}
+
+std::string format_cpu_usage(const CpuUsage& usage) {
+  return fmt::format("{:.2f} s (longest call {} ms)", to_seconds(usage.total), usage.longest_call / 1ms);
+}
+
+void print_projection(const Projection& result) {
+  fmt::print("\n{}+{}, {}: {} stripes in {} groups\n", result.code.data_count, result.code.parity_count,
+             describe_codec(result.code), result.stripe_count, result.group_count);
+  constexpr std::string_view kRow = "  {:<11}{:>12}{:>11}{:>11}{:>13}{:>11}  {}\n";
+  fmt::print(kRow, "loss", "lost", "exposure", "no spare", "limit ratio", "imbalance", "manager CPU");
+  for (const LossProjection& loss : result.losses) {
+    fmt::print(kRow, describe_loss(loss), format_size(loss.lost_bytes), fmt::format("{:.1f} s", loss.exposure_seconds),
+               fmt::format("{:.1f} s", loss.no_spare_seconds),
+               loss.limit_ratio ? fmt::format("{:.2f}", *loss.limit_ratio) : "",
+               fmt::format("{:.2f}", loss.drive_imbalance), format_cpu_usage(loss.cpu_usage));
+  }
+  fmt::print("  Manager CPU: first table {}, new leader {}, idle minute {}\n", format_cpu_usage(result.table_cpu_usage),
+             format_cpu_usage(result.failover_cpu_usage), format_cpu_usage(result.idle_cpu_usage));
+  fmt::print("  Manager memory: {}\n", format_size(result.memory_bytes));
+  fmt::print("  Yearly probability of losing data: {:.1e}, or {:.1e} without correlated losses\n",
+             result.loss_probability, result.independent_loss_probability);
+  std::fflush(stdout);
+}
+
+Json convert_projection(const Projection& result) {
+  Json losses = Json::object();
+  for (const LossProjection& loss : result.losses) {
+    losses[describe_loss(loss)] = {{"lost_bytes", loss.lost_bytes},
+                                   {"exposure_seconds", loss.exposure_seconds},
+                                   {"no_spare_seconds", loss.no_spare_seconds},
+                                   {"limit_ratio", loss.limit_ratio ? Json(*loss.limit_ratio) : Json()},
+                                   {"drive_imbalance", loss.drive_imbalance},
+                                   {"manager_cpu_seconds", to_seconds(loss.cpu_usage.total)}};
+  }
+  return {{"codec", describe_codec(result.code)},
+          {"stripes", result.stripe_count},
+          {"groups", result.group_count},
+          {"losses", losses},
+          {"manager",
+           {{"table_cpu_seconds", to_seconds(result.table_cpu_usage.total)},
+            {"failover_cpu_seconds", to_seconds(result.failover_cpu_usage.total)},
+            {"idle_cpu_seconds_per_minute", to_seconds(result.idle_cpu_usage.total)},
+            {"memory_bytes", result.memory_bytes}}},
+          {"yearly_loss_probability",
+           {{"correlated", result.loss_probability}, {"independent", result.independent_loss_probability}}}};
+}
+
+Status run_simulation(const SimulateArguments& arguments) {
+  std::vector<projection::Code> codes;
+  for (const std::string& text : arguments.codes) {
+    DCFS_ASSIGN_OR_RETURN(codes.emplace_back(), parse_code(text, arguments.codec));
+    DCFS_RETURN_IF_ERROR(projection::check_options(arguments.options, codes.back()));
+  }
+  Json report{{"is_projection", true}, {"assumptions", list_assumptions(arguments.options)}};
+  if (!arguments.is_json) {
+    fmt::print("Projection, not a measurement. Assumptions:\n  {}\n",
+               fmt::join(list_assumptions(arguments.options), "\n  "));
+  }
+  for (const projection::Code code : codes) {
+    DCFS_ASSIGN_OR_RETURN(const Projection result, projection::run_projection(arguments.options, code));
+    report["codes"][fmt::format("{}+{}", code.data_count, code.parity_count)] = convert_projection(result);
+    if (!arguments.is_json) print_projection(result);
+  }
+  if (arguments.is_json) print_json(report);
+  return {};
+}
+
+}  // namespace
+
+void add_simulate_command(CLI::App& app) {
+  constexpr uint32_t kMaxServerCount = 4000;
+  constexpr uint32_t kMaxDriveCount = 128;
+  const auto arguments = std::make_shared<SimulateArguments>();
+  ProjectionOptions& options = arguments->options;
+  CLI::App& command = *app.add_subcommand("simulate", "Project rebuild times and durability, by default at 20 PB");
+  command.add_option("--servers", options.server_count, "The number of servers")
+      ->check(CLI::Range(1U, kMaxServerCount));
+  command.add_option("--drives", options.drives_per_server, "Drives per server")->check(CLI::Range(1U, kMaxDriveCount));
+  add_size_option(command, "--drive-size", options.drive_size, "The size of each drive");
+  add_size_option(command, "--drive-bandwidth", options.drive_bandwidth, "Bytes per second for each drive");
+  add_size_option(command, "--network-bandwidth", options.network_bandwidth,
+                  "Bytes per second for each server and direction; 0 means no limit");
+  add_size_option(command, "--data-size", options.file_bytes, "The bytes in files");
+  add_size_option(command, "--read-rate", options.read_rate, "Bytes per second that clients read");
+  add_size_option(command, "--checkpoint-size", options.checkpoint_size, "Saved at the start of each rebuild");
+  add_duration_option(command, "--checkpoint-duration", options.checkpoint_duration, "The time that saving it takes");
+  add_duration_option(command, "--grace-period", options.grace_period, "rebuild.grace_period");
+  command.add_option("--code", arguments->codes, "DATA+PARITY; may be repeated")->capture_default_str();
+  command.add_option("--codec", arguments->codec, "layout.codec, which applies at 8+2")->capture_default_str();
+  const auto add_rate = [&](const char* name, double& rate, const char* description) {
+    command.add_option(name, rate, description)->check(CLI::Range(0.0, 1.0))->capture_default_str();
+  };
+  projection::FailureRates& rates = options.failure_rates;
+  add_rate("--drive-failure-rate", rates.drive_failures_per_year, "Per drive and year");
+  add_rate("--server-loss-rate", rates.server_losses_per_year, "Per server and year");
+  add_rate("--correlation", rates.correlation, "The probability that a lost server takes another with it");
+  add_rate("--unreadable-bit-fraction", rates.unreadable_bit_fraction, "Of the bits that a rebuild reads");
+  command.add_flag("--json", arguments->is_json, "Print JSON");
+  set_action(command, [arguments] { return run_simulation(*arguments); });
+}
+
+}  // namespace dcfs

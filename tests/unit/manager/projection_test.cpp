@@ -1,0 +1,53 @@
+#include "projection/projection.h"
+
+#include <gtest/gtest.h>
+
+#include "projection/fair_rates.h"
+
+namespace dcfs::projection {
+namespace {
+
+TEST(ProjectionTest, FlowsShareABottleneckAndOthersTakeTheRest) {
+  const Route first{{0, 1}}, second{{0, 1}, {1, 1}}, third{{1, 0.5}};
+  const std::vector<double> rates = compute_fair_rates(std::vector{&first, &second, &third}, {10, 100});
+  EXPECT_EQ(rates, (std::vector<double>{5, 5, 190}));
+}
+
+TEST(ProjectionTest, ReferenceRunIsNearTheLimitAndNeverBelowIt) {
+  const Result<Projection> projection = run_projection({.server_count = 24,
+                                                        .drives_per_server = 1,
+                                                        .drive_size = 4 * kGiB,
+                                                        .drive_bandwidth = 50 * kMiB,
+                                                        .network_bandwidth = 0,
+                                                        .file_bytes = 24 * (2 * kGiB) * 8 / 10,
+                                                        .read_rate = 240 * kMiB,
+                                                        .checkpoint_size = 0,
+                                                        .grace_period = 10s},
+                                                       {8, 2, false});
+  ASSERT_TRUE(projection.is_ok());
+  const LossProjection& server_loss = projection->losses.at(1);
+  EXPECT_NEAR(server_loss.lost_bytes, 2.0 * kGiB, 0.1 * kGiB);
+  EXPECT_GE(server_loss.limit_ratio, 1);
+  EXPECT_LE(server_loss.limit_ratio, 1.15);
+  EXPECT_EQ(server_loss.no_spare_seconds, 0);
+  EXPECT_GT(projection->losses.at(2).no_spare_seconds, 2);
+}
+
+TEST(ProjectionTest, CorrelatedLossesDominateAtFullDeclustering) {
+  DurabilityInputs inputs{.server_count = 240,
+                          .drives_per_server = 24,
+                          .data_count = 8,
+                          .parity_count = 2,
+                          .group_count = 576'000,
+                          .drive_seconds = 10,
+                          .server_seconds = 200,
+                          .urgent_seconds = 10};
+  // Twelve losses a year take two more servers each with probability 0.01 squared, and any three share a group.
+  EXPECT_NEAR(estimate_yearly_loss_probability(inputs, {}), 12e-4, 0.5e-4);
+  EXPECT_LT(estimate_yearly_loss_probability(inputs, {.correlation = 0}), 1e-6);
+  inputs.parity_count = 3;
+  EXPECT_LT(estimate_yearly_loss_probability(inputs, {}), 2e-5);
+}
+
+}  // namespace
+}  // namespace dcfs::projection
