@@ -40,7 +40,7 @@ double get_raw_share(const KeyValueReader& state, const proto::Extent& extent) {
 }  // namespace
 
 bool TargetLayout::is_obsolete(uint32_t group_width, uint32_t parity_count) const {
-  return group_width > domain_count ||
+  return group_width > max_width || parity_count < full_layout.parity_count ||
          (group_width < full_layout.group_width && parity_count <= full_layout.parity_count);
 }
 
@@ -63,7 +63,8 @@ std::optional<TargetLayout> choose_target_layout(const ClusterMap& map) {
                                       .group_width = static_cast<uint8_t>(width),
                                       .piece_size = static_cast<uint32_t>(settings.piece_size),
                                       .cell_size = static_cast<uint32_t>(settings.cell_size)},
-                      .domain_count = static_cast<uint32_t>(domains.size())};
+                      .max_width = static_cast<uint32_t>(
+                          std::min<uint64_t>(domains.size(), settings.data_piece_count + settings.parity_piece_count))};
 }
 
 std::optional<uint64_t> find_next_extent(const KeyValueReader& state, InodeId inode_id, uint64_t offset) {

@@ -17,13 +17,13 @@ inline constexpr uint64_t kSegmentSize = 8 * kMiB;
 
 // What the cluster can store now.
 struct TargetLayout {
-  // True if stripes of this shape are narrower than necessary, or too wide to regain their redundancy.
+  // True if stripes of this shape are narrower than necessary, wider than `max_width`, or have too little parity.
   bool is_obsolete(uint32_t group_width, uint32_t parity_count) const;
 
   bool operator==(const TargetLayout&) const = default;
 
   StripeLayout full_layout;
-  uint32_t domain_count = 0;  // Those with a drive that is not out.
+  uint32_t max_width = 0;  // That of the code, or the failure domains with a drive that is not out if they are fewer.
 };
 
 // Returns nothing if too few failure domains accept writes.

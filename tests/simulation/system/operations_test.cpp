@@ -85,6 +85,12 @@ TEST_F(OperationsTest, RefusesToDrainBelowTheStripeWidth) {
   EXPECT_TRUE(run_procedure(wait_until_drained, ServerOrDrive{0, {}}, 1min).is_ok());
   EXPECT_EQ(set_mode({12, {}}, proto::DRAINING).get_code(), ErrorCode::kNotFound);
   EXPECT_EQ(set_mode({3, 2}, proto::DRAINING).get_code(), ErrorCode::kNotFound);
+
+  ASSERT_TRUE(set_setting("layout.data_pieces", "5").is_ok());
+  run_for(2min);
+  EXPECT_TRUE(set_mode({2, {}}, proto::DRAINING).is_ok());
+  EXPECT_TRUE(run_procedure(wait_until_drained, ServerOrDrive{2, {}}, 1min).is_ok());
+  EXPECT_TRUE(list_unreadable_files().empty());
 }
 
 TEST_F(OperationsTest, RollingRestartWithLongOutagesRebuildsNothing) {
@@ -115,7 +121,7 @@ TEST_F(OperationsTest, MaintenanceEndsInARebuildIfTheServerStaysAwayAndNeedsFull
   EXPECT_THAT(set_mode({2, {}}, proto::MAINTENANCE).get_message(), HasSubstr("not at full redundancy"));
 }
 
-TEST_F(OperationsTest, RaisedParityAppliesToMetadataAndNewStripes) {
+TEST_F(OperationsTest, RaisedParityAppliesToMetadataAndToAllStripes) {
   ASSERT_TRUE(set_setting("layout.parity_pieces", "3").is_ok());
   EXPECT_LE(get_status().health(), ClusterStatus::DEGRADED);
   write_files(1, 12 * kMiB);
@@ -123,7 +129,10 @@ TEST_F(OperationsTest, RaisedParityAppliesToMetadataAndNewStripes) {
   for (const auto& [id, record] : get_map().get_raft_groups().get_records()) EXPECT_EQ(record.members_size(), 7);
   const ClusterStatus::Response status = get_status();
   EXPECT_EQ(status.current_code().data_count(), 6);
-  EXPECT_EQ(status.stored_codes(0).parity_count(), 3);
+  ASSERT_TRUE(cluster.wait_for_status(
+      [](const auto& later) { return later.stored_codes_size() == 1 && later.stored_codes(0).parity_count() == 3; },
+      3min));
+  destroy_replica_servers(3);
   EXPECT_TRUE(list_unreadable_files().empty());
 }
 
