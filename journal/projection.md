@@ -1,0 +1,63 @@
+# Projection: 20 PB without the hardware
+
+## Problem
+
+The target has 2.4 billion stripes. The deterministic simulator stores every piece, so it ends near a million.
+
+## The model
+
+The manager never sees a stripe, only groups. So `dcfs simulate` runs the production controller, with the model of servers
+that its unit tests already had, and turns each task into a flow: the sources' drives and outgoing links, the worker's
+incoming link, the destination's drive. Each worker runs 64 tasks, and the flows share what the clients leave about max-min
+fairly. Tasks end, are swapped and are moved off stragglers by the real code.
+
+I did not build a closed formula, which cannot show a bad plan, or one event per piece, which is 100 million per server.
+
+## Against measured runs
+
+The limit ratio, with 24 servers of one drive and readers at 20%. The limit is Reed-Solomon's for both codecs.
+
+| Run | Codec | Measured | Model | Measured over model |
+| --- | --- | --- | --- | --- |
+| Reference: 50 MiB/s, 2 GiB lost | Reed-Solomon | 1.07, 1.11 | 1.05 | 1.02, 1.06 |
+| 8 MiB/s, 200 MiB lost | Reed-Solomon | 1.27 | 1.12 | 1.13 |
+| 8 MiB/s, 200 MiB lost | Clay | 0.96 | 0.70 | 1.37 |
+
+The last two are one run each, at a load average of 200 to 600 on 32 cores. Their groups hold about one stripe, and the
+busiest survivor carried 1.11 and 1.13 times the mean, where the model, whose groups are equal, has 1.00 and 1.04. I have
+not explained the rest of the gap with Clay. Every measured run was limited by its drives. **No run checks the model where
+the network is the limit, which is the case at full size.** Nothing was tuned to fit.
+
+## Full size
+
+[docs/scaling.md](../docs/scaling.md#projections-at-full-size) has the results. Beyond them:
+
+| Loss | Codec | Limit ratio | Busiest drive over the mean |
+| --- | --- | --- | --- |
+| Server | Reed-Solomon | 1.04 | 1.04 |
+| Server | Clay | 0.58 | 1.56 |
+| Drive | Reed-Solomon | 2.01 | 2.31 |
+| Drive | Clay | 1.17 | 3.31 |
+
+A lost drive has 1,000 tasks for 5,760 drives, so its imbalance is mostly granularity. With Clay the drives are uneven for
+a lost server too, since every source is read. It costs little, because the network is the limit.
+
+## The manager
+
+| | Before | After |
+| --- | --- | --- |
+| A new leader takes in 5.76 million slot reports | 30 s | 12 s |
+| Memory | 1.3 GiB | 0.6 GiB |
+
+A report was a 48-byte record with its own heap vector, and is now 32 flat bytes per class. A group was also assessed again
+after each member's turn to report, and now waits until no server is queued. The two columns are not the same measurement:
+"before" is elapsed time and peak memory including the model and a copy of the store, "after" is CPU time in the controller
+and allocated bytes. I did not time the two changes separately. Until the reports are in, the health is at best `degraded`,
+but rebuilds are planned.
+
+## Durability
+
+The estimate sums over sequences of drive and server losses, each within the rebuild window of the ones before. With
+576,000 groups, any three servers share about 30, so at 8+2 the answer is simply the rate of triple losses. For independent
+failures, Clay's shorter rebuild lowers it from 3e-6 to 2e-6. If 1% of the server losses take another server along, it is
+1.5e-3 with either codec. Only more parity helps with that.
