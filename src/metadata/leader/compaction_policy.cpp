@@ -50,6 +50,7 @@ std::optional<TargetLayout> choose_target_layout(const ClusterMap& map) {
   for (const auto& [id, drive] : map.get_drives().get_records()) {
     const proto::ServerRecord* server = map.find_server_of_drive(id);
     if (server == nullptr || drive.state() == proto::OUT) continue;
+    if (drive.mode() == proto::DRAINING || server->mode() == proto::DRAINING) continue;
     domains.insert(get_failure_domain(*server));
     if (drive.state() == proto::UP && drive.accepts_writes()) writable_domains.insert(get_failure_domain(*server));
   }

@@ -23,7 +23,7 @@ struct TargetLayout {
   bool operator==(const TargetLayout&) const = default;
 
   StripeLayout full_layout;
-  uint32_t max_width = 0;  // That of the code, or the failure domains with a drive that is not out if they are fewer.
+  uint32_t max_width = 0;  // That of the code, or the failure domains with a drive in service if they are fewer.
 };
 
 // Returns nothing if too few failure domains accept writes.
