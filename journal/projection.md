@@ -20,13 +20,18 @@ The limit ratio, with 24 servers of one drive and readers at 20%. The limit is R
 | Run | Codec | Measured | Model | Measured over model |
 | --- | --- | --- | --- | --- |
 | Reference: 50 MiB/s, 2 GiB lost | Reed-Solomon | 1.07, 1.11 | 1.05 | 1.02, 1.06 |
+| Drives at 50 MiB/s, 512 MiB lost | Reed-Solomon | 1.12, 1.13, 1.22 | 1.07 | 1.05 to 1.14 |
+| Drives at 50 MiB/s, 512 MiB lost | Clay | 0.73, 0.74, 0.77 | 0.67 | 1.09 to 1.15 |
+| Network at 50 MiB/s, 512 MiB lost | Reed-Solomon | 1.18, 1.19, 1.36 | 1.11 | 1.06 to 1.22 |
+| Network at 50 MiB/s, 512 MiB lost | Clay | 0.72, 0.72, 0.80 | 0.65 | 1.11 to 1.24 |
 | 8 MiB/s, 200 MiB lost | Reed-Solomon | 1.27 | 1.12 | 1.13 |
 | 8 MiB/s, 200 MiB lost | Clay | 0.96 | 0.70 | 1.37 |
 
-The last two are one run each, at a load average of 200 to 600 on 32 cores. Their groups hold about one stripe, and the
-busiest survivor carried 1.11 and 1.13 times the mean, where the model, whose groups are equal, has 1.00 and 1.04. I have
-not explained the rest of the gap with Clay. Every measured run was limited by its drives. **No run checks the model where
-the network is the limit, which is the case at full size.** Nothing was tuned to fit.
+The middle four are the runs of [clay.md](clay.md), on an idle machine. The last two are one run each, at a load average
+of 200 to 600 on 32 cores. Their groups hold about one stripe, and the busiest survivor carried 1.11 and 1.13 times the
+mean, where the model, whose groups are equal, has 1.00 and 1.04. I have not explained the rest of the gap with Clay. No
+run has more than one drive per server, or a link faster than 50 MiB/s: whether a server can decode at 25 GB/s is
+outside the model. Nothing was tuned to fit.
 
 ## Full size
 

@@ -176,7 +176,18 @@ def test_growth_benchmark_moves_about_the_minimum(base_port):
 
 
 def test_simulate_projects_a_small_cluster_and_refuses_an_overloaded_one():
-    shape = ["--servers", 24, "--drives", 2, "--data-size", "100TiB", "--checkpoint-size", "100GiB", "--codec", "reed-solomon"]
+    shape = [
+        "--servers",
+        24,
+        "--drives",
+        2,
+        "--data-size",
+        "100TiB",
+        "--checkpoint-size",
+        "100GiB",
+        "--codec",
+        "reed-solomon",
+    ]
     report = json.loads(run_dcfs("simulate", *shape, "--read-rate", "20GiB", "--json").stdout)
     assert report["is_projection"]
     for code in report["codes"].values():
