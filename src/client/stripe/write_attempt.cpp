@@ -93,13 +93,16 @@ Status WriteAttempt::check_group() const {
 Status WriteAttempt::check_pending_pieces() {
   for (const auto& [index, reservation] : pending_pieces_) monitor_.check_request(get_drive(index), start_time_);
   // If most pieces are pending, the cause is this client or overload, and another group would be no faster.
-  if (placement_.has_avoided_member || pending_pieces_.size() > layout_.parity_count) return {};
+  if (pending_pieces_.size() > layout_.parity_count) return {};
   const Duration elapsed = get_time() - start_time_;
   const Duration late_time = kMinLateTime * (1 << std::min(earlier_attempt_count_, kMaxDoublingCount));
   const bool is_late = elapsed >= std::max(late_time, kLateFactor * peer_latency_);
   for (const auto& [index, reservation] : pending_pieces_) {
     const DriveId drive = get_drive(index);
-    if (monitor_.is_server_silent(drive) || (is_late && monitor_.try_mark_slow(drive))) {
+    // If there was no other group, a slow drive is worth waiting for. A silent server may never answer.
+    const bool is_silent = monitor_.is_server_silent(drive);
+    if (placement_.has_avoided_member ? is_silent && is_late
+                                      : is_silent || (is_late && monitor_.try_mark_slow(drive))) {
       return make_error(ErrorCode::kTimeout, "drive {} has not answered in {}", drive, format_duration(elapsed));
     }
   }
