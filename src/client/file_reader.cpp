@@ -20,6 +20,15 @@ bool has_valid_read_hold(OpenFile& file, uint64_t thread_id) {
          hold->expiry_count == session.get_expiry_count();
 }
 
+// True if the thread's hold has everything from `offset` to the end of the file. Reading on after that would mix two
+// versions of the block.
+bool holds_end_of_file(OpenFile& file, uint64_t offset, uint64_t thread_id) {
+  BlockHolds& holds = file.get_holds();
+  const BlockHold* hold = holds.find(thread_id);
+  return has_valid_read_hold(file, thread_id) && hold->cut_offset == offset && hold->range.end == kWholeFile.end &&
+         !holds.contains([](const BlockHold& other) { return other.kind != BlockHold::Kind::kRead; });
+}
+
 // Returns up to `length` bytes that the thread's previous request has left for `offset`. Ends the thread's hold, unless
 // this request is cut inside the same block again.
 BufferChain take_held_data(OpenFile& file, uint64_t offset, uint64_t length, CallContinuation call) {
@@ -42,7 +51,7 @@ BufferChain take_held_data(OpenFile& file, uint64_t offset, uint64_t length, Cal
 void hold_excess_data(BlockHolds& holds, uint64_t thread_id, Range range, BufferChain& data) {
   const uint64_t length = range.get_length();
   const uint64_t total_size = get_total_size(data);
-  if (total_size <= length) {
+  if (total_size < length) {
     holds.end(thread_id);
     return;
   }
@@ -74,9 +83,10 @@ Task<Result<BufferChain>> FileReader::read(Handle& handle, uint64_t offset, uint
   const Range range{offset, offset + std::min(length, kMaxFileSize - offset)};
   OpenFile& file = *handle.file;
   const auto direct_call = handle.flags.is_direct ? call_prefetcher_.record_request(range, call) : nullptr;
+  const bool is_at_end_of_file = holds_end_of_file(file, offset, call.thread_id);
   BufferChain data = take_held_data(file, offset, length, call);
   Range rest{offset + get_total_size(data), range.end};
-  if (rest.is_empty()) co_return data;
+  if (rest.is_empty() || is_at_end_of_file) co_return data;
 
   // A held write may be a whole call that has returned.
   if (!file.get_holds().is_empty()) {
@@ -174,6 +184,9 @@ Task<Result<FileReader::Snapshot>> FileReader::take_snapshot(OpenFile& file, Ran
         continue;
       }
     }
+    // If the file ends in the cut block, the hold keeps it from growing.
+    BlockHold* hold = file.get_holds().find(holding_thread);
+    if (hold != nullptr && includes_cut_block && size < range.end) hold->range.end = kWholeFile.end;
     committed.extents.visit(snapshot.range, [&](Range part, StripeLocation location) {
       snapshot.sources.assign(part, {{}, std::move(location)});
     });

@@ -240,6 +240,25 @@ TEST(SlowDriveTest, WritesAvoidItAlthoughEveryWritableGroupHasIt) {
   cluster.expect_readable_files();
 }
 
+TEST(CutCallTest, AReadThatIsCutInTheLastBlockDoesNotSeeTheFileGrow) {
+  ClusterWithFiles cluster(make_options(5, "60s"));
+  TestClient client(cluster);
+  for (const size_t cut_offset : {kBlockSize + 100, kBlockSize + 200}) {
+    const FileHandle handle = client.create(std::to_string(cut_offset)).handle;
+    const std::string old_data(kBlockSize + 200, 'a');
+    ASSERT_TRUE(client.write(handle, 0, old_data).is_ok());
+    std::string data = client.read(handle, 0, cut_offset, {1, /*may_continue=*/true});
+    client.spawn([&](FileSystem& files) -> Task<> {
+      EXPECT_TRUE((co_await files.write(handle, 0, Buffer::copy_from(std::string(2 * kBlockSize, 'b')))).is_ok());
+    });
+    cluster.run_for(1ms);
+    data += client.read(handle, cut_offset, kBlockSize, {1, /*may_continue=*/false});
+    EXPECT_TRUE(data == old_data);
+    cluster.run_for(1s);
+    EXPECT_EQ(client.read(handle, kBlockSize + 200, 1), "b");
+  }
+}
+
 TEST(CutCallTest, ASynchronousWriteShowsNoHalfBlock) {
   ClusterWithFiles cluster(make_options(12, "60s"));
   cluster.get_simulator().set_network_delay(5ms, 10ms);
