@@ -91,6 +91,7 @@ component tests did. The likely reason is that each rule has a second defence, s
 
 ## Seeds run
 
-About 1,400 seeds ran on successive versions while the bugs above were fixed. With all of the fixes, 45 ran and
+About 1,400 runs, some of the same seeds, were made on successive versions
+while the bugs above were fixed. With all of the fixes, 45 ran and
 none failed; the machine's load average was above 150. The last bugs appeared in about one seed of 50, so that is too few
 to show that none remain.

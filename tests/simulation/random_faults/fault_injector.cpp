@@ -200,6 +200,7 @@ void FaultInjector::isolate_servers() {
 // Cuts the victim off from some or all hosts, in one direction or in both.
 void FaultInjector::partition_servers() {
   std::vector<std::string> hosts;
+  hosts.reserve(cluster_.get_server_count() + workload_.get_client_count());
   const uint32_t percent = random_.draw_element<uint32_t>({20, 50, 100});
   for (ServerId id = 0; id < cluster_.get_server_count(); ++id) hosts.push_back(cluster_.get_server(id).host);
   for (size_t index = 0; index < workload_.get_client_count(); ++index) {
