@@ -88,6 +88,7 @@ void add_bench_commands(CLI::App& app) {
   add_fault_commands(parent);
   add_growth_command(parent);
   add_throughput_command(parent);
+  add_metadata_bench_commands(parent);
 }
 
 }  // namespace dcfs

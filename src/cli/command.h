@@ -44,5 +44,6 @@ void add_bench_commands(CLI::App& app);
 void add_growth_command(CLI::App& bench_command);
 void add_fault_commands(CLI::App& bench_command);
 void add_throughput_command(CLI::App& bench_command);
+void add_metadata_bench_commands(CLI::App& bench_command);
 
 }  // namespace dcfs
