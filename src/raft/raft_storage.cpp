@@ -124,6 +124,8 @@ Status RaftStorage::get_status() const {
 }
 
 void RaftStorage::save_hard_state(proto::RaftHardState hard_state) {
+  // This happens every second, which bounds the age of the stored state.
+  write_state();
   hard_state_ = std::move(hard_state);
   WriteBatch batch;
   batch.put(kHardStateKey, hard_state_.SerializeAsString());
@@ -147,6 +149,7 @@ std::shared_ptr<const Entry> RaftStorage::read_entry(uint64_t index) const {
   DCFS_CHECK(index > get_base_index() && index <= get_last_index());
   const uint64_t distance = get_last_index() - index;
   if (distance < cached_entries_.size()) return cached_entries_[cached_entries_.size() - 1 - distance];
+  write_pending_entries();
   auto entry = std::make_shared<Entry>();
   if (parse_record(store_->get(make_log_key(index)), *entry)) return entry;
   status_ = make_error(ErrorCode::kCorruption, "Raft log entry {} is missing or invalid", index);
@@ -155,13 +158,12 @@ std::shared_ptr<const Entry> RaftStorage::read_entry(uint64_t index) const {
 
 void RaftStorage::write_entries(uint64_t first_index, std::vector<Entry> entries) {
   DCFS_CHECK(first_index > applied_index_ && first_index <= get_last_index() + 1);
-  WriteBatch batch;
-  truncate_log(first_index - 1, batch);
+  truncate_log(first_index - 1, pending_entries_);
   for (Entry& entry : entries) {
-    batch.put(make_log_key(get_last_index() + 1), entry.SerializeAsString());
-    add_entry(std::move(entry), batch.operations.back().operand.size());
+    pending_entries_.put(make_log_key(get_last_index() + 1), entry.SerializeAsString());
+    add_entry(std::move(entry), pending_entries_.operations.back().operand.size());
   }
-  write_durably(batch);
+  needs_sync_ = true;
 }
 
 void RaftStorage::add_entry(Entry entry, uint64_t encoded_size) {
@@ -198,6 +200,7 @@ void RaftStorage::compact_log(const RaftOptions& options, uint64_t needed_index)
   if (!is_too_long && exceeds_retention(std::clamp(needed_index, index, applied_index_), 1)) return;
   while (exceeds_retention(index, 1)) ++index;
 
+  write_state();
   proto::RaftLogBase base = describe_prefix(index);
   WriteBatch batch;
   batch.erase_range(make_log_key(get_base_index() + 1), make_log_key(index + 1));
@@ -225,9 +228,26 @@ proto::RaftLogBase RaftStorage::describe_prefix(uint64_t index) const {
   return base;
 }
 
-void RaftStorage::apply_next_entry(WriteBatch batch) {
-  batch.put(kAppliedIndexKey, encode_integer(++applied_index_));
+void RaftStorage::apply_next_entry(const std::function<void(KeyValueTransaction&)>& update) {
+  update(state_cache_);
+  ++applied_index_;
+  if (state_cache_.is_full()) write_state();
+}
+
+void RaftStorage::write_pending_entries() const {
+  if (!pending_entries_.operations.empty()) store_->write(std::exchange(pending_entries_, {}));
+}
+
+void RaftStorage::write_state() {
+  write_pending_entries();
+  WriteBatch batch = state_cache_.take_batch();
+  batch.put(kAppliedIndexKey, encode_integer(applied_index_));
   store_->write(batch);
+}
+
+std::unique_ptr<KeyValueReader> RaftStorage::create_store_snapshot() {
+  write_state();
+  return store_->create_snapshot();
 }
 
 char RaftStorage::get_staging_prefix() const {
@@ -242,6 +262,7 @@ void RaftStorage::stage_snapshot_chunk(const proto::InstallRaftSnapshot::Request
 }
 
 void RaftStorage::install_staged_snapshot(const proto::RaftLogBase& base) {
+  write_state();
   WriteBatch batch;
   truncate_log(get_base_index(), batch);
   erase_prefix(state_.get_prefix(), batch);
@@ -255,11 +276,13 @@ void RaftStorage::install_staged_snapshot(const proto::RaftLogBase& base) {
 }
 
 void RaftStorage::write_durably(const WriteBatch& batch) {
+  write_pending_entries();
   store_->write(batch);
   needs_sync_ = true;
 }
 
 Task<Status> RaftStorage::sync() {
+  write_pending_entries();
   needs_sync_ = false;
   syncing_point_ = get_current_point();
   DCFS_CO_RETURN_IF_ERROR(co_await store_->sync());

@@ -5,7 +5,7 @@
 
 #include "raft/protocol.h"
 #include "raft/raft_options.h"
-#include "raft/state_transaction.h"
+#include "raft/state_cache.h"
 
 namespace dcfs::raft {
 
@@ -55,13 +55,15 @@ class RaftStorage {
   // Describes the log up to `index`, which must be in [base index, last index].
   proto::RaftLogBase describe_prefix(uint64_t index) const;
 
-  const PrefixReader& get_state() const { return state_; }
+  const KeyValueReader& get_state() const { return state_cache_; }
+  char get_state_prefix() const { return state_.get_prefix(); }
   uint64_t get_applied_index() const { return applied_index_; }
-  // Writes the updates of the next entry, and advances the applied index. This needs no sync.
-  void apply_next_entry(WriteBatch batch);
+  // Lets `update` change the state, and advances the applied index. This needs no sync: a restart applies the log
+  // again.
+  void apply_next_entry(const std::function<void(KeyValueTransaction&)>& update);
 
   // A snapshot is staged beside the applied state, and then replaces that state and the whole log atomically.
-  std::unique_ptr<KeyValueReader> create_store_snapshot() const { return store_->create_snapshot(); }
+  std::unique_ptr<KeyValueReader> create_store_snapshot();
   void stage_snapshot_chunk(const proto::InstallRaftSnapshot::Request& chunk);
   void install_staged_snapshot(const proto::RaftLogBase& base);
 
@@ -87,12 +89,16 @@ class RaftStorage {
   void add_entry(Entry entry, uint64_t encoded_size);
   void truncate_log(uint64_t last_index, WriteBatch& batch);
   void set_base(proto::RaftLogBase base);
+  void write_pending_entries() const;
+  void write_state();
   void write_durably(const WriteBatch& batch);
 
   std::unique_ptr<KeyValueStore> store_;
   mutable Status status_;
   PrefixReader state_;
+  StateCache state_cache_{state_};
   uint64_t applied_index_ = 0;
+  mutable WriteBatch pending_entries_;  // Changes of the log that the store gets before any other write, read or sync.
   proto::RaftHardState hard_state_;
   proto::RaftLogBase base_;
   uint64_t base_offset_ = 0;

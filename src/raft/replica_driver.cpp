@@ -278,9 +278,10 @@ void ReplicaDriver::apply_entries() {
     const uint64_t index = get_applied_index() + 1;
     const auto entry = storage_->read_entry(index);
     if (!entry) return;
-    StateTransaction transaction(storage_->get_state());
-    std::string result = entry->has_command() ? state_machine_->apply(index, entry->command(), transaction) : "";
-    storage_->apply_next_entry(transaction.take_batch());
+    std::string result;
+    storage_->apply_next_entry([&](KeyValueTransaction& transaction) {
+      if (entry->has_command()) result = state_machine_->apply(index, entry->command(), transaction);
+    });
     if (!storage_->get_status().is_ok()) return;
     if (pending_proposals_.empty()) continue;
     if (const auto& proposal = pending_proposals_.front(); proposal.index == index && proposal.term == entry->term()) {

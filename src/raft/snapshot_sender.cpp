@@ -7,11 +7,11 @@ constexpr Duration kChunkTimeout = 10s;
 
 }  // namespace
 
-SnapshotSender::SnapshotSender(const RaftStorage& storage, proto::RaftRequestHeader header, uint64_t chunk_bytes)
+SnapshotSender::SnapshotSender(RaftStorage& storage, proto::RaftRequestHeader header, uint64_t chunk_bytes)
     : storage_(storage),
       chunk_bytes_(chunk_bytes),
       store_snapshot_(storage.create_store_snapshot()),
-      state_(*store_snapshot_, storage.get_state().get_prefix()) {
+      state_(*store_snapshot_, storage.get_state_prefix()) {
   *next_chunk_.mutable_header() = std::move(header);
   *next_chunk_.mutable_base() = storage.describe_prefix(storage.get_applied_index());
   next_chunk_.set_transfer_id(get_random()());

@@ -9,7 +9,7 @@ namespace dcfs::raft {
 class SnapshotSender {
  public:
   // Takes the snapshot. Must not outlive `storage`.
-  SnapshotSender(const RaftStorage& storage, proto::RaftRequestHeader header, uint64_t chunk_bytes);
+  SnapshotSender(RaftStorage& storage, proto::RaftRequestHeader header, uint64_t chunk_bytes);
 
   // Returns once the follower has durably installed the snapshot.
   Task<Status> send(RpcEndpoint& endpoint, Address address);

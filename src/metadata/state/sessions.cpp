@@ -3,6 +3,21 @@
 #include "metadata/state/locks.h"
 
 namespace dcfs::metadata {
+namespace {
+
+// Request ids are normally consecutive, and erasing a key blindly costs much less than a scan.
+constexpr uint64_t kMaxBlindErasureCount = 4096;
+
+void erase_outcomes(Update& update, SessionId session_id, uint64_t begin_id, uint64_t end_id) {
+  if (end_id - begin_id > kMaxBlindErasureCount) {
+    update.erase_range(make_key(Table::kOutcomes, session_id, begin_id),
+                       make_key(Table::kOutcomes, session_id, end_id));
+    return;
+  }
+  for (uint64_t id = begin_id; id < end_id; ++id) update.erase(make_key(Table::kOutcomes, session_id, id));
+}
+
+}  // namespace
 
 void open_session(Update& update, SessionId session_id) {
   const std::string key = make_key(Table::kSessions, session_id);
@@ -34,8 +49,7 @@ Status admit_request(Update& update, const proto::RequestHeader& header) {
   }
   const uint64_t new_lowest_id = std::min(header.lowest_pending_request_id(), header.request_id());
   if (new_lowest_id > old_lowest_id) {
-    update.erase_range(make_key(Table::kOutcomes, session_id, old_lowest_id),
-                       make_key(Table::kOutcomes, session_id, new_lowest_id));
+    erase_outcomes(update, session_id, old_lowest_id, new_lowest_id);
     session->set_lowest_pending_request_id(new_lowest_id);
     update.put(key, *session);
   }

@@ -3,7 +3,7 @@
 #include <fstream>
 #include <set>
 
-#include "raft/state_transaction.h"
+#include "raft/state_cache.h"
 #include "simulation/simulated_key_value_engine.h"
 #include "simulation/simulator.h"
 #include "unit/raft/temporary_directory.h"
@@ -87,7 +87,7 @@ TEST_P(EitherEngineTest, TransactionsBehaveLikeAnOrderedMap) {
   std::mt19937_64& random = simulator.get_random();
   const auto choose_key = [&] { return std::string(random() % 3, static_cast<char>('a' + random() % 5)); };
   Pairs expected;
-  StateTransaction transaction(state);
+  StateCache transaction(state);
   for (int step = 0; step < 5000; ++step) {
     const std::string key = choose_key();
     if (random() % 2 == 0) {

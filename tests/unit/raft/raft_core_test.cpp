@@ -233,6 +233,7 @@ TEST_F(RaftCoreTest, ConflictingSuffixIsReplacedUnlessItIsCommitted) {
 
 TEST_F(RaftCoreTest, LoadRefusesALogWithAGapAndANewerFormat) {
   ASSERT_TRUE(append_entries(2, 3).is_ok());
+  sync_storage();
   WriteBatch batch;
   batch.erase(std::string("l\0\0\0\0\0\0\0\2", 9));
   open_store()->write(batch);
