@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "bench/data_pattern.h"
-#include "bench/metadata/process_usage.h"
 #include "bench/metadata/session_group.h"
+#include "bench/process_usage.h"
 #include "bench/scratch_cluster.h"
 
 namespace dcfs::bench {
@@ -129,7 +129,7 @@ class MetadataLoad {
   std::vector<ProcessUsage> read_server_usage() const {
     std::vector<ProcessUsage> usage;
     for (ServerId id = 0; id < cluster_.get_shape().server_count; ++id) {
-      usage.push_back(read_process_usage(cluster_.get_process(id).pid));
+      usage.push_back(read_process_usage({cluster_.get_process(id).pid}));
     }
     return usage;
   }
@@ -155,8 +155,8 @@ class MetadataLoad {
                      {"max_latency_seconds", max_latencies_.empty() ? 0 : to_seconds(std::ranges::max(max_latencies_))},
                      {"cpu_seconds", total_cpu_seconds},
                      {"max_cpu_seconds", get_maximum(&ProcessUsage::cpu_seconds)},
-                     {"max_memory_mib", get_maximum(&ProcessUsage::anonymous_bytes) / kMiB},
-                     {"max_descriptors", get_maximum(&ProcessUsage::descriptor_count)}});
+                     {"max_resident_mib", get_maximum(&ProcessUsage::max_resident_size) / kMiB},
+                     {"max_descriptors", get_maximum(&ProcessUsage::max_descriptor_count)}});
   }
 
   RunState& run_;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "bench/data_pattern.h"
-#include "bench/throughput/process_usage.h"
+#include "bench/process_usage.h"
 #include "bench/throughput/test_bed.h"
 
 namespace dcfs::bench {

@@ -1,4 +1,4 @@
-#include "bench/throughput/process_usage.h"
+#include "bench/process_usage.h"
 
 #include <algorithm>
 #include <ctime>
@@ -32,6 +32,8 @@ ProcessUsage read_process_usage(const std::vector<pid_t>& processes) {
     usage.cpu_seconds += read_cpu_seconds(process);
     usage.max_resident_size = std::max(usage.max_resident_size, read_status_field(directory, "VmHWM:") * kKiB);
     std::error_code error;
+    const uint64_t descriptor_count = std::distance(std::filesystem::directory_iterator(directory / "fd", error), {});
+    usage.max_descriptor_count = std::max(usage.max_descriptor_count, descriptor_count);
     for (const auto& thread : std::filesystem::directory_iterator(directory / "task", error)) {
       usage.wake_up_count += read_status_field(thread.path(), "voluntary_ctxt_switches:");
     }

@@ -12,6 +12,7 @@ struct ProcessUsage {
   double cpu_seconds = 0;
   uint64_t wake_up_count = 0;      // Voluntary context switches.
   uint64_t max_resident_size = 0;  // The largest peak RSS of one process.
+  uint64_t max_descriptor_count = 0;
 };
 
 ProcessUsage read_process_usage(const std::vector<pid_t>& processes);
