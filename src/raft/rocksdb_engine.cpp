@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 
 #include "common/units.h"
@@ -24,8 +25,15 @@ constexpr size_t kArenaBlockSize = 256 * kKiB;
 constexpr int kMaxMemtableCount = 6;
 constexpr int kMaxOpenFileCount = 256;
 constexpr double kBloomBitsPerKey = 10;
+constexpr double kMemtableFilterFraction = 0.02;
 constexpr size_t kMaxInfoLogSize = kMiB;
 constexpr size_t kMaxManifestSize = 16 * kMiB;
+// A sync that takes less time than two thread wake-ups runs on the event loop (journal/metadata-speed.md). Two slow
+// ones in close succession move the syncs back to a worker thread.
+constexpr Duration kMaxInlineSyncDuration = 100us;
+constexpr int kSlowSyncPenalty = 8;
+constexpr int kMaxInlineSyncScore = kSlowSyncPenalty;
+constexpr int kMaxSlowSyncScore = 4 * kSlowSyncPenalty;
 // A store is renamed to this before its files are removed.
 constexpr std::string_view kDeletedName = "deleted";
 
@@ -57,6 +65,11 @@ rocksdb::Options make_options() {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = rocksdb::NewLRUCache(kBlockCacheSize);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBloomBitsPerKey));
+  // Indexes and filters grow with the namespace, so they are paged through the block cache too.
+  table.cache_index_and_filter_blocks = true;
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+  table.pin_l0_filter_and_index_blocks_in_cache = true;
 
   rocksdb::Options options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
@@ -64,9 +77,12 @@ rocksdb::Options make_options() {
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
   options.write_buffer_size = kMemtableSize;
+  // Most reads of a create are for absent keys, which this answers without a search.
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = kMemtableFilterFraction;
   options.arena_block_size = kArenaBlockSize;
   options.max_write_buffer_number = kMaxMemtableCount;
-  // Writes make no system call on the event loop. sync() flushes the write-ahead log on a worker thread.
+  // Writes make no system call on the event loop. sync() flushes the write-ahead log.
   options.manual_wal_flush = true;
   // Recovers the longest valid prefix. Damage to a synced record is then a rollback, which Raft's restart rule covers.
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
@@ -85,6 +101,17 @@ rocksdb::Options make_options() {
 
 // Shared with worker threads, whose work can outlive the store.
 struct Database {
+  Status sync_log() {
+    const std::scoped_lock lock(mutex);
+    if (!handle) return {};
+    const auto start = std::chrono::steady_clock::now();
+    const rocksdb::Status status = handle->FlushWAL(/*sync=*/true);
+    const bool is_slow = std::chrono::steady_clock::now() - start > kMaxInlineSyncDuration;
+    slow_sync_score = std::clamp(slow_sync_score + (is_slow ? kSlowSyncPenalty : -1), 0, kMaxSlowSyncScore);
+    return convert_status(status);
+  }
+
+  std::atomic<int> slow_sync_score = kMaxSlowSyncScore;
   std::mutex mutex;  // Keeps `handle` open during a sync.
   std::unique_ptr<rocksdb::DB> handle;
 };
@@ -158,10 +185,9 @@ class RocksDbStore : public KeyValueStore {
   }
 
   Task<Status> sync() override {
-    Status status = co_await run_blocking_for_status([database = database_] {
-      const std::scoped_lock lock(database->mutex);
-      return database->handle ? convert_status(database->handle->FlushWAL(/*sync=*/true)) : Status();
-    });
+    const auto sync_log = [database = database_] { return database->sync_log(); };
+    const bool is_inline = database_->slow_sync_score <= kMaxInlineSyncScore;
+    Status status = is_inline ? sync_log() : co_await run_blocking_for_status(sync_log);
     if (status_.is_ok()) status_ = std::move(status);
     co_return status_;
   }
