@@ -23,6 +23,10 @@ dcfs_add_library(cli dcfs_admin dcfs_bench dcfs_fuse dcfs_projection CLI11::CLI1
 add_executable(dcfs cli/main.cpp)
 target_compile_definitions(dcfs PRIVATE DCFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(dcfs PRIVATE dcfs_cli)
+# glibc's allocator takes over a third of a busy shard leader's time. The sanitizers bring their own.
+if(NOT DCFS_SANITIZERS)
+  target_link_libraries(dcfs PRIVATE PkgConfig::JEMALLOC)
+endif()
 
 file(GLOB library_sources CONFIGURE_DEPENDS library/*.cpp)
 set(library_exports ${CMAKE_CURRENT_SOURCE_DIR}/library/exports.map)
