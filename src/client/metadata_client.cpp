@@ -239,6 +239,7 @@ Task<Result<proto::AcquireWriteLease::Response>> MetadataClient::acquire_write_l
 Task<Result<proto::Changes>> MetadataClient::commit(const proto::Commit::Request& request) {
   ShardSession& session = sessions_.get_session(request.inode_id());
   DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await session.mutate<proto::Commit>(request, kNoTimeout));
+  session.observe_term(response.term());
   cache_.apply_changes(response.changes(),
                        [&](InodeId, InodeContents& contents) { assign_extents(contents.extents, request.extents()); });
   co_return response.changes();

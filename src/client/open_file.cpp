@@ -1,11 +1,18 @@
 #include "client/open_file.h"
 
+#include <ranges>
+
 #include "client/scope_exit.h"
+#include "cluster/attribute_changes.h"
 #include "common/file_mode.h"
 
 namespace dcfs::client {
 namespace {
 
+// Attribute changes take no memory reservation, so they are buffered only behind fewer batches than this.
+constexpr size_t kMaxBatchCountForAttributeChanges = 16;
+
+bool is_open_for_writing(const HandleState* handle) { return handle->flags.is_writable && !handle->is_closed; }
 bool is_write_hold(const BlockHold& hold) { return hold.kind != BlockHold::Kind::kRead; }
 bool is_any_hold(const BlockHold& /*hold*/) { return true; }
 
@@ -222,9 +229,6 @@ Task<Status> OpenFile::sync_all() {
 
 void OpenFile::begin_close(HandleState& handle) {
   handle.is_closed = true;
-  const auto is_open_for_writing = [](const HandleState* other) {
-    return other->flags.is_writable && !other->is_closed;
-  };
   if (std::ranges::any_of(handles_, is_open_for_writing)) return;
   end_write_holds();
   if (std::ranges::all_of(handles_, &HandleState::is_closed)) holds_.end_if(is_any_hold);
@@ -238,14 +242,32 @@ Task<> OpenFile::drain() {
   while (pipeline_.is_releasing()) std::ignore = co_await pipeline_.wait_for_release();
 }
 
-Task<Result<proto::Attributes>> OpenFile::set_attributes(const proto::SetAttributes::Request& request) {
+// Other clients must recall the lease to see the attributes, and a loss is reported by the handles that are open now.
+bool OpenFile::try_buffer_attribute_changes(const proto::SetAttributes::Request& changes) {
+  const bool involves_set_id_bits = changes.clear_set_id_bits() || get_set_id_bits(changes.permissions()) != 0;
+  if (changes_contents(changes) || involves_set_id_bits || !session_.is_valid() || !leases_.covers(kWholeFile) ||
+      pipeline_.is_releasing() || pipeline_.get_batch_count() >= kMaxBatchCountForAttributeChanges ||
+      std::ranges::none_of(handles_, is_open_for_writing)) {
+    return false;
+  }
+  end_write_holds();
+  ++last_write_sequence_;
+  for (HandleState* handle : handles_ | std::views::filter(is_open_for_writing))
+    handle->last_write_sequence = last_write_sequence_;
+  pipeline_.insert_attribute_changes(changes, last_write_sequence_);
+  return true;
+}
+
+Task<Result<std::optional<proto::Attributes>>> OpenFile::set_attributes(const proto::SetAttributes::Request& request) {
   const Semaphore::Permit lock = co_await mutex_.acquire();
+  if (try_buffer_attribute_changes(request)) co_return std::optional<proto::Attributes>();
   DCFS_CO_RETURN_IF_ERROR(co_await sync());
   while (!holds_.is_empty()) co_await holds_.wait_for_existing(is_any_hold);
   // Appends rely on the size that came with the lease. The next grant brings the new one, whatever happens here.
   if (request.has_size() || request.has_minimum_size()) leases_.clear();
   may_have_set_id_bits_ |= get_set_id_bits(request.permissions()) != 0;
-  co_return co_await context_.metadata.set_attributes(request);
+  DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, co_await context_.metadata.set_attributes(request));
+  co_return std::optional(std::move(attributes));
 }
 
 bool OpenFile::may_overlay_writes() const {
@@ -260,14 +282,11 @@ Task<Status> OpenFile::wait_until_overlay_allowed() {
 
 void OpenFile::overlay_attributes(proto::Attributes& attributes) const {
   const uint64_t end = std::max(pipeline_.get_buffered_end(), holds_.get_written_end());
-  if (end == 0) return;
   if (end > attributes.size()) {
     attributes.set_allocated_bytes(attributes.allocated_bytes() + end - attributes.size());
     attributes.set_size(end);
   }
-  if (pipeline_.is_empty()) return;
-  attributes.set_modification_time_ns(pipeline_.get_modification_time());
-  attributes.set_change_time_ns(std::max(attributes.change_time_ns(), pipeline_.get_modification_time()));
+  pipeline_.overlay_attributes(attributes);
 }
 
 Task<> OpenFile::wait_for_queued_writes() { co_await mutex_.acquire(); }

@@ -44,12 +44,13 @@ class OpenFile {
   void begin_close(HandleState& handle);
   // Waits, however long it takes, until nothing is left to commit or release.
   Task<> drain();
-  Task<Result<proto::Attributes>> set_attributes(const proto::SetAttributes::Request& request);
+  // Returns nothing if the change was buffered like a write, which needs a writable handle and a whole-file lease.
+  Task<Result<std::optional<proto::Attributes>>> set_attributes(const proto::SetAttributes::Request& request);
 
   // False while the buffered writes may have been superseded by another client's.
   bool may_overlay_writes() const;
   Task<Status> wait_until_overlay_allowed();
-  // Adds the size and time of the buffered writes. Requires may_overlay_writes().
+  // Adds the effect of the buffered changes. Requires may_overlay_writes().
   void overlay_attributes(proto::Attributes& attributes) const;
 
   // Waits for the writes that are queued now.
@@ -80,6 +81,7 @@ class OpenFile {
   void buffer_until_cut(BlockHold& hold, uint64_t offset, const Buffer& data, WriteReservation reservation);
   void buffer_held_data(BlockHold& hold);
   Task<Status> flush_request(uint64_t thread_id);
+  bool try_buffer_attribute_changes(const proto::SetAttributes::Request& changes);
   void end_write_holds();
   Task<Status> wait_until_writable(Range range);
   Task<Status> acquire_lease(Range range, TimePoint deadline);

@@ -104,7 +104,9 @@ Task<Status> OpenFileTable::sync_all() {
 
 Task<Result<proto::Attributes>> OpenFileTable::set_attributes(const proto::SetAttributes::Request& request) {
   const std::shared_ptr<OpenFile> file = get_file(request.inode_id());
-  co_return co_await file->set_attributes(request);
+  DCFS_CO_ASSIGN_OR_RETURN(std::optional<proto::Attributes> attributes, co_await file->set_attributes(request));
+  if (attributes) co_return *std::move(attributes);
+  co_return co_await overlay_attributes(co_await context_.metadata.get_attributes(request.inode_id()));
 }
 
 bool OpenFileTable::try_overlay_attributes(proto::Attributes& attributes) const {

@@ -73,6 +73,7 @@ class ShardSession {
     while (true) {
       DCFS_CO_RETURN_IF_ERROR(co_await wait_until_valid(deadline));
       *request.mutable_header() = make_header();
+      request.mutable_header()->set_lease_term(term_);
       auto response = co_await call<Method>(request, deadline - get_time());
       if (is_outcome_unknown(response.get_code())) co_return make_unreachable_error(response.get_status());
       if (response.get_code() != ErrorCode::kSessionClosed) co_return response;

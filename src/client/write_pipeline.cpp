@@ -1,5 +1,6 @@
 #include "client/write_pipeline.h"
 
+#include "cluster/attribute_changes.h"
 #include "common/log.h"
 
 namespace dcfs::client {
@@ -36,7 +37,7 @@ void WritePipeline::insert(uint64_t offset, const Buffer& data, WriteReservation
   DCFS_CHECK(!is_releasing());
   if (data.empty()) return;
   first_buffered_sequence_ = unsealed_position_ ? std::min(first_buffered_sequence_, sequence) : sequence;
-  modification_time_ns_ = Executor::get_current().get_wall_time();
+  change_time_ns_ = modification_time_ns_ = Executor::get_current().get_wall_time();
   buffer_.insert(offset, data, std::move(reservation));
 
   const uint64_t last_offset = offset + data.size() - 1;
@@ -57,6 +58,17 @@ void WritePipeline::insert(uint64_t offset, const Buffer& data, WriteReservation
   } else if (!unsealed_position_) {
     unsealed_position_ = context_.scheduler.add_unsealed_file([this] { seal(); });
   }
+}
+
+void WritePipeline::insert_attribute_changes(const proto::SetAttributes::Request& changes, uint64_t sequence) {
+  DCFS_CHECK(!is_releasing());
+  seal();
+  change_time_ns_ = Executor::get_current().get_wall_time();
+  Batch& batch = batches_.emplace_back();
+  batch.attribute_changes = changes;
+  batch.first_sequence = sequence;
+  batch.extents = std::vector<proto::Extent>();
+  start_commits();
 }
 
 void WritePipeline::seal() {
@@ -102,8 +114,9 @@ void WritePipeline::abort(const Status& cause) {
 }
 
 bool WritePipeline::overlaps(Range range) const {
-  return buffer_.get_fragments().overlaps(range) ||
-         std::ranges::any_of(batches_, [&](const Batch& batch) { return batch.fragments.overlaps(range); });
+  return buffer_.get_fragments().overlaps(range) || std::ranges::any_of(batches_, [&](const Batch& batch) {
+           return batch.attribute_changes ? !range.is_empty() : batch.fragments.overlaps(range);
+         });
 }
 
 FragmentMap WritePipeline::get_fragments(Range range) const {
@@ -117,6 +130,19 @@ uint64_t WritePipeline::get_buffered_end() const {
   uint64_t end = buffer_.get_fragments().get_end();
   for (const Batch& batch : batches_) end = std::max(end, batch.fragments.get_end());
   return end;
+}
+
+void WritePipeline::overlay_attributes(proto::Attributes& attributes) const {
+  if (is_empty()) return;
+  for (const Batch& batch : batches_) {
+    if (batch.attribute_changes) {
+      apply_attribute_changes(*batch.attribute_changes, attributes);
+    } else {
+      attributes.set_modification_time_ns(batch.modification_time_ns);
+    }
+  }
+  if (unsealed_position_) attributes.set_modification_time_ns(modification_time_ns_);
+  attributes.set_change_time_ns(std::max(attributes.change_time_ns(), change_time_ns_));
 }
 
 void WritePipeline::observe_attributes(const proto::Attributes& attributes) {
@@ -181,8 +207,13 @@ Task<Status> WritePipeline::commit_stored_batches() {
   size_t batch_count = 0;
   for (const Batch& batch : batches_) {
     if (!batch.extents || !batch.extents->is_ok() || request.extents_size() >= kExtentsPerCommit) break;
-    request.mutable_extents()->Add((*batch.extents)->begin(), (*batch.extents)->end());
-    request.set_modification_time_ns(batch.modification_time_ns);
+    if (batch.attribute_changes) {
+      request.mutable_attributes()->MergeFrom(*batch.attribute_changes);
+    } else {
+      request.mutable_extents()->Add((*batch.extents)->begin(), (*batch.extents)->end());
+      request.set_modification_time_ns(batch.modification_time_ns);
+      if (request.has_attributes()) request.mutable_attributes()->clear_modification_time_ns();
+    }
     ++batch_count;
   }
   if (release_ && batch_count == batches_.size()) *request.mutable_release_write_leases() = *release_;
@@ -200,6 +231,7 @@ Task<Status> WritePipeline::commit_stored_batches() {
 Status WritePipeline::store_again(size_t batch_count, const Status& cause) {
   for (size_t index = 0; index < batch_count; ++index) {
     Batch& batch = batches_[index];
+    if (batch.attribute_changes) continue;
     if (batch.store_count == kMaxStoreCount) return cause;
     for (const proto::Extent& extent : **batch.extents) context_.stripe_ids.discard_range(extent.stripe().id());
     start_store(batch);

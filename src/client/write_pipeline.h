@@ -29,6 +29,8 @@ class WritePipeline {
 
   // `sequence` identifies the write to the LossHandler.
   void insert(uint64_t offset, const Buffer& data, WriteReservation reservation, uint64_t sequence);
+  // Queues a change of permissions, owners or times after the writes so far. It needs a lease on the whole file.
+  void insert_attribute_changes(const proto::SetAttributes::Request& changes, uint64_t sequence);
   // Starts to store everything that is buffered.
   void seal();
   // Releases the write leases up to `order` with the last commit. Nothing may be inserted while is_releasing().
@@ -47,7 +49,9 @@ class WritePipeline {
   FragmentMap get_fragments(Range range) const;
   // The end of the uncommitted data, or 0.
   uint64_t get_buffered_end() const;
-  int64_t get_modification_time() const { return modification_time_ns_; }
+  size_t get_batch_count() const { return batches_.size(); }
+  // Applies the uncommitted changes other than those of the size.
+  void overlay_attributes(proto::Attributes& attributes) const;
 
   // The size in the newest attributes from a commit or from observe_attributes().
   uint64_t get_committed_size() const { return committed_size_; }
@@ -56,7 +60,8 @@ class WritePipeline {
  private:
   struct Batch {
     FragmentMap fragments;
-    uint64_t first_sequence = 0;  // No write in the batch is older.
+    std::optional<proto::SetAttributes::Request> attribute_changes;  // Set instead of `fragments`.
+    uint64_t first_sequence = 0;                                     // No write in the batch is older.
     int64_t modification_time_ns = 0;
     ByteCharge sealed_charge;
     WriteReservation space;
@@ -84,6 +89,7 @@ class WritePipeline {
   uint64_t first_buffered_sequence_ = 0;
   std::optional<WriteScheduler::UnsealedPosition> unsealed_position_;  // Set while `buffer_` has data.
   int64_t modification_time_ns_ = 0;
+  int64_t change_time_ns_ = 0;
 
   std::deque<Batch> batches_;
   uint64_t finished_batch_count_ = 0;  // Committed or lost.

@@ -97,11 +97,13 @@ Response<proto::AcquireWriteLease> handle_request(Leadership& leadership,
 // So it waits for nothing, and its claim only keeps read leases from being granted meanwhile.
 Response<proto::Commit> handle_request(Leadership& leadership, const proto::Commit::Request& request) {
   const Claim claim = leadership.claims.enqueue(request.inode_id(), ClaimMode::kUpdate);
-  co_return make_changes_response<proto::Commit>(co_await run_mutation(leadership, request.header(), [&] {
+  auto response = make_changes_response<proto::Commit>(co_await run_mutation(leadership, request.header(), [&] {
     proto::ShardCommand command = make_command(request.header());
     *command.mutable_commit() = request;
     return leadership.propose(std::move(command));
   }));
+  if (response.is_ok()) response->set_term(leadership.term);
+  co_return response;
 }
 
 Response<proto::SetLock> handle_request(Leadership& leadership, const proto::SetLock::Request& request) {

@@ -9,8 +9,9 @@ Leadership::Leadership(Replica& replica, ClusterClient& cluster)
       cluster(cluster),
       shard_id(get_shard_of_raft_group(replica.get_raft_group_id())),
       term(replica.get_term()) {
-  scan_prefix(get_state(), make_key(Table::kSessions),
-              [&](std::string_view key, std::string_view) { sessions.add(get_key_id(key, 0), true); });
+  scan_prefix(get_state(), make_key(Table::kSessions), [&](std::string_view key, std::string_view value) {
+    sessions.mirror(get_key_id(key, 0), parse_record<proto::SessionRecord>(value), true);
+  });
   for (const Table table :
        {Table::kShard, Table::kWriteLeases, Table::kOrphans, Table::kDiscards, Table::kStripeRanges}) {
     scan_prefix(get_state(), make_key(table),
@@ -26,7 +27,7 @@ void Leadership::mirror_write(std::string_view key, std::optional<std::string_vi
       break;
     case Table::kSessions:
       if (value) {
-        sessions.add(id, false);
+        sessions.mirror(id, parse_record<proto::SessionRecord>(*value), false);
       } else {
         read_leases.revoke_all(id);
         sessions.remove(id);

@@ -13,6 +13,7 @@ constexpr Duration kSessionCheckInterval = 1s;
 constexpr Duration kMaxSessionAbsence = 5min;
 constexpr Duration kStripeRangeLifetime = 20s;
 constexpr int kMaxIdsPerCommand = 512;
+constexpr size_t kMaxSuspendedSessionsPerCommand = 4096;
 constexpr uint64_t kDeletionBatchSize = 8192;
 // Lets a batch fill, so that a stream of overwrites does not send a message to ten servers for each stripe.
 constexpr Duration kDeletionDelay = 100ms;
@@ -75,11 +76,29 @@ Task<> propose_periodically(Leadership& leadership, proto::ShardCommand (*make_n
   }
 }
 
+// Records which sessions have expired, so that a crashed client does not delay every later failover.
+Task<> suspend_expired_sessions(Leadership& leadership) {
+  proto::ShardCommand command;
+  std::vector<std::shared_ptr<Session>> sessions;
+  for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
+    if (!session->is_expired() || session->is_dormant) continue;
+    session->is_becoming_dormant = true;
+    sessions.push_back(session);
+    command.mutable_suspend_sessions()->add_ids(session_id);
+    if (sessions.size() == kMaxSuspendedSessionsPerCommand) break;
+  }
+  if (sessions.empty()) co_return;
+  // After an error, either nothing was appended or this leadership is over.
+  std::ignore = co_await leadership.propose(std::move(command));
+  for (const std::shared_ptr<Session>& session : sessions) session->is_becoming_dormant = false;
+}
+
 Task<> maintain_sessions(Leadership& leadership) {
   while (true) {
     co_await sleep_for(kSessionCheckInterval);
     close_absent_sessions(leadership);
     leadership.read_leases.trim();
+    co_await suspend_expired_sessions(leadership);
   }
 }
 

@@ -1,4 +1,4 @@
-// A read confirms leadership, takes a claim, and then reads the state and grants its leases without suspending.
+// A read takes a claim, and then reads the state and grants its leases without suspending.
 #include "metadata/leader/handlers.h"
 #include "metadata/leader/namespace_plan.h"
 #include "metadata/leader/recall.h"
@@ -51,12 +51,9 @@ void list_extents(const KeyValueReader& state, const proto::InodeRecord& inode, 
   *response.mutable_covered() = to_message(covered);
 }
 
-}  // namespace
-
-Response<proto::Lookup> handle_request(Leadership& leadership, const proto::Lookup::Request& request) {
+Response<proto::Lookup> read_state(Leadership& leadership, const proto::Lookup::Request& request) {
   const SessionId session_id = request.header().session_id();
   DCFS_CO_RETURN_IF_ERROR(check_name(request.name()));
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
   const Claim claim = co_await leadership.claims.acquire(request.directory_id(), ClaimMode::kRead);
   DCFS_CO_ASSIGN_OR_RETURN(const auto directory, read_directory(leadership.get_state(), request.directory_id()));
   proto::Lookup::Response response;
@@ -68,9 +65,8 @@ Response<proto::Lookup> handle_request(Leadership& leadership, const proto::Look
   co_return response;
 }
 
-Response<proto::GetAttributes> handle_request(Leadership& leadership, const proto::GetAttributes::Request& request) {
+Response<proto::GetAttributes> read_state(Leadership& leadership, const proto::GetAttributes::Request& request) {
   const SessionId session_id = request.header().session_id();
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
   const Claim claim = co_await claim_for_reading(leadership, request.inode_id(), kWholeFile, session_id);
   DCFS_CO_ASSIGN_OR_RETURN(const auto inode, read_inode(leadership.get_state(), request.inode_id()));
   proto::GetAttributes::Response response;
@@ -78,11 +74,10 @@ Response<proto::GetAttributes> handle_request(Leadership& leadership, const prot
   co_return response;
 }
 
-Response<proto::GetExtents> handle_request(Leadership& leadership, const proto::GetExtents::Request& request) {
+Response<proto::GetExtents> read_state(Leadership& leadership, const proto::GetExtents::Request& request) {
   const SessionId session_id = request.header().session_id();
   const Range range = to_range(request.range());
   DCFS_CO_RETURN_IF_ERROR(check_range(request.range()));
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
   // The range to claim depends on the size, which a truncation can reduce until the claim is admitted.
   std::optional<Claim> claim;
   Range claimed;
@@ -103,10 +98,9 @@ Response<proto::GetExtents> handle_request(Leadership& leadership, const proto::
   }
 }
 
-Response<proto::ReadDirectory> handle_request(Leadership& leadership, const proto::ReadDirectory::Request& request) {
+Response<proto::ReadDirectory> read_state(Leadership& leadership, const proto::ReadDirectory::Request& request) {
   const SessionId session_id = request.header().session_id();
   const InodeId directory_id = request.directory_id();
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
   const Claim claim = co_await leadership.claims.acquire(directory_id, ClaimMode::kRead);
   DCFS_CO_ASSIGN_OR_RETURN(const auto directory, read_directory(leadership.get_state(), directory_id));
   proto::ReadDirectory::Response response;
@@ -133,6 +127,47 @@ Response<proto::ReadDirectory> handle_request(Leadership& leadership, const prot
     if (auto child = lease_child(leadership, entry.inode_id(), session_id)) *entry.mutable_inode() = *std::move(child);
   }
   co_return response;
+}
+
+template <typename Message>
+bool is_fully_leased(const Message& message) {
+  bool is_leased = true;
+  if constexpr (requires { message.directory(); }) is_leased = message.directory().has_read_lease();
+  if constexpr (requires { message.inode(); }) is_leased &= !message.has_inode() || message.inode().has_read_lease();
+  if constexpr (requires { message.entries(); }) {
+    is_leased &= std::ranges::all_of(message.entries(), is_fully_leased<proto::ReadDirectory::Entry>);
+  }
+  return is_leased;
+}
+
+// What the client may cache it may also be told, so a response that is leased throughout needs no quorum. For any
+// other, a confirmation after the read proves that no later leader existed at the time of the read.
+template <typename Method>
+Response<Method> read_linearizably(Leadership& leadership, const typename Method::Request& request) {
+  if (!leadership.is_initialized) DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  auto response = co_await read_state(leadership, request);
+  if (request.header().lease_term() != leadership.term || !response.is_ok() || !is_fully_leased(*response)) {
+    DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  }
+  co_return response;
+}
+
+}  // namespace
+
+Response<proto::Lookup> handle_request(Leadership& leadership, const proto::Lookup::Request& request) {
+  return read_linearizably<proto::Lookup>(leadership, request);
+}
+
+Response<proto::GetAttributes> handle_request(Leadership& leadership, const proto::GetAttributes::Request& request) {
+  return read_linearizably<proto::GetAttributes>(leadership, request);
+}
+
+Response<proto::GetExtents> handle_request(Leadership& leadership, const proto::GetExtents::Request& request) {
+  return read_linearizably<proto::GetExtents>(leadership, request);
+}
+
+Response<proto::ReadDirectory> handle_request(Leadership& leadership, const proto::ReadDirectory::Request& request) {
+  return read_linearizably<proto::ReadDirectory>(leadership, request);
 }
 
 Response<proto::GetExtendedAttributes> handle_request(Leadership& leadership,

@@ -17,15 +17,25 @@ Task<Result<std::shared_ptr<Session>>> find_session(Leadership& leadership, cons
   co_return make_session_closed_error(header.session_id());
 }
 
+bool may_be_dormant(const std::shared_ptr<Session>& session) {
+  return session && (session->is_dormant || session->is_becoming_dormant);
+}
+
 // `receipt_time` precedes the confirmation of leadership, and so the start of any later leader's term.
-Result<std::shared_ptr<Session>> extend_session(Leadership& leadership, SessionId session_id, TimePoint receipt_time) {
+Task<Result<std::shared_ptr<Session>>> extend_session(Leadership& leadership, SessionId session_id,
+                                                      TimePoint receipt_time) {
+  while (may_be_dormant(leadership.sessions.find(session_id))) {
+    proto::ShardCommand command;
+    command.set_resume_session_id(session_id);
+    DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
+  }
   std::shared_ptr<Session> session = leadership.sessions.find(session_id);
-  if (!session) return make_session_closed_error(session_id);
+  if (!session) co_return make_session_closed_error(session_id);
   if (session->is_closing || session->has_overdue_recall()) {
-    return make_error(ErrorCode::kUnavailable, "session {} is about to be closed", session_id);
+    co_return make_error(ErrorCode::kUnavailable, "session {} is about to be closed", session_id);
   }
   session->expiry = std::max(session->expiry, receipt_time + kSessionTerm);
-  return session;
+  co_return session;
 }
 
 }  // namespace
@@ -37,7 +47,7 @@ Response<proto::OpenSession> handle_request(Leadership& leadership, const proto:
   proto::ShardCommand command;
   command.set_open_session_id(session_id);
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
-  DCFS_CO_RETURN_IF_ERROR(extend_session(leadership, session_id, receipt_time));
+  DCFS_CO_RETURN_IF_ERROR(co_await extend_session(leadership, session_id, receipt_time));
   proto::OpenSession::Response response;
   response.set_term(leadership.term);
   co_return response;
@@ -47,7 +57,7 @@ Response<proto::RenewSession> handle_request(Leadership& leadership, const proto
   const TimePoint receipt_time = get_time();
   const SessionId session_id = request.header().session_id();
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
-  DCFS_CO_ASSIGN_OR_RETURN(const auto session, extend_session(leadership, session_id, receipt_time));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto session, co_await extend_session(leadership, session_id, receipt_time));
   if (request.acknowledged_term() >= leadership.term) leadership.sessions.acknowledge_term(session_id);
   if (request.orphan_mark() >= session->orphan_mark) {
     session->orphan_mark = request.orphan_mark();

@@ -14,12 +14,14 @@ bool Session::has_overdue_recall() const {
 
 SessionTable::SessionTable(uint64_t term) : term_(term), inherited_lease_expiry_(get_time() + kSessionTerm) {}
 
-void SessionTable::add(SessionId session_id, bool is_inherited) {
+void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& record, bool is_inherited) {
   std::shared_ptr<Session>& session = sessions_[session_id];
-  if (session) return;
-  session = std::make_shared<Session>();
-  session->expiry = get_time() + kSessionTerm;
-  if (is_inherited) unacknowledged_ids_.insert(session_id);
+  if (!session) {
+    session = std::make_shared<Session>();
+    session->expiry = get_time() + kSessionTerm;
+  }
+  session->is_dormant = record.is_dormant();
+  if (is_inherited && !record.is_dormant()) unacknowledged_ids_.insert(session_id);
 }
 
 void SessionTable::remove(SessionId session_id) {

@@ -8,6 +8,7 @@
 
 #include "common/ids.h"
 #include "metadata/range.h"
+#include "proto/metadata_state.pb.h"
 #include "runtime/synchronization.h"
 
 namespace dcfs::metadata {
@@ -26,6 +27,9 @@ struct Session {
 
   TimePoint expiry;
   bool is_closing = false;  // The leader has decided to fence it.
+  // While either is set, the next leader may not wait for this session, so it must not be renewed.
+  bool is_dormant = false;
+  bool is_becoming_dormant = false;
   uint64_t revocation_count = 0;
   uint64_t orphan_mark = 0;
   std::vector<InodeId> open_inode_ids;
@@ -38,8 +42,8 @@ class SessionTable {
  public:
   explicit SessionTable(uint64_t term);
 
-  // An inherited session may still hold read leases from an earlier leader.
-  void add(SessionId session_id, bool is_inherited);
+  // Adds or updates a session. An inherited one may hold read leases from an earlier leader, unless it is dormant.
+  void mirror(SessionId session_id, const proto::SessionRecord& record, bool is_inherited);
   void remove(SessionId session_id);
   // Returns null if the session is closed.
   std::shared_ptr<Session> find(SessionId session_id) const;

@@ -43,6 +43,12 @@ Status apply_operation(Update& update, const Command& command) {
     case Command::kCloseSessionId:
       close_session(update, command.close_session_id());
       break;
+    case Command::kSuspendSessions:
+      for (const SessionId id : command.suspend_sessions().ids()) set_session_dormancy(update, id, true);
+      break;
+    case Command::kResumeSessionId:
+      set_session_dormancy(update, command.resume_session_id(), false);
+      break;
     case Command::kReleaseWriteLeases:
       for (const proto::Recall& release : command.release_write_leases().releases()) {
         release_write_leases(update, release.inode_id(), to_range(release.write_range()), to_order(release.order()));

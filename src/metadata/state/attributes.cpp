@@ -1,7 +1,6 @@
 #include "metadata/state/attributes.h"
 
-#include <sys/stat.h>
-
+#include "cluster/attribute_changes.h"
 #include "common/file_mode.h"
 #include "metadata/state/extents.h"
 
@@ -53,19 +52,14 @@ Status check_extended_attribute(const proto::SetExtendedAttribute::Request& requ
 }  // namespace
 
 Status set_attributes(Update& update, const proto::SetAttributes::Request& request) {
-  const bool changes_contents = request.has_size() || request.has_minimum_size() || request.has_punch_hole();
-  DCFS_ASSIGN_OR_RETURN(proto::InodeRecord inode,
-                        (changes_contents ? read_regular_file : read_inode)(update.get_state(), request.inode_id()));
-  if (changes_contents) {
+  const auto read_target = changes_contents(request) ? read_regular_file : read_inode;
+  DCFS_ASSIGN_OR_RETURN(proto::InodeRecord inode, read_target(update.get_state(), request.inode_id()));
+  if (changes_contents(request)) {
     DCFS_RETURN_IF_ERROR(change_contents(update, inode, request));
   }
   proto::Attributes& attributes = *inode.mutable_attributes();
-  if (request.has_permissions()) attributes.set_mode((attributes.mode() & S_IFMT) | (request.permissions() & ALLPERMS));
+  apply_attribute_changes(request, attributes);
   if (request.clear_set_id_bits()) attributes.set_mode(attributes.mode() & ~get_set_id_bits(attributes.mode()));
-  if (request.has_user_id()) attributes.set_user_id(request.user_id());
-  if (request.has_group_id()) attributes.set_group_id(request.group_id());
-  if (request.has_access_time_ns()) attributes.set_access_time_ns(request.access_time_ns());
-  if (request.has_modification_time_ns()) attributes.set_modification_time_ns(request.modification_time_ns());
   update.publish_inode(inode);
   return {};
 }

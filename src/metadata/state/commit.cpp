@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "cluster/attribute_changes.h"
 #include "codec/stripe_layout.h"
 #include "metadata/state/extents.h"
 #include "metadata/state/stripes.h"
@@ -30,6 +31,10 @@ Status check_extent(const proto::Extent& extent) {
 
 Status check_write_leases(const Update& update, const proto::Commit::Request& request) {
   const auto leases = read_write_leases(update.get_state(), update.get_session_id(), request.inode_id());
+  if (request.has_attributes() && !is_range_leased(leases, kWholeFile)) {
+    return make_error(ErrorCode::kInvalidArgument, "the session has no write lease on all of inode {}",
+                      request.inode_id());
+  }
   for (const proto::Extent& extent : request.extents()) {
     if (is_range_leased(leases, to_range(extent))) continue;
     return make_error(ErrorCode::kInvalidArgument, "the session has no write lease for {} bytes at file_offset {}",
@@ -97,8 +102,11 @@ Status commit_writes(Update& update, const proto::Commit::Request& request) {
   DCFS_RETURN_IF_ERROR(check_write_leases(update, request));
   DCFS_RETURN_IF_ERROR(require_finished_discards(update, inode));
   write_extents(update, inode, stripes, request.extents());
-  inode.mutable_attributes()->set_modification_time_ns(
-      request.modification_time_ns() != 0 ? request.modification_time_ns() : update.get_time_ns());
+  if (!request.extents().empty()) {
+    inode.mutable_attributes()->set_modification_time_ns(
+        request.modification_time_ns() != 0 ? request.modification_time_ns() : update.get_time_ns());
+  }
+  apply_attribute_changes(request.attributes(), *inode.mutable_attributes());
   update.publish_inode(inode);
   return {};
 }
@@ -106,7 +114,7 @@ Status commit_writes(Update& update, const proto::Commit::Request& request) {
 }  // namespace
 
 Status commit_extents(Update& update, const proto::Commit::Request& request) {
-  if (!request.extents().empty()) {
+  if (!request.extents().empty() || request.has_attributes()) {
     DCFS_RETURN_IF_ERROR(commit_writes(update, request));
   }
   if (request.has_release_write_leases()) {

@@ -35,6 +35,14 @@ void close_session(Update& update, SessionId session_id) {
   update.erase(key);
 }
 
+void set_session_dormancy(Update& update, SessionId session_id, bool is_dormant) {
+  const std::string key = make_key(Table::kSessions, session_id);
+  auto session = read_record<proto::SessionRecord>(update.get_state(), key);
+  if (!session) return;
+  session->set_is_dormant(is_dormant);
+  update.put(key, *session);
+}
+
 Status admit_request(Update& update, const proto::RequestHeader& header) {
   const SessionId session_id = header.session_id();
   const std::string key = make_key(Table::kSessions, session_id);

@@ -7,6 +7,8 @@ namespace dcfs::metadata {
 void open_session(Update& update, SessionId session_id);
 // Releases the session's write leases and locks. Its stripe id ranges count as closed from now on.
 void close_session(Update& update, SessionId session_id);
+// Does nothing if the session is closed.
+void set_session_dormancy(Update& update, SessionId session_id, bool is_dormant);
 
 // Refuses a request of a closed session or one that the client no longer waits for, and forgets the outcomes that
 // `header` acknowledges.

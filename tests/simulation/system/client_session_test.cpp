@@ -17,6 +17,14 @@ class ClientSessionTest : public testing::Test {
     return client.run([&](FileSystem& files) { return files.set_lock(request); });
   }
 
+  proto::Attributes set_mode_and_time(uint32_t permissions, int64_t modification_time_ns) {
+    proto::SetAttributes::Request request;
+    request.set_inode_id(inode_);
+    request.set_permissions(permissions);
+    request.set_modification_time_ns(modification_time_ns);
+    return *first_.run([&](FileSystem& files) { return files.set_attributes(request); });
+  }
+
   void set_isolated(TestClient& client, bool is_isolated) {
     simulator_.set_host_isolated(client.get_client().host, is_isolated);
   }
@@ -50,6 +58,35 @@ TEST_F(ClientSessionTest, FencingFailsExactlyTheHandlesThatLostWrites) {
   ASSERT_TRUE(first_.write(reopened, 0, "!").is_ok());
   EXPECT_TRUE(first_.close(reopened).is_ok());
   EXPECT_EQ(second_.read(other_handle, 0, 100), "Synced!");
+}
+
+TEST_F(ClientSessionTest, BufferedAttributeChangesAreCoherentAndKeepTheirOrderAmongWrites) {
+  ASSERT_TRUE(first_.write(file_.handle, 0, "data").is_ok());
+  const TimePoint start = simulator_.get_time();
+  EXPECT_EQ(set_mode_and_time(0600, 1).mode(), S_IFREG | 0600);
+  EXPECT_EQ(first_.get_attributes(inode_).modification_time_ns(), 1);
+  set_mode_and_time(0640, 2);
+  ASSERT_TRUE(first_.write(file_.handle, 4, "more").is_ok());
+  const int64_t write_time = first_.get_attributes(inode_).modification_time_ns();
+  EXPECT_GT(write_time, 2);
+  EXPECT_EQ(simulator_.get_time(), start);
+  EXPECT_EQ(second_.get_attributes(inode_).mode(), S_IFREG | 0640);
+  EXPECT_EQ(second_.get_attributes(inode_).modification_time_ns(), write_time);
+
+  ASSERT_TRUE(first_.write(file_.handle, 0, "D").is_ok());
+  set_mode_and_time(0400, 3);
+  const proto::Attributes attributes = *second_.lookup("file");
+  EXPECT_EQ(attributes.mode(), S_IFREG | 0400);
+  EXPECT_EQ(attributes.modification_time_ns(), 3);
+  EXPECT_EQ(attributes.size(), 8);
+}
+
+TEST_F(ClientSessionTest, ALostAttributeChangeFailsClose) {
+  set_isolated(first_, true);
+  set_mode_and_time(0600, 1);
+  EXPECT_EQ(second_.get_attributes(inode_).mode(), S_IFREG | 0644);
+  set_isolated(first_, false);
+  EXPECT_EQ(first_.close(file_.handle).get_code(), ErrorCode::kIoError);
 }
 
 TEST_F(ClientSessionTest, APauseAtAnyMomentLosesOnlyWritesWhoseCloseFails) {

@@ -170,6 +170,48 @@ TEST_F(MetadataLeaseTest, AfterAFailoverReadsProceedAndMutationsWaitForOldLeases
   EXPECT_GE(get_simulated_time() - crash_time, 3s);
 }
 
+TEST_F(MetadataLeaseTest, AFailoverWaitsForAnExpiredSessionOnlyIfItWasRenewedSince) {
+  const auto time_failover = [&](const std::string& name) {
+    const TimePoint crash_time = get_simulated_time();
+    const ServerId leader = cluster.find_leader(get_raft_group_of_shard(0));
+    cluster.crash_server(leader);
+    EXPECT_TRUE(first.wait(start_create(first, name)).is_ok());
+    const Duration duration = get_simulated_time() - crash_time;
+    cluster.start_server(leader);
+    get_simulator().run_for(5s);
+    return duration;
+  };
+  second.answers_recalls = second.is_renewing = false;
+  get_simulator().run_for(5s);
+  EXPECT_LT(time_failover("after expiry"), 2s);
+  ASSERT_TRUE(second.call<proto::RenewSession>(kRootInode, {}).is_ok());
+  EXPECT_GE(time_failover("after renewal"), 3s);
+}
+
+TEST_F(MetadataLeaseTest, ALeaderWithoutAQuorumAnswersOnlyReadsThatItCanLease) {
+  proto::Lookup::Request request = make_lookup(kRootInode, "file");
+  const auto unleased_request = request;
+  request.mutable_header()->set_lease_term(first.call<proto::RenewSession>(kRootInode, {})->term());
+  const std::string leader_host = cluster.get_server(cluster.find_leader(get_raft_group_of_shard(0))).host;
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
+    if (const std::string& host = cluster.get_server(id).host; host != leader_host) {
+      get_simulator().set_link_blocked(host, leader_host, true);
+    }
+  }
+  const auto leased = first.start<proto::Lookup>(kRootInode, request);
+  const auto unleased = first.start<proto::Lookup>(kRootInode, unleased_request);
+  get_simulator().run_for(50ms);
+  // A later leader may commit this entry, and acknowledge it to a retry.
+  start_create(first, "new");
+  get_simulator().run_for(50ms);
+  request.set_name("new");
+  const auto outdated = first.start<proto::Lookup>(kRootInode, request);
+  get_simulator().run_for(50ms);
+  EXPECT_TRUE(leased.is_ready());
+  EXPECT_FALSE(unleased.is_ready());
+  EXPECT_FALSE(outdated.is_ready());
+}
+
 TEST_F(MetadataLeaseTest, WriteLeasesAndLocksSurviveAFailover) {
   first.answers_recalls = false;
   ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
