@@ -5,7 +5,11 @@
 namespace dcfs::client {
 namespace {
 
-constexpr uint32_t kEntriesPerPage = 1024;
+// After this many consecutive misses in one directory, the client lists more of it, in pages that double. Lookups that
+// are spread over directories cause no listing, and those in a huge one waste a bounded amount.
+constexpr uint32_t kMissesPerPrefetch = 16;
+constexpr size_t kMinPrefetchedEntryCount = 64;
+constexpr size_t kMaxPrefetchedEntryCount = 8192;
 constexpr size_t kMaxNameLength = 255;
 // A lookup starts over if its inode is replaced and purged between its two steps.
 constexpr int kMaxLookupAttempts = 4;
@@ -45,6 +49,10 @@ Task<Result<proto::Attributes>> MetadataClient::lookup(InodeId directory, const 
 Task<Result<proto::Attributes>> MetadataClient::lookup_once(InodeId directory, const std::string& name) {
   std::optional<InodeId> inode = cache_.find_entry(directory, name);
   if (!inode) {
+    co_await prefetch_entries(directory);
+    inode = cache_.find_entry(directory, name);
+  }
+  if (!inode) {
     const MetadataCache::Request pending(cache_, directory);
     proto::Lookup::Request request;
     request.set_directory_id(directory);
@@ -61,6 +69,19 @@ Task<Result<proto::Attributes>> MetadataClient::lookup_once(InodeId directory, c
   co_return co_await get_attributes(*inode);
 }
 
+Task<> MetadataClient::prefetch_entries(InodeId directory) {
+  if (std::exchange(missed_directory_, directory) != directory) miss_count_ = 0;
+  const auto* cached = cache_.find(directory);
+  if (cached == nullptr || ++miss_count_ < kMissesPerPrefetch) co_return;
+  miss_count_ = 0;
+  const size_t cached_count = cached->contents.entries.size();
+  if (cached->contents.has_all_entries || cached_count >= kMaxPrefetchedEntryCount) co_return;
+  const std::string after_name = cached->contents.listed_through;
+  // The lookup that follows reports any error.
+  std::ignore = co_await read_directory(directory, after_name,
+                                        std::clamp<size_t>(cached_count, kMinPrefetchedEntryCount, kEntriesPerPage));
+}
+
 Task<Result<proto::Attributes>> MetadataClient::get_attributes(InodeId inode, Duration timeout) {
   while (true) {
     if (const auto* cached = cache_.find(inode)) co_return cached->attributes;
@@ -74,12 +95,13 @@ Task<Result<proto::Attributes>> MetadataClient::get_attributes(InodeId inode, Du
   }
 }
 
-Task<Result<DirectoryPage>> MetadataClient::read_directory(InodeId directory, const std::string& after_name) {
+Task<Result<DirectoryPage>> MetadataClient::read_directory(InodeId directory, const std::string& after_name,
+                                                           uint32_t max_entry_count) {
   const MetadataCache::Request pending(cache_, directory);
   proto::ReadDirectory::Request request;
   request.set_directory_id(directory);
   request.set_after_name(after_name);
-  request.set_max_entry_count(kEntriesPerPage);
+  request.set_max_entry_count(max_entry_count);
   request.set_with_attributes(true);
   DCFS_CO_ASSIGN_OR_RETURN(auto response, co_await pending.get_session().query<proto::ReadDirectory>(request));
   cache_.insert(pending, response.directory(),

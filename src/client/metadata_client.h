@@ -26,7 +26,8 @@ class MetadataClient {
 
   Task<Result<proto::Attributes>> lookup(InodeId directory, const std::string& name);
   Task<Result<proto::Attributes>> get_attributes(InodeId inode, Duration timeout = kOperationTimeout);
-  Task<Result<DirectoryPage>> read_directory(InodeId directory, const std::string& after_name);
+  Task<Result<DirectoryPage>> read_directory(InodeId directory, const std::string& after_name,
+                                             uint32_t max_entry_count = kEntriesPerPage);
   Task<Result<ExtentSnapshot>> get_extents(InodeId inode, Range range);
   std::optional<ExtentSnapshot> find_cached_extents(InodeId inode, Range range);
   Task<Result<std::vector<proto::Extent>>> list_extents(InodeId inode);
@@ -48,10 +49,16 @@ class MetadataClient {
   Task<Status> set_extended_attribute(const proto::SetExtendedAttribute::Request& request);
 
  private:
+  static constexpr uint32_t kEntriesPerPage = 1024;
+
+  Task<> prefetch_entries(InodeId directory);
   Task<Result<proto::Attributes>> lookup_once(InodeId directory, const std::string& name);
 
   SessionTable& sessions_;
   MetadataCache& cache_;
+  // The latest run of lookups that missed the cache, all in one directory.
+  InodeId missed_directory_ = 0;
+  uint32_t miss_count_ = 0;
 };
 
 }  // namespace dcfs::client

@@ -41,6 +41,26 @@ uint64_t get_received_bytes(TestClient& client) {
          endpoint.get_received_payload_bytes(TrafficClass::kReadAhead);
 }
 
+TEST(ClientEfficiencyTest, LookupsThatScanADirectoryAreMostlyServedFromTheCache) {
+  constexpr int kFileCount = 1000;
+  SimulatedCluster cluster;
+  TestClient writer(cluster);
+  TestClient reader(cluster);
+  std::vector<InodeId> inodes;
+  while (inodes.size() < kFileCount) {
+    inodes.push_back(writer.create(std::to_string(inodes.size()), kReadOnly).attributes.inode_id());
+  }
+  int miss_count = 0;
+  for (int index = 0; index < kFileCount; ++index) {
+    const TimePoint start = cluster.get_simulator().get_time();
+    ASSERT_EQ(reader.lookup(std::to_string(index))->inode_id(), inodes[index]);
+    miss_count += cluster.get_simulator().get_time() > start;
+  }
+  EXPECT_LT(miss_count, kFileCount / 8);
+  ASSERT_TRUE(writer.remove("7").is_ok());
+  EXPECT_EQ(reader.lookup("7").get_code(), ErrorCode::kNotFound);
+}
+
 TEST(ClientEfficiencyTest, CachedMetadataTakesNoTime) {
   SimulatedCluster cluster;
   TestClient client(cluster);
