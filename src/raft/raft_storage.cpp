@@ -22,7 +22,8 @@ constexpr uint64_t kMaxIndexOrTerm = uint64_t{1} << 62;
 
 constexpr uint64_t kMaxCachedBytes = 4 * kMiB;
 constexpr uint64_t kMaxCachedEntryCount = 4096;
-// How far the log may exceed the retention of RaftOptions for the sake of a follower that is catching up.
+// How far the log may exceed RaftOptions::retained_bytes for the sake of a follower that is catching up. It must hold
+// every entry that arrives during a snapshot, or the follower needs another one.
 constexpr uint64_t kMaxRetentionFactor = 32;
 
 // Big-endian, so that keys sort by index.
@@ -196,7 +197,7 @@ void RaftStorage::compact_log(const RaftOptions& options, uint64_t needed_index)
   // Compacting in large steps keeps the number of range tombstones small.
   if (!exceeds_retention(get_base_index(), 2)) return;
   uint64_t index = get_base_index();
-  const bool is_too_long = exceeds_retention(index, kMaxRetentionFactor);
+  const bool is_too_long = get_end_offset(applied_index_) - base_offset_ > kMaxRetentionFactor * options.retained_bytes;
   if (!is_too_long && exceeds_retention(std::clamp(needed_index, index, applied_index_), 1)) return;
   while (exceeds_retention(index, 1)) ++index;
 
