@@ -85,6 +85,9 @@ void add_metadata_command(CLI::App& parent) {
   command.add_option("--sessions", options->session_count, "Clients, each with its own connections")
       ->check(CLI::Range(1, 100'000));
   command.add_option("--threads", options->thread_count, "Threads that run the clients")->check(CLI::Range(1, 256));
+  command
+      .add_option("--connect-concurrency", options->connect_concurrency, "Clients that start at once on each thread")
+      ->check(CLI::Range(1, 100'000));
   command.add_option("--writers", options->writer_count, "Operations in flight")->check(CLI::Range(1, 100'000));
   command.add_option("--directories", options->directory_count, "Directories that share the files")
       ->check(CLI::Range(1, 100'000));

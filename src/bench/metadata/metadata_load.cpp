@@ -18,7 +18,7 @@ class MetadataLoad {
       : run_(run), options_(options), cluster_(cluster), sessions_(sessions), directories_(options.directory_count) {}
 
   nlohmann::ordered_json run_phases() {
-    measure("connect", options_.session_count, [&] { return sessions_.connect(); });
+    measure("connect", options_.session_count, [&] { return sessions_.connect(options_.connect_concurrency); });
     if (!run_.is_aborted()) run_.record(prepare_directories());
     measure("idle", 0, [&] {
       run_.sleep_until(run_.get_seconds() + to_seconds(options_.idle_duration));

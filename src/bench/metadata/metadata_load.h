@@ -15,6 +15,7 @@ struct MetadataLoadOptions {
   std::filesystem::path cluster_directory;  // If set, that running local cluster is used, and the files stay in it.
   uint32_t session_count = 16;
   uint32_t thread_count = 4;
+  uint32_t connect_concurrency = 4;  // On each thread.
   uint32_t writer_count = 1024;
   uint32_t directory_count = 16;
   uint64_t file_count = 100'000;

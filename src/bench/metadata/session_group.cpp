@@ -23,16 +23,12 @@ Task<Status> run_all(std::vector<Task<Status>> tasks) {
 SessionGroup::Client::Client(const ClientConfig& config, const Credential& credential)
     : transport(create_tcp_transport(credential, config.encrypt_piece_traffic)),
       endpoint(*transport),
-      cluster(endpoint, shuffle_addresses(config.servers), ClusterClient::MapSource::kAnyServer) {}
+      cluster(endpoint, shuffle_addresses(config.servers), ClusterClient::MapSource::kAnyServer),
+      file_system(cluster, config.file_system) {}
 
-SessionGroup::SessionGroup(const ClientConfig& config, const Credential& credential, size_t client_count,
-                           size_t thread_count)
-    : options_(config.file_system) {
+SessionGroup::SessionGroup(ClientConfig config, Credential credential, size_t client_count, size_t thread_count)
+    : config_(std::move(config)), credential_(std::move(credential)), clients_(client_count) {
   while (loops_.size() < std::min(thread_count, client_count)) loops_.push_back(std::make_unique<EventLoop>("clients"));
-  while (clients_.size() < client_count) {
-    loops_[clients_.size() % loops_.size()]->run_function(
-        [&] { clients_.push_back(std::make_unique<Client>(config, credential)); });
-  }
 }
 
 SessionGroup::~SessionGroup() {
@@ -42,13 +38,19 @@ SessionGroup::~SessionGroup() {
 }
 
 Status SessionGroup::run_workers(size_t worker_count, const Worker& worker) {
-  return run_tasks(worker_count, [&](Client& client, size_t index) { return worker(*client.file_system, index); });
+  return run_tasks(worker_count,
+                   [&](size_t index) { return worker(clients_[index % clients_.size()]->file_system, index); });
 }
 
-Status SessionGroup::connect() {
-  return run_tasks(clients_.size(), [&](Client& client, size_t) -> Task<Status> {
-    DCFS_CO_RETURN_IF_ERROR(co_await client.cluster.wait_for_map(kConnectTimeout));
-    co_return co_await client.file_system.emplace(client.cluster, options_).connect(kConnectTimeout);
+Status SessionGroup::connect(size_t concurrency) {
+  const size_t stride = concurrency * loops_.size();
+  return run_tasks(std::min(stride, clients_.size()), [&](size_t first_index) -> Task<Status> {
+    for (size_t index = first_index; index < clients_.size(); index += stride) {
+      clients_[index] = std::make_unique<Client>(config_, credential_);
+      DCFS_CO_RETURN_IF_ERROR(co_await clients_[index]->cluster.wait_for_map(kConnectTimeout));
+      DCFS_CO_RETURN_IF_ERROR(co_await clients_[index]->file_system.connect(kConnectTimeout));
+    }
+    co_return Status();
   });
 }
 
@@ -56,13 +58,13 @@ Status SessionGroup::disconnect() {
   return run_workers(clients_.size(), [](FileSystem& file_system, size_t) { return file_system.disconnect(); });
 }
 
-Status SessionGroup::run_tasks(size_t task_count, const std::function<Task<Status>(Client&, size_t)>& make_task) {
+Status SessionGroup::run_tasks(size_t task_count, const std::function<Task<Status>(size_t)>& make_task) {
   const auto run_share = [&](size_t loop_index) {
     return loops_[loop_index]->run_task([&] {
       std::vector<Task<Status>> tasks;
       for (size_t index = 0; index < task_count; ++index) {
         const size_t client_index = index % clients_.size();
-        if (client_index % loops_.size() == loop_index) tasks.push_back(make_task(*clients_[client_index], index));
+        if (client_index % loops_.size() == loop_index) tasks.push_back(make_task(index));
       }
       return run_all(std::move(tasks));
     });

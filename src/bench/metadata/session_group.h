@@ -16,13 +16,13 @@ class SessionGroup {
   // Runs on the thread of `file_system`.
   using Worker = std::function<Task<Status>(FileSystem& file_system, size_t worker_index)>;
 
-  SessionGroup(const ClientConfig& config, const Credential& credential, size_t client_count, size_t thread_count);
+  SessionGroup(ClientConfig config, Credential credential, size_t client_count, size_t thread_count);
   ~SessionGroup();
 
   // Runs `worker_count` workers at once, worker i on client i modulo the client count. Returns the first failure.
   Status run_workers(size_t worker_count, const Worker& worker);
-  // Makes every client fetch the map and read the root directory.
-  Status connect();
+  // Starts the clients, `concurrency` at a time on each thread. Each fetches the map and reads the root directory.
+  Status connect(size_t concurrency);
   Status disconnect();
 
  private:
@@ -32,12 +32,13 @@ class SessionGroup {
     std::unique_ptr<Transport> transport;
     RpcEndpoint endpoint;
     ClusterClient cluster;
-    std::optional<FileSystem> file_system;
+    FileSystem file_system;
   };
 
-  Status run_tasks(size_t task_count, const std::function<Task<Status>(Client&, size_t)>& make_task);
+  Status run_tasks(size_t task_count, const std::function<Task<Status>(size_t)>& make_task);
 
-  FileSystemOptions options_;
+  const ClientConfig config_;
+  const Credential credential_;
   std::vector<std::unique_ptr<EventLoop>> loops_;
   std::vector<std::unique_ptr<Client>> clients_;  // Client i belongs to loop i modulo the loop count.
 };
