@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "client/scope_exit.h"
+
 namespace dcfs::client {
 namespace {
 
@@ -72,11 +74,13 @@ Task<Result<proto::Attributes>> MetadataClient::lookup_once(InodeId directory, c
 Task<> MetadataClient::prefetch_entries(InodeId directory) {
   if (std::exchange(missed_directory_, directory) != directory) miss_count_ = 0;
   const auto* cached = cache_.find(directory);
-  if (cached == nullptr || ++miss_count_ < kMissesPerPrefetch) co_return;
+  if (cached == nullptr || is_prefetching_ || ++miss_count_ < kMissesPerPrefetch) co_return;
   miss_count_ = 0;
   const size_t cached_count = cached->contents.entries.size();
   if (cached->contents.has_all_entries || cached_count >= kMaxPrefetchedEntryCount) co_return;
   const std::string after_name = cached->contents.listed_through;
+  is_prefetching_ = true;
+  const ScopeExit end_prefetch([this] { is_prefetching_ = false; });
   // The lookup that follows reports any error.
   std::ignore = co_await read_directory(directory, after_name,
                                         std::clamp<size_t>(cached_count, kMinPrefetchedEntryCount, kEntriesPerPage));

@@ -59,6 +59,7 @@ class MetadataClient {
   // The latest run of lookups that missed the cache, all in one directory.
   InodeId missed_directory_ = 0;
   uint32_t miss_count_ = 0;
+  bool is_prefetching_ = false;  // Concurrent lookups would otherwise all list the same page.
 };
 
 }  // namespace dcfs::client
