@@ -51,6 +51,12 @@ void list_extents(const KeyValueReader& state, const proto::InodeRecord& inode, 
   *response.mutable_covered() = to_message(covered);
 }
 
+// A page takes milliseconds, so many in one turn of the event loop would delay Raft's heartbeats into an election.
+Task<> wait_for_listing_turn(Leadership& leadership) {
+  const KeyedMutex::Guard guard = co_await leadership.key_mutex.lock(make_key(Table::kEntries));
+  co_await yield_now();
+}
+
 Response<proto::Lookup> read_state(Leadership& leadership, const proto::Lookup::Request& request) {
   const SessionId session_id = request.header().session_id();
   DCFS_CO_RETURN_IF_ERROR(check_name(request.name()));
@@ -101,6 +107,7 @@ Response<proto::GetExtents> read_state(Leadership& leadership, const proto::GetE
 Response<proto::ReadDirectory> read_state(Leadership& leadership, const proto::ReadDirectory::Request& request) {
   const SessionId session_id = request.header().session_id();
   const InodeId directory_id = request.directory_id();
+  co_await wait_for_listing_turn(leadership);
   const Claim claim = co_await leadership.claims.acquire(directory_id, ClaimMode::kRead);
   DCFS_CO_ASSIGN_OR_RETURN(const auto directory, read_directory(leadership.get_state(), directory_id));
   proto::ReadDirectory::Response response;
