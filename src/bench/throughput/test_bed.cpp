@@ -1,6 +1,9 @@
 #include "bench/throughput/test_bed.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/vfs.h>
 
 #include <future>
 #include <iterator>
@@ -51,16 +54,20 @@ class ExternalTestBed final : public TestBed {
   const ThroughputOptions& options_;
 };
 
-// Writes every block of a drive file, so that the file system below allocates nothing during a measurement.
-Status fill_drive_file(const std::string& path, uint64_t size) {
+// Allocates a drive file without changing its contents, so that the file system below does not during a measurement.
+Status allocate_drive_file(const std::string& path, uint64_t size) {
   DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor file, open_descriptor(path, O_RDWR));
-  const Buffer buffer = Buffer::allocate(kMiB);
-  for (uint64_t offset = 0; offset < size; offset += kMiB) {
-    const ssize_t length = ::pread(file.get(), buffer.data(), kMiB, static_cast<off_t>(offset));
-    if (length < 0) return make_system_error(errno, fmt::format("cannot read {}", path));
-    DCFS_RETURN_IF_ERROR(write_fully(file.get(), buffer.get_string_view().substr(0, length)));
+  struct statfs file_system{};
+  if (fstatfs(file.get(), &file_system) != 0 || fallocate(file.get(), 0, 0, static_cast<off_t>(size)) != 0) {
+    return make_system_error(errno, fmt::format("cannot allocate {}", path));
   }
-  return ::fsync(file.get()) == 0 ? Status() : make_system_error(errno, fmt::format("cannot sync {}", path));
+  if (file_system.f_type != TMPFS_MAGIC) return {};
+  // In a virtual machine, a page has no memory behind it until it is first written.
+  void* mapping = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (mapping == MAP_FAILED) return make_system_error(errno, fmt::format("cannot map {}", path));
+  madvise(mapping, size, MADV_POPULATE_WRITE);
+  munmap(mapping, size);
+  return {};
 }
 
 uint64_t sum_client_reads(const proto::GetClusterStatus::Drive& drive) {
@@ -81,7 +88,7 @@ class ScratchTestBed final : public TestBed {
     }
     DCFS_ASSIGN_OR_RETURN(scratch_, ScratchCluster::create(options_.directory, shape, options_.settings));
     scratch_->keep_logs(options_.log_directory);
-    if (!options_.has_sparse_drives) DCFS_RETURN_IF_ERROR(fill_drives());
+    if (!options_.has_sparse_drives) DCFS_RETURN_IF_ERROR(allocate_drives());
     const std::filesystem::path config_path = scratch_->get_cluster().get_client_config_path();
     if (options_.memory_limit != 0) {
       DCFS_ASSIGN_OR_RETURN(ConfigValues config, ConfigValues::load(config_path, kClientConfigKeys));
@@ -123,18 +130,16 @@ class ScratchTestBed final : public TestBed {
   }
 
  private:
-  // Each drive is rewritten with its own contents, so its server must not run meanwhile.
-  Status fill_drives() {
-    LocalCluster& cluster = scratch_->get_cluster();
-    cluster.stop_all();
+  Status allocate_drives() {
+    const LocalCluster& cluster = scratch_->get_cluster();
     std::vector<std::future<Status>> results;
     for (ServerId id = 0; id < cluster.get_shape().server_count; ++id) {
       for (const std::string& path : cluster.list_drives(id)) {
-        results.push_back(std::async(std::launch::async, fill_drive_file, path, cluster.get_shape().drive_size));
+        results.push_back(std::async(std::launch::async, allocate_drive_file, path, cluster.get_shape().drive_size));
       }
     }
     for (std::future<Status>& result : results) DCFS_RETURN_IF_ERROR(result.get());
-    return cluster.start_all();
+    return {};
   }
 
   const ThroughputOptions& options_;
