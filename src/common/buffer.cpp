@@ -12,7 +12,7 @@
 namespace dcfs {
 namespace {
 
-constexpr size_t kMaxPooledBytes = 256 * kMiB;
+constexpr size_t kMaxPooledBytes = 128 * kMiB;
 constexpr size_t kZeroBufferSize = 4 * kMiB;
 // Reuse and rounding would hide errors from AddressSanitizer.
 constexpr bool kUsePool = !__has_feature(address_sanitizer);
@@ -25,8 +25,8 @@ BufferPool& get_pool() {
 
 std::shared_ptr<uint8_t> allocate_aligned(size_t size) {
   if constexpr (kUsePool) {
-    const size_t size_class = BufferPool::get_size_class(size);
-    return {get_pool().allocate(size_class), [size_class](uint8_t* data) { get_pool().release(data, size_class); }};
+    size = align_up(size, kBlockSize);
+    return {get_pool().allocate(size), [size](uint8_t* data) { get_pool().release(data, size); }};
   }
   void* allocation = nullptr;
   DCFS_CHECK(posix_memalign(&allocation, kBlockSize, size) == 0);

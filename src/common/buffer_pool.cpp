@@ -1,65 +1,100 @@
 #include "common/buffer_pool.h"
 
-#include <algorithm>
-#include <bit>
-#include <cstdlib>
+#include <sys/mman.h>
 
-#include "common/units.h"
+#include <algorithm>
+
+#include "common/check.h"
 
 namespace dcfs {
 namespace {
 
-constexpr size_t kClassesPerPowerOfTwo = 8;
+// Only address space: a page becomes resident when it is first written.
+constexpr size_t kMinRegionSize = kGiB;
+
+size_t get_offset_in_page(const void* address) {
+  return reinterpret_cast<uintptr_t>(address) % BufferPool::kHugePageSize;
+}
 
 }  // namespace
 
 BufferPool::~BufferPool() {
-  while (cached_bytes_ > 0) std::free(evict_allocation());
+  for (const auto& [address, size] : regions_) munmap(address, size);
 }
 
-size_t BufferPool::get_size_class(size_t size) {
-  return align_up(size, std::max<size_t>(kBlockSize, std::bit_floor(size) / kClassesPerPowerOfTwo));
+void BufferPool::visit_pages(uint8_t* begin, size_t size, const auto& visitor) {
+  while (size > 0) {
+    const size_t offset = get_offset_in_page(begin);
+    const size_t length = std::min(size, kHugePageSize - offset);
+    visitor(begin - offset, length);
+    begin += length;
+    size -= length;
+  }
 }
 
-uint8_t* BufferPool::allocate(size_t size_class) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (std::vector<uint8_t*>& free_list = free_lists_[size_class]; !free_list.empty()) {
-      uint8_t* allocation = free_list.back();
-      free_list.pop_back();
-      cached_bytes_ -= size_class;
-      return allocation;
+uint8_t* BufferPool::allocate(size_t size) {
+  const std::lock_guard lock(mutex_);
+  if (free_by_size_.empty() || free_by_size_.rbegin()->first < size) add_region(size);
+  const auto [free_size, allocation] = *free_by_size_.lower_bound({size, nullptr});
+  erase_free_range(allocation, free_size);
+  if (free_size > size) insert_free_range(allocation + size, free_size - size);
+  visit_pages(allocation, size, [this](uint8_t* page, size_t byte_count) {
+    size_t& used_bytes = used_bytes_by_page_[page];
+    if (used_bytes == 0) cached_pages_.erase(page);
+    used_bytes += byte_count;
+  });
+  return allocation;
+}
+
+void BufferPool::release(uint8_t* allocation, size_t size) {
+  const std::lock_guard lock(mutex_);
+  visit_pages(allocation, size, [this](uint8_t* page, size_t byte_count) {
+    if ((used_bytes_by_page_[page] -= byte_count) == 0) cached_pages_.insert(page);
+  });
+  // Allocations start at the low end of a free range, so the highest page is the last to be needed again.
+  while (cached_pages_.size() * kHugePageSize > max_cached_bytes_) {
+    madvise(cached_pages_.extract(std::prev(cached_pages_.end())).value(), kHugePageSize, MADV_DONTNEED);
+  }
+
+  if (const auto next = free_by_address_.find(allocation + size); next != free_by_address_.end()) {
+    size += next->second;
+    erase_free_range(next->first, next->second);
+  }
+  if (const auto next = free_by_address_.lower_bound(allocation); next != free_by_address_.begin()) {
+    if (const auto [previous, previous_size] = *std::prev(next); previous + previous_size == allocation) {
+      erase_free_range(previous, previous_size);
+      allocation = previous;
+      size += previous_size;
     }
   }
-  void* allocation = std::aligned_alloc(kBlockSize, size_class);
-  DCFS_CHECK(allocation != nullptr);
-  return static_cast<uint8_t*>(allocation);
-}
-
-void BufferPool::release(uint8_t* allocation, size_t size_class) {
-  std::vector<uint8_t*> evicted;
-  {
-    const std::lock_guard lock(mutex_);
-    free_lists_[size_class].push_back(allocation);
-    cached_bytes_ += size_class;
-    while (cached_bytes_ > max_cached_bytes_) evicted.push_back(evict_allocation());
-  }
-  for (uint8_t* victim : evicted) std::free(victim);
+  insert_free_range(allocation, size);
 }
 
 size_t BufferPool::get_cached_bytes() const {
   const std::lock_guard lock(mutex_);
-  return cached_bytes_;
+  return cached_pages_.size() * kHugePageSize;
 }
 
-// Evicts from the class that caches the most bytes, so that an earlier workload cannot occupy the whole pool.
-uint8_t* BufferPool::evict_allocation() {
-  auto& [size_class, free_list] =
-      *std::ranges::max_element(free_lists_, {}, [](const auto& entry) { return entry.first * entry.second.size(); });
-  uint8_t* allocation = free_list.back();
-  free_list.pop_back();
-  cached_bytes_ -= size_class;
-  return allocation;
+void BufferPool::add_region(size_t min_size) {
+  const size_t size = std::max<size_t>(kMinRegionSize, align_up(min_size, kHugePageSize));
+  void* mapping =
+      mmap(nullptr, size + kHugePageSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  DCFS_CHECK(mapping != MAP_FAILED);
+  regions_.emplace_back(mapping, size + kHugePageSize);
+  uint8_t* begin = static_cast<uint8_t*>(mapping) + (kHugePageSize - get_offset_in_page(mapping));
+  // The start keeps small pages, so that a process with a few buffers stays small. A refusal costs only speed.
+  madvise(begin + kHugePageSize, size - kHugePageSize, MADV_HUGEPAGE);
+  insert_free_range(begin, size);
+}
+
+void BufferPool::insert_free_range(uint8_t* begin, size_t size) {
+  free_by_address_.emplace(begin, size);
+  free_by_size_.emplace(size, begin);
+}
+
+void BufferPool::erase_free_range(uint8_t* begin, size_t size) {
+  free_by_address_.erase(begin);
+  free_by_size_.erase({size, begin});
 }
 
 }  // namespace dcfs

@@ -4,32 +4,46 @@
 #include <cstdint>
 #include <map>
 #include <mutex>
+#include <set>
+#include <unordered_map>
 #include <vector>
+
+#include "common/units.h"
 
 namespace dcfs {
 
-// A bounded cache of kBlockSize-aligned allocations. Without it, the allocator returns large buffers to the kernel
-// and every reuse pays for page faults. Thread-safe.
+// Allocates whole blocks from huge pages, by best fit. Freed memory merges with its neighbours and serves any size and
+// any thread, so the resident size stays near the peak of the live allocations, and reuse costs no page faults.
+// Thread-safe.
 class BufferPool {
  public:
+  static constexpr size_t kHugePageSize = 2 * kMiB;
+
+  // Unused huge pages beyond `max_cached_bytes` return to the kernel.
   explicit BufferPool(size_t max_cached_bytes) : max_cached_bytes_(max_cached_bytes) {}
   ~BufferPool();
 
-  // Rounds `size` up to a multiple of kBlockSize. There are at most eight classes per power of two.
-  static size_t get_size_class(size_t size);
-
-  uint8_t* allocate(size_t size_class);
-  void release(uint8_t* allocation, size_t size_class);
+  // `size` is a positive multiple of kBlockSize, and the result is aligned to it.
+  uint8_t* allocate(size_t size);
+  void release(uint8_t* allocation, size_t size);
+  // Returns the size of the huge pages that were used, and now are not.
   size_t get_cached_bytes() const;
   std::mutex& get_mutex() const { return mutex_; }
 
  private:
-  uint8_t* evict_allocation();
+  void add_region(size_t min_size);
+  void insert_free_range(uint8_t* begin, size_t size);
+  void erase_free_range(uint8_t* begin, size_t size);
+  // Calls `visitor(page, byte_count)` for each huge page that a range overlaps.
+  static void visit_pages(uint8_t* begin, size_t size, const auto& visitor);
 
   const size_t max_cached_bytes_;
   mutable std::mutex mutex_;
-  std::map<size_t, std::vector<uint8_t*>> free_lists_;  // By size class. Last in, first out, for cache locality.
-  size_t cached_bytes_ = 0;
+  std::vector<std::pair<void*, size_t>> regions_;
+  std::map<uint8_t*, size_t> free_by_address_;
+  std::set<std::pair<size_t, uint8_t*>> free_by_size_;
+  std::unordered_map<uint8_t*, size_t> used_bytes_by_page_;
+  std::set<uint8_t*> cached_pages_;
 };
 
 }  // namespace dcfs

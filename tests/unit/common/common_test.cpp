@@ -2,6 +2,9 @@
 
 #include <thread>
 
+#include <algorithm>
+#include <random>
+
 #include "common/buffer.h"
 #include "common/buffer_pool.h"
 #include "common/units.h"
@@ -69,17 +72,35 @@ TEST(BufferTest, ConcurrentAllocationsAreAlignedAndZeroed) {
   }
 }
 
-TEST(BufferPoolTest, ReusesAllocationsAndEvictsTheLargestClass) {
-  BufferPool pool(kMiB);
+TEST(BufferPoolTest, FreedNeighboursServeALargerAllocation) {
+  BufferPool pool(4 * kMiB);
   std::vector<uint8_t*> allocations(8);
   for (uint8_t*& allocation : allocations) allocation = pool.allocate(256 * kKiB);
-  for (uint8_t* allocation : allocations) pool.release(allocation, 256 * kKiB);
-  EXPECT_EQ(pool.get_cached_bytes(), kMiB);
-  uint8_t* small = pool.allocate(kBlockSize);
-  pool.release(small, kBlockSize);
-  EXPECT_EQ(pool.get_cached_bytes(), 768 * kKiB + kBlockSize);
-  EXPECT_EQ(pool.allocate(kBlockSize), small);
-  pool.release(small, kBlockSize);
+  for (const size_t index : {1, 3, 2}) pool.release(allocations[index], 256 * kKiB);
+  EXPECT_EQ(pool.allocate(768 * kKiB), allocations[1]);
+}
+
+TEST(BufferPoolTest, ReturnsOnlyUnusedPagesToTheKernel) {
+  constexpr size_t kMaxCachedBytes = 2 * BufferPool::kHugePageSize;
+  BufferPool pool(kMaxCachedBytes);
+  std::mt19937 random(1);
+  std::vector<std::span<uint8_t>> allocations;
+  const auto release_one = [&] {
+    std::swap(allocations[random() % allocations.size()], allocations.back());
+    const std::span<uint8_t> bytes = allocations.back();
+    for (size_t offset = 0; offset < bytes.size(); offset += kBlockSize) ASSERT_EQ(bytes[offset], bytes[0]);
+    ASSERT_NE(bytes[0], 0);
+    pool.release(bytes.data(), bytes.size());
+    allocations.pop_back();
+    ASSERT_LE(pool.get_cached_bytes(), kMaxCachedBytes);
+  };
+  for (int step = 0; step < 500; ++step) {
+    const size_t size = (1 + random() % 800) * kBlockSize;
+    std::ranges::fill(allocations.emplace_back(pool.allocate(size), size), 1 + step % 255);
+    while (allocations.size() > random() % 64) release_one();
+  }
+  while (!allocations.empty()) release_one();
+  EXPECT_EQ(pool.get_cached_bytes(), kMaxCachedBytes);
 }
 
 }  // namespace
