@@ -1,10 +1,14 @@
 #include "client/data_cache.h"
 
+#include <algorithm>
+
 namespace dcfs::client {
 namespace {
 
 // Prefetched data that nobody has read for this long belongs to a stream that has ended.
 constexpr Duration kPrefetchLifetime = 5s;
+// Only a stream of several times this length has prefetches of this size.
+constexpr uint64_t kMinStreamedLength = 2 * kMiB;
 
 // A fetch pins whole blocks, and its bookkeeping is about an eighth of one.
 uint64_t estimate_size(Range range) { return range.expand_to_blocks().get_length() + kBlockSize / 8; }
@@ -29,12 +33,14 @@ std::vector<DataCache::Slice> DataCache::read(const StripeLocation& location, ui
   std::vector<Slice> slices;
   visit_entries(location, length, /*is_prefetch=*/false, [&](Entry& entry, Range part) {
     slices.push_back({entry.fetch, part.begin - entry.range.begin, part.get_length(), entry.is_prefetch});
-    if (entry.is_protected && part.end < entry.range.end) {
-      entry.last_use_time = get_time();
-      prefetched_.splice(prefetched_.end(), prefetched_, entry.position);
-    } else {
-      make_evictable(entry);
+    entry.last_use_time = get_time();
+    State state = State::kCached;
+    if (entry.state == State::kPrefetched && part.end < entry.range.end) {
+      state = State::kPrefetched;
+    } else if (entry.state != State::kCached && entry.range.get_length() >= kMinStreamedLength) {
+      state = State::kStreamed;
     }
+    move_to_queue(entry, state);
   });
   return slices;
 }
@@ -44,24 +50,30 @@ void DataCache::prefetch(const StripeLocation& location, uint64_t length) {
 }
 
 uint64_t DataCache::get_prefetch_room() {
-  while (!prefetched_.empty()) {
-    Entry& oldest = entries_.at(prefetched_.front());
+  const Queue& prefetched = get_queue(State::kPrefetched);
+  while (!prefetched.keys.empty()) {
+    Entry& oldest = entries_.at(prefetched.keys.front());
     if (get_time() < oldest.last_use_time + kPrefetchLifetime) break;
-    make_evictable(oldest);
+    move_to_queue(oldest, State::kCached);
   }
-  return Range{prefetched_bytes_, capacity_ / 4 * 3}.get_length();
+  return Range{prefetched.bytes, capacity_ / 4 * 3}.get_length();
 }
 
 DataCache::Entry& DataCache::add_entry(const StripeLocation& location, Range range, bool is_prefetch) {
   const Key key{location.stripe->id(), range.end};
   Entry& entry = entries_[key];
   entry.range = range;
-  entry.is_prefetch = entry.is_protected = is_prefetch;
+  entry.is_prefetch = is_prefetch;
+  entry.state = is_prefetch ? State::kPrefetched : State::kCached;
   entry.last_use_time = get_time();
-  std::list<Key>& list = is_prefetch ? prefetched_ : evictable_;
-  entry.position = list.insert(list.end(), key);
+  Queue& queue = get_queue(entry.state);
+  entry.position = queue.keys.insert(queue.keys.end(), key);
+  queue.bytes += estimate_size(range);
   total_bytes_ += estimate_size(range);
-  if (is_prefetch) prefetched_bytes_ += estimate_size(range);
+  const auto is_needed_again = [&](const auto& evicted) {
+    return evicted.first == key.first && evicted.second.overlaps(range);
+  };
+  if (std::ranges::any_of(early_evictions_, is_needed_again)) max_streamed_bytes_ += 2 * estimate_size(range);
   fetches_.spawn(fetch(location.stripe, range, is_prefetch, entry.fetch));
   return entry;
 }
@@ -75,23 +87,45 @@ Task<> DataCache::fetch(std::shared_ptr<const proto::Stripe> stripe, Range range
   result.set(std::move(data));
 }
 
-void DataCache::make_evictable(Entry& entry) {
-  evictable_.splice(evictable_.end(), entry.is_protected ? prefetched_ : evictable_, entry.position);
-  if (std::exchange(entry.is_protected, false)) prefetched_bytes_ -= estimate_size(entry.range);
+void DataCache::move_to_queue(Entry& entry, State state) {
+  Queue& source = get_queue(std::exchange(entry.state, state));
+  Queue& target = get_queue(state);
+  target.keys.splice(target.keys.end(), source.keys, entry.position);
+  source.bytes -= estimate_size(entry.range);
+  target.bytes += estimate_size(entry.range);
 }
 
 void DataCache::erase(Key key) {
   const auto position = entries_.find(key);
   if (position == entries_.end()) return;
-  Entry& entry = position->second;
-  make_evictable(entry);
-  evictable_.erase(entry.position);
+  const Entry& entry = position->second;
+  Queue& queue = get_queue(entry.state);
+  queue.keys.erase(entry.position);
+  queue.bytes -= estimate_size(entry.range);
   total_bytes_ -= estimate_size(entry.range);
   entries_.erase(position);
 }
 
 void DataCache::evict_excess() {
-  while (total_bytes_ > capacity_ && !evictable_.empty()) erase(evictable_.front());
+  const Queue& streamed = get_queue(State::kStreamed);
+  const Queue& cached = get_queue(State::kCached);
+  // The newest entry stays for the threads of its stream that lag slightly.
+  while (streamed.bytes > max_streamed_bytes_ && streamed.keys.size() > 1) evict_streamed_entry();
+  while (total_bytes_ > capacity_ && streamed.bytes + cached.bytes > 0) {
+    const auto get_oldest_use = [&](const Queue& queue) {
+      return queue.keys.empty() ? TimePoint::max() : entries_.at(queue.keys.front()).last_use_time;
+    };
+    erase((get_oldest_use(streamed) < get_oldest_use(cached) ? streamed : cached).keys.front());
+  }
+}
+
+void DataCache::evict_streamed_entry() {
+  const Key key = get_queue(State::kStreamed).keys.front();
+  early_eviction_bytes_ += early_evictions_.emplace_back(key.first, entries_.at(key).range).second.get_length();
+  erase(key);
+  for (; early_eviction_bytes_ > capacity_; early_evictions_.pop_front()) {
+    early_eviction_bytes_ -= early_evictions_.front().second.get_length();
+  }
 }
 
 }  // namespace dcfs::client

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <deque>
 #include <list>
 #include <map>
 #include <memory>
@@ -11,6 +13,9 @@
 namespace dcfs::client {
 
 // Ranges of stripes, fetched or being fetched. Stripes are immutable, so nothing here is ever invalidated.
+//
+// Most long streams are read once. What they have consumed is therefore evicted early, and its memory reused, which
+// avoids the page faults of filling the cache. The allowance for such data grows whenever an evicted range is needed.
 class DataCache {
  public:
   // A part of a fetch, which stays usable after eviction.
@@ -33,13 +38,22 @@ class DataCache {
  private:
   using Key = std::pair<StripeId, uint64_t>;  // With the end of the range.
 
+  enum class State : uint8_t {
+    kPrefetched,  // And not yet read to its end.
+    kStreamed,    // A large prefetch that has been read once.
+    kCached,
+  };
+  struct Queue {
+    std::list<Key> keys;  // The least recently used first.
+    uint64_t bytes = 0;
+  };
   struct Entry {
     Range range;
     Future<Result<BufferChain>> fetch;
     bool is_prefetch = false;
-    bool is_protected = false;  // Prefetched, and not yet read to its end.
+    State state = State::kCached;
     TimePoint last_use_time;
-    std::list<Key>::iterator position;  // In `prefetched_` or `evictable_`.
+    std::list<Key>::iterator position;  // In the queue of its state.
   };
 
   // Calls `visitor(Entry&, Range)` for the consecutive parts of the range, which it first makes entries for.
@@ -47,17 +61,21 @@ class DataCache {
   Entry& add_entry(const StripeLocation& location, Range range, bool is_prefetch);
   Task<> fetch(std::shared_ptr<const proto::Stripe> stripe, Range range, bool is_prefetch,
                Future<Result<BufferChain>> result);
-  void make_evictable(Entry& entry);
+  Queue& get_queue(State state) { return queues_[static_cast<size_t>(state)]; }
+  void move_to_queue(Entry& entry, State state);
   void erase(Key key);
   void evict_excess();
+  void evict_streamed_entry();
 
   StripeReader& reader_;
   const uint64_t capacity_;
   std::map<Key, Entry> entries_;
-  std::list<Key> prefetched_;  // Both lists start with the least recently used.
-  std::list<Key> evictable_;
+  std::array<Queue, 3> queues_;
   uint64_t total_bytes_ = 0;
-  uint64_t prefetched_bytes_ = 0;
+  uint64_t max_streamed_bytes_ = 8 * kMiB;
+  // The ranges that a cache without early eviction would still hold, oldest first.
+  std::deque<std::pair<StripeId, Range>> early_evictions_;
+  uint64_t early_eviction_bytes_ = 0;
   TaskScope fetches_;
 };
 
