@@ -20,6 +20,7 @@ Status run_mount(const std::filesystem::path& config_path, const MountArguments&
   }
   configure_logging(LogLevel::kInfo);
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config_path, Role::kClient));
+  client->start_transfer_threads();
   DCFS_RETURN_IF_ERROR(client->connect_file_system());
   return run_fuse_mount(client->get_loop(), client->get_file_system(),
                         {.mount_point = arguments.mount_point, .on_mounted = [] { report_start({}); }});

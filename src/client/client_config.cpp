@@ -6,6 +6,7 @@ namespace dcfs {
 
 Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
   constexpr uint64_t kMinMemoryLimit = 64 * kMiB;
+  constexpr uint32_t kMaxTransferThreadCount = 64;
   DCFS_ASSIGN_OR_RETURN(ConfigValues values, ConfigValues::load(path, kClientConfigKeys));
   ClientConfig config;
   config.servers = get_addresses(values, "servers");
@@ -19,6 +20,11 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
     values.record_error("memory_limit",
                         make_error(ErrorCode::kInvalidArgument, "{} is below the minimum of {}",
                                    format_size(config.file_system.memory_limit), format_size(kMinMemoryLimit)));
+  }
+  if (values.contains("transfer_threads")) config.transfer_thread_count = values.get_integer("transfer_threads");
+  if (config.transfer_thread_count > kMaxTransferThreadCount) {
+    values.record_error("transfer_threads", make_error(ErrorCode::kInvalidArgument, "{} is above the maximum of {}",
+                                                       config.transfer_thread_count, kMaxTransferThreadCount));
   }
   DCFS_RETURN_IF_ERROR(values.get_status());
   return config;

@@ -16,6 +16,8 @@ inline constexpr auto kClientConfigKeys = std::to_array<ConfigKey>({
      .description = "Needed by commands that change or check the cluster. Omit it on deployed clients.",
      .is_path = true},
     {.name = "memory_limit", .description = "Memory for buffered and cached data. Default 1GiB, at least 64MiB."},
+    {.name = "transfer_threads",
+     .description = "Threads of a mount for bulk network transfers. Default 3, at most 64."},
     {.name = "encrypt_piece_traffic", .description = "Whether file data is encrypted on the network. Default false."},
 });
 
@@ -24,6 +26,7 @@ struct ClientConfig {
   std::filesystem::path credential;
   std::filesystem::path administrator_credential;  // May be empty.
   bool encrypt_piece_traffic = false;
+  uint32_t transfer_thread_count = 3;
   FileSystemOptions file_system;
 };
 

@@ -27,7 +27,7 @@ Result<std::unique_ptr<ClientRuntime>> ClientRuntime::create(const std::filesyst
 }
 
 ClientRuntime::ClientRuntime(const ClientConfig& config, const Credential& credential)
-    : file_system_options_(config.file_system) {
+    : config_(config), credential_(credential) {
   loop_.run_function([&] {
     // Clients share one configuration, and must not all follow the map on its first server.
     std::vector<Address> seeds = config.servers;
@@ -51,14 +51,23 @@ ClientRuntime::~ClientRuntime() {
   });
 }
 
+void ClientRuntime::start_transfer_threads() {
+  if (config_.transfer_thread_count == 0) return;
+  transfer_threads_ = std::make_unique<EndpointPool>(config_.transfer_thread_count, [this] {
+    return create_tcp_transport(credential_, config_.encrypt_piece_traffic);
+  });
+}
+
 Status ClientRuntime::connect_cluster() {
   return loop_.run_task([&] { return cluster_->wait_for_map(kMapTimeout); });
 }
 
 Status ClientRuntime::connect_file_system() {
   DCFS_RETURN_IF_ERROR(connect_cluster());
+  FileSystemOptions options = config_.file_system;
+  options.transfer_threads = transfer_threads_.get();
   return loop_.run_task([&] {
-    file_system_ = std::make_unique<FileSystem>(*cluster_, file_system_options_);
+    file_system_ = std::make_unique<FileSystem>(*cluster_, options);
     return file_system_->connect(kRootTimeout);
   });
 }

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "client/client_config.h"
+#include "runtime/endpoint_pool.h"
 #include "runtime/event_loop.h"
 
 namespace dcfs {
@@ -16,6 +17,8 @@ class ClientRuntime {
   static Result<std::unique_ptr<ClientRuntime>> create(const std::filesystem::path& config_path, Role role);
   ~ClientRuntime();
 
+  // Moves read-ahead and large writes to the configured number of threads. Call it before connect_file_system().
+  void start_transfer_threads();
   // Waits for the cluster map.
   Status connect_cluster();
   // Also creates the file system client. It is disconnected on destruction.
@@ -28,8 +31,10 @@ class ClientRuntime {
  private:
   ClientRuntime(const ClientConfig& config, const Credential& credential);
 
-  const FileSystemOptions file_system_options_;
+  const ClientConfig config_;
+  const Credential credential_;
   EventLoop loop_{"dcfs-client"};
+  std::unique_ptr<EndpointPool> transfer_threads_;
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<RpcEndpoint> endpoint_;
   std::unique_ptr<ClusterClient> cluster_;

@@ -23,7 +23,7 @@ uint64_t get_memory_share(const FileSystemOptions& options, uint64_t sixteenths)
 struct FileSystem::Components : client::SessionObserver {
   Components(ClusterClient& cluster_client, const FileSystemOptions& options)
       : cluster(cluster_client),
-        stripe_reader(cluster),
+        stripe_reader(cluster, std::make_shared<DriveMonitor>(cluster, options.transfer_threads)),
         stripe_writer(cluster, stripe_reader.get_monitor()),
         space_credit(cluster),
         sessions(cluster, *this),

@@ -11,10 +11,13 @@
 
 namespace dcfs {
 
+class EndpointPool;
+
 using FileHandle = uint64_t;
 
 struct FileSystemOptions {
   uint64_t memory_limit = kGiB;  // For buffered writes, read-ahead and cached data together. At least 64 MiB.
+  EndpointPool* transfer_threads = nullptr;  // Optional. It must outlive the FileSystem.
 };
 
 struct NewInode {

@@ -25,6 +25,7 @@ constexpr double kSlowBandwidthFactor = 4;
 constexpr double kAveragedBandwidthCount = 64;
 // A shorter service time is not worth a reconstruction, and its measurement is noisy.
 constexpr Duration kMinSlowServiceTime = 10ms;
+constexpr size_t kMinOffloadedPayloadSize = 256 * kKiB;
 
 bool is_answer(ErrorCode code) { return code != ErrorCode::kTimeout && code != ErrorCode::kUnreachable; }
 
@@ -109,6 +110,12 @@ Task<Semaphore::Permit> DriveMonitor::admit_read_ahead(DriveId drive, uint64_t b
 bool DriveMonitor::has_room_for_write(DriveId drive, uint64_t bytes) const {
   const DriveState* state = find_drive(drive);
   return state == nullptr || state->write_bytes + bytes <= kMaxWriteBytes;
+}
+
+// A caller that waits for a small transfer would lose more in two wake-ups than it gains.
+bool DriveMonitor::should_offload(TrafficClass traffic_class, size_t payload_size) const {
+  return transfer_threads_ != nullptr &&
+         (traffic_class == TrafficClass::kReadAhead || payload_size >= kMinOffloadedPayloadSize);
 }
 
 void DriveMonitor::record_outcome(ServerId server, ErrorCode code) {

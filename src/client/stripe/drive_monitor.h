@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cluster/cluster_client.h"
+#include "runtime/endpoint_pool.h"
 
 namespace dcfs {
 
@@ -30,17 +31,29 @@ class DriveMonitor {
     uint64_t bytes_;
   };
 
-  explicit DriveMonitor(ClusterClient& cluster) : cluster_(cluster) {}
+  // `transfer_threads`, if set, carry the read-ahead and the large writes.
+  explicit DriveMonitor(ClusterClient& cluster, EndpointPool* transfer_threads = nullptr)
+      : cluster_(cluster), transfer_threads_(transfer_threads) {}
 
-  // Calls the server of `drive`, and records whether it answered.
+  // Calls the server of `drive`, and records whether it answered. `check_reply` runs on the thread that receives the
+  // reply, while the payload is in that core's cache, and must own what it uses.
   template <typename Method>
   Task<Result<Reply<Method>>> call_drive(DriveId drive, typename Method::Request request, BufferChain payload,
-                                         CallOptions options) {
+                                         CallOptions options,
+                                         std::function<Status(const Reply<Method>&)> check_reply = nullptr) {
     const proto::ServerRecord* server = cluster_.get_map().find_server_of_drive(drive);
     if (server == nullptr) co_return make_error(ErrorCode::kStaleVersion, "drive {} is not in the cluster map", drive);
     request.set_drive_id(drive);
-    auto reply = co_await cluster_.get_endpoint().call_with_payload<Method>(server->data_address(), std::move(request),
-                                                                            std::move(payload), options);
+    const bool is_offloaded = should_offload(options.traffic_class, get_total_size(payload));
+    auto call = [address = server->data_address(), request = std::move(request), payload = std::move(payload), options,
+                 check_reply = std::move(check_reply)](RpcEndpoint& endpoint) mutable -> Task<Result<Reply<Method>>> {
+      auto reply = co_await endpoint.call_with_payload<Method>(std::move(address), std::move(request),
+                                                               std::move(payload), options);
+      if (reply.is_ok() && check_reply) DCFS_CO_RETURN_IF_ERROR(check_reply(*reply));
+      co_return reply;
+    };
+    auto reply = co_await (is_offloaded ? transfer_threads_->run<Result<Reply<Method>>>(server->id(), std::move(call))
+                                        : call(cluster_.get_endpoint()));
     record_outcome(server->id(), reply.get_code());
     co_return reply;
   }
@@ -88,12 +101,14 @@ class DriveMonitor {
     Semaphore read_ahead_bytes{kMaxReadAheadBytes};
   };
 
+  bool should_offload(TrafficClass traffic_class, size_t payload_size) const;
   void record_outcome(ServerId server, ErrorCode code);
   void start_probing(ServerId server, TimePoint silent_from);
   Task<> probe_until_answered(ServerId server);
   const DriveState* find_drive(DriveId drive) const;
 
   ClusterClient& cluster_;
+  EndpointPool* transfer_threads_;
   std::map<ServerId, ServerState> servers_;
   std::map<DriveId, DriveState> drives_;
   double mean_bandwidth_ = 0;  // A moving average over the replies of all drives.

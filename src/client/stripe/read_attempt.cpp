@@ -271,16 +271,18 @@ Task<Result<PieceRange>> ReadAttempt::read_piece(Fetch& fetch) {
   fetch.send_time = get_time();
   const CallOptions options{.timeout = map_.is_drive_up(drive) ? parameters_.deadline - start_time_ : kDownDriveTimeout,
                             .traffic_class = parameters_.options.traffic_class};
-  DCFS_CO_ASSIGN_OR_RETURN(auto reply,
-                           co_await monitor_.call_drive<proto::ReadPiece>(drive, std::move(request), {}, options));
+  const auto make_range = [index = fetch.piece_index, span, omitted](const Reply<proto::ReadPiece>& reply) {
+    return PieceRange{index, span.offset, reply.payload, reply.response.checksums(), omitted};
+  };
+  const auto verify = [stripe = parameters_.stripe, layout = layout_, length,
+                       make_range](const Reply<proto::ReadPiece>& reply) {
+    if (reply.payload.size() == length) return verify_piece_range(stripe, layout, make_range(reply));
+    return make_error(ErrorCode::kCorruption, "received {} bytes instead of {}", reply.payload.size(), length);
+  };
+  DCFS_CO_ASSIGN_OR_RETURN(
+      const auto reply, co_await monitor_.call_drive<proto::ReadPiece>(drive, std::move(request), {}, options, verify));
   monitor_.record_bandwidth(drive, reply.response.bandwidth(), length);
-  if (reply.payload.size() != length) {
-    co_return make_error(ErrorCode::kCorruption, "received {} bytes instead of {}", reply.payload.size(), length);
-  }
-  PieceRange range{fetch.piece_index, span.offset, std::move(reply.payload),
-                   std::move(*reply.response.mutable_checksums()), omitted};
-  DCFS_CO_RETURN_IF_ERROR(verify_piece_range(parameters_.stripe, layout_, range));
-  co_return range;
+  co_return make_range(reply);
 }
 
 }  // namespace dcfs
