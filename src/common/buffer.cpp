@@ -1,5 +1,6 @@
 #include "common/buffer.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
 
@@ -7,6 +8,7 @@
 #include <cstdlib>
 
 #include "common/buffer_pool.h"
+#include "common/files.h"
 #include "common/units.h"
 
 namespace dcfs {
@@ -32,6 +34,16 @@ std::shared_ptr<uint8_t> allocate_aligned(size_t size) {
   DCFS_CHECK(posix_memalign(&allocation, kBlockSize, size) == 0);
   return {static_cast<uint8_t*>(allocation), std::free};
 }
+
+struct FileUnmapper {
+  void operator()(uint8_t* /*data*/) const {
+    munmap(mapping.data(), mapping.size());
+    close(descriptor);
+  }
+
+  int descriptor;
+  std::span<uint8_t> mapping;
+};
 
 Buffer map_zero_buffer() {
   void* mapping = mmap(nullptr, kZeroBufferSize, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -67,6 +79,19 @@ Buffer Buffer::copy_from(std::string_view bytes) {
 void protect_buffer_pool_from_fork() {
   const auto unlock = [] { get_pool().get_mutex().unlock(); };
   DCFS_CHECK(pthread_atfork([] { get_pool().get_mutex().lock(); }, unlock, unlock) == 0);
+}
+
+Buffer Buffer::map_file(int descriptor, size_t size) {
+  UniqueDescriptor duplicate(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+  auto* mapping = static_cast<uint8_t*>(mmap(nullptr, size, PROT_READ, MAP_SHARED, duplicate.get(), 0));
+  if (mapping == MAP_FAILED) return {};
+  return {std::shared_ptr<uint8_t>(mapping, FileUnmapper{duplicate.release(), {mapping, size}}), size};
+}
+
+std::optional<FilePosition> Buffer::find_file_position() const {
+  const auto* file = std::get_deleter<FileUnmapper>(data_);
+  if (file == nullptr) return std::nullopt;
+  return FilePosition{file->descriptor, static_cast<uint64_t>(data() - file->mapping.data())};
 }
 
 size_t get_total_size(const BufferChain& chain) {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -10,6 +11,11 @@
 #include "common/check.h"
 
 namespace dcfs {
+
+struct FilePosition {
+  int descriptor = -1;
+  uint64_t offset = 0;
+};
 
 // A reference-counted view of a memory allocation. Copies and slices share the bytes and may be used on any thread.
 // By convention only the allocator of a buffer writes to it, and only to bytes that it has not yet shared.
@@ -23,6 +29,13 @@ class Buffer {
   static Buffer allocate_zeroed(size_t size);
   static Buffer copy_from(std::span<const uint8_t> bytes);
   static Buffer copy_from(std::string_view bytes);
+
+  // Returns a read-only mapping of the first `size` bytes of a file, or an empty buffer if that fails. Its bytes change
+  // with the file, and touching them after a truncation raises SIGBUS, so it is only for find_file_position().
+  static Buffer map_file(int descriptor, size_t size);
+
+  // Returns where the bytes are if they come from map_file(). The descriptor is open while the buffer exists.
+  std::optional<FilePosition> find_file_position() const;
 
   uint8_t* data() const { return data_.get(); }
   size_t size() const { return size_; }

@@ -62,7 +62,9 @@ class FileDevice final : public BlockDevice {
     DCFS_ASSIGN_OR_RETURN(size_, read_size());
     // An empty file is new, or its creation was interrupted.
     if (size_ == 0 && create_size > 0) DCFS_RETURN_IF_ERROR(set_file_size(create_size));
-    if (!is_memory_file()) {
+    if (is_memory_file()) {
+      mapping_ = Buffer::map_file(descriptor_.get(), size_);
+    } else {
       DCFS_ASSIGN_OR_RETURN(ring_, IoRing::get_for_current_thread());
       const int flags = fcntl(descriptor_.get(), F_GETFL);
       if (fcntl(descriptor_.get(), F_SETFL, flags | O_DIRECT) != 0) return make_file_error(errno, "enable O_DIRECT on");
@@ -78,6 +80,12 @@ class FileDevice final : public BlockDevice {
 
   Task<Status> write(uint64_t offset, BufferChain source) override {
     return transfer(FileOperation::Kind::kWrite, offset, std::move(source));
+  }
+
+  // A read from a truncated file must fail on this drive, and not in the socket.
+  Buffer get_mapping() const override {
+    const bool is_whole = !mapping_.empty() && std::cmp_equal(lseek(descriptor_.get(), 0, SEEK_END), size_);
+    return is_whole ? mapping_ : Buffer();
   }
 
   Task<Status> sync() override {
@@ -177,6 +185,7 @@ class FileDevice final : public BlockDevice {
   std::filesystem::path path_;
   UniqueDescriptor descriptor_;
   uint64_t size_ = 0;
+  Buffer mapping_;                // Only for a file on tmpfs.
   std::shared_ptr<IoRing> ring_;  // Null for a file on tmpfs.
   std::vector<std::shared_ptr<FileOperation>> cancelled_operations_;
 };

@@ -19,6 +19,8 @@ class BlockDevice {
   virtual uint64_t get_size() const = 0;
   virtual Task<Status> read(uint64_t offset, Buffer destination) = 0;
   virtual Task<Status> write(uint64_t offset, BufferChain source) = 0;
+  // Returns the whole device from Buffer::map_file() if it is in memory, and otherwise an empty buffer.
+  virtual Buffer get_mapping() const { return {}; }
   // Makes every write that has completed durable. Also waits for cancelled writes to take effect.
   virtual Task<Status> sync() = 0;
   // Fails if the path no longer names the device that was opened, or if its size changed.

@@ -16,6 +16,8 @@ namespace {
 // Holds the checksums of about 3,600 data pieces of 1 MiB.
 constexpr uint64_t kChecksumCacheBytes = 4 * kMiB;
 constexpr size_t kMaxQueuedDeletionsPerCall = 4096;
+// Copying less than this is cheaper than the additional system calls.
+constexpr uint32_t kMinMappedLength = 64 * kKiB;
 
 std::string describe_key(const PieceKey& key) {
   return fmt::format("the piece of stripe {} in group {}, slot {}", key.stripe, key.slot.group, key.slot.slot);
@@ -65,7 +67,8 @@ ExtentList select_extents(const ExtentList& piece_extents, Extent range, const B
 
 class JournaledPieceStore final : public PieceStore {
  public:
-  JournaledPieceStore(BlockDevice& device, uint64_t bandwidth) : device_(device, bandwidth) {}
+  JournaledPieceStore(BlockDevice& device, uint64_t bandwidth)
+      : is_mappable_(!device.get_mapping().empty()), device_(device, bandwidth) {}
 
   Task<Status> load() {
     // Waits for the cancelled writes of an earlier store on the same device.
@@ -95,6 +98,26 @@ class JournaledPieceStore final : public PieceStore {
           co_await read_range(*location, get_piece_shape(key, location->layout), range, omitted, traffic_class));
       if (result) co_return *std::move(result);
     }
+  }
+
+  Task<Result<StoredRange>> map_piece(PieceKey key, uint32_t offset, uint32_t length,
+                                      TrafficClass traffic_class) override {
+    const std::optional<PieceLocation> location = index_.find_location(key);
+    if (!is_mappable_ || length < kMinMappedLength || !location || location->extents.size() != 1) {
+      co_return co_await read_piece(key, offset, length, traffic_class, {});
+    }
+    DCFS_CO_RETURN_IF_ERROR(validate_range(location->layout, offset, length));
+    const auto pin = allocator_.pin_allocation(location->extents);
+    const PieceShape shape = get_piece_shape(key, location->layout);
+    // Reading no data fills the checksum cache.
+    DCFS_CO_RETURN_IF_ERROR(co_await read_range(*location, shape, {}, {}, traffic_class));
+    if (const std::string* checksums = checksum_cache_.find(pin->first_block)) {
+      const Extent range{offset / kBlockSize, length / kBlockSize};
+      StoredRange result{{}, slice_checksums(*checksums, shape, range)};
+      result.data = co_await device_.map({pin->first_block + range.first_block, range.block_count}, traffic_class);
+      if (!result.data.empty()) co_return result;
+    }
+    co_return co_await read_piece(key, offset, length, traffic_class, {});
   }
 
   Task<Status> delete_pieces(std::vector<PieceKey> keys) override {
@@ -216,6 +239,7 @@ class JournaledPieceStore final : public PieceStore {
     uint64_t record_number = 0;
   };
 
+  const bool is_mappable_;
   DriveIdentity identity_;
   uint64_t capacity_bytes_ = 0;
   PieceIndex index_;

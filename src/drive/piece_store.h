@@ -76,6 +76,10 @@ class PieceStore {
   // The data skips the blocks in `omitted`, which are not read. The checksums cover the whole range.
   virtual Task<Result<StoredRange>> read_piece(PieceKey key, uint32_t offset, uint32_t length,
                                                TrafficClass traffic_class, BlockSet omitted = {}) = 0;
+  // Like read_piece(), but a drive in memory may return the data from Buffer::map_file(). Those bytes change if the
+  // piece is deleted and its space reused before they are consumed, so the consumer must verify the checksums.
+  virtual Task<Result<StoredRange>> map_piece(PieceKey key, uint32_t offset, uint32_t length,
+                                              TrafficClass traffic_class) = 0;
   // Ignores missing pieces. Works on a full drive. Returns once the deletion is durable.
   virtual Task<Status> delete_pieces(std::vector<PieceKey> keys) = 0;
 

@@ -26,6 +26,14 @@ Task<Status> ScheduledDevice::read(ExtentList extents, Buffer destination, Traff
       });
 }
 
+Task<Buffer> ScheduledDevice::map(Extent extent, TrafficClass traffic_class) {
+  const Buffer mapping = device_.get_mapping();
+  if (mapping.empty()) co_return Buffer();
+  std::ignore = co_await transfer({extent}, traffic_class, statistics_.read_bytes[static_cast<size_t>(traffic_class)],
+                                  [](uint64_t, uint64_t, uint64_t) -> Task<Status> { co_return Status(); });
+  co_return mapping.slice(extent.first_block * kBlockSize, extent.block_count * kBlockSize);
+}
+
 Task<Status> ScheduledDevice::write(ExtentList extents, BufferChain source, TrafficClass traffic_class,
                                     std::shared_ptr<void> pin) {
   return transfer(std::move(extents), traffic_class, statistics_.written_bytes[static_cast<size_t>(traffic_class)],

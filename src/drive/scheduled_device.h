@@ -18,6 +18,8 @@ class ScheduledDevice {
 
   // A failed read does not set the failure.
   Task<Status> read(ExtentList extents, Buffer destination, TrafficClass traffic_class);
+  // Like read(), but returns a part of the device's mapping. Returns an empty buffer at once if there is none.
+  Task<Buffer> map(Extent extent, TrafficClass traffic_class);
   // If the task is cancelled, `pin` is held until the slices that had reached the device have completed.
   Task<Status> write(ExtentList extents, BufferChain source, TrafficClass traffic_class,
                      std::shared_ptr<void> pin = nullptr);

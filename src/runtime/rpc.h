@@ -34,6 +34,7 @@ struct CallContext {
   TrafficClass traffic_class = TrafficClass::kControl;
   Buffer request_payload;
   BufferChain response_payload;
+  bool can_send_files = false;  // Whether `response_payload` may come from Buffer::map_file().
 };
 
 // What becomes of a running handler when its caller stops waiting, or its connection closes. kStop frees the queues

@@ -41,7 +41,11 @@ class RpcServer::IncomingCall {
                Semaphore::Permit class_permit)
       : method_id(frame.method_id),
         message(std::move(frame.message)),
-        context{connection.get_peer_role(), connection.get_traffic_class(), flatten_chain(frame.payload)},
+        context{connection.get_peer_role(),
+                connection.get_traffic_class(),
+                flatten_chain(frame.payload),
+                {},
+                connection.can_send_files()},
         call_id_(frame.call_id),
         peer_(std::move(peer)),
         peer_permit_(std::move(peer_permit)),

@@ -29,6 +29,8 @@ class Connection {
   // Returns when the frames are in the bounded send buffer.
   virtual Task<Status> send(std::vector<Frame> frames) = 0;
   virtual Task<Result<Frame>> receive() = 0;
+  // Whether a payload may come from Buffer::map_file().
+  virtual bool can_send_files() const { return false; }
 
  private:
   Role peer_role_;

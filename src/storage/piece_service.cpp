@@ -54,9 +54,13 @@ Task<Result<proto::ReadPiece::Response>> PieceService::read_piece(proto::ReadPie
   if (!omitted)
     co_return make_error(ErrorCode::kInvalidArgument, "omitted_blocks has {} bytes", request.omitted_blocks().size());
   const TrafficClass traffic_class = get_drive_class(context, TrafficClass::kClientRead);
-  if (traffic_class <= TrafficClass::kReadAhead) drive->get_usage().record_client_read(key.slot, request.length());
-  DCFS_CO_ASSIGN_OR_RETURN(StoredRange range,
-                           co_await store.read_piece(key, request.offset(), request.length(), traffic_class, *omitted));
+  const bool is_for_client = traffic_class <= TrafficClass::kReadAhead;
+  if (is_for_client) drive->get_usage().record_client_read(key.slot, request.length());
+  const bool is_mapped = is_for_client && context.can_send_files && omitted->none();
+  DCFS_CO_ASSIGN_OR_RETURN(
+      StoredRange range,
+      co_await (is_mapped ? store.map_piece(key, request.offset(), request.length(), traffic_class)
+                          : store.read_piece(key, request.offset(), request.length(), traffic_class, *omitted)));
 
   context.response_payload.push_back(std::move(range.data));
   proto::ReadPiece::Response response;

@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/sendfile.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -30,13 +31,19 @@ Result<std::unique_ptr<Socket>> create_socket(const SocketAddress& address) {
   return std::make_unique<Socket>(descriptor);
 }
 
+// Sends the buffers before the first that is in a file. Its pages are attached to the socket without a copy.
 ssize_t send_buffers(int descriptor, std::span<const Buffer> buffers) {
-  std::array<iovec, kMaxWriteVectorCount> vectors;
-  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = std::min(buffers.size(), vectors.size())};
-  for (size_t index = 0; index < message.msg_iovlen; ++index) {
-    vectors[index] = {buffers[index].data(), buffers[index].size()};
+  if (const std::optional<FilePosition> file = buffers.front().find_file_position()) {
+    auto offset = static_cast<off_t>(file->offset);
+    return sendfile(descriptor, file->descriptor, &offset, buffers.front().size());
   }
-  return sendmsg(descriptor, &message, MSG_NOSIGNAL);
+  std::array<iovec, kMaxWriteVectorCount> vectors;
+  msghdr message{.msg_iov = vectors.data()};
+  for (const Buffer& buffer : buffers.first(std::min(buffers.size(), vectors.size()))) {
+    if (buffer.find_file_position()) break;
+    vectors[message.msg_iovlen++] = {buffer.data(), buffer.size()};
+  }
+  return sendmsg(descriptor, &message, MSG_NOSIGNAL | (message.msg_iovlen < buffers.size() ? MSG_MORE : 0));
 }
 
 }  // namespace
@@ -112,8 +119,12 @@ Task<Status> Socket::write_all(BufferChain chain) {
   while (!cursor.get_remaining().empty()) {
     const ssize_t size = send_buffers(descriptor_, cursor.get_remaining());
     if (size < 0 && errno != EAGAIN) co_return make_connection_error(errno, "send");
-    if (size > 0) cursor.advance(size);
-    if (!cursor.get_remaining().empty()) co_await watcher_->wait_writable();
+    if (size == 0) co_return Status(ErrorCode::kUnreachable, "the file of a payload was truncated");
+    if (size > 0) {
+      cursor.advance(size);
+    } else {
+      co_await watcher_->wait_writable();
+    }
   }
   co_return Status();
 }

@@ -22,6 +22,7 @@ class Socket : public ByteStream {
 
   Task<Result<size_t>> read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) override;
   Task<Status> write_all(BufferChain chain) override;
+  bool can_send_files() const override { return true; }
 
   int get_descriptor() const { return descriptor_; }
   DescriptorWatcher& get_watcher() { return *watcher_; }

@@ -17,6 +17,7 @@ class TcpConnection : public Connection {
 
   Task<Status> send(std::vector<Frame> frames) override;
   Task<Result<Frame>> receive() override;
+  bool can_send_files() const override { return stream_->can_send_files(); }
 
  private:
   static constexpr size_t kReadAheadSize = 2 * kKiB;
