@@ -29,7 +29,7 @@ void DataCache::visit_entries(const StripeLocation& location, uint64_t length, b
   evict_excess();
 }
 
-std::vector<DataCache::Slice> DataCache::read(const StripeLocation& location, uint64_t length) {
+std::vector<DataCache::Slice> DataCache::read(const StripeLocation& location, uint64_t length, bool is_shared) {
   std::vector<Slice> slices;
   visit_entries(location, length, /*is_prefetch=*/false, [&](Entry& entry, Range part) {
     slices.push_back({entry.fetch, part.begin - entry.range.begin, part.get_length(), entry.is_prefetch});
@@ -37,7 +37,7 @@ std::vector<DataCache::Slice> DataCache::read(const StripeLocation& location, ui
     State state = State::kCached;
     if (entry.state == State::kPrefetched && part.end < entry.range.end) {
       state = State::kPrefetched;
-    } else if (entry.state != State::kCached && entry.range.get_length() >= kMinStreamedLength) {
+    } else if (!is_shared && entry.state != State::kCached && entry.range.get_length() >= kMinStreamedLength) {
       state = State::kStreamed;
     }
     move_to_queue(entry, state);

@@ -28,8 +28,9 @@ class DataCache {
 
   DataCache(StripeReader& reader, uint64_t capacity_bytes) : reader_(reader), capacity_(capacity_bytes) {}
 
-  // Returns consecutive slices for `length` bytes at `location`, and starts to fetch what is missing.
-  std::vector<Slice> read(const StripeLocation& location, uint64_t length);
+  // Returns consecutive slices for `length` bytes at `location`, and starts to fetch what is missing. `is_shared`
+  // tells that other readers have the file open, and prevents early eviction.
+  std::vector<Slice> read(const StripeLocation& location, uint64_t length, bool is_shared);
   // Starts to fetch what is missing, and protects it from eviction until it is read or abandoned.
   void prefetch(const StripeLocation& location, uint64_t length);
   // The bytes that may still be prefetched.

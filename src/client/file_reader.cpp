@@ -207,7 +207,7 @@ Task<Result<BufferChain>> FileReader::fetch(Handle& handle, const Snapshot& snap
     if (!location.stripe) continue;
     const uint64_t length = source.range.get_length();
     slices.push_back(direct_call != nullptr ? std::vector{direct_call->read(location, length)}
-                                            : cache_.read(location, length));
+                                            : cache_.read(location, length, handle.file->get_handle_count() > 1));
     has_to_wait |= std::ranges::any_of(slices.back(), [](const auto& slice) { return !slice.fetch.is_ready(); });
   }
   if (direct_call != nullptr) {

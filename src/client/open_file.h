@@ -30,6 +30,7 @@ class OpenFile {
 
   void add_handle(HandleState& handle) { handles_.push_back(&handle); }
   void remove_handle(HandleState& handle) { handles_.remove(&handle); }
+  size_t get_handle_count() const { return handles_.size(); }
   bool has_handles() const { return !handles_.empty(); }
   // Takes over the whole-file lease that came with the creation of the file.
   void adopt_lease(const proto::LeaseOrder& order, const proto::Attributes& attributes);
