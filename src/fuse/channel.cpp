@@ -4,8 +4,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 #include <cstring>
 #include <fstream>
+
+#include "runtime/executor.h"
 
 namespace dcfs::fuse {
 
@@ -38,6 +41,7 @@ Channel::Channel(void* context)
 
 Channel::~Channel() {
   if (session_ == nullptr) return;
+  worker_descriptor_.reset();
   fuse_session_unmount(session_);
   fuse_session_destroy(session_);
 }
@@ -68,14 +72,16 @@ Status Channel::start_session(const std::filesystem::path& mount_point, const fu
 
   fuse_custom_io io{};
   io.read = [](int descriptor, void* buffer, size_t size, void*) { return ::read(descriptor, buffer, size); };
-  io.writev = [](int descriptor, iovec* segments, int count, void* channel) {
-    static_cast<Channel*>(channel)->amend_reply(segments[count - 1]);
-    return ::writev(descriptor, segments, count);
+  io.writev = [](int /*descriptor*/, iovec* segments, int count, void* channel) {
+    return static_cast<Channel*>(channel)->write_reply({segments, static_cast<size_t>(count)});
   };
   if (const int result = fuse_session_custom_io(session_, &io, get_descriptor()); result != 0) {
     return make_system_error(-result, "cannot install the FUSE reply hook");
   }
-  if (fcntl(get_descriptor(), F_SETFL, O_NONBLOCK) != 0) return make_system_error(errno, "cannot configure /dev/fuse");
+  worker_descriptor_ = std::make_shared<UniqueDescriptor>(fcntl(get_descriptor(), F_DUPFD_CLOEXEC, 0));
+  if (worker_descriptor_->get() < 0 || fcntl(get_descriptor(), F_SETFL, O_NONBLOCK) != 0) {
+    return make_system_error(errno, "cannot configure /dev/fuse");
+  }
   return {};
 }
 
@@ -88,8 +94,17 @@ void Channel::negotiate_features(fuse_conn_info& connection) {
   next_reply_kind_ = ReplyKind::kInit;
 }
 
-void Channel::amend_reply(iovec reply) {
+ssize_t Channel::write_reply(std::span<iovec> segments) {
   const ReplyKind kind = std::exchange(next_reply_kind_, ReplyKind::kOther);
+  if (kind == ReplyKind::kDeferred) {
+    deferred_request_id_ = static_cast<fuse_out_header*>(segments.front().iov_base)->unique;
+    return 0;
+  }
+  amend_reply(kind, segments.back());
+  return ::writev(get_descriptor(), segments.data(), static_cast<int>(segments.size()));
+}
+
+void Channel::amend_reply(ReplyKind kind, iovec reply) const {
   if (kind == ReplyKind::kInit && reply.iov_len == sizeof(fuse_init_out)) {
     auto& init = *static_cast<fuse_init_out*>(reply.iov_base);
     init.max_pages = max_page_count_;
@@ -130,6 +145,20 @@ Channel::WritePayload Channel::take_write_payload(const char* data, size_t size)
     receive_buffer_ = {};
   }
   return {std::move(payload), (header.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0};
+}
+
+Task<> Channel::reply_data_from_worker(Request& request, BufferChain data) {
+  // libfuse reveals a request's id only in the header of its reply.
+  next_reply_kind_ = ReplyKind::kDeferred;
+  request.reply_errno(0);
+  return run_blocking([descriptor = worker_descriptor_, id = deferred_request_id_, data = std::move(data)]() mutable {
+    if (data.size() >= IOV_MAX) data = {flatten_chain(data)};
+    fuse_out_header header{.len = static_cast<uint32_t>(sizeof(header) + get_total_size(data)), .unique = id};
+    std::vector<iovec> segments{{&header, sizeof(header)}};
+    for (const Buffer& buffer : data) segments.push_back({buffer.data(), buffer.size()});
+    // It fails only if the kernel no longer waits for the reply.
+    std::ignore = ::writev(descriptor->get(), segments.data(), static_cast<int>(segments.size()));
+  });
 }
 
 bool Channel::reply_open(Request& request, const fuse_file_info& file) {

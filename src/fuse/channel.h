@@ -3,8 +3,10 @@
 #include <filesystem>
 #include <memory>
 
+#include "common/files.h"
 #include "common/units.h"
 #include "fuse/request.h"
+#include "runtime/task.h"
 
 namespace dcfs::fuse {
 
@@ -37,17 +39,21 @@ class Channel {
   // For the WRITE callback, with its arguments. Copies only a payload that would waste much of the receive buffer.
   WritePayload take_write_payload(const char* data, size_t size);
 
+  // Replies to a READ from a worker thread, so that the kernel's copy runs on another core.
+  Task<> reply_data_from_worker(Request& request, BufferChain data);
+
   // Both return false if the kernel no longer waits for the reply, and so will not release the handle.
   bool reply_open(Request& request, const fuse_file_info& file);
   bool reply_create(Request& request, const proto::Attributes& attributes, const fuse_file_info& file);
 
  private:
-  enum class ReplyKind : uint8_t { kOther, kInit, kOpen };
+  enum class ReplyKind : uint8_t { kOther, kInit, kOpen, kDeferred };
 
   explicit Channel(void* context);
   Status start_session(const std::filesystem::path& mount_point, const fuse_lowlevel_ops& operations);
   void negotiate_features(fuse_conn_info& connection);
-  void amend_reply(iovec reply);
+  ssize_t write_reply(std::span<iovec> segments);
+  void amend_reply(ReplyKind kind, iovec reply) const;
 
   void* context_;
   uint32_t max_page_count_;
@@ -55,6 +61,8 @@ class Channel {
   fuse_session* session_ = nullptr;
   Buffer receive_buffer_;
   ReplyKind next_reply_kind_ = ReplyKind::kOther;
+  uint64_t deferred_request_id_ = 0;
+  std::shared_ptr<UniqueDescriptor> worker_descriptor_;  // A worker may outlive the session.
 };
 
 }  // namespace dcfs::fuse

@@ -13,6 +13,7 @@ namespace {
 constexpr int kMaxCreateAttemptCount = 16;
 constexpr size_t kMinCutLength = 256;
 constexpr size_t kMinCutAppendLength = 128 * kKiB;
+constexpr size_t kMinOffloadedReplySize = 256 * kKiB;
 
 // The kernel checks the permissions of every file that it has looked up. This is for one that it expected to create.
 Status check_open_permission(const Request& request, const proto::Attributes& attributes, int flags) {
@@ -81,6 +82,8 @@ Task<Status> FileOperations::finish_open(Request& request, FileHandle handle, fu
 }
 
 Task<Status> FileOperations::read(Request& request, InodeId, size_t length, off_t offset, fuse_file_info file) {
+  ++active_read_count_;
+  const client::ScopeExit end_read([this] { --active_read_count_; });
   const CallContinuation call = describe_call(request, offset, length);
   const auto entry = call.may_continue ? cut_reads_.emplace(call.thread_id, offset + length) : cut_reads_.end();
   const client::ScopeExit remove_entry([this, entry] {
@@ -92,7 +95,12 @@ Task<Status> FileOperations::read(Request& request, InodeId, size_t length, off_
   // block from the hold that the previous part leaves.
   while (cut_reads_.contains({call.thread_id, offset})) co_await cut_read_finished_.wait();
   DCFS_CO_ASSIGN_OR_RETURN(const BufferChain data, co_await file_system_.read(file.fh, offset, length, call));
-  request.reply_data(data);
+  // A lone reader waits for the copy in any case, and would only lose a wake-up to the worker.
+  if (active_read_count_ > 1 && get_total_size(data) >= kMinOffloadedReplySize) {
+    co_await channel_.reply_data_from_worker(request, data);
+  } else {
+    request.reply_data(data);
+  }
   co_return {};
 }
 

@@ -47,6 +47,7 @@ class FileOperations {
   LockOperations& locks_;
   // The kernel releases a handle only after its other requests have their replies.
   std::map<FileHandle, OpenFile> open_files_;
+  size_t active_read_count_ = 0;
   // The reads in progress that end inside a block, by thread id and end offset.
   std::multiset<std::pair<uint64_t, uint64_t>> cut_reads_;
   Condition cut_read_finished_;
