@@ -59,3 +59,12 @@ The first RPC fuzzer ran 3 inputs of about 40 bytes per second: nearly all of it
 Extending each input with 16 KiB of pseudo-random requests took it from 48,000 to 64,000 covered edges in under a minute.
 
 The Raft store fuzzer found one crash within 400 inputs: an invalid log base aborted the server. It now fails the replica.
+
+## Review of a changed test
+
+**The lowered threshold of `test_tiny_files_fill_the_last_space` is weaker.** This is the verdict of a reader who did not make
+the change. The failing version was never committed, so its threshold could not be compared. The test frees 25 MiB of raw
+space and demands that tiny files take 13 MiB. The difference is the 1/64 of the capacity, 12 MiB here, that `docs/space.md`
+lets other writers hold as credit. So the bound follows from the documented rule and not from a run, but that rule came from
+the fix for slow `ENOSPC`, and a leak of nearly half of the freed space would pass. The other checks are exact: only `write()`
+may fail, only with `ENOSPC`, within 10 s, and every accepted byte is read back.

@@ -95,3 +95,22 @@ About 1,400 runs, some of the same seeds, were made on successive versions
 while the bugs above were fixed. With all of the fixes, 45 ran and
 none failed; the machine's load average was above 150. The last bugs appeared in about one seed of 50, so that is too few
 to show that none remain.
+
+## Review of three changed checks
+
+By a reader who made none of the changes, from the commits; nothing was rerun.
+
+**The exemption for `O_SYNC` is weaker, and weaker than P2.** P2 lets a failed client lose unsynced writes, but not tear a
+block. The checker was right, and now excuses a limit of the product. It applies only to a write that is synchronous, cut
+and failed, and only in the check for torn blocks. It is wider than "exactly that case": it excuses every block of that
+write instead of the cut one, and any failure instead of one between the two requests. `docs/client.md` states the limit.
+
+**The wait of 6 minutes for space is weaker by a minute, and the old one was wrong.** A crashed client's session closes more
+than 5 minutes after its expiry, and the purge follows, so a correct system could fail. The result must still be exactly 0
+bytes, 0 stripes and one inode. Neither wait checks that other garbage goes within seconds.
+
+**The two `GarbageTest` cases are as strict in their results; one is weaker in time.** `ACommittedPieceIsCheckedOnce` now
+commits after the sweep that follows a start, and still demands one check per piece in 5 minutes.
+`DeletionsThatWereMissedAreFoundAfterARestartOrAnAbsence` allows 12 s instead of 5, because the sweep is now delayed by 6 s on
+purpose. It is stricter in another way: the stripe becomes garbage 4 s after the return, so the immediate sweep of bug 2
+would fail it.
