@@ -31,7 +31,7 @@ int64_t convert_result(const Result<Count>& result) {
   return result.is_ok() ? static_cast<int64_t>(*result) : convert_result(result.get_status());
 }
 
-inline Status check_pointer(const void* pointer, std::string_view name) {
+Status check_pointer(const auto* pointer, std::string_view name) {
   return pointer != nullptr ? Status() : make_error(ErrorCode::kInvalidArgument, "{} is NULL", name);
 }
 

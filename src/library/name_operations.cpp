@@ -11,7 +11,7 @@ namespace dcfs::library {
 namespace {
 
 // O_CLOEXEC and the others that have no meaning here are accepted.
-constexpr int kUnsupportedOpenFlags = O_DIRECTORY | O_PATH | O_TMPFILE;
+constexpr int kUnsupportedOpenFlags = O_PATH | O_TMPFILE;  // The latter includes O_DIRECTORY.
 constexpr int kMaxCheckedDepth = 256;
 
 OpenFlags make_open_flags(int flags, const Identity& identity) {
