@@ -13,7 +13,8 @@ well under 1.5x. The device is first in, first out, so a read waits for whatever
 - **Bandwidth** is bytes per busy time. **Latency** comes from a probe: at most every 100 ms, and only while requests queue,
   the device drains and one 16 KiB slice runs alone. Without it, a window of "1 ms of measured bandwidth" would shrink to
   its minimum on any device whose latency exceeds 1 ms.
-- **Shares** under saturation: writes 15%, urgent rebuild 50%, gentle rebuild 5%, maintenance 2%, reads the other 28%. Idle
+- **Shares** under saturation: read-ahead 10%, writes 15%, urgent rebuild 50%, gentle rebuild 5%, maintenance 2%, reads
+  the other 18%. Idle
   capacity that a class used counts against its share for 50 ms, so a short burst of reads is not interleaved with
   guaranteed slices. With saturating readers, a gentle rebuild therefore takes at most 20 times its unloaded time.
 
@@ -53,4 +54,4 @@ to 47). The figures are noisy: some healthy ones are the worse ones.
 
 ## Limits
 
-A request costs its bytes only: there is no charge per operation, and reads and writes share one bandwidth estimate.
+An operation costs its bytes, but at least a fixed 8 KiB. Reads and writes share one bandwidth estimate.

@@ -12,7 +12,8 @@ fork-join over 8 of 9 sources, so one long queue holds the memory of many stripe
   per server, with one call in flight. Digests per stripe class come first. If they agree, nothing is listed; otherwise
   one holder is listed for each distinct digest, and each destination for itself.
 - **One window per traffic class**: half a second of the server's bandwidth, at least 4 stripes, at most 64 MiB per drive
-  and 512 MiB. The bandwidth is the lower of the drives' and the network's.
+  and 512 MiB. The bandwidth is the lower of the drives' and the network's. A window that follows measured response
+  times has since replaced this rule: see [rebuild-speed.md](rebuild-speed.md).
 - **Source choice**: the 8 shortest estimated waits. The estimate is the larger of the drive's last reported queue delay,
   which fades, and the age of our oldest read there, plus our own pending bytes. The manager's spare counts 1.2x.
 - **Task choice**: the next stripe comes from whichever of the 8 oldest tasks has the shortest mean wait at its sources.
@@ -92,7 +93,4 @@ not help (1.22 to 1.56). The committed test is the second row.
 
 - Repair and rebuild use whole pieces. A stripe with three damaged pieces counts as unavailable even if the damaged blocks
   are at different offsets.
-- A drive that hangs without an error is routed around, but is not reported as failed.
-- The window follows the configured throttles, not measured bandwidth. On an unthrottled drive that is slow, 64 MiB is
-  more than half a second.
 - The scrub's position is not stored. After a restart it begins at a random slot.
