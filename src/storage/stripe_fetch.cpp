@@ -18,7 +18,7 @@ constexpr Duration kReportTimeout = 1s;
 
 // A repair waits for all of its sources, so it is not used if one has a far longer wait than the others.
 constexpr double kRepairWaitFactor = 3;
-constexpr double kRepairWaitSeconds = 0.5;
+constexpr double kRepairWaitSeconds = 1;  // Twice the wait that the window aims for, which is no sign of slowness.
 
 PieceMask get_target_mask(const FetchRequest& request) {
   PieceMask mask = 0;
