@@ -66,6 +66,10 @@ with a target of 0.4 s (it is now 0.5 s):
 
 It is no faster, because the minimum of four stripes decides most of these. Its gain is that it needs no configuration.
 
+With it, the Clay test for the network failed, at 0.770 against 0.75. A repair became a full decode when one source's wait
+exceeded three times the median by 0.5 s, which ordinary queues did. Margins of 1 s and 1.5 s gave 0.705 and 0.672. With 1 s,
+which is in use, the slow survivor below gives 1.05 under Clay, against 1.07 with 0.5 s.
+
 ## A slow survivor
 
 With the real client, and one survivor 10x slower, the ratio was 3.5 instead of the worker test's 1.07. Clients saturated
