@@ -88,3 +88,5 @@ Python adds nothing that stands out from the noise. The worst gap of the library
 of 4 MiB ran in turn: 0.63 and 0.63 GB/s from C, 0.51 and 0.69 from Python. The table has eight parts in flight.
 
 Streaming reads miss the goal of 0.55 CPU-s/GB by a factor of three or more in these runs, and the servers alone spend twice the goal.
+One later run, with servers that use `sendfile` and the same library, gave 1.63 from C and 1.41 from Python, of which the servers
+spent 0.66 and 0.63, at a load average of 190. No run was made on an idle machine, or with huge-page buffers in the library.
