@@ -78,7 +78,7 @@ void print_projection(const Projection& result) {
   }
   fmt::print("  Manager CPU: first table {}, new leader {}, idle minute {}\n", format_cpu_usage(result.table_cpu_usage),
              format_cpu_usage(result.failover_cpu_usage), format_cpu_usage(result.idle_cpu_usage));
-  fmt::print("  Manager memory: {}\n", format_size(result.memory_bytes));
+  fmt::print("  Peak memory, model included: {}\n", format_size(result.memory_bytes));
   fmt::print("  Yearly probability of losing data: {:.1e}, or {:.1e} without correlated losses\n",
              result.loss_probability, result.independent_loss_probability);
   std::fflush(stdout);

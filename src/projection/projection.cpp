@@ -1,6 +1,6 @@
 #include "projection/projection.h"
 
-#include <malloc.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <set>
@@ -24,9 +24,10 @@ uint32_t get_width(Code code) { return code.data_count + code.parity_count; }
 // The numbers of servers that are lost together, in turn. 0 stands for one drive.
 std::set<uint32_t> list_losses(Code code) { return {0, 1, 2, code.parity_count}; }
 
-uint64_t get_allocated_bytes() {
-  const struct mallinfo2 usage = mallinfo2();
-  return usage.uordblks + usage.hblkhd;
+uint64_t get_peak_resident_bytes() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_maxrss * kKiB;
 }
 
 // Returns what the clients leave to each drive and server.
@@ -64,7 +65,7 @@ class Projector {
     projection.failover_cpu_usage = measure_failover();
     cluster_.run_for(1min);
     projection.idle_cpu_usage = cluster_.take_cpu_usage();
-    projection.memory_bytes = get_allocated_bytes() - initial_allocated_bytes_;
+    projection.memory_bytes = get_peak_resident_bytes();
     for (const uint32_t server_count : list_losses(code_)) {
       DCFS_ASSIGN_OR_RETURN(projection.losses.emplace_back(), project_loss(server_count));
     }
@@ -163,7 +164,6 @@ class Projector {
     projection.independent_loss_probability = estimate_yearly_loss_probability(inputs, rates);
   }
 
-  const uint64_t initial_allocated_bytes_ = get_allocated_bytes();
   const ProjectionOptions& options_;
   const Code code_;
   ModelCluster cluster_;

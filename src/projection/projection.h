@@ -53,7 +53,7 @@ struct Projection {
   manager::ModelCluster::CpuUsage table_cpu_usage;
   manager::ModelCluster::CpuUsage failover_cpu_usage;
   manager::ModelCluster::CpuUsage idle_cpu_usage;  // Per minute.
-  uint64_t memory_bytes = 0;                       // Allocated by the manager and the model.
+  uint64_t memory_bytes = 0;                       // The peak of the whole process so far.
   std::vector<LossProjection> losses;              // A drive, a server, two servers, and as many as the parity count.
   double independent_loss_probability = 0;         // Per year, without correlated losses.
   double loss_probability = 0;
