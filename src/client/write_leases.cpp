@@ -35,11 +35,13 @@ void WriteLeases::add_grant(Range range, const proto::LeaseOrder& order) {
   if (!latest_grant_ || is_ordered_before(*latest_grant_, order)) latest_grant_ = order;
 }
 
-Task<> WriteLeases::surrender(const proto::Recall& recall) {
-  const Range range = Range::from_proto(recall.write_range());
+Task<> WriteLeases::wait_for_recalled_grant(Range range) {
   if (is_acquiring_ && !ranges_.overlaps(range))
     co_await acquisition_ended_.wait_until(get_time() + kGrantArrivalTimeout);
-  ranges_.remove(range);
+}
+
+void WriteLeases::surrender(const proto::Recall& recall) {
+  ranges_.remove(Range::from_proto(recall.write_range()));
   if (is_acquiring_) recalls_while_acquiring_.push_back(recall);
 }
 
