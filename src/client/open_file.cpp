@@ -319,13 +319,7 @@ Task<Status> OpenFile::lease_and_hold_for_read(uint64_t thread_id, Range range) 
 
 Task<> OpenFile::answer_recall(proto::Recall recall) {
   const uint64_t incarnation = session_.get_incarnation();
-  if (recall.has_write_range()) {
-    co_await leases_.wait_for_recalled_grant(Range::from_proto(recall.write_range()));
-    // The other writer probably continues after the range. Where this client is writing too, it keeps the lease.
-    const uint64_t end = recall.write_range().end();
-    recall.mutable_write_range()->set_end(std::min(leases_.get_lease_end(end), pipeline_.find_next_write(end)));
-    leases_.surrender(recall);
-  }
+  if (recall.has_write_range()) co_await leases_.surrender(recall);
   ++active_recall_count_;
   const ScopeExit end_recall([this] {
     --active_recall_count_;

@@ -35,13 +35,11 @@ void WriteLeases::add_grant(Range range, const proto::LeaseOrder& order) {
   if (!latest_grant_ || is_ordered_before(*latest_grant_, order)) latest_grant_ = order;
 }
 
-Task<> WriteLeases::wait_for_recalled_grant(Range range) {
+Task<> WriteLeases::surrender(const proto::Recall& recall) {
+  const Range range = Range::from_proto(recall.write_range());
   if (is_acquiring_ && !ranges_.overlaps(range))
     co_await acquisition_ended_.wait_until(get_time() + kGrantArrivalTimeout);
-}
-
-void WriteLeases::surrender(const proto::Recall& recall) {
-  ranges_.remove(Range::from_proto(recall.write_range()));
+  ranges_.remove(range);
   if (is_acquiring_) recalls_while_acquiring_.push_back(recall);
 }
 

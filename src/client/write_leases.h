@@ -14,8 +14,6 @@ class WriteLeases {
       : metadata_(metadata), session_(session), inode_(inode) {}
 
   bool covers(Range range) const { return ranges_.covers(range); }
-  // Returns where the contiguous leases at `offset` end, or `offset` if it is not leased.
-  uint64_t get_lease_end(uint64_t offset) const { return ranges_.find_run(offset).end; }
   bool is_acquiring() const { return is_acquiring_; }
 
   // Asks for `range`, one call at a time, and returns the file's attributes at the grant. A recall or a fencing may
@@ -23,11 +21,9 @@ class WriteLeases {
   Task<Result<proto::Attributes>> acquire(Range range);
   void add_grant(Range range, const proto::LeaseOrder& order);
 
-  // If a recall of `range` is for a grant that is still in flight, this lets the waiting write use it first. Otherwise
-  // contending writers could take the lease from each other without ever writing.
-  Task<> wait_for_recalled_grant(Range range);
-  // Stops new writes in the range of `recall`.
-  void surrender(const proto::Recall& recall);
+  // Stops new writes in the range of `recall`. If the recall is for a grant that is still in flight, this first lets
+  // the waiting write use it, or contending writers could take the lease from each other without ever writing.
+  Task<> surrender(const proto::Recall& recall);
   // Stops all new writes. The leases stay ours until they are released.
   void clear() { ranges_.clear(); }
   // Stops all new writes, and returns the order that releases every grant, if there was one.

@@ -119,17 +119,6 @@ bool WritePipeline::overlaps(Range range) const {
          });
 }
 
-uint64_t WritePipeline::find_next_write(uint64_t offset) const {
-  const auto find_in = [offset](const FragmentMap& fragments) {
-    const auto next = fragments.get_intervals().upper_bound(offset);
-    if (next == fragments.get_intervals().end()) return kWholeFile.end;
-    return align_down(next->second.range.begin, kBlockSize);
-  };
-  uint64_t begin = find_in(buffer_.get_fragments());
-  for (const Batch& batch : batches_) begin = std::min(begin, find_in(batch.fragments));
-  return std::max(begin, offset);
-}
-
 FragmentMap WritePipeline::get_fragments(Range range) const {
   FragmentMap fragments;
   for (const Batch& batch : batches_) fragments.assign_from(batch.fragments, range);

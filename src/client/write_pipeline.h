@@ -45,8 +45,6 @@ class WritePipeline {
   bool is_empty() const { return batches_.empty() && buffer_.get_fragments().is_empty(); }
   bool is_releasing() const { return release_.has_value(); }
   bool overlaps(Range range) const;
-  // Returns the first block boundary at or after `offset` whose block has uncommitted bytes, or kWholeFile.end.
-  uint64_t find_next_write(uint64_t offset) const;
   // Returns the newest uncommitted data in `range`.
   FragmentMap get_fragments(Range range) const;
   // The end of the uncommitted data, or 0.

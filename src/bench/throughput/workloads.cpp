@@ -143,14 +143,11 @@ void read_unaligned(WorkloadContext& context) {
 }
 
 // Writes and syncs part `writer_index` of the files' concatenation, and records the longest call in `max_wait`.
-Status write_part(WorkloadContext& context, size_t writer_index, std::latch& all_opened, double& max_wait) {
+Status write_part(WorkloadContext& context, size_t writer_index, double& max_wait) {
   const uint64_t size = context.files.get_total_size() / context.options.writer_count;
   const size_t file_index = writer_index * size / context.files.file_size;
   const uint64_t begin = writer_index * size % context.files.file_size;
-  Result<UniqueDescriptor> opened = open_file(context, writer_index, file_index, O_WRONLY | O_CREAT);
-  // Opening a shared file is a collective operation, as in MPI-IO.
-  if (context.files.file_count == 1) all_opened.arrive_and_wait();
-  DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor file, std::move(opened));
+  DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor file, open_file(context, writer_index, file_index, O_WRONLY | O_CREAT));
   const Buffer buffer = Buffer::allocate(std::min(size, kConcurrentWriterCallSize));
   for (uint64_t offset = begin; offset < begin + size && !context.run.is_aborted(); offset += buffer.size()) {
     const auto chunk = buffer.get_span().first(std::min(buffer.size(), begin + size - offset));
@@ -169,9 +166,7 @@ Status write_part(WorkloadContext& context, size_t writer_index, std::latch& all
 void write_concurrently(WorkloadContext& context) {
   context.run.record(ensure_directory(context.mounts[0] / context.files.directory));
   std::vector<double> max_waits(context.options.writer_count);
-  std::latch all_opened(context.options.writer_count);
-  run_threads(context, max_waits.size(),
-              [&](size_t index) { return write_part(context, index, all_opened, max_waits[index]); });
+  run_threads(context, max_waits.size(), [&](size_t index) { return write_part(context, index, max_waits[index]); });
   context.details["longest_write_seconds"] = std::ranges::max(max_waits);
 }
 

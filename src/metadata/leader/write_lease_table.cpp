@@ -67,8 +67,7 @@ std::set<SessionId> WriteLeaseTable::recall(InodeId inode_id, Range range, Sessi
   for (; entry != leases->second.end() && entry->first < range.end; ++entry) {
     const Lease& lease = entry->second;
     if (lease.session_id == requester_id || lease.end <= range.begin) continue;
-    add_recall(lease.session_id, inode_id, {std::max(entry->first, range.begin), std::min(lease.end, range.end)},
-               lease.order);
+    add_recall(lease.session_id, inode_id, {std::max(entry->first, range.begin), lease.end}, lease.order);
     holder_ids.insert(lease.session_id);
   }
   return holder_ids;

@@ -27,7 +27,7 @@ class WriteLeaseTable {
   // Returns where the first lease of another session at or after `offset` begins, or kUnboundedEnd.
   uint64_t find_next_other_lease(InodeId inode_id, uint64_t offset, SessionId requester_id) const;
 
-  // Recalls the parts of other sessions' leases that lie in `range`. Returns their holders.
+  // Recalls, from `range.begin` on, each lease of another session that overlaps `range`. Returns their holders.
   std::set<SessionId> recall(InodeId inode_id, Range range, SessionId requester_id);
   // Recalls all of a session's leases on the inode if they have become too many for one record.
   void recall_if_fragmented(InodeId inode_id, SessionId session_id);
