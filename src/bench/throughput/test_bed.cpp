@@ -17,8 +17,8 @@
 namespace dcfs::bench {
 namespace {
 
-// Parity, and a margin for imbalance and the manager's reserve.
-constexpr double kRawBytesPerFileByte = 1.6;
+// Parity, and a margin for imbalance, the manager's reserve and the space credit that the mounts hold.
+constexpr double kRawBytesPerFileByte = 2.5;
 // A drive's counters reach the manager with its server's next heartbeat.
 constexpr Duration kCounterDelay = 1200ms;
 

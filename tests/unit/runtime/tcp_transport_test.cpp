@@ -1,8 +1,11 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <unistd.h>
 
 #include <fstream>
 
+#include "common/files.h"
+#include "runtime/endpoint_pool.h"
 #include "runtime/tcp/tls_stream.h"
 #include "runtime/tcp/wire_format.h"
 #include "support/echo_method.h"
@@ -105,6 +108,54 @@ TEST_F(TcpTransportTest, ConcurrentPayloadsOfAllSizesArriveIntact) {
       }
     }
     for (const Status& status : co_await when_all(std::move(calls))) EXPECT_EQ(status.to_string(), "ok");
+  });
+}
+
+TEST_F(TcpTransportTest, PayloadsFromFilesArriveIntactUnlessTheFileIsTruncated) {
+  std::string contents(8 * kMiB, '\0');
+  std::ranges::generate(contents, std::mt19937(1));
+  const UniqueDescriptor file = *open_descriptor(directory_ / "payload", O_RDWR | O_CREAT);
+  ASSERT_TRUE(write_fully(file.get(), contents).is_ok());
+  const Buffer mapping = Buffer::map_file(file.get(), contents.size());
+  const BufferChain payload{mapping.slice(100, 7 * kMiB), Buffer::copy_from("between"), mapping.slice(0, 5)};
+  loop_.run_task([&]() -> Task<> {
+    const auto server = start_server();
+    Node client(load("client"), false);
+    const auto send = [&] {
+      return client.endpoint.call_with_payload<Echo>(address_, {}, payload, {1min, TrafficClass::kClientWrite});
+    };
+    const auto reply = co_await send();
+    EXPECT_TRUE(reply.is_ok() &&
+                reply->payload.get_string_view() == contents.substr(100, 7 * kMiB) + "between" + contents.substr(0, 5));
+    EXPECT_EQ(ftruncate(file.get(), kMiB), 0);
+    EXPECT_EQ((co_await send()).get_code(), ErrorCode::kUnreachable);
+  });
+}
+
+TEST_F(TcpTransportTest, PoolRunsCallsOnItsThreadsAndCancelsThem) {
+  const Credential credential = load("client");
+  EndpointPool pool(2, [&] { return create_tcp_transport(credential, false); });
+  loop_.run_task([&]() -> Task<> {
+    const auto server = start_server();
+    const auto call_echo = [address = address_, caller = &loop_](RpcEndpoint& endpoint) -> Task<Status> {
+      EXPECT_NE(&Executor::get_current(), caller);
+      co_return (co_await endpoint.call<Echo>(address, {})).get_status();
+    };
+    std::vector<Task<Status>> calls;
+    calls.reserve(100);
+    while (calls.size() < 100) calls.push_back(pool.run<Status>(calls.size(), call_echo));
+    for (const Status& status : co_await when_all(std::move(calls))) EXPECT_EQ(status.to_string(), "ok");
+
+    const auto resource = std::make_shared<int>();
+    Task<bool> endless = pool.run<bool>(0, [resource](RpcEndpoint&) -> Task<bool> {
+      co_await sleep_for(1h);
+      co_return true;
+    });
+    EXPECT_FALSE(co_await run_with_deadline(std::move(endless), get_deadline(10ms)));
+    for (const TimePoint deadline = get_deadline(1min); resource.use_count() > 1 && get_time() < deadline;) {
+      co_await sleep_for(1ms);
+    }
+    EXPECT_EQ(resource.use_count(), 1);
   });
 }
 
