@@ -48,11 +48,12 @@ can cost 2.4 CPU-s/GB, while small pages come from memory that other processes h
 
 | | Write, the first workload | Read | One stream |
 | --- | --- | --- | --- |
-| **Huge pages** | 6.26, 6.27 | 1.61, 1.79 | 1.31, 1.61 |
+| Huge pages | 6.26, 6.27 | 1.61, 1.79 | 1.31, 1.61 |
 | Small pages | 3.61, 3.75 | 2.01, 2.19 | 1.68, 1.70 |
 
-The loss is paid once per process, on about 150 MiB, and the gain on every byte, so they stay. It makes short benchmarks on new
-mounts look much worse than a mount in use.
+The loss is paid once per process, on about 150 MiB, and the gain on every byte. I first kept huge pages for that reason, but they
+made a first checkpoint slower than Ceph's, and their gain for reads depended on the earlier workload having left such pages
+behind. The pool now starts with small pages, and asks for huge ones after it has served 8 GiB. That transition is not measured.
 
 **Early eviction** first made three readers of one file on one mount fetch 1.12x its size, which a test caught: the allowance
 grows only after a miss. It now applies only to a file with one handle. The remaining cost is that the second pass over a

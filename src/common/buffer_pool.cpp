@@ -11,6 +11,9 @@ namespace {
 
 // Only address space: a page becomes resident when it is first written.
 constexpr size_t kMinRegionSize = kGiB;
+// Huge pages make copies cheaper, but in a virtual machine their first touch can take milliseconds. Only a process that
+// moves much data repays that, and its pages are then merged in the background. See journal/throughput.md.
+constexpr uint64_t kBytesBeforeHugePages = 8 * kGiB;
 
 size_t get_offset_in_page(const void* address) {
   return reinterpret_cast<uintptr_t>(address) % BufferPool::kHugePageSize;
@@ -35,6 +38,7 @@ void BufferPool::visit_pages(uint8_t* begin, size_t size, const auto& visitor) {
 uint8_t* BufferPool::allocate(size_t size) {
   const std::lock_guard lock(mutex_);
   if (free_by_size_.empty() || free_by_size_.rbegin()->first < size) add_region(size);
+  count_allocation(size);
   const auto [free_size, allocation] = *free_by_size_.lower_bound({size, nullptr});
   erase_free_range(allocation, free_size);
   if (free_size > size) insert_free_range(allocation + size, free_size - size);
@@ -82,9 +86,14 @@ void BufferPool::add_region(size_t min_size) {
   DCFS_CHECK(mapping != MAP_FAILED);
   regions_.emplace_back(mapping, size + kHugePageSize);
   uint8_t* begin = static_cast<uint8_t*>(mapping) + (kHugePageSize - get_offset_in_page(mapping));
-  // The start keeps small pages, so that a process with a few buffers stays small. A refusal costs only speed.
-  madvise(begin + kHugePageSize, size - kHugePageSize, MADV_HUGEPAGE);
   insert_free_range(begin, size);
+}
+
+void BufferPool::count_allocation(size_t size) {
+  if ((bytes_since_advice_ += size) < kBytesBeforeHugePages) return;
+  bytes_since_advice_ = 0;
+  // A refusal costs only speed.
+  for (const auto& [address, region_size] : regions_) madvise(address, region_size, MADV_HUGEPAGE);
 }
 
 void BufferPool::insert_free_range(uint8_t* begin, size_t size) {

@@ -12,9 +12,9 @@
 
 namespace dcfs {
 
-// Allocates whole blocks from huge pages, by best fit. Freed memory merges with its neighbours and serves any size and
+// Allocates whole blocks by best fit. Freed memory merges with its neighbours and serves any size and
 // any thread, so the resident size stays near the peak of the live allocations, and reuse costs no page faults.
-// Thread-safe.
+// Once it has served several GiB, it asks for huge pages. Thread-safe.
 class BufferPool {
  public:
   static constexpr size_t kHugePageSize = 2 * kMiB;
@@ -32,6 +32,7 @@ class BufferPool {
 
  private:
   void add_region(size_t min_size);
+  void count_allocation(size_t size);
   void insert_free_range(uint8_t* begin, size_t size);
   void erase_free_range(uint8_t* begin, size_t size);
   // Calls `visitor(page, byte_count)` for each huge page that a range overlaps.
@@ -44,6 +45,7 @@ class BufferPool {
   std::set<std::pair<size_t, uint8_t*>> free_by_size_;
   std::unordered_map<uint8_t*, size_t> used_bytes_by_page_;
   std::set<uint8_t*> cached_pages_;
+  uint64_t bytes_since_advice_ = 0;
 };
 
 }  // namespace dcfs
