@@ -53,7 +53,9 @@ uint8_t* BufferPool::allocate(size_t size) {
 void BufferPool::release(uint8_t* allocation, size_t size) {
   const std::lock_guard lock(mutex_);
   visit_pages(allocation, size, [this](uint8_t* page, size_t byte_count) {
-    if ((used_bytes_by_page_[page] -= byte_count) == 0) cached_pages_.insert(page);
+    size_t& used_bytes = used_bytes_by_page_[page];
+    used_bytes -= byte_count;
+    if (used_bytes == 0) cached_pages_.insert(page);
   });
   // Allocations start at the low end of a free range, so the highest page is the last to be needed again.
   while (cached_pages_.size() * kHugePageSize > max_cached_bytes_) {
@@ -90,7 +92,8 @@ void BufferPool::add_region(size_t min_size) {
 }
 
 void BufferPool::count_allocation(size_t size) {
-  if ((bytes_since_advice_ += size) < kBytesBeforeHugePages) return;
+  bytes_since_advice_ += size;
+  if (bytes_since_advice_ < kBytesBeforeHugePages) return;
   bytes_since_advice_ = 0;
   // A refusal costs only speed.
   for (const auto& [address, region_size] : regions_) madvise(address, region_size, MADV_HUGEPAGE);
