@@ -128,6 +128,7 @@ class MetadataLoad {
 
   std::vector<ProcessUsage> read_server_usage() const {
     std::vector<ProcessUsage> usage;
+    usage.reserve(cluster_.get_shape().server_count);
     for (ServerId id = 0; id < cluster_.get_shape().server_count; ++id) {
       usage.push_back(read_process_usage({cluster_.get_process(id).pid}));
     }
