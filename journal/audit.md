@@ -33,6 +33,7 @@ The recorded namespace operations cross shards, but move only empty directories.
 | `open` returned `ESTALE` for a name that always existed | Two renames overtook the lookup and the kernel's one retry | An inode that was looked up since the last renewal opens although it is unlinked |
 | Reads of an unchanged file took 3.0 and 3.6 s after a failover | The new term voided the read lease in flight, so an unaligned read took a write lease, which waits for dead clients' sessions | Ask for the extents again |
 | Stalls of 5.3 s, also between faults | A truncation between two lease grants left a held read waiting for a claim that waited for its hold | Extend the lease until it covers the current size |
+| A server with a damaged Raft table aborted at start-up | The manager built its state from a scan that had ended at the damaged block | Verify all tables when a store is opened, which reads them once |
 | `healthy` just after two replicas were wiped, so that two more losses cost a shard its quorum | Replicas counted as redundant in the absence of news | Fixed independently; it did not recur in 80 repetitions |
 
 The 5.3 s stalls were within the limit, and showed only in the longest latencies. It pays to read those in a run that passes.
@@ -66,6 +67,7 @@ Three mounts, on 32 cores that other work kept at a load average of 50 to 240, w
 | --- | --- | --- | --- |
 | 14 servers, before the fix for failovers | 22 min | 634,000 | The two slow reads above |
 | 16 servers in 8 racks | 10 min | 282,000 | None |
+| 14 servers, before the fix for truncations | 40 min | 1.3 million | One stall of 8 s: the 5 s stall above, and then a failover |
 | 6 servers, throttled drives, twice | 10 min each | 279,000 and 255,000 | None |
 
 One later run had a read of 3.4 s that is **not explained**. Two servers were impaired, no leader changed, and commits of all three

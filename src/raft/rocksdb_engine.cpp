@@ -229,6 +229,8 @@ class RocksDbEngine : public KeyValueEngine {
       rocksdb::DB* handle = nullptr;
       DCFS_RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, path, &handle)));
       database->handle.reset(handle);
+      // A state machine loads its tables at once, and must not be built from the part before a damaged block.
+      DCFS_RETURN_IF_ERROR(convert_status(handle->VerifyChecksum()));
       return sync_directory(path.parent_path());
     }));
     co_return std::unique_ptr<KeyValueStore>(std::make_unique<RocksDbStore>(std::move(database)));

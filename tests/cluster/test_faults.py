@@ -9,6 +9,7 @@ import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from harness import KIB, MIB, kill_processes, make_data, run_command, run_dcfs, wait_until
@@ -421,3 +422,26 @@ def test_pauses_of_mount_daemons_tear_no_block(cluster):
                 time.sleep(seconds)
         for result in results:
             result.result()
+
+
+def test_a_server_starts_whichever_block_of_its_raft_tables_is_damaged(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=14, drives=2, drive_size="512MiB")
+    write_files(cluster.mount() / "files")
+    servers = cluster.get_servers()
+    victim = next(server for server in servers if list(Path(server["directory"]).glob("raft/0-*")))
+    # A restart turns the write-ahead log into a table.
+    cluster.run_cluster_command("start", "--server", victim["id"])
+    cluster.kill_servers(victim["id"])
+    raft_directory, copy = Path(victim["directory"], "raft"), cluster.directory / "raft.copy"
+    shutil.copytree(raft_directory, copy)
+    table = max(copy.glob("0-*/*.sst"), key=lambda path: path.stat().st_size)
+    for offset in range(0, table.stat().st_size, table.stat().st_size // 40):
+        shutil.rmtree(raft_directory)
+        shutil.copytree(copy, raft_directory)
+        with open(raft_directory / table.relative_to(copy), "r+b") as file:
+            os.pwrite(file.fileno(), b"damage", offset)
+        cluster.run_cluster_command("start", "--server", victim["id"])
+        cluster.kill_servers(victim["id"])
+    cluster.run_cluster_command("start", "--server", victim["id"])
+    wait_until_clean(cluster)

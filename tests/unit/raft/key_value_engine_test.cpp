@@ -131,14 +131,15 @@ TEST_F(EngineTest, DamagedTableFailsTheStore) {
   ASSERT_TRUE(sync_store(*store).is_ok());
   store.reset();
   // Recovery writes the write-ahead log to a table.
-  ASSERT_TRUE(open_store(*rocksdb_engine).is_ok());
+  store = *open_store(*rocksdb_engine);
   for (const auto& entry : std::filesystem::recursive_directory_iterator(directory.get_path())) {
     if (entry.path().extension() == ".sst") std::fstream(entry.path()).seekp(10'000) << "damage";
   }
-  store = *open_store(*rocksdb_engine);
   EXPECT_LT(read_pairs(*store).size(), 10'000);
   EXPECT_EQ(store->get_status().get_code(), ErrorCode::kCorruption);
   EXPECT_EQ(sync_store(*store).get_code(), ErrorCode::kCorruption);
+  store.reset();
+  EXPECT_EQ(open_store(*rocksdb_engine).get_code(), ErrorCode::kCorruption);
 }
 
 }  // namespace
