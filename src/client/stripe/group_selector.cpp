@@ -99,7 +99,9 @@ GroupSelector::Candidate GroupSelector::rate_group(const proto::GroupRecord& gro
   Candidate candidate{&group, get_data_count(group) < widest_data_count ? Rank::kNarrow : Rank::kWidest, true,
                       find_longest_usable_range(group)};
   if (candidate.slots.count <= group.parity_count()) {
-    candidate.rank = Rank::kHasAvoidedMember;
+    const auto is_silent = [&](DriveId drive) { return monitor_.is_server_silent(drive); };
+    candidate.rank =
+        std::ranges::any_of(group.drive_ids(), is_silent) ? Rank::kHasSilentMember : Rank::kHasAvoidedMember;
     candidate.slots = {0, width};
   } else if (candidate.slots.count < width) {
     candidate.rank = Rank::kPartial;
@@ -132,7 +134,7 @@ GroupSelector::Placement GroupSelector::reserve_group(const Candidate& candidate
   StripeLayout full_layout = groups_.get_full_layout(group);
   full_layout.data_count = candidate.slots.count - group.parity_count();
   const uint32_t length = std::min<uint64_t>(offered_bytes, full_layout.get_capacity());
-  Placement placement{group, choose_layout(full_layout, length), length, candidate.rank == Rank::kHasAvoidedMember};
+  Placement placement{group, choose_layout(full_layout, length), length, candidate.rank >= Rank::kHasAvoidedMember};
   if (candidate.rank == Rank::kPartial) placement.first_slot = candidate.slots.first;
   for (const DriveId drive : group.drive_ids()) {
     placement.reservations.push_back(

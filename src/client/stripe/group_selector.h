@@ -55,7 +55,7 @@ class GroupSelector {
 
  private:
   // In order of preference.
-  enum class Rank : uint8_t { kWidest, kNarrow, kPartial, kHasAvoidedMember };
+  enum class Rank : uint8_t { kWidest, kNarrow, kPartial, kHasAvoidedMember, kHasSilentMember };
   struct SlotRange {
     uint32_t first = 0;
     uint32_t count = 0;  // It wraps around after the last slot.
