@@ -12,10 +12,15 @@ constexpr Duration kRangeLifetime = 10s;
 Task<Result<StripeId>> StripeIdAllocator::allocate_id(InodeId inode) {
   ShardSession& session = sessions_.get_session(inode);
   IdRange& range = ranges_[get_owner_shard(inode)];
+  const auto is_usable = [&] {
+    return range.next_id < range.end_id && range.incarnation == session.get_incarnation() &&
+           get_time() < range.expiry_time;
+  };
+  // A caller that skips ids to start its stripe in a certain slot needs consecutive ones. Callers that took turns at
+  // the mutex could each get only the ids that the other needs, forever.
+  if (is_usable()) co_return range.next_id++;
   const Semaphore::Permit lock = co_await range.mutex.acquire();
-  const bool is_usable =
-      range.next_id < range.end_id && range.incarnation == session.get_incarnation() && get_time() < range.expiry_time;
-  if (!is_usable) {
+  if (!is_usable()) {
     const uint64_t incarnation = session.get_incarnation();
     proto::AllocateStripeIds::Request request;
     request.set_count(kIdsPerRange);
