@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kDownDriveTimeout = 1s;
 // With too few good sources, the read first relies on the pieces that hold its data, and then asks every piece.
 constexpr Duration kDirectReadPeriod = 200ms;
+// How long a read that waits for a silent piece takes to ask the pieces that have failed again.
+constexpr Duration kFailedPieceRetryDelay = 500ms;
 
 BlockSet list_codeword_blocks(const StripeLayout& layout, const StripeBlocks& targets) {
   return expand_to_codewords(layout, merge_blocks(targets));
@@ -209,6 +211,19 @@ std::optional<StripeBlocks> ReadAttempt::plan_reconstruction(const StripeBlocks&
   return list_required_blocks(layout_, sources, targets);
 }
 
+void ReadAttempt::clear_transient_failures() {
+  for (uint32_t index = 0; index < pieces_.size(); ++index) {
+    Piece& piece = pieces_[index];
+    const ErrorCode code = piece.failure.get_code();
+    const bool is_transient =
+        code == ErrorCode::kUnavailable || code == ErrorCode::kUnreachable || code == ErrorCode::kTimeout;
+    if (!is_transient || get_time() < piece.failure_time + kFailedPieceRetryDelay) continue;
+    piece.failure = {};
+    piece.is_hedged = true;  // It remains a last resort.
+    piece.requested = received_[index];
+  }
+}
+
 void ReadAttempt::request_ranges() {
   StripeBlocks plan = list_absent_blocks();
   StripeBlocks bypassed(pieces_.size());
@@ -223,6 +238,7 @@ void ReadAttempt::request_ranges() {
     const bool prefers_direct_read = worst_health == Health::kAvoided && get_time() < start_time_ + kDirectReadPeriod;
     std::optional<StripeBlocks> additions = plan_reconstruction(bypassed);
     if (!additions) {
+      clear_transient_failures();
       additions =
           prefers_direct_read ? bypassed : StripeBlocks(pieces_.size(), list_codeword_blocks(layout_, bypassed));
     }
@@ -247,6 +263,7 @@ Task<> ReadAttempt::run_fetch(Fetch& fetch) {
     ranges_.push_back(*std::move(range));
   } else {
     pieces_[fetch.piece_index].failure = range.get_status();
+    pieces_[fetch.piece_index].failure_time = get_time();
   }
   fetch_finished_.notify_all();
 }

@@ -50,6 +50,7 @@ class ReadAttempt {
     BlockSet requested;
     bool is_hedged = false;
     Status failure;
+    TimePoint failure_time;
   };
 
   Health get_health(const Piece& piece) const;
@@ -69,6 +70,8 @@ class ReadAttempt {
   bool try_hedge(const Fetch& late_fetch);
   // Returns what to read from good pieces to reconstruct `targets`, or nothing if too few are good.
   std::optional<StripeBlocks> plan_reconstruction(const StripeBlocks& targets) const;
+  // Lets pieces be requested again some time after their server was unreachable or not ready.
+  void clear_transient_failures();
   void request_ranges();
   Task<> run_fetch(Fetch& fetch);
   Task<Result<PieceRange>> read_piece(Fetch& fetch);
