@@ -113,8 +113,11 @@ Status Membership::check_identity(const proto::Heartbeat::Request& heartbeat) co
   }
   if (heartbeat.incarnation() == server->state.incarnation()) return {};
   // Two live processes cannot listen on one address, so a new incarnation at the same address is a restart.
-  const bool is_duplicate = server->record->state() == proto::UP && claimed.address() != server->record->address();
-  if (is_duplicate || heartbeat.incarnation() == server->state.previous_incarnation()) {
+  const bool is_up = server->record->state() == proto::UP;
+  const bool has_moved = claimed.address() != server->record->address();
+  // A delayed heartbeat of a dead process can displace the live one, which returns once the dead one counts as down.
+  const bool is_previous = heartbeat.incarnation() == server->state.previous_incarnation();
+  if (is_previous ? is_up || has_moved : is_up && has_moved) {
     return make_error(ErrorCode::kAlreadyExists, "another process with server id {} is registered at {}", claimed.id(),
                       server->record->address());
   }
