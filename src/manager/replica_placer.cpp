@@ -26,14 +26,23 @@ bool has_replica(const auto& members, ReplicaId replica) {
   return std::ranges::any_of(members, [&](const auto& member) { return member.replica_id() == replica; });
 }
 
+// Returns `members` without those whose failure domain has an earlier one.
+std::vector<proto::RaftMember> select_one_per_domain(const ClusterMap& map, std::vector<proto::RaftMember> members) {
+  std::set<uint64_t> domains;
+  std::vector<proto::RaftMember> selected;
+  for (proto::RaftMember& member : members) {
+    const auto* server = map.get_servers().find(member.server_id());
+    if (server == nullptr || domains.insert(get_failure_domain(*server)).second) selected.push_back(std::move(member));
+  }
+  return selected;
+}
+
 // `voters` are ordered from best to worst. One that was replaced from its own rack may have returned since.
 const proto::RaftMember& choose_surplus_voter(const ClusterMap& map, const std::vector<proto::RaftMember>& voters) {
-  std::set<uint64_t> domains;
-  for (const proto::RaftMember& voter : voters) {
-    const auto* server = map.get_servers().find(voter.server_id());
-    if (server != nullptr && !domains.insert(get_failure_domain(*server)).second) return voter;
-  }
-  return voters.back();
+  const std::vector<proto::RaftMember> selected = select_one_per_domain(map, voters);
+  const auto duplicate =
+      std::ranges::find_if(voters, [&](const auto& voter) { return !has_replica(selected, voter.replica_id()); });
+  return duplicate == voters.end() ? voters.back() : *duplicate;
 }
 
 }  // namespace
@@ -165,6 +174,8 @@ Task<Result<bool>> ReplicaPlacer::repair_group(RaftGroupId raft_group, const Raf
   std::ranges::copy_if(voters, std::back_inserter(kept), [&](const auto& voter) {
     return get_state(voter) <= worst_kept && get_state(voter) != MemberState::kDraining;
   });
+  // A voter may have been replaced from its own rack while another one was lost too.
+  kept = select_one_per_domain(map_, std::move(kept));
 
   proto::ChangeMembership::Request request;
   const auto remove_member = [&](const proto::RaftMember& member) -> Task<Result<bool>> {
@@ -355,12 +366,13 @@ bool ReplicaPlacer::is_in_service(ServerId server) const {
 
 proto::GetClusterStatus::Health ReplicaPlacer::assess_group(const proto::RaftGroupRecord& record) const {
   uint32_t voter_count = 0;
-  uint32_t redundant_count = 0;
+  std::vector<proto::RaftMember> redundant_voters;
   for (const auto& member : record.members()) {
     if (member.is_learner()) continue;
     ++voter_count;
-    if (is_redundant(record.id(), member)) ++redundant_count;
+    if (is_redundant(record.id(), member)) redundant_voters.push_back(member);
   }
+  const size_t redundant_count = select_one_per_domain(map_, std::move(redundant_voters)).size();
   // A lost voter that is not yet removed still raises the quorum.
   if (redundant_count >= std::max(voter_count, get_target_replica_count())) return proto::GetClusterStatus::HEALTHY;
   const uint32_t quorum_size = voter_count / 2 + 1;
