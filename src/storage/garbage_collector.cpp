@@ -75,7 +75,13 @@ std::vector<GarbageCollector::Candidate> GarbageCollector::take_due_candidates()
     const Candidate candidate = piece_queue_.front().second;
     piece_queue_.pop_front();
     const auto drive = drives_.find_writable_drive(candidate.drive);
-    if (drive.is_ok() && (*drive)->get_store().find_piece(candidate.key)) candidates.push_back(candidate);
+    if (!drive.is_ok()) continue;
+    // On a slow drive, the write that scheduled the check may still be queued.
+    if ((*drive)->has_mutation(candidate.key)) {
+      schedule_piece(candidate.drive, candidate.key);
+    } else if ((*drive)->get_store().find_piece(candidate.key)) {
+      candidates.push_back(candidate);
+    }
   }
   while (candidates.size() < kBatchSize && !slot_queue_.empty() && slot_queue_.begin()->first <= now) {
     const DriveSlot location = slot_queue_.extract(slot_queue_.begin()).value().second;

@@ -21,6 +21,7 @@ class LocalDrive {
   PieceStore& get_store() { return *store_; }
   SlotUsageTable& get_usage() { return usage_; }
 
+  bool has_mutation(const PieceKey& key) const { return mutation_numbers_.contains(key); }
   // Returns when `key` has no mutation.
   Task<> wait_for_piece(PieceKey key);
   // Returns when the mutations in `slot` that were admitted before this call have ended.
