@@ -227,11 +227,12 @@ void RebuildPlanner::start_task(GroupId id, const TaskGoal& goal, const Destinat
 }
 
 void RebuildPlanner::move_tasks_off_stragglers(StateUpdate& update) {
-  const std::vector<GroupId> groups = stragglers_.select_tasks_to_move(
-      [&](GroupId group) { return update.has_group(group) || view_.monitor.has_rebuilt_pieces(group); });
+  const std::vector<GroupId> groups =
+      stragglers_.select_tasks_to_move([&](GroupId group) { return view_.monitor.has_rebuilt_pieces(group); });
   if (!groups.empty()) chooser_.update_candidates();
   for (const GroupId id : groups) {
     if (update.is_full()) return;
+    if (update.has_group(id)) continue;  // Its task was just replaced or cancelled.
     const TaskGoal goal = get_goal(id);
     const Destinations running = list_destinations(*view_.state.get_group(id).record);
     const Destinations destinations = chooser_.choose_destinations(id, goal, {}, running);
