@@ -142,7 +142,7 @@ void RebuildPlanner::review_group(GroupId id) {
 bool RebuildPlanner::is_task_adequate(GroupId id, const TaskGoal& goal) const {
   const ManagerState::Group& group = view_.state.get_group(id);
   const GroupAssessment& assessment = view_.monitor.get_assessment(id);
-  if (is_task_outdated(view_.state, group)) return false;
+  if (is_task_outdated(view_.state, group) || must_wait_for_members(assessment)) return false;
   if (group.state.is_task_rebalancing()) return assessment.unreachable_slots == 0 && goal.replaced_slots == 0;
   return get_replaced_slots(*group.record, list_destinations(*group.record)) == goal.replaced_slots;
 }

@@ -69,9 +69,15 @@ SlotMask get_replaced_slots(const proto::GroupRecord& record, const Destinations
   return slots;
 }
 
+bool must_wait_for_members(const GroupAssessment& assessment) {
+  return count_slots(assessment.unreachable_slots) <= assessment.parity_count &&
+         count_slots(assessment.unreachable_slots | assessment.unreconciled_slots) > assessment.parity_count &&
+         (assessment.unreachable_slots & ~assessment.out_slots) != 0;
+}
+
 TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& assessment, const Topology& topology) {
   const uint32_t unreachable_count = count_slots(assessment.unreachable_slots);
-  if (group.record->is_retired()) return {};
+  if (group.record->is_retired() || must_wait_for_members(assessment)) return {};
   if (unreachable_count > assessment.parity_count && !is_partial_rebuild_useful(assessment)) return {};
 
   TaskGoal goal{.traffic_class = get_traffic_class(assessment)};

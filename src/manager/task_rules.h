@@ -32,6 +32,10 @@ std::vector<DriveId> list_future_members(const proto::GroupRecord& record, const
 // Returns the slots that `destinations` move to other drives.
 SlotMask get_replaced_slots(const proto::GroupRecord& record, const Destinations& destinations);
 
+// True if a member that is within its grace period may have the only piece of a stripe, because too many of the others
+// have restarted, perhaps with old disks. A task would not list that stripe, and could swap the member out.
+bool must_wait_for_members(const GroupAssessment& assessment);
+
 TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& assessment, const Topology& topology);
 // True if the running task's result could not be trusted or used: a destination is unreachable, more members
 // are than it allows for, or one of the drives has restarted, perhaps with older contents than the task assumes.
