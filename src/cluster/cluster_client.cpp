@@ -96,6 +96,7 @@ Task<Status> ClusterClient::run_attempt(RaftGroupId raft_group, Route leader, Ta
 Task<> ClusterClient::follow_map(MapSource map_source) {
   std::optional<Address> server;
   if (map_source == MapSource::kAnyServer) server = seeds_.front();
+  size_t seed_index = 0;
   while (true) {
     const Status status = co_await update_map(server, kMapPollDuration);
     if (status.is_ok()) {
@@ -106,7 +107,8 @@ Task<> ClusterClient::follow_map(MapSource map_source) {
     if (last_map_error_.get_code() != ErrorCode::kPermissionDenied) last_map_error_ = status;
     co_await sleep_for(kMapRetryDelay);
     if (server) {
-      server = choose_map_server();
+      // A new client tries the seeds in turn, because each repeated draw of a silent one would cost it a timeout.
+      server = map_.get_epoch() == 0 ? seeds_[++seed_index % seeds_.size()] : choose_map_server();
     } else {
       // A peer may know where the manager's replicas have moved.
       static_cast<void>(co_await update_map(choose_map_server(), 0s));
