@@ -228,8 +228,8 @@ std::string LocalCluster::get_address(ServerId id) const {
 }
 
 std::vector<std::string> LocalCluster::list_addresses(uint32_t max_count) const {
-  std::vector<std::string> addresses;
-  for (ServerId id = 0; id < std::min(max_count, shape_.server_count); ++id) addresses.push_back(get_address(id));
+  std::vector<std::string> addresses(std::min(max_count, shape_.server_count));
+  for (ServerId id = 0; id < addresses.size(); ++id) addresses[id] = get_address(id);
   return addresses;
 }
 

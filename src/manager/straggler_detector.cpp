@@ -65,7 +65,8 @@ std::vector<GroupId> StragglerDetector::select_tasks_to_move(const std::function
     for (const auto& [priority, group] : worker.queue) {
       const int64_t cost = tasks_.at(group).cost;
       // Rounding to the nearest task lets the last one move too.
-      if (remaining_cost - cost / 2 < kept_cost) break;
+      const int64_t rounded_cost = remaining_cost - cost / 2;
+      if (rounded_cost < kept_cost) break;
       if ((has_started(group) && !may_restart) || move_counts_[group] == kMaxMoveCount) continue;
       ++move_counts_[group];
       groups.push_back(group);
