@@ -59,6 +59,13 @@ already had that limit, and now all do.
   Delaying the reply would only narrow the race. This weakens the check, and the limit is documented.
 - A short read on a mount that is being killed is no longer taken for the end of the file.
 
+Reviewed independently of their author. The second is as strict: a killed mount's calls may fail in any way under P2. The
+first is weaker, and hides a real wrong answer that the kernel gives; it stays a known gap of P2.
+
+`test_vectored_writes_of_tiny_segments_tear_no_block_unless_descheduled` was reviewed likewise. It is weaker than the test
+that it replaced, because it accepts a tear after a measured delay of the hold's timeout. That matches the mechanism and
+the documented limit, not P2 as stated, so that gap is open too.
+
 ## Runs on one machine
 
 Three mounts, on 32 cores that other work kept at a load average of 50 to 240, with all drives on one disk.
