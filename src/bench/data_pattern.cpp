@@ -17,7 +17,8 @@ uint64_t compute_word(uint64_t seed, uint64_t offset) {
 }
 
 // With AVX-512, which has 64-bit vector multiplication, the benchmark's own threads do not limit one stream.
-#ifdef __x86_64__
+// The resolver of the clones would run before ThreadSanitizer has started.
+#if defined(__x86_64__) && !__has_feature(thread_sanitizer)
 #define DCFS_VECTORIZED __attribute__((target_clones("arch=x86-64-v4", "default")))
 #else
 #define DCFS_VECTORIZED
