@@ -14,13 +14,17 @@ TrafficClass get_traffic_class(const GroupAssessment& assessment) {
   return lost_count > 0 || assessment.damaged_slots != 0 ? TrafficClass::kGentleRebuild : TrafficClass::kMaintenance;
 }
 
-// Returns the unreachable slots if a whole stripe fits in them: the shortest has one piece more than the parity count.
-SlotMask get_unlistable_slots(const ManagerState& state, const proto::GroupRecord& record) {
-  SlotMask slots = 0;
-  for (int slot = 0; slot < record.drive_ids_size(); ++slot) {
-    if (!state.get_drive(record.drive_ids(slot)).is_up()) slots |= get_slot_bit(slot);
+// Returns the unreachable slots if they may have the only pieces of a stripe. The shortest has one piece more than the
+// parity count, and an unreconciled member may have lost its piece with an old disk.
+SlotMask get_unlistable_slots(const ManagerState& state, const ManagerState::Group& group) {
+  SlotMask unreachable_slots = 0;
+  SlotMask unreconciled_slots = 0;
+  for (int slot = 0; slot < group.record->drive_ids_size(); ++slot) {
+    const ManagerState::Drive& drive = state.get_drive(group.record->drive_ids(slot));
+    if (!drive.is_up()) unreachable_slots |= get_slot_bit(slot);
+    if (drive.state.restart_epoch() > group.state.complete_epochs(slot)) unreconciled_slots |= get_slot_bit(slot);
   }
-  return count_slots(slots) > record.parity_count() ? slots : 0;
+  return count_slots(unreachable_slots | unreconciled_slots) > group.record->parity_count() ? unreachable_slots : 0;
 }
 
 // Returns the slots that are still unlisted after a task that gave `result`.
@@ -31,6 +35,9 @@ SlotMask get_remaining_unlisted_slots(const ManagerState::Group& group, const pr
       slots &= ~get_slot_bit(slot);
     }
   }
+  // No stripe fits in so few slots. They are unlisted because of unreconciled members, and each may have the last
+  // piece.
+  if (count_slots(group.state.unlisted_slots()) <= group.record->parity_count()) return slots;
   return count_slots(slots) > group.record->parity_count() ? slots : 0;
 }
 
@@ -109,7 +116,7 @@ bool is_task_outdated(const ManagerState& state, const ManagerState::Group& grou
   const auto has_restarted = [&](DriveId drive) {
     return state.get_drive(drive).state.restart_epoch() > group.state.task_epoch();
   };
-  return (get_unlistable_slots(state, *group.record) & ~group.state.unlisted_slots()) != 0 ||
+  return (get_unlistable_slots(state, group) & ~group.state.unlisted_slots()) != 0 ||
          std::ranges::any_of(group.record->task_destinations(), is_unreachable) ||
          std::ranges::any_of(list_group_drives(*group.record), has_restarted);
 }
@@ -194,7 +201,7 @@ void replace_task(const ManagerState& state, const ManagerState::Group& group, c
   record.mutable_task_destinations()->Assign(destinations.begin(), destinations.end());
   group_state.set_task_epoch(update.get_epoch());
   group_state.set_is_task_rebalancing(is_rebalancing);
-  group_state.set_unlisted_slots(group_state.unlisted_slots() | get_unlistable_slots(state, record));
+  group_state.set_unlisted_slots(group_state.unlisted_slots() | get_unlistable_slots(state, group));
   // An audit could not tell new stripes in the unlisted slots from the lost ones.
   if (group_state.unlisted_slots() != 0) record.set_is_closed(true);
   update.put_group(std::move(record), std::move(group_state));
