@@ -50,9 +50,31 @@ Clay rebuilds 1.5x faster wherever bandwidth is the limit, and is slower where t
 At that commit neither codec met the p99 condition with 1 MiB reads: 16 to 58 ms during the rebuild with Reed-Solomon
 and 16 to 36 ms with Clay, against 10 ms healthy.
 
+## Two losses and a straggler
+
+Commit 174a3b2, on the same kind of machine, with both codecs running at the same time. `measure-release.sh` has the commands.
+The figures are in the order of the runs. No run had a wrong byte or a failed operation.
+
+| Case | Reed-Solomon | Clay |
+| --- | --- | --- |
+| A second loss after 0.5 s, 256 MiB each: rebuild seconds | 6.44, 6.51, 6.47 | 5.23, 5.21, 5.29 |
+| The same: seconds without a spare piece (limit 0.8 to 0.9) | 1.51, 1.41, 1.46 | 1.25, 1.25, 1.30 |
+| The same: p99 during the rebuild, ms (healthy 10 to 11) | 18.8, 32.1, 36.0 | 17.3, 28.5, 32.2 |
+| The same: longest read, ms | 686, 206, 209 | 71, 41, 156 |
+| The same: checkpoint, rebuild over healthy | 1.27, 1.15, 1.16 | 1.42, 1.24, 1.41 |
+| One survivor 10x slower, 128 MiB each: rebuild seconds | 4.18, 4.58, 4.43 | 3.80, 3.75, 4.26 |
+| The same: limit ratio | 2.66, 2.90, 2.92 | 2.36, 2.49, 2.55 |
+| The same: p99 during the rebuild, ms (healthy 10 to 13) | 14.9, 15.7, 13.4 | 15.6, 17.2, 20.0 |
+| The same: busiest survivor over the mean | 1.20, 1.18, 1.16 | 1.33, 1.23, 1.22 |
+| The same: longest read, ms | 474, 75, 72 | 100, 208, 70 |
+
+Clay's gain falls from 1.5x to 1.2x with two losses, and to about 1.1x with a straggler, where its reader p99 and its balance
+are worse. It is still the faster one, so it stays the default. Both miss the limit ratio of 1.2 with the straggler. The limit is
+only 1.6 s at this size, and these runs do not show whether the excess of 2 to 3 s is fixed or grows with the data.
+
 ## Failures
 
-- The two-loss case passed a delay of 0 s, which means no second loss, so it only repeated the first case: 1.10 to 1.15
+- The first two-loss case passed a delay of 0 s, which means no second loss, so it only repeated the first case: 1.10 to 1.15
   against 0.72 to 0.74, with p99 ratios of 1.25 to 1.41 and 1.35 to 1.56.
-- The straggler case did not finish in the time allowed, with either codec.
+- At commit 85abdd5, the straggler case did not finish in the time allowed, with either codec.
 - A piggybacked code was not tried, because Clay's costs were small.
