@@ -26,9 +26,9 @@ std::string describe_call(const Operation& operation) {
       return fmt::format("open {}", inode);
     case OperationType::kWrite:
     case OperationType::kAppend:
-      return fmt::format("{} #{} to {} [{}, {}) handle {}", operation.type == OperationType::kWrite ? "write" : "append",
-                         operation.write_id, inode, operation.offset, operation.offset + operation.length,
-                         operation.handle);
+      return fmt::format("{} #{} to {} [{}, {}) handle {}",
+                         operation.type == OperationType::kWrite ? "write" : "append", operation.write_id, inode,
+                         operation.offset, operation.offset + operation.length, operation.handle);
     case OperationType::kSync:
       return fmt::format("sync {} handle {}", inode, operation.handle);
     case OperationType::kTruncate:
@@ -78,8 +78,9 @@ std::string describe_operation(const Operation& operation) {
   std::string text = fmt::format("[{}, {}] client {}: {}", format_time(operation.start_time),
                                  format_time(operation.end_time), operation.client, describe_call(operation));
   if (operation.error != 0) {
-    text += fmt::format(" failed: {}", operation.error_message.empty() ? std::generic_category().message(operation.error)
-                                                                      : operation.error_message);
+    text +=
+        fmt::format(" failed: {}", operation.error_message.empty() ? std::generic_category().message(operation.error)
+                                                                   : operation.error_message);
   }
   return text;
 }

@@ -69,7 +69,8 @@ class LinearizationSearch {
       choice.candidates.push_back(index);
     }
     choice.is_complete = deadline == TimePoint::max();
-    std::ranges::sort(choice.candidates, std::greater(), [&](size_t index) { return get_latest_time(*operations_[index]); });
+    std::ranges::sort(choice.candidates, std::greater(),
+                      [&](size_t index) { return get_latest_time(*operations_[index]); });
     if (deadline > furthest_deadline_) {
       furthest_deadline_ = deadline;
       furthest_candidates_.clear();

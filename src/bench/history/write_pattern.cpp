@@ -43,7 +43,8 @@ void fill_write_data(WriteId write_id, std::span<uint8_t> data) {
 std::vector<DataRun> decode_read_data(uint64_t offset, std::span<const uint8_t> data) {
   std::vector<DataRun> runs;
   for (size_t position = 0; position < data.size(); position += kCellSize) {
-    const DataRun run = decode_cell(offset + position, data.subspan(position, std::min(kCellSize, data.size() - position)));
+    const DataRun run =
+        decode_cell(offset + position, data.subspan(position, std::min(kCellSize, data.size() - position)));
     if (!runs.empty() && runs.back().write_id == run.write_id && runs.back().write_offset == run.write_offset) {
       runs.back().length += run.length;
     } else {
