@@ -74,7 +74,8 @@ Three mounts, on 32 cores that other work kept at a load average of 50 to 240, w
 | --- | --- | --- | --- |
 | 14 servers, before the fix for failovers | 22 min | 634,000 | The two slow reads above |
 | 16 servers in 8 racks | 10 min | 282,000 | None |
-| 14 servers, before the fix for truncations | 40 min | 1.3 million | One stall of 8 s: the 5 s stall above, and then a failover |
+| 14 servers, before the fix for truncations | 60 min | 1.7 million | Only one event, a stall of 8 s: the 5 s stall above, and then a failover |
+| 14 servers, with that fix | 54 min | 1.6 million | None |
 | 6 servers, throttled drives, twice | 10 min each | 279,000 and 255,000 | None |
 
 One later run had a read of 3.4 s that is **not explained**. Two servers were impaired, no leader changed, and commits of all three
