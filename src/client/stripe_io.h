@@ -114,7 +114,8 @@ class SpaceCredit {
   TimePoint last_call_time_;
   TimePoint last_refill_time_;
   bool was_grant_partial_ = false;
-  uint64_t refusal_count_ = 0;  // Calls that failed or found the cluster full.
+  bool has_reservation_timed_out_ = false;  // Since the last one that succeeded.
+  uint64_t refusal_count_ = 0;              // Calls that failed or found the cluster full.
   Status last_refusal_;
   Condition demand_changed_;
   Condition credit_changed_;

@@ -57,6 +57,7 @@ Task<Status> SpaceCredit::reserve(uint64_t file_bytes) {
   while (get_unreserved_bytes() < raw_bytes) {
     if (refusal_count_ != initial_refusal_count) co_return last_refusal_;
     if (was_grant_partial_ && last_call_time_ >= start + kPartialGrantTimeout) {
+      has_reservation_timed_out_ = true;
       co_return make_error(ErrorCode::kNoSpace, "no space for {} bytes became free in {}", file_bytes,
                            format_duration(kPartialGrantTimeout));
     }
@@ -67,6 +68,7 @@ Task<Status> SpaceCredit::reserve(uint64_t file_bytes) {
                            format_duration(kReserveTimeout));
     }
   }
+  has_reservation_timed_out_ = false;
   reserved_file_bytes_ += file_bytes;
   if (needs_refill()) demand_changed_.notify_all();
   co_return {};
@@ -156,7 +158,8 @@ Task<> SpaceCredit::exchange_credit() {
     held_bytes_ -= std::max<int64_t>(0, get_unreserved_bytes() - demanded_bytes_ - max_spare_bytes_);
   }
   was_grant_partial_ = granted_bytes < request.requested_bytes();
-  if (was_grant_partial_ && (!response.is_ok() || response->is_full())) {
+  // The manager does not see the space of files that were just deleted, so the first refusal is not final.
+  if (was_grant_partial_ && (!response.is_ok() || (response->is_full() && has_reservation_timed_out_))) {
     ++refusal_count_;
     last_refusal_ = response.is_ok() ? make_error(ErrorCode::kNoSpace, "the cluster is full")
                                      : response.get_status().add_context("cannot reserve space");
