@@ -49,23 +49,12 @@ No run reported stale or corrupt bytes in a read. Seeds 1 to 200 pass on
 | 5 | Healthy with two voters in one rack | A voter was replaced from its own rack while another was lost too | Count one voter per domain |
 | 6 | Pieces never freed | The check for uncommitted pieces came after 25 s, while the write was still queued on a slow drive | Check again |
 | 7 | A new client waited 6 to 10 s | It could draw dead seed servers repeatedly | Try them in turn |
-| 8 | A stripe was lost | See below | **Only in part** |
+| 8 | A stripe was lost | Swaps forgot the absent holders of a stripe that no inventory listed | See [unlisted-holders.md](unlisted-holders.md) |
 
 The fixes were measured together, and have no named tests of their own. The causes come from logs and from reading the
 code. Another commit in between, `31a2b49`, also removed latency failures.
 
 ## Open
-
-**A short stripe can be lost for good (13243).** One holder of a 1+2 stripe returns with an old disk during a power cut,
-and the other two are slow to start. With too few reconciled members, a task trusts the inventories of all reachable ones.
-None lists the stripe, so the two are swapped out, and their pieces are obsolete when they return. Three domains are
-impaired, but the data is promised to return with the servers.
-
-- Fix 8 plans no task for such a group while a member is `down`. The guess that this would cure the seed was wrong: its
-  grace period is 3 s, and the servers return after 3.2 s. The loss now needs an absence beyond the grace period.
-- `dae5875`, on the branch `sweep-retain-members`, marks those members' slots as unlisted, so that they keep their pieces.
-  The seed passes, but 26 of 15,305 seeds then stay degraded or leak space (3953, 6352), against none without it. In 3953,
-  groups that have no destination repeat their tasks forever. It is the likely way to a full fix.
 
 **`link` can fail although it took effect (16549).** Across shards, `MetadataClient::link` fetches the attributes
 afterwards, and returns `ESTALE` if the file has been unlinked meanwhile. The reply should carry them.

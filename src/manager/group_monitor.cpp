@@ -165,9 +165,12 @@ GroupAssessment GroupMonitor::assess_members(const ManagerState::Group& group) c
     if (drive.server->state.is_on_probation()) assessment.probation_slots |= bit;
     if (drive.is_leaving()) assessment.leaving_slots |= bit;
     assessment.is_writable &= drive.is_up() && drive.record->accepts_writes();
-    if ((group.state.unlisted_slots() & bit) != 0) {
-      assessment.can_list_stripes |= state_.get_drive(get_original_member(record, slot)).is_up();
-    }
+  }
+  for (const proto::SlotAssignment& holder : group.state.unlisted_holders()) {
+    const ManagerState::Drive& drive = state_.get_drive(holder.drive_id());
+    assessment.has_reachable_holder |= drive.is_up();
+    assessment.has_failed_holder |=
+        !drive.state.failure().empty() && (group.state.unlisted_slots() & get_slot_bit(holder.slot())) == 0;
   }
   assessment.hidden_slots = group.state.unlisted_slots();
   if (std::popcount(assessment.unreachable_slots) > assessment.parity_count) {
@@ -231,7 +234,8 @@ void GroupMonitor::assess_stripes(const ManagerState::Group& group, const std::v
   if (assessment.hidden_slots != 0 && !assessment.is_audited) assessment.health = proto::GetClusterStatus::UNAVAILABLE;
 
   // Reports lag, so a group that looks empty is not redundant either until the task that is due has confirmed it.
-  const bool is_task_due = assessment.unreconciled_slots != 0 || (assessment.out_slots != 0 && group.has_task());
+  const bool is_task_due = assessment.unreconciled_slots != 0 || (assessment.out_slots != 0 && group.has_task()) ||
+                           (assessment.has_reachable_holder && assessment.unreachable_slots == 0);
   if (is_task_due) assessment.health = std::max(assessment.health, proto::GetClusterStatus::DEGRADED);
 }
 

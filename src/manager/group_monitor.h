@@ -35,8 +35,9 @@ struct GroupAssessment {
   SlotMask leaving_slots = 0;
   // Slots that can hold whole stripes which no reachable drive reports. Only an audit of the shards counts those.
   SlotMask hidden_slots = 0;
-  bool is_audited = false;        // `stripes` includes an audit of `hidden_slots`.
-  bool can_list_stripes = false;  // The original member of an unlisted slot is reachable.
+  bool is_audited = false;            // `stripes` includes an audit of `hidden_slots`.
+  bool has_reachable_holder = false;  // One of the group's unlisted holders is up, so a task can list its stripes.
+  bool has_failed_holder = false;     // One has failed outside the unlisted slots, so a task can release it.
   uint8_t width = 0;
   uint8_t parity_count = 0;
   bool is_open = false;

@@ -157,9 +157,10 @@ std::vector<DriveId> list_group_drives(const proto::GroupRecord& group) {
   return drives;
 }
 
-DriveId get_original_member(const proto::GroupRecord& group, uint32_t slot) {
-  const auto former = std::ranges::find(group.former_members(), slot, &proto::SlotAssignment::slot);
-  return former == group.former_members().end() ? group.drive_ids(slot) : former->drive_id();
+DriveId get_original_member(const ManagerState::Group& group, uint32_t slot) {
+  const auto& holders = group.state.unlisted_holders();
+  const auto holder = std::ranges::find(holders, slot, &proto::SlotAssignment::slot);
+  return holder == holders.end() ? group.record->drive_ids(slot) : holder->drive_id();
 }
 
 StateUpdate::StateUpdate(const ManagerState& state)

@@ -76,8 +76,8 @@ class ManagerState {
 
 // Returns the members, former members and destinations of `group`, sorted and distinct.
 std::vector<DriveId> list_group_drives(const proto::GroupRecord& group);
-// Returns the slot's first former member, or its member if it has none.
-DriveId get_original_member(const proto::GroupRecord& group, uint32_t slot);
+// Returns the slot's first unlisted holder, or its member if it has none.
+DriveId get_original_member(const ManagerState::Group& group, uint32_t slot);
 
 // Builds the change that takes a state to its next epoch. Readers of the state see nothing of it until it is
 // applied, so each record may be put only once per update.

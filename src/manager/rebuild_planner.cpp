@@ -90,8 +90,13 @@ void RebuildPlanner::finish_task(const proto::GroupTaskResult& result, StateUpda
     if (result.unavailable_stripe_count() > group.state.unavailable_stripe_count()) {
       update.add_event(fmt::format("group {} has {} unavailable stripes", id, result.unavailable_stripe_count()));
     }
-    complete_task(group, result, update);
-    const Duration duration = result.unavailable_stripe_count() > 0 ? kUnavailableRepeatDelay : kRepeatDelay;
+    complete_task(view_.state, group, result, update);
+    // A repetition achieves nothing in these cases until one of the group's drives changes, which ends the delay.
+    const bool awaits_drive = result.unavailable_stripe_count() > 0 ||
+                              (!group.state.unlisted_holders().empty() &&
+                               view_.monitor.get_assessment(id).unreachable_slots !=
+                                   get_replaced_slots(*group.record, list_destinations(*group.record)));
+    const Duration duration = awaits_drive ? kUnavailableRepeatDelay : kRepeatDelay;
     delay_group(id, {get_time() + duration, 0, {}});
     return;
   }

@@ -11,27 +11,83 @@ uint32_t count_slots(SlotMask slots) { return std::popcount(slots); }
 TrafficClass get_traffic_class(const GroupAssessment& assessment) {
   const uint32_t lost_count = count_slots(assessment.unreachable_slots | assessment.unreconciled_slots);
   if (lost_count >= assessment.parity_count) return TrafficClass::kUrgentRebuild;
-  return lost_count > 0 || assessment.damaged_slots != 0 ? TrafficClass::kGentleRebuild : TrafficClass::kMaintenance;
+  const bool is_incomplete = lost_count > 0 || assessment.damaged_slots != 0 || assessment.has_reachable_holder;
+  return is_incomplete ? TrafficClass::kGentleRebuild : TrafficClass::kMaintenance;
 }
 
-// Returns the unreachable slots if a whole stripe fits in them: the shortest has one piece more than the parity count.
-SlotMask get_unlistable_slots(const ManagerState& state, const proto::GroupRecord& record) {
-  SlotMask slots = 0;
+bool is_same_assignment(const proto::SlotAssignment& left, const proto::SlotAssignment& right) {
+  return left.slot() == right.slot() && left.drive_id() == right.drive_id();
+}
+
+bool is_unlisted_holder(const proto::GroupState& state, const proto::SlotAssignment& member) {
+  return std::ranges::any_of(state.unlisted_holders(), std::bind_front(is_same_assignment, member));
+}
+
+// Records in `group_state` the members that may have a stripe which a task that starts now cannot list. The shortest
+// stripe has one piece more than the parity count, and an unreconciled member may have lost its piece with an old disk.
+// Returns whether anything was new.
+bool record_unlisted_members(const ManagerState& state, const proto::GroupRecord& record,
+                             proto::GroupState& group_state) {
+  SlotMask unreachable_slots = 0;
+  SlotMask unreconciled_slots = 0;
   for (int slot = 0; slot < record.drive_ids_size(); ++slot) {
-    if (!state.get_drive(record.drive_ids(slot)).is_up()) slots |= get_slot_bit(slot);
+    const ManagerState::Drive& drive = state.get_drive(record.drive_ids(slot));
+    if (!drive.is_up()) unreachable_slots |= get_slot_bit(slot);
+    if (drive.state.restart_epoch() > group_state.complete_epochs(slot)) unreconciled_slots |= get_slot_bit(slot);
   }
-  return count_slots(slots) > record.parity_count() ? slots : 0;
+  if (count_slots(unreachable_slots | unreconciled_slots) <= record.parity_count()) return false;
+  const SlotMask new_slots =
+      count_slots(unreachable_slots) > record.parity_count() ? unreachable_slots & ~group_state.unlisted_slots() : 0;
+  group_state.set_unlisted_slots(group_state.unlisted_slots() | new_slots);
+
+  auto& holders = *group_state.mutable_unlisted_holders();
+  const int old_holder_count = holders.size();
+  for (int slot = 0; slot < record.drive_ids_size(); ++slot) {
+    if ((unreachable_slots & get_slot_bit(slot)) == 0) continue;
+    const proto::SlotAssignment member = make_assignment(slot, record.drive_ids(slot));
+    if (!is_unlisted_holder(group_state, member)) *holders.Add() = member;
+    if ((new_slots & get_slot_bit(slot)) == 0) continue;
+    // It becomes the original member, which is the slot's first holder.
+    std::iter_swap(std::ranges::find(holders, member.slot(), &proto::SlotAssignment::slot),
+                   std::ranges::find_if(holders, std::bind_front(is_same_assignment, member)));
+  }
+  return new_slots != 0 || holders.size() > old_holder_count;
+}
+
+bool is_inventoried(const proto::GroupTaskResult& result, DriveId drive) {
+  return std::ranges::count(result.inventoried_drive_ids(), drive) > 0;
 }
 
 // Returns the slots that are still unlisted after a task that gave `result`.
 SlotMask get_remaining_unlisted_slots(const ManagerState::Group& group, const proto::GroupTaskResult& result) {
   SlotMask slots = group.state.unlisted_slots();
   for (int slot = 0; slot < group.record->drive_ids_size(); ++slot) {
-    if (std::ranges::count(result.inventoried_drive_ids(), get_original_member(*group.record, slot)) > 0) {
-      slots &= ~get_slot_bit(slot);
-    }
+    if (is_inventoried(result, get_original_member(group, slot))) slots &= ~get_slot_bit(slot);
   }
   return count_slots(slots) > group.record->parity_count() ? slots : 0;
+}
+
+// Call it after a task that completed every slot, and so gave every member the stripes that the holders listed.
+void release_unlisted_holders(const ManagerState& state, const proto::GroupTaskResult& result,
+                              proto::GroupState& group_state) {
+  const auto is_released = [&](const proto::SlotAssignment& holder) {
+    const bool has_failed = !state.get_drive(holder.drive_id()).state.failure().empty();
+    return is_inventoried(result, holder.drive_id()) ||
+           (has_failed && (group_state.unlisted_slots() & get_slot_bit(holder.slot())) == 0);
+  };
+  auto& holders = *group_state.mutable_unlisted_holders();
+  holders.erase(std::remove_if(holders.begin(), holders.end(), is_released), holders.end());
+}
+
+// True if a task on every member may find stripes that the members lack, or lets a former member delete its pieces.
+bool needs_full_task(const ManagerState::Group& group, const GroupAssessment& assessment) {
+  if (assessment.has_reachable_holder || assessment.has_failed_holder) return true;
+  if (group.state.unlisted_slots() != 0) return false;
+  const auto is_releasable = [&](const proto::SlotAssignment& member) {
+    return !is_unlisted_holder(group.state, member);
+  };
+  return count_slots(assessment.unreachable_slots) > assessment.parity_count ||
+         std::ranges::any_of(group.record->former_members(), is_releasable);
 }
 
 // Swapping out more members than there are parity pieces delays the return of the wide stripes, if the members come
@@ -88,17 +144,11 @@ TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& 
     goal.replaced_slots |= assessment.probation_slots;
   goal.is_repeatable = (goal.replaced_slots | assessment.unreconciled_slots) == 0;
 
-  const SlotMask unlisted_slots = group.state.unlisted_slots();
-  const SlotMask incomplete_slots = assessment.unreconciled_slots | assessment.damaged_slots;
-  // Any task may find unlisted stripes, and must then complete them on every member.
-  const bool may_find_stripes =
-      unlisted_slots == 0 ? !group.record->former_members().empty() || unreachable_count > assessment.parity_count
-                          : assessment.can_list_stripes || (goal.replaced_slots | incomplete_slots) != 0;
-  const bool is_retirable =
-      group.record->is_closed() && assessment.stripes.total == 0 && unreachable_count == 0 && unlisted_slots == 0;
-  goal.in_place_slots = group.state.unavailable_stripe_count() > 0 || may_find_stripes || is_retirable
+  const bool is_retirable = group.record->is_closed() && assessment.stripes.total == 0 && unreachable_count == 0 &&
+                            group.state.unlisted_holders().empty();
+  goal.in_place_slots = group.state.unavailable_stripe_count() > 0 || needs_full_task(group, assessment) || is_retirable
                             ? get_all_slots(assessment.width) & ~assessment.unreachable_slots
-                            : incomplete_slots;
+                            : assessment.unreconciled_slots | assessment.damaged_slots;
   return goal;
 }
 
@@ -109,7 +159,8 @@ bool is_task_outdated(const ManagerState& state, const ManagerState::Group& grou
   const auto has_restarted = [&](DriveId drive) {
     return state.get_drive(drive).state.restart_epoch() > group.state.task_epoch();
   };
-  return (get_unlistable_slots(state, *group.record) & ~group.state.unlisted_slots()) != 0 ||
+  proto::GroupState group_state = group.state;
+  return record_unlisted_members(state, *group.record, group_state) ||
          std::ranges::any_of(group.record->task_destinations(), is_unreachable) ||
          std::ranges::any_of(list_group_drives(*group.record), has_restarted);
 }
@@ -194,52 +245,56 @@ void replace_task(const ManagerState& state, const ManagerState::Group& group, c
   record.mutable_task_destinations()->Assign(destinations.begin(), destinations.end());
   group_state.set_task_epoch(update.get_epoch());
   group_state.set_is_task_rebalancing(is_rebalancing);
-  group_state.set_unlisted_slots(group_state.unlisted_slots() | get_unlistable_slots(state, record));
+  record_unlisted_members(state, record, group_state);
   // An audit could not tell new stripes in the unlisted slots from the lost ones.
   if (group_state.unlisted_slots() != 0) record.set_is_closed(true);
   update.put_group(std::move(record), std::move(group_state));
 }
 
-void complete_task(const ManagerState::Group& group, const proto::GroupTaskResult& result, StateUpdate& update) {
+void complete_task(const ManagerState& state, const ManagerState::Group& group, const proto::GroupTaskResult& result,
+                   StateUpdate& update) {
   proto::GroupRecord record = *group.record;
-  proto::GroupState state = group.state;
-  state.set_unlisted_slots(get_remaining_unlisted_slots(group, result));
+  proto::GroupState group_state = group.state;
+  group_state.set_unlisted_slots(get_remaining_unlisted_slots(group, result));
+  const bool covers_all_slots = record.task_destinations_size() == record.drive_ids_size();
+  if (covers_all_slots) release_unlisted_holders(state, result, group_state);
+
   auto& former_members = *record.mutable_former_members();
   for (const proto::SlotAssignment& destination : record.task_destinations()) {
-    const DriveId member = record.drive_ids(destination.slot());
-    const bool has_unlisted_pieces = (state.unlisted_slots() & get_slot_bit(destination.slot())) != 0 &&
-                                     member == get_original_member(record, destination.slot());
-    if (member != destination.drive_id() && (result.unavailable_stripe_count() > 0 || has_unlisted_pieces)) {
-      *former_members.Add() = make_assignment(destination.slot(), member);
+    const proto::SlotAssignment member = make_assignment(destination.slot(), record.drive_ids(destination.slot()));
+    if (member.drive_id() != destination.drive_id() &&
+        (result.unavailable_stripe_count() > 0 || is_unlisted_holder(group_state, member))) {
+      *former_members.Add() = member;
     }
     record.set_drive_ids(destination.slot(), destination.drive_id());
-    state.set_complete_epochs(destination.slot(), state.task_epoch());
+    group_state.set_complete_epochs(destination.slot(), group_state.task_epoch());
   }
-  const bool is_whole = record.task_destinations_size() == record.drive_ids_size() &&
-                        result.unavailable_stripe_count() == 0 && state.unlisted_slots() == 0;
+  const bool is_whole = covers_all_slots && result.unavailable_stripe_count() == 0 && group_state.unlisted_slots() == 0;
   const auto is_released = [&](const proto::SlotAssignment& member) {
-    return is_whole || record.drive_ids(member.slot()) == member.drive_id();
+    return (is_whole && !is_unlisted_holder(group_state, member)) ||
+           record.drive_ids(member.slot()) == member.drive_id();
   };
   former_members.erase(std::remove_if(former_members.begin(), former_members.end(), is_released), former_members.end());
 
   const auto is_empty = [](const proto::SlotUsage& usage) { return usage.classes().empty(); };
-  if (record.is_closed() && is_whole && std::ranges::all_of(result.usage(), is_empty)) {
+  if (record.is_closed() && is_whole && group_state.unlisted_holders().empty() &&
+      std::ranges::all_of(result.usage(), is_empty)) {
     record.set_is_retired(true);
     record.clear_drive_ids();
-    state.clear_complete_epochs();
+    group_state.clear_complete_epochs();
   }
   record.set_version(record.version() + 1);
   record.clear_task_destinations();
-  state.set_is_task_rebalancing(false);
-  state.set_unavailable_stripe_count(result.unavailable_stripe_count());
-  update.put_group(std::move(record), std::move(state));
+  group_state.set_is_task_rebalancing(false);
+  group_state.set_unavailable_stripe_count(result.unavailable_stripe_count());
+  update.put_group(std::move(record), std::move(group_state));
 }
 
 void release_unlisted_slots(const ManagerState& state, const ManagerState::Group& group, StateUpdate& update) {
   if (group.state.unlisted_slots() == 0 || group.has_task()) return;
   for (int slot = 0; slot < group.record->drive_ids_size(); ++slot) {
     const bool is_unlisted = (group.state.unlisted_slots() & get_slot_bit(slot)) != 0;
-    if (is_unlisted && state.get_drive(get_original_member(*group.record, slot)).state.failure().empty()) return;
+    if (is_unlisted && state.get_drive(get_original_member(group, slot)).state.failure().empty()) return;
   }
   proto::GroupState group_state = group.state;
   group_state.clear_unlisted_slots();

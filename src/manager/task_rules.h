@@ -55,7 +55,8 @@ void cancel_task(const ManagerState::Group& group, StateUpdate& update);
 void replace_task(const ManagerState& state, const ManagerState::Group& group, const Destinations& destinations,
                   bool is_rebalancing, StateUpdate& update);
 // Swaps in the destinations of the running task, or retires the group if it is closed and proved to be empty.
-void complete_task(const ManagerState::Group& group, const proto::GroupTaskResult& result, StateUpdate& update);
+void complete_task(const ManagerState& state, const ManagerState::Group& group, const proto::GroupTaskResult& result,
+                   StateUpdate& update);
 
 // Lets the next task release the former members of a group that has no stripes in its unlisted slots, provided that
 // those drives have failed. One that is merely unreachable could yet take the pieces of a client with an outdated map.

@@ -1,0 +1,91 @@
+#include "simulation/system/operations_fixture.h"
+
+namespace dcfs {
+namespace {
+
+// After a power cut one server has an old disk, and two others stay away beyond the grace period. Each file is one
+// stripe of three pieces, so no inventory of a reachable drive lists those that lie on these three.
+class OldDiskAfterPowerCutTest : public testing::Test, public OperationsFixture {
+ protected:
+  static constexpr size_t kFileCount = 600;
+
+  OldDiskAfterPowerCutTest()
+      : OperationsFixture({.server_count = 9, .settings = {{"metadata.shards", "1"}, {"layout.data_pieces", "4"}}}) {}
+
+  void SetUp() override {
+    const ServerId rolled_back_server = 5;
+    absent_servers = {rolled_back_server + 1, rolled_back_server + 2};
+    const SimulatedDrive old_drive = *cluster.get_server(rolled_back_server).drives[0];
+    write_files(kFileCount, 4 * kKiB);
+    for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.crash_server(id);
+    cluster.get_server(rolled_back_server).drives[0]->restore(old_drive);
+    for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
+      if (std::ranges::count(absent_servers, id) == 0) cluster.start_server(id);
+    }
+    for (const ServerId id : absent_servers) ASSERT_TRUE(cluster.wait_for_server_state(id, proto::OUT));
+    ASSERT_TRUE(cluster.wait_until_healthy());
+    unlisted_files = list_unreadable_files();
+    ASSERT_FALSE(unlisted_files.empty());
+    run_for(30s);
+  }
+
+  size_t count_former_members() {
+    size_t member_count = 0;
+    for (const auto& [id, group] : cluster.get_administrator().cluster->get_map().get_groups().get_records()) {
+      member_count += group.former_members_size();
+    }
+    return member_count;
+  }
+
+  void expect_no_leak() {
+    std::vector<size_t> indexes(kFileCount);
+    std::ranges::generate(indexes, [index = size_t{0}]() mutable { return index++; });
+    remove_files(indexes);
+    EXPECT_TRUE(cluster.wait_for_status([](const auto& status) { return status.used_raw_bytes() == 0; }, 1min));
+    EXPECT_EQ(count_former_members(), 0);
+  }
+
+  std::vector<ServerId> absent_servers;
+  std::vector<size_t> unlisted_files;
+};
+
+TEST_F(OldDiskAfterPowerCutTest, RecoversStripesFromMembersThatReturnAfterTheSwap) {
+  for (const ServerId id : absent_servers) cluster.start_server(id);
+  for (const ServerId id : absent_servers) ASSERT_TRUE(cluster.wait_for_server_state(id, proto::UP));
+  ASSERT_TRUE(cluster.wait_until_healthy(30s));
+  EXPECT_TRUE(list_unreadable_files().empty());
+  expect_no_leak();
+}
+
+TEST_F(OldDiskAfterPowerCutTest, RecoversStripesFromTheSecondMemberIfTheFirstReturnsEmpty) {
+  cluster.wipe_server(absent_servers[0]);
+  cluster.start_server(absent_servers[0]);
+  run_for(30s);
+  cluster.start_server(absent_servers[1]);
+  ASSERT_TRUE(cluster.wait_for_server_state(absent_servers[1], proto::UP));
+  ASSERT_TRUE(cluster.wait_until_healthy(30s));
+  cluster.wipe_server(absent_servers[1]);
+  cluster.start_server(absent_servers[1]);
+  EXPECT_TRUE(list_unreadable_files().empty());
+  expect_no_leak();
+}
+
+TEST_F(OldDiskAfterPowerCutTest, RunsNoTasksForMembersThatNeverReturnAndReleasesThemOnRemoval) {
+  const uint64_t epoch = get_status().map_epoch();
+  run_for(2min);
+  EXPECT_EQ(get_status().map_epoch(), epoch);
+  for (const ServerId id : absent_servers) {
+    proto::SetServiceMode::Request request;
+    request.set_server_id(id);
+    request.set_mode(proto::REMOVED);
+    request.set_force(true);
+    ASSERT_TRUE(call_manager<proto::SetServiceMode>(request).is_ok());
+  }
+  run_for(10s);
+  EXPECT_EQ(get_status().health(), ClusterStatus::HEALTHY);
+  EXPECT_EQ(list_unreadable_files().size(), unlisted_files.size());
+  expect_no_leak();
+}
+
+}  // namespace
+}  // namespace dcfs
