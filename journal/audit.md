@@ -60,7 +60,8 @@ already had that limit, and now all do.
 - A short read on a mount that is being killed is no longer taken for the end of the file.
 
 Reviewed independently of their author. The second is as strict: a killed mount's calls may fail in any way under P2. The
-first is weaker, and hides a real wrong answer that the kernel gives; it stays a known gap of P2.
+first is weaker, and hides a real wrong answer that the kernel gives; it was later fixed in the mount and the
+exemption removed (`fuse.md`).
 
 `test_vectored_writes_of_tiny_segments_tear_no_block_unless_descheduled` was reviewed likewise. It is weaker than the test
 that it replaced, because it accepts a tear after a measured delay of the hold's timeout. That matches the mechanism and

@@ -71,6 +71,36 @@ the first had left its hold. Parts that meet inside a block now run in order.
 
 A random page fault reads the whole window too, so the mount takes the smallest size that is well within 2x of `read()`.
 
+## The kernel's cached size
+
+Two answers came from the size that the kernel had cached, although another mount had extended the file. I read `fs/fuse` and
+probed Linux 7.3 with a 30-line FUSE server that withholds chosen replies.
+
+**`fstat` during an extending `ftruncate`.** The kernel returns the smaller of the reply's size and its cached size, and caches no
+reply until the truncation ends. The source that I could find lacks that limit (the running kernel has an inode flag
+`FUSE_I_GROWING` that it does not have either), so this rests on the probe: cached size 0x111, reply 0x4444.
+
+| Before the reply | `fstat` |
+| --- | --- |
+| Nothing, or `FUSE_NOTIFY_INVAL_INODE` | 0x111 |
+| An empty `FUSE_NOTIFY_STORE` at 0x4444, which the audit had tried | 0x111 |
+| A `FUSE_NOTIFY_STORE` of the last byte | 0x4444 |
+
+A real byte could overwrite a store to a mapped page. `fuse_notify_store` raises the size before it copies, so the mount passes a
+null address and the copy fails. Raising only while a SETATTR is in progress leaves a race: the truncation can begin after the
+reply, before the caller of `fstat` wakes up. Tracking what the kernel has cached fails too, because it discards replies silently.
+So every GETATTR of a non-empty file that is open for writing or being truncated raises the size, from a worker thread.
+
+**Asynchronous reads beyond the cached size cannot be fixed in a daemon.** With `direct_io`, `fuse_direct_read_iter` passes them to
+`fuse_direct_IO`, which begins with `if (iov_iter_rw(iter) == READ && offset >= i_size) return 0`. No request precedes that, with or
+without `FUSE_ASYNC_DIO`. The cached size would have to be large enough at all times:
+
+- The true size cannot be pushed in time. Writers extend a file in their buffers, and a paused daemon pushes nothing.
+- An overestimate can be pushed when a lease is recalled, but `lseek(SEEK_END)` returns the cached size after a refresh. The kernel
+  discards that refresh if an asynchronous read completes meanwhile, and no notification lowers the size. Appending at such an offset
+  would do more harm than a read that ends early.
+- Without `direct_io` the kernel refreshes first, but then blocking reads return wrong data (`audit.md`).
+
 ## Smaller decisions
 
 - A directory offset stands for a name, not an index, so `seekdir` survives removals. An open directory keeps the names that

@@ -30,6 +30,15 @@ uint32_t choose_max_page_count() {
   return std::clamp<uint32_t>(limit, 2, kMiB / getpagesize() + 1);
 }
 
+// The kernel rejects a notification for an inode that it has evicted, which then needs none.
+template <typename Arguments>
+void send_notification(int descriptor, fuse_notify_code code, Arguments arguments, iovec payload = {}) {
+  fuse_out_header header{
+      .len = static_cast<uint32_t>(sizeof(header) + sizeof(arguments) + payload.iov_len), .error = code, .unique = 0};
+  const std::array<iovec, 3> segments{{{&header, sizeof(header)}, {&arguments, sizeof(arguments)}, payload}};
+  std::ignore = ::writev(descriptor, segments.data(), segments.size());
+}
+
 }  // namespace
 
 // With one page to spare, the byte limit cuts a call before the page limit can, whatever the alignment of the caller's
@@ -158,6 +167,20 @@ Task<> Channel::reply_data_from_worker(Request& request, BufferChain data) {
     for (const Buffer& buffer : data) segments.push_back({buffer.data(), buffer.size()});
     // It fails only if the kernel no longer waits for the reply.
     std::ignore = ::writev(descriptor->get(), segments.data(), static_cast<int>(segments.size()));
+  });
+}
+
+// Both notifications lock pages, which may be waiting for a reply from the event loop.
+Task<> Channel::raise_cached_size(InodeId inode, uint64_t previous_size, uint64_t size) {
+  return run_blocking([descriptor = worker_descriptor_, inode, previous_size, size] {
+    // Only a STORE of at least one byte raises the size, and it does so before it copies. That byte must not replace
+    // one in a mapped page, so its source address is null and the copy fails.
+    send_notification(descriptor->get(), FUSE_NOTIFY_STORE,
+                      fuse_notify_store_out{.nodeid = inode, .offset = size - 1, .size = 1}, {nullptr, 1});
+    if (previous_size >= size) return;
+    // The page at the previous end of the file was padded with zeros.
+    send_notification(descriptor->get(), FUSE_NOTIFY_INVAL_INODE,
+                      fuse_notify_inval_inode_out{.ino = inode, .off = static_cast<int64_t>(previous_size)});
   });
 }
 

@@ -42,6 +42,9 @@ class Channel {
   // Replies to a READ from a worker thread, so that the kernel's copy runs on another core.
   Task<> reply_data_from_worker(Request& request, BufferChain data);
 
+  // Makes the kernel's cached size of `inode` at least `size`, and drops its cached pages from `previous_size` on.
+  Task<> raise_cached_size(InodeId inode, uint64_t previous_size, uint64_t size);
+
   // Both return false if the kernel no longer waits for the reply, and so will not release the handle.
   bool reply_open(Request& request, const fuse_file_info& file);
   bool reply_create(Request& request, const proto::Attributes& attributes, const fuse_file_info& file);

@@ -29,7 +29,7 @@ Status check_open_permission(const Request& request, const proto::Attributes& at
 
 Task<Status> FileOperations::open(Request& request, InodeId inode, fuse_file_info file) {
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await open_inode(request, inode, file.flags));
-  co_return co_await finish_open(request, handle, file, nullptr);
+  co_return co_await finish_open(request, inode, handle, file, nullptr);
 }
 
 Task<Status> FileOperations::create(Request& request, InodeId directory, std::string name, mode_t mode,
@@ -43,7 +43,8 @@ Task<Status> FileOperations::create(Request& request, InodeId directory, std::st
       if (created.get_code() == ErrorCode::kNotFound || created.get_code() == ErrorCode::kStaleInode) continue;
     }
     DCFS_CO_RETURN_IF_ERROR(created);
-    co_return co_await finish_open(request, created->handle, file, &created->attributes);
+    co_return co_await finish_open(request, created->attributes.inode_id(), created->handle, file,
+                                   &created->attributes);
   }
   co_return make_error(ErrorCode::kStaleInode, "entry {} is not a regular file or keeps changing", name);
 }
@@ -65,7 +66,7 @@ Task<Result<CreatedFile>> FileOperations::open_existing_entry(const Request& req
   co_return CreatedFile{std::move(attributes), handle};
 }
 
-Task<Status> FileOperations::finish_open(Request& request, FileHandle handle, fuse_file_info file,
+Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHandle handle, fuse_file_info file,
                                          const proto::Attributes* attributes) {
   const OpenFlags flags = convert_open_flags(file.flags);
   file.fh = handle;
@@ -76,6 +77,7 @@ Task<Status> FileOperations::finish_open(Request& request, FileHandle handle, fu
   file.keep_cache = false;
   if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {
     open_files_[handle].flags = flags;
+    if (flags.is_writable) sizes_.begin_use(inode, KernelSizeKeeper::Use::kWritableHandle);
     co_return {};
   }
   co_return co_await file_system_.close(handle);
@@ -183,6 +185,7 @@ Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_in
 }
 
 Task<Status> FileOperations::release(Request&, InodeId inode, fuse_file_info file) {
+  if (open_files_.at(file.fh).flags.is_writable) sizes_.end_use(inode, KernelSizeKeeper::Use::kWritableHandle);
   const std::optional<FileHandle> second_handle = open_files_.extract(file.fh).mapped().second_handle;
   Status status = co_await locks_.release_open_file_locks(inode, file);
   for (const std::optional<FileHandle> handle : {second_handle, std::optional(file.fh)}) {

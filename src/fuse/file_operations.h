@@ -12,8 +12,8 @@ namespace dcfs::fuse {
 // The requests on open regular files.
 class FileOperations {
  public:
-  FileOperations(FileSystem& file_system, Channel& channel, LockOperations& locks)
-      : file_system_(file_system), channel_(channel), locks_(locks) {}
+  FileOperations(FileSystem& file_system, Channel& channel, LockOperations& locks, KernelSizeKeeper& sizes)
+      : file_system_(file_system), channel_(channel), locks_(locks), sizes_(sizes) {}
 
   Task<Status> open(Request& request, InodeId inode, fuse_file_info file);
   Task<Status> create(Request& request, InodeId directory, std::string name, mode_t mode, fuse_file_info file);
@@ -36,7 +36,7 @@ class FileOperations {
   Task<Result<FileHandle>> open_inode(const Request& request, InodeId inode, int flags);
   Task<Result<CreatedFile>> open_existing_entry(const Request& request, InodeId directory, std::string name, int flags);
   // Sends the reply to OPEN, or to CREATE if `attributes` is set.
-  Task<Status> finish_open(Request& request, FileHandle handle, fuse_file_info file,
+  Task<Status> finish_open(Request& request, InodeId inode, FileHandle handle, fuse_file_info file,
                            const proto::Attributes* attributes);
   Task<Result<FileHandle>> get_write_handle(InodeId inode, FileHandle handle, bool is_append);
   Task<Status> sync_handles(FileHandle handle);
@@ -45,6 +45,7 @@ class FileOperations {
   FileSystem& file_system_;
   Channel& channel_;
   LockOperations& locks_;
+  KernelSizeKeeper& sizes_;
   // The kernel releases a handle only after its other requests have their replies.
   std::map<FileHandle, OpenFile> open_files_;
   size_t active_read_count_ = 0;

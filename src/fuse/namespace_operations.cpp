@@ -4,6 +4,8 @@
 
 #include <cstdio>
 
+#include "client/scope_exit.h"
+
 namespace dcfs::fuse {
 
 namespace {
@@ -11,12 +13,6 @@ namespace {
 Task<Status> reply_with_entry(Request& request, Task<Result<proto::Attributes>> operation) {
   DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await operation);
   request.reply_entry(attributes);
-  co_return {};
-}
-
-Task<Status> reply_with_attributes(Request& request, Task<Result<proto::Attributes>> operation) {
-  DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await operation);
-  request.reply_attributes(attributes);
   co_return {};
 }
 
@@ -52,7 +48,10 @@ Task<Status> NamespaceOperations::lookup(Request& request, InodeId directory, st
 }
 
 Task<Status> NamespaceOperations::get_attributes(Request& request, InodeId inode, fuse_file_info) {
-  return reply_with_attributes(request, file_system_.get_attributes(inode));
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await file_system_.get_attributes(inode));
+  co_await sizes_.raise_cached_size(attributes);
+  request.reply_attributes(attributes);
+  co_return {};
 }
 
 Task<Status> NamespaceOperations::set_attributes(Request& request, InodeId inode, struct stat values, int field_mask,
@@ -73,7 +72,14 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, InodeId inode
   file_system_.end_call(inode, request.get_caller().pid);
   // The kernel asks for this itself only if the mode that it saw last has the bits.
   changes.set_clear_set_id_bits(changes.has_size() && request.get_caller().uid != 0);
-  return reply_with_attributes(request, file_system_.set_attributes(std::move(changes)));
+  const bool is_truncation = changes.has_size();
+  if (is_truncation) sizes_.begin_use(inode, KernelSizeKeeper::Use::kTruncation);
+  const client::ScopeExit end_truncation([this, inode, is_truncation] {
+    if (is_truncation) sizes_.end_use(inode, KernelSizeKeeper::Use::kTruncation);
+  });
+  DCFS_CO_ASSIGN_OR_RETURN(const auto attributes, co_await file_system_.set_attributes(std::move(changes)));
+  request.reply_attributes(attributes);
+  co_return {};
 }
 
 Task<Status> NamespaceOperations::read_symlink(Request& request, InodeId inode) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/file_system.h"
-#include "fuse/request.h"
+#include "fuse/kernel_size_keeper.h"
 
 namespace dcfs::fuse {
 
@@ -11,7 +11,7 @@ namespace dcfs::fuse {
 // the reply unless the function has replied. kStaleInode becomes ESTALE, on which the kernel resolves the path again.
 class NamespaceOperations {
  public:
-  explicit NamespaceOperations(FileSystem& file_system) : file_system_(file_system) {}
+  NamespaceOperations(FileSystem& file_system, KernelSizeKeeper& sizes) : file_system_(file_system), sizes_(sizes) {}
 
   Task<Status> lookup(Request& request, InodeId directory, std::string name);
   Task<Status> get_attributes(Request& request, InodeId inode, fuse_file_info file);
@@ -36,6 +36,7 @@ class NamespaceOperations {
 
  private:
   FileSystem& file_system_;
+  KernelSizeKeeper& sizes_;
 };
 
 // Returns an inode that the caller of `request` owns. The kernel has applied the umask to `mode`.

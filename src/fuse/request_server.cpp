@@ -56,7 +56,9 @@ Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_sys
                                                             const std::filesystem::path& mount_point) {
   std::unique_ptr<RequestServer> server(new RequestServer(file_system));
   DCFS_ASSIGN_OR_RETURN(server->channel_, Channel::mount(mount_point, make_callbacks(), server.get()));
-  server->files_.emplace(file_system, *server->channel_, server->locks_);
+  server->sizes_.emplace(*server->channel_);
+  server->names_.emplace(file_system, *server->sizes_);
+  server->files_.emplace(file_system, *server->channel_, server->locks_, *server->sizes_);
   return server;
 }
 

@@ -19,7 +19,7 @@ class RequestServer {
 
  private:
   explicit RequestServer(FileSystem& file_system)
-      : file_system_(file_system), names_(file_system), directories_(file_system), locks_(file_system) {}
+      : file_system_(file_system), directories_(file_system), locks_(file_system) {}
 
   static fuse_lowlevel_ops make_callbacks();
   // Starts `kOperation`, a function of the member `kGroup`, with copies of a callback's arguments.
@@ -29,7 +29,8 @@ class RequestServer {
 
   FileSystem& file_system_;
   std::unique_ptr<Channel> channel_;
-  NamespaceOperations names_;
+  std::optional<KernelSizeKeeper> sizes_;
+  std::optional<NamespaceOperations> names_;
   DirectoryOperations directories_;
   LockOperations locks_;
   std::optional<FileOperations> files_;

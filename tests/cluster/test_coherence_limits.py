@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import fcntl
 import itertools
+import mmap
 import os
 import stat
 import time
@@ -122,6 +123,37 @@ def test_open_descriptor_clears_set_id_bits_that_either_mount_has_set(mounts):
         (second / "file").chmod(0o6777)
         os.write(descriptor, b"x")
         assert stat.S_IMODE((second / "file").stat().st_mode) == 0o6777
+
+
+def test_fstat_during_an_extending_truncation_sees_the_writes_of_another_mount(mounts):
+    first, second = mounts
+    with (
+        open_descriptor(first / "file", os.O_CREAT | os.O_RDWR) as descriptor,
+        open_descriptor(second / "file", os.O_WRONLY) as writer,
+        concurrent.futures.ThreadPoolExecutor(1) as pool,
+    ):
+        for size in range(1000, 200_000, 1000):
+            os.pwrite(writer, b"x", size - 1)
+            truncation = pool.submit(os.ftruncate, descriptor, size + 1)
+            time.sleep(size % 7000 * 2e-8)
+            assert os.fstat(descriptor).st_size in (size, size + 1)
+            truncation.result()
+
+
+def test_fstat_changes_no_byte_of_a_mapping_and_exposes_no_padding(mounts, tmp_path):
+    first, second = mounts
+    (first / "file").write_bytes(b"a" * 100)
+    with open_descriptor(first / "file", os.O_RDWR) as descriptor, mmap.mmap(descriptor, 100) as mapping:
+        mapping[99] = ord("b")
+        assert os.fstat(descriptor).st_size == 100
+        mapping.flush()
+        assert mapping[98:] == b"ab"
+        with open(second / "file", "ab") as writer:
+            writer.write(b"c" * 100)
+        assert os.fstat(descriptor).st_size == 200
+        with open(tmp_path / "copy", "wb") as copy:
+            assert os.sendfile(copy.fileno(), descriptor, 0, 200) == 200
+    assert (tmp_path / "copy").read_bytes() == b"a" * 99 + b"b" + b"c" * 100
 
 
 def test_reads_follow_another_mount_after_direct_io_is_cleared(mounts):

@@ -29,23 +29,6 @@ void resolve_append_offsets(History& history) {
   }
 }
 
-// While a thread extends a file with ftruncate(), Linux replaces a larger size in the daemon's reply to another
-// thread's fstat() with the size that it had cached. No daemon can prevent that (journal/audit.md). Returns the number
-// removed.
-size_t remove_sizes_during_own_extension(History& history) {
-  std::vector<Operation> truncations;
-  std::ranges::copy_if(history.operations, std::back_inserter(truncations),
-                       [](const Operation& operation) { return operation.type == OperationType::kTruncate; });
-  return std::erase_if(history.operations, [&](const Operation& operation) {
-    return operation.type == OperationType::kGetSize && operation.has_succeeded() &&
-           std::ranges::any_of(truncations, [&](const Operation& truncation) {
-             return truncation.client == operation.client && truncation.inode == operation.inode &&
-                    truncation.size > operation.size && truncation.start_time <= operation.end_time &&
-                    operation.start_time <= truncation.end_time;
-           });
-  });
-}
-
 // The workload does not record the creation of the directories that it works in.
 void add_fixed_directories(History& history) {
   std::set<InodeId> directories;
@@ -98,7 +81,6 @@ void shorten_interrupted_reads(History& history) {
 
 bool RoundChecker::check_round(uint64_t round, History history) {
   add_statistics(history);
-  unchecked_size_count_ += remove_sizes_during_own_extension(history);
   shorten_interrupted_reads(history);
   resolve_append_offsets(history);
   add_fixed_directories(history);
@@ -122,9 +104,11 @@ Status RoundChecker::get_status() const {
 }
 
 nlohmann::ordered_json RoundChecker::make_report() const {
-  nlohmann::ordered_json report{{"violations", violation_counts_},     {"rounds", round_count_},
-                                {"read_bytes", read_bytes_},           {"written_bytes", written_bytes_},
-                                {"failed_operations", failure_count_}, {"unchecked_sizes", unchecked_size_count_}};
+  nlohmann::ordered_json report{{"violations", violation_counts_},
+                                {"rounds", round_count_},
+                                {"read_bytes", read_bytes_},
+                                {"written_bytes", written_bytes_},
+                                {"failed_operations", failure_count_}};
   for (const auto& [category, statistics] : statistics_) {
     report["operations"][category] = {{"count", statistics.count}, {"longest_seconds", to_seconds(statistics.longest)}};
   }

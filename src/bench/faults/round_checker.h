@@ -33,7 +33,6 @@ class RoundChecker {
   std::map<std::string, uint64_t> violation_counts_;  // By promise.
   uint64_t round_count_ = 0;
   uint64_t failure_count_ = 0;
-  uint64_t unchecked_size_count_ = 0;
   uint64_t read_bytes_ = 0;
   uint64_t written_bytes_ = 0;
 };
