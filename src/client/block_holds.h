@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "client/call_continuation.h"
 #include "client/range_set.h"
 #include "client/write_scheduler.h"
 
@@ -11,8 +12,9 @@ namespace dcfs::client {
 
 struct HandleState;
 
-// Keeps a block atomic when the kernel cuts a system call inside it. It is unknown whether the call continues, so the
-// request is answered, and whatever conflicts with the block waits for the thread's next request or for a timeout.
+// Keeps a block atomic when the kernel may have cut a system call inside it, and keeps the parts of an append adjacent.
+// The request is answered, and whatever conflicts with the block waits for the thread's next request, or until the
+// thread has evidently left the call.
 struct BlockHold {
   enum class Kind { kRead, kWrite, kAppend };
 
@@ -34,6 +36,15 @@ struct BlockHold {
   TimePoint deadline{};
   std::optional<TimePoint> contended_since;  // When another operation began to wait for it.
   uint64_t last_request_length = 0;
+  CallContinuation call;  // Of the last request.
+
+  // Set between two requests.
+  struct Gap {
+    TimePoint start_time;
+    std::optional<Duration> initial_cpu_time;  // Of the thread, when it was first seen runnable.
+    bool has_thread_left = false;              // According to the last check.
+  };
+  std::optional<Gap> gap;
 };
 
 // The holds on one file, at most one per thread.
@@ -41,9 +52,9 @@ class BlockHolds {
  public:
   using Predicate = std::function<bool(const BlockHold&)>;
 
-  // `buffer_data` receives each write hold before it ends. Timeouts are postponed while `are_requests_delayed`.
-  BlockHolds(std::function<void(BlockHold&)> buffer_data, std::function<bool()> are_requests_delayed)
-      : buffer_data_(std::move(buffer_data)), are_requests_delayed_(std::move(are_requests_delayed)) {}
+  // `finish_write` receives each write hold before it ends. Timeouts are postponed while `are_requests_delayed`.
+  BlockHolds(std::function<void(BlockHold&)> finish_write, std::function<bool()> are_requests_delayed)
+      : finish_write_(std::move(finish_write)), are_requests_delayed_(std::move(are_requests_delayed)) {}
 
   // Ends the thread's previous hold. The new one starts as after begin_request().
   BlockHold& add(uint64_t thread_id, BlockHold::Kind kind);
@@ -51,7 +62,7 @@ class BlockHolds {
   // Keeps `hold` while a request of its thread is being served.
   void begin_request(BlockHold& hold);
   // Starts the timeout after a request of `length` bytes, or ends the thread's hold if others have waited too long.
-  void finish_request(uint64_t thread_id, uint64_t length);
+  void finish_request(const CallContinuation& call, uint64_t length);
   // Starts the timeout for the thread's next request again.
   void restart_idle_timeout(BlockHold& hold);
   void end(uint64_t thread_id);
@@ -66,9 +77,10 @@ class BlockHolds {
 
  private:
   void set_timeout(BlockHold& hold, Duration timeout);
+  bool may_be_in_call(BlockHold& hold) const;
   Task<> expire_holds();
 
-  const std::function<void(BlockHold&)> buffer_data_;
+  const std::function<void(BlockHold&)> finish_write_;
   const std::function<bool()> are_requests_delayed_;
   std::map<uint64_t, BlockHold> holds_;  // By thread id.
   uint64_t last_id_ = 0;

@@ -48,17 +48,17 @@ BufferChain take_held_data(OpenFile& file, uint64_t offset, uint64_t length, Cal
 }
 
 // Moves the bytes of `data` after `range` to the thread's hold.
-void hold_excess_data(BlockHolds& holds, uint64_t thread_id, Range range, BufferChain& data) {
+void hold_excess_data(BlockHolds& holds, const CallContinuation& call, Range range, BufferChain& data) {
   const uint64_t length = range.get_length();
   const uint64_t total_size = get_total_size(data);
   if (total_size < length) {
-    holds.end(thread_id);
+    holds.end(call.thread_id);
     return;
   }
-  if (BlockHold* hold = holds.find(thread_id)) {
+  if (BlockHold* hold = holds.find(call.thread_id)) {
     hold->cut_offset = range.end;
     hold->data = flatten_chain(slice_chain(data, length, total_size - length));
-    holds.finish_request(thread_id, length);
+    holds.finish_request(call, length);
   }
   data = slice_chain(data, 0, length);
 }
@@ -111,7 +111,7 @@ Task<Result<BufferChain>> FileReader::read(Handle& handle, uint64_t offset, uint
     append_chain(data, std::move(part->data));
     if (part->reaches_end_of_file) break;
   }
-  if (holding_thread != 0) hold_excess_data(file.get_holds(), holding_thread, range, data);
+  if (holding_thread != 0) hold_excess_data(file.get_holds(), call, range, data);
   co_return data;
 }
 

@@ -1,6 +1,6 @@
 #include "client/file_system.h"
 
-#include "client/file_reader.h"
+#include "client/cut_calls.h"
 #include "client/lock_table.h"
 
 namespace dcfs {
@@ -124,12 +124,12 @@ Task<Result<FileHandle>> FileSystem::open(InodeId inode, OpenFlags flags) {
 
 Task<Result<BufferChain>> FileSystem::read(FileHandle handle, uint64_t offset, uint64_t length, CallContinuation call) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
-  co_return co_await components_->reader.read(*state, offset, length, call);
+  co_return co_await client::read_call_part(components_->reader, *state, offset, length, call);
 }
 
 Task<Result<uint64_t>> FileSystem::write(FileHandle handle, uint64_t offset, Buffer data, CallContinuation call) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
-  co_return co_await state->file->write(*state, offset, std::move(data), call);
+  co_return co_await client::write_call_part(*state, offset, std::move(data), call);
 }
 
 void FileSystem::end_call(InodeId inode, uint64_t thread_id) { components_->files.end_call(inode, thread_id); }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "client/call_continuation.h"
 #include "cluster/cluster_client.h"
 #include "proto/manager.pb.h"
 #include "proto/metadata.pb.h"
@@ -45,16 +46,6 @@ struct CreatedFile {
 struct DirectoryPage {
   std::vector<proto::ReadDirectory::Entry> entries;
   bool is_last = false;
-};
-
-// Describes a request that may be one part of a larger system call, which the kernel has cut inside a block.
-struct CallContinuation {
-  uint64_t thread_id = 0;          // 0 if the request is a whole call.
-  bool may_continue = false;       // The thread's next request may start where this one ends.
-  bool is_synchronous = false;     // Like the flag of the handle, for this write only.
-  bool has_max_length = false;     // The kernel sends no longer requests, so the call probably continues.
-  bool must_clear_set_id = false;  // The writer lacks CAP_FSETID.
-  bool excludes_appends = false;   // No append by another thread is in progress.
 };
 
 // One client of the file system, by inode id. It is coherent with every other client, and checks no permissions.

@@ -28,13 +28,18 @@ Status check_file_size(uint64_t offset, uint64_t length) {
 
 }  // namespace
 
+void HandleState::report_aborted_write(const CallContinuation& call) {
+  if (call.get_thread_status(call.thread_id).state == ThreadStatus::State::kExited) return;
+  write_error = make_error(ErrorCode::kIoError, "a write of thread {} was aborted inside a block", call.thread_id);
+}
+
 OpenFile::OpenFile(WriteContext context, InodeId inode)
     : context_(context),
       inode_(inode),
       session_(context.sessions.get_session(inode)),
       leases_(context.metadata, session_, inode),
       pipeline_(context, inode, [this](uint64_t sequence, const Status& cause) { fail_handles(sequence, cause); }),
-      holds_([this](BlockHold& hold) { buffer_held_data(hold); },
+      holds_([this](BlockHold& hold) { finish_write_hold(hold); },
              [&scheduler = context.scheduler] { return scheduler.is_delaying_requests(); }) {}
 
 void OpenFile::adopt_lease(const proto::LeaseOrder& order, const proto::Attributes& attributes) {
@@ -60,7 +65,9 @@ Task<Result<uint64_t>> OpenFile::write(HandleState& handle, uint64_t offset, Buf
     holds_.end(call.thread_id);
   }
   auto reservation = co_await context_.scheduler.reserve(write.data.size());
-  if (!reservation.is_ok()) holds_.end(call.thread_id);
+  // The call then returns the length of its earlier requests, and their bytes do have space.
+  BlockHold* refused_hold = reservation.get_code() == ErrorCode::kNoSpace ? holds_.find(call.thread_id) : nullptr;
+  if (refused_hold != nullptr) refused_hold->call.will_continue = false;
   DCFS_CO_ASSIGN_OR_RETURN(write.reservation, std::move(reservation));
   DCFS_CO_RETURN_IF_ERROR(co_await session_.wait_until_valid(get_time() + kOperationTimeout));
   DCFS_CO_RETURN_IF_ERROR(check_writable(handle));
@@ -91,12 +98,22 @@ Task<Result<uint64_t>> OpenFile::write(HandleState& handle, uint64_t offset, Buf
   co_return offset;
 }
 
-// The request may be the last of its call, so its held bytes must become durable too. The hold keeps them unseen.
+void OpenFile::end_call(uint64_t thread_id) {
+  holds_.end(thread_id);
+  for (HandleState* handle : handles_) {
+    handle->cut_reads.erase(thread_id);
+    if (const auto entry = handle->cut_writes.extract(thread_id)) handle->report_aborted_write(entry.mapped().call);
+  }
+}
+
+// If the request may be the last of its call, its held bytes must become durable too. The hold keeps them unseen.
 Task<Status> OpenFile::flush_request(uint64_t thread_id) {
   if (BlockHold* hold = holds_.find(thread_id)) {
     holds_.begin_request(*hold);
-    hold->is_flushed = true;
-    buffer_held_data(*hold);
+    if (!hold->call.will_continue) {
+      hold->is_flushed = true;
+      buffer_held_data(*hold);
+    }
   }
   const Status status = co_await pipeline_.flush(/*may_time_out=*/true);
   if (BlockHold* hold = holds_.find(thread_id)) holds_.restart_idle_timeout(*hold);
@@ -120,9 +137,10 @@ void OpenFile::continue_hold(BlockHold& hold, PendingWrite& write) {
   write.data = write.data.slice(length, write.data.size() - length);
   write.handle.last_write_sequence = hold.write_sequence = ++last_write_sequence_;
 
+  hold.call = write.call;
   buffer_until_cut(hold, offset, data, std::move(reservation));
   if (write.call.may_continue && hold.cut_offset < hold.range.end) {
-    holds_.finish_request(write.call.thread_id, length);
+    holds_.finish_request(write.call, length);
   } else {
     holds_.end(write.call.thread_id);
   }
@@ -142,7 +160,7 @@ void OpenFile::buffer_write(PendingWrite& write) {
   hold.write_sequence = sequence;
   hold.writer = &write.handle;
   buffer_until_cut(hold, write.offset, write.data, std::move(write.reservation));
-  holds_.finish_request(write.call.thread_id, write.request_length);
+  holds_.finish_request(write.call, write.request_length);
 }
 
 // Appends `data` to what `hold` has, and buffers everything before the block in which it ends.
@@ -172,6 +190,12 @@ void OpenFile::buffer_until_cut(BlockHold& hold, uint64_t offset, const Buffer& 
 void OpenFile::buffer_held_data(BlockHold& hold) {
   const Buffer data = std::exchange(hold.data, {});
   pipeline_.insert(hold.cut_offset - data.size(), data, std::move(hold.reservation), hold.write_sequence);
+}
+
+void OpenFile::finish_write_hold(BlockHold& hold) {
+  if (!hold.call.will_continue) return buffer_held_data(hold);
+  const auto writer = std::ranges::find(handles_, hold.writer);
+  if (writer != handles_.end()) (*writer)->report_aborted_write(hold.call);
 }
 
 void OpenFile::end_write_holds() { holds_.end_if(is_write_hold); }

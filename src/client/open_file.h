@@ -8,13 +8,26 @@
 
 namespace dcfs::client {
 
+// What a request that will continue has left of the block in which it ends (cut_calls.h).
+struct CutBlock {
+  uint64_t offset = 0;  // Where the next request starts.
+  Buffer data;          // Of a write: its bytes before `offset`. Of a read: the bytes from `offset`.
+  CallContinuation call;
+};
+
 // The part of a handle that its file maintains.
 struct HandleState {
+  // The continuation of `call` never came, and its bytes in the cut block were dropped. Unless the thread was killed,
+  // the call has returned a length that includes them, so the handle fails.
+  void report_aborted_write(const CallContinuation& call);
+
   OpenFlags flags;
   uint64_t last_write_sequence = 0;
   Status write_error;  // Fails write and sync for good.
   Status read_error;
   bool is_closed = false;
+  std::map<uint64_t, CutBlock> cut_reads;   // By thread id.
+  std::map<uint64_t, CutBlock> cut_writes;  // By thread id.
 };
 
 // What all handles of one file share on a client. It orders writes, holds, recalls and attribute changes, so that data
@@ -37,6 +50,8 @@ class OpenFile {
 
   // Returns the offset that it wrote at.
   Task<Result<uint64_t>> write(HandleState& handle, uint64_t offset, Buffer data, CallContinuation call);
+  // The thread's last read or write does not continue.
+  void end_call(uint64_t thread_id);
   // Waits until the writes so far are committed. That includes the held blocks, whose calls may continue.
   Task<Status> sync();
   // The same, but ends all write holds.
@@ -81,6 +96,7 @@ class OpenFile {
   void buffer_write(PendingWrite& write);
   void buffer_until_cut(BlockHold& hold, uint64_t offset, const Buffer& data, WriteReservation reservation);
   void buffer_held_data(BlockHold& hold);
+  void finish_write_hold(BlockHold& hold);
   Task<Status> flush_request(uint64_t thread_id);
   bool try_buffer_attribute_changes(const proto::SetAttributes::Request& changes);
   void end_write_holds();

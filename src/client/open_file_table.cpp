@@ -127,7 +127,7 @@ Task<Result<proto::Attributes>> OpenFileTable::overlay_attributes(Result<proto::
 }
 
 void OpenFileTable::end_call(InodeId inode, uint64_t thread_id) {
-  if (const std::shared_ptr<OpenFile> file = find_file(inode)) file->get_holds().end(thread_id);
+  if (const std::shared_ptr<OpenFile> file = find_file(inode)) file->end_call(thread_id);
 }
 
 void OpenFileTable::answer_recall(const proto::Recall& recall) {

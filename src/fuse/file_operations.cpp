@@ -11,8 +11,6 @@ namespace {
 
 // Bounds the race with other mounts that keep creating and removing one name.
 constexpr int kMaxCreateAttemptCount = 16;
-constexpr size_t kMinCutLength = 256;
-constexpr size_t kMinCutAppendLength = 128 * kKiB;
 constexpr size_t kMinOffloadedReplySize = 256 * kKiB;
 
 // The kernel checks the permissions of every file that it has looked up. This is for one that it expected to create.
@@ -23,6 +21,14 @@ Status check_open_permission(const Request& request, const proto::Attributes& at
   const int shift = user == attributes.user_id() ? 6 : request.is_caller_in_group(attributes.group_id()) ? 3 : 0;
   if ((attributes.mode() >> shift & required) == required) return {};
   return make_error(ErrorCode::kPermissionDenied, "user {} may not open inode {:#x}", user, attributes.inode_id());
+}
+
+Transfer describe_transfer(const Request& request, InodeId inode, off_t offset, size_t length, int flags) {
+  return {.thread_id = static_cast<uint64_t>(request.get_caller().pid),
+          .inode = inode,
+          .offset = static_cast<uint64_t>(offset),
+          .length = length,
+          .flags = flags};
 }
 
 }  // namespace
@@ -83,19 +89,33 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
   co_return co_await file_system_.close(handle);
 }
 
-Task<Status> FileOperations::read(Request& request, InodeId, size_t length, off_t offset, fuse_file_info file) {
+auto FileOperations::register_end(const Transfer& transfer) {
+  const auto entry = transfer.get_end() % kBlockSize == 0 || transfer.length == 0
+                         ? unaligned_ends_.end()
+                         : unaligned_ends_.emplace(transfer.thread_id, transfer.inode, transfer.get_end());
+  return client::ScopeExit([this, entry] {
+    if (entry == unaligned_ends_.end()) return;
+    unaligned_ends_.erase(entry);
+    unaligned_request_finished_.notify_all();
+  });
+}
+
+Task<CallContinuation> FileOperations::begin_transfer(Transfer transfer) {
+  const CallContinuation call = co_await classify_request(transfer, channel_.get_max_io_size());
+  // The parts of an asynchronous call arrive in parallel. One that starts inside a block must find the hold that the
+  // previous part leaves.
+  while (unaligned_ends_.contains({transfer.thread_id, transfer.inode, transfer.offset})) {
+    co_await unaligned_request_finished_.wait();
+  }
+  co_return call;
+}
+
+Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length, off_t offset, fuse_file_info file) {
   ++active_read_count_;
   const client::ScopeExit end_read([this] { --active_read_count_; });
-  const CallContinuation call = describe_call(request, offset, length);
-  const auto entry = call.may_continue ? cut_reads_.emplace(call.thread_id, offset + length) : cut_reads_.end();
-  const client::ScopeExit remove_entry([this, entry] {
-    if (entry == cut_reads_.end()) return;
-    cut_reads_.erase(entry);
-    cut_read_finished_.notify_all();
-  });
-  // The parts of an asynchronous call arrive in parallel. One that starts inside a block must get the rest of that
-  // block from the hold that the previous part leaves.
-  while (cut_reads_.contains({call.thread_id, offset})) co_await cut_read_finished_.wait();
+  const Transfer transfer = describe_transfer(request, inode, offset, length, file.flags);
+  const auto registration = register_end(transfer);
+  const CallContinuation call = co_await begin_transfer(transfer);
   DCFS_CO_ASSIGN_OR_RETURN(const BufferChain data, co_await file_system_.read(file.fh, offset, length, call));
   // A lone reader waits for the copy in any case, and would only lose a wake-up to the worker.
   if (active_read_count_ > 1 && get_total_size(data) >= kMinOffloadedReplySize) {
@@ -111,15 +131,23 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   // These are the flags of this call, with those of F_SETFL and pwritev2().
   const int flags = file.writepage ? 0 : file.flags;
   const size_t length = payload.data.size();
+  Transfer transfer = describe_transfer(request, inode, offset, length, flags);
+  transfer.is_write = true;
+  if (file.writepage) transfer.thread_id = 0;
+  std::optional<Transfer>& cut_append = open_files_.at(file.fh).cut_append;
+  const std::optional<Transfer> previous = (flags & O_APPEND) ? std::exchange(cut_append, {}) : std::nullopt;
+  if (previous && previous->thread_id == transfer.thread_id && previous->get_end() == transfer.offset) {
+    transfer.appended_length = previous->appended_length + previous->length;
+  }
+  const auto registration = register_end(transfer);
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await get_write_handle(inode, file.fh, flags & O_APPEND));
-  CallContinuation call = file.writepage ? CallContinuation{} : describe_call(request, offset, length);
-  // The parts of an append must stay adjacent even if the cut is on a block boundary.
-  call.may_continue |= (flags & O_APPEND) && length >= kMinCutAppendLength;
+  CallContinuation call = co_await begin_transfer(transfer);
   // The kernel locks the inode for a whole write call, and exclusively for an append.
   call.excludes_appends = !file.writepage;
   call.must_clear_set_id = payload.must_clear_set_id;
   call.is_synchronous = (flags & O_DSYNC) != 0;
   DCFS_CO_RETURN_IF_ERROR(co_await file_system_.write(handle, offset, std::move(payload.data), call));
+  if ((flags & O_APPEND) && call.will_continue) cut_append = transfer;
   fuse_reply_write(request.release(), length);
   co_return {};
 }
@@ -137,14 +165,6 @@ Task<Result<FileHandle>> FileOperations::get_write_handle(InodeId inode, FileHan
     }
   }
   co_return *open_file.second_handle;
-}
-
-// The kernel cuts a call at the maximum request size, and a vectored call also after about 256 segments, which no field
-// of the request reveals. Each segment has a byte, so only a shorter request is certainly the end of its call.
-CallContinuation FileOperations::describe_call(const Request& request, uint64_t offset, size_t length) const {
-  return {.thread_id = static_cast<uint64_t>(request.get_caller().pid),
-          .may_continue = length >= kMinCutLength && (offset + length) % kBlockSize != 0,
-          .has_max_length = length == channel_.get_max_io_size()};
 }
 
 // Stripes are written when their data is, so there is no space to set aside: allocation only extends the file.

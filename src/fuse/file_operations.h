@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "fuse/call_classifier.h"
 #include "fuse/channel.h"
 #include "fuse/lock_operations.h"
 #include "fuse/namespace_operations.h"
@@ -31,6 +32,8 @@ class FileOperations {
     OpenFlags flags;
     // A handle with the opposite of `flags.is_append`, for writes after F_SETFL and for the write-back of mappings.
     std::optional<FileHandle> second_handle;
+    // The last append request, if its call will continue. The kernel runs one append call at a time on an inode.
+    std::optional<Transfer> cut_append;
   };
 
   Task<Result<FileHandle>> open_inode(const Request& request, InodeId inode, int flags);
@@ -40,7 +43,9 @@ class FileOperations {
                            const proto::Attributes* attributes);
   Task<Result<FileHandle>> get_write_handle(InodeId inode, FileHandle handle, bool is_append);
   Task<Status> sync_handles(FileHandle handle);
-  CallContinuation describe_call(const Request& request, uint64_t offset, size_t length) const;
+  // Registers `transfer` in `unaligned_ends_` until the result is destroyed.
+  auto register_end(const Transfer& transfer);
+  Task<CallContinuation> begin_transfer(Transfer transfer);
 
   FileSystem& file_system_;
   Channel& channel_;
@@ -49,9 +54,9 @@ class FileOperations {
   // The kernel releases a handle only after its other requests have their replies.
   std::map<FileHandle, OpenFile> open_files_;
   size_t active_read_count_ = 0;
-  // The reads in progress that end inside a block, by thread id and end offset.
-  std::multiset<std::pair<uint64_t, uint64_t>> cut_reads_;
-  Condition cut_read_finished_;
+  // The requests in progress that end inside a block, by thread id, inode and end offset.
+  std::multiset<std::tuple<uint64_t, InodeId, uint64_t>> unaligned_ends_;
+  Condition unaligned_request_finished_;
 };
 
 }  // namespace dcfs::fuse

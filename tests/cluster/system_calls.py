@@ -38,6 +38,12 @@ def expect_errno(error_number):
     assert raised.value.errno == error_number
 
 
+def find_torn_block(data):
+    """Returns the index of the first block whose bytes are not all equal."""
+    blocks = (data[start : start + BLOCK_SIZE] for start in range(0, len(data), BLOCK_SIZE))
+    return next((index for index, block in enumerate(blocks) if block.count(block[0]) != len(block)), None)
+
+
 def rename_with_flags(source, target, flags):
     if LIBC.renameat2(AT_FDCWD, os.fsencode(source), AT_FDCWD, os.fsencode(target), flags) != 0:
         raise OSError(ctypes.get_errno(), "renameat2")

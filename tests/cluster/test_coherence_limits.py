@@ -8,49 +8,28 @@ import mmap
 import os
 import stat
 import time
-from pathlib import Path
 
 from harness import MIB, make_data
-from system_calls import BLOCK_SIZE, NOBODY, open_descriptor, requires_root, run_in_child, switch_user
-
-MIN_HOLD_TIMEOUT = 0.01
+from system_calls import BLOCK_SIZE, NOBODY, find_torn_block, open_descriptor, requires_root, run_in_child, switch_user
 
 
-def find_torn_block(data):
-    blocks = (data[start : start + BLOCK_SIZE] for start in range(0, len(data), BLOCK_SIZE))
-    return next((index for index, block in enumerate(blocks) if block.count(block[0]) != len(block)), None)
-
-
-def get_run_queue_delay(thread_directories):
-    """Returns the seconds that the threads have been runnable without a processor."""
-    return sum(int((directory / "schedstat").read_text().split()[1]) for directory in thread_directories) / 1e9
-
-
-def test_vectored_writes_of_tiny_segments_tear_no_block_unless_descheduled(cluster, mounts):
+def test_vectored_writes_of_tiny_segments_tear_no_block(mounts):
     first, second = mounts
     segment_size = 4
     (first / "file").write_bytes(bytes(BLOCK_SIZE))
-    threads = [Path("/proc/thread-self"), *Path(f"/proc/{cluster.mount_processes[first].pid}/task").iterdir()]
-    delays = {}
 
     def overwrite():
         with open_descriptor(first / "file", os.O_WRONLY) as writer:
             deadline = time.monotonic() + 1.5
-            while time.monotonic() < deadline:
-                segment = (len(delays) + 1).to_bytes(segment_size)
-                initial_delay = get_run_queue_delay(threads)
-                os.pwritev(writer, [segment] * (BLOCK_SIZE // segment_size), 0)
-                delays[segment] = get_run_queue_delay(threads) - initial_delay
+            for value in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count(1)):
+                os.pwritev(writer, [value.to_bytes(segment_size)] * (BLOCK_SIZE // segment_size), 0)
 
-    torn_segments = set()
     with concurrent.futures.ThreadPoolExecutor() as pool, open_descriptor(second / "file", os.O_RDONLY) as reader:
         writing = pool.submit(overwrite)
         while not writing.done():
             block = os.pread(reader, BLOCK_SIZE, 0)
-            if block != block[:segment_size] * (BLOCK_SIZE // segment_size):
-                torn_segments.add(block[:segment_size])
+            assert block == block[:segment_size] * (BLOCK_SIZE // segment_size)
         writing.result()
-    assert [delays[segment] for segment in torn_segments if delays[segment] < MIN_HOLD_TIMEOUT * 0.9] == []
 
 
 def test_cut_appends_from_several_threads_stay_whole(mounts):

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <thread>
 
 #include "bench/faults/fault_log.h"
@@ -57,6 +58,7 @@ Access draw_access(RandomSource& random, uint64_t file_size) {
   access.offset = align_down(random.draw_index(file_size - access.length + 1), alignment);
   if (random.draw_boolean(0.5)) access.shape.misalignment = random.draw_index(kBlockSize);
   if (random.draw_boolean(0.2)) access.shape.vector_count = random.draw_integer(2, 8);
+  if (random.draw_boolean(0.1)) access.shape.vector_count = random.draw_integer(2, IOV_MAX);
   return access;
 }
 
@@ -72,7 +74,8 @@ bool access_shared_file(WorkerContext& context, const SharedFile& description, c
 
 void write_shared_file(WorkerContext& context) {
   const SharedFile& description = context.random.draw_element(kSharedFiles);
-  RecordedFile file = context.calls.open_fixed_file(context.directory / description.name, O_RDWR | O_CREAT);
+  const int flags = O_RDWR | O_CREAT | (context.random.draw_boolean(0.2) ? O_DSYNC : 0);
+  RecordedFile file = context.calls.open_fixed_file(context.directory / description.name, flags);
   if (!file.is_open()) return;
   for (uint64_t count = context.random.draw_integer(1, 100); count > 0; --count) {
     if (!wait_for_next_operation(context, 50ms) || !access_shared_file(context, description, file)) break;

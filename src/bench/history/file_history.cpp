@@ -31,10 +31,6 @@ bool overlaps(const Mutation& write, const DataRun& run) {
   return write.begin < run.get_end() && run.offset < write.end;
 }
 
-bool may_be_incomplete(const Mutation& write) {
-  return write.operation->is_committed_in_parts && !write.operation->has_succeeded();
-}
-
 // `run` shows inside the range of `write`, of which the same block shows another part. So it must be the later one.
 bool may_follow(const FileHistory& file, const Operation& read, const DataRun& run, const Mutation& write,
                 const std::vector<DataRun>& block) {
@@ -46,7 +42,6 @@ bool may_follow(const FileHistory& file, const Operation& read, const DataRun& r
     });
   }
   const Mutation& later = file.writes.at(run.write_id);
-  if (may_be_incomplete(later)) return true;
   return later.latest_time >= write.operation->start_time && std::ranges::none_of(block, [&](const DataRun& other) {
            return other.write_id == write.operation->write_id && overlaps(later, other);
          });
@@ -126,7 +121,6 @@ std::optional<Violation> find_torn_block(const FileHistory& file) {
       write_ids.erase(DataRun::kZeros);
       for (const WriteId id : write_ids) {
         const Mutation& write = file.writes.at(id);
-        if (may_be_incomplete(write)) continue;
         for (const DataRun& run : block) {
           if (run.write_id == id || !overlaps(write, run) || may_follow(file, *read, run, write, block)) continue;
           return make_violation("P2",

@@ -85,9 +85,6 @@ struct Operation {
   uint64_t length = 0;
   uint64_t size = 0;
   std::vector<DataRun> runs;
-  // For a write: it is synchronous and reached the file system as several requests, each of which became durable by
-  // itself. If it fails in between, it leaves a part of a block.
-  bool is_committed_in_parts = false;
   bool is_file_complete = false;  // For a read: the last writer had closed the file, so it needs no recall.
 
   EntryName entry;

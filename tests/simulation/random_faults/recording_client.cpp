@@ -11,8 +11,18 @@ using history::Operation;
 
 namespace {
 
-// A mount often cannot tell that a request is the last of its call.
-CallContinuation describe_last_request(uint64_t thread_id) { return {thread_id, /*may_continue=*/thread_id % 2 == 0}; }
+// A mount knows whether a request is the last of its call, except for the asynchronous interfaces. Those have no
+// atomic blocks if a synchronous write fails between two requests.
+bool is_inspected(uint64_t thread_id, OpenFlags flags) { return thread_id % 4 < 2 || flags.is_synchronous; }
+
+CallContinuation describe_first_request(uint64_t thread_id, OpenFlags flags) {
+  const bool is_cut = thread_id != 0;
+  return {.thread_id = thread_id, .may_continue = is_cut, .will_continue = is_cut && is_inspected(thread_id, flags)};
+}
+
+CallContinuation describe_last_request(uint64_t thread_id, OpenFlags flags) {
+  return {.thread_id = thread_id, .may_continue = thread_id % 2 == 0 && !is_inspected(thread_id, flags)};
+}
 
 }  // namespace
 
@@ -139,15 +149,14 @@ Task<bool> RecordingClient::write(OpenedFile file, uint64_t offset, uint64_t len
   history::fill_write_data(operation.write_id, data.get_span());
 
   const bool is_cut = cut_length > 0;
-  operation.is_committed_in_parts = is_cut && file.flags.is_synchronous;
   const uint64_t thread_id = is_cut ? ++last_thread_id_ : 0;
   auto result = co_await get_file_system().write(file.handle, offset, data.slice(0, is_cut ? cut_length : length),
-                                                 {thread_id, is_cut});
+                                                 describe_first_request(thread_id, file.flags));
   if (result.is_ok()) operation.offset = *result;
   if (result.is_ok() && is_cut) {
     result =
         co_await get_file_system().write(file.handle, *result + cut_length, data.slice(cut_length, length - cut_length),
-                                         describe_last_request(thread_id));
+                                         describe_last_request(thread_id, file.flags));
   }
   if (!recorder_.end_operation(operation, result.get_status())) co_return false;
   if (file.flags.is_synchronous) recorder_.end_operation(begin_file_operation(OperationType::kSync, file), {});
@@ -162,10 +171,11 @@ Task<uint64_t> RecordingClient::read(OpenedFile file, uint64_t offset, uint64_t 
 
   const bool is_cut = cut_length > 0;
   const uint64_t thread_id = is_cut ? ++last_thread_id_ : 0;
-  auto data = co_await get_file_system().read(file.handle, offset, is_cut ? cut_length : length, {thread_id, is_cut});
+  auto data = co_await get_file_system().read(file.handle, offset, is_cut ? cut_length : length,
+                                              describe_first_request(thread_id, file.flags));
   if (is_cut && data.is_ok() && get_total_size(*data) == cut_length) {
     auto rest = co_await get_file_system().read(file.handle, offset + cut_length, length - cut_length,
-                                                describe_last_request(thread_id));
+                                                describe_last_request(thread_id, file.flags));
     if (rest.is_ok()) rest->insert(rest->begin(), data->begin(), data->end());
     data = std::move(rest);
   }

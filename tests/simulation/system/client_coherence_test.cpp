@@ -197,7 +197,10 @@ void check_read(const std::vector<Call>& writes, const Call& read, const std::ve
 // Issues a call as two requests with a gap, as the kernel does. `issue(offset, length, CallContinuation)` is awaited.
 Task<> issue_cut_call(uint64_t offset, uint64_t length, uint64_t thread_id, auto issue) {
   const uint64_t cut = get_random()() % 2 == 0 ? length : 1 + get_random()() % length;
-  co_await issue(offset, cut, CallContinuation{thread_id, cut < length || get_random()() % 4 == 0});
+  co_await issue(offset, cut,
+                 CallContinuation{.thread_id = thread_id,
+                                  .may_continue = cut < length || get_random()() % 4 == 0,
+                                  .will_continue = cut < length && get_random()() % 2 == 0});
   if (cut == length) co_return;
   co_await sleep_for(get_random()() % 5000 * 1us);
   co_await issue(offset + cut, length - cut, CallContinuation{thread_id, false});

@@ -1,0 +1,89 @@
+#include "fuse/call_classifier.h"
+
+#include <fcntl.h>
+
+#include <memory>
+
+#include "fuse/thread_inspection.h"
+#include "runtime/executor.h"
+
+namespace dcfs::fuse {
+namespace {
+
+// Each segment of a request has a byte, so a shorter request is the end of its call.
+constexpr uint64_t kMinCutLength = 256;
+// An append that cannot be inspected and ends on a block boundary is held only from this length.
+constexpr uint64_t kMinCutAppendLength = 128 * kKiB;
+// A thread queues its request and then sleeps, but can be descheduled in between. One that has issued an asynchronous
+// request, which needs O_DIRECT, may never sleep.
+constexpr Duration kSleepTimeout = 10s;
+constexpr Duration kShortDirectSleepTimeout = 100us;
+constexpr Duration kMaxCpuTimeBeforeSleep = 5ms;
+constexpr Duration kMinRetryDelay = 10us;
+constexpr Duration kMaxRetryDelay = 1ms;
+
+template <typename Function>
+Task<std::invoke_result_t<Function>> run_on_worker(Function function) {
+  const auto result = std::make_shared<std::optional<std::invoke_result_t<Function>>>();
+  co_await run_blocking([result, function] { result->emplace(function()); });
+  co_return std::move(*result).value();
+}
+
+Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool has_max_length) {
+  const bool is_direct = (transfer.flags & O_DIRECT) != 0;
+  const TimePoint deadline = get_time() + (is_direct && !has_max_length ? kShortDirectSleepTimeout : kSleepTimeout);
+  const auto get_call = [thread_id = transfer.thread_id] { return get_transfer_call(thread_id); };
+  std::optional<Duration> initial_cpu_time;
+  for (Duration delay{};; delay = std::clamp(2 * delay, kMinRetryDelay, kMaxRetryDelay)) {
+    // Only the issuer of an asynchronous request can be in execve(2), where it would block the event loop.
+    Result<TransferCall> call = is_direct ? co_await run_on_worker(get_call) : get_call();
+    if (call.get_code() != ErrorCode::kUnavailable || get_time() >= deadline) co_return call;
+    if (delay == kMaxRetryDelay) {
+      const Duration cpu_time = get_thread_status(transfer.thread_id).cpu_time;
+      if (!initial_cpu_time) initial_cpu_time = cpu_time;
+      if (cpu_time - *initial_cpu_time > kMaxCpuTimeBeforeSleep) co_return call;
+    }
+    co_await (delay == Duration::zero() ? yield_now() : sleep_for(delay));
+  }
+}
+
+// Returns the number of bytes of `call` after `transfer`, or nothing if `transfer` is not known to be a part of it.
+std::optional<uint64_t> get_remaining_length(const Transfer& transfer, const TransferCall& call) {
+  const bool is_append = transfer.is_write && (transfer.flags & O_APPEND) != 0;
+  const std::optional<uint64_t> offset = get_call_offset(transfer.thread_id, call, transfer.inode);
+  const std::optional<uint64_t> length = get_call_length(transfer.thread_id, call);
+  if (!offset || !length || (!is_append && (call.has_append_flag || *offset > transfer.offset))) return std::nullopt;
+  const uint64_t sent_length = is_append ? transfer.appended_length + transfer.length : transfer.get_end() - *offset;
+  return sent_length <= *length ? std::optional(*length - sent_length) : std::nullopt;
+}
+
+// Returns whether another request of the same call follows, if that is known.
+Task<std::optional<bool>> inspect_call(Transfer transfer, bool has_max_length) {
+  const Result<TransferCall> call = co_await wait_for_call(transfer, has_max_length);
+  if (!call.is_ok() || call->is_write != transfer.is_write) co_return std::nullopt;
+  if (!has_max_length && (transfer.flags & O_DIRECT) == 0) {
+    // A request takes a page for each page that a segment touches.
+    const uint64_t max_page_count = transfer.length / getpagesize() + 2 * call->count;
+    if (!call->is_vectored || max_page_count < kMinCutLength) co_return false;
+  }
+  const auto length = co_await run_on_worker([transfer, call = *call] { return get_remaining_length(transfer, call); });
+  co_return length ? std::optional(*length > 0) : std::nullopt;
+}
+
+}  // namespace
+
+Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length) {
+  CallContinuation call{.thread_id = transfer.thread_id,
+                        .has_max_length = transfer.length == max_length,
+                        .get_thread_status = get_thread_status};
+  const bool ends_inside_block = transfer.get_end() % kBlockSize != 0;
+  // The parts of an append must stay adjacent even if the cut is on a block boundary.
+  const bool is_append = transfer.is_write && (transfer.flags & O_APPEND) != 0;
+  if (transfer.thread_id == 0 || transfer.length < kMinCutLength || !(ends_inside_block || is_append)) co_return call;
+  const std::optional<bool> continues = co_await inspect_call(transfer, call.has_max_length);
+  call.will_continue = continues.value_or(false);
+  call.may_continue = continues.value_or(ends_inside_block || transfer.length >= kMinCutAppendLength);
+  co_return call;
+}
+
+}  // namespace dcfs::fuse

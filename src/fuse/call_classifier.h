@@ -1,0 +1,27 @@
+#pragma once
+
+#include "client/call_continuation.h"
+#include "common/ids.h"
+#include "runtime/task.h"
+
+namespace dcfs::fuse {
+
+// A READ or WRITE request.
+struct Transfer {
+  uint64_t get_end() const { return offset + length; }
+
+  uint64_t thread_id = 0;
+  InodeId inode = 0;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  bool is_write = false;
+  int flags = 0;                 // Of the call, as for open(2).
+  uint64_t appended_length = 0;  // Of an append: the bytes in the earlier requests of its call.
+};
+
+// The kernel cuts a call at `max_length`, and a vectored call also after about 256 segments. No field of a request says
+// whether it is the last, so this compares it with the arguments of the call in which its thread sleeps. If those are
+// unavailable, as for io_uring, the result only says that the call may continue.
+Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length);
+
+}  // namespace dcfs::fuse

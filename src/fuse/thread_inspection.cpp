@@ -1,0 +1,117 @@
+#include "fuse/thread_inspection.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <csignal>
+#include <cstdlib>
+#include <vector>
+
+#include "common/files.h"
+
+namespace dcfs::fuse {
+namespace {
+
+// Every field that is needed is within this many bytes of the start of its file.
+constexpr size_t kMaxTextSize = 2048;
+
+struct CallSignature {
+  int64_t number;
+  bool is_write;
+  bool is_vectored;
+  bool has_offset;
+  bool has_flags = false;
+};
+
+constexpr auto kCallSignatures = std::to_array<CallSignature>({
+    {SYS_read, false, false, false},
+    {SYS_write, true, false, false},
+    {SYS_pread64, false, false, true},
+    {SYS_pwrite64, true, false, true},
+    {SYS_readv, false, true, false},
+    {SYS_writev, true, true, false},
+    {SYS_preadv, false, true, true},
+    {SYS_pwritev, true, true, true},
+    {SYS_preadv2, false, true, true, true},
+    {SYS_pwritev2, true, true, true, true},
+});
+
+// Returns an empty string on failure.
+std::string read_thread_file(uint64_t thread_id, std::string_view name) {
+  const UniqueDescriptor file(::open(fmt::format("/proc/{}/{}", thread_id, name).c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, kMaxTextSize> text;
+  const ssize_t size = file.get() < 0 ? 0 : ::read(file.get(), text.data(), text.size());
+  return {text.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))};
+}
+
+// Returns the text after `label`, or null.
+const char* find_field(const std::string& text, std::string_view label) {
+  const size_t position = text.find(label);
+  return position == std::string::npos ? nullptr : text.c_str() + position + label.size();
+}
+
+uint64_t parse_decimal(const char* text) { return std::strtoull(text, nullptr, 10); }
+
+}  // namespace
+
+ThreadStatus get_thread_status(uint64_t thread_id) {
+  using enum ThreadStatus::State;
+  const std::string status = read_thread_file(thread_id, "status");
+  const char* state = find_field(status, "\nState:\t");
+  if (state == nullptr) return {::kill(static_cast<pid_t>(thread_id), 0) != 0 && errno == ESRCH ? kExited : kSleeping};
+  // A thread that exits releases its memory before it closes its files.
+  if (find_field(status, "\nThreads:") != nullptr && find_field(status, "\nVmSize:") == nullptr) return {kExited};
+  if (*state != 'R') return {*state == 'D' ? kUninterruptible : kSleeping};
+  return {kRunnable, std::chrono::nanoseconds(parse_decimal(read_thread_file(thread_id, "schedstat").c_str()))};
+}
+
+Result<TransferCall> get_transfer_call(uint64_t thread_id) {
+  std::string text = read_thread_file(thread_id, "syscall");
+  if (text.starts_with("running")) return make_error(ErrorCode::kUnavailable, "thread {} is runnable", thread_id);
+  char* position = text.data();
+  const auto* signature =
+      std::ranges::find(kCallSignatures, std::strtoll(position, &position, 10), &CallSignature::number);
+  std::array<uint64_t, 8> registers{};  // Six arguments, the stack pointer and the program counter.
+  for (uint64_t& value : registers) value = std::strtoull(position, &position, 16);
+  // The workers of io_uring inherit the registers of their creator, but have no program counter.
+  if (signature == kCallSignatures.end() || registers.back() == 0) {
+    return make_error(ErrorCode::kUnsupported, "thread {} shows no read or write call", thread_id);
+  }
+  const bool has_offset = signature->has_offset && static_cast<int64_t>(registers[3]) >= 0;
+  return TransferCall{.is_write = signature->is_write,
+                      .is_vectored = signature->is_vectored,
+                      .descriptor = static_cast<int>(registers[0]),
+                      .address = registers[1],
+                      .count = signature->is_vectored ? static_cast<uint32_t>(registers[2]) : registers[2],
+                      .offset = has_offset ? std::optional(registers[3]) : std::nullopt,
+                      .has_append_flag = signature->has_flags && (registers[5] & RWF_APPEND) != 0};
+}
+
+std::optional<uint64_t> get_call_length(uint64_t thread_id, const TransferCall& call) {
+  const uint64_t max_length = align_down(INT_MAX, getpagesize());  // The kernel's MAX_RW_COUNT.
+  if (!call.is_vectored) return std::min(call.count, max_length);
+  if (call.count > IOV_MAX) return std::nullopt;
+  std::vector<iovec> vectors(call.count);
+  const iovec local{vectors.data(), vectors.size() * sizeof(iovec)};
+  const iovec remote{std::bit_cast<void*>(call.address), local.iov_len};
+  const ssize_t size = ::process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0);
+  if (std::cmp_not_equal(size, local.iov_len)) return std::nullopt;
+  uint64_t length = 0;
+  for (const iovec& vector : vectors) length += std::min(vector.iov_len, max_length - length);
+  return length;
+}
+
+// The kernel advances the file position only when the call returns.
+std::optional<uint64_t> get_call_offset(uint64_t thread_id, const TransferCall& call, InodeId inode) {
+  const std::string text = read_thread_file(thread_id, fmt::format("fdinfo/{}", call.descriptor));
+  const char* position = find_field(text, "pos:");
+  const char* inode_number = find_field(text, "\nino:");  // From Linux 5.14.
+  if (position == nullptr || (inode_number != nullptr && parse_decimal(inode_number) != inode)) return std::nullopt;
+  return call.offset.value_or(parse_decimal(position));
+}
+
+}  // namespace dcfs::fuse

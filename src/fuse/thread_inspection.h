@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+
+#include "client/call_continuation.h"
+#include "common/ids.h"
+#include "common/status.h"
+
+// What /proc tells about the thread that has issued a request.
+namespace dcfs::fuse {
+
+// Needs no access rights and takes no lock of the thread. A thread that /proc hides counts as sleeping.
+ThreadStatus get_thread_status(uint64_t thread_id);
+
+// A call of the read(2) or write(2) family.
+struct TransferCall {
+  bool is_write = false;
+  bool is_vectored = false;
+  int descriptor = -1;
+  uint64_t address = 0;
+  uint64_t count = 0;              // Of bytes, or of vectors.
+  std::optional<uint64_t> offset;  // Unset for the file position.
+  bool has_append_flag = false;    // RWF_APPEND
+};
+
+// The next three need the right to trace the thread. They block while it replaces its program, and get_call_length()
+// also while its address space is locked. Both can wait for a request to this mount.
+
+// Returns the call in which the thread sleeps, kUnavailable if it is runnable, or another error.
+Result<TransferCall> get_transfer_call(uint64_t thread_id);
+// Returns the number of bytes that the kernel attempts to transfer.
+std::optional<uint64_t> get_call_length(uint64_t thread_id, const TransferCall& call);
+// Returns the file offset at which the call began, or nothing if it is not on `inode`. Meaningless for an append.
+std::optional<uint64_t> get_call_offset(uint64_t thread_id, const TransferCall& call, InodeId inode);
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,131 @@
+"""Block atomicity of system calls that the kernel cuts, with the calling thread stalled between two requests."""
+
+import concurrent.futures
+import contextlib
+import ctypes
+import mmap
+import os
+import signal
+import time
+
+import pytest
+from harness import MIB
+from system_calls import BLOCK_SIZE, LIBC, find_torn_block, open_descriptor
+
+MAP_FIXED = 0x10
+OFFSET = 100
+FILE_SIZE = 2 * MIB
+# Longer than every timeout that applies to a thread which is not known to be in its call.
+STALL_DURATION = 0.5
+# The segment size, and the bytes at the start of the buffer that the first request can take without a page fault.
+CALL_SHAPES = {
+    "plain": (None, MIB + BLOCK_SIZE),
+    "vectored": (MIB // 2, MIB + BLOCK_SIZE),
+    "tiny": (20, 2 * BLOCK_SIZE),
+}
+
+
+class StallingBuffer:
+    """A buffer of b"n" whose later pages map a file on a paused mount, so that a call stalls when it reaches them."""
+
+    def __init__(self, cluster, shape):
+        segment_size, resident_size = CALL_SHAPES[shape]
+        self.size = resident_size + 3 * BLOCK_SIZE - OFFSET
+        mount = cluster.mount()
+        (mount / "pages").write_bytes(b"n" * self.size)
+        with open_descriptor(mount / "pages", os.O_RDONLY) as descriptor:
+            self.mapping = mmap.mmap(descriptor, self.size, mmap.MAP_PRIVATE)
+        address = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(self.mapping)))
+        flags = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_FIXED
+        LIBC.mmap(address, ctypes.c_size_t(resident_size), mmap.PROT_READ | mmap.PROT_WRITE, flags, -1, None)
+        self.mapping[:resident_size] = b"n" * resident_size
+        self.view = memoryview(self.mapping)
+        self.segments = segment_size and [self.view[i : i + segment_size] for i in range(0, self.size, segment_size)]
+        self.daemon = cluster.mount_processes[mount]
+
+    def write(self, descriptor):
+        os.lseek(descriptor, OFFSET, os.SEEK_SET)
+        return os.writev(descriptor, self.segments) if self.segments else os.write(descriptor, self.view)
+
+    def read(self, descriptor):
+        if self.segments:
+            return os.preadv(descriptor, self.segments, OFFSET)
+        target = (ctypes.c_char * self.size).from_buffer(self.mapping)
+        return LIBC.pread(descriptor, target, ctypes.c_size_t(self.size), ctypes.c_long(OFFSET))
+
+    @contextlib.contextmanager
+    def stall(self, function, *arguments):
+        """Yields the future of a call that is stalled until the block ends."""
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            self.daemon.send_signal(signal.SIGSTOP)
+            try:
+                call = pool.submit(function, *arguments)
+                time.sleep(STALL_DURATION)
+                assert not call.done()
+                yield call
+            finally:
+                self.daemon.send_signal(signal.SIGCONT)
+
+
+def read_blocks(path):
+    """Returns the file, with the bytes before OFFSET replaced by the byte at OFFSET."""
+    data = path.read_bytes()
+    return data[OFFSET : OFFSET + 1] * OFFSET + data[OFFSET:]
+
+
+@pytest.fixture
+def paths(mounts):
+    (mounts[0] / "file").write_bytes(b"o" * FILE_SIZE)
+    return [mount / "file" for mount in mounts]
+
+
+@pytest.mark.parametrize("shape", CALL_SHAPES)
+def test_a_stalled_write_shows_no_torn_block(cluster, paths, shape):
+    buffer = StallingBuffer(cluster, shape)
+    with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
+        with buffer.stall(buffer.write, descriptor) as call:
+            for data in map(read_blocks, paths):
+                assert data.startswith(b"n") and find_torn_block(data) is None
+        assert call.result() == buffer.size
+        assert read_blocks(paths[1]) == (b"n" * (OFFSET + buffer.size)).ljust(FILE_SIZE, b"o")
+
+
+@pytest.mark.parametrize("shape", CALL_SHAPES)
+def test_a_stalled_read_returns_no_torn_block(cluster, paths, shape):
+    buffer = StallingBuffer(cluster, shape)
+    with open_descriptor(paths[0], os.O_RDONLY) as descriptor, buffer.stall(buffer.read, descriptor) as call:
+        paths[1].write_bytes(b"x" * FILE_SIZE)
+    assert call.result() == buffer.size
+    data = b"o" * OFFSET + buffer.mapping[:]
+    assert data.endswith(b"x") and find_torn_block(data) is None
+
+
+@pytest.mark.parametrize("flags", [os.O_SYNC, os.O_SYNC | os.O_APPEND], ids=["overwrite", "append"])
+def test_a_crash_during_a_synchronous_write_leaves_whole_blocks(cluster, paths, flags):
+    os.truncate(paths[0], OFFSET if flags & os.O_APPEND else FILE_SIZE)
+    buffer = StallingBuffer(cluster, "plain")
+    daemon = cluster.mount_processes[paths[0].parent]
+    with (
+        contextlib.suppress(OSError),
+        open_descriptor(paths[0], os.O_WRONLY | flags) as descriptor,
+        buffer.stall(buffer.write, descriptor),
+    ):
+        daemon.kill()
+        daemon.wait()
+    data = read_blocks(paths[1])
+    assert data.startswith(b"n") and len(data) % BLOCK_SIZE == 0 and find_torn_block(data) is None
+
+
+def test_a_stalled_append_stays_contiguous(cluster, paths):
+    os.truncate(paths[0], OFFSET)
+    buffer = StallingBuffer(cluster, "plain")
+    with (
+        open_descriptor(paths[0], os.O_WRONLY | os.O_APPEND) as first,
+        open_descriptor(paths[1], os.O_WRONLY | os.O_APPEND) as second,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        with buffer.stall(buffer.write, first):
+            append = pool.submit(os.write, second, b"x")
+            time.sleep(STALL_DURATION)
+        assert append.result() == 1
+    assert paths[1].read_bytes() == b"o" * OFFSET + b"n" * buffer.size + b"x"

@@ -1,0 +1,130 @@
+// Calls that reach the client as several requests, with long delays between or within them.
+#include "simulation/system/test_client.h"
+
+namespace dcfs {
+namespace {
+
+constexpr uint64_t kCutOffset = kBlockSize + 100;
+constexpr uint64_t kFileSize = 2 * kBlockSize;
+constexpr CallContinuation kContinuingPart{.thread_id = 1, .may_continue = true, .will_continue = true};
+constexpr CallContinuation kUncertainPart{.thread_id = 1, .may_continue = true};
+constexpr CallContinuation kLastPart{.thread_id = 1};
+
+template <ThreadStatus::State kState>
+CallContinuation set_thread_state(CallContinuation call) {
+  call.get_thread_status = [](uint64_t) { return ThreadStatus{kState}; };
+  return call;
+}
+
+class DelayedCallTest : public testing::Test {
+ protected:
+  DelayedCallTest() {
+    EXPECT_TRUE(client_.write(file_.handle, 0, old_data_).is_ok());
+    EXPECT_TRUE(client_.sync(file_.handle).is_ok());
+  }
+
+  Status write_head(CallContinuation call) {
+    return client_.write(file_.handle, 0, new_data_.substr(0, kCutOffset), call).get_status();
+  }
+  Status write_tail() {
+    return client_.write(file_.handle, kCutOffset, new_data_.substr(kCutOffset), kLastPart).get_status();
+  }
+  void start_other_read() {
+    other_client_.spawn([this](FileSystem& files) -> Task<> {
+      const BufferChain data = *co_await files.read(other_handle_, 0, kFileSize);
+      other_result_ = flatten_chain(data).get_string_view();
+    });
+  }
+
+  const std::string old_data_ = std::string(kFileSize, 'o');
+  const std::string new_data_ = std::string(kFileSize, 'n');
+  const std::string mixed_data_ = new_data_.substr(kBlockSize) + old_data_.substr(kBlockSize);
+  SimulatedCluster cluster_{make_small_stripe_options(1)};
+  TestClient client_{cluster_};
+  TestClient other_client_{cluster_};
+  const CreatedFile file_ = client_.create("file");
+  const FileHandle other_handle_ = other_client_.open(file_.attributes.inode_id(), kWritable);
+  std::string other_result_;
+};
+
+TEST_F(DelayedCallTest, AContinuingWriteHidesItsCutBlockAndDelaysNobody) {
+  ASSERT_TRUE(write_head(kContinuingPart).is_ok());
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), mixed_data_);
+  cluster_.get_simulator().run_for(1min);
+  EXPECT_EQ(client_.read(file_.handle, 0, kFileSize), mixed_data_);
+  ASSERT_TRUE(write_tail().is_ok());
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), new_data_);
+}
+
+TEST_F(DelayedCallTest, AContinuingReadKeepsItsCutBlockAndTheEndOfTheFile) {
+  constexpr uint64_t kSize = kFileSize + 200;
+  ASSERT_TRUE(client_.write(file_.handle, kFileSize, std::string(200, 'o')).is_ok());
+  std::string data = client_.read(file_.handle, 0, kFileSize + 100, kContinuingPart);
+  ASSERT_TRUE(other_client_.write(other_handle_, kFileSize, new_data_).is_ok());
+  cluster_.get_simulator().run_for(1min);
+  data += client_.read(file_.handle, data.size(), 50, kContinuingPart);
+  data += client_.read(file_.handle, data.size(), kFileSize, kLastPart);
+  EXPECT_EQ(data, std::string(kSize, 'o'));
+  EXPECT_EQ(client_.read(file_.handle, kSize, 1, kLastPart), "n");
+}
+
+TEST_F(DelayedCallTest, AnAbortedWriteLeavesWholeBlocksAndFailsTheHandleUnlessItsThreadWasKilled) {
+  const auto abort_write = [this](CallContinuation call) {
+    EXPECT_TRUE(write_head(call).is_ok());
+    return client_.run([&](FileSystem& files) {
+      files.end_call(file_.attributes.inode_id(), call.thread_id);
+      return files.sync(file_.handle);
+    });
+  };
+  EXPECT_TRUE(abort_write(set_thread_state<ThreadStatus::State::kExited>(kContinuingPart)).is_ok());
+  EXPECT_EQ(abort_write(kContinuingPart).get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), mixed_data_);
+}
+
+TEST_F(DelayedCallTest, AHoldLastsWhileItsThreadIsDescheduled) {
+  ASSERT_TRUE(write_head(set_thread_state<ThreadStatus::State::kRunnable>(kUncertainPart)).is_ok());
+  start_other_read();
+  cluster_.get_simulator().run_for(8s);
+  ASSERT_TRUE(write_tail().is_ok());
+  cluster_.get_simulator().run_for(1s);
+  EXPECT_EQ(other_result_, new_data_);
+}
+
+TEST_F(DelayedCallTest, AHoldEndsOnceItsThreadComputes) {
+  CallContinuation call = kUncertainPart;
+  call.get_thread_status = [](uint64_t) {
+    return ThreadStatus{ThreadStatus::State::kRunnable, get_time().time_since_epoch()};
+  };
+  ASSERT_TRUE(write_head(call).is_ok());
+  start_other_read();
+  cluster_.get_simulator().run_for(200ms);
+  EXPECT_EQ(other_result_, new_data_.substr(0, kCutOffset) + old_data_.substr(kCutOffset));
+}
+
+TEST_F(DelayedCallTest, AHoldLastsWhileASynchronousRequestWaitsForSlowDrives) {
+  const auto delay_drives = [this](Duration delay) {
+    for (ServerId id = 0; id < cluster_.get_server_count(); ++id) {
+      for (const auto& drive : cluster_.get_server(id).drives) drive->set_extra_delay(delay);
+    }
+  };
+  delay_drives(7s);
+  client_.spawn([&](FileSystem& files) -> Task<> {
+    const TimePoint start_time = get_time();
+    CallContinuation call = kUncertainPart;
+    call.is_synchronous = true;
+    const Buffer data = Buffer::copy_from(new_data_);
+    EXPECT_TRUE((co_await files.write(file_.handle, 0, data.slice(0, kCutOffset), call)).is_ok());
+    EXPECT_GT(get_time() - start_time, 6s);
+    co_await sleep_for(5ms);
+    const Buffer tail = data.slice(kCutOffset, kFileSize - kCutOffset);
+    EXPECT_TRUE((co_await files.write(file_.handle, kCutOffset, tail, kLastPart)).is_ok());
+  });
+  cluster_.get_simulator().run_for(1s);
+  start_other_read();
+  delay_drives(0s);
+  cluster_.get_simulator().run_for(1min);
+  EXPECT_EQ(other_result_, new_data_);
+}
+
+}  // namespace
+}  // namespace dcfs
