@@ -3,19 +3,13 @@
 #include <bit>
 
 #include "codec/crc32c.h"
+#include "common/hash.h"
 #include "common/units.h"
 
 namespace dcfs {
 namespace {
 
 static_assert(std::endian::native == std::endian::little, "checksums are stored in little-endian byte order");
-
-// The SplitMix64 finalizer.
-uint64_t mix_bits(uint64_t value) {
-  value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
-  value = (value ^ value >> 27) * 0x94d049bb133111eb;
-  return value ^ value >> 31;
-}
 
 // Returns the CRC32C of a block and the checksums that it carries. Its initial value is a hash of the address, so a
 // block that is valid elsewhere is invalid here.

@@ -2,15 +2,10 @@
 
 #include <bit>
 
+#include "common/hash.h"
+
 namespace dcfs::storage {
 namespace {
-
-// The finalizer of SplitMix64. Digests are compared between servers, so it is part of the wire format.
-uint64_t mix_bits(uint64_t value) {
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
-}
 
 uint64_t hash_stripe(StripeId stripe, const StripeLayout& layout) {
   return mix_bits(mix_bits(stripe) + (uint64_t{layout.piece_size} << 8 | layout.data_count));

@@ -3,9 +3,9 @@
 #include <unordered_set>
 
 #include "bench/history/file_history.h"
-#include "bench/history/hash.h"
 #include "bench/history/history_checker.h"
 #include "bench/history/namespace_model.h"
+#include "common/hash.h"
 
 namespace dcfs::history {
 namespace {

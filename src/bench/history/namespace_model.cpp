@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "bench/history/hash.h"
+#include "common/hash.h"
 
 namespace dcfs::history {
 namespace {

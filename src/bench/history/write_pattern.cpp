@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "bench/history/hash.h"
+#include "common/hash.h"
 
 namespace dcfs::history {
 namespace {
