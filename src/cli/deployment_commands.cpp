@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "client/client_runtime.h"
 #include "common/log.h"
+#include "drive/blank_device.h"
 #include "server/server_runtime.h"
 
 namespace dcfs {
@@ -51,16 +52,26 @@ Status initialize(const std::filesystem::path& config_path, const std::vector<pr
   return {};
 }
 
+Status erase_drive(const std::filesystem::path& path) {
+  return EventLoop("dcfs-erase").run_task([&]() -> Task<Status> {
+    DCFS_CO_ASSIGN_OR_RETURN(const auto device, open_block_device(path, /*create_size=*/0));
+    co_return co_await erase_device(*device);
+  });
+}
+
 }  // namespace
 
 void add_deployment_commands(CLI::App& app) {
   const auto directory = std::make_shared<std::string>();
   CLI::App& credentials = *app.add_subcommand("credentials", "Generate the credential files of a new cluster");
   credentials.add_option("--dir", *directory, "The directory to write them to")->required();
-  set_action(credentials, [directory]() -> Status {
-    DCFS_RETURN_IF_ERROR(ensure_directory(*directory));
-    return generate_credentials(*directory);
-  });
+  set_action(credentials, [directory] { return generate_credentials(*directory); });
+
+  const auto drive_path = std::make_shared<std::string>();
+  CLI::App& erase = *app.add_subcommand("erase-drive", "Make a used device blank, so that a server accepts it");
+  erase.add_option("DEVICE", *drive_path, "A block device or file that is not in use")->required();
+  erase.add_flag("--yes")->description("Confirms that its data is destroyed")->required();
+  set_action(erase, [drive_path] { return erase_drive(*drive_path); });
 
   const auto arguments = std::make_shared<ServerArguments>();
   CLI::App& server = *app.add_subcommand("server", "Run one server in the foreground");

@@ -55,13 +55,19 @@ class FileDevice final : public BlockDevice {
   }
 
   Status initialize(uint64_t create_size) {
-    if (flock(descriptor_.get(), LOCK_EX | LOCK_NB) != 0) {
+    struct stat opened{};
+    if (fstat(descriptor_.get(), &opened) != 0) return make_file_error(errno, "find");
+    is_block_device_ = S_ISBLK(opened.st_mode);
+    // O_EXCL has claimed a block device. A lock on it would make udev defer its events for as long as the server runs.
+    if (!is_block_device_ && flock(descriptor_.get(), LOCK_EX | LOCK_NB) != 0) {
       if (errno != EWOULDBLOCK) return make_file_error(errno, "lock");
-      return make_error(ErrorCode::kUnavailable, "the drive {} is in use by another server", path_.native());
+      return make_error(ErrorCode::kUnavailable, "the drive {} is in use by another server, or is listed twice",
+                        path_.native());
     }
     DCFS_ASSIGN_OR_RETURN(size_, read_size());
     // An empty file is new, or its creation was interrupted.
-    if (size_ == 0 && create_size > 0) DCFS_RETURN_IF_ERROR(set_file_size(create_size));
+    if (!is_block_device_ && size_ == 0 && create_size > 0) DCFS_RETURN_IF_ERROR(set_file_size(create_size));
+    is_dedicated_ = !is_block_device_ && size_ == create_size;
     if (is_memory_file()) {
       mapping_ = Buffer::map_file(descriptor_.get(), size_);
     } else {
@@ -73,6 +79,7 @@ class FileDevice final : public BlockDevice {
   }
 
   uint64_t get_size() const override { return size_; }
+  bool is_dedicated() const override { return is_dedicated_; }
 
   Task<Status> read(uint64_t offset, Buffer destination) override {
     return transfer(FileOperation::Kind::kRead, offset, {std::move(destination)});
@@ -120,8 +127,15 @@ class FileDevice final : public BlockDevice {
         make_system_error(error_number, fmt::format("cannot {} the drive {}", action, path_.native())).get_message()};
   }
 
-  // Fails if the path no longer names the open file.
   Result<uint64_t> read_size() const {
+    if (!is_block_device_) return read_file_size();
+    uint64_t size = 0;
+    if (ioctl(descriptor_.get(), BLKGETSIZE64, &size) != 0) return make_file_error(errno, "get the size of");
+    return size;
+  }
+
+  // Fails if the path no longer names the open file, whose contents would be gone at the next start.
+  Result<uint64_t> read_file_size() const {
     struct stat opened{};
     struct stat named{};
     if (fstat(descriptor_.get(), &opened) != 0 || stat(path_.c_str(), &named) != 0)
@@ -130,13 +144,8 @@ class FileDevice final : public BlockDevice {
       return make_error(ErrorCode::kIoError, "the drive {} was replaced by another file", path_.native());
     }
     if (S_ISREG(opened.st_mode)) return static_cast<uint64_t>(opened.st_size);
-    if (!S_ISBLK(opened.st_mode)) {
-      return make_error(ErrorCode::kInvalidArgument, "the drive {} is neither a regular file nor a block device",
-                        path_.native());
-    }
-    uint64_t size = 0;
-    if (ioctl(descriptor_.get(), BLKGETSIZE64, &size) != 0) return make_file_error(errno, "get the size of");
-    return size;
+    return make_error(ErrorCode::kInvalidArgument, "the drive {} is neither a regular file nor a block device",
+                      path_.native());
   }
 
   Status set_file_size(uint64_t size) {
@@ -185,6 +194,8 @@ class FileDevice final : public BlockDevice {
   std::filesystem::path path_;
   UniqueDescriptor descriptor_;
   uint64_t size_ = 0;
+  bool is_block_device_ = false;
+  bool is_dedicated_ = false;
   Buffer mapping_;                // Only for a file on tmpfs.
   std::shared_ptr<IoRing> ring_;  // Null for a file on tmpfs.
   std::vector<std::shared_ptr<FileOperation>> cancelled_operations_;
@@ -197,7 +208,12 @@ class FileDevice final : public BlockDevice {
 Result<std::unique_ptr<BlockDevice>> open_block_device(const std::filesystem::path& path, uint64_t create_size) {
   // Without O_CREAT, O_EXCL refuses a block device that is mounted, and has no effect on a regular file.
   int descriptor = ::open(path.c_str(), O_RDWR | O_CLOEXEC | O_EXCL);
-  if (descriptor < 0 && errno == ENOENT && create_size > 0) {
+  if (descriptor < 0 && errno == EBUSY) {
+    return make_error(ErrorCode::kUnavailable, "the drive {} is mounted or in use, or is listed twice", path.native());
+  }
+  // A missing device must not become a file in memory.
+  const bool is_device_path = path.native().starts_with("/dev/") && !path.native().starts_with("/dev/shm/");
+  if (descriptor < 0 && errno == ENOENT && create_size > 0 && !is_device_path) {
     descriptor = ::open(path.c_str(), O_RDWR | O_CLOEXEC | O_CREAT, S_IRUSR | S_IWUSR);
   }
   if (descriptor < 0) {

@@ -23,8 +23,11 @@ class BlockDevice {
   virtual Buffer get_mapping() const { return {}; }
   // Makes every write that has completed durable. Also waits for cancelled writes to take effect.
   virtual Task<Status> sync() = 0;
-  // Fails if the path no longer names the device that was opened, or if its size changed.
+  // Fails if the size changed, or if the path no longer names the file that was opened.
   virtual Status check_identity() = 0;
+  // True for a file as open_block_device() creates it, in which unknown contents are damage. In anything else they may
+  // be another program's data: device names change, and replacement drives are not always new.
+  virtual bool is_dedicated() const { return true; }
 };
 
 // Opens `path` exclusively, with O_DIRECT and io_uring. If it does not exist and `create_size` is not 0, creates a

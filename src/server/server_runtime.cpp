@@ -4,15 +4,11 @@
 #include <sys/file.h>
 
 #include <regex>
-#include <thread>
 
 #include "common/log.h"
 
 namespace dcfs {
 namespace {
-
-constexpr Duration kDriveLockTimeout = 3s;
-constexpr Duration kDriveLockRetryDelay = 20ms;
 
 // Locks the server's directory and checks that it does not belong to another cluster or server.
 Result<UniqueDescriptor> claim_directory(const ServerConfig& config, const ClusterId& cluster_id) {
@@ -65,14 +61,7 @@ Result<std::unique_ptr<ServerRuntime>> ServerRuntime::start(const ServerConfig& 
   DCFS_RETURN_IF_ERROR(server->data_.listen(config, credential, config.listen_data_address, config.network_bandwidth));
   DCFS_ASSIGN_OR_RETURN(server->directory_lock_, claim_directory(config, credential.get_cluster_id()));
   DCFS_RETURN_IF_ERROR(server->start_control_services(config));
-  // The kernel can release the drive locks of a killed process a moment after it has ended.
-  const auto deadline = std::chrono::steady_clock::now() + kDriveLockTimeout;
-  Status status = server->start_data_services(config, credential.get_cluster_id());
-  while (status.get_code() == ErrorCode::kUnavailable && std::chrono::steady_clock::now() < deadline) {
-    std::this_thread::sleep_for(kDriveLockRetryDelay);
-    status = server->start_data_services(config, credential.get_cluster_id());
-  }
-  DCFS_RETURN_IF_ERROR(status);
+  DCFS_RETURN_IF_ERROR(server->start_data_services(config, credential.get_cluster_id()));
   DCFS_LOG_INFO("server {} of cluster {} is listening on {}", config.record.id(), credential.get_cluster_id(),
                 config.listen_address);
   return server;

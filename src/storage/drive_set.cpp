@@ -10,6 +10,12 @@ constexpr Duration kCheckInterval = 1s;
 constexpr Duration kReleasePollInterval = 50ms;
 constexpr Duration kRestoreRetryDelay = 5s;
 
+// A timeout damages nothing, and one stalled controller can cause it on many drives at once. A device that is missing
+// at the start may be attached later.
+bool can_return_intact(const DriveState& state) {
+  return state.failure.get_code() == (state.format_id == 0 ? ErrorCode::kNotFound : ErrorCode::kUnavailable);
+}
+
 }  // namespace
 
 DriveSet::DriveSet(ClusterClient& cluster, const StorageOptions& options, std::vector<DriveState> states)
@@ -94,8 +100,7 @@ Task<> DriveSet::monitor_drive(uint32_t index) {
       co_await check_drive(index);
     } else if (is_reformat_requested_[index]) {
       co_await restore_drive(index, /*should_reformat=*/true);
-    } else if (states_[index].failure.get_code() == ErrorCode::kUnavailable && states_[index].format_id != 0) {
-      // A timeout damages nothing, and one stalled controller can cause it on many drives at once.
+    } else if (can_return_intact(states_[index])) {
       co_await restore_drive(index, /*should_reformat=*/false);
     }
   }
@@ -119,15 +124,19 @@ Task<> DriveSet::restore_drive(uint32_t index, bool should_reformat) {
   while (!old_drive.expired()) co_await sleep_for(kReleasePollInterval);
 
   const char* action = should_reformat ? "reformatted" : "reopened";
-  auto state = co_await (should_reformat ? reformat_drive(cluster_.get_map(), options_, index)
-                                         : reopen_drive(options_, index, states_[index].format_id));
+  auto state = co_await (should_reformat ? reformat_drive(cluster_.get_map(), options_, states_, index)
+                                         : reopen_drive(options_, states_, index));
   if (should_reformat || state.is_ok()) is_reformat_requested_[index] = false;
   if (!state.is_ok()) {
-    DCFS_LOG_WARNING("drive {} cannot be {}: {}", options_.drives[index].name, action, state.get_status().to_string());
+    const std::string error = state.get_status().to_string();
+    if (std::exchange(restore_errors_[index], error) != error) {
+      DCFS_LOG_WARNING("drive {} cannot be {}: {}", options_.drives[index].name, action, error);
+    }
     co_await sleep_for(kRestoreRetryDelay);
     co_return;
   }
   DCFS_LOG_INFO("drive {} was {}", options_.drives[index].name, action);
+  restore_errors_.erase(index);
   states_[index] = *std::move(state);
   state_change_.notify_all();
 }

@@ -52,6 +52,7 @@ class DriveSet {
   const uint64_t incarnation_;
   std::vector<DriveState> states_;
   std::vector<bool> is_reformat_requested_;
+  std::map<uint32_t, std::string> restore_errors_;  // By index: the last one that was logged.
   std::map<uint64_t, DriveId> ids_by_format_;
   uint64_t scanned_epoch_ = 0;  // Up to which `ids_by_format_` reflects the map.
   std::optional<uint64_t> registration_epoch_;

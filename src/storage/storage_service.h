@@ -30,8 +30,8 @@ struct StorageOptions {
 class StorageService {
  public:
   // Opens the drives and formats blank ones. A damaged drive is reported as failed. Fails, having written nothing, if
-  // a drive belongs to another cluster or server, is in use, has a newer format, or holds foreign data and the cluster
-  // has never used it.
+  // a drive belongs to another cluster or server, is in use, or has a newer format, or if the cluster has never used
+  // it and it holds foreign data or cannot be opened.
   static Task<Result<std::unique_ptr<StorageService>>> start(ClusterClient& cluster, StorageOptions options);
 
   ~StorageService();
