@@ -5,6 +5,10 @@
 namespace dcfs {
 
 Result<HostAndPort> parse_address(std::string_view text) {
+  if (text.find_first_of(", ") != std::string_view::npos) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      R"('{}' is not one HOST:PORT; a list is written ["HOST:PORT", "HOST:PORT"])", text);
+  }
   const size_t colon = text.rfind(':');
   if (colon != std::string_view::npos && colon > 0) {
     HostAndPort address{std::string(text.substr(0, colon))};

@@ -8,6 +8,8 @@
 #include <charconv>
 #include <variant>
 
+#include "common/spelling.h"
+
 namespace dcfs {
 namespace {
 
@@ -119,9 +121,10 @@ std::string normalize_setting_key(std::string_view key) {
 Status apply_setting(ClusterSettings& settings, std::string_view key, std::string_view value) {
   const auto* definition = std::ranges::find(kDefinitions, normalize_setting_key(key), &Definition::key);
   if (definition == kDefinitions.end()) {
-    std::string keys;
-    for (const Definition& known : kDefinitions) keys += fmt::format("{}{}", keys.empty() ? "" : ", ", known.key);
-    return make_error(ErrorCode::kInvalidArgument, "unknown setting '{}'; the settings are {}", key, keys);
+    std::array<std::string_view, kDefinitions.size()> keys;
+    std::ranges::transform(kDefinitions, keys.begin(), &Definition::key);
+    return make_error(ErrorCode::kInvalidArgument, "unknown setting '{}'; {}", key,
+                      suggest_name(normalize_setting_key(key), keys));
   }
   const std::string text = boost::trim_copy(std::string(value));
   return std::visit([&](const auto& field) { return field.parse(settings, text); }, definition->field)

@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
 #include <charconv>
+#include <regex>
 #include <sstream>
 
 #include "common/files.h"
+#include "common/spelling.h"
 #include "common/units.h"
 
 namespace dcfs {
@@ -17,7 +19,8 @@ Result<std::string> convert_scalar(const toml::node& node) {
   if (node.is_string()) return boost::trim_copy(node.as_string()->get());
   if (node.is_integer()) return std::to_string(node.as_integer()->get());
   if (node.is_boolean()) return std::string(node.as_boolean()->get() ? "true" : "false");
-  return Status(ErrorCode::kInvalidArgument, "expected a string, an integer or a boolean");
+  if (node.is_array()) return Status(ErrorCode::kInvalidArgument, "expected one value, not a list");
+  return Status(ErrorCode::kInvalidArgument, "expected a string in quotation marks, an integer or a boolean");
 }
 
 Result<std::vector<std::string>> convert_value(const toml::node& node, const ConfigKey& key) {
@@ -35,9 +38,26 @@ Result<std::vector<std::string>> convert_value(const toml::node& node, const Con
 Result<const ConfigKey*> find_key(std::string_view spelling, std::span<const ConfigKey> keys) {
   const std::string name = boost::replace_all_copy(boost::to_lower_copy(std::string(spelling)), "-", "_");
   if (const auto key = std::ranges::find(keys, name, &ConfigKey::name); key != keys.end()) return &*key;
-  std::vector<std::string> names;
+  std::vector<std::string_view> names;
   for (const ConfigKey& key : keys) names.emplace_back(key.name);
-  return make_error(ErrorCode::kInvalidArgument, "unknown key; the keys are {}", boost::join(names, ", "));
+  return make_error(ErrorCode::kInvalidArgument, "unknown key; {}", suggest_name(name, names));
+}
+
+// The usual cause is a size, an address or a path without quotation marks.
+Status describe_syntax_error(const std::filesystem::path& path, const std::string& text,
+                             const toml::parse_error& error) {
+  constexpr size_t kMaxQuotedLength = 120;
+  const toml::source_position position = error.source().begin;
+  std::istringstream lines(text);
+  std::string line;
+  for (size_t number = 0; number < position.line; ++number) std::getline(lines, line);
+  std::string message = fmt::format("{}:{}:{}: {}", path.string(), position.line, position.column, error.description());
+  std::smatch match;
+  line = boost::trim_copy(line.substr(0, kMaxQuotedLength));
+  if (std::regex_match(line, match, std::regex(R"(([\w-]+)\s*=\s*([\w/.][^"'#]*?)\s*(#.*)?)"))) {
+    message += fmt::format("; did you mean {} = \"{}\"?", match.str(1), match.str(2));
+  }
+  return {ErrorCode::kInvalidArgument, std::move(message)};
 }
 
 }  // namespace
@@ -48,13 +68,15 @@ Result<ConfigValues> ConfigValues::load(const std::filesystem::path& path, std::
   try {
     table = toml::parse(text);
   } catch (const toml::parse_error& error) {
-    return make_error(ErrorCode::kInvalidArgument, "{}:{}:{}: {}", path.string(), error.source().begin.line,
-                      error.source().begin.column, error.description());
+    return describe_syntax_error(path, text, error);
   }
   ConfigValues config;
   config.source_ = path.string();
   for (const auto& [spelling, node] : table) {
     const std::string context = fmt::format("{}:{}: {}", path.string(), node.source().begin.line, spelling.str());
+    if (node.is_table()) {
+      return make_error(ErrorCode::kInvalidArgument, "{}: the file has no sections; delete the header", context);
+    }
     const auto key = find_key(spelling.str(), keys);
     if (!key.is_ok()) return key.get_status().add_context(context);
     if (config.contains((*key)->name)) return make_error(ErrorCode::kInvalidArgument, "{}: duplicate key", context);

@@ -88,6 +88,10 @@ std::string format_quantity(double value, std::span<const Unit> ascending_units)
 Result<uint64_t> parse_size(std::string_view text) {
   if (const auto bytes = parse_quantity(text, kBinaryUnits)) return *bytes;
   if (const auto bytes = parse_quantity(text, kDecimalUnits)) return *bytes;
+  // Some programs read 1G as 10^9 and others as 2^30.
+  if (parse_quantity(fmt::format("{}iB", text), kBinaryUnits)) {
+    return make_error(ErrorCode::kInvalidArgument, "invalid size \"{0}\": did you mean {0}iB or {0}B?", text);
+  }
   return make_error(ErrorCode::kInvalidArgument,
                     "invalid size \"{}\": expected a non-negative number and a unit, such as 512MiB or 1.5GiB", text);
 }

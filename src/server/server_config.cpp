@@ -36,6 +36,10 @@ Result<ServerConfig> parse_server_config(ConfigValues values) {
 
   HostAndPort control = *parse_address(config.record.address());
   if (control.port == UINT16_MAX) return Status(ErrorCode::kInvalidArgument, "address: port 65535 has no next port");
+  if (control.host == "0.0.0.0" || control.host == "[::]") {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "address: others cannot connect to {0}; set listen_host = \"{0}\" instead", control.host);
+  }
   HostAndPort data{control.host, static_cast<uint16_t>(control.port + 1)};
   config.record.set_data_address(data.to_string());
   if (!listen_host.empty()) control.host = data.host = listen_host;

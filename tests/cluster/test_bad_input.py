@@ -23,6 +23,7 @@ def assert_refused(result, *causes):
         ([], {"drive_size": "12parsecs"}, "12parsecs"),
         ([], {"drive_size": "1MiB"}, "minimum"),
         (["--set", "rebuild.grace=1s"], {}, "rebuild.grace_period"),
+        (["--set", "layout.codek=clay"], {}, "did you mean 'layout.codec'?"),
         (["--set", "rebuild.grace_period=soon"], {}, "soon"),
     ],
 )
@@ -36,7 +37,15 @@ def test_bad_flags_create_nothing(prepare_cluster, arguments, options, cause):
     ("text", "cause"),
     [
         ('servers = ["127.0.0.1:1"\ncredential = "x"', "client.toml:2"),
-        ('servrs = ["127.0.0.1:1"]', "servrs: unknown key"),
+        ('servrs = ["127.0.0.1:1"]', "servrs: unknown key; did you mean 'servers'?"),
+        ("colour = 1", "colour: unknown key; expected one of servers, credential"),
+        ('[client]\nservers = ["127.0.0.1:1"]', "client: the file has no sections"),
+        ("memory_limit = 2GiB  # Unquoted.\r\n", 'did you mean memory_limit = "2GiB"?'),
+        ('servers = "127.0.0.1:1, 127.0.0.1:2"', "servers: '127.0.0.1:1, 127.0.0.1:2' is not one HOST:PORT"),
+        (
+            'servers = "h:1"\ncredential = "x"\nmemory_limit = "2G"',
+            'memory_limit: invalid size "2G": did you mean 2GiB',
+        ),
         ('servers = ["localhost"]\ncredential = "x"', "'localhost' is not HOST:PORT"),
         ('servers = ["127.0.0.1:1"]', "credential"),
         ('servers = ["127.0.0.1:1"]\ncredential = "absent.pem"', "absent.pem"),
