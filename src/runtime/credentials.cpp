@@ -5,10 +5,12 @@
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <span>
 
+#include "common/files.h"
 #include "common/units.h"
 #include "runtime/openssl.h"
 
@@ -17,7 +19,6 @@ namespace {
 
 using openssl::Pointer;
 
-constexpr size_t kMaxFileSize = 64 * kKiB;
 constexpr size_t kMaxPeerCertificateBytes = 8 * kKiB;
 constexpr size_t kClusterIdBytes = 16;
 constexpr mode_t kFileMode = 0600;
@@ -68,21 +69,12 @@ Status write_credential_file(const std::filesystem::path& path, const Identity& 
   return error;
 }
 
-Status sync_directory(const std::filesystem::path& directory) {
-  const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  const bool is_synced = descriptor >= 0 && fsync(descriptor) == 0;
-  const Status status = is_synced ? Status() : make_system_error(errno, "cannot sync " + directory.string());
-  if (descriptor >= 0) close(descriptor);
-  return status;
-}
-
-Result<std::string> read_credential_file(const std::filesystem::path& path) {
-  const std::unique_ptr<FILE, int (*)(FILE*)> file(std::fopen(path.c_str(), "re"), std::fclose);
-  if (!file) return make_system_error(errno, "cannot open credential " + path.string());
-  std::string contents(kMaxFileSize, '\0');
-  contents.resize(std::fread(contents.data(), 1, contents.size(), file.get()));
-  if (std::ferror(file.get()) != 0) return make_system_error(errno, "cannot read credential " + path.string());
-  return contents;
+// Access for the group is allowed, so that several users of a machine can share a client credential.
+Status check_file_mode(const std::filesystem::path& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0 || (status.st_mode & S_IRWXO) == 0) return {};
+  return make_error(ErrorCode::kPermissionDenied, "every user can access it (mode {:04o}); run `chmod 600 {}`",
+                    status.st_mode & ALLPERMS, path.string());
 }
 
 // Makes an encrypted PEM block fail instead of prompting on the terminal.
@@ -118,9 +110,11 @@ Result<std::shared_ptr<SSL_CTX>> create_tls_context(const Identity& identity, X5
 }  // namespace
 
 Result<Credential> Credential::load(const std::filesystem::path& path) {
-  DCFS_ASSIGN_OR_RETURN(const std::string pem, read_credential_file(path));
-  Result<Credential> credential = parse(pem);
+  const Result<std::string> pem = read_text_file(path);
+  DCFS_RETURN_IF_ERROR(pem.get_status().add_context("credential"));
+  Result<Credential> credential = parse(*pem);
   ERR_clear_error();
+  if (const Status status = check_file_mode(path); credential.is_ok() && !status.is_ok()) credential = status;
   if (credential.is_ok()) return credential;
   return credential.get_status().add_context("invalid credential " + path.string());
 }
@@ -148,9 +142,8 @@ Result<Credential> Credential::parse(const std::string& pem) {
 
 Status generate_credentials(const std::filesystem::path& directory) {
   const auto get_path = [&](Role role) { return directory / fmt::format("{}.pem", get_role_name(role)); };
+  DCFS_RETURN_IF_ERROR(ensure_directory(directory));
   std::error_code error;
-  std::filesystem::create_directories(directory, error);
-  if (error) return make_system_error(error.value(), "cannot create directory " + directory.string());
   for (const Role role : kAllRoles) {
     if (std::filesystem::exists(get_path(role), error)) {
       return make_error(ErrorCode::kAlreadyExists, "credential {} already exists", get_path(role).string());
