@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/un.h>
 #include <sys/wait.h>
 
 #include <array>
@@ -54,6 +56,19 @@ std::vector<char*> make_pointer_array(std::vector<std::string>& strings) {
   return pointers;
 }
 
+// The protocol of sd_notify(3), for units of Type=notify.
+void notify_service_manager() {
+  constexpr std::string_view kMessage = "READY=1";
+  const char* path = std::getenv("NOTIFY_SOCKET");
+  if (path == nullptr) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const size_t length = std::string_view(path).copy(address.sun_path, sizeof(address.sun_path));
+  if (address.sun_path[0] == '@') address.sun_path[0] = '\0';
+  const UniqueDescriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ::sendto(socket.get(), kMessage.data(), kMessage.size(), 0, reinterpret_cast<const sockaddr*>(&address),
+           offsetof(sockaddr_un, sun_path) + length);
+}
+
 }  // namespace
 
 Result<BackgroundProcess> BackgroundProcess::spawn(std::vector<std::string> arguments,
@@ -82,7 +97,7 @@ Result<BackgroundProcess> BackgroundProcess::spawn(std::vector<std::string> argu
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setsigmask(&attributes, &no_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
   const int error = posix_spawn(&process.identity_.pid, arguments[0].c_str(), &actions, &attributes,
                                 make_pointer_array(arguments).data(), make_pointer_array(environment).data());
   posix_spawnattr_destroy(&attributes);
@@ -105,7 +120,10 @@ Status BackgroundProcess::wait_until_started(Duration timeout) {
 
 void report_start(const Status& status) {
   static bool is_pending = std::getenv(kReportVariable) != nullptr;
+  if (status.is_ok()) notify_service_manager();
   if (!std::exchange(is_pending, false)) return;
+  // Not earlier: autofs blocks every process group but that of mount(8) until the file system is mounted.
+  ::setsid();
   const UniqueDescriptor pipe(kReportDescriptor);
   static_cast<void>(write_fully(pipe.get(), status.is_ok() ? kSuccessReport : status.get_message()));
 }

@@ -17,7 +17,7 @@ struct ProcessIdentity {
   uint64_t start_time = 0;  // Field 22 of /proc/PID/stat.
 };
 
-// A `dcfs` subcommand that runs in its own session and outlives its parent.
+// A `dcfs` subcommand that outlives its parent. Once started, it has its own session.
 class BackgroundProcess {
  public:
   // Runs this executable with `arguments`, and appends its output to `log_path`.
@@ -32,7 +32,7 @@ class BackgroundProcess {
   UniqueDescriptor report_pipe_;
 };
 
-// Tells the parent the result of starting, if this is a BackgroundProcess. Only the first call has an effect.
+// Tells systemd of a successful start, and the parent of a BackgroundProcess the result of the first call.
 void report_start(const Status& status);
 
 bool is_process_running(const ProcessIdentity& process);

@@ -34,8 +34,8 @@ void set_action(CLI::App& command, std::function<Status()> action) {
 CLI::App& add_client_command(CLI::App& parent, const std::string& name, const std::string& description,
                              std::function<Status(const std::filesystem::path&)> action) {
   CLI::App& command = *parent.add_subcommand(name, description);
-  const auto path = std::make_shared<std::string>();
-  command.add_option("--config", *path, "The client configuration file")->envname("DCFS_CONFIG")->required();
+  const auto path = std::make_shared<std::string>("/etc/dcfs/client.toml");
+  command.add_option("--config", *path, "The client configuration file")->envname("DCFS_CONFIG")->capture_default_str();
   set_action(command, [path, action = std::move(action)] { return action(*path); });
   return command;
 }
@@ -64,6 +64,10 @@ void add_settings_option(CLI::App& command, std::vector<proto::SettingRecord>& s
   };
   command.add_option_function<std::vector<std::string>>("--set", parse_assignments, "A cluster setting")
       ->type_name("KEY=VALUE");
+}
+
+std::vector<const CLI::App*> list_visible_subcommands(const CLI::App& command) {
+  return command.get_subcommands([](const CLI::App* subcommand) { return !subcommand->get_group().empty(); });
 }
 
 void print_json(const nlohmann::ordered_json& value) {

@@ -28,12 +28,17 @@ void add_shape_options(CLI::App& command, LocalClusterShape& shape);
 // Adds the repeatable option --set KEY=VALUE.
 void add_settings_option(CLI::App& command, std::vector<proto::SettingRecord>& settings);
 
+// Omits the subcommands that only packages and shells use.
+std::vector<const CLI::App*> list_visible_subcommands(const CLI::App& command);
+
 // Bytes that are not UTF-8, as file names may contain, become U+FFFD.
 void print_json(const nlohmann::ordered_json& value);
 
 void add_cluster_commands(CLI::App& app);
 void add_deployment_commands(CLI::App& app);
 void add_mount_command(CLI::App& app);
+void add_manual_command(CLI::App& app);
+void add_complete_command(CLI::App& app);
 void add_status_commands(CLI::App& app);
 void add_config_commands(CLI::App& app);
 void add_operations_commands(CLI::App& app);

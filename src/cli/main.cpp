@@ -48,5 +48,7 @@ int main(int argc, char** argv) {
   dcfs::add_locate_command(app);
   dcfs::add_bench_commands(app);
   dcfs::add_simulate_command(app);
+  dcfs::add_manual_command(app);
+  dcfs::add_complete_command(app);
   CLI11_PARSE(app, argc, argv);
 }

@@ -4,26 +4,43 @@
 #include "client/client_runtime.h"
 #include "common/log.h"
 #include "fuse/fuse_mount.h"
+#include "fuse/mount_options.h"
 
 namespace dcfs {
 namespace {
 
 struct MountArguments {
   std::string mount_point;
+  std::vector<std::string> options;
   std::string log_path = "/dev/null";
   bool is_foreground = false;
 };
 
+Status check_mount_point(const std::filesystem::path& path) {
+  std::error_code error;
+  if (std::filesystem::is_directory(path, error)) return {};
+  if (error == std::errc::not_connected) {
+    return make_error(ErrorCode::kBusy, "mount point {} has a mount whose process has ended; unmount it first",
+                      path.string());
+  }
+  return make_system_error(error ? error.value() : ENOTDIR, "mount point " + path.string());
+}
+
 Status run_mount(const std::filesystem::path& config_path, const MountArguments& arguments) {
+  // `mount -a` recognizes a mounted entry of fstab by its source.
+  DCFS_ASSIGN_OR_RETURN(const std::string fuse_options,
+                        fuse::convert_mount_options(std::filesystem::absolute(config_path), arguments.options));
+  DCFS_RETURN_IF_ERROR(check_mount_point(arguments.mount_point));
   if (!arguments.is_foreground) {
-    return start_mount_process(config_path, arguments.mount_point, arguments.log_path).get_status();
+    return start_mount_process(config_path, arguments.mount_point, arguments.log_path, arguments.options).get_status();
   }
   configure_logging(LogLevel::kInfo);
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config_path, Role::kClient));
   client->start_transfer_threads();
   DCFS_RETURN_IF_ERROR(client->connect_file_system());
-  return run_fuse_mount(client->get_loop(), client->get_file_system(),
-                        {.mount_point = arguments.mount_point, .on_mounted = [] { report_start({}); }});
+  return run_fuse_mount(
+      client->get_loop(), client->get_file_system(),
+      {.mount_point = arguments.mount_point, .fuse_options = fuse_options, .on_mounted = [] { report_start({}); }});
 }
 
 }  // namespace
@@ -32,7 +49,10 @@ void add_mount_command(CLI::App& app) {
   const auto arguments = std::make_shared<MountArguments>();
   CLI::App& command = add_client_command(app, "mount", "Mount the file system",
                                          [arguments](const auto& path) { return run_mount(path, *arguments); });
-  command.add_option("MOUNTPOINT", arguments->mount_point)->required()->check(CLI::ExistingDirectory);
+  command.add_option("MOUNTPOINT", arguments->mount_point, "An existing directory")->required();
+  command.add_option("-o,--options", arguments->options, "Options of mount(8), such as ro, noexec or allow_other")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   command.add_flag("--foreground", arguments->is_foreground, "Stay attached, and log to standard error");
   command.add_option("--log", arguments->log_path, "The log file of a background mount")->excludes("--foreground");
 }

@@ -55,20 +55,21 @@ Channel::~Channel() {
   fuse_session_destroy(session_);
 }
 
-Result<std::unique_ptr<Channel>> Channel::mount(const std::filesystem::path& mount_point, fuse_lowlevel_ops operations,
+Result<std::unique_ptr<Channel>> Channel::mount(const std::filesystem::path& mount_point,
+                                                const std::string& fuse_options, fuse_lowlevel_ops operations,
                                                 void* context) {
   operations.init = [](void* channel, fuse_conn_info* connection) {
     static_cast<Channel*>(channel)->negotiate_features(*connection);
   };
   std::unique_ptr<Channel> channel(new Channel(context));
-  DCFS_RETURN_IF_ERROR(channel->start_session(mount_point, operations));
+  DCFS_RETURN_IF_ERROR(channel->start_session(mount_point, fuse_options, operations));
   return channel;
 }
 
-Status Channel::start_session(const std::filesystem::path& mount_point, const fuse_lowlevel_ops& operations) {
+Status Channel::start_session(const std::filesystem::path& mount_point, const std::string& fuse_options,
+                              const fuse_lowlevel_ops& operations) {
   std::string program = "dcfs";
-  std::string options = fmt::format("-ofsname=dcfs,subtype=dcfs,default_permissions,noatime,max_read={}{}",
-                                    max_io_size_, geteuid() == 0 ? ",allow_other" : "");
+  std::string options = fmt::format("-o{},max_read={}", fuse_options, max_io_size_);
   std::array argument_values{program.data(), options.data()};
   fuse_args arguments{.argc = argument_values.size(), .argv = argument_values.data(), .allocated = 0};
   session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);

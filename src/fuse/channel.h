@@ -23,7 +23,8 @@ class Channel {
   };
 
   // The callbacks in `operations` get `context` from get_context().
-  static Result<std::unique_ptr<Channel>> mount(const std::filesystem::path& mount_point, fuse_lowlevel_ops operations,
+  static Result<std::unique_ptr<Channel>> mount(const std::filesystem::path& mount_point,
+                                                const std::string& fuse_options, fuse_lowlevel_ops operations,
                                                 void* context);
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
@@ -53,7 +54,8 @@ class Channel {
   enum class ReplyKind : uint8_t { kOther, kInit, kOpen, kDeferred };
 
   explicit Channel(void* context);
-  Status start_session(const std::filesystem::path& mount_point, const fuse_lowlevel_ops& operations);
+  Status start_session(const std::filesystem::path& mount_point, const std::string& fuse_options,
+                       const fuse_lowlevel_ops& operations);
   void negotiate_features(fuse_conn_info& connection);
   ssize_t write_reply(std::span<iovec> segments);
   void amend_reply(ReplyKind kind, iovec reply) const;

@@ -90,7 +90,7 @@ Status run_fuse_mount(EventLoop& loop, FileSystem& file_system, const MountOptio
   const StopEvent stop_event;
   std::optional<RunningMount> mount;
   DCFS_RETURN_IF_ERROR(loop.run_task([&]() -> Task<Status> {
-    DCFS_CO_ASSIGN_OR_RETURN(auto server, fuse::RequestServer::mount(file_system, mount_point));
+    DCFS_CO_ASSIGN_OR_RETURN(auto server, fuse::RequestServer::mount(file_system, mount_point, options.fuse_options));
     mount.emplace(std::move(server));
     co_return {};
   }));

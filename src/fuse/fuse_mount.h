@@ -10,6 +10,7 @@ namespace dcfs {
 
 struct MountOptions {
   std::filesystem::path mount_point;
+  std::string fuse_options;  // From fuse::convert_mount_options().
   // Called on the calling thread once the mount is in place.
   std::function<void()> on_mounted;
 };

@@ -53,9 +53,10 @@ RequestServer& get_server(fuse_req_t request) { return *static_cast<RequestServe
 }  // namespace
 
 Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_system,
-                                                            const std::filesystem::path& mount_point) {
+                                                            const std::filesystem::path& mount_point,
+                                                            const std::string& fuse_options) {
   std::unique_ptr<RequestServer> server(new RequestServer(file_system));
-  DCFS_ASSIGN_OR_RETURN(server->channel_, Channel::mount(mount_point, make_callbacks(), server.get()));
+  DCFS_ASSIGN_OR_RETURN(server->channel_, Channel::mount(mount_point, fuse_options, make_callbacks(), server.get()));
   server->sizes_.emplace(*server->channel_);
   server->names_.emplace(file_system, *server->sizes_);
   server->files_.emplace(file_system, *server->channel_, server->locks_, *server->sizes_);

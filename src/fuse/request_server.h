@@ -10,8 +10,8 @@ namespace dcfs::fuse {
 // client's caches can answer therefore involves no other thread.
 class RequestServer {
  public:
-  static Result<std::unique_ptr<RequestServer>> mount(FileSystem& file_system,
-                                                      const std::filesystem::path& mount_point);
+  static Result<std::unique_ptr<RequestServer>> mount(FileSystem& file_system, const std::filesystem::path& mount_point,
+                                                      const std::string& fuse_options);
 
   // Returns when the file system is unmounted, or after stop().
   Task<Status> serve();
