@@ -34,7 +34,7 @@ in 2,400 calls no `link` succeeded, and one `getxattr` did. Drawing most paths f
 
 | Finding | Outcome |
 | --- | --- |
-| `rename` gives `ESTALE` for a directory that the other mount has moved | Documented. The kernel must move its cached entry, tries the rename lock, and already holds it. Invalidating the old entry needs the old parent's lock, and a new generation number would break processes that are inside the directory. |
+| `rename` gives `ESTALE` for a directory that the other mount has moved | Documented. The kernel must move its cached entry, tries the rename lock, and already holds it. Invalidating the old entry needs the old parent's lock, and a new generation number would break processes that are inside the directory. Fixed later with a second node id ([write-concurrency.md](write-concurrency.md)). |
 | `fallocate` inside the file left the modification time | Fixed |
 | Python's `open_raw` with `O_APPEND` started reading at the end | Fixed |
 

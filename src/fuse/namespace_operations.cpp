@@ -10,12 +10,6 @@ namespace dcfs::fuse {
 
 namespace {
 
-Task<Status> reply_with_entry(Request& request, Task<Result<proto::Attributes>> operation) {
-  DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await operation);
-  request.reply_entry(attributes);
-  co_return {};
-}
-
 // A `capacity` of 0 asks for the size.
 void reply_with_attribute_value(Request& request, std::string_view value, size_t capacity) {
   if (capacity == 0) {
@@ -43,22 +37,33 @@ NewInode make_new_inode(const Request& request, mode_t mode) {
   return inode;
 }
 
-Task<Status> NamespaceOperations::lookup(Request& request, InodeId directory, std::string name) {
-  return reply_with_entry(request, file_system_.lookup(directory, std::move(name)));
+Task<Status> NamespaceOperations::reply_with_entry(Request& request, DirectoryNodes::Location location,
+                                                   Task<Result<proto::Attributes>> operation) {
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await operation);
+  NodeId node = attributes.inode_id();
+  if (S_ISDIR(attributes.mode())) node = nodes_.add_reference(node, location, request.get_caller().pid);
+  if (!request.reply_entry(attributes, node)) nodes_.remove_references(node, 1);
+  co_return {};
 }
 
-Task<Status> NamespaceOperations::get_attributes(Request& request, InodeId inode, fuse_file_info) {
-  DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await file_system_.get_attributes(inode));
+Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std::string name) {
+  return reply_with_entry(request, {directory, name}, file_system_.lookup(nodes_.get_inode(directory), name));
+}
+
+Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, fuse_file_info) {
+  nodes_.record_use(node, request.get_caller().pid);
+  DCFS_CO_ASSIGN_OR_RETURN(const auto attributes, co_await file_system_.get_attributes(nodes_.get_inode(node)));
   co_await sizes_.raise_cached_size(attributes);
   request.reply_attributes(attributes);
   co_return {};
 }
 
-Task<Status> NamespaceOperations::set_attributes(Request& request, InodeId inode, struct stat values, int field_mask,
+Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, struct stat values, int field_mask,
                                                  fuse_file_info) {
   const auto get_time_value = [&](const timespec& time, int now_flag) {
     return field_mask & now_flag ? Executor::get_current().get_wall_time() : convert_to_nanoseconds(time);
   };
+  const InodeId inode = nodes_.get_inode(node);
   proto::SetAttributes::Request changes;
   changes.set_inode_id(inode);
   if (field_mask & FUSE_SET_ATTR_MODE) changes.set_permissions(values.st_mode & ALLPERMS);
@@ -82,75 +87,81 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, InodeId inode
   co_return {};
 }
 
-Task<Status> NamespaceOperations::read_symlink(Request& request, InodeId inode) {
-  DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await file_system_.get_attributes(inode));
+Task<Status> NamespaceOperations::read_symlink(Request& request, NodeId node) {
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                           co_await file_system_.get_attributes(nodes_.get_inode(node)));
   request.reply_bytes(attributes.symlink_target());
   co_return {};
 }
 
-Task<Status> NamespaceOperations::get_statistics(Request& request, InodeId) {
+Task<Status> NamespaceOperations::get_statistics(Request& request, NodeId) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto capacity, co_await file_system_.get_capacity());
   const struct statvfs statistics = make_statvfs(capacity);
   fuse_reply_statfs(request.release(), &statistics);
   co_return {};
 }
 
-Task<Status> NamespaceOperations::create_node(Request& request, InodeId directory, std::string name, mode_t mode,
+Task<Status> NamespaceOperations::create_node(Request& request, NodeId directory, std::string name, mode_t mode,
                                               dev_t device) {
   NewInode inode = make_new_inode(request, mode);
   inode.device_number = device;
-  return reply_with_entry(request, file_system_.create_inode(directory, std::move(name), std::move(inode)));
+  return reply_with_entry(request, {directory, name},
+                          file_system_.create_inode(nodes_.get_inode(directory), name, std::move(inode)));
 }
 
-Task<Status> NamespaceOperations::create_directory(Request& request, InodeId directory, std::string name, mode_t mode) {
+Task<Status> NamespaceOperations::create_directory(Request& request, NodeId directory, std::string name, mode_t mode) {
   return create_node(request, directory, std::move(name), S_IFDIR | mode, 0);
 }
 
-Task<Status> NamespaceOperations::create_symlink(Request& request, std::string target, InodeId directory,
+Task<Status> NamespaceOperations::create_symlink(Request& request, std::string target, NodeId directory,
                                                  std::string name) {
   NewInode inode = make_new_inode(request, S_IFLNK | ACCESSPERMS);
   inode.symlink_target = std::move(target);
-  return reply_with_entry(request, file_system_.create_inode(directory, std::move(name), std::move(inode)));
+  return reply_with_entry(request, {directory, name},
+                          file_system_.create_inode(nodes_.get_inode(directory), name, std::move(inode)));
 }
 
-Task<Status> NamespaceOperations::create_link(Request& request, InodeId inode, InodeId directory, std::string name) {
-  return reply_with_entry(request, file_system_.link(inode, directory, std::move(name)));
+Task<Status> NamespaceOperations::create_link(Request& request, NodeId node, NodeId directory, std::string name) {
+  return reply_with_entry(request, {directory, name},
+                          file_system_.link(nodes_.get_inode(node), nodes_.get_inode(directory), name));
 }
 
-Task<Status> NamespaceOperations::remove_file(Request&, InodeId directory, std::string name) {
-  return file_system_.remove(directory, std::move(name), /*is_directory=*/false);
+Task<Status> NamespaceOperations::remove_file(Request&, NodeId directory, std::string name) {
+  return file_system_.remove(nodes_.get_inode(directory), std::move(name), /*is_directory=*/false);
 }
 
-Task<Status> NamespaceOperations::remove_directory(Request&, InodeId directory, std::string name) {
-  return file_system_.remove(directory, std::move(name), /*is_directory=*/true);
+Task<Status> NamespaceOperations::remove_directory(Request&, NodeId directory, std::string name) {
+  return file_system_.remove(nodes_.get_inode(directory), std::move(name), /*is_directory=*/true);
 }
 
-Task<Status> NamespaceOperations::rename(Request&, InodeId source_directory, std::string source_name,
-                                         InodeId target_directory, std::string target_name, unsigned flags) {
+Task<Status> NamespaceOperations::rename(Request&, NodeId source_directory, std::string source_name,
+                                         NodeId target_directory, std::string target_name, unsigned flags) {
   if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) {
     co_return make_error(ErrorCode::kInvalidArgument, "rename flags {:#x} are not supported", flags);
   }
   proto::Rename::Request rename;
-  rename.set_source_directory_id(source_directory);
-  rename.set_source_name(std::move(source_name));
-  rename.set_target_directory_id(target_directory);
-  rename.set_target_name(std::move(target_name));
+  rename.set_source_directory_id(nodes_.get_inode(source_directory));
+  rename.set_source_name(source_name);
+  rename.set_target_directory_id(nodes_.get_inode(target_directory));
+  rename.set_target_name(target_name);
   rename.set_no_replace(flags & RENAME_NOREPLACE);
   rename.set_exchange(flags & RENAME_EXCHANGE);
-  co_return co_await file_system_.rename(std::move(rename));
+  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.rename(std::move(rename)));
+  nodes_.record_rename({source_directory, source_name}, {target_directory, target_name}, flags & RENAME_EXCHANGE);
+  co_return {};
 }
 
-Task<Status> NamespaceOperations::get_extended_attribute(Request& request, InodeId inode, std::string name,
+Task<Status> NamespaceOperations::get_extended_attribute(Request& request, NodeId node, std::string name,
                                                          size_t capacity) {
   DCFS_CO_RETURN_IF_ERROR(check_attribute_name(name));
   DCFS_CO_ASSIGN_OR_RETURN(const std::string value,
-                           co_await file_system_.get_extended_attribute(inode, std::move(name)));
+                           co_await file_system_.get_extended_attribute(nodes_.get_inode(node), std::move(name)));
   reply_with_attribute_value(request, value, capacity);
   co_return {};
 }
 
-Task<Status> NamespaceOperations::list_extended_attributes(Request& request, InodeId inode, size_t capacity) {
-  DCFS_CO_ASSIGN_OR_RETURN(const auto names, co_await file_system_.list_extended_attributes(inode));
+Task<Status> NamespaceOperations::list_extended_attributes(Request& request, NodeId node, size_t capacity) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto names, co_await file_system_.list_extended_attributes(nodes_.get_inode(node)));
   std::string list;
   for (const std::string& name : names) {
     if (request.get_caller().uid == 0 || !name.starts_with("trusted.")) list.append(name).push_back('\0');
@@ -159,11 +170,11 @@ Task<Status> NamespaceOperations::list_extended_attributes(Request& request, Ino
   co_return {};
 }
 
-Task<Status> NamespaceOperations::set_extended_attribute(Request&, InodeId inode, std::string name,
+Task<Status> NamespaceOperations::set_extended_attribute(Request&, NodeId node, std::string name,
                                                          std::optional<std::string> value, int flags) {
   DCFS_CO_RETURN_IF_ERROR(check_attribute_name(name));
   proto::SetExtendedAttribute::Request change;
-  change.set_inode_id(inode);
+  change.set_inode_id(nodes_.get_inode(node));
   change.set_name(std::move(name));
   if (value) change.set_value(*std::move(value));
   change.set_must_create(flags & XATTR_CREATE);
@@ -171,8 +182,8 @@ Task<Status> NamespaceOperations::set_extended_attribute(Request&, InodeId inode
   co_return co_await file_system_.set_extended_attribute(std::move(change));
 }
 
-Task<Status> NamespaceOperations::remove_extended_attribute(Request& request, InodeId inode, std::string name) {
-  return set_extended_attribute(request, inode, std::move(name), std::nullopt, XATTR_REPLACE);
+Task<Status> NamespaceOperations::remove_extended_attribute(Request& request, NodeId node, std::string name) {
+  return set_extended_attribute(request, node, std::move(name), std::nullopt, XATTR_REPLACE);
 }
 
 }  // namespace dcfs::fuse

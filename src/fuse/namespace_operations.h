@@ -1,42 +1,48 @@
 #pragma once
 
 #include "client/file_system.h"
+#include "fuse/directory_nodes.h"
 #include "fuse/kernel_size_keeper.h"
 
 namespace dcfs::fuse {
 
-// The requests that need no open file. A FUSE node id is the inode id, so the mount keeps no table of inodes.
+// The requests that need no open file.
 //
 // Here and in the other operation classes, the parameters are those of libfuse's callback. The returned status becomes
 // the reply unless the function has replied. kStaleInode becomes ESTALE, on which the kernel resolves the path again.
 class NamespaceOperations {
  public:
-  NamespaceOperations(FileSystem& file_system, KernelSizeKeeper& sizes) : file_system_(file_system), sizes_(sizes) {}
+  NamespaceOperations(FileSystem& file_system, KernelSizeKeeper& sizes, DirectoryNodes& nodes)
+      : file_system_(file_system), sizes_(sizes), nodes_(nodes) {}
 
-  Task<Status> lookup(Request& request, InodeId directory, std::string name);
-  Task<Status> get_attributes(Request& request, InodeId inode, fuse_file_info file);
-  Task<Status> set_attributes(Request& request, InodeId inode, struct stat values, int field_mask, fuse_file_info file);
-  Task<Status> read_symlink(Request& request, InodeId inode);
-  Task<Status> get_statistics(Request& request, InodeId inode);
+  Task<Status> lookup(Request& request, NodeId directory, std::string name);
+  Task<Status> get_attributes(Request& request, NodeId node, fuse_file_info file);
+  Task<Status> set_attributes(Request& request, NodeId node, struct stat values, int field_mask, fuse_file_info file);
+  Task<Status> read_symlink(Request& request, NodeId node);
+  Task<Status> get_statistics(Request& request, NodeId node);
 
-  Task<Status> create_node(Request& request, InodeId directory, std::string name, mode_t mode, dev_t device);
-  Task<Status> create_directory(Request& request, InodeId directory, std::string name, mode_t mode);
-  Task<Status> create_symlink(Request& request, std::string target, InodeId directory, std::string name);
-  Task<Status> create_link(Request& request, InodeId inode, InodeId directory, std::string name);
-  Task<Status> remove_file(Request& request, InodeId directory, std::string name);
-  Task<Status> remove_directory(Request& request, InodeId directory, std::string name);
-  Task<Status> rename(Request& request, InodeId source_directory, std::string source_name, InodeId target_directory,
+  Task<Status> create_node(Request& request, NodeId directory, std::string name, mode_t mode, dev_t device);
+  Task<Status> create_directory(Request& request, NodeId directory, std::string name, mode_t mode);
+  Task<Status> create_symlink(Request& request, std::string target, NodeId directory, std::string name);
+  Task<Status> create_link(Request& request, NodeId node, NodeId directory, std::string name);
+  Task<Status> remove_file(Request& request, NodeId directory, std::string name);
+  Task<Status> remove_directory(Request& request, NodeId directory, std::string name);
+  Task<Status> rename(Request& request, NodeId source_directory, std::string source_name, NodeId target_directory,
                       std::string target_name, unsigned flags);
 
-  Task<Status> get_extended_attribute(Request& request, InodeId inode, std::string name, size_t capacity);
-  Task<Status> list_extended_attributes(Request& request, InodeId inode, size_t capacity);
-  Task<Status> set_extended_attribute(Request& request, InodeId inode, std::string name,
-                                      std::optional<std::string> value, int flags);
-  Task<Status> remove_extended_attribute(Request& request, InodeId inode, std::string name);
+  Task<Status> get_extended_attribute(Request& request, NodeId node, std::string name, size_t capacity);
+  Task<Status> list_extended_attributes(Request& request, NodeId node, size_t capacity);
+  Task<Status> set_extended_attribute(Request& request, NodeId node, std::string name, std::optional<std::string> value,
+                                      int flags);
+  Task<Status> remove_extended_attribute(Request& request, NodeId node, std::string name);
 
  private:
+  Task<Status> reply_with_entry(Request& request, DirectoryNodes::Location location,
+                                Task<Result<proto::Attributes>> operation);
+
   FileSystem& file_system_;
   KernelSizeKeeper& sizes_;
+  DirectoryNodes& nodes_;
 };
 
 // Returns an inode that the caller of `request` owns. The kernel has applied the umask to `mode`.

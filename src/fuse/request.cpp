@@ -23,9 +23,10 @@ bool Request::is_caller_in_group(gid_t group) const {
   return std::ranges::find(groups, group) != groups.end();
 }
 
-void Request::reply_entry(const proto::Attributes& attributes) {
-  const fuse_entry_param entry = make_entry(attributes);
-  fuse_reply_entry(release(), &entry);
+bool Request::reply_entry(const proto::Attributes& attributes, fuse_ino_t node) {
+  fuse_entry_param entry = make_entry(attributes);
+  entry.ino = node;
+  return fuse_reply_entry(release(), &entry) == 0;
 }
 
 void Request::reply_attributes(const proto::Attributes& attributes) {

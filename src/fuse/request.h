@@ -34,7 +34,8 @@ class Request {
   fuse_req_t release() { return std::exchange(request_, nullptr); }
   // 0 is success.
   void reply_errno(int error_number) { fuse_reply_err(release(), error_number); }
-  void reply_entry(const proto::Attributes& attributes);
+  // Returns false if the kernel no longer waits for the reply, and so takes no reference to `node`.
+  bool reply_entry(const proto::Attributes& attributes, fuse_ino_t node);
   void reply_attributes(const proto::Attributes& attributes);
   void reply_bytes(std::string_view bytes) { fuse_reply_buf(release(), bytes.data(), bytes.size()); }
   void reply_data(const BufferChain& data);

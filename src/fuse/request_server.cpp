@@ -58,7 +58,7 @@ Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_sys
   std::unique_ptr<RequestServer> server(new RequestServer(file_system));
   DCFS_ASSIGN_OR_RETURN(server->channel_, Channel::mount(mount_point, fuse_options, make_callbacks(), server.get()));
   server->sizes_.emplace(*server->channel_);
-  server->names_.emplace(file_system, *server->sizes_);
+  server->names_.emplace(file_system, *server->sizes_, server->nodes_);
   server->files_.emplace(file_system, *server->channel_, server->locks_, *server->sizes_);
   return server;
 }
@@ -103,6 +103,11 @@ void RequestServer::start_operation(fuse_req_t request, Arguments... arguments) 
       run_operation(Request(request), unwrap_group(server.*kGroup), kOperation, copy_argument(arguments)...));
 }
 
+template <auto kGroup, auto kOperation, typename... Arguments>
+void RequestServer::start_directory_operation(fuse_req_t request, NodeId directory, Arguments... arguments) {
+  start_operation<kGroup, kOperation>(request, get_server(request).nodes_.get_inode(directory), arguments...);
+}
+
 fuse_lowlevel_ops RequestServer::make_callbacks() {
   constexpr auto kNames = &RequestServer::names_;
   constexpr auto kDirectories = &RequestServer::directories_;
@@ -110,6 +115,10 @@ fuse_lowlevel_ops RequestServer::make_callbacks() {
   constexpr auto kFiles = &RequestServer::files_;
   fuse_lowlevel_ops callbacks{};
   callbacks.lookup = start_operation<kNames, &NamespaceOperations::lookup>;
+  callbacks.forget = [](fuse_req_t request, NodeId node, uint64_t count) {
+    get_server(request).nodes_.remove_references(node, count);
+    fuse_reply_none(request);
+  };
   callbacks.getattr = start_operation<kNames, &NamespaceOperations::get_attributes>;
   callbacks.setattr = start_operation<kNames, &NamespaceOperations::set_attributes>;
   callbacks.readlink = start_operation<kNames, &NamespaceOperations::read_symlink>;
@@ -131,7 +140,7 @@ fuse_lowlevel_ops RequestServer::make_callbacks() {
   };
 
   callbacks.opendir = start_operation<kDirectories, &DirectoryOperations::open>;
-  callbacks.readdir = start_operation<kDirectories, &DirectoryOperations::read>;
+  callbacks.readdir = start_directory_operation<kDirectories, &DirectoryOperations::read>;
   callbacks.fsyncdir = start_operation<kDirectories, &DirectoryOperations::sync>;
   callbacks.releasedir = start_operation<kDirectories, &DirectoryOperations::release>;
 
@@ -140,7 +149,7 @@ fuse_lowlevel_ops RequestServer::make_callbacks() {
   callbacks.flock = start_operation<kLocks, &LockOperations::set_file_lock>;
 
   callbacks.open = start_operation<kFiles, &FileOperations::open>;
-  callbacks.create = start_operation<kFiles, &FileOperations::create>;
+  callbacks.create = start_directory_operation<kFiles, &FileOperations::create>;
   callbacks.read = start_operation<kFiles, &FileOperations::read>;
   callbacks.fallocate = start_operation<kFiles, &FileOperations::allocate>;
   callbacks.fsync = start_operation<kFiles, &FileOperations::sync>;

@@ -95,9 +95,6 @@ class DirectoryClient:
         return Descriptor(os.open(self.root + path, flags, mode))
 
     def rename(self, source, target, flags):
-        # The kernel cannot rename a directory that it still has cached under another parent (docs/posix.md).
-        os.path.lexists(self.root + source.rstrip("/"))
-        os.path.lexists(self.root + target.rstrip("/"))
         system_calls.rename_with_flags(self.root + source, self.root + target, flags)
 
     def link(self, existing_path, new_path):

@@ -31,6 +31,35 @@ from system_calls import (
 DIRENT_NAME_OFFSET = 19
 
 
+@pytest.mark.parametrize("flags", [0, RENAME_EXCHANGE])
+def test_rename_moves_directories_that_another_mount_has_moved(mounts, flags):
+    first, second = mounts
+    for path in ("a/source/child", "a/target", "b", "c"):
+        (first / path).mkdir(parents=True)
+    with open_descriptor(first / "a/source", os.O_DIRECTORY) as descriptor:
+        (second / "a/source").rename(second / "b/source")
+        (second / "a/target").rename(second / "c/target")
+        rename_with_flags(first / "b/source", first / "c/target", flags)
+        os.mkdir("created", dir_fd=descriptor)
+        assert os.fstat(descriptor).st_ino == (first / "c/target").stat().st_ino
+    (first / "c/target/child").rename(first / "child")
+    (first / "c/target/file").touch()
+    for _ in range(20):
+        (second / "c/target").rename(second / "a/target")
+        (first / "a/target").rename(first / "c/target")
+    assert sorted(os.listdir(first / "c/target")) == ["created", "file"]
+
+
+def test_an_open_directory_follows_a_move_by_another_mount(mounts):
+    first, second = mounts
+    (first / "a/moved").mkdir(parents=True)
+    with open_descriptor(first / "a/moved", os.O_DIRECTORY) as descriptor:
+        (second / "a/moved").rename(second / "moved")
+        for _ in range(3):
+            assert (first / "moved").is_dir()
+            assert os.readlink(f"/proc/self/fd/{descriptor}") == str(first / "moved")
+
+
 def test_attributes_links_and_special_files(mounts):
     first, second = mounts
     (first / "file").write_bytes(b"contents")

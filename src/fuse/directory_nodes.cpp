@@ -1,0 +1,79 @@
+#include "fuse/directory_nodes.h"
+
+#include <algorithm>
+
+namespace dcfs::fuse {
+namespace {
+
+// No shard id reaches this bit of an inode id.
+constexpr NodeId kAliasFlag = NodeId{1} << 63;
+
+}  // namespace
+
+InodeId DirectoryNodes::get_inode(NodeId node) const {
+  const auto entry = node & kAliasFlag ? nodes_.find(node) : nodes_.end();
+  return entry == nodes_.end() ? node : entry->second.inode;
+}
+
+NodeId DirectoryNodes::add_reference(InodeId directory, const Location& location, pid_t thread) {
+  const bool is_repeating = repeating_thread_ == thread;
+  if (is_repeating) repeating_thread_.reset();
+  const auto alias = aliases_.find(directory);
+  NodeId id = alias == aliases_.end() ? directory : alias->second;
+  if (const auto entry = nodes_.find(id); entry != nodes_.end()) {
+    Node& node = entry->second;
+    const bool may_need_move = node.location.parent != location.parent || !node.moving_threads.empty();
+    if (may_need_move && (!node.moving_threads.insert(thread).second || is_repeating)) {
+      id = aliases_[directory] = kAliasFlag | ++alias_count_;
+      repeating_thread_ = thread;
+    }
+  }
+  nodes_[id].inode = directory;
+  ++nodes_[id].reference_count;
+  set_location(id, location);
+  return id;
+}
+
+void DirectoryNodes::remove_references(NodeId node, uint64_t count) {
+  const auto entry = nodes_.find(node);
+  if (entry == nodes_.end()) return;
+  entry->second.reference_count -= std::min(count, entry->second.reference_count);
+  if (entry->second.reference_count > 0) return;
+  clear_location(node);
+  if (const auto alias = aliases_.find(entry->second.inode); alias != aliases_.end() && alias->second == node) {
+    aliases_.erase(alias);
+  }
+  nodes_.erase(entry);
+}
+
+void DirectoryNodes::record_use(NodeId node, pid_t thread) {
+  const auto entry = nodes_.find(node);
+  if (entry != nodes_.end() && entry->second.moving_threads.contains(thread)) entry->second.moving_threads.clear();
+}
+
+void DirectoryNodes::record_rename(const Location& source, const Location& target, bool is_exchange) {
+  repeating_thread_.reset();
+  const auto source_entry = nodes_by_location_.extract(source);
+  const auto target_entry = nodes_by_location_.extract(target);
+  const auto move_node = [this](NodeId node, const Location& location) {
+    nodes_.at(node).moving_threads.clear();
+    set_location(node, location);
+  };
+  if (source_entry) move_node(source_entry.mapped(), target);
+  if (target_entry && is_exchange) move_node(target_entry.mapped(), source);
+}
+
+void DirectoryNodes::set_location(NodeId node, const Location& location) {
+  if (Location& current = nodes_.at(node).location; current != location) {
+    clear_location(node);
+    current = location;
+  }
+  nodes_by_location_[location] = node;
+}
+
+void DirectoryNodes::clear_location(NodeId node) {
+  const auto entry = nodes_by_location_.find(nodes_.at(node).location);
+  if (entry != nodes_by_location_.end() && entry->second == node) nodes_by_location_.erase(entry);
+}
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <unordered_map>
+
+#include "common/ids.h"
+
+namespace dcfs::fuse {
+
+// The kernel's identifier of an inode. It is the inode id, except for an alias from DirectoryNodes.
+using NodeId = uint64_t;
+
+// Tracks where the kernel has cached each directory.
+//
+// The kernel keeps one entry per directory node, and moves it when a lookup finds the node under another parent. It
+// cannot do that during a rename between directories, and then repeats the system call once before it returns ESTALE.
+// The repeated lookup therefore gets an alias: a new node for the same inode. Other lookups keep the node, so that the
+// processes inside the directory see its new path.
+class DirectoryNodes {
+ public:
+  struct Location {
+    NodeId parent = 0;
+    std::string name;
+
+    auto operator<=>(const Location&) const = default;
+  };
+
+  InodeId get_inode(NodeId node) const;
+
+  // Returns the node for a reply to `thread` that names `directory`, and counts the kernel's reference to it.
+  NodeId add_reference(InodeId directory, const Location& location, pid_t thread);
+  void remove_references(NodeId node, uint64_t count);
+
+  // A request for the node itself shows that the thread's lookup of it has succeeded.
+  void record_use(NodeId node, pid_t thread);
+  // Follows a successful rename through this mount.
+  void record_rename(const Location& source, const Location& target, bool is_exchange);
+
+ private:
+  struct Node {
+    InodeId inode = 0;
+    uint64_t reference_count = 0;
+    Location location;  // Of the last lookup or rename.
+    // The threads that found it under a new parent, while it is unknown whether the kernel has moved its entry there.
+    std::set<pid_t> moving_threads;
+  };
+
+  void set_location(NodeId node, const Location& location);
+  void clear_location(NodeId node);
+
+  std::unordered_map<NodeId, Node> nodes_;
+  std::unordered_map<InodeId, NodeId> aliases_;  // The latest of each directory that has one.
+  std::map<Location, NodeId> nodes_by_location_;
+  uint64_t alias_count_ = 0;
+  // The thread that has just got an alias. If the target of its rename has moved too, no repetition is left for that.
+  std::optional<pid_t> repeating_thread_;
+};
+
+}  // namespace dcfs::fuse
