@@ -57,7 +57,8 @@ code. Another commit in between, `31a2b49`, also removed latency failures.
 ## Open
 
 **`link` can fail although it took effect (16549).** Across shards, `MetadataClient::link` fetches the attributes
-afterwards, and returns `ESTALE` if the file has been unlinked meanwhile. The reply should carry them.
+afterwards, and returns `ESTALE` if the file has been unlinked meanwhile. The reply now carries them, and they are the
+result whenever that fetch fails.
 
 **Torn blocks.** In the five cases on `6751b58`, a write took over 5 s because of an outage, a slow drive or a pause. They
 appear to be cut `O_SYNC` writes whose hold ended, after 5 s or by fencing, with the first part durable. That was not

@@ -213,8 +213,10 @@ Task<Result<proto::Attributes>> MetadataClient::link(InodeId inode, InodeId dire
   DCFS_CO_ASSIGN_OR_RETURN(const auto response,
                            co_await sessions_.get_session(directory).mutate<proto::Link>(std::move(request)));
   cache_.apply_changes(response.changes(), make_entry_update(directory, name, inode));
-  if (get_owner_shard(inode) != get_owner_shard(directory)) co_return co_await get_attributes(inode);
-  co_return find_changed_attributes(response.changes(), inode);
+  if (!response.has_inode()) co_return find_changed_attributes(response.changes(), inode);
+  // Those in the response may be older than a commit of ours. The link exists even if newer ones cannot be read.
+  const Result<proto::Attributes> current = co_await get_attributes(inode);
+  co_return current.is_ok() ? *current : response.inode();
 }
 
 Task<Status> MetadataClient::remove(InodeId directory, const std::string& name, bool is_directory) {

@@ -84,20 +84,22 @@ Task<Result<proto::Outcome>> create_inode(Leadership& leadership, const proto::C
   co_return co_await execute_plan(leadership, request.header(), std::move(plan));
 }
 
-Task<Result<uint32_t>> read_file_mode(Leadership& leadership, InodeId inode_id) {
+Task<Result<proto::Attributes>> read_link_target(Leadership& leadership, InodeId inode_id) {
   const auto found = co_await inspect_inode(leadership, inode_id, "");
   if (found.get_code() == ErrorCode::kStaleInode)
     co_return Status(ErrorCode::kNotFound, found.get_status().get_message());
   DCFS_CO_RETURN_IF_ERROR(found);
-  co_return found->inode().attributes().mode();
+  co_return found->inode().attributes();
 }
 
 Task<Result<proto::Outcome>> link_inode(Leadership& leadership, const proto::Link::Request& request) {
   DCFS_CO_RETURN_IF_ERROR(co_await inspect_free_name(leadership, request.directory_id(), request.name()));
-  DCFS_CO_ASSIGN_OR_RETURN(const uint32_t mode, co_await read_file_mode(leadership, request.inode_id()));
+  DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes target, co_await read_link_target(leadership, request.inode_id()));
   NamespacePlan plan;
-  plan.add_set_entry(request.directory_id(), request.name(), 0, make_entry(request.inode_id(), mode));
+  plan.add_set_entry(request.directory_id(), request.name(), 0, make_entry(request.inode_id(), target.mode()));
   plan.add_change_links(request.inode_id(), 1);
+  target.set_link_count(target.link_count() + 1);
+  if (get_owner_shard(request.inode_id()) != leadership.shard_id) *plan.outcome.mutable_inode() = std::move(target);
   co_return co_await execute_plan(leadership, request.header(), std::move(plan));
 }
 
@@ -132,7 +134,11 @@ Response<proto::CreateInode> handle_request(Leadership& leadership, const proto:
 }
 
 Response<proto::Link> handle_request(Leadership& leadership, const proto::Link::Request& request) {
-  co_return make_changes_response<proto::Link>(co_await mutate_entry(leadership, request, link_inode));
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Outcome outcome, co_await mutate_entry(leadership, request, link_inode));
+  proto::Link::Response response;
+  *response.mutable_changes() = outcome.changes();
+  if (outcome.has_inode()) *response.mutable_inode() = outcome.inode();
+  co_return response;
 }
 
 Response<proto::Remove> handle_request(Leadership& leadership, const proto::Remove::Request& request) {

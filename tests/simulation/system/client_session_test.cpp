@@ -280,5 +280,32 @@ TEST_F(ClientSessionTest, UnreadableDataIsAnErrorAndNeverZeros) {
   EXPECT_NE(first_.close(writer).is_ok(), was_buffered);
 }
 
+// The linking client is paused between the shard's reply and any later request, while the file is purged.
+TEST(ClientLinkTest, ACrossShardLinkSucceedsAlthoughTheFileIsPurgedBeforeTheCallReturns) {
+  SimulatedCluster cluster(make_small_stripe_options(1));
+  TestClient linker(cluster);
+  TestClient remover(cluster);
+  const InodeId directory = remover.make_directory("directory");
+  const CreatedFile file = remover.create("file");
+  const InodeId inode = file.attributes.inode_id();
+  ASSERT_TRUE(remover.close(file.handle).is_ok());
+  ASSERT_NE(get_owner_shard(directory), get_owner_shard(inode));
+  linker.get_attributes(directory);
+
+  cluster.get_simulator().set_network_delay(1ms, 1ms);
+  Result<proto::Attributes> linked = Status(ErrorCode::kTimeout, "link has not returned");
+  linker.spawn([&](FileSystem& files) -> Task<> { linked = co_await files.link(inode, directory, "link"); });
+  cluster.get_simulator().run_for(2ms);
+  linker.get_client().process->pause();
+  cluster.get_simulator().run_for(4s);
+  ASSERT_TRUE(remover.remove("link", directory).is_ok());
+  ASSERT_TRUE(remover.remove("file").is_ok());
+  cluster.get_simulator().run_for(2s);
+  linker.get_client().process->resume();
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return linker.is_idle(); }, 10s));
+  ASSERT_EQ(linked.get_status().get_message(), "");
+  EXPECT_EQ(linked->inode_id(), inode);
+}
+
 }  // namespace
 }  // namespace dcfs
