@@ -67,4 +67,5 @@ the change. The failing version was never committed, so its threshold could not 
 space and demands that tiny files take 13 MiB. The difference is the 1/64 of the capacity, 12 MiB here, that `docs/space.md`
 lets other writers hold as credit. So the bound follows from the documented rule and not from a run, but that rule came from
 the fix for slow `ENOSPC`, and a leak of nearly half of the freed space would pass. The other checks are exact: only `write()`
-may fail, only with `ENOSPC`, within 10 s, and every accepted byte is read back.
+may fail, only with `ENOSPC`, within 10 s, and every accepted byte is read back. The rule has since been removed, and the
+test demands 24 MiB ([write-concurrency.md](write-concurrency.md)).

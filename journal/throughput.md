@@ -91,4 +91,5 @@ the fault simulation has not run, so it is reverted. The third cause is the one 
 - The first profile was half TLS handshakes. The benchmark restarted the servers to preallocate their drives, and every
   server then connected to every other to reconcile. It now allocates the files while the servers run.
 - With drives of 1.6 times the file bytes, 16 writers of 256 MiB got `ENOSPC`. I did not establish why, and suspect the
-  space credit that the mounts hold. The benchmark now uses 2.5 times.
+  space credit that the mounts hold. The benchmark now uses 2.5 times. The cause is in
+  [write-concurrency.md](write-concurrency.md).

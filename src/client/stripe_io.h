@@ -1,12 +1,14 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "client/stripe/drive_monitor.h"
 #include "client/stripe/group_selector.h"
 #include "client/stripe/hedge_policy.h"
 #include "client/stripe/piece_reporter.h"
 #include "cluster/cluster_client.h"
+#include "proto/manager.pb.h"
 #include "proto/metadata.pb.h"
 
 namespace dcfs {
@@ -93,29 +95,34 @@ class SpaceCredit {
   // Returns the raw bytes that stripes occupy if they hold `file_bytes` and only the last one is short.
   int64_t estimate_raw_bytes(uint64_t file_bytes) const;
   int64_t get_unreserved_bytes() const;
+  int64_t get_demanded_bytes() const;
   int64_t get_max_target_bytes() const;
   int64_t get_spare_target_bytes() const;
   bool needs_refill() const;
   bool is_idle() const;
   TimePoint get_next_call_time() const;
   Task<> maintain_credit();
+  void adapt_target();
+  // Gives up the credit that the request does not declare as held.
+  proto::AcquireSpaceCredit::Request prepare_request();
   Task<> exchange_credit();
 
   ClusterClient& cluster_;
   WritableGroups groups_;
   uint64_t client_id_;
   int64_t held_bytes_ = 0;  // Raw, granted and not yet stored. Negative if short stripes took more than was reserved.
+  uint64_t counted_bytes_ = 0;  // Raw, what the manager counts as held until the next call.
   uint64_t reserved_file_bytes_ = 0;
-  int64_t unreported_bytes_ = 0;  // Raw, stored since the last call.
-  int64_t demanded_bytes_ = 0;    // Raw, what the waiting reservations need.
-  int64_t target_bytes_;          // The unreserved credit that a refill aims for.
-  int64_t max_spare_bytes_;       // The limit on it that the manager last set.
+  int64_t unreported_bytes_ = 0;    // Raw, stored since the last call.
+  std::multiset<int64_t> demands_;  // The raw bytes of each waiting reservation.
+  int64_t target_bytes_;            // The unreserved credit that a refill aims for.
+  int64_t max_spare_bytes_;         // The limit on it that the manager last set.
   TimePoint last_use_time_;
   TimePoint last_call_time_;
   TimePoint last_refill_time_;
   bool was_grant_partial_ = false;
-  bool has_reservation_timed_out_ = false;  // Since the last one that succeeded.
-  uint64_t refusal_count_ = 0;              // Calls that failed or found the cluster full.
+  uint64_t call_count_ = 0;
+  uint64_t refused_call_number_ = 0;  // Of the last call that failed or found the cluster full.
   Status last_refusal_;
   Condition demand_changed_;
   Condition credit_changed_;

@@ -158,13 +158,8 @@ Leader::Answer<proto::AcquireSpaceCredit> Leader::handle(proto::AcquireSpaceCred
 
   // Deletions that have just finished may not be in the heartbeats yet.
   co_await sleep_for(kFreedSpaceReportDelay);
-  const uint64_t granted_bytes = response.granted_bytes();
-  request.set_held_bytes(request.held_bytes() + granted_bytes);
-  request.set_requested_bytes(request.requested_bytes() - granted_bytes);
   request.clear_stored_bytes();
-  DCFS_CO_ASSIGN_OR_RETURN(response, controller_.get_space().acquire_credit(request));
-  response.set_granted_bytes(response.granted_bytes() + granted_bytes);
-  co_return response;
+  co_return controller_.get_space().acquire_credit(request);
 }
 
 Leader::Answer<proto::GetCapacity> Leader::handle(proto::GetCapacity::Request /*request*/) {

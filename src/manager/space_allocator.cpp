@@ -12,8 +12,8 @@ constexpr Duration kCreditTerm = 30s;
 constexpr Duration kReportDelay = 1s;  // Two heartbeat intervals.
 constexpr Duration kRefreshInterval = 100ms;
 constexpr double kMaxRebuildFill = 0.99;
-// Once less than this fraction of the capacity is free, a write does not wait for other clients to return credit.
-constexpr double kNegligibleFreeFraction = 1.0 / 64;
+// The fill limit is for the mean. Drives fill unevenly, and one takes new stripes up to at least this much above it.
+constexpr double kPlacementMargin = 0.03;
 // Spare credit is shared as if there were this many more clients, so that some is left for those that come later.
 constexpr uint64_t kAnticipatedClientCount = 4;
 
@@ -65,7 +65,7 @@ Status SpaceAllocator::refresh() {
     const placement::DriveProperties& properties = topology_.drives[drive - 1];
     const uint64_t used_bytes = get_used_bytes(drive).value_or(mean_fill_ * properties.capacity_bytes);
     free_bytes_by_domain[properties.domain] +=
-        subtract_saturating(topology_.fill_limit * properties.capacity_bytes, used_bytes);
+        subtract_saturating((topology_.fill_limit + kPlacementMargin) * properties.capacity_bytes, used_bytes);
   }
   std::vector<uint64_t> domain_free_bytes;
   domain_free_bytes.reserve(free_bytes_by_domain.size());
@@ -95,13 +95,15 @@ Result<proto::AcquireSpaceCredit::Response> SpaceAllocator::acquire_credit(
   Credit& credit = credits_[request.client_id()];
   const uint64_t other_bytes = credit_bytes_ - credit.bytes + recently_stored_bytes_;
   const uint64_t held_bytes = std::min(request.held_bytes(), topology_.capacity_bytes);
-  const uint64_t unheld_bytes = subtract_saturating(free_bytes_, held_bytes);
+  const uint64_t available_bytes = subtract_saturating(free_bytes_, held_bytes + other_bytes);
 
   proto::AcquireSpaceCredit::Response response;
-  response.set_granted_bytes(std::min(request.requested_bytes(), subtract_saturating(unheld_bytes, other_bytes)));
-  response.set_is_full(
-      response.granted_bytes() < request.requested_bytes() &&
-      (response.granted_bytes() == unheld_bytes || free_bytes_ < kNegligibleFreeFraction * topology_.capacity_bytes));
+  // Waiting clients that each got too little could use none of it.
+  if (available_bytes >= request.needed_bytes()) {
+    response.set_granted_bytes(std::min(request.requested_bytes(), available_bytes));
+  }
+  // Credit proves no shortage: it may be returned, and until the next call it also counts bytes that drives report.
+  response.set_is_full(free_bytes_ < request.needed_bytes());
   response.set_max_spare_bytes(subtract_saturating(free_bytes_, other_bytes) /
                                (credits_.size() + kAnticipatedClientCount));
   credit_bytes_ += held_bytes + response.granted_bytes() - credit.bytes;

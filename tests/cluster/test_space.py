@@ -99,8 +99,8 @@ def test_tiny_files_fill_the_last_space(prepare_cluster):
         (mounts[0] / name).unlink()
         del sizes[name]
     tiny_sizes = fill(mounts * 8, "tiny", 100)
-    # The deletions free 25 MiB of raw space, and ENOSPC may come while 1/64 of the capacity is left.
-    assert len(tiny_sizes) * 12 * KIB >= (25 - 12) * MIB
+    # The deletions free 25 MiB of raw space. Each tiny file takes 12 KiB.
+    assert len(tiny_sizes) * 12 * KIB >= 24 * MIB
     sizes |= tiny_sizes
     check_files(mounts[0], sizes)
 
@@ -150,3 +150,14 @@ def test_redundancy_returns_after_losses_leave_fewer_servers_than_a_stripe_has_p
         destroy_and_recover(cluster, *server_ids)
     cluster.destroy_servers(5, 6)
     check_files(cluster.mount(), sizes)
+
+
+def test_a_write_after_a_refusal_and_a_deletion_waits_for_the_freed_space(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(drive_size="64MiB")
+    mount = cluster.mount()
+    names = list(fill([mount], "large", 10 * MIB))
+    for index, name in enumerate(names[:3]):
+        fill([mount], f"rest-{index}", MIB)
+        (mount / name).unlink()
+        assert write_until_refused(mount / name, get_contents(name, 5 * MIB)) == 5 * MIB

@@ -1,7 +1,8 @@
 #include <algorithm>
+#include <numeric>
 
+#include "client/scope_exit.h"
 #include "client/stripe_io.h"
-#include "proto/manager.pb.h"
 
 namespace dcfs {
 
@@ -22,19 +23,6 @@ constexpr Duration kPartialGrantRetryDelay = 100ms;
 constexpr Duration kCallTimeout = 60s;
 constexpr Duration kReserveTimeout = 60s;
 
-// Adds to a counter for its lifetime.
-class ScopedIncrement {
- public:
-  ScopedIncrement(int64_t& counter, int64_t amount) : counter_(counter), amount_(amount) { counter_ += amount_; }
-  ScopedIncrement(const ScopedIncrement&) = delete;
-  ScopedIncrement& operator=(const ScopedIncrement&) = delete;
-  ~ScopedIncrement() { counter_ -= amount_; }
-
- private:
-  int64_t& counter_;
-  int64_t amount_;
-};
-
 }  // namespace
 
 SpaceCredit::SpaceCredit(ClusterClient& cluster)
@@ -53,22 +41,22 @@ Task<Status> SpaceCredit::reserve(uint64_t file_bytes) {
   last_use_time_ = get_time();
   const int64_t raw_bytes = estimate_raw_bytes(file_bytes);
   const TimePoint start = last_use_time_;
-  const uint64_t initial_refusal_count = refusal_count_;
+  const uint64_t first_call_number = call_count_ + 1;
   while (get_unreserved_bytes() < raw_bytes) {
-    if (refusal_count_ != initial_refusal_count) co_return last_refusal_;
+    // The answer to an earlier call may not reflect a deletion that preceded this write.
+    if (refused_call_number_ >= first_call_number) co_return last_refusal_;
     if (was_grant_partial_ && last_call_time_ >= start + kPartialGrantTimeout) {
-      has_reservation_timed_out_ = true;
       co_return make_error(ErrorCode::kNoSpace, "no space for {} bytes became free in {}", file_bytes,
                            format_duration(kPartialGrantTimeout));
     }
-    const ScopedIncrement demand(demanded_bytes_, raw_bytes);
+    const auto demand = demands_.insert(raw_bytes);
+    const client::ScopeExit remove_demand([this, demand] { demands_.erase(demand); });
     demand_changed_.notify_all();
     if (!co_await credit_changed_.wait_until(start + kReserveTimeout)) {
       co_return make_error(ErrorCode::kTimeout, "the manager granted no space for {} bytes in {}", file_bytes,
                            format_duration(kReserveTimeout));
     }
   }
-  has_reservation_timed_out_ = false;
   reserved_file_bytes_ += file_bytes;
   if (needs_refill()) demand_changed_.notify_all();
   co_return {};
@@ -93,6 +81,8 @@ int64_t SpaceCredit::estimate_raw_bytes(uint64_t file_bytes) const {
 // merge, release() charges the difference.
 int64_t SpaceCredit::get_unreserved_bytes() const { return held_bytes_ - estimate_raw_bytes(reserved_file_bytes_); }
 
+int64_t SpaceCredit::get_demanded_bytes() const { return std::reduce(demands_.begin(), demands_.end()); }
+
 int64_t SpaceCredit::get_max_target_bytes() const {
   int64_t capacity = 0;
   for (const auto& [id, drive] : cluster_.get_map().get_drives().get_records()) {
@@ -103,15 +93,15 @@ int64_t SpaceCredit::get_max_target_bytes() const {
 
 int64_t SpaceCredit::get_spare_target_bytes() const { return std::min(target_bytes_, max_spare_bytes_); }
 
-bool SpaceCredit::is_idle() const { return demanded_bytes_ == 0 && get_time() >= last_use_time_ + kIdleTime; }
+bool SpaceCredit::is_idle() const { return demands_.empty() && get_time() >= last_use_time_ + kIdleTime; }
 
 bool SpaceCredit::needs_refill() const {
-  return !is_idle() && get_unreserved_bytes() < demanded_bytes_ + get_spare_target_bytes() / 2;
+  return !is_idle() && get_unreserved_bytes() < get_demanded_bytes() + get_spare_target_bytes() / 2;
 }
 
 TimePoint SpaceCredit::get_next_call_time() const {
   if (needs_refill()) return last_call_time_ + (was_grant_partial_ ? kPartialGrantRetryDelay : 0s);
-  if (held_bytes_ <= 0 && unreported_bytes_ == 0) return TimePoint::max();
+  if (counted_bytes_ == 0 && unreported_bytes_ == 0) return TimePoint::max();
   return last_call_time_ + kRenewalInterval;
 }
 
@@ -128,39 +118,51 @@ Task<> SpaceCredit::maintain_credit() {
   }
 }
 
-Task<> SpaceCredit::exchange_credit() {
-  proto::AcquireSpaceCredit::Request request;
-  if (needs_refill()) {
-    const bool should_grow = !was_grant_partial_ && get_time() < last_refill_time_ + kTargetRefillInterval;
-    const bool should_shrink = was_grant_partial_ || get_time() > last_refill_time_ + 4 * kTargetRefillInterval;
-    if (should_grow) target_bytes_ *= 2;
-    if (should_shrink) target_bytes_ /= 2;
-    target_bytes_ = std::clamp(target_bytes_, kMinTargetBytes, get_max_target_bytes());
-    last_refill_time_ = get_time();
-    request.set_requested_bytes(
-        std::max<int64_t>(0, demanded_bytes_ + get_spare_target_bytes() - get_unreserved_bytes()));
-  } else if (is_idle()) {
-    held_bytes_ -= std::max<int64_t>(0, get_unreserved_bytes());
-  }
-  request.set_client_id(client_id_);
-  request.set_held_bytes(std::max<int64_t>(0, held_bytes_));
-  request.set_stored_bytes(std::exchange(unreported_bytes_, 0));
-  // The manager learns of an overdraft through `stored_bytes`.
-  held_bytes_ = request.held_bytes();
+void SpaceCredit::adapt_target() {
+  const bool should_grow = !was_grant_partial_ && get_time() < last_refill_time_ + kTargetRefillInterval;
+  const bool should_shrink = was_grant_partial_ || get_time() > last_refill_time_ + 4 * kTargetRefillInterval;
+  if (should_grow) target_bytes_ *= 2;
+  if (should_shrink) target_bytes_ /= 2;
+  target_bytes_ = std::clamp(target_bytes_, kMinTargetBytes, get_max_target_bytes());
+  last_refill_time_ = get_time();
+}
 
+proto::AcquireSpaceCredit::Request SpaceCredit::prepare_request() {
+  // Credit that suffices for no waiting write may complete another client's.
+  const bool is_blocked = !demands_.empty() && get_unreserved_bytes() < *demands_.begin();
+  if (is_idle() || (is_blocked && was_grant_partial_)) held_bytes_ -= std::max<int64_t>(0, get_unreserved_bytes());
+  // The manager learns of an overdraft through `stored_bytes`.
+  held_bytes_ = std::max<int64_t>(0, held_bytes_);
+
+  proto::AcquireSpaceCredit::Request request;
+  request.set_client_id(client_id_);
+  request.set_held_bytes(held_bytes_);
+  request.set_stored_bytes(std::exchange(unreported_bytes_, 0));
+  if (is_blocked) request.set_needed_bytes(std::max<int64_t>(0, *demands_.begin() - get_unreserved_bytes()));
+  if (needs_refill()) {
+    adapt_target();
+    request.set_requested_bytes(
+        std::max<int64_t>(0, get_demanded_bytes() + get_spare_target_bytes() - get_unreserved_bytes()));
+  }
+  return request;
+}
+
+Task<> SpaceCredit::exchange_credit() {
+  const proto::AcquireSpaceCredit::Request request = prepare_request();
+  ++call_count_;
   const auto response =
       co_await cluster_.call_leader<proto::AcquireSpaceCredit>(kManagerRaftGroup, request, kCallTimeout);
   last_call_time_ = get_time();
   const uint64_t granted_bytes = response.is_ok() ? std::min(response->granted_bytes(), request.requested_bytes()) : 0;
   held_bytes_ += granted_bytes;
+  counted_bytes_ = request.held_bytes() + granted_bytes;
   if (response.is_ok()) {
     max_spare_bytes_ = std::min<uint64_t>(response->max_spare_bytes(), get_max_target_bytes());
-    held_bytes_ -= std::max<int64_t>(0, get_unreserved_bytes() - demanded_bytes_ - max_spare_bytes_);
+    held_bytes_ -= std::max<int64_t>(0, get_unreserved_bytes() - get_demanded_bytes() - max_spare_bytes_);
   }
   was_grant_partial_ = granted_bytes < request.requested_bytes();
-  // The manager does not see the space of files that were just deleted, so the first refusal is not final.
-  if (was_grant_partial_ && (!response.is_ok() || (response->is_full() && has_reservation_timed_out_))) {
-    ++refusal_count_;
+  if (was_grant_partial_ && (!response.is_ok() || response->is_full())) {
+    refused_call_number_ = call_count_;
     last_refusal_ = response.is_ok() ? make_error(ErrorCode::kNoSpace, "the cluster is full")
                                      : response.get_status().add_context("cannot reserve space");
   }

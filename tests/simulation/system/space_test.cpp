@@ -103,6 +103,31 @@ TEST(SpaceTest, ManyClientsShareTheLastSpace) {
   fixture.expect_contents();
 }
 
+// The manager briefly counts stored bytes twice, so that it allows no spare credit when the first writers finish.
+TEST(SpaceTest, ConcurrentWritersOfWhatFitsAreNeverRefused) {
+  constexpr int kWriterCount = 16;
+  FullCluster fixture(24);
+  const auto capacity = fixture.client.run([](FileSystem& files) { return files.get_capacity(); });
+  const uint64_t file_size = align_down(capacity->available_bytes() * 98 / 100 / kWriterCount, kMiB);
+  const Buffer data = make_test_data(kMiB, 1);
+  std::vector<TestClient> writers;
+  for (int index = 0; index < kWriterCount; ++index) writers.emplace_back(fixture.cluster);
+  for (int index = 0; index < kWriterCount; ++index) {
+    writers[index].spawn([&, index](FileSystem& files) -> Task<> {
+      const auto file = co_await files.create_file(kRootInode, std::to_string(index), {.mode = S_IFREG}, kWritable);
+      Status status;
+      for (uint64_t offset = 0; offset < file_size && status.is_ok(); offset += data.size()) {
+        status = (co_await files.write(file->handle, offset, data)).get_status();
+        co_await sleep_for(index * 2ms);
+      }
+      EXPECT_EQ(status.get_message(), "");
+      EXPECT_EQ((co_await files.close(file->handle)).get_message(), "");
+    });
+  }
+  const auto is_finished = [&] { return std::ranges::all_of(writers, &TestClient::is_idle); };
+  ASSERT_TRUE(fixture.cluster.get_simulator().run_until(is_finished, 1min));
+}
+
 TEST(SpaceTest, SpareCreditOfSlowWritersDoesNotFillAnEmptyCluster) {
   FullCluster fixture(12);
   for (int index = 0; index < 100; ++index) {
