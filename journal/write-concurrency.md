@@ -9,6 +9,9 @@ the client and once by the drives, so a fast checkpoint briefly makes the cluste
 spare credit. A client that had finished dropped its credit on that answer, had nothing left to renew, and so never said so.
 The credit lapsed only after 30 s. A client now calls for as long as the manager counts any.
 
+Half of the runs still failed. On a busy machine, about 25 stripes per run were rewritten around a server that was late, and their
+first copies, 8% of the data, stayed until their id range closed. A commit now names them, and the shard deletes them at once.
+
 **Tiny files took 11 of 25 freed MiB.** The test had been lowered to 13 MiB, with the same 1/64 as the explanation. The log
 showed three of twelve drives at the fill limit, and then no stripe of ten pieces counted as placeable, although drives accept
 writes 4 points beyond the limit. Placement now counts 3 of those points, and the limit applies to the mean.

@@ -55,6 +55,7 @@ class StripeWriter {
   struct StoredStripe {
     proto::Stripe stripe;
     uint32_t length = 0;  // It holds the next `length` bytes of the data, from stripe offset 0.
+    std::vector<proto::Stripe> abandoned_stripes;  // The failed attempts to store the same bytes.
   };
 
   // Returns once all pieces are durable. That is one stripe, unless `data` exceeds what the chosen group's stripes

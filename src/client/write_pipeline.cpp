@@ -175,6 +175,9 @@ Task<> WritePipeline::finish_store(Batch& batch, Task<Result<std::vector<StripeW
   if (stripes.is_ok()) {
     batch.space.consume_space();
     batch.extents = make_extents(list_runs(batch.fragments), *stripes);
+    for (const StripeWriter::StoredStripe& stored : *stripes) {
+      std::ranges::copy(stored.abandoned_stripes, std::back_inserter(batch.abandoned_stripes));
+    }
   } else {
     batch.extents = stripes.get_status();
   }
@@ -211,6 +214,7 @@ Task<Status> WritePipeline::commit_stored_batches() {
       request.mutable_attributes()->MergeFrom(*batch.attribute_changes);
     } else {
       request.mutable_extents()->Add((*batch.extents)->begin(), (*batch.extents)->end());
+      request.mutable_abandoned_stripes()->Add(batch.abandoned_stripes.begin(), batch.abandoned_stripes.end());
       request.set_modification_time_ns(batch.modification_time_ns);
       if (request.has_attributes()) request.mutable_attributes()->clear_modification_time_ns();
     }

@@ -67,6 +67,7 @@ class WritePipeline {
     WriteReservation space;
     int store_count = 0;
     std::optional<Result<std::vector<proto::Extent>>> extents;  // Set once it is stored, or has failed.
+    std::vector<proto::Stripe> abandoned_stripes;
   };
 
   void add_batch(FragmentMap fragments);

@@ -50,6 +50,7 @@ Task<Result<StripeWriter::StoredStripe>> StripeWriter::write_stripe(const Buffer
                                                                     TrafficClass traffic_class) {
   std::optional<TimePoint> first_failure_time;
   std::optional<TimePoint> no_space_time;  // The start of the current series of kNoSpace failures.
+  std::vector<proto::Stripe> abandoned_stripes;
   for (uint32_t attempt_count = 0;; ++attempt_count) {
     if (attempt_count > kImmediateRetryCount) {
       co_await sleep_for(std::min(kMaxRetryDelay, kRetryDelayStep * (attempt_count - kImmediateRetryCount)));
@@ -62,7 +63,8 @@ Task<Result<StripeWriter::StoredStripe>> StripeWriter::write_stripe(const Buffer
       const uint32_t length = placement->length;
       WriteAttempt attempt(cluster_.get_map(), *monitor_, *std::move(placement), id, attempt_count);
       Result<proto::Stripe> stripe = co_await attempt.run(slice_chain(data, 0, length), traffic_class);
-      if (stripe.is_ok()) co_return StoredStripe{*std::move(stripe), length};
+      if (stripe.is_ok()) co_return StoredStripe{*std::move(stripe), length, std::move(abandoned_stripes)};
+      abandoned_stripes.push_back(attempt.get_stripe());
       failure = stripe.get_status();
       DCFS_LOG_DEBUG("abandoning stripe {:#x}: {}", id, failure.to_string());
     }

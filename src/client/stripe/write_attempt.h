@@ -16,6 +16,7 @@ class WriteAttempt {
 
   // Returns the stripe once all pieces are durable. After an error, the pieces that were stored are garbage.
   Task<Result<proto::Stripe>> run(BufferChain data, TrafficClass traffic_class);
+  const proto::Stripe& get_stripe() const { return stripe_; }
 
  private:
   DriveId get_drive(uint32_t piece_index) const;

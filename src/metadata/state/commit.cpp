@@ -117,6 +117,9 @@ Status commit_extents(Update& update, const proto::Commit::Request& request) {
   if (!request.extents().empty() || request.has_attributes()) {
     DCFS_RETURN_IF_ERROR(commit_writes(update, request));
   }
+  for (const proto::Stripe& stripe : request.abandoned_stripes()) {
+    if (check_new_stripe(update, stripe.id()).is_ok()) queue_deletion(update, stripe);
+  }
   if (request.has_release_write_leases()) {
     release_write_leases(update, request.inode_id(), kWholeFile, to_order(request.release_write_leases()));
   }

@@ -78,13 +78,18 @@ Range release_stripe_bytes(Update& update, StripeId stripe_id, uint64_t byte_cou
     update.put(key, *record);
     return to_range(record->file_range());
   }
-  proto::ShardRecord& shard = update.get_shard_record();
   update.erase(key);
-  update.put(make_key(Table::kDeletions, shard.deletion_tail()), record->stripe());
-  shard.set_deletion_tail(shard.deletion_tail() + 1);
+  queue_deletion(update, record->stripe());
+  proto::ShardRecord& shard = update.get_shard_record();
   shard.set_stripe_count(shard.stripe_count() - 1);
   remove_from_shape(shard, record->stripe());
   return {};
+}
+
+void queue_deletion(Update& update, const proto::Stripe& stripe) {
+  proto::ShardRecord& shard = update.get_shard_record();
+  update.put(make_key(Table::kDeletions, shard.deletion_tail()), stripe);
+  shard.set_deletion_tail(shard.deletion_tail() + 1);
 }
 
 void advance_deletion_queue(Update& update, uint64_t new_head) {

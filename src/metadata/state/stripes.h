@@ -19,6 +19,7 @@ void add_stripe(Update& update, const proto::StripeRecord& record);
 // Queues the stripe for deletion if these were its last live bytes. Otherwise returns a file range that contains
 // the remaining ones.
 Range release_stripe_bytes(Update& update, StripeId stripe_id, uint64_t byte_count);
+void queue_deletion(Update& update, const proto::Stripe& stripe);
 void advance_deletion_queue(Update& update, uint64_t new_head);
 
 }  // namespace dcfs::metadata

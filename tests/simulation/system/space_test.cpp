@@ -191,6 +191,18 @@ TEST(SpaceTest, SpaceReturnsAfterOverwritesTruncationAndDeletion) {
   EXPECT_EQ(fixture.get_used_bytes(), 0);
 }
 
+TEST(SpaceTest, StripesThatWereRewrittenAroundAPausedServerAreDeletedWithTheCommit) {
+  SpaceFixture fixture({});
+  fixture.create_file("first", 32 * kMiB);
+  const uint64_t used_bytes = fixture.get_used_bytes();
+  const ServerId id = fixture.cluster.get_server_count() - 1;
+  fixture.cluster.get_server(id).process->pause();
+  fixture.create_file("second", 32 * kMiB);
+  fixture.cluster.get_server(id).process->resume();
+  fixture.run_for(2s);
+  EXPECT_LE(fixture.get_used_bytes(), 2.2 * used_bytes);
+}
+
 TEST(SpaceTest, ACrashedClientsCreditAndUnlinkedFilesReturn) {
   FullCluster fixture(12);
   TestClient victim(fixture.cluster);
