@@ -1,0 +1,63 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "cluster/cluster_map.h"
+#include "proto/manager.pb.h"
+
+namespace dcfs::manager {
+
+using RaftStatus = proto::GetRaftStatus::Response;
+
+inline constexpr Duration kReplicaCheckInterval = 100ms;
+inline constexpr Duration kReplicaCallTimeout = 2s;
+
+// Judges the replicas of every Raft group, from the map, the heartbeats and what the groups' leaders report.
+class ReplicaMonitor {
+ public:
+  // Ordered from best to worst.
+  enum class MemberState { kHealthy, kDraining, kDown, kLost };
+
+  struct ServerReport {
+    TimePoint time;
+    std::vector<proto::ReplicaReport> replicas;
+    uint64_t incarnation = 0;
+    TimePoint restart_time = TimePoint::min();  // When this leader last saw the incarnation change.
+  };
+
+  struct Summary {
+    bool is_fully_replicated() const { return has_all_shards && health == proto::GetClusterStatus::HEALTHY; }
+
+    proto::GetClusterStatus::Health health = proto::GetClusterStatus::HEALTHY;  // Of the worst group.
+    bool has_all_shards = false;                                                // False until the first shards exist.
+    std::set<ServerId> leader_servers;
+    std::set<ServerId> replica_servers;
+  };
+
+  explicit ReplicaMonitor(const ClusterMap& map) : map_(map) {}
+
+  void observe_heartbeat(const proto::Heartbeat::Request& heartbeat);
+  void observe_members(RaftGroupId raft_group, const RaftStatus& status, TimePoint status_request_time);
+
+  const std::map<ServerId, ServerReport>& get_reports() const { return reports_; }
+  // These reflect the server states now in the map.
+  MemberState get_member_state(RaftGroupId raft_group, const proto::RaftMember& member) const;
+  bool is_redundant(RaftGroupId raft_group, const proto::RaftMember& member) const;
+  proto::GetClusterStatus::Health assess_group(const proto::RaftGroupRecord& record) const;
+  Summary get_summary() const;
+
+ private:
+  struct MemberObservation {
+    TimePoint first_seen_time;
+    TimePoint last_current_time;  // When the last status was requested that showed it to have caught up.
+  };
+
+  const ClusterMap& map_;
+  std::map<ServerId, ServerReport> reports_;
+  std::map<RaftGroupId, std::map<ReplicaId, MemberObservation>> observations_;
+};
+
+}  // namespace dcfs::manager

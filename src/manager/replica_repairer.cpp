@@ -1,0 +1,121 @@
+#include "manager/replica_repairer.h"
+
+#include <tuple>
+
+#include "manager/replica_selection.h"
+
+namespace dcfs::manager {
+namespace {
+
+// `voters` are ordered from best to worst. One that was replaced from its own rack may have returned since.
+const proto::RaftMember& choose_surplus_voter(const ClusterMap& map, const std::vector<proto::RaftMember>& voters) {
+  const std::vector<proto::RaftMember> selected = select_one_per_domain(map, voters);
+  const auto duplicate =
+      std::ranges::find_if(voters, [&](const auto& voter) { return !has_replica(selected, voter.replica_id()); });
+  return duplicate == voters.end() ? voters.back() : *duplicate;
+}
+
+}  // namespace
+
+// A replacement is promoted before the lost voter is removed. The quorum therefore never shrinks, and a commit made
+// while two replicas are down is on all the others.
+Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const RaftStatus& status) {
+  const auto get_state = [&](const proto::RaftMember& member) { return monitor_.get_member_state(raft_group, member); };
+  std::vector<proto::RaftMember> voters;
+  std::vector<proto::RaftMember> learners;
+  for (const auto& member : status.members()) (member.is_learner() ? learners : voters).push_back(member);
+  std::ranges::sort(voters, {}, [&](const proto::RaftMember& member) {
+    return std::tuple(get_state(member), member.replica_id() != status.replica_id(), member.replica_id());
+  });
+
+  const size_t target_count = get_raft_replica_count(map_.get_settings());
+  const size_t healthy_count =
+      std::ranges::count_if(voters, [&](const auto& voter) { return get_state(voter) < MemberState::kDown; });
+  // One replica that is down gets the grace period. Two do not.
+  const MemberState worst_kept = healthy_count + 1 >= target_count ? MemberState::kDown : MemberState::kHealthy;
+  std::vector<proto::RaftMember> kept;
+  std::ranges::copy_if(voters, std::back_inserter(kept), [&](const auto& voter) {
+    return get_state(voter) <= worst_kept && get_state(voter) != MemberState::kDraining;
+  });
+  // A voter may have been replaced from its own rack while another one was lost too.
+  kept = select_one_per_domain(map_, std::move(kept));
+
+  proto::ChangeMembership::Request request;
+  const auto remove_member = [&](const proto::RaftMember& member) -> Task<Result<bool>> {
+    request.set_remove_replica_id(member.replica_id());
+    DCFS_CO_RETURN_IF_ERROR(co_await change_membership(raft_group, status, request));
+    record_event_(fmt::format("Raft group {}: removed the replica on server {}", raft_group, member.server_id()));
+    co_return true;
+  };
+  if (voters.size() > target_count) co_return co_await remove_member(choose_surplus_voter(map_, voters));
+  for (const auto& learner : learners) {
+    if (kept.size() >= target_count || get_state(learner) != MemberState::kHealthy) {
+      co_return co_await remove_member(learner);
+    }
+    kept.push_back(learner);
+  }
+  if (kept.size() < target_count) {
+    if (const auto learner = choose_member(map_, kept, monitor_)) {
+      // A server holds one replica of a group, so the one that it lost has to go first.
+      const auto predecessor = std::ranges::find(voters, learner->server_id(), &proto::RaftMember::server_id);
+      if (predecessor != voters.end()) co_return co_await remove_member(*predecessor);
+      DCFS_CO_RETURN_IF_ERROR(co_await add_learner(raft_group, status, *learner));
+      co_return true;
+    }
+  }
+  for (const auto& learner : learners) {
+    if (std::ranges::count(status.current_replica_ids(), learner.replica_id()) == 0) continue;
+    request.set_promote_replica_id(learner.replica_id());
+    DCFS_CO_RETURN_IF_ERROR(co_await change_membership(raft_group, status, request));
+    record_event_(fmt::format("Raft group {}: added a replica on server {}", raft_group, learner.server_id()));
+    co_return true;
+  }
+  if (!learners.empty()) co_return Status(ErrorCode::kUnavailable, "a learner is catching up");
+  co_return false;
+}
+
+Task<Status> ReplicaRepairer::add_learner(RaftGroupId raft_group, const RaftStatus& status,
+                                          const proto::RaftMember& learner) {
+  proto::ChangeMembership::Request change;
+  *change.mutable_add_learner() = learner;
+  change.mutable_add_learner()->set_is_learner(true);
+  DCFS_CO_RETURN_IF_ERROR(co_await change_membership(raft_group, status, change));
+  proto::CreateReplica::Request request;
+  request.set_raft_group_id(raft_group);
+  request.set_replica_id(learner.replica_id());
+  request.set_previous_membership_index(status.membership_index());
+  co_return (
+      co_await cluster_.get_endpoint().call<proto::CreateReplica>(learner.address(), request, {kReplicaCallTimeout}))
+      .get_status();
+}
+
+Task<Status> ReplicaRepairer::change_membership(RaftGroupId raft_group, const RaftStatus& status,
+                                                proto::ChangeMembership::Request request) {
+  request.set_raft_group_id(raft_group);
+  request.set_expected_membership_index(status.membership_index());
+  co_return (co_await cluster_.call_leader<proto::ChangeMembership>(raft_group, request, kReplicaCallTimeout))
+      .get_status();
+}
+
+// A replica is created only after it has become a member. So one that existed before `status` was requested, and that
+// a leader of at least its term does not list, has been removed.
+Task<> ReplicaRepairer::delete_removed_replicas(RaftGroupId raft_group, const RaftStatus& status,
+                                                TimePoint status_request_time) {
+  std::vector<Task<Result<proto::DeleteReplica::Response>>> calls;
+  for (const auto& [server_id, report] : monitor_.get_reports()) {
+    const auto* server = map_.get_servers().find(server_id);
+    if (server == nullptr || server->state() != proto::UP || report.time >= status_request_time) continue;
+    for (const auto& replica : report.replicas) {
+      if (replica.raft_group_id() != raft_group || replica.term() > status.term()) continue;
+      if (has_replica(status.members(), replica.replica_id())) continue;
+      proto::DeleteReplica::Request request;
+      request.set_raft_group_id(raft_group);
+      request.set_replica_id(replica.replica_id());
+      calls.push_back(
+          cluster_.get_endpoint().call<proto::DeleteReplica>(server->address(), request, {kReplicaCallTimeout}));
+    }
+  }
+  co_await when_all(std::move(calls));
+}
+
+}  // namespace dcfs::manager

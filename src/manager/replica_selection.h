@@ -1,0 +1,25 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "manager/replica_monitor.h"
+
+namespace dcfs::manager {
+
+bool has_replica(const auto& members, ReplicaId replica) {
+  return std::ranges::any_of(members, [&](const auto& member) { return member.replica_id() == replica; });
+}
+
+// True also for a founding member that has yet to register.
+bool is_in_service(const ClusterMap& map, ServerId server);
+
+// Returns `members` without those whose failure domain has an earlier one.
+std::vector<proto::RaftMember> select_one_per_domain(const ClusterMap& map, std::vector<proto::RaftMember> members);
+
+// Returns a new member on the least loaded live server outside the failure domains of `members`.
+std::optional<proto::RaftMember> choose_member(const ClusterMap& map, const std::vector<proto::RaftMember>& members,
+                                               const ReplicaMonitor& monitor);
+
+}  // namespace dcfs::manager
