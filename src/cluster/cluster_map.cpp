@@ -42,7 +42,7 @@ bool ClusterMap::is_group_writable(const proto::GroupRecord& group) const {
 void ClusterMap::apply(const proto::MapDelta& delta) {
   for (const auto& record : delta.servers()) servers_.put(record.id(), record);
   for (const auto& record : delta.drives()) drives_.put(record.id(), record);
-  for (const auto& record : delta.groups()) groups_.put(record.id(), record);
+  groups_.apply(delta);
   for (const auto& record : delta.raft_groups()) raft_groups_.put(record.id(), record);
   for (const auto& record : delta.settings()) {
     setting_records_.put(record.key(), record);
@@ -57,14 +57,9 @@ proto::MapDelta ClusterMap::make_delta(uint64_t since_epoch) const {
   proto::MapDelta delta;
   delta.set_since_epoch(since_epoch);
   delta.set_latest_epoch(epoch_);
-  delta.set_epoch(epoch_);
   // Only the group table is large enough to need cutting.
-  groups_.visit_changes(since_epoch, [&](const proto::GroupRecord& group) {
-    if (group.epoch() > delta.epoch()) return false;
-    *delta.add_groups() = group;
-    if (delta.groups_size() == kMaxGroupsPerDelta) delta.set_epoch(group.epoch());
-    return true;
-  });
+  const uint64_t cut_epoch = groups_.pack_changes(since_epoch, kMaxGroupsPerDelta, *delta.mutable_packed_groups());
+  delta.set_epoch(cut_epoch != 0 ? cut_epoch : epoch_);
   const auto copy_changes = [&](const auto& table, auto* records) {
     table.visit_changes(since_epoch, [&](const auto& record) {
       if (record.epoch() > delta.epoch()) return false;

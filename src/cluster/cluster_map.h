@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 
+#include "cluster/group_mirror.h"
 #include "cluster/settings.h"
 #include "common/ids.h"
 #include "proto/cluster_map.pb.h"
@@ -52,7 +53,7 @@ class ClusterMap {
 
   const RecordTable<ServerId, proto::ServerRecord>& get_servers() const { return servers_; }
   const RecordTable<DriveId, proto::DriveRecord>& get_drives() const { return drives_; }
-  const RecordTable<GroupId, proto::GroupRecord>& get_groups() const { return groups_; }
+  const GroupMirror& get_groups() const { return groups_; }
   const RecordTable<RaftGroupId, proto::RaftGroupRecord>& get_raft_groups() const { return raft_groups_; }
 
   // The usable shards are 0 to this count - 1. A shard counts once it has had a leader.
@@ -63,7 +64,8 @@ class ClusterMap {
   // True if clients may put new stripes in `group`.
   bool is_group_writable(const proto::GroupRecord& group) const;
 
-  // Stores the records of `delta` and advances to its epoch. Each record must carry its own epoch.
+  // Stores the records of `delta` and advances to its epoch. Each record must carry its own epoch, and
+  // `packed_groups` must have passed GroupMirror::validate().
   void apply(const proto::MapDelta& delta);
   // Returns the changes after `since_epoch`, cut at an epoch boundary if there are too many for one message.
   proto::MapDelta make_delta(uint64_t since_epoch) const;
@@ -73,7 +75,7 @@ class ClusterMap {
   ClusterSettings settings_;
   RecordTable<ServerId, proto::ServerRecord> servers_;
   RecordTable<DriveId, proto::DriveRecord> drives_;
-  RecordTable<GroupId, proto::GroupRecord> groups_;
+  GroupMirror groups_;
   RecordTable<RaftGroupId, proto::RaftGroupRecord> raft_groups_;
   RecordTable<std::string, proto::SettingRecord> setting_records_;
 };

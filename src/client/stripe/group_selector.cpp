@@ -17,53 +17,12 @@ int get_data_count(const proto::GroupRecord& group) { return group.drive_ids_siz
 
 }  // namespace
 
-const std::vector<const proto::GroupRecord*>& WritableGroups::list_groups(Duration max_age) const {
-  if (epoch_ == map_.get_epoch() || (!groups_.empty() && get_time() < refresh_time_ + max_age)) return groups_;
-  epoch_ = map_.get_epoch();
-  refresh_time_ = get_time();
-  groups_.clear();
-  widest_group_ = nullptr;
-  for (const auto& [id, group] : map_.get_groups().get_records()) {
-    if (!map_.is_group_writable(group) ||
-        !parse_layout(serialize_layout(choose_layout(get_full_layout(group), 1))).is_ok())
-      continue;
-    groups_.push_back(&group);
-    if (widest_group_ == nullptr || get_data_count(group) > get_data_count(*widest_group_)) widest_group_ = &group;
-  }
-  return groups_;
-}
-
-StripeLayout WritableGroups::get_widest_layout() const {
-  list_groups();
-  if (widest_group_ != nullptr && !widest_group_->is_retired()) return get_full_layout(*widest_group_);
-  const ClusterSettings& settings = map_.get_settings();
-  return make_layout(settings.data_piece_count + settings.parity_piece_count, settings.parity_piece_count);
-}
-
-StripeLayout WritableGroups::get_full_layout(const proto::GroupRecord& group) const {
-  return make_layout(group.drive_ids_size(), group.parity_count());
-}
-
-StripeLayout WritableGroups::make_layout(uint32_t width, uint32_t parity_count) const {
-  return {.codec = map_.get_settings().uses_clay_codec ? CodecId::kClay : CodecId::kReedSolomon,
-          .data_count = static_cast<uint8_t>(width - parity_count),
-          .parity_count = static_cast<uint8_t>(parity_count),
-          .group_width = static_cast<uint8_t>(width),
-          .piece_size = static_cast<uint32_t>(map_.get_settings().piece_size),
-          .cell_size = static_cast<uint32_t>(map_.get_settings().cell_size)};
-}
-
 Task<Result<GroupSelector::Placement>> GroupSelector::place_stripe(uint64_t offered_bytes) {
   const bool is_queued = offered_bytes > kMaxUnqueuedBytes;
   Semaphore::Permit turn;
   if (is_queued) turn = co_await turn_.acquire();
   while (true) {
-    std::optional<Candidate> candidate = find_candidate(offered_bytes);
-    if (!candidate || candidate->rank >= Rank::kPartial) {
-      // The manager may just have created groups without the failed drive.
-      groups_.list_groups(0s);
-      candidate = find_candidate(offered_bytes);
-    }
+    const std::optional<Candidate> candidate = find_candidate(offered_bytes);
     if (!candidate) co_return explain_unwritable_cluster();
     if (candidate->has_room || !is_queued) co_return reserve_group(*candidate, offered_bytes);
     co_await monitor_.wait_for_write_room(get_time() + DriveMonitor::kCheckInterval);
@@ -72,10 +31,10 @@ Task<Result<GroupSelector::Placement>> GroupSelector::place_stripe(uint64_t offe
 
 std::optional<GroupSelector::Candidate> GroupSelector::find_candidate(uint64_t offered_bytes) {
   const int widest_data_count = groups_.get_widest_layout().data_count;
-  const std::vector<const proto::GroupRecord*>& groups = groups_.list_groups();
+  const std::vector<GroupId>& groups = groups_.list_open_groups();
   if (groups.empty()) return std::nullopt;
-  if (last_group_ == 0) last_group_ = groups[get_random()() % groups.size()]->id();
-  const size_t start = std::ranges::upper_bound(groups, last_group_, {}, &proto::GroupRecord::id) - groups.begin();
+  if (last_group_ == 0) last_group_ = groups[get_random()() % groups.size()];
+  const size_t start = std::ranges::upper_bound(groups, last_group_) - groups.begin();
 
   const auto get_order = [](const Candidate& candidate) {
     const int64_t partial_slot_count = candidate.rank == Rank::kPartial ? candidate.slots.count : 0;
@@ -83,9 +42,12 @@ std::optional<GroupSelector::Candidate> GroupSelector::find_candidate(uint64_t o
   };
   std::optional<Candidate> best;
   size_t full_count = 0;
-  for (size_t step = 0; step < groups.size() && (!best || step < kMaxExaminedGroupCount); ++step) {
-    const proto::GroupRecord& group = *groups[(start + step) % groups.size()];
+  size_t examined_count = 0;
+  proto::GroupRecord group;
+  for (size_t step = 0; step < groups.size() && examined_count < kMaxExaminedGroupCount; ++step) {
+    map_.get_groups().load(groups[(start + step) % groups.size()], group);
     if (!map_.is_group_writable(group)) continue;
+    ++examined_count;
     const Candidate candidate = rate_group(group, offered_bytes, widest_data_count);
     if (!best || get_order(candidate) < get_order(*best)) best = candidate;
     if (candidate.rank == Rank::kWidest && (candidate.has_room || ++full_count == kMaxFullGroupCount)) break;
@@ -96,7 +58,7 @@ std::optional<GroupSelector::Candidate> GroupSelector::find_candidate(uint64_t o
 GroupSelector::Candidate GroupSelector::rate_group(const proto::GroupRecord& group, uint64_t offered_bytes,
                                                    int widest_data_count) const {
   const uint32_t width = group.drive_ids_size();
-  Candidate candidate{&group, get_data_count(group) < widest_data_count ? Rank::kNarrow : Rank::kWidest, true,
+  Candidate candidate{group.id(), get_data_count(group) < widest_data_count ? Rank::kNarrow : Rank::kWidest, true,
                       find_longest_usable_range(group)};
   if (candidate.slots.count <= group.parity_count()) {
     const auto is_silent = [&](DriveId drive) { return monitor_.is_server_silent(drive); };
@@ -129,7 +91,7 @@ GroupSelector::SlotRange GroupSelector::find_longest_usable_range(const proto::G
 }
 
 GroupSelector::Placement GroupSelector::reserve_group(const Candidate& candidate, uint64_t offered_bytes) {
-  const proto::GroupRecord& group = *candidate.group;
+  const proto::GroupRecord& group = *map_.get_groups().find(candidate.group);
   last_group_ = group.id();
   StripeLayout full_layout = groups_.get_full_layout(group);
   full_layout.data_count = candidate.slots.count - group.parity_count();

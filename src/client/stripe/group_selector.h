@@ -5,32 +5,9 @@
 #include <vector>
 
 #include "client/stripe/drive_monitor.h"
-#include "codec/stripe_layout.h"
+#include "client/stripe/writable_groups.h"
 
 namespace dcfs {
-
-// A cache of the groups that accept new stripes. Listing them visits the whole table and the epoch changes many times
-// a second during a rebuild, so the list may lag behind the map.
-class WritableGroups {
- public:
-  explicit WritableGroups(const ClusterMap& map) : map_(map) {}
-
-  // Returns them in ascending order of id, as of at most `max_age` ago.
-  const std::vector<const proto::GroupRecord*>& list_groups(Duration max_age = 1s) const;
-  // Returns the layout of a full stripe in the widest of them, or in a group of the configured width if there is none.
-  StripeLayout get_widest_layout() const;
-  // Returns the layout of a full stripe in `group`.
-  StripeLayout get_full_layout(const proto::GroupRecord& group) const;
-
- private:
-  StripeLayout make_layout(uint32_t width, uint32_t parity_count) const;
-
-  const ClusterMap& map_;
-  mutable uint64_t epoch_ = 0;
-  mutable TimePoint refresh_time_ = TimePoint::min();
-  mutable std::vector<const proto::GroupRecord*> groups_;
-  mutable const proto::GroupRecord* widest_group_ = nullptr;
-};
 
 // Assigns stripes to groups. It walks the writable groups in id order from a random start, and skips those with a
 // member to avoid or whose queue is full, so that drives stay evenly loaded. If every group has a member to avoid, it
@@ -61,7 +38,7 @@ class GroupSelector {
     uint32_t count = 0;  // It wraps around after the last slot.
   };
   struct Candidate {
-    const proto::GroupRecord* group = nullptr;
+    GroupId group = 0;
     Rank rank = Rank::kWidest;
     bool has_room = false;
     SlotRange slots;
