@@ -31,11 +31,18 @@ std::string describe_raft_group(RaftGroupId raft_group) {
   return fmt::format("metadata shard {}", get_shard_of_raft_group(raft_group));
 }
 
+// A process that gets the map from any server learns the manager's replicas from it.
+std::vector<Address> select_manager_seeds(const std::vector<Address>& seeds, ClusterClient::MapSource map_source) {
+  DCFS_CHECK(!seeds.empty());
+  return map_source == ClusterClient::MapSource::kManager ? seeds : std::vector{seeds.front()};
+}
+
 }  // namespace
 
 ClusterClient::ClusterClient(RpcEndpoint& endpoint, std::vector<Address> seeds, MapSource map_source)
-    : endpoint_(endpoint), seeds_(std::move(seeds)), locator_(endpoint, map_, seeds_) {
-  DCFS_CHECK(!seeds_.empty());
+    : endpoint_(endpoint),
+      seeds_(std::move(seeds)),
+      locator_(endpoint, map_, select_manager_seeds(seeds_, map_source)) {
   scope_.spawn(follow_map(map_source));
 }
 
@@ -99,6 +106,7 @@ Task<> ClusterClient::follow_map(MapSource map_source) {
   size_t seed_index = 0;
   while (true) {
     const Status status = co_await update_map(server, kMapPollDuration);
+    locator_.set_map_server(status.is_ok() ? server.value_or("") : "");
     if (status.is_ok()) {
       map_current_until_ = get_time() + kMapLifetime;
       co_await sleep_for(kMapIntervalPerServer * map_.get_servers().get_records().size());
@@ -116,19 +124,23 @@ Task<> ClusterClient::follow_map(MapSource map_source) {
   }
 }
 
+// The pages of a long delta are applied together, because one page can refer to records of a later one. They are kept
+// after a failure, since any source that has reached the same epoch can continue the delta.
 Task<Status> ClusterClient::update_map(std::optional<Address> server, Duration wait) {
-  // The pages of a long delta are applied together, because one page can refer to records of a later one.
-  std::vector<proto::MapDelta> pages;
-  for (uint64_t epoch = map_.get_epoch(); pages.empty() || epoch < pages.back().latest_epoch();) {
+  uint64_t epoch = pages_.empty() ? map_.get_epoch() : pages_.back().epoch();
+  do {
     DCFS_CO_ASSIGN_OR_RETURN(proto::MapDelta page, co_await fetch_delta(server, epoch, wait));
-    if (page.epoch() < epoch) {
-      co_return make_error(ErrorCode::kStaleVersion, "received map epoch {} after epoch {}", page.epoch(), epoch);
+    const uint64_t source_epoch = std::max(page.latest_epoch(), page.epoch());
+    if (source_epoch < latest_epoch_ || page.epoch() < epoch) {
+      co_return make_error(ErrorCode::kStaleVersion, "received map epoch {} after epoch {}", source_epoch,
+                           latest_epoch_);
     }
-    epoch = page.epoch();
-    pages.push_back(std::move(page));
-  }
-  if (pages.back().epoch() == map_.get_epoch()) co_return Status();
-  for (const proto::MapDelta& page : pages) map_.apply(page);
+    DCFS_CO_RETURN_IF_ERROR(GroupMirror::validate(page.packed_groups()));
+    latest_epoch_ = source_epoch;
+    if (std::exchange(epoch, page.epoch()) != page.epoch()) pages_.push_back(std::move(page));
+  } while (epoch < latest_epoch_);
+  if (pages_.empty()) co_return Status();
+  for (const proto::MapDelta& page : std::exchange(pages_, {})) map_.apply(page);
   map_changed_.notify_all();
   co_return Status();
 }

@@ -72,6 +72,8 @@ class ClusterClient {
   RpcEndpoint& endpoint_;
   const std::vector<Address> seeds_;
   ClusterMap map_;
+  std::vector<proto::MapDelta> pages_;  // Of the delta that is being fetched.
+  uint64_t latest_epoch_ = 0;           // The highest that a source has reported.
   Condition map_changed_;
   TimePoint map_current_until_;
   Status last_map_error_;

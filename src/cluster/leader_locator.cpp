@@ -14,7 +14,12 @@ constexpr Duration kLeaderHeadStart = 100ms;
 constexpr Duration kQueryInterval = 100ms;
 constexpr Duration kSearchDuration = 1s;
 constexpr Duration kDirectQueryInterval = 2s;
-constexpr size_t kSeedsPerRound = 8;
+// Bounds the queries that a replica gets from all servers together, at two searches for each, to 5,000 per second.
+constexpr Duration kQueryIntervalPerServer = 400us;
+// How long the map's server may go without relaying an answer before the replicas are asked directly.
+constexpr Duration kMapServerSilence = 200ms;
+// The manager is founded on the servers with the lowest ids, which usually come first.
+constexpr size_t kPreferredSeedCount = 5;
 
 }  // namespace
 
@@ -88,10 +93,14 @@ Task<> LeaderLocator::run_search(RaftGroupId raft_group, bool ask_leader_first) 
     start_query(group.leader);
     co_await found.wait_until(get_time() + kLeaderHeadStart);
   }
-  for (const TimePoint deadline = get_time() + kSearchDuration; !is_found && get_time() < deadline;) {
-    for (const Address& address : list_candidates(raft_group)) start_query({address});
-    co_await found.wait_until(get_time() + kQueryInterval);
+  const TimePoint start_time = get_time();
+  Address relay = group.failed_search_count == 0 ? map_server_ : Address();
+  while (!is_found && get_time() < start_time + kSearchDuration) {
+    if (get_time() >= std::max(start_time, group.last_replica_response_time) + kMapServerSilence) relay.clear();
+    for (const Address& address : list_candidates(raft_group)) start_query({address, address == relay ? "" : relay});
+    co_await found.wait_until(get_time() + get_query_interval(group));
   }
+  group.failed_search_count = is_found ? 0 : group.failed_search_count + 1;
   // A group that was restored from a backup can lead at a lower term.
   if (!is_found) group.leader_term = 0;
   group.is_searching = false;
@@ -107,11 +116,18 @@ std::vector<Address> LeaderLocator::list_candidates(RaftGroupId raft_group) {
   }
   // The map names the shards' replicas, but the manager has to be found without it.
   if (raft_group == kManagerRaftGroup && (record == nullptr || group.leader_term == 0)) {
-    for (size_t count = 0; count < std::min(kSeedsPerRound, seeds_.size()); ++count) {
-      candidates.push_back(seeds_[group.next_seed_index++ % seeds_.size()]);
-    }
+    candidates.insert(candidates.end(), seeds_.begin(), seeds_.begin() + std::min(kPreferredSeedCount, seeds_.size()));
+    // Asking all seeds at once would cost a connection from every server to each of them.
+    candidates.push_back(seeds_[(seed_offset_ + group.failed_search_count) % seeds_.size()]);
   }
   return candidates;
+}
+
+Duration LeaderLocator::get_query_interval(const Group& group) const {
+  // Servers can wait for minutes until their cluster is initialized.
+  if (map_.get_epoch() == 0)
+    return std::min<Duration>(kQueryInterval * (1 + 2 * group.failed_search_count), kSearchDuration);
+  return std::max<Duration>(kQueryInterval, kQueryIntervalPerServer * map_.get_servers().get_records().size());
 }
 
 Task<std::optional<Route>> LeaderLocator::query_replica(RaftGroupId raft_group, Route route) {
@@ -120,6 +136,7 @@ Task<std::optional<Route>> LeaderLocator::query_replica(RaftGroupId raft_group, 
   const auto status = co_await call_on_route<proto::GetRaftStatus>(endpoint_, route, request, kQueryTimeout);
   Group& group = groups_[raft_group];
   if (!status.is_ok() || status->term() < group.leader_term) co_return std::nullopt;
+  group.last_replica_response_time = get_time();
   if (!status->leader_address().empty() || group.reported_members.empty()) {
     group.reported_members.clear();
     for (const auto& member : status->members()) group.reported_members.push_back(member.address());

@@ -8,12 +8,18 @@
 
 namespace dcfs {
 
-// Tracks which server leads each Raft group. It asks the replicas directly, so it does not depend on the manager.
-// If replicas follow a leader that does not answer, one of them relays the calls.
+// Tracks which server leads each Raft group. It asks the replicas, so it does not depend on the manager. If replicas
+// follow a leader that does not answer, another server relays the calls.
+//
+// Thousands of callers search at the same moment, and a busy leader looks like a lost one. So a search first goes
+// through the server that supplies the map, which needs no new connection.
 class LeaderLocator {
  public:
+  // `seeds` are asked for the manager while the map does not lead to it.
   LeaderLocator(RpcEndpoint& endpoint, const ClusterMap& map, std::vector<Address> seeds);
 
+  // An empty `address` means that no server is known to supply the map.
+  void set_map_server(Address address) { map_server_ = std::move(address); }
   // Returns the route to the presumed leader. Its destination is empty if none is known.
   Route get_leader(RaftGroupId raft_group);
   // Records that the destination of `route` answered as the leader.
@@ -32,7 +38,8 @@ class LeaderLocator {
     uint64_t leader_term = 0;
     TimePoint last_response_time;
     std::vector<Address> reported_members;  // Can be newer than the map.
-    size_t next_seed_index = 0;
+    TimePoint last_replica_response_time;
+    uint32_t failed_search_count = 0;  // Consecutive.
     bool is_searching = false;
     Condition changed;
   };
@@ -40,12 +47,15 @@ class LeaderLocator {
   void start_search(RaftGroupId raft_group, bool ask_leader_first);
   Task<> run_search(RaftGroupId raft_group, bool ask_leader_first);
   std::vector<Address> list_candidates(RaftGroupId raft_group);
+  Duration get_query_interval(const Group& group) const;
   // Returns the route to the leader by the replica's account: `route` itself if it leads, or else one through it.
   Task<std::optional<Route>> query_replica(RaftGroupId raft_group, Route route);
 
   RpcEndpoint& endpoint_;
   const ClusterMap& map_;
   const std::vector<Address> seeds_;
+  Address map_server_;
+  const size_t seed_offset_ = get_random()();
   std::map<RaftGroupId, Group> groups_;
   TaskScope searches_;
 };

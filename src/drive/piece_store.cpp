@@ -170,6 +170,7 @@ class JournaledPieceStore final : public PieceStore {
   Duration estimate_queue_delay(TrafficClass traffic_class) const override {
     return device_.estimate_queue_delay(traffic_class);
   }
+  void set_bandwidth(uint64_t bandwidth) override { device_.set_bandwidth(bandwidth); }
   double get_measured_bandwidth() const override { return device_.get_measured_bandwidth(); }
   Status get_failure() const override { return device_.get_failure(); }
   Task<Status> check_device() override { return journal_->verify_device(); }

@@ -103,6 +103,8 @@ class PieceStore {
   virtual Duration estimate_queue_delay(TrafficClass traffic_class) const = 0;
   // In bytes per second.
   virtual double get_measured_bandwidth() const = 0;
+  // Changes the throttle that open() was given.
+  virtual void set_bandwidth(uint64_t bandwidth) = 0;
   virtual Status get_failure() const = 0;
   // Sets the failure if the device was removed, resized, overwritten or rolled back. Call it every second.
   virtual Task<Status> check_device() = 0;

@@ -36,6 +36,7 @@ class ScheduledDevice {
   Duration estimate_queue_delay(TrafficClass traffic_class) const {
     return scheduler_.estimate_queue_delay(traffic_class);
   }
+  void set_bandwidth(uint64_t bandwidth) { throttle_ = Throttle(bandwidth); }
   double get_measured_bandwidth() const { return scheduler_.get_measured_bandwidth(); }
 
  private:

@@ -12,6 +12,8 @@ constexpr size_t kMassFailureMargin = 2;  // Failure domains beyond the parity c
 constexpr Duration kMassFailureDelay = 10min;
 // The suspect has already been silent for an election timeout.
 constexpr Duration kSuspectSilence = 400ms;
+// Every server has to find a new leader and connect to it twice, and the leader takes the TLS handshakes in turn.
+constexpr Duration kReconnectionTimePerServer = 4ms;
 constexpr int kSuspectTimeoutDivisor = 4;
 
 }  // namespace
@@ -20,6 +22,7 @@ FailureDetector::FailureDetector(const ManagerState& state) : state_(state), tim
   for (const auto& [id, server] : state.get_servers()) {
     if (server.record->state() == proto::UP) {
       record_contact(id);
+      contacts_[id].deadline += kReconnectionTimePerServer * state.get_servers().size();
     } else {
       const TimePoint last_time = server.state_time - std::chrono::milliseconds(server.state.silence_ms());
       contacts_[id] = {.last_time = last_time, .deadline = TimePoint::min()};
@@ -58,7 +61,7 @@ void FailureDetector::advance() {
   for (const auto& [id, server] : state_.get_servers()) {
     Contact& contact = contacts_.at(id);
     if (stall > 0s && contact.deadline > time_)
-      contact.deadline = std::min(contact.deadline + stall, now + down_timeout);
+      contact.deadline = std::clamp(now + down_timeout, contact.deadline, contact.deadline + stall);
     if (contact.deadline <= now && server.record->state() != proto::OUT) {
       down_domains.insert(get_failure_domain(*server.record));
     }

@@ -14,11 +14,12 @@ namespace dcfs {
 class DataServices {
  public:
   // `endpoint` listens on `options.server.data_address()`.
-  static Task<Result<std::unique_ptr<DataServices>>> start(RpcEndpoint& endpoint, StorageOptions options,
-                                                           std::vector<Address> seeds);
+  static Task<Result<std::unique_ptr<DataServices>>> start(RpcEndpoint& endpoint, StorageOptions options);
+
+  StorageService& get_storage() { return *storage_; }
 
  private:
-  DataServices(RpcEndpoint& endpoint, std::vector<Address> seeds);
+  DataServices(RpcEndpoint& endpoint, Address control_address);
 
   ClusterClient cluster_;
   CopyService copy_service_{cluster_};

@@ -75,6 +75,10 @@ ServerRuntime::~ServerRuntime() {
   });
 }
 
+void ServerRuntime::set_drive_bandwidth(uint64_t bandwidth) {
+  data_.loop.run_function([&] { data_services_->get_storage().set_drive_bandwidth(bandwidth); });
+}
+
 Status ServerRuntime::start_control_services(const ServerConfig& config) {
   return control_.loop.run_task([&]() -> Task<Status> {
     DCFS_CO_ASSIGN_OR_RETURN(engine_, open_rocksdb_engine(config.directory / "raft"));
@@ -91,9 +95,8 @@ Status ServerRuntime::start_data_services(const ServerConfig& config, const Clus
   for (const std::string& path : config.drives) {
     options.drives.push_back({path, [path, size = config.drive_size] { return open_block_device(path, size); }});
   }
-  DCFS_ASSIGN_OR_RETURN(data_services_, data_.loop.run_task([&] {
-    return DataServices::start(*data_.endpoint, std::move(options), config.seeds);
-  }));
+  DCFS_ASSIGN_OR_RETURN(data_services_,
+                        data_.loop.run_task([&] { return DataServices::start(*data_.endpoint, std::move(options)); }));
   return {};
 }
 

@@ -17,6 +17,8 @@ class ServerRuntime {
   static Result<std::unique_ptr<ServerRuntime>> start(const ServerConfig& config);
   ~ServerRuntime();
 
+  void set_drive_bandwidth(uint64_t bandwidth);
+
  private:
   // An event loop with a listening endpoint.
   struct Listener {

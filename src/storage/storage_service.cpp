@@ -32,7 +32,7 @@ struct StorageService::Components {
         piece_service(cluster, drives, writer, repairer),
         heartbeat_sender(cluster, options, drives) {}
 
-  const StorageOptions options;
+  StorageOptions options;
   storage::DriveSet drives;
   storage::SourceLoadTracker loads;
   storage::GarbageCollector garbage_collector;
@@ -55,5 +55,12 @@ Task<Result<std::unique_ptr<StorageService>>> StorageService::start(ClusterClien
 StorageService::StorageService(std::unique_ptr<Components> components) : components_(std::move(components)) {}
 
 StorageService::~StorageService() = default;
+
+void StorageService::set_drive_bandwidth(uint64_t bandwidth) {
+  components_->options.drive_bandwidth = bandwidth;
+  for (const storage::DriveState& state : components_->drives.get_states()) {
+    if (state.drive) state.drive->get_store().set_bandwidth(bandwidth);
+  }
+}
 
 }  // namespace dcfs

@@ -36,6 +36,8 @@ class StorageService {
 
   ~StorageService();
 
+  void set_drive_bandwidth(uint64_t bandwidth);
+
  private:
   struct Components;
 

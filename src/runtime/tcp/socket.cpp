@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/sendfile.h>
 #include <unistd.h>
 
@@ -99,6 +100,11 @@ Task<Result<std::unique_ptr<Socket>>> Socket::accept() {
     if (errno != EAGAIN && errno != ECONNABORTED) co_return make_system_error(errno, "accept");
     co_await watcher_->wait_readable();
   }
+}
+
+bool Socket::has_peer_closed() const {
+  pollfd request{.fd = descriptor_, .events = POLLRDHUP};
+  return poll(&request, 1, 0) > 0;
 }
 
 Task<Result<size_t>> Socket::read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) {

@@ -24,6 +24,7 @@ class Socket : public ByteStream {
   Task<Status> write_all(BufferChain chain) override;
   bool can_send_files() const override { return true; }
 
+  bool has_peer_closed() const;
   int get_descriptor() const { return descriptor_; }
   DescriptorWatcher& get_watcher() { return *watcher_; }
 

@@ -72,14 +72,30 @@ class TcpListener : public Listener {
 
   // Failures are logged only at debug level, because anyone who can reach the port can cause them.
   Task<> admit_connection(std::unique_ptr<Socket> socket, Semaphore::Permit /*permit*/) {
+    // A silent peer costs no TLS state.
+    if (!co_await run_with_deadline(wait_for_first_bytes(*socket), get_deadline(kHandshakeTimeout))) co_return;
+    co_await wait_for_turn();
+    if (socket->has_peer_closed()) co_return;
     auto outcome = co_await run_with_deadline(authenticate_peer(std::move(socket)), get_deadline(kHandshakeTimeout));
     if (outcome && outcome->is_ok()) co_return on_accept_(std::move(**outcome));
     DCFS_LOG_DEBUG("listener {}: handshake failed: {}", address_,
                    outcome ? outcome->get_status().to_string() : "timeout");
   }
 
+  static Task<Status> wait_for_first_bytes(Socket& socket) {
+    co_await socket.get_watcher().wait_readable();
+    co_return Status();
+  }
+
+  // A handshake starts only after the pending steps of the earlier ones. If a burst of them all advanced together,
+  // they would all reach their timeout together, and be repeated.
+  Task<> wait_for_turn() {
+    const Semaphore::Permit admission = co_await admission_lock_.acquire();
+    const Semaphore::Permit step = co_await handshake_step_lock_.acquire();
+    co_await yield_now();
+  }
+
   Task<Result<std::unique_ptr<Connection>>> authenticate_peer(std::unique_ptr<Socket> socket) {
-    co_await socket->get_watcher().wait_readable();  // A silent peer costs no TLS state.
     auto stream = std::make_unique<TlsStream>(std::move(socket), options_.credential, TlsStream::Side::kAccepting);
     DCFS_CO_ASSIGN_OR_RETURN(const Role peer_role, co_await stream->run_handshake(handshake_step_lock_));
     const Result<Hello> peer_hello = co_await receive_hello(*stream);
@@ -96,6 +112,7 @@ class TcpListener : public Listener {
   const SecurityOptions& options_;
   Semaphore& handshake_step_lock_;
   AcceptFunction on_accept_;
+  Semaphore admission_lock_{1};
   Semaphore handshake_slots_{kMaxConcurrentHandshakes};
   TaskScope scope_;
 };

@@ -153,8 +153,7 @@ Task<Status> SimulatedCluster::start_services(SimulatedServer& server) {
     storage.drives.push_back({fmt::format("{}/drive-{}", server.host, storage.drives.size()),
                               [&drive]() -> Result<std::unique_ptr<BlockDevice>> { return drive->open_device(); }});
   }
-  DCFS_CO_ASSIGN_OR_RETURN(server.data,
-                           co_await DataServices::start(*server.data_endpoint, std::move(storage), list_addresses()));
+  DCFS_CO_ASSIGN_OR_RETURN(server.data, co_await DataServices::start(*server.data_endpoint, std::move(storage)));
   co_return Status();
 }
 
