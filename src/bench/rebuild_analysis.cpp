@@ -87,11 +87,12 @@ std::optional<double> compute_limit_seconds(const RideThroughOptions& options, c
   return limit > 0 ? std::optional(limit) : std::nullopt;
 }
 
+bool is_critical(const StatusSample& sample) { return sample.two_pieces_lost_count > 0; }
+
 // The limit allows each stripe only one rebuilt piece, although it regains two.
 std::optional<RebuildAnalysis::SecondLoss> analyze_second_loss(const RideThroughOptions& options,
                                                                const RideThroughRecord& record,
                                                                const SurvivorLoad& load) {
-  const auto is_critical = [](const StatusSample& sample) { return sample.two_pieces_lost_count > 0; };
   const auto first = std::ranges::find_if(record.statuses, is_critical);
   const auto end = std::find_if(record.statuses.rbegin(), record.statuses.rend(), is_critical).base();
   if (first == record.statuses.end() || end == record.statuses.end()) return std::nullopt;
@@ -123,7 +124,9 @@ RebuildAnalysis analyze_rebuild(const RideThroughOptions& options, const RideThr
   analysis.data_seconds = last->time - first->time;
   if (first->server_cpu_seconds > 0) analysis.cpu_seconds = last->server_cpu_seconds - first->server_cpu_seconds;
 
-  if (record.lost_servers.size() > 1) {
+  // The servers of one rack count as one loss.
+  if (record.lost_servers.size() > 1 &&
+      (!options.is_fault_external || std::ranges::any_of(record.statuses, is_critical))) {
     analysis.second_loss = analyze_second_loss(options, record, load);
     return analysis;
   }

@@ -4,7 +4,10 @@
 
 #include <csignal>
 #include <future>
+#include <set>
+#include <sstream>
 
+#include "bench/client_group.h"
 #include "bench/data_pattern.h"
 #include "bench/scratch_cluster.h"
 #include "server/server_config.h"
@@ -15,6 +18,8 @@ namespace {
 constexpr double kDataFraction = 0.8;  // Of the raw bytes, at 8+2.
 constexpr uint64_t kCheckpointsPerDataset = 24;
 constexpr size_t kDatasetFileCount = 128;
+constexpr size_t kMinDatasetFilesPerClient = 8;
+constexpr size_t kDestroyedServerCount = 2;
 constexpr double kSettleSeconds = 2;
 constexpr double kForever = 1e9;
 
@@ -32,23 +37,36 @@ Status validate_options(const RideThroughOptions& options) {
   if (options.read_rate == 0 && options.get_cluster_bandwidth() == 0) {
     return reject("without a drive or network bandwidth, --read-rate is required");
   }
-  if (!options.mounts.empty() &&
-      (options.fault_command.empty() || options.recovery_command.empty() == options.config_path.empty())) {
-    return reject("--mounts requires --fault-command, and one of --recovery-command and --config");
+  const bool has_fault = !options.fault_command.empty() || options.is_fault_external;
+  if (!options.mounts.empty() && (!has_fault || options.recovery_command.empty() == options.config_path.empty())) {
+    return reject("--mounts requires --fault-command or --external-fault, and one of --recovery-command and --config");
   }
+  if (options.client_index >= options.client_count) return reject("--client-index is not below --client-count");
   if (options.survivor_slowdown > 1 && options.shape.drive_bandwidth == 0) {
     return reject("--survivor-slowdown requires a drive bandwidth");
   }
   return {};
 }
 
+// The clients of a group share it.
+std::string get_run_directory(const RideThroughOptions& options) {
+  return options.client_count > 1 ? fmt::format("ride-through-seed-{}", options.seed)
+                                  : fmt::format("ride-through-{}", ::getpid());
+}
+
 class RideThrough {
  public:
   RideThrough(RunState& run, const RideThroughOptions& options)
-      : run_(run), options_(options), root_(fmt::format("ride-through-{}", ::getpid())) {
+      : run_(run),
+        options_(options),
+        root_(fmt::format("{}/client-{}", get_run_directory(options), options.client_index)),
+        seed_(options.client_index == 0 ? options.seed : derive_seed(~options.seed, options.client_index)),
+        group_(run, options.mounts.empty() ? "" : options.mounts[0] + '/' + get_run_directory(options) + "/steps",
+               options.client_index, options.client_count) {
     const auto dataset_size =
         static_cast<uint64_t>(kDataFraction * options.bytes_per_server * options.shape.server_count);
-    dataset_ = make_file_set("dataset", 0, kDatasetFileCount, dataset_size);
+    dataset_ = make_file_set(
+        "dataset", 0, std::max(kMinDatasetFilesPerClient, kDatasetFileCount / options.client_count), dataset_size);
     const uint64_t checkpoint_size =
         options.checkpoint_size != 0 ? options.checkpoint_size : dataset_size / kCheckpointsPerDataset;
     for (uint64_t number = 1; number <= 3; ++number) {
@@ -56,11 +74,11 @@ class RideThrough {
           make_file_set(fmt::format("checkpoint-{}", number), number, options.writer_count, checkpoint_size));
     }
     small_files_ = {.directory = root_ + "/small-files",
-                    .seed = derive_seed(options.seed, checkpoints_.size() + 1),
-                    .file_count = options.small_file_count,
+                    .seed = derive_seed(seed_, checkpoints_.size() + 1),
+                    .file_count = options.small_file_count / options.client_count,
                     .file_size = kSmallFileSize};
-    record_.dataset_size = dataset_.get_total_size();
-    record_.checkpoint_size = checkpoints_[0].get_total_size();
+    record_.dataset_size = dataset_.get_total_size() * options.client_count;
+    record_.checkpoint_size = checkpoints_[0].get_total_size() * options.client_count;
     record_.read_rate =
         options.read_rate != 0 ? options.read_rate : options.read_load * options.get_cluster_bandwidth();
   }
@@ -69,30 +87,39 @@ class RideThrough {
     DCFS_RETURN_IF_ERROR(options_.mounts.empty() ? start_cluster() : attach_to_mounts());
     save(dataset_, "Writing the dataset");
     save(small_files_, "Writing the small files");
+    if (options_.load_speedup > 1)
+      run_.record(scratch_->get_cluster().set_drive_bandwidth(options_.shape.drive_bandwidth));
     if (options_.survivor_slowdown > 1) run_.record(slow_down_survivor());
     run_.report_progress(fmt::format("Readers start, at {}/s", format_size(record_.read_rate)));
-    OpenLoopReaders readers(run_, dataset_, mounts_, options_.read_size, record_.read_rate / options_.read_size);
+    group_.synchronize();
+    const double start_time = run_.get_seconds();
+    OpenLoopReaders readers(run_, dataset_, mounts_, options_.read_size,
+                            record_.read_rate / options_.read_size / options_.client_count);
     for (const auto phase :
          {&RideThrough::measure_healthy_cluster, &RideThrough::lose_server, &RideThrough::ride_rebuild}) {
       if (!run_.is_aborted()) (this->*phase)();
     }
+    group_.synchronize();
     record_.reads = readers.stop();
-    if (monitor_) record_.statuses = monitor_->get_samples();
+    gather_reads(start_time);
+    if (monitor_) record_statuses();
     if (!run_.is_aborted()) run_.record(read_everything_back());
-    if (!scratch_) run_.record(delete_tree(mounts_[0] / root_));
+    if (!scratch_ && options_.client_count == 1) run_.record(delete_tree(mounts_[0] / get_run_directory(options_)));
     return std::move(record_);
   }
 
  private:
   FileSet make_file_set(const std::string& name, uint64_t number, size_t file_count, uint64_t total_size) const {
-    return {.directory = fmt::format("{}/{}", root_, name),
-            .seed = derive_seed(options_.seed, number),
-            .file_count = file_count,
-            .file_size = align_up(divide_round_up(total_size + 1, file_count), options_.read_size)};
+    return {
+        .directory = fmt::format("{}/{}", root_, name),
+        .seed = derive_seed(seed_, number),
+        .file_count = file_count,
+        .file_size = align_up(divide_round_up(total_size + 1, file_count * options_.client_count), options_.read_size)};
   }
 
   Status start_cluster() {
     LocalClusterShape shape = options_.shape;
+    shape.drive_bandwidth *= options_.load_speedup;
     const double stored_bytes =
         (record_.dataset_size + 3.0 * record_.checkpoint_size) / kDataFraction + 3.0 * small_files_.get_total_size();
     if (shape.drive_size == 0) {
@@ -113,6 +140,7 @@ class RideThrough {
     settings.back().set_value(fmt::format("{}ms", options_.grace_period / 1ms));
     run_.report_progress(fmt::format("Starting {} servers and {} mounts", shape.server_count, options_.mount_count));
     DCFS_ASSIGN_OR_RETURN(scratch_, ScratchCluster::create(options_.directory, shape, settings));
+    run_.report_progress("The cluster accepts writes");
     scratch_->keep_logs(options_.log_directory);
     DCFS_ASSIGN_OR_RETURN(mounts_, scratch_->add_mounts(options_.mount_count));
     return start_monitor(scratch_->get_cluster().get_client_config_path());
@@ -120,7 +148,7 @@ class RideThrough {
 
   Status attach_to_mounts() {
     mounts_.assign(options_.mounts.begin(), options_.mounts.end());
-    return options_.config_path.empty() ? Status() : start_monitor(options_.config_path);
+    return options_.config_path.empty() || !group_.is_leader() ? Status() : start_monitor(options_.config_path);
   }
 
   Status start_monitor(const std::filesystem::path& config_path) {
@@ -141,7 +169,7 @@ class RideThrough {
     const uint64_t bandwidth = options_.shape.drive_bandwidth / options_.survivor_slowdown;
     run_.report_progress(fmt::format("Server {} restarts with drives of {}/s", id, format_size(bandwidth)));
     DCFS_RETURN_IF_ERROR(scratch_->get_cluster().restart_with_drive_bandwidth(id, bandwidth));
-    const auto is_healthy = [&] { return monitor_->get_samples().back().is_healthy; };
+    const auto is_healthy = [&] { return monitor_->get_last_sample().is_healthy; };
     pause(kSettleSeconds);
     if (!run_.wait_until(is_healthy, run_.get_seconds() + to_seconds(options_.recovery_timeout))) {
       return make_error(ErrorCode::kTimeout, "server {} was not reconciled within --recovery-timeout", id);
@@ -165,9 +193,12 @@ class RideThrough {
 
   Interval time_transfer(Transfer transfer, const FileSet& files, std::string_view description) {
     if (run_.is_aborted() || files.file_count == 0) return {};
-    run_.report_progress(fmt::format("{} ({})", description, format_size(files.get_total_size())));
+    run_.report_progress(
+        fmt::format("{} ({})", description, format_size(files.get_total_size() * options_.client_count)));
+    group_.synchronize();
     const double begin = run_.get_seconds();
     transfer(run_, files, mounts_, options_.writer_count, transferred_bytes_);
+    group_.synchronize();
     return {begin, run_.get_seconds()};
   }
   Interval save(const FileSet& files, std::string_view description) {
@@ -199,8 +230,63 @@ class RideThrough {
     record_.status_before = fetch_status();
   }
 
+  // The clients' clocks are aligned at `start_time`.
+  void gather_reads(double start_time) {
+    std::string own_text;
+    for (const ReadSample& read : record_.reads) {
+      own_text += fmt::format("{:.6f} {:.6f}\n", read.scheduled_time - start_time, read.latency);
+    }
+    for (const std::string& text : group_.gather(own_text)) {
+      std::istringstream stream(text);
+      for (ReadSample read; stream >> read.scheduled_time >> read.latency;) {
+        record_.reads.push_back({start_time + read.scheduled_time, read.latency});
+      }
+    }
+  }
+
+  void record_statuses() {
+    record_.statuses = monitor_->get_samples();
+    if (!scratch_) record_.lost_servers = monitor_->get_last_sample().down_servers;
+    std::set<ServerId> down_servers;
+    for (const StatusSample& sample : record_.statuses) {
+      down_servers.insert(sample.down_servers.begin(), sample.down_servers.end());
+    }
+    for (const ServerId id : record_.lost_servers) down_servers.erase(id);
+    record_.false_down_count = down_servers.size();
+  }
+
+  // Saves one checkpoint after another, so that the loss falls into one. The loss dates from the last heartbeat.
+  void wait_for_external_fault() {
+    run_.report_progress("Waiting for a server to fail");
+    const double deadline = run_.get_seconds() + to_seconds(options_.recovery_timeout);
+    std::vector<Interval> saves;
+    StatusSample sample;
+    while (!run_.is_aborted()) {
+      saves.push_back(save(checkpoints_[1], "Saving a checkpoint"));
+      if (monitor_) sample = monitor_->get_last_sample();
+      if (group_.synchronize(!sample.down_servers.empty())) break;
+      run_.record(delete_tree(mounts_[0] / checkpoints_[1].directory));
+      if (run_.get_seconds() > deadline)
+        run_.record({ErrorCode::kTimeout, "no server failed within --recovery-timeout"});
+    }
+    record_.grace.begin = sample.time - sample.longest_silence;
+    const auto hit = std::ranges::upper_bound(saves, record_.grace.begin, {}, &Interval::end);
+    if (hit != saves.end()) record_.failure_checkpoint = *hit;
+  }
+
   void lose_server() {
-    const uint64_t fault_threshold = transferred_bytes_ + record_.checkpoint_size / 3;
+    if (options_.is_fault_external) {
+      wait_for_external_fault();
+    } else if (group_.is_leader()) {
+      inject_fault_into_checkpoint();
+    } else {
+      save(checkpoints_[1], "Saving a checkpoint");
+    }
+    run_.record(delete_tree(mounts_[0] / checkpoints_[0].directory));
+  }
+
+  void inject_fault_into_checkpoint() {
+    const uint64_t fault_threshold = transferred_bytes_ + checkpoints_[1].get_total_size() / 3;
     std::jthread writers([&] { record_.failure_checkpoint = save(checkpoints_[1], "Saving a checkpoint"); });
     if (!run_.wait_until([&] { return transferred_bytes_ >= fault_threshold; }, kForever)) return;
     record_.grace.begin = run_.get_seconds();
@@ -216,8 +302,6 @@ class RideThrough {
         return run_.get_seconds();
       });
     }
-    writers.join();
-    run_.record(delete_tree(mounts_[0] / checkpoints_[0].directory));
   }
 
   std::optional<double> find_recovery_time() const {
@@ -251,10 +335,11 @@ class RideThrough {
       if (!run_.is_aborted()) run_.record(inject_fault(select_server(1)));
     });
     // The checkpoint starts once the rebuild is at full speed.
-    pause(grace_end + record_.healthy_checkpoint.get_duration() - run_.get_seconds());
+    if (group_.is_leader()) pause(grace_end + record_.healthy_checkpoint.get_duration() - run_.get_seconds());
     record_.rebuild_checkpoint = save(checkpoints_[2], "Saving a checkpoint during the rebuild");
     run_.record(delete_tree(mounts_[0] / checkpoints_[1].directory));
     record_.rebuild_restore = verify(checkpoints_[2], "Restoring it");
+    if (!group_.is_leader()) return;
     if (!run_.wait_until([&] { return find_recovery_time().has_value(); },
                          grace_end + to_seconds(options_.recovery_timeout))) {
       if (!run_.is_aborted())
@@ -275,11 +360,16 @@ class RideThrough {
     std::vector<ServerId> candidates(status.leader_servers().rbegin(), status.leader_servers().rend());
     candidates.insert(candidates.end(), status.replica_servers().begin(), status.replica_servers().end());
     for (const ServerId id : candidates) {
-      if (record_.destroyed_servers.size() < 2 && std::ranges::count(record_.destroyed_servers, id) == 0) {
+      if (record_.destroyed_servers.size() < kDestroyedServerCount &&
+          std::ranges::count(record_.destroyed_servers, id) == 0) {
         record_.destroyed_servers.push_back(id);
       }
     }
     scratch_->unmount_all();
+    if (options_.load_speedup > 1) {
+      DCFS_RETURN_IF_ERROR(
+          scratch_->get_cluster().set_drive_bandwidth(options_.load_speedup * options_.shape.drive_bandwidth));
+    }
     run_.report_progress(fmt::format("Destroying servers {} with their metadata leaders",
                                      fmt::join(record_.destroyed_servers, " and ")));
     if (options_.fault != RideThroughFault::kDrive) {
@@ -290,19 +380,34 @@ class RideThrough {
     return {};
   }
 
+  Status wait_for_external_destruction() {
+    run_.report_progress(fmt::format("Waiting for {} more servers to fail; servers {} lead metadata",
+                                     kDestroyedServerCount, fmt::join(record_.status_after->leader_servers(), ", ")));
+    const auto are_destroyed = [&] {
+      record_.destroyed_servers = monitor_->get_last_sample().down_servers;
+      for (const ServerId id : record_.lost_servers) std::erase(record_.destroyed_servers, id);
+      return record_.destroyed_servers.size() >= kDestroyedServerCount;
+    };
+    if (run_.wait_until(are_destroyed, run_.get_seconds() + to_seconds(options_.recovery_timeout))) return {};
+    return {ErrorCode::kTimeout, "no more servers failed within --recovery-timeout"};
+  }
+
   Status read_everything_back() {
+    if (options_.is_fault_external && group_.is_leader()) DCFS_RETURN_IF_ERROR(wait_for_external_destruction());
     if (scratch_) DCFS_RETURN_IF_ERROR(destroy_two_servers());
     const uint64_t bytes_before = transferred_bytes_;
     verify(checkpoints_[2], "Reading the last checkpoint back");
     verify(dataset_, "Reading the dataset back");
     verify(small_files_, "Reading the small files back");
-    record_.read_back_bytes = transferred_bytes_ - bytes_before;
+    record_.read_back_bytes = (transferred_bytes_ - bytes_before) * options_.client_count;
     return {};
   }
 
   RunState& run_;
   const RideThroughOptions& options_;
   const std::string root_;
+  const uint64_t seed_;  // Of this client's data.
+  ClientGroup group_;
   FileSet dataset_;
   FileSet small_files_;
   std::vector<FileSet> checkpoints_;

@@ -43,13 +43,18 @@ struct RideThroughOptions {
   uint64_t seed = 1;
   RideThroughFault fault = RideThroughFault::kStop;
   Duration second_loss_delay{};    // From the start of the rebuild to the loss of another server. 0 means never.
+  uint32_t load_speedup = 1;       // Multiplies the drive bandwidth while the dataset is written and read back.
   uint32_t survivor_slowdown = 1;  // Divides the drive bandwidth of one survivor.
 
   // For a file system that is already running, which `shape` then describes.
   std::vector<std::string> mounts;
-  std::string fault_command;     // Fails one server.
-  std::string recovery_command;  // Returns at full redundancy.
-  std::string config_path;       // Replaces `recovery_command` for a dcfs cluster.
+  std::string fault_command;       // Fails one server.
+  std::string recovery_command;    // Returns at full redundancy.
+  std::string config_path;         // Replaces `recovery_command` for a dcfs cluster.
+  bool is_fault_external = false;  // Replaces `fault_command`: the run waits for the operator to fail servers.
+  // The load is shared by this many processes with the same options. The one with index 0 reports.
+  uint32_t client_count = 1;
+  uint32_t client_index = 0;
 };
 
 struct Interval {
@@ -81,6 +86,7 @@ struct RideThroughRecord {
   std::optional<ClusterStatus> status_after;
   std::vector<ServerId> lost_servers;  // Or the one whose drive was lost.
   std::vector<ServerId> destroyed_servers;
+  uint64_t false_down_count = 0;  // Servers that were declared down without having failed.
   uint64_t read_back_bytes = 0;
 };
 

@@ -146,6 +146,8 @@ Json analyze_ride_through(const RideThroughOptions& options, const RideThroughRe
   report["checkpoint_ratio"] = record.rebuild_checkpoint.get_duration() / record.healthy_checkpoint.get_duration();
   report["restore_seconds"] = {{"healthy", record.healthy_restore.get_duration()},
                                {"rebuild", record.rebuild_restore.get_duration()}};
+  report["lost_servers"] = record.lost_servers;
+  report["false_down_count"] = record.false_down_count;
   report["destroyed_servers"] = record.destroyed_servers;
   report["read_back_bytes"] = record.read_back_bytes;
   report["phases"] = phases;
@@ -172,6 +174,9 @@ std::string format_ride_through(const Json& report) {
     text += fmt::format("Second loss    {} stripes had no spare piece for {} s (their bandwidth limit is {} s)\n",
                         loss->at("stripes").dump(), format_number(loss->at("seconds"), 1),
                         format_number(loss->at("limit_seconds"), 1));
+  }
+  if (report["false_down_count"] > 0) {
+    text += fmt::format("False alarms   {} live servers were declared down\n", report["false_down_count"].dump());
   }
   const Json& checkpoint = report["checkpoint_seconds"];
   text += fmt::format("Checkpoint     {}: {} s healthy, {} s through the failure, {} s during the rebuild\n",

@@ -8,6 +8,9 @@ namespace dcfs::bench {
 namespace {
 
 constexpr double kPollSeconds = 0.05;
+// The status lists every drive, so polling a large cluster as often would load its manager.
+constexpr double kPollSecondsPerDrive = 40e-6;
+constexpr double kPollSecondsPerServer = 160e-6;
 constexpr double kProgressSeconds = 4;
 
 double sum_cpu_seconds(const std::vector<ProcessIdentity>& processes) {
@@ -19,6 +22,21 @@ double sum_cpu_seconds(const std::vector<ProcessIdentity>& processes) {
     total += std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
   }
   return to_seconds(total);
+}
+
+double get_poll_seconds(const ClusterStatus& status) {
+  double seconds = 0;
+  for (const auto& server : status.servers())
+    seconds += kPollSecondsPerServer + kPollSecondsPerDrive * server.drives_size();
+  return std::max(kPollSeconds, seconds);
+}
+
+void add_down_servers(const ClusterStatus& status, StatusSample& sample) {
+  for (const auto& server : status.servers()) {
+    if (server.record().state() == proto::UP || server.record().mode() == proto::REMOVED) continue;
+    sample.down_servers.push_back(server.record().id());
+    sample.longest_silence = std::max(sample.longest_silence, to_seconds(server.heartbeat_age_ms() * 1ms));
+  }
 }
 
 }  // namespace
@@ -38,6 +56,11 @@ std::vector<StatusSample> StatusMonitor::get_samples() const {
   return samples_;
 }
 
+StatusSample StatusMonitor::get_last_sample() const {
+  const std::lock_guard lock(mutex_);
+  return samples_.empty() ? StatusSample() : samples_.back();
+}
+
 std::optional<double> StatusMonitor::find_time(double begin, bool (*predicate)(const StatusSample&)) const {
   const std::lock_guard lock(mutex_);
   const auto first = std::ranges::lower_bound(samples_, begin, {}, &StatusSample::time);
@@ -46,17 +69,20 @@ std::optional<double> StatusMonitor::find_time(double begin, bool (*predicate)(c
 }
 
 void StatusMonitor::poll(const std::stop_token& stop_token) {
+  double poll_seconds = kPollSeconds;
   for (double next_progress_time = 0; !stop_token.stop_requested();
-       run_.sleep_until(run_.get_seconds() + kPollSeconds)) {
+       run_.sleep_until(run_.get_seconds() + poll_seconds)) {
     const Result<ClusterStatus> status = fetch_status();
     if (!status.is_ok()) continue;
-    const StatusSample sample{run_.get_seconds(),
-                              status->health() == proto::GetClusterStatus::HEALTHY,
-                              status->is_rebuild_active(),
-                              status->one_piece_lost_count(),
-                              status->two_pieces_lost_count(),
-                              status->rebuild_remaining_bytes(),
-                              sum_cpu_seconds(servers_)};
+    StatusSample sample{.time = run_.get_seconds(),
+                        .is_healthy = status->health() == proto::GetClusterStatus::HEALTHY,
+                        .is_rebuild_active = status->is_rebuild_active(),
+                        .one_piece_lost_count = status->one_piece_lost_count(),
+                        .two_pieces_lost_count = status->two_pieces_lost_count(),
+                        .rebuild_remaining_bytes = status->rebuild_remaining_bytes(),
+                        .server_cpu_seconds = sum_cpu_seconds(servers_)};
+    add_down_servers(*status, sample);
+    poll_seconds = get_poll_seconds(*status);
     if (sample.is_rebuild_active && sample.time >= next_progress_time) {
       run_.report_progress(fmt::format("  rebuilding: {} left, {} stripes lack one piece, {} lack two",
                                        format_size(sample.rebuild_remaining_bytes), sample.one_piece_lost_count,

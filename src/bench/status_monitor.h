@@ -20,6 +20,8 @@ struct StatusSample {
   uint64_t one_piece_lost_count = 0;
   uint64_t two_pieces_lost_count = 0;
   uint64_t rebuild_remaining_bytes = 0;
+  std::vector<ServerId> down_servers;
+  double longest_silence = 0;     // Seconds since the oldest last heartbeat of those.
   double server_cpu_seconds = 0;  // The sum over the servers, since they started.
 };
 
@@ -31,6 +33,7 @@ class StatusMonitor {
 
   Result<ClusterStatus> fetch_status();
   std::vector<StatusSample> get_samples() const;
+  StatusSample get_last_sample() const;
   // Returns the time of the first sample at or after `begin` that satisfies `predicate`.
   std::optional<double> find_time(double begin, bool (*predicate)(const StatusSample&)) const;
 

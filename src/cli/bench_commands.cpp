@@ -8,6 +8,7 @@ Status run_ride_through(const bench::RideThroughOptions& options, bool is_json) 
   bench::RunState run;
   DCFS_ASSIGN_OR_RETURN(const bench::RideThroughRecord record, bench::run_ride_through(run, options));
   Status status = run.get_status();
+  if (options.client_index > 0) return status;
   nlohmann::ordered_json report{{"wrong_reads", run.get_wrong_read_count()},
                                 {"failed_operations", run.get_failed_operation_count()},
                                 {"valid", false}};
@@ -33,6 +34,11 @@ void add_scenario_options(CLI::App& command, bench::RideThroughOptions& options)
       ->excludes("--mounts");
   add_duration_option(command, "--second-loss-delay", options.second_loss_delay,
                       "Repeat the fault on another server this long after the grace period")
+      ->excludes("--mounts");
+  command
+      .add_option("--load-speedup", options.load_speedup,
+                  "Multiplies the drive bandwidth while the dataset is written and read back")
+      ->check(CLI::Range(1, 100'000))
       ->excludes("--mounts");
   command.add_option("--survivor-slowdown", options.survivor_slowdown, "Divides the drive bandwidth of one survivor")
       ->check(CLI::Range(1, 1000))
@@ -76,6 +82,13 @@ void add_ride_through_command(CLI::App& parent) {
       ->needs("--mounts");
   command.add_option("--config", options->config_path, "The client configuration, if the mounts are dcfs")
       ->needs("--mounts");
+  command.add_flag("--external-fault", options->is_fault_external, "Wait for servers to be failed by other means")
+      ->needs("--config")
+      ->excludes("--fault-command");
+  command.add_option("--client-count", options->client_count, "Processes, on any machines, that share the load")
+      ->check(CLI::Range(1, 4096))
+      ->needs("--config");
+  command.add_option("--client-index", options->client_index, "Which of them this is. Index 0 prints the report.");
   command.add_flag("--json", *is_json, "Print JSON");
   set_action(command, [options, is_json] { return run_ride_through(*options, *is_json); });
 }

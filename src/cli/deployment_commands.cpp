@@ -18,7 +18,7 @@ struct ServerArguments {
   std::map<std::string_view, std::vector<std::string>> flags;
 };
 
-Status run_server(const ServerArguments& arguments) {
+Result<ServerConfig> load_server_config(const ServerArguments& arguments) {
   ConfigValues values;
   if (!arguments.config_path.empty()) {
     DCFS_ASSIGN_OR_RETURN(values, ConfigValues::load(arguments.config_path, kServerConfigKeys));
@@ -26,18 +26,32 @@ Status run_server(const ServerArguments& arguments) {
   for (const auto& [key, flag_values] : arguments.flags) {
     if (!flag_values.empty()) values.set(key, flag_values);
   }
-  DCFS_ASSIGN_OR_RETURN(const ServerConfig config, parse_server_config(std::move(values)));
+  return parse_server_config(std::move(values));
+}
 
+void reload_drive_bandwidth(const ServerArguments& arguments, ServerRuntime& server) {
+  const Result<ServerConfig> config = load_server_config(arguments);
+  if (config.is_ok()) {
+    server.set_drive_bandwidth(config->drive_bandwidth);
+    DCFS_LOG_INFO("drive_bandwidth is now {}", format_size(config->drive_bandwidth));
+  } else {
+    DCFS_LOG_WARNING("cannot reload the configuration: {}", config.get_status().get_message());
+  }
+}
+
+Status run_server(const ServerArguments& arguments) {
+  DCFS_ASSIGN_OR_RETURN(const ServerConfig config, load_server_config(arguments));
   configure_logging(LogLevel::kInfo);
-  sigset_t stop_signals;
-  sigemptyset(&stop_signals);
-  sigaddset(&stop_signals, SIGINT);
-  sigaddset(&stop_signals, SIGTERM);
-  pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr);
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGHUP);
+  sigaddset(&signals, SIGINT);
+  sigaddset(&signals, SIGTERM);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   DCFS_ASSIGN_OR_RETURN(const auto server, ServerRuntime::start(config));
   report_start({});
   int signal_number = 0;
-  sigwait(&stop_signals, &signal_number);
+  while (sigwait(&signals, &signal_number) == 0 && signal_number == SIGHUP) reload_drive_bandwidth(arguments, *server);
   DCFS_LOG_INFO("stopping on signal {}", signal_number);
   return {};
 }
