@@ -12,6 +12,15 @@ function(dcfs_add_library name)
   target_link_libraries(dcfs_${name} PUBLIC ${ARGN})
 endfunction()
 
+# Lets the sources of `target` include each of the remaining arguments, as <path>.inc, to get its text as a literal.
+function(dcfs_embed_text target)
+  foreach(path ${ARGN})
+    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
+    file(READ ${path} text)
+    file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/generated/${path}.inc CONTENT "R\"text(@text@)text\"" @ONLY)
+  endforeach()
+endfunction()
+
 # Builds tests/<kind>/<name> as the executable <kind>_<name>_test. The remaining arguments are its dependencies.
 function(dcfs_add_test kind name)
   file(GLOB sources CONFIGURE_DEPENDS ${kind}/${name}/*.cpp)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
+#include <cmath>
 
 #include "cluster/cluster_map.h"
 #include "common/units.h"
@@ -19,16 +20,8 @@ uint64_t sum_rebuild_classes(const google::protobuf::RepeatedField<uint64_t>& co
          counters[static_cast<int>(TrafficClass::kGentleRebuild)];
 }
 
-std::string format_state(proto::Availability state) { return boost::to_lower_copy(proto::Availability_Name(state)); }
-
-std::string format_mode(proto::ServiceMode mode) { return boost::to_lower_copy(proto::ServiceMode_Name(mode)); }
-
 std::string format_code(const proto::GetClusterStatus::Code& code) {
   return fmt::format("{}+{}", code.data_count(), code.parity_count());
-}
-
-std::string format_health(const ClusterStatus& status) {
-  return boost::to_lower_copy(proto::GetClusterStatus::Health_Name(status.health()));
 }
 
 Json convert_server(const proto::GetClusterStatus::Server& server) {
@@ -60,6 +53,33 @@ Json convert_server(const proto::GetClusterStatus::Server& server) {
           {"drives", drives}};
 }
 
+std::string format_codes(const ClusterStatus& status) {
+  std::string text = format_code(status.current_code());
+  for (const auto& code : status.stored_codes()) {
+    if (format_code(code) == format_code(status.current_code())) continue;
+    text += fmt::format("; {} stripes are stored at {}", code.stripe_count(), format_code(code));
+  }
+  return text;
+}
+
+std::string format_progress_bar(const ClusterStatus& status) {
+  constexpr int kBarWidth = 50;
+  const std::optional<double> progress = get_rebuild_progress(status);
+  if (!progress) return {};
+  return fmt::format("          [{:-<{}}] {:.0f}%\n", std::string(*progress * kBarWidth, '#'), kBarWidth,
+                     std::floor(*progress * 100));
+}
+
+}  // namespace
+
+std::string format_state(proto::Availability state) { return boost::to_lower_copy(proto::Availability_Name(state)); }
+
+std::string format_mode(proto::ServiceMode mode) { return boost::to_lower_copy(proto::ServiceMode_Name(mode)); }
+
+std::string format_health(const ClusterStatus& status) {
+  return boost::to_lower_copy(proto::GetClusterStatus::Health_Name(status.health()));
+}
+
 std::string_view explain_health(const ClusterStatus& status) {
   switch (status.health()) {
     case proto::GetClusterStatus::HEALTHY:
@@ -73,41 +93,51 @@ std::string_view explain_health(const ClusterStatus& status) {
   }
 }
 
-std::string format_faults(const ClusterStatus& status) {
-  std::string text;
+std::vector<std::string> list_faults(const ClusterStatus& status) {
+  std::vector<std::string> faults;
   for (const auto& server : status.servers()) {
     const auto& record = server.record();
     if (record.mode() == proto::REMOVED) continue;
-    if (record.mode() != proto::IN_SERVICE) {
-      text += fmt::format("  server {} ({}) is {}\n", record.id(), record.address(), describe_mode(record.mode()));
-    }
+    const std::string name = fmt::format("server {} ({})", record.id(), record.address());
+    if (record.mode() != proto::IN_SERVICE)
+      faults.push_back(fmt::format("{} is {}", name, describe_mode(record.mode())));
     if (record.state() != proto::UP) {
-      text += fmt::format("  server {} ({}) is {}, last heard {} ago\n", record.id(), record.address(),
-                          format_state(record.state()), format_duration(server.heartbeat_age_ms() * 1ms));
+      faults.push_back(fmt::format("{} is {}, last heard {} ago", name, format_state(record.state()),
+                                   format_duration(server.heartbeat_age_ms() * 1ms)));
       continue;
     }
     for (const auto& drive : server.drives()) {
-      if (drive.mode() == proto::DRAINING) {
-        text += fmt::format("  drive {} of server {} ({}) is draining\n", drive.index(), record.id(), record.address());
-      }
+      if (drive.mode() == proto::DRAINING)
+        faults.push_back(fmt::format("drive {} of {} is draining", drive.index(), name));
       if (drive.state() == proto::UP || drive.mode() == proto::REMOVED) continue;
-      text += fmt::format("  drive {} of server {} ({}) is {}: {}\n", drive.index(), record.id(), record.address(),
-                          format_state(drive.state()), drive.failure());
+      faults.push_back(
+          fmt::format("drive {} of {} is {}: {}", drive.index(), name, format_state(drive.state()), drive.failure()));
     }
   }
-  return text;
+  return faults;
 }
 
-std::string format_codes(const ClusterStatus& status) {
-  std::string text = format_code(status.current_code());
-  for (const auto& code : status.stored_codes()) {
-    if (format_code(code) == format_code(status.current_code())) continue;
-    text += fmt::format("; {} stripes are stored at {}", code.stripe_count(), format_code(code));
+std::optional<double> get_rebuild_progress(const ClusterStatus& status) {
+  if (!status.is_rebuild_active() || status.rebuild_total_bytes() == 0) return std::nullopt;
+  return 1 - static_cast<double>(status.rebuild_remaining_bytes()) / status.rebuild_total_bytes();
+}
+
+std::string describe_rebuild(const ClusterStatus& status) {
+  const std::string remaining_size = format_size(status.rebuild_remaining_bytes());
+  if (status.is_rebuild_active()) {
+    if (!status.has_rebuild_eta_seconds()) return remaining_size + " remaining";
+    return fmt::format("{} remaining, about {:.0f} s", remaining_size, std::ceil(status.rebuild_eta_seconds()));
   }
-  return text;
+  if (status.rebuild_remaining_bytes() == 0) return status.is_rebalancing() ? "idle, rebalancing" : "idle";
+  const proto::GetClusterStatus::Server* next_out = nullptr;
+  for (const auto& server : status.servers()) {
+    if (server.record().state() != proto::DOWN) continue;
+    if (next_out == nullptr || server.remaining_grace_ms() < next_out->remaining_grace_ms()) next_out = &server;
+  }
+  if (next_out == nullptr) return remaining_size + " waiting for a source, or a destination with space";
+  return fmt::format("{} waiting; starts in {} s unless server {} returns", remaining_size,
+                     divide_round_up(next_out->remaining_grace_ms(), 1000), next_out->record().id());
 }
-
-}  // namespace
 
 uint64_t get_rebuild_read_bytes(const proto::GetClusterStatus::Drive& drive) {
   return sum_rebuild_classes(drive.read_bytes());
@@ -115,6 +145,10 @@ uint64_t get_rebuild_read_bytes(const proto::GetClusterStatus::Drive& drive) {
 
 uint64_t get_rebuild_written_bytes(const proto::GetClusterStatus::Drive& drive) {
   return sum_rebuild_classes(drive.written_bytes());
+}
+
+std::string dump_json(const Json& value, int indent) {
+  return value.dump(indent, ' ', false, Json::error_handler_t::replace);
 }
 
 Json convert_status_to_json(const ClusterStatus& status) {
@@ -138,6 +172,7 @@ Json convert_status_to_json(const ClusterStatus& status) {
           {"rebuild",
            {{"active", status.is_rebuild_active()},
             {"bytes_remaining", status.rebuild_remaining_bytes()},
+            {"bytes_total", status.rebuild_total_bytes()},
             {"bytes_rebuilt", status.rebuilt_bytes()},
             {"eta_seconds", status.has_rebuild_eta_seconds() ? Json(status.rebuild_eta_seconds()) : Json()}}},
           {"metadata",
@@ -152,18 +187,16 @@ std::string format_status(const ClusterStatus& status) {
       std::ranges::count(status.servers(), proto::UP, [](const auto& server) { return server.record().state(); });
   const auto removed_count =
       std::ranges::count(status.servers(), proto::REMOVED, [](const auto& server) { return server.record().mode(); });
-  std::string rebuild = status.is_rebalancing() ? "idle, rebalancing" : "idle";
-  if (status.is_rebuild_active()) {
-    rebuild = format_size(status.rebuild_remaining_bytes()) + " remaining";
-    if (status.has_rebuild_eta_seconds()) rebuild += fmt::format(", about {:.0f} s", status.rebuild_eta_seconds());
-  }
+  std::string faults;
+  for (const std::string& fault : list_faults(status)) faults += fmt::format("  {}\n", fault);
   return fmt::format("Health    {}: {}\n", format_health(status), explain_health(status)) +
-         fmt::format("Servers   {} of {} up\n{}", up_count, status.servers_size() - removed_count,
-                     format_faults(status)) +
+         fmt::format("Servers   {} of {} up\n{}", up_count, status.servers_size() - removed_count, faults) +
          fmt::format("Stripes   {}: {} lack one piece, {} lack more, {} are unavailable\n", status.stripe_count(),
                      status.one_piece_lost_count(), status.two_pieces_lost_count(), status.unavailable_count()) +
          fmt::format("Code      {}\n", format_codes(status)) +
-         fmt::format("Rebuild   {}; {} rebuilt so far\n", rebuild, format_size(status.rebuilt_bytes())) +
+         fmt::format("Rebuild   {}; {} rebuilt so far\n", describe_rebuild(status),
+                     format_size(status.rebuilt_bytes())) +
+         format_progress_bar(status) +
          fmt::format("Metadata  {}; leaders on servers {}\n",
                      status.is_metadata_fully_replicated() ? "fully replicated" : "not fully replicated",
                      fmt::join(status.leader_servers(), ", ")) +

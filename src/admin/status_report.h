@@ -1,7 +1,9 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "proto/manager.pb.h"
 
@@ -13,6 +15,18 @@ using ClusterStatus = proto::GetClusterStatus::Response;
 uint64_t get_rebuild_read_bytes(const proto::GetClusterStatus::Drive& drive);
 uint64_t get_rebuild_written_bytes(const proto::GetClusterStatus::Drive& drive);
 
+std::string format_state(proto::Availability state);
+std::string format_mode(proto::ServiceMode mode);
+std::string format_health(const ClusterStatus& status);
+std::string_view explain_health(const ClusterStatus& status);
+// Describes each server and drive that is not up and in service.
+std::vector<std::string> list_faults(const ClusterStatus& status);
+// From 0 to 1, while a rebuild is active.
+std::optional<double> get_rebuild_progress(const ClusterStatus& status);
+std::string describe_rebuild(const ClusterStatus& status);
+
+// Bytes that are not UTF-8 become U+FFFD. A negative `indent` gives one line.
+std::string dump_json(const nlohmann::ordered_json& value, int indent = -1);
 nlohmann::ordered_json convert_status_to_json(const ClusterStatus& status);
 // Answers whether the data is safe, what is broken, and when the rebuild ends.
 std::string format_status(const ClusterStatus& status);

@@ -1,6 +1,7 @@
 #include "cli/command.h"
 
 #include "admin/background_process.h"
+#include "admin/status_report.h"
 #include "cluster/settings.h"
 
 namespace dcfs {
@@ -70,8 +71,6 @@ std::vector<const CLI::App*> list_visible_subcommands(const CLI::App& command) {
   return command.get_subcommands([](const CLI::App* subcommand) { return !subcommand->get_group().empty(); });
 }
 
-void print_json(const nlohmann::ordered_json& value) {
-  fmt::print("{}\n", value.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
-}
+void print_json(const nlohmann::ordered_json& value) { fmt::print("{}\n", dump_json(value, 2)); }
 
 }  // namespace dcfs

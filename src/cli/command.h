@@ -40,6 +40,7 @@ void add_mount_command(CLI::App& app);
 void add_manual_command(CLI::App& app);
 void add_complete_command(CLI::App& app);
 void add_status_commands(CLI::App& app);
+void add_monitor_command(CLI::App& app);
 void add_config_commands(CLI::App& app);
 void add_operations_commands(CLI::App& app);
 void add_simulate_command(CLI::App& app);

@@ -1,10 +1,10 @@
 #include <boost/algorithm/string/replace.hpp>
-#include <csignal>
 
 #include "admin/background_process.h"
 #include "admin/bootstrap.h"
 #include "admin/root_directory.h"
 #include "cli/command.h"
+#include "cli/stop_signals.h"
 #include "client/client_runtime.h"
 #include "common/log.h"
 #include "drive/blank_device.h"
@@ -42,17 +42,10 @@ void reload_drive_bandwidth(const ServerArguments& arguments, ServerRuntime& ser
 Status run_server(const ServerArguments& arguments) {
   DCFS_ASSIGN_OR_RETURN(const ServerConfig config, load_server_config(arguments));
   configure_logging(LogLevel::kInfo);
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGHUP);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const StopSignals stop_signals;
   DCFS_ASSIGN_OR_RETURN(const auto server, ServerRuntime::start(config));
   report_start({});
-  int signal_number = 0;
-  while (sigwait(&signals, &signal_number) == 0 && signal_number == SIGHUP) reload_drive_bandwidth(arguments, *server);
-  DCFS_LOG_INFO("stopping on signal {}", signal_number);
+  stop_signals.wait([&] { reload_drive_bandwidth(arguments, *server); });
   return {};
 }
 

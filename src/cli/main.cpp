@@ -42,6 +42,7 @@ int main(int argc, char** argv) {
   dcfs::add_deployment_commands(app);
   dcfs::add_mount_command(app);
   dcfs::add_status_commands(app);
+  dcfs::add_monitor_command(app);
   dcfs::add_config_commands(app);
   dcfs::add_operations_commands(app);
   dcfs::add_fsck_command(app);

@@ -1,29 +1,48 @@
 #include <fmt/chrono.h>
+#include <unistd.h>
 
-#include "admin/bootstrap.h"
+#include <thread>
+
+#include "admin/manager_query.h"
 #include "admin/status_report.h"
 #include "cli/command.h"
-#include "client/client_runtime.h"
 
 namespace dcfs {
 namespace {
 
-constexpr Duration kManagerTimeout = 4500ms;
+constexpr Duration kWatchInterval = 1s;
 
-template <typename Method>
-Result<typename Method::Response> query_manager(const std::filesystem::path& config_path) {
-  DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config_path, Role::kClient));
-  return client->get_loop().run_task([&]() -> Task<Result<typename Method::Response>> {
-    auto response = co_await client->get_cluster().template call_leader<Method>(kManagerRaftGroup, {}, kManagerTimeout);
-    // If no server answered at all, the reason for that says more than the timeout does.
-    if (!response.is_ok()) DCFS_CO_RETURN_IF_ERROR(co_await client->get_cluster().wait_for_map(0s));
-    co_return response;
-  });
+struct StatusOptions {
+  bool is_json = false;
+  bool is_watching = false;
+};
+
+// A terminal shows only the newest status. Elsewhere each is appended, as one line if it is JSON.
+Status watch_status(ClientRuntime& client, bool is_json) {
+  constexpr std::string_view kClearScreen = "\x1b[H\x1b[J";
+  const bool is_terminal = isatty(STDOUT_FILENO) != 0;
+  while (true) {
+    const Result<ClusterStatus> status = query_manager<proto::GetClusterStatus>(client);
+    const std::string error = status.get_status().get_message();
+    std::string text;
+    if (is_json) {
+      text =
+          dump_json(status.is_ok() ? convert_status_to_json(*status) : nlohmann::ordered_json{{"error", error}}) + "\n";
+    } else {
+      text = fmt::format("{}{:%F %T}\n{}", is_terminal ? kClearScreen : "\n", fmt::localtime(std::time(nullptr)),
+                         status.is_ok() ? format_status(*status) : fmt::format("Health    unknown: {}\n", error));
+    }
+    // The reader of a pipe has exited.
+    if (std::fputs(text.c_str(), stdout) < 0 || std::fflush(stdout) != 0) return {};
+    std::this_thread::sleep_for(kWatchInterval);
+  }
 }
 
-Status print_status(const std::filesystem::path& config_path, bool is_json) {
-  DCFS_ASSIGN_OR_RETURN(const ClusterStatus status, query_manager<proto::GetClusterStatus>(config_path));
-  if (is_json) {
+Status print_status(const std::filesystem::path& config_path, StatusOptions options) {
+  DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config_path, Role::kClient));
+  if (options.is_watching) return watch_status(*client, options.is_json);
+  DCFS_ASSIGN_OR_RETURN(const ClusterStatus status, query_manager<proto::GetClusterStatus>(*client));
+  if (options.is_json) {
     print_json(convert_status_to_json(status));
   } else {
     fmt::print("{}", format_status(status));
@@ -32,7 +51,8 @@ Status print_status(const std::filesystem::path& config_path, bool is_json) {
 }
 
 Status print_events(const std::filesystem::path& config_path) {
-  DCFS_ASSIGN_OR_RETURN(const auto response, query_manager<proto::ListEvents>(config_path));
+  DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config_path, Role::kClient));
+  DCFS_ASSIGN_OR_RETURN(const auto response, query_manager<proto::ListEvents>(*client));
   for (const auto& event : response.events()) {
     const Duration time(event.wall_time_ns());
     fmt::print("{:%F %T}.{:03}  {}\n", fmt::localtime(time / 1s), time % 1s / 1ms, event.description());
@@ -43,10 +63,11 @@ Status print_events(const std::filesystem::path& config_path) {
 }  // namespace
 
 void add_status_commands(CLI::App& app) {
-  const auto is_json = std::make_shared<bool>(false);
-  add_client_command(app, "status", "Show the cluster's health", [is_json](const auto& path) {
-    return print_status(path, *is_json);
-  }).add_flag("--json", *is_json, "Print JSON");
+  const auto options = std::make_shared<StatusOptions>();
+  CLI::App& status = add_client_command(app, "status", "Show the cluster's health",
+                                        [options](const auto& path) { return print_status(path, *options); });
+  status.add_flag("--json", options->is_json, "Print JSON");
+  status.add_flag("--watch", options->is_watching, "Repeat every second until interrupted");
   add_client_command(app, "events", "Show recent state changes and their causes", print_events);
 }
 

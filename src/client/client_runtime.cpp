@@ -3,12 +3,15 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "proto/monitoring.pb.h"
 
 namespace dcfs {
 namespace {
 
 constexpr Duration kMapTimeout = 4s;
 constexpr Duration kRootTimeout = 20s;
+constexpr Duration kStatisticsInterval = 1s;
+constexpr Duration kStatisticsTimeout = 10s;
 
 }  // namespace
 
@@ -44,6 +47,7 @@ ClientRuntime::~ClientRuntime() {
     if (!status.is_ok()) DCFS_LOG_WARNING("cannot disconnect cleanly: {}", status.get_message());
   }
   loop_.run_function([&] {
+    scope_.reset();
     file_system_.reset();
     cluster_.reset();
     endpoint_.reset();
@@ -68,8 +72,22 @@ Status ClientRuntime::connect_file_system() {
   options.transfer_threads = transfer_threads_.get();
   return loop_.run_task([&] {
     file_system_ = std::make_unique<FileSystem>(*cluster_, options);
+    scope_ = std::make_unique<TaskScope>();
+    scope_->spawn(report_statistics());
     return file_system_->connect(kRootTimeout);
   });
+}
+
+// A report that fails is dropped, and an idle client sends none.
+Task<> ClientRuntime::report_statistics() {
+  while (true) {
+    co_await sleep_for(kStatisticsInterval);
+    proto::ReportClientStatistics::Request request;
+    *request.mutable_statistics() = file_system_->take_statistics();
+    if (request.statistics().ByteSizeLong() == 0) continue;
+    std::ignore = co_await cluster_->call_leader<proto::ReportClientStatistics>(kManagerRaftGroup, std::move(request),
+                                                                                kStatisticsTimeout);
+  }
 }
 
 }  // namespace dcfs

@@ -31,6 +31,8 @@ class ClientRuntime {
  private:
   ClientRuntime(const ClientConfig& config, const Credential& credential);
 
+  Task<> report_statistics();
+
   const ClientConfig config_;
   const Credential credential_;
   EventLoop loop_{"dcfs-client"};
@@ -39,6 +41,7 @@ class ClientRuntime {
   std::unique_ptr<RpcEndpoint> endpoint_;
   std::unique_ptr<ClusterClient> cluster_;
   std::unique_ptr<FileSystem> file_system_;
+  std::unique_ptr<TaskScope> scope_;
 };
 
 }  // namespace dcfs

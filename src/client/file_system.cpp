@@ -2,6 +2,7 @@
 
 #include "client/cut_calls.h"
 #include "client/lock_table.h"
+#include "cluster/client_statistics.h"
 
 namespace dcfs {
 namespace {
@@ -56,6 +57,7 @@ struct FileSystem::Components : client::SessionObserver {
   client::WriteScheduler write_scheduler;
   client::FileReader reader;
   client::OpenFileTable files;
+  proto::ClientStatistics statistics;
 };
 
 FileSystem::FileSystem(ClusterClient& cluster, FileSystemOptions options)
@@ -124,19 +126,33 @@ Task<Result<FileHandle>> FileSystem::open(InodeId inode, OpenFlags flags) {
 
 Task<Result<BufferChain>> FileSystem::read(FileHandle handle, uint64_t offset, uint64_t length, CallContinuation call) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
-  co_return co_await client::read_call_part(components_->reader, *state, offset, length, call);
+  const TimePoint start_time = get_time();
+  auto data = co_await client::read_call_part(components_->reader, *state, offset, length, call);
+  record_operation(*components_->statistics.mutable_reads(), get_time() - start_time,
+                   data.is_ok() ? get_total_size(*data) : 0, !data.is_ok());
+  co_return data;
 }
 
 Task<Result<uint64_t>> FileSystem::write(FileHandle handle, uint64_t offset, Buffer data, CallContinuation call) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
-  co_return co_await client::write_call_part(*state, offset, std::move(data), call);
+  const TimePoint start_time = get_time();
+  const uint64_t length = data.size();
+  auto result = co_await client::write_call_part(*state, offset, std::move(data), call);
+  record_operation(*components_->statistics.mutable_writes(), get_time() - start_time, result.is_ok() ? length : 0,
+                   !result.is_ok());
+  co_return result;
 }
 
 void FileSystem::end_call(InodeId inode, uint64_t thread_id) { components_->files.end_call(inode, thread_id); }
 
 Task<> FileSystem::wait_for_write_admission() { return components_->write_scheduler.wait_for_admission(); }
 
-Task<Status> FileSystem::sync(FileHandle handle) { return components_->files.sync(handle); }
+Task<Status> FileSystem::sync(FileHandle handle) {
+  const TimePoint start_time = get_time();
+  Status status = co_await components_->files.sync(handle);
+  record_operation(*components_->statistics.mutable_syncs(), get_time() - start_time, 0, !status.is_ok());
+  co_return status;
+}
 
 Task<Status> FileSystem::close(FileHandle handle) { return components_->files.close(handle); }
 
@@ -175,5 +191,7 @@ Task<Result<proto::GetCapacity::Response>> FileSystem::get_capacity() {
 Task<Result<std::vector<proto::Extent>>> FileSystem::list_extents(InodeId inode) {
   return components_->metadata.list_extents(inode);
 }
+
+proto::ClientStatistics FileSystem::take_statistics() { return std::exchange(components_->statistics, {}); }
 
 }  // namespace dcfs

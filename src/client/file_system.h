@@ -13,6 +13,9 @@
 namespace dcfs {
 
 class EndpointPool;
+namespace proto {
+class ClientStatistics;
+}
 
 using FileHandle = uint64_t;
 
@@ -108,6 +111,8 @@ class FileSystem {
   Task<Result<proto::GetCapacity::Response>> get_capacity();
   // Returns all committed extents of a file, in ascending order.
   Task<Result<std::vector<proto::Extent>>> list_extents(InodeId inode);
+  // Returns the statistics of the reads, writes and syncs since the previous call.
+  proto::ClientStatistics take_statistics();
 
  private:
   struct Components;

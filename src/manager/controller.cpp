@@ -158,6 +158,8 @@ bool Controller::assess_groups() {
     return entry.second.report_id == 0 && state_.find_server(entry.first)->record->state() == proto::UP;
   }));
   monitor_.assess_changed_groups();
+  const uint64_t lost_bytes = monitor_.get_totals().lost_bytes;
+  peak_lost_bytes_ = lost_bytes == 0 ? 0 : std::max(peak_lost_bytes_, lost_bytes);
   return monitor_.is_current();
 }
 
@@ -205,6 +207,7 @@ proto::GetClusterStatus::Response Controller::describe_cluster() const {
   status.set_unavailable_count(totals.stripes.unavailable);
   status.set_is_rebuild_active(planner_.is_rebuilding());
   status.set_rebuild_remaining_bytes(totals.lost_bytes);
+  status.set_rebuild_total_bytes(peak_lost_bytes_);
   status.set_rebuilt_bytes(state_.get_cluster().rebuilt_bytes());
   if (const std::optional<double> rate = planner_.get_rebuild_rate()) {
     status.set_rebuild_eta_seconds(totals.lost_bytes / *rate);
@@ -253,7 +256,12 @@ proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::
   }
   proto::GetClusterStatus::Server description;
   *description.mutable_record() = *server.record;
-  description.set_heartbeat_age_ms(membership_.get_detector().get_silence(server.record->id()) / 1ms);
+  const FailureDetector& detector = membership_.get_detector();
+  description.set_heartbeat_age_ms(detector.get_silence(server.record->id()) / 1ms);
+  if (server.record->state() == proto::DOWN) {
+    description.set_remaining_grace_ms(std::max<Duration>(detector.get_out_time(server.record->id()) - get_time(), 0s) /
+                                       1ms);
+  }
   for (auto& [index, drive] : drives) {
     drive.set_index(index);
     *description.add_drives() = std::move(drive);

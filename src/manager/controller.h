@@ -76,6 +76,7 @@ class Controller {
   TableMaintainer maintainer_;
   Rebalancer rebalancer_;
   std::map<ServerId, ReportProgress> reports_;
+  uint64_t peak_lost_bytes_ = 0;      // Since none were lost.
   std::set<GroupId> cleared_groups_;  // An audit has just found no stripes in their hidden slots.
 };
 

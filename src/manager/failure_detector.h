@@ -27,6 +27,8 @@ class FailureDetector {
   // Returns the state that a registered server should have, as of the last advance().
   proto::Availability get_expected_state(ServerId server) const;
   Duration get_silence(ServerId server) const;
+  // Returns when the server becomes OUT if it stays silent.
+  TimePoint get_out_time(ServerId server) const;
   // Returns the earliest time at which advance() is due.
   TimePoint get_next_deadline() const;
   // True while at least two more failure domains are DOWN than there are parity pieces.
@@ -38,8 +40,6 @@ class FailureDetector {
     TimePoint deadline;  // For the next contact. It is in the past once the server should not be UP.
     bool was_unanswered = false;
   };
-
-  TimePoint get_out_time(ServerId server) const;
 
   const ManagerState& state_;
   std::map<ServerId, Contact> contacts_;

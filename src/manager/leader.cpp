@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/client_statistics.h"
 #include "common/log.h"
 
 namespace dcfs::manager {
@@ -264,6 +265,17 @@ Leader::Answer<proto::ListEvents> Leader::handle(proto::ListEvents::Request requ
   for (const proto::ListEvents::Event& event : state_.get_events()) {
     if (event.sequence() > request.after_sequence()) *response.add_events() = event;
   }
+  co_return response;
+}
+
+Leader::Answer<proto::ReportClientStatistics> Leader::handle(proto::ReportClientStatistics::Request request) {
+  add_statistics(client_statistics_, request.statistics());
+  co_return proto::ReportClientStatistics::Response();
+}
+
+Leader::Answer<proto::GetClientStatistics> Leader::handle(proto::GetClientStatistics::Request /*request*/) {
+  proto::GetClientStatistics::Response response;
+  *response.mutable_statistics() = client_statistics_;
   co_return response;
 }
 

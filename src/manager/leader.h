@@ -9,6 +9,7 @@
 #include "manager/shard_statistics.h"
 #include "manager/stripe_auditor.h"
 #include "manager/task_dispatcher.h"
+#include "proto/monitoring.pb.h"
 #include "raft/replica.h"
 
 namespace dcfs::manager {
@@ -35,6 +36,8 @@ class Leader {
   Answer<proto::SetServiceMode> handle(proto::SetServiceMode::Request request);
   Answer<proto::GetClusterStatus> handle(proto::GetClusterStatus::Request request);
   Answer<proto::ListEvents> handle(proto::ListEvents::Request request);
+  Answer<proto::ReportClientStatistics> handle(proto::ReportClientStatistics::Request request);
+  Answer<proto::GetClientStatistics> handle(proto::GetClientStatistics::Request request);
 
  private:
   using Edit = std::function<void(StateUpdate&)>;
@@ -59,6 +62,7 @@ class Leader {
   uint64_t applied_round_ = 0;
   bool has_work_ = false;
   bool is_changing_mode_ = false;
+  proto::ClientStatistics client_statistics_;
   Condition work_added_;
   Condition round_applied_;
   Condition epoch_advanced_;

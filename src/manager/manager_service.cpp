@@ -60,6 +60,8 @@ ManagerService::ManagerService(ClusterClient& cluster) : cluster_(cluster), serv
   add_leader_method<proto::GetCapacity>(Role::kClient);
   add_leader_method<proto::GetClusterStatus>(Role::kClient);
   add_leader_method<proto::ListEvents>(Role::kClient);
+  add_leader_method<proto::ReportClientStatistics>(Role::kClient);
+  add_leader_method<proto::GetClientStatistics>(Role::kClient);
   add_leader_method<proto::InitializeCluster>(Role::kAdministrator);
   add_leader_method<proto::SetSetting>(Role::kAdministrator);
   add_leader_method<proto::SetServiceMode>(Role::kAdministrator);

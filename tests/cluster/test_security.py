@@ -23,7 +23,7 @@ CLIENT_METHODS = """
     ForwardCall GetAttributes GetCapacity GetClusterStatus GetExtendedAttributes GetExtents GetRaftStatus
     GetShardStatistics Link ListEvents Lookup OpenSession Ping ReadDirectory ReadPiece ReleaseLeases Remove Rename
     RenewSession SetAttributes SetExtendedAttribute SetLock VerifyPieces WaitForRecalls WatchManagerMap WatchMap
-    WritePiece
+    WritePiece GetClientStatistics ReportClientStatistics
 """
 
 

@@ -1,0 +1,82 @@
+# Prometheus alert rules for the metrics of `dcfs monitor`, scraped under the job name dcfs.
+groups:
+  - name: dcfs
+    rules:
+      - alert: DcfsDataUnavailable
+        expr: dcfs_health == 3
+        labels: {severity: critical}
+        annotations:
+          summary: Some data or metadata cannot be read.
+          description: Bring back the servers that `dcfs status` lists. `dcfs fsck` names the affected files.
+      - alert: DcfsNoSpareRedundancy
+        expr: dcfs_health == 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: One more loss can destroy data.
+          description: Stop all maintenance, and bring back the servers that `dcfs status` lists.
+      - alert: DcfsManagerUnreachable
+        expr: dcfs_manager_up == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The manager does not answer, so the cluster's health is unknown.
+          description: Run `dcfs status` for the cause.
+      - alert: DcfsMonitorDown
+        expr: absent(up{job="dcfs"} == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No `dcfs monitor` answers, so no other dcfs alert can fire.
+      - alert: DcfsClientErrors
+        expr: increase(dcfs_client_errors_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Programs got errors from {{ $labels.operation }} requests.
+          description: The clients' logs have the causes.
+      - alert: DcfsNotAcceptingWrites
+        expr: dcfs_accepts_writes == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster is full, or too few failure domains are up for writes.
+      - alert: DcfsRebuildStalled
+        expr: >-
+          min_over_time(dcfs_rebuild_remaining_bytes[10m]) > 0 and increase(dcfs_rebuilt_bytes_total[10m]) == 0
+          unless on (job, instance) dcfs_server_mode == 1
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: Pieces are lost, and none is being rebuilt.
+          description: The cluster may lack space or failure domains. `dcfs events` has the cause.
+      - alert: DcfsMetadataUnderReplicated
+        expr: dcfs_metadata_fully_replicated == 0 unless on (job, instance) dcfs_server_mode == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A Raft group has lacked a replica for 15 minutes.
+      - alert: DcfsServerOut
+        expr: dcfs_server_state == 2
+        labels: {severity: warning}
+        annotations:
+          summary: Server {{ $labels.server }} ({{ $labels.address }}) is out, and its pieces are rebuilt elsewhere.
+          description: Repair it, or run `dcfs remove`.
+      - alert: DcfsDriveFailed
+        expr: dcfs_drive_state == 2 and on (job, instance, server) dcfs_server_state == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Drive {{ $labels.drive }} of server {{ $labels.server }} has failed.
+          description: Replace it. `dcfs status` has the error.
+      - alert: DcfsNearlyFull
+        expr: dcfs_available_bytes / dcfs_usable_bytes < 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Less than 10% of the usable capacity is free.
+      - alert: DcfsSlowReads
+        expr: histogram_quantile(0.99, rate(dcfs_client_latency_seconds_bucket{operation="read"}[5m])) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The readers' p99 latency is above 0.5 s.

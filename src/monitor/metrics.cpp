@@ -1,0 +1,130 @@
+#include "monitor/metrics.h"
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+#include <prometheus/text_serializer.h>
+
+#include "cluster/client_statistics.h"
+#include "runtime/traffic_class.h"
+
+namespace dcfs::monitor {
+namespace {
+
+using prometheus::Labels;
+
+constexpr std::array<const char*, kTrafficClassCount> kTrafficClassNames = {
+    "control", "client_read", "read_ahead", "client_write", "urgent_rebuild", "gentle_rebuild", "maintenance"};
+
+// The metrics of one scrape. Values that are added under the same name and labels are summed.
+class MetricSet {
+ public:
+  void add_gauge(const std::string& name, const std::string& help, double value, const Labels& labels = {}) {
+    prometheus::BuildGauge().Name("dcfs_" + name).Help(help).Register(registry_).Add(labels).Increment(value);
+  }
+
+  void add_counter(const std::string& name, const std::string& help, double value, const Labels& labels = {}) {
+    prometheus::BuildCounter().Name("dcfs_" + name).Help(help).Register(registry_).Add(labels).Increment(value);
+  }
+
+  void add_latency_histogram(const std::string& name, const std::string& help,
+                             const proto::OperationStatistics& statistics, const Labels& labels) {
+    prometheus::Histogram::BucketBoundaries bounds;
+    for (const Duration bound : kLatencyBounds) bounds.push_back(to_seconds(bound));
+    std::vector<double> counts(statistics.latency_counts().begin(), statistics.latency_counts().end());
+    counts.resize(bounds.size() + 1);
+    auto& family = prometheus::BuildHistogram().Name("dcfs_" + name).Help(help).Register(registry_);
+    family.Add(labels, bounds).ObserveMultiple(counts, to_seconds(statistics.total_latency_us() * 1us));
+  }
+
+  std::string format() const { return prometheus::TextSerializer().Serialize(registry_.Collect()); }
+
+ private:
+  prometheus::Registry registry_;
+};
+
+void add_cluster_metrics(MetricSet& metrics, const ClusterStatus& status) {
+  metrics.add_gauge("health", "0 healthy, 1 degraded, 2 critical, 3 unavailable.", status.health());
+  metrics.add_gauge("accepts_writes", "1 if the cluster accepts writes.", status.accepts_writes());
+  metrics.add_gauge("metadata_fully_replicated", "1 if every Raft group has all of its replicas.",
+                    status.is_metadata_fully_replicated());
+  metrics.add_gauge("raw_capacity_bytes", "The capacity of the drives.", status.raw_bytes());
+  metrics.add_gauge("raw_used_bytes", "The space that pieces occupy, with parity.", status.used_raw_bytes());
+  metrics.add_gauge("file_bytes", "The size of the stored file data.", status.file_bytes());
+  metrics.add_gauge("stripes", "All stripes.", status.stripe_count());
+  for (const auto& [state, count] : {std::pair{"one_piece_lost", status.one_piece_lost_count()},
+                                     {"two_pieces_lost", status.two_pieces_lost_count()},
+                                     {"unavailable", status.unavailable_count()}}) {
+    metrics.add_gauge("stripes_at_risk", "Stripes that lack pieces.", count, {{"state", state}});
+  }
+  metrics.add_gauge("rebuild_active", "1 while pieces are being rebuilt.", status.is_rebuild_active());
+  metrics.add_gauge("rebuild_remaining_bytes", "The size of the lost pieces.", status.rebuild_remaining_bytes());
+  if (status.has_rebuild_eta_seconds()) {
+    metrics.add_gauge("rebuild_eta_seconds", "The estimated time until the rebuild ends.",
+                      status.rebuild_eta_seconds());
+  }
+  metrics.add_counter("rebuilt_bytes_total", "Reconstructed pieces.", status.rebuilt_bytes());
+  metrics.add_counter("copied_bytes_total", "Pieces moved by rebalancing and draining.", status.copied_bytes());
+}
+
+void add_capacity_metrics(MetricSet& metrics, const proto::GetCapacity::Response& capacity) {
+  metrics.add_gauge("usable_bytes", "The capacity for file data, after parity and reserves.", capacity.total_bytes());
+  metrics.add_gauge("available_bytes", "The free part of dcfs_usable_bytes.", capacity.available_bytes());
+  metrics.add_gauge("inodes", "Files, directories and symbolic links.", capacity.inode_count());
+}
+
+void add_server_metrics(MetricSet& metrics, const proto::GetClusterStatus::Server& server) {
+  const proto::ServerRecord& record = server.record();
+  const std::string id = std::to_string(record.id());
+  const Labels labels = {{"server", id}, {"address", record.address()}};
+  metrics.add_gauge("server_state", "0 up, 1 down, 2 out.", record.state(), labels);
+  metrics.add_gauge("server_mode", "0 in service, 1 maintenance, 2 draining.", record.mode(), labels);
+  const auto add_traffic = [&](const char* name, const char* help, const auto& counters) {
+    for (int index = 1; index < std::min<int>(counters.size(), kTrafficClassCount); ++index) {
+      metrics.add_counter(name, help, counters[index], {{"server", id}, {"class", kTrafficClassNames[index]}});
+    }
+  };
+  for (const auto& drive : server.drives()) {
+    add_traffic("server_read_bytes_total", "Reads of the server's drives.", drive.read_bytes());
+    add_traffic("server_written_bytes_total", "Writes to the server's drives.", drive.written_bytes());
+    if (drive.mode() == proto::REMOVED) continue;
+    const Labels drive_labels = {{"server", id}, {"drive", std::to_string(drive.index())}};
+    metrics.add_gauge("drive_state", "0 up, 1 down, 2 out.", drive.state(), drive_labels);
+    metrics.add_gauge("drive_capacity_bytes", "The drive's capacity.", drive.capacity_bytes(), drive_labels);
+    metrics.add_gauge("drive_used_bytes", "The space that the drive's pieces occupy.", drive.used_bytes(),
+                      drive_labels);
+  }
+}
+
+void add_client_metrics(MetricSet& metrics, const proto::ClientStatistics& clients) {
+  for (const auto& [operation, statistics] :
+       {std::pair{"read", &clients.reads()}, {"write", &clients.writes()}, {"sync", &clients.syncs()}}) {
+    const Labels labels = {{"operation", operation}};
+    metrics.add_latency_histogram("client_latency_seconds", "The latency of all clients' requests.", *statistics,
+                                  labels);
+    metrics.add_counter("client_errors_total", "Requests that failed.", statistics->error_count(), labels);
+  }
+  metrics.add_counter("client_read_bytes_total", "Returned to programs.", clients.reads().transferred_bytes());
+  metrics.add_counter("client_written_bytes_total", "Accepted from programs.", clients.writes().transferred_bytes());
+}
+
+}  // namespace
+
+std::string format_metrics(const Poller& poller) {
+  const auto result = poller.get_observation();
+  MetricSet metrics;
+  metrics.add_gauge("manager_up", "1 if the manager answered the last poll.", result.is_ok());
+  if (result.is_ok()) {
+    const Observation& observation = **result;
+    add_cluster_metrics(metrics, observation.status);
+    if (observation.capacity) add_capacity_metrics(metrics, *observation.capacity);
+    for (const auto& server : observation.status.servers()) {
+      if (server.record().mode() != proto::REMOVED) add_server_metrics(metrics, server);
+    }
+    add_client_metrics(metrics, observation.clients);
+  }
+  return metrics.format();
+}
+
+}  // namespace dcfs::monitor

@@ -1,0 +1,160 @@
+const POLL_INTERVAL_MS = 1000;
+const REQUEST_TIMEOUT_MS = 5000;
+const MAX_SAMPLE_COUNT = 3600;
+const MAX_SAMPLE_GAP_MS = 5000; // A line is not drawn across a longer gap.
+const PLOT = { left: 74, right: 410, top: 10, bottom: 150 };
+
+const formatCount = (count) => count.toLocaleString("en");
+const formatTime = (timeMs) => new Date(timeMs).toLocaleTimeString("en-GB");
+const roundDigits = (value) => Number(value.toPrecision(3));
+const formatLatency = (seconds) => (seconds < 1 ? `${roundDigits(seconds * 1000)} ms` : `${roundDigits(seconds)} s`);
+
+function formatSize(bytes) {
+  const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
+  const exponent = Math.min(Math.floor(Math.log2(Math.max(bytes, 1)) / 10), units.length - 1);
+  return `${roundDigits(bytes / 1024 ** exponent)} ${units[exponent]}`;
+}
+
+// Each series is a field of a sample, a label and a style class. The top of an axis is `step` times a power of two.
+const CHARTS = {
+  "latency-chart": {
+    format: formatLatency,
+    step: 0.001,
+    series: [["median_latency", "median", "blue"], ["p99_latency", "p99", "purple"]],
+  },
+  "risk-chart": {
+    format: formatCount,
+    step: 10,
+    series: [
+      ["unavailable", "unavailable", "purple"],
+      ["two_pieces_lost", "two lost", "critical"],
+      ["one_piece_lost", "one lost", "degraded"],
+    ],
+  },
+  "throughput-chart": {
+    format: (rate) => `${formatSize(rate)}/s`,
+    step: 1024 ** 2,
+    series: [["read_rate", "read", "blue"], ["write_rate", "write", "purple"], ["rebuild_rate", "rebuild", "degraded"]],
+  },
+};
+
+let samples = [];
+
+const getElement = (id) => document.getElementById(id);
+
+// Strings among `children` become text nodes, so nothing from the cluster is parsed as markup.
+function fillElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+const createHtml = (tag, attributes, ...children) => fillElement(document.createElement(tag), attributes, children);
+const createSvg = (tag, attributes, ...children) =>
+  fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+function drawChart(section, { format, step, series }, visible) {
+  const start = visible[0].time_ms;
+  const end = visible.at(-1).time_ms;
+  const maximum = Math.max(step, ...visible.flatMap((sample) => series.map(([field]) => sample[field] ?? 0)));
+  const top = step * 2 ** Math.ceil(Math.log2(maximum / step));
+  const getX = (timeMs) => PLOT.left + ((PLOT.right - PLOT.left) * (timeMs - start)) / Math.max(end - start, 1);
+  const getY = (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * value) / top;
+
+  const plot = createSvg("svg", { viewBox: "0 0 420 172", role: "img", "aria-label": section.firstChild.textContent });
+  for (const value of [0, top / 2, top]) {
+    plot.append(
+      createSvg("path", { d: `M${PLOT.left},${getY(value)}H${PLOT.right}` }),
+      createSvg("text", { x: PLOT.left - 6, y: getY(value) + 4, "text-anchor": "end" }, format(value)),
+    );
+  }
+  plot.append(
+    createSvg("text", { x: PLOT.left, y: PLOT.bottom + 17 }, formatTime(start)),
+    createSvg("text", { x: PLOT.right, y: PLOT.bottom + 17, "text-anchor": "end" }, formatTime(end)),
+  );
+  const legend = createHtml("p", { class: "legend" });
+  for (const [field, label, styleClass] of series) {
+    const commands = visible.map((sample, index) => {
+      if (sample[field] === null) return "";
+      const previous = visible[index - 1];
+      const point = `${getX(sample.time_ms).toFixed(1)},${getY(sample[field]).toFixed(1)}`;
+      const isJoined = previous && previous[field] !== null && sample.time_ms - previous.time_ms < MAX_SAMPLE_GAP_MS;
+      return isJoined ? `L${point}` : `M${point}h0`;
+    });
+    plot.append(createSvg("path", { class: styleClass, d: commands.join("") }));
+    const latest = visible.at(-1)[field];
+    legend.append(createHtml("span", { class: styleClass }, `${label} ${latest === null ? "–" : format(latest)}`), " ");
+  }
+  section.replaceChildren(section.firstChild, legend, plot);
+}
+
+function drawCharts() {
+  if (samples.length === 0) return;
+  const start = samples.at(-1).time_ms - 1000 * getElement("window").value;
+  const visible = samples.filter((sample) => sample.time_ms >= start);
+  for (const [id, chart] of Object.entries(CHARTS)) drawChart(getElement(id), chart, visible);
+}
+
+function createServerItem(server) {
+  const isImpaired = server.state === "up" && server.up_drive_count < server.drive_count;
+  const mode = server.mode === "in_service" ? "" : `, ${server.mode}`;
+  const usedPercent = Math.round((100 * server.used_bytes) / Math.max(server.capacity_bytes, 1));
+  return createHtml(
+    "li",
+    { class: isImpaired ? "impaired" : server.state },
+    createHtml("b", {}, `${server.id}: ${server.state}${mode}`),
+    server.address,
+    createHtml("div", {}, `${server.up_drive_count}/${server.drive_count} drives, ${usedPercent}% used`),
+  );
+}
+
+// Unchanged lists are left alone, so that text in them stays selected.
+function updateList(id, items) {
+  const list = createHtml("ul", { id }, ...items);
+  if (!list.isEqualNode(getElement(id))) getElement(id).replaceChildren(...items);
+}
+
+function showHealth(health, explanation, faults) {
+  document.title = `dcfs: ${health}`;
+  document.body.classList.toggle("disconnected", health === "unknown");
+  getElement("health").className = getElement("health").textContent = health;
+  getElement("explanation").textContent = explanation;
+  updateList("faults", faults.map((fault) => createHtml("li", {}, fault)));
+}
+
+function showCluster(cluster) {
+  showHealth(cluster.health, cluster.explanation, cluster.faults);
+  getElement("stripes").textContent = `${formatCount(cluster.at_risk_count)} of ${formatCount(cluster.stripe_count)}`;
+  getElement("rebuild").textContent = cluster.rebuild;
+  getElement("progress").hidden = cluster.rebuild_progress === null;
+  getElement("progress").value = cluster.rebuild_progress ?? 0;
+  getElement("metadata").textContent = `${cluster.is_metadata_fully_replicated ? "" : "not "}fully replicated`;
+  const usage = `${formatSize(cluster.used_bytes)} of ${formatSize(cluster.capacity_bytes)} used`;
+  getElement("capacity").textContent = cluster.accepts_writes ? usage : `${usage}; not accepting writes`;
+  updateList("servers", cluster.servers.map(createServerItem));
+  const createEventItem = (event) =>
+    createHtml("li", {}, createHtml("time", {}, new Date(event.time_ms).toLocaleString("sv")), event.description);
+  updateList("events", cluster.events.map(createEventItem));
+}
+
+async function fetchState() {
+  try {
+    const response = await fetch(`state?${samples.at(-1)?.time_ms ?? 0}`, {
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+    });
+    return await response.json();
+  } catch (error) {
+    return { samples: [], error: `dcfs monitor does not answer: ${error.message}` };
+  }
+}
+
+async function refreshPage() {
+  const state = await fetchState();
+  setTimeout(refreshPage, POLL_INTERVAL_MS);
+  samples = samples.concat(state.samples).slice(-MAX_SAMPLE_COUNT);
+  if (state.cluster) showCluster(state.cluster);
+  else showHealth("unknown", state.error, []);
+  drawCharts();
+}
+
+getElement("window").addEventListener("change", drawCharts);
+refreshPage();

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "admin/status_report.h"
+#include "client/client_runtime.h"
+#include "proto/monitoring.pb.h"
+
+namespace dcfs::monitor {
+
+// The manager's replies to one poll.
+struct Observation {
+  Duration wall_time{};
+  ClusterStatus status;
+  std::optional<proto::GetCapacity::Response> capacity;  // Unset while the leader lacks the drives' reports.
+  proto::ClientStatistics clients;
+  proto::ListEvents::Response events;
+};
+
+// The interval between two observations.
+struct Sample {
+  Duration wall_time{};  // Of its end.
+  uint64_t one_piece_lost_count = 0;
+  uint64_t two_pieces_lost_count = 0;
+  uint64_t unavailable_count = 0;
+  std::optional<Duration> median_read_latency;
+  std::optional<Duration> p99_read_latency;
+  // In bytes per second.
+  double read_rate = 0;
+  double write_rate = 0;
+  double rebuild_rate = 0;
+};
+
+// Polls the manager every second, and keeps an hour of samples. Thread-safe.
+class Poller {
+ public:
+  explicit Poller(ClientRuntime& client);
+  ~Poller();
+
+  // Returns the result of the last poll.
+  Result<std::shared_ptr<const Observation>> get_observation() const;
+  std::vector<Sample> list_samples(Duration after_wall_time) const;
+
+ private:
+  Task<> poll_repeatedly();
+  Task<Result<std::shared_ptr<const Observation>>> observe_cluster();
+  void record_observation(Result<std::shared_ptr<const Observation>> observation);
+
+  ClientRuntime& client_;
+  mutable std::mutex mutex_;
+  Result<std::shared_ptr<const Observation>> observation_;
+  std::deque<Sample> samples_;
+  std::unique_ptr<TaskScope> scope_;
+};
+
+}  // namespace dcfs::monitor
