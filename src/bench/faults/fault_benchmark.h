@@ -33,8 +33,7 @@ struct RecordOptions {
 // Runs the workload on existing mounts, and saves its history as files named ROUND.FIRST_CLIENT.json.
 Status record_workload(const RecordOptions& options);
 
-// Checks the files of record_workload(), from any number of machines. A file faults.json beside them may list outages
-// and fault times.
+// Checks the files of record_workload(), from any number of machines. A file faults.json beside them may list outages.
 Status check_recorded_workload(const std::filesystem::path& history_directory, Duration clock_error,
                                nlohmann::ordered_json& report);
 

@@ -1,12 +1,6 @@
 #include "bench/faults/fault_log.h"
 
 namespace dcfs::bench {
-namespace {
-
-// Faults that are closer together count as one.
-constexpr Duration kSimultaneousInterval = 100ms;
-
-}  // namespace
 
 TimePoint get_history_time() {
   using std::chrono::steady_clock;
@@ -15,14 +9,7 @@ TimePoint get_history_time() {
   return steady_clock::now() + kOffset;
 }
 
-void FaultLog::record_fault() {
-  const std::lock_guard lock(mutex_);
-  const TimePoint now = get_history_time();
-  if (fault_times_.empty() || now > fault_times_.back() + kSimultaneousInterval) fault_times_.push_back(now);
-}
-
 void FaultLog::begin_outage(std::optional<history::ClientId> client, bool may_fail_operations) {
-  record_fault();
   const std::lock_guard lock(mutex_);
   outages_.push_back({.client = client, .start_time = get_history_time(), .may_fail_operations = may_fail_operations});
 }
@@ -37,7 +24,6 @@ void FaultLog::end_outage(std::optional<history::ClientId> client) {
 void FaultLog::copy_to(history::History& history) const {
   const std::lock_guard lock(mutex_);
   history.outages = outages_;
-  history.fault_times = fault_times_;
 }
 
 }  // namespace dcfs::bench

@@ -10,10 +10,9 @@ namespace dcfs::bench {
 // synchronized clocks can be merged, and later steps of the wall clock have no effect.
 TimePoint get_history_time();
 
-// When faults were injected. Thread-safe.
+// The periods in which clients or all servers were away. Thread-safe.
 class FaultLog {
  public:
-  void record_fault();
   // `client` is unset for an outage of all clients.
   void begin_outage(std::optional<history::ClientId> client, bool may_fail_operations);
   void end_outage(std::optional<history::ClientId> client);
@@ -22,7 +21,6 @@ class FaultLog {
  private:
   mutable std::mutex mutex_;
   std::vector<history::Outage> outages_;
-  std::vector<TimePoint> fault_times_;
 };
 
 }  // namespace dcfs::bench

@@ -28,7 +28,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Operation, type, client, start_t
                                                 inode, handle, write_id, offset, length, size, runs, is_file_complete,
                                                 entry, target, listing, link_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Outage, client, start_time, end_time, may_fail_operations)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(History, operations, outages, fault_times)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(History, operations, outages)
 
 }  // namespace dcfs::history
 
@@ -57,7 +57,6 @@ Status load_history(const std::filesystem::path& path, history::History& history
   }
   std::ranges::move(part.operations, std::back_inserter(history.operations));
   std::ranges::move(part.outages, std::back_inserter(history.outages));
-  std::ranges::move(part.fault_times, std::back_inserter(history.fault_times));
   return {};
 }
 

@@ -7,6 +7,8 @@
 namespace dcfs::bench {
 namespace {
 
+constexpr history::LatencyLimits kLatencyLimits{.client_fault_delay = 3s};
+
 using history::History;
 using history::Operation;
 using history::OperationType;
@@ -87,7 +89,7 @@ bool RoundChecker::check_round(uint64_t round, History history) {
   for (Operation& operation : history.operations) {
     if (operation.start_time != TimePoint() && operation.has_returned()) operation.end_time += clock_error_;
   }
-  const std::vector<history::Violation> violations = history::check_history(history);
+  const std::vector<history::Violation> violations = history::check_history(history, kLatencyLimits);
   for (size_t index = 0; index < violations.size(); ++index) {
     const auto& [promise, description] = violations[index];
     ++violation_counts_[promise];

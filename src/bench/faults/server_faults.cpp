@@ -155,7 +155,6 @@ std::vector<ServerId> ServerControl::list_domain(ServerId id) const {
 }
 
 void ServerControl::signal_servers(ServerIds ids, int signal_number) {
-  if (signal_number == SIGSTOP) fault_log_.record_fault();
   for (const ServerId id : ids) send_signal(get_process(id), signal_number);
 }
 
@@ -163,7 +162,6 @@ Status ServerControl::kill_servers(ServerIds ids) {
   DCFS_RETURN_IF_ERROR(check_running(ids));
   std::vector<ProcessIdentity> processes;
   for (const ServerId id : ids) processes.push_back(get_process(id));
-  fault_log_.record_fault();
   stop_processes(processes, SIGKILL);
   return {};
 }

@@ -31,7 +31,12 @@ Duration get_latency_limit(const History& history, const Operation& operation, c
   const auto fault_count = std::ranges::count_if(history.fault_times, [&](TimePoint time) {
     return time >= operation.start_time - limit && time <= operation.end_time;
   });
-  return limits.healthy_time + limit * std::max<int64_t>(fault_count, 1);
+  const auto client_fault_count = std::ranges::count_if(history.outages, [&](const Outage& outage) {
+    return outage.client && !operation.is_file_complete && outage.start_time <= operation.end_time &&
+           outage.start_time >= operation.start_time - limits.client_fault_delay;
+  });
+  return limits.healthy_time + limit * std::max<int64_t>(fault_count, 1) +
+         limits.client_fault_delay * client_fault_count;
 }
 
 // Returns the time from which the latency of `operation` counts: the end of the last outage that delayed it.

@@ -8,6 +8,8 @@ struct LatencyLimits {
   Duration read = 2s;  // Of a complete file. Any other read may have to wait for a write.
   Duration other = 5s;
   Duration healthy_time = 500ms;  // Added to both.
+  // What a killed or paused client adds to `other`: the wait for its leases to expire.
+  Duration client_fault_delay{};
 };
 
 // P1 and P2 for contents and sizes: every cell is a linearizable register, every read of a block is atomic, and a
@@ -16,7 +18,8 @@ struct LatencyLimits {
 std::vector<Violation> check_files(const History& history);
 // P2 for names: the namespace operations are linearizable with respect to a tree with POSIX semantics.
 std::vector<Violation> check_namespace(const History& history);
-// P3: outside of outages no operation fails, and each fault delays an operation by at most its limit.
+// P3: outside of outages no operation fails, and none exceeds its limit. The limit applies once for each of the
+// `fault_times` that overlap the operation, and once if there are none.
 std::vector<Violation> check_availability(const History& history, const LatencyLimits& limits);
 
 // Runs all of the above.

@@ -168,6 +168,15 @@ TEST_F(HistoryCheckerTest, OnlyAnOutageOfItsOwnClientExcusesAFailure) {
   expect_clean();
 }
 
+TEST_F(HistoryCheckerTest, AClientFaultAddsItsDelayToTheLimit) {
+  constexpr LatencyLimits kLimits{.client_fault_delay = 3s};
+  add(1, 0, 8000, {.type = kSync});
+  EXPECT_EQ(check_availability(history, kLimits).size(), 1);
+  history.outages.push_back({.client = 2, .start_time = TimePoint(1s), .may_fail_operations = true});
+  EXPECT_EQ(check_availability(history, kLimits).size(), 0);
+  EXPECT_EQ(check_availability(history, {}).size(), 1);
+}
+
 TEST_F(HistoryCheckerTest, EachFaultAllowsOneMoreLatencyLimit) {
   add(1, 0, 8000, {.type = kSync});
   history.fault_times = {TimePoint(1s)};
