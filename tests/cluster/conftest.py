@@ -21,10 +21,10 @@ def prepare_cluster(base_port):
     """Returns a function that gives a cluster its directory and ports, without creating it."""
     clusters = []
 
-    def prepare(parent_directory="/dev/shm"):
+    def prepare(parent_directory="/dev/shm", cluster_type=Cluster):
         directory = Path(tempfile.mkdtemp(prefix="dcfs-test-", dir=parent_directory))
         directory.chmod(0o755)
-        clusters.append(Cluster(directory, base_port + len(clusters) * PORTS_PER_CLUSTER))
+        clusters.append(cluster_type(directory, base_port + len(clusters) * PORTS_PER_CLUSTER))
         return clusters[-1]
 
     yield prepare

@@ -68,6 +68,7 @@ class Cluster:
         self.base_port = base_port
         self.config = directory / "client.toml"
         self.mount_processes = {}
+        self.client_command = [DCFS]
 
     def create(self, *arguments, servers=12, drives=1, drive_size="256MiB", check=True):
         shape = ["--servers", servers, "--drives", drives, "--drive-size", drive_size, "--base-port", self.base_port]
@@ -77,13 +78,18 @@ class Cluster:
         return run_dcfs("cluster", name, "--dir", self.directory, *arguments, check=check)
 
     def run_client_command(self, name, *arguments, check=True):
-        return run_dcfs(*name.split(), "--config", self.config, *arguments, check=check)
+        return run_command(*self.client_command, *name.split(), "--config", self.config, *arguments, check=check)
 
     def get_servers(self):
         return json.loads((self.directory / "cluster.json").read_text())["servers"]
 
     def get_status(self):
         return json.loads(self.run_client_command("status", "--json").stdout)
+
+    def list_leaders_first(self):
+        """Returns the servers that hold Raft replicas."""
+        metadata = self.get_status()["metadata"]
+        return list(dict.fromkeys(metadata["leader_servers"] + metadata["replica_servers"]))
 
     def locate(self, path):
         return json.loads(self.run_client_command("locate", "--json", path).stdout)["stripes"]
@@ -123,7 +129,7 @@ class Cluster:
         mount_point.mkdir()
         with open(self.directory / "logs" / f"{name}.log", "w") as log:
             process = subprocess.Popen(
-                [DCFS, "mount", "--foreground", "--config", self.config, mount_point], stderr=log
+                [*self.client_command, "mount", "--foreground", "--config", self.config, mount_point], stderr=log
             )
         self.mount_processes[mount_point] = process
         wait_until(lambda: process.poll() is not None or mount_point.is_mount())

@@ -1,4 +1,4 @@
-"""The promises of docs/guarantees.md under specific faults. `dcfs bench faults` checks their latency bounds."""
+"""The promises of docs/guarantees.md under specific faults. test_latency.py checks the latency bounds."""
 
 import errno
 import itertools
@@ -38,11 +38,6 @@ def wait_until_clean(cluster):
     cluster.wait_until_healthy()
 
 
-def list_leaders_first(cluster):
-    metadata = cluster.get_status()["metadata"]
-    return list(dict.fromkeys(metadata["leader_servers"] + metadata["replica_servers"]))
-
-
 def list_piece_servers(cluster, path):
     """Returns the servers of each stripe of `path`."""
     return [[piece["server"] for piece in stripe["pieces"]] for stripe in cluster.locate(path)]
@@ -64,7 +59,7 @@ def test_everything_works_while_two_leaders_are_away(cluster, signal_number):
     cluster.run_client_command("config set", "rebuild.grace_period", "1h")
     mount = cluster.mount()
     write_files(mount / "files")
-    victims = list_leaders_first(cluster)[:2]
+    victims = cluster.list_leaders_first()[:2]
     for victim in victims:
         cluster.signal_server(victim, signal_number)
 
@@ -86,7 +81,7 @@ def test_everything_works_while_two_leaders_are_away(cluster, signal_number):
 def test_status_reflects_a_server_from_the_moment_it_is_down(cluster):
     cluster.run_client_command("config set", "rebuild.grace_period", "1h")
     write_files(cluster.mount() / "files")
-    victim = list_leaders_first(cluster)[-1]
+    victim = cluster.list_leaders_first()[-1]
     wait_until(lambda: cluster.get_status()["stripes"]["total"] >= len(FILE_SIZES))
     cluster.signal_server(victim, signal.SIGSTOP)
     statuses = []
@@ -133,8 +128,10 @@ def test_three_losses_fail_only_the_affected_files_until_one_returns(prepare_clu
             return errno.errorcode[error.errno]
 
     mount = cluster.mount()
+    start_time = time.monotonic()
     with ThreadPoolExecutor(len(stripes)) as pool:
         results = dict(zip(stripes, pool.map(read_file, [mount / name for name in stripes]), strict=True))
+    assert time.monotonic() - start_time < 30
     assert results == {name: "EIO" if name in affected else True for name in stripes}
     write_files(mount / "new")
     wait_until(lambda: cluster.get_status()["health"] == "unavailable")
@@ -152,7 +149,7 @@ def test_a_pause_of_40_seconds_rebuilds_nothing(prepare_cluster):
     cluster.create()
     mount = cluster.mount()
     write_files(mount / "files")
-    victim = list_leaders_first(cluster)[0]
+    victim = cluster.list_leaders_first()[0]
     cluster.signal_server(victim, signal.SIGSTOP)
     resume_time = time.monotonic() + 40
     write_files(mount / "files", seed=1)
@@ -197,7 +194,7 @@ def test_two_whole_racks_can_be_lost(prepare_cluster):
     for size in FILE_SIZES:
         for servers in list_piece_servers(cluster, f"/files/{size}"):
             assert len({racks[server] for server in servers}) == len(servers)
-    lost_racks = list(dict.fromkeys(racks[server] for server in list_leaders_first(cluster)))[:2]
+    lost_racks = list(dict.fromkeys(racks[server] for server in cluster.list_leaders_first()))[:2]
     cluster.destroy_servers(*[server for server, rack in enumerate(racks) if rack in lost_racks])
 
     mount = cluster.mount()
@@ -211,7 +208,7 @@ def test_a_small_cluster_works_without_two_servers(prepare_cluster, server_count
     cluster = prepare_cluster()
     cluster.create("--set", "rebuild.grace_period=3s", servers=server_count)
     write_files(cluster.mount() / "files")
-    victims = list_leaders_first(cluster)[:2]
+    victims = cluster.list_leaders_first()[:2]
     cluster.destroy_servers(*victims)
 
     mount = cluster.mount()
@@ -233,7 +230,7 @@ def test_servers_can_be_lost_one_after_another(prepare_cluster):
     cluster.create("--set", "rebuild.grace_period=1s", servers=16)
     write_files(cluster.mount() / "files")
     for _ in range(6):
-        victim = list_leaders_first(cluster)[0]
+        victim = cluster.list_leaders_first()[0]
         cluster.destroy_servers(victim)
         cluster.wait_for_state(victim, "out")
         cluster.wait_until_healthy()
@@ -291,7 +288,7 @@ def test_two_leaders_that_return_with_outdated_directories_catch_up(cluster, is_
     mount = cluster.mount()
     write_files(mount / "files")
     write_files(mount / "deleted")
-    directories = {victim: cluster.get_servers()[victim]["directory"] for victim in list_leaders_first(cluster)[:2]}
+    directories = {victim: cluster.get_servers()[victim]["directory"] for victim in cluster.list_leaders_first()[:2]}
     for victim, directory in directories.items():
         cluster.kill_servers(victim)
         run_command("cp", "-a", "--sparse=always", directory, f"{directory}.old")
@@ -309,7 +306,7 @@ def test_two_leaders_that_return_with_outdated_directories_catch_up(cluster, is_
     assert os.listdir(mount) == ["files"]
     check_files(mount / "files", seed=1)
     wait_until_clean(cluster)
-    cluster.destroy_servers(*[server for server in list_leaders_first(cluster) if server not in directories][:2])
+    cluster.destroy_servers(*[server for server in cluster.list_leaders_first() if server not in directories][:2])
     check_files(cluster.mount() / "files", seed=1)
 
 
