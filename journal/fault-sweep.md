@@ -51,7 +51,7 @@ No run reported stale or corrupt bytes in a read. Seeds 1 to 200 pass on
 | 7 | A new client waited 6 to 10 s | It could draw dead seed servers repeatedly | Try them in turn |
 | 8 | A stripe was lost | Swaps forgot the absent holders of a stripe that no inventory listed | See [unlisted-holders.md](unlisted-holders.md) |
 
-The fixes were measured together, and have no named tests of their own. The causes come from logs and from reading the
+The fixes were measured together. Fixes 1 to 7 got regression tests later, each of which fails with its fix reverted. The causes come from logs and from reading the
 code. Another commit in between, `31a2b49`, also removed latency failures.
 
 ## Open

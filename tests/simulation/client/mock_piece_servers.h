@@ -24,6 +24,7 @@ class MockPieceServer {
 
   std::map<StripeId, EncodedPiece> pieces;
   uint64_t bandwidth = 1000 * kMiB;
+  Status read_error;
   Status write_error;
   bool is_long_poll_stalled = false;
   uint64_t read_bytes = 0;
@@ -49,6 +50,7 @@ class MockPieceServer {
   }
 
   Task<Result<proto::ReadPiece::Response>> read_piece(proto::ReadPiece::Request request, CallContext& context) {
+    DCFS_CO_RETURN_IF_ERROR(read_error);
     if (!pieces.contains(request.stripe_id())) co_return make_error(ErrorCode::kNotFound, "no such piece");
     const EncodedPiece& piece = pieces[request.stripe_id()];
     const size_t stride = piece.checksums.size() / (get_total_size(piece.data) / kBlockSize);

@@ -236,6 +236,35 @@ TEST_F(StripeIo, ThreeFaultsAreAnIoErrorButIntactPiecesStayReadable) {
   EXPECT_EQ(read_stripe(stripe, 3 * kCellSize, kCellSize), ErrorCode::kOk);
 }
 
+TEST_F(StripeIo, AReadThatWaitsForASilentPieceAsksTheFailedOnesAgain) {
+  const proto::Stripe stripe = write_stripe(kBlockSize);
+  servers_.get_process(find_holder(stripe, 0)).pause();
+  for (const uint32_t index : {1, 2}) get_holder(stripe, index).read_error = {ErrorCode::kUnavailable, "not open"};
+  const ErrorCode code = simulator_.run_task(process_, [&]() -> Task<ErrorCode> {
+    TaskScope opener;
+    opener.spawn([&]() -> Task<> {
+      co_await sleep_for(1s);
+      get_holder(stripe, 1).read_error = {};
+    });
+    const TimePoint start = get_time();
+    const ErrorCode result = co_await start_read(stripe, 0, kBlockSize);
+    EXPECT_LT(get_time() - start, 2s);
+    co_return result;
+  });
+  EXPECT_EQ(code, ErrorCode::kOk);
+}
+
+TEST_F(StripeIo, ANewClientWaitsForEachSilentSeedAtMostOnce) {
+  for (const ServerId id : {0, 1}) servers_.get_process(id).pause();
+  for (int index = 0; index < 20; ++index) {
+    simulator_.run_task(process_, [&]() -> Task<> {
+      ClusterClient cluster(client_->endpoint, {"server0:1", "server1:1", servers_.get_map_address()},
+                            ClusterClient::MapSource::kAnyServer);
+      EXPECT_TRUE((co_await cluster.wait_for_map(3s)).is_ok());
+    });
+  }
+}
+
 TEST_F(StripeIo, DeletedStripeIsNotFoundPromptly) {
   for (const size_t length : {4 * kKiB, kMiB}) {
     const proto::Stripe stripe = write_stripe(length);
@@ -290,6 +319,15 @@ TEST_F(StripeIo, SlowDriveInEveryWritableGroupStillAcceptsWrites) {
   for (ServerId id = 5; id < kServerCount; ++id) take_down(id);
   servers_.get_server(0).bandwidth = 20 * kKiB;
   EXPECT_LT(time_writes(3, 128 * kKiB), 6s);
+}
+
+TEST_F(StripeIo, AGroupWithASlowDriveIsPreferredToOneWithASilentServer) {
+  for (GroupId index = 1; index <= 6; ++index) servers_.put_group(MockPieceServers::kGroupCount + index, {4, 5, 6});
+  servers_.put_group(MockPieceServers::kGroupCount + 7, {1, 2, 3});
+  for (ServerId id = 6; id < kServerCount; ++id) take_down(id);
+  servers_.get_server(0).bandwidth = 20 * kKiB;
+  servers_.get_process(3).pause();
+  EXPECT_LT(time_writes(5, 32 * kKiB), 5s);
 }
 
 TEST_F(StripeIo, NarrowGroupsAreALastResort) {

@@ -81,6 +81,19 @@ TEST_F(GarbageTest, AnAbortedWriteIsKeptWhileUndecidedAndThenDeleted) {
   EXPECT_FALSE(has_piece(stripe, {0, 0}));
 }
 
+TEST_F(GarbageTest, AnAbortedWriteThatOutlastsTheDelayOfItsCheckIsDeleted) {
+  cluster.run_for(15s);  // Each server checks all of its pieces shortly after its start.
+  const TestStripe stripe = cluster.make_stripe(group);
+  control.fates[stripe.id] = proto::ResolveStripes::GARBAGE;
+  get_drive(0).set_extra_delay(12s);
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  ASSERT_TRUE(cluster.write_piece(stripe, 0).is_ok());
+  ASSERT_GT(cluster.get_simulator().get_time() - start_time, 28s);
+  get_drive(0).set_extra_delay(0s);
+  cluster.run_for(1min);
+  EXPECT_FALSE(has_piece(stripe, {0, 0}));
+}
+
 TEST_F(GarbageTest, DeletionsThatWereMissedAreFoundAfterARestartOrAnAbsence) {
   const std::vector<TestStripe> stripes = commit_stripes(2);
   cluster.run_for(1min);

@@ -81,6 +81,14 @@ TEST_F(MembershipTest, RefusesASecondLiveServerAndAnEarlierIncarnation) {
   EXPECT_EQ(cluster.send_heartbeat(original).get_code(), ErrorCode::kAlreadyExists);
 }
 
+TEST_F(MembershipTest, ReadmitsAServerThatADelayedHeartbeatOfItsPredecessorDisplaced) {
+  proto::Heartbeat::Request delayed = cluster.get_server(3).heartbeat;
+  delayed.set_incarnation(99);
+  ASSERT_TRUE(cluster.send_heartbeat(delayed).is_ok());
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.get_server_state(3), proto::UP);
+}
+
 TEST_F(MembershipTest, RefusesMalformedHeartbeats) {
   proto::Heartbeat::Request heartbeat = cluster.get_server(3).heartbeat;
   *heartbeat.add_drives() = heartbeat.drives(0);

@@ -184,6 +184,23 @@ TEST_F(RebuildPlannerTest, MovesTasksOffAStraggler) {
   expect_recovery();
 }
 
+// The second loss replaces tasks of the straggler. At one of the delays, that happens in the update that moves them.
+TEST(StragglerTest, ATaskIsNotMovedInTheUpdateThatReplacesIt) {
+  for (Duration delay = 8500ms; delay < 9500ms; delay += 100ms) {
+    ModelCluster cluster{{}};
+    cluster.store_stripes([](GroupId) { return kStripesPerGroup; });
+    cluster.set_finishes_tasks(true);
+    cluster.get_server(7).finishes_tasks = false;
+    cluster.get_server(3).is_silent = true;
+    cluster.run_for(delay);
+    cluster.get_server(4).is_silent = true;
+    cluster.run_for(4s);
+    cluster.get_server(7).finishes_tasks = true;
+    cluster.run_for(10s);
+    EXPECT_EQ(cluster.get_status().health(), ClusterStatus::HEALTHY);
+  }
+}
+
 TEST_F(RebuildPlannerTest, RepairsDamagedPieces) {
   const DriveId drive = cluster.get_state().get_group(5).record->drive_ids(2);
   proto::SlotUsage usage;
