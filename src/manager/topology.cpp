@@ -43,7 +43,7 @@ Topology compute_topology(const ManagerState& state, std::span<const DriveId> ex
     if (!drive.is_up()) continue;
     topology.up_drives.push_back(id);
     up_domains.insert(domain);
-    if (!drive.server->state.is_on_probation()) trusted_domains.insert(domain);
+    if (!drive.server->state.is_on_probation() && !drive.state.is_full()) trusted_domains.insert(domain);
   }
   topology.domain_count = capacity_by_domain.size();
   topology.up_domain_count = up_domains.size();

@@ -136,6 +136,24 @@ TEST_F(MembershipTest, MassFailureExtendsTheGracePeriodToTenMinutes) {
   EXPECT_EQ(cluster.get_server_state(0), proto::OUT);
 }
 
+TEST(ProbationTest, LapsesWhileTheOtherServersAreTooFull) {
+  ModelCluster cluster{{.server_count = 5}};
+  cluster.set_finishes_tasks(true);
+  for (int step = 0; step < 8; ++step) {
+    for (const ServerId id : {0, 1}) cluster.get_server(id).is_silent = step % 2 == 0;
+    cluster.run_for(8s);
+  }
+  const auto accepts_writes = [&](ServerId id) {
+    return cluster.get_state().get_drive(cluster.get_drive_id(id)).record->accepts_writes();
+  };
+  ASSERT_FALSE(accepts_writes(0) || accepts_writes(1));
+  proto::DriveReport& drive = *cluster.get_server(2).heartbeat.mutable_drives(0);
+  drive.set_used_bytes(drive.capacity_bytes());
+  cluster.run_for(1500ms);
+  EXPECT_FALSE(accepts_writes(2));
+  EXPECT_TRUE(accepts_writes(0) && accepts_writes(1));
+}
+
 class FlappingTest : public MembershipTest, public testing::WithParamInterface<std::tuple<int, uint32_t>> {};
 
 TEST_P(FlappingTest, TwentyFlapsMoveTheDataAtMostOnce) {
