@@ -61,12 +61,15 @@ std::optional<uint64_t> get_remaining_length(const Transfer& transfer, const Tra
 Task<std::optional<bool>> inspect_call(Transfer transfer, bool has_max_length) {
   const Result<TransferCall> call = co_await wait_for_call(transfer, has_max_length);
   if (!call.is_ok() || call->is_write != transfer.is_write) co_return std::nullopt;
-  if (!has_max_length && (transfer.flags & O_DIRECT) == 0) {
+  const bool is_direct = (transfer.flags & O_DIRECT) != 0;
+  if (!has_max_length && !is_direct) {
     // A request takes a page for each page that a segment touches.
     const uint64_t max_page_count = transfer.length / getpagesize() + 2 * call->count;
     if (!call->is_vectored || max_page_count < kMinCutLength) co_return false;
   }
-  const auto length = co_await run_on_worker([transfer, call = *call] { return get_remaining_length(transfer, call); });
+  const auto get_length = [transfer, call = *call] { return get_remaining_length(transfer, call); };
+  const std::optional<uint64_t> length =
+      is_direct || call->is_vectored ? co_await run_on_worker(get_length) : get_length();
   co_return length ? std::optional(*length > 0) : std::nullopt;
 }
 
