@@ -66,7 +66,7 @@ FileSystem::FileSystem(ClusterClient& cluster, FileSystemOptions options)
 FileSystem::~FileSystem() = default;
 
 Task<Status> FileSystem::connect(Duration timeout) {
-  co_return (co_await components_->metadata.get_attributes(kRootInode, timeout)).get_status();
+  co_return (co_await components_->metadata.get_attributes(kRootInode, RemoteWrites::kIgnored, timeout)).get_status();
 }
 
 Task<Status> FileSystem::disconnect() {
@@ -75,8 +75,8 @@ Task<Status> FileSystem::disconnect() {
   co_return sync_status.is_ok() ? close_status : sync_status;
 }
 
-Task<Result<proto::Attributes>> FileSystem::lookup(InodeId directory, std::string name) {
-  return components_->files.lookup(directory, std::move(name));
+Task<Result<proto::Attributes>> FileSystem::lookup(InodeId directory, std::string name, RemoteWrites remote_writes) {
+  return components_->files.lookup(directory, std::move(name), remote_writes);
 }
 
 Task<Result<proto::Attributes>> FileSystem::get_attributes(InodeId inode) {

@@ -41,6 +41,9 @@ struct OpenFlags {
   bool must_clear_set_id = false;  // When it truncates. The caller lacks CAP_FSETID.
 };
 
+// Whether attributes must reflect what other clients have buffered, which makes those clients commit it.
+enum class RemoteWrites : uint8_t { kIncluded, kIgnored };
+
 struct CreatedFile {
   proto::Attributes attributes;
   FileHandle handle = 0;
@@ -64,7 +67,8 @@ class FileSystem {
   // Commits buffered writes and closes the sessions.
   Task<Status> disconnect();
 
-  Task<Result<proto::Attributes>> lookup(InodeId directory, std::string name);
+  Task<Result<proto::Attributes>> lookup(InodeId directory, std::string name,
+                                         RemoteWrites remote_writes = RemoteWrites::kIncluded);
   // Includes the effect of this client's buffered writes.
   Task<Result<proto::Attributes>> get_attributes(InodeId inode);
   // `changes.header` is ignored.

@@ -38,17 +38,19 @@ void add_listing(InodeContents& contents, const std::string& after_name, const p
 
 }  // namespace
 
-Task<Result<proto::Attributes>> MetadataClient::lookup(InodeId directory, const std::string& name) {
+Task<Result<proto::Attributes>> MetadataClient::lookup(InodeId directory, const std::string& name,
+                                                       RemoteWrites remote_writes) {
   if (name.size() > kMaxNameLength) {
     co_return make_error(ErrorCode::kNameTooLong, "name has {} bytes, above {}", name.size(), kMaxNameLength);
   }
   for (int attempt = 1;; ++attempt) {
-    auto attributes = co_await lookup_once(directory, name);
+    auto attributes = co_await lookup_once(directory, name, remote_writes);
     if (attributes.get_code() != ErrorCode::kStaleInode || attempt == kMaxLookupAttempts) co_return attributes;
   }
 }
 
-Task<Result<proto::Attributes>> MetadataClient::lookup_once(InodeId directory, const std::string& name) {
+Task<Result<proto::Attributes>> MetadataClient::lookup_once(InodeId directory, const std::string& name,
+                                                            RemoteWrites remote_writes) {
   std::optional<InodeId> inode = cache_.find_entry(directory, name);
   if (!inode) {
     co_await prefetch_entries(directory);
@@ -68,7 +70,7 @@ Task<Result<proto::Attributes>> MetadataClient::lookup_once(InodeId directory, c
     }
   }
   if (*inode == 0) co_return make_error(ErrorCode::kNotFound, "directory {} has no entry '{}'", directory, name);
-  co_return co_await get_attributes(*inode);
+  co_return co_await get_attributes(*inode, remote_writes);
 }
 
 Task<> MetadataClient::prefetch_entries(InodeId directory) {
@@ -86,11 +88,13 @@ Task<> MetadataClient::prefetch_entries(InodeId directory) {
                                         std::clamp<size_t>(cached_count, kMinPrefetchedEntryCount, kEntriesPerPage));
 }
 
-Task<Result<proto::Attributes>> MetadataClient::get_attributes(InodeId inode, Duration timeout) {
+Task<Result<proto::Attributes>> MetadataClient::get_attributes(InodeId inode, RemoteWrites remote_writes,
+                                                               Duration timeout) {
   while (true) {
     if (const auto* cached = cache_.find(inode)) co_return cached->attributes;
     const MetadataCache::Request pending(cache_, inode);
     proto::GetAttributes::Request request;
+    request.set_ignores_buffered_writes(remote_writes == RemoteWrites::kIgnored);
     request.set_inode_id(inode);
     DCFS_CO_ASSIGN_OR_RETURN(const auto response,
                              co_await pending.get_session().query<proto::GetAttributes>(request, timeout));

@@ -24,8 +24,9 @@ class MetadataClient {
 
   MetadataClient(SessionTable& sessions, MetadataCache& cache) : sessions_(sessions), cache_(cache) {}
 
-  Task<Result<proto::Attributes>> lookup(InodeId directory, const std::string& name);
-  Task<Result<proto::Attributes>> get_attributes(InodeId inode, Duration timeout = kOperationTimeout);
+  Task<Result<proto::Attributes>> lookup(InodeId directory, const std::string& name, RemoteWrites remote_writes);
+  Task<Result<proto::Attributes>> get_attributes(InodeId inode, RemoteWrites remote_writes = RemoteWrites::kIncluded,
+                                                 Duration timeout = kOperationTimeout);
   Task<Result<DirectoryPage>> read_directory(InodeId directory, const std::string& after_name,
                                              uint32_t max_entry_count = kEntriesPerPage);
   Task<Result<ExtentSnapshot>> get_extents(InodeId inode, Range range);
@@ -52,7 +53,7 @@ class MetadataClient {
   static constexpr uint32_t kEntriesPerPage = 1024;
 
   Task<> prefetch_entries(InodeId directory);
-  Task<Result<proto::Attributes>> lookup_once(InodeId directory, const std::string& name);
+  Task<Result<proto::Attributes>> lookup_once(InodeId directory, const std::string& name, RemoteWrites remote_writes);
 
   SessionTable& sessions_;
   MetadataCache& cache_;

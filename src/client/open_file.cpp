@@ -79,7 +79,7 @@ Task<Result<uint64_t>> OpenFile::write(HandleState& handle, uint64_t offset, Buf
     continue_hold(*hold, write);
   }
   if (!write.data.empty()) {
-    const Semaphore::Permit lock = co_await mutex_.acquire();
+    const Semaphore::Permit lock = co_await (is_append || call.may_continue ? lock_exclusively() : mutex_.acquire());
     const Range blocks = Range{write.offset, write.offset + write.data.size()}.expand_to_blocks();
     const Range leased_range = is_append ? kWholeFile : blocks;
     DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(leased_range));
@@ -211,20 +211,22 @@ Task<Status> OpenFile::wait_until_writable(Range range) {
     } else if (!leases_.covers(range)) {
       DCFS_CO_RETURN_IF_ERROR(co_await acquire_lease(range, deadline));
     } else {
+      leases_.record_use(range);
       co_return Status();
     }
   }
 }
 
 Task<Status> OpenFile::acquire_lease(Range range, TimePoint deadline) {
-  // Whoever waits for our old lease goes first.
-  while (active_recall_count_ > 0 || pipeline_.is_releasing()) {
-    DCFS_CO_RETURN_IF_ERROR(co_await pipeline_.wait_for_release());
-    if (active_recall_count_ > 0 && !co_await recall_answered_.wait_until(deadline)) break;
-  }
   if (get_time() >= deadline) {
     co_return make_error(ErrorCode::kIoError, "no write lease on inode {} within {}", inode_,
                          format_duration(kOperationTimeout));
+  }
+  // Whoever waits for our old lease goes first.
+  if (pipeline_.is_releasing()) co_return co_await pipeline_.wait_for_release();
+  if (leases_.is_changing(range)) {
+    co_await leases_.wait_for_change(deadline);
+    co_return Status();
   }
   DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await leases_.acquire(range));
   pipeline_.observe_attributes(attributes);
@@ -283,7 +285,7 @@ bool OpenFile::try_buffer_attribute_changes(const proto::SetAttributes::Request&
 }
 
 Task<Result<std::optional<proto::Attributes>>> OpenFile::set_attributes(const proto::SetAttributes::Request& request) {
-  const Semaphore::Permit lock = co_await mutex_.acquire();
+  const Semaphore::Permit lock = co_await lock_exclusively();
   if (try_buffer_attribute_changes(request)) co_return std::optional<proto::Attributes>();
   DCFS_CO_RETURN_IF_ERROR(co_await sync());
   while (!holds_.is_empty()) co_await holds_.wait_for_existing(is_any_hold);
@@ -313,7 +315,7 @@ void OpenFile::overlay_attributes(proto::Attributes& attributes) const {
   pipeline_.overlay_attributes(attributes);
 }
 
-Task<> OpenFile::wait_for_queued_writes() { co_await mutex_.acquire(); }
+Task<> OpenFile::wait_for_queued_writes() { co_await lock_exclusively(); }
 
 bool OpenFile::try_hold_for_read(uint64_t thread_id, Range range) {
   const Range block = Range{range.end - 1, range.end}.expand_to_blocks();
@@ -327,7 +329,7 @@ bool OpenFile::try_hold_for_read(uint64_t thread_id, Range range) {
 }
 
 Task<Status> OpenFile::lease_and_hold_for_read(uint64_t thread_id, Range range) {
-  const Semaphore::Permit lock = co_await mutex_.acquire();
+  const Semaphore::Permit lock = co_await lock_exclusively();
   // The lease covers everything that the read depends on, so that fetching the extents waits for no other client.
   // That depends on the size, which another client can reduce before each grant.
   for (Range leased = range.expand_to_blocks();;) {
@@ -343,19 +345,20 @@ Task<Status> OpenFile::lease_and_hold_for_read(uint64_t thread_id, Range range) 
 
 Task<> OpenFile::answer_recall(proto::Recall recall) {
   const uint64_t incarnation = session_.get_incarnation();
-  if (recall.has_write_range()) co_await leases_.surrender(recall);
-  ++active_recall_count_;
-  const ScopeExit end_recall([this] {
-    --active_recall_count_;
-    recall_answered_.notify_all();
+  // Leases that are no longer used would keep readers from caching.
+  if (leases_.is_idle()) recall.clear_keeps_leases();
+  const bool releases_write_lease = recall.has_write_range() && !recall.keeps_leases();
+  if (releases_write_lease) recall = co_await leases_.begin_surrender(std::move(recall));
+  const ScopeExit end_surrender([&] {
+    if (releases_write_lease) leases_.end_surrender(recall);
   });
   const Range range = Range::from_proto(recall.write_range());
-  // Every recall takes the read lease, on which a read hold may rest.
+  // Every release takes the read lease, on which a read hold may rest.
   co_await holds_.wait_for_existing(
       [range](const BlockHold& hold) { return !is_write_hold(hold) || hold.range.overlaps(range); });
   // Writes that are lost no longer need the lease, and the pipeline has reported them to the handles.
   if (pipeline_.overlaps(range)) std::ignore = co_await pipeline_.flush(/*may_time_out=*/false);
-  if (incarnation == session_.get_incarnation()) session_.release_lease(std::move(recall));
+  if (incarnation == session_.get_incarnation()) session_.release_lease(recall);
 }
 
 void OpenFile::handle_fencing() {

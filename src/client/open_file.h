@@ -82,6 +82,8 @@ class OpenFile {
   void handle_lock_loss();
 
  private:
+  static constexpr uint64_t kMaxParallelWriteCount = 16;
+
   struct PendingWrite {
     HandleState& handle;
     uint64_t offset;
@@ -91,6 +93,7 @@ class OpenFile {
     uint64_t request_length;
   };
 
+  Task<Semaphore::Permit> lock_exclusively() { return mutex_.acquire(kMaxParallelWriteCount); }
   BlockHold* find_continued_hold(const PendingWrite& write);
   void continue_hold(BlockHold& hold, PendingWrite& write);
   void buffer_write(PendingWrite& write);
@@ -111,11 +114,11 @@ class OpenFile {
 
   std::list<HandleState*> handles_;
   uint64_t last_write_sequence_ = 0;
-  Semaphore mutex_{1};  // Orders writes and attribute changes. Recalls and continued writes do not take it.
+  // Orders writes and attribute changes. Writes at explicit offsets take one unit each, so that they wait for their
+  // leases in parallel. Recalls and continued writes take none.
+  Semaphore mutex_{kMaxParallelWriteCount};
   // Known while a write lease is held, because a chmod by another client recalls every write lease.
   bool may_have_set_id_bits_ = true;
-  size_t active_recall_count_ = 0;
-  Condition recall_answered_;
 
   WriteLeases leases_;
   WritePipeline pipeline_;

@@ -22,10 +22,10 @@ Handle::Handle(std::shared_ptr<OpenFile> open_file, OpenFlags open_flags) : file
   file->add_handle(*this);
 }
 
-Task<Result<proto::Attributes>> OpenFileTable::lookup(InodeId directory, std::string name) {
+Task<Result<proto::Attributes>> OpenFileTable::lookup(InodeId directory, std::string name, RemoteWrites remote_writes) {
   const TimePoint start_time = get_time();
   Result<proto::Attributes> attributes =
-      co_await overlay_attributes(co_await context_.metadata.lookup(directory, name));
+      co_await overlay_attributes(co_await context_.metadata.lookup(directory, name, remote_writes));
   if (attributes.is_ok() && S_ISREG(attributes->mode())) {
     if (recent_lookups_.size() == kMaxRecentLookupCount) recent_lookups_.pop_front();
     recent_lookups_.emplace_back(attributes->inode_id(), start_time);
@@ -52,7 +52,8 @@ Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags) {
     return lookup.first == inode && file->get_session().delays_purges_since(lookup.second);
   });
   if (!file->has_handles() && !is_retained) {
-    DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await context_.metadata.get_attributes(inode));
+    DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
+                             co_await context_.metadata.get_attributes(inode, RemoteWrites::kIgnored));
     if (S_ISDIR(attributes.mode())) co_return make_error(ErrorCode::kIsDirectory, "inode {} is a directory", inode);
     if (!S_ISREG(attributes.mode())) {
       co_return make_error(ErrorCode::kInvalidArgument, "inode {} is not a regular file", inode);
@@ -133,9 +134,12 @@ void OpenFileTable::end_call(InodeId inode, uint64_t thread_id) {
 void OpenFileTable::answer_recall(const proto::Recall& recall) {
   if (const std::shared_ptr<OpenFile> file = find_file(recall.inode_id())) {
     tasks_.spawn([file, recall] { return file->answer_recall(recall); });
-  } else {
-    context_.sessions.get_session(recall.inode_id()).release_lease(recall);
+    return;
   }
+  proto::Recall release = recall;
+  release.clear_keeps_leases();
+  if (release.has_write_range()) *release.mutable_write_range() = kWholeFile.to_proto();
+  context_.sessions.get_session(recall.inode_id()).release_lease(std::move(release));
 }
 
 void OpenFileTable::handle_fencing(ShardId shard, const std::vector<InodeId>& inodes_with_lost_locks) {

@@ -26,7 +26,7 @@ class OpenFileTable {
   explicit OpenFileTable(WriteContext context) : context_(context) {}
 
   // Like that of MetadataClient, with buffered writes. An open() that follows at once succeeds despite an unlink.
-  Task<Result<proto::Attributes>> lookup(InodeId directory, std::string name);
+  Task<Result<proto::Attributes>> lookup(InodeId directory, std::string name, RemoteWrites remote_writes);
   Task<Result<CreatedFile>> create(InodeId directory, const std::string& name, NewInode inode, OpenFlags flags);
   Task<Result<FileHandle>> open(InodeId inode, OpenFlags flags);
   Result<std::shared_ptr<Handle>> get_handle(FileHandle id) const;

@@ -35,6 +35,11 @@ Range RangeSet::find_run(uint64_t offset) const {
   return {std::prev(next)->first, std::prev(next)->second};
 }
 
+uint64_t RangeSet::find_next_begin(uint64_t offset) const {
+  const auto next = ends_.lower_bound(offset);
+  return next == ends_.end() ? kWholeFile.end : next->first;
+}
+
 bool RangeSet::overlaps(Range range) const {
   const auto next = ends_.lower_bound(range.end);
   return !range.is_empty() && next != ends_.begin() && std::prev(next)->second > range.begin;

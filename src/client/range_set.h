@@ -41,6 +41,8 @@ class RangeSet {
   size_t get_run_count() const { return ends_.size(); }
   // Returns the run that contains `offset`, or the empty range at `offset`.
   Range find_run(uint64_t offset) const;
+  // Returns where the first run that begins at or after `offset` does, or the end of kWholeFile.
+  uint64_t find_next_begin(uint64_t offset) const;
   bool covers(Range range) const { return find_run(range.begin).end >= range.end; }
   bool overlaps(Range range) const;
 

@@ -7,25 +7,30 @@ namespace {
 
 // A repeated recall looks like one that overtook its grant, and our request may be queued behind it.
 constexpr Duration kGrantArrivalTimeout = 100ms;
+constexpr Duration kIdleTime = 1s;
+// Random writes show no writer's position, and must not fill memory.
+constexpr size_t kMaxUsedRangeCount = 4096;
 
 }  // namespace
 
+bool WriteLeases::is_changing(Range range) const {
+  return is_acquiring(range) || std::ranges::any_of(surrendered_ranges_, std::bind_front(&Range::overlaps, range));
+}
+
 Task<Result<proto::Attributes>> WriteLeases::acquire(Range range) {
-  DCFS_CHECK(!is_acquiring_);
-  is_acquiring_ = true;
-  const ScopeExit end_acquisition([this] {
-    is_acquiring_ = false;
-    recalls_while_acquiring_.clear();
-    acquisition_ended_.notify_all();
+  const auto acquisition = acquisitions_.insert(acquisitions_.end(), {.range = range});
+  const ScopeExit end_acquisition([this, acquisition] {
+    acquisitions_.erase(acquisition);
+    changed_.notify_all();
   });
   const uint64_t incarnation = session_.get_incarnation();
   const auto grant = co_await metadata_.acquire_write_lease(inode_, range);
   if (incarnation != session_.get_incarnation()) co_return proto::Attributes();
   DCFS_CO_RETURN_IF_ERROR(grant);
   add_grant(Range::from_proto(grant->granted()), grant->write_lease());
-  for (const proto::Recall& recall : recalls_while_acquiring_) {
-    if (!is_ordered_before(recall.order(), grant->write_lease()))
-      ranges_.remove(Range::from_proto(recall.write_range()));
+  for (const proto::Recall& release : acquisition->releases) {
+    if (!is_ordered_before(release.order(), grant->write_lease()))
+      ranges_.remove(Range::from_proto(release.write_range()));
   }
   co_return grant->inode().attributes();
 }
@@ -35,17 +40,56 @@ void WriteLeases::add_grant(Range range, const proto::LeaseOrder& order) {
   if (!latest_grant_ || is_ordered_before(*latest_grant_, order)) latest_grant_ = order;
 }
 
-Task<> WriteLeases::surrender(const proto::Recall& recall) {
-  const Range range = Range::from_proto(recall.write_range());
-  if (is_acquiring_ && !ranges_.overlaps(range))
-    co_await acquisition_ended_.wait_until(get_time() + kGrantArrivalTimeout);
+void WriteLeases::record_use(Range range) {
+  if (used_ranges_.get_run_count() >= kMaxUsedRangeCount) used_ranges_.clear();
+  used_ranges_.add(range);
+  last_use_time_ = get_time();
+}
+
+bool WriteLeases::is_idle() const { return !is_acquiring() && get_time() >= last_use_time_ + kIdleTime; }
+
+Task<proto::Recall> WriteLeases::begin_surrender(proto::Recall recall) {
+  Range range = Range::from_proto(recall.write_range());
+  // If the recall is for a grant in flight, the waiting write uses that first. Otherwise contending writers could take
+  // the lease from each other without ever writing.
+  const TimePoint deadline = get_time() + kGrantArrivalTimeout;
+  while (is_acquiring(range) && !ranges_.overlaps(range) && co_await changed_.wait_until(deadline)) {
+  }
+  range.end = find_next_writer(range.end);
+  *recall.mutable_write_range() = range.to_proto();
   ranges_.remove(range);
-  if (is_acquiring_) recalls_while_acquiring_.push_back(recall);
+  used_ranges_.remove(range);
+  for (Acquisition& acquisition : acquisitions_) acquisition.releases.push_back(recall);
+  surrendered_ranges_.push_back(range);
+  co_return recall;
+}
+
+void WriteLeases::end_surrender(const proto::Recall& release) {
+  surrendered_ranges_.erase(std::ranges::find(surrendered_ranges_, Range::from_proto(release.write_range())));
+  changed_.notify_all();
+}
+
+void WriteLeases::clear() {
+  ranges_.clear();
+  used_ranges_.clear();
 }
 
 std::optional<proto::LeaseOrder> WriteLeases::surrender_all() {
   clear();
   return std::exchange(latest_grant_, std::nullopt);
+}
+
+bool WriteLeases::is_acquiring(Range range) const {
+  return std::ranges::any_of(acquisitions_, std::bind_front(&Range::overlaps, range), &Acquisition::range);
+}
+
+uint64_t WriteLeases::find_next_writer(uint64_t offset) const {
+  if (is_idle()) return kWholeFile.end;
+  uint64_t next_offset = used_ranges_.find_next_begin(offset);
+  for (const Acquisition& acquisition : acquisitions_) {
+    if (acquisition.range.begin >= offset) next_offset = std::min(next_offset, acquisition.range.begin);
+  }
+  return next_offset;
 }
 
 }  // namespace dcfs::client

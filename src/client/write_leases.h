@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <optional>
 #include <vector>
 
@@ -14,31 +15,48 @@ class WriteLeases {
       : metadata_(metadata), session_(session), inode_(inode) {}
 
   bool covers(Range range) const { return ranges_.covers(range); }
-  bool is_acquiring() const { return is_acquiring_; }
+  bool is_acquiring() const { return !acquisitions_.empty(); }
+  // True if a part of `range` is being acquired, or was recalled and is not yet released.
+  bool is_changing(Range range) const;
+  Task<> wait_for_change(TimePoint deadline) { co_await changed_.wait_until(deadline); }
 
-  // Asks for `range`, one call at a time, and returns the file's attributes at the grant. A recall or a fencing may
-  // have overtaken the grant, so the caller tests covers() again.
+  // Asks for `range`, and returns the file's attributes at the grant. A recall or a fencing may have overtaken the
+  // grant, so the caller tests covers() again.
   Task<Result<proto::Attributes>> acquire(Range range);
   void add_grant(Range range, const proto::LeaseOrder& order);
+  // Tells where a writer is active, so that recalls of the bytes before `range` leave it alone.
+  void record_use(Range range);
+  bool is_idle() const;
 
-  // Stops new writes in the range of `recall`. If the recall is for a grant that is still in flight, this first lets
-  // the waiting write use it, or contending writers could take the lease from each other without ever writing.
-  Task<> surrender(const proto::Recall& recall);
+  // Stops new writes in the range of `recall` and after it, up to the next active writer. Returns the release for that
+  // range, to be passed to end_surrender() once its writes are committed.
+  Task<proto::Recall> begin_surrender(proto::Recall recall);
+  void end_surrender(const proto::Recall& release);
   // Stops all new writes. The leases stay ours until they are released.
-  void clear() { ranges_.clear(); }
+  void clear();
   // Stops all new writes, and returns the order that releases every grant, if there was one.
   std::optional<proto::LeaseOrder> surrender_all();
 
  private:
+  struct Acquisition {
+    Range range;
+    std::vector<proto::Recall> releases;  // Those that began while it was in flight.
+  };
+
+  bool is_acquiring(Range range) const;
+  uint64_t find_next_writer(uint64_t offset) const;
+
   MetadataClient& metadata_;
   ShardSession& session_;
   const InodeId inode_;
 
   RangeSet ranges_;
+  RangeSet used_ranges_;
+  TimePoint last_use_time_ = TimePoint::min();
   std::optional<proto::LeaseOrder> latest_grant_;
-  bool is_acquiring_ = false;
-  std::vector<proto::Recall> recalls_while_acquiring_;
-  Condition acquisition_ended_;
+  std::list<Acquisition> acquisitions_;
+  std::vector<Range> surrendered_ranges_;
+  Condition changed_;
 };
 
 }  // namespace dcfs::client

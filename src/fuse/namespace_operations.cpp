@@ -47,7 +47,9 @@ Task<Status> NamespaceOperations::reply_with_entry(Request& request, DirectoryNo
 }
 
 Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std::string name) {
-  return reply_with_entry(request, {directory, name}, file_system_.lookup(nodes_.get_inode(directory), name));
+  // The kernel may not cache these attributes, and asks again before it checks or reports any.
+  return reply_with_entry(request, {directory, name},
+                          file_system_.lookup(nodes_.get_inode(directory), name, RemoteWrites::kIgnored));
 }
 
 Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, fuse_file_info) {

@@ -73,7 +73,13 @@ Response<proto::Lookup> read_state(Leadership& leadership, const proto::Lookup::
 
 Response<proto::GetAttributes> read_state(Leadership& leadership, const proto::GetAttributes::Request& request) {
   const SessionId session_id = request.header().session_id();
-  const Claim claim = co_await claim_for_reading(leadership, request.inode_id(), kWholeFile, session_id);
+  Range recalled = request.ignores_buffered_writes() ? Range() : kWholeFile;
+  // Every open reads the attributes. Taking the leases of many writers each time would keep all of them from writing.
+  if (!recalled.empty() && leadership.write_leases.get_holder_count(request.inode_id()) > 1) {
+    co_await wait_for_buffered_writes(leadership, request.inode_id());
+    recalled = {};
+  }
+  const Claim claim = co_await claim_for_reading(leadership, request.inode_id(), recalled, session_id);
   DCFS_CO_ASSIGN_OR_RETURN(const auto inode, read_inode(leadership.get_state(), request.inode_id()));
   proto::GetAttributes::Response response;
   *response.mutable_inode() = leadership.lease_attributes(inode.attributes(), session_id);

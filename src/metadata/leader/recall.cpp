@@ -14,6 +14,13 @@ Task<> close_fenced_session(Leadership& leadership, SessionId session_id) {
   while (!(co_await leadership.propose(command)).is_ok()) co_await sleep_for(kFenceRetryInterval);
 }
 
+// Returns after any change of the inode's leases, or when a holder expires.
+Task<> wait_for_holders(Leadership& leadership, InodeId inode_id, const std::set<SessionId>& holder_ids) {
+  TimePoint deadline = TimePoint::max();
+  for (const SessionId holder_id : holder_ids) deadline = std::min(deadline, fence_if_expired(leadership, holder_id));
+  return leadership.signals.wait_until(inode_id, deadline);
+}
+
 }  // namespace
 
 Task<> recall_read_leases(Leadership& leadership, InodeId inode_id, SessionId requester_id) {
@@ -33,9 +40,18 @@ Task<> recall_write_leases(Leadership& leadership, InodeId inode_id, Range range
   while (true) {
     const std::set<SessionId> holder_ids = leadership.write_leases.recall(inode_id, range, requester_id);
     if (holder_ids.empty()) co_return;
-    TimePoint deadline = TimePoint::max();
-    for (const SessionId holder_id : holder_ids) deadline = std::min(deadline, fence_if_expired(leadership, holder_id));
-    co_await leadership.signals.wait_until(inode_id, deadline);
+    co_await wait_for_holders(leadership, inode_id, holder_ids);
+  }
+}
+
+Task<> wait_for_buffered_writes(Leadership& leadership, InodeId inode_id) {
+  const uint64_t sequence = leadership.sessions.make_order().sequence();
+  // One round of requests serves all callers that queued before it began.
+  const KeyedMutex::Guard guard = co_await leadership.key_mutex.lock(make_key(Table::kInodes, inode_id));
+  while (true) {
+    const std::set<SessionId> holder_ids = leadership.write_leases.request_commits(inode_id, sequence);
+    if (holder_ids.empty()) co_return;
+    co_await wait_for_holders(leadership, inode_id, holder_ids);
   }
 }
 

@@ -106,6 +106,8 @@ Response<proto::ReleaseLeases> handle_request(Leadership& leadership, const prot
   proto::ShardCommand command;
   command.mutable_header()->set_session_id(session_id);
   for (const proto::Recall& release : request.releases()) {
+    leadership.write_leases.record_answer(session_id, release);
+    if (release.keeps_leases()) continue;
     leadership.read_leases.release(release.inode_id(), session_id, to_order(release.order()));
     if (leadership.write_leases.covers_lease(session_id, release)) {
       *command.mutable_release_write_leases()->add_releases() = release;

@@ -62,4 +62,10 @@ uint64_t SessionTable::add_recall(SessionId session_id, InodeId inode_id, std::o
   return last_sequence_;
 }
 
+Order SessionTable::add_commit_request(SessionId session_id, InodeId inode_id) {
+  const uint64_t sequence = add_recall(session_id, inode_id, kWholeFile);
+  get(session_id).recalls.at(sequence).recall.set_keeps_leases(true);
+  return {term_, sequence};
+}
+
 }  // namespace dcfs::metadata

@@ -55,8 +55,11 @@ class SessionTable {
   Task<> wait_for_inherited_leases();
 
   proto::LeaseOrder make_order();
+  uint64_t get_last_sequence() const { return last_sequence_; }
   // Returns the sequence of the new recall.
   uint64_t add_recall(SessionId session_id, InodeId inode_id, std::optional<Range> write_range);
+  // Adds a recall that keeps the leases, and returns its order.
+  Order add_commit_request(SessionId session_id, InodeId inode_id);
 
  private:
   uint64_t term_;

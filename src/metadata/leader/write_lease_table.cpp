@@ -3,37 +3,61 @@
 namespace dcfs::metadata {
 namespace {
 
-constexpr int kMaxLeasesPerHolding = 256;
+constexpr int kMaxLeasesPerHolding = 1024;
 
 }  // namespace
 
 void WriteLeaseTable::set_leases(SessionId session_id, InodeId inode_id, proto::WriteLeaseList list) {
-  Holding& holding = holdings_[{session_id, inode_id}];
-  std::map<uint64_t, Lease>& leases = leases_by_inode_[inode_id];
-  for (const proto::WriteLease& lease : holding.list.leases()) leases.erase(lease.range().begin());
-  holding.list = std::move(list);
-  for (const proto::WriteLease& lease : holding.list.leases()) {
-    leases[lease.range().begin()] = {lease.range().end(), session_id, to_order(lease.order())};
+  File& file = files_[inode_id];
+  const auto [entry, is_new] = file.holdings.try_emplace(session_id);
+  Holding& holding = entry->second;
+  if (is_new) holding.committed_sequence = sessions_.get_last_sequence();
+  // Both lists ascend and mostly agree, so only their differences touch the index.
+  auto old_lease = holding.list.leases().begin();
+  const auto erase_old_leases_before = [&](uint64_t offset) {
+    for (; old_lease != holding.list.leases().end() && old_lease->range().begin() < offset; ++old_lease) {
+      file.leases.erase(old_lease->range().begin());
+    }
+  };
+  for (const proto::WriteLease& lease : list.leases()) {
+    const Range range = to_range(lease.range());
+    erase_old_leases_before(range.begin);
+    if (old_lease != holding.list.leases().end() && old_lease->range().begin() == range.begin) {
+      const proto::WriteLease& replaced = *old_lease++;
+      if (replaced.range().end() == range.end && to_order(replaced.order()) == to_order(lease.order())) continue;
+    }
+    file.leases[range.begin] = {range.end, session_id, to_order(lease.order())};
   }
+  erase_old_leases_before(kUnboundedEnd);
+  holding.list = std::move(list);
+
   std::erase_if(holding.recall_sequences, [&](uint64_t sequence) {
     auto& recalls = sessions_.get(session_id).recalls;
     return !covers_lease(session_id, recalls.at(sequence).recall) && recalls.erase(sequence) > 0;
   });
-  if (holding.list.leases().empty()) holdings_.erase({session_id, inode_id});
-  if (leases.empty()) leases_by_inode_.erase(inode_id);
+  if (holding.list.leases().empty()) {
+    if (holding.commit_request) sessions_.get(session_id).recalls.erase(holding.commit_request->second);
+    file.holdings.erase(entry);
+  }
+  if (file.holdings.empty()) files_.erase(inode_id);
   signals_.notify(inode_id);
 }
 
+size_t WriteLeaseTable::get_holder_count(InodeId inode_id) const {
+  const auto file = files_.find(inode_id);
+  return file == files_.end() ? 0 : file->second.holdings.size();
+}
+
 bool WriteLeaseTable::has_other_holder(InodeId inode_id, SessionId requester_id) const {
-  return find_next_other_lease(inode_id, 0, requester_id) != kUnboundedEnd;
+  return get_holder_count(inode_id) > (find_holding(requester_id, inode_id) == nullptr ? 0 : 1);
 }
 
 bool WriteLeaseTable::holds_range(SessionId session_id, InodeId inode_id, Range range) const {
-  const auto leases = leases_by_inode_.find(inode_id);
-  if (leases == leases_by_inode_.end()) return false;
+  const auto file = files_.find(inode_id);
+  if (file == files_.end()) return false;
   while (range.begin < range.end) {
-    const auto next = leases->second.upper_bound(range.begin);
-    if (next == leases->second.begin()) return false;
+    const auto next = file->second.leases.upper_bound(range.begin);
+    if (next == file->second.leases.begin()) return false;
     const Lease& lease = std::prev(next)->second;
     if (lease.session_id != session_id || lease.end <= range.begin) return false;
     range.begin = lease.end;
@@ -42,17 +66,17 @@ bool WriteLeaseTable::holds_range(SessionId session_id, InodeId inode_id, Range 
 }
 
 bool WriteLeaseTable::covers_lease(SessionId session_id, const proto::Recall& recall) const {
-  const auto holding = holdings_.find({session_id, recall.inode_id()});
-  return holding != holdings_.end() && std::ranges::any_of(holding->second.list.leases(), [&](const auto& lease) {
+  const Holding* holding = find_holding(session_id, recall.inode_id());
+  return holding != nullptr && std::ranges::any_of(holding->list.leases(), [&](const auto& lease) {
            return to_order(lease.order()) <= to_order(recall.order()) &&
                   to_range(lease.range()).overlaps(to_range(recall.write_range()));
          });
 }
 
 uint64_t WriteLeaseTable::find_next_other_lease(InodeId inode_id, uint64_t offset, SessionId requester_id) const {
-  const auto leases = leases_by_inode_.find(inode_id);
-  if (leases == leases_by_inode_.end()) return kUnboundedEnd;
-  for (auto lease = leases->second.lower_bound(offset); lease != leases->second.end(); ++lease) {
+  const auto file = files_.find(inode_id);
+  if (file == files_.end()) return kUnboundedEnd;
+  for (auto lease = file->second.leases.lower_bound(offset); lease != file->second.leases.end(); ++lease) {
     if (lease->second.session_id != requester_id) return lease->first;
   }
   return kUnboundedEnd;
@@ -60,28 +84,57 @@ uint64_t WriteLeaseTable::find_next_other_lease(InodeId inode_id, uint64_t offse
 
 std::set<SessionId> WriteLeaseTable::recall(InodeId inode_id, Range range, SessionId requester_id) {
   std::set<SessionId> holder_ids;
-  const auto leases = leases_by_inode_.find(inode_id);
-  if (leases == leases_by_inode_.end()) return holder_ids;
-  auto entry = leases->second.upper_bound(range.begin);
-  if (entry != leases->second.begin()) --entry;
-  for (; entry != leases->second.end() && entry->first < range.end; ++entry) {
+  const auto file = files_.find(inode_id);
+  if (file == files_.end() || range.empty()) return holder_ids;
+  auto entry = file->second.leases.upper_bound(range.begin);
+  if (entry != file->second.leases.begin()) --entry;
+  for (; entry != file->second.leases.end() && entry->first < range.end; ++entry) {
     const Lease& lease = entry->second;
     if (lease.session_id == requester_id || lease.end <= range.begin) continue;
-    add_recall(lease.session_id, inode_id, {std::max(entry->first, range.begin), lease.end}, lease.order);
+    add_recall(lease.session_id, inode_id, range.intersect({entry->first, lease.end}), lease.order);
     holder_ids.insert(lease.session_id);
   }
   return holder_ids;
 }
 
 void WriteLeaseTable::recall_if_fragmented(InodeId inode_id, SessionId session_id) {
-  const auto holding = holdings_.find({session_id, inode_id});
-  if (holding != holdings_.end() && holding->second.list.leases_size() >= kMaxLeasesPerHolding) {
+  const Holding* holding = find_holding(session_id, inode_id);
+  if (holding != nullptr && holding->list.leases_size() >= kMaxLeasesPerHolding) {
     add_recall(session_id, inode_id, kWholeFile, Order());
   }
 }
 
+std::set<SessionId> WriteLeaseTable::request_commits(InodeId inode_id, uint64_t sequence) {
+  std::set<SessionId> holder_ids;
+  const auto file = files_.find(inode_id);
+  if (file == files_.end()) return holder_ids;
+  for (auto& [session_id, holding] : file->second.holdings) {
+    if (holding.committed_sequence >= sequence) continue;
+    holder_ids.insert(session_id);
+    if (!holding.commit_request) holding.commit_request = sessions_.add_commit_request(session_id, inode_id);
+  }
+  return holder_ids;
+}
+
+void WriteLeaseTable::record_answer(SessionId session_id, const proto::Recall& release) {
+  const Holding* known = find_holding(session_id, release.inode_id());
+  if (known == nullptr || known->commit_request != to_order(release.order())) return;
+  Holding& holding = files_.at(release.inode_id()).holdings.at(session_id);
+  holding.committed_sequence = release.order().sequence();
+  holding.commit_request.reset();
+  sessions_.get(session_id).recalls.erase(holding.committed_sequence);
+  signals_.notify(release.inode_id());
+}
+
+const WriteLeaseTable::Holding* WriteLeaseTable::find_holding(SessionId session_id, InodeId inode_id) const {
+  const auto file = files_.find(inode_id);
+  if (file == files_.end()) return nullptr;
+  const auto holding = file->second.holdings.find(session_id);
+  return holding == file->second.holdings.end() ? nullptr : &holding->second;
+}
+
 void WriteLeaseTable::add_recall(SessionId session_id, InodeId inode_id, Range range, Order order) {
-  std::vector<uint64_t>& sequences = holdings_.at({session_id, inode_id}).recall_sequences;
+  std::vector<uint64_t>& sequences = files_.at(inode_id).holdings.at(session_id).recall_sequences;
   const bool is_covered = std::ranges::any_of(sequences, [&](uint64_t sequence) {
     const proto::Recall& pending = sessions_.get(session_id).recalls.at(sequence).recall;
     return order <= to_order(pending.order()) && to_range(pending.write_range()).contains(range);

@@ -153,6 +153,62 @@ TEST(ClientEfficiencyTest, OneStreamKeepsSlowDrivesBusyWithAShortQueue) {
   EXPECT_GT(get_utilization(kFileSize, start), 0.7);
 }
 
+// The writers start in a scattered order, each reads the attributes as an open does, and neighbours share a block.
+TEST(ClientEfficiencyTest, HundredsOfWritersOfOneFileKeepSlowDrivesBusy) {
+  constexpr uint64_t kDriveBandwidth = 10 * kMiB;
+  constexpr uint64_t kWriterCount = 512;
+  constexpr uint64_t kPartSize = kMiB + 1000;
+  SimulatedCluster cluster({.drive_bandwidth = kDriveBandwidth, .settings = {}});
+  Simulator& simulator = cluster.get_simulator();
+  simulator.set_network_delay(200us, 400us);
+  std::vector<TestClient> clients;
+  for (int index = 0; index < 8; ++index) clients.emplace_back(cluster);
+  const InodeId inode = clients[0].create("shared").attributes.inode_id();
+
+  const TimePoint start = simulator.get_time();
+  for (uint64_t index = 0; index < kWriterCount; ++index) {
+    const uint64_t part = index * 197 % kWriterCount;
+    clients[part % clients.size()].spawn([=](FileSystem& files) -> Task<> {
+      co_await sleep_for(index * 4ms);
+      EXPECT_TRUE((co_await files.get_attributes(inode)).is_ok());
+      const FileHandle handle = *co_await files.open(inode, kWritable);
+      co_await write_sequentially(files, handle, part * kPartSize, (part + 1) * kPartSize, 256 * kKiB);
+      EXPECT_TRUE((co_await files.close(handle)).is_ok());
+    });
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return std::ranges::all_of(clients, &TestClient::is_idle); }, 5min));
+  const double raw_bandwidth = 1.25 * kWriterCount * kPartSize / to_seconds(simulator.get_time() - start);
+  EXPECT_GT(raw_bandwidth / (cluster.get_server_count() * kDriveBandwidth), 0.85);
+  EXPECT_EQ(clients[0].get_attributes(inode).size(), kWriterCount * kPartSize);
+}
+
+TEST(ClientEfficiencyTest, AttributesIncludeTheBufferedWritesOfAllHoldersAndLeaveThemTheirLeases) {
+  SimulatedCluster cluster;
+  TestClient first(cluster);
+  TestClient second(cluster);
+  TestClient observer(cluster);
+  const CreatedFile file = first.create("shared");
+  const InodeId inode = file.attributes.inode_id();
+  const FileHandle handle = second.open(inode, kWritable);
+  ASSERT_TRUE(first.write(file.handle, 0, "a").is_ok());
+  ASSERT_TRUE(second.write(handle, kMiB, "b").is_ok());
+  for (uint64_t count = 1; count < 4; ++count) {
+    EXPECT_EQ(observer.get_attributes(inode).size(), kMiB + count);
+    const TimePoint start = cluster.get_simulator().get_time();
+    ASSERT_TRUE(first.write(file.handle, count, "a").is_ok());
+    ASSERT_TRUE(second.write(handle, kMiB + count, "b").is_ok());
+    EXPECT_LT(cluster.get_simulator().get_time() - start, 20us);
+  }
+
+  // Idle holders release their leases, so that the observer can cache.
+  cluster.get_simulator().run_for(1100ms);
+  EXPECT_EQ(observer.get_attributes(inode).size(), kMiB + 4);
+  observer.get_attributes(inode);
+  const TimePoint start = cluster.get_simulator().get_time();
+  observer.get_attributes(inode);
+  EXPECT_LT(cluster.get_simulator().get_time() - start, 10us);
+}
+
 TEST(ClientEfficiencyTest, RandomReadsFetchLittleMoreThanTheyReturn) {
   constexpr uint64_t kFileSize = 128 * kMiB;
   SimulatedCluster cluster;

@@ -68,6 +68,8 @@ Task<> ProtocolClient::poll_recalls(InodeId shard_inode_id) {
 void ProtocolClient::release(const proto::Recall& recall) {
   proto::ReleaseLeases::Request request;
   *request.add_releases() = recall;
+  // Like a client that has no other writer in the file.
+  if (recall.has_write_range()) request.mutable_releases(0)->mutable_write_range()->set_end(kUnboundedEnd);
   start<proto::ReleaseLeases>(recall.inode_id(), request);
 }
 
