@@ -54,6 +54,22 @@ def allocate_range(descriptor, mode, offset, length):
         raise OSError(ctypes.get_errno(), "fallocate")
 
 
+def transfer_asynchronously(descriptor, is_write, buffer, offset):
+    """Submits one request with io_submit(2) and returns its result. x86-64 only."""
+    io_setup, io_destroy, io_getevents, io_submit = 206, 207, 208, 209
+    context, event = ctypes.c_ulong(), ctypes.create_string_buffer(32)
+    address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+    request = ctypes.create_string_buffer(
+        struct.pack("16xH2xIQQq16x", is_write, descriptor, address, len(buffer), offset)
+    )
+    one = ctypes.c_long(1)
+    assert LIBC.syscall(io_setup, 1, ctypes.byref(context)) == 0
+    assert LIBC.syscall(io_submit, context, one, ctypes.byref(ctypes.pointer(request))) == 1
+    assert LIBC.syscall(io_getevents, context, one, one, event, None) == 1
+    LIBC.syscall(io_destroy, context)
+    return struct.unpack("16xq8x", event.raw)[0]
+
+
 def pack_lock(lock_type, start, length):
     return struct.pack(LOCK_FORMAT, lock_type, os.SEEK_SET, start, length, 0)
 

@@ -3,14 +3,16 @@
 import concurrent.futures
 import contextlib
 import ctypes
+import itertools
 import mmap
 import os
+import platform
 import signal
 import time
 
 import pytest
 from harness import MIB
-from system_calls import BLOCK_SIZE, LIBC, find_torn_block, open_descriptor
+from system_calls import BLOCK_SIZE, LIBC, find_torn_block, open_descriptor, transfer_asynchronously
 
 MAP_FIXED = 0x10
 OFFSET = 100
@@ -129,3 +131,25 @@ def test_a_stalled_append_stays_contiguous(cluster, paths):
             time.sleep(STALL_DURATION)
         assert append.result() == 1
     assert paths[1].read_bytes() == b"o" * OFFSET + b"n" * buffer.size + b"x"
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="uses the system call numbers of x86-64")
+def test_asynchronous_calls_tear_no_block(paths):
+    offset, deadline = 512, time.monotonic() + 4
+    size = FILE_SIZE - offset
+
+    def overwrite():
+        with open_descriptor(paths[0], os.O_WRONLY | os.O_DIRECT) as descriptor:
+            for value in itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.cycle(b"abc")):
+                assert transfer_asynchronously(descriptor, True, bytearray([value]) * size, offset) == size
+
+    def read(path):
+        with open_descriptor(path, os.O_RDONLY | os.O_DIRECT) as descriptor:
+            while time.monotonic() < deadline:
+                data = bytearray(size)
+                assert transfer_asynchronously(descriptor, False, data, offset) == size
+                assert find_torn_block(data[BLOCK_SIZE - offset :]) is None
+
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        for result in [pool.submit(overwrite), *(pool.submit(read, path) for path in paths)]:
+            result.result()
