@@ -2,14 +2,22 @@
 
 #include <algorithm>
 
-#include "simulation/simulator.h"
-
 namespace dcfs {
+namespace {
+
+constexpr Duration kFirstRetransmissionTimeout = 200ms;
+constexpr Duration kMaxRetransmissionTimeout = 3200ms;
+
+}  // namespace
 
 void SimulatedNetwork::set_delay(Duration minimum, Duration maximum) {
   DCFS_CHECK(Duration::zero() <= minimum && minimum <= maximum);
   minimum_delay_ = minimum;
   maximum_delay_ = maximum;
+}
+
+void SimulatedNetwork::set_host_conditions(const std::string& host, HostConditions conditions) {
+  host_conditions_[host] = conditions;
 }
 
 void SimulatedNetwork::set_link_blocked(const std::string& from_host, const std::string& to_host, bool is_blocked) {
@@ -52,7 +60,7 @@ std::shared_ptr<SimulatedPipe> SimulatedNetwork::create_pipe(std::string from_ho
 }
 
 void SimulatedNetwork::send_segment(SimulatedPipe& pipe, std::optional<Frame> frame) {
-  const TimePoint arrival_time = simulator_.get_time() + draw_delay();
+  const TimePoint arrival_time = simulator_.get_time() + draw_delay(pipe.from_host, pipe.to_host);
   if (frame) pipe.buffered_bytes += frame->get_size();
   pipe.segments.push_back({std::move(frame), arrival_time});
   schedule_delivery(pipe, arrival_time);
@@ -60,7 +68,7 @@ void SimulatedNetwork::send_segment(SimulatedPipe& pipe, std::optional<Frame> fr
 
 Task<> SimulatedNetwork::cross_link(std::string from_host, std::string to_host) {
   while (is_link_blocked(from_host, to_host)) co_await links_changed_.wait();
-  co_await sleep_for(draw_delay());
+  co_await sleep_for(draw_delay(from_host, to_host));
 }
 
 bool SimulatedNetwork::is_link_blocked(const std::string& from_host, const std::string& to_host) const {
@@ -68,8 +76,18 @@ bool SimulatedNetwork::is_link_blocked(const std::string& from_host, const std::
   return (isolated_hosts_.contains(from_host) || isolated_hosts_.contains(to_host)) && from_host != to_host;
 }
 
-Duration SimulatedNetwork::draw_delay() {
-  return minimum_delay_ + Duration(simulator_.get_random()() % ((maximum_delay_ - minimum_delay_).count() + 1));
+Duration SimulatedNetwork::draw_delay(const std::string& from_host, const std::string& to_host) {
+  std::mt19937_64& random = simulator_.get_random();
+  Duration delay = minimum_delay_ + Duration(random() % ((maximum_delay_ - minimum_delay_).count() + 1));
+  for (const auto& [host, conditions] : host_conditions_) {
+    if ((host == from_host) == (host == to_host)) continue;
+    delay += conditions.extra_delay;
+    for (Duration timeout = kFirstRetransmissionTimeout;
+         timeout <= kMaxRetransmissionTimeout && random() % 100 < conditions.loss_percent; timeout *= 2) {
+      delay += timeout;
+    }
+  }
+  return delay;
 }
 
 // A segment that is due waits for the ones before it, and arrives with the last of them.
@@ -86,7 +104,8 @@ void SimulatedNetwork::schedule_delivery(SimulatedPipe& pipe, TimePoint time) {
 
 void SimulatedNetwork::retransmit_held_segments() {
   for (SimulatedPipe& pipe : pipes_) {
-    if (pipe.arrived_count < pipe.segments.size()) schedule_delivery(pipe, simulator_.get_time() + draw_delay());
+    if (pipe.arrived_count < pipe.segments.size())
+      schedule_delivery(pipe, simulator_.get_time() + draw_delay(pipe.from_host, pipe.to_host));
   }
   links_changed_.notify_all();
 }

@@ -9,11 +9,11 @@
 
 #include "runtime/synchronization.h"
 #include "runtime/transport.h"
+#include "simulation/simulator.h"
 
 namespace dcfs {
 
 class SimulatedListener;
-class Simulator;
 
 // One direction of a simulated connection.
 struct SimulatedPipe : ListHook, std::enable_shared_from_this<SimulatedPipe> {
@@ -37,6 +37,7 @@ class SimulatedNetwork {
   explicit SimulatedNetwork(Simulator& simulator) : simulator_(simulator) {}
 
   void set_delay(Duration minimum, Duration maximum);
+  void set_host_conditions(const std::string& host, HostConditions conditions);
   void set_link_blocked(const std::string& from_host, const std::string& to_host, bool is_blocked);
   void set_host_isolated(const std::string& host, bool is_isolated);
   void unblock_all_links();
@@ -51,7 +52,7 @@ class SimulatedNetwork {
 
  private:
   bool is_link_blocked(const std::string& from_host, const std::string& to_host) const;
-  Duration draw_delay();
+  Duration draw_delay(const std::string& from_host, const std::string& to_host);
   void schedule_delivery(SimulatedPipe& pipe, TimePoint time);
   void retransmit_held_segments();
 
@@ -60,6 +61,7 @@ class SimulatedNetwork {
   Duration maximum_delay_ = 250us;
   std::set<std::pair<std::string, std::string>> blocked_links_;
   std::set<std::string> isolated_hosts_;
+  std::map<std::string, HostConditions> host_conditions_;
   Condition links_changed_;
   IntrusiveList<SimulatedPipe> pipes_;
   std::map<Address, SimulatedListener*> listeners_;

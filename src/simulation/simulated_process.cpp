@@ -45,6 +45,11 @@ void SimulatedProcess::resume() {
   request_turn();
 }
 
+void SimulatedProcess::set_turn_interval(Duration interval) {
+  turn_interval_ = interval;
+  request_turn();
+}
+
 void SimulatedProcess::set_clock_rate(double rate) {
   DCFS_CHECK(rate > 0);
   local_origin_ = get_time();
@@ -78,6 +83,7 @@ void SimulatedProcess::request_turn() {
   const TimePoint local_time = posted_functions_.empty() ? get_next_turn_time() : TimePoint::min();
   if (local_time == TimePoint::max()) return;
   TimePoint time = convert_to_simulated_time(local_time);
+  if (time > last_turn_time_) time = std::max(time, last_turn_time_ + turn_interval_);
   if (turns_at_same_time_ >= kMaxTurnsAtSameTime) time = std::max(time, last_turn_time_ + kBusyTurnDuration);
   if (time >= scheduled_turn_time_) return;
   scheduled_turn_time_ = time;

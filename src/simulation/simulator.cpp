@@ -43,6 +43,10 @@ bool Simulator::run_until(const std::function<bool()>& predicate, Duration timeo
 
 void Simulator::set_network_delay(Duration minimum, Duration maximum) { network_->set_delay(minimum, maximum); }
 
+void Simulator::set_host_conditions(const std::string& host, HostConditions conditions) {
+  network_->set_host_conditions(host, conditions);
+}
+
 void Simulator::set_link_blocked(const std::string& from_host, const std::string& to_host, bool is_blocked) {
   network_->set_link_blocked(from_host, to_host, is_blocked);
 }

@@ -16,6 +16,12 @@ namespace dcfs {
 class SimulatedNetwork;
 class Simulator;
 
+// Applies to every packet that a host sends or receives.
+struct HostConditions {
+  Duration extra_delay{};
+  uint32_t loss_percent = 0;  // A lost packet is retransmitted after 200 ms, and the timeout doubles with each loss.
+};
+
 // One simulated process: an executor with its own clock, on a named host. To crash it, destroy its service objects
 // and its transport inside run_function; its connections are then reset.
 class SimulatedProcess : public Executor {
@@ -31,6 +37,8 @@ class SimulatedProcess : public Executor {
   // Like SIGSTOP and SIGCONT: the clock advances and messages queue up while nothing runs.
   void pause();
   void resume();
+  // Like a process that is starved of CPU time: once it is idle, it does not run again for `interval`.
+  void set_turn_interval(Duration interval);
   // Sets the speed of the monotonic clock relative to simulated time, such as 1.01.
   void set_clock_rate(double rate);
   void step_wall_clock(Duration offset);
@@ -56,6 +64,7 @@ class SimulatedProcess : public Executor {
   bool is_in_turn_ = false;
   TimePoint scheduled_turn_time_ = TimePoint::max();
   TimePoint last_turn_time_;
+  Duration turn_interval_{};
   size_t turns_at_same_time_ = 0;
 
   // The local clock showed local_origin_ at the simulated time simulated_origin_.
@@ -95,6 +104,7 @@ class Simulator {
 
   // Each frame takes a random time in this range. Frames of one connection stay in order.
   void set_network_delay(Duration minimum, Duration maximum);
+  void set_host_conditions(const std::string& host, HostConditions conditions);
   // While a direction is blocked, its frames are held, as TCP would retransmit them. New connections time out.
   void set_link_blocked(const std::string& from_host, const std::string& to_host, bool is_blocked);
   // Blocks or unblocks both directions between `host` and every other host, independently of blocked links.
