@@ -31,8 +31,9 @@ Task<> LeaderSpreader::spread_leader(RaftGroupId raft_group, const RaftStatus& s
   for (const auto& member : status.members()) {
     if (member.is_learner() || !is_in_service(map_, member.server_id()) || lowest_led_groups.contains(member.address()))
       continue;
-    std::ignore = co_await transfer_leadership(raft_group, member.replica_id());
-    co_return;
+    // The leader refuses a successor that is slow.
+    if ((co_await transfer_leadership(raft_group, member.replica_id())).get_code() != ErrorCode::kUnavailable)
+      co_return;
   }
 }
 

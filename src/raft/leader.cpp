@@ -13,16 +13,20 @@ constexpr int kMaxAppendsInFlight = 8;
 constexpr int kMaxHeartbeatsInFlight = 8;
 constexpr uint64_t kMaxAppendBytes = 512 * kKiB;
 constexpr int kMaxAppendEntryCount = 2048;
+// A follower counts as lagging for this many ticks for each one in which it lags, and for at most 10 s afterwards.
+constexpr int kLagScorePerTick = 10;
+constexpr int kMaxLagScore = 10s / kHeartbeatInterval;
 
 }  // namespace
 
 Leader::Leader(ReplicaIdentity identity, RaftStorage& storage, RollbackDetector& detector,
-               std::set<BootId> confirmed_boot_ids)
+               std::set<BootId> confirmed_boot_ids, SlownessDetector slowness)
     : identity_(identity),
       storage_(storage),
       detector_(detector),
       confirmed_boot_ids_(std::move(confirmed_boot_ids)),
       first_index_(storage.get_last_index() + 1),
+      slowness_(slowness),
       recent_commit_indexes_{first_index_} {
   append_entry({});
   update_followers();
@@ -80,8 +84,25 @@ void Leader::update_confirmed_round() {
   }
 }
 
+// A disk is slow if it lacks what a quorum had synced a tick ago, so disks that are all slow do not count.
+void Leader::measure_lag(TimePoint now) {
+  const uint64_t commit_index = recent_commit_indexes_.back() > first_index_ ? recent_commit_indexes_.back() : 0;
+  const bool has_slow_disk =
+      storage_.get_durable_point().last_index < commit_index && get_commit_index() >= last_tick_index_;
+  slowness_.record_tick(has_slow_disk || confirmed_round_ < last_tick_round_, now);
+  for (auto& [follower_id, follower] : followers_) {
+    const bool is_late = follower.confirmed_round < last_tick_confirmed_round_ || follower.match_index < commit_index;
+    if (follower.recovery != Recovery::kComplete) continue;
+    follower.lag_score = std::clamp(follower.lag_score + (is_late ? kLagScorePerTick : -1), 0, kMaxLagScore);
+  }
+  last_tick_confirmed_round_ = confirmed_round_;
+  last_tick_index_ = storage_.get_last_index();
+}
+
 bool Leader::tick(TimePoint now) {
-  start_round();
+  update_confirmed_round();
+  measure_lag(now);
+  last_tick_round_ = start_round();
   for (auto& [follower_id, follower] : followers_) {
     follower.is_heartbeat_due = true;
     follower.silent_tick_count = std::min(follower.silent_tick_count + 1, kTimeoutTickCount);
@@ -160,7 +181,9 @@ bool Leader::send_transfer(ReplicaId follower_id, uint64_t commit_index, Outbox&
   const Follower& follower = followers_.at(follower_id);
   if (follower.mode != Mode::kReplicating || follower.next_index <= storage_.get_last_index()) return false;
   const proto::RaftMember& member = *find_member(storage_.get_membership(), follower_id);
-  add_request(member, commit_index, /*has_entries=*/false, outbox).set_should_campaign(true);
+  Append::Request& request = add_request(member, commit_index, /*has_entries=*/false, outbox);
+  request.set_should_campaign(true);
+  if (slowness_.should_hand_over()) request.set_slow_handover_count(slowness_.get_handover_count() + 1);
   return true;
 }
 
@@ -202,6 +225,7 @@ void Leader::handle_new_boot(Follower& follower, BootId boot_id, TimePoint now) 
   follower.boot_id = boot_id;
   follower.match_index = 0;
   follower.confirmed_round = 0;
+  follower.lag_score = 0;
   follower.recovery = confirmed_boot_ids_.contains(boot_id) ? Recovery::kCatchingUp : Recovery::kDelayed;
   follower.recovery_time = now + kRecoveryDelay;
   follower.recovery_index = first_index_;
@@ -247,6 +271,22 @@ bool Leader::is_current(ReplicaId replica_id) const {
   const Follower& follower = position->second;
   return is_responsive(follower) && !follower.has_failed && follower.recovery == Recovery::kComplete &&
          follower.match_index >= recent_commit_indexes_.front();
+}
+
+bool Leader::is_lagging(ReplicaId replica_id) const {
+  const auto position = followers_.find(replica_id);
+  return position != followers_.end() && position->second.lag_score > 0;
+}
+
+std::optional<ReplicaId> Leader::choose_successor() const {
+  const Membership& membership = storage_.get_membership();
+  if (!slowness_.should_hand_over() && is_voter(membership, identity_.replica_id)) return std::nullopt;
+  std::optional<ReplicaId> successor_id;
+  for (const auto& [follower_id, follower] : followers_) {
+    if (!is_voter(membership, follower_id) || !is_current(follower_id)) continue;
+    if (!successor_id || follower.lag_score < followers_.at(*successor_id).lag_score) successor_id = follower_id;
+  }
+  return successor_id;
 }
 
 uint64_t Leader::get_needed_index() const {

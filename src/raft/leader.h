@@ -4,6 +4,7 @@
 #include <set>
 
 #include "raft/rollback_detector.h"
+#include "raft/slowness_detector.h"
 
 namespace dcfs::raft {
 
@@ -13,7 +14,7 @@ class Leader {
  public:
   // Appends the first entry of the term. The election has already confirmed this leader for `confirmed_boot_ids`.
   Leader(ReplicaIdentity identity, RaftStorage& storage, RollbackDetector& detector,
-         std::set<BootId> confirmed_boot_ids);
+         std::set<BootId> confirmed_boot_ids, SlownessDetector slowness);
 
   // Returns the index of the new entry.
   uint64_t append_entry(Entry entry);
@@ -37,6 +38,10 @@ class Leader {
 
   // Whether the member responds, has recovered and holds everything that was committed a moment ago.
   bool is_current(ReplicaId replica_id) const;
+  // Whether the follower has lately answered, or synced its log, much later than a quorum.
+  bool is_lagging(ReplicaId replica_id) const;
+  // Returns the voter to hand over to, if this leader is too slow or is no longer a voter.
+  std::optional<ReplicaId> choose_successor() const;
   // Responsive followers still need the entries after this index.
   uint64_t get_needed_index() const;
 
@@ -59,6 +64,7 @@ class Leader {
     uint64_t probe_sequence = 0;  // Requests up to this one predate the last change of next_index by a probe.
     uint64_t sent_round = 0;
     uint64_t confirmed_round = 0;
+    int lag_score = 0;  // Rises in each tick in which the follower lags, and falls slowly in the others.
     int appends_in_flight = 0;
     int heartbeats_in_flight = 0;
     int silent_tick_count = 0;
@@ -76,6 +82,7 @@ class Leader {
   // Returns the highest value that a quorum of voters has reached.
   uint64_t get_quorum_value(uint64_t own_value, uint64_t (*get_value)(const Follower&)) const;
   void update_confirmed_round();
+  void measure_lag(TimePoint now);
 
   void collect_follower_requests(const proto::RaftMember& member, uint64_t commit_index, Outbox& outbox);
   Append::Request& add_request(const proto::RaftMember& member, uint64_t commit_index, bool has_entries,
@@ -96,6 +103,10 @@ class Leader {
   uint64_t round_ = 1;
   uint64_t confirmed_round_ = 0;
   int unconfirmed_tick_count_ = 0;
+  uint64_t last_tick_round_ = 0;
+  uint64_t last_tick_confirmed_round_ = 0;
+  uint64_t last_tick_index_ = 0;
+  SlownessDetector slowness_;
   std::deque<uint64_t> recent_commit_indexes_;  // One per tick, oldest first.
 };
 

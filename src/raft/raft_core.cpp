@@ -166,10 +166,12 @@ void RaftCore::start_election(Election::Kind kind, TimePoint now) {
 void RaftCore::poll_election(TimePoint now, Outbox& outbox) {
   if (has_lost_state()) return become_follower(now);
   const bool is_pre_vote = election_->get_kind() == Election::Kind::kPreVote;
-  // The candidate's own sync runs in parallel with the voters'. It cannot win, or time out, before that ends.
-  const bool can_decide = is_pre_vote || storage_.get_durable_point().term == storage_.get_term();
-  election_->record_vote(identity_.replica_id, make_response_header(), Vote::GRANTED, now, now);
-  const Election::Outcome outcome = can_decide ? election_->get_outcome(now) : Election::Outcome::kAwaitingVetoes;
+  // The candidate's own sync runs in parallel with the voters'. Until it ends, the candidate cannot time out, and can
+  // win only without its own vote: waiting for a slow disk would leave the group without a leader.
+  const bool is_synced = is_pre_vote || storage_.get_durable_point().term == storage_.get_term();
+  if (is_synced) election_->record_vote(identity_.replica_id, make_response_header(), Vote::GRANTED, now, now);
+  Election::Outcome outcome = election_->get_outcome(now);
+  if (!is_synced && outcome != Election::Outcome::kWon) outcome = Election::Outcome::kAwaitingVetoes;
 
   if (outcome == Election::Outcome::kWon || outcome == Election::Outcome::kWonWithRecoveringVoters) {
     if (!is_pre_vote) {
@@ -210,7 +212,8 @@ void RaftCore::become_leader(std::set<BootId> confirmed_boot_ids, TimePoint now)
   election_.reset();
   is_recovering_ = false;
   leader_id_ = identity_.replica_id;
-  leader_.emplace(identity_, storage_, detector_, std::move(confirmed_boot_ids));
+  leader_.emplace(identity_, storage_, detector_, std::move(confirmed_boot_ids),
+                  SlownessDetector(std::exchange(slow_handover_count_, 0), now));
   next_tick_time_ = now + kHeartbeatInterval;
 }
 
@@ -226,14 +229,10 @@ void RaftCore::poll_leader(TimePoint now, Outbox& outbox) {
   if (now < transfer_deadline_ && leader_->send_transfer(transfer_target_id_, commit_index_, outbox)) {
     return become_follower(now);
   }
-  const Membership& membership = storage_.get_membership();
-  if (storage_.get_membership_index() > commit_index_ || is_voter(membership, identity_.replica_id)) return;
-  // This leader's removal has committed.
-  for (const auto& member : membership.members()) {
-    const ReplicaId successor_id = member.replica_id();
-    if (leader_->is_current(successor_id) && leader_->send_transfer(successor_id, commit_index_, outbox)) break;
-  }
-  become_follower(now);
+  if (storage_.get_membership_index() > commit_index_) return;
+  const std::optional<ReplicaId> successor_id = leader_->choose_successor();
+  const bool has_handed_over = successor_id && leader_->send_transfer(*successor_id, commit_index_, outbox);
+  if (has_handed_over || !is_voter(storage_.get_membership(), identity_.replica_id)) become_follower(now);
 }
 
 bool RaftCore::accept_leader(const proto::RaftRequestHeader& header, TimePoint now) {
@@ -265,7 +264,10 @@ Result<Append::Response> RaftCore::handle_append_request(Append::Request request
     }
   }
   *response.mutable_header() = make_response_header();
-  if (response.is_accepted() && request.should_campaign()) start_election(Election::Kind::kTransfer, now);
+  if (response.is_accepted()) {
+    slow_handover_count_ = request.slow_handover_count();
+    if (request.should_campaign()) start_election(Election::Kind::kTransfer, now);
+  }
   return response;
 }
 
@@ -326,6 +328,7 @@ Status RaftCore::transfer_leadership(ReplicaId replica_id, TimePoint now) {
   if (!leader_->is_current(replica_id)) {
     return make_error(ErrorCode::kUnavailable, "replica {} has not caught up", replica_id);
   }
+  if (leader_->is_lagging(replica_id)) return make_error(ErrorCode::kUnavailable, "replica {} is slow", replica_id);
   transfer_target_id_ = replica_id;
   transfer_deadline_ = replica_id == identity_.replica_id ? TimePoint::min() : now + kMaxElectionTimeout;
   return {};

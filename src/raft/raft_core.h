@@ -80,6 +80,7 @@ class RaftCore {
   std::optional<Election> election_;
   uint64_t election_id_ = 0;
   std::optional<Leader> leader_;
+  uint32_t slow_handover_count_ = 0;  // From the last leader that asked this replica to campaign.
   ReplicaId transfer_target_id_ = 0;
   TimePoint transfer_deadline_ = TimePoint::min();
 };

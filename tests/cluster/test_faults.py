@@ -7,6 +7,7 @@ import os
 import random
 import shutil
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -76,6 +77,31 @@ def test_everything_works_while_two_leaders_are_away(cluster, signal_number):
     status = cluster.get_status()
     assert status["health"] in ("degraded", "critical")
     assert not set(victims) & set(status["metadata"]["leader_servers"])
+
+
+def test_a_leader_that_is_starved_of_cpu_time_hands_over(cluster):
+    cluster.run_client_command("config set", "rebuild.grace_period", "1h")
+    mount = cluster.mount()
+    victims = cluster.get_status()["metadata"]["leader_servers"][:2]
+    pids = [pid for victim in victims for pid in cluster.get_servers()[victim]["pids"]]
+    is_finished = threading.Event()
+
+    def throttle_victims():
+        """Stops them for less than the shortest election timeout at a time, so that no follower campaigns."""
+        while not is_finished.is_set():
+            for signal_number, duration in ((signal.SIGSTOP, 0.25), (signal.SIGCONT, 0.02)):
+                for pid in pids:
+                    os.kill(pid, signal_number)
+                time.sleep(duration)
+
+    with ThreadPoolExecutor() as executor:
+        executor.submit(throttle_victims)
+        try:
+            wait_until(lambda: not set(victims) & set(cluster.get_status()["metadata"]["leader_servers"]), timeout=20)
+            write_files(mount / "files")
+            check_files(mount / "files")
+        finally:
+            is_finished.set()
 
 
 def test_status_reflects_a_server_from_the_moment_it_is_down(cluster):
