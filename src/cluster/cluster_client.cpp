@@ -16,8 +16,11 @@ constexpr Duration kMaxRetryDelay = 100ms;
 constexpr Duration kMapPollDuration = 900ms;
 constexpr Duration kMapReplyTimeout = 1s;
 constexpr Duration kFirstMapReplyTimeout = 500ms;
+constexpr uint64_t kMaxSkippedSeedCount = 4;
 constexpr Duration kMapLifetime = 4s;
 constexpr Duration kMapRetryDelay = 20ms;
+// A source that has been silent for this long may be compared with another, and is replaced if it is this far behind.
+constexpr Duration kMapVerificationDelay = 100ms;
 // Bounds the deltas that the manager sends to all servers together at 10,000 per second.
 constexpr Duration kMapIntervalPerServer = 100us;
 
@@ -109,10 +112,12 @@ Task<> ClusterClient::follow_map(MapSource map_source) {
     locator_.set_map_server(status.is_ok() ? server.value_or("") : "");
     if (status.is_ok()) {
       map_current_until_ = get_time() + kMapLifetime;
+      if (faster_map_server_) server = std::exchange(faster_map_server_, std::nullopt);
       co_await sleep_for(kMapIntervalPerServer * map_.get_servers().get_records().size());
       continue;
     }
     if (last_map_error_.get_code() != ErrorCode::kPermissionDenied) last_map_error_ = status;
+    if (status.get_code() == ErrorCode::kTimeout) ++map_timeout_count_;
     co_await sleep_for(kMapRetryDelay);
     if (server) {
       // A new client tries the seeds in turn, because each repeated draw of a silent one would cost it a timeout.
@@ -153,17 +158,43 @@ Task<Result<proto::MapDelta>> ClusterClient::fetch_delta(const std::optional<Add
     return request;
   };
   if (server) {
-    // A new client soon skips a silent first seed, and is more tolerant once it has seen a failure.
-    const bool is_first_fetch = since_epoch == 0 && last_map_error_.is_ok();
+    // A new client soon skips its first few silent seeds. If there are more, they may only be busy.
+    const bool is_first_fetch = since_epoch == 0 && map_timeout_count_ < kMaxSkippedSeedCount;
     const Duration timeout = is_first_fetch ? kFirstMapReplyTimeout : wait + kMapReplyTimeout;
-    DCFS_CO_ASSIGN_OR_RETURN(auto response, co_await endpoint_.call<proto::WatchMap>(
-                                                *server, fill_request(proto::WatchMap::Request()), {timeout}));
+    DCFS_CO_ASSIGN_OR_RETURN(auto response,
+                             co_await watch_map(*server, fill_request(proto::WatchMap::Request()), timeout));
     co_return std::move(*response.mutable_delta());
   }
   DCFS_CO_ASSIGN_OR_RETURN(auto response,
                            co_await call_leader<proto::WatchManagerMap>(
                                kManagerRaftGroup, fill_request(proto::WatchManagerMap::Request()), wait + 2s));
   co_return std::move(*response.mutable_delta());
+}
+
+Task<Result<proto::WatchMap::Response>> ClusterClient::watch_map(Address server, proto::WatchMap::Request request,
+                                                                 Duration timeout) {
+  const Future<Result<proto::WatchMap::Response>> outcome;
+  TaskScope scope;
+  const auto ask_other_server = [&]() -> Task<> {
+    const Address other = choose_map_server();
+    proto::WatchMap::Request immediate_request;
+    immediate_request.set_since_epoch(request.since_epoch());
+    auto response = co_await endpoint_.call<proto::WatchMap>(other, immediate_request, {kMapReplyTimeout});
+    if (!response.is_ok() || response->delta().epoch() <= request.since_epoch()) co_return;
+    co_await sleep_for(kMapVerificationDelay);
+    faster_map_server_ = other;
+    outcome.set(std::move(response));
+  };
+  scope.spawn([&]() -> Task<> { outcome.set(co_await endpoint_.call<proto::WatchMap>(server, request, {timeout})); });
+  scope.spawn([&]() -> Task<> {
+    for (TimePoint last_time = get_time();;) {
+      co_await map_doubted_.wait();
+      if (get_time() < last_time + kMapVerificationDelay) continue;
+      last_time = get_time();
+      scope.spawn(ask_other_server);
+    }
+  });
+  co_return co_await outcome.wait();
 }
 
 Address ClusterClient::choose_map_server() const {

@@ -31,6 +31,9 @@ class ClusterClient {
   Task<Status> wait_for_map(Duration timeout);
   // False if the map's source has not answered for a few seconds.
   bool is_map_current() const;
+  // Call it when an outdated map could explain a failure or a delay. Asks another server whether the map's source is
+  // behind, long before a timeout would show that, and switches to it if so. Frequent calls cost little.
+  void verify_map_source() { map_doubted_.notify_all(); }
 
   // Calls the leader of `raft_group`. Finds it, and retries after kNotLeader, kUnreachable, kUnavailable and a
   // change of leader, so the request must be idempotent. Returns kTimeout with the last cause after `timeout`.
@@ -67,6 +70,7 @@ class ClusterClient {
   // Fetches from the manager if `server` is unset.
   Task<Status> update_map(std::optional<Address> server, Duration wait);
   Task<Result<proto::MapDelta>> fetch_delta(const std::optional<Address>& server, uint64_t since_epoch, Duration wait);
+  Task<Result<proto::WatchMap::Response>> watch_map(Address server, proto::WatchMap::Request request, Duration timeout);
   Address choose_map_server() const;
 
   RpcEndpoint& endpoint_;
@@ -75,8 +79,11 @@ class ClusterClient {
   std::vector<proto::MapDelta> pages_;  // Of the delta that is being fetched.
   uint64_t latest_epoch_ = 0;           // The highest that a source has reported.
   Condition map_changed_;
+  Condition map_doubted_;
+  std::optional<Address> faster_map_server_;
   TimePoint map_current_until_;
   Status last_map_error_;
+  uint64_t map_timeout_count_ = 0;
   LeaderLocator locator_;
   TaskScope scope_;
 };

@@ -20,6 +20,9 @@ constexpr Duration kQueryIntervalPerServer = 400us;
 constexpr Duration kMapServerSilence = 200ms;
 // The manager is founded on the servers with the lowest ids, which usually come first.
 constexpr size_t kPreferredSeedCount = 5;
+// If most replicas have not answered by then, they are asked through other servers.
+constexpr Duration kIndirectQueryDelay = 300ms;
+constexpr size_t kRelaysPerRound = 4;
 
 }  // namespace
 
@@ -70,6 +73,7 @@ void LeaderLocator::start_search(RaftGroupId raft_group, bool ask_leader_first) 
 
 Task<> LeaderLocator::run_search(RaftGroupId raft_group, bool ask_leader_first) {
   Group& group = groups_[raft_group];
+  group.answering_replicas.clear();
   bool is_found = false;
   Condition found;
   const TimePoint relay_time = get_time() + kLeaderHeadStart;
@@ -98,6 +102,8 @@ Task<> LeaderLocator::run_search(RaftGroupId raft_group, bool ask_leader_first) 
   while (!is_found && get_time() < start_time + kSearchDuration) {
     if (get_time() >= std::max(start_time, group.last_replica_response_time) + kMapServerSilence) relay.clear();
     for (const Address& address : list_candidates(raft_group)) start_query({address, address == relay ? "" : relay});
+    if (get_time() >= start_time + kIndirectQueryDelay)
+      std::ranges::for_each(list_indirect_routes(raft_group), start_query);
     co_await found.wait_until(get_time() + get_query_interval(group));
   }
   group.failed_search_count = is_found ? 0 : group.failed_search_count + 1;
@@ -130,11 +136,29 @@ Duration LeaderLocator::get_query_interval(const Group& group) const {
   return std::max<Duration>(kQueryInterval, kQueryIntervalPerServer * map_.get_servers().get_records().size());
 }
 
+// A server that is cut off from all replicas of one group can still lead another.
+std::vector<Route> LeaderLocator::list_indirect_routes(RaftGroupId raft_group) {
+  Group& group = groups_[raft_group];
+  const auto* record = map_.get_raft_groups().find(raft_group);
+  const auto& servers = map_.get_servers().get_records();
+  std::vector<Route> routes;
+  if (record == nullptr || 2 * std::ssize(group.answering_replicas) > record->members_size()) return routes;
+  for (size_t count = 0; count < std::min(kRelaysPerRound, servers.size()); ++count) {
+    auto relay = servers.upper_bound(group.last_relay_id);
+    if (relay == servers.end()) relay = servers.begin();
+    group.last_relay_id = relay->first;
+    const Address& destination = record->members(get_random()() % record->members_size()).address();
+    if (relay->second.state() == proto::UP) routes.push_back({destination, relay->second.address()});
+  }
+  return routes;
+}
+
 Task<std::optional<Route>> LeaderLocator::query_replica(RaftGroupId raft_group, Route route) {
   proto::GetRaftStatus::Request request;
   request.set_raft_group_id(raft_group);
   const auto status = co_await call_on_route<proto::GetRaftStatus>(endpoint_, route, request, kQueryTimeout);
   Group& group = groups_[raft_group];
+  if (status.is_ok()) group.answering_replicas.insert(route.destination);
   if (!status.is_ok() || status->term() < group.leader_term) co_return std::nullopt;
   group.last_replica_response_time = get_time();
   if (!status->leader_address().empty() || group.reported_members.empty()) {
@@ -142,8 +166,8 @@ Task<std::optional<Route>> LeaderLocator::query_replica(RaftGroupId raft_group, 
     for (const auto& member : status->members()) group.reported_members.push_back(member.address());
   }
   if (!status->is_leader()) {
-    if (status->leader_address().empty() || !route.relay.empty()) co_return std::nullopt;
-    co_return Route{status->leader_address(), route.destination};
+    if (status->leader_address().empty()) co_return std::nullopt;
+    co_return Route{status->leader_address(), route.relay.empty() ? route.destination : route.relay};
   }
   group.leader = {status->leader_address().empty() ? route.destination : status->leader_address(), route.relay};
   group.leader_term = status->term();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "cluster/route.h"
@@ -39,7 +40,9 @@ class LeaderLocator {
     TimePoint last_response_time;
     std::vector<Address> reported_members;  // Can be newer than the map.
     TimePoint last_replica_response_time;
-    uint32_t failed_search_count = 0;  // Consecutive.
+    uint32_t failed_search_count = 0;      // Consecutive.
+    std::set<Address> answering_replicas;  // Since the last search began.
+    ServerId last_relay_id = 0;
     bool is_searching = false;
     Condition changed;
   };
@@ -48,6 +51,7 @@ class LeaderLocator {
   Task<> run_search(RaftGroupId raft_group, bool ask_leader_first);
   std::vector<Address> list_candidates(RaftGroupId raft_group);
   Duration get_query_interval(const Group& group) const;
+  std::vector<Route> list_indirect_routes(RaftGroupId raft_group);
   // Returns the route to the leader by the replica's account: `route` itself if it leads, or else one through it.
   Task<std::optional<Route>> query_replica(RaftGroupId raft_group, Route route);
 
