@@ -18,6 +18,9 @@ constexpr Duration kProbeRetryInterval = 100ms;
 constexpr Duration kMinSlowPeriod = 2s;
 constexpr Duration kMaxSlowPeriod = 30s;
 constexpr Duration kRefusalPeriod = 1s;
+// A drive that was last seen to be slow this long ago may have recovered, and gives way to one that is slow now.
+constexpr Duration kEvidenceLifetime = 1s;
+constexpr Duration kDelayBeforeMapVerification = 300ms;
 // The drives that are marked slow at once are in at most this many failure domains, or this fraction of those in use.
 constexpr size_t kSlowDomainLimit = 2;
 constexpr size_t kDrivesPerSlowDrive = 16;
@@ -44,6 +47,7 @@ DriveMonitor::WriteReservation::~WriteReservation() {
 void DriveMonitor::check_request(DriveId drive, TimePoint send_time) {
   const TimePoint now = get_time();
   if (now < send_time + kSilenceBeforeProbe) return;
+  if (now >= send_time + kDelayBeforeMapVerification && is_server_silent(drive)) cluster_.verify_map_source();
   const proto::DriveRecord* record = cluster_.get_map().get_drives().find(drive);
   if (record != nullptr && now >= servers_[record->server_id()].last_answer_time + kSilenceBeforeProbe) {
     start_probing(record->server_id(), now + kProbeAnswerTime);
@@ -57,23 +61,51 @@ bool DriveMonitor::is_server_silent(DriveId drive) const {
   return server != servers_.end() && get_time() >= server->second.silent_from;
 }
 
-bool DriveMonitor::try_mark_slow(DriveId drive) {
-  const TimePoint now = get_time();
-  DriveState& state = drives_[drive];
-  if (now < state.slow_until) return true;
+void DriveMonitor::Mark::set() {
+  evidence_time = get_time();
+  const bool was_set_recently = evidence_time < end_time + kMaxSlowPeriod;
+  if (!is_set()) period = was_set_recently ? std::min(2 * period, kMaxSlowPeriod) : kMinSlowPeriod;
+  end_time = evidence_time + period;
+}
+
+bool DriveMonitor::has_room_for_slow_drive(DriveId drive) const {
   size_t slow_count = 0;
   std::set<uint64_t> slow_domains;
   for (const auto& [id, other] : drives_) {
     const proto::ServerRecord* server = cluster_.get_map().find_server_of_drive(id);
-    if (server == nullptr || (id != drive && now >= other.slow_until)) continue;
+    if (server == nullptr || (id != drive && !other.slow.is_set())) continue;
     ++slow_count;
     slow_domains.insert(get_failure_domain(*server));
   }
-  if (slow_domains.size() > kSlowDomainLimit && slow_count > drives_.size() / kDrivesPerSlowDrive) return false;
-  const bool was_slow_recently = now < state.slow_until + kMaxSlowPeriod;
-  state.slow_period = was_slow_recently ? std::min(2 * state.slow_period, kMaxSlowPeriod) : kMinSlowPeriod;
-  state.slow_until = now + state.slow_period;
+  return slow_domains.size() <= kSlowDomainLimit || slow_count <= drives_.size() / kDrivesPerSlowDrive;
+}
+
+bool DriveMonitor::try_mark_slow(DriveId drive) {
+  Mark& mark = drives_[drive].slow;
+  while (!mark.is_set() && !has_room_for_slow_drive(drive)) {
+    const auto get_age = [](const auto& entry) {
+      return entry.second.slow.is_set() ? get_time() - entry.second.slow.evidence_time : Duration::zero();
+    };
+    const auto oldest = std::ranges::max_element(drives_, {}, get_age);
+    if (get_age(*oldest) < kEvidenceLifetime) return false;
+    oldest->second.slow.end_time = get_time();
+  }
+  mark.set();
   return true;
+}
+
+void DriveMonitor::mark_late(DriveId drive) { drives_[drive].late.set(); }
+
+bool DriveMonitor::clear_oldest_mark() {
+  Mark* oldest = nullptr;
+  for (auto& [id, state] : drives_) {
+    for (Mark* mark : {&state.slow, &state.late}) {
+      if (!mark->is_set() || get_time() < mark->evidence_time + kEvidenceLifetime) continue;
+      if (oldest == nullptr || mark->evidence_time < oldest->evidence_time) oldest = mark;
+    }
+  }
+  if (oldest != nullptr) oldest->end_time = get_time();
+  return oldest != nullptr;
 }
 
 void DriveMonitor::record_bandwidth(DriveId drive, uint64_t bandwidth, uint32_t length) {
@@ -95,12 +127,13 @@ void DriveMonitor::mark_refusing(DriveId drive) { drives_[drive].refusing_until 
 
 bool DriveMonitor::should_avoid_reading(DriveId drive) const {
   const DriveState* state = find_drive(drive);
-  return is_server_silent(drive) || (state != nullptr && state->slow_period > 0s && get_time() < state->slow_until);
+  return is_server_silent(drive) || (state != nullptr && state->slow.is_set());
 }
 
-bool DriveMonitor::should_avoid_writing(DriveId drive) const {
+bool DriveMonitor::should_avoid_writing(DriveId drive, bool is_small_stripe) const {
   const DriveState* state = find_drive(drive);
-  return should_avoid_reading(drive) || (state != nullptr && get_time() < state->refusing_until);
+  return should_avoid_reading(drive) ||
+         (state != nullptr && (get_time() < state->refusing_until || (is_small_stripe && state->late.is_set())));
 }
 
 Task<Semaphore::Permit> DriveMonitor::admit_read_ahead(DriveId drive, uint64_t bytes) {

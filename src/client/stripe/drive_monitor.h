@@ -58,7 +58,8 @@ class DriveMonitor {
     co_return reply;
   }
 
-  // Probes the server of `drive` if it has been silent for a while since a request was sent at `send_time`.
+  // Probes the server of `drive` if it has been silent for a while since a request was sent at `send_time`, and later
+  // has the map verified.
   void check_request(DriveId drive, TimePoint send_time);
   // True from when a probe is overdue or a connection fails, until the server answers.
   bool is_server_silent(DriveId drive) const;
@@ -71,10 +72,14 @@ class DriveMonitor {
   void record_bandwidth(DriveId drive, uint64_t bandwidth, uint32_t length);
   // According to the drive's last reply.
   bool has_low_bandwidth(DriveId drive) const;
+  // Avoids a drive for small stripes only. They can go elsewhere at no cost, so any number of drives may be marked.
+  void mark_late(DriveId drive);
+  // Ends the mark as slow or late that has the oldest evidence. Returns false if all evidence is recent.
+  bool clear_oldest_mark();
   // Avoids writing to a drive for a moment, after it refused a piece.
   void mark_refusing(DriveId drive);
   bool should_avoid_reading(DriveId drive) const;
-  bool should_avoid_writing(DriveId drive) const;
+  bool should_avoid_writing(DriveId drive, bool is_small_stripe) const;
 
   // Waits until the drive's queue of this client's read-ahead has room for `bytes`.
   Task<Semaphore::Permit> admit_read_ahead(DriveId drive, uint64_t bytes);
@@ -92,9 +97,18 @@ class DriveMonitor {
     TimePoint silent_from = TimePoint::max();
     bool is_probing = false;
   };
+  struct Mark {
+    bool is_set() const { return period > 0s && get_time() < end_time; }
+    // The period grows if the mark is needed again soon after it ended.
+    void set();
+
+    TimePoint evidence_time = TimePoint::min();
+    TimePoint end_time = TimePoint::min();
+    Duration period{};
+  };
   struct DriveState {
-    TimePoint slow_until = TimePoint::min();
-    Duration slow_period{};
+    Mark slow;
+    Mark late;
     bool has_low_bandwidth = false;
     TimePoint refusing_until = TimePoint::min();
     uint64_t write_bytes = 0;
@@ -102,6 +116,7 @@ class DriveMonitor {
   };
 
   bool should_offload(TrafficClass traffic_class, size_t payload_size) const;
+  bool has_room_for_slow_drive(DriveId drive) const;
   void record_outcome(ServerId server, ErrorCode code);
   void start_probing(ServerId server, TimePoint silent_from);
   Task<> probe_until_answered(ServerId server);

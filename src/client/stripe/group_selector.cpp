@@ -8,6 +8,8 @@ namespace {
 
 // A stripe this small adds little to a queue and usually has an fsync waiting for it, so it is never held back.
 constexpr uint64_t kMaxUnqueuedBytes = 64 * kKiB;
+// Rewriting a stripe this small costs less than a wait for a slow drive.
+constexpr uint64_t kMaxSmallStripeBytes = 256 * kKiB;
 // After finding this many groups with a full queue, waiting is better than searching on.
 constexpr size_t kMaxFullGroupCount = 64;
 // Bounds the search for a better group when one drive that is to be avoided is in nearly all of them.
@@ -24,6 +26,8 @@ Task<Result<GroupSelector::Placement>> GroupSelector::place_stripe(uint64_t offe
   while (true) {
     const std::optional<Candidate> candidate = find_candidate(offered_bytes);
     if (!candidate) co_return explain_unwritable_cluster();
+    // Some of the marks must be outdated, unless more drives are slow than the cluster tolerates.
+    if (candidate->rank >= Rank::kHasAvoidedMember && monitor_.clear_oldest_mark()) continue;
     if (candidate->has_room || !is_queued) co_return reserve_group(*candidate, offered_bytes);
     co_await monitor_.wait_for_write_room(get_time() + DriveMonitor::kCheckInterval);
   }
@@ -59,7 +63,7 @@ GroupSelector::Candidate GroupSelector::rate_group(const proto::GroupRecord& gro
                                                    int widest_data_count) const {
   const uint32_t width = group.drive_ids_size();
   Candidate candidate{group.id(), get_data_count(group) < widest_data_count ? Rank::kNarrow : Rank::kWidest, true,
-                      find_longest_usable_range(group)};
+                      find_longest_usable_range(group, offered_bytes <= kMaxSmallStripeBytes)};
   if (candidate.slots.count <= group.parity_count()) {
     const auto is_silent = [&](DriveId drive) { return monitor_.is_server_silent(drive); };
     candidate.rank =
@@ -77,11 +81,12 @@ GroupSelector::Candidate GroupSelector::rate_group(const proto::GroupRecord& gro
   return candidate;
 }
 
-GroupSelector::SlotRange GroupSelector::find_longest_usable_range(const proto::GroupRecord& group) const {
+GroupSelector::SlotRange GroupSelector::find_longest_usable_range(const proto::GroupRecord& group,
+                                                                  bool is_small_stripe) const {
   const uint32_t width = group.drive_ids_size();
   SlotRange longest;
   for (uint32_t position = 0, start = 0; start < width && longest.count < width; ++position) {
-    if (monitor_.should_avoid_writing(group.drive_ids(position % width))) {
+    if (monitor_.should_avoid_writing(group.drive_ids(position % width), is_small_stripe)) {
       start = position + 1;
     } else if (position + 1 - start > longest.count) {
       longest = {start, position + 1 - start};
@@ -96,7 +101,8 @@ GroupSelector::Placement GroupSelector::reserve_group(const Candidate& candidate
   StripeLayout full_layout = groups_.get_full_layout(group);
   full_layout.data_count = candidate.slots.count - group.parity_count();
   const uint32_t length = std::min<uint64_t>(offered_bytes, full_layout.get_capacity());
-  Placement placement{group, choose_layout(full_layout, length), length, candidate.rank >= Rank::kHasAvoidedMember};
+  Placement placement{group, choose_layout(full_layout, length), length, candidate.rank >= Rank::kHasAvoidedMember,
+                      offered_bytes <= kMaxSmallStripeBytes};
   if (candidate.rank == Rank::kPartial) placement.first_slot = candidate.slots.first;
   for (const DriveId drive : group.drive_ids()) {
     placement.reservations.push_back(

@@ -17,8 +17,9 @@ class GroupSelector {
   struct Placement {
     proto::GroupRecord group;
     StripeLayout layout;
-    uint32_t length = 0;                 // What the stripe takes of the offered bytes.
-    bool has_avoided_member = false;     // There was no alternative.
+    uint32_t length = 0;              // What the stripe takes of the offered bytes.
+    bool has_avoided_member = false;  // There was no alternative.
+    bool is_small = false;
     std::optional<uint32_t> first_slot;  // If set, the stripe needs an id that puts its first piece there.
     std::vector<std::unique_ptr<DriveMonitor::WriteReservation>> reservations;  // By slot.
   };
@@ -46,7 +47,7 @@ class GroupSelector {
 
   std::optional<Candidate> find_candidate(uint64_t offered_bytes);
   Candidate rate_group(const proto::GroupRecord& group, uint64_t offered_bytes, int widest_data_count) const;
-  SlotRange find_longest_usable_range(const proto::GroupRecord& group) const;
+  SlotRange find_longest_usable_range(const proto::GroupRecord& group, bool is_small_stripe) const;
   Placement reserve_group(const Candidate& candidate, uint64_t offered_bytes);
   Status explain_unwritable_cluster() const;
 

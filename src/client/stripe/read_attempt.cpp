@@ -134,7 +134,14 @@ bool ReadAttempt::have_members_changed() const {
 Status ReadAttempt::check_failures() const {
   const auto has_failed = [](const Piece& piece) { return !piece.failure.is_ok(); };
   const bool is_overdue = get_time() >= parameters_.deadline;
-  if (std::ranges::count_if(pieces_, has_failed) <= layout_.parity_count && !is_overdue) return {};
+  // A silent server must not delay the news that the stripe was deleted.
+  const auto lacks_piece = [](const Piece& piece) { return piece.failure.get_code() == ErrorCode::kNotFound; };
+  const bool may_be_deleted = ranges_.empty() && std::ranges::any_of(pieces_, lacks_piece);
+  const auto is_lost = [&](const Piece& piece) {
+    return has_failed(piece) ||
+           (may_be_deleted && (!map_.is_drive_up(piece.drive) || monitor_.is_server_silent(piece.drive)));
+  };
+  if (std::ranges::count_if(pieces_, is_lost) <= layout_.parity_count && !is_overdue) return {};
 
   const std::vector<DamagedPiece> damaged = get_damaged_pieces();
   const size_t missing_count = std::ranges::count_if(damaged, &DamagedPiece::is_missing);

@@ -71,6 +71,7 @@ Task<Result<BufferChain>> StripeReader::read(proto::Stripe stripe, uint32_t offs
                            "cannot read stripe {:#x} in group {}: {}", stripe.id(), stripe.group_id(),
                            failure.get_message());
     }
+    cluster_.verify_map_source();
     co_await sleep_for(retry_delay);
   }
 }

@@ -51,6 +51,7 @@ Task<Result<StripeWriter::StoredStripe>> StripeWriter::write_stripe(const Buffer
   std::optional<TimePoint> first_failure_time;
   std::optional<TimePoint> no_space_time;  // The start of the current series of kNoSpace failures.
   std::vector<proto::Stripe> abandoned_stripes;
+  uint32_t timeout_count = 0;
   for (uint32_t attempt_count = 0;; ++attempt_count) {
     if (attempt_count > kImmediateRetryCount) {
       co_await sleep_for(std::min(kMaxRetryDelay, kRetryDelayStep * (attempt_count - kImmediateRetryCount)));
@@ -61,7 +62,7 @@ Task<Result<StripeWriter::StoredStripe>> StripeWriter::write_stripe(const Buffer
       // Only now, because an id could expire during the wait for a placement.
       DCFS_CO_ASSIGN_OR_RETURN(const StripeId id, co_await allocate_id_for_placement(*placement, allocate_id));
       const uint32_t length = placement->length;
-      WriteAttempt attempt(cluster_.get_map(), *monitor_, *std::move(placement), id, attempt_count);
+      WriteAttempt attempt(cluster_.get_map(), *monitor_, *std::move(placement), id, timeout_count);
       Result<proto::Stripe> stripe = co_await attempt.run(slice_chain(data, 0, length), traffic_class);
       if (stripe.is_ok()) co_return StoredStripe{*std::move(stripe), length, std::move(abandoned_stripes)};
       abandoned_stripes.push_back(attempt.get_stripe());
@@ -69,6 +70,8 @@ Task<Result<StripeWriter::StoredStripe>> StripeWriter::write_stripe(const Buffer
       DCFS_LOG_DEBUG("abandoning stripe {:#x}: {}", id, failure.to_string());
     }
 
+    cluster_.verify_map_source();
+    if (failure.get_code() == ErrorCode::kTimeout) ++timeout_count;
     const TimePoint now = get_time();
     const bool is_full = failure.get_code() == ErrorCode::kNoSpace;
     first_failure_time = first_failure_time.value_or(now);

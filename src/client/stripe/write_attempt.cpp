@@ -12,10 +12,15 @@ namespace {
 constexpr Duration kPieceTimeout = 10s;
 // Below this size, encoding takes less time than waking another thread.
 constexpr uint32_t kMinOffloadedBytes = kMiB;
-// A piece is late after this time and this multiple of its peers' latency. The time doubles with each attempt.
+// A piece is late after this time and this multiple of its peers' latency. The time doubles with each timeout
+// beyond those that the tolerated faults explain.
 constexpr Duration kMinLateTime = 750ms;
+constexpr Duration kMinSmallStripeLateTime = 250ms;
+constexpr Duration kMinLastResortLateTime = 2s;
+// A small stripe waits for a piece that takes this long, but the next ones avoid its drive.
+constexpr Duration kMinSmallStripeMarkTime = 80ms;
 constexpr int kLateFactor = 4;
-constexpr uint32_t kMaxDoublingCount = 3;
+constexpr uint32_t kMaxDoublingCount = 5;
 
 Task<std::vector<EncodedPiece>> encode_pieces(StripeId id, StripeLayout layout, BufferChain data) {
   if (layout.get_capacity() < kMinOffloadedBytes) co_return encode_stripe(id, layout, data);
@@ -27,8 +32,8 @@ Task<std::vector<EncodedPiece>> encode_pieces(StripeId id, StripeLayout layout, 
 }  // namespace
 
 WriteAttempt::WriteAttempt(const ClusterMap& map, DriveMonitor& monitor, GroupSelector::Placement placement,
-                           StripeId id, uint32_t earlier_attempt_count)
-    : map_(map), monitor_(monitor), placement_(std::move(placement)), earlier_attempt_count_(earlier_attempt_count) {
+                           StripeId id, uint32_t timeout_count)
+    : map_(map), monitor_(monitor), placement_(std::move(placement)), timeout_count_(timeout_count) {
   stripe_.set_id(id);
   stripe_.set_group_id(placement_.group.id());
   *stripe_.mutable_layout() = serialize_layout(layout_);
@@ -95,14 +100,18 @@ Status WriteAttempt::check_pending_pieces() {
   // If most pieces are pending, the cause is this client or overload, and another group would be no faster.
   if (pending_pieces_.size() > layout_.parity_count) return {};
   const Duration elapsed = get_time() - start_time_;
-  const Duration late_time = kMinLateTime * (1 << std::min(earlier_attempt_count_, kMaxDoublingCount));
-  const bool is_late = elapsed >= std::max(late_time, kLateFactor * peer_latency_);
+  const auto is_late = [&](Duration min_time) { return elapsed >= std::max(min_time, kLateFactor * peer_latency_); };
+  const uint32_t unexplained_count = timeout_count_ - std::min<uint32_t>(timeout_count_, layout_.parity_count);
+  const int backoff_factor = 1 << std::min(unexplained_count, kMaxDoublingCount);
+  const Duration late_time = backoff_factor * (placement_.is_small ? kMinSmallStripeLateTime : kMinLateTime);
+  // If there was no other group, a slow drive is worth a longer wait, and a silent server some.
+  const Duration slow_time = placement_.has_avoided_member ? backoff_factor * kMinLastResortLateTime : late_time;
   for (const auto& [index, reservation] : pending_pieces_) {
     const DriveId drive = get_drive(index);
-    // If there was no other group, a slow drive is worth waiting for. A silent server may never answer.
-    const bool is_silent = monitor_.is_server_silent(drive);
-    if (placement_.has_avoided_member ? is_silent && is_late
-                                      : is_silent || (is_late && monitor_.try_mark_slow(drive))) {
+    if (placement_.is_small && is_late(kMinSmallStripeMarkTime)) monitor_.mark_late(drive);
+    if (monitor_.is_server_silent(drive)
+            ? is_late(late_time) || !placement_.has_avoided_member
+            : is_late(slow_time) && (monitor_.try_mark_slow(drive) || placement_.is_small)) {
       return make_error(ErrorCode::kTimeout, "drive {} has not answered in {}", drive, format_duration(elapsed));
     }
   }

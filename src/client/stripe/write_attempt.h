@@ -10,9 +10,10 @@ namespace dcfs {
 // One attempt to store a stripe in one group, under one id and at one group version.
 class WriteAttempt {
  public:
-  // `earlier_attempt_count` lengthens the wait for late pieces, so that rewriting cannot go on forever under overload.
+  // `timeout_count`, of earlier attempts, lengthens the wait for late pieces, so that rewriting cannot go on forever
+  // under overload.
   WriteAttempt(const ClusterMap& map, DriveMonitor& monitor, GroupSelector::Placement placement, StripeId id,
-               uint32_t earlier_attempt_count);
+               uint32_t timeout_count);
 
   // Returns the stripe once all pieces are durable. After an error, the pieces that were stored are garbage.
   Task<Result<proto::Stripe>> run(BufferChain data, TrafficClass traffic_class);
@@ -31,7 +32,7 @@ class WriteAttempt {
   GroupSelector::Placement placement_;
   const StripeLayout& layout_ = placement_.layout;
   proto::Stripe stripe_;
-  uint32_t earlier_attempt_count_;
+  uint32_t timeout_count_;
   TimePoint start_time_;
   // The pieces that are not yet acknowledged, by index.
   std::map<uint32_t, std::unique_ptr<DriveMonitor::WriteReservation>> pending_pieces_;
