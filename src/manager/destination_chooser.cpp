@@ -74,8 +74,10 @@ std::optional<DriveId> DestinationChooser::choose_drive(GroupId group, std::span
   const GroupAssessment& assessment = view_.monitor.get_assessment(group);
   const auto& members = view_.state.get_group(group).record->drive_ids();
   const auto is_unfit = [&](DriveId drive) {
-    // A reachable slot moves only because of probation, and must not move to a server on probation.
-    if (assessment.unreachable_slots == 0 && view_.state.get_drive(drive).server->state.is_on_probation()) return true;
+    // A slot that moves only because of probation must not move to a server on probation.
+    if ((assessment.unreachable_slots | assessment.leaving_slots) == 0 &&
+        view_.state.get_drive(drive).server->state.is_on_probation())
+      return true;
     if (std::ranges::count(members, drive) > 0) return true;
     return std::cmp_greater(reserved_bytes_[drive] + assessment.slot_bytes, view_.space.get_rebuild_room(drive));
   };

@@ -33,8 +33,11 @@ void TableMaintainer::plan_changes(bool is_balanced, bool is_usage_known, StateU
     create_groups(topology.target_group_count - census.full_width_count, topology.group_width, update);
   } else if (has_enough_domains && census.writable_count < min_writable_count) {
     create_groups(min_writable_count - census.writable_count, census.writable_width, update);
+  } else if (const auto coverage = check_group_coverage(view_, census.writable_width);
+             !coverage.missing_group_drives.empty()) {
+    if (!update.is_full()) create_group(census.writable_width, coverage.missing_group_drives, update);
   } else if (has_enough_domains && is_usage_known) {
-    return close_groups(census, update);
+    return close_groups(census, coverage, update);
   }
   sweep_cursor_ = 0;
 }
@@ -100,24 +103,27 @@ void TableMaintainer::set_closed(GroupId id, bool is_closed, StateUpdate& update
 
 void TableMaintainer::create_groups(uint64_t count, uint32_t width, StateUpdate& update) {
   for (count -= reopen_groups(count, width, update); count > 0 && !update.is_full(); --count) {
-    const std::vector<DriveId> members =
-        view_.table.choose_members(width, view_.topology.writable_drives, get_random());
-    DCFS_CHECK(members.size() == width);
-    proto::GroupRecord record;
-    record.set_id(update.allocate_group_id());
-    record.set_version(1);
-    record.mutable_drive_ids()->Assign(members.begin(), members.end());
-    record.set_parity_count(view_.state.get_settings().parity_piece_count);
-    proto::GroupState state;
-    state.set_id(record.id());
-    state.mutable_complete_epochs()->Resize(width, update.get_epoch());
-    view_.table.set_group(record.id(), members);
-    update.put_group(std::move(record), std::move(state));
+    create_group(width, view_.topology.writable_drives, update);
   }
 }
 
+void TableMaintainer::create_group(uint32_t width, std::span<const DriveId> candidates, StateUpdate& update) {
+  const std::vector<DriveId> members = view_.table.choose_members(width, candidates, get_random());
+  DCFS_CHECK(members.size() == width);
+  proto::GroupRecord record;
+  record.set_id(update.allocate_group_id());
+  record.set_version(1);
+  record.mutable_drive_ids()->Assign(members.begin(), members.end());
+  record.set_parity_count(view_.state.get_settings().parity_piece_count);
+  proto::GroupState state;
+  state.set_id(record.id());
+  state.mutable_complete_epochs()->Resize(width, update.get_epoch());
+  view_.table.set_group(record.id(), members);
+  update.put_group(std::move(record), std::move(state));
+}
+
 // The newest groups are closed first: they were made for a passing shortage, and the older ones are better balanced.
-void TableMaintainer::close_groups(const Census& census, StateUpdate& update) {
+void TableMaintainer::close_groups(const Census& census, const GroupCoverage& coverage, StateUpdate& update) {
   const auto max_count = static_cast<uint64_t>(kMaxTableFraction * view_.topology.target_group_count);
   uint64_t surplus_count = census.full_width_count - std::min(census.full_width_count, max_count);
   // While some drives take no writes, the surplus may be all that is writable.
@@ -132,9 +138,10 @@ void TableMaintainer::close_groups(const Census& census, StateUpdate& update) {
     const GroupId id = sweep_cursor_--;
     const GroupAssessment& assessment = view_.monitor.get_assessment(id);
     if (!assessment.is_open || update.has_group(id)) continue;
-    if (assessment.slot_bytes < max_slot_bytes &&
+    // A group that is wider than the cluster can shed a member only by retiring, once compaction has emptied it.
+    if (assessment.slot_bytes < max_slot_bytes && assessment.width <= view_.topology.domain_count &&
         !is_obsolete({assessment.width, assessment.parity_count}, census.writable_width)) {
-      if (surplus_count == 0 || !assessment.is_writable) continue;
+      if (surplus_count == 0 || !assessment.is_writable || coverage.needed_groups.contains(id)) continue;
       --surplus_count;
     }
     set_closed(id, true, update);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "manager/cluster_view.h"
+#include "manager/group_coverage.h"
 
 namespace dcfs::manager {
 
@@ -32,7 +32,8 @@ class TableMaintainer {
   uint64_t reopen_groups(uint64_t count, uint32_t width, StateUpdate& update);
   void set_closed(GroupId id, bool is_closed, StateUpdate& update) const;
   void create_groups(uint64_t count, uint32_t width, StateUpdate& update);
-  void close_groups(const Census& census, StateUpdate& update);
+  void create_group(uint32_t width, std::span<const DriveId> candidates, StateUpdate& update);
+  void close_groups(const Census& census, const GroupCoverage& coverage, StateUpdate& update);
 
   ClusterView view_;
   bool is_filling_ = false;

@@ -144,8 +144,9 @@ TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& 
     goal.replaced_slots |= assessment.probation_slots;
   goal.is_repeatable = (goal.replaced_slots | assessment.unreconciled_slots) == 0;
 
-  const bool is_retirable = group.record->is_closed() && assessment.stripes.total == 0 && unreachable_count == 0 &&
-                            group.state.unlisted_holders().empty();
+  const bool is_retirable =
+      group.record->is_closed() && assessment.stripes.total == 0 && unreachable_count <= assessment.parity_count &&
+      assessment.unreachable_slots == assessment.out_slots && group.state.unlisted_holders().empty();
   goal.in_place_slots = group.state.unavailable_stripe_count() > 0 || needs_full_task(group, assessment) || is_retirable
                             ? get_all_slots(assessment.width) & ~assessment.unreachable_slots
                             : assessment.unreconciled_slots | assessment.damaged_slots;
@@ -277,7 +278,12 @@ void complete_task(const ManagerState& state, const ManagerState::Group& group, 
   former_members.erase(std::remove_if(former_members.begin(), former_members.end(), is_released), former_members.end());
 
   const auto is_empty = [](const proto::SlotUsage& usage) { return usage.classes().empty(); };
-  if (record.is_closed() && is_whole && group_state.unlisted_holders().empty() &&
+  // A stripe has more pieces than parity pieces, so it would have one in a slot that is now complete.
+  const bool covers_all_stripes =
+      record.drive_ids_size() - record.task_destinations_size() <= static_cast<int>(record.parity_count()) &&
+      result.unavailable_stripe_count() == 0 && group_state.unlisted_slots() == 0 &&
+      group_state.unlisted_holders().empty();
+  if (record.is_closed() && covers_all_stripes && former_members.empty() &&
       std::ranges::all_of(result.usage(), is_empty)) {
     record.set_is_retired(true);
     record.clear_drive_ids();

@@ -50,6 +50,7 @@ Topology compute_topology(const ManagerState& state, std::span<const DriveId> ex
   topology.trusted_domain_count = trusted_domains.size();
 
   const ClusterSettings& settings = state.get_settings();
+  topology.parity_count = settings.parity_piece_count;
   topology.group_width =
       placement::get_group_width(settings.data_piece_count, settings.parity_piece_count, topology.domain_count);
   topology.target_group_count =

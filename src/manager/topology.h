@@ -9,8 +9,12 @@ namespace dcfs::manager {
 
 // What follows from the drive records and the settings. A drive is in service unless it is OUT or leaving.
 struct Topology {
-  // Probation is a preference: it lapses when the other servers cannot hold a group.
-  bool is_probation_enforced() const { return trusted_domain_count >= group_width; }
+  // Probation is a preference: it lapses when the other servers cannot hold a group, or when a fault that only a client
+  // notices would leave that client too few of them.
+  bool is_probation_enforced() const {
+    return trusted_domain_count >= group_width &&
+           trusted_domain_count + domain_count - up_domain_count > 2 * parity_count;
+  }
 
   std::vector<placement::DriveProperties> drives;  // All of them.
   std::vector<DriveId> up_drives;                  // In service.
@@ -22,6 +26,7 @@ struct Topology {
   uint32_t writable_domain_count = 0;
   uint32_t trusted_domain_count = 0;  // With a drive that is UP, not full and not on probation.
   uint32_t group_width = 0;           // Of new groups, if enough domains are writable.
+  uint32_t parity_count = 0;
   uint64_t target_group_count = 0;
   std::vector<uint64_t> domain_capacities;  // In service.
   double fill_limit = 0;                    // See placement::get_fill_limit().

@@ -1,0 +1,109 @@
+// Causes of long delays that the random fault simulation has found.
+#include "admin/service_modes.h"
+#include "simulation/system/fault_fixture.h"
+
+namespace dcfs {
+namespace {
+
+SimulatedClusterOptions make_options(uint32_t server_count, std::string grace_period, uint64_t seed = 1) {
+  SimulatedClusterOptions options = make_small_stripe_options(seed);
+  options.server_count = server_count;
+  options.settings["metadata.shards"] = "1";
+  options.settings["rebuild.grace_period"] = std::move(grace_period);
+  return options;
+}
+
+Duration time_writes(ClusterWithFiles& cluster, TestClient& client, int count, size_t size = kBlockSize) {
+  const TimePoint start_time = cluster.get_now();
+  for (; count > 0; --count) {
+    const std::string name = std::to_string(cluster.get_file_count());
+    const Status status =
+        client.run([&](FileSystem& files) { return write_file(files, kRootInode, name, cluster.declare_file(size)); })
+            .get_status();
+    EXPECT_TRUE(status.is_ok()) << status.to_string();
+  }
+  return cluster.get_now() - start_time;
+}
+
+void set_cut_off(ClusterWithFiles& cluster, TestClient& client, ServerId server, bool is_cut_off) {
+  cluster.get_simulator().set_link_blocked(client.get_client().host, cluster.get_server(server).host, is_cut_off);
+}
+
+void restart_after_rebuild(ClusterWithFiles& cluster, ServerId server, Duration downtime) {
+  cluster.crash_server(server);
+  cluster.run_for(downtime);
+  cluster.start_server(server);
+  cluster.run_for(1s);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+}
+
+TEST(LatencyBoundTest, ALeaderIsReachedThroughAServerThatHasNoReplica) {
+  ClusterWithFiles cluster(make_options(12, "60s"));
+  TestClient client(cluster);
+  const auto& groups = client.get_client().cluster->get_map().get_raft_groups();
+  for (const auto& member : groups.find(get_raft_group_of_shard(0))->members())
+    set_cut_off(cluster, client, member.server_id(), true);
+  const TimePoint start_time = cluster.get_now();
+  EXPECT_TRUE(
+      client.run([](FileSystem& files) { return files.create_inode(kRootInode, "a", {S_IFDIR | 0755}); }).is_ok());
+  EXPECT_LT(cluster.get_now() - start_time, 2s);
+}
+
+TEST(LatencyBoundTest, AWriterDoesNotWaitForTheTimeoutOfItsMapSource) {
+  ClusterWithFiles cluster(make_options(8, "60s"));
+  TestClient client(cluster);
+  ClusterClient& view = *client.get_client().cluster;
+  set_cut_off(cluster, client, 0, true);  // The first seed.
+  SimulatedClient& administrator = cluster.add_rpc_client(Role::kAdministrator);
+  ASSERT_TRUE(
+      cluster.run(administrator, [&] { return set_service_mode(*administrator.cluster, {7, {}}, proto::DRAINING); })
+          .is_ok());
+  const uint64_t epoch = view.get_map().get_epoch();
+  cluster.run_for(200ms);
+  EXPECT_LT(time_writes(cluster, client, 40), 1200ms);
+  EXPECT_GT(view.get_map().get_epoch(), epoch);
+}
+
+TEST(LatencyBoundTest, SmallWritesAvoidDrivesThatAreModeratelySlow) {
+  ClusterWithFiles cluster(make_options(8, "60s"));
+  TestClient client(cluster);
+  for (const ServerId id : {1, 4}) cluster.get_server(id).drives[0]->set_extra_delay(100ms);
+  EXPECT_LT(time_writes(cluster, client, 50), 2s);
+}
+
+TEST(LatencyBoundTest, DrivesThatWereSlowEarlierDoNotKeepAWriterOnOneThatIsSlowNow) {
+  ClusterWithFiles cluster(make_options(5, "60s"));
+  TestClient client(cluster);
+  for (ServerId id = 0; id < 10; ++id) {
+    for (const ServerId slow_id : {id % 5, (id + 1) % 5}) cluster.get_server(slow_id).drives[0]->set_extra_delay(5s);
+    for (int count = 0; count < 20; ++count) {
+      EXPECT_LT(time_writes(cluster, client, 1), 2500ms);
+      cluster.run_for(500ms);
+    }
+    cluster.get_server(id % 5).drives[0]->set_extra_delay(0s);
+    cluster.run_for(5s);  // Its delayed requests end.
+  }
+}
+
+// The first loss moves every group off a server, which gets none back before the second.
+TEST(LatencyBoundTest, ASmallClusterKeepsAGroupWithoutEachOfItsServers) {
+  ClusterWithFiles cluster(make_options(5, "0s"));
+  cluster.write_files(4, 100 * kKiB);
+  TestClient client(cluster);
+  restart_after_rebuild(cluster, 1, 10s);
+  cluster.get_server(2).drives[0]->set_failing(true);
+  set_cut_off(cluster, client, 3, true);
+  cluster.run_for(3s);
+  EXPECT_LT(time_writes(cluster, client, 10), 5s);
+}
+
+TEST(LatencyBoundTest, ProbationLeavesAClientEnoughServers) {
+  ClusterWithFiles cluster(make_options(5, "0s"));
+  TestClient client(cluster);
+  for (const ServerId id : {1, 2}) restart_after_rebuild(cluster, id, 30s);
+  set_cut_off(cluster, client, 3, true);
+  EXPECT_LT(time_writes(cluster, client, 10), 5s);
+}
+
+}  // namespace
+}  // namespace dcfs
