@@ -1,3 +1,4 @@
+#include "codec/stripe_layout.h"
 #include "simulation/system/operations_fixture.h"
 
 namespace dcfs {
@@ -13,12 +14,16 @@ class OldDiskAfterPowerCutTest : public testing::Test, public OperationsFixture 
       : OperationsFixture({.server_count = 9, .settings = {{"metadata.shards", "1"}, {"layout.data_pieces", "4"}}}) {}
 
   void SetUp() override {
-    const ServerId rolled_back_server = 5;
-    absent_servers = {rolled_back_server + 1, rolled_back_server + 2};
-    const SimulatedDrive old_drive = *cluster.get_server(rolled_back_server).drives[0];
+    std::vector<SimulatedDrive> old_drives;
+    old_drives.reserve(cluster.get_server_count());
+    for (ServerId id = 0; id < cluster.get_server_count(); ++id)
+      old_drives.push_back(*cluster.get_server(id).drives[0]);
     write_files(kFileCount, 4 * kKiB);
+    absent_servers = list_servers_of_first_file();
+    const ServerId rolled_back_server = absent_servers.back();
+    absent_servers.pop_back();
     for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.crash_server(id);
-    cluster.get_server(rolled_back_server).drives[0]->restore(old_drive);
+    cluster.get_server(rolled_back_server).drives[0]->restore(old_drives[rolled_back_server]);
     for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
       if (std::ranges::count(absent_servers, id) == 0) cluster.start_server(id);
     }
@@ -27,6 +32,21 @@ class OldDiskAfterPowerCutTest : public testing::Test, public OperationsFixture 
     unlisted_files = list_unreadable_files();
     ASSERT_FALSE(unlisted_files.empty());
     run_for(30s);
+  }
+
+  std::vector<ServerId> list_servers_of_first_file() {
+    SimulatedClient& client = cluster.add_client();
+    const InodeId inode = cluster.run(client, [&] { return client.file_system->lookup(kRootInode, "0"); })->inode_id();
+    const proto::Stripe stripe =
+        cluster.run(client, [&] { return client.file_system->list_extents(inode); })->front().stripe();
+    const StripeLayout layout = *parse_layout(stripe.layout());
+    const ClusterMap& map = client.cluster->get_map();
+    const proto::GroupRecord& group = *map.get_groups().find(stripe.group_id());
+    std::vector<ServerId> servers(layout.get_piece_count());
+    for (uint32_t index = 0; index < servers.size(); ++index) {
+      servers[index] = map.find_server_of_drive(group.drive_ids(layout.get_slot(stripe.id(), index)))->id();
+    }
+    return servers;
   }
 
   size_t count_former_members() {

@@ -93,6 +93,27 @@ TEST_F(OperationsTest, RefusesToDrainBelowTheStripeWidth) {
   EXPECT_TRUE(list_unreadable_files().empty());
 }
 
+TEST_F(OperationsTest, DrainUsesAServerOnProbationIfThereIsNoOther) {
+  for (int count = 0; count < 4; ++count) {
+    cluster.crash_server(5);
+    run_for(9s);
+    cluster.start_server(5);
+    run_for(1s);
+  }
+  for (const ServerId id : {0, 1}) {
+    ASSERT_TRUE(set_mode({id, {}}, proto::DRAINING).is_ok());
+    EXPECT_TRUE(run_procedure(wait_until_drained, ServerOrDrive{id, {}}, 30s).is_ok());
+  }
+}
+
+TEST_F(OperationsTest, DrainEndsAlthoughLossesLeaveFewerServersThanTheStripeWidth) {
+  for (const ServerId id : {0, 1}) cluster.wipe_server(id);
+  ASSERT_TRUE(set_mode({7, {}}, proto::DRAINING).is_ok());
+  ASSERT_TRUE(set_mode({8, {}}, proto::DRAINING).is_ok());
+  for (const ServerId id : {7, 8}) EXPECT_TRUE(run_procedure(wait_until_drained, ServerOrDrive{id, {}}, 2min).is_ok());
+  EXPECT_TRUE(list_unreadable_files().empty());
+}
+
 TEST_F(OperationsTest, RollingRestartWithLongOutagesRebuildsNothing) {
   for (ServerId id = 0; id < 12; ++id) {
     const Status status = run_procedure(enter_maintenance, id, 10s);
@@ -169,8 +190,15 @@ TEST_P(CodeTest, SurvivesAsManyLossesAsParityPiecesTwice) {
   ASSERT_TRUE(cluster.wait_until_healthy(30s));
   destroy_replica_servers(parity_count);
   EXPECT_TRUE(list_unreadable_files().empty());
-  run_for(20s);
-  EXPECT_EQ(get_status().health(), ClusterStatus::CRITICAL);  // No failure domain is left to rebuild in.
+  ASSERT_TRUE(cluster.wait_for_status(
+      [](const auto& status) {
+        return std::ranges::count(status.servers(), proto::OUT,
+                                  [](const auto& server) { return server.record().state(); }) == 2 * GetParam().second;
+      },
+      20s));
+  run_for(3s);
+  // No failure domain is left to rebuild in, and compaction waits for 5 s before it restripes.
+  EXPECT_EQ(get_status().health(), ClusterStatus::CRITICAL);
 }
 
 TEST_P(CodeTest, IsOnlyDegradedWhileASparePieceIsLeft) {
