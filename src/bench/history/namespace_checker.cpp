@@ -1,6 +1,10 @@
 // Searches for a linearization depth first, and never visits a state twice (Wing and Gong, 1993; Lowe, 2017).
+//
+// An operation with an unknown outcome may take effect at any later time, so each one can double the number of states.
+// A first search therefore tries one only just before an operation that it may interact with. Any order that it finds
+// is valid. A violation is reported only if the unrestricted search finds none either.
 #include <algorithm>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "bench/history/file_history.h"
 #include "bench/history/history_checker.h"
@@ -22,7 +26,7 @@ TimePoint get_latest_time(const Operation& operation) {
 
 class LinearizationSearch {
  public:
-  explicit LinearizationSearch(const History& history) : model_(history) {
+  LinearizationSearch(const History& history, bool is_restricted) : is_restricted_(is_restricted), model_(history) {
     for (const Operation& operation : history.operations) {
       if (!operation.is_namespace_operation() || (is_query(operation) && !operation.has_known_outcome())) continue;
       operations_.push_back(&operation);
@@ -38,7 +42,9 @@ class LinearizationSearch {
       Choice& choice = stack.back();
       if (choice.is_complete) return std::nullopt;
       if (const auto index = std::exchange(choice.taken, std::nullopt)) toggle_pending(*index);
+      last_assumption_ = choice.last_assumption;
       model_.undo_changes(choice.change_count);
+      if (choice.candidates.size() == choice.unknown_count && is_restricted_) drop_unrelated_candidates(choice);
       if (choice.candidates.empty()) {
         stack.pop_back();
       } else if (take_next_candidate(choice)) {
@@ -52,25 +58,42 @@ class LinearizationSearch {
   }
 
  private:
+  // A node in a list of the linearized operations with an unknown outcome.
+  struct Assumption {
+    size_t index = 0;
+    const Assumption* previous = nullptr;
+  };
   // The operations that may be linearized next.
   struct Choice {
     std::vector<size_t> candidates;  // The one that ends first is last.
+    size_t unknown_count = 0;        // Of the first candidates, until they have been filtered.
+    const Assumption* last_assumption = nullptr;
     std::optional<size_t> taken;
     size_t change_count = 0;
     bool is_complete = false;  // Only operations with an unknown outcome are left.
   };
 
-  Choice make_choice() {
-    Choice choice{.candidates = {}, .taken = {}, .change_count = model_.get_change_count()};
+  std::vector<size_t> list_candidates() const {
+    std::vector<size_t> candidates;
     TimePoint deadline = TimePoint::max();
     for (const size_t index : pending_) {
       if (operations_[index]->start_time > deadline) break;
       deadline = std::min(deadline, get_latest_time(*operations_[index]));
-      choice.candidates.push_back(index);
+      candidates.push_back(index);
     }
-    choice.is_complete = deadline == TimePoint::max();
-    std::ranges::sort(choice.candidates, std::greater(),
-                      [&](size_t index) { return get_latest_time(*operations_[index]); });
+    std::ranges::sort(candidates, std::greater(), [&](size_t index) { return get_latest_time(*operations_[index]); });
+    return candidates;
+  }
+
+  Choice make_choice() {
+    Choice choice{.candidates = list_candidates(),
+                  .last_assumption = last_assumption_,
+                  .change_count = model_.get_change_count()};
+    choice.unknown_count = std::ranges::count_if(
+        choice.candidates, [&](size_t index) { return !operations_[index]->has_known_outcome(); });
+    choice.is_complete = choice.unknown_count == choice.candidates.size();
+    if (choice.is_complete) return choice;
+    const TimePoint deadline = operations_[choice.candidates.back()]->end_time;
     if (deadline > furthest_deadline_) {
       furthest_deadline_ = deadline;
       furthest_candidates_.clear();
@@ -78,6 +101,22 @@ class LinearizationSearch {
       std::ranges::reverse(furthest_candidates_);
     }
     return choice;
+  }
+
+  // Keeps the candidates with an unknown outcome that interact with one whose outcome is known, directly or in a chain.
+  void drop_unrelated_candidates(Choice& choice) const {
+    if (std::exchange(choice.unknown_count, 0) == 0) return;
+    std::vector<size_t> related = list_candidates();
+    std::erase_if(related, [&](size_t index) { return !operations_[index]->has_known_outcome(); });
+    const auto known_count = std::ssize(related);
+    for (size_t position = 0; position < related.size(); ++position) {
+      std::erase_if(choice.candidates, [&](size_t index) {
+        if (!model_.may_interact(*operations_[index], *operations_[related[position]])) return false;
+        related.push_back(index);
+        return true;
+      });
+    }
+    choice.candidates.assign(related.rbegin(), related.rend() - known_count);
   }
 
   // Returns true if that leads to a new state.
@@ -93,19 +132,36 @@ class LinearizationSearch {
     }
     choice.taken = index;
     toggle_pending(index);
-    return visited_states_.insert(linearized_hash_ ^ model_.get_state_hash()).second;
+    if (!operation.has_known_outcome())
+      last_assumption_ = &assumptions_.emplace_back(Assumption{index, last_assumption_});
+    return record_visit();
+  }
+
+  // A state is not new if it was reached with a subset of the present assumptions, which left more choices.
+  bool record_visit() {
+    const uint64_t hash = linearized_hash_ ^ model_.get_state_hash();
+    for (auto [visit, end] = visited_states_.equal_range(hash); visit != end; ++visit) {
+      const Assumption* assumption = visit->second;
+      while (assumption != nullptr && !pending_.contains(assumption->index)) assumption = assumption->previous;
+      if (assumption == nullptr) return false;
+    }
+    visited_states_.emplace(hash, last_assumption_);
+    return true;
   }
 
   void toggle_pending(size_t index) {
     if (pending_.erase(index) == 0) pending_.insert(index);
-    linearized_hash_ ^= mix_bits(index + 1);
+    if (operations_[index]->has_known_outcome()) linearized_hash_ ^= mix_bits(index + 1);
   }
 
+  const bool is_restricted_;
   NamespaceModel model_;
   std::vector<const Operation*> operations_;  // By start time.
   std::set<size_t> pending_;
-  uint64_t linearized_hash_ = 0;
-  std::unordered_set<uint64_t> visited_states_;
+  uint64_t linearized_hash_ = 0;  // Of the operations with a known outcome.
+  std::deque<Assumption> assumptions_;
+  const Assumption* last_assumption_ = nullptr;
+  std::unordered_multimap<uint64_t, const Assumption*> visited_states_;
   TimePoint furthest_deadline_ = TimePoint::min();
   std::vector<const Operation*> furthest_candidates_;
 };
@@ -113,7 +169,8 @@ class LinearizationSearch {
 }  // namespace
 
 std::vector<Violation> check_namespace(const History& history) {
-  std::optional<Violation> violation = LinearizationSearch(history).find_violation();
+  if (!LinearizationSearch(history, /*is_restricted=*/true).find_violation()) return {};
+  std::optional<Violation> violation = LinearizationSearch(history, /*is_restricted=*/false).find_violation();
   return violation ? std::vector{std::move(*violation)} : std::vector<Violation>();
 }
 

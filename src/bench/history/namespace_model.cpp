@@ -1,6 +1,7 @@
 #include "bench/history/namespace_model.h"
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 
 #include "common/hash.h"
@@ -43,6 +44,44 @@ bool NamespaceModel::apply_operation(const Operation& operation) {
   if (apply_success(operation)) return true;
   undo_changes(change_count);
   return false;
+}
+
+bool NamespaceModel::may_interact(const Operation& earlier, const Operation& later) const {
+  const auto changes_entry = [&](const EntryName& entry) {
+    return entry.directory != 0 && (entry == earlier.entry || entry == earlier.target);
+  };
+  if (later.type == OperationType::kList && later.has_succeeded()) {
+    const std::optional<EntryName> difference = find_first_difference(later);
+    return difference && changes_entry(*difference);
+  }
+  if (changes_entry(later.entry) || changes_entry(later.target)) return true;
+  const auto list_subjects = [&](const Operation& operation) {
+    return std::array{operation.inode, find_entry(operation.entry), find_entry(operation.target)};
+  };
+  const auto uses_any = [&](const Operation& operation, const std::array<InodeId, 3>& inodes) {
+    return std::ranges::any_of(inodes, [&](InodeId inode) {
+      return inode != 0 && (inode == operation.entry.directory || inode == operation.target.directory ||
+                            std::ranges::count(list_subjects(operation), inode) > 0);
+    });
+  };
+  const auto moves_directory = [&](const Operation& operation) {
+    return operation.target.directory != 0 &&
+           (is_directory(find_entry(operation.entry)) || is_directory(find_entry(operation.target)));
+  };
+  return uses_any(later, list_subjects(earlier)) || uses_any(earlier, list_subjects(later)) ||
+         (moves_directory(earlier) && moves_directory(later));
+}
+
+std::optional<EntryName> NamespaceModel::find_first_difference(const Operation& listing) const {
+  for (const auto& [name, inode] : list_entries(listing.inode)) {
+    if (!listing.listing.contains(name)) return EntryName{listing.inode, name};
+  }
+  for (const auto& [name, observed] : listing.listing) {
+    const InodeId inode = find_entry({listing.inode, name});
+    if (inode != observed && (inode < kFirstPlaceholder || created_inodes_.contains(observed)))
+      return EntryName{listing.inode, name};
+  }
+  return std::nullopt;
 }
 
 // POSIX does not say which error is returned if several apply.

@@ -14,6 +14,9 @@ class NamespaceModel {
   // Executes `operation`. Returns false, with no effect, if its recorded result is impossible in this state, or if
   // its outcome is unknown and it would fail.
   bool apply_operation(const Operation& operation);
+  // Estimates whether it matters, in this state, if the mutation `earlier` precedes `later`. Of the differences between
+  // a listing and the state, it considers only the first.
+  bool may_interact(const Operation& earlier, const Operation& later) const;
   // Increases with every change.
   size_t get_change_count() const { return undo_log_.size(); }
   void undo_changes(size_t change_count);
@@ -24,6 +27,7 @@ class NamespaceModel {
   void add_rename_errors(const Operation& operation, std::set<int>& errors) const;
   bool apply_success(const Operation& operation);
   bool match_listing(const Operation& operation);
+  std::optional<EntryName> find_first_difference(const Operation& listing) const;
   bool match_inode(const EntryName& entry, InodeId observed);
 
   InodeId find_entry(const EntryName& entry) const;

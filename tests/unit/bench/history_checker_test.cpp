@@ -160,6 +160,19 @@ TEST_F(HistoryCheckerTest, TheCreationOfACrashedClientMayTakeEffectLateButOnlyOn
   expect_violation("no order");
 }
 
+TEST_F(HistoryCheckerTest, DecidesAListingAfterManyOperationsWithUnknownOutcomes) {
+  add_crash(1);
+  std::map<std::string, InodeId> listing;
+  for (InodeId inode = 10; inode < 70; ++inode) {
+    const EntryName entry{kRootInode, std::to_string(inode)};
+    add(2, inode * 2, 1 + inode * 2, {.type = kCreateDirectory, .inode = inode, .entry = entry});
+    add(1, 200, kNever, {.type = kRemoveDirectory, .entry = entry});
+    if (inode % 2 == 0) listing[entry.name] = inode;
+  }
+  add(2, 300, 301, {.type = kList, .inode = kRootInode, .listing = listing});
+  expect_clean();
+}
+
 TEST_F(HistoryCheckerTest, OnlyAnOutageOfItsOwnClientExcusesAFailure) {
   add(1, 0, 1, {.type = kSync, .error = EIO});
   add_crash(2);
@@ -177,11 +190,13 @@ TEST_F(HistoryCheckerTest, AClientFaultAddsItsDelayToTheLimit) {
   EXPECT_EQ(check_availability(history, {}).size(), 1);
 }
 
-TEST_F(HistoryCheckerTest, EachFaultAllowsOneMoreLatencyLimit) {
+TEST_F(HistoryCheckerTest, EachFaultAllowsOneMoreLatencyLimitOnlyNearAnOutage) {
   add(1, 0, 8000, {.type = kSync});
   history.fault_times = {TimePoint(1s)};
   expect_violation("latency");
   history.fault_times.emplace_back(4s);
+  expect_violation("latency");
+  history.outages.push_back({.client = 2, .start_time = TimePoint(4s), .end_time = TimePoint(6s)});
   expect_clean();
 }
 
