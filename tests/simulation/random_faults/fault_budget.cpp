@@ -62,7 +62,7 @@ Task<> FaultBudget::poll_status() {
 bool FaultBudget::has_recovered(DomainId domain, const Impairment& impairment, TimePoint request_time) const {
   if (impairment.needs_check || impairment.end_time > request_time - kReportDelay) return false;
   return std::ranges::all_of(last_status_.servers(), [&](const auto& server) {
-    return get_failure_domain(server.record()) != domain ||
+    return get_failure_domain(server.record()) != domain || server.record().mode() == proto::REMOVED ||
            server.record().state() == (impairment.is_permanent ? proto::OUT : proto::UP);
   });
 }

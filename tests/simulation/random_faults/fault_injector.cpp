@@ -22,7 +22,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SimulatedClusterOp
       workload_(workload),
       history_(history),
       random_(seed),
-      budget_(cluster) {
+      budget_(cluster),
+      operator_(cluster) {
   const std::vector<FaultType> all_types{
       {"crash", 4, &FaultInjector::crash_servers},
       {"pause", 4, &FaultInjector::pause_servers},
@@ -35,8 +36,12 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SimulatedClusterOp
       {"corrupt blocks", 2, &FaultInjector::corrupt_blocks},
       {"corrupt Raft stores", 2, &FaultInjector::corrupt_raft_stores},
       {"slow drives", 2, &FaultInjector::slow_down_drives},
+      {"slow network", 2, &FaultInjector::slow_down_network},
+      {"slow process", 2, &FaultInjector::slow_down_processes},
       {"permanent loss", 2, &FaultInjector::lose_domain},
       {"new server", 1, &FaultInjector::add_server},
+      {"drain", 2, &FaultInjector::drain_server},
+      {"maintenance", 2, &FaultInjector::maintain_servers},
       {"power loss", 1, &FaultInjector::cut_power},
       {"connection reset", 2, &FaultInjector::reset_connections},
       {"clock change", 1, &FaultInjector::change_clock},
@@ -90,9 +95,9 @@ void FaultInjector::schedule_action(Duration delay, std::function<void()> action
 
 void FaultInjector::record_fault(std::string_view description) {
   const TimePoint now = simulator_.get_time();
-  DCFS_LOG_INFO("{} fault: {}", history::format_time(now), description);
+  fault_events_.push_back(fmt::format("{} fault: {}", history::format_time(now), description));
+  DCFS_LOG_INFO("{}", fault_events_.back());
   if (history_.fault_times.empty() || history_.fault_times.back() != now) history_.fault_times.push_back(now);
-  ++fault_count_;
 }
 
 // From too short to be noticed until well after the grace period.
@@ -130,27 +135,39 @@ std::set<DomainId> FaultInjector::list_domains() const {
   return domains;
 }
 
+bool FaultInjector::can_spare_servers(const std::vector<ServerId>& servers) const {
+  const auto is_staying = [&](ServerId id) {
+    return !draining_servers_.contains(id) && std::ranges::count(servers, id) == 0;
+  };
+  const size_t domain_count = std::ranges::count_if(
+      list_domains(), [&](DomainId domain) { return std::ranges::any_of(list_servers(domain), is_staying); });
+  return domain_count >= get_raft_replica_count(ClusterSettings());
+}
+
 void FaultInjector::impair_servers(const ServerAction& begin, const ServerAction& end, uint32_t cycle_count,
                                    FaultBudget::Ending ending) {
-  const std::optional<Victim> victim = draw_victim();
-  if (!victim) return;
-  budget_.begin_fault(victim->domain);
-  const auto schedule_step = [&](Duration delay, std::string_view step, const ServerAction& action) {
+  if (const std::optional<Victim> victim = draw_victim()) impair_victim(*victim, 0s, begin, end, cycle_count, ending);
+}
+
+Duration FaultInjector::impair_victim(const Victim& victim, Duration delay, const ServerAction& begin,
+                                      const ServerAction& end, uint32_t cycle_count, FaultBudget::Ending ending) {
+  budget_.begin_fault(victim.domain);
+  const auto schedule_step = [&](std::string_view step, const ServerAction& action) {
     const std::string description =
-        fmt::format("{} of servers {} {}", current_fault_name_, fmt::join(victim->servers, ", "), step);
-    schedule_action(delay, [this, description, action, servers = victim->servers] {
+        fmt::format("{} of servers {} {}", current_fault_name_, fmt::join(victim.servers, ", "), step);
+    schedule_action(delay, [this, description, action, servers = victim.servers] {
       record_fault(description);
       for (const ServerId id : servers) action(cluster_.get_server(id));
     });
   };
-  Duration delay{};
   for (uint32_t cycle = 0; cycle < cycle_count; ++cycle) {
     if (cycle > 0) delay += random_.draw_duration(50ms, 4s);
-    schedule_step(delay, "begins", begin);
+    schedule_step("begins", begin);
     delay += cycle_count == 1 ? draw_fault_duration() : random_.draw_duration(200ms, 8s);
-    schedule_step(delay, "ends", end);
+    schedule_step("ends", end);
   }
-  schedule_action(delay, [this, ending, domain = victim->domain] { budget_.end_fault(domain, ending); });
+  schedule_action(delay, [this, ending, domain = victim.domain] { budget_.end_fault(domain, ending); });
+  return delay;
 }
 
 void FaultInjector::stop_server(SimulatedServer& server) {
@@ -240,7 +257,13 @@ void FaultInjector::wipe_servers() {
 void FaultInjector::roll_back_servers() {
   const bool restores_drives = random_.draw_percent(80);
   const bool restores_engine = !restores_drives || random_.draw_percent(75);
-  impair_servers(
+  const std::optional<Victim> victim = draw_victim();
+  if (!victim) return;
+  const bool restores_damage = restores_drives && std::ranges::any_of(victim->servers, [&](ServerId id) {
+                                 return corrupted_servers_.contains(id);
+                               });
+  impair_victim(
+      *victim, 0s,
       [=, this](SimulatedServer& server) {
         stop_server(server);
         const Snapshot& snapshot = snapshots_.at(server.record.id());
@@ -249,7 +272,8 @@ void FaultInjector::roll_back_servers() {
           server.drives[index]->restore(snapshot.drives[index]);
         }
       },
-      std::bind_front(&FaultInjector::start_server, this));
+      std::bind_front(&FaultInjector::start_server, this), 1,
+      restores_damage ? FaultBudget::Ending::kDamageIsSilent : FaultBudget::Ending::kServersReturn);
 }
 
 // The drive later works again, or is replaced by an empty one.
@@ -269,6 +293,7 @@ void FaultInjector::fail_drive() {
 void FaultInjector::corrupt_blocks() {
   impair_servers(
       [this](SimulatedServer& server) {
+        corrupted_servers_.insert(server.record.id());
         for (uint64_t count = random_.draw_scaled(1, 200); count > 0; --count) {
           server.drives[count % server.drives.size()]->corrupt_random_block(random_.draw_seed());
         }
@@ -287,23 +312,47 @@ void FaultInjector::corrupt_raft_stores() {
 void FaultInjector::slow_down_drives() {
   const bool slows_raft_stores = random_.draw_percent(50);
   const auto set_delay = [=](Duration delay, SimulatedServer& server) {
-    DCFS_LOG_INFO("fault: delay {}, Raft stores {}", format_duration(delay), slows_raft_stores);
     for (const auto& drive : server.drives) drive->set_extra_delay(delay);
     if (slows_raft_stores) server.engine.set_extra_delay(delay);
   };
-  impair_servers(std::bind_front(set_delay, random_.draw_duration(10ms, 5s)), std::bind_front(set_delay, 0s));
+  const Duration delay = random_.draw_duration(10ms, 5s);
+  current_fault_name_ += fmt::format("{} ({})", slows_raft_stores ? " and stores" : "", format_duration(delay));
+  impair_servers(std::bind_front(set_delay, delay), std::bind_front(set_delay, 0s));
 }
 
-// Full redundancy must remain possible for Raft. Stripes that become too wide are rewritten.
+// A lost packet delays its connection until it is retransmitted.
+void FaultInjector::slow_down_network() {
+  const auto set_conditions = [this](HostConditions conditions, SimulatedServer& server) {
+    simulator_.set_host_conditions(server.host, conditions);
+  };
+  const HostConditions conditions =
+      random_.draw_percent(66) ? HostConditions{.extra_delay = random_.draw_duration(10ms, 2s)}
+                               : HostConditions{.loss_percent = static_cast<uint32_t>(random_.draw_scaled(2, 50))};
+  current_fault_name_ +=
+      fmt::format(" ({}, {}% loss)", format_duration(conditions.extra_delay), conditions.loss_percent);
+  impair_servers(std::bind_front(set_conditions, conditions), std::bind_front(set_conditions, HostConditions()));
+}
+
+void FaultInjector::slow_down_processes() {
+  const auto set_interval = [](Duration interval, SimulatedServer& server) {
+    server.process->set_turn_interval(interval);
+  };
+  const Duration interval = random_.draw_duration(5ms, 1s);
+  current_fault_name_ += fmt::format(" ({})", format_duration(interval));
+  impair_servers(std::bind_front(set_interval, interval), std::bind_front(set_interval, 0s));
+}
+
+// Stripes that become too wide are rewritten.
 void FaultInjector::lose_domain() {
   const std::optional<Victim> victim = draw_victim();
-  if (!victim || list_domains().size() <= get_raft_replica_count(ClusterSettings())) return;
+  if (!victim || !can_spare_servers(list_servers(victim->domain))) return;
   const std::vector<ServerId> servers = list_servers(victim->domain);
   const bool is_silent = random_.draw_percent(50);
   record_fault(fmt::format("permanent loss of servers {}", fmt::join(servers, ", ")));
   budget_.begin_fault(victim->domain);
   for (const ServerId id : servers) {
     lost_servers_.insert(id);
+    operator_.abandon_drain(id);
     if (is_silent) simulator_.set_host_isolated(cluster_.get_server(id).host, true);
     stop_server(cluster_.get_server(id));
   }
@@ -316,6 +365,33 @@ void FaultInjector::add_server() {
   if (options_.rack_count > 0 && !lost_servers_.empty()) return;
   record_fault(fmt::format("server {} is added", cluster_.get_server_count()));
   cluster_.add_server();
+}
+
+// A drain does not count as a fault, and neither does the loss of a server that has been removed.
+void FaultInjector::drain_server() {
+  const ServerId id = random_.draw_integer(0, cluster_.get_server_count() - 1);
+  ServerOrDrive target{id, std::nullopt};
+  if (options_.drives_per_server > 1 && random_.draw_percent(50)) target.drive_index = 1;
+  if (lost_servers_.contains(id) || !can_spare_servers({id}) || !draining_servers_.insert(id).second) return;
+  const auto cancellation_delay = random_.draw_percent(30) ? std::optional(draw_fault_duration()) : std::nullopt;
+  DCFS_LOG_INFO("fault: drain of {}server {}", target.drive_index ? "a drive of " : "", id);
+  operator_.begin_drain(target, cancellation_delay, [=, this](bool is_removed) {
+    draining_servers_.erase(id);
+    if (is_removed && !target.drive_index && lost_servers_.insert(id).second) stop_server(cluster_.get_server(id));
+  });
+}
+
+// The servers restart during their maintenance, even if the cluster refused it.
+void FaultInjector::maintain_servers() {
+  const std::optional<Victim> victim = draw_victim();
+  if (!victim) return;
+  const Duration restart_delay =
+      impair_victim(*victim, random_.draw_duration(50ms, 3s), std::bind_front(&FaultInjector::stop_server, this),
+                    std::bind_front(&FaultInjector::start_server, this));
+  for (const ServerId id : victim->servers) {
+    if (!draining_servers_.contains(id))
+      operator_.begin_maintenance(id, restart_delay + random_.draw_duration(10ms, 5s));
+  }
 }
 
 void FaultInjector::cut_power() {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "simulation/random_faults/cluster_operator.h"
 #include "simulation/random_faults/fault_budget.h"
 #include "simulation/random_faults/workload.h"
 
@@ -19,7 +20,8 @@ class FaultInjector {
   // Crashes two failure domains for the duration of `function`. Requires a fully recovered cluster.
   void run_without_two_domains(const std::function<void()>& function);
   const FaultBudget& get_budget() const { return budget_; }
-  size_t get_fault_count() const { return fault_count_; }
+  const ClusterOperator& get_operator() const { return operator_; }
+  const std::vector<std::string>& get_fault_events() const { return fault_events_; }
 
  private:
   // One server, or all the servers of a rack.
@@ -45,9 +47,14 @@ class FaultInjector {
   std::optional<Victim> draw_victim();
   std::vector<ServerId> list_servers(DomainId domain) const;
   std::set<DomainId> list_domains() const;
+  // Whether full redundancy remains possible for Raft without `servers`, and without those that are being drained.
+  bool can_spare_servers(const std::vector<ServerId>& servers) const;
   // Applies `begin` to a victim if the budget allows one, and `end` later, `cycle_count` times.
   void impair_servers(const ServerAction& begin, const ServerAction& end, uint32_t cycle_count = 1,
                       FaultBudget::Ending ending = FaultBudget::Ending::kServersReturn);
+  // The first step begins after `delay`. Returns the delay of the last.
+  Duration impair_victim(const Victim& victim, Duration delay, const ServerAction& begin, const ServerAction& end,
+                         uint32_t cycle_count = 1, FaultBudget::Ending ending = FaultBudget::Ending::kServersReturn);
   // A server runs while every stop has had its start.
   void stop_server(SimulatedServer& server);
   void start_server(SimulatedServer& server);
@@ -65,8 +72,12 @@ class FaultInjector {
   void corrupt_blocks();
   void corrupt_raft_stores();
   void slow_down_drives();
+  void slow_down_network();
+  void slow_down_processes();
   void lose_domain();
   void add_server();
+  void drain_server();
+  void maintain_servers();
   void cut_power();
   void reset_connections();
   void change_clock();
@@ -80,15 +91,18 @@ class FaultInjector {
   history::History& history_;
   Random random_;
   FaultBudget budget_;
+  ClusterOperator operator_;
 
   std::vector<FaultType> fault_types_;  // Each as often as its weight.
-  std::string_view current_fault_name_;
-  size_t fault_count_ = 0;
+  std::string current_fault_name_;
+  std::vector<std::string> fault_events_;
   // They run between the simulator's events, because adding a server runs the simulator.
   std::multimap<TimePoint, std::function<void()>> actions_;
   std::map<ServerId, uint32_t> stop_counts_;
   std::map<std::pair<std::string, std::string>, uint32_t> block_counts_;
-  std::set<ServerId> lost_servers_;
+  std::set<ServerId> lost_servers_;       // Removed ones included.
+  std::set<ServerId> corrupted_servers_;  // Their snapshots may have corrupt blocks too.
+  std::set<ServerId> draining_servers_;
   std::set<size_t> interrupted_clients_;
   std::map<ServerId, Snapshot> snapshots_;
 };

@@ -1,6 +1,7 @@
 // Runs the whole-cluster fault simulation for a range of seeds. To replay one with its faults and the servers' logs:
 //   DCFS_LOG_LEVEL=info fault_simulation --first-seed SEED
 // The level debug adds every operation.
+#include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -37,10 +38,11 @@ bool run_seed(uint64_t seed, const Options& options) {
   }
   std::string text = fmt::format("seed {} {}: {} operations, {} fault events, {} simulated, trace hash {:016x}\n", seed,
                                  report.failures.empty() ? "passed" : "FAILED", report.operation_count,
-                                 report.fault_event_count, format_duration(report.simulated_time), report.trace_hash);
+                                 report.fault_events.size(), format_duration(report.simulated_time), report.trace_hash);
   if (!report.failures.empty()) text += fmt::format("  {} failures with {}\n", report.failures.size(), report.shape);
   report.failures.resize(std::min(report.failures.size(), kMaxPrintedFailureCount));
   for (const std::string& failure : report.failures) text += fmt::format("  {}\n", failure);
+  if (!report.failures.empty()) text += fmt::format("  {}\n", fmt::join(report.fault_events, "\n  "));
   std::fputs(text.c_str(), stdout);
   std::fflush(stdout);
   return report.failures.empty();

@@ -113,6 +113,10 @@ Status wait_until_empty(SimulatedCluster& cluster, SimulatedClient& administrato
 Status verify_recovery(SimulatedCluster& cluster, Workload& workload, FaultInjector& injector) {
   const FaultBudget& budget = injector.get_budget();
   if (!workload.stop_workers(kWorkerStopTimeout)) return {ErrorCode::kTimeout, "P3: the workers did not stop"};
+  if (!cluster.get_simulator().run_until([&] { return injector.get_operator().is_idle(); }, kRecoveryTimeout)) {
+    return make_error(ErrorCode::kTimeout, "an operator's procedure did not end: {}: {}",
+                      injector.get_operator().get_last_error().to_string(), summarize_status(budget.get_last_status()));
+  }
   const auto is_healthy = [&] {
     return budget.is_fully_recovered() && budget.get_last_status().health() == proto::GetClusterStatus::HEALTHY;
   };
@@ -154,7 +158,7 @@ RunReport run_simulation(uint64_t seed, Duration fault_duration) {
   }
   if (!recovery.is_ok()) report.failures.insert(report.failures.begin(), recovery.get_message());
   report.operation_count = recorder.get_history().operations.size();
-  report.fault_event_count = injector.get_fault_count();
+  report.fault_events = injector.get_fault_events();
   report.simulated_time = simulator.get_time() - start_time;
   report.trace_hash = simulator.get_trace_hash();
   return report;

@@ -10,7 +10,7 @@ namespace dcfs::faults {
 struct RunReport {
   std::string shape;
   size_t operation_count = 0;
-  size_t fault_event_count = 0;
+  std::vector<std::string> fault_events;
   Duration simulated_time{};
   uint64_t trace_hash = 0;
   std::vector<std::string> failures;

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "admin/service_modes.h"
+#include "simulation/system/simulated_cluster.h"
+
+namespace dcfs::faults {
+
+// Runs an operator's procedures in the background. The cluster may refuse to begin one, but must finish any other.
+class ClusterOperator {
+ public:
+  explicit ClusterOperator(SimulatedCluster& cluster);
+  ~ClusterOperator();
+
+  // Drains `target`, and removes it or, after `cancellation_delay`, returns it to service. `on_end` runs outside of
+  // any process, and is told whether the target was removed.
+  void begin_drain(ServerOrDrive target, std::optional<Duration> cancellation_delay, std::function<void(bool)> on_end);
+  // A server that is lost for good may stay listed in groups until it is removed by force.
+  void abandon_drain(ServerId server) { abandoned_servers_.insert(server); }
+  void begin_maintenance(ServerId server, Duration duration);
+
+  bool is_idle() const { return client_.scope->get_task_count() == 0; }
+  // Describes the last obstacle of a procedure.
+  const Status& get_last_error() const { return last_error_; }
+
+ private:
+  Task<bool> drain_and_remove(ServerOrDrive target);
+  Task<> return_to_service(ServerOrDrive target, TimePoint time);
+  Task<Status> set_mode(ServerOrDrive target, proto::ServiceMode mode);
+
+  SimulatedCluster& cluster_;
+  SimulatedClient& client_;
+  std::set<ServerId> abandoned_servers_;
+  Status last_error_;
+};
+
+}  // namespace dcfs::faults
