@@ -1,6 +1,6 @@
 """Times the same operations through a mount, the C API and the Python package, on a local cluster of 24 servers.
 
-Usage: PYTHONPATH=tests/cluster /usr/bin/python3 tests/benchmark/interface_benchmark.py [--base-port PORT]
+Usage: PYTHONPATH=tests/cluster /usr/bin/python3 tests/benchmark/interface_benchmark.py [--base-port PORT] [--encrypt]
 The C API is called through ctypes, which adds about 1 us to each call. Every byte that is read is verified.
 """
 
@@ -8,6 +8,7 @@ import argparse
 import concurrent.futures
 import contextlib
 import ctypes
+import fcntl
 import io
 import os
 import random
@@ -60,6 +61,21 @@ class MountInterface:
     def write(self, file, data):
         file.write(data)
 
+    def setxattr(self, path, name, value):
+        os.setxattr(f"{self.root}/{path}", name, value)
+
+    def getxattr(self, path, name):
+        return os.getxattr(f"{self.root}/{path}", name)
+
+    def chmod(self, path, mode):
+        os.chmod(f"{self.root}/{path}", mode)
+
+    def flock(self, file, operation):
+        fcntl.flock(file, operation)
+
+    def fsync(self, file):
+        os.fsync(file)
+
     def close(self, file):
         file.close()
 
@@ -85,6 +101,12 @@ class PythonInterface:
 
     def write(self, file, data):
         file.write(data)
+
+    def flock(self, file, operation):
+        file.flock(operation)
+
+    def fsync(self, file):
+        file.fsync()
 
     def close(self, file):
         file.close()
@@ -131,6 +153,30 @@ class CInterface:
 
     def unlink(self, path):
         assert self.library.dcfs_unlink(self.client, path.encode()) == 0
+
+    def link(self, existing_path, new_path):
+        assert self.library.dcfs_link(self.client, existing_path.encode(), new_path.encode()) == 0
+
+    def symlink(self, target, path):
+        assert self.library.dcfs_symlink(self.client, target.encode(), path.encode()) == 0
+
+    def chmod(self, path, mode):
+        assert self.library.dcfs_chmod(self.client, path.encode(), mode) == 0
+
+    def setxattr(self, path, name, value):
+        size = ctypes.c_size_t(len(value))
+        assert self.library.dcfs_setxattr(self.client, path.encode(), name.encode(), value, size, 0) == 0
+
+    def getxattr(self, path, name):
+        capacity = ctypes.c_size_t(len(self.status))
+        size = self.library.dcfs_getxattr(self.client, path.encode(), name.encode(), self.status, capacity)
+        return self.status.raw[:size]
+
+    def flock(self, file, operation):
+        assert self.library.dcfs_flock(file, operation) == 0
+
+    def fsync(self, file):
+        assert self.library.dcfs_fsync(file) == 0
 
     def listdir(self, path):
         directory = ctypes.c_void_p()
@@ -203,6 +249,44 @@ def measure_small_operations(interface, directory):
     return {f"{name}, us": value for name, value in results.items()}
 
 
+def measure_coordination(interface, directory):
+    """Times the calls with which jobs publish checkpoints and share a log."""
+    path = f"{directory}/shared"
+    file = interface.open(path, os.O_CREAT | os.O_RDWR | os.O_APPEND)
+
+    def swap_symlink(index):
+        interface.symlink(str(index), f"{directory}/next")
+        interface.rename(f"{directory}/next", f"{directory}/latest")
+
+    def append_under_lock(_):
+        interface.flock(file, fcntl.LOCK_EX)
+        interface.write(file, BLOCK[:100])
+        interface.flock(file, fcntl.LOCK_UN)
+
+    def append_and_sync(_):
+        interface.write(file, BLOCK[:100])
+        interface.fsync(file)
+
+    def read_attribute(_):
+        assert interface.getxattr(path, "user.name") == b"value"
+
+    results = {
+        "append under flock": measure_median_us(append_under_lock),
+        "append and fsync": measure_median_us(append_and_sync),
+    }
+    interface.close(file)
+    operations = {
+        "mkdir": lambda index: interface.mkdir(f"{directory}/step-{index}"),
+        "swap a symlink": swap_symlink,
+        "link": lambda index: interface.link(path, f"{directory}/link-{index}"),
+        "chmod": lambda index: interface.chmod(path, 0o600 + index % 8),
+        "setxattr": lambda _: interface.setxattr(path, "user.name", b"value"),
+        "getxattr": read_attribute,
+    }
+    results |= {name: measure_median_us(operation) for name, operation in operations.items()}
+    return {f"{name}, us": value for name, value in results.items()}
+
+
 def measure_large_call(interface):
     buffer = bytearray(b"x") * LARGE_CALL_SIZE
     file = interface.open("/large-0", os.O_RDONLY | os.O_DIRECT)
@@ -259,6 +343,7 @@ def measure_interface(cluster, interface_type, directory, arguments):
     results |= measure_streams(cluster, interface, "streaming read", read_stream, arguments)
     results |= measure_large_call(interface)
     results |= measure_small_operations(interface, directory)
+    results |= measure_coordination(interface, directory)
     interface.disconnect()
     return results
 
@@ -267,6 +352,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     for name, default in {"--base-port": 24000, "--streams": 4, "--file-mib": 512, "--repeats": 3}.items():
         parser.add_argument(name, type=int, default=default)
+    parser.add_argument("--encrypt", action="store_true", help="set encrypt_piece_traffic")
     arguments = parser.parse_args()
     cluster = Cluster(Path(tempfile.mkdtemp(prefix="dcfs-benchmark-", dir="/dev/shm")), arguments.base_port)
     runs = {MountInterface: [], CInterface: [], PythonInterface: []}
@@ -274,6 +360,7 @@ def main():
         stack.callback(shutil.rmtree, cluster.directory)
         stack.callback(cluster.shut_down)
         cluster.create(servers=24, drive_size="2GiB")
+        cluster.config.write_text(f'{cluster.config.read_text()}encrypt_piece_traffic = "{arguments.encrypt}"\n')
         with import_package().Client(cluster.config) as client, concurrent.futures.ThreadPoolExecutor(16) as pool:
             client.mkdir("/listing")
             list(pool.map(lambda index: client.open(f"/listing/{index}", "w").close(), range(DIRECTORY_SIZE)))
