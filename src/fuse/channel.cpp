@@ -75,9 +75,11 @@ Status Channel::start_session(const std::filesystem::path& mount_point, const st
   session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
   fuse_opt_free_args(&arguments);
   if (session_ == nullptr || fuse_session_mount(session_, mount_point.c_str()) != 0) {
-    return make_error(ErrorCode::kIoError,
-                      "cannot mount at {}: it needs access to /dev/fuse, and either root privileges or fusermount3",
-                      mount_point.string());
+    return make_error(
+        ErrorCode::kIoError,
+        "cannot mount at {}: it needs access to /dev/fuse. A user other than root also needs fusermount3, "
+        "write access to the directory, and for allow_other the line user_allow_other in /etc/fuse.conf",
+        mount_point.string());
   }
 
   fuse_custom_io io{};

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <climits>
 #include <cstdio>
 
 #include "client/posix_types.h"
@@ -116,6 +117,10 @@ Task<Result<ResolvedPath>> PathOperations::resolve_new_entry(std::string_view pa
 
 Task<Status> PathOperations::create_inode(std::string_view path, uint32_t mode, std::string_view symlink_target) {
   if (S_ISLNK(mode) && symlink_target.empty()) co_return {ErrorCode::kNotFound, "the link's target is empty"};
+  if (symlink_target.size() >= PATH_MAX) {
+    co_return make_error(ErrorCode::kNameTooLong, "the link's target has {} bytes, expected fewer than {}",
+                         symlink_target.size(), PATH_MAX);
+  }
   DCFS_CO_ASSIGN_OR_RETURN(const ResolvedPath entry, co_await resolve_new_entry(path, S_ISDIR(mode)));
   DCFS_CO_RETURN_IF_ERROR(identity_.check_access(entry.directory, W_OK | X_OK));
   NewInode inode = identity_.make_new_inode(entry.directory, mode);

@@ -4,7 +4,7 @@ import errno
 import os
 import shutil
 
-from harness import DCFS, KIB, run_command
+from harness import DCFS, KIB, MIB, import_package, run_command
 from system_calls import NOBODY, expect_errno, open_descriptor, requires_root
 
 MAX_FILE_SIZE = 1 << 62
@@ -45,6 +45,28 @@ def test_limits_give_the_proper_errno(cluster):
     ]:
         with expect_errno(error_number):
             os.setxattr(file, name, bytes(size))
+
+
+def test_library_gives_the_same_errno_without_the_checks_of_the_kernel(cluster):
+    with import_package().Client(cluster.config) as client, client.open_raw("/file", os.O_CREAT | os.O_RDWR) as file:
+        assert file.pwrite(b"x", MAX_FILE_SIZE - 1) == 1
+        client.mkdir("n" * 255)
+        client.symlink("t" * 4095, "/symlink")
+        client.setxattr("/file", "user." + "n" * 250, bytes(64 * KIB))
+        for error_number, function, *arguments in [
+            (errno.EFBIG, file.pwrite, b"x", MAX_FILE_SIZE),
+            (errno.EFBIG, file.truncate, MAX_FILE_SIZE + 1),
+            (errno.ENAMETOOLONG, client.mkdir, "n" * 256),
+            (errno.ENAMETOOLONG, client.stat, "n" * 256),
+            (errno.ENAMETOOLONG, client.symlink, "t" * 4096, "/other"),
+            (errno.ERANGE, client.setxattr, "/file", "user." + "n" * 251, b""),
+            (errno.E2BIG, client.setxattr, "/file", "user.name", bytes(64 * KIB + 1)),
+            # These two would exceed the size of a message.
+            (errno.ENAMETOOLONG, client.symlink, "t" * (17 * MIB), "/other"),
+            (errno.E2BIG, client.setxattr, "/file", "user.name", bytes(17 * MIB)),
+        ]:
+            with expect_errno(error_number):
+                function(*arguments)
 
 
 @requires_root
