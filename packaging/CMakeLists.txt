@@ -19,16 +19,15 @@ set(manual ${CMAKE_CURRENT_BINARY_DIR}/dcfs.1.gz)
 install(CODE "execute_process(COMMAND \"$<TARGET_FILE:dcfs>\" manual COMMAND gzip -9 --no-name
                               OUTPUT_FILE \"${manual}\" COMMAND_ERROR_IS_FATAL ANY)")
 install(FILES ${manual} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
-install(FILES ${manual} DESTINATION ${CMAKE_INSTALL_MANDIR}/man8 RENAME mount.dcfs.8.gz)
 
 set(CPACK_GENERATOR DEB)
-set(CPACK_PACKAGE_CONTACT "The dcfs developers")
+set(CPACK_PACKAGE_CONTACT "The dcfs developers <dcfs@example.org>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "declustered, erasure-coded distributed file system")
 set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "The server, the FUSE mount, the administration commands, and libdcfs with its
 C and C++ headers.")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
-set(CPACK_DEBIAN_COMPRESSION_TYPE zstd)
+set(CPACK_DEBIAN_COMPRESSION_TYPE xz)
 set(CPACK_DEBIAN_PACKAGE_SECTION admin)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
