@@ -20,10 +20,10 @@ FRAME_HEADER = struct.Struct("<BBHIIIQQ")
 # membership or settings, or delete pieces.
 CLIENT_METHODS = """
     AcquireSpaceCredit AcquireWriteLease AllocateStripeIds CancelCall CloseSession Commit CreateInode DescribeServer
-    ForwardCall GetAttributes GetCapacity GetClusterStatus GetExtendedAttributes GetExtents GetRaftStatus
-    GetShardStatistics Link ListEvents Lookup OpenSession Ping ReadDirectory ReadPiece ReleaseLeases Remove Rename
-    RenewSession SetAttributes SetExtendedAttribute SetLock VerifyPieces WaitForRecalls WatchManagerMap WatchMap
-    WritePiece GetClientStatistics ReportClientStatistics
+    ForwardCall GetAttributes GetCapacity GetClientStatistics GetClusterStatus GetExtendedAttributes GetExtents
+    GetRaftStatus GetShardStatistics Link ListEvents Lookup OpenSession Ping ReadDirectory ReadPiece ReleaseLeases
+    Remove Rename RenewSession ReportClientStatistics SetAttributes SetExtendedAttribute SetLock VerifyPieces
+    WaitForRecalls WatchManagerMap WatchMap WritePiece
 """
 
 
