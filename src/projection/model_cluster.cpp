@@ -221,11 +221,13 @@ proto::GetClusterStatus::Response ModelCluster::get_status() {
 }
 
 Result<proto::AcquireSpaceCredit::Response> ModelCluster::acquire_credit(uint64_t client, uint64_t held_bytes,
-                                                                         uint64_t requested_bytes) {
+                                                                         uint64_t requested_bytes,
+                                                                         uint64_t needed_bytes) {
   proto::AcquireSpaceCredit::Request request;
   request.set_client_id(client);
   request.set_held_bytes(held_bytes);
   request.set_requested_bytes(requested_bytes);
+  request.set_needed_bytes(needed_bytes);
   std::optional<Result<proto::AcquireSpaceCredit::Response>> response;
   process_.run_function([&] { response = controller_->get_space().acquire_credit(request); });
   return *response;

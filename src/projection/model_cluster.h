@@ -83,7 +83,7 @@ class ModelCluster : private TaskSink {
   // Returns the usage since the last call.
   CpuUsage take_cpu_usage() { return std::exchange(cpu_usage_, {}); }
   Result<proto::AcquireSpaceCredit::Response> acquire_credit(uint64_t client, uint64_t held_bytes,
-                                                             uint64_t requested_bytes);
+                                                             uint64_t requested_bytes, uint64_t needed_bytes = 0);
 
  private:
   class MemoryStore : public KeyValueTransaction {

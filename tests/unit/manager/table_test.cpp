@@ -114,9 +114,9 @@ TEST(SpaceCreditTest, GrantsTheFreeSpaceOnceAndLetsCreditLapse) {
   const auto first = cluster.acquire_credit(1, 0, raw_bytes);
   EXPECT_GT(first->granted_bytes() * 0.8, raw_bytes * 0.6);
   EXPECT_LT(first->granted_bytes(), raw_bytes * 10 / 12);
-  EXPECT_TRUE(first->is_full());
+  EXPECT_TRUE(cluster.acquire_credit(3, 0, raw_bytes, /*needed_bytes=*/raw_bytes)->is_full());
 
-  const auto second = cluster.acquire_credit(2, 0, kMiB);
+  const auto second = cluster.acquire_credit(2, 0, kMiB, /*needed_bytes=*/kMiB);
   EXPECT_EQ(second->granted_bytes(), 0);
   EXPECT_FALSE(second->is_full());
   cluster.run_for(31s);
@@ -128,7 +128,7 @@ TEST(SpaceCreditTest, FullClusterRefusesWritesAndStillRebuilds) {
   cluster.store_stripes([](GroupId) { return 3; });
   for (ServerId id = 0; id < 12; ++id) cluster.get_server(id).heartbeat.mutable_drives(0)->set_used_bytes(200 * kMiB);
   cluster.run_for(1s);
-  const auto response = cluster.acquire_credit(1, 0, kMiB);
+  const auto response = cluster.acquire_credit(1, 0, kMiB, /*needed_bytes=*/kMiB);
   EXPECT_EQ(response->granted_bytes(), 0);
   EXPECT_TRUE(response->is_full());
 
