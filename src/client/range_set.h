@@ -35,10 +35,11 @@ class RangeSet {
  public:
   void add(Range range);
   void remove(Range range);
-  void clear() { ends_.clear(); }
+  void clear() { *this = {}; }
 
   bool is_empty() const { return ends_.empty(); }
   size_t get_run_count() const { return ends_.size(); }
+  uint64_t get_byte_count() const { return byte_count_; }
   // Returns the run that contains `offset`, or the empty range at `offset`.
   Range find_run(uint64_t offset) const;
   // Returns where the first run that begins at or after `offset` does, or the end of kWholeFile.
@@ -48,6 +49,7 @@ class RangeSet {
 
  private:
   std::map<uint64_t, uint64_t> ends_;  // By begin.
+  uint64_t byte_count_ = 0;
 };
 
 }  // namespace dcfs::client

@@ -9,6 +9,9 @@ constexpr size_t kMinUncopiedSize = 64 * kKiB;
 // Chunks double up to this size, so that thousands of files with a few bytes each stay cheap.
 constexpr size_t kMaxChunkSize = 512 * kKiB;
 constexpr size_t kMaxFragmentCount = 2048;
+// So many writers would take long to fill a stripe each, while the drives are idle.
+constexpr size_t kMaxRunCount = 32;
+constexpr uint64_t kMinPackedStripeCount = 2;
 // An estimate of the map nodes and the extent of one fragment.
 constexpr uint64_t kBytesPerFragment = 384;
 
@@ -75,7 +78,10 @@ std::vector<FragmentMap> WriteBuffer::take_all(uint64_t stripe_size) {
   return parts;
 }
 
-bool WriteBuffer::is_fragmented() const { return fragments_.get_interval_count() >= kMaxFragmentCount; }
+bool WriteBuffer::is_fragmented(uint64_t stripe_size) const {
+  return fragments_.get_interval_count() >= kMaxFragmentCount ||
+         (runs_.get_run_count() >= kMaxRunCount && runs_.get_byte_count() >= kMinPackedStripeCount * stripe_size);
+}
 
 FragmentMap WriteBuffer::take_range(Range range) {
   FragmentMap taken;

@@ -33,7 +33,7 @@ class WriteBuffer {
 
   const FragmentMap& get_fragments() const { return fragments_; }
   // True if there are so many fragments that waiting for them to join is pointless.
-  bool is_fragmented() const;
+  bool is_fragmented(uint64_t stripe_size) const;
 
  private:
   void copy_to_chunk(uint64_t offset, std::span<const uint8_t> bytes, WriteReservation& reservation);

@@ -53,7 +53,7 @@ void WritePipeline::insert(uint64_t offset, const Buffer& data, WriteReservation
   }
   if (buffer_.get_fragments().is_empty()) {
     unregister_buffer();
-  } else if (buffer_.is_fragmented()) {
+  } else if (buffer_.is_fragmented(stripe_size)) {
     seal();
   } else if (!unsealed_position_) {
     unsealed_position_ = context_.scheduler.add_unsealed_file([this] { seal(); });
