@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/generation.h"
+
 namespace dcfs {
 namespace {
 
@@ -27,11 +29,6 @@ constexpr Duration kMapIntervalPerServer = 100us;
 bool is_retryable(ErrorCode code) {
   return code == ErrorCode::kNotLeader || code == ErrorCode::kUnreachable || code == ErrorCode::kUnavailable ||
          code == ErrorCode::kTimeout;
-}
-
-std::string describe_raft_group(RaftGroupId raft_group) {
-  if (raft_group == kManagerRaftGroup) return "the manager";
-  return fmt::format("metadata shard {}", get_shard_of_raft_group(raft_group));
 }
 
 // A process that gets the map from any server learns the manager's replicas from it.

@@ -55,6 +55,7 @@ class ClusterMap {
   const RecordTable<DriveId, proto::DriveRecord>& get_drives() const { return drives_; }
   const GroupMirror& get_groups() const { return groups_; }
   const RecordTable<RaftGroupId, proto::RaftGroupRecord>& get_raft_groups() const { return raft_groups_; }
+  const RecordTable<std::string, proto::SettingRecord>& get_setting_records() const { return setting_records_; }
 
   // The usable shards are 0 to this count - 1. A shard counts once it has had a leader.
   uint32_t get_shard_count() const;

@@ -32,6 +32,11 @@ LeaderLocator::LeaderLocator(RpcEndpoint& endpoint, const ClusterMap& map, std::
 Route LeaderLocator::get_leader(RaftGroupId raft_group) {
   Group& group = groups_[raft_group];
   const auto* record = map_.get_raft_groups().find(raft_group);
+  if (record != nullptr && group.first_term < record->generation().first_term()) {
+    // A leader of the previous generation may still answer.
+    group.first_term = record->generation().first_term();
+    if (group.leader_term < group.first_term) group.leader = {};
+  }
   if (record != nullptr && group.leader.destination.empty()) group.leader.destination = record->leader_address();
   if (!group.leader.relay.empty() && get_time() >= group.next_direct_query_time) {
     group.next_direct_query_time = get_time() + kDirectQueryInterval;
@@ -107,7 +112,7 @@ Task<> LeaderLocator::run_search(RaftGroupId raft_group, bool ask_leader_first) 
     co_await found.wait_until(get_time() + get_query_interval(group));
   }
   group.failed_search_count = is_found ? 0 : group.failed_search_count + 1;
-  // A group that was restored from a backup can lead at a lower term.
+  // The next search asks the seeds too.
   if (!is_found) group.leader_term = 0;
   group.is_searching = false;
   group.changed.notify_all();
@@ -159,7 +164,7 @@ Task<std::optional<Route>> LeaderLocator::query_replica(RaftGroupId raft_group, 
   const auto status = co_await call_on_route<proto::GetRaftStatus>(endpoint_, route, request, kQueryTimeout);
   Group& group = groups_[raft_group];
   if (status.is_ok()) group.answering_replicas.insert(route.destination);
-  if (!status.is_ok() || status->term() < group.leader_term) co_return std::nullopt;
+  if (!status.is_ok() || status->term() < std::max(group.leader_term, group.first_term)) co_return std::nullopt;
   group.last_replica_response_time = get_time();
   if (!status->leader_address().empty() || group.reported_members.empty()) {
     group.reported_members.clear();

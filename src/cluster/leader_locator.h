@@ -37,6 +37,7 @@ class LeaderLocator {
     Route leader;
     TimePoint next_direct_query_time;  // While the route has a relay.
     uint64_t leader_term = 0;
+    uint64_t first_term = 0;  // Of the generation in the map.
     TimePoint last_response_time;
     std::vector<Address> reported_members;  // Can be newer than the map.
     TimePoint last_replica_response_time;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/client_statistics.h"
+#include "cluster/generation.h"
 #include "common/log.h"
 
 namespace dcfs::manager {
@@ -97,7 +98,11 @@ Task<> Leader::wait_for_next_round() {
 }
 
 Task<Status> Leader::publish_raft_group(proto::RaftGroupRecord record) {
-  queue_edit([record = std::move(record)](StateUpdate& update) { update.put_raft_group(record); });
+  queue_edit([this, record = std::move(record)](StateUpdate& update) {
+    // Otherwise a recovery or a check was recorded after `record` was derived from the map.
+    const auto* current = state_.get_map().get_raft_groups().find(record.id());
+    if (current == nullptr || current->epoch() == record.epoch()) update.put_raft_group(record);
+  });
   co_await wait_for_next_round();
   co_return Status();
 }
@@ -253,6 +258,9 @@ Leader::Answer<proto::GetClusterStatus> Leader::handle(proto::GetClusterStatus::
                               is_known ? proto::GetClusterStatus::HEALTHY : proto::GetClusterStatus::DEGRADED}));
   status.set_accepts_writes(status.accepts_writes() && metadata.has_all_shards);
   status.set_file_bytes(file_bytes);
+  status.mutable_raft_groups_without_quorum()->Assign(metadata.groups_without_quorum.begin(),
+                                                      metadata.groups_without_quorum.end());
+  status.set_is_garbage_collection_off(is_garbage_collection_off(state_.get_map()));
   status.set_is_metadata_fully_replicated(metadata.is_fully_replicated());
   status.mutable_leader_servers()->Assign(metadata.leader_servers.begin(), metadata.leader_servers.end());
   status.mutable_replica_servers()->Assign(metadata.replica_servers.begin(), metadata.replica_servers.end());

@@ -10,6 +10,7 @@
 #include "manager/stripe_auditor.h"
 #include "manager/task_dispatcher.h"
 #include "proto/monitoring.pb.h"
+#include "proto/recovery.pb.h"
 #include "raft/replica.h"
 
 namespace dcfs::manager {
@@ -38,6 +39,10 @@ class Leader {
   Answer<proto::ListEvents> handle(proto::ListEvents::Request request);
   Answer<proto::ReportClientStatistics> handle(proto::ReportClientStatistics::Request request);
   Answer<proto::GetClientStatistics> handle(proto::GetClientStatistics::Request request);
+  // In recovery_handlers.cpp.
+  Answer<proto::RecordRecovery> handle(proto::RecordRecovery::Request request);
+  Answer<proto::AdoptSlots> handle(proto::AdoptSlots::Request request);
+  Answer<proto::RecordCheck> handle(proto::RecordCheck::Request request);
 
  private:
   using Edit = std::function<void(StateUpdate&)>;

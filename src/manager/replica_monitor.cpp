@@ -89,6 +89,18 @@ proto::GetClusterStatus::Health ReplicaMonitor::assess_group(const proto::RaftGr
   return redundant_count == quorum_size ? proto::GetClusterStatus::CRITICAL : proto::GetClusterStatus::UNAVAILABLE;
 }
 
+// Unlike assess_group(), this needs evidence of a loss.
+bool ReplicaMonitor::has_quorum(const proto::RaftGroupRecord& record) const {
+  int margin = 0;
+  for (const auto& member : record.members()) {
+    if (member.is_learner()) continue;
+    const auto report = reports_.find(member.server_id());
+    const bool is_absent = report != reports_.end() && !has_replica(report->second.replicas, member.replica_id());
+    margin += is_absent || get_member_state(record.id(), member) >= MemberState::kDown ? -1 : 1;
+  }
+  return margin > 0;
+}
+
 ReplicaMonitor::Summary ReplicaMonitor::get_summary() const {
   Summary summary;
   const auto& records = map_.get_raft_groups().get_records();
@@ -96,6 +108,7 @@ ReplicaMonitor::Summary ReplicaMonitor::get_summary() const {
   for (const auto& [raft_group, record] : records) {
     if (record.leader_address().empty()) continue;
     summary.health = std::max(summary.health, assess_group(record));
+    if (!has_quorum(record)) summary.groups_without_quorum.push_back(raft_group);
     for (const auto& member : record.members()) {
       if (member.is_learner()) continue;
       summary.replica_servers.insert(member.server_id());

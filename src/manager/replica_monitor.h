@@ -35,6 +35,7 @@ class ReplicaMonitor {
     bool has_all_shards = false;                                                // False until the first shards exist.
     std::set<ServerId> leader_servers;
     std::set<ServerId> replica_servers;
+    std::vector<RaftGroupId> groups_without_quorum;
   };
 
   explicit ReplicaMonitor(const ClusterMap& map) : map_(map) {}
@@ -54,6 +55,8 @@ class ReplicaMonitor {
     TimePoint first_seen_time;
     TimePoint last_current_time;  // When the last status was requested that showed it to have caught up.
   };
+
+  bool has_quorum(const proto::RaftGroupRecord& record) const;
 
   const ClusterMap& map_;
   std::map<ServerId, ServerReport> reports_;

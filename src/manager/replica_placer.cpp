@@ -110,6 +110,8 @@ Task<Status> ReplicaPlacer::publish_status(RaftGroupId raft_group, const RaftSta
   if (record.leader_address().empty()) co_return Status(ErrorCode::kUnavailable, "the leader is leaving the group");
   if (const auto* published = map_.get_raft_groups().find(raft_group)) {
     record.set_epoch(published->epoch());
+    if (published->has_generation()) *record.mutable_generation() = published->generation();
+    record.set_awaits_check(published->awaits_check());
     if (record.SerializeAsString() == published->SerializeAsString()) co_return Status();
   }
   co_return co_await callbacks_.publish_raft_group(std::move(record));

@@ -107,6 +107,10 @@ proto::SlotAssignment make_assignment(uint32_t slot, DriveId drive) {
   return assignment;
 }
 
+void add_unlisted_holder(const proto::SlotAssignment& holder, proto::GroupState& state) {
+  if (!is_unlisted_holder(state, holder)) *state.add_unlisted_holders() = holder;
+}
+
 Destinations list_destinations(const proto::GroupRecord& record) {
   return {record.task_destinations().begin(), record.task_destinations().end()};
 }

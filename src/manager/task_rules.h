@@ -26,6 +26,8 @@ struct TaskGoal {
 };
 
 proto::SlotAssignment make_assignment(uint32_t slot, DriveId drive);
+// Makes `holder` keep its pieces until a task has merged its inventory.
+void add_unlisted_holder(const proto::SlotAssignment& holder, proto::GroupState& state);
 Destinations list_destinations(const proto::GroupRecord& record);
 // Returns the members that the group has once `destinations` are swapped in.
 std::vector<DriveId> list_future_members(const proto::GroupRecord& record, const Destinations& destinations);

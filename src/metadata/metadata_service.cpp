@@ -95,7 +95,7 @@ class MetadataService::Dispatcher {
                 GetExtents, ReadDirectory, CreateInode, Link, Remove, Rename, SetAttributes, AcquireWriteLease,
                 AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock, GetShardStatistics>(
         Role::kClient);
-    add_methods<ListStripes>(Role::kAdministrator);
+    add_methods<ListStripes, RepairNamespace, EndNamespaceRepair>(Role::kAdministrator);
     add_methods<ResolveStripes, CountStripes, InspectInode, PrepareTransaction, FinishTransaction, GetTransactionState>(
         Role::kServer);
   }

@@ -6,6 +6,7 @@
 #include "common/log.h"
 #include "raft/membership.h"
 #include "raft/replica_driver.h"
+#include "raft/state_import.h"
 
 namespace dcfs {
 namespace {
@@ -65,6 +66,11 @@ class RaftHost::Implementation {
     add_method<proto::GetRaftStatus>(Role::kClient, &Implementation::get_raft_status);
     add_method<proto::ChangeMembership>(Role::kAdministrator, &Implementation::change_membership);
     add_method<proto::TransferLeadership>(Role::kAdministrator, &Implementation::transfer_leadership);
+    add_method<proto::OpenStateExport>(Role::kAdministrator, &Implementation::open_export);
+    add_method<proto::ConfirmStateExport>(Role::kAdministrator, &Implementation::confirm_export);
+    add_method<proto::ReadStateExport>(Role::kAdministrator, &Implementation::read_export);
+    add_method<proto::CloseStateExport>(Role::kAdministrator, &Implementation::close_export);
+    add_method<proto::ImportState>(Role::kAdministrator, &Implementation::import_state);
     add_peer_method<proto::RequestRaftVote>();
     add_peer_method<proto::AppendRaftEntries>();
     add_peer_method<proto::InstallRaftSnapshot>();
@@ -78,6 +84,39 @@ class RaftHost::Implementation {
       replicas.push_back({raft_group_id, replica->get_replica_id(), replica->get_term(), replica->is_leader()});
     }
     return replicas;
+  }
+
+  std::vector<proto::SurveyServer::Replica> survey_replicas() const {
+    std::vector<proto::SurveyServer::Replica> surveys;
+    for (const auto& [raft_group_id, replica] : replicas_) {
+      if (!replica->check_store().is_ok()) continue;
+      auto& survey = surveys.emplace_back();
+      survey.set_raft_group_id(raft_group_id);
+      *survey.mutable_status() = replica->get_status();
+      *survey.mutable_last_entry() = replica->get_last_position();
+    }
+    return surveys;
+  }
+
+  void retire_generations(RaftGroupId raft_group_id, uint64_t first_term) {
+    first_terms_[raft_group_id] = first_term;
+    const auto replica = replicas_.find(raft_group_id);
+    if (replica == replicas_.end()) return;
+    const ReplicaIdentity identity{raft_group_id, replica->second->get_replica_id()};
+    if (retire_if_superseded(identity, replica->second->get_term())) replicas_.extract(replica).mapped().reset();
+  }
+
+  Task<Status> activate_import(proto::ActivateImport::Request request) {
+    const ReplicaIdentity identity{request.generation().raft_group_id(), request.replica_id()};
+    const auto permit = co_await store_mutex_.acquire();
+    auto import = imports_.extract(identity.raft_group_id);
+    if (!import) {
+      co_return make_error(ErrorCode::kNotFound, "server {} has no import of Raft group {}", server_id_,
+                           identity.raft_group_id);
+    }
+    DCFS_CO_RETURN_IF_ERROR(co_await import.mapped().finish(request, server_id_));
+    DCFS_CO_RETURN_IF_ERROR(co_await open_replica(identity, std::nullopt));
+    co_return co_await delete_idle_stores(identity.raft_group_id);
   }
 
  private:
@@ -118,6 +157,7 @@ class RaftHost::Implementation {
     // The previous process may have left writes that are visible but not durable.
     DCFS_CO_RETURN_IF_ERROR(co_await store->sync());
     DCFS_CO_ASSIGN_OR_RETURN(auto storage, raft::RaftStorage::load(std::move(store)));
+    if (retire_if_superseded(identity, storage->get_term())) co_return Status();
     replicas_.erase(identity.raft_group_id);
     auto replica = std::make_unique<ReplicaDriver>(identity, std::move(storage), endpoint_, factory_, options_);
     replicas_.emplace(identity.raft_group_id, std::move(replica));
@@ -129,6 +169,7 @@ class RaftHost::Implementation {
     const auto is_selected = [&](RaftGroupId other_group_id, ReplicaId other_id) {
       return other_group_id == raft_group_id && replica_id.value_or(other_id) == other_id;
     };
+    std::erase_if(imports_, [&](const auto& entry) { return is_selected(entry.first, entry.second.get_replica_id()); });
     const auto replica = replicas_.find(raft_group_id);
     if (replica != replicas_.end() && is_selected(raft_group_id, replica->second->get_replica_id())) {
       // Extracted first, so that the state machine's destructor sees a consistent map.
@@ -140,6 +181,33 @@ class RaftHost::Implementation {
       DCFS_CO_RETURN_IF_ERROR(co_await engine_.delete_store(make_store_name(identity)));
     }
     co_return Status();
+  }
+
+  // Deletes the stores of the group other than that of its running replica.
+  Task<Status> delete_idle_stores(RaftGroupId raft_group_id) {
+    imports_.erase(raft_group_id);
+    DCFS_CO_ASSIGN_OR_RETURN(const auto identities, list_stored_replicas());
+    for (const ReplicaIdentity& identity : identities) {
+      const auto running = replicas_.find(raft_group_id);
+      const bool is_running = running != replicas_.end() && running->second->get_replica_id() == identity.replica_id;
+      if (identity.raft_group_id != raft_group_id || is_running) continue;
+      DCFS_CO_RETURN_IF_ERROR(co_await engine_.delete_store(make_store_name(identity)));
+    }
+    co_return Status();
+  }
+
+  // Returns true, and deletes the replica's store in the background, if a later generation has replaced its group.
+  // A new learner has term 0 in every generation.
+  bool retire_if_superseded(ReplicaIdentity identity, uint64_t term) {
+    const auto first_term = first_terms_.find(identity.raft_group_id);
+    if (first_term == first_terms_.end() || term == 0 || term >= first_term->second) return false;
+    DCFS_LOG_WARNING("Raft group {} was recovered without replica {}, which is deleted", identity.raft_group_id,
+                     identity.replica_id);
+    deletions_.spawn([this, identity]() -> Task<> {
+      const auto permit = co_await store_mutex_.acquire();
+      std::ignore = co_await delete_replicas(identity.raft_group_id, identity.replica_id);
+    });
+    return true;
   }
 
   // A late or repeated request can recreate a replica that a wiped disk has lost. That is safe, because every replica
@@ -198,6 +266,51 @@ class RaftHost::Implementation {
     co_return make_error(ErrorCode::kUnavailable, "replica {} did not catch up in time", request.replica_id());
   }
 
+  Response<proto::OpenStateExport> open_export(proto::OpenStateExport::Request request) {
+    DCFS_CO_ASSIGN_OR_RETURN(ReplicaDriver * replica, find_replica(request.raft_group_id()));
+    co_return replica->open_export(request.kind());
+  }
+
+  // The confirmation in the export's term proves that no other leader has served since the export began.
+  Response<proto::ConfirmStateExport> confirm_export(proto::ConfirmStateExport::Request request) {
+    DCFS_CO_ASSIGN_OR_RETURN(ReplicaDriver * replica, find_replica(request.raft_group_id()));
+    DCFS_CO_RETURN_IF_ERROR(replica->get_exporter().resume(request.export_id()));
+    DCFS_CO_RETURN_IF_ERROR(co_await replica->confirm_leadership());
+    co_return proto::ConfirmStateExport::Response();
+  }
+
+  Response<proto::ReadStateExport> read_export(proto::ReadStateExport::Request request) {
+    DCFS_CO_ASSIGN_OR_RETURN(ReplicaDriver * replica, find_replica(request.raft_group_id()));
+    co_return replica->get_exporter().read_page(request);
+  }
+
+  Response<proto::CloseStateExport> close_export(proto::CloseStateExport::Request request) {
+    DCFS_CO_ASSIGN_OR_RETURN(ReplicaDriver * replica, find_replica(request.raft_group_id()));
+    replica->get_exporter().close(request.export_id());
+    co_return proto::CloseStateExport::Response();
+  }
+
+  Response<proto::ImportState> import_state(proto::ImportState::Request request) {
+    const ReplicaIdentity identity{request.raft_group_id(), request.replica_id()};
+    const auto permit = co_await store_mutex_.acquire();
+    if (request.page_index() == 0) {
+      const auto running = replicas_.find(identity.raft_group_id);
+      if (running != replicas_.end() && running->second->get_replica_id() == identity.replica_id) {
+        co_return make_error(ErrorCode::kAlreadyExists, "replica_id {} is in use", identity.replica_id);
+      }
+      DCFS_CO_RETURN_IF_ERROR(co_await delete_idle_stores(identity.raft_group_id));
+      DCFS_CO_ASSIGN_OR_RETURN(auto store, co_await engine_.open_store(make_store_name(identity)));
+      imports_.try_emplace(identity.raft_group_id, identity.replica_id, std::move(store));
+    }
+    const auto import = imports_.find(identity.raft_group_id);
+    if (import == imports_.end()) {
+      co_return make_error(ErrorCode::kNotFound, "server {} has no import of Raft group {}", server_id_,
+                           identity.raft_group_id);
+    }
+    DCFS_CO_RETURN_IF_ERROR(co_await import->second.add_page(request));
+    co_return proto::ImportState::Response();
+  }
+
   template <typename Method>
   Response<Method> handle_peer_request(Method::Request request) {
     const proto::RaftRequestHeader& header = request.header();
@@ -218,6 +331,9 @@ class RaftHost::Implementation {
   RaftOptions options_;
   Semaphore store_mutex_{1};  // Serializes the creation and deletion of replicas.
   std::map<RaftGroupId, std::unique_ptr<ReplicaDriver>> replicas_;
+  std::map<RaftGroupId, raft::StateImport> imports_;  // Changed only under `store_mutex_`.
+  std::map<RaftGroupId, uint64_t> first_terms_;       // Of the latest generations.
+  TaskScope deletions_;
   RpcService service_;
 };
 
@@ -230,5 +346,17 @@ RaftHost::~RaftHost() = default;
 Task<Status> RaftHost::start() { return implementation_->start(); }
 
 std::vector<RaftHost::HostedReplica> RaftHost::list_replicas() const { return implementation_->list_replicas(); }
+
+std::vector<proto::SurveyServer::Replica> RaftHost::survey_replicas() const {
+  return implementation_->survey_replicas();
+}
+
+void RaftHost::retire_generations(RaftGroupId raft_group_id, uint64_t first_term) {
+  implementation_->retire_generations(raft_group_id, first_term);
+}
+
+Task<Status> RaftHost::activate_import(proto::ActivateImport::Request request) {
+  return implementation_->activate_import(std::move(request));
+}
 
 }  // namespace dcfs

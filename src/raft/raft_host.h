@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "proto/recovery.pb.h"
 #include "raft/raft_options.h"
 #include "raft/replica.h"
 #include "runtime/rpc.h"
@@ -30,6 +31,12 @@ class RaftHost {
   // Opens the stored replicas. A damaged one is logged and left out, so that the manager replaces it.
   Task<Status> start();
   std::vector<HostedReplica> list_replicas() const;
+
+  std::vector<proto::SurveyServer::Replica> survey_replicas() const;
+  // Stops the group's replica if its term is below `first_term`, and does not open such a replica any more.
+  void retire_generations(RaftGroupId raft_group_id, uint64_t first_term);
+  // Starts the replica that ImportState has filled, and deletes the group's other stores.
+  Task<Status> activate_import(proto::ActivateImport::Request request);
 
  private:
   class Implementation;

@@ -48,6 +48,14 @@ bool parse_record(const std::optional<std::string>& bytes, google::protobuf::Mes
 
 void erase_prefix(char prefix, WriteBatch& batch) { batch.erase_range({prefix}, get_prefix_end(prefix)); }
 
+void put_header_records(const proto::RaftHardState& hard_state, const proto::RaftLogBase& base, WriteBatch& batch) {
+  batch.put(kVersionKey, encode_integer(kFormatVersion));
+  batch.put(kHardStateKey, hard_state.SerializeAsString());
+  batch.put(kBaseKey, base.SerializeAsString());
+  batch.put(kAppliedIndexKey, encode_integer(base.index()));
+  batch.put(kStatePrefixKey, {kFirstStatePrefix});
+}
+
 }  // namespace
 
 RaftStorage::RaftStorage(std::unique_ptr<KeyValueStore> store)
@@ -64,11 +72,21 @@ void RaftStorage::format_store(KeyValueStore& store, const Membership& founding_
     *entry.mutable_membership() = founding_membership;
     batch.put(make_log_key(1), entry.SerializeAsString());
   }
-  batch.put(kVersionKey, encode_integer(kFormatVersion));
-  batch.put(kHardStateKey, hard_state.SerializeAsString());
-  batch.put(kBaseKey, proto::RaftLogBase().SerializeAsString());
-  batch.put(kAppliedIndexKey, encode_integer(0));
-  batch.put(kStatePrefixKey, {kFirstStatePrefix});
+  put_header_records(hard_state, {}, batch);
+  store.write(batch);
+}
+
+void RaftStorage::import_page(KeyValueStore& store, const proto::StatePage& page) {
+  WriteBatch batch;
+  for (const auto& pair : page.pairs()) batch.put(add_prefix(kFirstStatePrefix, pair.key()), pair.value());
+  store.write(batch);
+}
+
+void RaftStorage::finish_import(KeyValueStore& store, const proto::RaftLogBase& base) {
+  proto::RaftHardState hard_state;
+  hard_state.set_term(base.term());
+  WriteBatch batch;
+  put_header_records(hard_state, base, batch);
   store.write(batch);
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "proto/recovery.pb.h"
 #include "raft/protocol.h"
 #include "raft/raft_options.h"
 #include "raft/state_cache.h"
@@ -22,6 +23,10 @@ class RaftStorage {
 
   // Initializes an empty store. A `founding_membership` with members becomes log entry 1.
   static void format_store(KeyValueStore& store, const Membership& founding_membership);
+  // Adds keys of the applied state to a new store, which load() refuses until finish_import() has run.
+  static void import_page(KeyValueStore& store, const proto::StatePage& page);
+  // Makes the imported keys the state as of `base`, with an empty log.
+  static void finish_import(KeyValueStore& store, const proto::RaftLogBase& base);
   // Everything in `store` must be durable.
   static Result<std::unique_ptr<RaftStorage>> load(std::unique_ptr<KeyValueStore> store);
 

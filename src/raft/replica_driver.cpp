@@ -272,7 +272,18 @@ Result<Future<Status>> ReplicaDriver::transfer_leadership(ReplicaId replica_id) 
   return replica_id == identity_.replica_id ? make_ready_future() : serving_ended_;
 }
 
+proto::LogPosition ReplicaDriver::get_last_position() const {
+  return make_log_position(storage_->get_last_term(), storage_->get_last_index());
+}
+
+Result<proto::OpenStateExport::Response> ReplicaDriver::open_export(proto::OpenStateExport::Kind kind) {
+  if (kind == proto::OpenStateExport::SURVIVOR) return exporter_.export_whole_log(*factory_(*this));
+  DCFS_RETURN_IF_ERROR(check_serving());
+  return exporter_.export_and_pause();
+}
+
 void ReplicaDriver::apply_entries() {
+  if (exporter_.is_paused()) return;
   for (int count = 0; get_applied_index() < core_.get_commit_index(); ++count) {
     if (count == kMaxAppliedEntriesPerStep) return request_step();
     const uint64_t index = get_applied_index() + 1;

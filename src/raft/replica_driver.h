@@ -5,6 +5,7 @@
 #include "raft/raft_core.h"
 #include "raft/raft_host.h"
 #include "raft/snapshot_sender.h"
+#include "raft/state_exporter.h"
 
 namespace dcfs::raft {
 
@@ -42,6 +43,10 @@ class ReplicaDriver final : public Replica {
   Result<Outcome> change_membership(const proto::ChangeMembership::Request& request);
   // The future is set when this replica has stopped leading.
   Result<Future<Status>> transfer_leadership(ReplicaId replica_id);
+
+  proto::LogPosition get_last_position() const;
+  StateExporter& get_exporter() { return exporter_; }
+  Result<proto::OpenStateExport::Response> open_export(proto::OpenStateExport::Kind kind);
 
  private:
   struct PendingProposal {
@@ -102,6 +107,7 @@ class ReplicaDriver final : public Replica {
   // The transfer id and chunk index that continue the snapshot being received.
   std::pair<uint64_t, uint64_t> expected_chunk_;
 
+  StateExporter exporter_{*storage_, [this] { request_step(); }};
   std::unique_ptr<StateMachine> state_machine_;
   TaskScope snapshot_tasks_;
   TaskScope tasks_;

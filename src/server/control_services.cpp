@@ -13,7 +13,7 @@ constexpr Duration kMaxMapWait = 10s;
 ControlServices::ControlServices(RpcEndpoint& endpoint, KeyValueEngine& engine, proto::ServerRecord server,
                                  std::vector<Address> seeds, RaftOptions raft_options)
     : server_(std::move(server)),
-      cluster_(endpoint, std::move(seeds), ClusterClient::MapSource::kManager),
+      cluster_(endpoint, seeds, ClusterClient::MapSource::kManager),
       manager_(cluster_),
       metadata_(cluster_),
       raft_(
@@ -23,10 +23,13 @@ ControlServices::ControlServices(RpcEndpoint& endpoint, KeyValueEngine& engine, 
                                                                     : metadata_.create_state_machine(replica);
           },
           raft_options),
+      generations_(cluster_, engine, raft_, server_, std::move(seeds)),
       service_(endpoint) {}
 
 Task<Status> ControlServices::start() {
+  DCFS_CO_RETURN_IF_ERROR(co_await generations_.load_generations());
   DCFS_CO_RETURN_IF_ERROR(co_await raft_.start());
+  generations_.start();
   update_replica_reports();
   scope_.spawn([this]() -> Task<> {
     while (true) {

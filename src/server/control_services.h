@@ -9,6 +9,7 @@
 #include "metadata/metadata_service.h"
 #include "proto/manager.pb.h"
 #include "raft/raft_host.h"
+#include "server/generation_service.h"
 
 namespace dcfs {
 
@@ -32,6 +33,7 @@ class ControlServices {
   ManagerService manager_;
   MetadataService metadata_;
   RaftHost raft_;
+  GenerationService generations_;
   mutable std::mutex replica_reports_mutex_;
   std::vector<proto::ReplicaReport> replica_reports_;
   RpcService service_;

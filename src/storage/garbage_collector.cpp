@@ -1,5 +1,6 @@
 #include "storage/garbage_collector.h"
 
+#include "cluster/generation.h"
 #include "common/log.h"
 #include "storage/stripe_resolver.h"
 
@@ -40,7 +41,9 @@ void GarbageCollector::schedule_slot_at(const DriveSlot& location, TimePoint due
 Task<> GarbageCollector::collect_garbage() {
   while (true) {
     std::vector<Candidate> candidates;
-    if (drives_.is_map_current()) {
+    if (is_garbage_collection_off(cluster_.get_map())) {
+      record_epoch_ = 0;  // A sweep follows, for the stripes that the recovered shards do not know.
+    } else if (drives_.is_map_current()) {
       schedule_all_slots_after_absence();
       candidates = take_due_candidates();
     }
@@ -106,10 +109,11 @@ Task<> GarbageCollector::check_candidates(std::vector<Candidate> candidates) {
   for (const Candidate& candidate : candidates) stripes.push_back(candidate.key.stripe);
   const std::vector<Fate> fates = co_await resolve_stripes(cluster_, std::move(stripes), OpenRanges::kKeep);
 
+  const bool is_off = is_garbage_collection_off(cluster_.get_map());
   std::map<DriveId, std::vector<PieceKey>> garbage;
   for (size_t index = 0; index < candidates.size(); ++index) {
     const Candidate& candidate = candidates[index];
-    if (fates[index] == proto::ResolveStripes::GARBAGE) {
+    if (fates[index] == proto::ResolveStripes::GARBAGE && !is_off) {
       garbage[candidate.drive].push_back(candidate.key);
     } else if (fates[index] != proto::ResolveStripes::REFERENCED) {
       schedule_piece(candidate.drive, candidate.key);

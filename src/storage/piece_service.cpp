@@ -2,6 +2,8 @@
 
 #include <functional>
 
+#include "cluster/generation.h"
+
 namespace dcfs::storage {
 namespace {
 
@@ -125,7 +127,14 @@ Task<Result<proto::DeleteStripes::Response>> PieceService::delete_stripes(proto:
                                                                           CallContext& /*context*/) {
   const std::vector<DriveId> own_ids = drives_.list_drive_ids();
   std::map<DriveId, std::vector<PieceKey>> keys_by_drive;
+  if (is_garbage_collection_off(cluster_.get_map())) {
+    co_return Status(ErrorCode::kUnavailable, "garbage collection is off until fsck has run");
+  }
   for (const proto::Stripe& stripe : request.stripes()) {
+    if (!is_current_generation(cluster_.get_map(), get_owner_shard(stripe.id()), request.term())) {
+      co_return make_error(ErrorCode::kStaleVersion, "term {} is not of the generation that owns stripe {}",
+                           request.term(), stripe.id());
+    }
     for (const DriveSlot& location : list_assignments(cluster_.get_map(), stripe.group_id())) {
       if (std::ranges::count(own_ids, location.drive) == 0) continue;
       keys_by_drive[location.drive].push_back({location.slot, stripe.id()});

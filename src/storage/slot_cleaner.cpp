@@ -1,5 +1,6 @@
 #include "storage/slot_cleaner.h"
 
+#include "cluster/generation.h"
 #include "common/log.h"
 
 namespace dcfs::storage {
@@ -32,7 +33,8 @@ Task<> SlotCleaner::clean_slots() {
 
 bool SlotCleaner::is_obsolete(const DriveSlot& location) const {
   const ClusterMap& map = cluster_.get_map();
-  return map.get_groups().find(location.slot.group) != nullptr && !is_assigned(map, location);
+  return map.get_groups().find(location.slot.group) != nullptr && !is_assigned(map, location) &&
+         !is_garbage_collection_off(map);
 }
 
 void SlotCleaner::find_obsolete_slots(DriveId id) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/drive_survey_service.h"
 #include "storage/group_task_worker.h"
 #include "storage/heartbeat_sender.h"
 #include "storage/piece_service.h"
@@ -30,6 +31,7 @@ struct StorageService::Components {
                std::min(kMaxWindowSizePerDrive * options.drives.size(), kMaxWindowSize)),
         inventory_service(cluster, drives, garbage_collector),
         piece_service(cluster, drives, writer, repairer),
+        survey_service(cluster.get_endpoint(), drives),
         heartbeat_sender(cluster, options, drives) {}
 
   StorageOptions options;
@@ -43,6 +45,7 @@ struct StorageService::Components {
   storage::GroupTaskWorker worker;
   storage::InventoryService inventory_service;
   storage::PieceService piece_service;
+  storage::DriveSurveyService survey_service;
   storage::HeartbeatSender heartbeat_sender;
 };
 

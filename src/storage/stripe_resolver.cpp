@@ -3,6 +3,7 @@
 #include <map>
 #include <span>
 
+#include "cluster/generation.h"
 #include "common/log.h"
 
 namespace dcfs::storage {
@@ -27,6 +28,7 @@ Task<> resolve_on_shard(ClusterClient& cluster, ShardId shard, std::span<const s
       DCFS_LOG_DEBUG("shard {} did not resolve {} stripes: {}", shard, batch.size(), response.get_status().to_string());
       co_return;
     }
+    if (!is_current_generation(cluster.get_map(), shard, response->term())) co_return;
     for (int position = 0; position < response->fates_size(); ++position) {
       fates[batch[position]] = response->fates(position);
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "metadata/leader/leadership.h"
+#include "proto/recovery.pb.h"
 
 // The methods of proto/metadata.proto and proto/metadata_state.proto. Each runs in the leadership's scope, and its
 // request outlives it.
@@ -47,6 +48,11 @@ Response<proto::CountStripes> handle_request(Leadership& leadership, const proto
 Response<proto::ListStripes> handle_request(Leadership& leadership, const proto::ListStripes::Request& request);
 Response<proto::GetShardStatistics> handle_request(Leadership& leadership,
                                                    const proto::GetShardStatistics::Request& request);
+
+// In repair_handlers.cpp.
+Response<proto::RepairNamespace> handle_request(Leadership& leadership, const proto::RepairNamespace::Request& request);
+Response<proto::EndNamespaceRepair> handle_request(Leadership& leadership,
+                                                   const proto::EndNamespaceRepair::Request& request);
 
 // In namespace_plan.cpp, participant.cpp and coordinator.cpp.
 Response<proto::InspectInode> handle_request(Leadership& leadership, const proto::InspectInode::Request& request);

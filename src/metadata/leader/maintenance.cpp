@@ -2,6 +2,7 @@
 
 #include <unordered_set>
 
+#include "cluster/generation.h"
 #include "metadata/leader/recall.h"
 #include "proto/storage.pb.h"
 
@@ -134,6 +135,7 @@ Task<std::set<Address>> send_deletions(Leadership& leadership, uint64_t begin_in
   std::set<Address> failed_servers;
   TaskScope calls;
   for (auto& [address, request] : requests) {
+    request.set_term(leadership.term);
     calls.spawn([&]() -> Task<> {
       const auto response = co_await leadership.cluster.get_endpoint().call<proto::DeleteStripes>(
           address, std::move(request), {.timeout = kDeletionTimeout});
@@ -151,6 +153,7 @@ Task<> drain_deletion_queue(Leadership& leadership) {
   uint64_t sent_index = 0;
   std::set<Address> lagging_servers;  // They may have missed entries before `sent_index`.
   while (true) {
+    while (is_garbage_collection_off(leadership.cluster.get_map())) co_await sleep_for(kMaintenanceInterval);
     const proto::ShardRecord shard = read_shard_record(leadership.get_state());
     if (shard.deletion_head() == shard.deletion_tail()) {
       co_await leadership.deletion_queued.wait();

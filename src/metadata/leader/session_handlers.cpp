@@ -44,6 +44,9 @@ Response<proto::OpenSession> handle_request(Leadership& leadership, const proto:
   const TimePoint receipt_time = get_time();
   const SessionId session_id = request.header().session_id();
   if (session_id == 0) co_return make_error(ErrorCode::kInvalidArgument, "session_id is 0");
+  if (read_shard_record(leadership.get_state()).awaits_repair()) {
+    co_return make_error(ErrorCode::kUnavailable, "the recovery of shard {} has not finished", leadership.shard_id);
+  }
   proto::ShardCommand command;
   command.set_open_session_id(session_id);
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));

@@ -16,6 +16,7 @@ ResolveStripes::Response read_fates(const Leadership& leadership, const ResolveS
   const KeyValueReader& state = leadership.get_state();
   const StripeId last_granted_id = make_sharded_id(leadership.shard_id, read_shard_record(state).last_stripe_counter());
   ResolveStripes::Response response;
+  response.set_term(leadership.term);
   for (const StripeId stripe_id : request.stripe_ids()) {
     if (state.get(make_key(Table::kStripes, stripe_id))) {
       response.add_fates(ResolveStripes::REFERENCED);

@@ -78,6 +78,9 @@ Status apply_operation(Update& update, const Command& command) {
     case Command::kForgetTransaction:
       update.erase(make_transaction_key(Table::kDecisions, command.forget_transaction()));
       break;
+    case Command::kEndRepair:
+      update.get_shard_record().clear_awaits_repair();
+      break;
     case Command::OPERATION_NOT_SET:
       break;
   }

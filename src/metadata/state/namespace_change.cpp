@@ -28,6 +28,9 @@ Status check_change_links(const KeyValueReader& state, InodeId inode_id, const N
   if (!inode.is_ok() || inode->attributes().link_count() == 0) {
     return make_error(adds_link ? ErrorCode::kNotFound : ErrorCode::kStaleVersion, "inode {} was removed", inode_id);
   }
+  if (step.has_expected_link_count() && step.expected_link_count() != inode->attributes().link_count()) {
+    return make_error(ErrorCode::kStaleVersion, "the link count of inode {} has changed", inode_id);
+  }
   if (adds_link && S_ISDIR(inode->attributes().mode())) {
     return make_error(ErrorCode::kNotPermitted, "inode {} is a directory and cannot be linked", inode_id);
   }

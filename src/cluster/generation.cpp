@@ -1,0 +1,22 @@
+#include "cluster/generation.h"
+
+#include <algorithm>
+
+namespace dcfs {
+
+bool is_current_generation(const ClusterMap& map, ShardId shard, uint64_t term) {
+  const proto::RaftGroupRecord* record = map.get_raft_groups().find(get_raft_group_of_shard(shard));
+  return get_first_term(term) == (record == nullptr ? 0 : record->generation().first_term());
+}
+
+bool is_garbage_collection_off(const ClusterMap& map) {
+  return std::ranges::any_of(map.get_raft_groups().get_records(),
+                             [](const auto& entry) { return entry.second.awaits_check(); });
+}
+
+std::string describe_raft_group(RaftGroupId raft_group) {
+  if (raft_group == kManagerRaftGroup) return "the manager";
+  return fmt::format("metadata shard {}", get_shard_of_raft_group(raft_group));
+}
+
+}  // namespace dcfs

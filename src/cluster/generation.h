@@ -1,0 +1,20 @@
+#pragma once
+
+#include "cluster/cluster_map.h"
+
+// What the recovery of a Raft group means for the rest of the cluster. See docs/recovery.md.
+namespace dcfs {
+
+// Each generation of a Raft group owns this many terms, from a multiple of it.
+inline constexpr uint64_t kTermsPerGeneration = uint64_t{1} << 30;
+
+constexpr uint64_t get_first_term(uint64_t term) { return term - term % kTermsPerGeneration; }
+
+// True if a leader of `shard` in `term` belongs to the generation that `map` shows.
+bool is_current_generation(const ClusterMap& map, ShardId shard, uint64_t term);
+// True from a recovery until fsck has run. No server deletes a piece meanwhile.
+bool is_garbage_collection_off(const ClusterMap& map);
+// Returns "the manager" or "metadata shard N".
+std::string describe_raft_group(RaftGroupId raft_group);
+
+}  // namespace dcfs

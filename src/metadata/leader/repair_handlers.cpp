@@ -1,0 +1,46 @@
+#include "metadata/leader/coordinator.h"
+#include "metadata/leader/handlers.h"
+
+namespace dcfs::metadata {
+namespace {
+
+constexpr int kMaxRepairStepCount = 1024;
+
+Status check_steps(const proto::RepairNamespace::Request& request) {
+  if (request.steps_size() > kMaxRepairStepCount) {
+    return make_error(ErrorCode::kInvalidArgument, "steps has {} elements, expected at most {}", request.steps_size(),
+                      kMaxRepairStepCount);
+  }
+  for (const proto::NamespaceStep& step : request.steps()) {
+    if (step.has_set_entry()) {
+      DCFS_RETURN_IF_ERROR(check_name(step.set_entry().name()));
+    } else if (step.change_links().link_delta() != 0 && !step.change_links().has_expected_link_count()) {
+      // A repeated request would change the link count twice.
+      return make_error(ErrorCode::kInvalidArgument, "the step for inode {} has link_delta without expected_link_count",
+                        step.inode_id());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Response<proto::RepairNamespace> handle_request(Leadership& leadership,
+                                                const proto::RepairNamespace::Request& request) {
+  DCFS_CO_RETURN_IF_ERROR(check_steps(request));
+  NamespacePlan plan;
+  for (const proto::NamespaceStep& step : request.steps()) plan.add_step(step.inode_id()) = step;
+  if (request.has_new_inode()) *plan.changes[leadership.shard_id].mutable_new_inode() = request.new_inode();
+  DCFS_CO_RETURN_IF_ERROR(co_await execute_plan(leadership, proto::RequestHeader(), std::move(plan)));
+  co_return proto::RepairNamespace::Response();
+}
+
+Response<proto::EndNamespaceRepair> handle_request(Leadership& leadership,
+                                                   const proto::EndNamespaceRepair::Request& /*request*/) {
+  proto::ShardCommand command;
+  command.set_end_repair(true);
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
+  co_return proto::EndNamespaceRepair::Response();
+}
+
+}  // namespace dcfs::metadata

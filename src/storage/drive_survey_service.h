@@ -1,0 +1,20 @@
+#pragma once
+
+#include "proto/recovery.pb.h"
+#include "storage/drive_set.h"
+
+namespace dcfs::storage {
+
+// Serves SurveyDrives, from which a recovery learns where pieces are and which stripe ids were used.
+class DriveSurveyService {
+ public:
+  DriveSurveyService(RpcEndpoint& endpoint, DriveSet& drives);
+
+ private:
+  Task<Result<proto::SurveyDrives::Response>> survey_drives();
+
+  DriveSet& drives_;
+  RpcService service_;
+};
+
+}  // namespace dcfs::storage
