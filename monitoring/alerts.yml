@@ -55,6 +55,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A Raft group has lacked a replica for 15 minutes.
+      - alert: DcfsGarbageCollectionOff
+        expr: dcfs_garbage_collection_off == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: No space is freed after a metadata recovery.
+          description: Run `dcfs fsck`.
       - alert: DcfsServerOut
         expr: dcfs_server_state == 2
         labels: {severity: warning}

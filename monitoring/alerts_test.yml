@@ -40,6 +40,7 @@ tests:
       - {series: dcfs_metadata_fully_replicated, values: 0x30}
       - {series: dcfs_rebuild_remaining_bytes, values: 9x30}
       - {series: dcfs_rebuilt_bytes_total, values: 5x30}
+      - {series: dcfs_garbage_collection_off, values: 1x30}
       - {series: dcfs_available_bytes, values: 9x30}
       - {series: dcfs_usable_bytes, values: 100x30}
       - {series: dcfs_client_errors_total, values: 0+1x30}
@@ -57,6 +58,7 @@ tests:
           - {labels: '{alertname="DcfsClientErrors"}', value: 1}
           - {labels: '{alertname="DcfsDataUnavailable"}', value: 1}
           - {labels: '{alertname="DcfsDriveFailed"}', value: 1}
+          - {labels: '{alertname="DcfsGarbageCollectionOff"}', value: 1}
           - {labels: '{alertname="DcfsManagerUnreachable"}', value: 1}
           - {labels: '{alertname="DcfsMetadataUnderReplicated"}', value: 1}
           - {labels: '{alertname="DcfsMonitorDown"}', value: 1}

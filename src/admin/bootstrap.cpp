@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "admin/recovery/cluster_survey.h"
 #include "proto/metadata.pb.h"
 
 namespace dcfs {
@@ -61,6 +62,21 @@ Task<bool> has_manager_history(RpcEndpoint& endpoint, const std::vector<Descript
     if (!status.is_ok() || status->term() > 1 || !status->leader_address().empty()) co_return true;
   }
   co_return false;
+}
+
+// A new manager would know none of the pieces, and have them deleted.
+Task<Status> check_drives_are_empty(RpcEndpoint& endpoint, const std::vector<Description>& descriptions) {
+  std::vector<proto::ServerRecord> servers;
+  servers.reserve(descriptions.size());
+  for (const Description& description : descriptions) servers.push_back(description.server());
+  DCFS_CO_ASSIGN_OR_RETURN(const auto surveys, co_await recovery::survey_drives(endpoint, std::move(servers)));
+  for (const auto& [id, survey] : surveys) {
+    if (survey.last_stripe_ids().empty()) continue;
+    co_return make_error(ErrorCode::kAlreadyExists,
+                         "the drives of server {} hold pieces, but the metadata is gone: run `dcfs metadata restore`",
+                         id);
+  }
+  co_return Status();
 }
 
 Task<Status> found_manager(RpcEndpoint& endpoint, const std::vector<proto::RaftMember>& founders) {
@@ -124,6 +140,7 @@ Task<Status> initialize_cluster(ClusterClient& cluster, std::vector<Address> add
   DCFS_CO_ASSIGN_OR_RETURN(const auto descriptions, co_await describe_servers(endpoint, addresses));
   DCFS_CO_ASSIGN_OR_RETURN(const auto founders, choose_founders(descriptions, parsed_settings));
   if (!co_await has_manager_history(endpoint, descriptions)) {
+    DCFS_CO_RETURN_IF_ERROR(co_await check_drives_are_empty(endpoint, descriptions));
     DCFS_CO_RETURN_IF_ERROR(co_await found_manager(endpoint, founders));
   }
 

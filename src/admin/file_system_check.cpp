@@ -6,6 +6,7 @@
 #include <map>
 
 #include "admin/bootstrap.h"
+#include "admin/recovery/recovery_check.h"
 #include "codec/stripe_layout.h"
 #include "proto/storage.pb.h"
 
@@ -38,6 +39,7 @@ class Checker {
   Checker(ClusterClient& cluster, FileSystem& file_system) : cluster_(cluster), file_system_(file_system) {}
 
   Task<CheckReport> run() {
+    const uint64_t recovery_term = recovery::find_unchecked_recovery(cluster_.get_map());
     for (ShardId shard = 0; shard < cluster_.get_map().get_shard_count(); ++shard) {
       record_error(co_await check_shard(shard));
     }
@@ -46,6 +48,7 @@ class Checker {
     const auto status = co_await get_cluster_status(cluster_, kMetadataTimeout);
     record_error(status.get_status());
     report_.is_metadata_fully_replicated = status.is_ok() && status->is_metadata_fully_replicated();
+    if (recovery_term != 0) report_.recovery_status = co_await recovery::end_recovery(cluster_, recovery_term, report_);
     co_return std::move(report_);
   }
 

@@ -15,7 +15,10 @@ struct AffectedFile {
 };
 
 struct CheckReport {
-  bool is_clean() const { return affected_files.empty() && errors.empty() && is_metadata_fully_replicated; }
+  bool is_clean() const {
+    return affected_files.empty() && errors.empty() && is_metadata_fully_replicated && !is_garbage_collection_off();
+  }
+  bool is_garbage_collection_off() const { return recovery_status && !recovery_status->is_ok(); }
 
   uint64_t stripe_count = 0;
   uint64_t piece_count = 0;
@@ -28,6 +31,8 @@ struct CheckReport {
   bool is_metadata_fully_replicated = false;
   std::vector<AffectedFile> affected_files;
   std::vector<std::string> errors;  // Parts that could not be checked.
+  // Set if a recovery had turned garbage collection off: success if it is on again, or else why not.
+  std::optional<Status> recovery_status;
 };
 
 // Has the servers read and verify every piece of every referenced stripe, and repair the bad ones in the background.

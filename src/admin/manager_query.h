@@ -1,5 +1,6 @@
 #pragma once
 
+#include "admin/recovery/recovery_advice.h"
 #include "client/client_runtime.h"
 
 namespace dcfs {
@@ -14,10 +15,15 @@ Task<Result<typename Method::Response>> query_manager(ClusterClient& cluster) {
   co_return response;
 }
 
-// The same for a thread other than the client's.
+// The same for a thread other than the client's. Its error says what to do if the manager has lost its quorum.
 template <typename Method>
 Result<typename Method::Response> query_manager(ClientRuntime& client) {
-  return client.get_loop().run_task([&] { return query_manager<Method>(client.get_cluster()); });
+  return client.get_loop().run_task([&]() -> Task<Result<typename Method::Response>> {
+    auto response = co_await query_manager<Method>(client.get_cluster());
+    if (response.is_ok()) co_return response;
+    co_return co_await recovery::explain_manager_failure(client.get_cluster().get_endpoint(),
+                                                         client.get_config().servers, response.get_status());
+  });
 }
 
 }  // namespace dcfs

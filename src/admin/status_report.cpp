@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <cmath>
 
+#include "admin/recovery/recovery_advice.h"
 #include "cluster/cluster_map.h"
 #include "common/units.h"
 #include "runtime/traffic_class.h"
@@ -94,7 +95,7 @@ std::string_view explain_health(const ClusterStatus& status) {
 }
 
 std::vector<std::string> list_faults(const ClusterStatus& status) {
-  std::vector<std::string> faults;
+  std::vector<std::string> faults = recovery::list_recovery_faults(status);
   for (const auto& server : status.servers()) {
     const auto& record = server.record();
     if (record.mode() == proto::REMOVED) continue;
@@ -177,6 +178,8 @@ Json convert_status_to_json(const ClusterStatus& status) {
             {"eta_seconds", status.has_rebuild_eta_seconds() ? Json(status.rebuild_eta_seconds()) : Json()}}},
           {"metadata",
            {{"fully_replicated", status.is_metadata_fully_replicated()},
+            {"raft_groups_without_quorum", status.raft_groups_without_quorum()},
+            {"garbage_collection", status.is_garbage_collection_off() ? "off" : "on"},
             {"leader_servers", status.leader_servers()},
             {"replica_servers", status.replica_servers()}}},
           {"servers", servers}};

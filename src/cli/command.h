@@ -43,6 +43,7 @@ void add_status_commands(CLI::App& app);
 void add_monitor_command(CLI::App& app);
 void add_config_commands(CLI::App& app);
 void add_operations_commands(CLI::App& app);
+void add_metadata_commands(CLI::App& app);
 void add_simulate_command(CLI::App& app);
 void add_fsck_command(CLI::App& app);
 void add_locate_command(CLI::App& app);

@@ -27,6 +27,7 @@ void print_json_report(const CheckReport& report) {
                 {"corrupt", report.corrupt_piece_count},
                 {"unreachable", report.unreachable_piece_count}}},
               {"metadata", {{"fully_replicated", report.is_metadata_fully_replicated}}},
+              {"garbage_collection", report.is_garbage_collection_off() ? "off" : "on"},
               {"affected_files", files},
               {"errors", report.errors}});
 }
@@ -43,6 +44,11 @@ void print_text_report(const CheckReport& report) {
                file.path.empty() ? fmt::format("inode {}", file.inode) : fmt::format("{:?}", file.path));
   }
   for (const std::string& error : report.errors) fmt::print("Not checked: {}\n", error);
+  if (report.is_garbage_collection_off()) {
+    fmt::print("Garbage collection stays off: {}\n", report.recovery_status->get_message());
+  } else if (report.recovery_status) {
+    fmt::print("Garbage collection is on again\n");
+  }
 }
 
 Status run_fsck(const std::filesystem::path& config_path, bool is_json) {

@@ -45,6 +45,7 @@ int main(int argc, char** argv) {
   dcfs::add_monitor_command(app);
   dcfs::add_config_commands(app);
   dcfs::add_operations_commands(app);
+  dcfs::add_metadata_commands(app);
   dcfs::add_fsck_command(app);
   dcfs::add_locate_command(app);
   dcfs::add_bench_commands(app);

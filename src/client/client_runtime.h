@@ -24,6 +24,8 @@ class ClientRuntime {
   // Also creates the file system client. It is disconnected on destruction.
   Status connect_file_system();
 
+  const ClientConfig& get_config() const { return config_; }
+  const Credential& get_credential() const { return credential_; }
   EventLoop& get_loop() { return loop_; }
   ClusterClient& get_cluster() { return *cluster_; }
   FileSystem& get_file_system() { return *file_system_; }

@@ -49,6 +49,8 @@ void add_cluster_metrics(MetricSet& metrics, const ClusterStatus& status) {
   metrics.add_gauge("accepts_writes", "1 if the cluster accepts writes.", status.accepts_writes());
   metrics.add_gauge("metadata_fully_replicated", "1 if every Raft group has all of its replicas.",
                     status.is_metadata_fully_replicated());
+  metrics.add_gauge("garbage_collection_off", "1 from a metadata recovery until fsck has run.",
+                    status.is_garbage_collection_off());
   metrics.add_gauge("raw_capacity_bytes", "The capacity of the drives.", status.raw_bytes());
   metrics.add_gauge("raw_used_bytes", "The space that pieces occupy, with parity.", status.used_raw_bytes());
   metrics.add_gauge("file_bytes", "The size of the stored file data.", status.file_bytes());

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <filesystem>
+
+#include "cluster/cluster_client.h"
+
+namespace dcfs::recovery {
+
+struct BackupSummary {
+  uint32_t shard_count = 0;
+  uint64_t record_count = 0;
+  uint64_t byte_count = 0;
+};
+
+// Writes the state of the manager and of every shard, as of one instant, to `path`. Clients may keep working.
+// Requires the administrator role.
+Task<Result<BackupSummary>> back_up_metadata(ClusterClient& cluster, ClusterId cluster_id, std::filesystem::path path);
+
+}  // namespace dcfs::recovery

@@ -1,0 +1,227 @@
+#include "admin/recovery/cluster_survey.h"
+
+#include <algorithm>
+
+#include "cluster/generation.h"
+
+namespace dcfs::recovery {
+namespace {
+
+constexpr Duration kSurveyTimeout = 2s;
+constexpr Duration kMapTimeout = 30s;
+constexpr Duration kDriveSurveyTimeout = 10min;
+constexpr Duration kDriveOpenTimeout = 1min;
+constexpr Duration kPollInterval = 200ms;
+// Longer than an election after a power cut, and than the leases that the last leader granted.
+constexpr Duration kMinLeaderAbsence = 4s;
+// A leader without a quorum resigns sooner, and its followers give up on it.
+constexpr Duration kMinLeaderPresence = 2500ms;
+constexpr Duration kVerdictTimeout = 30s;
+
+Task<Result<proto::SurveyDrives::Response>> survey_server_drives(RpcEndpoint& endpoint, proto::ServerRecord server) {
+  const TimePoint deadline = get_time() + kDriveOpenTimeout;
+  while (true) {
+    auto response = co_await endpoint.call<proto::SurveyDrives>(server.data_address(), {}, {kDriveSurveyTimeout});
+    if (response.is_ok()) co_return response;
+    // A server that is starting has not registered the method yet.
+    if (response.get_code() != ErrorCode::kUnavailable || get_time() >= deadline) {
+      co_return response.get_status().add_context(fmt::format("cannot survey the drives of server {}", server.id()));
+    }
+    co_await sleep_for(kPollInterval);
+  }
+}
+
+}  // namespace
+
+bool is_before(const proto::LogPosition& left, const proto::LogPosition& right) {
+  return std::pair(left.term(), left.index()) < std::pair(right.term(), right.index());
+}
+
+Task<Result<DriveSurveys>> survey_drives(RpcEndpoint& endpoint, std::vector<proto::ServerRecord> servers) {
+  std::vector<Task<Result<proto::SurveyDrives::Response>>> calls;
+  calls.reserve(servers.size());
+  for (const proto::ServerRecord& server : servers) calls.push_back(survey_server_drives(endpoint, server));
+  auto responses = co_await when_all(std::move(calls));
+  DriveSurveys surveys;
+  for (size_t index = 0; index < servers.size(); ++index) {
+    DCFS_CO_ASSIGN_OR_RETURN(surveys[servers[index].id()], std::move(responses[index]));
+  }
+  co_return surveys;
+}
+
+ClusterSurvey::ClusterSurvey(RpcEndpoint& endpoint, const std::vector<Address>& addresses) : endpoint_(endpoint) {
+  for (const Address& address : addresses) add_address(address);
+}
+
+bool ClusterSurvey::add_address(const Address& address) {
+  const bool is_new = known_addresses_.insert(address).second;
+  if (is_new) addresses_.push_back(address);
+  return is_new;
+}
+
+bool ClusterSurvey::add_addresses(const ClusterMap& map) {
+  bool has_new_address = false;
+  for (const auto& [id, server] : map.get_servers().get_records()) {
+    if (server.mode() != proto::REMOVED) has_new_address |= add_address(server.address());
+  }
+  return has_new_address;
+}
+
+// A server can answer under several addresses.
+void ClusterSurvey::add_server(Server server) {
+  const auto get_id = [](const Server& other) { return other.server().id(); };
+  if (std::ranges::count(servers_, get_id(server), get_id) > 0) return;
+  for (const Address& address : server.peer_addresses()) add_address(address);
+  for (const auto& replica : server.replicas()) {
+    for (const proto::RaftMember& member : replica.status().members()) add_address(member.address());
+  }
+  servers_.push_back(std::move(server));
+}
+
+Task<Status> ClusterSurvey::refresh() {
+  servers_.clear();
+  Status failure;
+  for (size_t index = 0; index < addresses_.size();) {
+    std::vector<Task<Result<Server>>> calls;
+    for (; index < addresses_.size(); ++index) {
+      calls.push_back(endpoint_.call<proto::SurveyServer>(addresses_[index], {}, {kSurveyTimeout}));
+    }
+    for (Result<Server>& server : co_await when_all(std::move(calls))) {
+      if (server.is_ok()) {
+        add_server(*std::move(server));
+      } else if (failure.get_code() != ErrorCode::kPermissionDenied) {
+        failure = server.get_status();
+      }
+    }
+    if (servers_.empty()) co_return failure.add_context(fmt::format("none of {} servers answered", addresses_.size()));
+    DCFS_CO_RETURN_IF_ERROR(co_await update_map());
+    add_addresses(map_);
+  }
+  co_return Status();
+}
+
+Task<Status> ClusterSurvey::update_map() {
+  const Server& source = *std::ranges::max_element(servers_, {}, &Server::map_epoch);
+  for (uint64_t latest_epoch = source.map_epoch(); map_.get_epoch() < latest_epoch;) {
+    proto::WatchMap::Request request;
+    request.set_since_epoch(map_.get_epoch());
+    DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await endpoint_.call<proto::WatchMap>(source.server().address(),
+                                                                                           request, {kMapTimeout}));
+    DCFS_CO_RETURN_IF_ERROR(GroupMirror::validate(response.delta().packed_groups()));
+    map_.apply(response.delta());
+    latest_epoch = response.delta().latest_epoch();
+  }
+  co_return Status();
+}
+
+Task<Result<std::set<RaftGroupId>>> ClusterSurvey::find_lost_groups(uint32_t min_group_count) {
+  struct Observation {
+    bool has_leader = false;
+    TimePoint first_time;
+  };
+  std::map<RaftGroupId, Observation> observations;
+  for (const TimePoint deadline = get_time() + kVerdictTimeout;; co_await sleep_for(kPollInterval)) {
+    const TimePoint start_time = get_time();
+    DCFS_CO_RETURN_IF_ERROR(co_await refresh());
+    std::set<RaftGroupId> lost_groups;
+    std::optional<RaftGroupId> undecided_group;
+    for (RaftGroupId group = 0; group < std::max(min_group_count, get_group_count()); ++group) {
+      const Observation current{has_leader(group), get_time()};
+      Observation& observation = observations.try_emplace(group, current).first->second;
+      if (observation.has_leader != current.has_leader) observation = current;
+      const Duration duration = start_time - observation.first_time;
+      const bool is_in_contact = group == kManagerRaftGroup && std::ranges::any_of(servers_, &Server::is_map_current);
+      if (!current.has_leader && duration >= kMinLeaderAbsence && !is_in_contact) {
+        lost_groups.insert(group);
+      } else if (find_leader(group) == nullptr || (!has_reachable_quorum(group) && duration < kMinLeaderPresence)) {
+        undecided_group = group;
+      }
+    }
+    if (!undecided_group) co_return lost_groups;
+    if (get_time() < deadline) continue;
+    co_return make_error(ErrorCode::kUnavailable,
+                         "{} has not lost its quorum, but its leader keeps changing or cannot be reached from here",
+                         describe_raft_group(*undecided_group));
+  }
+}
+
+Task<Result<DriveSurveys>> ClusterSurvey::survey_drives() const {
+  std::vector<proto::ServerRecord> records;
+  records.reserve(servers_.size());
+  for (const Server& server : servers_) records.push_back(server.server());
+  return recovery::survey_drives(endpoint_, std::move(records));
+}
+
+uint32_t ClusterSurvey::get_group_count() const {
+  uint32_t count = 1 + map_.get_shard_count();
+  for (const Server& server : servers_) {
+    for (const auto& replica : server.replicas()) count = std::max(count, replica.raft_group_id() + 1);
+    for (const auto& generation : server.generations()) count = std::max(count, generation.raft_group_id() + 1);
+  }
+  return count;
+}
+
+proto::RaftGeneration ClusterSurvey::get_generation(RaftGroupId raft_group) const {
+  proto::RaftGeneration latest;
+  for (const Server& server : servers_) {
+    for (const proto::RaftGeneration& generation : server.generations()) {
+      if (generation.raft_group_id() == raft_group && generation.first_term() > latest.first_term())
+        latest = generation;
+    }
+  }
+  return latest;
+}
+
+std::vector<ClusterSurvey::Replica> ClusterSurvey::list_replicas(RaftGroupId raft_group) const {
+  const uint64_t first_term = get_generation(raft_group).first_term();
+  std::vector<Replica> replicas;
+  for (const Server& server : servers_) {
+    for (const auto& replica : server.replicas()) {
+      const proto::LogPosition& last_entry = replica.last_entry();
+      if (replica.raft_group_id() == raft_group && last_entry.index() > 0 && last_entry.term() >= first_term) {
+        replicas.push_back({&server.server(), &replica});
+      }
+    }
+  }
+  std::ranges::sort(replicas, [](const Replica& left, const Replica& right) {
+    return is_before(right.state->last_entry(), left.state->last_entry());
+  });
+  return replicas;
+}
+
+const proto::GetRaftStatus::Response* ClusterSurvey::find_leader(RaftGroupId raft_group) const {
+  for (const Replica& replica : list_replicas(raft_group)) {
+    if (replica.state->status().is_leader()) return &replica.state->status();
+  }
+  return nullptr;
+}
+
+bool ClusterSurvey::has_leader(RaftGroupId raft_group) const {
+  return std::ranges::any_of(list_replicas(raft_group), [](const Replica& replica) {
+    return replica.state->status().is_leader() || !replica.state->status().leader_address().empty();
+  });
+}
+
+std::vector<ServerId> ClusterSurvey::list_missing_voters(RaftGroupId raft_group) const {
+  const std::vector<Replica> replicas = list_replicas(raft_group);
+  if (replicas.empty()) return {};
+  const auto get_replica_id = [](const Replica& replica) { return replica.state->status().replica_id(); };
+  std::vector<ServerId> missing_voters;
+  for (const proto::RaftMember& member : replicas.front().state->status().members()) {
+    if (!member.is_learner() && std::ranges::count(replicas, member.replica_id(), get_replica_id) == 0) {
+      missing_voters.push_back(member.server_id());
+    }
+  }
+  std::ranges::sort(missing_voters);
+  return missing_voters;
+}
+
+bool ClusterSurvey::has_reachable_quorum(RaftGroupId raft_group) const {
+  const std::vector<Replica> replicas = list_replicas(raft_group);
+  if (replicas.empty()) return false;
+  const auto& members = replicas.front().state->status().members();
+  return std::cmp_less(2 * list_missing_voters(raft_group).size(),
+                       std::ranges::count(members, false, &proto::RaftMember::is_learner));
+}
+
+}  // namespace dcfs::recovery

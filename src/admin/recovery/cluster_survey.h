@@ -1,0 +1,68 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cluster/cluster_map.h"
+#include "proto/recovery.pb.h"
+#include "runtime/rpc.h"
+
+namespace dcfs::recovery {
+
+using DriveSurveys = std::map<ServerId, proto::SurveyDrives::Response>;
+
+// What the reachable servers say about themselves. It needs no leader and no map, and finds further servers through
+// those that it has.
+class ClusterSurvey {
+ public:
+  using Server = proto::SurveyServer::Response;
+  struct Replica {
+    const proto::ServerRecord* server = nullptr;
+    const proto::SurveyServer::Replica* state = nullptr;
+  };
+
+  ClusterSurvey(RpcEndpoint& endpoint, const std::vector<Address>& addresses);
+
+  // Returns true if one of the map's servers is new to the survey.
+  bool add_addresses(const ClusterMap& map);
+  // Asks every server again, which invalidates all pointers. Returns an error if none answers.
+  Task<Status> refresh();
+  // Refreshes until each Raft group below `min_group_count`, or known to a server, either has a leader or has had none
+  // for longer than an election and a lease last. Returns the latter.
+  Task<Result<std::set<RaftGroupId>>> find_lost_groups(uint32_t min_group_count);
+  Task<Result<DriveSurveys>> survey_drives() const;
+
+  // In the order of the constructor's addresses, and then of discovery.
+  const std::vector<Server>& get_servers() const { return servers_; }
+  // The newest map that a server has. Its epoch is 0 if none has one.
+  const ClusterMap& get_map() const { return map_; }
+  // The Raft groups are those from 0 to this count - 1.
+  uint32_t get_group_count() const;
+  proto::RaftGeneration get_generation(RaftGroupId raft_group) const;
+  // Returns the replicas that have a log and are not superseded, the most advanced first.
+  std::vector<Replica> list_replicas(RaftGroupId raft_group) const;
+  // Returns null if no reachable replica leads.
+  const proto::GetRaftStatus::Response* find_leader(RaftGroupId raft_group) const;
+  // Returns the voters of the most advanced replica's membership that did not answer, or have lost their log.
+  std::vector<ServerId> list_missing_voters(RaftGroupId raft_group) const;
+  bool has_reachable_quorum(RaftGroupId raft_group) const;
+  // True if a reachable replica leads or follows a leader.
+  bool has_leader(RaftGroupId raft_group) const;
+
+ private:
+  bool add_address(const Address& address);
+  void add_server(Server server);
+  Task<Status> update_map();
+
+  RpcEndpoint& endpoint_;
+  std::vector<Address> addresses_;
+  std::set<Address> known_addresses_;
+  std::vector<Server> servers_;
+  ClusterMap map_;
+};
+
+bool is_before(const proto::LogPosition& left, const proto::LogPosition& right);
+// Asks the data endpoint of each server what its drives hold.
+Task<Result<DriveSurveys>> survey_drives(RpcEndpoint& endpoint, std::vector<proto::ServerRecord> servers);
+
+}  // namespace dcfs::recovery

@@ -1,0 +1,233 @@
+#include "admin/recovery/manager_rewriter.h"
+
+#include <algorithm>
+
+#include "manager/task_rules.h"
+
+namespace dcfs::recovery {
+namespace {
+
+// The ids that follow the last known group are retired, in case groups that hold no reachable piece had them.
+constexpr GroupId kGroupIdMargin = 1024;
+// A map delta is cut only between epochs.
+constexpr GroupId kGroupsPerEpoch = 2048;
+
+struct Holder {
+  uint32_t slot = 0;
+  DriveId drive = 0;
+  uint64_t piece_count = 0;
+  bool was_member = false;
+  bool was_former_member = false;
+};
+
+struct SurveyedGroup {
+  uint32_t width = 0;
+  uint32_t parity_count = 0;
+  std::vector<Holder> holders;
+};
+
+class ManagerRewriter {
+ public:
+  ManagerRewriter(const ManagerSources& sources, uint64_t first_term) : sources_(sources), first_epoch_(first_term) {}
+
+  Result<RewrittenManager> rewrite_state() {
+    add_servers();
+    add_drives();
+    DCFS_RETURN_IF_ERROR(add_groups());
+    for (const auto& [key, setting] : sources_.map.get_setting_records().get_records()) {
+      *get_delta().add_settings() = setting;
+      get_delta().mutable_settings()->rbegin()->set_epoch(first_epoch_);
+    }
+    const uint64_t epoch = get_delta().groups().rbegin()->epoch();
+    get_delta().set_epoch(epoch);
+    proto::ClusterState& cluster = *result_.change.mutable_cluster();
+    cluster = manager::StateUpdate(sources_.state).get_change().cluster();
+    cluster.set_epoch(epoch);
+    cluster.set_is_initialized(true);
+    result_.change.mutable_events()->Assign(sources_.state.get_events().begin(), sources_.state.get_events().end());
+    return std::move(result_);
+  }
+
+ private:
+  proto::MapDelta& get_delta() { return *result_.change.mutable_map(); }
+
+  // With no incarnation on record, each server's first heartbeat counts as a restart.
+  void add_servers() {
+    std::map<ServerId, proto::ServerRecord> servers = sources_.map.get_servers().get_records();
+    for (const proto::ServerRecord& reachable : sources_.reachable_servers) {
+      proto::ServerRecord& record = servers.try_emplace(reachable.id(), reachable).first->second;
+      record.set_address(reachable.address());
+      record.set_data_address(reachable.data_address());
+    }
+    for (auto& [id, record] : servers) {
+      server_domains_[id] = get_failure_domain(record);
+      if (record.mode() == proto::REMOVED) removed_servers_.insert(id);
+      record.set_epoch(first_epoch_);
+      *get_delta().add_servers() = std::move(record);
+      result_.change.add_servers()->set_id(id);
+    }
+  }
+
+  void add_drive(proto::DriveRecord record) {
+    proto::DriveState& state = *result_.change.add_drives();
+    state.set_id(record.id());
+    state.set_restart_epoch(first_epoch_);
+    if (record.id() <= sources_.state.get_drive_count()) {
+      const manager::ManagerState::Drive& known = sources_.state.get_drive(record.id());
+      if (known.record->format_id() == record.format_id()) state.set_failure(known.state.failure());
+    }
+    drive_ids_[{record.server_id(), record.format_id()}] = record.id();
+    record.set_epoch(first_epoch_);
+    *get_delta().add_drives() = std::move(record);
+  }
+
+  void add_drives() {
+    for (const auto& [id, record] : sources_.map.get_drives().get_records()) add_drive(record);
+    for (const auto& [server, survey] : sources_.drives) {
+      if (removed_servers_.contains(server)) continue;
+      for (const proto::SurveyDrives::Drive& drive : survey.drives()) add_surveyed_drive(server, drive);
+    }
+    std::ranges::sort(reachable_drives_);
+  }
+
+  void add_surveyed_drive(ServerId server, const proto::SurveyDrives::Drive& survey) {
+    if (!drive_ids_.contains({server, survey.format_id()})) {
+      proto::DriveRecord record;
+      record.set_id(get_delta().drives_size() + 1);
+      record.set_server_id(server);
+      record.set_index(survey.index());
+      record.set_format_id(survey.format_id());
+      record.set_capacity_bytes(survey.capacity_bytes());
+      add_drive(std::move(record));
+    }
+    const DriveId drive = drive_ids_.at({server, survey.format_id()});
+    if (get_drive(drive).mode() == proto::REMOVED) return;
+    reachable_drives_.push_back(drive);
+    for (const proto::SurveyDrives::Slot& slot : survey.slots()) {
+      SurveyedGroup& group = surveyed_groups_[slot.group_id()];
+      group.width = slot.group_width();
+      group.parity_count = slot.parity_count();
+      group.holders.push_back({slot.slot(), drive, slot.piece_count()});
+    }
+  }
+
+  const proto::DriveRecord& get_drive(DriveId drive) { return get_delta().drives(static_cast<int>(drive) - 1); }
+  uint64_t get_domain(DriveId drive) { return server_domains_.at(get_drive(drive).server_id()); }
+
+  Status add_groups() {
+    const auto& known_groups = sources_.map.get_groups().get_records();
+    const GroupId last_id = std::max(known_groups.empty() ? 0 : known_groups.rbegin()->first,
+                                     surveyed_groups_.empty() ? 0 : surveyed_groups_.rbegin()->first);
+    for (GroupId id = 1; id <= last_id + kGroupIdMargin; ++id) {
+      proto::GroupRecord& record = *get_delta().add_groups();
+      proto::GroupState& state = *result_.change.add_groups();
+      record.set_id(id);
+      record.set_epoch(first_epoch_ + id / kGroupsPerEpoch);
+      record.set_version(first_epoch_);
+      state.set_id(id);
+      DCFS_RETURN_IF_ERROR(fill_group(record, state));
+    }
+    return {};
+  }
+
+  Status fill_group(proto::GroupRecord& record, proto::GroupState& state) {
+    const proto::GroupRecord* known = sources_.map.get_groups().find(record.id());
+    SurveyedGroup group = std::move(surveyed_groups_[record.id()]);
+    if (known != nullptr) {
+      group.width = known->drive_ids_size();
+      group.parity_count = known->parity_count();
+      add_known_holders(*known, group.holders);
+    }
+    std::erase_if(group.holders, [&](const Holder& holder) { return holder.slot >= group.width; });
+    record.set_parity_count(group.parity_count);
+    record.set_is_retired(group.width == 0);
+    record.set_is_closed(record.is_retired() || (known != nullptr && known->is_closed()));
+    if (record.is_retired()) return {};
+    result_.found_group_count += known == nullptr ? 1 : 0;
+    state.mutable_complete_epochs()->Resize(static_cast<int>(group.width), 0);
+    DCFS_RETURN_IF_ERROR(assign_members(group, record));
+    copy_unlisted_holders(known, record, state);
+    for (const proto::SlotAssignment& member : record.former_members()) manager::add_unlisted_holder(member, state);
+    return {};
+  }
+
+  // A drive that did not answer may hold anything that the map assigns to it.
+  static void add_known_holders(const proto::GroupRecord& known, std::vector<Holder>& holders) {
+    const auto get_holder = [&](uint32_t slot, DriveId drive) -> Holder& {
+      const auto position = std::ranges::find_if(
+          holders, [&](const Holder& holder) { return holder.slot == slot && holder.drive == drive; });
+      return position != holders.end() ? *position : holders.emplace_back(slot, drive);
+    };
+    for (int slot = 0; slot < known.drive_ids_size(); ++slot) get_holder(slot, known.drive_ids(slot)).was_member = true;
+    for (const auto& member : known.former_members())
+      get_holder(member.slot(), member.drive_id()).was_former_member = true;
+    for (const auto& destination : known.task_destinations()) get_holder(destination.slot(), destination.drive_id());
+  }
+
+  Status assign_members(SurveyedGroup& group, proto::GroupRecord& record) {
+    std::ranges::sort(group.holders, std::greater(), [](const Holder& holder) {
+      return std::tuple(holder.piece_count, holder.was_member, holder.drive, holder.slot);
+    });
+    auto& members = *record.mutable_drive_ids();
+    members.Resize(static_cast<int>(group.width), 0);
+    std::set<uint64_t> used_domains;
+    for (const Holder& holder : group.holders) {
+      DriveId& member = members[static_cast<int>(holder.slot)];
+      if (member == 0 && used_domains.insert(get_domain(holder.drive)).second) {
+        member = holder.drive;
+      } else if (holder.piece_count > 0 || holder.was_former_member ||
+                 !std::ranges::binary_search(reachable_drives_, holder.drive)) {
+        *record.add_former_members() = manager::make_assignment(holder.slot, holder.drive);
+      }
+      if (holder.was_member && member != holder.drive) ++result_.moved_slot_count;
+    }
+    for (DriveId& member : members) {
+      if (member != 0) continue;
+      DCFS_ASSIGN_OR_RETURN(member, choose_substitute(record.id(), used_domains));
+    }
+    return {};
+  }
+
+  // For a slot whose holder is unknown. Prefers the reachable drives, and takes them in turn.
+  Result<DriveId> choose_substitute(GroupId group, std::set<uint64_t>& used_domains) {
+    for (size_t count = 0; count < reachable_drives_.size(); ++count) {
+      const DriveId drive = reachable_drives_[next_substitute_index_++ % reachable_drives_.size()];
+      if (used_domains.insert(get_domain(drive)).second) return drive;
+    }
+    for (const proto::DriveRecord& drive : get_delta().drives()) {
+      if (used_domains.insert(get_domain(drive.id())).second) return drive.id();
+    }
+    return make_error(ErrorCode::kUnavailable,
+                      "group {} is wider than the {} known failure domains: start more servers", group,
+                      used_domains.size());
+  }
+
+  // They are valid only with the map of the same state.
+  void copy_unlisted_holders(const proto::GroupRecord* known, const proto::GroupRecord& record,
+                             proto::GroupState& state) const {
+    if (known == nullptr || &sources_.map != &sources_.state.get_map()) return;
+    const proto::GroupState& old_state = sources_.state.get_group(record.id()).state;
+    state.set_unlisted_slots(old_state.unlisted_slots());
+    for (const proto::SlotAssignment& holder : old_state.unlisted_holders()) {
+      manager::add_unlisted_holder(holder, state);
+    }
+  }
+
+  const ManagerSources& sources_;
+  const uint64_t first_epoch_;
+  RewrittenManager result_;
+  std::map<ServerId, uint64_t> server_domains_;
+  std::set<ServerId> removed_servers_;
+  std::map<std::pair<ServerId, uint64_t>, DriveId> drive_ids_;  // By server and format id.
+  std::vector<DriveId> reachable_drives_;
+  size_t next_substitute_index_ = 0;
+  std::map<GroupId, SurveyedGroup> surveyed_groups_;
+};
+
+}  // namespace
+
+Result<RewrittenManager> rewrite_manager_state(const ManagerSources& sources, uint64_t first_term) {
+  return ManagerRewriter(sources, first_term).rewrite_state();
+}
+
+}  // namespace dcfs::recovery

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "admin/recovery/cluster_survey.h"
+#include "manager/manager_state.h"
+
+namespace dcfs::recovery {
+
+struct ManagerSources {
+  const manager::ManagerState& state;  // From a survivor or a backup. It may be empty.
+  const ClusterMap& map;               // That of `state`, or a newer one that a server still had.
+  std::vector<proto::ServerRecord> reachable_servers;
+  const DriveSurveys& drives;
+};
+
+struct RewrittenManager {
+  proto::StateChange change;       // From the empty state.
+  uint64_t moved_slot_count = 0;   // Found on another drive than `map` lists.
+  uint64_t found_group_count = 0;  // Unknown to `map`.
+};
+
+// Returns the first state of a new generation of the manager, without the records of Raft groups. Its epochs and group
+// versions start at `first_term`. Each slot's member is the drive that holds most of its pieces, and every other drive
+// that may hold some is a former member. No slot counts as reconciled, so a task completes each one.
+Result<RewrittenManager> rewrite_manager_state(const ManagerSources& sources, uint64_t first_term);
+
+}  // namespace dcfs::recovery

@@ -1,0 +1,198 @@
+#include "admin/recovery/namespace_audit.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "admin/recovery/namespace_snapshot.h"
+
+namespace dcfs::recovery {
+namespace {
+
+proto::EntryRecord make_entry(InodeId inode, uint32_t mode) {
+  proto::EntryRecord entry;
+  entry.set_inode_id(inode);
+  entry.set_file_type(mode & S_IFMT);
+  return entry;
+}
+
+proto::NamespaceStep make_link_count_step(const proto::Attributes& attributes, size_t link_count) {
+  proto::NamespaceStep step;
+  step.set_inode_id(attributes.inode_id());
+  step.mutable_change_links()->set_link_delta(static_cast<int>(link_count) - static_cast<int>(attributes.link_count()));
+  step.mutable_change_links()->set_expected_link_count(attributes.link_count());
+  return step;
+}
+
+class NamespaceAuditor {
+ public:
+  NamespaceAuditor(std::span<const RemoteExport> shards, std::set<ShardId> recovered_shards)
+      : snapshot_(shards), recovered_shards_(std::move(recovered_shards)) {}
+
+  Task<Result<std::vector<Repair>>> find_repairs() {
+    DCFS_CO_RETURN_IF_ERROR(co_await snapshot_.load_transactions());
+    DCFS_CO_RETURN_IF_ERROR(co_await snapshot_.visit_entries(std::bind_front(&NamespaceAuditor::add_entry, this)));
+    std::ranges::sort(file_targets_);
+    is_target_found_.resize(file_targets_.size());
+    DCFS_CO_RETURN_IF_ERROR(co_await snapshot_.visit_inodes(std::bind_front(&NamespaceAuditor::check_inode, this)));
+    for (auto& [id, directory] : directories_) choose_link(directory);
+    break_cycles();
+    for (const auto& [id, directory] : directories_) check_directory(id, directory);
+    if (std::ranges::count(is_target_found_, false) > 0) {
+      DCFS_CO_RETURN_IF_ERROR(co_await snapshot_.visit_entries(std::bind_front(&NamespaceAuditor::check_entry, this)));
+    }
+    co_return std::move(repairs_);
+  }
+
+ private:
+  struct Directory {
+    InodeId parent = 0;  // As its inode has it, or 0 if it has no inode.
+    std::vector<Link> links;
+    const Link* kept_link = nullptr;
+    InodeId walk_start = 0;  // Of the first search for a cycle that reached it.
+  };
+
+  void add_entry(const Link& link, const proto::EntryRecord& entry) {
+    if (S_ISDIR(entry.file_type())) {
+      directories_[entry.inode_id()].links.push_back(link);
+    } else {
+      file_targets_.push_back(entry.inode_id());
+    }
+  }
+
+  void check_inode(const proto::Attributes& attributes) {
+    const InodeId id = attributes.inode_id();
+    if (S_ISDIR(attributes.mode())) {
+      directories_[id].parent = attributes.parent_id();
+      return;
+    }
+    const auto targets = std::ranges::equal_range(file_targets_, id);
+    std::fill_n(is_target_found_.begin() + (targets.begin() - file_targets_.begin()), targets.size(), true);
+    if (targets.empty()) {
+      repairs_.push_back(
+          {{make_link_count_step(attributes, 1)}, make_entry(id, attributes.mode()), "a file had no name"});
+    } else if (targets.size() != attributes.link_count()) {
+      repairs_.push_back({{make_link_count_step(attributes, targets.size())},
+                          {},
+                          fmt::format("set the link count of inode {} to {}", id, targets.size())});
+    }
+  }
+
+  void check_entry(const Link& link, const proto::EntryRecord& entry) {
+    if (S_ISDIR(entry.file_type())) return;
+    const auto target = std::ranges::lower_bound(file_targets_, entry.inode_id());
+    if (!is_target_found_[target - file_targets_.begin()])
+      remove_link(link, entry.inode_id(), "its file does not exist");
+  }
+
+  bool is_recovered(const Link& link) const { return recovered_shards_.contains(get_owner_shard(link.directory)); }
+
+  void choose_link(Directory& directory) const {
+    if (directory.parent == 0 || directory.links.empty()) return;
+    directory.kept_link = &*std::ranges::min_element(directory.links, {}, [&](const Link& link) {
+      return std::pair(is_recovered(link), link.directory != directory.parent);
+    });
+  }
+
+  Directory* find_parent(const Directory& directory) {
+    if (directory.kept_link == nullptr) return nullptr;
+    const auto position = directories_.find(directory.kept_link->directory);
+    return position == directories_.end() ? nullptr : &position->second;
+  }
+
+  // Drops one link of each cycle, if possible one that a recovered shard has.
+  void break_cycles() {
+    for (auto& [id, start] : directories_) {
+      Directory* directory = &start;
+      for (; directory != nullptr && directory->walk_start == 0; directory = find_parent(*directory)) {
+        directory->walk_start = id;
+      }
+      if (directory == nullptr || directory->walk_start != id) continue;
+      Directory* detached = find_parent(*directory);
+      while (detached != directory && !is_recovered(*detached->kept_link)) detached = find_parent(*detached);
+      detached->kept_link = nullptr;
+    }
+  }
+
+  void check_directory(InodeId id, const Directory& directory) {
+    const Link* kept = directory.kept_link;
+    for (const Link& link : directory.links) {
+      if (&link == kept) continue;
+      remove_link(link, id, directory.parent == 0 ? "its directory does not exist" : "its directory has moved");
+    }
+    if (directory.parent == 0 || id == kRootInode) return;
+    const proto::EntryRecord entry = make_entry(id, S_IFDIR);
+    if (kept == nullptr) {
+      repairs_.push_back({{}, entry, "a directory had no name"});
+    } else if (kept->directory != directory.parent) {
+      repairs_.push_back(
+          {{make_entry_step(kept->directory, kept->name, id, entry), make_parent_step(id, kept->directory)},
+           {},
+           fmt::format("corrected the parent of {:?}", get_path(*kept))});
+    }
+  }
+
+  void remove_link(const Link& link, InodeId inode, std::string_view reason) {
+    repairs_.push_back({{make_entry_step(link.directory, link.name, inode, std::nullopt)},
+                        {},
+                        fmt::format("removed {:?}: {}", get_path(link), reason)});
+  }
+
+  std::string get_path(const Link& link) const {
+    std::string path;
+    for (const Link* current = &link;;) {
+      path.insert(0, "/" + current->name);
+      const auto parent = directories_.find(current->directory);
+      if (current->directory == kRootInode || parent == directories_.end()) return path;
+      if (parent->second.kept_link == nullptr) return "/lost+found/" + make_lost_name(current->directory) + path;
+      current = parent->second.kept_link;
+    }
+  }
+
+  NamespaceSnapshot snapshot_;
+  const std::set<ShardId> recovered_shards_;
+  std::vector<InodeId> file_targets_;  // Of every entry that is not a directory.
+  std::vector<bool> is_target_found_;
+  std::map<InodeId, Directory> directories_;
+  std::vector<Repair> repairs_;
+};
+
+}  // namespace
+
+Task<Result<std::set<ShardId>>> list_unrepaired_shards(std::span<const RemoteExport> shards) {
+  std::set<ShardId> unrepaired_shards;
+  const NamespaceSnapshot snapshot(shards);
+  DCFS_CO_RETURN_IF_ERROR(co_await snapshot.visit_table<proto::ShardRecord>(
+      metadata::Table::kShard, [&](ShardId shard, std::string_view, const proto::ShardRecord& record) {
+        if (record.awaits_repair()) unrepaired_shards.insert(shard);
+      }));
+  co_return unrepaired_shards;
+}
+
+Task<Result<std::vector<Repair>>> audit_namespace(std::span<const RemoteExport> shards,
+                                                  std::set<ShardId> recovered_shards) {
+  NamespaceAuditor auditor(shards, std::move(recovered_shards));
+  co_return co_await auditor.find_repairs();
+}
+
+proto::NamespaceStep make_entry_step(InodeId directory, const std::string& name, InodeId expected_inode,
+                                     const std::optional<proto::EntryRecord>& entry) {
+  proto::NamespaceStep step;
+  step.set_inode_id(directory);
+  step.mutable_set_entry()->set_name(name);
+  step.mutable_set_entry()->set_expected_inode_id(expected_inode);
+  if (entry) *step.mutable_set_entry()->mutable_entry() = *entry;
+  return step;
+}
+
+proto::NamespaceStep make_parent_step(InodeId directory, InodeId parent) {
+  proto::NamespaceStep step;
+  step.set_inode_id(directory);
+  step.mutable_change_links()->set_new_parent_id(parent);
+  return step;
+}
+
+std::string make_lost_name(InodeId inode) { return fmt::format("inode-{}", inode); }
+
+}  // namespace dcfs::recovery

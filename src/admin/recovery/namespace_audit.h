@@ -1,0 +1,34 @@
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "admin/recovery/remote_export.h"
+
+namespace dcfs::recovery {
+
+// One atomic correction. Its steps fail if a client has changed what they expect.
+struct Repair {
+  std::vector<proto::NamespaceStep> steps;
+  // If its inode id is not 0, the inode has no name, and gets this entry in /lost+found.
+  proto::EntryRecord lost_entry;
+  std::string description;
+};
+
+// Returns the shards that await a repair. `shards` has the export of each shard.
+Task<Result<std::set<ShardId>>> list_unrepaired_shards(std::span<const RemoteExport> shards);
+
+// Finds where the shards disagree: entries without an inode, inodes without an entry, wrong link counts, directories
+// with two names, and cycles. Transactions that are decided count as finished. Where there is a choice, a shard outside
+// `recovered_shards` is right. It needs 8 bytes of memory for each file, and the names of all directories.
+Task<Result<std::vector<Repair>>> audit_namespace(std::span<const RemoteExport> shards,
+                                                  std::set<ShardId> recovered_shards);
+
+// An `entry` whose inode id is 0 stands for a new inode, and no `entry` removes the name.
+proto::NamespaceStep make_entry_step(InodeId directory, const std::string& name, InodeId expected_inode,
+                                     const std::optional<proto::EntryRecord>& entry);
+proto::NamespaceStep make_parent_step(InodeId directory, InodeId parent);
+// Returns the inode's name in /lost+found.
+std::string make_lost_name(InodeId inode);
+
+}  // namespace dcfs::recovery

@@ -1,0 +1,150 @@
+#include "admin/recovery/namespace_repair.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "admin/recovery/namespace_audit.h"
+
+namespace dcfs::recovery {
+namespace {
+
+constexpr Duration kCallTimeout = 30s;
+constexpr int kMaxRoundCount = 8;
+constexpr size_t kConcurrentRepairCount = 32;
+
+struct Findings {
+  std::set<ShardId> unrepaired_shards;
+  std::vector<Repair> repairs;
+};
+
+struct LostAndFound {
+  InodeId id = 0;
+  std::string name;
+};
+
+template <typename Method>
+Task<Result<typename Method::Response>> call_shard(ClusterClient& cluster, ShardId shard,
+                                                   typename Method::Request request) {
+  request.mutable_header()->set_shard_id(shard);
+  return cluster.call_leader<Method>(get_raft_group_of_shard(shard), std::move(request), kCallTimeout);
+}
+
+Task<Result<Findings>> audit_shards(std::span<const RemoteExport> shards) {
+  Findings findings;
+  DCFS_CO_ASSIGN_OR_RETURN(findings.unrepaired_shards, co_await list_unrepaired_shards(shards));
+  if (findings.unrepaired_shards.empty() || shards.size() == 1) co_return findings;
+  DCFS_CO_ASSIGN_OR_RETURN(findings.repairs, co_await audit_namespace(shards, findings.unrepaired_shards));
+  co_return findings;
+}
+
+Task<Result<Findings>> audit_cluster(ClusterClient& cluster) {
+  DCFS_CO_ASSIGN_OR_RETURN(const std::vector<RemoteExport> exports, co_await open_consistent_exports(cluster));
+  TaskScope renewals;
+  renewals.spawn(keep_exports_open(exports));
+  Result<Findings> findings = co_await audit_shards(std::span(exports).subspan(1));
+  co_await close_exports(exports);
+  co_return findings;
+}
+
+// Only the owner of the root may look into it, because its inodes have lost the protection of their directories.
+Task<Status> create_lost_and_found(ClusterClient& cluster, const std::string& name, const proto::Attributes& root) {
+  proto::RepairNamespace::Request request;
+  proto::EntryRecord entry;
+  entry.set_file_type(S_IFDIR);
+  *request.add_steps() = make_entry_step(kRootInode, name, 0, entry);
+  request.mutable_new_inode()->set_depth(1);
+  proto::Attributes& attributes = *request.mutable_new_inode()->mutable_attributes();
+  attributes.set_mode(S_IFDIR | S_IRWXU);
+  attributes.set_user_id(root.user_id());
+  attributes.set_group_id(root.group_id());
+  attributes.set_parent_id(kRootInode);
+  const auto response = co_await call_shard<proto::RepairNamespace>(cluster, get_owner_shard(kRootInode), request);
+  co_return response.get_code() == ErrorCode::kStaleVersion ? Status() : response.get_status();
+}
+
+// Appends underscores to the name while something other than a directory has it.
+Task<Result<LostAndFound>> find_lost_and_found(ClusterClient& cluster) {
+  proto::Lookup::Request lookup;
+  lookup.set_directory_id(kRootInode);
+  lookup.set_name("lost+found");
+  while (true) {
+    DCFS_CO_ASSIGN_OR_RETURN(const auto found,
+                             co_await call_shard<proto::Lookup>(cluster, get_owner_shard(kRootInode), lookup));
+    const InodeId id = found.inode_id();
+    if (id == 0) {
+      DCFS_CO_RETURN_IF_ERROR(co_await create_lost_and_found(cluster, lookup.name(), found.directory().attributes()));
+      continue;
+    }
+    proto::GetAttributes::Request request;
+    request.set_inode_id(id);
+    DCFS_CO_ASSIGN_OR_RETURN(const auto response,
+                             co_await call_shard<proto::GetAttributes>(cluster, get_owner_shard(id), request));
+    if (S_ISDIR(response.inode().attributes().mode())) co_return LostAndFound{id, lookup.name()};
+    lookup.mutable_name()->push_back('_');
+  }
+}
+
+void link_to_lost_and_found(const LostAndFound& directory, Repair& repair) {
+  const InodeId inode = repair.lost_entry.inode_id();
+  repair.steps.insert(repair.steps.begin(), make_entry_step(directory.id, make_lost_name(inode), 0, repair.lost_entry));
+  if (S_ISDIR(repair.lost_entry.file_type())) repair.steps.push_back(make_parent_step(inode, directory.id));
+  repair.description = fmt::format("created \"/{}/{}\": {}", directory.name, make_lost_name(inode), repair.description);
+}
+
+// A repair that fails is found again by the next audit, unless a client has made it unnecessary.
+Task<> apply_repairs(ClusterClient& cluster, std::span<const Repair> repairs, const Reporter& report, Status& failure) {
+  size_t next_index = 0;
+  TaskScope workers;
+  for (size_t count = 0; count < kConcurrentRepairCount; ++count) {
+    workers.spawn([&]() -> Task<> {
+      while (next_index < repairs.size()) {
+        const Repair& repair = repairs[next_index++];
+        proto::RepairNamespace::Request request;
+        request.mutable_steps()->Assign(repair.steps.begin(), repair.steps.end());
+        const ShardId shard = get_owner_shard(repair.steps.front().inode_id());
+        const auto response = co_await call_shard<proto::RepairNamespace>(cluster, shard, std::move(request));
+        if (response.is_ok()) {
+          report("  " + repair.description);
+        } else {
+          failure = response.get_status();
+        }
+      }
+    });
+  }
+  co_await workers.join();
+}
+
+// Stale entries go first, because /lost+found may be one of them.
+Task<Status> apply_round(ClusterClient& cluster, std::vector<Repair> repairs, const Reporter& report) {
+  const auto lost_inodes =
+      std::ranges::partition(repairs, [](const Repair& repair) { return repair.lost_entry.inode_id() == 0; });
+  Status failure;
+  co_await apply_repairs(cluster, {repairs.begin(), lost_inodes.begin()}, report, failure);
+  if (lost_inodes.empty()) co_return failure;
+  DCFS_CO_ASSIGN_OR_RETURN(const LostAndFound directory, co_await find_lost_and_found(cluster));
+  for (Repair& repair : lost_inodes) link_to_lost_and_found(directory, repair);
+  co_await apply_repairs(cluster, lost_inodes, report, failure);
+  co_return failure;
+}
+
+}  // namespace
+
+Task<Result<bool>> repair_namespace(ClusterClient& cluster, Reporter report) {
+  Status failure;
+  for (int round = 0; round < kMaxRoundCount; ++round) {
+    DCFS_CO_ASSIGN_OR_RETURN(Findings findings, co_await audit_cluster(cluster));
+    if (findings.repairs.empty()) {
+      for (const ShardId shard : findings.unrepaired_shards) {
+        DCFS_CO_RETURN_IF_ERROR(co_await call_shard<proto::EndNamespaceRepair>(cluster, shard, {}));
+      }
+      co_return !findings.unrepaired_shards.empty();
+    }
+    report(fmt::format("Repairing {} differences between the shards:", findings.repairs.size()));
+    failure = co_await apply_round(cluster, std::move(findings.repairs), report);
+  }
+  co_return make_error(ErrorCode::kUnavailable, "the shards still disagree after {} rounds of repairs: {}",
+                       kMaxRoundCount, failure.to_string());
+}
+
+}  // namespace dcfs::recovery

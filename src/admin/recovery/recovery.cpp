@@ -1,0 +1,276 @@
+#include "admin/recovery/recovery.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "admin/bootstrap.h"
+#include "admin/recovery/group_import.h"
+#include "admin/recovery/manager_rewriter.h"
+#include "admin/recovery/memory_store.h"
+#include "admin/recovery/recovery_plan.h"
+#include "admin/recovery/remote_export.h"
+#include "admin/recovery/shard_rewriter.h"
+#include "cluster/generation.h"
+
+namespace dcfs::recovery {
+namespace {
+
+constexpr Duration kManagerTimeout = 30s;
+constexpr Duration kPollInterval = 100ms;
+
+struct LostGroup {
+  StateSource source;
+  std::vector<proto::RaftMember> members;
+  std::optional<GroupImport> import;
+  proto::RaftGeneration generation;
+};
+
+proto::RaftGroupRecord make_record(RaftGroupId id, const auto& members, const Address& leader_address) {
+  proto::RaftGroupRecord record;
+  record.set_id(id);
+  record.mutable_members()->Assign(members.begin(), members.end());
+  record.set_leader_address(leader_address);
+  return record;
+}
+
+class Recovery {
+ public:
+  Recovery(ClusterClient& cluster, const RecoveryOptions& options, const BackupReader* backup)
+      : cluster_(cluster), options_(options), backup_(backup), survey_(cluster.get_endpoint(), options.servers) {}
+
+  Task<Status> run() {
+    DCFS_CO_RETURN_IF_ERROR(co_await plan_recovery());
+    for (const auto& [id, group] : lost_groups_) {
+      options_.report(fmt::format("Recovering {} {}.", describe_raft_group(id), group.source.description));
+    }
+    if (options_.is_dry_run) co_return lost_groups_.empty() ? make_refusal() : Status();
+    if (!lost_groups_.empty()) DCFS_CO_RETURN_IF_ERROR(co_await found_groups());
+    DCFS_CO_RETURN_IF_ERROR(co_await publish_generations());
+    DCFS_CO_ASSIGN_OR_RETURN(const bool was_repaired, co_await repair_namespace(cluster_, options_.report));
+    if (lost_groups_.empty() && !was_repaired) co_return make_refusal();
+    co_return co_await wait_for_quorums();
+  }
+
+ private:
+  Status make_refusal() const {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "the manager and all metadata shards have a quorum, so there is nothing to recover{}",
+                      is_garbage_collection_off(survey_.get_map()) ? "; `dcfs fsck` is the next step" : "");
+  }
+
+  // The manager's state and the drives can reveal further servers and shards, which are then surveyed too.
+  Task<Status> plan_recovery() {
+    if (backup_ != nullptr) group_count_ = backup_->get_header().groups_size();
+    for (bool has_news = true; has_news;) {
+      DCFS_CO_ASSIGN_OR_RETURN(const auto lost_ids, co_await survey_.find_lost_groups(group_count_));
+      group_count_ = std::max(group_count_, survey_.get_group_count());
+      lost_groups_.clear();
+      if (lost_ids.empty()) co_return Status();
+      for (const RaftGroupId id : lost_ids) {
+        DCFS_CO_ASSIGN_OR_RETURN(lost_groups_[id].source, choose_source(survey_, backup_, id));
+      }
+      DCFS_CO_RETURN_IF_ERROR(co_await (is_manager_lost() ? load_manager_state() : check_manager_agrees()));
+      DCFS_CO_ASSIGN_OR_RETURN(drives_, co_await survey_.survey_drives());
+      const uint32_t implied_count = std::max(count_raft_groups(drives_), 1 + get_map().get_shard_count());
+      has_news = survey_.add_addresses(get_map()) || implied_count > group_count_;
+      group_count_ = std::max(group_count_, implied_count);
+    }
+    for (auto& [id, group] : lost_groups_) group.members = choose_members(survey_, get_map(), id);
+    first_term_ = choose_first_term(survey_, backup_);
+    co_return Status();
+  }
+
+  bool is_manager_lost() const { return lost_groups_.contains(kManagerRaftGroup); }
+
+  const ClusterMap& get_map() const {
+    const bool is_state_newer =
+        manager_state_ && manager_state_->get_map().get_epoch() >= survey_.get_map().get_epoch();
+    return is_state_newer ? manager_state_->get_map() : survey_.get_map();
+  }
+
+  Task<Status> load_manager_state() {
+    MemoryStore store;
+    DCFS_CO_RETURN_IF_ERROR(co_await read_source(kManagerRaftGroup, [&](proto::StatePage page) -> Task<Status> {
+      store.add_page(page);
+      co_return Status();
+    }));
+    manager_state_.emplace(store);
+    co_return Status();
+  }
+
+  // Guards against a partition between this machine and replicas that still work.
+  Task<Status> check_manager_agrees() {
+    DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster_, kManagerTimeout));
+    for (const auto& [id, group] : lost_groups_) {
+      const bool is_known = id <= survey_.get_map().get_shard_count();
+      if (!is_known || survey_.has_reachable_quorum(id) ||
+          std::ranges::count(status.raft_groups_without_quorum(), id) > 0)
+        continue;
+      co_return make_error(ErrorCode::kUnavailable,
+                           "the manager is in contact with a quorum of {}, which cannot be reached from here",
+                           describe_raft_group(id));
+    }
+    co_return Status();
+  }
+
+  Task<Status> read_source(RaftGroupId id, PageVisitor visitor) {
+    const StateSource& source = lost_groups_.at(id).source;
+    if (source.kind == StateSource::Kind::kSurvivor) {
+      DCFS_CO_ASSIGN_OR_RETURN(
+          const RemoteExport survivor,
+          co_await open_export(cluster_.get_endpoint(), source.survivor_address, id, proto::OpenStateExport::SURVIVOR));
+      const Status status = co_await survivor.visit_pages(std::move(visitor));
+      co_await survivor.close();
+      co_return status;
+    }
+    if (source.kind == StateSource::Kind::kNone) co_return Status();
+    for (BackupReader::Cursor cursor = backup_->get_start(id);;) {
+      DCFS_CO_ASSIGN_OR_RETURN(std::optional<proto::StatePage> page, backup_->read_page(id, cursor));
+      if (!page) co_return Status();
+      DCFS_CO_RETURN_IF_ERROR(co_await visitor(*std::move(page)));
+    }
+  }
+
+  // Every state is complete on its new servers before the first one replaces anything.
+  Task<Status> found_groups() {
+    std::vector<Task<Status>> imports;
+    for (auto& [id, group] : lost_groups_) {
+      group.import.emplace(cluster_.get_endpoint(), id, group.members);
+      imports.push_back(id == kManagerRaftGroup ? import_manager(group) : import_shard(id, group));
+    }
+    for (const Status& status : co_await when_all(std::move(imports))) DCFS_CO_RETURN_IF_ERROR(status);
+
+    DCFS_CO_RETURN_IF_ERROR(co_await survey_.refresh());
+    for (const auto& [id, group] : lost_groups_) DCFS_CO_RETURN_IF_ERROR(check_source_is_current(id, group.source));
+    for (const auto& [id, group] : lost_groups_) {
+      DCFS_CO_RETURN_IF_ERROR(co_await group.import->activate(group.generation, group.source.position.index()));
+    }
+    co_return Status();
+  }
+
+  Status check_source_is_current(RaftGroupId id, const StateSource& source) const {
+    const std::vector<ClusterSurvey::Replica> replicas = survey_.list_replicas(id);
+    const bool is_outdated = !replicas.empty() && is_before(source.position, replicas.front().state->last_entry());
+    if (!is_outdated && !survey_.has_leader(id)) return {};
+    return make_error(ErrorCode::kStaleVersion, "replicas of {} have returned meanwhile, so nothing was changed",
+                      describe_raft_group(id));
+  }
+
+  Task<Status> import_shard(RaftGroupId id, LostGroup& group) {
+    const ShardId shard = get_shard_of_raft_group(id);
+    const bool has_age = group.source.kind != StateSource::Kind::kSurvivor;
+    const Duration age(has_age ? Executor::get_current().get_wall_time() - backup_->get_header().wall_time_ns() : 0);
+    ShardRewriter rewriter(shard, first_term_, find_last_counter(survey_, drives_, shard), age);
+    DCFS_CO_RETURN_IF_ERROR(co_await read_source(id, [&](proto::StatePage page) -> Task<Status> {
+      DCFS_CO_ASSIGN_OR_RETURN(proto::StatePage rewritten, rewriter.rewrite_page(std::move(page)));
+      co_return co_await group.import->add_page(std::move(rewritten));
+    }));
+    DCFS_CO_ASSIGN_OR_RETURN(proto::StatePage last_page, rewriter.make_last_page());
+    group.generation = rewriter.get_generation();
+    co_return co_await group.import->add_page(std::move(last_page));
+  }
+
+  Task<Status> import_manager(LostGroup& group) {
+    ManagerSources sources{*manager_state_, get_map(), {}, drives_};
+    for (const ClusterSurvey::Server& server : survey_.get_servers())
+      sources.reachable_servers.push_back(server.server());
+    DCFS_CO_ASSIGN_OR_RETURN(RewrittenManager rewritten, rewrite_manager_state(sources, first_term_));
+    options_.report(fmt::format("The drives of {} servers show {} slots that have moved and {} groups that are new.",
+                                drives_.size(), rewritten.moved_slot_count, rewritten.found_group_count));
+    group.generation.set_first_term(first_term_);
+
+    MemoryStore store;
+    manager::ManagerState state(store);
+    state.apply(rewritten.change, store);
+    manager::StateUpdate update(state);
+    for (RaftGroupId id = 0; id < group_count_; ++id) update.put_raft_group(describe_members(id));
+    update.add_event(fmt::format("the manager was recovered {}", group.source.description));
+    state.apply(update.get_change(), store);
+    for (proto::StatePage& page : store.list_pages())
+      DCFS_CO_RETURN_IF_ERROR(co_await group.import->add_page(std::move(page)));
+    co_return Status();
+  }
+
+  // For the manager's first state. The generations of the shards follow in publish_generations().
+  proto::RaftGroupRecord describe_members(RaftGroupId id) const {
+    const auto lost = lost_groups_.find(id);
+    if (lost == lost_groups_.end()) return describe_leader(id);
+    const LostGroup& group = lost->second;
+    proto::RaftGroupRecord record = make_record(id, group.members, group.members.front().address());
+    if (id == kManagerRaftGroup) {
+      *record.mutable_generation() = group.generation;
+      record.set_awaits_check(true);
+    }
+    return record;
+  }
+
+  // Requires that the survey has found the group's leader.
+  proto::RaftGroupRecord describe_leader(RaftGroupId id) const {
+    const proto::GetRaftStatus::Response& leader = *survey_.find_leader(id);
+    proto::RaftGroupRecord record = make_record(id, leader.members(), leader.members(0).address());
+    if (!leader.leader_address().empty()) record.set_leader_address(leader.leader_address());
+    if (const uint64_t first_term = get_first_term(leader.term()); first_term != 0) {
+      *record.mutable_generation() = survey_.get_generation(id);
+      record.mutable_generation()->set_raft_group_id(id);
+      record.mutable_generation()->set_first_term(first_term);
+    }
+    return record;
+  }
+
+  // It works from what the servers say, so it also completes an interrupted recovery.
+  Task<Status> publish_generations() {
+    DCFS_CO_ASSIGN_OR_RETURN(const auto lost_ids, co_await survey_.find_lost_groups(group_count_));
+    if (!lost_ids.empty()) {
+      co_return make_error(ErrorCode::kUnavailable, "{} has elected no leader", describe_raft_group(*lost_ids.begin()));
+    }
+    for (RaftGroupId id = get_raft_group_of_shard(0); id < survey_.get_group_count(); ++id) {
+      proto::RecordRecovery::Request request;
+      *request.mutable_raft_group() = describe_leader(id);
+      if (!request.raft_group().has_generation()) continue;
+      const auto lost = lost_groups_.find(id);
+      request.set_description(fmt::format("{} was recovered{}", describe_raft_group(id),
+                                          lost == lost_groups_.end() ? "" : " " + lost->second.source.description));
+      DCFS_CO_RETURN_IF_ERROR(
+          co_await cluster_.call_leader<proto::RecordRecovery>(kManagerRaftGroup, request, kManagerTimeout));
+    }
+    co_return Status();
+  }
+
+  // The manager learns of the new replicas from heartbeats.
+  Task<Status> wait_for_quorums() {
+    for (const TimePoint deadline = get_time() + kManagerTimeout; get_time() < deadline;
+         co_await sleep_for(kPollInterval)) {
+      DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster_, kManagerTimeout));
+      if (status.raft_groups_without_quorum().empty()) co_return Status();
+    }
+    co_return Status(ErrorCode::kUnavailable, "the manager still reports a Raft group without a quorum");
+  }
+
+  ClusterClient& cluster_;
+  const RecoveryOptions& options_;
+  const BackupReader* backup_;  // May be null.
+  ClusterSurvey survey_;
+  uint32_t group_count_ = 0;
+  std::map<RaftGroupId, LostGroup> lost_groups_;
+  std::optional<manager::ManagerState> manager_state_;  // Set if the manager is lost.
+  DriveSurveys drives_;
+  uint64_t first_term_ = 0;
+};
+
+}  // namespace
+
+Task<Status> recover_metadata(ClusterClient& cluster, RecoveryOptions options) {
+  std::optional<BackupReader> backup;
+  if (options.backup_path) {
+    DCFS_CO_ASSIGN_OR_RETURN(backup, BackupReader::open(*options.backup_path));
+    if (const ClusterId& id = backup->get_header().cluster_id(); id != options.cluster_id) {
+      co_return make_error(ErrorCode::kInvalidArgument, "{} is a backup of another cluster: its id is {}, not {}",
+                           options.backup_path->string(), id, options.cluster_id);
+    }
+  }
+  Recovery recovery(cluster, options, backup ? &*backup : nullptr);
+  co_return co_await recovery.run();
+}
+
+}  // namespace dcfs::recovery

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "admin/file_system_check.h"
+
+// The part of fsck that ends a recovery.
+namespace dcfs::recovery {
+
+// Returns the first term of the latest recovery that awaits fsck, or 0.
+uint64_t find_unchecked_recovery(const ClusterMap& map);
+// Turns garbage collection on again, unless `report` is incomplete or an absent server may have pieces of its
+// unavailable stripes. `first_term` is what find_unchecked_recovery() returned before the check.
+Task<Status> end_recovery(ClusterClient& cluster, uint64_t first_term, const CheckReport& report);
+
+}  // namespace dcfs::recovery

@@ -1,0 +1,114 @@
+#include "admin/recovery/recovery_plan.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/generation.h"
+
+namespace dcfs::recovery {
+namespace {
+
+// Terms stay below 2^62, with room for a million recoveries after a clock that was far ahead.
+constexpr int64_t kMaxClockGeneration = (int64_t{1} << 32) - (1 << 20);
+
+std::string describe_position(const proto::LogPosition& position) {
+  return fmt::format("term {}, index {}", position.term(), position.index());
+}
+
+StateSource make_survivor_source(const ClusterSurvey& survey, RaftGroupId raft_group) {
+  const std::vector<ClusterSurvey::Replica> survivors = survey.list_replicas(raft_group);
+  const ClusterSurvey::Replica& best = survivors.front();
+  const std::vector<ServerId> missing_voters = survey.list_missing_voters(raft_group);
+  const std::string loss = survey.has_reachable_quorum(raft_group)
+                               ? "the last changes, because too many replicas have old disks"
+                               : fmt::format("changes that only servers {} stored", fmt::join(missing_voters, ", "));
+  return {StateSource::Kind::kSurvivor, best.server->address(), best.state->last_entry(),
+          fmt::format("from the replica on server {} ({}), the most advanced of {}. May be lost: {}", best.server->id(),
+                      describe_position(best.state->last_entry()), survivors.size(), loss)};
+}
+
+}  // namespace
+
+Result<StateSource> choose_source(const ClusterSurvey& survey, const BackupReader* backup, RaftGroupId raft_group) {
+  const proto::LogPosition* saved = backup == nullptr ? nullptr : backup->find_position(raft_group);
+  if (!survey.list_replicas(raft_group).empty()) {
+    StateSource survivor = make_survivor_source(survey, raft_group);
+    if (saved == nullptr || !is_before(survivor.position, *saved)) return survivor;
+  }
+  if (saved != nullptr) {
+    const Duration time(backup->get_header().wall_time_ns());
+    return StateSource{StateSource::Kind::kBackup, "", *saved,
+                       fmt::format("from the backup ({}). Lost: its changes since {:%F %T} UTC",
+                                   describe_position(*saved), fmt::gmtime(time / 1s))};
+  }
+  if (raft_group == kManagerRaftGroup && survey.get_map().get_epoch() > 0) {
+    return StateSource{.description = "from the map that the running servers have. Lost: the event log"};
+  }
+  if (backup != nullptr)
+    return StateSource{.description = "empty, because it is newer than the backup. Lost: its files"};
+  return make_error(ErrorCode::kNotFound,
+                    "no replica of {} is reachable: start one of its servers, or run `dcfs metadata restore`",
+                    describe_raft_group(raft_group));
+}
+
+std::vector<proto::RaftMember> choose_members(const ClusterSurvey& survey, const ClusterMap& map,
+                                              RaftGroupId raft_group) {
+  const std::vector<ClusterSurvey::Server>& servers = survey.get_servers();
+  const size_t target_count = get_raft_replica_count(map.get_settings());
+  std::vector<proto::RaftMember> members;
+  std::set<uint64_t> domains;
+  for (size_t step = 0; step < servers.size() && members.size() < target_count; ++step) {
+    const proto::ServerRecord& server = servers[(raft_group * target_count + step) % servers.size()].server();
+    const proto::ServerRecord* known = map.get_servers().find(server.id());
+    if (known != nullptr && known->mode() == proto::REMOVED) continue;
+    if (!domains.insert(get_failure_domain(server)).second) continue;
+    proto::RaftMember& member = members.emplace_back();
+    member.set_replica_id(get_random()() | 1);
+    member.set_server_id(server.id());
+    member.set_address(server.address());
+  }
+  return members;
+}
+
+// The clock orders two recoveries of which the second finds no trace of the first.
+uint64_t choose_first_term(const ClusterSurvey& survey, const BackupReader* backup) {
+  uint64_t highest = survey.get_map().get_epoch();
+  for (const ClusterSurvey::Server& server : survey.get_servers()) {
+    for (const auto& generation : server.generations()) highest = std::max(highest, generation.first_term());
+    for (const auto& replica : server.replicas()) {
+      highest = std::max({highest, replica.status().term(), replica.last_entry().index()});
+    }
+  }
+  if (backup != nullptr) {
+    for (const auto& group : backup->get_header().groups()) {
+      highest = std::max({highest, group.position().term(), group.position().index()});
+    }
+  }
+  const int64_t seconds =
+      std::clamp<int64_t>(Duration(Executor::get_current().get_wall_time()) / 1s, 0, kMaxClockGeneration);
+  return std::max<uint64_t>(highest / kTermsPerGeneration + 2, seconds) * kTermsPerGeneration;
+}
+
+uint64_t find_last_counter(const ClusterSurvey& survey, const DriveSurveys& drives, ShardId shard) {
+  uint64_t counter = survey.get_generation(get_raft_group_of_shard(shard)).id_floor();
+  for (const auto& [server, drive_survey] : drives) {
+    for (const StripeId stripe : drive_survey.last_stripe_ids()) {
+      if (get_owner_shard(stripe) == shard) counter = std::max(counter, stripe - make_sharded_id(shard, 0));
+    }
+  }
+  return counter;
+}
+
+uint32_t count_raft_groups(const DriveSurveys& drives) {
+  uint32_t count = 0;
+  for (const auto& [server, drive_survey] : drives) {
+    for (const StripeId stripe : drive_survey.last_stripe_ids()) {
+      count = std::max(count, get_raft_group_of_shard(get_owner_shard(stripe)) + 1);
+    }
+  }
+  return count;
+}
+
+}  // namespace dcfs::recovery

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "cluster/cluster_client.h"
+#include "proto/recovery.pb.h"
+
+namespace dcfs::recovery {
+
+using PageVisitor = std::function<Task<Status>(proto::StatePage)>;
+
+// A snapshot that a server holds of its replica.
+struct RemoteExport {
+  // Visits the keys in [begin_key, end_key). Every table of every state machine begins below the default `end_key`.
+  Task<Status> visit_pages(PageVisitor visitor, std::string begin_key = "", std::string end_key = "\xff") const;
+  // An export that is not closed expires.
+  Task<> close() const;
+
+  RpcEndpoint* endpoint = nullptr;
+  Address address;
+  RaftGroupId raft_group = 0;
+  uint64_t id = 0;
+  proto::LogPosition position;
+};
+
+Task<Result<RemoteExport>> open_export(RpcEndpoint& endpoint, Address address, RaftGroupId raft_group,
+                                       proto::OpenStateExport::Kind kind);
+// Exports the manager, at index 0, and every shard, all as of one instant. Clients wait for about two round trips.
+Task<Result<std::vector<RemoteExport>>> open_consistent_exports(ClusterClient& cluster);
+// Never returns. It keeps the exports from expiring while others are read.
+Task<> keep_exports_open(const std::vector<RemoteExport>& exports);
+Task<> close_exports(const std::vector<RemoteExport>& exports);
+
+}  // namespace dcfs::recovery

@@ -1,0 +1,84 @@
+#include "admin/recovery/shard_rewriter.h"
+
+#include <algorithm>
+
+#include "admin/recovery/memory_store.h"
+#include "metadata/state/apply.h"
+#include "runtime/executor.h"
+
+namespace dcfs::recovery {
+namespace {
+
+using metadata::Table;
+
+// Covers the ids that left no piece behind: 2,000 clients need 23 hours of writing to be granted this many.
+constexpr uint64_t kIdMargin = uint64_t{1} << 38;
+// Separates two restores of one backup even if nothing remembers the first.
+constexpr uint64_t kIdsPerSecond = uint64_t{1} << 20;
+constexpr uint64_t kCounterLimit = uint64_t{1} << kShardShift;
+
+bool belongs_to_session(Table table) {
+  return table == Table::kSessions || table == Table::kOutcomes || table == Table::kWriteLeases ||
+         table == Table::kLocks || table == Table::kSessionLocks || table == Table::kStripeRanges;
+}
+
+}  // namespace
+
+ShardRewriter::ShardRewriter(ShardId shard, uint64_t first_term, uint64_t last_known_counter, Duration age)
+    : shard_(shard), last_known_counter_(last_known_counter), age_(std::max<Duration>(age, 0s)) {
+  generation_.set_raft_group_id(get_raft_group_of_shard(shard));
+  generation_.set_first_term(first_term);
+}
+
+Result<proto::StatePage> ShardRewriter::rewrite_page(proto::StatePage page) {
+  proto::StatePage rewritten;
+  for (proto::StatePage::Pair& pair : *page.mutable_pairs()) {
+    if (pair.key().empty()) return make_error(ErrorCode::kCorruption, "shard {} has an empty key", shard_);
+    const Table table = metadata::get_key_table(pair.key());
+    if (belongs_to_session(table)) continue;
+    if (table == Table::kShard) DCFS_RETURN_IF_ERROR(rewrite_shard_record(*pair.mutable_value()));
+    if (table == Table::kInodes) DCFS_RETURN_IF_ERROR(rewrite_inode(*pair.mutable_value()));
+    *rewritten.add_pairs() = std::move(pair);
+  }
+  return rewritten;
+}
+
+Result<proto::StatePage> ShardRewriter::make_last_page() {
+  if (generation_.id_floor() != 0) return proto::StatePage();
+  MemoryStore store;
+  proto::ShardCommand command;
+  command.set_time_ns(Executor::get_current().get_wall_time());
+  metadata::apply_command(shard_, 1, command, store, nullptr);
+  return rewrite_page(store.list_pages().front());
+}
+
+Status ShardRewriter::rewrite_shard_record(std::string& value) {
+  proto::ShardRecord record;
+  if (!record.ParseFromString(value) || record.schema_version() > metadata::kSchemaVersion) {
+    return make_error(ErrorCode::kUnsupported, "shard {} has schema version {}, but this release supports up to {}",
+                      shard_, record.schema_version(), metadata::kSchemaVersion);
+  }
+  const uint64_t own_counter = std::max(record.last_inode_counter(), record.last_stripe_counter());
+  const uint64_t id_floor = std::max(last_known_counter_, own_counter + age_ / 1s * kIdsPerSecond) + kIdMargin;
+  if (id_floor >= kCounterLimit - kIdMargin) {
+    return make_error(ErrorCode::kNoSpace, "shard {} has too few ids left for a state that is {} old", shard_,
+                      format_duration(age_));
+  }
+  generation_.set_id_floor(id_floor);
+  record.set_last_inode_counter(id_floor);
+  record.set_last_stripe_counter(id_floor);
+  record.set_awaits_repair(true);
+  value = record.SerializeAsString();
+  return {};
+}
+
+// A client that has a file open ignores attributes whose version is below one that it has seen.
+Status ShardRewriter::rewrite_inode(std::string& value) const {
+  proto::InodeRecord inode;
+  if (!inode.ParseFromString(value)) return make_error(ErrorCode::kCorruption, "shard {} has an invalid inode", shard_);
+  inode.mutable_attributes()->set_version(std::max(inode.attributes().version(), generation_.first_term()));
+  value = inode.SerializeAsString();
+  return {};
+}
+
+}  // namespace dcfs::recovery
