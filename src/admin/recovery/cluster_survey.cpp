@@ -1,6 +1,7 @@
 #include "admin/recovery/cluster_survey.h"
 
 #include <algorithm>
+#include <span>
 
 #include "cluster/generation.h"
 
@@ -80,18 +81,23 @@ void ClusterSurvey::add_server(Server server) {
 
 Task<Status> ClusterSurvey::refresh() {
   servers_.clear();
+  silent_addresses_.clear();
+  starting_address_.reset();
   Status failure;
   for (size_t index = 0; index < addresses_.size();) {
     std::vector<Task<Result<Server>>> calls;
-    for (; index < addresses_.size(); ++index) {
-      calls.push_back(endpoint_.call<proto::SurveyServer>(addresses_[index], {}, {kSurveyTimeout}));
+    for (const Address& address : std::span(addresses_).subspan(index)) {
+      calls.push_back(endpoint_.call<proto::SurveyServer>(address, {}, {kSurveyTimeout}));
     }
     for (Result<Server>& server : co_await when_all(std::move(calls))) {
+      const Address address = addresses_[index++];
       if (server.is_ok()) {
         add_server(*std::move(server));
-      } else if (failure.get_code() != ErrorCode::kPermissionDenied) {
-        failure = server.get_status();
+        continue;
       }
+      silent_addresses_.push_back(address);
+      if (server.get_code() == ErrorCode::kUnavailable) starting_address_ = address;
+      if (failure.get_code() != ErrorCode::kPermissionDenied) failure = server.get_status();
     }
     if (servers_.empty()) co_return failure.add_context(fmt::format("none of {} servers answered", addresses_.size()));
     DCFS_CO_RETURN_IF_ERROR(co_await update_map());
@@ -137,8 +143,12 @@ Task<Result<std::set<RaftGroupId>>> ClusterSurvey::find_lost_groups(uint32_t min
         undecided_group = group;
       }
     }
-    if (!undecided_group) co_return lost_groups;
+    if (!undecided_group && (lost_groups.empty() || !starting_address_)) co_return lost_groups;
     if (get_time() < deadline) continue;
+    if (!undecided_group) {
+      co_return make_error(ErrorCode::kUnavailable, "the server at {} is still starting, and may have replicas of {}",
+                           *starting_address_, describe_raft_group(*lost_groups.begin()));
+    }
     co_return make_error(ErrorCode::kUnavailable,
                          "{} has not lost its quorum, but its leader keeps changing or cannot be reached from here",
                          describe_raft_group(*undecided_group));

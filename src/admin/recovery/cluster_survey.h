@@ -34,6 +34,7 @@ class ClusterSurvey {
 
   // In the order of the constructor's addresses, and then of discovery.
   const std::vector<Server>& get_servers() const { return servers_; }
+  const std::vector<Address>& get_silent_addresses() const { return silent_addresses_; }
   // The newest map that a server has. Its epoch is 0 if none has one.
   const ClusterMap& get_map() const { return map_; }
   // The Raft groups are those from 0 to this count - 1.
@@ -58,6 +59,8 @@ class ClusterSurvey {
   std::vector<Address> addresses_;
   std::set<Address> known_addresses_;
   std::vector<Server> servers_;
+  std::vector<Address> silent_addresses_;
+  std::optional<Address> starting_address_;  // Of a server that is still opening its replicas.
   ClusterMap map_;
 };
 

@@ -41,6 +41,9 @@ class Recovery {
 
   Task<Status> run() {
     DCFS_CO_RETURN_IF_ERROR(co_await plan_recovery());
+    if (!lost_groups_.empty() && !survey_.get_silent_addresses().empty()) {
+      options_.report(fmt::format("No answer from {}.", fmt::join(survey_.get_silent_addresses(), ", ")));
+    }
     for (const auto& [id, group] : lost_groups_) {
       options_.report(fmt::format("Recovering {} {}.", describe_raft_group(id), group.source.description));
     }

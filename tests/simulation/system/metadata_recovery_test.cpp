@@ -2,8 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "admin/bootstrap.h"
-#include "admin/service_modes.h"
+#include "admin/recovery/remote_export.h"
 #include "cluster/generation.h"
+#include "proto/storage.pb.h"
 #include "simulation/system/recovery_fixture.h"
 
 namespace dcfs {
@@ -113,14 +114,10 @@ TEST_P(LostGroupTest, AQuorumThatWasPausedDuringARecoveryIsDeleted) {
   expect_clean_cluster(fixture);
 }
 
-TEST_P(LostGroupTest, AnInterruptedRecoveryCanBeRunAgain) {
-  RecoveryFixture fixture;
-  fixture.write_directories("/d", 3);
-  ASSERT_OK(fixture.back_up());
-  fixture.erase_replicas(GetParam());
-  // Each attempt gets a little further after its plan than the one before.
+// Kills each attempt a little later after its plan than the one before, until one ends.
+void restore_with_interruptions(RecoveryFixture& fixture) {
   std::optional<Status> outcome;
-  for (Duration lifetime = 0s; !outcome; lifetime = lifetime * 3 / 2 + 500us) {
+  for (Duration lifetime = 0s; !outcome; lifetime = lifetime * 9 / 8 + 200us) {
     SimulatedClient& client = fixture.cluster.add_unconnected_client(Role::kAdministrator);
     fixture.output.clear();
     client.process->run_function([&] {
@@ -133,6 +130,14 @@ TEST_P(LostGroupTest, AnInterruptedRecoveryCanBeRunAgain) {
     fixture.cluster.crash_client(client);
   }
   ASSERT_TRUE(outcome->is_ok() || outcome->get_code() == ErrorCode::kAlreadyExists) << outcome->to_string();
+}
+
+TEST_P(LostGroupTest, AnInterruptedRecoveryCanBeRunAgain) {
+  RecoveryFixture fixture;
+  fixture.write_directories("/d", 3);
+  ASSERT_OK(fixture.back_up());
+  fixture.erase_replicas(GetParam());
+  restore_with_interruptions(fixture);
   expect_clean_cluster(fixture);
 }
 
@@ -253,6 +258,16 @@ TEST_P(SeededRecoveryTest, RestoringOneShardLeavesATreeWithEveryFileThatStillHas
   EXPECT_TRUE(restored_contents == surviving_contents)
       << restored_contents.size() << " of " << surviving_contents.size();
   change_tree_at_random(fixture, 30);
+  expect_clean_cluster(fixture);
+}
+
+TEST_P(SeededRecoveryTest, AnInterruptedRestoreOfEverythingCanBeRunAgain) {
+  RecoveryFixture fixture(GetParam());
+  fixture.write_directories("/d", 3);
+  ASSERT_OK(fixture.back_up());
+  fixture.erase_stores(fixture.list_running_servers(), "");
+  fixture.cluster.get_simulator().set_network_delay(100us, 3ms);
+  restore_with_interruptions(fixture);
   expect_clean_cluster(fixture);
 }
 
@@ -422,6 +437,76 @@ TEST(MetadataRecoveryTest, AClientThatStaysConnectedSeesTheRestoredStateAndLoses
   ASSERT_OK(client.close(reopened));
   fixture.expected["/file"] += "end";
   EXPECT_TREE(fixture.expected);
+}
+
+TEST(MetadataRecoveryTest, TheMapOfRunningServersReplacesAManagerWithoutABackup) {
+  RecoveryFixture fixture;
+  fixture.write_directories("/d", 3);
+  fixture.erase_replicas(kManagerRaftGroup);
+  ASSERT_OK(fixture.recover_quorum());
+  EXPECT_THAT(fixture.output, HasSubstr("from the map that the running servers have"));
+  expect_clean_cluster(fixture);
+  EXPECT_EQ(fixture.cluster.get_administrator().cluster->get_map().get_settings().grace_period, 10s);
+}
+
+TEST(MetadataRecoveryTest, DeletionsFromAnEarlierGenerationAreRefused) {
+  RecoveryFixture fixture;
+  const InodeId inode = fixture.write_file("/file", 100);
+  proto::DeleteStripes::Request request;
+  *request.add_stripes() =
+      fixture.writer.run([&](FileSystem& files) { return files.list_extents(inode); })->front().stripe();
+  request.set_term(list_terms(fixture, get_raft_group_of_shard(0), false).front());
+  ASSERT_OK(fixture.back_up());
+  fixture.erase_replicas(get_raft_group_of_shard(0));
+  ASSERT_OK(fixture.restore());
+  expect_clean_cluster(fixture);
+
+  SimulatedClient& old_leader = fixture.cluster.get_administrator();
+  for (const ServerId id : fixture.list_running_servers()) {
+    const Address& address = fixture.cluster.get_server(id).record.data_address();
+    const auto response = fixture.cluster.run(
+        old_leader, [&] { return old_leader.endpoint->call<proto::DeleteStripes>(address, request); });
+    EXPECT_EQ(response.get_code(), ErrorCode::kStaleVersion);
+  }
+  EXPECT_TREE(fixture.expected);
+}
+
+TEST(MetadataRecoveryTest, AnAbandonedBackupPausesAShardForOneSecondAndCannotBeConfirmed) {
+  RecoveryFixture fixture;
+  const RaftGroupId raft_group = get_raft_group_of_shard(0);
+  const Address leader = fixture.cluster.get_server(fixture.cluster.find_leader(raft_group)).record.address();
+  SimulatedClient& client = fixture.cluster.get_administrator();
+  const auto source = fixture.cluster.run(client, [&] {
+    return recovery::open_export(*client.endpoint, leader, raft_group, proto::OpenStateExport::LEADER);
+  });
+  const TimePoint start_time = fixture.cluster.get_simulator().get_time();
+  fixture.write_file("/file", 100);
+  EXPECT_THAT((fixture.cluster.get_simulator().get_time() - start_time) / 1ms,
+              testing::AllOf(testing::Gt(900), testing::Lt(1200)));
+
+  proto::ConfirmStateExport::Request request;
+  request.set_raft_group_id(raft_group);
+  request.set_export_id(source->id);
+  const auto confirm = [&] { return client.endpoint->call<proto::ConfirmStateExport>(leader, request); };
+  EXPECT_EQ(fixture.cluster.run(client, confirm).get_code(), ErrorCode::kStaleVersion);
+  fixture.run_for(2min);
+  EXPECT_EQ(fixture.cluster.run(client, confirm).get_code(), ErrorCode::kNotFound);
+}
+
+TEST(MetadataRecoveryTest, ServersThatAreStillOpeningTheirReplicasAreNotTakenForLost) {
+  RecoveryFixture fixture;
+  ASSERT_OK(fixture.back_up());
+  const std::vector<ServerId> voters = fixture.list_voters(kSecondShard);
+  for (const ServerId id : voters) {
+    fixture.cluster.crash_server(id);
+    SimulatedServer& server = fixture.cluster.get_server(id);
+    server.process->run_function([&] {
+      server.transport = server.process->create_transport(Role::kServer);
+      server.control_endpoint = std::make_unique<RpcEndpoint>(*server.transport);
+      EXPECT_TRUE(server.control_endpoint->listen(server.record.address()).is_ok());
+    });
+  }
+  EXPECT_THAT(fixture.restore().get_message(), HasSubstr("is still starting"));
 }
 
 TEST(MetadataRecoveryTest, GroupsWithAQuorumAreRefused) {
