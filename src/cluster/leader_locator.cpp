@@ -18,6 +18,9 @@ constexpr Duration kDirectQueryInterval = 2s;
 constexpr Duration kQueryIntervalPerServer = 400us;
 // How long the map's server may go without relaying an answer before the replicas are asked directly.
 constexpr Duration kMapServerSilence = 200ms;
+// The same, for a leader that the replicas follow. The map's server may be cut off from it, as a server that is its own
+// source certainly is, and must find another route before its heartbeats are overdue.
+constexpr Duration kRelayedLeaderSilence = 300ms;
 // The manager is founded on the servers with the lowest ids, which usually come first.
 constexpr size_t kPreferredSeedCount = 5;
 // If most replicas have not answered by then, they are asked through other servers.
@@ -105,7 +108,10 @@ Task<> LeaderLocator::run_search(RaftGroupId raft_group, bool ask_leader_first) 
   const TimePoint start_time = get_time();
   Address relay = group.failed_search_count == 0 ? map_server_ : Address();
   while (!is_found && get_time() < start_time + kSearchDuration) {
-    if (get_time() >= std::max(start_time, group.last_replica_response_time) + kMapServerSilence) relay.clear();
+    const bool is_leader_silent =
+        get_time() >= std::max(start_time, group.last_election_report_time) + kRelayedLeaderSilence;
+    if (is_leader_silent || get_time() >= std::max(start_time, group.last_replica_response_time) + kMapServerSilence)
+      relay.clear();
     for (const Address& address : list_candidates(raft_group)) start_query({address, address == relay ? "" : relay});
     if (get_time() >= start_time + kIndirectQueryDelay)
       std::ranges::for_each(list_indirect_routes(raft_group), start_query);
@@ -166,6 +172,7 @@ Task<std::optional<Route>> LeaderLocator::query_replica(RaftGroupId raft_group, 
   if (status.is_ok()) group.answering_replicas.insert(route.destination);
   if (!status.is_ok() || status->term() < std::max(group.leader_term, group.first_term)) co_return std::nullopt;
   group.last_replica_response_time = get_time();
+  if (status->leader_address().empty()) group.last_election_report_time = get_time();
   if (!status->leader_address().empty() || group.reported_members.empty()) {
     group.reported_members.clear();
     for (const auto& member : status->members()) group.reported_members.push_back(member.address());
