@@ -37,8 +37,16 @@ Task<Status> set_service_mode(ClusterClient& cluster, ServerOrDrive target, prot
   if (target.drive_index) request.set_drive_index(*target.drive_index);
   request.set_mode(mode);
   request.set_force(is_forced);
-  co_return (co_await cluster.call_leader<proto::SetServiceMode>(kManagerRaftGroup, request, kCallTimeout))
-      .get_status();
+  DCFS_CO_RETURN_IF_ERROR(co_await cluster.wait_for_map(kCallTimeout));
+  for (const TimePoint deadline = get_time() + kCallTimeout;;) {
+    request.set_known_epoch(cluster.get_map().get_epoch());
+    const auto response = co_await cluster.call_leader<proto::SetServiceMode>(kManagerRaftGroup, request, kCallTimeout);
+    if (response.get_code() != ErrorCode::kStaleVersion) co_return response.get_status();
+    if (!co_await cluster.wait_for_epoch(request.known_epoch() + 1, deadline)) {
+      co_return make_error(ErrorCode::kTimeout, "the cluster map stays at epoch {}: {}", request.known_epoch(),
+                           response.get_status().get_message());
+    }
+  }
 }
 
 Task<Status> wait_until_drained(ClusterClient& cluster, ServerOrDrive target, Duration timeout) {

@@ -128,6 +128,12 @@ Result<ModeChange> check_mode_request(const ClusterView& view, const proto::SetS
     if (!change.drive) return make_error(ErrorCode::kNotFound, "{} has no drive {}", name, request.drive_index());
     name = fmt::format("drive {} of {}", request.drive_index(), name);
   }
+  const auto is_outdated = [&](const auto& record) {
+    return request.known_epoch() != 0 && request.known_epoch() < record.epoch() && record.mode() != change.mode;
+  };
+  if (change.drive ? is_outdated(*view.state.get_drive(*change.drive).record) : is_outdated(*server->record)) {
+    return make_error(ErrorCode::kStaleVersion, "{} has changed since known_epoch {}", name, request.known_epoch());
+  }
   DCFS_RETURN_IF_ERROR(check_change(view, change, request.force(), is_metadata_redundant)
                            .add_context(fmt::format("{} cannot be {}", name, describe_mode(change.mode))));
   return change;

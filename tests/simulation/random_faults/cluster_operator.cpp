@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kWaitTimeout = 5s;
 constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kDelayBeforeForcedRemoval = 90s;
 
 }  // namespace
 
@@ -45,12 +46,20 @@ void ClusterOperator::begin_maintenance(ServerId server, Duration duration) {
 
 // Sets the mode repeatedly, because a drive that is replaced meanwhile starts out in service.
 Task<bool> ClusterOperator::drain_and_remove(ServerOrDrive target) {
-  while (!abandoned_servers_.contains(target.server) && (co_await set_mode(target, proto::DRAINING)).is_ok()) {
+  const TimePoint removal_time = get_time() + kDelayBeforeForcedRemoval;
+  while (!lost_servers_.contains(target.server) && (co_await set_mode(target, proto::DRAINING)).is_ok()) {
     last_error_ = co_await wait_until_drained(*client_.cluster, target, kWaitTimeout);
     if (last_error_.is_ok() && (co_await set_mode(target, proto::REMOVED)).is_ok()) co_return true;
+    if (get_time() >= removal_time) co_await remove_lost_servers();
     co_await sleep_for(kRetryDelay);
   }
   co_return false;
+}
+
+Task<> ClusterOperator::remove_lost_servers() {
+  for (const ServerId id : std::set(lost_servers_)) {
+    std::ignore = co_await set_service_mode(*client_.cluster, {id, std::nullopt}, proto::REMOVED, /*is_forced=*/true);
+  }
 }
 
 Task<> ClusterOperator::return_to_service(ServerOrDrive target, TimePoint time) {

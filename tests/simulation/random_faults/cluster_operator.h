@@ -17,8 +17,9 @@ class ClusterOperator {
   // Drains `target`, and removes it or, after `cancellation_delay`, returns it to service. `on_end` runs outside of
   // any process, and is told whether the target was removed.
   void begin_drain(ServerOrDrive target, std::optional<Duration> cancellation_delay, std::function<void(bool)> on_end);
-  // A server that is lost for good may stay listed in groups until it is removed by force.
-  void abandon_drain(ServerId server) { abandoned_servers_.insert(server); }
+  // After a power loss, groups wait for a lost server until it is removed by force. The operator does that if a drain
+  // is slow, and gives up a drain of that server.
+  void report_loss(ServerId server) { lost_servers_.insert(server); }
   void begin_maintenance(ServerId server, Duration duration);
 
   bool is_idle() const { return client_.scope->get_task_count() == 0; }
@@ -27,12 +28,13 @@ class ClusterOperator {
 
  private:
   Task<bool> drain_and_remove(ServerOrDrive target);
+  Task<> remove_lost_servers();
   Task<> return_to_service(ServerOrDrive target, TimePoint time);
   Task<Status> set_mode(ServerOrDrive target, proto::ServiceMode mode);
 
   SimulatedCluster& cluster_;
   SimulatedClient& client_;
-  std::set<ServerId> abandoned_servers_;
+  std::set<ServerId> lost_servers_;
   Status last_error_;
 };
 

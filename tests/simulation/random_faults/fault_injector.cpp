@@ -352,7 +352,7 @@ void FaultInjector::lose_domain() {
   budget_.begin_fault(victim->domain);
   for (const ServerId id : servers) {
     lost_servers_.insert(id);
-    operator_.abandon_drain(id);
+    operator_.report_loss(id);
     if (is_silent) simulator_.set_host_isolated(cluster_.get_server(id).host, true);
     stop_server(cluster_.get_server(id));
   }

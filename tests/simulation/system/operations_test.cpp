@@ -114,6 +114,16 @@ TEST_F(OperationsTest, DrainEndsAlthoughLossesLeaveFewerServersThanTheStripeWidt
   EXPECT_TRUE(list_unreadable_files().empty());
 }
 
+TEST_F(OperationsTest, ADelayedCopyOfARequestDoesNotUndoALaterOne) {
+  proto::SetServiceMode::Request request;
+  request.set_server_id(7);
+  request.set_mode(proto::DRAINING);
+  request.set_known_epoch(get_map().get_epoch());
+  for (int copy = 0; copy < 2; ++copy) ASSERT_TRUE(call_manager<proto::SetServiceMode>(request).is_ok());
+  ASSERT_TRUE(set_mode({7, {}}, proto::IN_SERVICE).is_ok());
+  EXPECT_EQ(call_manager<proto::SetServiceMode>(request).get_code(), ErrorCode::kStaleVersion);
+}
+
 TEST_F(OperationsTest, RollingRestartWithLongOutagesRebuildsNothing) {
   for (ServerId id = 0; id < 12; ++id) {
     const Status status = run_procedure(enter_maintenance, id, 10s);
