@@ -55,6 +55,9 @@ class ShardStateMachine final : public StateMachine {
     leadership_.reset();
   }
 
+  // The next leader would wait for such a session for a whole term again.
+  bool is_ready_for_transfer() const override { return !leadership_->sessions.has_expiring_session(); }
+
  private:
   Replica& replica_;
   ClusterClient& cluster_;

@@ -45,6 +45,8 @@ class StateMachine {
   // Called when it stops leading, and before destruction if it leads. Never called from inside one of the state
   // machine's own coroutines, so it may cancel them.
   virtual void stop_leadership() = 0;
+  // While it leads: false if a change of leader would be unusually costly now. It postpones only requested transfers.
+  virtual bool is_ready_for_transfer() const { return true; }
 };
 
 }  // namespace dcfs

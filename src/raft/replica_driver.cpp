@@ -267,6 +267,9 @@ Result<ReplicaDriver::Outcome> ReplicaDriver::change_membership(const proto::Cha
 
 Result<Future<Status>> ReplicaDriver::transfer_leadership(ReplicaId replica_id) {
   DCFS_RETURN_IF_ERROR(check_serving());
+  if (!state_machine_->is_ready_for_transfer()) {
+    return make_error(ErrorCode::kUnavailable, "Raft group {} postpones a change of leader", identity_.raft_group_id);
+  }
   DCFS_RETURN_IF_ERROR(core_.transfer_leadership(replica_id, get_time()));
   request_step();
   return replica_id == identity_.replica_id ? make_ready_future() : serving_ended_;

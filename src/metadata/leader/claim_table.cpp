@@ -53,7 +53,9 @@ Claim ClaimTable::enqueue(InodeId inode_id, ClaimMode mode, Range range) {
 
 bool ClaimTable::has_pending_change(InodeId inode_id) const {
   const auto queue = queues_.find(inode_id);
-  return queue != queues_.end() && queue->second.nodes.size() > queue->second.mode_counts[to_index(ClaimMode::kRead)];
+  if (queue == queues_.end()) return false;
+  const auto& counts = queue->second.mode_counts;
+  return queue->second.nodes.size() > counts[to_index(ClaimMode::kRead)] + counts[to_index(ClaimMode::kReadData)];
 }
 
 bool ClaimTable::has_exclusive_claim(InodeId inode_id) const {
@@ -62,7 +64,9 @@ bool ClaimTable::has_exclusive_claim(InodeId inode_id) const {
 }
 
 bool ClaimTable::has_conflict(const Node& left, const Node& right) {
-  if (left.mode == ClaimMode::kExclusive || right.mode == ClaimMode::kExclusive) return true;
+  if (left.mode == ClaimMode::kExclusive || right.mode == ClaimMode::kExclusive) {
+    return left.mode != ClaimMode::kReadData && right.mode != ClaimMode::kReadData;
+  }
   return (left.mode == ClaimMode::kWrite || right.mode == ClaimMode::kWrite) && left.range.overlaps(right.range);
 }
 

@@ -12,9 +12,10 @@ namespace dcfs::metadata {
 
 enum class ClaimMode {
   kRead,       // Reads a range. Excludes overlapping kWrite claims.
+  kReadData,   // The same, but for extents and the size, which no transaction changes.
   kUpdate,     // A mutation that the log alone orders, so that any number of them share a batch.
-  kWrite,      // Leases or changes a range. Excludes overlapping kRead and kWrite claims.
-  kExclusive,  // Belongs to a prepared transaction. Excludes every other claim.
+  kWrite,      // Leases or changes a range. Excludes overlapping claims that read or write.
+  kExclusive,  // Belongs to a prepared transaction. Excludes every other claim but kReadData.
 };
 
 // The operations in flight on each inode. A claim is admitted once no earlier claim conflicts with it, so nothing
@@ -28,7 +29,7 @@ class ClaimTable {
   };
   struct Queue {
     std::list<Node> nodes;
-    std::array<size_t, 4> mode_counts{};
+    std::array<size_t, 5> mode_counts{};
   };
 
  public:

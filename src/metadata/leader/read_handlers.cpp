@@ -24,8 +24,9 @@ std::optional<proto::LeasedAttributes> lease_child(Leadership& leadership, Inode
 }
 
 // Returns a claim under which no other session has buffered writes to `range`.
-Task<Claim> claim_for_reading(Leadership& leadership, InodeId inode_id, Range range, SessionId session_id) {
-  Claim claim = co_await leadership.claims.acquire(inode_id, ClaimMode::kRead, range);
+Task<Claim> claim_for_reading(Leadership& leadership, InodeId inode_id, ClaimMode mode, Range range,
+                              SessionId session_id) {
+  Claim claim = co_await leadership.claims.acquire(inode_id, mode, range);
   co_await recall_write_leases(leadership, inode_id, range, session_id);
   co_return std::move(claim);
 }
@@ -79,7 +80,8 @@ Response<proto::GetAttributes> read_state(Leadership& leadership, const proto::G
     co_await wait_for_buffered_writes(leadership, request.inode_id());
     recalled = {};
   }
-  const Claim claim = co_await claim_for_reading(leadership, request.inode_id(), recalled, session_id);
+  const Claim claim =
+      co_await claim_for_reading(leadership, request.inode_id(), ClaimMode::kRead, recalled, session_id);
   DCFS_CO_ASSIGN_OR_RETURN(const auto inode, read_inode(leadership.get_state(), request.inode_id()));
   proto::GetAttributes::Response response;
   *response.mutable_inode() = leadership.lease_attributes(inode.attributes(), session_id);
@@ -106,7 +108,8 @@ Response<proto::GetExtents> read_state(Leadership& leadership, const proto::GetE
     }
     claim.reset();
     claimed = dependent;
-    claim.emplace(co_await claim_for_reading(leadership, request.inode_id(), claimed, session_id));
+    claim.emplace(
+        co_await claim_for_reading(leadership, request.inode_id(), ClaimMode::kReadData, claimed, session_id));
   }
 }
 

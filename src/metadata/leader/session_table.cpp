@@ -1,10 +1,13 @@
 #include "metadata/leader/session_table.h"
 
+#include <algorithm>
+
 namespace dcfs::metadata {
 namespace {
 
 // Long enough to flush a full write buffer to slow drives.
 constexpr Duration kRecallTimeout = 2min;
+constexpr Duration kOverdueRenewalDelay = 1s;
 
 }  // namespace
 
@@ -32,6 +35,12 @@ void SessionTable::remove(SessionId session_id) {
 std::shared_ptr<Session> SessionTable::find(SessionId session_id) const {
   const auto position = sessions_.find(session_id);
   return position == sessions_.end() ? nullptr : position->second;
+}
+
+bool SessionTable::has_expiring_session() const {
+  return std::ranges::any_of(sessions_, [](const auto& entry) {
+    return !entry.second->is_dormant && get_time() >= entry.second->expiry - kSessionTerm + kOverdueRenewalDelay;
+  });
 }
 
 void SessionTable::acknowledge_term(SessionId session_id) {

@@ -45,6 +45,8 @@ class SessionTable {
   // Adds or updates a session. An inherited one may hold read leases from an earlier leader, unless it is dormant.
   void mirror(SessionId session_id, const proto::SessionRecord& record, bool is_inherited);
   void remove(SessionId session_id);
+  // True if a session has missed a renewal, and is not dormant yet.
+  bool has_expiring_session() const;
   // Returns null if the session is closed.
   std::shared_ptr<Session> find(SessionId session_id) const;
   Session& get(SessionId session_id) const { return *sessions_.at(session_id); }

@@ -1,5 +1,6 @@
 // Causes of long delays that the random fault simulation has found.
 #include "admin/service_modes.h"
+#include "client/stripe_io.h"
 #include "simulation/system/fault_fixture.h"
 
 namespace dcfs {
@@ -47,6 +48,57 @@ TEST(LatencyBoundTest, ALeaderIsReachedThroughAServerThatHasNoReplica) {
   EXPECT_TRUE(
       client.run([](FileSystem& files) { return files.create_inode(kRootInode, "a", {S_IFDIR | 0755}); }).is_ok());
   EXPECT_LT(cluster.get_now() - start_time, 2s);
+}
+
+TEST(LatencyBoundTest, AServerThatIsCutOffFromTheManagersLeaderReportsThroughARelayInTime) {
+  SimulatedClusterOptions options = make_options(8, "0s");
+  options.settings["membership.down_timeout"] = "1500ms";
+  ClusterWithFiles cluster(options);
+  const std::string leader_host = cluster.get_server(cluster.find_leader(kManagerRaftGroup)).host;
+  for (const ServerId id : {5, 6, 7})
+    cluster.get_simulator().set_link_blocked(cluster.get_server(id).host, leader_host, true);
+  const auto has_lost_server = [](const auto& status) {
+    return std::ranges::any_of(status.servers(),
+                               [](const auto& server) { return server.record().state() != proto::UP; });
+  };
+  EXPECT_FALSE(cluster.wait_for_status(has_lost_server, 10s));
+}
+
+TEST(LatencyBoundTest, AReadOfADeletedStripeDoesNotWaitForSilentServers) {
+  ClusterWithFiles cluster(make_options(5, "60s"));
+  cluster.write_files(1, kBlockSize);
+  TestClient client(cluster);
+  const InodeId inode = client.lookup("0")->inode_id();
+  const proto::Stripe stripe =
+      client.run([&](FileSystem& files) { return files.list_extents(inode); })->front().stripe();
+  ASSERT_TRUE(client.remove("0").is_ok());
+  cluster.run_for(5s);
+  ClusterClient& view = *client.get_client().cluster;
+  const proto::GroupRecord& group = *view.get_map().get_groups().find(stripe.group_id());
+  for (const int slot : {0, 1})
+    set_cut_off(cluster, client, view.get_map().find_server_of_drive(group.drive_ids(slot))->id(), true);
+  const TimePoint start_time = cluster.get_now();
+  const auto read_stripe = [&](FileSystem&) -> Task<ErrorCode> {
+    StripeReader reader(view);
+    co_return (co_await reader.read(stripe, 0, kBlockSize, {})).get_code();
+  };
+  EXPECT_EQ(client.run(read_stripe), ErrorCode::kNotFound);
+  EXPECT_LT(cluster.get_now() - start_time, 1s);
+}
+
+TEST(LatencyBoundTest, ALeaderIsNotMovedWhileACrashedClientsSessionExpires) {
+  ClusterWithFiles cluster(make_options(8, "60s"));
+  TestClient client(cluster);
+  TestClient other(cluster);
+  cluster.crash_client(client.get_client());
+  const TimePoint start_time = cluster.get_now();
+  cluster.run_for(2500ms);
+  SimulatedClient& administrator = cluster.add_rpc_client(Role::kAdministrator);
+  const ServerId leader = cluster.find_leader(get_raft_group_of_shard(0));
+  ASSERT_TRUE(
+      cluster.run(administrator, [&] { return enter_maintenance(*administrator.cluster, leader, 5s); }).is_ok());
+  other.make_directory("a");
+  EXPECT_LT(cluster.get_now() - start_time, 5400ms);
 }
 
 TEST(LatencyBoundTest, AWriterDoesNotWaitForTheTimeoutOfItsMapSource) {

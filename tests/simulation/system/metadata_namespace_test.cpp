@@ -198,6 +198,24 @@ class MetadataTransactionTest : public MetadataTest {
   InodeId target_id = create_directory_on(2);
 };
 
+TEST_F(MetadataTransactionTest, ATransactionThatWaitsForALeaseDoesNotDelayReadsOfTheFilesData) {
+  const InodeId file_id = first.create(source_id, "file", S_IFREG);
+  ASSERT_TRUE(second.get_attributes(target_id)->inode().has_read_lease());
+  second.answers_recalls = false;
+  const auto link = first.start<proto::Link>(target_id, make_link(target_id, "link", file_id));
+  get_simulator().run_for(100ms);
+  proto::GetExtents::Request request;
+  request.set_inode_id(file_id);
+  request.mutable_range()->set_end(kMiB);
+  const auto read = second.start<proto::GetExtents>(file_id, request);
+  get_simulator().run_for(100ms);
+  ASSERT_TRUE(read.is_ready());
+  EXPECT_FALSE(second.wait(read)->inode().has_read_lease());
+  EXPECT_FALSE(link.is_ready());
+  second.release_recalled_leases();
+  EXPECT_EQ(first.wait(link).get_code(), kOk);
+}
+
 TEST_F(MetadataTransactionTest, ARenameIsAtomicForReadersWheneverEitherLeaderCrashes) {
   get_simulator().set_network_delay(1ms, 1ms);
   for (int round = 0; round < 40; ++round) {
