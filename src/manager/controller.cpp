@@ -97,6 +97,7 @@ Result<proto::Heartbeat::Response> Controller::answer_heartbeat(const proto::Hea
     const std::optional<DriveId> drive = membership_.find_drive(id, report);
     if (!drive || !report.failure().empty()) continue;
     space_.observe_drive(*drive, report.used_bytes());
+    planner_.observe_bandwidth(*drive, report.bandwidth());
     if (!has_current_slots) continue;
     for (const proto::SlotUsage& usage : report.slots()) monitor_.observe_usage(*drive, usage);
   }

@@ -12,6 +12,23 @@ constexpr int64_t kTaskCostBytes = 64 * kKiB;
 constexpr int64_t kPieceCostBytes = 16 * kKiB;
 // Pieces that are rebuilt onto a server that was recently out may soon have to be rebuilt again.
 constexpr double kMaxDestinationDowntimeScore = 0.6;
+// A drive with this many times less bandwidth than the median would be the tail of the rebuild.
+constexpr uint64_t kSlowBandwidthFactor = 4;
+
+std::set<DriveId> select_slow_drives(std::span<const DriveId> drives, const std::map<DriveId, uint64_t>& bandwidths) {
+  std::vector<std::pair<uint64_t, DriveId>> ranking;
+  for (const DriveId drive : drives) {
+    const auto position = bandwidths.find(drive);
+    if (position != bandwidths.end() && position->second > 0) ranking.emplace_back(position->second, drive);
+  }
+  const auto median = ranking.begin() + std::ssize(ranking) / 2;
+  std::ranges::nth_element(ranking, median);
+  std::set<DriveId> slow_drives;
+  for (const auto& [bandwidth, drive] : std::span(ranking.begin(), median)) {
+    if (bandwidth < median->first / kSlowBandwidthFactor) slow_drives.insert(drive);
+  }
+  return slow_drives;
+}
 
 }  // namespace
 
@@ -21,6 +38,8 @@ int64_t get_slot_cost(const GroupAssessment& assessment) {
 
 void DestinationChooser::update_candidates() {
   stable_drives_ = select_stable_drives(view_.state, view_.topology.up_drives, kMaxDestinationDowntimeScore);
+  slow_drives_ = select_slow_drives(view_.topology.up_drives, bandwidths_);
+  std::erase_if(stable_drives_, [&](DriveId drive) { return slow_drives_.contains(drive); });
 }
 
 void DestinationChooser::forecast_task(GroupId group, const TaskGoal& goal) {
@@ -110,6 +129,14 @@ void DestinationChooser::charge_task(GroupId group, const Destinations& destinat
   }
 }
 
+void DestinationChooser::mark_sources(proto::GroupTask& task) const {
+  const std::vector<DriveId>& spares = charges_.at(task.group_id()).spares;
+  for (proto::GroupTask::Source& source : *task.mutable_sources()) {
+    source.set_is_spare(std::ranges::count(spares, source.drive_id()) > 0);
+    source.set_is_slow(slow_drives_.contains(source.drive_id()));
+  }
+}
+
 DestinationChooser::Charge& DestinationChooser::reset_charge(GroupId group, SlotMask replaced_slots) {
   release_task(group);
   const GroupAssessment& assessment = view_.monitor.get_assessment(group);
@@ -118,7 +145,7 @@ DestinationChooser::Charge& DestinationChooser::reset_charge(GroupId group, Slot
   charge.stored_bytes = assessment.slot_bytes;
   if ((replaced_slots & assessment.unreachable_slots) == 0) return charge;
   for (const DriveId member : view_.state.get_group(group).record->drive_ids()) {
-    if (!view_.state.get_drive(member).is_up()) continue;
+    if (!view_.state.get_drive(member).is_up() || slow_drives_.contains(member)) continue;
     charge.readers.push_back(member);
     load_.add_reads(member, charge.bytes);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "manager/cluster_view.h"
@@ -14,6 +15,8 @@ class DestinationChooser {
  public:
   explicit DestinationChooser(const ClusterView& view) : view_(view), load_(view.table) {}
 
+  // Takes the measured bytes per second from a heartbeat, or 0 if they are unknown.
+  void observe_bandwidth(DriveId drive, uint64_t bandwidth) { bandwidths_[drive] = bandwidth; }
   // Call it before each round of choices.
   void update_candidates();
 
@@ -27,7 +30,8 @@ class DestinationChooser {
   void charge_task(GroupId group, const Destinations& destinations);
   void release_task(GroupId group);
 
-  const std::vector<DriveId>& get_spares(GroupId group) const { return charges_.at(group).spares; }
+  // Marks the spare and the slow sources of the charged `task`.
+  void mark_sources(proto::GroupTask& task) const;
 
  private:
   struct Charge {
@@ -45,7 +49,9 @@ class DestinationChooser {
 
   ClusterView view_;
   placement::RebuildLoad load_;
-  std::vector<DriveId> stable_drives_;
+  std::map<DriveId, uint64_t> bandwidths_;
+  std::set<DriveId> slow_drives_;
+  std::vector<DriveId> stable_drives_;  // Without the slow ones.
   std::map<GroupId, Charge> charges_;
   std::map<DriveId, int64_t> reserved_bytes_;  // The space that unfinished tasks will take.
 };

@@ -166,8 +166,9 @@ void RebuildPlanner::send_task(GroupId id, const TaskGoal& goal) {
   const ServerId worker = view_.state.get_drive(group.record->task_destinations(0).drive_id()).record->server_id();
   // The most-read groups go first. Among the unread, the largest do, which shortens the tail.
   const uint64_t priority = assessment.client_read_bytes + get_slot_cost(assessment);
-  sink_.put_task(worker, describe_task(view_.state, group, assessment, chooser_.get_spares(id), goal.traffic_class),
-                 priority);
+  proto::GroupTask description = describe_task(view_.state, group, assessment, goal.traffic_class);
+  chooser_.mark_sources(description);
+  sink_.put_task(worker, std::move(description), priority);
   // Urgent tasks stay where they are, since the backlog of suspended ones says nothing about a worker's speed.
   stragglers_.remove_task(id, false);
   if (goal.traffic_class == TrafficClass::kGentleRebuild && (goal.replaced_slots & assessment.unreachable_slots) != 0) {

@@ -22,6 +22,7 @@ class RebuildPlanner {
   // Call it when any drive record changes.
   void observe_topology();
   void observe_result(proto::GroupTaskResult result);
+  void observe_bandwidth(DriveId drive, uint64_t bandwidth) { chooser_.observe_bandwidth(drive, bandwidth); }
 
   // The monitor must be current, and `update` must be applied before the next call.
   void plan_changes(StateUpdate& update);

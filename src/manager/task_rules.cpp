@@ -177,8 +177,7 @@ bool has_drive_changed_since_task(const ManagerState& state, const ManagerState:
 }
 
 proto::GroupTask describe_task(const ManagerState& state, const ManagerState::Group& group,
-                               const GroupAssessment& assessment, std::span<const DriveId> spares,
-                               TrafficClass traffic_class) {
+                               const GroupAssessment& assessment, TrafficClass traffic_class) {
   const proto::GroupRecord& record = *group.record;
   proto::GroupTask task;
   task.set_group_id(record.id());
@@ -205,7 +204,6 @@ proto::GroupTask describe_task(const ManagerState& state, const ManagerState::Gr
     source.set_slot(slot);
     source.set_drive_id(drive);
     source.set_is_reconciled(is_trusted);
-    source.set_is_spare(std::ranges::find(spares, drive) != spares.end());
   };
   for (uint32_t slot = 0; slot < assessment.width; ++slot) {
     add_source(slot, record.drive_ids(slot), (trusted_slots & get_slot_bit(slot)) != 0);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "manager/group_monitor.h"
@@ -46,8 +45,7 @@ bool is_task_outdated(const ManagerState& state, const ManagerState::Group& grou
 bool has_drive_changed_since_task(const ManagerState& state, const ManagerState::Group& group);
 // Returns the running task as its worker receives it.
 proto::GroupTask describe_task(const ManagerState& state, const ManagerState::Group& group,
-                               const GroupAssessment& assessment, std::span<const DriveId> spares,
-                               TrafficClass traffic_class);
+                               const GroupAssessment& assessment, TrafficClass traffic_class);
 // Returns an error unless `result` of the running task allows the swap.
 Status check_task_result(const ManagerState& state, const ManagerState::Group& group,
                          const proto::GroupTaskResult& result);

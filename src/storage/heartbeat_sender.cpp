@@ -24,6 +24,7 @@ proto::DriveReport describe_drive(uint32_t index, const DriveState& state) {
     for (const uint64_t bytes : statistics.read_bytes) report.add_read_bytes(bytes);
     for (const uint64_t bytes : statistics.written_bytes) report.add_written_bytes(bytes);
     report.set_rebuild_queue_delay_us(store.estimate_queue_delay(TrafficClass::kGentleRebuild) / 1us);
+    report.set_bandwidth(static_cast<uint64_t>(store.get_measured_bandwidth()));
     if (failure.is_ok()) failure = store.get_failure();
   }
   if (!failure.is_ok()) report.set_failure(failure.to_string());

@@ -43,7 +43,9 @@ std::vector<PieceSource> select_further_sources(const FetchRequest& request, con
     const double wait_seconds = loads.estimate_wait_seconds(source.drive);
     ranking.emplace_back(source.is_spare ? wait_seconds * kSpareWaitFactor + kSpareWaitSeconds : wait_seconds, source);
   }
-  std::ranges::sort(ranking, {}, [](const auto& entry) { return std::pair(entry.first, entry.second.piece_index); });
+  std::ranges::sort(ranking, {}, [](const auto& entry) {
+    return std::tuple(entry.second.is_slow, entry.first, entry.second.piece_index);
+  });
 
   std::vector<PieceSource> selection;
   for (const auto& [cost, source] : ranking) {
@@ -63,7 +65,9 @@ std::vector<PieceSource> select_repair_sources(const FetchRequest& request, cons
   const auto is_target = [&](const PieceSource& source) { return (targets >> source.piece_index & 1) != 0; };
   if (sources.size() <= request.layout.data_count || std::ranges::any_of(request.sources, is_target)) return {};
   const double typical_wait = loads.estimate_wait_seconds(sources[sources.size() / 2].drive);
+  // Decoding can leave out one slow source. With more of them, a repair at least reads less from each.
   const bool has_straggler =
+      std::ranges::count_if(sources, &PieceSource::is_slow) == 1 ||
       loads.estimate_wait_seconds(sources.back().drive) > kRepairWaitFactor * typical_wait + kRepairWaitSeconds;
   return has_straggler ? std::vector<PieceSource>() : sources;
 }

@@ -14,6 +14,7 @@ struct PieceSource {
   DriveId drive = 0;
   uint32_t piece_index = 0;
   bool is_spare = false;
+  bool is_slow = false;
 };
 
 struct FetchRequest {

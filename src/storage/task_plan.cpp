@@ -25,6 +25,7 @@ std::vector<Holder> list_holders(const proto::GroupTask& task) {
     if (holder == holders.end()) holder = holders.insert(holders.end(), {source.slot(), source.drive_id()});
     holder->is_reconciled = source.is_reconciled();
     holder->is_spare = source.is_spare();
+    holder->is_slow = source.is_slow();
   }
   return holders;
 }
@@ -199,7 +200,7 @@ FetchRequest make_fetch_request(const proto::GroupTask& task, const TaskPlan& pl
     const Holder& holder = plan.holders[index];
     const uint32_t piece_index = job.layout.get_piece_index(job.stripe, holder.slot);
     if ((job.sources & get_holder_bit(index)) != 0)
-      request.sources.push_back({holder.drive, piece_index, holder.is_spare});
+      request.sources.push_back({holder.drive, piece_index, holder.is_spare, holder.is_slow});
     if ((job.destinations & get_holder_bit(index)) != 0) request.target_indexes.push_back(piece_index);
   }
   return request;

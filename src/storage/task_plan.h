@@ -16,6 +16,7 @@ struct Holder {
   DriveId drive = 0;
   bool is_reconciled = false;
   bool is_spare = false;
+  bool is_slow = false;
   Result<Inventory> summary = Inventory();  // The usage and the digests right after the seal.
 };
 
