@@ -20,6 +20,7 @@ constexpr uint64_t kCheckpointsPerDataset = 24;
 constexpr size_t kDatasetFileCount = 128;
 constexpr size_t kMinDatasetFilesPerClient = 8;
 constexpr size_t kDestroyedServerCount = 2;
+constexpr double kAllocationFactor = 1.2;  // Over the stored bytes, for the indexes, imbalance and the rebuild.
 constexpr double kSettleSeconds = 2;
 constexpr double kForever = 1e9;
 
@@ -128,12 +129,13 @@ class RideThrough {
       shape.drive_size =
           align_up(kMinDriveSize + 3 * stored_bytes / shape.server_count / shape.drives_per_server, kMiB);
     }
+    const auto allocated_bytes = static_cast<uint64_t>(kAllocationFactor * stored_bytes);
     std::error_code error;
     const uint64_t available_bytes = std::filesystem::space(options_.directory, error).available;
-    if (!error && available_bytes < 1.2 * stored_bytes) {
+    if (!error && available_bytes < allocated_bytes) {
       return make_error(ErrorCode::kNoSpace,
                         "{} has {} free, but the run stores {}; change --dir or --bytes-per-server", options_.directory,
-                        format_size(available_bytes), format_size(1.2 * stored_bytes));
+                        format_size(available_bytes), format_size(allocated_bytes));
     }
     std::vector<proto::SettingRecord> settings = options_.settings;
     settings.emplace_back().set_key("rebuild.grace_period");
@@ -142,6 +144,8 @@ class RideThrough {
     DCFS_ASSIGN_OR_RETURN(scratch_, ScratchCluster::create(options_.directory, shape, settings));
     run_.report_progress("The cluster accepts writes");
     scratch_->keep_logs(options_.log_directory);
+    DCFS_RETURN_IF_ERROR(scratch_->allocate_drives(
+        std::min(shape.drive_size, allocated_bytes / shape.server_count / shape.drives_per_server)));
     DCFS_ASSIGN_OR_RETURN(mounts_, scratch_->add_mounts(options_.mount_count));
     return start_monitor(scratch_->get_cluster().get_client_config_path());
   }

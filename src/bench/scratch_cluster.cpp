@@ -1,12 +1,37 @@
 #include "bench/scratch_cluster.h"
 
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/vfs.h>
+
 #include <csignal>
+#include <future>
 
 #include "admin/mount_process.h"
 
 namespace dcfs::bench {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+Status allocate_drive_file(const std::string& path, uint64_t size) {
+  DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor file, open_descriptor(path, O_RDWR));
+  struct statfs file_system{};
+  if (fstatfs(file.get(), &file_system) != 0 || fallocate(file.get(), 0, 0, static_cast<off_t>(size)) != 0) {
+    return make_system_error(errno, fmt::format("cannot allocate {}", path));
+  }
+  if (file_system.f_type != TMPFS_MAGIC) return {};
+  // In a virtual machine, a page has no memory behind it until it is first written.
+  void* mapping = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (mapping == MAP_FAILED) return make_system_error(errno, fmt::format("cannot map {}", path));
+  madvise(mapping, size, MADV_POPULATE_WRITE);
+  munmap(mapping, size);
+  return {};
+}
+
+}  // namespace
 
 Result<std::unique_ptr<ScratchCluster>> ScratchCluster::create(const fs::path& parent_directory,
                                                                const LocalClusterShape& shape,
@@ -30,6 +55,17 @@ ScratchCluster::~ScratchCluster() {
              fs::copy_options::recursive | fs::copy_options::overwrite_existing, error);
   }
   fs::remove_all(directory_, error);
+}
+
+Status ScratchCluster::allocate_drives(uint64_t size) {
+  std::vector<std::future<Status>> results;
+  for (ServerId id = 0; id < cluster_->get_shape().server_count; ++id) {
+    for (const std::string& path : cluster_->list_drives(id)) {
+      results.push_back(std::async(std::launch::async, allocate_drive_file, path, size));
+    }
+  }
+  for (std::future<Status>& result : results) DCFS_RETURN_IF_ERROR(result.get());
+  return {};
 }
 
 Result<MountList> ScratchCluster::add_mounts(size_t count) {

@@ -17,6 +17,9 @@ class ScratchCluster {
   ~ScratchCluster();
 
   LocalCluster& get_cluster() { return *cluster_; }
+  // Allocates the first `size` bytes of each drive file without changing them, so that the file system below does not
+  // during a measurement.
+  Status allocate_drives(uint64_t size);
   // Starts `count` new clients.
   Result<MountList> add_mounts(size_t count);
   void unmount_all();

@@ -1,11 +1,5 @@
 #include "bench/throughput/test_bed.h"
 
-#include <fcntl.h>
-#include <linux/magic.h>
-#include <sys/mman.h>
-#include <sys/vfs.h>
-
-#include <future>
 #include <iterator>
 #include <sstream>
 
@@ -54,22 +48,6 @@ class ExternalTestBed final : public TestBed {
   const ThroughputOptions& options_;
 };
 
-// Allocates a drive file without changing its contents, so that the file system below does not during a measurement.
-Status allocate_drive_file(const std::string& path, uint64_t size) {
-  DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor file, open_descriptor(path, O_RDWR));
-  struct statfs file_system{};
-  if (fstatfs(file.get(), &file_system) != 0 || fallocate(file.get(), 0, 0, static_cast<off_t>(size)) != 0) {
-    return make_system_error(errno, fmt::format("cannot allocate {}", path));
-  }
-  if (file_system.f_type != TMPFS_MAGIC) return {};
-  // In a virtual machine, a page has no memory behind it until it is first written.
-  void* mapping = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  if (mapping == MAP_FAILED) return make_system_error(errno, fmt::format("cannot map {}", path));
-  madvise(mapping, size, MADV_POPULATE_WRITE);
-  munmap(mapping, size);
-  return {};
-}
-
 uint64_t sum_client_reads(const proto::GetClusterStatus::Drive& drive) {
   if (std::cmp_less(drive.read_bytes_size(), kTrafficClassCount)) return 0;
   return drive.read_bytes(static_cast<int>(TrafficClass::kClientRead)) +
@@ -88,7 +66,7 @@ class ScratchTestBed final : public TestBed {
     }
     DCFS_ASSIGN_OR_RETURN(scratch_, ScratchCluster::create(options_.directory, shape, options_.settings));
     scratch_->keep_logs(options_.log_directory);
-    if (!options_.has_sparse_drives) DCFS_RETURN_IF_ERROR(allocate_drives());
+    if (!options_.has_sparse_drives) DCFS_RETURN_IF_ERROR(scratch_->allocate_drives(shape.drive_size));
     const std::filesystem::path config_path = scratch_->get_cluster().get_client_config_path();
     if (options_.memory_limit != 0) {
       DCFS_ASSIGN_OR_RETURN(ConfigValues config, ConfigValues::load(config_path, kClientConfigKeys));
@@ -130,18 +108,6 @@ class ScratchTestBed final : public TestBed {
   }
 
  private:
-  Status allocate_drives() {
-    const LocalCluster& cluster = scratch_->get_cluster();
-    std::vector<std::future<Status>> results;
-    for (ServerId id = 0; id < cluster.get_shape().server_count; ++id) {
-      for (const std::string& path : cluster.list_drives(id)) {
-        results.push_back(std::async(std::launch::async, allocate_drive_file, path, cluster.get_shape().drive_size));
-      }
-    }
-    for (std::future<Status>& result : results) DCFS_RETURN_IF_ERROR(result.get());
-    return {};
-  }
-
   const ThroughputOptions& options_;
   std::unique_ptr<ScratchCluster> scratch_;
   std::unique_ptr<ClientRuntime> client_;
