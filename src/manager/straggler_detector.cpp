@@ -11,6 +11,9 @@ constexpr Duration kCheckInterval = 250ms;
 constexpr double kMaxProgressRatio = 0.75;
 constexpr double kMinBacklogRatio = 1.5;
 constexpr Duration kMinRemainingTime = 500ms;
+// A smaller deficit is the usual difference between workers whose windows are in flight, unless no task ends any more.
+constexpr double kMinDeficitTaskCount = 3;
+constexpr Duration kStallTime = 1s;
 // The new destination may be a straggler too.
 constexpr int kMaxMoveCount = 3;
 // Another worker repeats a started task sooner than a worker this slow finishes it.
@@ -22,13 +25,16 @@ void StragglerDetector::add_task(GroupId group, ServerId worker, int64_t cost, u
   if (tasks_.empty()) {
     workers_.clear();
     move_counts_.clear();
-    start_time_ = get_time();
+    start_time_ = last_completion_time_ = get_time();
+    cost_sum_ = squared_cost_sum_ = 0;
     next_check_time_ = start_time_ + kWarmUpTime;
   }
   remove_task(group, false);
   tasks_[group] = {worker, cost, priority};
   workers_[worker].queue.emplace(priority, group);
   workers_[worker].remaining_cost += cost;
+  cost_sum_ += static_cast<double>(cost);
+  squared_cost_sum_ += static_cast<double>(cost) * static_cast<double>(cost);
 }
 
 void StragglerDetector::remove_task(GroupId group, bool is_completed) {
@@ -38,7 +44,9 @@ void StragglerDetector::remove_task(GroupId group, bool is_completed) {
   Worker& worker = workers_.at(task.worker);
   worker.queue.erase({task.priority, group});
   worker.remaining_cost -= task.cost;
-  if (is_completed) worker.completed_cost += task.cost;
+  if (!is_completed) return;
+  worker.completed_cost += task.cost;
+  last_completion_time_ = get_time();
 }
 
 std::vector<GroupId> StragglerDetector::select_tasks_to_move(const std::function<bool(GroupId)>& has_started) {
@@ -52,10 +60,13 @@ std::vector<GroupId> StragglerDetector::select_tasks_to_move(const std::function
     mean_completed += static_cast<double>(worker.completed_cost) / workers_.size();
   }
   if (mean_completed == 0) return {};
+  const bool has_stalled = now > last_completion_time_ + kStallTime && mean_remaining < mean_completed;
+  // Each task is weighted by its cost, so that those of empty groups do not count.
+  const double min_deficit = has_stalled ? 0 : kMinDeficitTaskCount * squared_cost_sum_ / cost_sum_;
 
   std::vector<GroupId> groups;
   for (const auto& [id, worker] : workers_) {
-    if (worker.completed_cost > kMaxProgressRatio * mean_completed) continue;
+    if (worker.completed_cost > std::min(kMaxProgressRatio * mean_completed, mean_completed - min_deficit)) continue;
     const double short_backlog = worker.completed_cost * to_seconds(kMinRemainingTime) / to_seconds(now - start_time_);
     if (worker.remaining_cost <= std::max(kMinBacklogRatio * mean_remaining, short_backlog)) continue;
     // It keeps what it can finish at its own rate while the others finish theirs.

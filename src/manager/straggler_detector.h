@@ -37,7 +37,10 @@ class StragglerDetector {
   std::map<GroupId, QueuedTask> tasks_;
   std::map<ServerId, Worker> workers_;
   std::map<GroupId, int> move_counts_;
+  double cost_sum_ = 0;  // Of all tasks since `start_time_`, like `squared_cost_sum_`.
+  double squared_cost_sum_ = 0;
   TimePoint start_time_;
+  TimePoint last_completion_time_;
   TimePoint next_check_time_;
 };
 
