@@ -36,11 +36,16 @@ Task<Buffer> ScheduledDevice::map(Extent extent, TrafficClass traffic_class) {
 
 Task<Status> ScheduledDevice::write(ExtentList extents, BufferChain source, TrafficClass traffic_class,
                                     std::shared_ptr<void> pin) {
-  return transfer(std::move(extents), traffic_class, statistics_.written_bytes[static_cast<size_t>(traffic_class)],
-                  [this, source = std::move(source), pin = std::move(pin)](uint64_t device_offset, uint64_t offset,
-                                                                           uint64_t length) {
-                    return write_detached(device_offset, slice_chain(source, offset, length), pin);
-                  });
+  // A rebuilt piece has cost several reads and holds its worker's window, so it goes before the reads of its class.
+  const bool is_rebuild =
+      traffic_class == TrafficClass::kUrgentRebuild || traffic_class == TrafficClass::kGentleRebuild;
+  return transfer(
+      std::move(extents), traffic_class, statistics_.written_bytes[static_cast<size_t>(traffic_class)],
+      [this, source = std::move(source), pin = std::move(pin)](uint64_t device_offset, uint64_t offset,
+                                                               uint64_t length) {
+        return write_detached(device_offset, slice_chain(source, offset, length), pin);
+      },
+      is_rebuild ? IoScheduler::Precedence::kHigh : IoScheduler::Precedence::kNormal);
 }
 
 Task<Status> ScheduledDevice::sync() {
@@ -58,7 +63,7 @@ Status ScheduledDevice::record_status(const Status& status) {
 }
 
 Task<Status> ScheduledDevice::transfer(ExtentList extents, TrafficClass traffic_class, uint64_t& byte_counter,
-                                       ExtentFunction transfer_extent) {
+                                       ExtentFunction transfer_extent, IoScheduler::Precedence precedence) {
   const auto transfer_slice = [&](uint64_t offset, uint64_t length) -> Task<Status> {
     byte_counter += length;
     const TimePoint throttled_completion = throttle_.reserve(length);
@@ -71,7 +76,8 @@ Task<Status> ScheduledDevice::transfer(ExtentList extents, TrafficClass traffic_
     if (throttled_completion > get_time()) co_await sleep_until(throttled_completion);
     co_return status;
   };
-  co_return co_await scheduler_.run(traffic_class, count_blocks(extents) * kBlockSize, std::cref(transfer_slice));
+  co_return co_await scheduler_.run(traffic_class, count_blocks(extents) * kBlockSize, std::cref(transfer_slice),
+                                    precedence);
 }
 
 Task<Status> ScheduledDevice::write_detached(uint64_t device_offset, BufferChain source, std::shared_ptr<void> pin) {

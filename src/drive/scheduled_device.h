@@ -44,7 +44,8 @@ class ScheduledDevice {
   using ExtentFunction = std::function<Task<Status>(uint64_t device_offset, uint64_t request_offset, uint64_t length)>;
 
   Task<Status> transfer(ExtentList extents, TrafficClass traffic_class, uint64_t& byte_counter,
-                        ExtentFunction transfer_extent);
+                        ExtentFunction transfer_extent,
+                        IoScheduler::Precedence precedence = IoScheduler::Precedence::kNormal);
   Task<Status> write_detached(uint64_t device_offset, BufferChain source, std::shared_ptr<void> pin);
   Task<Status> run_with_timeout(Task<Status> operation);
 

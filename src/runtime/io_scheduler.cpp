@@ -100,6 +100,7 @@ struct IoScheduler::Request {
   IoScheduler& scheduler;
   const SliceFunction& transfer_slice;
   size_t class_index;
+  Precedence precedence;
   uint64_t remaining_bytes;
   uint64_t next_offset = 0;
   size_t running_count = 0;
@@ -109,7 +110,8 @@ struct IoScheduler::Request {
   TaskScope slices;
 };
 
-Task<Status> IoScheduler::run(TrafficClass traffic_class, uint64_t length, SliceFunction transfer_slice) {
+Task<Status> IoScheduler::run(TrafficClass traffic_class, uint64_t length, SliceFunction transfer_slice,
+                              Precedence precedence) {
   if (length == 0) co_return Status();
   const auto class_index = static_cast<size_t>(traffic_class);
   if (class_index == kControlIndex ||
@@ -120,9 +122,12 @@ Task<Status> IoScheduler::run(TrafficClass traffic_class, uint64_t length, Slice
     co_return status;
   }
 
-  Request request{*this, transfer_slice, class_index, length};
+  Request request{*this, transfer_slice, class_index, precedence, length};
   ClassQueue& queue = queues_[class_index];
-  request.position = queue.requests.insert(queue.requests.end(), &request);
+  const auto successor = precedence == Precedence::kHigh
+                             ? std::ranges::find(queue.requests, Precedence::kNormal, &Request::precedence)
+                             : queue.requests.end();
+  request.position = queue.requests.insert(successor, &request);
   queue.queued_bytes += length;
   dispatch_slices();
   while (request.remaining_bytes > 0 || request.running_count > 0) co_await request.finished.wait();

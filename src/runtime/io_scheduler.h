@@ -31,13 +31,16 @@ class Throttle {
 // Orders all the transfers of one drive, or of one direction of a network interface, by traffic class.
 //
 // Classes are served in the order of TrafficClass, except that a class that has fallen below its guaranteed share goes
-// first. Requests of one class are served in arrival order. The device holds about two slices at a time: one in
-// service, and one that covers the completion latency. kControl requests start at once. Must outlive its requests.
+// first. Requests of one class are served by precedence, and then in arrival order. The device holds about two slices
+// at a time: one in service, and one that covers the completion latency. kControl requests start at once. Must outlive
+// its requests.
 class IoScheduler {
  public:
   // Transfers the bytes [offset, offset + length) of a request. `offset` is a multiple of kBlockSize. A slice occupies
   // the device until it returns, so it must wait for nothing but the device.
   using SliceFunction = std::function<Task<Status>(uint64_t offset, uint64_t length)>;
+
+  enum class Precedence : uint8_t { kHigh, kNormal };
 
   IoScheduler() = default;
   IoScheduler(const IoScheduler&) = delete;
@@ -45,7 +48,8 @@ class IoScheduler {
 
   // Cuts a request of `length` bytes into slices and calls `transfer_slice` for each when its turn comes. Slices may
   // run concurrently. Returns the first error, after all started slices have ended.
-  Task<Status> run(TrafficClass traffic_class, uint64_t length, SliceFunction transfer_slice);
+  Task<Status> run(TrafficClass traffic_class, uint64_t length, SliceFunction transfer_slice,
+                   Precedence precedence = Precedence::kNormal);
   // Estimates how long a new request of `traffic_class` would wait, from the queued bytes and the measured bandwidth.
   Duration estimate_queue_delay(TrafficClass traffic_class) const;
   // Bytes per second of busy time.

@@ -157,6 +157,29 @@ TEST(Throttle, ServesInOrderAndSavesNoBurst) {
   });
 }
 
+TEST(IoScheduler, ServesAClassByPrecedenceAndThenInArrivalOrder) {
+  simulate([]() -> Task<> {
+    using enum IoScheduler::Precedence;
+    IoScheduler scheduler;
+    Throttle throttle(kMiB);
+    const auto transfer_slice = [&](uint64_t, uint64_t length) -> Task<Status> {
+      co_await throttle.transfer(length);
+      co_return Status();
+    };
+    std::vector<int> completion_order;
+    TaskScope scope;
+    int request_count = 0;
+    for (const IoScheduler::Precedence precedence : {kNormal, kNormal, kHigh, kHigh}) {
+      scope.spawn([&, precedence, index = request_count++]() -> Task<> {
+        EXPECT_TRUE((co_await scheduler.run(TrafficClass::kGentleRebuild, kMiB, transfer_slice, precedence)).is_ok());
+        completion_order.push_back(index);
+      });
+    }
+    co_await scope.join();
+    EXPECT_EQ(completion_order, std::vector({2, 3, 0, 1}));
+  });
+}
+
 TEST(IoScheduler, BackgroundLoadFillsTheDeviceAndBarelyDelaysReads) {
   for (const double read_load : {0.2, 0.5}) {
     const Measurement healthy = measure({}, {read_load});

@@ -143,7 +143,7 @@ TEST_F(StorageSystemTest, ThePiecesOfACrashedWriterAreCollected) {
 // Loses one of 24 servers, and returns the time from its OUT state to full redundancy over the limit, for which each
 // lost byte costs `traffic_factor` bytes of `server_bandwidth`. That includes the manager's planning and its swaps.
 double measure_limit_ratio(SimulatedClusterOptions options, double traffic_factor, double server_bandwidth,
-                           uint32_t file_count = 16) {
+                           uint32_t file_count = 16, uint32_t survivor_slowdown = 1) {
   constexpr ServerId kLostServer = 17;
   options.server_count = 24;
   options.drive_size = kGiB;
@@ -156,6 +156,11 @@ double measure_limit_ratio(SimulatedClusterOptions options, double traffic_facto
     const auto inode =
         cluster.run(client, [&] { return write_file(*client.file_system, kRootInode, std::to_string(index), data); });
     EXPECT_EQ(inode.get_status().get_message(), "");
+  }
+  if (survivor_slowdown > 1) {
+    cluster.crash_server(kLostServer - 1);
+    cluster.get_server(kLostServer - 1).drive_bandwidth /= survivor_slowdown;
+    cluster.start_server(kLostServer - 1);
   }
   cluster.get_simulator().run_for(5s);
   cluster.crash_server(kLostServer);
@@ -177,10 +182,17 @@ TEST(RebuildLimitTest, IsNearTheLimitOfThreeDrivesPerServer) {
   EXPECT_LE(measure_limit_ratio({.drives_per_server = 3, .drive_bandwidth = 4 * kMiB}, 9, 12 * kMiB, 48), 1.2);
 }
 
-// A known miss, at 1.18 to 1.22: with 6 rebuilt pieces per drive, the busiest drive is 12% over the mean. See
-// journal/rebuild-speed.md.
-TEST(RebuildLimitTest, DISABLED_IsNearTheLimitWithFewPiecesPerDrive) {
+// With 6 rebuilt pieces per drive, the busiest drive is about 10% over the mean.
+TEST(RebuildLimitTest, IsNearTheLimitWithFewPiecesPerDrive) {
   EXPECT_LE(measure_limit_ratio({.drives_per_server = 3, .drive_bandwidth = kMiB}, 9, 3 * kMiB), 1.2);
+}
+
+// The whole rebuild is shorter than the delays after which a fetch is hedged or a task is moved.
+TEST(RebuildLimitTest, IsNearTheLimitWithASurvivorThatWasSlowBeforeTheLoss) {
+  constexpr uint64_t kBandwidth = 8 * kMiB;
+  EXPECT_LE(measure_limit_ratio({.drive_bandwidth = kBandwidth, .settings = {{"layout.codec", "clay"}}}, 9, kBandwidth,
+                                10, /*survivor_slowdown=*/10),
+            1.2);
 }
 
 TEST(RebuildLimitTest, ClayBeatsTheDriveLimitOfReedSolomon) {
