@@ -15,6 +15,8 @@ constexpr double kSpareWaitSeconds = 0.002;
 // A further source is read when no read has ended for this long, and for twice as long as the others took.
 constexpr Duration kMinHedgeDelay = 2s;
 constexpr Duration kReportTimeout = 1s;
+// Decoding a smaller piece takes less time than handing it to another thread.
+constexpr uint32_t kMinOffloadedPieceSize = 256 * kKiB;
 
 // A repair waits for all of its sources, so it is not used if one has a far longer wait than the others.
 constexpr double kRepairWaitFactor = 3;
@@ -115,11 +117,10 @@ Task<std::optional<std::vector<PieceRange>>> StripeFetch::wait_for_repair() {
   }
   scope_.cancel();
   pending_indexes_.clear();
-  const std::vector<PieceRange> ranges = std::exchange(pieces_, {});
+  std::vector<PieceRange> ranges = std::exchange(pieces_, {});
   const std::vector<PieceSource> sources = std::exchange(repair_sources_, {});
   if (ranges.size() < sources.size()) co_return std::nullopt;
-  auto targets = reconstruct_blocks(request_.stripe, request_.layout, ranges, get_source_mask(sources),
-                                    list_whole_pieces(request_.layout, get_target_mask(request_)));
+  auto targets = co_await decode_pieces(std::move(ranges), get_source_mask(sources), get_target_mask(request_));
   co_return targets.is_ok() ? std::optional(*std::move(targets)) : std::nullopt;
 }
 
@@ -151,7 +152,7 @@ Task<Result<std::vector<PieceRange>>> StripeFetch::wait_for_pieces() {
     }
   }
   scope_.cancel();
-  co_return assemble_targets();
+  co_return co_await assemble_targets();
 }
 
 Duration StripeFetch::get_median_read_time() const { return read_times_.at(read_times_.size() / 2); }
@@ -237,12 +238,27 @@ bool StripeFetch::has_all_targets() const {
   });
 }
 
-Result<std::vector<PieceRange>> StripeFetch::assemble_targets() {
+// A large piece is decoded on a worker thread, because this one also serves client reads.
+Task<Result<std::vector<PieceRange>>> StripeFetch::decode_pieces(std::vector<PieceRange> ranges, PieceMask sources,
+                                                                 PieceMask targets) const {
+  const auto result = std::make_shared<Result<std::vector<PieceRange>>>(std::vector<PieceRange>());
+  auto decode = [stripe = request_.stripe, layout = request_.layout, ranges = std::move(ranges), sources, targets,
+                 result] {
+    *result = reconstruct_blocks(stripe, layout, ranges, sources, list_whole_pieces(layout, targets));
+  };
+  if (request_.layout.piece_size < kMinOffloadedPieceSize) {
+    decode();
+  } else {
+    co_await run_blocking(std::move(decode));
+  }
+  co_return std::move(*result);
+}
+
+Task<Result<std::vector<PieceRange>>> StripeFetch::assemble_targets() {
   std::vector<PieceRange> pieces = std::move(pieces_);
   if (const PieceMask missing = get_target_mask(request_) & ~get_source_mask(pieces); missing != 0) {
     const PieceMask sources = get_source_mask(std::span(pieces).first(request_.layout.data_count));
-    DCFS_ASSIGN_OR_RETURN(auto decoded, reconstruct_blocks(request_.stripe, request_.layout, pieces, sources,
-                                                           list_whole_pieces(request_.layout, missing)));
+    DCFS_CO_ASSIGN_OR_RETURN(auto decoded, co_await decode_pieces(pieces, sources, missing));
     std::ranges::move(decoded, std::back_inserter(pieces));
   }
   std::vector<PieceRange> targets;
@@ -250,7 +266,7 @@ Result<std::vector<PieceRange>> StripeFetch::assemble_targets() {
   for (const uint32_t index : request_.target_indexes) {
     targets.push_back(std::move(*std::ranges::find(pieces, index, &PieceRange::piece_index)));
   }
-  return targets;
+  co_return targets;
 }
 
 }  // namespace dcfs::storage

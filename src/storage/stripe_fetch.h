@@ -54,7 +54,9 @@ class StripeFetch {
   Task<> report_corruption(PieceSource source);
   TimePoint get_hedge_time() const;
   bool has_all_targets() const;
-  Result<std::vector<PieceRange>> assemble_targets();
+  Task<Result<std::vector<PieceRange>>> assemble_targets();
+  Task<Result<std::vector<PieceRange>>> decode_pieces(std::vector<PieceRange> ranges, PieceMask sources,
+                                                      PieceMask targets) const;
 
   ClusterClient& cluster_;
   SourceLoadTracker& loads_;
