@@ -19,6 +19,8 @@ class GroupMirror {
   // Checks that `packed_groups` is in the format of MapDelta.packed_groups.
   static Status validate(std::string_view packed_groups);
 
+  // Includes the retired groups.
+  size_t get_group_count() const { return group_count_; }
   // Returns null for an unknown group. The pointer stays valid, and its record follows later changes.
   const proto::GroupRecord* find(GroupId id) const;
   // Like find(), but for a scan: it fills `record` and keeps no parsed copy. Returns false for an unknown group.

@@ -5,6 +5,7 @@
 #include "storage/drive_survey_service.h"
 #include "storage/group_task_worker.h"
 #include "storage/heartbeat_sender.h"
+#include "storage/peer_connector.h"
 #include "storage/piece_service.h"
 #include "storage/scrubber.h"
 #include "storage/slot_cleaner.h"
@@ -29,6 +30,7 @@ struct StorageService::Components {
         slot_cleaner(cluster, drives),
         worker(cluster, drives, writer, loads,
                std::min(kMaxWindowSizePerDrive * options.drives.size(), kMaxWindowSize)),
+        peer_connector(cluster, options.server.id()),
         inventory_service(cluster, drives, garbage_collector),
         piece_service(cluster, drives, writer, repairer),
         survey_service(cluster.get_endpoint(), drives),
@@ -43,6 +45,7 @@ struct StorageService::Components {
   storage::Scrubber scrubber;
   storage::SlotCleaner slot_cleaner;
   storage::GroupTaskWorker worker;
+  storage::PeerConnector peer_connector;
   storage::InventoryService inventory_service;
   storage::PieceService piece_service;
   storage::DriveSurveyService survey_service;
