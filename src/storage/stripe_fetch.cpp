@@ -10,7 +10,7 @@ namespace dcfs::storage {
 namespace {
 
 // A spare source is preferred only to one whose wait is this many times longer.
-constexpr double kSpareWaitFactor = 1.2;
+constexpr double kSpareWaitFactor = 1.5;
 constexpr double kSpareWaitSeconds = 0.002;
 // A further source is read when no read has ended for this long, and for twice as long as the others took.
 constexpr Duration kMinHedgeDelay = 2s;
