@@ -15,6 +15,8 @@ constexpr Duration kMinDowntimeUnit = 10s;
 constexpr double kDowntimeHalfLife = 10;
 constexpr double kProbationStartScore = 1.5;
 constexpr double kProbationEndScore = 0.25;
+// Even the shortest outage causes a rebuild if it overlaps another, so no slots move back for one half-life after it.
+constexpr double kMinOutageScore = 0.5;
 // If many servers flap, the cause is not in them, and moving their pieces would only fill the others.
 constexpr size_t kMinProbationLimit = 2;
 constexpr size_t kServersPerProbation = 20;
@@ -190,7 +192,7 @@ Membership::ServerPlan Membership::plan_transition(const ManagerState::Server& s
   if (has_new_state && plan.record.state() == proto::UP) {
     const Duration outage = get_time() - server.state_time + std::chrono::milliseconds(server.state.silence_ms());
     const bool is_excused = detector_.is_mass_failure() || plan.record.mode() == proto::MAINTENANCE;
-    if (!is_excused) downtime_score += std::min(1.0, outage / unit);
+    if (!is_excused) downtime_score = std::max(kMinOutageScore, downtime_score + std::min(1.0, outage / unit));
     update.add_event(fmt::format("server {} is up after {}", id, format_duration(outage)));
   } else if (has_new_state) {
     update.add_event(fmt::format("server {} is {}: no heartbeat for {}", id,
