@@ -16,6 +16,8 @@ constexpr uint64_t kMaxBlockCount = uint64_t{1} << 40;
 constexpr uint64_t kBlocksPerJournalBlock = 40;
 constexpr uint64_t kMinJournalBlockCount = 128;
 constexpr uint64_t kMaxJournalBlockCount = 64 * kGiB / kBlockSize;
+// No drive counts this far, and a counter that starts below it cannot wrap around.
+constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
 // Partition tables and the common file systems have a signature in this many leading blocks.
 constexpr uint64_t kBlankCheckBlockCount = 64;
 
@@ -73,6 +75,12 @@ Result<Superblock> decode_superblock(const Buffer& block) {
   if (!is_valid_geometry(superblock.geometry)) {
     return make_error(ErrorCode::kCorruption, "the superblock has an invalid geometry: {} blocks, {} of them journal",
                       superblock.geometry.block_count, superblock.geometry.journal_block_count);
+  }
+  const JournalBounds& bounds = superblock.journal_bounds;
+  const uint64_t counter = std::max({superblock.generation, bounds.head_sequence, bounds.tail.sequence});
+  if (counter > kMaxCounter) {
+    return make_error(ErrorCode::kCorruption, "the superblock has an invalid generation or sequence number {}",
+                      counter);
   }
   return superblock;
 }

@@ -39,6 +39,21 @@ TEST(DriveIdentity, DistinguishesBlankForeignDamagedAndNewerDrives) {
   EXPECT_EQ(store.read_identity().get_code(), ErrorCode::kAlreadyExists);
 }
 
+// A counter that wraps around would hide the writes made after it.
+TEST(DriveIdentity, ASuperblockWithAnImpossibleCounterIsCorrupt) {
+  constexpr size_t kGenerationOffset = 48;
+  constexpr size_t kCounterCount = 3;  // The generation, and the sequence numbers of the journal's head and tail.
+  for (size_t index = 0; index < kCounterCount; ++index) {
+    SimulatedStore store(kDriveSize);
+    const Buffer block = Buffer::allocate(kBlockSize);
+    ASSERT_TRUE(is_success(store.read_raw(0, block)));
+    drive::ByteWriter(block.get_span().subspan(kGenerationOffset + index * 8)).write_integer(UINT64_MAX, 8);
+    drive::store_block_checksum(block.get_span());
+    for (const uint64_t offset : kSuperblockOffsets) ASSERT_TRUE(is_success(store.overwrite(offset, block)));
+    EXPECT_EQ(store.read_identity().get_code(), ErrorCode::kCorruption) << "counter " << index;
+  }
+}
+
 TEST(DriveCorruption, FormatInvalidatesTheOldJournal) {
   SimulatedStore store(kDriveSize);
   write_pieces(store, 5);
