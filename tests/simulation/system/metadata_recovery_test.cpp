@@ -43,16 +43,14 @@ void expect_clean_cluster(RecoveryFixture& fixture) {
   EXPECT_TREE(fixture.expected);
 }
 
-// Returns the terms of the group's replicas on the running servers.
-std::vector<uint64_t> list_terms(RecoveryFixture& fixture, RaftGroupId raft_group, bool lists_only_leaders) {
-  std::vector<uint64_t> terms;
+bool has_old_replica(RecoveryFixture& fixture, RaftGroupId raft_group) {
   for (const ServerId id : fixture.list_running_servers()) {
     for (const proto::ReplicaReport& replica : fixture.cluster.get_server(id).control->list_replicas()) {
-      const bool is_selected = replica.raft_group_id() == raft_group && (replica.is_leader() || !lists_only_leaders);
-      if (is_selected && replica.term() != 0) terms.push_back(replica.term());
+      if (replica.raft_group_id() == raft_group && replica.term() != 0 && get_first_term(replica.term()) == 0)
+        return true;
     }
   }
-  return terms;
+  return false;
 }
 
 class LostGroupTest : public testing::TestWithParam<RaftGroupId> {};
@@ -65,6 +63,9 @@ TEST_P(LostGroupTest, RecoverQuorumKeepsEverythingThatTheMostAdvancedSurvivorHas
   const std::string prefix = fmt::format("{}-", GetParam());
   fixture.cluster.crash_server(stale_survivor);
   fixture.write_directories("/d", 6);
+  // The survivor has this in its log, but not in its stored state.
+  fixture.write_file(make_directory_on(fixture, "", 1) + "/last", 100);
+  fixture.run_for(10ms);
   fixture.cluster.crash_server(voters[1]);
   fixture.erase_stores({voters[2], voters[3], voters[4]}, prefix);
   fixture.start_servers({voters[1]});
@@ -79,7 +80,7 @@ TEST_P(LostGroupTest, RecoverQuorumKeepsEverythingThatTheMostAdvancedSurvivorHas
   expect_clean_cluster(fixture);
 }
 
-TEST_P(LostGroupTest, ReplicasThatRestartAfterARecoveryNeverElectALeader) {
+TEST_P(LostGroupTest, ReplicasThatRestartAfterARecoveryNeverRun) {
   RecoveryFixture fixture;
   fixture.write_directories("/d", 3);
   ASSERT_OK(fixture.back_up());
@@ -91,26 +92,35 @@ TEST_P(LostGroupTest, ReplicasThatRestartAfterARecoveryNeverElectALeader) {
   const std::vector<ServerId> others = fixture.list_running_servers();
   for (const ServerId id : others) fixture.cluster.crash_server(id);
   fixture.start_servers(others);
-  fixture.start_servers(voters);
-  for (int step = 0; step < 50; ++step) {
-    fixture.run_for(100ms);
-    ASSERT_THAT(list_terms(fixture, GetParam(), true), testing::Each(testing::Ge(kTermsPerGeneration)));
-  }
-  EXPECT_THAT(list_terms(fixture, GetParam(), false), testing::Each(testing::Ge(kTermsPerGeneration)));
+  for (const ServerId id : voters) fixture.cluster.begin_server_start(id);
+  EXPECT_FALSE(fixture.cluster.get_simulator().run_until([&] { return has_old_replica(fixture, GetParam()); }, 3s));
   expect_clean_cluster(fixture);
 }
 
-TEST_P(LostGroupTest, AQuorumThatWasPausedDuringARecoveryIsDeleted) {
+TEST_P(LostGroupTest, AQuorumThatKeptRunningBehindAPartitionIsDeleted) {
   RecoveryFixture fixture;
   fixture.write_directories("/d", 3);
   ASSERT_OK(fixture.back_up());
   const std::vector<ServerId> voters = fixture.list_voters(GetParam());
-  for (const ServerId voter : voters) fixture.cluster.get_server(voter).process->pause();
-  ASSERT_OK(fixture.restore());
+  SimulatedClient& client = fixture.cluster.add_unconnected_client(Role::kAdministrator);
+  std::vector<std::string> other_hosts{client.host};
+  for (const ServerId id : fixture.list_running_servers()) {
+    if (std::ranges::count(voters, id) == 0) other_hosts.push_back(fixture.cluster.get_server(id).host);
+  }
+  Simulator& simulator = fixture.cluster.get_simulator();
+  for (const ServerId id : voters) {
+    for (const std::string& host : other_hosts) {
+      simulator.set_link_blocked(host, fixture.cluster.get_server(id).host, true);
+      simulator.set_link_blocked(fixture.cluster.get_server(id).host, host, true);
+    }
+  }
+  ASSERT_OK(fixture.cluster.run(
+      client, [&] { return recovery::recover_metadata(*client.cluster, fixture.make_options(true)); }));
+  ASSERT_TRUE(has_old_replica(fixture, GetParam()));
 
-  for (const ServerId voter : voters) fixture.cluster.get_server(voter).process->resume();
-  fixture.run_for(5s);
-  EXPECT_THAT(list_terms(fixture, GetParam(), false), testing::Each(testing::Ge(kTermsPerGeneration)));
+  simulator.unblock_all_links();
+  fixture.run_for(10s);
+  EXPECT_FALSE(has_old_replica(fixture, GetParam()));
   expect_clean_cluster(fixture);
 }
 
@@ -163,14 +173,15 @@ TEST(MetadataRecoveryTest, ThreeDestroyedServersLoseOnlyTheirOwnStripes) {
 }
 
 // Appends numbered files to the directories in turn, and moves each to the next directory, which is on another shard.
-Task<> create_and_move_files(FileSystem& files, std::vector<InodeId> directories, std::string prefix) {
+Task<> create_and_move_files(FileSystem& files, std::vector<InodeId> directories, std::string prefix,
+                             bool creates_directories) {
   for (size_t index = 0;; ++index) {
     proto::Rename::Request request;
     request.set_source_directory_id(directories[index % directories.size()]);
     request.set_target_directory_id(directories[(index + 1) % directories.size()]);
     request.set_source_name(fmt::format("{}-{}", prefix, index));
     request.set_target_name(request.source_name());
-    const uint32_t mode = index % 2 == 0 ? S_IFDIR | 0755 : S_IFREG | 0644;
+    const uint32_t mode = creates_directories && index % 2 == 0 ? S_IFDIR | 0755 : S_IFREG | 0644;
     if (!(co_await files.create_inode(request.source_directory_id(), request.source_name(), {.mode = mode})).is_ok())
       co_return;
     if (!(co_await files.rename(request)).is_ok()) co_return;
@@ -187,10 +198,21 @@ TEST_P(SeededRecoveryTest, ABackupUnderCrossShardLoadIsOneInstant) {
   for (size_t index = 0; index < 3; ++index) directories.push_back(fixture.make_directory(fmt::format("/d{}", index)));
   TestClient load(fixture.cluster);
   for (size_t worker = 0; worker < kWorkerCount; ++worker) {
-    load.spawn([=](FileSystem& files) { return create_and_move_files(files, directories, std::to_string(worker)); });
+    load.spawn(
+        [=](FileSystem& files) { return create_and_move_files(files, directories, std::to_string(worker), true); });
   }
   fixture.run_for(2s);
-  ASSERT_OK(fixture.back_up());
+  // One leader gets the backup's requests up to 300 ms after the others.
+  SimulatedClient& client = fixture.cluster.add_rpc_client(Role::kAdministrator);
+  Simulator& simulator = fixture.cluster.get_simulator();
+  const std::string slow_host = fixture.cluster.get_server(fixture.cluster.find_leader(kSecondShard)).host;
+  for (Duration delay = 0s; delay < 10s; delay += 300ms) {
+    for (const bool is_blocked : {false, true}) {
+      simulator.schedule_event(simulator.get_time() + delay + (is_blocked ? 20ms : 0ms),
+                               [&, is_blocked] { simulator.set_link_blocked(client.host, slow_host, is_blocked); });
+    }
+  }
+  ASSERT_OK(fixture.back_up(client));
   fixture.run_for(1s);
   EXPECT_EQ(load.get_client().scope->get_task_count(), kWorkerCount);
   fixture.cluster.crash_client(load.get_client());
@@ -208,6 +230,23 @@ TEST_P(SeededRecoveryTest, ABackupUnderCrossShardLoadIsOneInstant) {
     size_t expected_index = 0;
     for (const size_t index : present) EXPECT_EQ(index, expected_index++) << "worker " << worker;
   }
+}
+
+TEST_P(SeededRecoveryTest, TransactionsBetweenTheOtherShardsAreNotTakenForDamage) {
+  constexpr size_t kWorkerCount = 2;
+  RecoveryFixture fixture(GetParam());
+  const std::vector directories{kRootInode, fixture.resolve_path(make_directory_on(fixture, "", 2))};
+  ASSERT_OK(fixture.back_up());
+  fixture.erase_replicas(kSecondShard);
+  fixture.cluster.get_simulator().set_network_delay(100us, 20ms);
+  TestClient load(fixture.cluster);
+  for (size_t worker = 0; worker < kWorkerCount; ++worker) {
+    load.spawn(
+        [=](FileSystem& files) { return create_and_move_files(files, directories, std::to_string(worker), false); });
+  }
+  ASSERT_OK(fixture.restore());
+  EXPECT_THAT(fixture.output, Not(HasSubstr("Repairing")));
+  EXPECT_EQ(load.get_client().scope->get_task_count(), kWorkerCount);
 }
 
 // Moves, links and creates at random.
@@ -455,7 +494,7 @@ TEST(MetadataRecoveryTest, DeletionsFromAnEarlierGenerationAreRefused) {
   proto::DeleteStripes::Request request;
   *request.add_stripes() =
       fixture.writer.run([&](FileSystem& files) { return files.list_extents(inode); })->front().stripe();
-  request.set_term(list_terms(fixture, get_raft_group_of_shard(0), false).front());
+  request.set_term(kTermsPerGeneration - 1);
   ASSERT_OK(fixture.back_up());
   fixture.erase_replicas(get_raft_group_of_shard(0));
   ASSERT_OK(fixture.restore());

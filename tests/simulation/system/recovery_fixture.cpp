@@ -129,8 +129,7 @@ Tree RecoveryFixture::read_tree() {
   return tree;
 }
 
-Status RecoveryFixture::back_up() {
-  SimulatedClient& client = cluster.add_rpc_client(Role::kAdministrator);
+Status RecoveryFixture::back_up(SimulatedClient& client) {
   const auto summary =
       cluster.run(client, [&] { return recovery::back_up_metadata(*client.cluster, kClusterId, backup_path); });
   cluster.crash_client(client);

@@ -33,7 +33,9 @@ class RecoveryFixture {
   // Reads everything through a new client. A link count or a parent that the tree contradicts fails the test.
   Tree read_tree();
 
-  Status back_up();
+  Status back_up() { return back_up(cluster.add_rpc_client(Role::kAdministrator)); }
+  // Ends `client` afterwards.
+  Status back_up(SimulatedClient& client);
   Status restore() { return run_recovery(make_options(true)); }
   Status recover_quorum() { return run_recovery(make_options(false)); }
   Status run_recovery(const recovery::RecoveryOptions& options);
