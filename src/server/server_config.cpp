@@ -30,6 +30,7 @@ Result<ServerConfig> parse_server_config(ConfigValues values) {
   config.drive_size = get_size_above(values, "drive_size", kMinDriveSize);
   config.drive_bandwidth = get_size_above(values, "drive_bandwidth", kMinBandwidth);
   config.network_bandwidth = get_size_above(values, "network_bandwidth", kMinBandwidth);
+  // Off because it doubles or triples the CPU time per byte. Untrusted networks need it: see journal/deployment.md.
   config.encrypt_piece_traffic = values.get_boolean("encrypt_piece_traffic", false);
   const std::string listen_host = values.contains("listen_host") ? values.get_text("listen_host") : "";
   DCFS_RETURN_IF_ERROR(values.get_status());

@@ -12,7 +12,7 @@ import threading
 from pathlib import Path
 
 import pytest
-from harness import KIB, MIB, REPOSITORY, make_data, wait_until
+from harness import KIB, MIB, REPOSITORY, make_data, run_dcfs, wait_until
 
 CONTROL_HELLO = b"DCFS\x01\x00\x01\x00"
 FRAME_HEADER = struct.Struct("<BBHIIIQQ")
@@ -216,3 +216,8 @@ def test_metadata_is_always_encrypted_and_file_data_on_request(cluster, encrypts
     assert sum(map(len, recordings)) > 2 * len(data)
     assert not any(name.encode() in recording for recording in recordings)
     assert any(data[:64] in recording for recording in recordings) != encrypts_pieces
+
+
+def test_status_page_listens_on_loopback_by_default():
+    assert re.search(r"--listen \S+=127\.0\.0\.1:", run_dcfs("monitor", "--help").stdout)
+    assert "LISTEN_ADDRESS=127.0.0.1:" in (REPOSITORY / "packaging/dcfs-monitor.service").read_text()
