@@ -1,5 +1,7 @@
 #include "bench/faults/mount_control.h"
 
+#include <sys/mount.h>
+
 #include <csignal>
 
 #include "admin/mount_process.h"
@@ -11,6 +13,7 @@ namespace fs = std::filesystem;
 
 void detach_mounts(const std::vector<fs::path>& mount_points) {
   for (const fs::path& path : mount_points) {
+    if (::umount2(path.c_str(), MNT_DETACH) == 0) continue;  // Root needs no fusermount3.
     std::ignore = std::system(fmt::format("fusermount3 -uzq {:?}", path.string()).c_str());
   }
 }
