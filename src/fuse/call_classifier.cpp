@@ -10,8 +10,6 @@
 namespace dcfs::fuse {
 namespace {
 
-// Each segment of a request has a byte, so a shorter request is the end of its call.
-constexpr uint64_t kMinCutLength = 256;
 // An append that cannot be inspected and ends on a block boundary is held only from this length.
 constexpr uint64_t kMinCutAppendLength = 128 * kKiB;
 // A thread queues its request and then sleeps, but can be descheduled in between. One that has issued an asynchronous
@@ -21,6 +19,9 @@ constexpr Duration kShortDirectSleepTimeout = 100us;
 constexpr Duration kMaxCpuTimeBeforeSleep = 5ms;
 constexpr Duration kMinRetryDelay = 10us;
 constexpr Duration kMaxRetryDelay = 1ms;
+
+// The most pages that a request may take, which is one more than its bytes fill (channel.cpp).
+uint64_t get_page_limit(uint64_t max_length) { return max_length / getpagesize() + 1; }
 
 template <typename Function>
 Task<std::invoke_result_t<Function>> run_on_worker(Function function) {
@@ -58,14 +59,15 @@ std::optional<uint64_t> get_remaining_length(const Transfer& transfer, const Tra
 }
 
 // Returns whether another request of the same call follows, if that is known.
-Task<std::optional<bool>> inspect_call(Transfer transfer, bool has_max_length) {
+Task<std::optional<bool>> inspect_call(Transfer transfer, uint64_t max_length) {
+  const bool has_max_length = transfer.length == max_length;
   const Result<TransferCall> call = co_await wait_for_call(transfer, has_max_length);
   if (!call.is_ok() || call->is_write != transfer.is_write) co_return std::nullopt;
   const bool is_direct = (transfer.flags & O_DIRECT) != 0;
   if (!has_max_length && !is_direct) {
     // A request takes a page for each page that a segment touches.
     const uint64_t max_page_count = transfer.length / getpagesize() + 2 * call->count;
-    if (!call->is_vectored || max_page_count < kMinCutLength) co_return false;
+    if (!call->is_vectored || max_page_count < get_page_limit(max_length)) co_return false;
   }
   const auto get_length = [transfer, call = *call] { return get_remaining_length(transfer, call); };
   const std::optional<uint64_t> length =
@@ -82,8 +84,10 @@ Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length) 
   const bool ends_inside_block = transfer.get_end() % kBlockSize != 0;
   // The parts of an append must stay adjacent even if the cut is on a block boundary.
   const bool is_append = transfer.is_write && (transfer.flags & O_APPEND) != 0;
-  if (transfer.thread_id == 0 || transfer.length < kMinCutLength || !(ends_inside_block || is_append)) co_return call;
-  const std::optional<bool> continues = co_await inspect_call(transfer, call.has_max_length);
+  // A cut request has a byte in each of its pages.
+  const bool may_be_cut = transfer.length >= get_page_limit(max_length);
+  if (transfer.thread_id == 0 || !may_be_cut || !(ends_inside_block || is_append)) co_return call;
+  const std::optional<bool> continues = co_await inspect_call(transfer, max_length);
   call.will_continue = continues.value_or(false);
   call.may_continue = continues.value_or(ends_inside_block || transfer.length >= kMinCutAppendLength);
   co_return call;

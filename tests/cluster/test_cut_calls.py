@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import itertools
 import mmap
+import multiprocessing
 import os
 import platform
 import signal
@@ -12,7 +13,7 @@ import time
 
 import pytest
 from harness import MIB
-from system_calls import BLOCK_SIZE, LIBC, find_torn_block, open_descriptor, transfer_asynchronously
+from system_calls import BLOCK_SIZE, LIBC, find_torn_block, open_descriptor, run_in_child, transfer_asynchronously
 
 MAP_FIXED = 0x10
 OFFSET = 100
@@ -153,3 +154,32 @@ def test_asynchronous_calls_tear_no_block(paths):
     with concurrent.futures.ThreadPoolExecutor() as pool:
         for result in [pool.submit(overwrite), *(pool.submit(read, path) for path in paths)]:
             result.result()
+
+
+def test_signals_end_no_call_between_its_parts(paths):
+    def write_and_read_with_signals():
+        signal.signal(signal.SIGALRM, lambda *_: None)
+        signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+        with open_descriptor(paths[0], os.O_RDWR) as descriptor:
+            for value in range(50):
+                data = bytes([value]) * FILE_SIZE
+                assert os.pwrite(descriptor, data, OFFSET) == FILE_SIZE
+                assert os.pread(descriptor, FILE_SIZE, OFFSET) == data
+        signal.setitimer(signal.ITIMER_REAL, 0)
+
+    run_in_child(write_and_read_with_signals)
+
+
+def test_a_writer_that_is_killed_in_its_call_leaves_whole_blocks_and_a_usable_descriptor(cluster, paths):
+    buffer = StallingBuffer(cluster, "plain")
+    with open_descriptor(paths[0], os.O_WRONLY) as descriptor:
+        writer = multiprocessing.get_context("fork").Process(target=buffer.write, args=[descriptor])
+        buffer.daemon.send_signal(signal.SIGSTOP)
+        writer.start()
+        time.sleep(STALL_DURATION)
+        writer.kill()
+        buffer.daemon.send_signal(signal.SIGCONT)
+        writer.join()
+        os.fsync(descriptor)
+    data = read_blocks(paths[1])
+    assert data.startswith(b"n") and data[buffer.size] == ord("o") and find_torn_block(data) is None
