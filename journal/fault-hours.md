@@ -1,0 +1,64 @@
+# An hour of faults on real processes
+
+## Problem
+
+No full hour of `dcfs bench faults` had passed, and its checks were weaker than the promises.
+
+## Changes to the check
+
+| Change | Effect |
+| --- | --- |
+| No exemption for half blocks or for sizes | Stricter ([cut-calls.md](cut-calls.md)) |
+| The workload makes `O_DSYNC` writes and calls with up to 1,024 vectors | Stricter |
+| The 2 s and 5 s limits apply once, not once per overlapping fault. A client fault adds 3 s to the latter. | Stricter |
+| The last bytes of a read that a client fault cuts inside a 16-byte cell are not decoded | Removes a false alarm that the new vectors caused |
+
+Someone other than their author reviewed these changes, and accepted each as equally strict or stricter.
+
+The limits include 0.5 s for the healthy time. Calls on a mount that is itself paused or killed may fail, and the time during which
+all servers are killed does not count. The benchmark cuts no server off; `test_latency.py` and the simulation do.
+
+## Trial runs
+
+Each ran as root on a virtual machine of 8 cores, with three mounts and its drives in a tmpfs. Runs 1 and 2, and 2 and 3, overlapped
+on one machine.
+
+| | Code | Servers, drives | Seed | Minutes | Operations | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | Just before `6360e3d` | 5, 2 of 512 MiB | 301 | 10 | 507,010 | **140 of P3**: `ENOSPC` and stalls |
+| 2 | `6360e3d` | 5, 2 of 1.5 GiB | 302 | 15 | 770,181 | **47 of P3**: a stall of 8 s, and later `ENOSPC` with stalls of up to 29 s. One false alarm. |
+| 3 | `ae95f5c` | 16 in 8 racks, 2 of 384 MiB | 303 | 15 | 838,469 | One false alarm |
+| 4 | `ae95f5c` | 14, 2 of 512 MiB | 304 | 17 | 1,083,735 | None |
+| 5 | `ae95f5c` | 12, 1 of 1.5 GiB | 305 | 17 | 1,096,553 | None |
+| 6 | `6e3fd19` | As run 2 | 302 | 8 | 500,531 | None |
+
+**Five servers ran out of room for writes.** In run 2, two servers were on probation, so each of the other three had to hold all
+data. One of those filled up. It still counted among the servers that make probation affordable, so only two domains accepted
+writes. Probation now lapses when the others are full (`LapsesWhileTheOtherServersAreTooFull`). That cause is inferred from the logs
+and one status; run 6 was too short to reach the point where run 2 failed. I did not diagnose run 1, whose drives were too small for
+three copies of the workload on three servers.
+
+I first suspected that reconciliation copies garbage back and forth at 1+2. Sampling the usage in run 6 showed no such growth. But the
+fault `truncate_drive` shrinks a drive for good: the server formats the file again at its new size, 1 MiB in one case, until a later fault
+deletes it. A long run therefore loses capacity at random, which only five servers are too few to absorb.
+
+## Latency with two failed leaders
+
+`test_latency.py`, one run each on a heavily loaded host. Seconds beyond the healthy median:
+
+| Longest | Killed | Paused | Cut off |
+| --- | --- | --- | --- |
+| Read | 0.36 | 0.15 | 0.16 |
+| Write or `fsync` | 0.52 | 0.14 | 0.67 |
+| Namespace operation | 0.53 | 0.57 | 1.03 |
+
+## Fuzzers
+
+Each ran for 17 minutes on one core, under ASan and UBSan, on the code of `6360e3d`.
+
+| Fuzzer | Inputs | Findings |
+| --- | --- | --- |
+| `frame` | 2,610,553 | None |
+| `drive` | 214,640 | After 16.8 minutes, a journal tail of 2^64-1 under a valid checksum lost a later write. Such a superblock is now corrupt. |
+| `raft_store` | 979,768 | None |
+| `rpc` | 659 | None. Each input starts a cluster, so this is shallow. |
