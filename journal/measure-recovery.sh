@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times backup, recover-quorum, restore and fsck with a million files of 128 bytes. Usage: DCFS_BINARY [BASE_PORT]
+# Times backup, recover-quorum, restore and fsck with a million files. Usage: DCFS_BINARY FILE_SIZE [BASE_PORT]
 set -euo pipefail
 dcfs=$1
 directory=$(mktemp -d /dev/shm/dcfs-recovery-XXXXXX)
@@ -20,8 +20,8 @@ restart_without() {
   seq 0 11 | xargs -I{} "$dcfs" cluster start --dir "$directory" --server {}
 }
 
-"$dcfs" cluster up --dir "$directory" --servers 12 --drive-size 3GiB --base-port "${2:-7000}" --set metadata.shards=2
-"$dcfs" bench metadata --cluster-dir "$directory" --files 1000000 --file-size 128 --directories 100
+"$dcfs" cluster up --dir "$directory" --servers 12 --drive-size 3GiB --base-port "${3:-7000}" --set metadata.shards=2
+"$dcfs" bench metadata --cluster-dir "$directory" --files 1000000 --file-size "$2" --directories 100
 for _ in 1 2 3; do measure metadata backup "$directory/backup"; done
 for _ in 1 2 3; do
   stores=("$directory"/server-*/raft/1-*)

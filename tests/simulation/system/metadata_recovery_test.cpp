@@ -62,6 +62,7 @@ TEST_P(LostGroupTest, RecoverQuorumKeepsEverythingThatTheMostAdvancedSurvivorHas
   const ServerId stale_survivor = voters[0];
   const std::string prefix = fmt::format("{}-", GetParam());
   fixture.cluster.crash_server(stale_survivor);
+  ASSERT_TRUE(fixture.cluster.wait_for_server_state(stale_survivor, proto::DOWN));
   fixture.write_directories("/d", 6);
   // The survivor has this in its log, but not in its stored state.
   fixture.write_file(make_directory_on(fixture, "", 1) + "/last", 100);
