@@ -51,6 +51,7 @@ Task<Status> confirm_export(const RemoteExport& source) {
 Task<Status> try_consistent_exports(RpcEndpoint& endpoint, const std::vector<Address>& leaders,
                                     std::vector<RemoteExport>& exports) {
   std::vector<Task<Result<RemoteExport>>> openings;
+  openings.reserve(leaders.size());
   for (RaftGroupId raft_group = 0; raft_group < leaders.size(); ++raft_group) {
     openings.push_back(open_export(endpoint, leaders[raft_group], raft_group, proto::OpenStateExport::LEADER));
   }

@@ -195,8 +195,8 @@ TEST_P(SeededRecoveryTest, ABackupUnderCrossShardLoadIsOneInstant) {
   constexpr size_t kWorkerCount = 8;
   RecoveryFixture fixture(GetParam());
   fixture.cluster.get_simulator().set_network_delay(100us, 20ms);
-  std::vector<InodeId> directories;
-  for (size_t index = 0; index < 3; ++index) directories.push_back(fixture.make_directory(fmt::format("/d{}", index)));
+  const std::vector directories{fixture.make_directory("/d0"), fixture.make_directory("/d1"),
+                                fixture.make_directory("/d2")};
   TestClient load(fixture.cluster);
   for (size_t worker = 0; worker < kWorkerCount; ++worker) {
     load.spawn(
@@ -263,16 +263,17 @@ void change_tree_at_random(RecoveryFixture& fixture, size_t count) {
   for (; count > 0; --count) {
     const std::string parent = random() % 4 == 0 ? "" : choose_path(true);
     const std::string name = fmt::format("n{}", random() % 1'000'000);
+    const std::string path = fmt::format("{}/{}", parent, name);
     const uint64_t action = random() % 6;
     const std::string source = choose_path(action == 0 || action == 1);
-    if (action <= 2 && !(parent + "/").starts_with(source + "/")) fixture.rename_path(source, parent + "/" + name);
-    if (action == 3) fixture.make_directory(parent + "/" + name);
-    if (action == 4) fixture.write_file(parent + "/" + name, 100);
+    if (action <= 2 && !(parent + "/").starts_with(source + "/")) fixture.rename_path(source, path);
+    if (action == 3) fixture.make_directory(path);
+    if (action == 4) fixture.write_file(path, 100);
     if (action != 5) continue;
     const InodeId inode = fixture.resolve_path(source);
     const InodeId directory = fixture.resolve_path(parent);
     ASSERT_TRUE(fixture.writer.run([&](FileSystem& files) { return files.link(inode, directory, name); }).is_ok());
-    fixture.expected[parent + "/" + name] = fixture.expected.at(source);
+    fixture.expected[path] = fixture.expected.at(source);
   }
 }
 
