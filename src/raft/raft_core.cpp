@@ -10,6 +10,8 @@ namespace {
 // The range of the election timeout when this replica knows that the group has no leader.
 constexpr Duration kMinShortTimeout = 30ms;
 constexpr Duration kMaxShortTimeout = 250ms;
+// Enough for the timeout, the pre-vote and the vote of a candidate whose round trips take nearly kVoteLifetime.
+constexpr Duration kDeferralDuration = kMaxElectionTimeout + 2 * kVoteLifetime;
 
 }  // namespace
 
@@ -106,9 +108,15 @@ Vote::Response RaftCore::handle_vote_request(const Vote::Request& request, TimeP
   Vote::Response response;
   const Vote::Decision decision = decide_vote(request, now);
   response.set_decision(has_lost_state() ? Vote::ABSTAINED : decision);
+  response.set_has_better_log(can_campaign() && has_better_log(request));
   *response.mutable_header() = make_response_header();
   *response.mutable_remembered_counters() = detector_.list_counters();
   return response;
+}
+
+bool RaftCore::has_better_log(const Vote::Request& request) const {
+  return std::pair(request.last_term(), request.last_index()) <
+         std::pair(storage_.get_last_term(), storage_.get_last_index());
 }
 
 Vote::Decision RaftCore::decide_vote(const Vote::Request& request, TimePoint now) {
@@ -123,8 +131,7 @@ Vote::Decision RaftCore::decide_vote(const Vote::Request& request, TimePoint now
       term > storage_.get_term() ||
       (!request.is_pre_vote() && voted_boot_id_.value_or(request.boot_id()) == request.boot_id());
   if (!is_vote_available) return Vote::REJECTED;
-  if (std::pair(request.last_term(), request.last_index()) <
-      std::pair(storage_.get_last_term(), storage_.get_last_index())) {
+  if (has_better_log(request)) {
     // This replica is the better candidate.
     if (!request.is_pre_vote()) shorten_election_timer(now);
     return Vote::REJECTED;
@@ -140,6 +147,12 @@ Vote::Decision RaftCore::decide_vote(const Vote::Request& request, TimePoint now
 
 void RaftCore::handle_vote_response(const VoteTicket& ticket, const Vote::Response& response, TimePoint now) {
   detector_.remember_counters(response.remembered_counters());
+  // After a power cut this candidate cannot win against that voter. If the voter is slow, the candidates with worse
+  // logs would also take turns to end its elections.
+  if (is_recovering_ && leader_id_ == 0 && response.has_better_log() && now < ticket.send_time + kVoteLifetime) {
+    election_.reset();
+    deferral_end_time_ = now + kDeferralDuration;
+  }
   if (!election_ || ticket.election_id != election_id_) return;
   if (response.header().term() > storage_.get_term()) {
     advance_term(response.header().term(), now);
@@ -152,7 +165,7 @@ void RaftCore::handle_vote_response(const VoteTicket& ticket, const Vote::Respon
 void RaftCore::start_election(Election::Kind kind, TimePoint now) {
   become_follower(now);
   reset_election_timer(now);
-  if (!can_campaign()) return;
+  if (!can_campaign() || (is_recovering_ && now < deferral_end_time_)) return;
   if (kind != Election::Kind::kPreVote) {
     advance_term(storage_.get_term() + 1, now);
     voted_boot_id_ = boot_id_;

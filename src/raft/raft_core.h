@@ -50,6 +50,7 @@ class RaftCore {
   bool has_lost_state() const;
   bool can_campaign() const;
   bool has_live_leader(TimePoint now) const;
+  bool has_better_log(const Vote::Request& request) const;
   Vote::Decision decide_vote(const Vote::Request& request, TimePoint now);
   void start_election(Election::Kind kind, TimePoint now);
   void poll_election(TimePoint now, Outbox& outbox);
@@ -74,6 +75,7 @@ class RaftCore {
   ReplicaId leader_id_ = 0;
   TimePoint leader_contact_time_;
   TimePoint candidate_support_deadline_ = TimePoint::min();
+  TimePoint deferral_end_time_ = TimePoint::min();  // A recovering replica does not campaign before then.
   TimePoint election_deadline_;
   TimePoint next_tick_time_;  // Of a leader's heartbeats, or of a candidate's repeated requests.
 

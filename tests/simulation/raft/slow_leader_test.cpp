@@ -70,6 +70,19 @@ TEST(SlowGroupTest, HandoversBecomeRareIfEveryReplicaIsSlow) {
   EXPECT_LE(cluster.get_leader_term(), term + 4);
 }
 
+TEST(SlowGroupTest, APowerCutEndsWithALeaderAlthoughOnlyASlowReplicaHasTheNewestEntry) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    RaftCluster cluster(seed);
+    const ServerId leader = cluster.find_leader().value();
+    const uint64_t term = cluster.get_leader_term();
+    cluster.get_simulator().set_host_conditions(cluster.get_process(leader).get_host(), {.extra_delay = 220ms});
+    EXPECT_EQ(cluster.write(leader, 50ms).get_code(), ErrorCode::kTimeout);
+    for (ServerId id = 0; id < RaftCluster::kVoterCount; ++id) cluster.cut_power(id);
+    cluster.heal();
+    EXPECT_TRUE(cluster.wait_for_leader(6s, term)) << "seed " << seed;
+  }
+}
+
 TEST(SlowGroupTest, ACandidateWithASlowDiskDoesNotDelayTheElection) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     RaftCluster cluster(seed);
