@@ -98,14 +98,19 @@ void DriveMonitor::mark_late(DriveId drive) { drives_[drive].late.set(); }
 
 bool DriveMonitor::clear_oldest_mark() {
   Mark* oldest = nullptr;
+  std::set<uint64_t> domains;
   for (auto& [id, state] : drives_) {
+    const proto::ServerRecord* server = cluster_.get_map().find_server_of_drive(id);
     for (Mark* mark : {&state.slow, &state.late}) {
-      if (!mark->is_set() || get_time() < mark->evidence_time + kEvidenceLifetime) continue;
+      if (server == nullptr || !mark->is_set()) continue;
+      domains.insert(get_failure_domain(*server));
       if (oldest == nullptr || mark->evidence_time < oldest->evidence_time) oldest = mark;
     }
   }
-  if (oldest != nullptr) oldest->end_time = get_time();
-  return oldest != nullptr;
+  if (oldest == nullptr) return false;
+  if (domains.size() <= kSlowDomainLimit && get_time() < oldest->evidence_time + kEvidenceLifetime) return false;
+  oldest->end_time = get_time();
+  return true;
 }
 
 void DriveMonitor::record_bandwidth(DriveId drive, uint64_t bandwidth, uint32_t length) {

@@ -74,7 +74,8 @@ class DriveMonitor {
   bool has_low_bandwidth(DriveId drive) const;
   // Avoids a drive for small stripes only. They can go elsewhere at no cost, so any number of drives may be marked.
   void mark_late(DriveId drive);
-  // Ends the mark as slow or late that has the oldest evidence. Returns false if all evidence is recent.
+  // Ends the mark as slow or late that has the oldest evidence. Returns false if all evidence is recent,
+  // and concerns no more failure domains than may be impaired.
   bool clear_oldest_mark();
   // Avoids writing to a drive for a moment, after it refused a piece.
   void mark_refusing(DriveId drive);

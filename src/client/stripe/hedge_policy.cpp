@@ -13,7 +13,8 @@ constexpr Duration kMinHedgeDelay = 5ms;
 constexpr Duration kMinReadAheadHedgeDelay = 100ms;
 constexpr int kReadAheadDelayFactor = 2;
 constexpr Duration kMinSlowDriveDelay = 300ms;
-constexpr Duration kMaxSlowDriveDelay = 3s;
+// A slow drive's own replies raise the estimates, but must not delay a read by 2 s.
+constexpr Duration kMaxSlowDriveDelay = 1500ms;
 constexpr int kSlowDriveDelayFactor = 4;
 constexpr uint64_t kReadBytesPerHedgeByte = 32;
 

@@ -74,7 +74,7 @@ Task<> WriteAttempt::write_piece(uint32_t piece_index, EncodedPiece piece, Traff
                                                                      {kPieceTimeout, traffic_class});
   if (reply.is_ok()) {
     pending_pieces_.erase(piece_index);
-    peer_latency_ = get_time() - start_time_;
+    if (pending_pieces_.size() >= layout_.parity_count) peer_latency_ = get_time() - start_time_;
     if (!pending_pieces_.empty()) co_return;
   } else {
     // A stale version is a property of the group, not of the drive.

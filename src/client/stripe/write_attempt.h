@@ -36,7 +36,7 @@ class WriteAttempt {
   TimePoint start_time_;
   // The pieces that are not yet acknowledged, by index.
   std::map<uint32_t, std::unique_ptr<DriveMonitor::WriteReservation>> pending_pieces_;
-  Duration peer_latency_{};  // Of the slowest piece that is acknowledged.
+  Duration peer_latency_{};  // Until all but `parity_count` pieces were acknowledged. The others may be slow too.
   Status failure_;
   Condition finished_;
   TaskScope scope_;

@@ -1,5 +1,6 @@
 // Causes of long delays that the random fault simulation has found.
 #include "admin/service_modes.h"
+#include "client/stripe/hedge_policy.h"
 #include "client/stripe_io.h"
 #include "simulation/system/fault_fixture.h"
 
@@ -121,6 +122,22 @@ TEST(LatencyBoundTest, SmallWritesAvoidDrivesThatAreModeratelySlow) {
   TestClient client(cluster);
   for (const ServerId id : {1, 4}) cluster.get_server(id).drives[0]->set_extra_delay(100ms);
   EXPECT_LT(time_writes(cluster, client, 50), 2s);
+}
+
+TEST(LatencyBoundTest, OneSlowDriveDoesNotExcuseASlowerOne) {
+  ClusterWithFiles cluster(make_options(12, "60s"));
+  cluster.get_server(1).drives[0]->set_extra_delay(700ms);
+  cluster.get_server(4).drives[0]->set_extra_delay(9s);
+  for (int count = 0; count < 4; ++count) {
+    TestClient client(cluster);
+    EXPECT_LT(time_writes(cluster, client, 1, 4 * kMiB), 2500ms);
+  }
+}
+
+TEST(LatencyBoundTest, SlowRepliesDoNotPostponeTheReconstructionOfARead) {
+  HedgePolicy policy;
+  for (int count = 0; count < 10; ++count) policy.record_latency(TrafficClass::kClientRead, kBlockSize, 3s);
+  EXPECT_LT(policy.get_slow_drive_delay(TrafficClass::kClientRead, kBlockSize), 2s);
 }
 
 TEST(LatencyBoundTest, DrivesThatWereSlowEarlierDoNotKeepAWriterOnOneThatIsSlowNow) {
