@@ -80,6 +80,18 @@ void release_unlisted_holders(const ManagerState& state, const proto::GroupTaskR
 }
 
 // True if a task on every member may find stripes that the members lack, or lets a former member delete its pieces.
+// For a task that found no stripe. A stripe has more pieces than parity pieces, so one of them would be in a slot that
+// the task has completed, or on that slot's former member. A group with a lost member and no destination can thus
+// retire.
+bool can_ignore_other_slots(const ManagerState& state, const proto::GroupRecord& record,
+                            const proto::GroupTaskResult& result) {
+  return std::cmp_less_equal(record.drive_ids_size() - record.task_destinations_size(), record.parity_count()) &&
+         std::ranges::all_of(record.former_members(), [&](const proto::SlotAssignment& member) {
+           return is_inventoried(result, member.drive_id()) ||
+                  !state.get_drive(member.drive_id()).state.failure().empty();
+         });
+}
+
 bool needs_full_task(const ManagerState::Group& group, const GroupAssessment& assessment) {
   if (assessment.has_reachable_holder || assessment.has_failed_holder) return true;
   if (group.state.unlisted_slots() != 0) return false;
@@ -259,7 +271,10 @@ void complete_task(const ManagerState& state, const ManagerState::Group& group, 
   proto::GroupRecord record = *group.record;
   proto::GroupState group_state = group.state;
   group_state.set_unlisted_slots(get_remaining_unlisted_slots(group, result));
-  const bool covers_all_slots = record.task_destinations_size() == record.drive_ids_size();
+  const bool is_empty = result.unavailable_stripe_count() == 0 &&
+                        std::ranges::all_of(result.usage(), [](const auto& usage) { return usage.classes().empty(); });
+  const bool covers_all_slots = record.task_destinations_size() == record.drive_ids_size() ||
+                                (is_empty && record.is_closed() && can_ignore_other_slots(state, record, result));
   if (covers_all_slots) release_unlisted_holders(state, result, group_state);
 
   auto& former_members = *record.mutable_former_members();
@@ -279,14 +294,7 @@ void complete_task(const ManagerState& state, const ManagerState::Group& group, 
   };
   former_members.erase(std::remove_if(former_members.begin(), former_members.end(), is_released), former_members.end());
 
-  const auto is_empty = [](const proto::SlotUsage& usage) { return usage.classes().empty(); };
-  // A stripe has more pieces than parity pieces, so it would have one in a slot that is now complete.
-  const bool covers_all_stripes =
-      record.drive_ids_size() - record.task_destinations_size() <= static_cast<int>(record.parity_count()) &&
-      result.unavailable_stripe_count() == 0 && group_state.unlisted_slots() == 0 &&
-      group_state.unlisted_holders().empty();
-  if (record.is_closed() && covers_all_stripes && former_members.empty() &&
-      std::ranges::all_of(result.usage(), is_empty)) {
+  if (record.is_closed() && is_empty && is_whole && group_state.unlisted_holders().empty()) {
     record.set_is_retired(true);
     record.clear_drive_ids();
     group_state.clear_complete_epochs();

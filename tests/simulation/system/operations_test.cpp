@@ -114,6 +114,19 @@ TEST_F(OperationsTest, DrainEndsAlthoughLossesLeaveFewerServersThanTheStripeWidt
   EXPECT_TRUE(list_unreadable_files().empty());
 }
 
+TEST_F(OperationsTest, DrainEndsOnceAServerThatWasLostInAPowerCutIsRemoved) {
+  for (ServerId id = 0; id < 12; ++id) cluster.crash_server(id);
+  for (ServerId id = 0; id < 11; ++id) cluster.start_server(id);
+  ASSERT_TRUE(cluster.wait_for_server_state(11, proto::OUT));
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  cluster.wipe_server(0);
+  ASSERT_TRUE(set_mode({7, {}}, proto::DRAINING).is_ok());
+  run_for(1min);
+  ASSERT_TRUE(set_mode({11, {}}, proto::REMOVED, true).is_ok());
+  EXPECT_TRUE(run_procedure(wait_until_drained, ServerOrDrive{7, {}}, 2min).is_ok());
+  EXPECT_TRUE(list_unreadable_files().empty());
+}
+
 TEST_F(OperationsTest, ADelayedCopyOfARequestDoesNotUndoALaterOne) {
   proto::SetServiceMode::Request request;
   request.set_server_id(7);
