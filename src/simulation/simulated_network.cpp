@@ -6,7 +6,6 @@ namespace dcfs {
 namespace {
 
 constexpr Duration kFirstRetransmissionTimeout = 200ms;
-constexpr Duration kMaxRetransmissionTimeout = 3200ms;
 
 }  // namespace
 
@@ -83,7 +82,8 @@ Duration SimulatedNetwork::draw_delay(const std::string& from_host, const std::s
     if ((host == from_host) == (host == to_host)) continue;
     delay += conditions.extra_delay;
     for (Duration timeout = kFirstRetransmissionTimeout;
-         timeout <= kMaxRetransmissionTimeout && random() % 100 < conditions.loss_percent; timeout *= 2) {
+         timeout <= HostConditions::kMaxRetransmissionTimeout && random() % 100 < conditions.loss_percent;
+         timeout *= 2) {
       delay += timeout;
     }
   }

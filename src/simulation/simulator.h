@@ -18,6 +18,8 @@ class Simulator;
 
 // Applies to every packet that a host sends or receives.
 struct HostConditions {
+  static constexpr Duration kMaxRetransmissionTimeout = 3200ms;  // The packet then arrives.
+
   Duration extra_delay{};
   uint32_t loss_percent = 0;  // A lost packet is retransmitted after 200 ms, and the timeout doubles with each loss.
 };

@@ -150,7 +150,8 @@ void FaultInjector::impair_servers(const ServerAction& begin, const ServerAction
 }
 
 Duration FaultInjector::impair_victim(const Victim& victim, Duration delay, const ServerAction& begin,
-                                      const ServerAction& end, uint32_t cycle_count, FaultBudget::Ending ending) {
+                                      const ServerAction& end, uint32_t cycle_count, FaultBudget::Ending ending,
+                                      Duration aftereffect) {
   budget_.begin_fault(victim.domain);
   const auto schedule_step = [&](std::string_view step, const ServerAction& action) {
     const std::string description =
@@ -166,8 +167,13 @@ Duration FaultInjector::impair_victim(const Victim& victim, Duration delay, cons
     delay += cycle_count == 1 ? draw_fault_duration() : random_.draw_duration(200ms, 8s);
     schedule_step("ends", end);
   }
-  schedule_action(delay, [this, ending, domain = victim.domain] { budget_.end_fault(domain, ending); });
+  schedule_action(delay + aftereffect, [this, ending, domain = victim.domain] { budget_.end_fault(domain, ending); });
   return delay;
+}
+
+void FaultInjector::delay_servers(const ServerAction& begin, const ServerAction& end, Duration max_delay) {
+  const std::optional<Victim> victim = draw_victim();
+  if (victim) impair_victim(*victim, 0s, begin, end, 1, FaultBudget::Ending::kServersReturn, max_delay);
 }
 
 void FaultInjector::stop_server(SimulatedServer& server) {
@@ -317,7 +323,7 @@ void FaultInjector::slow_down_drives() {
   };
   const Duration delay = random_.draw_duration(10ms, 5s);
   current_fault_name_ += fmt::format("{} ({})", slows_raft_stores ? " and stores" : "", format_duration(delay));
-  impair_servers(std::bind_front(set_delay, delay), std::bind_front(set_delay, 0s));
+  delay_servers(std::bind_front(set_delay, delay), std::bind_front(set_delay, 0s), delay);
 }
 
 // A lost packet delays its connection until it is retransmitted.
@@ -330,7 +336,8 @@ void FaultInjector::slow_down_network() {
                                : HostConditions{.loss_percent = static_cast<uint32_t>(random_.draw_scaled(2, 50))};
   current_fault_name_ +=
       fmt::format(" ({}, {}% loss)", format_duration(conditions.extra_delay), conditions.loss_percent);
-  impair_servers(std::bind_front(set_conditions, conditions), std::bind_front(set_conditions, HostConditions()));
+  delay_servers(std::bind_front(set_conditions, conditions), std::bind_front(set_conditions, HostConditions()),
+                conditions.loss_percent > 0 ? 2 * HostConditions::kMaxRetransmissionTimeout : conditions.extra_delay);
 }
 
 void FaultInjector::slow_down_processes() {

@@ -52,9 +52,12 @@ class FaultInjector {
   // Applies `begin` to a victim if the budget allows one, and `end` later, `cycle_count` times.
   void impair_servers(const ServerAction& begin, const ServerAction& end, uint32_t cycle_count = 1,
                       FaultBudget::Ending ending = FaultBudget::Ending::kServersReturn);
-  // The first step begins after `delay`. Returns the delay of the last.
+  // Schedules the steps, the first after `delay`, and returns the delay of the last.
   Duration impair_victim(const Victim& victim, Duration delay, const ServerAction& begin, const ServerAction& end,
-                         uint32_t cycle_count = 1, FaultBudget::Ending ending = FaultBudget::Ending::kServersReturn);
+                         uint32_t cycle_count = 1, FaultBudget::Ending ending = FaultBudget::Ending::kServersReturn,
+                         Duration aftereffect = 0s);
+  // Like impair_servers, for a delay. The domain counts until the last request that it affects has ended.
+  void delay_servers(const ServerAction& begin, const ServerAction& end, Duration max_delay);
   // A server runs while every stop has had its start.
   void stop_server(SimulatedServer& server);
   void start_server(SimulatedServer& server);
