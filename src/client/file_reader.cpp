@@ -154,7 +154,6 @@ Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range
 }
 
 Task<Result<FileReader::Snapshot>> FileReader::take_snapshot(OpenFile& file, Range range, uint64_t holding_thread) {
-  bool has_tried_to_hold = false;
   while (true) {
     const uint64_t cache_generation = file.get_session().get_cache_generation();
     DCFS_CO_ASSIGN_OR_RETURN(const ExtentSnapshot committed, co_await metadata_.get_extents(file.get_inode(), range));
@@ -175,10 +174,10 @@ Task<Result<FileReader::Snapshot>> FileReader::take_snapshot(OpenFile& file, Ran
                       .reaches_end_of_file = size <= committed.range.end,
                       .sources = {}};
     const bool includes_cut_block = committed.range.end == range.end && size > range.end - kBlockSize;
-    if (holding_thread != 0 && includes_cut_block && !has_tried_to_hold) {
+    // A hold from an earlier iteration may have timed out during the wait for the extents.
+    if (holding_thread != 0 && includes_cut_block && file.get_holds().find(holding_thread) == nullptr) {
       // A failover has voided the read lease. Asking again is quick, while a write lease waits for every session.
       if (!committed.is_leased && cache_generation != file.get_session().get_cache_generation()) continue;
-      has_tried_to_hold = true;
       if (!committed.is_leased || !file.try_hold_for_read(holding_thread, range)) {
         DCFS_CO_RETURN_IF_ERROR(co_await file.lease_and_hold_for_read(holding_thread, range));
         continue;

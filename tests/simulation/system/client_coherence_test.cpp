@@ -337,5 +337,34 @@ TEST_P(ClientCoherenceTest, ReadersNeverMissAFileThatIsReplacedByRename) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ClientCoherenceTest, testing::Range<uint64_t>(1, 4));
 
+TEST(StalledReadTest, ACutReadKeepsItsBlockAlthoughItsExtentsArriveAfterTheHoldTimedOut) {
+  constexpr uint64_t kCutOffset = 1000;
+  constexpr uint64_t kThreadId = 7;
+  SimulatedCluster cluster(make_small_stripe_options(1));
+  Simulator& simulator = cluster.get_simulator();
+  TestClient writer(cluster);
+  TestClient reader(cluster);
+  for (int step = 0; step < 40; ++step) {
+    const CreatedFile file = writer.create(std::to_string(step));
+    const FileHandle handle = reader.open(file.attributes.inode_id(), kReadOnly);
+    ASSERT_TRUE(writer.write(file.handle, 0, std::string(2 * kBlockSize, 'a')).is_ok());
+    reader.spawn([&](FileSystem& files) -> Task<> {
+      EXPECT_TRUE((co_await files.read(handle, 0, kCutOffset, {kThreadId, true})).is_ok());
+    });
+    simulator.run_for(step * 200us);
+    if (reader.is_idle()) break;
+    simulator.set_host_isolated(reader.get_client().host, true);
+    simulator.run_for(8s);
+    simulator.set_host_isolated(reader.get_client().host, false);
+    ASSERT_TRUE(simulator.run_until([&] { return reader.is_idle(); }, 10s));
+    writer.spawn([&](FileSystem& files) -> Task<> {
+      EXPECT_TRUE((co_await files.write(file.handle, 0, Buffer::copy_from(std::string(kBlockSize, 'b')))).is_ok());
+    });
+    simulator.run_for(7ms);
+    EXPECT_EQ(reader.read(handle, kCutOffset, 16, {kThreadId, false}), std::string(16, 'a')) << "step " << step;
+    ASSERT_TRUE(simulator.run_until([&] { return writer.is_idle(); }, 10s));
+  }
+}
+
 }  // namespace
 }  // namespace dcfs
