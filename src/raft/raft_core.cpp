@@ -10,8 +10,8 @@ namespace {
 // The range of the election timeout when this replica knows that the group has no leader.
 constexpr Duration kMinShortTimeout = 30ms;
 constexpr Duration kMaxShortTimeout = 250ms;
-// Enough for the timeout, the pre-vote and the vote of a candidate whose round trips take nearly kVoteLifetime.
-constexpr Duration kDeferralDuration = kMaxElectionTimeout + 2 * kVoteLifetime;
+// Enough for several attempts by a candidate whose round trips take about as long as an election timeout.
+constexpr Duration kDeferralDuration = 5s;
 
 }  // namespace
 

@@ -75,7 +75,7 @@ TEST(SlowGroupTest, APowerCutEndsWithALeaderAlthoughOnlyASlowReplicaHasTheNewest
     RaftCluster cluster(seed);
     const ServerId leader = cluster.find_leader().value();
     const uint64_t term = cluster.get_leader_term();
-    cluster.get_simulator().set_host_conditions(cluster.get_process(leader).get_host(), {.extra_delay = 220ms});
+    cluster.get_simulator().set_host_conditions(cluster.get_process(leader).get_host(), {.extra_delay = 270ms});
     EXPECT_EQ(cluster.write(leader, 50ms).get_code(), ErrorCode::kTimeout);
     for (ServerId id = 0; id < RaftCluster::kVoterCount; ++id) cluster.cut_power(id);
     cluster.heal();
