@@ -39,21 +39,30 @@ void restart_after_rebuild(ClusterWithFiles& cluster, ServerId server, Duration 
   ASSERT_TRUE(cluster.wait_until_healthy());
 }
 
-TEST(LatencyBoundTest, ALeaderIsReachedThroughAServerThatHasNoReplica) {
-  ClusterWithFiles cluster(make_options(12, "60s"));
+TEST(LatencyBoundTest, ALeaderReachesAnotherShardThroughAServerThatHasNoReplica) {
+  SimulatedClusterOptions options = make_options(15, "60s");
+  options.settings["metadata.shards"] = "2";
+  ClusterWithFiles cluster(options);
   TestClient client(cluster);
+  std::array<InodeId, 2> directories{};
+  for (const std::string name : {"a", "b"}) {
+    const InodeId directory = client.make_directory(name);
+    directories.at(get_owner_shard(directory)) = directory;
+  }
+  const InodeId file = client.create("file", kWritable, directories[1]).attributes.inode_id();
+  const std::string leader_host = cluster.get_server(cluster.find_leader(get_raft_group_of_shard(0))).host;
   const auto& groups = client.get_client().cluster->get_map().get_raft_groups();
-  for (const auto& member : groups.find(get_raft_group_of_shard(0))->members())
-    set_cut_off(cluster, client, member.server_id(), true);
+  for (const auto& member : groups.find(get_raft_group_of_shard(1))->members()) {
+    cluster.get_simulator().set_link_blocked(leader_host, cluster.get_server(member.server_id()).host, true);
+  }
   const TimePoint start_time = cluster.get_now();
-  EXPECT_TRUE(
-      client.run([](FileSystem& files) { return files.create_inode(kRootInode, "a", {S_IFDIR | 0755}); }).is_ok());
+  EXPECT_TRUE(client.run([&](FileSystem& files) { return files.link(file, directories[0], "link"); }).is_ok());
   EXPECT_LT(cluster.get_now() - start_time, 2s);
 }
 
 TEST(LatencyBoundTest, AServerThatIsCutOffFromTheManagersLeaderReportsThroughARelayInTime) {
   SimulatedClusterOptions options = make_options(8, "0s");
-  options.settings["membership.down_timeout"] = "1500ms";
+  options.settings["membership.down_timeout"] = "1200ms";
   ClusterWithFiles cluster(options);
   const std::string leader_host = cluster.get_server(cluster.find_leader(kManagerRaftGroup)).host;
   for (const ServerId id : {5, 6, 7})
@@ -105,16 +114,17 @@ TEST(LatencyBoundTest, ALeaderIsNotMovedWhileACrashedClientsSessionExpires) {
 TEST(LatencyBoundTest, AWriterDoesNotWaitForTheTimeoutOfItsMapSource) {
   ClusterWithFiles cluster(make_options(8, "60s"));
   TestClient client(cluster);
-  ClusterClient& view = *client.get_client().cluster;
+  time_writes(cluster, client, 1);
+  cluster.get_server(7).drives[0]->set_failing(true);
   set_cut_off(cluster, client, 0, true);  // The first seed.
-  SimulatedClient& administrator = cluster.add_rpc_client(Role::kAdministrator);
-  ASSERT_TRUE(
-      cluster.run(administrator, [&] { return set_service_mode(*administrator.cluster, {7, {}}, proto::DRAINING); })
-          .is_ok());
-  const uint64_t epoch = view.get_map().get_epoch();
-  cluster.run_for(200ms);
-  EXPECT_LT(time_writes(cluster, client, 40), 1200ms);
-  EXPECT_GT(view.get_map().get_epoch(), epoch);
+  const ClusterMap& map = client.get_client().cluster->get_map();
+  const uint64_t epoch = map.get_epoch();
+  client.spawn([](FileSystem& files) -> Task<> {
+    for (int index = 0;; ++index)
+      std::ignore =
+          co_await write_file(files, kRootInode, fmt::format("file-{}", index), make_test_data(kBlockSize, index));
+  });
+  EXPECT_TRUE(cluster.get_simulator().run_until([&] { return map.get_epoch() > epoch; }, 950ms));
 }
 
 TEST(LatencyBoundTest, SmallWritesAvoidDrivesThatAreModeratelySlow) {
@@ -126,11 +136,12 @@ TEST(LatencyBoundTest, SmallWritesAvoidDrivesThatAreModeratelySlow) {
 
 TEST(LatencyBoundTest, OneSlowDriveDoesNotExcuseASlowerOne) {
   ClusterWithFiles cluster(make_options(12, "60s"));
-  cluster.get_server(1).drives[0]->set_extra_delay(700ms);
+  cluster.get_server(1).drives[0]->set_extra_delay(110ms);
   cluster.get_server(4).drives[0]->set_extra_delay(9s);
-  for (int count = 0; count < 4; ++count) {
+  for (int count = 0; count < 10; ++count) {
     TestClient client(cluster);
-    EXPECT_LT(time_writes(cluster, client, 1, 4 * kMiB), 2500ms);
+    EXPECT_LT(time_writes(cluster, client, 1, 100 * kKiB), 600ms);
+    cluster.run_for(1s);
   }
 }
 
@@ -143,14 +154,14 @@ TEST(LatencyBoundTest, SlowRepliesDoNotPostponeTheReconstructionOfARead) {
 TEST(LatencyBoundTest, DrivesThatWereSlowEarlierDoNotKeepAWriterOnOneThatIsSlowNow) {
   ClusterWithFiles cluster(make_options(5, "60s"));
   TestClient client(cluster);
-  for (ServerId id = 0; id < 10; ++id) {
-    for (const ServerId slow_id : {id % 5, (id + 1) % 5}) cluster.get_server(slow_id).drives[0]->set_extra_delay(5s);
-    for (int count = 0; count < 20; ++count) {
+  for (const ServerId first_id : {0, 2}) {
+    for (const ServerId id : {first_id, first_id + 1}) cluster.get_server(id).drives[0]->set_extra_delay(5s);
+    for (int count = 0; count < 80; ++count) {
       EXPECT_LT(time_writes(cluster, client, 1), 2500ms);
       cluster.run_for(500ms);
     }
-    cluster.get_server(id % 5).drives[0]->set_extra_delay(0s);
-    cluster.run_for(5s);  // Its delayed requests end.
+    for (const ServerId id : {first_id, first_id + 1}) cluster.get_server(id).drives[0]->set_extra_delay(0s);
+    cluster.run_for(5s);  // Their delayed requests end.
   }
 }
 

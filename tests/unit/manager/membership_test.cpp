@@ -137,7 +137,7 @@ TEST_F(MembershipTest, MassFailureExtendsTheGracePeriodToTenMinutes) {
 }
 
 TEST(ProbationTest, LapsesWhileTheOtherServersAreTooFull) {
-  ModelCluster cluster{{.server_count = 5}};
+  ModelCluster cluster{{.server_count = 7}};
   cluster.set_finishes_tasks(true);
   for (int step = 0; step < 8; ++step) {
     for (const ServerId id : {0, 1}) cluster.get_server(id).is_silent = step % 2 == 0;
