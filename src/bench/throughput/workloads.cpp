@@ -91,8 +91,14 @@ Status copy_from_mapping(WorkloadContext& context, size_t file_index) {
 }
 
 void read_mappings(WorkloadContext& context) {
-  for (size_t index = 0; index < context.files.file_count; ++index)
+  std::jthread eviction;
+  for (size_t index = 0; index < context.files.file_count; ++index) {
     context.run.record(copy_from_mapping(context, index));
+    // Opening a file drops its cached pages, which later files then reuse. In a virtual machine, new pages would time
+    // the host's page faults instead.
+    eviction =
+        std::jthread([&context, index] { context.run.record(open_file(context, 0, index, O_RDONLY).get_status()); });
+  }
 }
 
 // Reads each file in turn through one mount, as several streams that take equal parts of it.
