@@ -1,15 +1,8 @@
 #include "codec/coding_program.h"
 
-#include <isa-l/erasure_code.h>
-
 #include <algorithm>
 
 namespace dcfs {
-namespace {
-
-constexpr size_t kTableBytesPerCoefficient = 32;
-
-}  // namespace
 
 bool CodingProgram::Step::produces_any(const OperandSet& operands) const {
   return std::ranges::any_of(outputs, [&](Operand output) { return operands[output]; });
@@ -19,9 +12,8 @@ void CodingProgram::add_step(std::vector<Operand> inputs, std::vector<Operand> o
                              std::vector<uint8_t> coefficients) {
   DCFS_CHECK(inputs.size() <= kMaxGroupWidth && outputs.size() <= kMaxGroupWidth);
   DCFS_CHECK(coefficients.size() == inputs.size() * outputs.size());
-  std::vector<uint8_t> tables(kTableBytesPerCoefficient * coefficients.size());
-  ec_init_tables(inputs.size(), outputs.size(), coefficients.data(), tables.data());
-  steps_.push_back({std::move(inputs), std::move(outputs), std::move(tables)});
+  BlockMultiplier multiplier(inputs.size(), std::move(coefficients));
+  steps_.push_back({std::move(inputs), std::move(outputs), std::move(multiplier)});
 }
 
 CodingProgram::OperandSet CodingProgram::find_dependencies(OperandSet targets) const {
@@ -47,9 +39,7 @@ void CodingProgram::run(const OperandSet& dependencies, Addresses& addresses, st
       if (scratch_count == scratch.size()) scratch.push_back(Buffer::allocate(kBlockSize));
       return addresses[output] = scratch[scratch_count++].data();
     });
-    // ISA-L declares the tables as mutable, but only reads them.
-    ec_encode_data(kBlockSize, step.inputs.size(), step.outputs.size(), const_cast<uint8_t*>(step.tables.data()),
-                   inputs.data(), outputs.data());
+    step.multiplier.multiply({inputs.data(), step.inputs.size()}, {outputs.data(), step.outputs.size()});
   }
 }
 

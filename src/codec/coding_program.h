@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "codec/block_multiplier.h"
 #include "codec/block_set.h"
 #include "common/buffer.h"
 
@@ -35,7 +36,7 @@ class CodingProgram {
 
     std::vector<Operand> inputs;
     std::vector<Operand> outputs;
-    std::vector<uint8_t> tables;
+    BlockMultiplier multiplier;
   };
 
   std::vector<Step> steps_;

@@ -85,26 +85,34 @@ std::vector<EncodedPiece> encode_stripe(StripeId stripe, const StripeLayout& lay
   cursors.reserve(pieces.size());
   for (const EncodedPiece& piece : pieces) cursors.emplace_back(piece.data);
 
-  // Coding and checksums alternate by codeword, so that memory is read once.
+  // Checksums and coding alternate by codeword, so that memory is read once. The checksums go first, because they read
+  // sequentially.
   const uint32_t depth = layout.get_codeword_depth();
   const CodingProgram::OperandSet all_operands = ~CodingProgram::OperandSet();
   CodingProgram::Addresses addresses{};
   std::vector<Buffer> scratch;
   std::string data_checksums;
-  for (uint32_t offset = 0; offset < layout.piece_size;) {
+  for (uint32_t offset = 0; offset < layout.piece_size; offset += depth * kBlockSize) {
+    const auto append_checksums = [&](uint32_t index, uint32_t block, std::string_view carried_checksums) {
+      const auto block_offset = static_cast<uint32_t>(offset + block * kBlockSize);
+      append_block_checksums(pieces[index].checksums, {stripe, index, block_offset}, addresses[index * depth + block],
+                             carried_checksums);
+    };
     for (uint32_t operand = 0; operand < pieces.size() * depth; ++operand) {
       addresses[operand] = cursors[operand / depth].get_data();
       cursors[operand / depth].advance(kBlockSize);
     }
+    for (uint32_t operand = 0; operand < layout.data_count * depth; ++operand) {
+      append_checksums(operand / depth, operand % depth, "");
+    }
     program->run(all_operands, addresses, scratch);
-    for (uint32_t block = 0; block < depth; ++block, offset += kBlockSize) {
+    for (uint32_t block = 0; block < depth; ++block) {
       data_checksums.clear();
-      for (uint32_t index = 0; index < pieces.size(); ++index) {
-        std::string& checksums = pieces[index].checksums;
-        const bool is_parity = layout.is_parity(index);
-        append_block_checksums(checksums, {stripe, index, offset}, addresses[index * depth + block],
-                               is_parity ? std::string_view(data_checksums) : "");
-        if (!is_parity) data_checksums.append(checksums, checksums.size() - kChecksumSize);
+      for (uint32_t index = 0; index < layout.data_count; ++index) {
+        data_checksums.append(pieces[index].checksums, (offset / kBlockSize + block) * kChecksumSize, kChecksumSize);
+      }
+      for (uint32_t index = layout.data_count; index < pieces.size(); ++index) {
+        append_checksums(index, block, data_checksums);
       }
     }
   }
