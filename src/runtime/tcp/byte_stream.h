@@ -17,6 +17,8 @@ class ByteStream {
   // The end of the stream is an error.
   virtual Task<Result<size_t>> read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) = 0;
   virtual Task<Status> write_all(BufferChain chain) = 0;
+  // The same, but the stream may refer to the memory of `chain` until the peer has read it, or the stream is destroyed.
+  virtual Task<Status> write_by_reference(BufferChain chain) { return write_all(std::move(chain)); }
   // Whether write_all() takes buffers from Buffer::map_file().
   virtual bool can_send_files() const { return false; }
 };

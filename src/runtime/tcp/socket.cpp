@@ -33,7 +33,7 @@ Result<std::unique_ptr<Socket>> create_socket(const SocketAddress& address) {
 }
 
 // Sends the buffers before the first that is in a file. Its pages are attached to the socket without a copy.
-ssize_t send_buffers(int descriptor, std::span<const Buffer> buffers) {
+ssize_t send_buffers(int descriptor, std::span<const Buffer> buffers, SplicePipe* pipe) {
   if (const std::optional<FilePosition> file = buffers.front().find_file_position()) {
     auto offset = static_cast<off_t>(file->offset);
     return sendfile(descriptor, file->descriptor, &offset, buffers.front().size());
@@ -44,6 +44,7 @@ ssize_t send_buffers(int descriptor, std::span<const Buffer> buffers) {
     if (buffer.find_file_position()) break;
     vectors[message.msg_iovlen++] = {buffer.data(), buffer.size()};
   }
+  if (pipe != nullptr) return pipe->send(descriptor, {vectors.data(), message.msg_iovlen});
   return sendmsg(descriptor, &message, MSG_NOSIGNAL | (message.msg_iovlen < buffers.size() ? MSG_MORE : 0));
 }
 
@@ -120,10 +121,21 @@ Task<Result<size_t>> Socket::read_some(std::span<uint8_t> destination, std::span
   }
 }
 
-Task<Status> Socket::write_all(BufferChain chain) {
+Task<Status> Socket::write_all(BufferChain chain) { return write_chain(std::move(chain), nullptr); }
+
+Task<Status> Socket::write_by_reference(BufferChain chain) {
+  if (!std::exchange(has_written_by_reference_, true)) {
+    // Closing must discard the unsent bytes, whose memory is then reused.
+    const linger reset{.l_onoff = 1, .l_linger = 0};
+    setsockopt(descriptor_, SOL_SOCKET, SO_LINGER, &reset, sizeof(reset));
+  }
+  return write_chain(std::move(chain), SplicePipe::get_for_current_thread());
+}
+
+Task<Status> Socket::write_chain(BufferChain chain, SplicePipe* pipe) {
   ChainCursor cursor(chain);
   while (!cursor.get_remaining().empty()) {
-    const ssize_t size = send_buffers(descriptor_, cursor.get_remaining());
+    const ssize_t size = send_buffers(descriptor_, cursor.get_remaining(), pipe);
     if (size < 0 && errno != EAGAIN) co_return make_connection_error(errno, "send");
     if (size == 0) co_return Status(ErrorCode::kUnreachable, "the file of a payload was truncated");
     if (size > 0) {

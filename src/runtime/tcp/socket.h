@@ -6,6 +6,7 @@
 #include "runtime/event_loop.h"
 #include "runtime/tcp/byte_stream.h"
 #include "runtime/tcp/socket_address.h"
+#include "runtime/tcp/splice_pipe.h"
 
 namespace dcfs::tcp {
 
@@ -22,6 +23,7 @@ class Socket : public ByteStream {
 
   Task<Result<size_t>> read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) override;
   Task<Status> write_all(BufferChain chain) override;
+  Task<Status> write_by_reference(BufferChain chain) override;
   bool can_send_files() const override { return true; }
 
   bool has_peer_closed() const;
@@ -30,10 +32,13 @@ class Socket : public ByteStream {
 
  private:
   static Task<Result<std::unique_ptr<Socket>>> attempt_connection(SocketAddress address);
+  // Sends without a copy if `pipe` is set.
+  Task<Status> write_chain(BufferChain chain, SplicePipe* pipe);
 
   int descriptor_;
   std::optional<DescriptorWatcher> watcher_;
   bool is_drained_ = false;  // The last read was short, so another would only return EAGAIN.
+  bool has_written_by_reference_ = false;
 };
 
 Status make_connection_error(int error_number, std::string_view operation);

@@ -10,6 +10,13 @@ namespace {
 
 // A busy connection must not starve the others, and a payload is best processed while it is still in the cache.
 constexpr size_t kMaxBytesWithoutYield = 64 * kKiB;
+// Copying less than this is cheaper than the additional system call.
+constexpr size_t kMinReferencedPayloadSize = 128 * kKiB;
+
+// A response shows that the peer has read a request. Nothing shows that for a response.
+bool is_large_request(const Frame& frame) {
+  return frame.method_id != 0 && get_total_size(frame.payload) >= kMinReferencedPayloadSize;
+}
 
 // A damaged frame says nothing about the stored data or about whether a request ran, so callers see a lost connection.
 Status make_protocol_error(const Status& cause) {
@@ -18,7 +25,19 @@ Status make_protocol_error(const Status& cause) {
 
 }  // namespace
 
-Task<Status> TcpConnection::send(std::vector<Frame> frames) { return stream_->write_all(encode_frames(frames)); }
+Task<Status> TcpConnection::send(std::vector<Frame> frames) {
+  for (auto next = frames.begin(); next != frames.end();) {
+    const auto first = next;
+    const bool is_referenced = is_large_request(*first);
+    next = is_referenced ? first + 1 : std::find_if(first, frames.end(), is_large_request);
+    const uint64_t call_id = first->call_id;
+    BufferChain chain = encode_frames({std::make_move_iterator(first), std::make_move_iterator(next)});
+    if (is_referenced) referenced_requests_[call_id] = chain;
+    DCFS_CO_RETURN_IF_ERROR(co_await (is_referenced ? stream_->write_by_reference(std::move(chain))
+                                                    : stream_->write_all(std::move(chain))));
+  }
+  co_return Status();
+}
 
 Task<Result<Frame>> TcpConnection::receive() {
   if (bytes_since_yield_ >= kMaxBytesWithoutYield) {
@@ -29,6 +48,7 @@ Task<Result<Frame>> TcpConnection::receive() {
   DCFS_CO_RETURN_IF_ERROR(co_await read_exactly(header_bytes));
   const Result<FrameHeader> header = decode_frame_header(header_bytes);
   if (!header.is_ok()) co_return make_protocol_error(header.get_status());
+  referenced_requests_.erase(header->call_id);
 
   std::string message(header->message_size, '\0');
   DCFS_CO_RETURN_IF_ERROR(co_await read_exactly({reinterpret_cast<uint8_t*>(message.data()), message.size()}));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 
 #include "runtime/tcp/byte_stream.h"
@@ -24,6 +25,9 @@ class TcpConnection : public Connection {
 
   Task<Status> read_exactly(std::span<uint8_t> destination);
 
+  // The large requests that have no response yet, by call id. The stream may refer to them, even if their calls were
+  // cancelled, so it is destroyed first.
+  std::map<uint64_t, BufferChain> referenced_requests_;
   std::unique_ptr<ByteStream> stream_;
   std::array<uint8_t, kReadAheadSize> read_ahead_buffer_;
   std::span<uint8_t> buffered_bytes_;

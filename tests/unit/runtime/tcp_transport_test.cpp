@@ -132,6 +132,27 @@ TEST_F(TcpTransportTest, PayloadsFromFilesArriveIntactUnlessTheFileIsTruncated) 
   });
 }
 
+TEST_F(TcpTransportTest, ThePayloadOfACancelledCallIsNotReusedWhileItsSocketRefersToIt) {
+  constexpr size_t kPayloadSize = 256 * kKiB;
+  loop_.run_task([&]() -> Task<> {
+    const auto client_transport = create_tcp_transport(load("client"), false);
+    const auto server_transport = create_tcp_transport(load("server"), false);
+    std::ignore = start_server();  // Finds a free port.
+    std::unique_ptr<Connection> accepted;
+    const auto listener =
+        server_transport->listen(address_, [&](auto connection) { accepted = std::move(connection); });
+    const auto connection = *co_await client_transport->connect(address_, TrafficClass::kClientWrite);
+    std::vector<Frame> requests{{.call_id = 1, .method_id = 1, .payload = {Buffer::allocate_zeroed(kPayloadSize)}}};
+    EXPECT_TRUE((co_await connection->send(std::move(requests))).is_ok());
+
+    std::vector<Buffer> later_buffers(16);
+    for (Buffer& buffer : later_buffers) std::ranges::fill((buffer = Buffer::allocate(kPayloadSize)).get_span(), 1);
+    while (!accepted) co_await yield_now();
+    const Frame request = *co_await accepted->receive();
+    EXPECT_EQ(std::ranges::count(request.payload.front().get_span(), 0), kPayloadSize);
+  });
+}
+
 TEST_F(TcpTransportTest, PoolRunsCallsOnItsThreadsAndCancelsThem) {
   const Credential credential = load("client");
   EndpointPool pool(2, [&] { return create_tcp_transport(credential, false); });
