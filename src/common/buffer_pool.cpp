@@ -11,9 +11,10 @@ namespace {
 
 // Only address space: a page becomes resident when it is first written.
 constexpr size_t kMinRegionSize = kGiB;
-// Huge pages make copies cheaper, but in a virtual machine their first touch can take milliseconds. Only a process that
-// moves much data repays that, and its pages are then merged in the background. See journal/throughput.md.
-constexpr uint64_t kBytesBeforeHugePages = 8 * kGiB;
+// Huge pages make the kernel's copies cheaper, but in a virtual machine the first touch of one can take milliseconds.
+// A page that has been reused this often is likely to repay that. See journal/throughput.md.
+constexpr uint64_t kUseCountBeforeCollapse = 32;
+constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE of Linux 6.1, which glibc 2.36 lacks.
 
 size_t get_offset_in_page(const void* address) {
   return reinterpret_cast<uintptr_t>(address) % BufferPool::kHugePageSize;
@@ -36,30 +37,39 @@ void BufferPool::visit_pages(uint8_t* begin, size_t size, const auto& visitor) {
 }
 
 uint8_t* BufferPool::allocate(size_t size) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (free_by_size_.empty() || free_by_size_.rbegin()->first < size) add_region(size);
-  count_allocation(size);
   const auto [free_size, allocation] = *free_by_size_.lower_bound({size, nullptr});
   erase_free_range(allocation, free_size);
   if (free_size > size) insert_free_range(allocation + size, free_size - size);
-  visit_pages(allocation, size, [this](uint8_t* page, size_t byte_count) {
-    size_t& used_bytes = used_bytes_by_page_[page];
-    if (used_bytes == 0) cached_pages_.erase(page);
-    used_bytes += byte_count;
+  std::vector<uint8_t*> busy_pages;
+  visit_pages(allocation, size, [&](uint8_t* address, size_t byte_count) {
+    Page& page = pages_[address];
+    if (page.used_bytes == 0) cached_pages_.erase(address);
+    page.used_bytes += byte_count;
+    page.served_bytes += byte_count;
+    if (page.served_bytes < kUseCountBeforeCollapse * kHugePageSize) return;
+    page.served_bytes = 0;
+    busy_pages.push_back(address);
   });
+  lock.unlock();
+  // It returns at once for a page that is huge already. A refusal costs only speed.
+  for (uint8_t* page : busy_pages) madvise(page, kHugePageSize, kCollapseAdvice);
   return allocation;
 }
 
 void BufferPool::release(uint8_t* allocation, size_t size) {
   const std::lock_guard lock(mutex_);
   visit_pages(allocation, size, [this](uint8_t* page, size_t byte_count) {
-    size_t& used_bytes = used_bytes_by_page_[page];
+    size_t& used_bytes = pages_[page].used_bytes;
     used_bytes -= byte_count;
     if (used_bytes == 0) cached_pages_.insert(page);
   });
   // Allocations start at the low end of a free range, so the highest page is the last to be needed again.
   while (cached_pages_.size() * kHugePageSize > max_cached_bytes_) {
-    madvise(cached_pages_.extract(std::prev(cached_pages_.end())).value(), kHugePageSize, MADV_DONTNEED);
+    uint8_t* page = cached_pages_.extract(std::prev(cached_pages_.end())).value();
+    madvise(page, kHugePageSize, MADV_DONTNEED);
+    pages_.erase(page);
   }
 
   if (const auto next = free_by_address_.find(allocation + size); next != free_by_address_.end()) {
@@ -89,14 +99,6 @@ void BufferPool::add_region(size_t min_size) {
   regions_.emplace_back(mapping, size + kHugePageSize);
   uint8_t* begin = static_cast<uint8_t*>(mapping) + (kHugePageSize - get_offset_in_page(mapping));
   insert_free_range(begin, size);
-}
-
-void BufferPool::count_allocation(size_t size) {
-  bytes_since_advice_ += size;
-  if (bytes_since_advice_ < kBytesBeforeHugePages) return;
-  bytes_since_advice_ = 0;
-  // A refusal costs only speed.
-  for (const auto& [address, region_size] : regions_) madvise(address, region_size, MADV_HUGEPAGE);
 }
 
 void BufferPool::insert_free_range(uint8_t* begin, size_t size) {

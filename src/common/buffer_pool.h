@@ -14,7 +14,7 @@ namespace dcfs {
 
 // Allocates whole blocks by best fit. Freed memory merges with its neighbours and serves any size and
 // any thread, so the resident size stays near the peak of the live allocations, and reuse costs no page faults.
-// Once it has served several GiB, it asks for huge pages. Thread-safe.
+// Memory that is reused often becomes huge pages. Thread-safe.
 class BufferPool {
  public:
   static constexpr size_t kHugePageSize = 2 * kMiB;
@@ -31,8 +31,12 @@ class BufferPool {
   std::mutex& get_mutex() const { return mutex_; }
 
  private:
+  struct Page {
+    size_t used_bytes = 0;
+    uint64_t served_bytes = 0;  // Allocated since the last attempt to make it a huge page.
+  };
+
   void add_region(size_t min_size);
-  void count_allocation(size_t size);
   void insert_free_range(uint8_t* begin, size_t size);
   void erase_free_range(uint8_t* begin, size_t size);
   // Calls `visitor(page, byte_count)` for each huge page that a range overlaps.
@@ -43,9 +47,8 @@ class BufferPool {
   std::vector<std::pair<void*, size_t>> regions_;
   std::map<uint8_t*, size_t> free_by_address_;
   std::set<std::pair<size_t, uint8_t*>> free_by_size_;
-  std::unordered_map<uint8_t*, size_t> used_bytes_by_page_;
+  std::unordered_map<uint8_t*, Page> pages_;
   std::set<uint8_t*> cached_pages_;
-  uint64_t bytes_since_advice_ = 0;
 };
 
 }  // namespace dcfs
