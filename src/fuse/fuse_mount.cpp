@@ -15,7 +15,7 @@ namespace dcfs {
 namespace {
 
 constexpr std::array kStopSignals{SIGINT, SIGTERM};
-constexpr uint64_t kPageCacheReadAheadSize = kMiB;
+constexpr uint64_t kPageCacheReadAheadSize = 4 * kMiB;
 
 // Page faults on a mapping are served in requests of the kernel's read-ahead size, 128 KiB by default. The FUSE
 // protocol can only lower it. Raising it needs root, and is skipped otherwise.
