@@ -16,8 +16,7 @@ inline constexpr auto kClientConfigKeys = std::to_array<ConfigKey>({
      .description = "Needed by commands that change or check the cluster. Omit it on deployed clients.",
      .is_path = true},
     {.name = "memory_limit", .description = "Memory for buffered and cached data. Default 1GiB, at least 64MiB."},
-    {.name = "transfer_threads",
-     .description = "Threads of a mount for bulk network transfers. Default 3, at most 64."},
+    {.name = "transfer_threads", .description = "Threads for bulk network transfers. Default 3, at most 64."},
     {.name = "encrypt_piece_traffic", .description = "Whether file data is encrypted on the network. Default false."},
 });
 

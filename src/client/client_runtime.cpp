@@ -62,6 +62,12 @@ void ClientRuntime::start_transfer_threads() {
   });
 }
 
+std::vector<Executor*> ClientRuntime::list_executors() {
+  std::vector<Executor*> executors = transfer_threads_ ? transfer_threads_->list_executors() : std::vector<Executor*>();
+  executors.push_back(&loop_);
+  return executors;
+}
+
 Status ClientRuntime::connect_cluster() {
   return loop_.run_task([&] { return cluster_->wait_for_map(kMapTimeout); });
 }

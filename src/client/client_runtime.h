@@ -19,6 +19,8 @@ class ClientRuntime {
 
   // Moves read-ahead and large writes to the configured number of threads. Call it before connect_file_system().
   void start_transfer_threads();
+  // Returns the loop and the transfer threads.
+  std::vector<Executor*> list_executors();
   // Waits for the cluster map.
   Status connect_cluster();
   // Also creates the file system client. It is disconnected on destruction.

@@ -18,9 +18,12 @@ namespace {
 // Keeps event loops between two turns, where they hold no lock, for its lifetime.
 class LoopPause {
  public:
-  explicit LoopPause(const std::set<ClientRuntime*>& runtimes) : latches_(std::make_shared<Latches>(runtimes.size())) {
-    for (ClientRuntime* runtime : runtimes) {
-      runtime->get_loop().post([latches = latches_] {
+  explicit LoopPause(const std::set<ClientRuntime*>& runtimes) {
+    std::vector<Executor*> executors;
+    for (ClientRuntime* runtime : runtimes) std::ranges::copy(runtime->list_executors(), std::back_inserter(executors));
+    latches_ = std::make_shared<Latches>(executors.size());
+    for (Executor* executor : executors) {
+      executor->post([latches = latches_] {
         latches->paused.count_down();
         latches->resumed.wait();
       });
@@ -38,7 +41,7 @@ class LoopPause {
     std::latch resumed{1};
   };
 
-  const std::shared_ptr<Latches> latches_;
+  std::shared_ptr<Latches> latches_;
 };
 
 struct ProcessState {
@@ -97,7 +100,7 @@ void install_fork_handlers() {
 }
 
 Result<std::unique_ptr<ClientRuntime>> start_runtime(const std::filesystem::path& config_path) {
-  // The new thread inherits the mask. The application's signals belong to its own threads.
+  // The new threads inherit the mask. The application's signals belong to its own threads.
   sigset_t all_signals;
   sigset_t previous_signals;
   sigfillset(&all_signals);
@@ -108,6 +111,7 @@ Result<std::unique_ptr<ClientRuntime>> start_runtime(const std::filesystem::path
   const std::lock_guard lock(state.mutex);
   if (state.is_exiting) return Status(ErrorCode::kShutDown, "the process is exiting");
   DCFS_ASSIGN_OR_RETURN(auto runtime, ClientRuntime::create(config_path, Role::kClient));
+  runtime->start_transfer_threads();
   state.runtimes.insert(runtime.get());
   // After OpenSSL has registered its own handler, so that this one runs first.
   static const int exit_handler_result = std::atexit(disconnect_at_exit);

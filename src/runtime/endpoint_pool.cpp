@@ -61,6 +61,13 @@ EndpointPool::EndpointPool(size_t thread_count, const TransportFactory& create_t
 
 EndpointPool::~EndpointPool() = default;
 
+std::vector<Executor*> EndpointPool::list_executors() const {
+  std::vector<Executor*> executors;
+  executors.reserve(workers_.size());
+  for (const auto& worker : workers_) executors.push_back(&worker->loop);
+  return executors;
+}
+
 Task<> EndpointPool::run_job(uint64_t affinity, std::function<Task<>(RpcEndpoint&)> function) {
   struct CancellationGuard {
     ~CancellationGuard() {

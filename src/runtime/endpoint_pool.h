@@ -20,6 +20,8 @@ class EndpointPool {
   EndpointPool(size_t thread_count, const TransportFactory& create_transport);
   ~EndpointPool();
 
+  std::vector<Executor*> list_executors() const;
+
   // Awaits `function(endpoint)` on a thread. Equal values of `affinity` select the same one, and so share connections.
   // A cancellation reaches that thread only later, so `function` must own what it uses.
   template <typename T>
