@@ -83,7 +83,10 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
   file.keep_cache = false;
   if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {
     open_files_[handle].flags = flags;
-    if (flags.is_writable) sizes_.begin_use(inode, KernelSizeKeeper::Use::kWritableHandle);
+    if (flags.is_writable) {
+      sizes_.begin_use(inode, KernelSizeKeeper::Use::kWritableHandle);
+      truncations_.add_writable_handle(inode, handle, file.flags);
+    }
     co_return {};
   }
   co_return co_await file_system_.close(handle);
@@ -134,6 +137,7 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   Transfer transfer = describe_transfer(request, inode, offset, length, flags);
   transfer.is_write = true;
   if (file.writepage) transfer.thread_id = 0;
+  truncations_.record_write(inode, file.fh, static_cast<pid_t>(transfer.thread_id), flags);
   std::optional<Transfer>& cut_append = open_files_.at(file.fh).cut_append;
   const std::optional<Transfer> previous = (flags & O_APPEND) ? std::exchange(cut_append, {}) : std::nullopt;
   if (previous && previous->thread_id == transfer.thread_id && previous->get_end() == transfer.offset) {
@@ -169,7 +173,8 @@ Task<Result<FileHandle>> FileOperations::get_write_handle(InodeId inode, FileHan
 
 // Stripes are written when their data is, so there is no space to set aside: allocation only extends the file.
 Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode, off_t offset, off_t length,
-                                      fuse_file_info) {
+                                      fuse_file_info file) {
+  truncations_.record_write(inode, file.fh, request.get_caller().pid, /*flags=*/0);
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if (mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) {
     co_return make_error(ErrorCode::kUnsupported, "fallocate mode {:#x} is not supported", mode);
@@ -205,7 +210,10 @@ Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_in
 }
 
 Task<Status> FileOperations::release(Request&, InodeId inode, fuse_file_info file) {
-  if (open_files_.at(file.fh).flags.is_writable) sizes_.end_use(inode, KernelSizeKeeper::Use::kWritableHandle);
+  if (open_files_.at(file.fh).flags.is_writable) {
+    sizes_.end_use(inode, KernelSizeKeeper::Use::kWritableHandle);
+    truncations_.remove_writable_handle(inode, file.fh);
+  }
   const std::optional<FileHandle> second_handle = open_files_.extract(file.fh).mapped().second_handle;
   Status status = co_await locks_.release_open_file_locks(inode, file);
   for (const std::optional<FileHandle> handle : {second_handle, std::optional(file.fh)}) {

@@ -13,8 +13,9 @@ namespace dcfs::fuse {
 // The requests on open regular files.
 class FileOperations {
  public:
-  FileOperations(FileSystem& file_system, Channel& channel, LockOperations& locks, KernelSizeKeeper& sizes)
-      : file_system_(file_system), channel_(channel), locks_(locks), sizes_(sizes) {}
+  FileOperations(FileSystem& file_system, Channel& channel, LockOperations& locks, KernelSizeKeeper& sizes,
+                 TruncationGuard& truncations)
+      : file_system_(file_system), channel_(channel), locks_(locks), sizes_(sizes), truncations_(truncations) {}
 
   Task<Status> open(Request& request, InodeId inode, fuse_file_info file);
   Task<Status> create(Request& request, InodeId directory, std::string name, mode_t mode, fuse_file_info file);
@@ -51,6 +52,7 @@ class FileOperations {
   Channel& channel_;
   LockOperations& locks_;
   KernelSizeKeeper& sizes_;
+  TruncationGuard& truncations_;
   // The kernel releases a handle only after its other requests have their replies.
   std::map<FileHandle, OpenFile> open_files_;
   size_t active_read_count_ = 0;

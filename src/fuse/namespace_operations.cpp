@@ -61,11 +61,13 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
 }
 
 Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, struct stat values, int field_mask,
-                                                 fuse_file_info) {
+                                                 fuse_file_info file) {
   const auto get_time_value = [&](const timespec& time, int now_flag) {
     return field_mask & now_flag ? Executor::get_current().get_wall_time() : convert_to_nanoseconds(time);
   };
   const InodeId inode = nodes_.get_inode(node);
+  DCFS_CO_RETURN_IF_ERROR(truncations_.check_attribute_change(inode, request.get_caller().pid,
+                                                              field_mask & FUSE_SET_ATTR_SIZE ? file.fh : 0));
   proto::SetAttributes::Request changes;
   changes.set_inode_id(inode);
   if (field_mask & FUSE_SET_ATTR_MODE) changes.set_permissions(values.st_mode & ALLPERMS);
@@ -156,6 +158,7 @@ Task<Status> NamespaceOperations::rename(Request&, NodeId source_directory, std:
 Task<Status> NamespaceOperations::get_extended_attribute(Request& request, NodeId node, std::string name,
                                                          size_t capacity) {
   DCFS_CO_RETURN_IF_ERROR(check_attribute_name(name));
+  truncations_.record_attribute_read(nodes_.get_inode(node), request.get_caller().pid, name);
   DCFS_CO_ASSIGN_OR_RETURN(const std::string value,
                            co_await file_system_.get_extended_attribute(nodes_.get_inode(node), std::move(name)));
   reply_with_attribute_value(request, value, capacity);

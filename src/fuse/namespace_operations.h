@@ -3,6 +3,7 @@
 #include "client/file_system.h"
 #include "fuse/directory_nodes.h"
 #include "fuse/kernel_size_keeper.h"
+#include "fuse/truncation_guard.h"
 
 namespace dcfs::fuse {
 
@@ -12,8 +13,9 @@ namespace dcfs::fuse {
 // the reply unless the function has replied. kStaleInode becomes ESTALE, on which the kernel resolves the path again.
 class NamespaceOperations {
  public:
-  NamespaceOperations(FileSystem& file_system, KernelSizeKeeper& sizes, DirectoryNodes& nodes)
-      : file_system_(file_system), sizes_(sizes), nodes_(nodes) {}
+  NamespaceOperations(FileSystem& file_system, KernelSizeKeeper& sizes, TruncationGuard& truncations,
+                      DirectoryNodes& nodes)
+      : file_system_(file_system), sizes_(sizes), truncations_(truncations), nodes_(nodes) {}
 
   Task<Status> lookup(Request& request, NodeId directory, std::string name);
   Task<Status> get_attributes(Request& request, NodeId node, fuse_file_info file);
@@ -42,6 +44,7 @@ class NamespaceOperations {
 
   FileSystem& file_system_;
   KernelSizeKeeper& sizes_;
+  TruncationGuard& truncations_;
   DirectoryNodes& nodes_;
 };
 

@@ -33,6 +33,7 @@ class RequestServer {
   FileSystem& file_system_;
   std::unique_ptr<Channel> channel_;
   std::optional<KernelSizeKeeper> sizes_;
+  TruncationGuard truncations_;
   DirectoryNodes nodes_;
   std::optional<NamespaceOperations> names_;
   DirectoryOperations directories_;
