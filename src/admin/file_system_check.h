@@ -1,39 +1,9 @@
 #pragma once
 
-#include <string>
-#include <vector>
-
+#include "admin/check_report.h"
 #include "client/file_system.h"
 
 namespace dcfs {
-
-struct AffectedFile {
-  InodeId inode = 0;
-  std::string path;  // Empty if no name of the inode was found.
-  uint64_t degraded_stripe_count = 0;
-  uint64_t unavailable_stripe_count = 0;
-};
-
-struct CheckReport {
-  bool is_clean() const {
-    return affected_files.empty() && errors.empty() && is_metadata_fully_replicated && !is_garbage_collection_off();
-  }
-  bool is_garbage_collection_off() const { return recovery_status && !recovery_status->is_ok(); }
-
-  uint64_t stripe_count = 0;
-  uint64_t piece_count = 0;
-  uint64_t verified_bytes = 0;
-  uint64_t missing_piece_count = 0;
-  uint64_t corrupt_piece_count = 0;
-  uint64_t unreachable_piece_count = 0;
-  uint64_t degraded_stripe_count = 0;     // Readable, with less than full redundancy.
-  uint64_t unavailable_stripe_count = 0;  // Unreadable.
-  bool is_metadata_fully_replicated = false;
-  std::vector<AffectedFile> affected_files;
-  std::vector<std::string> errors;  // Parts that could not be checked.
-  // Set if a recovery had turned garbage collection off: success if it is on again, or else why not.
-  std::optional<Status> recovery_status;
-};
 
 // Has the servers read and verify every piece of every referenced stripe, and repair the bad ones in the background.
 // It may run while clients write and delete. Requires the administrator role.

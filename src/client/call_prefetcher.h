@@ -4,8 +4,8 @@
 #include <map>
 #include <memory>
 
+#include "client/call_continuation.h"
 #include "client/data_cache.h"
-#include "client/file_system.h"
 
 namespace dcfs::client {
 

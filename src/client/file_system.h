@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/call_continuation.h"
+#include "client/file_types.h"
 #include "cluster/cluster_client.h"
 #include "proto/manager.pb.h"
 #include "proto/metadata.pb.h"
@@ -17,41 +18,9 @@ namespace proto {
 class ClientStatistics;
 }
 
-using FileHandle = uint64_t;
-
 struct FileSystemOptions {
   uint64_t memory_limit = kGiB;  // For buffered writes, read-ahead and cached data together. At least 64 MiB.
   EndpointPool* transfer_threads = nullptr;  // Optional. It must outlive the FileSystem.
-};
-
-struct NewInode {
-  uint32_t mode = 0;  // With the file type.
-  uint32_t user_id = 0;
-  uint32_t group_id = 0;
-  std::string symlink_target;
-  uint64_t device_number = 0;
-};
-
-struct OpenFlags {
-  bool is_writable = false;
-  bool is_append = false;       // Writes ignore their offset and go to the end of the file.
-  bool is_direct = false;       // Reads bypass the data cache and read-ahead.
-  bool is_synchronous = false;  // Each write is durable when it returns.
-  bool truncate = false;
-  bool must_clear_set_id = false;  // When it truncates. The caller lacks CAP_FSETID.
-};
-
-// Whether attributes must reflect what other clients have buffered, which makes those clients commit it.
-enum class RemoteWrites : uint8_t { kIncluded, kIgnored };
-
-struct CreatedFile {
-  proto::Attributes attributes;
-  FileHandle handle = 0;
-};
-
-struct DirectoryPage {
-  std::vector<proto::ReadDirectory::Entry> entries;
-  bool is_last = false;
 };
 
 // One client of the file system, by inode id. It is coherent with every other client, and checks no permissions.

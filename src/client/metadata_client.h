@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/file_system.h"
+#include "client/file_types.h"
 #include "client/metadata_cache.h"
 
 namespace dcfs::client {

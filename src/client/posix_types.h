@@ -3,7 +3,8 @@
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 
-#include "client/file_system.h"
+#include "client/file_types.h"
+#include "proto/manager.pb.h"
 
 // Conversions between the types of FileSystem and those of the system calls, for the mount and the library.
 namespace dcfs {

@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "drive/extent.h"
-#include "drive/piece_store.h"
+#include "drive/piece_types.h"
 
 // The records and blocks of the index journal, as docs/drive-format.md specifies them.
 namespace dcfs::drive {

@@ -1,55 +1,15 @@
 #pragma once
 
-#include <compare>
 #include <memory>
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "codec/block_set.h"
 #include "drive/block_device.h"
+#include "drive/piece_types.h"
 #include "runtime/traffic_class.h"
 
 namespace dcfs {
-
-struct SlotKey {
-  GroupId group = 0;
-  uint32_t slot = 0;
-  auto operator<=>(const SlotKey&) const = default;
-};
-
-struct PieceKey {
-  SlotKey slot;
-  StripeId stripe = 0;
-  auto operator<=>(const PieceKey&) const = default;
-};
-
-struct PieceEntry {
-  StripeId stripe = 0;
-  StripeLayout layout;
-};
-
-// A block-aligned range of a piece, with get_checksum_stride() bytes of checksums per block.
-struct StoredRange {
-  Buffer data;
-  std::string checksums;
-};
-
-struct DriveIdentity {
-  ClusterId cluster_id;
-  ServerId server_id = 0;
-  uint64_t format_id = 0;  // Random and never 0. Each format draws a new one.
-};
-
-struct DriveStatistics {
-  uint64_t capacity_bytes = 0;  // Available to pieces when the drive is empty.
-  uint64_t used_bytes = 0;
-  uint64_t piece_count = 0;
-  // Bytes that passed the device since the store was opened, indexed by TrafficClass. The journal and the
-  // superblocks count as kControl.
-  uint64_t read_bytes[kTrafficClassCount] = {};
-  uint64_t written_bytes[kTrafficClassCount] = {};
-};
 
 // The pieces and the seals of one drive, with the drive's scheduler and throttle. It stores checksums without
 // interpreting them. Every operation is safe to cancel. After a failed write or sync, or damage to the store's own

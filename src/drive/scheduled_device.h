@@ -2,8 +2,9 @@
 
 #include <memory>
 
+#include "drive/block_device.h"
 #include "drive/extent.h"
-#include "drive/piece_store.h"
+#include "drive/piece_types.h"
 #include "runtime/io_scheduler.h"
 
 namespace dcfs::drive {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <vector>
 
@@ -14,9 +13,6 @@ namespace dcfs {
 // Runs the Raft replicas of one server and serves the methods of proto/raft.proto.
 class RaftHost {
  public:
-  // The replica outlives the state machine.
-  using StateMachineFactory = std::function<std::unique_ptr<StateMachine>(Replica&)>;
-
   struct HostedReplica {
     RaftGroupId raft_group_id = 0;
     ReplicaId replica_id = 0;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -48,5 +50,8 @@ class StateMachine {
   // While it leads: false if a change of leader would be unusually costly now. It postpones only requested transfers.
   virtual bool is_ready_for_transfer() const { return true; }
 };
+
+// The replica outlives the state machine.
+using StateMachineFactory = std::function<std::unique_ptr<StateMachine>(Replica&)>;
 
 }  // namespace dcfs

@@ -21,7 +21,7 @@ Future<Status> make_ready_future() {
 }  // namespace
 
 ReplicaDriver::ReplicaDriver(ReplicaIdentity identity, std::unique_ptr<RaftStorage> storage, RpcEndpoint& endpoint,
-                             RaftHost::StateMachineFactory factory, RaftOptions options)
+                             StateMachineFactory factory, RaftOptions options)
     : identity_(identity),
       storage_(std::move(storage)),
       endpoint_(endpoint),

@@ -3,9 +3,10 @@
 #include <deque>
 
 #include "raft/raft_core.h"
-#include "raft/raft_host.h"
+#include "raft/replica.h"
 #include "raft/snapshot_sender.h"
 #include "raft/state_exporter.h"
+#include "runtime/rpc.h"
 
 namespace dcfs::raft {
 
@@ -21,7 +22,7 @@ class ReplicaDriver final : public Replica {
   using Outcome = Future<Result<std::string>>;
 
   ReplicaDriver(ReplicaIdentity identity, std::unique_ptr<RaftStorage> storage, RpcEndpoint& endpoint,
-                RaftHost::StateMachineFactory factory, RaftOptions options);
+                StateMachineFactory factory, RaftOptions options);
   ~ReplicaDriver() override;
 
   RaftGroupId get_raft_group_id() const override { return identity_.raft_group_id; }
@@ -88,7 +89,7 @@ class ReplicaDriver final : public Replica {
   ReplicaIdentity identity_;
   std::unique_ptr<RaftStorage> storage_;
   RpcEndpoint& endpoint_;
-  RaftHost::StateMachineFactory factory_;
+  StateMachineFactory factory_;
   RaftOptions options_;
   RaftCore core_;
 

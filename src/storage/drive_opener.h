@@ -4,8 +4,9 @@
 #include <span>
 #include <vector>
 
+#include "cluster/cluster_client.h"
 #include "storage/local_drive.h"
-#include "storage/storage_service.h"
+#include "storage/storage_options.h"
 
 namespace dcfs::storage {
 

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "admin/file_system_check.h"
+#include "admin/check_report.h"
+#include "cluster/cluster_client.h"
 
 // The part of fsck that ends a recovery.
 namespace dcfs::recovery {

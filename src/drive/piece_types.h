@@ -1,0 +1,52 @@
+#pragma once
+
+#include <compare>
+#include <string>
+
+#include "codec/stripe_layout.h"
+#include "common/buffer.h"
+#include "common/ids.h"
+#include "runtime/traffic_class.h"
+
+namespace dcfs {
+
+struct SlotKey {
+  GroupId group = 0;
+  uint32_t slot = 0;
+  auto operator<=>(const SlotKey&) const = default;
+};
+
+struct PieceKey {
+  SlotKey slot;
+  StripeId stripe = 0;
+  auto operator<=>(const PieceKey&) const = default;
+};
+
+struct PieceEntry {
+  StripeId stripe = 0;
+  StripeLayout layout;
+};
+
+// A block-aligned range of a piece, with get_checksum_stride() bytes of checksums per block.
+struct StoredRange {
+  Buffer data;
+  std::string checksums;
+};
+
+struct DriveIdentity {
+  ClusterId cluster_id;
+  ServerId server_id = 0;
+  uint64_t format_id = 0;  // Random and never 0. Each format draws a new one.
+};
+
+struct DriveStatistics {
+  uint64_t capacity_bytes = 0;  // Available to pieces when the drive is empty.
+  uint64_t used_bytes = 0;
+  uint64_t piece_count = 0;
+  // Bytes that passed the device since the store was opened, indexed by TrafficClass. The journal and the
+  // superblocks count as kControl.
+  uint64_t read_bytes[kTrafficClassCount] = {};
+  uint64_t written_bytes[kTrafficClassCount] = {};
+};
+
+}  // namespace dcfs
