@@ -83,6 +83,8 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
   file.keep_cache = false;
   if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {
     open_files_[handle].flags = flags;
+    if (attributes != nullptr) sizes_.record_reply(*attributes);
+    if (flags.truncate) sizes_.record_empty_file(inode);
     if (flags.is_writable) {
       sizes_.begin_use(inode, KernelSizeKeeper::Use::kWritableHandle);
       truncations_.add_writable_handle(inode, handle, file.flags);

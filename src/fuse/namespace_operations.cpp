@@ -42,12 +42,16 @@ Task<Status> NamespaceOperations::reply_with_entry(Request& request, DirectoryNo
   DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await operation);
   NodeId node = attributes.inode_id();
   if (S_ISDIR(attributes.mode())) node = nodes_.add_reference(node, location, request.get_caller().pid);
-  if (!request.reply_entry(attributes, node)) nodes_.remove_references(node, 1);
+  if (request.reply_entry(attributes, node)) {
+    sizes_.record_reply(attributes);
+  } else {
+    nodes_.remove_references(node, 1);
+  }
   co_return {};
 }
 
 Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std::string name) {
-  // The kernel may not cache these attributes, and asks again before it checks or reports any.
+  // The kernel asks again before it checks or reports any attribute. KernelSizeKeeper corrects the size that it keeps.
   return reply_with_entry(request, {directory, name},
                           file_system_.lookup(nodes_.get_inode(directory), name, RemoteWrites::kIgnored));
 }
@@ -87,6 +91,7 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
     if (is_truncation) sizes_.end_use(inode, KernelSizeKeeper::Use::kTruncation);
   });
   DCFS_CO_ASSIGN_OR_RETURN(const auto attributes, co_await file_system_.set_attributes(std::move(changes)));
+  sizes_.record_reply(attributes);
   request.reply_attributes(attributes);
   co_return {};
 }

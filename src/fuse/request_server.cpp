@@ -118,7 +118,9 @@ fuse_lowlevel_ops RequestServer::make_callbacks() {
   fuse_lowlevel_ops callbacks{};
   callbacks.lookup = start_operation<kNames, &NamespaceOperations::lookup>;
   callbacks.forget = [](fuse_req_t request, NodeId node, uint64_t count) {
-    get_server(request).nodes_.remove_references(node, count);
+    RequestServer& server = get_server(request);
+    server.nodes_.remove_references(node, count);
+    server.sizes_->forget_inode(node);
     fuse_reply_none(request);
   };
   callbacks.getattr = start_operation<kNames, &NamespaceOperations::get_attributes>;
