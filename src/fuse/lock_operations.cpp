@@ -2,6 +2,10 @@
 
 #include <sys/file.h>
 
+#include <algorithm>
+
+#include "client/scope_exit.h"
+
 namespace dcfs::fuse {
 
 namespace {
@@ -10,7 +14,7 @@ namespace {
 // may take to interrupt it.
 constexpr uint32_t kWaitSliceMilliseconds = 250;
 
-proto::SetLock::Request make_lock_request(InodeId inode, const fuse_file_info& file, const struct flock& lock) {
+proto::SetLock::Request make_lock_request(InodeId inode, uint64_t owner, const struct flock& lock) {
   proto::SetLock::Request request;
   request.set_inode_id(inode);
   proto::FileLock& message = *request.mutable_lock();
@@ -19,7 +23,7 @@ proto::SetLock::Request make_lock_request(InodeId inode, const fuse_file_info& f
                                             : proto::FileLock::EXCLUSIVE);
   message.mutable_range()->set_begin(lock.l_start);
   message.mutable_range()->set_end(lock.l_len == 0 ? UINT64_MAX : static_cast<uint64_t>(lock.l_start) + lock.l_len);
-  message.set_owner(file.lock_owner);
+  message.set_owner(owner);
   message.set_process_id(lock.l_pid);
   return request;
 }
@@ -27,7 +31,7 @@ proto::SetLock::Request make_lock_request(InodeId inode, const fuse_file_info& f
 }  // namespace
 
 Task<Status> LockOperations::test_record_lock(Request& request, InodeId inode, fuse_file_info file, struct flock lock) {
-  proto::SetLock::Request test = make_lock_request(inode, file, lock);
+  proto::SetLock::Request test = make_lock_request(inode, file.lock_owner, lock);
   test.set_test_only(true);
   DCFS_CO_ASSIGN_OR_RETURN(const auto conflict, co_await file_system_.set_lock(std::move(test)));
   lock.l_type = F_UNLCK;
@@ -44,20 +48,21 @@ Task<Status> LockOperations::test_record_lock(Request& request, InodeId inode, f
 
 Task<Status> LockOperations::set_record_lock(Request& request, InodeId inode, fuse_file_info file, struct flock lock,
                                              int should_wait) {
-  record_lock_owners_[file.fh].insert(file.lock_owner);
-  return acquire_lock(request, make_lock_request(inode, file, lock), should_wait != 0);
+  record_lock_owners_[{inode, file.fh}].insert(file.lock_owner);
+  while (releasing_owners_.contains({inode, file.lock_owner})) co_await owner_released_.wait();
+  co_return co_await acquire_lock(request, make_lock_request(inode, file.lock_owner, lock), should_wait != 0);
 }
 
 Task<Status> LockOperations::set_file_lock(Request& request, InodeId inode, fuse_file_info file, int operation) {
   struct flock whole_file{};
   whole_file.l_type = operation & LOCK_UN ? F_UNLCK : operation & LOCK_SH ? F_RDLCK : F_WRLCK;
   whole_file.l_pid = request.get_caller().pid;
-  proto::SetLock::Request change = make_lock_request(inode, file, whole_file);
+  proto::SetLock::Request change = make_lock_request(inode, /*owner=*/file.fh, whole_file);
   change.mutable_lock()->set_is_flock(true);
   const Status status = co_await acquire_lock(request, change, /*should_wait=*/false);
   if (status.get_code() != ErrorCode::kWouldBlock || (operation & LOCK_NB)) co_return status;
   // As in flock(2), a conversion gives up the old lock while it waits. Otherwise two conversions would deadlock.
-  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.release_locks(inode, file.lock_owner, /*is_flock=*/true));
+  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.release_locks(inode, /*owner=*/file.fh, /*is_flock=*/true));
   co_return co_await acquire_lock(request, std::move(change), /*should_wait=*/true);
 }
 
@@ -72,20 +77,30 @@ Task<Status> LockOperations::acquire_lock(Request& request, proto::SetLock::Requ
 }
 
 Task<Status> LockOperations::release_process_locks(InodeId inode, const fuse_file_info& file) {
-  if (const auto owners = record_lock_owners_.find(file.fh); owners != record_lock_owners_.end()) {
+  if (const auto owners = record_lock_owners_.find({inode, file.fh}); owners != record_lock_owners_.end()) {
     owners->second.erase(file.lock_owner);
   }
   return file_system_.release_locks(inode, file.lock_owner, /*is_flock=*/false);
 }
 
 Task<Status> LockOperations::release_open_file_locks(InodeId inode, const fuse_file_info& file) {
-  if (const auto owners = record_lock_owners_.extract(file.fh)) {
+  if (const auto owners = record_lock_owners_.extract({inode, file.fh})) {
     for (const uint64_t owner : owners.mapped()) {
+      // The later open file has taken these locks over, and its own release ends them.
+      if (is_owner_in_use(inode, owner)) continue;
+      const client::ScopeExit end_release([this, entry = releasing_owners_.emplace(inode, owner)] {
+        releasing_owners_.erase(entry);
+        owner_released_.notify_all();
+      });
       DCFS_CO_RETURN_IF_ERROR(co_await file_system_.release_locks(inode, owner, /*is_flock=*/false));
     }
   }
-  if (file.flock_release) co_return co_await file_system_.release_locks(inode, file.lock_owner, /*is_flock=*/true);
-  co_return {};
+  co_return co_await file_system_.release_locks(inode, /*owner=*/file.fh, /*is_flock=*/true);
+}
+
+bool LockOperations::is_owner_in_use(InodeId inode, uint64_t owner) const {
+  return std::any_of(record_lock_owners_.lower_bound({inode, 0}), record_lock_owners_.lower_bound({inode + 1, 0}),
+                     [owner](const auto& handle) { return handle.second.contains(owner); });
 }
 
 }  // namespace dcfs::fuse

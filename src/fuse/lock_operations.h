@@ -5,10 +5,14 @@
 
 #include "client/file_system.h"
 #include "fuse/request.h"
+#include "runtime/synchronization.h"
 
 namespace dcfs::fuse {
 
 // The requests for fcntl and flock locks, which hold across mounts.
+//
+// The kernel derives the owner of a flock or open file description lock from the address of the open file. A later
+// open can get that address, and so the same owner, before the RELEASE of the earlier one has been sent or answered.
 class LockOperations {
  public:
   explicit LockOperations(FileSystem& file_system) : file_system_(file_system) {}
@@ -25,11 +29,14 @@ class LockOperations {
 
  private:
   Task<Status> acquire_lock(Request& request, proto::SetLock::Request change, bool should_wait);
+  bool is_owner_in_use(InodeId inode, uint64_t owner) const;
 
   FileSystem& file_system_;
-  // By file handle, the owners that have set record locks through it and have not closed it. The kernel does not say
-  // which locks are open file description locks: their owner is the one that is left at the last close.
-  std::map<uint64_t, std::set<uint64_t>> record_lock_owners_;
+  // By inode and file handle, the owners that have set record locks through it and have not closed it. The kernel does
+  // not say which locks are open file description locks: their owner is the one that is left at the last close.
+  std::map<std::pair<InodeId, FileHandle>, std::set<uint64_t>> record_lock_owners_;
+  std::multiset<std::pair<InodeId, uint64_t>> releasing_owners_;
+  Condition owner_released_;
 };
 
 }  // namespace dcfs::fuse
