@@ -9,6 +9,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <csignal>
+#include <ctime>
 #include <thread>
 
 namespace dcfs {
@@ -110,7 +111,12 @@ void EventLoop::run_to_completion(Task<> task) {
   future.wait();
 }
 
-TimePoint EventLoop::get_time() const { return std::chrono::steady_clock::now(); }
+// steady_clock stops while the machine is suspended, so a lease would seem valid long after its peer has ended it.
+TimePoint EventLoop::get_time() const {
+  timespec now{};
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  return TimePoint(std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec));
+}
 
 int64_t EventLoop::get_wall_time() const {
   return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
@@ -135,7 +141,7 @@ void EventLoop::request_turn() {
     asio::post(state_->context, [this] { run_turns(); });
   } else if (time < state_->timer_deadline) {
     state_->timer_deadline = time;
-    state_->timer.expires_at(time);
+    state_->timer.expires_after(time - get_time());
     state_->timer.async_wait([this](const boost::system::error_code& error) {
       if (error) return;
       state_->timer_deadline = TimePoint::max();

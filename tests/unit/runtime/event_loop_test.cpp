@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <latch>
 #include <thread>
 
@@ -20,6 +23,33 @@ TEST(EventLoopTest, EarlierTimerFiresBeforeAnArmedLaterOne) {
       EXPECT_GE(get_time(), deadline);
     }
   });
+}
+
+// Returns the exit status of a child process that calls `function`.
+int run_in_child(const std::function<int()>& function) {
+  const pid_t child = fork();
+  if (child == 0) _exit(function());
+  int status = 0;
+  return waitpid(child, &status, 0) == child && WIFEXITED(status) ? WEXITSTATUS(status) : -1;
+}
+
+// A time namespace sets the clocks as they are after the machine was suspended for a day.
+TEST(EventLoopTest, TimeIncludesSystemSuspension) {
+  constexpr int kSkipped = 77;
+  const auto read_time = [] {
+    return EventLoop("test").run_task([]() -> Task<TimePoint> {
+      co_await sleep_for(1ms);
+      co_return get_time();
+    });
+  };
+  const TimePoint start = read_time();
+  const int status = run_in_child([&] {
+    if (unshare(CLONE_NEWTIME) != 0) return kSkipped;
+    if (!(std::ofstream("/proc/self/timens_offsets") << "boottime 86400 0" << std::flush)) return kSkipped;
+    return run_in_child([&] { return read_time() - start >= 24h ? 0 : 1; });
+  });
+  if (status == kSkipped) GTEST_SKIP() << "cannot create a time namespace";
+  EXPECT_EQ(status, 0);
 }
 
 TEST(EventLoopTest, ManyThreadsCanRunTasks) {
