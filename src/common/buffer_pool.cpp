@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <ctime>
 
 #include "common/check.h"
 
@@ -11,10 +12,19 @@ namespace {
 
 // Only address space: a page becomes resident when it is first written.
 constexpr size_t kMinRegionSize = kGiB;
-// Huge pages make the kernel's copies cheaper, but in a virtual machine the first touch of one can take milliseconds.
-// A page that has been reused this often is likely to repay that. See journal/throughput.md.
+// Huge pages make the kernel's copies cheaper (journal/throughput.md). Clearing one takes about 0.15 ms. Much longer
+// means that a hypervisor had to provide the memory, while small pages come from what other processes have just freed.
+constexpr Duration kMaxHugePageFaultTime = 600us;
+constexpr int64_t kSmallPageCountAfterSlowFault = 16;
+// Memory that has been reused this often is likely to repay even a slow fault.
 constexpr uint64_t kUseCountBeforeCollapse = 32;
 constexpr int kCollapseAdvice = 25;  // MADV_COLLAPSE of Linux 6.1, which glibc 2.36 lacks.
+
+Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 size_t get_offset_in_page(const void* address) {
   return reinterpret_cast<uintptr_t>(address) % BufferPool::kHugePageSize;
@@ -42,9 +52,12 @@ uint8_t* BufferPool::allocate(size_t size) {
   const auto [free_size, allocation] = *free_by_size_.lower_bound({size, nullptr});
   erase_free_range(allocation, free_size);
   if (free_size > size) insert_free_range(allocation + size, free_size - size);
+  std::vector<uint8_t*> new_pages;
   std::vector<uint8_t*> busy_pages;
   visit_pages(allocation, size, [&](uint8_t* address, size_t byte_count) {
-    Page& page = pages_[address];
+    const auto [position, is_new] = pages_.try_emplace(address);
+    if (is_new) new_pages.push_back(address);
+    Page& page = position->second;
     if (page.used_bytes == 0) cached_pages_.erase(address);
     page.used_bytes += byte_count;
     page.served_bytes += byte_count;
@@ -53,9 +66,18 @@ uint8_t* BufferPool::allocate(size_t size) {
     busy_pages.push_back(address);
   });
   lock.unlock();
+  for (uint8_t* page : new_pages) prepare_page(page);
   // It returns at once for a page that is huge already. A refusal costs only speed.
   for (uint8_t* page : busy_pages) madvise(page, kHugePageSize, kCollapseAdvice);
   return allocation;
+}
+
+void BufferPool::prepare_page(uint8_t* page) {
+  if (small_page_count_-- > 0) return;
+  const Duration start_time = get_thread_cpu_time();
+  madvise(page, kHugePageSize, MADV_HUGEPAGE);
+  madvise(page, kBlockSize, MADV_POPULATE_WRITE);
+  if (get_thread_cpu_time() - start_time > kMaxHugePageFaultTime) small_page_count_ = kSmallPageCountAfterSlowFault;
 }
 
 void BufferPool::release(uint8_t* allocation, size_t size) {

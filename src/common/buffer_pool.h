@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -14,7 +15,7 @@ namespace dcfs {
 
 // Allocates whole blocks by best fit. Freed memory merges with its neighbours and serves any size and
 // any thread, so the resident size stays near the peak of the live allocations, and reuse costs no page faults.
-// Memory that is reused often becomes huge pages. Thread-safe.
+// It uses huge pages where they are cheap to get, or reused often. Thread-safe.
 class BufferPool {
  public:
   static constexpr size_t kHugePageSize = 2 * kMiB;
@@ -37,6 +38,8 @@ class BufferPool {
   };
 
   void add_region(size_t min_size);
+  // Makes a page that is not yet resident a huge page, unless that has been slow.
+  void prepare_page(uint8_t* page);
   void insert_free_range(uint8_t* begin, size_t size);
   void erase_free_range(uint8_t* begin, size_t size);
   // Calls `visitor(page, byte_count)` for each huge page that a range overlaps.
@@ -49,6 +52,8 @@ class BufferPool {
   std::set<std::pair<size_t, uint8_t*>> free_by_size_;
   std::unordered_map<uint8_t*, Page> pages_;
   std::set<uint8_t*> cached_pages_;
+  // The next new pages that stay small. The first one does, which is all that a mostly idle process needs.
+  std::atomic<int64_t> small_page_count_ = 1;
 };
 
 }  // namespace dcfs
