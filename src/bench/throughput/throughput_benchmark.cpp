@@ -1,5 +1,7 @@
 #include "bench/throughput/throughput_benchmark.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 
 #include "bench/data_pattern.h"
@@ -16,10 +18,22 @@ constexpr double kBytesPerGigabyte = 1e9;
 constexpr double kBytesPerMegabyte = 1e6;
 constexpr double kDataFraction = 0.8;  // Of the raw bytes, at 8+2.
 constexpr uint64_t kStreamsPerLongStream = 4;
+// More than the buffers of 16 mounts and 24 servers.
+constexpr uint64_t kMaxTouchedSize = 4 * kGiB;
 constexpr size_t kReadBackThreadCount = 16;
 // The figures that every workload has.
 constexpr std::array<std::string_view, 6> kColumns{"gb_per_second",   "cpu_seconds_per_gb", "server_cpu_seconds_per_gb",
                                                    "wake_ups_per_mb", "mount_rss_mib",      "seconds"};
+
+// Leaves `size` bytes of free memory that has been written. Otherwise a workload in a virtual machine would time the
+// host's page faults for the buffers of the file system.
+void touch_free_memory(uint64_t size) {
+  void* mapping = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapping == MAP_FAILED) return;
+  madvise(mapping, size, MADV_HUGEPAGE);
+  madvise(mapping, size, MADV_POPULATE_WRITE);
+  munmap(mapping, size);
+}
 
 class ThroughputBenchmark {
  public:
@@ -73,6 +87,7 @@ class ThroughputBenchmark {
     DCFS_ASSIGN_OR_RETURN(const auto servers, test_bed_->list_servers());
     DCFS_ASSIGN_OR_RETURN(const auto daemons, test_bed_->list_mount_daemons());
     const auto fetched_before = workload.output == kNone ? test_bed_->count_fetched_bytes() : std::nullopt;
+    touch_free_memory(std::min(kMaxTouchedSize, context.files.get_total_size()));
     const ProcessUsage servers_before = read_process_usage(servers);
     const ProcessUsage daemons_before = read_process_usage(daemons);
     const double start = run_.get_seconds();
