@@ -38,15 +38,17 @@ void WritePipeline::insert(uint64_t offset, const Buffer& data, WriteReservation
   if (data.empty()) return;
   first_buffered_sequence_ = unsealed_position_ ? std::min(first_buffered_sequence_, sequence) : sequence;
   change_time_ns_ = modification_time_ns_ = Executor::get_current().get_wall_time();
+  const bool replaces_writes = buffer_.get_fragments().overlaps({offset, offset + data.size()});
   buffer_.insert(offset, data, std::move(reservation));
 
   const uint64_t last_offset = offset + data.size() - 1;
   const uint64_t stripe_size = context_.scheduler.get_full_stripe_size();
   while (auto stripe = buffer_.take_full_stripe(last_offset, stripe_size)) {
     add_batch(std::move(*stripe));
-    // If only the rest of this write is left, the buffer is as young as the write.
+    // If only the rest of this write is left, the buffer is as young as the write. Earlier writes that it has replaced
+    // are durable only with all of it.
     const FragmentMap& rest = buffer_.get_fragments();
-    if (!rest.overlaps({0, offset}) && rest.get_end() <= last_offset + 1) {
+    if (!replaces_writes && !rest.overlaps({0, offset}) && rest.get_end() <= last_offset + 1) {
       unregister_buffer();
       first_buffered_sequence_ = sequence;
     }

@@ -60,6 +60,18 @@ TEST_F(ClientSessionTest, FencingFailsExactlyTheHandlesThatLostWrites) {
   EXPECT_EQ(second_.read(other_handle, 0, 100), "Synced!");
 }
 
+TEST_F(ClientSessionTest, FencingFailsAHandleWhoseWriteWasReplacedByOneThatIsLost) {
+  const FileHandle later_handle = first_.open(inode_, kWritable);
+  ASSERT_TRUE(first_.write(file_.handle, 130 * kKiB, "replaced").is_ok());
+  ASSERT_TRUE(first_.write(later_handle, 0, std::string(140 * kKiB, 'a')).is_ok());
+  simulator_.run_for(200ms);  // The first stripe is committed, and the rest stays buffered.
+  first_.get_client().process->pause();
+  ASSERT_EQ(second_.get_attributes(inode_).size(), 128 * kKiB);
+  first_.get_client().process->resume();
+  EXPECT_EQ(first_.sync(later_handle).get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(first_.sync(file_.handle).get_code(), ErrorCode::kIoError);
+}
+
 TEST_F(ClientSessionTest, BufferedAttributeChangesAreCoherentAndKeepTheirOrderAmongWrites) {
   ASSERT_TRUE(first_.write(file_.handle, 0, "data").is_ok());
   const TimePoint start = simulator_.get_time();
