@@ -106,14 +106,15 @@ void ReadLeaseTable::record_mutation(InodeId inode_id, SessionId requester_id, s
 
 void ReadLeaseTable::remove(InodeId inode_id, SessionId session_id) {
   std::map<SessionId, Lease>& leases = leases_by_inode_.at(inode_id);
+  // A waiter waits for the first holder other than itself. The next one may have expired already.
+  const bool may_be_awaited = leases.begin()->first == session_id || std::next(leases.begin())->first == session_id;
   const Lease lease = leases.extract(session_id).mapped();
   sessions_.get(session_id).recalls.erase(lease.recall_sequence);
   std::map<Order, InodeId>& inodes = inodes_by_session_.at(session_id);
   inodes.erase(lease.order);
   if (inodes.empty()) inodes_by_session_.erase(session_id);
   --lease_count_;
-  // A waiter can proceed only when at most its own lease is left.
-  if (leases.size() <= 1) signals_.notify(inode_id);
+  if (may_be_awaited) signals_.notify(inode_id);
   if (leases.empty()) leases_by_inode_.erase(inode_id);
 }
 

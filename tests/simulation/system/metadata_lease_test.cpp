@@ -71,6 +71,17 @@ class MetadataLeaseTest : public MetadataTest {
   InodeId file_id = first.create(kRootInode, "file", S_IFREG);
 };
 
+TEST_F(MetadataLeaseTest, AMutationProceedsAtOnceWhenOnlyExpiredHoldersAreLeft) {
+  ProtocolClient& third = add_client();
+  for (ProtocolClient* client : {&first, &second, &third})
+    ASSERT_TRUE(client->get_attributes(file_id)->inode().has_read_lease());
+  third.is_renewing = third.answers_recalls = false;
+  get_simulator().run_for(4s);
+  const TimePoint start_time = get_simulated_time();
+  EXPECT_TRUE(first.call<proto::Link>(kRootInode, make_link(kRootInode, "link", file_id)).is_ok());
+  EXPECT_LT(get_simulated_time() - start_time, 100ms);
+}
+
 TEST_F(MetadataLeaseTest, AMutationWaitsForTheRecallAndNoLeaseIsGrantedMeanwhile) {
   second.answers_recalls = false;
   ASSERT_TRUE(second.look_up(kRootInode, "new")->directory().has_read_lease());
