@@ -94,18 +94,29 @@ bool DriveMonitor::try_mark_slow(DriveId drive) {
   return true;
 }
 
-void DriveMonitor::mark_late(DriveId drive) { drives_[drive].late.set(); }
+void DriveMonitor::mark_late(DriveId drive) {
+  const proto::ServerRecord* server = cluster_.get_map().find_server_of_drive(drive);
+  if (server != nullptr) late_domains_[get_failure_domain(*server)].set();
+}
+
+bool DriveMonitor::is_late(DriveId drive) const {
+  const proto::ServerRecord* server = late_domains_.empty() ? nullptr : cluster_.get_map().find_server_of_drive(drive);
+  const auto mark = server == nullptr ? late_domains_.end() : late_domains_.find(get_failure_domain(*server));
+  return mark != late_domains_.end() && mark->second.is_set();
+}
 
 bool DriveMonitor::clear_oldest_mark() {
   Mark* oldest = nullptr;
   std::set<uint64_t> domains;
+  const auto visit_mark = [&](uint64_t domain, Mark& mark) {
+    if (!mark.is_set()) return;
+    domains.insert(domain);
+    if (oldest == nullptr || mark.evidence_time < oldest->evidence_time) oldest = &mark;
+  };
+  for (auto& [domain, mark] : late_domains_) visit_mark(domain, mark);
   for (auto& [id, state] : drives_) {
-    const proto::ServerRecord* server = cluster_.get_map().find_server_of_drive(id);
-    for (Mark* mark : {&state.slow, &state.late}) {
-      if (server == nullptr || !mark->is_set()) continue;
-      domains.insert(get_failure_domain(*server));
-      if (oldest == nullptr || mark->evidence_time < oldest->evidence_time) oldest = mark;
-    }
+    if (const auto* server = cluster_.get_map().find_server_of_drive(id))
+      visit_mark(get_failure_domain(*server), state.slow);
   }
   if (oldest == nullptr) return false;
   if (domains.size() <= kSlowDomainLimit && get_time() < oldest->evidence_time + kEvidenceLifetime) return false;
@@ -137,8 +148,8 @@ bool DriveMonitor::should_avoid_reading(DriveId drive) const {
 
 bool DriveMonitor::should_avoid_writing(DriveId drive, bool is_small_stripe) const {
   const DriveState* state = find_drive(drive);
-  return should_avoid_reading(drive) ||
-         (state != nullptr && (get_time() < state->refusing_until || (is_small_stripe && state->late.is_set())));
+  return should_avoid_reading(drive) || (state != nullptr && get_time() < state->refusing_until) ||
+         (is_small_stripe && is_late(drive));
 }
 
 Task<Semaphore::Permit> DriveMonitor::admit_read_ahead(DriveId drive, uint64_t bytes) {

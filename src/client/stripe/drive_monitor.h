@@ -72,7 +72,8 @@ class DriveMonitor {
   void record_bandwidth(DriveId drive, uint64_t bandwidth, uint32_t length);
   // According to the drive's last reply.
   bool has_low_bandwidth(DriveId drive) const;
-  // Avoids a drive for small stripes only. They can go elsewhere at no cost, so any number of drives may be marked.
+  // Avoids the drive's failure domain for small stripes only. They can go elsewhere at no cost, so any number may be
+  // marked.
   void mark_late(DriveId drive);
   // Ends the mark as slow or late that has the oldest evidence. Returns false if all evidence is recent,
   // and concerns no more failure domains than may be impaired.
@@ -109,7 +110,6 @@ class DriveMonitor {
   };
   struct DriveState {
     Mark slow;
-    Mark late;
     bool has_low_bandwidth = false;
     TimePoint refusing_until = TimePoint::min();
     uint64_t write_bytes = 0;
@@ -117,6 +117,7 @@ class DriveMonitor {
   };
 
   bool should_offload(TrafficClass traffic_class, size_t payload_size) const;
+  bool is_late(DriveId drive) const;
   bool has_room_for_slow_drive(DriveId drive) const;
   void record_outcome(ServerId server, ErrorCode code);
   void start_probing(ServerId server, TimePoint silent_from);
@@ -127,6 +128,7 @@ class DriveMonitor {
   EndpointPool* transfer_threads_;
   std::map<ServerId, ServerState> servers_;
   std::map<DriveId, DriveState> drives_;
+  std::map<uint64_t, Mark> late_domains_;
   double mean_bandwidth_ = 0;  // A moving average over the replies of all drives.
   Condition write_finished_;
   TaskScope probes_;

@@ -136,10 +136,10 @@ Status ReadAttempt::check_failures() const {
   const bool is_overdue = get_time() >= parameters_.deadline;
   // A silent server must not delay the news that the stripe was deleted.
   const auto lacks_piece = [](const Piece& piece) { return piece.failure.get_code() == ErrorCode::kNotFound; };
-  const bool may_be_deleted = ranges_.empty() && std::ranges::any_of(pieces_, lacks_piece);
+  const bool may_be_deleted = std::ranges::any_of(pieces_, lacks_piece);
   const auto is_lost = [&](const Piece& piece) {
-    return has_failed(piece) ||
-           (may_be_deleted && (!map_.is_drive_up(piece.drive) || monitor_.is_server_silent(piece.drive)));
+    const bool is_silent = map_.is_drive_up(piece.drive) ? monitor_.is_server_silent(piece.drive) : ranges_.empty();
+    return has_failed(piece) || (may_be_deleted && is_silent);
   };
   if (std::ranges::count_if(pieces_, is_lost) <= layout_.parity_count && !is_overdue) return {};
 

@@ -17,7 +17,7 @@ constexpr uint32_t kMinOffloadedBytes = kMiB;
 constexpr Duration kMinLateTime = 750ms;
 constexpr Duration kMinSmallStripeLateTime = 250ms;
 constexpr Duration kMinLastResortLateTime = 2s;
-// A small stripe waits for a piece that takes this long, but the next ones avoid its drive.
+// A small stripe waits for a piece that takes this long, but the next ones avoid its failure domain.
 constexpr Duration kMinSmallStripeMarkTime = 80ms;
 constexpr int kLateFactor = 4;
 constexpr uint32_t kMaxDoublingCount = 5;

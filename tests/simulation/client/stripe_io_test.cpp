@@ -265,6 +265,18 @@ TEST_F(StripeIo, ANewClientWaitsForEachSilentSeedAtMostOnce) {
   }
 }
 
+TEST_F(StripeIo, HalfDeletedStripeIsNotFoundPromptlyAlthoughAServerIsSilent) {
+  const proto::Stripe stripe = write_stripe(kMiB);
+  for (const uint32_t piece : {1, 2}) get_holder(stripe, piece).pieces.clear();
+  servers_.get_process(find_holder(stripe, 0)).pause();
+  const TimePoint start = simulator_.get_time();
+  simulator_.schedule_event(start + 500ms, [&] {
+    for (const auto& server : servers_.get_members()) server->pieces.clear();
+  });
+  EXPECT_EQ(read_stripe(stripe, 0, 100), ErrorCode::kNotFound);
+  EXPECT_LT(simulator_.get_time() - start, 1500ms);
+}
+
 TEST_F(StripeIo, DeletedStripeIsNotFoundPromptly) {
   for (const size_t length : {4 * kKiB, kMiB}) {
     const proto::Stripe stripe = write_stripe(length);

@@ -344,15 +344,25 @@ TEST(StalledReadTest, ACutReadKeepsItsBlockAlthoughItsExtentsArriveAfterTheHoldT
   Simulator& simulator = cluster.get_simulator();
   TestClient writer(cluster);
   TestClient reader(cluster);
-  for (int step = 0; step < 40; ++step) {
+  TestClient other_writer(cluster);
+  simulator.set_network_delay(1ms, 1ms);
+  for (int step = 0; step < 45; ++step) {
     const CreatedFile file = writer.create(std::to_string(step));
     const FileHandle handle = reader.open(file.attributes.inode_id(), kReadOnly);
-    ASSERT_TRUE(writer.write(file.handle, 0, std::string(2 * kBlockSize, 'a')).is_ok());
+    // While another client writes elsewhere in the file, the reader cannot cache its extents.
+    const FileHandle other_handle = other_writer.open(file.attributes.inode_id(), kWritable);
+    for (int count = 0; count < 2; ++count) {
+      ASSERT_TRUE(writer.write(file.handle, 0, std::string(2 * kBlockSize, 'a')).is_ok());
+      ASSERT_TRUE(other_writer.write(other_handle, kGiB, "a").is_ok());
+    }
     reader.spawn([&](FileSystem& files) -> Task<> {
-      EXPECT_TRUE((co_await files.read(handle, 0, kCutOffset, {kThreadId, true})).is_ok());
+      const CallContinuation call{.thread_id = kThreadId, .may_continue = true, .get_thread_status = [](uint64_t) {
+                                    return ThreadStatus{ThreadStatus::State::kRunnable};
+                                  }};
+      EXPECT_TRUE((co_await files.read(handle, 0, kCutOffset, call)).is_ok());
     });
-    simulator.run_for(step * 200us);
-    if (reader.is_idle()) break;
+    simulator.run_for(step * 700us);
+    if (reader.is_idle()) continue;
     simulator.set_host_isolated(reader.get_client().host, true);
     simulator.run_for(8s);
     simulator.set_host_isolated(reader.get_client().host, false);
@@ -360,7 +370,7 @@ TEST(StalledReadTest, ACutReadKeepsItsBlockAlthoughItsExtentsArriveAfterTheHoldT
     writer.spawn([&](FileSystem& files) -> Task<> {
       EXPECT_TRUE((co_await files.write(file.handle, 0, Buffer::copy_from(std::string(kBlockSize, 'b')))).is_ok());
     });
-    simulator.run_for(7ms);
+    simulator.run_for(1s);
     EXPECT_EQ(reader.read(handle, kCutOffset, 16, {kThreadId, false}), std::string(16, 'a')) << "step " << step;
     ASSERT_TRUE(simulator.run_until([&] { return writer.is_idle(); }, 10s));
   }

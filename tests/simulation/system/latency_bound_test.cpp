@@ -64,14 +64,15 @@ TEST(LatencyBoundTest, AServerThatIsCutOffFromTheManagersLeaderReportsThroughARe
   SimulatedClusterOptions options = make_options(8, "0s");
   options.settings["membership.down_timeout"] = "1200ms";
   ClusterWithFiles cluster(options);
+  cluster.run_for(3s);
   const std::string leader_host = cluster.get_server(cluster.find_leader(kManagerRaftGroup)).host;
   for (const ServerId id : {5, 6, 7})
     cluster.get_simulator().set_link_blocked(cluster.get_server(id).host, leader_host, true);
-  const auto has_lost_server = [](const auto& status) {
-    return std::ranges::any_of(status.servers(),
-                               [](const auto& server) { return server.record().state() != proto::UP; });
+  const auto& servers = cluster.get_administrator().cluster->get_map().get_servers().get_records();
+  const auto has_lost_server = [&] {
+    return std::ranges::any_of(servers, [](const auto& entry) { return entry.second.state() != proto::UP; });
   };
-  EXPECT_FALSE(cluster.wait_for_status(has_lost_server, 10s));
+  EXPECT_FALSE(cluster.get_simulator().run_until(has_lost_server, 10s));
 }
 
 TEST(LatencyBoundTest, AReadOfADeletedStripeDoesNotWaitForSilentServers) {
@@ -111,20 +112,22 @@ TEST(LatencyBoundTest, ALeaderIsNotMovedWhileACrashedClientsSessionExpires) {
   EXPECT_LT(cluster.get_now() - start_time, 5400ms);
 }
 
-TEST(LatencyBoundTest, AWriterDoesNotWaitForTheTimeoutOfItsMapSource) {
+TEST(LatencyBoundTest, AClientThatDoubtsItsMapDoesNotWaitForTheTimeoutOfItsSource) {
   ClusterWithFiles cluster(make_options(8, "60s"));
-  TestClient client(cluster);
-  time_writes(cluster, client, 1);
-  cluster.get_server(7).drives[0]->set_failing(true);
-  set_cut_off(cluster, client, 0, true);  // The first seed.
-  const ClusterMap& map = client.get_client().cluster->get_map();
-  const uint64_t epoch = map.get_epoch();
-  client.spawn([](FileSystem& files) -> Task<> {
-    for (int index = 0;; ++index)
-      std::ignore =
-          co_await write_file(files, kRootInode, fmt::format("file-{}", index), make_test_data(kBlockSize, index));
-  });
-  EXPECT_TRUE(cluster.get_simulator().run_until([&] { return map.get_epoch() > epoch; }, 950ms));
+  SimulatedClient& administrator = cluster.add_rpc_client(Role::kAdministrator);
+  SimulatedClient& client = cluster.add_rpc_client();
+  const uint64_t epoch = client.cluster->get_map().get_epoch();
+  cluster.get_simulator().set_link_blocked(cluster.get_server(0).host, client.host, true);  // The first seed.
+  ASSERT_TRUE(
+      cluster.run(administrator, [&] { return set_service_mode(*administrator.cluster, {7, {}}, proto::DRAINING); })
+          .is_ok());
+  cluster.run_for(200ms);
+  ASSERT_EQ(client.cluster->get_map().get_epoch(), epoch);
+  for (int count = 0; count < 4; ++count) {
+    client.process->run_function([&] { client.cluster->verify_map_source(); });
+    cluster.run_for(150ms);
+  }
+  EXPECT_GT(client.cluster->get_map().get_epoch(), epoch);
 }
 
 TEST(LatencyBoundTest, SmallWritesAvoidDrivesThatAreModeratelySlow) {
@@ -132,6 +135,15 @@ TEST(LatencyBoundTest, SmallWritesAvoidDrivesThatAreModeratelySlow) {
   TestClient client(cluster);
   for (const ServerId id : {1, 4}) cluster.get_server(id).drives[0]->set_extra_delay(100ms);
   EXPECT_LT(time_writes(cluster, client, 50), 2s);
+}
+
+TEST(LatencyBoundTest, ASlowServerIsNotDiscoveredDriveByDrive) {
+  SimulatedClusterOptions options = make_options(8, "60s");
+  options.drives_per_server = 8;
+  ClusterWithFiles cluster(options);
+  TestClient client(cluster);
+  for (const auto& drive : cluster.get_server(1).drives) drive->set_extra_delay(1s);
+  EXPECT_LT(time_writes(cluster, client, 50), 1s);
 }
 
 TEST(LatencyBoundTest, OneSlowDriveDoesNotExcuseASlowerOne) {
