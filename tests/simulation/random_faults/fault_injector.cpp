@@ -299,6 +299,8 @@ void FaultInjector::fail_drive() {
 void FaultInjector::corrupt_blocks() {
   impair_servers(
       [this](SimulatedServer& server) {
+        // A server that the cluster does not know yet rightly refuses to start on a drive with unknown contents.
+        if (std::cmp_greater_equal(server.record.id(), budget_.get_last_status().servers_size())) return;
         corrupted_servers_.insert(server.record.id());
         for (uint64_t count = random_.draw_scaled(1, 200); count > 0; --count) {
           server.drives[count % server.drives.size()]->corrupt_random_block(random_.draw_seed());
