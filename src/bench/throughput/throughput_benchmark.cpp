@@ -90,9 +90,9 @@ class ThroughputBenchmark {
     touch_free_memory(std::min(kMaxTouchedSize, context.files.get_total_size()));
     const ProcessUsage servers_before = read_process_usage(servers);
     const ProcessUsage daemons_before = read_process_usage(daemons);
-    const double start = run_.get_seconds();
+    context.start_time = run_.get_seconds();
     workload.run(context);
-    const double seconds = run_.get_seconds() - start;
+    const double seconds = run_.get_seconds() - context.start_time;
     const ProcessUsage servers_after = read_process_usage(servers);
     const ProcessUsage daemons_after = read_process_usage(daemons);
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <functional>
 #include <latch>
+#include <mutex>
 #include <random>
 
 #include "bench/data_pattern.h"
@@ -172,7 +173,12 @@ Status write_part(WorkloadContext& context, size_t writer_index, double& max_wai
 void write_concurrently(WorkloadContext& context) {
   context.run.record(ensure_directory(context.mounts[0] / context.files.directory));
   std::vector<double> max_waits(context.options.writer_count);
-  run_threads(context, max_waits.size(), [&](size_t index) { return write_part(context, index, max_waits[index]); });
+  std::once_flag started;
+  run_threads(context, max_waits.size(), [&](size_t index) {
+    // Creating thousands of threads takes about half a second, in which none of them calls the file system.
+    std::call_once(started, [&] { context.start_time = context.run.get_seconds(); });
+    return write_part(context, index, max_waits[index]);
+  });
   context.details["longest_write_seconds"] = std::ranges::max(max_waits);
 }
 
