@@ -46,7 +46,7 @@ TimePoint TableMaintainer::get_next_deadline() const { return sweep_cursor_ > 0 
 
 TableMaintainer::Census TableMaintainer::take_census() const {
   const Topology& topology = view_.topology;
-  Census census{.writable_width = std::min(topology.group_width, topology.writable_domain_count)};
+  Census census{.writable_width = topology.writable_width};
   for (const auto& [shape, counts] : view_.monitor.get_totals().shapes) {
     if (is_obsolete(shape, census.writable_width)) {
       census.obsolete_count += counts.open_count;

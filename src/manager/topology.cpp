@@ -56,6 +56,8 @@ Topology compute_topology(const ManagerState& state, std::span<const DriveId> ex
   topology.target_group_count =
       placement::get_target_group_count(topology.drive_count, topology.capacity_bytes, topology.group_width);
   find_writable_drives(state, topology);
+  topology.writable_width = placement::get_writable_width(settings.data_piece_count, settings.parity_piece_count,
+                                                          topology.domain_count, topology.writable_domain_count);
   for (const auto& [domain, capacity] : capacity_by_domain) topology.domain_capacities.push_back(capacity);
   topology.fill_limit = placement::get_fill_limit(topology.domain_capacities, settings.parity_piece_count);
   return topology;

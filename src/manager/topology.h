@@ -25,7 +25,8 @@ struct Topology {
   uint32_t up_domain_count = 0;
   uint32_t writable_domain_count = 0;
   uint32_t trusted_domain_count = 0;  // With a drive that is UP, not full and not on probation.
-  uint32_t group_width = 0;           // Of new groups, if enough domains are writable.
+  uint32_t writable_width = 0;
+  uint32_t group_width = 0;  // Of new groups, if enough domains are writable.
   uint32_t parity_count = 0;
   uint64_t target_group_count = 0;
   std::vector<uint64_t> domain_capacities;  // In service.

@@ -55,9 +55,8 @@ std::optional<TargetLayout> choose_target_layout(const ClusterMap& map) {
     if (drive.state() == proto::UP && drive.accepts_writes()) writable_domains.insert(get_failure_domain(*server));
   }
   const ClusterSettings& settings = map.get_settings();
-  const uint64_t width = std::min<uint64_t>(
-      writable_domains.size(),
-      placement::get_group_width(settings.data_piece_count, settings.parity_piece_count, domains.size()));
+  const uint32_t width = placement::get_writable_width(settings.data_piece_count, settings.parity_piece_count,
+                                                       domains.size(), writable_domains.size());
   if (width <= settings.parity_piece_count) return std::nullopt;
   return TargetLayout{.full_layout = {.data_count = static_cast<uint8_t>(width - settings.parity_piece_count),
                                       .parity_count = static_cast<uint8_t>(settings.parity_piece_count),
