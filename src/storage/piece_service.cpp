@@ -51,7 +51,8 @@ Task<Result<proto::ReadPiece::Response>> PieceService::read_piece(proto::ReadPie
   DCFS_CO_ASSIGN_OR_RETURN(const auto drive, drives_.find_readable_drive(request.drive_id()));
   PieceStore& store = drive->get_store();
   const PieceKey key{{request.group_id(), request.slot()}, request.stripe_id()};
-  DCFS_CO_RETURN_IF_ERROR(validate_read(request, store.find_piece(key)));
+  const std::optional<StripeLayout> layout = store.find_piece(key);
+  DCFS_CO_RETURN_IF_ERROR(validate_read(request, layout));
   const std::optional<BlockSet> omitted = parse_block_set(request.omitted_blocks());
   if (!omitted)
     co_return make_error(ErrorCode::kInvalidArgument, "omitted_blocks has {} bytes", request.omitted_blocks().size());
@@ -59,10 +60,16 @@ Task<Result<proto::ReadPiece::Response>> PieceService::read_piece(proto::ReadPie
   const bool is_for_client = traffic_class <= TrafficClass::kReadAhead;
   if (is_for_client) drive->get_usage().record_client_read(key.slot, request.length());
   const bool is_mapped = is_for_client && context.can_send_files && omitted->none();
-  DCFS_CO_ASSIGN_OR_RETURN(
-      StoredRange range,
-      co_await (is_mapped ? store.map_piece(key, request.offset(), request.length(), traffic_class)
-                          : store.read_piece(key, request.offset(), request.length(), traffic_class, *omitted)));
+  const auto hot_piece =
+      traffic_class == TrafficClass::kReadAhead && omitted->none()
+          ? hot_pieces_.record_read(request.drive_id(), drive, key, layout->piece_size, request.length())
+          : std::nullopt;
+  const auto read = [&] {
+    if (hot_piece) return read_hot_piece(*hot_piece, request.offset(), request.length());
+    if (is_mapped) return store.map_piece(key, request.offset(), request.length(), traffic_class);
+    return store.read_piece(key, request.offset(), request.length(), traffic_class, *omitted);
+  };
+  DCFS_CO_ASSIGN_OR_RETURN(StoredRange range, co_await read());
 
   context.response_payload.push_back(std::move(range.data));
   proto::ReadPiece::Response response;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/hot_piece_cache.h"
 #include "storage/piece_repairer.h"
 #include "storage/piece_writer.h"
 
@@ -25,6 +26,7 @@ class PieceService {
   DriveSet& drives_;
   PieceWriter& writer_;
   PieceRepairer& repairer_;
+  HotPieceCache hot_pieces_;
   RpcService service_;
 };
 

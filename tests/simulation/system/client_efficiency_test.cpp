@@ -209,6 +209,32 @@ TEST(ClientEfficiencyTest, AttributesIncludeTheBufferedWritesOfAllHoldersAndLeav
   EXPECT_LT(cluster.get_simulator().get_time() - start, 10us);
 }
 
+TEST(ClientEfficiencyTest, ClientsThatRestoreTheSameFileAreNotLimitedByItsDrives) {
+  constexpr uint64_t kDriveBandwidth = 25 * kMiB;
+  constexpr uint64_t kFileSize = 64 * kMiB;
+  SimulatedCluster cluster({.drive_bandwidth = kDriveBandwidth, .settings = {}});
+  Simulator& simulator = cluster.get_simulator();
+  TestClient writer(cluster);
+  const Buffer data = make_test_data(kFileSize, 1);
+  const InodeId inode = *writer.run([&](FileSystem& files) { return write_file(files, kRootInode, "model", data); });
+  std::vector<TestClient> readers;
+  for (int index = 0; index < 12; ++index) readers.emplace_back(cluster);
+
+  const TimePoint start = simulator.get_time();
+  for (TestClient& reader : readers) {
+    reader.spawn([&](FileSystem& files) -> Task<> {
+      const FileHandle handle = *co_await files.open(inode, kReadOnly);
+      for (uint64_t offset = 0; offset < kFileSize; offset += kMiB) {
+        const Buffer part = flatten_chain(*co_await files.read(handle, offset, kMiB));
+        EXPECT_TRUE(part.get_string_view() == data.get_string_view().substr(offset, kMiB));
+      }
+    });
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return std::ranges::all_of(readers, &TestClient::is_idle); }, 1min));
+  const double bandwidth = readers.size() * kFileSize / to_seconds(simulator.get_time() - start);
+  EXPECT_GT(bandwidth, 1.5 * cluster.get_server_count() * kDriveBandwidth);
+}
+
 TEST(ClientEfficiencyTest, RandomReadsFetchLittleMoreThanTheyReturn) {
   constexpr uint64_t kFileSize = 128 * kMiB;
   SimulatedCluster cluster;
