@@ -62,8 +62,19 @@ void Leadership::mirror_write(std::string_view key, std::optional<std::string_vi
 Task<Result<proto::Outcome>> Leadership::propose(proto::ShardCommand command) {
   command.set_format_version(kSchemaVersion);
   command.set_time_ns(Executor::get_current().get_wall_time());
-  DCFS_CO_ASSIGN_OR_RETURN(const std::string outcome, co_await replica.propose(command.SerializeAsString()));
-  co_return to_result(parse_record<proto::Outcome>(outcome));
+  const auto number = pending_proposal_numbers.insert(pending_proposal_numbers.end(), ++proposal_count);
+  const Result<std::string> outcome = co_await replica.propose(command.SerializeAsString());
+  pending_proposal_numbers.erase(number);
+  proposal_finished.notify_all();
+  DCFS_CO_RETURN_IF_ERROR(outcome);
+  co_return to_result(parse_record<proto::Outcome>(*outcome));
+}
+
+Task<> Leadership::wait_for_proposals() {
+  const uint64_t last_number = proposal_count;
+  while (!pending_proposal_numbers.empty() && *pending_proposal_numbers.begin() <= last_number) {
+    co_await proposal_finished.wait();
+  }
 }
 
 Task<Status> Leadership::confirm(const proto::RequestHeader& header) {

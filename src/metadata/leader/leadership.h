@@ -29,6 +29,8 @@ struct Leadership {
   const KeyValueReader& get_state() const { return replica.get_state(); }
   // Returns once the command is applied, with its error if it failed.
   Task<Result<proto::Outcome>> propose(proto::ShardCommand command);
+  // Waits until the commands that were proposed so far are applied or have failed.
+  Task<> wait_for_proposals();
   // Makes later reads of the state linearizable, and refuses a closed session.
   Task<Status> confirm(const proto::RequestHeader& header);
 
@@ -61,6 +63,10 @@ struct Leadership {
   std::set<InodeId> discarding_inode_ids;
   std::map<StripeId, TimePoint> stripe_range_grant_times;  // By the last id of the range.
   Condition deletion_queued;
+
+  uint64_t proposal_count = 0;
+  std::set<uint64_t> pending_proposal_numbers;
+  Condition proposal_finished;
 
   std::set<Order> running_transactions;                    // Those that this shard coordinates.
   std::map<uint64_t, std::vector<Claim>> prepared_claims;  // By prepare index.

@@ -1,4 +1,6 @@
 // A read takes a claim, and then reads the state and grants its leases without suspending.
+#include <sys/stat.h>
+
 #include "metadata/leader/handlers.h"
 #include "metadata/leader/namespace_plan.h"
 #include "metadata/leader/recall.h"
@@ -74,14 +76,11 @@ Response<proto::Lookup> read_state(Leadership& leadership, const proto::Lookup::
 
 Response<proto::GetAttributes> read_state(Leadership& leadership, const proto::GetAttributes::Request& request) {
   const SessionId session_id = request.header().session_id();
-  Range recalled = request.ignores_buffered_writes() ? Range() : kWholeFile;
-  // Every open reads the attributes. Taking the leases of many writers each time would keep all of them from writing.
-  if (!recalled.empty() && leadership.write_leases.get_holder_count(request.inode_id()) > 1) {
+  // Every open reads the attributes. Taking the leases of active writers each time would keep them from writing.
+  if (!request.ignores_buffered_writes() && leadership.write_leases.has_other_holder(request.inode_id(), session_id)) {
     co_await wait_for_buffered_writes(leadership, request.inode_id());
-    recalled = {};
   }
-  const Claim claim =
-      co_await claim_for_reading(leadership, request.inode_id(), ClaimMode::kRead, recalled, session_id);
+  const Claim claim = co_await leadership.claims.acquire(request.inode_id(), ClaimMode::kRead);
   DCFS_CO_ASSIGN_OR_RETURN(const auto inode, read_inode(leadership.get_state(), request.inode_id()));
   proto::GetAttributes::Response response;
   *response.mutable_inode() = leadership.lease_attributes(inode.attributes(), session_id);
@@ -156,15 +155,33 @@ bool is_fully_leased(const Message& message) {
   return is_leased;
 }
 
+// True if nothing in the response can be changed by a commit of another session.
+bool has_no_writer(const proto::Lookup::Response& /*response*/) { return true; }
+bool has_no_writer(const proto::GetAttributes::Response& response) {
+  return S_ISDIR(response.inode().attributes().mode());
+}
+
 // What the client may cache it may also be told, so a response that is leased throughout needs no quorum. For any
 // other, a confirmation after the read proves that no later leader existed at the time of the read.
 template <typename Method>
 Response<Method> read_linearizably(Leadership& leadership, const typename Method::Request& request) {
   if (!leadership.is_initialized) DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
   auto response = co_await read_state(leadership, request);
-  if (request.header().lease_term() != leadership.term || !response.is_ok() || !is_fully_leased(*response)) {
-    DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  const auto is_session_current = [&] {
+    return request.header().lease_term() == leadership.term && leadership.sessions.find(request.header().session_id());
+  };
+  if (is_session_current() && response.is_ok() && is_fully_leased(*response)) co_return response;
+  if constexpr (requires { has_no_writer(*response); }) {
+    // A successor changes these only after this session has acknowledged it, except through our entries in flight.
+    if (is_session_current() && response.is_ok() && has_no_writer(*response)) {
+      if (!leadership.pending_proposal_numbers.empty()) {
+        co_await leadership.wait_for_proposals();
+        response = co_await read_state(leadership, request);
+      }
+      if (response.is_ok()) co_return response;
+    }
   }
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
   co_return response;
 }
 

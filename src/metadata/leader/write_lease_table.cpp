@@ -43,13 +43,9 @@ void WriteLeaseTable::set_leases(SessionId session_id, InodeId inode_id, proto::
   signals_.notify(inode_id);
 }
 
-size_t WriteLeaseTable::get_holder_count(InodeId inode_id) const {
-  const auto file = files_.find(inode_id);
-  return file == files_.end() ? 0 : file->second.holdings.size();
-}
-
 bool WriteLeaseTable::has_other_holder(InodeId inode_id, SessionId requester_id) const {
-  return get_holder_count(inode_id) > (find_holding(requester_id, inode_id) == nullptr ? 0 : 1);
+  const auto file = files_.find(inode_id);
+  return file != files_.end() && file->second.holdings.size() > file->second.holdings.count(requester_id);
 }
 
 bool WriteLeaseTable::holds_range(SessionId session_id, InodeId inode_id, Range range) const {
@@ -85,7 +81,7 @@ uint64_t WriteLeaseTable::find_next_other_lease(InodeId inode_id, uint64_t offse
 std::set<SessionId> WriteLeaseTable::recall(InodeId inode_id, Range range, SessionId requester_id) {
   std::set<SessionId> holder_ids;
   const auto file = files_.find(inode_id);
-  if (file == files_.end() || range.empty()) return holder_ids;
+  if (file == files_.end()) return holder_ids;
   auto entry = file->second.leases.upper_bound(range.begin);
   if (entry != file->second.leases.begin()) --entry;
   for (; entry != file->second.leases.end() && entry->first < range.end; ++entry) {

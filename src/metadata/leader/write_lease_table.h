@@ -20,7 +20,6 @@ class WriteLeaseTable {
   // Follows a change of the stored record. Withdraws the recalls that no longer cover a lease.
   void set_leases(SessionId session_id, InodeId inode_id, proto::WriteLeaseList list);
 
-  size_t get_holder_count(InodeId inode_id) const;
   bool has_other_holder(InodeId inode_id, SessionId requester_id) const;
   // True if the session's leases cover every byte of `range`.
   bool holds_range(SessionId session_id, InodeId inode_id, Range range) const;
