@@ -74,7 +74,6 @@ class ShardSession {
       DCFS_CO_RETURN_IF_ERROR(co_await wait_until_valid(deadline));
       *request.mutable_header() = make_header();
       request.mutable_header()->set_lease_term(term_);
-      Executor::get_current().poll_for(600us);
       auto response = co_await call<Method>(request, deadline - get_time());
       if (is_outcome_unknown(response.get_code())) co_return make_unreachable_error(response.get_status());
       if (response.get_code() != ErrorCode::kSessionClosed) co_return response;
@@ -88,7 +87,6 @@ class ShardSession {
     const TimePoint deadline = get_time() + timeout;
     // A client that was fenced while it was paused finds out here, while the request is still safe to send.
     DCFS_CO_RETURN_IF_ERROR(co_await wait_until_valid(deadline));
-    Executor::get_current().poll_for(600us);
     PendingMutation<Method> pending(*this, std::move(request));
     auto response = co_await call_until<Method>(pending.request, deadline);
     if (is_outcome_unknown(response.get_code())) co_return make_unreachable_error(response.get_status());

@@ -156,7 +156,6 @@ Result<ReplicaDriver::DeferredResponse<Vote>> ReplicaDriver::handle_request(cons
 
 Result<ReplicaDriver::DeferredResponse<Append>> ReplicaDriver::handle_request(Append::Request request) {
   const bool has_entries = !request.entries().empty();
-  if (has_entries) Executor::get_current().poll_for(1000us);
   request_step();
   auto response = core_.handle_append_request(std::move(request), get_time());
   if (!response.is_ok()) {
@@ -239,7 +238,6 @@ Task<Result<std::string>> ReplicaDriver::propose(std::string command) {
     co_return make_error(ErrorCode::kUnavailable, "Raft group {} has {} unapplied bytes, above the limit of {}",
                          identity_.raft_group_id, bytes, kMaxUnappliedBytes);
   }
-  Executor::get_current().poll_for(400us);
   Entry entry;
   entry.set_command(std::move(command));
   co_return co_await track_proposal(core_.get_leader()->append_entry(std::move(entry))).wait();

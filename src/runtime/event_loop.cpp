@@ -67,7 +67,6 @@ struct EventLoop::State {
   asio::steady_timer timer{context};
   TimePoint timer_deadline = TimePoint::max();
   bool is_turn_pending = false;
-  std::optional<TimePoint> poll_deadline;
   std::mt19937_64 random = create_seeded_generator();
   std::optional<WorkerPool> workers;
   TaskScope scope;
@@ -130,18 +129,6 @@ void EventLoop::post(std::function<void()> function) { asio::post(state_->contex
 void EventLoop::submit_blocking(std::function<void()> work, std::function<void()> on_completion) {
   if (!state_->workers) state_->workers.emplace();
   state_->workers->submit(state_->context, std::move(work), std::move(on_completion));
-}
-
-void EventLoop::poll_for(Duration duration) {
-  if (!state_->poll_deadline) asio::post(state_->context, [this] { continue_polling(); });
-  state_->poll_deadline = std::max(state_->poll_deadline.value_or(TimePoint::min()), get_time() + duration);
-}
-
-// Asio does not block for I/O while a handler is queued.
-void EventLoop::continue_polling() {
-  if (get_time() >= state_->poll_deadline) return state_->poll_deadline.reset();
-  std::this_thread::yield();
-  asio::post(state_->context, [this] { continue_polling(); });
 }
 
 // The timer is only ever moved to an earlier time. Most deadlines are cancelled, and one needless wakeup is cheaper

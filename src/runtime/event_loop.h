@@ -31,7 +31,6 @@ class EventLoop : public Executor {
   std::mt19937_64& get_random() override;
   void post(std::function<void()> function) override;
   void submit_blocking(std::function<void()> work, std::function<void()> on_completion) override;
-  void poll_for(Duration duration) override;
 
  private:
   friend class DescriptorWatcher;
@@ -41,7 +40,6 @@ class EventLoop : public Executor {
   void run_to_completion(Task<> task);
   void request_turn() override;
   void run_turns();
-  void continue_polling();
 
   std::unique_ptr<State> state_;
 };

@@ -29,9 +29,6 @@ class Executor {
   virtual void post(std::function<void()> function) = 0;
   // Runs `work` on a worker thread and then `on_completion` on this executor. Prefer run_blocking.
   virtual void submit_blocking(std::function<void()> work, std::function<void()> on_completion) = 0;
-  // Tells that a message is expected within `duration`. The executor may then poll instead of sleeping, which spends
-  // processor time to save a wake-up.
-  virtual void poll_for(Duration /*duration*/) {}
 
  protected:
   // Makes an executor the current one of this thread for its lifetime.

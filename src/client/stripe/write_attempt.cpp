@@ -50,7 +50,6 @@ Task<Result<proto::Stripe>> WriteAttempt::run(BufferChain data, TrafficClass tra
   for (uint32_t index = 0; index < pieces.size(); ++index) {
     scope_.spawn(write_piece(index, std::move(pieces[index]), traffic_class));
   }
-  if (layout_.piece_size <= 65536) Executor::get_current().poll_for(600us);
   while (!pending_pieces_.empty()) {
     co_await finished_.wait_until(get_time() + DriveMonitor::kCheckInterval);
     DCFS_CO_RETURN_IF_ERROR(failure_);
