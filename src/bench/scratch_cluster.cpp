@@ -8,7 +8,9 @@
 #include <csignal>
 #include <future>
 
+#include "admin/bootstrap.h"
 #include "admin/mount_process.h"
+#include "client/client_runtime.h"
 
 namespace dcfs::bench {
 
@@ -66,6 +68,20 @@ Status ScratchCluster::allocate_drives(uint64_t size) {
   }
   for (std::future<Status>& result : results) DCFS_RETURN_IF_ERROR(result.get());
   return {};
+}
+
+Status ScratchCluster::wait_for_distinct_leaders() {
+  constexpr Duration kTimeout = 20s;
+  constexpr Duration kPollInterval = 200ms;
+  DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(cluster_->get_client_config_path(), Role::kClient));
+  return client->get_loop().run_task([&]() -> Task<Status> {
+    for (const TimePoint deadline = get_time() + kTimeout; get_time() < deadline; co_await sleep_for(kPollInterval)) {
+      DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(client->get_cluster(), kTimeout));
+      const uint32_t shard_count = client->get_cluster().get_map().get_shard_count();
+      if (shard_count > 0 && std::cmp_greater(status.leader_servers_size(), shard_count)) break;
+    }
+    co_return Status();
+  });
 }
 
 Result<MountList> ScratchCluster::add_mounts(size_t count) {

@@ -20,6 +20,8 @@ class ScratchCluster {
   // Allocates the first `size` bytes of each drive file without changing them, so that the file system below does not
   // during a measurement.
   Status allocate_drives(uint64_t size);
+  // Waits until the manager has moved the leaders of a new cluster to different servers, or gives up after a while.
+  Status wait_for_distinct_leaders();
   // Starts `count` new clients.
   Result<MountList> add_mounts(size_t count);
   void unmount_all();

@@ -188,6 +188,7 @@ Result<nlohmann::ordered_json> run_metadata_load(RunState& run, const MetadataLo
     return run_on_cluster(run, options, cluster);
   }
   DCFS_ASSIGN_OR_RETURN(const auto scratch, ScratchCluster::create(options.directory, options.shape, options.settings));
+  DCFS_RETURN_IF_ERROR(scratch->wait_for_distinct_leaders());
   return run_on_cluster(run, options, scratch->get_cluster());
 }
 

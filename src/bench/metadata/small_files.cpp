@@ -227,6 +227,7 @@ Result<nlohmann::ordered_json> run_small_files(RunState& run, const SmallFilesOp
   MountList mounts = options.mounts;
   if (mounts.empty()) {
     DCFS_ASSIGN_OR_RETURN(scratch, ScratchCluster::create(options.directory, options.shape, options.settings));
+    DCFS_RETURN_IF_ERROR(scratch->wait_for_distinct_leaders());
     // The writer, the stat pass and the read pass of a file each use another mount.
     DCFS_ASSIGN_OR_RETURN(mounts, scratch->add_mounts(std::max(options.process_count, 3U)));
   }
