@@ -61,6 +61,11 @@ std::optional<InodeId> MetadataCache::find_entry(InodeId directory, const std::s
   return contents.has_all_entries ? std::optional<InodeId>(0) : std::nullopt;
 }
 
+bool MetadataCache::has_lease_after(InodeId inode, const proto::LeaseOrder& order) const {
+  const auto position = slots_.find(inode);
+  return position != slots_.end() && is_ordered_before(order, position->second.lease);
+}
+
 void MetadataCache::insert(const Request& request, const proto::LeasedAttributes& leased,
                            const ContentsUpdate& update) {
   const proto::Attributes& attributes = leased.attributes();

@@ -95,6 +95,8 @@ class MetadataCache {
   // Returns the inode that `name` refers to, 0 if it is absent, or nothing if that is unknown.
   std::optional<InodeId> find_entry(InodeId directory, const std::string& name);
 
+  bool has_lease_after(InodeId inode, const proto::LeaseOrder& order) const;
+
   // Caches the attributes of a response if that is safe, and then lets `update` add contents of the same version.
   void insert(const Request& request, const proto::LeasedAttributes& leased, const ContentsUpdate& update = {});
   // Applies our own mutation. `update` is called for the inodes that were cached at the preceding version.

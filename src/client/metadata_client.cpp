@@ -15,6 +15,8 @@ constexpr size_t kMaxPrefetchedEntryCount = 8192;
 constexpr size_t kMaxNameLength = 255;
 // A lookup starts over if its inode is replaced and purged between its two steps.
 constexpr int kMaxLookupAttempts = 4;
+// A log entry of its own for each release would be one of three for a small file.
+constexpr Duration kMaxReleaseDelay = 20ms;
 
 Result<proto::Attributes> find_changed_attributes(const proto::Changes& changes, InodeId inode) {
   for (const proto::Attributes& attributes : changes.inodes()) {
@@ -266,6 +268,16 @@ Task<Result<proto::AcquireWriteLease::Response>> MetadataClient::acquire_write_l
   cache_.record_version(response.inode().attributes());
   cache_.insert(pending, response.inode());
   co_return response;
+}
+
+bool MetadataClient::try_queue_release(InodeId inode, const proto::LeaseOrder& order) {
+  if (!cache_.has_lease_after(inode, order)) return false;
+  proto::Recall release;
+  release.set_inode_id(inode);
+  *release.mutable_order() = order;
+  *release.mutable_write_range() = kWholeFile.to_proto();
+  sessions_.get_session(inode).release_lease(std::move(release), kMaxReleaseDelay);
+  return true;
 }
 
 Task<Result<proto::Changes>> MetadataClient::commit(const proto::Commit::Request& request) {

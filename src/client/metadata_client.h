@@ -41,6 +41,9 @@ class MetadataClient {
   Task<Result<proto::Attributes>> set_attributes(const proto::SetAttributes::Request& request);
 
   Task<Result<proto::AcquireWriteLease::Response>> acquire_write_lease(InodeId inode, Range range);
+  // Releases the write leases up to `order`, which must have no uncommitted writes, soon and together with those of
+  // other files. Returns false, and does nothing, if that could release the read lease too.
+  bool try_queue_release(InodeId inode, const proto::LeaseOrder& order);
   // Retries until the shard answers.
   Task<Result<proto::Changes>> commit(const proto::Commit::Request& request);
 

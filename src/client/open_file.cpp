@@ -259,7 +259,9 @@ void OpenFile::begin_close(HandleState& handle) {
   end_write_holds();
   if (std::ranges::all_of(handles_, &HandleState::is_closed)) holds_.end_if(is_any_hold);
   if (!holds_.is_empty() || leases_.is_acquiring()) return;
-  if (const auto order = leases_.surrender_all()) pipeline_.seal_and_release(*order);
+  const auto order = leases_.surrender_all();
+  if (!order || (pipeline_.is_empty() && context_.metadata.try_queue_release(inode_, *order))) return;
+  pipeline_.seal_and_release(*order);
 }
 
 Task<> OpenFile::drain() {

@@ -51,8 +51,9 @@ void ShardSession::observe_term(uint64_t term) {
   renewal_needed_.notify_all();
 }
 
-void ShardSession::release_lease(proto::Recall release) {
+void ShardSession::release_lease(proto::Recall release, Duration max_delay) {
   queued_releases_.push_back(std::move(release));
+  release_deadline_ = std::min(release_deadline_, get_time() + max_delay);
   release_queued_.notify_all();
 }
 
@@ -161,7 +162,7 @@ Task<> ShardSession::poll_recalls() {
 Task<> ShardSession::send_releases() {
   const proto::RequestHeader header = make_header();
   while (true) {
-    while (queued_releases_.empty()) co_await release_queued_.wait();
+    while (get_time() < release_deadline_) co_await release_queued_.wait_until(release_deadline_);
     proto::ReleaseLeases::Request request;
     *request.mutable_header() = header;
     // The newest go first, so that the answer to a recall does not wait behind a backlog of evictions.
@@ -169,6 +170,7 @@ Task<> ShardSession::send_releases() {
       *request.add_releases() = std::move(queued_releases_.back());
       queued_releases_.pop_back();
     }
+    if (queued_releases_.empty()) release_deadline_ = TimePoint::max();
     while (!(co_await call<proto::ReleaseLeases>(request, kOperationTimeout)).is_ok()) co_await sleep_for(kRetryDelay);
   }
 }
@@ -181,6 +183,7 @@ void ShardSession::end_incarnation() {
   last_request_id_ = 0;
   unresolved_mutation_count_ = 0;
   queued_releases_.clear();
+  release_deadline_ = TimePoint::max();
 }
 
 void ShardSession::mark_fenced() {

@@ -58,8 +58,8 @@ class ShardSession {
   Status check_reachable(TimePoint start) const;
   // Drops the read leases if `term` is new.
   void observe_term(uint64_t term);
-  // Sends `release` in the background, until it succeeds.
-  void release_lease(proto::Recall release);
+  // Sends `release` in the background, until it succeeds. For up to `max_delay` it waits for others to share a request.
+  void release_lease(proto::Recall release, Duration max_delay = 0s);
   // Gives up a read lease unasked, after whatever a recall of it would wait for.
   void return_read_lease(InodeId inode, const proto::LeaseOrder& grant);
   // Ends the session for good.
@@ -179,6 +179,7 @@ class ShardSession {
   std::set<uint64_t> pending_request_ids_;
   size_t unresolved_mutation_count_ = 0;
   std::vector<proto::Recall> queued_releases_;
+  TimePoint release_deadline_ = TimePoint::max();
 
   Condition validity_changed_;
   Condition renewal_needed_;
