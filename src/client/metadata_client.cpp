@@ -12,6 +12,9 @@ namespace {
 constexpr uint32_t kMissesPerPrefetch = 16;
 constexpr size_t kMinPrefetchedEntryCount = 64;
 constexpr size_t kMaxPrefetchedEntryCount = 8192;
+// Attributes are most of a listing's cost. The cache would not hold many more, so a listing that no lookup follows goes
+// on without them.
+constexpr uint64_t kMaxUnusedAttributeCount = 32768;
 constexpr size_t kMaxNameLength = 255;
 // A lookup starts over if its inode is replaced and purged between its two steps.
 constexpr int kMaxLookupAttempts = 4;
@@ -45,6 +48,7 @@ Task<Result<proto::Attributes>> MetadataClient::lookup(InodeId directory, const 
   if (name.size() > kMaxNameLength) {
     co_return make_error(ErrorCode::kNameTooLong, "name has {} bytes, above {}", name.size(), kMaxNameLength);
   }
+  if (directory == listed_directory_) unused_attribute_count_ = 0;
   for (int attempt = 1;; ++attempt) {
     auto attributes = co_await lookup_once(directory, name, remote_writes);
     if (attributes.get_code() != ErrorCode::kStaleInode || attempt == kMaxLookupAttempts) co_return attributes;
@@ -112,7 +116,9 @@ Task<Result<DirectoryPage>> MetadataClient::read_directory(InodeId directory, co
   request.set_directory_id(directory);
   request.set_after_name(after_name);
   request.set_max_entry_count(max_entry_count);
-  request.set_with_attributes(true);
+  if (std::exchange(listed_directory_, directory) != directory || after_name.empty()) unused_attribute_count_ = 0;
+  request.set_with_attributes(unused_attribute_count_ < kMaxUnusedAttributeCount);
+  unused_attribute_count_ += max_entry_count;
   DCFS_CO_ASSIGN_OR_RETURN(auto response, co_await pending.get_session().query<proto::ReadDirectory>(request));
   cache_.insert(pending, response.directory(),
                 [&](InodeId, InodeContents& contents) { add_listing(contents, after_name, response); });

@@ -63,6 +63,9 @@ class MetadataClient {
   // The latest run of lookups that missed the cache, all in one directory.
   InodeId missed_directory_ = 0;
   uint32_t miss_count_ = 0;
+  // The entries of the latest listing since a lookup in its directory.
+  InodeId listed_directory_ = 0;
+  uint64_t unused_attribute_count_ = 0;
   bool is_prefetching_ = false;  // Concurrent lookups would otherwise all list the same page.
 };
 
