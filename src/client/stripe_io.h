@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 
@@ -34,11 +35,15 @@ class StripeReader {
  private:
   // Returns whether the map has become as new as those of the servers of `drives`.
   Task<bool> synchronize_map(std::vector<DriveId> drives);
+  // Whether a read of `stripe` has just timed out because it had lost more pieces than it has parity.
+  bool was_unavailable(StripeId stripe) const;
+  void record_unavailability(StripeId stripe);
 
   ClusterClient& cluster_;
   std::shared_ptr<DriveMonitor> monitor_;
   HedgePolicy hedge_policy_;
   PieceReporter reporter_;
+  std::map<StripeId, TimePoint> unavailability_expiries_;
 };
 
 // Encodes stripes and stores them at full width, going around servers that are down or late.

@@ -8,19 +8,22 @@ namespace dcfs {
 namespace {
 
 constexpr Duration kReadTimeout = 18s;
+// One system call can read a stripe several times in a row: ahead, on demand, and again after a short count. Only the
+// first waits kReadTimeout for too many lost members.
+constexpr Duration kRepeatedReadTimeout = 2s;
+constexpr Duration kUnavailabilityLifetime = 5s;
 constexpr Duration kMinRetryDelay = 10ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 constexpr Duration kMapQueryTimeout = 500ms;
 
 Result<ReadAttempt::Parameters> make_parameters(const proto::Stripe& stripe, uint32_t offset, uint32_t length,
-                                                ReadOptions options) {
+                                                ReadOptions options, Duration timeout) {
   DCFS_ASSIGN_OR_RETURN(const StripeLayout layout, parse_layout(stripe.layout()));
   if (uint64_t{offset} + length > layout.get_capacity()) {
     return make_error(ErrorCode::kInvalidArgument, "offset {} and length {} exceed the {} bytes of stripe {:#x}",
                       offset, length, layout.get_capacity(), stripe.id());
   }
-  return ReadAttempt::Parameters{stripe.id(), layout, layout.map_range(offset, length), options,
-                                 get_time() + kReadTimeout};
+  return ReadAttempt::Parameters{stripe.id(), layout, layout.map_range(offset, length), options, get_time() + timeout};
 }
 
 Status check_group(const proto::GroupRecord* group, const StripeLayout& layout) {
@@ -43,12 +46,18 @@ StripeReader::StripeReader(ClusterClient& cluster, std::shared_ptr<DriveMonitor>
 
 Task<Result<BufferChain>> StripeReader::read(proto::Stripe stripe, uint32_t offset, uint32_t length,
                                              ReadOptions options) {
-  DCFS_CO_ASSIGN_OR_RETURN(const auto parameters, make_parameters(stripe, offset, length, options));
+  const bool is_repeated = was_unavailable(stripe.id());
+  if (is_repeated && options.traffic_class == TrafficClass::kReadAhead) {
+    co_return make_error(ErrorCode::kIoError, "stripe {:#x} has too few pieces to be read ahead", stripe.id());
+  }
+  const Duration timeout = is_repeated ? kRepeatedReadTimeout : kReadTimeout;
+  DCFS_CO_ASSIGN_OR_RETURN(const auto parameters, make_parameters(stripe, offset, length, options, timeout));
   hedge_policy_.earn_budget(length);
   const ClusterMap& map = cluster_.get_map();
   for (Duration retry_delay = kMinRetryDelay;; retry_delay = std::min(2 * retry_delay, kMaxRetryDelay)) {
     const proto::GroupRecord* group = map.get_groups().find(stripe.group_id());
     Status failure = check_group(group, parameters.layout);
+    size_t lost_count = 0;
     if (failure.is_ok()) {
       const uint64_t group_version = group->version();
       ReadAttempt attempt(map, *group, *monitor_, hedge_policy_, parameters);
@@ -60,11 +69,16 @@ Task<Result<BufferChain>> StripeReader::read(proto::Stripe stripe, uint32_t offs
         if (piece.is_missing) drives_without_piece.push_back(piece.drive);
       }
       if (data.is_ok()) co_return data;
+      lost_count = attempt.get_damaged_pieces().size() +
+                   std::ranges::count_if(group->drive_ids(), [&](DriveId drive) { return !map.is_drive_up(drive); });
       const bool is_map_current = co_await synchronize_map(std::move(drives_without_piece));
       failure = is_map_current ? data.get_status() : make_error(ErrorCode::kUnavailable, "the cluster map is outdated");
       if (group->version() != group_version && get_time() < parameters.deadline) continue;
     }
 
+    if (get_time() >= parameters.deadline && lost_count > parameters.layout.parity_count) {
+      record_unavailability(stripe.id());
+    }
     const ErrorCode code = failure.get_code();
     if (code == ErrorCode::kNotFound || code == ErrorCode::kCorruption || get_time() >= parameters.deadline) {
       co_return make_error(code == ErrorCode::kNotFound ? code : ErrorCode::kIoError,
@@ -74,6 +88,16 @@ Task<Result<BufferChain>> StripeReader::read(proto::Stripe stripe, uint32_t offs
     cluster_.verify_map_source();
     co_await sleep_for(retry_delay);
   }
+}
+
+bool StripeReader::was_unavailable(StripeId stripe) const {
+  const auto entry = unavailability_expiries_.find(stripe);
+  return entry != unavailability_expiries_.end() && get_time() < entry->second;
+}
+
+void StripeReader::record_unavailability(StripeId stripe) {
+  std::erase_if(unavailability_expiries_, [](const auto& entry) { return entry.second <= get_time(); });
+  unavailability_expiries_[stripe] = get_time() + kUnavailabilityLifetime;
 }
 
 // A server deletes its pieces of a group once its map shows that it is no longer a member. So a missing piece means a

@@ -133,6 +133,25 @@ TEST_F(ThreeLossesTest, FilesRecoverIfTheThirdServerWasOnlyAway) {
   cluster.expect_full_redundancy();
 }
 
+// The stream first waits for its read-ahead. On a mount, the first error only shortens a call, so the reader sees the
+// second.
+TEST_F(ThreeLossesTest, ASequentialReaderGetsItsErrorWithinThirtySeconds) {
+  constexpr uint64_t kRequestSize = 16 * kKiB;
+  constexpr uint64_t kFileSize = 8 * kMiB;
+  cluster.write_files(1, kFileSize);
+  for (const ServerId id : victims) cluster.get_server(id).process->pause();
+  TestClient client(cluster);
+  const FileHandle handle = client.open(client.lookup("40")->inode_id(), kReadOnly);
+  const TimePoint start_time = cluster.get_now();
+  for (uint64_t offset = 0, error_count = 0; error_count < 2;) {
+    ASSERT_LT(offset, kFileSize);
+    const auto data = client.run([&](FileSystem& files) { return files.read(handle, offset, kRequestSize); });
+    error_count += data.is_ok() ? 0 : 1;
+    offset += data.is_ok() ? kRequestSize : 0;
+  }
+  EXPECT_LT(cluster.get_now() - start_time, 30s);
+}
+
 TEST(SmallestClusterTest, AWipedServerGetsItsReplicasBack) {
   ClusterWithFiles cluster(make_options(5, "60s"));
   cluster.write_files(4, 64 * kKiB);
