@@ -7,6 +7,8 @@ namespace {
 
 // No shard id reaches this bit of an inode id.
 constexpr NodeId kAliasFlag = NodeId{1} << 63;
+// A thread that exits after its repeated lookup leaves its entry behind.
+constexpr size_t kMaxRepeatingThreadCount = 65536;
 
 }  // namespace
 
@@ -16,8 +18,7 @@ InodeId DirectoryNodes::get_inode(NodeId node) const {
 }
 
 NodeId DirectoryNodes::add_reference(InodeId directory, const Location& location, pid_t thread) {
-  const bool is_repeating = repeating_thread_ == thread;
-  if (is_repeating) repeating_thread_.reset();
+  const bool is_repeating = repeating_threads_.erase(thread) > 0;
   const auto alias = aliases_.find(directory);
   NodeId id = alias == aliases_.end() ? directory : alias->second;
   if (const auto entry = nodes_.find(id); entry != nodes_.end()) {
@@ -25,7 +26,8 @@ NodeId DirectoryNodes::add_reference(InodeId directory, const Location& location
     const bool may_need_move = node.location.parent != location.parent || !node.moving_threads.empty();
     if (may_need_move && (!node.moving_threads.insert(thread).second || is_repeating)) {
       id = aliases_[directory] = kAliasFlag | ++alias_count_;
-      repeating_thread_ = thread;
+      if (repeating_threads_.size() == kMaxRepeatingThreadCount) repeating_threads_.clear();
+      repeating_threads_.insert(thread);
     }
   }
   nodes_[id].inode = directory;
@@ -51,8 +53,8 @@ void DirectoryNodes::record_use(NodeId node, pid_t thread) {
   if (entry != nodes_.end() && entry->second.moving_threads.contains(thread)) entry->second.moving_threads.clear();
 }
 
-void DirectoryNodes::record_rename(const Location& source, const Location& target, bool is_exchange) {
-  repeating_thread_.reset();
+void DirectoryNodes::record_rename(const Location& source, const Location& target, bool is_exchange, pid_t thread) {
+  repeating_threads_.erase(thread);
   const auto source_entry = nodes_by_location_.extract(source);
   const auto target_entry = nodes_by_location_.extract(target);
   const auto move_node = [this](NodeId node, const Location& location) {

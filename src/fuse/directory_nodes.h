@@ -3,7 +3,6 @@
 #include <sys/types.h>
 
 #include <map>
-#include <optional>
 #include <set>
 #include <string>
 #include <unordered_map>
@@ -39,7 +38,7 @@ class DirectoryNodes {
   // A request for the node itself shows that the thread's lookup of it has succeeded.
   void record_use(NodeId node, pid_t thread);
   // Follows a successful rename through this mount.
-  void record_rename(const Location& source, const Location& target, bool is_exchange);
+  void record_rename(const Location& source, const Location& target, bool is_exchange, pid_t thread);
 
  private:
   struct Node {
@@ -57,8 +56,9 @@ class DirectoryNodes {
   std::unordered_map<InodeId, NodeId> aliases_;  // The latest of each directory that has one.
   std::map<Location, NodeId> nodes_by_location_;
   uint64_t alias_count_ = 0;
-  // The thread that has just got an alias. If the target of its rename has moved too, no repetition is left for that.
-  std::optional<pid_t> repeating_thread_;
+  // The threads that have just got an alias. No repetition is left for the next directory that they look up, which may
+  // have to move too: a child of the alias, or the target of a rename.
+  std::set<pid_t> repeating_threads_;
 };
 
 }  // namespace dcfs::fuse

@@ -143,7 +143,7 @@ Task<Status> NamespaceOperations::remove_directory(Request&, NodeId directory, s
   return file_system_.remove(nodes_.get_inode(directory), std::move(name), /*is_directory=*/true);
 }
 
-Task<Status> NamespaceOperations::rename(Request&, NodeId source_directory, std::string source_name,
+Task<Status> NamespaceOperations::rename(Request& request, NodeId source_directory, std::string source_name,
                                          NodeId target_directory, std::string target_name, unsigned flags) {
   if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) {
     co_return make_error(ErrorCode::kInvalidArgument, "rename flags {:#x} are not supported", flags);
@@ -156,7 +156,8 @@ Task<Status> NamespaceOperations::rename(Request&, NodeId source_directory, std:
   rename.set_no_replace(flags & RENAME_NOREPLACE);
   rename.set_exchange(flags & RENAME_EXCHANGE);
   DCFS_CO_RETURN_IF_ERROR(co_await file_system_.rename(std::move(rename)));
-  nodes_.record_rename({source_directory, source_name}, {target_directory, target_name}, flags & RENAME_EXCHANGE);
+  nodes_.record_rename({source_directory, source_name}, {target_directory, target_name}, flags & RENAME_EXCHANGE,
+                       request.get_caller().pid);
   co_return {};
 }
 

@@ -145,3 +145,31 @@ def test_reads_follow_another_mount_after_direct_io_is_cleared(mounts):
             (first / "file").write_bytes(data)
             os.utime(first / "file", ns=(0, 0))
             assert os.pread(reader, MIB, 0) == data
+
+
+def test_a_moved_tree_is_found_while_other_threads_rename(mounts):
+    """The kernel cannot move its entry of a directory while any rename between directories runs on the mount."""
+    first, second = mounts
+    for path in ("0/tree-0/a/b/c", "1/tree-1/a/b/c", "2/tree-2/a/b/c", "source", "target"):
+        (first / path).mkdir(parents=True)
+    deadline = time.monotonic() + 3
+
+    def rename_file(name):
+        paths = [first / "source" / name, first / "target" / name]
+        paths[0].touch()
+        while time.monotonic() < deadline:
+            paths[0].rename(paths[1])
+            paths.reverse()
+
+    def follow_tree(index):
+        while time.monotonic() < deadline:
+            source = f"{index % 3}/tree-{index % 100}"
+            index += 100
+            target = f"{index % 3}/tree-{index % 100}"
+            (second / source).rename(second / target)
+            (first / target / "a/b/c").stat()
+
+    with concurrent.futures.ThreadPoolExecutor(5) as pool:
+        results = [pool.submit(rename_file, name) for name in "xy"] + [pool.submit(follow_tree, i) for i in range(3)]
+    for result in results:
+        result.result()
