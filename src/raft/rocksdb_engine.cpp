@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <charconv>
 #include <mutex>
 
 #include "common/units.h"
@@ -36,6 +37,11 @@ constexpr int kMaxInlineSyncScore = kSlowSyncPenalty;
 constexpr int kMaxSlowSyncScore = 4 * kSlowSyncPenalty;
 // A store is renamed to this before its files are removed.
 constexpr std::string_view kDeletedName = "deleted";
+// No user of a store has keys that begin with 0xff.
+// RocksDB opens a database that has lost the end of its manifest, or an older write-ahead log, and replays the later
+// batches. So each batch replaces a numbered marker key, and a gap leaves two (journal/dependency-review.md).
+constexpr std::string_view kMarkerPrefix = "\xff/batch/";
+constexpr std::string_view kMarkerPrefixEnd = "\xff/batch0";
 
 Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return {};
@@ -114,6 +120,7 @@ struct Database {
   std::atomic<int> slow_sync_score = kMaxSlowSyncScore;
   std::mutex mutex;  // Keeps `handle` open during a sync.
   std::unique_ptr<rocksdb::DB> handle;
+  uint64_t batch_number = 0;
 };
 
 // Reads the latest state, or a snapshot that it owns. Records the first error in `status`.
@@ -161,6 +168,23 @@ class Reader : public KeyValueReader {
   rocksdb::ReadOptions options_;
 };
 
+std::string make_marker_key(uint64_t batch_number) { return fmt::format("{}{}", kMarkerPrefix, batch_number); }
+
+// Returns the number of the last batch, 0 if there is none, or kCorruption if earlier batches are missing.
+Result<uint64_t> read_batch_number(rocksdb::DB& database) {
+  Status status;
+  uint64_t batch_number = 0;
+  size_t marker_count = 0;
+  Reader(database, status, nullptr).scan(kMarkerPrefix, kMarkerPrefixEnd, [&](std::string_view key, std::string_view) {
+    std::from_chars(key.begin() + kMarkerPrefix.size(), key.end(), batch_number);
+    ++marker_count;
+    return true;
+  });
+  DCFS_RETURN_IF_ERROR(status);
+  if (marker_count <= 1) return batch_number;
+  return make_error(ErrorCode::kCorruption, "RocksDB has lost batches: found {} markers, expected 1", marker_count);
+}
+
 class RocksDbStore : public KeyValueStore {
  public:
   explicit RocksDbStore(std::shared_ptr<Database> database)
@@ -181,6 +205,7 @@ class RocksDbStore : public KeyValueStore {
     for (const auto& operation : batch.operations) {
       if (status_.is_ok()) status_ = convert_status(add_operation(operation, updates));
     }
+    if (status_.is_ok()) status_ = convert_status(replace_marker(updates));
     if (status_.is_ok()) status_ = convert_status(database_->handle->Write({}, &updates));
   }
 
@@ -201,6 +226,13 @@ class RocksDbStore : public KeyValueStore {
     if (operation.kind == WriteBatch::Kind::kPut) return updates.Put(operation.key, operation.operand);
     if (operation.kind == WriteBatch::Kind::kErase) return updates.Delete(operation.key);
     return updates.DeleteRange(operation.key, operation.operand);
+  }
+
+  // Unlike Delete, SingleDelete leaves no tombstone once it has met its key in a flush.
+  rocksdb::Status replace_marker(rocksdb::WriteBatch& updates) {
+    const uint64_t previous_number = database_->batch_number++;
+    const rocksdb::Status status = updates.Put(make_marker_key(database_->batch_number), {});
+    return status.ok() && previous_number > 0 ? updates.SingleDelete(make_marker_key(previous_number)) : status;
   }
 
   std::shared_ptr<Database> database_;
@@ -231,6 +263,7 @@ class RocksDbEngine : public KeyValueEngine {
       database->handle.reset(handle);
       // A state machine loads its tables at once, and must not be built from the part before a damaged block.
       DCFS_RETURN_IF_ERROR(convert_status(handle->VerifyChecksum()));
+      DCFS_ASSIGN_OR_RETURN(database->batch_number, read_batch_number(*handle));
       return sync_directory(path.parent_path());
     }));
     co_return std::unique_ptr<KeyValueStore>(std::make_unique<RocksDbStore>(std::move(database)));

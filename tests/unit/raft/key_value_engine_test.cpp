@@ -125,6 +125,44 @@ TEST_F(EngineTest, PowerLossKeepsAPrefixWithEverySyncedBatch) {
   EXPECT_THAT(values, testing::ElementsAre("2", "3", "4"));
 }
 
+TEST_F(EngineTest, FlushesUnderSnapshotsLoseNoBatch) {
+  const std::string value(10'000, 'v');
+  for (int round = 0; round < 3; ++round) {
+    const auto store = open_store(*rocksdb_engine);
+    ASSERT_TRUE(store.is_ok()) << store.get_status().to_string();
+    std::vector<std::unique_ptr<KeyValueReader>> snapshots;
+    for (int index = 0; index < 5'000; ++index) {
+      put_value(**store, std::to_string(index), value);
+      if (index % 700 == 0) snapshots.push_back((*store)->create_snapshot());
+    }
+  }
+}
+
+// RocksDB takes a truncated manifest for an interrupted update: it drops the last table and replays the later writes.
+TEST_F(EngineTest, TruncatedManifestLeavesAPrefixOrFailsTheStore) {
+  const std::vector<std::string> keys{"a", "b", "c"};
+  for (int cut_size = 1; cut_size < 200; cut_size += 20) {
+    for (const std::string& key : keys) {
+      const auto store = *open_store(*rocksdb_engine);
+      put_value(*store, key, "value");
+      ASSERT_TRUE(sync_store(*store).is_ok());
+    }
+    std::filesystem::path store_path;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(directory.get_path())) {
+      if (!entry.path().filename().string().starts_with("MANIFEST")) continue;
+      std::filesystem::resize_file(entry.path(), entry.file_size() - cut_size);
+      store_path = entry.path().parent_path();
+    }
+    if (const auto store = open_store(*rocksdb_engine); store.is_ok()) {
+      const auto is_stored = [&](const std::string& key) { return (*store)->get(key).has_value(); };
+      EXPECT_TRUE(std::ranges::is_partitioned(keys, is_stored)) << "cut_size " << cut_size;
+    } else {
+      EXPECT_EQ(store.get_code(), ErrorCode::kCorruption);
+    }
+    std::filesystem::remove_all(store_path);
+  }
+}
+
 TEST_F(EngineTest, DamagedTableFailsTheStore) {
   auto store = *open_store(*rocksdb_engine);
   for (int index = 0; index < 10'000; ++index) put_value(*store, std::to_string(index), "value");
