@@ -1,6 +1,7 @@
 #include "manager/destination_chooser.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "manager/membership.h"
 #include "runtime/executor.h"
@@ -8,8 +9,10 @@
 namespace dcfs::manager {
 namespace {
 
-constexpr int64_t kTaskCostBytes = 64 * kKiB;
+// The seals and inventories of tasks are batched, so a task without pieces adds little load.
+constexpr int64_t kTaskCostBytes = kKiB;
 constexpr int64_t kPieceCostBytes = 16 * kKiB;
+constexpr int64_t kUnlimitedTolerance = std::numeric_limits<int64_t>::max();
 // Pieces that are rebuilt onto a server that was recently out may soon have to be rebuilt again.
 constexpr double kMaxDestinationDowntimeScore = 0.6;
 // A drive with this many times less bandwidth than the median would be the tail of the rebuild.
@@ -109,7 +112,9 @@ std::optional<DriveId> DestinationChooser::choose_drive(GroupId group, std::span
     sample = view_.table.sample_drives(view_.topology.up_drives, other_members, get_random());
     std::erase_if(sample, is_unfit);
   }
-  return load_.choose_destination(sample, other_members, get_slot_cost(assessment));
+  // Empty groups would otherwise all go to the least loaded drive, and unbalance the table.
+  const int64_t load_tolerance = assessment.slot_bytes == 0 ? kUnlimitedTolerance : get_slot_cost(assessment);
+  return load_.choose_destination(sample, other_members, load_tolerance);
 }
 
 void DestinationChooser::charge_task(GroupId group, const Destinations& destinations) {

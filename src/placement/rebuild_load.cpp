@@ -29,7 +29,8 @@ double RebuildLoad::get_cost(DriveId drive, size_t write_weight) const {
 }
 
 std::optional<DriveId> RebuildLoad::choose_destination(std::span<const DriveId> candidates,
-                                                       std::span<const DriveId> members, int64_t bytes) const {
+                                                       std::span<const DriveId> members,
+                                                       int64_t tolerance_bytes) const {
   // The destination's server receives about one piece from each member for each piece that it writes.
   const size_t write_weight = members.size();
   double least_load = std::numeric_limits<double>::max();
@@ -38,7 +39,7 @@ std::optional<DriveId> RebuildLoad::choose_destination(std::span<const DriveId> 
   std::optional<DriveId> best_drive;
   double best_cost = 0;
   for (const DriveId drive : candidates) {
-    if (get_cost(drive, write_weight) > least_load + bytes) continue;
+    if (get_cost(drive, write_weight) > least_load + tolerance_bytes) continue;
     const double cost = table_.get_joining_cost(drive, members);
     if (best_drive && cost >= best_cost) continue;
     best_drive = drive;

@@ -21,10 +21,10 @@ class RebuildLoad {
   void add_reads(DriveId drive, int64_t bytes);
   void add_writes(DriveId drive, int64_t bytes);
 
-  // Returns the one of `candidates` that should receive a slot of `bytes` beside `members`: the best for the table
-  // among those of about the least load.
+  // Returns the one of `candidates` that should receive a slot beside `members`: the best for the table among those
+  // within `tolerance_bytes` of the least load.
   std::optional<DriveId> choose_destination(std::span<const DriveId> candidates, std::span<const DriveId> members,
-                                            int64_t bytes) const;
+                                            int64_t tolerance_bytes) const;
   // Returns the `sources` that a task should leave unread if it needs only `needed_count`: the busiest.
   std::vector<DriveId> choose_spares(std::span<const DriveId> sources, size_t needed_count) const;
 

@@ -47,10 +47,10 @@ Status validate_task(const proto::GroupTask& task) {
 }  // namespace
 
 GroupTaskWorker::GroupTaskWorker(ClusterClient& cluster, DriveSet& drives, PieceWriter& writer,
-                                 SourceLoadTracker& loads, uint64_t max_window_size)
+                                 SourceLoadTracker& loads, size_t drive_count)
     : cluster_(cluster),
       inventories_(cluster),
-      scheduler_(max_window_size),
+      scheduler_(drive_count),
       environment_{cluster, drives, writer, loads, inventories_, scheduler_},
       service_(cluster.get_endpoint()) {
   service_.add_method<proto::StartGroupTasks>(Role::kServer,

@@ -11,9 +11,9 @@ namespace dcfs::storage {
 // until the map shows a later version of its group, and is cancelled then if it still runs.
 class GroupTaskWorker {
  public:
-  // `max_window_size` is the memory for pieces in transit, for each traffic class.
+  // The memory for pieces in transit follows `drive_count`.
   GroupTaskWorker(ClusterClient& cluster, DriveSet& drives, PieceWriter& writer, SourceLoadTracker& loads,
-                  uint64_t max_window_size);
+                  size_t drive_count);
 
  private:
   struct Entry {

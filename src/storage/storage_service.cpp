@@ -11,12 +11,6 @@
 #include "storage/slot_cleaner.h"
 
 namespace dcfs {
-namespace {
-
-constexpr uint64_t kMaxWindowSizePerDrive = 64 * kMiB;
-constexpr uint64_t kMaxWindowSize = 512 * kMiB;
-
-}  // namespace
 
 // Each member uses only those before it.
 struct StorageService::Components {
@@ -28,8 +22,7 @@ struct StorageService::Components {
         repairer(cluster, drives, loads),
         scrubber(cluster, drives, repairer, garbage_collector),
         slot_cleaner(cluster, drives),
-        worker(cluster, drives, writer, loads,
-               std::min(kMaxWindowSizePerDrive * options.drives.size(), kMaxWindowSize)),
+        worker(cluster, drives, writer, loads, options.drives.size()),
         peer_connector(cluster, options.server.id()),
         inventory_service(cluster, drives, garbage_collector),
         piece_service(cluster, drives, writer, repairer),

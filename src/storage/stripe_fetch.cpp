@@ -9,9 +9,11 @@
 namespace dcfs::storage {
 namespace {
 
-// A spare source is preferred only to one whose wait is this many times longer.
-constexpr double kSpareWaitFactor = 1.5;
-constexpr double kSpareWaitSeconds = 0.002;
+// A spare source is preferred only to one whose wait is longer by this many median waits plus the seconds. The
+// manager's plan evens out the whole rebuild, which the shorter queues of the moment do not: see
+// journal/rebuild-speed.md.
+constexpr double kSpareMarginFactor = 2;
+constexpr double kMinSpareMarginSeconds = 0.5;
 // A further source is read when no read has ended for this long, and for twice as long as the others took.
 constexpr Duration kMinHedgeDelay = 2s;
 constexpr Duration kReportTimeout = 1s;
@@ -42,9 +44,13 @@ std::vector<PieceSource> select_further_sources(const FetchRequest& request, con
   std::vector<std::pair<double, PieceSource>> ranking;
   for (const PieceSource& source : request.sources) {
     if (is_copy && (targets >> source.piece_index & 1) == 0) continue;
-    const double wait_seconds = loads.estimate_wait_seconds(source.drive);
-    ranking.emplace_back(source.is_spare ? wait_seconds * kSpareWaitFactor + kSpareWaitSeconds : wait_seconds, source);
+    ranking.emplace_back(loads.estimate_wait_seconds(source.drive), source);
   }
+  if (ranking.empty()) return {};
+  const auto median = ranking.begin() + std::ssize(ranking) / 2;
+  std::ranges::nth_element(ranking, median, {}, &std::pair<double, PieceSource>::first);
+  const double spare_margin_seconds = kSpareMarginFactor * median->first + kMinSpareMarginSeconds;
+  for (auto& [seconds, source] : ranking) seconds += source.is_spare ? spare_margin_seconds : 0;
   std::ranges::sort(ranking, {}, [](const auto& entry) {
     return std::tuple(entry.second.is_slow, entry.first, entry.second.piece_index);
   });

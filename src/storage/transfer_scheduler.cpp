@@ -8,8 +8,10 @@ namespace {
 // The next stripe comes from one of this many oldest tasks. More choice evens out the sources' queues, but delays
 // the end of the tasks that the manager put first.
 constexpr size_t kCandidateCount = 8;
-// Keeps the sources busy when a window holds only one or two stripes.
-constexpr size_t kMinTransferCount = 4;
+// With one more for each drive, it keeps the sources busy when a window's size is only one or two stripes.
+constexpr size_t kBaseTransferCount = 3;
+constexpr uint64_t kMaxWindowSizePerDrive = 64 * kMiB;
+constexpr size_t kMaxCountedDriveCount = 8;
 // The time that a read should wait at a source. A longer one lengthens the tail of the rebuild, and a shorter one lets
 // drives idle: see journal/rebuild-speed.md.
 constexpr Duration kTargetFetchTime = 500ms;
@@ -17,8 +19,8 @@ constexpr double kMaxShrinkFactor = 0.5;
 
 }  // namespace
 
-bool TransferScheduler::Window::is_full() const {
-  return reserved_bytes >= size && transfer_count >= kMinTransferCount;
+bool TransferScheduler::is_full(const Window& window) const {
+  return window.reserved_bytes >= window.size && window.transfer_count >= min_transfer_count_;
 }
 
 TransferScheduler::Reservation::Reservation(TransferScheduler& scheduler, TrafficClass traffic_class,
@@ -37,7 +39,7 @@ TransferScheduler::Reservation::~Reservation() {
 void TransferScheduler::Reservation::record_fetch_time(Duration fetch_time) {
   // Over one window of stripes, this at most doubles or halves the size.
   const double factor = std::max(1 - to_seconds(fetch_time) / to_seconds(kTargetFetchTime), -kMaxShrinkFactor);
-  if (factor > 0 && !window_.is_full()) return;
+  if (factor > 0 && !scheduler_.is_full(window_)) return;
   const uint64_t size = factor > 0 ? std::max(window_.size, window_.reserved_bytes - byte_count_) : window_.size;
   window_.size = static_cast<uint64_t>(std::clamp<double>(
       static_cast<double>(size) + factor * static_cast<double>(byte_count_), 0, scheduler_.max_window_size_));
@@ -49,7 +51,9 @@ void TransferScheduler::Reservation::shrink_to(uint64_t byte_count) {
   scheduler_.changed_.notify_all();
 }
 
-TransferScheduler::TransferScheduler(uint64_t max_window_size) : max_window_size_(max_window_size) {
+TransferScheduler::TransferScheduler(size_t drive_count)
+    : min_transfer_count_(kBaseTransferCount + std::min(drive_count, kMaxCountedDriveCount)),
+      max_window_size_(kMaxWindowSizePerDrive * std::min(drive_count, kMaxCountedDriveCount)) {
   scope_.spawn(dispatch_transfers());
 }
 
@@ -83,7 +87,7 @@ TransferScheduler::Queue* TransferScheduler::select_queue() const {
   if (queues_.empty()) return nullptr;
   const TrafficClass traffic_class = std::ranges::min(queues_, {}, &Queue::get_traffic_class)->get_traffic_class();
   if (traffic_class != TrafficClass::kUrgentRebuild && get_time() < suspension_deadline_) return nullptr;
-  if (windows_[static_cast<size_t>(traffic_class)].is_full()) return nullptr;
+  if (is_full(windows_[static_cast<size_t>(traffic_class)])) return nullptr;
 
   // Preferring short queues feeds the drives whose queues are about to empty, and passes over tasks with a slow source.
   Queue* best_queue = nullptr;

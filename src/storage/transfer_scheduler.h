@@ -15,8 +15,6 @@ namespace dcfs::storage {
 // the bandwidth that the sources and the network can spare.
 class TransferScheduler {
   struct Window {
-    bool is_full() const;
-
     uint64_t size = 0;
     uint64_t reserved_bytes = 0;
     size_t transfer_count = 0;
@@ -52,7 +50,8 @@ class TransferScheduler {
     virtual void start_next_transfer() = 0;
   };
 
-  explicit TransferScheduler(uint64_t max_window_size);
+  // The limits of a window follow the server's `drive_count`.
+  explicit TransferScheduler(size_t drive_count);
 
   void add_queue(Queue& queue);
   // Does nothing if `queue` was already removed.
@@ -61,9 +60,11 @@ class TransferScheduler {
   void suspend_gentle_transfers(TimePoint deadline);
 
  private:
+  bool is_full(const Window& window) const;
   Task<> dispatch_transfers();
   Queue* select_queue() const;
 
+  const size_t min_transfer_count_;
   const uint64_t max_window_size_;
   std::array<Window, kTrafficClassCount> windows_;
   std::vector<Queue*> queues_;  // Oldest first.

@@ -182,8 +182,7 @@ TEST(RebuildLimitTest, IsNearTheLimitOfThreeDrivesPerServer) {
   EXPECT_LE(measure_limit_ratio({.drives_per_server = 3, .drive_bandwidth = 4 * kMiB}, 9, 12 * kMiB, 48), 1.2);
 }
 
-// With 6 rebuilt pieces per drive, the busiest drive is about 10% over the mean.
-TEST(RebuildLimitTest, DISABLED_IsNearTheLimitWithFewPiecesPerDrive) {
+TEST(RebuildLimitTest, IsNearTheLimitWithFewPiecesPerDrive) {
   EXPECT_LE(measure_limit_ratio({.drives_per_server = 3, .drive_bandwidth = kMiB}, 9, 3 * kMiB), 1.2);
 }
 
