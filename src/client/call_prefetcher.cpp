@@ -7,6 +7,8 @@ namespace {
 
 // The unfinished calls share this equally.
 constexpr uint64_t kMaxPrefetchBytes = 64 * kMiB;
+// A shorter call would lose more in the wake-ups of transfer threads than it gains.
+constexpr uint64_t kMinOffloadedCallLength = 2 * kMiB;
 // A call can also end with a request of the maximum length, at the end of the file, or with an error.
 constexpr Duration kCallTimeout = 5s;
 
@@ -20,9 +22,10 @@ DataCache::Slice CallPrefetcher::Call::read(const StripeLocation& location, uint
 void CallPrefetcher::Call::prefetch(const StripeLocation& location, uint64_t length) {
   const DataCache::Slice slice{.fetch = {}, .offset = 0, .length = length};
   if (!prefetches_.try_emplace({location.stripe->id(), location.stripe_offset, length}, slice).second) return;
-  fetches_.spawn([this, location, slice]() -> Task<> {
+  const ReadOptions options{.is_prefetch = expected_end_ > requested_.begin + kMinOffloadedCallLength};
+  fetches_.spawn([this, location, slice, options]() -> Task<> {
     slice.fetch.set(
-        co_await reader_.read(*location.stripe, location.stripe_offset, static_cast<uint32_t>(slice.length)));
+        co_await reader_.read(*location.stripe, location.stripe_offset, static_cast<uint32_t>(slice.length), options));
   });
 }
 

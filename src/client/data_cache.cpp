@@ -82,7 +82,7 @@ Task<> DataCache::fetch(std::shared_ptr<const proto::Stripe> stripe, Range range
                         Future<Result<BufferChain>> result) {
   const TrafficClass traffic_class = is_prefetch ? TrafficClass::kReadAhead : TrafficClass::kClientRead;
   auto data = co_await reader_.read(*stripe, static_cast<uint32_t>(range.begin),
-                                    static_cast<uint32_t>(range.get_length()), {.traffic_class = traffic_class});
+                                    static_cast<uint32_t>(range.get_length()), {traffic_class, is_prefetch});
   if (!data.is_ok()) erase({stripe->id(), range.end});
   result.set(std::move(data));
 }

@@ -17,6 +17,7 @@ namespace dcfs {
 struct ReadOptions {
   // Classes other than kClientRead are hedged after a longer delay, and have a limit on the bytes queued per drive.
   TrafficClass traffic_class = TrafficClass::kClientRead;
+  bool is_prefetch = false;  // The caller has other work meanwhile, so the transfer may run on another thread.
 };
 
 // Reads stripes: from the data pieces if it can, and by reconstruction if a piece is down, late, missing or corrupt.

@@ -162,9 +162,8 @@ bool DriveMonitor::has_room_for_write(DriveId drive, uint64_t bytes) const {
 }
 
 // A caller that waits for a small transfer would lose more in two wake-ups than it gains.
-bool DriveMonitor::should_offload(TrafficClass traffic_class, size_t payload_size) const {
-  return transfer_threads_ != nullptr &&
-         (traffic_class == TrafficClass::kReadAhead || payload_size >= kMinOffloadedPayloadSize);
+bool DriveMonitor::should_offload(bool is_prefetch, size_t payload_size) const {
+  return transfer_threads_ != nullptr && (is_prefetch || payload_size >= kMinOffloadedPayloadSize);
 }
 
 void DriveMonitor::record_outcome(ServerId server, ErrorCode code) {

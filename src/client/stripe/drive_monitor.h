@@ -40,11 +40,12 @@ class DriveMonitor {
   template <typename Method>
   Task<Result<Reply<Method>>> call_drive(DriveId drive, typename Method::Request request, BufferChain payload,
                                          CallOptions options,
-                                         std::function<Status(const Reply<Method>&)> check_reply = nullptr) {
+                                         std::function<Status(const Reply<Method>&)> check_reply = nullptr,
+                                         bool is_prefetch = false) {
     const proto::ServerRecord* server = cluster_.get_map().find_server_of_drive(drive);
     if (server == nullptr) co_return make_error(ErrorCode::kStaleVersion, "drive {} is not in the cluster map", drive);
     request.set_drive_id(drive);
-    const bool is_offloaded = should_offload(options.traffic_class, get_total_size(payload));
+    const bool is_offloaded = should_offload(is_prefetch, get_total_size(payload));
     auto call = [address = server->data_address(), request = std::move(request), payload = std::move(payload), options,
                  check_reply = std::move(check_reply)](RpcEndpoint& endpoint) mutable -> Task<Result<Reply<Method>>> {
       auto reply = co_await endpoint.call_with_payload<Method>(std::move(address), std::move(request),
@@ -116,7 +117,7 @@ class DriveMonitor {
     Semaphore read_ahead_bytes{kMaxReadAheadBytes};
   };
 
-  bool should_offload(TrafficClass traffic_class, size_t payload_size) const;
+  bool should_offload(bool is_prefetch, size_t payload_size) const;
   bool is_late(DriveId drive) const;
   bool has_room_for_slow_drive(DriveId drive) const;
   void record_outcome(ServerId server, ErrorCode code);

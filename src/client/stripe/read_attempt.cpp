@@ -304,7 +304,8 @@ Task<Result<PieceRange>> ReadAttempt::read_piece(Fetch& fetch) {
     return make_error(ErrorCode::kCorruption, "received {} bytes instead of {}", reply.payload.size(), length);
   };
   DCFS_CO_ASSIGN_OR_RETURN(
-      const auto reply, co_await monitor_.call_drive<proto::ReadPiece>(drive, std::move(request), {}, options, verify));
+      const auto reply, co_await monitor_.call_drive<proto::ReadPiece>(drive, std::move(request), {}, options, verify,
+                                                                       parameters_.options.is_prefetch));
   monitor_.record_bandwidth(drive, reply.response.bandwidth(), length);
   co_return make_range(reply);
 }
