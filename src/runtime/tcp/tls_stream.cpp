@@ -29,8 +29,8 @@ bool is_certificate_alert(int reason) {
 
 }  // namespace
 
-TlsStream::TlsStream(std::unique_ptr<Socket> socket, const Credential& credential, Side side)
-    : socket_(std::move(socket)), session_(SSL_new(credential.get_tls_context())) {
+TlsStream::TlsStream(std::unique_ptr<Socket> socket, const Credential& credential, Side side, uint64_t records_per_key)
+    : socket_(std::move(socket)), session_(SSL_new(credential.get_tls_context())), records_per_key_(records_per_key) {
   DCFS_CHECK(session_ && SSL_set_fd(session_.get(), socket_->get_descriptor()) == 1);
   if (side == Side::kConnecting) {
     SSL_set_connect_state(session_.get());
@@ -104,6 +104,11 @@ Task<Status> TlsStream::write_all(BufferChain chain) {
   ChainCursor cursor(chain);
   while (!cursor.get_remaining().empty()) {
     const Buffer record = take_record(cursor);
+    if (++sent_record_count_ % records_per_key_ == 0) {
+      // OpenSSL reads nothing while an update is unsent, so two peers with full sockets would wait for each other.
+      co_await socket_->get_watcher().wait_writable();
+      if (SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) co_return take_protocol_error();
+    }
     size_t size = 0;
     DCFS_CO_RETURN_IF_ERROR(
         co_await run_operation([&] { return SSL_write_ex(session_.get(), record.data(), record.size(), &size); }));

@@ -15,7 +15,11 @@ class TlsStream : public ByteStream {
  public:
   enum class Side { kConnecting, kAccepting };
 
-  TlsStream(std::unique_ptr<Socket> socket, const Credential& credential, Side side);
+  // RFC 8446 allows 2^24.5 records for an AES-GCM key, and OpenSSL never updates a key by itself.
+  static constexpr uint64_t kRecordsPerKey = 1 << 24;
+
+  TlsStream(std::unique_ptr<Socket> socket, const Credential& credential, Side side,
+            uint64_t records_per_key = kRecordsPerKey);
 
   // Returns the peer's role, or kPermissionDenied if either side rejects the other's certificate. Handshakes that
   // share `step_lock` run one step per turn of the event loop, so a burst of them barely delays other connections.
@@ -35,6 +39,8 @@ class TlsStream : public ByteStream {
 
   std::unique_ptr<Socket> socket_;
   openssl::Pointer<SSL> session_;
+  uint64_t records_per_key_;
+  uint64_t sent_record_count_ = 0;
   bool is_drained_ = false;  // The last read was short and OpenSSL has buffered nothing.
 };
 

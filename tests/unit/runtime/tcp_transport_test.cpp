@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -95,6 +96,44 @@ class TcpTransportTest : public testing::Test {
   Hello server_hello_;
   EventLoop loop_{"test"};
 };
+
+TEST_F(TcpTransportTest, TlsStreamsUpdateTheirKeysWhileBothSend) {
+  constexpr size_t kRecordCount = 100;
+  constexpr size_t kRecordsPerKey = 1;
+  const Credential credential = load("server");
+  size_t update_count = 0;
+  SSL_CTX_set_msg_callback_arg(credential.get_tls_context(), &update_count);
+  SSL_CTX_set_msg_callback(
+      credential.get_tls_context(), [](int is_sent, int, int type, const void* message, size_t, SSL*, void* count) {
+        if (is_sent == 0 && type == SSL3_RT_HANDSHAKE && *static_cast<const uint8_t*>(message) == SSL3_MT_KEY_UPDATE) {
+          ++*static_cast<size_t*>(count);
+        }
+      });
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
+  const Buffer data = Buffer::allocate_zeroed(kRecordCount * SSL3_RT_MAX_PLAIN_LENGTH);
+  const auto run_peer = [&](int descriptor, TlsStream::Side side) -> Task<> {
+    TlsStream stream(std::make_unique<Socket>(descriptor), credential, side, kRecordsPerKey);
+    Semaphore step_lock(1);
+    EXPECT_TRUE((co_await stream.run_handshake(step_lock)).is_ok());
+    stream.enable_read_ahead();
+    TaskScope sender;
+    sender.spawn([&]() -> Task<> { EXPECT_TRUE((co_await stream.write_all({data})).is_ok()); });
+    const Buffer received = Buffer::allocate(data.size());
+    for (size_t offset = 0; offset < data.size();) {
+      offset += *co_await stream.read_some(received.get_span().subspan(offset), {});
+    }
+    EXPECT_TRUE(received.get_string_view() == data.get_string_view());
+    co_await sender.join();
+  };
+  EventLoop("test").run_task([&]() -> Task<> {
+    TaskScope peers;
+    peers.spawn(run_peer(descriptors[0], TlsStream::Side::kConnecting));
+    peers.spawn(run_peer(descriptors[1], TlsStream::Side::kAccepting));
+    co_await peers.join();
+  });
+  EXPECT_EQ(update_count, 2 * kRecordCount / kRecordsPerKey);
+}
 
 TEST_F(TcpTransportTest, ConcurrentPayloadsOfAllSizesArriveIntact) {
   loop_.run_task([&]() -> Task<> {
