@@ -13,10 +13,6 @@ constexpr int kMaxAppendsInFlight = 8;
 constexpr int kMaxHeartbeatsInFlight = 8;
 constexpr uint64_t kMaxAppendBytes = 512 * kKiB;
 constexpr int kMaxAppendEntryCount = 2048;
-// Messages are most of a busy leader's work, so the followers that a quorum does not need get entries in batches. If
-// one that it needs becomes slow, commits are delayed once by this much.
-constexpr Duration kBatchInterval = 5ms;
-constexpr uint64_t kMinBatchBytes = 64 * kKiB;
 // A follower counts as lagging for this many ticks for each one in which it lags, and for at most 10 s afterwards.
 constexpr int kLagScorePerTick = 10;
 constexpr int kMaxLagScore = 10s / kHeartbeatInterval;
@@ -121,30 +117,14 @@ bool Leader::tick(TimePoint now) {
   return ++unconfirmed_tick_count_ <= kTimeoutTickCount;
 }
 
-void Leader::collect_requests(uint64_t commit_index, TimePoint now, Outbox& outbox) {
-  deferral_deadline_ = TimePoint::max();
+void Leader::collect_requests(uint64_t commit_index, Outbox& outbox) {
   update_confirmed_round();
   for (const auto& member : storage_.get_membership().members()) {
-    if (member.replica_id() != identity_.replica_id) collect_follower_requests(member, commit_index, now, outbox);
+    if (member.replica_id() != identity_.replica_id) collect_follower_requests(member, commit_index, outbox);
   }
 }
 
-bool Leader::is_needed_for_quorum(ReplicaId follower_id) const {
-  const auto rank = std::pair(followers_.at(follower_id).match_index, follower_id);
-  int voter_count = 0;
-  int ahead_count = 0;
-  for (const auto& member : storage_.get_membership().members()) {
-    if (member.is_learner()) continue;
-    ++voter_count;
-    const auto other = followers_.find(member.replica_id());
-    ahead_count += other != followers_.end() && is_current(other->first) &&
-                   std::pair(other->second.match_index, other->first) > rank;
-  }
-  return ahead_count < voter_count / 2;
-}
-
-void Leader::collect_follower_requests(const proto::RaftMember& member, uint64_t commit_index, TimePoint now,
-                                       Outbox& outbox) {
+void Leader::collect_follower_requests(const proto::RaftMember& member, uint64_t commit_index, Outbox& outbox) {
   Follower& follower = followers_.at(member.replica_id());
   if (follower.mode == Mode::kSnapshotNeeded) {
     follower.mode = Mode::kSendingSnapshot;
@@ -161,15 +141,8 @@ void Leader::collect_follower_requests(const proto::RaftMember& member, uint64_t
     follower.is_heartbeat_due = false;
     follower.sent_round = round_;
   }
-  if (follower.mode != Mode::kReplicating || follower.next_index > storage_.get_last_index()) return;
-  const bool has_full_batch = storage_.count_bytes_after(follower.next_index - 1) >= kMinBatchBytes;
-  const TimePoint batch_time = follower.last_append_time + kBatchInterval;
-  if (now < batch_time && !has_full_batch && !is_needed_for_quorum(member.replica_id())) {
-    deferral_deadline_ = std::min(deferral_deadline_, batch_time);
-    return;
-  }
-  while (follower.next_index <= storage_.get_last_index() && follower.appends_in_flight < kMaxAppendsInFlight) {
-    follower.last_append_time = now;
+  while (follower.mode == Mode::kReplicating && follower.next_index <= storage_.get_last_index() &&
+         follower.appends_in_flight < kMaxAppendsInFlight) {
     if (!add_entries(follower, add_request(member, commit_index, /*has_entries=*/true, outbox))) return;
   }
 }

@@ -28,9 +28,7 @@ class Leader {
 
   // Call it every kHeartbeatInterval. Returns false once no quorum has responded for an election timeout.
   bool tick(TimePoint now);
-  void collect_requests(uint64_t commit_index, TimePoint now, Outbox& outbox);
-  // When collect_requests is needed again for entries that it has deferred.
-  TimePoint get_deferral_deadline() const { return deferral_deadline_; }
+  void collect_requests(uint64_t commit_index, Outbox& outbox);
   // Asks `follower_id` to campaign, if it has been sent the whole log. Returns whether it did.
   bool send_transfer(ReplicaId follower_id, uint64_t commit_index, Outbox& outbox);
 
@@ -66,7 +64,6 @@ class Leader {
     uint64_t probe_sequence = 0;  // Requests up to this one predate the last change of next_index by a probe.
     uint64_t sent_round = 0;
     uint64_t confirmed_round = 0;
-    TimePoint last_append_time = TimePoint::min();
     int lag_score = 0;  // Rises in each tick in which the follower lags, and falls slowly in the others.
     int appends_in_flight = 0;
     int heartbeats_in_flight = 0;
@@ -87,9 +84,7 @@ class Leader {
   void update_confirmed_round();
   void measure_lag(TimePoint now);
 
-  void collect_follower_requests(const proto::RaftMember& member, uint64_t commit_index, TimePoint now, Outbox& outbox);
-  // False if enough other voters to form a quorum are ahead of the follower.
-  bool is_needed_for_quorum(ReplicaId follower_id) const;
+  void collect_follower_requests(const proto::RaftMember& member, uint64_t commit_index, Outbox& outbox);
   Append::Request& add_request(const proto::RaftMember& member, uint64_t commit_index, bool has_entries,
                                Outbox& outbox);
   bool add_entries(Follower& follower, Append::Request& request) const;
@@ -111,7 +106,6 @@ class Leader {
   uint64_t last_tick_round_ = 0;
   uint64_t last_tick_confirmed_round_ = 0;
   uint64_t last_tick_index_ = 0;
-  TimePoint deferral_deadline_ = TimePoint::max();
   SlownessDetector slowness_;
   std::deque<uint64_t> recent_commit_indexes_;  // One per tick, oldest first.
 };

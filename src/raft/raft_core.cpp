@@ -37,7 +37,7 @@ Outbox RaftCore::poll(TimePoint now) {
 }
 
 TimePoint RaftCore::get_deadline() const {
-  if (leader_) return std::min(next_tick_time_, leader_->get_deferral_deadline());
+  if (leader_) return next_tick_time_;
   return election_ ? std::min(next_tick_time_, election_deadline_) : election_deadline_;
 }
 
@@ -237,7 +237,7 @@ void RaftCore::poll_leader(TimePoint now, Outbox& outbox) {
     detector_.advance_counter(now);
   }
   commit_index_ = std::max(get_commit_index(), leader_->get_commit_index());
-  leader_->collect_requests(commit_index_, now, outbox);
+  leader_->collect_requests(commit_index_, outbox);
 
   if (now < transfer_deadline_ && leader_->send_transfer(transfer_target_id_, commit_index_, outbox)) {
     return become_follower(now);
