@@ -98,7 +98,8 @@ of this leader is in flight. The read now waits for those entries instead, which
 | **Releases of closed files in batches**, and leaders on distinct servers | 8.9, 7.7, 7.8 | 1,041, 1,055, 1,088 |
 | And entries for the two followers outside the quorum only every 5 ms | 8.4, 7.0, 7.2 | 900, 1,086, 1,028 |
 
-The last gains 7% of CPU time and no speed, which does not pay for a change to Raft's timing. It was not kept.
+The last gains 7% of CPU time and no speed, which does not pay for a change to Raft's timing. It is in the
+history as "Send entries in batches to the followers that a quorum does not need", and reverted.
 
 A durable create is two Raft rounds, one round of piece writes and about twenty FUSE requests, all in series. Eight processes
 cannot exceed eight times the rate of one, so 4,000 per second needs 2 ms per file even under load. That takes removing a round:
