@@ -34,6 +34,9 @@ of a call, which need the caller's `mmap_lock`.
 
 The tests force the delay with a buffer whose later pages map a file on a paused mount. All nine failed before the change.
 
+The arguments alone were not enough. A review found that a call also ends early at a bad address and at `RLIMIT_FSIZE`, which left
+a stale copy or unwritten bytes in the handle. The mount now checks the limit, and the memory map if the next part starts in a new page.
+
 ## Cost
 
 Median µs in three alternating runs, on a host with a load average above 100. The aligned rows run unchanged code and show the noise.

@@ -16,7 +16,7 @@ No full hour of `dcfs bench faults` had passed, and its checks were weaker than 
 Someone other than their author reviewed these changes, and accepted each as equally strict or stricter.
 
 The limits include 0.5 s for the healthy time. Calls on a mount that is itself paused or killed may fail, and the time during which
-all servers are killed does not count. The benchmark cuts no server off; `test_latency.py` and the simulation do.
+all servers are killed does not count, nor do the 5 s after either. The benchmark cuts no server off; `test_latency.py` and the simulation do.
 
 ## Trial runs
 

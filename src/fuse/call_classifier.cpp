@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <bit>
+#include <climits>
 #include <memory>
 
 #include "fuse/thread_inspection.h"
@@ -48,14 +50,31 @@ Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool has_max_length)
   }
 }
 
-// Returns the number of bytes of `call` after `transfer`, or nothing if `transfer` is not known to be a part of it.
-std::optional<uint64_t> get_remaining_length(const Transfer& transfer, const TransferCall& call) {
+// What a call has left after one of its requests.
+struct Remainder {
+  bool is_empty = true;
+  uint64_t address = 0;         // Of its first byte.
+  bool is_in_new_page = false;  // Otherwise the request has already used the page of `address`.
+};
+
+// Returns nothing if `transfer` is not known to be a part of `call`.
+std::optional<Remainder> find_remainder(const Transfer& transfer, const TransferCall& call) {
   const bool is_append = transfer.is_write && (transfer.flags & O_APPEND) != 0;
   const std::optional<uint64_t> offset = get_call_offset(transfer.thread_id, call, transfer.inode);
-  const std::optional<uint64_t> length = get_call_length(transfer.thread_id, call);
-  if (!offset || !length || (!is_append && (call.has_append_flag || *offset > transfer.offset))) return std::nullopt;
-  const uint64_t sent_length = is_append ? transfer.appended_length + transfer.length : transfer.get_end() - *offset;
-  return sent_length <= *length ? std::optional(*length - sent_length) : std::nullopt;
+  const std::optional<std::vector<iovec>> segments = get_call_segments(transfer.thread_id, call);
+  if (!offset || !segments || (!is_append && (call.has_append_flag || *offset > transfer.offset))) return std::nullopt;
+  uint64_t sent_length = is_append ? transfer.appended_length + transfer.length : transfer.get_end() - *offset;
+  // The kernel shortens a call to MAX_RW_COUNT, and a write to the file size limit.
+  if (sent_length == align_down(INT_MAX, getpagesize())) return Remainder();
+  for (const iovec& segment : *segments) {
+    if (sent_length < segment.iov_len) {
+      if (transfer.is_write && get_file_size_limit(transfer.thread_id) == transfer.get_end()) return Remainder();
+      const uint64_t address = std::bit_cast<uintptr_t>(segment.iov_base) + sent_length;
+      return Remainder{false, address, sent_length == 0 || address % getpagesize() == 0};
+    }
+    sent_length -= segment.iov_len;
+  }
+  return sent_length == 0 ? std::optional(Remainder()) : std::nullopt;
 }
 
 // Returns whether another request of the same call follows, if that is known.
@@ -69,10 +88,14 @@ Task<std::optional<bool>> inspect_call(Transfer transfer, uint64_t max_length) {
     const uint64_t max_page_count = transfer.length / getpagesize() + 2 * call->count;
     if (!call->is_vectored || max_page_count < get_page_limit(max_length)) co_return false;
   }
-  const auto get_length = [transfer, call = *call] { return get_remaining_length(transfer, call); };
-  const std::optional<uint64_t> length =
-      is_direct || call->is_vectored ? co_await run_on_worker(get_length) : get_length();
-  co_return length ? std::optional(*length > 0) : std::nullopt;
+  const auto find = [transfer, call = *call] { return find_remainder(transfer, call); };
+  const std::optional<Remainder> remainder = is_direct || call->is_vectored ? co_await run_on_worker(find) : find();
+  if (!remainder) co_return std::nullopt;
+  if (remainder->is_empty || !remainder->is_in_new_page) co_return !remainder->is_empty;
+  // At a bad address, the call ends with a short count and without a further request.
+  co_return co_await run_on_worker([transfer, address = remainder->address] {
+    return may_access_memory(transfer.thread_id, address, /*is_written=*/!transfer.is_write);
+  });
 }
 
 }  // namespace

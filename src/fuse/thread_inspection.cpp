@@ -2,14 +2,13 @@
 
 #include <fcntl.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
 
 #include <algorithm>
 #include <array>
 #include <climits>
 #include <csignal>
 #include <cstdlib>
-#include <vector>
+#include <fstream>
 
 #include "common/files.h"
 
@@ -69,6 +68,15 @@ ThreadStatus get_thread_status(uint64_t thread_id) {
   return {kRunnable, std::chrono::nanoseconds(parse_decimal(read_thread_file(thread_id, "schedstat").c_str()))};
 }
 
+std::optional<uint64_t> get_file_size_limit(uint64_t thread_id) {
+  const std::string limits = read_thread_file(thread_id, "limits");
+  const char* field = find_field(limits, "Max file size");
+  if (field == nullptr) return std::nullopt;
+  char* end = nullptr;
+  const uint64_t limit = std::strtoull(field, &end, 10);
+  return end == field ? std::nullopt : std::optional(limit);
+}
+
 Result<TransferCall> get_transfer_call(uint64_t thread_id) {
   std::string text = read_thread_file(thread_id, "syscall");
   if (text.starts_with("running")) return make_error(ErrorCode::kUnavailable, "thread {} is runnable", thread_id);
@@ -91,18 +99,28 @@ Result<TransferCall> get_transfer_call(uint64_t thread_id) {
                       .has_append_flag = signature->has_flags && (registers[5] & RWF_APPEND) != 0};
 }
 
-std::optional<uint64_t> get_call_length(uint64_t thread_id, const TransferCall& call) {
-  const uint64_t max_length = align_down(INT_MAX, getpagesize());  // The kernel's MAX_RW_COUNT.
-  if (!call.is_vectored) return std::min(call.count, max_length);
+std::optional<std::vector<iovec>> get_call_segments(uint64_t thread_id, const TransferCall& call) {
+  void* address = std::bit_cast<void*>(call.address);
+  if (!call.is_vectored) return std::vector{iovec{address, call.count}};
   if (call.count > IOV_MAX) return std::nullopt;
-  std::vector<iovec> vectors(call.count);
-  const iovec local{vectors.data(), vectors.size() * sizeof(iovec)};
-  const iovec remote{std::bit_cast<void*>(call.address), local.iov_len};
+  std::vector<iovec> segments(call.count);
+  const iovec local{segments.data(), segments.size() * sizeof(iovec)};
+  const iovec remote{address, local.iov_len};
   const ssize_t size = ::process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0);
-  if (std::cmp_not_equal(size, local.iov_len)) return std::nullopt;
-  uint64_t length = 0;
-  for (const iovec& vector : vectors) length += std::min(vector.iov_len, max_length - length);
-  return length;
+  return std::cmp_equal(size, local.iov_len) ? std::optional(std::move(segments)) : std::nullopt;
+}
+
+bool may_access_memory(uint64_t thread_id, uint64_t address, bool is_written) {
+  std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
+  if (!maps) return true;
+  // The lines ascend, and start like "7f00-7f80 rw-p".
+  for (std::string line; std::getline(maps, line);) {
+    char* position = line.data();
+    const uint64_t begin = std::strtoull(position, &position, 16);
+    const uint64_t end = std::strtoull(position + 1, &position, 16);
+    if (address < end) return address >= begin && (is_written ? position[2] == 'w' : position[1] == 'r');
+  }
+  return false;
 }
 
 // The kernel advances the file position only when the call returns.

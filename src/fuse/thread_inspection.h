@@ -1,6 +1,9 @@
 #pragma once
 
+#include <sys/uio.h>
+
 #include <optional>
+#include <vector>
 
 #include "client/call_continuation.h"
 #include "common/ids.h"
@@ -11,6 +14,9 @@ namespace dcfs::fuse {
 
 // Needs no access rights and takes no lock of the thread. A thread that /proc hides counts as sleeping.
 ThreadStatus get_thread_status(uint64_t thread_id);
+
+// Returns RLIMIT_FSIZE, if there is one.
+std::optional<uint64_t> get_file_size_limit(uint64_t thread_id);
 
 // A call of the read(2) or write(2) family.
 struct TransferCall {
@@ -23,13 +29,15 @@ struct TransferCall {
   bool has_append_flag = false;    // RWF_APPEND
 };
 
-// The next three need the right to trace the thread. They block while it replaces its program, and get_call_length()
-// also while its address space is locked. Both can wait for a request to this mount.
+// The functions below need the right to trace the thread. They block while it replaces its program, and those that
+// look at its memory also while its address space is locked. Both can wait for a request to this mount.
 
 // Returns the call in which the thread sleeps, kUnavailable if it is runnable, or another error.
 Result<TransferCall> get_transfer_call(uint64_t thread_id);
-// Returns the number of bytes that the kernel attempts to transfer.
-std::optional<uint64_t> get_call_length(uint64_t thread_id, const TransferCall& call);
+// Returns the buffers of the call. Looks at the thread's memory if the call is vectored.
+std::optional<std::vector<iovec>> get_call_segments(uint64_t thread_id, const TransferCall& call);
+// False if the thread's memory map shows that the kernel cannot read `address`, or cannot write it.
+bool may_access_memory(uint64_t thread_id, uint64_t address, bool is_written);
 // Returns the file offset at which the call began, or nothing if it is not on `inode`. Meaningless for an append.
 std::optional<uint64_t> get_call_offset(uint64_t thread_id, const TransferCall& call, InodeId inode);
 

@@ -8,6 +8,7 @@ import mmap
 import multiprocessing
 import os
 import platform
+import resource
 import signal
 import time
 
@@ -183,3 +184,33 @@ def test_a_writer_that_is_killed_in_its_call_leaves_whole_blocks_and_a_usable_de
         os.fsync(descriptor)
     data = read_blocks(paths[1])
     assert data.startswith(b"n") and data[buffer.size] == ord("o") and find_torn_block(data) is None
+
+
+@pytest.mark.parametrize("valid_size", [MIB - BLOCK_SIZE, MIB], ids=["default_request_size", "raised_request_size"])
+def test_a_call_that_ends_at_a_bad_address_leaves_nothing_behind(paths, valid_size):
+    mapping = mmap.mmap(-1, FILE_SIZE)
+    mapping[:] = b"w" * FILE_SIZE
+    address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
+    assert LIBC.mprotect(ctypes.c_void_p(address + valid_size), BLOCK_SIZE, 0) == 0
+    arguments = [ctypes.c_void_p(address), ctypes.c_size_t(FILE_SIZE), ctypes.c_long(OFFSET)]
+    with open_descriptor(paths[0], os.O_RDWR) as descriptor:
+        assert LIBC.pwrite(descriptor, *arguments) == valid_size
+        assert paths[1].read_bytes().count(b"w") == valid_size
+        assert LIBC.pread(descriptor, *arguments) == valid_size
+        paths[1].write_bytes(b"x" * FILE_SIZE)
+        assert os.pread(descriptor, 1, OFFSET + valid_size) == b"x"
+
+
+@pytest.mark.parametrize("flags", [os.O_DIRECT, os.O_APPEND], ids=["direct", "append"])
+def test_a_write_that_ends_at_the_file_size_limit_is_complete(paths, flags):
+    limit = OFFSET + MIB - BLOCK_SIZE
+    os.truncate(paths[0], OFFSET)
+
+    def write_beyond_limit():
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (limit, limit))
+        with open_descriptor(paths[0], os.O_WRONLY | flags) as descriptor:
+            assert os.pwrite(descriptor, bytes(FILE_SIZE), OFFSET) == limit - OFFSET
+            assert paths[1].stat().st_size == limit
+
+    run_in_child(write_beyond_limit)
