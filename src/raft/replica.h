@@ -47,7 +47,8 @@ class StateMachine {
   // Called when it stops leading, and before destruction if it leads. Never called from inside one of the state
   // machine's own coroutines, so it may cancel them.
   virtual void stop_leadership() = 0;
-  // While it leads: false if a change of leader would be unusually costly now. It postpones only requested transfers.
+  // While it leads: false if a change of leader would be unusually costly now. It postpones only requested transfers,
+  // and the removal of this replica.
   virtual bool is_ready_for_transfer() const { return true; }
 };
 

@@ -209,6 +209,11 @@ Status ReplicaDriver::check_serving() const {
   return is_serving() ? Status() : make_not_leader_error();
 }
 
+Status ReplicaDriver::check_ready_for_transfer() const {
+  if (state_machine_->is_ready_for_transfer()) return {};
+  return make_error(ErrorCode::kUnavailable, "Raft group {} postpones a change of leader", identity_.raft_group_id);
+}
+
 // Does nothing until this replica leads and has applied the first entry of its term.
 void ReplicaDriver::start_serving() {
   const Leader* leader = core_.get_leader();
@@ -261,15 +266,14 @@ Task<Status> ReplicaDriver::confirm_leadership() {
 
 Result<ReplicaDriver::Outcome> ReplicaDriver::change_membership(const proto::ChangeMembership::Request& request) {
   DCFS_RETURN_IF_ERROR(check_serving());
+  if (request.remove_replica_id() == identity_.replica_id) DCFS_RETURN_IF_ERROR(check_ready_for_transfer());
   DCFS_ASSIGN_OR_RETURN(const uint64_t index, core_.change_membership(request));
   return track_proposal(index);
 }
 
 Result<Future<Status>> ReplicaDriver::transfer_leadership(ReplicaId replica_id) {
   DCFS_RETURN_IF_ERROR(check_serving());
-  if (!state_machine_->is_ready_for_transfer()) {
-    return make_error(ErrorCode::kUnavailable, "Raft group {} postpones a change of leader", identity_.raft_group_id);
-  }
+  DCFS_RETURN_IF_ERROR(check_ready_for_transfer());
   DCFS_RETURN_IF_ERROR(core_.transfer_leadership(replica_id, get_time()));
   request_step();
   return replica_id == identity_.replica_id ? make_ready_future() : serving_ended_;

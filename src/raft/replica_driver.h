@@ -78,6 +78,7 @@ class ReplicaDriver final : public Replica {
 
   bool is_serving() const { return core_.is_leader() && serving_term_ == get_term(); }
   Status check_serving() const;
+  Status check_ready_for_transfer() const;
   Status make_not_leader_error() const;
   void start_serving();
   void stop_serving();

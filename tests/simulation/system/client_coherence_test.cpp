@@ -344,16 +344,14 @@ TEST(StalledReadTest, ACutReadKeepsItsBlockAlthoughItsExtentsArriveAfterTheHoldT
   Simulator& simulator = cluster.get_simulator();
   TestClient writer(cluster);
   TestClient reader(cluster);
-  TestClient other_writer(cluster);
   simulator.set_network_delay(1ms, 1ms);
   for (int step = 0; step < 45; ++step) {
     const CreatedFile file = writer.create(std::to_string(step));
     const FileHandle handle = reader.open(file.attributes.inode_id(), kReadOnly);
-    // While another client writes elsewhere in the file, the reader cannot cache its extents.
-    const FileHandle other_handle = other_writer.open(file.attributes.inode_id(), kWritable);
-    for (int count = 0; count < 2; ++count) {
+    // A contended file grants no read lease, so the reader takes a write lease and asks for the extents again.
+    for (int count = 0; count < 3; ++count) {
+      reader.get_attributes(file.attributes.inode_id());
       ASSERT_TRUE(writer.write(file.handle, 0, std::string(2 * kBlockSize, 'a')).is_ok());
-      ASSERT_TRUE(other_writer.write(other_handle, kGiB, "a").is_ok());
     }
     reader.spawn([&](FileSystem& files) -> Task<> {
       const CallContinuation call{.thread_id = kThreadId, .may_continue = true, .get_thread_status = [](uint64_t) {

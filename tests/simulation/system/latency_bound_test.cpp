@@ -98,18 +98,23 @@ TEST(LatencyBoundTest, AReadOfADeletedStripeDoesNotWaitForSilentServers) {
 }
 
 TEST(LatencyBoundTest, ALeaderIsNotMovedWhileACrashedClientsSessionExpires) {
-  ClusterWithFiles cluster(make_options(8, "60s"));
-  TestClient client(cluster);
-  TestClient other(cluster);
-  cluster.crash_client(client.get_client());
-  const TimePoint start_time = cluster.get_now();
-  cluster.run_for(2500ms);
-  SimulatedClient& administrator = cluster.add_rpc_client(Role::kAdministrator);
-  const ServerId leader = cluster.find_leader(get_raft_group_of_shard(0));
-  ASSERT_TRUE(
-      cluster.run(administrator, [&] { return enter_maintenance(*administrator.cluster, leader, 5s); }).is_ok());
-  other.make_directory("a");
-  EXPECT_LT(cluster.get_now() - start_time, 5400ms);
+  for (const proto::ServiceMode mode : {proto::MAINTENANCE, proto::DRAINING}) {
+    ClusterWithFiles cluster(make_options(8, "60s"));
+    TestClient client(cluster);
+    TestClient other(cluster);
+    SimulatedClient& administrator = cluster.add_rpc_client(Role::kAdministrator);
+    const ServerOrDrive leader{cluster.find_leader(get_raft_group_of_shard(0)), {}};
+    cluster.crash_client(client.get_client());
+    cluster.run_for(1500ms);
+    ASSERT_TRUE(
+        cluster.run(administrator, [&] { return set_service_mode(*administrator.cluster, leader, mode); }).is_ok());
+    cluster.run_for(2s);
+    const TimePoint start_time = cluster.get_now();
+    other.make_directory("a");
+    EXPECT_LT(cluster.get_now() - start_time, 500ms);
+    cluster.run_for(5s);
+    EXPECT_NE(cluster.find_leader(get_raft_group_of_shard(0)), leader.server);
+  }
 }
 
 TEST(LatencyBoundTest, AClientThatDoubtsItsMapDoesNotWaitForTheTimeoutOfItsSource) {
