@@ -162,7 +162,7 @@ TEST(ClientEfficiencyTest, HundredsOfWritersOfOneFileKeepSlowDrivesBusy) {
   Simulator& simulator = cluster.get_simulator();
   simulator.set_network_delay(200us, 400us);
   std::vector<TestClient> clients;
-  for (int index = 0; index < 8; ++index) clients.emplace_back(cluster);
+  while (clients.size() < 8) clients.emplace_back(cluster);
   const InodeId inode = clients[0].create("shared").attributes.inode_id();
 
   const TimePoint start = simulator.get_time();
@@ -218,7 +218,7 @@ TEST(ClientEfficiencyTest, ClientsThatRestoreTheSameFileAreNotLimitedByItsDrives
   const Buffer data = make_test_data(kFileSize, 1);
   const InodeId inode = *writer.run([&](FileSystem& files) { return write_file(files, kRootInode, "model", data); });
   std::vector<TestClient> readers;
-  for (int index = 0; index < 12; ++index) readers.emplace_back(cluster);
+  while (readers.size() < 12) readers.emplace_back(cluster);
 
   const TimePoint start = simulator.get_time();
   for (TestClient& reader : readers) {

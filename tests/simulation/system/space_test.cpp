@@ -111,7 +111,7 @@ TEST(SpaceTest, ConcurrentWritersOfWhatFitsAreNeverRefused) {
   const uint64_t file_size = align_down(capacity->available_bytes() * 98 / 100 / kWriterCount, kMiB);
   const Buffer data = make_test_data(kMiB, 1);
   std::vector<TestClient> writers;
-  for (int index = 0; index < kWriterCount; ++index) writers.emplace_back(fixture.cluster);
+  while (writers.size() < kWriterCount) writers.emplace_back(fixture.cluster);
   for (int index = 0; index < kWriterCount; ++index) {
     writers[index].spawn([&, index](FileSystem& files) -> Task<> {
       const auto file = co_await files.create_file(kRootInode, std::to_string(index), {.mode = S_IFREG}, kWritable);
