@@ -2,9 +2,10 @@
 
 import json
 import os
+import subprocess
 
 import pytest
-from harness import KIB, MIB, kill_processes, make_data, run_dcfs
+from harness import DCFS, KIB, MIB, kill_processes, make_data, run_dcfs
 
 FILE_SIZES = [0, 1, 4 * KIB, 100 * KIB + 3, 8 * MIB, 21 * MIB + 17]
 
@@ -92,3 +93,25 @@ def test_ride_through_benchmark_restores_redundancy(base_port):
     assert report["survivor_imbalance"]["server"] < 2
     assert report["read_back_bytes"] == report["dataset_bytes"] + report["checkpoint_bytes"]
     assert len(report["destroyed_servers"]) == 2
+
+
+def test_ride_through_benchmark_joins_clients_and_waits_for_external_faults(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "rebuild.grace_period=3s", "--drive-bandwidth", "16MiB", servers=14)
+    command = [DCFS, "bench", "ride-through", "--config", cluster.config, "--external-fault", "--client-count", 2]
+    command += ["--mounts", f"{cluster.mount()},{cluster.mount()}", "--servers", 14, "--drive-bandwidth", "16MiB"]
+    command += ["--bytes-per-server", "32MiB", "--writers", 2, "--grace-period", "3s", "--healthy-duration", "1s"]
+    command += ["--recovery-timeout", "2min", "--json", "--client-index"]
+    options = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    leader, follower = (subprocess.Popen([*map(str, command), str(index)], **options) for index in range(2))
+    for line in leader.stderr:
+        if "Waiting for a server to fail" in line:
+            cluster.destroy_servers(5)
+        elif "more servers to fail" in line:
+            cluster.destroy_servers(6, 7)
+    report = json.loads(leader.communicate()[0])
+    assert follower.communicate()[0] == ""
+    assert leader.returncode == follower.returncode == 0
+    assert (report["lost_servers"], report["destroyed_servers"]) == ([5], [6, 7])
+    assert report["lost_bytes"] > 20 * MIB
+    assert report["read_back_bytes"] == report["dataset_bytes"] + report["checkpoint_bytes"]

@@ -13,6 +13,11 @@ namespace {
 constexpr Duration kSilenceBeforeProbe = 40ms;
 constexpr Duration kProbeAnswerTime = 100ms;
 
+// If more servers than this are being probed, the likely cause is this client: a busy thread, or many new connections.
+// Abandoning their requests would add to its load, so their probes get more time.
+constexpr size_t kMaxPromptProbeCount = 16;
+constexpr Duration kOverloadedProbeDelay = 1s;
+
 constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kProbeRetryInterval = 100ms;
 constexpr Duration kMinSlowPeriod = 2s;
@@ -58,7 +63,8 @@ bool DriveMonitor::is_server_silent(DriveId drive) const {
   if (probes_.get_task_count() == 0) return false;
   const proto::DriveRecord* record = cluster_.get_map().get_drives().find(drive);
   const auto server = record == nullptr ? servers_.end() : servers_.find(record->server_id());
-  return server != servers_.end() && get_time() >= server->second.silent_from;
+  const Duration delay = probes_.get_task_count() > kMaxPromptProbeCount ? kOverloadedProbeDelay : 0s;
+  return server != servers_.end() && get_time() - delay >= server->second.silent_from;
 }
 
 void DriveMonitor::Mark::set() {

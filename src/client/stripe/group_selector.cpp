@@ -13,7 +13,9 @@ constexpr uint64_t kMaxSmallStripeBytes = 256 * kKiB;
 // After finding this many groups with a full queue, waiting is better than searching on.
 constexpr size_t kMaxFullGroupCount = 64;
 // Bounds the search for a better group when one drive that is to be avoided is in nearly all of them.
-constexpr size_t kMaxExaminedGroupCount = 4096;
+// The more servers there are, the rarer that is, so the bound is this budget divided by their count.
+constexpr size_t kExaminationBudget = 49'152;
+constexpr size_t kMinExaminedGroupCount = 128;
 
 int get_data_count(const proto::GroupRecord& group) { return group.drive_ids_size() - group.parity_count(); }
 
@@ -46,9 +48,11 @@ std::optional<GroupSelector::Candidate> GroupSelector::find_candidate(uint64_t o
   };
   std::optional<Candidate> best;
   size_t full_count = 0;
+  const size_t max_examined_count =
+      std::max(kMinExaminedGroupCount, kExaminationBudget / (map_.get_servers().get_records().size() + 1));
   size_t examined_count = 0;
   proto::GroupRecord group;
-  for (size_t step = 0; step < groups.size() && examined_count < kMaxExaminedGroupCount; ++step) {
+  for (size_t step = 0; step < groups.size() && examined_count < max_examined_count; ++step) {
     map_.get_groups().load(groups[(start + step) % groups.size()], group);
     if (!map_.is_group_writable(group)) continue;
     ++examined_count;
