@@ -14,6 +14,10 @@ constexpr Duration kMassFailureDelay = 10min;
 constexpr Duration kSuspectSilence = 400ms;
 // Every server has to find a new leader and connect to it twice, and the leader takes the TLS handshakes in turn.
 constexpr Duration kReconnectionTimePerServer = 4ms;
+// This many servers rarely fall silent together in many failure domains. More often the leader is overloaded, and
+// declaring them down would add a rebuild to its load. They get a multiple of the timeout.
+constexpr size_t kOverloadServerCount = 32;
+constexpr int kOverloadTimeoutFactor = 5;
 constexpr int kSuspectTimeoutDivisor = 4;
 
 }  // namespace
@@ -57,11 +61,16 @@ void FailureDetector::advance() {
   const TimePoint now = get_time();
   const Duration stall = now - time_ - kTickInterval;
   const Duration down_timeout = state_.get_settings().down_timeout;
+  const bool is_overloaded = are_many_servers_late();
   std::set<uint64_t> down_domains;
   for (const auto& [id, server] : state_.get_servers()) {
     Contact& contact = contacts_.at(id);
     if (stall > 0s && contact.deadline > time_)
       contact.deadline = std::clamp(now + down_timeout, contact.deadline, contact.deadline + stall);
+    if (is_overloaded && contact.deadline > time_) {
+      const TimePoint latest_deadline = contact.last_time + kOverloadTimeoutFactor * down_timeout;
+      contact.deadline = std::max(contact.deadline, std::min(now + down_timeout, latest_deadline));
+    }
     if (contact.deadline <= now && server.record->state() != proto::OUT) {
       down_domains.insert(get_failure_domain(*server.record));
     }
@@ -69,6 +78,21 @@ void FailureDetector::advance() {
   time_ = now;
   is_mass_failure_ = down_domains.size() >= state_.get_settings().parity_piece_count + kMassFailureMargin;
   if (is_mass_failure_) last_mass_failure_time_ = now;
+}
+
+bool FailureDetector::are_many_servers_late() const {
+  const TimePoint late_time = get_time() - state_.get_settings().down_timeout / 2;
+  size_t late_count = 0;
+  std::set<uint64_t> late_domains;
+  for (const auto& [id, contact] : contacts_) {
+    if (contact.deadline <= time_ || contact.last_time > late_time) continue;
+    const ManagerState::Server* server = state_.find_server(id);
+    if (server == nullptr) continue;
+    ++late_count;
+    late_domains.insert(get_failure_domain(*server->record));
+  }
+  return late_count >= kOverloadServerCount &&
+         late_domains.size() >= state_.get_settings().parity_piece_count + kMassFailureMargin;
 }
 
 proto::Availability FailureDetector::get_expected_state(ServerId server) const {

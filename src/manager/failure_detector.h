@@ -41,6 +41,8 @@ class FailureDetector {
     bool was_unanswered = false;
   };
 
+  bool are_many_servers_late() const;
+
   const ManagerState& state_;
   std::map<ServerId, Contact> contacts_;
   TimePoint time_;

@@ -136,6 +136,26 @@ TEST_F(MembershipTest, MassFailureExtendsTheGracePeriodToTenMinutes) {
   EXPECT_EQ(cluster.get_server_state(0), proto::OUT);
 }
 
+TEST(OverloadTest, ManyLateServersGetMoreTimeButASingleOneDoesNot) {
+  ModelCluster cluster{{.server_count = 100}};
+  const auto set_silence = [&](bool is_silent) {
+    for (ServerId id = 0; id < 40; ++id) cluster.get_server(id).is_silent = is_silent;
+  };
+  const uint64_t epoch = cluster.get_state().get_map().get_epoch();
+  set_silence(true);
+  cluster.run_for(6s);
+  set_silence(false);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_state().get_map().get_epoch(), epoch);
+
+  cluster.get_server(50).is_silent = true;
+  cluster.run_for(2500ms);
+  EXPECT_EQ(cluster.get_server_state(50), proto::DOWN);
+  set_silence(true);
+  cluster.run_for(11s);
+  EXPECT_EQ(cluster.get_server_state(0), proto::DOWN);
+}
+
 TEST(ProbationTest, LapsesWhileTheOtherServersAreTooFull) {
   ModelCluster cluster{{.server_count = 7}};
   cluster.set_finishes_tasks(true);
