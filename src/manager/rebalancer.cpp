@@ -17,6 +17,10 @@ constexpr GroupId kMeasurementBatchSize = 16384;
 // Moves start once a drive is this far from its share, and go on until all are within the second fraction of theirs.
 constexpr double kStartDeviation = 0.1;
 constexpr double kEndDeviation = 0.02;
+// A nearly empty cluster is uneven by chance while it is written to, so it tolerates this much of a drive's capacity,
+// up to the second fraction of the drive's share.
+constexpr double kStartCapacityFraction = 0.01;
+constexpr double kMaxStartDeviation = 0.25;
 constexpr size_t kMaxMovesPerDrive = 16;
 // A group takes no writes while it moves.
 constexpr size_t kGroupsPerMove = 4;
@@ -45,9 +49,11 @@ void Rebalancer::plan_changes(StateUpdate& update) {
   const std::vector<DriveId> destinations =
       select_stable_drives(view_.state, topology.writable_drives, kMaxDowntimeScore);
   const double mean_fill = compute_mean_fill(destinations);
-  const auto is_underfull = [&](DriveId drive) { return sizes_.get_fill(drive) < (1 - kStartDeviation) * mean_fill; };
+  const double tolerance = std::clamp(kStartCapacityFraction * topology.capacity_bytes / topology.drive_count,
+                                      kStartDeviation * mean_fill, kMaxStartDeviation * mean_fill);
+  const auto is_underfull = [&](DriveId drive) { return sizes_.get_fill(drive) < mean_fill - tolerance; };
   if (is_active_ || std::ranges::any_of(destinations, is_underfull) ||
-      !list_drives_above((1 + kStartDeviation) * mean_fill).empty()) {
+      !list_drives_above(mean_fill + tolerance).empty()) {
     start_moves(destinations, mean_fill, update);
   }
 
