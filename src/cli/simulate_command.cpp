@@ -19,6 +19,7 @@ struct SimulateArguments {
   ProjectionOptions options;
   std::vector<std::string> codes{"8+2", "8+3"};
   std::string codec = "clay";
+  bool is_client_only = false;
   bool is_json = false;
 };
 
@@ -56,6 +57,9 @@ std::vector<std::string> list_assumptions(const ProjectionOptions& options) {
                   to_gigabytes(options.read_rate), to_gigabytes(options.checkpoint_size),
                   format_duration(options.checkpoint_duration), format_duration(options.grace_period)),
       "a rebuild gets all other bandwidth; server CPU, latency, Raft and the switches cost nothing",
+      fmt::format("{} clients with {:g} cores, {} writers in {} directories, {:g} piece threads per server",
+                  options.clients.client_count, options.clients.cores_per_client, options.clients.writer_count,
+                  options.clients.checkpoint_directory_count, options.clients.piece_threads_per_server),
       fmt::format("a drive fails {:g} times a year, a server {:g} times; {:g} of the bits are unreadable",
                   rates.drive_failures_per_year, rates.server_losses_per_year, rates.unreadable_bit_fraction),
       fmt::format("correlated: each lost server takes another with it with probability {:g}", rates.correlation)};
@@ -107,6 +111,54 @@ Json convert_projection(const Projection& result) {
            {{"correlated", result.loss_probability}, {"independent", result.independent_loss_probability}}}};
 }
 
+// The slowest resource sets the time of a checkpoint.
+Json project_clients(const ProjectionOptions& options, projection::Code code) {
+  const std::vector<projection::ResourceLoad> healthy = projection::project_client_load(options, code, false);
+  const std::vector<projection::ResourceLoad> rebuilding = projection::project_client_load(options, code, true);
+  Json rows;
+  Json limits;
+  for (size_t index = 0; index < healthy.size(); ++index) {
+    const Json& row = rows[healthy[index].name] = {{"stream_utilization", healthy[index].stream_utilization},
+                                                   {"save_seconds", healthy[index].save_seconds},
+                                                   {"restore_seconds", healthy[index].restore_seconds},
+                                                   {"rebuild_save_seconds", rebuilding[index].save_seconds},
+                                                   {"rebuild_restore_seconds", rebuilding[index].restore_seconds}};
+    for (const auto& cell : row.items()) limits[cell.key()] = std::max(limits[cell.key()], cell.value());
+  }
+  rows["limit"] = limits;
+  return rows;
+}
+
+void print_clients(projection::Code code, const Json& rows) {
+  fmt::print("\n{}+{}: the share that the readers use, and the seconds of a checkpoint beside them\n", code.data_count,
+             code.parity_count);
+  fmt::print("  {:<22}{:>8}{:>9}{:>9}{:>18}\n", "resource", "readers", "save", "restore", "during a rebuild");
+  for (const auto& row : rows.items()) {
+    const std::vector<double> cells(row.value().begin(), row.value().end());
+    fmt::print("  {:<22}{:>7.0f}%{:>9.1f}\n", row.key(), 100 * cells[0], fmt::join(cells.begin() + 1, cells.end(), ""));
+  }
+}
+
+void add_client_options(CLI::App& command, projection::ClientOptions& clients) {
+  const auto add_number = [&](const char* name, auto& number, const char* description) {
+    command.add_option(name, number, description)->check(CLI::PositiveNumber)->capture_default_str();
+  };
+  add_number("--clients", clients.client_count, "Hosts that read and write");
+  add_number("--client-cores", clients.cores_per_client, "Cores that each of them can give to dcfs");
+  add_size_option(command, "--client-network-bandwidth", clients.client_network_bandwidth, "For each client and direction");
+  add_number("--writers", clients.writer_count, "Files in a checkpoint");
+  add_number("--checkpoint-directories", clients.checkpoint_directory_count, "Directories that share them");
+  add_number("--piece-threads", clients.piece_threads_per_server, "Threads of a server that move pieces");
+  add_number("--client-read-cost", clients.client_read_cost, "CPU seconds per GB");
+  add_number("--client-write-cost", clients.client_write_cost, "CPU seconds per GB");
+  add_number("--server-read-cost", clients.server_read_cost, "CPU seconds per GB");
+  add_number("--server-write-cost", clients.server_write_cost, "CPU seconds per GB");
+  add_number("--stripe-commit-cost", clients.stripe_commit_cost, "CPU seconds of a shard's leader");
+  add_number("--stripe-lookup-cost", clients.stripe_lookup_cost, "CPU seconds of a shard's leader");
+  add_number("--file-cost", clients.file_cost, "CPU seconds of a shard's leader to create or open a file");
+  add_number("--session-cost", clients.session_cost, "CPU seconds of a shard's leader per client and second");
+}
+
 Status run_simulation(const SimulateArguments& arguments) {
   std::vector<projection::Code> codes;
   for (const std::string& text : arguments.codes) {
@@ -119,8 +171,12 @@ Status run_simulation(const SimulateArguments& arguments) {
                fmt::join(list_assumptions(arguments.options), "\n  "));
   }
   for (const projection::Code code : codes) {
+    Json& entry = report["codes"][fmt::format("{}+{}", code.data_count, code.parity_count)];
+    entry["clients"] = project_clients(arguments.options, code);
+    if (!arguments.is_json) print_clients(code, entry["clients"]);
+    if (arguments.is_client_only) continue;
     DCFS_ASSIGN_OR_RETURN(const Projection result, projection::run_projection(arguments.options, code));
-    report["codes"][fmt::format("{}+{}", code.data_count, code.parity_count)] = convert_projection(result);
+    entry.update(convert_projection(result));
     if (!arguments.is_json) print_projection(result);
   }
   if (arguments.is_json) print_json(report);
@@ -134,7 +190,7 @@ void add_simulate_command(CLI::App& app) {
   constexpr uint32_t kMaxDriveCount = 128;
   const auto arguments = std::make_shared<SimulateArguments>();
   ProjectionOptions& options = arguments->options;
-  CLI::App& command = *app.add_subcommand("simulate", "Project rebuild times and durability, by default at 20 PB");
+  CLI::App& command = *app.add_subcommand("simulate", "Project throughput, rebuild times and durability, by default at 20 PB");
   command.add_option("--servers", options.server_count, "The number of servers")
       ->check(CLI::Range(1U, kMaxServerCount));
   command.add_option("--drives", options.drives_per_server, "Drives per server")->check(CLI::Range(1U, kMaxDriveCount));
@@ -157,6 +213,8 @@ void add_simulate_command(CLI::App& app) {
   add_rate("--server-loss-rate", rates.server_losses_per_year, "Per server and year");
   add_rate("--correlation", rates.correlation, "The probability that a lost server takes another with it");
   add_rate("--unreadable-bit-fraction", rates.unreadable_bit_fraction, "Of the bits that a rebuild reads");
+  add_client_options(command, options.clients);
+  command.add_flag("--clients-only", arguments->is_client_only, "Skip the rebuilds, which take minutes");
   command.add_flag("--json", arguments->is_json, "Print JSON");
   set_action(command, [arguments] { return run_simulation(*arguments); });
 }

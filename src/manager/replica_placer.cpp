@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "manager/replica_selection.h"
+#include "placement/table_shape.h"
 
 namespace dcfs::manager {
 namespace {
@@ -9,8 +10,6 @@ namespace {
 // A group that looks complete is asked for its status at this interval.
 constexpr Duration kIdleQueryInterval = 1s;
 constexpr Duration kLeaderTransferInterval = 10s;
-constexpr uint32_t kServersPerShard = 6;
-constexpr uint32_t kMaxAutomaticShardCount = 64;
 
 }  // namespace
 
@@ -119,8 +118,7 @@ Task<Status> ReplicaPlacer::publish_status(RaftGroupId raft_group, const RaftSta
 
 uint32_t ReplicaPlacer::get_target_shard_count() const {
   if (map_.get_settings().shard_count != 0) return map_.get_settings().shard_count;
-  const uint32_t server_count = map_.get_servers().get_records().size();
-  return std::clamp(server_count / kServersPerShard, 1U, kMaxAutomaticShardCount);
+  return placement::get_automatic_shard_count(map_.get_servers().get_records().size());
 }
 
 }  // namespace dcfs::manager

@@ -14,6 +14,8 @@ constexpr uint64_t kMinBytesPerMembership = 4 * kMiB;
 // A slot is rebuilt by one worker, so a group may hold only a small multiple of its share of a full cluster.
 constexpr uint64_t kMaxSlotShareFactor = 2;
 constexpr uint64_t kMinSlotCapBytes = 32 * kMiB;
+constexpr uint32_t kServersPerShard = 6;
+constexpr uint32_t kMaxAutomaticShardCount = 64;
 
 }  // namespace
 
@@ -37,6 +39,10 @@ uint64_t get_target_group_count(uint64_t drive_count, uint64_t total_capacity_by
 uint64_t get_max_slot_bytes(uint64_t total_capacity_bytes, uint64_t membership_count) {
   return std::max(kMinSlotCapBytes,
                   kMaxSlotShareFactor * total_capacity_bytes / std::max<uint64_t>(1, membership_count));
+}
+
+uint32_t get_automatic_shard_count(uint32_t server_count) {
+  return std::clamp(server_count / kServersPerShard, 1U, kMaxAutomaticShardCount);
 }
 
 }  // namespace dcfs::placement

@@ -18,4 +18,7 @@ uint64_t get_target_group_count(uint64_t drive_count, uint64_t total_capacity_by
 // Returns the bytes per slot at which a group is closed, in a table of `membership_count` slots.
 uint64_t get_max_slot_bytes(uint64_t total_capacity_bytes, uint64_t membership_count);
 
+// Returns the number of metadata shards, unless a setting fixes it.
+uint32_t get_automatic_shard_count(uint32_t server_count);
+
 }  // namespace dcfs::placement

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "projection/client_throughput.h"
 #include "projection/durability.h"
 #include "projection/model_cluster.h"
 
@@ -27,6 +28,7 @@ struct ProjectionOptions {
   Duration checkpoint_duration = 30s;
   Duration grace_period = 60s;
   FailureRates failure_rates;
+  ClientOptions clients;
 };
 
 struct Code {

@@ -33,6 +33,30 @@ TEST(ProjectionTest, ReferenceRunIsNearTheLimitAndNeverBelowIt) {
   EXPECT_GT(projection->losses.at(2).no_spare_seconds, 2);
 }
 
+ResourceLoad find_load(const ProjectionOptions& options, std::string_view name) {
+  const std::vector<ResourceLoad> loads = project_client_load(options, {8, 2, true}, false);
+  return *std::ranges::find(loads, name, &ResourceLoad::name);
+}
+
+TEST(ProjectionTest, CheckpointGetsTheBandwidthThatReadersLeave) {
+  const ResourceLoad drives = find_load({.server_count = 10,
+                                         .drives_per_server = 1,
+                                         .drive_bandwidth = kGigabyte,
+                                         .read_rate = 2 * kGigabyte,
+                                         .checkpoint_size = 64 * kGigabyte},
+                                        "drives");
+  EXPECT_DOUBLE_EQ(drives.stream_utilization, 0.2);
+  EXPECT_DOUBLE_EQ(drives.save_seconds, 10);
+  EXPECT_DOUBLE_EQ(drives.restore_seconds, 8);
+}
+
+TEST(ProjectionTest, CheckpointInOneDirectoryIsLimitedByOneShard) {
+  const double spread_seconds =
+      find_load({.clients = {.checkpoint_directory_count = 40}}, "shard leaders").save_seconds;
+  const double single_seconds = find_load({.clients = {.checkpoint_directory_count = 1}}, "shard leaders").save_seconds;
+  EXPECT_NEAR(single_seconds / spread_seconds, 40, 0.01);
+}
+
 TEST(ProjectionTest, CorrelatedLossesDominateAtFullDeclustering) {
   DurabilityInputs inputs{.server_count = 240,
                           .drives_per_server = 24,

@@ -1,0 +1,74 @@
+#include "projection/client_throughput.h"
+
+#include <limits>
+
+#include "placement/table_shape.h"
+#include "projection/projection.h"
+
+namespace dcfs::projection {
+namespace {
+
+constexpr double kRebuildProcessorShare = 0.5;
+
+// A resource and its use, in its own unit: bytes or CPU seconds.
+struct Resource {
+  std::string name;
+  double capacity = 0;  // Per second.
+  double per_read_byte = 0;
+  double per_written_byte = 0;
+  double stream_share = 1;  // Of the steady reads, the part that passes through it.
+  double fixed_use = 0;     // Per second.
+  double per_checkpoint = 0;
+};
+
+std::vector<Resource> list_resources(const ProjectionOptions& options, const Code& code, bool is_rebuilding) {
+  const ClientOptions& clients = options.clients;
+  const double server_count = options.server_count - (is_rebuilding ? 1 : 0);
+  const double amplification = 1.0 * (code.data_count + code.parity_count) / code.data_count;
+  const double stripe_size = 1.0 * code.data_count * ClusterSettings().piece_size;
+  const double shard_count = placement::get_automatic_shard_count(options.server_count);
+  const double checkpoint_shard_count = std::min<double>(shard_count, clients.checkpoint_directory_count);
+  const double server_network = server_count * options.network_bandwidth;
+  const double client_network = 1.0 * clients.client_count * clients.client_network_bandwidth;
+  const double thread_count =
+      server_count * clients.piece_threads_per_server * (is_rebuilding ? 1 - kRebuildProcessorShare : 1);
+  return {
+      {"drives", server_count * options.drives_per_server * options.drive_bandwidth, 1, amplification},
+      {"server network, out", server_network, 1, 0},
+      {"server network, in", server_network, 0, amplification},
+      {"server piece threads", thread_count, clients.server_read_cost / kGigabyte,
+       clients.server_write_cost / kGigabyte},
+      {"client network, in", client_network, 1, 0},
+      {"client network, out", client_network, 0, amplification},
+      {"client cores", clients.client_count * clients.cores_per_client, clients.client_read_cost / kGigabyte,
+       clients.client_write_cost / kGigabyte},
+      {.name = "shard leaders",
+       .capacity = checkpoint_shard_count,
+       .per_read_byte = clients.stripe_lookup_cost / stripe_size,
+       .per_written_byte = clients.stripe_commit_cost / stripe_size,
+       .stream_share = checkpoint_shard_count / shard_count,
+       .fixed_use = checkpoint_shard_count * clients.client_count * clients.session_cost,
+       .per_checkpoint = clients.writer_count * clients.file_cost},
+  };
+}
+
+}  // namespace
+
+std::vector<ResourceLoad> project_client_load(const ProjectionOptions& options, const Code& code, bool is_rebuilding) {
+  std::vector<ResourceLoad> loads;
+  for (const Resource& resource : list_resources(options, code, is_rebuilding)) {
+    if (resource.capacity == 0) continue;  // It has no limit.
+    const double stream_use = resource.fixed_use + resource.stream_share * options.read_rate * resource.per_read_byte;
+    const auto get_seconds = [&](double per_byte) {
+      const double use = resource.per_checkpoint + per_byte * options.checkpoint_size;
+      if (use == 0) return 0.0;
+      return stream_use < resource.capacity ? use / (resource.capacity - stream_use)
+                                            : std::numeric_limits<double>::infinity();
+    };
+    loads.push_back({resource.name, stream_use / resource.capacity, get_seconds(resource.per_written_byte),
+                     get_seconds(resource.per_read_byte)});
+  }
+  return loads;
+}
+
+}  // namespace dcfs::projection
