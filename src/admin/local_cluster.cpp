@@ -121,11 +121,13 @@ Status LocalCluster::restart_with_drive_bandwidth(ServerId id, uint64_t drive_ba
   return restart_server(id);
 }
 
-Status LocalCluster::set_drive_bandwidth(uint64_t drive_bandwidth) {
+Status LocalCluster::set_throttles(uint64_t drive_bandwidth, uint64_t network_bandwidth) {
+  shape_.network_bandwidth = network_bandwidth;
   shape_.drive_bandwidth = drive_bandwidth;
   for (ServerId id = 0; id < shape_.server_count; ++id) {
     DCFS_ASSIGN_OR_RETURN(ConfigValues values, ConfigValues::load(get_server_config_path(id), kServerConfigKeys));
     values.set("drive_bandwidth", {std::to_string(drive_bandwidth)});
+    values.set("network_bandwidth", {std::to_string(network_bandwidth)});
     DCFS_RETURN_IF_ERROR(values.save(get_server_config_path(id), kServerConfigKeys));
     send_signal(processes_[id], SIGHUP);
   }

@@ -38,8 +38,8 @@ class LocalCluster {
   // Starts the sorted `ids` and records their pids. Returns the first failure, with the other servers running.
   Status start_servers(const std::vector<ServerId>& ids);
   Status restart_with_drive_bandwidth(ServerId id, uint64_t drive_bandwidth);
-  // Changes the throttle of every drive, also on the servers that are running.
-  Status set_drive_bandwidth(uint64_t drive_bandwidth);
+  // Changes the throttles of all servers, also of those that are running.
+  Status set_throttles(uint64_t drive_bandwidth, uint64_t network_bandwidth);
   // Restarts every server in turn, in maintenance mode. `report_progress` gets the id of each before its turn.
   Status restart_one_by_one(const std::function<void(ServerId)>& report_progress);
   // A `drive_size` of 0 means that of the first servers.

@@ -88,9 +88,9 @@ class RideThrough {
     DCFS_RETURN_IF_ERROR(options_.mounts.empty() ? start_cluster() : attach_to_mounts());
     save(dataset_, "Writing the dataset");
     save(small_files_, "Writing the small files");
-    if (options_.load_speedup > 1)
-      run_.record(scratch_->get_cluster().set_drive_bandwidth(options_.shape.drive_bandwidth));
+    run_.record(scale_throttles(1));
     if (options_.survivor_slowdown > 1) run_.record(slow_down_survivor());
+    pause(to_seconds(options_.start_delay) - run_.get_seconds());
     run_.report_progress(fmt::format("Readers start, at {}/s", format_size(record_.read_rate)));
     group_.synchronize();
     const double start_time = run_.get_seconds();
@@ -121,6 +121,7 @@ class RideThrough {
   Status start_cluster() {
     LocalClusterShape shape = options_.shape;
     shape.drive_bandwidth *= options_.load_speedup;
+    shape.network_bandwidth *= options_.load_speedup;
     const double stored_bytes =
         (record_.dataset_size + 3.0 * record_.checkpoint_size) / kDataFraction + 3.0 * small_files_.get_total_size();
     if (shape.drive_size == 0) {
@@ -148,6 +149,12 @@ class RideThrough {
         std::min(shape.drive_size, allocated_bytes / shape.server_count / shape.drives_per_server)));
     DCFS_ASSIGN_OR_RETURN(mounts_, scratch_->add_mounts(options_.mount_count));
     return start_monitor(scratch_->get_cluster().get_client_config_path());
+  }
+
+  Status scale_throttles(uint32_t factor) {
+    if (options_.load_speedup == 1) return {};
+    return scratch_->get_cluster().set_throttles(factor * options_.shape.drive_bandwidth,
+                                                 factor * options_.shape.network_bandwidth);
   }
 
   Status attach_to_mounts() {
@@ -370,10 +377,7 @@ class RideThrough {
       }
     }
     scratch_->unmount_all();
-    if (options_.load_speedup > 1) {
-      DCFS_RETURN_IF_ERROR(
-          scratch_->get_cluster().set_drive_bandwidth(options_.load_speedup * options_.shape.drive_bandwidth));
-    }
+    DCFS_RETURN_IF_ERROR(scale_throttles(options_.load_speedup));
     run_.report_progress(fmt::format("Destroying servers {} with their metadata leaders",
                                      fmt::join(record_.destroyed_servers, " and ")));
     if (options_.fault != RideThroughFault::kDrive) {

@@ -38,12 +38,13 @@ struct RideThroughOptions {
   double read_load = 0.2;  // The readers' share of the cluster's bandwidth.
   uint64_t read_rate = 0;  // Bytes per second. Overrides `read_load`.
   Duration grace_period = 10s;
+  Duration start_delay{};  // From the start of the run to the earliest start of the readers.
   Duration healthy_duration = 15s;
   Duration recovery_timeout = 20min;
   uint64_t seed = 1;
   RideThroughFault fault = RideThroughFault::kStop;
   Duration second_loss_delay{};    // From the start of the rebuild to the loss of another server. 0 means never.
-  uint32_t load_speedup = 1;       // Multiplies the drive bandwidth while the dataset is written and read back.
+  uint32_t load_speedup = 1;       // Multiplies the bandwidths while the dataset is written and read back.
   uint32_t survivor_slowdown = 1;  // Divides the drive bandwidth of one survivor.
 
   // For a file system that is already running, which `shape` then describes.

@@ -37,7 +37,7 @@ void add_scenario_options(CLI::App& command, bench::RideThroughOptions& options)
       ->excludes("--mounts");
   command
       .add_option("--load-speedup", options.load_speedup,
-                  "Multiplies the drive bandwidth while the dataset is written and read back")
+                  "Multiplies the bandwidths while the dataset is written and read back")
       ->check(CLI::Range(1, 100'000))
       ->excludes("--mounts");
   command.add_option("--survivor-slowdown", options.survivor_slowdown, "Divides the drive bandwidth of one survivor")
@@ -66,6 +66,8 @@ void add_ride_through_command(CLI::App& parent) {
       ->check(CLI::Range(0.001, 2.0));
   add_size_option(command, "--read-rate", options->read_rate, "The readers' bytes per second")->excludes("--read-load");
   add_duration_option(command, "--grace-period", options->grace_period, "The cluster's rebuild.grace_period");
+  add_duration_option(command, "--start-delay", options->start_delay,
+                      "The earliest start of the readers, which leaves time to throttle the filled servers");
   add_duration_option(command, "--healthy-duration", options->healthy_duration, "How long to measure before any fault");
   add_duration_option(command, "--recovery-timeout", options->recovery_timeout, "How long the rebuild may take");
   command.add_option("--seed", options->seed, "Determines the data, the reads and the lost server");

@@ -29,11 +29,12 @@ Result<ServerConfig> load_server_config(const ServerArguments& arguments) {
   return parse_server_config(std::move(values));
 }
 
-void reload_drive_bandwidth(const ServerArguments& arguments, ServerRuntime& server) {
+void reload_throttles(const ServerArguments& arguments, ServerRuntime& server) {
   const Result<ServerConfig> config = load_server_config(arguments);
   if (config.is_ok()) {
-    server.set_drive_bandwidth(config->drive_bandwidth);
-    DCFS_LOG_INFO("drive_bandwidth is now {}", format_size(config->drive_bandwidth));
+    server.set_throttles(*config);
+    DCFS_LOG_INFO("drive_bandwidth is now {}, and network_bandwidth {}", format_size(config->drive_bandwidth),
+                  format_size(config->network_bandwidth));
   } else {
     DCFS_LOG_WARNING("cannot reload the configuration: {}", config.get_status().get_message());
   }
@@ -45,7 +46,7 @@ Status run_server(const ServerArguments& arguments) {
   const StopSignals stop_signals;
   DCFS_ASSIGN_OR_RETURN(const auto server, ServerRuntime::start(config));
   report_start({});
-  stop_signals.wait([&] { reload_drive_bandwidth(arguments, *server); });
+  stop_signals.wait([&] { reload_throttles(arguments, *server); });
   return {};
 }
 

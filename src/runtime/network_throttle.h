@@ -14,6 +14,11 @@ class NetworkThrottle {
   explicit NetworkThrottle(uint64_t bytes_per_second)
       : is_limited_(bytes_per_second > 0), throttle_(bytes_per_second) {}
 
+  void set_bandwidth(uint64_t bytes_per_second) {
+    is_limited_ = bytes_per_second > 0;
+    throttle_ = Throttle(bytes_per_second);
+  }
+
   // Counts a transfer that needs no delay and returns true. Otherwise the caller must await transfer().
   bool try_transfer(TrafficClass traffic_class, uint64_t bytes);
   // Returns when the bytes have passed, or abandons them at `deadline`.

@@ -58,6 +58,11 @@ RpcEndpoint::~RpcEndpoint() = default;
 
 Status RpcEndpoint::listen(const Address& address) { return state_->server.listen(state_->transport, address); }
 
+void RpcEndpoint::set_network_bandwidth(uint64_t network_bandwidth) {
+  state_->interface.outbound.set_bandwidth(network_bandwidth);
+  state_->interface.inbound.set_bandwidth(network_bandwidth);
+}
+
 double RpcEndpoint::get_measured_outbound_bandwidth() const {
   return state_->interface.outbound.get_measured_bandwidth();
 }

@@ -57,6 +57,7 @@ class RpcEndpoint {
   ~RpcEndpoint();
 
   Status listen(const Address& address);
+  void set_network_bandwidth(uint64_t network_bandwidth);
 
   // Returns the handler's result, or kTimeout, kUnreachable, kPermissionDenied, or kUnavailable if the peer has not
   // registered the method. If the call is cancelled or times out, a request that is still queued is not sent, and a

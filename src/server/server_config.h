@@ -24,7 +24,8 @@ inline constexpr auto kServerConfigKeys = std::to_array<ConfigKey>({
     {.name = "drive_size", .description = "If set, a missing drive file is created with this size."},
     {.name = "drive_bandwidth",
      .description = "Bytes per second for each drive, reread on SIGHUP. Default: unlimited."},
-    {.name = "network_bandwidth", .description = "Bytes per second in each direction. Default: unlimited."},
+    {.name = "network_bandwidth",
+     .description = "Bytes per second in each direction, reread on SIGHUP. Default: unlimited."},
     {.name = "encrypt_piece_traffic",
      .description = "Whether all file data to and from it is encrypted. Default false."},
 });

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/resource.h>
 
 #include <regex>
 
@@ -31,6 +32,13 @@ Result<UniqueDescriptor> claim_directory(const ServerConfig& config, const Clust
   return lock;
 }
 
+// Raft and the failure detector have deadlines, and piece traffic can keep every core busy. On Linux this applies to
+// the calling thread. Without CAP_SYS_NICE or RLIMIT_NICE it fails, which is harmless.
+void raise_thread_priority() {
+  constexpr int kNiceDecrement = 10;
+  ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) - kNiceDecrement);
+}
+
 }  // namespace
 
 ServerRuntime::Listener::~Listener() {
@@ -57,6 +65,7 @@ Result<std::unique_ptr<ServerRuntime>> ServerRuntime::start(const ServerConfig& 
     return make_error(ErrorCode::kPermissionDenied, "{} is not a server credential", config.credential.string());
   }
   std::unique_ptr<ServerRuntime> server(new ServerRuntime());
+  server->control_.loop.run_function(raise_thread_priority);
   DCFS_RETURN_IF_ERROR(server->control_.listen(config, credential, config.listen_address, 0));
   DCFS_RETURN_IF_ERROR(server->data_.listen(config, credential, config.listen_data_address, config.network_bandwidth));
   DCFS_ASSIGN_OR_RETURN(server->directory_lock_, claim_directory(config, credential.get_cluster_id()));
@@ -75,8 +84,11 @@ ServerRuntime::~ServerRuntime() {
   });
 }
 
-void ServerRuntime::set_drive_bandwidth(uint64_t bandwidth) {
-  data_.loop.run_function([&] { data_services_->get_storage().set_drive_bandwidth(bandwidth); });
+void ServerRuntime::set_throttles(const ServerConfig& config) {
+  data_.loop.run_function([&] {
+    data_services_->get_storage().set_drive_bandwidth(config.drive_bandwidth);
+    data_.endpoint->set_network_bandwidth(config.network_bandwidth);
+  });
 }
 
 Status ServerRuntime::start_control_services(const ServerConfig& config) {

@@ -17,7 +17,8 @@ class ServerRuntime {
   static Result<std::unique_ptr<ServerRuntime>> start(const ServerConfig& config);
   ~ServerRuntime();
 
-  void set_drive_bandwidth(uint64_t bandwidth);
+  // Applies the bandwidths of `config`.
+  void set_throttles(const ServerConfig& config);
 
  private:
   // An event loop with a listening endpoint.
