@@ -26,6 +26,8 @@ constexpr size_t kPreferredSeedCount = 5;
 // If most replicas have not answered by then, they are asked through other servers.
 constexpr Duration kIndirectQueryDelay = 300ms;
 constexpr size_t kRelaysPerRound = 4;
+constexpr size_t kMaxEagerRelayServerCount = 32;
+constexpr uint64_t kRoundsPerLargeClusterRelay = 8;
 
 }  // namespace
 
@@ -154,7 +156,11 @@ std::vector<Route> LeaderLocator::list_indirect_routes(RaftGroupId raft_group) {
   const auto& servers = map_.get_servers().get_records();
   std::vector<Route> routes;
   if (record == nullptr || 2 * std::ssize(group.answering_replicas) > record->members_size()) return routes;
-  for (size_t count = 0; count < std::min(kRelaysPerRound, servers.size()); ++count) {
+  // In a large cluster, a busy replica is the likelier cause, and each relay costs every caller a connection.
+  const bool is_large = servers.size() > kMaxEagerRelayServerCount;
+  if (is_large && get_random()() % kRoundsPerLargeClusterRelay != 0) return routes;
+  if (is_large) group.last_relay_id = std::next(servers.begin(), get_random()() % servers.size())->first;
+  for (size_t count = 0; count < std::min(is_large ? 1 : kRelaysPerRound, servers.size()); ++count) {
     auto relay = servers.upper_bound(group.last_relay_id);
     if (relay == servers.end()) relay = servers.begin();
     group.last_relay_id = relay->first;

@@ -77,7 +77,7 @@ void FailureDetector::advance() {
   }
   time_ = now;
   is_mass_failure_ = down_domains.size() >= state_.get_settings().parity_piece_count + kMassFailureMargin;
-  if (is_mass_failure_) last_mass_failure_time_ = now;
+  if (is_mass_failure_ || is_overloaded) last_mass_failure_time_ = now;
 }
 
 bool FailureDetector::are_many_servers_late() const {

@@ -35,7 +35,7 @@ Result<UniqueDescriptor> claim_directory(const ServerConfig& config, const Clust
 // Raft and the failure detector have deadlines, and piece traffic can keep every core busy. On Linux this applies to
 // the calling thread. Without CAP_SYS_NICE or RLIMIT_NICE it fails, which is harmless.
 void raise_thread_priority() {
-  constexpr int kNiceDecrement = 10;
+  constexpr int kNiceDecrement = 5;
   ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) - kNiceDecrement);
 }
 

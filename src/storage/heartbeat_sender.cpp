@@ -5,8 +5,14 @@
 namespace dcfs::storage {
 namespace {
 
-constexpr Duration kHeartbeatInterval = 500ms;
-constexpr Duration kHeartbeatTimeout = 1s;
+// Both are fractions of membership.down_timeout, so raising it also relieves the manager of a large cluster.
+constexpr int kHeartbeatIntervalDivisor = 4;
+constexpr int kHeartbeatTimeoutDivisor = 2;
+// A reply that takes longer than an interval shows that the manager is behind. Slot reports are most of its work, so
+// they then pause for up to this many times the delay.
+constexpr int kMaxReportPauseFactor = 8;
+// Fewer servers cannot overload the manager, so a late reply is due to a fault, after which reports are urgent.
+constexpr size_t kMaxSmallClusterSize = 32;
 constexpr Duration kClientReadHalfLife = 60s;
 // Slots plus stripe classes in one heartbeat, which keeps it near 500 KiB.
 constexpr int64_t kMaxUsageEntryCount = 32768;
@@ -41,16 +47,23 @@ HeartbeatSender::HeartbeatSender(ClusterClient& cluster, const StorageOptions& o
 
 Task<> HeartbeatSender::send_heartbeats() {
   while (true) {
-    const TimePoint next_time = get_time() + kHeartbeatInterval;
+    const TimePoint next_time = get_time() + get_down_timeout() / kHeartbeatIntervalDivisor;
     const bool is_incomplete = co_await send_heartbeat();
     if (!is_incomplete) co_await drives_.get_state_change().wait_until(next_time);
   }
 }
 
 Task<bool> HeartbeatSender::send_heartbeat() {
-  const proto::Heartbeat::Request request = build_request();
+  const TimePoint start_time = get_time();
+  const bool has_slots = report_id_ != 0 && start_time >= report_pause_end_;
+  const proto::Heartbeat::Request request = build_request(has_slots);
   const bool is_truncated = has_changed_slots();
-  const auto response = co_await cluster_.call_leader<proto::Heartbeat>(kManagerRaftGroup, request, kHeartbeatTimeout);
+  const auto response = co_await cluster_.call_leader<proto::Heartbeat>(kManagerRaftGroup, request,
+                                                                        get_down_timeout() / kHeartbeatTimeoutDivisor);
+  const Duration delay = get_time() - start_time;
+  if (delay > get_down_timeout() / kHeartbeatIntervalDivisor && is_cluster_large()) {
+    report_pause_end_ = get_time() + delay * (1 + get_random()() % kMaxReportPauseFactor);
+  }
   if (!response.is_ok()) {
     ++unanswered_count_;
     mark_reported_slots_changed(request);
@@ -59,7 +72,7 @@ Task<bool> HeartbeatSender::send_heartbeat() {
   unanswered_count_ = 0;
   completed_report_id_ = request.completed_report_id();
   apply_response(*response);
-  co_return report_id_ != 0 && (is_truncated || completed_report_id_ != report_id_);
+  co_return report_id_ != 0 && get_time() >= report_pause_end_ && (is_truncated || completed_report_id_ != report_id_);
 }
 
 Task<> HeartbeatSender::decay_client_reads() {
@@ -71,7 +84,7 @@ Task<> HeartbeatSender::decay_client_reads() {
   }
 }
 
-proto::Heartbeat::Request HeartbeatSender::build_request() {
+proto::Heartbeat::Request HeartbeatSender::build_request(bool has_slots) {
   mark_slots_of_changed_groups();
   proto::Heartbeat::Request request;
   *request.mutable_server() = options_.server;
@@ -84,7 +97,7 @@ proto::Heartbeat::Request HeartbeatSender::build_request() {
   }
 
   const std::vector<DriveState>& states = drives_.get_states();
-  int64_t entry_budget = report_id_ == 0 ? 0 : kMaxUsageEntryCount;
+  int64_t entry_budget = has_slots ? kMaxUsageEntryCount : 0;
   for (uint32_t index = 0; index < states.size(); ++index) {
     proto::DriveReport& report = *request.add_drives() = describe_drive(index, states[index]);
     while (entry_budget > 0 && states[index].drive && states[index].drive->get_usage().has_changed_slots()) {
@@ -132,6 +145,12 @@ void HeartbeatSender::mark_reported_slots_changed(const proto::Heartbeat::Reques
     if (!state.drive) continue;
     for (const auto& usage : report.slots()) state.drive->get_usage().mark_changed({usage.group_id(), usage.slot()});
   }
+}
+
+Duration HeartbeatSender::get_down_timeout() const { return cluster_.get_map().get_settings().down_timeout; }
+
+bool HeartbeatSender::is_cluster_large() const {
+  return cluster_.get_map().get_servers().get_records().size() > kMaxSmallClusterSize;
 }
 
 bool HeartbeatSender::has_changed_slots() const {

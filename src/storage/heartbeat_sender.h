@@ -15,7 +15,9 @@ class HeartbeatSender {
   Task<bool> send_heartbeat();
   Task<> decay_client_reads();
 
-  proto::Heartbeat::Request build_request();
+  proto::Heartbeat::Request build_request(bool has_slots);
+  Duration get_down_timeout() const;
+  bool is_cluster_large() const;
   void apply_response(const proto::Heartbeat::Response& response);
   void mark_slots_of_changed_groups();
   void mark_reported_slots_changed(const proto::Heartbeat::Request& request);
@@ -29,6 +31,7 @@ class HeartbeatSender {
   uint64_t completed_report_id_ = 0;
   uint32_t unanswered_count_ = 0;
   uint64_t scanned_epoch_ = 0;
+  TimePoint report_pause_end_ = TimePoint::min();
   TaskScope scope_;
 };
 
