@@ -17,10 +17,12 @@ constexpr GroupId kMeasurementBatchSize = 16384;
 // Moves start once a drive is this far from its share, and go on until all are within the second fraction of theirs.
 constexpr double kStartDeviation = 0.1;
 constexpr double kEndDeviation = 0.02;
-// A nearly empty cluster is uneven by chance while it is written to, so it tolerates this much of a drive's capacity,
-// up to the second fraction of the drive's share.
-constexpr double kStartCapacityFraction = 0.01;
-constexpr double kMaxStartDeviation = 0.25;
+// While the stored bytes grow by more than this fraction between two checks, the next writes matter more than a move,
+// and slot reports lag. Only a drive that is off by the second fraction, like a new one, starts moves then.
+constexpr double kRapidGrowth = 0.05;
+constexpr double kRapidGrowthStartDeviation = 0.75;
+// Each move connects its worker to all members of the group.
+constexpr size_t kMaxMoveCount = 1024;
 constexpr size_t kMaxMovesPerDrive = 16;
 // A group takes no writes while it moves.
 constexpr size_t kGroupsPerMove = 4;
@@ -49,8 +51,9 @@ void Rebalancer::plan_changes(StateUpdate& update) {
   const std::vector<DriveId> destinations =
       select_stable_drives(view_.state, topology.writable_drives, kMaxDowntimeScore);
   const double mean_fill = compute_mean_fill(destinations);
-  const double tolerance = std::clamp(kStartCapacityFraction * topology.capacity_bytes / topology.drive_count,
-                                      kStartDeviation * mean_fill, kMaxStartDeviation * mean_fill);
+  const double total_fill = mean_fill * destinations.size();
+  const bool is_growing = total_fill > (1 + kRapidGrowth) * std::exchange(last_total_fill_, total_fill);
+  const double tolerance = (is_growing ? kRapidGrowthStartDeviation : kStartDeviation) * mean_fill;
   const auto is_underfull = [&](DriveId drive) { return sizes_.get_fill(drive) < mean_fill - tolerance; };
   if (is_active_ || std::ranges::any_of(destinations, is_underfull) ||
       !list_drives_above(mean_fill + tolerance).empty()) {
@@ -104,7 +107,7 @@ std::vector<DriveId> Rebalancer::list_drives_above(double fill) const {
 void Rebalancer::start_moves(std::vector<DriveId> destinations, double mean_fill, StateUpdate& update) {
   std::map<DriveId, size_t> move_counts;
   for (const auto& [group, destination] : moves_) ++move_counts[destination];
-  const size_t max_move_count = view_.state.get_group_count() / kGroupsPerMove;
+  const size_t max_move_count = std::min(kMaxMoveCount, view_.state.get_group_count() / kGroupsPerMove);
   const double high_fill = (1 + kEndDeviation) * mean_fill;
   const std::vector<DriveId> above_mean = list_drives_above(mean_fill);
   const std::vector<DriveId> overfull = list_drives_above(high_fill);

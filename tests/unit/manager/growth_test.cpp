@@ -146,6 +146,19 @@ TEST_F(GrowthTest, EvensOutBytesThatEqualMembershipsHide) {
   EXPECT_EQ(cluster.get_state().get_map().get_epoch(), epoch);
 }
 
+TEST_F(GrowthTest, UnevenFillStartsNoMoveWhileTheDataGrowsRapidly) {
+  const std::vector<GroupId> groups = cluster.get_state().get_drive(1).groups;
+  const uint64_t epoch = cluster.get_state().get_map().get_epoch();
+  for (uint64_t round = 1; round <= 8; ++round) {
+    cluster.store_stripes(
+        [&](GroupId group) { return round * (std::ranges::binary_search(groups, group) ? 100 : 10); });
+    cluster.run_for(15s);
+  }
+  EXPECT_EQ(cluster.get_state().get_map().get_epoch(), epoch);
+  cluster.run_for(2min);
+  EXPECT_GT(cluster.get_state().get_map().get_epoch(), epoch);
+}
+
 TEST_F(GrowthTest, ClosesAGroupAtTwiceItsShareOfAFullCluster) {
   cluster.store_stripes([](GroupId group) { return group == 7 ? 8400 : 4000; });
   cluster.run_for(6s);
