@@ -5,6 +5,9 @@
 namespace dcfs {
 namespace {
 
+// Every server connects to a new leader twice and reports all its slots, which makes that leader slow in turn.
+constexpr Duration kHandoverCostPerServer = 30ms;
+
 Status make_not_leader_error() { return {ErrorCode::kNotLeader, "this server is not the manager's leader"}; }
 
 // The reply to a call that runs in the leader's scope. If leadership ends first, the reply is kNotLeader.
@@ -32,6 +35,7 @@ class ManagerService::ManagerStateMachine : public StateMachine {
     service_.leader_ = std::make_unique<manager::Leader>(service_.cluster_, replica_, state_);
   }
   void stop_leadership() override { service_.leader_.reset(); }
+  Duration get_handover_cost() const override { return kHandoverCostPerServer * state_.get_servers().size(); }
 
  private:
   ManagerService& service_;

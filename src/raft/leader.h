@@ -40,6 +40,7 @@ class Leader {
   bool is_current(ReplicaId replica_id) const;
   // Whether the follower has lately answered, or synced its log, much later than a quorum.
   bool is_lagging(ReplicaId replica_id) const;
+  void set_handover_cost(Duration cost) { slowness_.set_handover_cost(cost); }
   // Returns the voter to hand over to, if this leader is too slow or is no longer a voter.
   std::optional<ReplicaId> choose_successor() const;
   // Responsive followers still need the entries after this index.

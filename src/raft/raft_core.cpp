@@ -13,12 +13,6 @@ constexpr Duration kMaxShortTimeout = 250ms;
 // Enough for several attempts by a candidate whose round trips take about as long as an election timeout.
 constexpr Duration kDeferralDuration = 5s;
 
-// Every server reconnects to a new leader of the manager, which makes it slow at first. A prompt handover would only
-// repeat that, so it starts as if two predecessors had handed over.
-uint32_t get_min_handover_count(const ReplicaIdentity& identity) {
-  return identity.raft_group_id == kManagerRaftGroup ? 2 : 0;
-}
-
 }  // namespace
 
 RaftCore::RaftCore(ReplicaIdentity identity, RaftStorage& storage, uint64_t seed, TimePoint now)
@@ -233,7 +227,7 @@ void RaftCore::become_leader(std::set<BootId> confirmed_boot_ids, TimePoint now)
   leader_id_ = identity_.replica_id;
   leader_.emplace(
       identity_, storage_, detector_, std::move(confirmed_boot_ids),
-      SlownessDetector(std::max(std::exchange(slow_handover_count_, 0), get_min_handover_count(identity_)), now));
+      SlownessDetector(std::exchange(slow_handover_count_, 0), now));
   next_tick_time_ = now + kHeartbeatInterval;
 }
 

@@ -50,6 +50,8 @@ class StateMachine {
   // While it leads: false if a change of leader would be unusually costly now. It postpones only requested transfers,
   // and the removal of this replica.
   virtual bool is_ready_for_transfer() const { return true; }
+  // What a change of leader costs, if that is much. A leader hands over only after being slow for as long.
+  virtual Duration get_handover_cost() const { return {}; }
 };
 
 // The replica outlives the state machine.

@@ -60,6 +60,7 @@ Task<> ReplicaDriver::run() {
 // Everything that arrived since the last step shares one sync and one request per follower.
 void ReplicaDriver::run_step() {
   is_read_round_open_ = false;
+  if (core_.is_leader() && state_machine_) core_.get_leader()->set_handover_cost(state_machine_->get_handover_cost());
   send_requests(core_.poll(get_time()));
   if (storage_->needs_sync()) sync_requested_.notify_all();
   if (!is_serving()) stop_serving();

@@ -36,7 +36,7 @@ bool SlownessDetector::should_hand_over() const {
   Duration limit = kMaxSlowDuration;
   const uint32_t backoff_end = std::min(handover_count_, kPromptHandoverCount + kMaxBackoffCount - 1);
   for (uint32_t count = kPromptHandoverCount; count <= backoff_end; ++count) limit *= kBackoffFactor;
-  return last_slow_time_ == last_tick_time_ && slow_duration_ >= limit;
+  return last_slow_time_ == last_tick_time_ && slow_duration_ >= std::max(limit, handover_cost_);
 }
 
 }  // namespace dcfs::raft

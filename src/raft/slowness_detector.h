@@ -16,11 +16,13 @@ class SlownessDetector {
 
   // Call it at each of the leader's ticks. A tick that is late counts as slow too.
   void record_tick(bool is_slow, TimePoint now);
+  void set_handover_cost(Duration cost) { handover_cost_ = cost; }
   bool should_hand_over() const;
   uint32_t get_handover_count() const { return handover_count_; }
 
  private:
   uint32_t handover_count_;
+  Duration handover_cost_{};
   TimePoint last_tick_time_;
   TimePoint last_slow_time_;
   Duration slow_duration_{};  // Rises while the leader is slow, and falls more slowly while it is not.
