@@ -17,18 +17,18 @@ struct ClientOptions {
   uint32_t writer_count = 4096;
   // A file is on the shard of its directory, so this many shards share the commits of a checkpoint.
   uint32_t checkpoint_directory_count = 40;
-  double piece_threads_per_server = 4;
+  double piece_threads_per_server = 1;  // One for each `dcfs server` process on the machine.
 
   // CPU seconds per GB of file data.
-  double client_read_cost = 1.1;
-  double client_write_cost = 1.6;
-  double server_read_cost = 0.5;
-  double server_write_cost = 1.5;
+  double client_read_cost = 1.0;
+  double client_write_cost = 2.1;
+  double server_read_cost = 0.56;
+  double server_write_cost = 1.44;
   // CPU seconds in the thread of a shard's leader.
-  double stripe_commit_cost = 100e-6;
-  double stripe_lookup_cost = 10e-6;
-  double file_cost = 500e-6;     // To create, open and close a file.
-  double session_cost = 200e-6;  // Per second, for each client.
+  double stripe_commit_cost = 59e-6;
+  double stripe_lookup_cost = 12e-6;
+  double file_cost = 130e-6;     // To create or open a file.
+  double session_cost = 236e-6;  // Per second, for each client.
 };
 
 // The share of one resource that each kind of traffic needs.
