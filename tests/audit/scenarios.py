@@ -20,6 +20,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
 import harness
 
 FRAGILE_CLIENT = 3
+STRIDED_WRITER_COUNT = 64
 SILENT_FAULTS = ("corrupt_drive", "zero_drive", "roll_back_running_drive")
 FAULTS = (*SILENT_FAULTS, "pause", "kill", "wipe", "wipe_running", "delete_drive", "corrupt_all")
 FAULTS += ("roll_back", "roll_back_replicas")
@@ -392,6 +393,107 @@ class Audit:
             time.sleep(3)
             self.wait_until_healthy()
             self.wait_for_clean_fsck()
+
+    def run_outdated_majority(self):
+        """Three of five servers return outdated while `seed % 3` others are away. Reads must be right or fail."""
+        self.create_cluster(drives=1)
+        writer, reader = self.cluster.mount(), self.cluster.mount()
+        files = {f"file-{index}": get_content(0, 0, index, 100_000 * index) for index in range(1, 11)}
+        for name in list(files)[::2]:
+            (writer / name).write_bytes(b"outdated")
+        outdated = self.cluster.list_leaders_first()[:3]
+        faults = self.random.choices(("roll_back", "wipe"), (2, 1), k=3)
+        self.cluster.run_cluster_command("down")
+        for server_id in outdated:
+            self.take_snapshot(server_id)
+        self.cluster.run_cluster_command("up")
+        for name, data in files.items():
+            (writer / name).write_bytes(data)
+        time.sleep(3)
+        others = [server_id for server_id in range(self.options.servers) if server_id not in outdated]
+        away = others[: self.options.seed % 3]
+        log(f"{faults} on {outdated}, while {away} are away")
+        self.cluster.kill_servers(*outdated, *away)
+        for fault, server_id in zip(faults, outdated, strict=True):
+            self.begin_fault(fault, server_id)
+        for started in (outdated, away):
+            self.start_servers(*started)
+            with concurrent.futures.ThreadPoolExecutor(len(files)) as pool:
+                results = [result for result, _ in pool.map(self.read_or_fail, (reader / name for name in files))]
+            outcomes = ["right" if r == data else repr(r)[:12] for r, data in zip(results, files.values(), strict=True)]
+            self.expect(set(outcomes) <= {"right", str(errno.EIO)}, outcomes)
+
+    def write_strided_records(self, path, writer, record_size, acknowledged):
+        descriptor = os.open(path, os.O_RDWR | os.O_CREAT)
+        for index in range(writer, len(acknowledged), STRIDED_WRITER_COUNT):
+            assert os.pwrite(descriptor, get_content(0, 0, index + 1, record_size), index * record_size) == record_size
+            acknowledged[index] = True
+            other = self.random.randrange(max(0, index - 2 * STRIDED_WRITER_COUNT), index + 1)
+            if acknowledged[other] and writer % 4 == 0:
+                data = os.pread(descriptor, record_size, other * record_size)
+                assert data == get_content(0, 0, other + 1, record_size), f"record {other} of {path} is wrong"
+        os.close(descriptor)
+
+    def run_many_writers(self):
+        """Writers on five mounts extend one file with interleaved records, while two leaders fail."""
+        self.create_cluster()
+        mounts = [self.cluster.mount() for _ in range(5)]
+        for record_size, record_count in ((1, 4000), (1000, 6000), (47008, 4000), (MIB + 1, 300)) * 2:
+            acknowledged = [False] * record_count
+            fault = self.random.choice(("pause", "kill", "wipe"))
+            victims = list(itertools.chain(*self.choose_domains(2)))
+            with concurrent.futures.ThreadPoolExecutor(STRIDED_WRITER_COUNT) as pool:
+                results = [
+                    pool.submit(
+                        self.write_strided_records, mounts[writer % 5] / "file", writer, record_size, acknowledged
+                    )
+                    for writer in range(STRIDED_WRITER_COUNT)
+                ]
+                while sum(acknowledged) < record_count / 3 and not all(result.done() for result in results):
+                    time.sleep(0.01)
+                for server_id in victims:
+                    self.begin_fault(fault, server_id)
+            log(
+                f"{fault} {victims} with records of {record_size} bytes: {[r.result() for r in results].count(None)} writers"
+            )
+            expected = b"".join(get_content(0, 0, index + 1, record_size) for index in range(record_count))
+            self.check_files(mounts[0], {"file": expected})
+            for server_id in victims:
+                self.end_fault(fault, server_id)
+            time.sleep(3)
+            self.wait_until_healthy()
+            self.check_files(mounts[1], {"file": expected})
+            (mounts[2] / "file").unlink()
+
+    def run_losses_while_filling(self):
+        self.create_cluster(grace_period="3s", drives=1, drive_size="64MiB")
+        mounts = [self.cluster.mount() for _ in range(4)]
+        lost = list(itertools.chain(*self.choose_domains(2)))
+        with concurrent.futures.ThreadPoolExecutor(8) as pool:
+            results = pool.map(self.fill_cluster, mounts * 2, range(8))
+            threshold = self.random.uniform(0.3, 0.5) * self.options.servers * 64 * MIB
+            harness.wait_until(lambda: sum(path.stat().st_size for path in mounts[0].iterdir()) > threshold)
+            self.cluster.destroy_servers(*lost)
+        files = {name: data for written in results for name, data in written.items()}
+        self.cluster.wait_for_state(lost[0], "out")
+        self.wait_until_healthy()
+        log(self.get_status()["capacity"])
+        self.cluster.destroy_servers(*itertools.chain(*self.choose_domains(2)))
+        self.check_files(self.cluster.mount(), files)
+
+    def run_long_outage(self):
+        """Calls may fail while all servers are away, but nothing that was synced may be lost."""
+        self.create_cluster()
+        with self.run_workload(fragile_clients=range(FRAGILE_CLIENT + 1)):
+            for fault, duration in (("kill", 28), ("pause", 28), ("kill", 70)):
+                for server_id in range(self.options.servers):
+                    self.begin_fault(fault, server_id)
+                time.sleep(duration)
+                for server_id in self.random.sample(range(self.options.servers), self.options.servers):
+                    self.end_fault(fault, server_id)
+                    time.sleep(0.5)
+                self.wait_until_healthy()
+                time.sleep(5)
 
 
 def run_scenario():

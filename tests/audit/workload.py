@@ -482,7 +482,7 @@ def run_on_one_of_many_machines():
     time.sleep(options.duration)
     workload.stop()
     if options.index == 0:
-        workload.run_once(options.locations[0], "check_everything")
+        workload.run_once(options.locations[-1], "check_everything")
     summary = workload.summarize()
     print(json.dumps(summary))
     return summary["wrong"] + summary["error"] + summary["slow"] > 0
