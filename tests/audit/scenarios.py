@@ -43,6 +43,7 @@ class Audit:
     def create_cluster(self, grace_period="10s", drives=2, drive_size="384MiB", shard_count=0):
         racks = ["--racks", self.options.racks] if self.options.racks else []
         arguments = ["--set", f"rebuild.grace_period={grace_period}", "--set", f"metadata.shards={shard_count}", *racks]
+        arguments += self.options.cluster_arguments.split()
         self.cluster.create(*arguments, servers=self.options.servers, drives=drives, drive_size=drive_size)
 
     def get_status(self):
@@ -244,6 +245,30 @@ class Audit:
             moved = after["rebuild"]["bytes_rebuilt"] - rebuilt
             held = sum(before[server_id]["used_raw_bytes"] for server_id in flapping)
             self.expect(moved <= held, f"20 flaps rebuilt {moved} bytes of {held}")
+
+    def run_idle_flapping(self):
+        """Without writes, the bytes that move can be compared with those that the flapping servers held."""
+        self.create_cluster(grace_period="2s", drives=1)
+        writer = self.cluster.mount()
+        files = {f"file-{index}": get_content(0, 0, index, 8 * MIB) for index in range(1, 41)}
+        for name, data in files.items():
+            (writer / name).write_bytes(data)
+        time.sleep(2)
+        flapping = list(itertools.chain(*self.choose_domains(1 + self.options.seed % 2)))
+        held = sum(self.get_status()["servers"][server_id]["used_raw_bytes"] for server_id in flapping)
+        for _ in range(20):
+            fault = self.random.choice(("pause", "kill"))
+            for server_id in flapping:
+                self.begin_fault(fault, server_id)
+            time.sleep(self.random.choice((1, 2.3, 3, 5)))
+            for server_id in flapping:
+                self.end_fault(fault, server_id)
+            time.sleep(self.random.choice((0.5, 2, 8)))
+        self.wait_until_healthy()
+        status = self.get_status()
+        moved = status["rebuild"]["bytes_rebuilt"], sum(server["rebuild_write_bytes"] for server in status["servers"])
+        self.expect(max(moved) <= held, f"{flapping} held {held} bytes; rebuilt and written: {moved}")
+        self.check_files(self.cluster.mount(), files)
 
     def run_operations(self):
         self.create_cluster()
@@ -453,9 +478,9 @@ class Audit:
                     time.sleep(0.01)
                 for server_id in victims:
                     self.begin_fault(fault, server_id)
-            log(
-                f"{fault} {victims} with records of {record_size} bytes: {[r.result() for r in results].count(None)} writers"
-            )
+            for result in results:
+                result.result()
+            log(f"{fault} {victims} with records of {record_size} bytes")
             expected = b"".join(get_content(0, 0, index + 1, record_size) for index in range(record_count))
             self.check_files(mounts[0], {"file": expected})
             for server_id in victims:
@@ -507,6 +532,7 @@ def run_scenario():
     parser.add_argument("--racks", type=int, default=0)
     parser.add_argument("--duration", type=float, default=300, help="of random_faults, in seconds")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--cluster-arguments", default="", help="further flags of `dcfs cluster up`")
     options = parser.parse_args()
     options.output_directory.mkdir(parents=True, exist_ok=True)
     options.cluster_directory.mkdir(parents=True)
