@@ -71,7 +71,8 @@ the first had left its hold. Parts that meet inside a block now run in order.
 | **1 MiB** | 825, 627, 696 |
 | 4 MiB | 1005, 730, 1185 |
 
-A random page fault reads the whole window too, so the mount takes the smallest size that is well within 2x of `read()`.
+A random page fault reads the whole window too, so the mount takes the smallest size that is well within 2x of `read()`. That
+became 4 MiB once `read()` was faster (`throughput.md`).
 
 ## The kernel's cached size
 

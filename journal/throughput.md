@@ -71,6 +71,76 @@ space reused meanwhile, the client sees a checksum error instead of a missing pi
 **Replies from worker threads** are used only while several reads are in progress, so that a mount's copies are not limited to
 one core. Their gain by itself was not measured.
 
+## The write path, and a second pass over reads
+
+Sixteen writers were no faster than in the first version. `perf` of 8.6 GB on the shared machine gave, in CPU seconds of 23.5:
+
+| Mount | | Servers | |
+| --- | --- | --- | --- |
+| The kernel's copy from the application, with page faults | about 3.3 | `recvmsg` | 2.6 |
+| Coding; checksums | 1.5; 0.7 | `pwritev`, of which the copy is 0.95 | 2.3 |
+| `sendmsg`, of which copying and clearing pages are 2.3 | 4.2 | Checksums | 0.6 |
+| TLS handshakes | 0.8 | TLS handshakes; shards and Raft | 0.8; 1.3 |
+
+The variants below ran alternately, twice each, on 20 cores of an idle AMD EPYC **without AVX-512 or GFNI**, with 16 files of 1 GiB
+and the drives in a tmpfs with huge pages. The first two rows therefore run the same code, and show the noise.
+
+| Sixteen writers | GB/s | CPU-s/GB | Kept |
+| --- | --- | --- | --- |
+| Before | 4.24, 4.23 | 4.08, 4.08 | |
+| With GFNI, where available | 4.29, 4.14 | 4.01, 4.17 | Yes |
+| And `vmsplice` | 5.13, 4.71 | 3.31, 3.62 | Yes |
+| And one commit per 50 ms | 4.94, 4.30 | 3.45, 3.99 | No |
+| That, with a fixed window of 24 MiB | 4.80, 4.63 | 3.51, 3.66 | No |
+| That, with one transfer thread instead | 4.95, 4.69 | 3.41, 3.63 | No |
+| That, with pages collapsed after two uses instead | 3.60, 4.14 | 4.29, 3.75 | No |
+
+**GFNI.** On a processor that has it, encoding cold stripes with their checksums took 0.19 CPU-s/GB with ISA-L 2.30, 0.12 with the new
+kernel, and 0.11 with the checksums before the coding, because they read sequentially. Software prefetching of the next one or two
+blocks was slower. These are the steadiest series on a loaded machine; others varied by 40%.
+
+**`vmsplice`.** `MSG_ZEROCOPY` copies on loopback, and I did not try it. The socket refers to the pages until the peer has read them,
+and only the response shows that. Releasing them at a cancellation would be safe for the piece, which has checksums, but could put
+another buffer's contents on a plain-text connection. So the connection keeps them, outside `memory_limit`, at most as many as the
+sockets' buffers take. Responses are still copied.
+
+**Fewer commits** should have saved most of the shards' 0.15 CPU-s/GB, and measured worse. I suspect that the stored stripes keep their
+buffers longer, so that new ones are colder. **A smaller window** did not make the buffers warm enough to matter.
+
+**Huge pages.** The advice after 8 GiB, described above, left resident pages to `khugepaged`. Pinning small pages, in the FUSE copy and
+in `vmsplice`, was 0.15 CPU-s/GB. Huge pages from the start cost 5.0 CPU-s/GB instead of 2.5 where the host had to provide them. The pool
+now times the fault of each new huge page, about 0.15 ms when the memory is there, and takes small pages for 32 MiB after a slow one. A
+page that has been reused 32 times is collapsed. The benchmark now touches free memory first, for every file system.
+
+| On the shared machine, 512 MiB, load average 90 | Write, CPU-s/GB | Read, CPU-s/GB |
+| --- | --- | --- |
+| Touched memory, small pages | 2.55, 2.30 | 1.44, 1.28 |
+| **Touched memory, timed huge pages** | 1.94, 2.11 | 1.30, 1.27 |
+| Untouched memory, timed huge pages | 2.53, 2.40 | 1.34, 1.39 |
+
+| One read stream, idle machine | GB/s | CPU-s/GB | Kept |
+| --- | --- | --- | --- |
+| Before | 1.64, 1.52 | 1.20, 1.36 | |
+| Pages collapsed after 32 uses | 1.94, 1.78 | 1.05, 1.10 | Yes |
+| And loading the next request's data into the core's cache after each reply | 1.74, 1.78 | 1.19, 1.15 | No |
+| That, with read-ahead of at most 16 MiB | 1.85, 1.57 | 1.11, 1.30 | No |
+| That, with 500 µs of polling instead | 2.12, 1.90 | 1.15, 1.28 | While half the cores are idle |
+
+Read-ahead of at most 16 MiB gave sixteen readers 6% more in both runs, which is within the noise. Slow drives need the larger window.
+
+**Mappings** read 0.88 GB/s with a kernel read-ahead of 1 MiB, 1.72 with 4 MiB and 1.48 with 16 MiB, one run each, the last two with smaller
+windows in the client. Most of the cost is the kernel's allocation of the page cache on the faulting thread. The workload now lets each file
+reuse the pages of the one before.
+
+**Long `O_DIRECT` calls** on the transfer threads: calls of 128 MiB read 0.92, 1.15 and 1.01 GB/s instead of 0.71, 0.74 and 0.83, at a load
+average of 150. Calls of 4 MiB did not change. The gain of transfer threads in libdcfs was not measured by itself.
+
+**Not built.** FUSE over io_uring is off by default in this kernel, and absent from Debian 12's. Receiving straight into a mapped memory
+drive would save one copy that a real disk does not make. TLS session resumption could save up to 0.1 CPU-s/GB in runs as short as these. A
+server still has one data thread.
+
+The rejected variants are switches of a few lines each in the commit "Keep the rejected variants of the data path in the history".
+
 ## Thousands of writers on one file
 
 4,096 writers of 512 KiB each on 16 mounts wrote 0.09 GB/s, at 20 CPU-s/GB on the servers, mostly in Raft and the shard. Reading
