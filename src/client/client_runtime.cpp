@@ -56,7 +56,6 @@ ClientRuntime::~ClientRuntime() {
 }
 
 void ClientRuntime::start_transfer_threads() {
-  if (getenv("TT")) const_cast<uint32_t&>(config_.transfer_thread_count) = atoi(getenv("TT"));
   if (config_.transfer_thread_count == 0) return;
   transfer_threads_ = std::make_unique<EndpointPool>(config_.transfer_thread_count, [this] {
     return create_tcp_transport(credential_, config_.encrypt_piece_traffic);

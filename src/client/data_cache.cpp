@@ -49,16 +49,6 @@ void DataCache::prefetch(const StripeLocation& location, uint64_t length) {
   visit_entries(location, length, /*is_prefetch=*/true, [](Entry&, Range) {});
 }
 
-BufferChain DataCache::peek(const StripeLocation& location, uint64_t length) const {
-  const auto position = entries_.upper_bound({location.stripe->id(), location.stripe_offset});
-  if (position == entries_.end() || position->first.first != location.stripe->id()) return {};
-  const Entry& entry = position->second;
-  const Result<BufferChain>* data = entry.fetch.find_value();
-  if (data == nullptr || !data->is_ok() || entry.range.begin > location.stripe_offset) return {};
-  return slice_chain(**data, location.stripe_offset - entry.range.begin,
-                     std::min(length, entry.range.end - location.stripe_offset));
-}
-
 uint64_t DataCache::get_prefetch_room() {
   const Queue& prefetched = get_queue(State::kPrefetched);
   while (!prefetched.keys.empty()) {

@@ -33,8 +33,6 @@ class DataCache {
   std::vector<Slice> read(const StripeLocation& location, uint64_t length, bool is_shared);
   // Starts to fetch what is missing, and protects it from eviction until it is read or abandoned.
   void prefetch(const StripeLocation& location, uint64_t length);
-  // Returns as many of the `length` bytes at `location` as one finished fetch has. Starts nothing.
-  BufferChain peek(const StripeLocation& location, uint64_t length) const;
   // The bytes that may still be prefetched.
   uint64_t get_prefetch_room();
 

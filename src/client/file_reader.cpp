@@ -7,7 +7,6 @@ namespace {
 // starts after a power cut.
 constexpr Duration kMissingStripeTimeout = 10s;
 constexpr Duration kMissingStripeRetryDelay = 250ms;
-constexpr size_t kCacheLineSize = 64;
 
 void append_chain(BufferChain& chain, BufferChain suffix) {
   chain.insert(chain.end(), std::make_move_iterator(suffix.begin()), std::make_move_iterator(suffix.end()));
@@ -236,18 +235,6 @@ Task<Result<BufferChain>> FileReader::fetch(Handle& handle, const Snapshot& snap
   }
   append_zeros(data, Range{offset, snapshot.range.end}.get_length());
   co_return data;
-}
-
-void FileReader::warm_processor_cache(InodeId inode, Range range) {
-  const auto committed = metadata_.find_cached_extents(inode, range);
-  if (!committed) return;
-  committed->extents.visit(committed->range, [this](Range part, const StripeLocation& location) {
-    for (const Buffer& buffer : cache_.peek(location, part.get_length())) {
-      for (size_t offset = 0; offset < buffer.size(); offset += kCacheLineSize) {
-        __builtin_prefetch(buffer.data() + offset, /*rw=*/0, /*locality=*/2);
-      }
-    }
-  });
 }
 
 void FileReader::prefetch_call(InodeId inode, CallPrefetcher::Call& call) {

@@ -14,8 +14,6 @@ class FileReader {
              uint64_t cache_capacity);
 
   Task<Result<BufferChain>> read(Handle& handle, uint64_t offset, uint64_t length, CallContinuation call);
-  // Loads what the data cache has of `range` into the cache of this core.
-  void warm_processor_cache(InodeId inode, Range range);
 
  private:
   // Buffered bytes, or else a part of a stripe.

@@ -133,10 +133,6 @@ Task<Result<BufferChain>> FileSystem::read(FileHandle handle, uint64_t offset, u
   co_return data;
 }
 
-void FileSystem::warm_processor_cache(InodeId inode, uint64_t offset, uint64_t length) {
-  components_->reader.warm_processor_cache(inode, {offset, offset + length});
-}
-
 Task<Result<uint64_t>> FileSystem::write(FileHandle handle, uint64_t offset, Buffer data, CallContinuation call) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
   const TimePoint start_time = get_time();

@@ -57,8 +57,6 @@ class FileSystem {
   Task<Result<FileHandle>> open(InodeId inode, OpenFlags flags);
   // Returns fewer than `length` bytes only at the end of the file.
   Task<Result<BufferChain>> read(FileHandle handle, uint64_t offset, uint64_t length, CallContinuation call = {});
-  // A hint that this thread will soon copy that range, and has nothing else to do. It fetches nothing.
-  void warm_processor_cache(InodeId inode, uint64_t offset, uint64_t length);
   // Keeps a reference to `data`, which the caller must not modify afterwards. Returns the offset that it wrote at.
   // Only `data.size()` counts toward the memory limit: from 64 KiB up, `data` should fill most of its allocation.
   Task<Result<uint64_t>> write(FileHandle handle, uint64_t offset, Buffer data, CallContinuation call = {});

@@ -13,7 +13,7 @@ constexpr uint64_t kRampRequestCount = 64;
 constexpr uint64_t kMinWindowFromStart = 128 * kKiB;
 // The limit rises only while the reader has to wait, so that a slow reader does not fill the drives' queues.
 constexpr uint64_t kInitialWindowLimit = 4 * kMiB;
-const uint64_t kMaxWindow = (getenv("MW") ? atoi(getenv("MW")) : 64) * kMiB;
+constexpr uint64_t kMaxWindow = 64 * kMiB;
 constexpr uint64_t kMaxFetchSize = 8 * kMiB;
 
 }  // namespace

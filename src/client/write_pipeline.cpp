@@ -9,8 +9,6 @@ namespace {
 // A commit takes no further batch once it has this many extents.
 constexpr int kExtentsPerCommit = 1024;
 constexpr int kMaxStoreCount = 16;
-// A commit costs the servers about a tenth as much CPU time as a full stripe, so a stream's stripes share commits.
-const Duration kStreamCommitInterval = 1ms * (getenv("CI") ? atoi(getenv("CI")) : 50);
 constexpr Duration kReachabilityCheckInterval = 1s;
 
 std::vector<FileRun> list_runs(const FragmentMap& fragments) {
@@ -84,15 +82,13 @@ void WritePipeline::seal() {
 void WritePipeline::seal_and_release(const proto::LeaseOrder& order) {
   seal();
   release_ = order;
-  commit_awaited_.notify_all();
   start_commits();
 }
 
 Task<Status> WritePipeline::flush(bool may_time_out) {
   seal();
   const TimePoint start = get_time();
-  const uint64_t target_count = awaited_batch_count_ = finished_batch_count_ + batches_.size();
-  commit_awaited_.notify_all();
+  const uint64_t target_count = finished_batch_count_ + batches_.size();
   const uint64_t initial_loss_count = loss_count_;
   while (finished_batch_count_ < target_count) {
     const Status status = co_await wait_for_progress(start);
@@ -194,11 +190,6 @@ bool WritePipeline::is_commit_ready() const {
   return batches_.empty() ? is_releasing() : batches_.front().extents.has_value();
 }
 
-bool WritePipeline::may_delay_commit() const {
-  return get_time() < last_commit_time_ + kStreamCommitInterval && finished_batch_count_ >= awaited_batch_count_ &&
-         !is_releasing() && context_.scheduler.has_spare_memory();
-}
-
 void WritePipeline::start_commits() {
   if (is_committing_ || !is_commit_ready()) return;
   is_committing_ = true;
@@ -207,8 +198,6 @@ void WritePipeline::start_commits() {
 
 Task<> WritePipeline::run_commits() {
   while (is_commit_ready()) {
-    if (may_delay_commit()) co_await commit_awaited_.wait_until(last_commit_time_ + kStreamCommitInterval);
-    last_commit_time_ = get_time();
     const Status status = co_await commit_stored_batches();
     if (!status.is_ok()) discard(status);
     progressed_.notify_all();

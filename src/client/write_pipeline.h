@@ -74,7 +74,6 @@ class WritePipeline {
   void start_store(Batch& batch);
   Task<> finish_store(Batch& batch, Task<Result<std::vector<StripeWriter::StoredStripe>>> store);
   bool is_commit_ready() const;
-  bool may_delay_commit() const;
   void start_commits();
   Task<> run_commits();
   Task<Status> commit_stored_batches();
@@ -103,9 +102,6 @@ class WritePipeline {
   uint64_t committed_version_ = 0;
   uint64_t committed_size_ = 0;
 
-  uint64_t awaited_batch_count_ = 0;  // What finished_batch_count_ must reach for the last flush.
-  TimePoint last_commit_time_ = TimePoint::min();
-  Condition commit_awaited_;
   Condition progressed_;
   TaskScope store_tasks_;
   TaskScope commit_task_;

@@ -151,7 +151,6 @@ void WriteScheduler::adapt_window(uint64_t bytes, Duration latency) {
   if (gain > 0 && !is_limiting) return;
   const double window = static_cast<double>(window_bytes_) + gain * static_cast<double>(bytes);
   window_bytes_ = static_cast<uint64_t>(std::max<double>(window, kMinWindowBytes));
-  if (static bool ww = getenv("WW"); ww) window_bytes_ = 24 * kMiB;
   window_.set_capacity(window_bytes_);
 }
 

@@ -75,8 +75,6 @@ class WriteScheduler {
   Task<> wait_for_admission();
   // Whether requests may be queued behind wait_for_admission(), and stripes in flight will let them advance.
   bool is_delaying_requests() const;
-  // Whether stored stripes may keep their memory for a while without delaying any write.
-  bool has_spare_memory() const { return memory_.bytes < memory_limit_ / 4; }
 
   // Counts sealed data until it is committed.
   ByteCharge charge_sealed(uint64_t bytes) { return {sealed_, bytes}; }

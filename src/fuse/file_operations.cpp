@@ -125,11 +125,9 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
   // A lone reader waits for the copy in any case, and would only lose a wake-up to the worker.
   if (active_read_count_ > 1 && get_total_size(data) >= kMinOffloadedReplySize) {
     co_await channel_.reply_data_from_worker(request, data);
-    co_return {};
+  } else {
+    request.reply_data(data);
   }
-  request.reply_data(data);
-  // The reader takes about as long to wake up and send its next request, whose copy is then faster.
-  if (static bool off = getenv("NOWARM"); !off && get_total_size(data) >= kMinOffloadedReplySize) file_system_.warm_processor_cache(inode, offset + length, length);
   co_return {};
 }
 

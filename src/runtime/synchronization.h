@@ -85,8 +85,6 @@ class Future {
     state_->condition.notify_all();
   }
   bool is_ready() const { return state_->value.has_value(); }
-  // Returns null until the value is set.
-  const T* find_value() const { return is_ready() ? &*state_->value : nullptr; }
   Task<T> wait() const { return wait_for_value(state_); }
 
  private:
