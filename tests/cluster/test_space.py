@@ -143,6 +143,19 @@ def test_the_uncommitted_stripes_of_a_killed_client_are_collected(prepare_cluste
     wait_until(lambda: get_used_bytes(cluster) == 0, timeout=90)
 
 
+def test_the_space_of_a_killed_writers_file_returns_when_it_is_deleted(cluster, mounts):
+    descriptor = os.open(mounts[0] / "partial", os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, make_data(8 * MIB, 1))
+    os.fsync(descriptor)
+    wait_until(lambda: get_used_bytes(cluster) > 0)
+    time.sleep(2)  # A renewal of the session reports the file as open.
+    kill_processes([cluster.mount_processes[mounts[0]].pid])
+    with pytest.raises(OSError):
+        os.close(descriptor)
+    (mounts[1] / "partial").unlink()
+    wait_until(lambda: get_used_bytes(cluster) == 0, timeout=20)
+
+
 def test_redundancy_returns_after_losses_leave_fewer_servers_than_a_stripe_has_pieces(cluster):
     mount = cluster.mount()
     sizes = {name: write_until_refused(mount / name, get_contents(name, 10 * MIB)) for name in "abcd"}

@@ -117,6 +117,13 @@ Task<std::vector<Claim>> claim_change(Leadership& leadership, const proto::Names
   for (const auto& [inode_id, is_modified] : modifies_inode) {
     if (is_modified) co_await recall_read_leases(leadership, inode_id, requester_id);
   }
+  // Fences a writer that has crashed, whose session would otherwise keep the space of the deleted file for minutes.
+  for (const proto::NamespaceStep& step : change.steps()) {
+    if (step.change_links().link_delta() < 0 &&
+        leadership.write_leases.has_other_holder(step.inode_id(), requester_id)) {
+      leadership.scope.spawn(wait_for_buffered_writes(leadership, step.inode_id()));
+    }
+  }
   co_return claims;
 }
 
