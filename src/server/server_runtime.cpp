@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <regex>
@@ -64,6 +65,9 @@ Result<std::unique_ptr<ServerRuntime>> ServerRuntime::start(const ServerConfig& 
   if (credential.get_role() != Role::kServer) {
     return make_error(ErrorCode::kPermissionDenied, "{} is not a server credential", config.credential.string());
   }
+  // Providing a huge page can stop the thread that serves client reads for 10 to 30 ms: see journal/rebuild-speed.md.
+  // A refusal costs only latency.
+  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   std::unique_ptr<ServerRuntime> server(new ServerRuntime());
   server->control_.loop.run_function(raise_thread_priority);
   DCFS_RETURN_IF_ERROR(server->control_.listen(config, credential, config.listen_address, 0));
