@@ -195,3 +195,10 @@ def test_simulate_projects_a_small_cluster_and_refuses_an_overloaded_one():
     risks = [report["codes"][name]["yearly_loss_probability"]["correlated"] for name in ("8+2", "8+3")]
     assert risks[0] > 10 * risks[1]
     assert "no bandwidth for a rebuild" in run_dcfs("simulate", *shape, check=False).stderr
+
+
+def test_shards_are_added_and_their_leaders_spread_as_the_cluster_grows(cluster):
+    assert len(cluster.get_status()["metadata"]["leader_servers"]) <= 3
+    cluster.run_cluster_command("add", "--servers", 12)
+    # The manager and one shard for every six servers.
+    wait_until(lambda: len(cluster.get_status()["metadata"]["leader_servers"]) == 5)
