@@ -18,7 +18,7 @@ constexpr GroupId kMeasurementBatchSize = 16384;
 constexpr double kStartDeviation = 0.1;
 constexpr double kEndDeviation = 0.02;
 // While the stored bytes grow by more than this fraction between two checks, the next writes matter more than a move,
-// and slot reports lag. Only a drive that is off by the second fraction, like a new one, starts moves then.
+// and slot reports lag. Only a new drive, or one that is off by the second fraction, starts moves then.
 constexpr double kRapidGrowth = 0.05;
 constexpr double kRapidGrowthStartDeviation = 0.75;
 // Each move connects its worker to all members of the group.
@@ -33,7 +33,8 @@ constexpr double kMaxDowntimeScore = 0.25;
 
 }  // namespace
 
-Rebalancer::Rebalancer(const ClusterView& view) : view_(view), next_check_time_(get_time() + kSettleTime) {}
+Rebalancer::Rebalancer(const ClusterView& view)
+    : view_(view), next_check_time_(get_time() + kSettleTime), last_drive_count_(view.state.get_drive_count()) {}
 
 void Rebalancer::observe_topology() {
   is_balanced_ = false;
@@ -53,7 +54,9 @@ void Rebalancer::plan_changes(StateUpdate& update) {
   const double mean_fill = compute_mean_fill(destinations);
   const double total_fill = mean_fill * destinations.size();
   const bool is_growing = total_fill > (1 + kRapidGrowth) * std::exchange(last_total_fill_, total_fill);
-  const double tolerance = (is_growing ? kRapidGrowthStartDeviation : kStartDeviation) * mean_fill;
+  const DriveId drive_count = view_.state.get_drive_count();
+  const bool has_new_drives = std::exchange(last_drive_count_, drive_count) != drive_count;
+  const double tolerance = (is_growing && !has_new_drives ? kRapidGrowthStartDeviation : kStartDeviation) * mean_fill;
   const auto is_underfull = [&](DriveId drive) { return sizes_.get_fill(drive) < mean_fill - tolerance; };
   if (is_active_ || std::ranges::any_of(destinations, is_underfull) ||
       !list_drives_above(mean_fill + tolerance).empty()) {

@@ -38,6 +38,7 @@ class Rebalancer {
   GroupId measured_count_ = 0;
   TimePoint next_check_time_;
   bool is_balanced_ = false;
+  DriveId last_drive_count_;
   double last_total_fill_ = 0;
   bool is_active_ = false;
   std::map<GroupId, DriveId> moves_;  // The destination of each running move.

@@ -147,6 +147,7 @@ TEST_F(GrowthTest, EvensOutBytesThatEqualMembershipsHide) {
 }
 
 TEST_F(GrowthTest, UnevenFillStartsNoMoveWhileTheDataGrowsRapidly) {
+  cluster.run_for(5s);  // The first check, for which all drives are new.
   const std::vector<GroupId> groups = cluster.get_state().get_drive(1).groups;
   const uint64_t epoch = cluster.get_state().get_map().get_epoch();
   for (uint64_t round = 1; round <= 8; ++round) {
