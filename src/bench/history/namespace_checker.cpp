@@ -1,8 +1,8 @@
 // Searches for a linearization depth first, and never visits a state twice (Wing and Gong, 1993; Lowe, 2017).
 //
 // An operation with an unknown outcome may take effect at any later time, so each one can double the number of states.
-// A first search therefore tries one only just before an operation that it may interact with. Any order that it finds
-// is valid. A violation is reported only if the unrestricted search finds none either.
+// The first searches therefore try few of them. Any order that they find is valid, and a violation is reported only if
+// the unrestricted search finds none either.
 #include <algorithm>
 #include <unordered_map>
 
@@ -24,15 +24,46 @@ TimePoint get_latest_time(const Operation& operation) {
   return operation.has_known_outcome() ? operation.end_time : TimePoint::max();
 }
 
+// Returns the renames with an unknown outcome whose source is absent from the last listing of its directory, and which
+// no other operation could have removed. Finding out only at that listing that they took effect costs exponential time.
+std::set<const Operation*> find_evident_renames(const std::vector<const Operation*>& operations) {
+  std::map<InodeId, const Operation*> last_listings;
+  std::map<EntryName, size_t> removal_counts;
+  for (const Operation* operation : operations) {
+    if (operation->type == OperationType::kList && operation->has_succeeded())
+      last_listings[operation->inode] = operation;
+    if (operation->type >= OperationType::kUnlink && operation->type <= OperationType::kExchange)
+      ++removal_counts[operation->entry];
+  }
+  std::set<const Operation*> renames;
+  for (const Operation* operation : operations) {
+    if (operation->type != OperationType::kRename || operation->has_known_outcome()) continue;
+    const auto listing = last_listings.find(operation->entry.directory);
+    if (listing != last_listings.end() && listing->second->start_time > operation->start_time &&
+        !listing->second->listing.contains(operation->entry.name) && removal_counts[operation->entry] == 1) {
+      renames.insert(operation);
+    }
+  }
+  return renames;
+}
+
+// When a search tries an operation with an unknown outcome.
+enum class Strategy : uint8_t {
+  kRelated,              // Only just before an operation that it may interact with.
+  kEvidentRenamesFirst,  // The same, but an evident rename as early as possible.
+  kAll,
+};
+
 class LinearizationSearch {
  public:
-  LinearizationSearch(const History& history, bool is_restricted) : is_restricted_(is_restricted), model_(history) {
+  LinearizationSearch(const History& history, Strategy strategy) : strategy_(strategy), model_(history) {
     for (const Operation& operation : history.operations) {
       if (!operation.is_namespace_operation() || (is_query(operation) && !operation.has_known_outcome())) continue;
       operations_.push_back(&operation);
     }
     std::ranges::sort(operations_, {}, &Operation::start_time);
     for (size_t index = 0; index < operations_.size(); ++index) pending_.insert(pending_.end(), index);
+    if (strategy_ == Strategy::kEvidentRenamesFirst) evident_renames_ = find_evident_renames(operations_);
   }
 
   std::optional<Violation> find_violation() {
@@ -44,7 +75,8 @@ class LinearizationSearch {
       if (const auto index = std::exchange(choice.taken, std::nullopt)) toggle_pending(*index);
       last_assumption_ = choice.last_assumption;
       model_.undo_changes(choice.change_count);
-      if (choice.candidates.size() == choice.unknown_count && is_restricted_) drop_unrelated_candidates(choice);
+      if (choice.candidates.size() == choice.unknown_count && strategy_ != Strategy::kAll)
+        drop_unrelated_candidates(choice);
       if (choice.candidates.empty()) {
         stack.pop_back();
       } else if (take_next_candidate(choice)) {
@@ -100,6 +132,12 @@ class LinearizationSearch {
       for (const size_t index : choice.candidates) furthest_candidates_.push_back(operations_[index]);
       std::ranges::reverse(furthest_candidates_);
     }
+    for (size_t position = choice.unknown_count; position-- > 0;) {
+      const auto candidate = choice.candidates.begin() + static_cast<ptrdiff_t>(position);
+      if (!evident_renames_.contains(operations_[*candidate])) continue;
+      std::rotate(candidate, candidate + 1, choice.candidates.end());
+      --choice.unknown_count;
+    }
     return choice;
   }
 
@@ -154,9 +192,10 @@ class LinearizationSearch {
     if (operations_[index]->has_known_outcome()) linearized_hash_ ^= mix_bits(index + 1);
   }
 
-  const bool is_restricted_;
+  const Strategy strategy_;
   NamespaceModel model_;
-  std::vector<const Operation*> operations_;  // By start time.
+  std::vector<const Operation*> operations_;    // By start time.
+  std::set<const Operation*> evident_renames_;  // They are tried first.
   std::set<size_t> pending_;
   uint64_t linearized_hash_ = 0;  // Of the operations with a known outcome.
   std::deque<Assumption> assumptions_;
@@ -169,8 +208,11 @@ class LinearizationSearch {
 }  // namespace
 
 std::vector<Violation> check_namespace(const History& history) {
-  if (!LinearizationSearch(history, /*is_restricted=*/true).find_violation()) return {};
-  std::optional<Violation> violation = LinearizationSearch(history, /*is_restricted=*/false).find_violation();
+  std::optional<Violation> violation;
+  for (const Strategy strategy : {Strategy::kEvidentRenamesFirst, Strategy::kRelated, Strategy::kAll}) {
+    violation = LinearizationSearch(history, strategy).find_violation();
+    if (!violation) break;
+  }
   return violation ? std::vector{std::move(*violation)} : std::vector<Violation>();
 }
 

@@ -173,6 +173,20 @@ TEST_F(HistoryCheckerTest, DecidesAListingAfterManyOperationsWithUnknownOutcomes
   expect_clean();
 }
 
+TEST_F(HistoryCheckerTest, DecidesManyRenamesWithUnknownOutcomesWhoseTargetsWereRemovedLater) {
+  add_crash(1);
+  for (InodeId inode = 10; inode < 40; ++inode) {
+    const EntryName source{kRootInode, "source" + std::to_string(inode)};
+    const EntryName target{kRootInode, "target" + std::to_string(inode)};
+    add(2, inode * 10, inode * 10 + 1, {.type = kCreateDirectory, .inode = inode, .entry = source});
+    add(2, inode * 10 + 2, inode * 10 + 3, {.type = kCreateDirectory, .inode = inode + 100, .entry = target});
+    add(1, inode * 10 + 4, kNever, {.type = kRename, .entry = source, .target = target});
+    add(2, inode * 10 + 5, inode * 10 + 6, {.type = kRemoveDirectory, .entry = target});
+  }
+  add(2, 500, 501, {.type = kList, .inode = kRootInode});
+  expect_clean();
+}
+
 TEST_F(HistoryCheckerTest, OnlyAnOutageOfItsOwnClientExcusesAFailure) {
   add(1, 0, 1, {.type = kSync, .error = EIO});
   add_crash(2);
