@@ -110,8 +110,7 @@ Task<> LeaderLocator::run_search(RaftGroupId raft_group, bool ask_leader_first) 
   const TimePoint start_time = get_time();
   Address relay = group.failed_search_count == 0 ? map_server_ : Address();
   while (!is_found && get_time() < start_time + kSearchDuration) {
-    const bool is_leader_silent =
-        get_time() >= std::max(start_time, group.last_election_report_time) + kRelayedLeaderSilence;
+    const bool is_leader_silent = group.last_leader_report_time >= start_time + kRelayedLeaderSilence;
     if (is_leader_silent || get_time() >= std::max(start_time, group.last_replica_response_time) + kMapServerSilence)
       relay.clear();
     for (const Address& address : list_candidates(raft_group)) start_query({address, address == relay ? "" : relay});
@@ -178,7 +177,7 @@ Task<std::optional<Route>> LeaderLocator::query_replica(RaftGroupId raft_group, 
   if (status.is_ok()) group.answering_replicas.insert(route.destination);
   if (!status.is_ok() || status->term() < std::max(group.leader_term, group.first_term)) co_return std::nullopt;
   group.last_replica_response_time = get_time();
-  if (status->leader_address().empty()) group.last_election_report_time = get_time();
+  if (!status->leader_address().empty()) group.last_leader_report_time = get_time();
   if (!status->leader_address().empty() || group.reported_members.empty()) {
     group.reported_members.clear();
     for (const auto& member : status->members()) group.reported_members.push_back(member.address());

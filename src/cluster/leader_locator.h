@@ -41,7 +41,7 @@ class LeaderLocator {
     TimePoint last_response_time;
     std::vector<Address> reported_members;  // Can be newer than the map.
     TimePoint last_replica_response_time;
-    TimePoint last_election_report_time;   // When a replica last knew of no leader.
+    TimePoint last_leader_report_time;     // When a replica last named a leader.
     uint32_t failed_search_count = 0;      // Consecutive.
     std::set<Address> answering_replicas;  // Since the last search began.
     ServerId last_relay_id = 0;

@@ -66,6 +66,9 @@ TEST(LatencyBoundTest, AServerThatIsCutOffFromTheManagersLeaderReportsThroughARe
   ClusterWithFiles cluster(options);
   cluster.run_for(3s);
   const std::string leader_host = cluster.get_server(cluster.find_leader(kManagerRaftGroup)).host;
+  // A replica that is cut off too reports that there is no leader.
+  const ServerId follower = (cluster.find_leader(kManagerRaftGroup) + 1) % 5;
+  cluster.get_simulator().set_link_blocked(leader_host, cluster.get_server(follower).host, true);
   for (const ServerId id : {5, 6, 7})
     cluster.get_simulator().set_link_blocked(cluster.get_server(id).host, leader_host, true);
   const auto& servers = cluster.get_administrator().cluster->get_map().get_servers().get_records();
