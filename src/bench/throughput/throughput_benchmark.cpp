@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "bench/data_pattern.h"
 #include "bench/process_usage.h"
@@ -20,6 +21,7 @@ constexpr double kDataFraction = 0.8;  // Of the raw bytes, at 8+2.
 constexpr uint64_t kStreamsPerLongStream = 4;
 // More than the buffers of 16 mounts and 24 servers.
 constexpr uint64_t kMaxTouchedSize = 4 * kGiB;
+constexpr uint64_t kTouchedSizePerThread = 256 * kMiB;
 constexpr size_t kReadBackThreadCount = 16;
 // The figures that every workload has.
 constexpr std::array<std::string_view, 6> kColumns{"gb_per_second",   "cpu_seconds_per_gb", "server_cpu_seconds_per_gb",
@@ -31,7 +33,12 @@ void touch_free_memory(uint64_t size) {
   void* mapping = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (mapping == MAP_FAILED) return;
   madvise(mapping, size, MADV_HUGEPAGE);
-  madvise(mapping, size, MADV_POPULATE_WRITE);
+  std::vector<std::jthread> threads;
+  for (uint64_t offset = 0; offset < size; offset += kTouchedSizePerThread) {
+    threads.emplace_back(madvise, static_cast<char*>(mapping) + offset, std::min(kTouchedSizePerThread, size - offset),
+                         MADV_POPULATE_WRITE);
+  }
+  threads.clear();
   munmap(mapping, size);
 }
 
