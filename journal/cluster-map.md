@@ -19,6 +19,21 @@ Records are replaced in place and indexed by epoch, so a delta needs no log and 
 once. The first draft applied the pages of a long delta one by one. That is wrong: a group on an early page can name a
 drive whose record has since moved to a later page. Pages are now applied together.
 
+### The mirror's size
+
+Parsed records in two `std::map`s take about 300 bytes for each group, by estimate: 170 MB for each of a server's two
+mirrors at 576,000 groups. The manager also copied and serialized every record again for each server.
+
+| Option | Outcome |
+| --- | --- |
+| Servers mirror only their own groups | Not built. Clients get the map from servers, and cleanup needs the groups that a drive has left. |
+| A server's two threads share one immutable table | Not built. It saves half, and needs locks or copies on write. |
+| Serialized records in a log, in epoch order | Chosen. A record is parsed when it is first used, and a delta is a copy of the log's tail. |
+
+An idle server with 100,000 groups now has 19 MiB of private memory. There is no measurement from before: 1,000 servers did
+not start. A client used to list the writable groups again after each change of the map, and now applies only the changes. A
+closed or retired group costs it one byte beside its record.
+
 ## Finding a leader
 
 A paused leader does not refuse connections, so a caller that waits for its own timeout stalls for seconds. A short

@@ -79,7 +79,8 @@ A shard four times as large could then never have caught up, so only the limit o
 Starting 2,000 clients in the same instant, on four threads, never finished. Slow handshakes make a client suspect the leader
 and ask the other replicas, which takes more handshakes: the process held up to 19,400 descriptors and spent all its time
 on them. The clients' shared threads are part of the cause, and I did not separate that from the servers' part. The
-benchmark now starts four per thread at a time; `--connect-concurrency 500` reproduces the failure.
+benchmark now starts four per thread at a time; `--connect-concurrency 500` reproduced the failure, whose causes
+[large-clusters.md](large-clusters.md) describes.
 
 The first version of listing ahead was good for one caller and terrible for many. With 128 lookups in flight per client,
 every sixteenth requested the same page, and one shard fell to 3,100-4,800 lookups/s. On the cold store of 10 million files

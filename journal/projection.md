@@ -60,6 +60,20 @@ after each member's turn to report, and now waits until no server is queued. The
 and allocated bytes. I did not time the two changes separately. Until the reports are in, the health is at best `degraded`,
 but rebuilds are planned.
 
+## Client throughput
+
+The costs come from `dcfs bench metadata` on 12 servers with one shard, with each thread's CPU time sampled between its phases.
+
+| Cost | Run | CPU time |
+| --- | --- | --- |
+| Piece threads | 128 files of 32 MiB | 6.17 s to write and 2.40 s to read |
+| Leader, for each stripe | 49,152 stripes of 128 KiB, in files of 12 MiB | 2.92 s to commit and 0.60 s to look up |
+| Leader, for each file | 20,480 empty files from 2,000 sessions | 2.67 s |
+| Leader, for each session | 2,000 idle sessions for 5 s | 2.36 s |
+
+I expected the network to be the limit, as it is for the rebuild. It needs under 3 s for a checkpoint. The limits are two single
+threads: a server's piece thread and a shard's leader. Half of that leader goes to the renewals and polls of idle sessions.
+
 ## Durability
 
 The estimate sums over sequences of drive and server losses, each within the rebuild window of the ones before. With
