@@ -55,8 +55,13 @@ Status replace_text_file(const std::filesystem::path& path, std::string_view tex
 
 Status ensure_directory(const std::filesystem::path& path) {
   std::error_code error;
-  std::filesystem::create_directories(path, error);
-  return error ? make_system_error(error.value(), fmt::format("cannot create directory {}", path.string())) : Status();
+  if (std::filesystem::is_directory(path, error)) return {};
+  const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
+  if (parent != path) DCFS_RETURN_IF_ERROR(ensure_directory(parent));
+  std::filesystem::create_directory(path, error);
+  if (error) return make_system_error(error.value(), fmt::format("cannot create directory {}", path.string()));
+  // A new directory survives a power failure only once its parent is synced.
+  return sync_directory(parent);
 }
 
 Status sync_directory(const std::filesystem::path& path) {
