@@ -16,6 +16,7 @@ Each test failed without its fix.
 | `fuse_change_attributes` discards a reply if another was applied meanwhile | `lseek(SEEK_END)` returned an old size in 144 of 498 calls beside three `stat` loops; `copy_file_range` ended early | `test_seek_to_the_end_sees_each_append_...`, `test_copy_file_range_copies_each_append_...` |
 | A lock's owner is a hash of the address of the open file, and RELEASE is a background request | Two mounts held one exclusive lock | `test_a_delayed_release_keeps_the_lock_of_a_later_open` |
 | `CLOCK_MONOTONIC` stops while a machine is suspended | Leases would outlive a suspension. The test checks only the clock | `TimeIncludesSystemSuspension` |
+| The kernel writes back whole pages of a shared mapping | Another mount's 100 synced bytes became zeros | 12 of the 16 cases of `test_mappings.py` |
 | OpenSSL never updates a key (openssl/openssl issue 23566) | An encrypted connection passed AES-GCM's limit of 2^24.5 records | `TlsStreamsUpdateTheirKeysWhileBothSend` |
 
 **The truncation.** Its SETATTR has the same fields as that of `ftruncate`. The options:
@@ -39,18 +40,38 @@ very next `open`, or not by any of 900 later ones.
 **The key update.** The first version deadlocked with an update before every record: while an update is unsent, `SSL_read` waits to
 write it. The update now starts only on a writable socket.
 
+**The mapping.** `MappedPages` keeps the base of each cached page of a file that is open with `O_RDWR`, and a write-back applies
+only the bytes that differ from it. A READ into the page cache is the one without a lock owner. Each `open` drops the cached pages,
+so no page predates the tracking. The options:
+
+- One write for each run of changed bytes needs no read. But random data has a run every 256 bytes, and an array of numbers one
+  for each element, each of them an extent. Not built.
+- Invalidating a page when its copy is evicted needs no checksums and never fails, but limits the page cache of writable mappings
+  to the size of the copies. Not built.
+- **Chosen:** `FileSystem::update` reads, merges and writes under a write lease and a hold. The file itself supplies the base of a
+  page that still matches its CRC-64, so a single client needs no copy. The exceptions are the pages that its own truncation or
+  hole cuts, whose copies are restored first.
+
+The first version lost an append in one case: Linux 7.3 zeroes the last page beyond its cached size when `fallocate` extends the
+file, without a request, and those zeros looked like stores. The mount now tracks an upper bound of that size. A lower bound
+would drop a single client's stores of zeros.
+
+**Without a test.** `ensure_directory` now syncs the parent of each directory that it creates. Inspections of a calling thread now
+occupy at most four of the eight workers: all eight could wait in `process_vm_readv` for an address space whose owner waits for a
+reply from a worker. Both were found by reading, and neither was reproduced.
+
 ## Not fixed
 
 | Finding | Why |
 | --- | --- |
-| A store to a shared mapping overwrites another client's write or append to that page. Reproduced: 100 synced bytes became zeros | The kernel writes back whole pages. A merge needs a copy of each mapped page. A loud error needs a checksum per page and a read before each write-back, and truncations change cached pages without a request, so it would also refuse valid stores. Not built. |
+| A store that repeats the mapped value is not written, even if another client has changed that byte | The kernel reports dirty pages, not stores. |
+| After a remote shrink and a remote append, this mount's extension of the file can turn the appended bytes of a mapped last page into zeros | The upper bound of the cached size does not fall with a remote shrink. Read only, not reproduced. |
+| The checksums of mapped pages have no limit but the bytes mapped in, of which they take 0.2% | The kernel does not report evictions, and a dropped checksum would fail a single client's store. |
 | `lseek(SEEK_END)` after a remote shrink, beside three `stat` loops: 30 of 300 calls wrong at once, 1 after 1 ms, 0 after 10 ms | No notification lowers the cached size, and the mount cannot see that the kernel has discarded a reply. |
 | The file position after an append omits other clients' appends | `fuse_direct_write_iter` takes it from the cached size without a request, and the reply to WRITE has only a count. |
 | An asynchronous `O_DIRECT` read beyond the cached size returns 0 | Confirmed in `fuse_direct_IO`. No request precedes it, so no error is possible either. |
 | `syncfs` commits nothing | Only virtiofs sets `sync_fs`. |
 | Linux 6.1 refuses every `MAP_SHARED` with `ENODEV` | `fuse_file_mmap` with `FOPEN_DIRECT_IO`. The error is loud, and without that flag reads are wrong ([fuse.md](fuse.md)). |
-| `ensure_directory` does not sync the parents of what it creates | Read only. It affects the first start of a server, and new credentials. |
-| Eight workers in `process_vm_readv` could wait for an address space whose owner waits for a reply from a worker | Read only, not reproduced. |
 | A forked child of a libdcfs process keeps the parent's sockets open until it exits or calls `exec` | Leases do not depend on connections, and servers verify what still arrives. |
 
 ## Checked without a finding

@@ -143,6 +143,17 @@ Task<Result<uint64_t>> FileSystem::write(FileHandle handle, uint64_t offset, Buf
   co_return result;
 }
 
+Task<Status> FileSystem::update(FileHandle handle, uint64_t offset, uint64_t length,
+                                std::function<uint64_t(std::span<uint8_t>)> modify) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
+  const TimePoint start_time = get_time();
+  const auto read_contents = [&] { return components_->reader.read(*state, offset, length, {}); };
+  Status status = co_await state->file->update(*state, offset, length, read_contents, std::move(modify));
+  record_operation(*components_->statistics.mutable_writes(), get_time() - start_time, status.is_ok() ? length : 0,
+                   !status.is_ok());
+  co_return status;
+}
+
 void FileSystem::end_call(InodeId inode, uint64_t thread_id) { components_->files.end_call(inode, thread_id); }
 
 Task<> FileSystem::wait_for_write_admission() { return components_->write_scheduler.wait_for_admission(); }

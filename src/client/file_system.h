@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -60,6 +62,10 @@ class FileSystem {
   // Keeps a reference to `data`, which the caller must not modify afterwards. Returns the offset that it wrote at.
   // Only `data.size()` counts toward the memory limit: from 64 KiB up, `data` should fill most of its allocation.
   Task<Result<uint64_t>> write(FileHandle handle, uint64_t offset, Buffer data, CallContinuation call = {});
+  // An atomic read-modify-write of `length` bytes, also through an appending handle. `modify` is called at most once,
+  // with the contents padded with zeros. It returns the offset after its last change, up to which the file is extended.
+  Task<Status> update(FileHandle handle, uint64_t offset, uint64_t length,
+                      std::function<uint64_t(std::span<uint8_t>)> modify);
   // Tells that the thread's last read or write of `inode` does not continue. Until then, or until a timeout, sync and
   // set_attributes wait for it.
   void end_call(InodeId inode, uint64_t thread_id);

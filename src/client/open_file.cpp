@@ -11,6 +11,8 @@ namespace {
 
 // Attribute changes take no memory reservation, so they are buffered only behind fewer batches than this.
 constexpr size_t kMaxBatchCountForAttributeChanges = 16;
+// An update starts again if its read outlasts its hold.
+constexpr int kMaxUpdateAttemptCount = 16;
 
 bool is_open_for_writing(const HandleState* handle) { return handle->flags.is_writable && !handle->is_closed; }
 bool is_write_hold(const BlockHold& hold) { return hold.kind != BlockHold::Kind::kRead; }
@@ -96,6 +98,45 @@ Task<Result<uint64_t>> OpenFile::write(HandleState& handle, uint64_t offset, Buf
     DCFS_CO_RETURN_IF_ERROR(co_await flush_request(call.thread_id));
   }
   co_return offset;
+}
+
+Task<Status> OpenFile::update(HandleState& handle, uint64_t offset, uint64_t length,
+                              std::function<Task<Result<BufferChain>>()> read_contents,
+                              std::function<uint64_t(std::span<uint8_t>)> modify) {
+  DCFS_CO_RETURN_IF_ERROR(check_writable(handle));
+  DCFS_CO_RETURN_IF_ERROR(check_file_size(offset, length));
+  if (length == 0) co_return Status();
+  const Range blocks = Range{offset, offset + length}.expand_to_blocks();
+  DCFS_CO_ASSIGN_OR_RETURN(WriteReservation reservation, co_await context_.scheduler.reserve(length));
+  const uint64_t update_id = ++last_update_id_;
+  const ScopeExit end_hold([this, update_id] { holds_.end(update_id); });
+  for (int attempt = 0; attempt < kMaxUpdateAttemptCount; ++attempt) {
+    holds_.end(update_id);
+    {
+      const Semaphore::Permit lock = co_await mutex_.acquire();
+      DCFS_CO_RETURN_IF_ERROR(co_await lease_for_read(blocks));
+      holds_.add(update_id, BlockHold::Kind::kRead).range = blocks;
+    }
+    const uint64_t expiry_count = session_.get_expiry_count();
+    DCFS_CO_ASSIGN_OR_RETURN(const BufferChain contents, co_await read_contents());
+    DCFS_CO_RETURN_IF_ERROR(check_writable(handle));
+    if (holds_.find(update_id) == nullptr || !session_.is_valid() || expiry_count != session_.get_expiry_count())
+      continue;
+
+    const Buffer data = Buffer::allocate_zeroed(length);
+    copy_chain(contents, data.get_span());
+    const uint64_t changed_length = modify(data.get_span());
+    if (changed_length == 0) co_return Status();
+    // The unchanged bytes are written too, so that scattered changes make one extent.
+    const uint64_t written_length = std::max<uint64_t>(changed_length, get_total_size(contents));
+    WriteReservation used_reservation;
+    reservation.transfer(used_reservation, written_length);
+    handle.last_write_sequence = ++last_write_sequence_;
+    pipeline_.insert(offset, data.slice(0, written_length), std::move(used_reservation), last_write_sequence_);
+    co_return Status();
+  }
+  co_return make_error(ErrorCode::kIoError, "{} reads at offset {} of inode {} have outlasted their holds",
+                       kMaxUpdateAttemptCount, offset, inode_);
 }
 
 void OpenFile::end_call(uint64_t thread_id) {
@@ -332,8 +373,14 @@ bool OpenFile::try_hold_for_read(uint64_t thread_id, Range range) {
 
 Task<Status> OpenFile::lease_and_hold_for_read(uint64_t thread_id, Range range) {
   const Semaphore::Permit lock = co_await lock_exclusively();
-  // The lease covers everything that the read depends on, so that fetching the extents waits for no other client.
-  // That depends on the size, which another client can reduce before each grant.
+  DCFS_CO_RETURN_IF_ERROR(co_await lease_for_read(range));
+  DCFS_CHECK(try_hold_for_read(thread_id, range));
+  co_return Status();
+}
+
+// The lease covers everything that the read depends on, so that fetching the extents waits for no other client.
+// That depends on the size, which another client can reduce before each grant.
+Task<Status> OpenFile::lease_for_read(Range range) {
   for (Range leased = range.expand_to_blocks();;) {
     DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(leased));
     const uint64_t size = pipeline_.get_committed_size();
@@ -341,7 +388,6 @@ Task<Status> OpenFile::lease_and_hold_for_read(uint64_t thread_id, Range range) 
     if (leased.end <= size || (leased.begin == extended.begin && leased.end == extended.end)) break;
     leased = extended;
   }
-  DCFS_CHECK(try_hold_for_read(thread_id, range));
   co_return Status();
 }
 

@@ -50,6 +50,10 @@ class OpenFile {
 
   // Returns the offset that it wrote at.
   Task<Result<uint64_t>> write(HandleState& handle, uint64_t offset, Buffer data, CallContinuation call);
+  // FileSystem::update(). The bytes are leased and held from `read_contents` until the result is buffered.
+  Task<Status> update(HandleState& handle, uint64_t offset, uint64_t length,
+                      std::function<Task<Result<BufferChain>>()> read_contents,
+                      std::function<uint64_t(std::span<uint8_t>)> modify);
   // The thread's last read or write does not continue.
   void end_call(uint64_t thread_id);
   // Waits until the writes so far are committed. That includes the held blocks, whose calls may continue.
@@ -104,6 +108,7 @@ class OpenFile {
   bool try_buffer_attribute_changes(const proto::SetAttributes::Request& changes);
   void end_write_holds();
   Task<Status> wait_until_writable(Range range);
+  Task<Status> lease_for_read(Range range);
   Task<Status> acquire_lease(Range range, TimePoint deadline);
   Task<Status> clear_set_id_bits();
   void fail_handles(uint64_t first_lost_sequence, const Status& cause);
@@ -114,6 +119,7 @@ class OpenFile {
 
   std::list<HandleState*> handles_;
   uint64_t last_write_sequence_ = 0;
+  uint64_t last_update_id_ = uint64_t{1} << 63;  // An update's hold has this in place of a thread id.
   // Orders writes and attribute changes. Writes at explicit offsets take one unit each, so that they wait for their
   // leases in parallel. Recalls and continued writes take none.
   Semaphore mutex_{kMaxParallelWriteCount};

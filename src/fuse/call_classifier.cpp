@@ -26,20 +26,21 @@ constexpr Duration kMaxRetryDelay = 1ms;
 uint64_t get_page_limit(uint64_t max_length) { return max_length / getpagesize() + 1; }
 
 template <typename Function>
-Task<std::invoke_result_t<Function>> run_on_worker(Function function) {
+Task<std::invoke_result_t<Function>> run_on_worker(Semaphore& workers, Function function) {
+  const Semaphore::Permit permit = co_await workers.acquire();
   const auto result = std::make_shared<std::optional<std::invoke_result_t<Function>>>();
   co_await run_blocking([result, function] { result->emplace(function()); });
   co_return std::move(*result).value();
 }
 
-Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool has_max_length) {
+Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool has_max_length, Semaphore& workers) {
   const bool is_direct = (transfer.flags & O_DIRECT) != 0;
   const TimePoint deadline = get_time() + (is_direct && !has_max_length ? kShortDirectSleepTimeout : kSleepTimeout);
   const auto get_call = [thread_id = transfer.thread_id] { return get_transfer_call(thread_id); };
   std::optional<Duration> initial_cpu_time;
   for (Duration delay{};; delay = std::clamp(2 * delay, kMinRetryDelay, kMaxRetryDelay)) {
     // Only the issuer of an asynchronous request can be in execve(2), where it would block the event loop.
-    Result<TransferCall> call = is_direct ? co_await run_on_worker(get_call) : get_call();
+    Result<TransferCall> call = is_direct ? co_await run_on_worker(workers, get_call) : get_call();
     if (call.get_code() != ErrorCode::kUnavailable || get_time() >= deadline) co_return call;
     if (delay == kMaxRetryDelay) {
       const Duration cpu_time = get_thread_status(transfer.thread_id).cpu_time;
@@ -78,9 +79,9 @@ std::optional<Remainder> find_remainder(const Transfer& transfer, const Transfer
 }
 
 // Returns whether another request of the same call follows, if that is known.
-Task<std::optional<bool>> inspect_call(Transfer transfer, uint64_t max_length) {
+Task<std::optional<bool>> inspect_call(Transfer transfer, uint64_t max_length, Semaphore& workers) {
   const bool has_max_length = transfer.length == max_length;
-  const Result<TransferCall> call = co_await wait_for_call(transfer, has_max_length);
+  const Result<TransferCall> call = co_await wait_for_call(transfer, has_max_length, workers);
   if (!call.is_ok() || call->is_write != transfer.is_write) co_return std::nullopt;
   const bool is_direct = (transfer.flags & O_DIRECT) != 0;
   if (!has_max_length && !is_direct) {
@@ -89,18 +90,19 @@ Task<std::optional<bool>> inspect_call(Transfer transfer, uint64_t max_length) {
     if (!call->is_vectored || max_page_count < get_page_limit(max_length)) co_return false;
   }
   const auto find = [transfer, call = *call] { return find_remainder(transfer, call); };
-  const std::optional<Remainder> remainder = is_direct || call->is_vectored ? co_await run_on_worker(find) : find();
+  const std::optional<Remainder> remainder =
+      is_direct || call->is_vectored ? co_await run_on_worker(workers, find) : find();
   if (!remainder) co_return std::nullopt;
   if (remainder->is_empty || !remainder->is_in_new_page) co_return !remainder->is_empty;
   // At a bad address, the call ends with a short count and without a further request.
-  co_return co_await run_on_worker([transfer, address = remainder->address] {
+  co_return co_await run_on_worker(workers, [transfer, address = remainder->address] {
     return may_access_memory(transfer.thread_id, address, /*is_written=*/!transfer.is_write);
   });
 }
 
 }  // namespace
 
-Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length) {
+Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length, Semaphore& workers) {
   CallContinuation call{.thread_id = transfer.thread_id,
                         .has_max_length = transfer.length == max_length,
                         .get_thread_status = get_thread_status};
@@ -110,7 +112,7 @@ Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length) 
   // A cut request has a byte in each of its pages.
   const bool may_be_cut = transfer.length >= get_page_limit(max_length);
   if (transfer.thread_id == 0 || !may_be_cut || !(ends_inside_block || is_append)) co_return call;
-  const std::optional<bool> continues = co_await inspect_call(transfer, max_length);
+  const std::optional<bool> continues = co_await inspect_call(transfer, max_length, workers);
   call.will_continue = continues.value_or(false);
   call.may_continue = continues.value_or(ends_inside_block || transfer.length >= kMinCutAppendLength);
   co_return call;

@@ -2,6 +2,7 @@
 
 #include "client/call_continuation.h"
 #include "common/ids.h"
+#include "runtime/synchronization.h"
 #include "runtime/task.h"
 
 namespace dcfs::fuse {
@@ -19,9 +20,14 @@ struct Transfer {
   uint64_t appended_length = 0;  // Of an append: the bytes in the earlier requests of its call.
 };
 
+// An inspection can block its worker thread on the lock of an address space, whose owner may wait for a reply that
+// needs a worker. So inspections may occupy only this many of the event loop's eight.
+inline constexpr uint64_t kMaxInspectionWorkerCount = 4;
+
 // The kernel cuts a call at `max_length`, and a vectored call also after about 256 segments. No field of a request says
 // whether it is the last, so this compares it with the arguments of the call in which its thread sleeps. If those are
-// unavailable, as for io_uring, the result only says that the call may continue.
-Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length);
+// unavailable, as for io_uring, the result only says that the call may continue. `workers` has
+// kMaxInspectionWorkerCount units.
+Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length, Semaphore& workers);
 
 }  // namespace dcfs::fuse

@@ -81,6 +81,7 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
   file.direct_io = true;
   // The kernel then drops the pages that mmap, splice and sendfile have cached.
   file.keep_cache = false;
+  if ((file.flags & O_ACCMODE) == O_RDWR) pages_.add_handle(inode, handle);
   if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {
     open_files_[handle].flags = flags;
     if (attributes != nullptr) sizes_.record_reply(*attributes);
@@ -91,6 +92,7 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
     }
     co_return {};
   }
+  pages_.remove_handle(inode, handle);
   co_return co_await file_system_.close(handle);
 }
 
@@ -106,7 +108,7 @@ auto FileOperations::register_end(const Transfer& transfer) {
 }
 
 Task<CallContinuation> FileOperations::begin_transfer(Transfer transfer) {
-  const CallContinuation call = co_await classify_request(transfer, channel_.get_max_io_size());
+  const CallContinuation call = co_await classify_request(transfer, channel_.get_max_io_size(), inspection_workers_);
   // The parts of an asynchronous call arrive in parallel. One that starts inside a block must find the hold that the
   // previous part leaves.
   while (unaligned_ends_.contains({transfer.thread_id, transfer.inode, transfer.offset})) {
@@ -122,6 +124,8 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
   const auto registration = register_end(transfer);
   const CallContinuation call = co_await begin_transfer(transfer);
   DCFS_CO_ASSIGN_OR_RETURN(const BufferChain data, co_await file_system_.read(file.fh, offset, length, call));
+  // Only a read into the page cache has no lock owner.
+  if (file.lock_owner == 0) pages_.record_read(inode, offset, length, data, sizes_.get_max_size(inode));
   // A lone reader waits for the copy in any case, and would only lose a wake-up to the worker.
   if (active_read_count_ > 1 && get_total_size(data) >= kMinOffloadedReplySize) {
     co_await channel_.reply_data_from_worker(request, data);
@@ -133,12 +137,17 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
 
 Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::WritePayload payload, off_t offset,
                                    fuse_file_info file) {
-  // These are the flags of this call, with those of F_SETFL and pwritev2().
-  const int flags = file.writepage ? 0 : file.flags;
   const size_t length = payload.data.size();
+  if (file.writepage) {
+    DCFS_CO_RETURN_IF_ERROR(co_await pages_.write_back(inode, file.fh, offset, std::move(payload.data)));
+    fuse_reply_write(request.release(), length);
+    co_return {};
+  }
+  // These are the flags of this call, with those of F_SETFL and pwritev2().
+  const int flags = file.flags;
   Transfer transfer = describe_transfer(request, inode, offset, length, flags);
   transfer.is_write = true;
-  if (file.writepage) transfer.thread_id = 0;
+  sizes_.record_write(inode, transfer.get_end());
   truncations_.record_write(inode, file.fh, static_cast<pid_t>(transfer.thread_id), flags);
   std::optional<Transfer>& cut_append = open_files_.at(file.fh).cut_append;
   const std::optional<Transfer> previous = (flags & O_APPEND) ? std::exchange(cut_append, {}) : std::nullopt;
@@ -149,7 +158,7 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await get_write_handle(inode, file.fh, flags & O_APPEND));
   CallContinuation call = co_await begin_transfer(transfer);
   // The kernel locks the inode for a whole write call, and exclusively for an append.
-  call.excludes_appends = !file.writepage;
+  call.excludes_appends = true;
   call.must_clear_set_id = payload.must_clear_set_id;
   call.is_synchronous = (flags & O_DSYNC) != 0;
   DCFS_CO_RETURN_IF_ERROR(co_await file_system_.write(handle, offset, std::move(payload.data), call));
@@ -185,12 +194,19 @@ Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode,
   proto::SetAttributes::Request changes;
   changes.set_inode_id(inode);
   changes.set_clear_set_id_bits(request.get_caller().uid != 0);
-  if (!(mode & FALLOC_FL_KEEP_SIZE)) changes.set_minimum_size(offset + length);
+  if (!(mode & FALLOC_FL_KEEP_SIZE)) {
+    changes.set_minimum_size(offset + length);
+    sizes_.record_write(inode, offset + length);
+  }
   if (mode & kZeroingModes) {
     changes.mutable_punch_hole()->set_begin(offset);
     changes.mutable_punch_hole()->set_end(offset + length);
+    co_await pages_.restore_copy(inode, offset);
+    co_await pages_.restore_copy(inode, offset + length);
   }
-  co_return (co_await file_system_.set_attributes(std::move(changes))).get_status();
+  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.set_attributes(std::move(changes)));
+  if (mode & kZeroingModes) pages_.record_hole(inode, offset, offset + length);
+  co_return {};
 }
 
 Task<Status> FileOperations::sync(Request& request, InodeId inode, int, fuse_file_info file) {
@@ -215,6 +231,7 @@ Task<Status> FileOperations::release(Request&, InodeId inode, fuse_file_info fil
   if (open_files_.at(file.fh).flags.is_writable) {
     sizes_.end_use(inode, KernelSizeKeeper::Use::kWritableHandle);
     truncations_.remove_writable_handle(inode, file.fh);
+    pages_.remove_handle(inode, file.fh);
   }
   const std::optional<FileHandle> second_handle = open_files_.extract(file.fh).mapped().second_handle;
   Status status = co_await locks_.release_open_file_locks(inode, file);

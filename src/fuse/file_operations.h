@@ -14,8 +14,13 @@ namespace dcfs::fuse {
 class FileOperations {
  public:
   FileOperations(FileSystem& file_system, Channel& channel, LockOperations& locks, KernelSizeKeeper& sizes,
-                 TruncationGuard& truncations)
-      : file_system_(file_system), channel_(channel), locks_(locks), sizes_(sizes), truncations_(truncations) {}
+                 TruncationGuard& truncations, MappedPages& pages)
+      : file_system_(file_system),
+        channel_(channel),
+        locks_(locks),
+        sizes_(sizes),
+        truncations_(truncations),
+        pages_(pages) {}
 
   Task<Status> open(Request& request, InodeId inode, fuse_file_info file);
   Task<Status> create(Request& request, InodeId directory, std::string name, mode_t mode, fuse_file_info file);
@@ -31,7 +36,7 @@ class FileOperations {
  private:
   struct OpenFile {
     OpenFlags flags;
-    // A handle with the opposite of `flags.is_append`, for writes after F_SETFL and for the write-back of mappings.
+    // A handle with the opposite of `flags.is_append`, for writes after F_SETFL.
     std::optional<FileHandle> second_handle;
     // The last append request, if its call will continue. The kernel runs one append call at a time on an inode.
     std::optional<Transfer> cut_append;
@@ -53,8 +58,10 @@ class FileOperations {
   LockOperations& locks_;
   KernelSizeKeeper& sizes_;
   TruncationGuard& truncations_;
+  MappedPages& pages_;
   // The kernel releases a handle only after its other requests have their replies.
   std::map<FileHandle, OpenFile> open_files_;
+  Semaphore inspection_workers_{kMaxInspectionWorkerCount};
   size_t active_read_count_ = 0;
   // The requests in progress that end inside a block, by thread id, inode and end offset.
   std::multiset<std::tuple<uint64_t, InodeId, uint64_t>> unaligned_ends_;

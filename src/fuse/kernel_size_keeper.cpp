@@ -1,6 +1,7 @@
 #include "fuse/kernel_size_keeper.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace dcfs::fuse {
 namespace {
@@ -24,7 +25,25 @@ void KernelSizeKeeper::record_reply(const proto::Attributes& attributes) {
 }
 
 void KernelSizeKeeper::record_empty_file(InodeId inode) {
-  if (const auto file = cached_files_.find(inode); file != cached_files_.end()) file->second.min_size = 0;
+  const auto file = cached_files_.find(inode);
+  if (file == cached_files_.end()) return;
+  file->second.min_size = 0;
+  // A write through another handle may be in progress.
+  if (!used_files_.contains(inode)) file->second.max_size = 0;
+}
+
+void KernelSizeKeeper::record_write(InodeId inode, uint64_t end) {
+  const auto file = cached_files_.find(inode);
+  if (file != cached_files_.end()) file->second.max_size = std::max(file->second.max_size, end);
+}
+
+void KernelSizeKeeper::record_truncation(InodeId inode, uint64_t size) {
+  if (const auto file = cached_files_.find(inode); file != cached_files_.end()) file->second.max_size = size;
+}
+
+uint64_t KernelSizeKeeper::get_max_size(InodeId inode) const {
+  const auto file = cached_files_.find(inode);
+  return file == cached_files_.end() ? std::numeric_limits<uint64_t>::max() : file->second.max_size;
 }
 
 KernelSizeKeeper::CachedFile& KernelSizeKeeper::update_cached_file(const proto::Attributes& attributes,
@@ -33,6 +52,7 @@ KernelSizeKeeper::CachedFile& KernelSizeKeeper::update_cached_file(const proto::
       cached_files_.try_emplace(attributes.inode_id(), CachedFile{initial_size, get_permissions(attributes)})
           .first->second;
   file.min_size = std::min(file.min_size, attributes.size());
+  file.max_size = std::max(file.max_size, attributes.size());
   return file;
 }
 

@@ -31,6 +31,12 @@ class KernelSizeKeeper {
   void record_reply(const proto::Attributes& attributes);
   // For an open with O_TRUNC.
   void record_empty_file(InodeId inode);
+  // Call it before a write or an allocation that ends at `end`.
+  void record_write(InodeId inode, uint64_t end);
+  // The kernel runs no write on the inode during a truncation.
+  void record_truncation(InodeId inode, uint64_t size);
+  // Returns an upper bound of the kernel's cached size. It stays too high after another client's truncation.
+  uint64_t get_max_size(InodeId inode) const;
   void forget_inode(InodeId inode) { cached_files_.erase(inode); }
 
  private:
@@ -46,6 +52,7 @@ class KernelSizeKeeper {
   struct CachedFile {
     uint64_t min_size = 0;    // Of the last raise and the replies since.
     Permissions permissions;  // Of the last reply to GETATTR, or else of the first reply.
+    uint64_t max_size = 0;    // Of the replies and writes since the last truncation through this mount.
   };
 
   // Adds an entry with `initial_size` if there is none.

@@ -86,11 +86,13 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
   // The kernel asks for this itself only if the mode that it saw last has the bits.
   changes.set_clear_set_id_bits(changes.has_size() && request.get_caller().uid != 0);
   const bool is_truncation = changes.has_size();
+  if (is_truncation) co_await pages_.restore_copy(inode, changes.size());
   if (is_truncation) sizes_.begin_use(inode, KernelSizeKeeper::Use::kTruncation);
   const client::ScopeExit end_truncation([this, inode, is_truncation] {
     if (is_truncation) sizes_.end_use(inode, KernelSizeKeeper::Use::kTruncation);
   });
   DCFS_CO_ASSIGN_OR_RETURN(const auto attributes, co_await file_system_.set_attributes(std::move(changes)));
+  if (is_truncation) sizes_.record_truncation(inode, values.st_size);
   sizes_.record_reply(attributes);
   request.reply_attributes(attributes);
   co_return {};

@@ -3,6 +3,7 @@
 #include "client/file_system.h"
 #include "fuse/directory_nodes.h"
 #include "fuse/kernel_size_keeper.h"
+#include "fuse/mapped_pages.h"
 #include "fuse/truncation_guard.h"
 
 namespace dcfs::fuse {
@@ -14,8 +15,8 @@ namespace dcfs::fuse {
 class NamespaceOperations {
  public:
   NamespaceOperations(FileSystem& file_system, KernelSizeKeeper& sizes, TruncationGuard& truncations,
-                      DirectoryNodes& nodes)
-      : file_system_(file_system), sizes_(sizes), truncations_(truncations), nodes_(nodes) {}
+                      MappedPages& pages, DirectoryNodes& nodes)
+      : file_system_(file_system), sizes_(sizes), truncations_(truncations), pages_(pages), nodes_(nodes) {}
 
   Task<Status> lookup(Request& request, NodeId directory, std::string name);
   Task<Status> get_attributes(Request& request, NodeId node, fuse_file_info file);
@@ -45,6 +46,7 @@ class NamespaceOperations {
   FileSystem& file_system_;
   KernelSizeKeeper& sizes_;
   TruncationGuard& truncations_;
+  MappedPages& pages_;
   DirectoryNodes& nodes_;
 };
 

@@ -56,8 +56,9 @@ Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_sys
   std::unique_ptr<RequestServer> server(new RequestServer(file_system));
   DCFS_ASSIGN_OR_RETURN(server->channel_, Channel::mount(mount_point, fuse_options, make_callbacks(), server.get()));
   server->sizes_.emplace(*server->channel_);
-  server->names_.emplace(file_system, *server->sizes_, server->truncations_, server->nodes_);
-  server->files_.emplace(file_system, *server->channel_, server->locks_, *server->sizes_, server->truncations_);
+  server->names_.emplace(file_system, *server->sizes_, server->truncations_, server->pages_, server->nodes_);
+  server->files_.emplace(file_system, *server->channel_, server->locks_, *server->sizes_, server->truncations_,
+                         server->pages_);
   return server;
 }
 

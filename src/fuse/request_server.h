@@ -19,7 +19,7 @@ class RequestServer {
 
  private:
   explicit RequestServer(FileSystem& file_system)
-      : file_system_(file_system), directories_(file_system), locks_(file_system) {}
+      : file_system_(file_system), pages_(file_system), directories_(file_system), locks_(file_system) {}
 
   static fuse_lowlevel_ops make_callbacks();
   // Starts `kOperation`, a function of the member `kGroup`, with copies of a callback's arguments.
@@ -34,6 +34,7 @@ class RequestServer {
   std::unique_ptr<Channel> channel_;
   std::optional<KernelSizeKeeper> sizes_;
   TruncationGuard truncations_;
+  MappedPages pages_;
   DirectoryNodes nodes_;
   std::optional<NamespaceOperations> names_;
   DirectoryOperations directories_;
