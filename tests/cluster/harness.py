@@ -50,6 +50,15 @@ def make_data(size, seed):
     return random.Random(seed).randbytes(size)
 
 
+def compute_crc32c(data):
+    value = 0xFFFFFFFF
+    for byte in data:
+        value ^= byte
+        for _ in range(8):
+            value = value >> 1 ^ (0x82F63B78 if value & 1 else 0)
+    return value ^ 0xFFFFFFFF
+
+
 def kill_processes(pids):
     """Sends SIGKILL to all of the processes, then waits for them to end."""
     descriptors = []

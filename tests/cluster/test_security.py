@@ -12,7 +12,7 @@ import threading
 from pathlib import Path
 
 import pytest
-from harness import KIB, MIB, REPOSITORY, make_data, run_dcfs, wait_until
+from harness import KIB, MIB, REPOSITORY, compute_crc32c, make_data, run_dcfs, wait_until
 
 CONTROL_HELLO = b"DCFS\x01\x00\x01\x00"
 FRAME_HEADER = struct.Struct("<BBHIIIQQ")
@@ -25,15 +25,6 @@ CLIENT_METHODS = """
     Remove Rename RenewSession ReportClientStatistics SetAttributes SetExtendedAttribute SetLock VerifyPieces
     WaitForRecalls WatchManagerMap WatchMap WritePiece
 """
-
-
-def compute_crc32c(data):
-    value = 0xFFFFFFFF
-    for byte in data:
-        value ^= byte
-        for _ in range(8):
-            value = value >> 1 ^ (0x82F63B78 if value & 1 else 0)
-    return value ^ 0xFFFFFFFF
 
 
 def compute_method_id(name):

@@ -1,0 +1,49 @@
+"""Data of every released format version opens, and that of a newer one is refused."""
+
+import hashlib
+import os
+import struct
+from pathlib import Path
+
+from cluster_image import describe_tree, extract_image
+from harness import KIB, MIB, compute_crc32c, make_data
+
+IMAGES = sorted(Path(__file__).with_name("images").glob("format-*.tar.xz"))
+
+
+# One test for all images, because they use the same ports.
+def test_every_released_image_opens_whole(prepare_cluster):
+    assert IMAGES
+    for image in IMAGES:
+        cluster = prepare_cluster()
+        expected = extract_image(image, cluster.directory)
+        cluster.run_cluster_command("up")
+        mount = cluster.mount()
+        assert describe_tree(mount) == expected
+        cluster.wait_until_healthy()
+        cluster.run_client_command("fsck")
+        assert cluster.get_status()["servers"][0]["drives"][0]["state"] == "up"
+
+        data = make_data(3 * MIB, seed=1)
+        (mount / "new").write_bytes(data)
+        cluster.destroy_servers(0, 5)
+        description = describe_tree(cluster.mount())
+        assert description.pop("new")["sha256"] == hashlib.sha256(data).hexdigest()
+        assert description == expected
+        cluster.shut_down()
+
+
+def test_a_drive_of_a_newer_version_is_refused_and_left_unchanged(cluster):
+    cluster.kill_servers(4)
+    drive = Path(cluster.get_servers()[4]["drives"][0])
+    with open(drive, "r+b", buffering=0) as file:
+        for offset in (0, drive.stat().st_size - 4 * KIB):
+            superblock = bytearray(os.pread(file.fileno(), 4 * KIB, offset))
+            struct.pack_into("<I", superblock, 16, 2)
+            struct.pack_into("<I", superblock, 0, compute_crc32c(superblock[4:]))
+            os.pwrite(file.fileno(), superblock, offset)
+    contents = drive.read_bytes()
+    result = cluster.run_cluster_command("start", "--server", 4, check=False)
+    assert result.returncode == 1
+    assert "server-4/drive-0: the drive has format version 2" in result.stderr
+    assert drive.read_bytes() == contents
