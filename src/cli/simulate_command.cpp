@@ -145,7 +145,8 @@ void add_client_options(CLI::App& command, projection::ClientOptions& clients) {
   };
   add_number("--clients", clients.client_count, "Hosts that read and write");
   add_number("--client-cores", clients.cores_per_client, "Cores that each of them can give to dcfs");
-  add_size_option(command, "--client-network-bandwidth", clients.client_network_bandwidth, "For each client and direction");
+  add_size_option(command, "--client-network-bandwidth", clients.client_network_bandwidth,
+                  "For each client and direction");
   add_number("--writers", clients.writer_count, "Files in a checkpoint");
   add_number("--checkpoint-directories", clients.checkpoint_directory_count, "Directories that share them");
   add_number("--piece-threads", clients.piece_threads_per_server, "Threads of a server that move pieces");
@@ -190,7 +191,8 @@ void add_simulate_command(CLI::App& app) {
   constexpr uint32_t kMaxDriveCount = 128;
   const auto arguments = std::make_shared<SimulateArguments>();
   ProjectionOptions& options = arguments->options;
-  CLI::App& command = *app.add_subcommand("simulate", "Project throughput, rebuild times and durability, by default at 20 PB");
+  CLI::App& command =
+      *app.add_subcommand("simulate", "Project throughput, rebuild times and durability, by default at 20 PB");
   command.add_option("--servers", options.server_count, "The number of servers")
       ->check(CLI::Range(1U, kMaxServerCount));
   command.add_option("--drives", options.drives_per_server, "Drives per server")->check(CLI::Range(1U, kMaxDriveCount));

@@ -225,9 +225,8 @@ void RaftCore::become_leader(std::set<BootId> confirmed_boot_ids, TimePoint now)
   election_.reset();
   is_recovering_ = false;
   leader_id_ = identity_.replica_id;
-  leader_.emplace(
-      identity_, storage_, detector_, std::move(confirmed_boot_ids),
-      SlownessDetector(std::exchange(slow_handover_count_, 0), now));
+  leader_.emplace(identity_, storage_, detector_, std::move(confirmed_boot_ids),
+                  SlownessDetector(std::exchange(slow_handover_count_, 0), now));
   next_tick_time_ = now + kHeartbeatInterval;
 }
 

@@ -11,8 +11,8 @@ namespace dcfs::bench {
 struct WorkloadContext {
   RunState& run;
   const ThroughputOptions& options;
-  MountList mounts;  // They have cached nothing.
-  FileSet files;     // What the workload reads, or is to create.
+  MountList mounts;       // They have cached nothing.
+  FileSet files;          // What the workload reads, or is to create.
   double start_time = 0;  // A workload may move it past its own preparation.
   std::atomic<uint64_t> transferred_bytes = 0;
   nlohmann::ordered_json details = nlohmann::ordered_json::object();  // Figures that only this workload has.
