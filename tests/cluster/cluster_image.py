@@ -1,7 +1,7 @@
 """A stopped cluster in an archive, with a description of every file in it.
 
 `python3 tests/cluster/cluster_image.py ARCHIVE` writes one with the current build. Each format version has one image
-in images/, which is never rewritten. Its credentials belong to that image alone.
+in images/, which is never rewritten once that version is released. Its credentials belong to that image alone.
 """
 
 import hashlib

@@ -1,4 +1,4 @@
-"""Data of every released format version opens, and that of a newer one is refused."""
+"""The stored image of each format version opens, and a newer version is refused."""
 
 import hashlib
 import os
@@ -12,7 +12,7 @@ IMAGES = sorted(Path(__file__).with_name("images").glob("format-*.tar.xz"))
 
 
 # One test for all images, because they use the same ports.
-def test_every_released_image_opens_whole(prepare_cluster):
+def test_every_image_opens_whole(prepare_cluster):
     assert IMAGES
     for image in IMAGES:
         cluster = prepare_cluster()
