@@ -46,6 +46,10 @@ marked quiet, they are single runs at raised priority on a machine that other wo
 | Packing 32 or more runs at once | 0.59; quiet 0.52 | 3.4; 3.8 |
 | No recall for `stat` of a single active writer either, and a clock that starts once the threads exist | 0.78 | 0.85 |
 
+On a quiet machine, three alternating runs gave 0.39, 0.52 and 0.56 for `a2047ea`, whose clock includes the threads' creation, and
+0.83, 0.83 and 0.82 for the result. The longest `write` fell from 3.4-5.5 s to 1.2-1.5 s. A file for each writer was at 0.85 there
+without any change aimed at it: the earlier 0.44 was the busy machine.
+
 **Narrow recalls.** A grant reaches to the next lease, so nearly every new writer lands in another mount's lease. The shard now
 recalls only the requested blocks, and the holder adds what follows them, up to its own next writer. Nothing is flushed unless two
 writers share a block. Exact grants would avoid the recall, but cost a log entry for every call.
@@ -105,3 +109,24 @@ A durable create is two Raft rounds, one round of piece writes and about twenty 
 cannot exceed eight times the rate of one, so 4,000 per second needs 2 ms per file even under load. That takes removing a round:
 creating the name together with the first commit, under an exclusive lease on the directory. A name would then not be durable when
 `open` returns, so it was not built.
+
+The final comparison with `a2047ea`, which spans all other changes of the same period too. Quiet machine, 24 servers, three
+alternating runs, per second:
+
+| | `a2047ea` | Now |
+| --- | --- | --- |
+| Durable creates, 8 processes | 1,555, 1,641, 1,528 | 1,653, 1,618, 1,649 |
+| Creates in one directory | 1,225, 1,385, 1,376 | 1,832, 1,789, 1,968 |
+| Listing 3,200 entries | 128,000, 128,000, 113,000 | 89,000, 94,000, 103,000 |
+| `cp -a` | 300, 299, 294 | 286, 289, 303 |
+| `tar x` | 303, 308, 306 | 266, 263, 260 |
+| `git clone` | 253, 312, 252 | 256, 244, 280 |
+| `diff -r` | 721, 746, 657 | 596, 620, 650 |
+| `rm -r` | 634, 676, 599 | 584, 598, 617 |
+
+One process gained nothing, and `tar x`, `diff -r` and the short listing are 14 to 26% slower. I have not found which change did that.
+
+## Listing
+
+A listing read and leased every entry's inode, far more than the client's cache holds. Without attributes after 32,768 entries that no
+lookup follows, a million entries took 3.6 s through a mount instead of 24 s, one run each on a busy machine.
