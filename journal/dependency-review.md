@@ -56,6 +56,15 @@ The first version lost an append in one case: Linux 7.3 zeroes the last page bey
 file, without a request, and those zeros looked like stores. The mount now tracks an upper bound of that size. A lower bound
 would drop a single client's stores of zeros.
 
+The copies and the read before each write-back slow large stores by about a third. These are ranges of six passes over 512 MiB, in
+three alternating runs on a 32-core machine with a load average near 60:
+
+| MB/s | Before | After |
+| --- | --- | --- |
+| Fill a sparse file and `msync` | 307 to 434 | 199 to 288 |
+| Overwrite it and `msync` | 320 to 386 | 210 to 268 |
+| Copy from a read-only mapping on another mount | 555 to 691 | 551 to 865 |
+
 **Without a test.** `ensure_directory` now syncs the parent of each directory that it creates. Inspections of a calling thread now
 occupy at most four of the eight workers: all eight could wait in `process_vm_readv` for an address space whose owner waits for a
 reply from a worker. Both were found by reading, and neither was reproduced.
