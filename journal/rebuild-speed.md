@@ -104,9 +104,111 @@ reopens such a drive with its pieces when it responds.
 **`IsNearTheLimitOfThreeDrivesPerServer` is not as strict.** It got three times the data and four times the bandwidth after
 it failed. On its first workload, 6 rebuilt pieces per drive, the system now gives 1.18 to 1.22 over four seeds instead of
 1.22 to 1.28, against a bound of 1.2. Minimum windows of 3 and 6 stripes, 32 candidate tasks and spare factors of 1 to 4 all
-stayed within 1.15 to 1.26. The busiest drive's 12% and the index traffic's 4% leave almost no margin. It is a miss, and is
-kept with its bound as `DISABLED_IsNearTheLimitWithFewPiecesPerDrive`.
+stayed within 1.15 to 1.26. The busiest drive's 12% and the index traffic's 4% leave almost no margin. It was a miss, and was
+kept with its bound as the disabled `IsNearTheLimitWithFewPiecesPerDrive`, until [the plan became exact](#an-exact-plan).
 
 **`AnOldDiskRegainsItsPiecesAndLosesItsGarbage` is as strict in its result, but not in time.** The failing version was
 never committed. The present one demands the exact byte count and survival of two more losses, but waits up to a minute for
 the bytes. The shorter wait was wrong: a stripe may be declared garbage only after its id range has closed.
+
+## Where the readers' p99 came from
+
+On a quiet machine the rebuild's p99 was still over 1.5 times the healthy one in a third of the runs or more. Temporary
+probes timed each stage of a read, and every turn of an event loop over 0.7 ms. The runs have 24 servers with 512 MiB each,
+Clay, and readers at 20%. The first row is of the version before this section.
+
+| Version | Rebuild p99 over healthy p99 | Long turns of all data threads in the rebuild's first second |
+| --- | --- | --- |
+| Handshakes when the rebuild starts | 2.45, 3.27 | 4.0 and 6.5 s |
+| Connections in advance, decoding on worker threads, allocated drive files; huge pages in all processes | 2.12, 1.58, 1.33 | 0.47 and 0.25 s in the last two |
+| The same without huge pages | 1.17, 1.32 | 0.17 and 0.21 s |
+
+The three changes of the second row were measured only together, and the host was busier during the first row.
+
+**The scheduler was not the cause.** After the first second, the p99 at the drive was 7.1 ms against 6.1 ms healthy, which is the
+two slices. The first second has a fifth of the phase's reads, so it alone set the p99. Its 1,000 handshakes take about 1 ms
+per step on the thread that serves reads. The stalls also look like completion latency to the scheduler, whose quantum grew
+from 0.5 ms to 3 or 4 ms. `PeerConnector` now opens those connections in advance, one every 50 ms. Opening them during the grace
+period was rejected, because a failed drive has none.
+
+**Huge pages** had been added for streams in the meantime. A page is collapsed after 32 reuses, which a server reaches during its
+first rebuild, and one `MADV_COLLAPSE` took up to 24 ms on the data thread. Servers now disable them. Mounts keep them: with
+them, the p99 during a checkpoint was 20.0 and 16.3 ms, and without them 23.1 and 25.1 ms. What servers lose in throughput was
+not measured.
+
+**The p99 during a checkpoint** is not made at the drives either, where it is 7 to 8 ms. A fetch takes 8 to 13 ms, the client's
+whole read 9 to 18 ms, and the application's 16 to 22 ms. The mounts' threads then have turns of up to 8 ms, while 32 writers
+fill their buffers at the speed of memory. First-touch faults are the suspected cause. Pacing that burst was not tried.
+
+## A survivor that is known to be slow
+
+With a rebuild of about a second, the ratio was 2.9 to 3.1 in the simulation too. The slow drive got its share of the tasks
+and the first window of every worker, and the corrections take 1 s (moving a task) and 2 s (a hedge). Its scheduler had
+measured its bandwidth long before. Heartbeats now report that, and a drive under a quarter of the median is no destination
+and the last source. Clay decodes instead of repairing if exactly one helper is slow.
+
+| Simulated, seeds 1 to 3 | Before | After |
+| --- | --- | --- |
+| Clay | 3.07, 3.05, 2.87 | 1.03, 1.02, 1.03 |
+| Reed-Solomon | | 1.12, 1.20, 1.21 |
+
+## Many servers
+
+Simulated: 128 servers at 512 KiB/s, 800 lost pieces of 32 KiB, Reed-Solomon, one seed. The ratio was 1.80, and is 1.25 with
+all changes. Each row removes one of them.
+
+| Without | Limit ratio | Drive traffic over 9 x the lost bytes |
+| --- | --- | --- |
+| Nothing | 1.25 | 1.13 |
+| The rule that a straggler lags by three tasks | 1.43 | 1.23 |
+| Rebuilt pieces are written before queued rebuild reads | 1.34 | 1.14 |
+
+With six pieces per worker, ordinary differences looked like stragglers, and each move discarded reads in flight.
+
+**Wrong guess:** that the seals' journal blocks were most of the index traffic. Sealing all groups with a task at once, from the
+map, gave 0.111 of the rebuild's bytes against 0.110, because the group commit already batches them. It was removed.
+
+On real processes the doublings from 16 to 128 servers went from 2.04, 1.74 and 1.50, on a loaded machine, to 1.99, 2.09 and 1.85.
+
+## An exact plan
+
+`IsNearTheLimitWithFewPiecesPerDrive` has 6 rebuilt pieces per drive. The plan's busiest drive was 7.7% over the mean, because
+a task's allowance of 64 KiB made each empty group count as half a piece. With 1 KiB it is 2.3% over. That alone gained nothing,
+since workers left the plan for any shorter queue. The last five rows have a minimum window of 3 stripes plus one for each drive.
+
+| A spare source is read if another's wait exceeds | Limit ratio, seeds 1 to 4 | Busiest drive | Worker test with a slow source that the plan does not know |
+| --- | --- | --- | --- |
+| 1.2 times its own, with the old allowance (seeds 1 to 3) | 1.24, 1.19, 1.20 | 1.09 to 1.16 | 1.06 |
+| Its own plus 0.25 s | 1.19, 1.17, 1.19, 1.19 | 1.09 to 1.11 | |
+| Its own plus 5 s | 1.17, 1.25, 1.13, 1.25 | 1.03 | |
+| Its own plus 2.5 s | 1.15, 1.16, 1.09, 1.21 | 1.02 to 1.05 | **1.33** |
+| Its own plus 2 median waits | 1.17, 1.32, 1.16, 1.28 | 1.08 to 1.11 | 1.06 |
+| Its own plus 2 median waits and 0.2 s | 1.15, 1.20, 1.13, 1.22 | 1.05 to 1.09 | 1.06 |
+| **Its own plus 2 median waits and 0.5 s** | 1.13, 1.22, 1.12, 1.19 | 1.04 to 1.08 | 1.07 |
+| Its own plus 2 median waits and 1 s | 1.19, 1.22, 1.10, 1.22 | 1.04 to 1.08 | 1.07 |
+
+The test, which is seed 1, passes unchanged and is enabled. One seed of four still misses 1.2, so a change to the order of events
+can fail it. A minimum window of 6 stripes on every server failed both tests with the network as the limit (1.28 and 0.77).
+Choosing the spares again after the whole loss was planned left the plan's balance as it was.
+
+## Processor cost
+
+`perf` on the servers during an unthrottled rebuild of 1 GiB, at 18.8 CPU-s per rebuilt GB, before the changes above:
+
+| Share | Work |
+| --- | --- |
+| 25% | `preadv` from the tmpfs drives. 15 points of it move pages to the active list, under one lock, on their first read. |
+| 19% | TCP |
+| 11% | Handshakes, which are now made in advance |
+| 15% | The control threads: Raft and map updates for about 1,000 tasks |
+| 7% | First-touch faults of buffers |
+| 6% | `pwritev` |
+| 6% | Decoding and checksums |
+
+The first and the sixth would be direct I/O on flash. Nothing here was optimized further, and the goal is missed.
+
+## Flapping for less than the rebalancer's threshold
+
+Two servers that were down together for 3 s were rebuilt urgently, but scored under 0.25. Their slots moved back, and the next
+flap rebuilt them again: 9.1 MB for 5.6 MB stored. An outage now leaves a score of at least 0.5, which is one half-life above
+the threshold. Adding 0.5 for each was rejected, since three restarts would then start a probation.
