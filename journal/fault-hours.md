@@ -42,6 +42,23 @@ I first suspected that reconciliation copies garbage back and forth at 1+2. Samp
 fault `truncate_drive` shrinks a drive for good: the server formats the file again at its new size, 1 MiB in one case, until a later fault
 deletes it. A long run therefore loses capacity at random, which only five servers are too few to absorb.
 
+## Four hours
+
+Four runs of one hour on `6ba7a60`, one per machine, started once. **All passed, with no violation** and a clean `fsck`. For 20 minutes
+a fuzzer at the lowest priority shared each machine. The five-server run had a third drive per server, because of the shrinking drives.
+The last five columns are the longest calls, in seconds.
+
+| Servers, drives | Seed | Operations | Faults | Read of a closed file | Other read | Write | `fsync` | Namespace |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 14, 2 of 512 MiB | 403 | 4,020,596 | 749 | 1.07 | 4.59 | 5.67 | 0.76 | 6.26 |
+| 16 in 8 racks, 2 of 512 MiB | 401 | 3,628,198 | 638 | 3.15 | 4.41 | 4.43 | 2.92 | 6.41 |
+| 12, 2 of 768 MiB | 404 | 3,291,511 | 710 | 1.66 | 5.86 | 5.89 | 2.88 | 5.88 |
+| 5, 3 of 1.5 GiB | 402 | 3,935,362 | 568 | 0.83 | 4.88 | 6.12 | 4.51 | 8.44 |
+
+Between 22,671 and 34,398 calls failed in each run, all on mounts that were killed or paused. The times above 2.5 s and 5.5 s passed, so
+they overlapped a client fault or followed an outage within 5 s. Passing rounds keep no history, so I could not examine them singly.
+The 8.44 s may have been close to its limit of 8.5 s. Reads of files that are being written are held to the longer limit.
+
 ## Latency with two failed leaders
 
 `test_latency.py`, one run each on a heavily loaded host. Seconds beyond the healthy median:
@@ -62,3 +79,5 @@ Each ran for 17 minutes on one core, under ASan and UBSan, on the code of `6360e
 | `drive` | 214,640 | After 16.8 minutes, a journal tail of 2^64-1 under a valid checksum lost a later write. Such a superblock is now corrupt. |
 | `raft_store` | 979,768 | None |
 | `rpc` | 659 | None. Each input starts a cluster, so this is shallow. |
+
+A second run of 20 minutes each on `e3148bc` found nothing: 2,928,355, 265,551, 1,605,620 and 922 inputs, in the same order.
