@@ -157,7 +157,8 @@ seed of the second sweep reached the limit.
 | After a power cut, groups wait for a lost server until it is removed by force | The operator does that if a drain takes 90 s |
 | Two scenarios depended on the group table and on the phase of restriping | They locate a stripe, and wait for a state |
 
-Someone who did not write these corrections, or the changes to the two checkers, reviewed and accepted each.
+These corrections and the changes to the two checkers were reviewed by a non-author, and accepted. The early trial of renames came
+later, and was not reviewed.
 
 ## Results of the last sweeps
 
