@@ -135,6 +135,18 @@ reuse the pages of the one before.
 **Long `O_DIRECT` calls** on the transfer threads: calls of 128 MiB read 0.92, 1.15 and 1.01 GB/s instead of 0.71, 0.74 and 0.83, at a load
 average of 150. Calls of 4 MiB did not change. The gain of transfer threads in libdcfs was not measured by itself.
 
+**Together**, in three alternating runs on an idle machine without GFNI. Only the later benchmark touches free memory first.
+
+| | Before | After |
+| --- | --- | --- |
+| Write, GB/s; CPU-s/GB | 5.01, 5.23, 4.68; 3.28, 3.36, 3.66 | 5.46, 5.70, 5.97; 2.93, 2.81, 2.79 |
+| Read, GB/s; CPU-s/GB | 9.97, 10.76, 9.79; 1.51, 1.42, 1.56 | 10.42, 10.25, 10.23; 1.47, 1.47, 1.47 |
+| One stream, GB/s | 1.70, 1.81, 2.01 | 2.22, 1.97, 2.12 |
+| Random 128 KiB, p50; p99 ms | 0.52, 0.48, 0.51; 1.68, 1.43, 1.74 | **0.71, 0.70, 0.73; 2.08, 3.02, 1.95** |
+
+Random reads got worse. I suspect the long polling, which I had expected to help them: it also runs while the mount waits for a server,
+which the kernel may wake on the same core. Drives in huge pages made no difference in one run on that machine.
+
 **Not built.** FUSE over io_uring is off by default in this kernel, and absent from Debian 12's. Receiving straight into a mapped memory
 drive would save one copy that a real disk does not make. TLS session resumption could save up to 0.1 CPU-s/GB in runs as short as these. A
 server still has one data thread.
