@@ -1,7 +1,95 @@
 # Independent audit
 
-The author of this audit wrote none of the system before it. The question was whether real processes and real mounts keep the
+Two audits, each by an author who had written none of the system. The question was whether real processes and real mounts keep the
 promises under faults and load. `docs/guarantees.md` lists the tests of each.
+
+## Second audit
+
+### Method
+
+`dcfs bench faults` shares its checker with the simulator, so one mistake there would blind both. `tests/audit` has a second one,
+which uses only system calls, the Python package and the command line:
+
+```sh
+tests/audit/scenarios.py random_faults --servers 14 --duration 420 --seed 11 --cluster-directory /dev/shm/audit --output-directory out
+```
+
+Three mounts and one libdcfs client overwrite neighbouring unaligned records of one file, publish checkpoints by rename, keep an
+archive, append to one log, increment a counter under `flock` and move directories between shards. Each writer publishes its
+started and acknowledged versions outside the file system, so a read is judged without a clock, also across machines. One mount is
+paused and killed, and only its synced writes count. At the end two more failure domains are destroyed, and a new mount reads everything.
+When I put an old copy of the shared file back during a run, the checker reported 105 wrong answers; without that, none.
+
+It does not see a read that goes back in time between two versions that are both in flight, nor truncations. `dcfs bench faults` does.
+Calls that end within 5.5 s plus their limit after a crash of all servers are not timed.
+
+### Promises and results
+
+All on commit `43c03ba`, the frozen code. Names are scenarios of `tests/audit/scenarios.py`. The machine had 32 cores at a load average of about 15 to 80.
+
+| Promise | How checked | Result |
+| --- | --- | --- |
+| P1: synced data and metadata survive two losses, uncorrupted | `random_faults` on 14 servers, 5 servers, and 16 in 8 racks: two domains at a time killed, paused, wiped, rolled back (all, the replicas only, or a drive under a running server), corrupted or truncated, sometimes with a crash of all servers | 1,558,860 calls in 17 min; no wrong answer, error or overrun |
+| P1 to P3 by the product's checker | `dcfs bench faults --duration 10m --seed 901` | 605,929 operations, 131 faults, no violation |
+| P1: writes during an outage get full parity | The final read-back of every run with the workload; `losses_while_filling` | Kept |
+| P2: reads see acknowledged writes; blocks, names, sizes, appends and locks are coherent, also with libdcfs | The workload | Kept, within the kernel's limits that `docs/guarantees.md` lists |
+| Writes of different mounts to one block all survive | `many_writers`: 64 writers on 5 mounts, records of 1 byte to 1 MiB, two domains failing | Kept in 8 rounds |
+| P2: a client that loses writes is told | A paused mount with plain, duplicated, appending, mapped and truncated descriptors | Every `fsync`, `msync` and `close` failed |
+| Outages longer than the client's timeouts lose nothing synced | `long_outage`: all servers away for 28, 28 and 70 s | Kept |
+| P3: 2 s for reads of closed files, 5 s otherwise, plus 0.5 s | Every call of `random_faults` | Longest 2.41 s and 3.10 s, with crashes of all servers and of a mount included |
+| P3: after three losses only the affected files fail, with `EIO` within 30 s; `fsck` names them; they return with one server | `three_losses`: paused, killed and wiped, 120 concurrent readers | Kept; 22.4 to 23.3 s |
+| P3: never wrong data or `ENOENT` beyond two faults | `outdated_majority`: three of five servers rolled back or wiped, with 0 to 2 others away | `EIO` for every file; on an earlier commit some reads returned the right data |
+| P4: redundancy returns by itself | Every fault above; `successive_losses`, from 13 servers to 5 under load | Kept |
+| P4, P5: rebuild is gentle and balanced | One `dcfs bench ride-through --drive-bandwidth 25MiB --bytes-per-server 384MiB --mount-count 4` | Limit ratio 0.73; reader p99 1.18 times the healthy one; busiest survivor 1.05 times the mean |
+| P6: a pause of 40 s rebuilds nothing | `flapping` | 0 bytes |
+| P6: twenty flaps move the data at most once | `flapping`, `idle_flapping` | 0.64 and 1.00 times. **Missed on slow drives**, see below |
+| A full cluster gives `ENOSPC` from `write` only, still rebuilds and deletes; half of the raw space is usable | `full_cluster`, `losses_while_filling`, 12 servers | Kept; 0.596 usable; 0 bytes left after deletion |
+| Adding, restarting in turn, draining during a loss, and a change to 8+3 fail no call; 8+3 then survives three losses | `operations` | Kept |
+| `recover-quorum` and `restore` under load keep what a surviving leader had | `metadata_recovery` | Kept |
+| `status` answers within 5 s, and is not `healthy` while a server with pieces is down | Every poll of every scenario; two leaders paused | Kept; 2.6 s |
+| `O_EXCL`, exchange of directory trees, mappings after `open`, a Python client across `fork` and `exit` | Single probes | Kept |
+
+Not checked: block devices, the package, credentials and encryption, monitoring, fsspec and PyTorch, a restore from a backup alone,
+the 4/3 bound of compaction, the scrub without `fsck`, and how rebuild time falls with the number of servers. They have only their authors' tests.
+
+### On separate machines
+
+Commit `43c03ba` on 16 server machines and 4 client machines of 2 cores each. Three client machines ran `tests/audit/workload.py`, each
+with a mount and libdcfs, on the same files. The fourth ran `dcfs bench record` on three mounts. A power loss dropped unsynced
+writes, but not those made with `O_DIRECT`. Each run lasted 335 s, and ended with a read-back by a new client and a clean `fsck`.
+
+| Run | Faults | Calls | Result |
+| --- | --- | --- | --- |
+| 1 | Two servers at a time: cut off, cut off one way in each direction, cut off from the clients or from half of the servers, paused as leaders, without power, rolled back and wiped. Clock steps of hours. A client machine cut off and paused. | 544,731 | No violation. The longest read of a closed file took 0.95 s, and the longest other call 2.87 s. |
+| 2 | Two leaders with 300 ms of delay and 10% loss; two with disks at 20 operations per second. Four power losses of all servers: two 6 s apart with one server wiped and one rolled back between them, and one together with a client. An 8/8 split. All servers paused. Two machines destroyed, and two more without power for the read-back. | 388,175 | No wrong answer and no synced write lost. **10 latency violations** and **4 failed calls**, below. |
+
+- **Slow disks exceed P3.** With two servers' disks at 20 operations per second, nine calls took 6.3 to 9.1 s, and one
+  `close` 16.4 s. Both leaders had handed over within 2.4 s, so the cause is elsewhere; I did not find it. The workload of
+  `dcfs bench record` stayed within the limits. The slow links, which cost up to 20 s in the first audit, caused no overrun.
+- **A pause of all servers fences healthy clients.** After 8 s, three clients lost unsynced writes, and four calls reported that with
+  `EIO`. Presumably the leaders resumed, still leading, and found every session expired. P2 allows that, and P3 does not cover it. No power loss did this.
+- During the power losses, the split and that pause, 41 calls exceeded the limits, by at most the length of the outage and a few seconds. The longest took 12.4 s.
+
+### Failed runs and defects
+
+These are from earlier commits of the same day, from `1c95e47` on.
+
+| Symptom | Cause | Outcome |
+| --- | --- | --- |
+| With three servers paused, reading a 9 MiB file gave `EIO` after **55 s** | It waited 18 s each for its read-ahead, for its own read, and for the read after the kernel's short count. The existing tests read small files, or happened to fail at the first request. | Fixed in `caf8b9c`: a stripe that has just failed gets 2 s |
+| `stat` below a directory that another mount had moved gave **`ESTALE`**, once in 342,527 calls | Another thread's rename made the mount forget that the kernel was in its only repetition of the lookup | Fixed in `bf091cb`; its test failed within 3 s before |
+| After a read that stopped with `EFAULT` at a cut, the thread's next read returned **stale bytes** | The mount expected the call to continue, and kept the rest of the block | Fixed in `000ff5d` |
+| An `O_DIRECT` write that `RLIMIT_FSIZE` shortened lost its last block, and `close` failed | The same | Fixed in `000ff5d` |
+| Twenty flaps made the survivors write **1.06, 1.10 and 1.12 times** the data, on drives of 10, 4 and 4 MiB/s with a 2 s grace period. `bytes_rebuilt` was 0.88 to 0.95 times. | Probably the tasks that a return cancels are done again; I did not confirm that | Open, documented |
+| A mount that opened a file and was then paused for 8 s got `ESTALE`, after another mount had unlinked it | A session reports its open files with its renewals, and an expired one does not delay the purge | Open, documented |
+| `sendfile` and `copy_file_range` on a descriptor opened before another mount's write returned old bytes | Linux 7.3 serves them from the page cache | Open, documented |
+| The position after an `O_APPEND` write omitted another mount's appends; `syncfs` committed nothing | The kernel does not ask the mount | Open, documented |
+| 38 calls of the first `random_faults` run took up to 10.7 s | All were during its four crashes of all servers, which P3 does not cover, at a load average of 200 | The checker now excludes those periods |
+
+Two runs of `three_losses` chose servers that shared no stripe in their later rounds, and so proved nothing there. It now takes them from a stripe.
+In all, 1.9 million further calls under faults on those commits, on 7 to 16 servers, also with Reed-Solomon and throttles, had no wrong answer.
+
+## First audit
 
 | Promise | What the audit looks for |
 | --- | --- |
@@ -12,7 +100,7 @@ promises under faults and load. `docs/guarantees.md` lists the tests of each.
 | P5 | Nothing: `dcfs bench ride-through` measures it |
 | P6 | Any of the above after a pause or a rollback; bytes rebuilt after a pause or after flapping |
 
-## Method
+### Method
 
 `dcfs bench faults` shares the simulator's history checker. Three things were needed to use it on system calls.
 
@@ -24,7 +112,7 @@ promises under faults and load. `docs/guarantees.md` lists the tests of each.
 
 The recorded namespace operations cross shards, but move only empty directories. Cycles are tested in the simulator alone.
 
-## Defects found
+### Defects found
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
@@ -51,7 +139,7 @@ drives of 50 MiB/s, in three alternating runs:
 It has a cost. With `direct_io`, the kernel does not refresh the size before an asynchronous read. Descriptors without `O_DIRECT`
 already had that limit, and now all do.
 
-## Changes to the checker
+### Changes to the checker
 
 - **`fstat` during the same mount's extending `ftruncate` is not checked**, about 20 of 2 million operations per hour. The report
   counts them. Linux 7.3 returned its cached size, 0x111, although `strace` showed 0x4444 in the daemon's reply. It does not do so
@@ -67,7 +155,7 @@ exemption removed (`fuse.md`).
 that it replaced, because it accepts a tear after a measured delay of the hold's timeout. That matches the mechanism and
 the documented limit, not P2 as stated, so that gap stayed open until [the mount learnt the length of a call](cut-calls.md).
 
-## Runs on one machine
+### Runs on one machine
 
 Three mounts, on 32 cores that other work kept at a load average of 50 to 240, with all drives on one disk.
 
@@ -96,7 +184,7 @@ With only the two leaders killed or paused, seven times each under the same work
 
 With three servers killed or paused, an affected file returned `EIO` after 18.0 s.
 
-## Runs on separate machines
+### Runs on separate machines
 
 Sixteen server machines and four client machines. One client machine ran three mounts, so that its history has one clock. The other
 three shared a second directory. Each run ended with a clean `fsck`.
@@ -110,7 +198,7 @@ three shared a second directory. Each run ended with a clean `fsck`.
 The last run first showed 15 violations of P2 between the three machines, with an assumed clock error of 50 ms. Their clocks had
 drifted 68 ms apart, and with 75 ms there are none. From 100 ms the namespace search exceeds its limit.
 
-## Open
+### Open at that time
 
 - **A slow leader is not replaced.** With 300 ms of delay and 10% loss on two leaders, operations took up to 20 s, and one read
   of a closed file 6.2 s. With their disks at 20 operations per second, `fsync` took 6.1 s. Outside those two faults and the power
@@ -118,3 +206,5 @@ drifted 68 ms apart, and with 75 ms there are none. From 100 ms the namespace se
   endless elections where every link is slow.
 - The session of a dead client stays for 5 minutes, and each failover restarts that time. Until then, every failover delays mutations
   by 3 s.
+
+Slow leaders now hand over, and an expired session no longer delays later failovers.
