@@ -11,7 +11,7 @@ promises under faults and load. `docs/guarantees.md` lists the tests of each.
 which uses only system calls, the Python package and the command line:
 
 ```sh
-tests/audit/scenarios.py random_faults --servers 14 --duration 420 --seed 11 --cluster-directory /dev/shm/audit --output-directory out
+python3 tests/audit/scenarios.py random_faults --servers 14 --duration 420 --seed 11 --cluster-directory /dev/shm/audit --output-directory out
 ```
 
 Three mounts and one libdcfs client overwrite neighbouring unaligned records of one file, publish checkpoints by rename, keep an
