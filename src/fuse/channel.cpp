@@ -30,11 +30,6 @@ uint32_t choose_max_page_count() {
   return std::clamp<uint32_t>(limit, 2, kMiB / getpagesize() + 1);
 }
 
-size_t get_transfer_size(const fuse_in_header* request) {
-  if (request->opcode == FUSE_READ) return reinterpret_cast<const fuse_read_in*>(request + 1)->size;
-  return request->opcode == FUSE_WRITE ? reinterpret_cast<const fuse_write_in*>(request + 1)->size : 0;
-}
-
 // The kernel rejects a notification for an inode that it has evicted, which then needs none.
 template <typename Arguments>
 void send_notification(int descriptor, fuse_notify_code code, Arguments arguments, iovec payload = {}) {
@@ -147,7 +142,6 @@ Result<size_t> Channel::dispatch_request() {
     return make_system_error(errno, "cannot read from /dev/fuse");
   }
   request.size = size;
-  last_transfer_size_ = get_transfer_size(static_cast<const fuse_in_header*>(request.mem));
   fuse_session_process_buf(session_, &request);
   return size;
 }

@@ -37,8 +37,6 @@ class Channel {
 
   // Reads one request and calls its callback. Returns its size, 0 if there is none, or kNotFound once unmounted.
   Result<size_t> dispatch_request();
-  // Returns the length of the last request if that was a READ or WRITE, and otherwise 0.
-  size_t get_last_transfer_size() const { return last_transfer_size_; }
   // For the WRITE callback, with its arguments. Copies only a payload that would waste much of the receive buffer.
   WritePayload take_write_payload(const char* data, size_t size);
 
@@ -67,7 +65,6 @@ class Channel {
   uint32_t max_io_size_;  // The kernel cuts larger read and write calls into requests of this size.
   fuse_session* session_ = nullptr;
   Buffer receive_buffer_;
-  size_t last_transfer_size_ = 0;
   ReplyKind next_reply_kind_ = ReplyKind::kOther;
   uint64_t deferred_request_id_ = 0;
   std::shared_ptr<UniqueDescriptor> worker_descriptor_;  // A worker may outlive the session.

@@ -3,7 +3,6 @@
 #include <type_traits>
 
 #include "common/log.h"
-#include "fuse/poll_policy.h"
 
 namespace dcfs::fuse {
 
@@ -12,6 +11,9 @@ namespace {
 // After receiving this much, the operations and the network get their turn.
 constexpr size_t kMaxBatchBytes = kMiB;
 constexpr size_t kMaxBatchRequestCount = 32;
+// One system call is a series of requests, two per path component. Polling this long for the next one costs less CPU
+// than sleeping and being woken, and cuts the latency to a third (journal/fuse.md).
+constexpr Duration kPollPeriod = 50us;
 // Lets the requests in progress at an unmount finish. The last closes are among them.
 constexpr Duration kDrainTimeout = 2s;
 
@@ -79,17 +81,13 @@ void RequestServer::stop() { outcome_.set({}); }
 
 Task<Status> RequestServer::receive_requests() {
   DescriptorWatcher watcher(channel_->get_descriptor());
-  PollPolicy poll_policy;
   size_t batch_bytes = 0;
   size_t batch_request_count = 0;
   TimePoint poll_deadline = TimePoint::min();
   while (true) {
     const Result<size_t> size = channel_->dispatch_request();
     if (!size.is_ok()) co_return size.get_code() == ErrorCode::kNotFound ? Status() : size.get_status();
-    if (*size > 0) {
-      poll_deadline =
-          std::max(poll_deadline, get_time() + poll_policy.get_poll_period(channel_->get_last_transfer_size()));
-    }
+    if (*size > 0) poll_deadline = get_time() + kPollPeriod;
     batch_bytes += *size;
     if (*size > 0 && batch_bytes < kMaxBatchBytes && ++batch_request_count < kMaxBatchRequestCount) continue;
     co_await (*size == 0 && get_time() >= poll_deadline ? watcher.wait_readable() : yield_now());
