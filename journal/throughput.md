@@ -147,6 +147,20 @@ average of 150. Calls of 4 MiB did not change. The gain of transfer threads in l
 Random reads got worse. I suspect the long polling, which I had expected to help them: it also runs while the mount waits for a server,
 which the kernel may wake on the same core. Drives in huge pages made no difference in one run on that machine.
 
+**The long polling is reverted** (commit "Stop polling through large transfers"), but it explains only a part of that. Three alternating
+runs of `read-one random --file-size 256MiB` on 20 cores of another idle machine:
+
+| | With it | Without it |
+| --- | --- | --- |
+| Random 128 KiB, p50 ms | 1.05, 1.09, 1.08 | 0.95, 0.84, 0.98 |
+| The same, p99 ms | 2.10, 2.17, 2.15 | 2.40, 1.78, 2.11 |
+| The same, CPU-s/GB | 14.4, 14.9, 14.6 | 12.5, 11.0, 12.6 |
+| One stream, GB/s | 2.09, 2.27, 2.34 | 2.15, 2.30, 2.06 |
+
+The median and the processor time improve. The p99 and the single stream do not change beyond their spread, so the cause of the worse p99
+is not established. The earlier code was not run on this machine. One run with files of 1 GiB there, with the polling, wrote 6.84 GB/s
+at 2.04 CPU-s/GB and read 13.74 GB/s at 1.21; five more were ended by a timeout that I had set too short.
+
 **Not built.** FUSE over io_uring is off by default in this kernel, and absent from Debian 12's. Receiving straight into a mapped memory
 drive would save one copy that a real disk does not make. TLS session resumption could save up to 0.1 CPU-s/GB in runs as short as these. A
 server still has one data thread.
