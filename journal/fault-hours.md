@@ -81,3 +81,11 @@ Each ran for 17 minutes on one core, under ASan and UBSan, on the code of `6360e
 | `rpc` | 659 | None. Each input starts a cluster, so this is shallow. |
 
 A second run of 20 minutes each on `e3148bc` found nothing: 2,928,355, 265,551, 1,605,620 and 922 inputs, in the same order.
+
+## A mount that ended by itself
+
+`test_a_silent_client_loses_only_its_unsynced_writes[paused]` failed once in a run of all cluster tests, on the code of 5a5c26d: after the
+pause, the paused mount answered `open` with `ENOTCONN`. That run did not print the logs. They had no `invariant violated`, and the kernel
+logged no segmentation fault or out-of-memory kill. That leaves an abort (an exception from `at()`, or the value of a failed `Result`),
+or a signal from outside. It did not recur in 888 repetitions of the test, up to 56 at a time, or in 1,255 repetitions of its steps on
+long-lived mounts. It is not fixed.
