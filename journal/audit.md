@@ -1,7 +1,87 @@
 # Independent audit
 
-Two audits, each by an author who had written none of the system. The question was whether real processes and real mounts keep the
+Four audits, each by an author who had written none of the system. The question was whether real processes and real mounts keep the
 promises under faults and load. `docs/guarantees.md` lists the tests of each.
+
+## Fourth audit
+
+Of commits `994a761`, `1060d8d` and `453b37c`. The promises are P1 to P6 of `docs/guarantees.md`. The stress scenarios
+now give each server three drives and three data threads. Their workload adds `copy_file_range` between files with unsynced
+writes of another mount. `checker_test` shows that all ten checks can fail.
+
+**One answer was wrong, which violates P2.** No synced write was lost.
+
+### On separate machines
+
+14 server machines of 3 cores, with three data threads each, and 5 client machines of 4 cores. Three of those ran `workload.py` on the same
+files, each with a mount and libdcfs. On the one that was later cut off, calls were not timed and only synced writes counted. Two ran
+`cache_workload.py`, each in its own directory, and one `dcfs bench record`. No check compares the clocks of two machines.
+
+| Commit | Faults | Calls | Result |
+| --- | --- | --- | --- |
+| `994a761`, 215 s | Two servers at a time: disks at 20 operations and 2 MiB per second; cut off, also one way or only from the clients; links of 5 Mbit/s, and with 300 ms and 10% loss; power loss, with one wiped; full disks. A client cut off from half of the servers. | 536,912 | None wrong or failed, and healthy again by itself. **One `copy_file_range` took 9.9 s.** Otherwise at most 1.5 s for a closed file, and 3.6 s. |
+| `453b37c`, 130 s, on the same drives after `SIGKILL` | Everything paused for 2 s, and all servers for 6 s. All servers' links at 60 Mbit/s, with 120 more writers of 16 MiB. Two power losses of all servers, the second with two servers wiped. | 238,521 | None wrong or failed; clean `fsck`. P3 does not cover these faults: 187 calls exceeded its limits, and one `write` in the overload took 27.8 s. |
+
+### On one machine
+
+On 12 shared cores, with drives in memory.
+
+| Scenario | Earlier commit | `453b37c` |
+| --- | --- | --- |
+| `stalls --seed 41` | `994a761`: 128,789 calls; kept | |
+| `stalls --seed 42 --servers 7`, links of 40 MiB/s | `1060d8d`, 200 s: 146,456 calls; **one wrong** | 90 s: 89,596 calls; kept |
+| `stalled_cuts`, four runs | | 53,929 calls; kept |
+| `random_faults --seed 43`, with one data thread | | 244,478 calls; kept. At most 1.04 s for a closed file, and 3.05 s |
+| `hung_drives` | `994a761`: kept; at most 4.3 s. Only the hung drives were marked out. | Kept; 3.3 s |
+| `slow_drives` | `994a761`: kept; 18.5 s in the overload, against 116 s in the third audit | Kept; 16.0 s |
+| `full_directory` | | Kept; 1.5 s |
+| `three_losses` | `1060d8d`: kept; `EIO` within 22.7 s | |
+| Single probes of mappings, cached sizes, appends and io_uring; `SIGHUP` to a mount and all servers | `1060d8d`: kept | Kept |
+| Two truncations of a file of 1,048,576 extents | `994a761`: 0.2 s | |
+
+### Findings
+
+| Symptom | What is known | Outcome |
+| --- | --- | --- |
+| 0.7 s after everything had been stopped for 2 s, an unaligned read of 8 MiB returned a block that matched no version. Later reads were right. | The kernel's sixth cut of a call with one buffer is inside that block, so it was probably torn. The type of call was not recorded; now it is. An io_uring read depends on a hold, which an expired lease or `CallEndDetector` can end early. Neither `stalled_cuts` nor about 1,600 `pread`, `preadv` and io_uring calls during stalls of 0.25 to 3 s reproduced it. The machine was much busier in the failing run. | The cause is unconfirmed. `29efd39` removes one possible cause; the other is the documented loss of a lease between two parts. The runs above precede it. |
+| A `copy_file_range` of at most 10 MiB took 9.9 s | It started 11 s after two servers returned, one of them wiped | Open |
+| The status called two servers slow, 2 and 3 minutes after their faults had ended | The machines differ in speed, so it may have been right | Not confirmed |
+| With a hard limit of 36 descriptors, a libdcfs read fails with "the read timed out" | Only the log names the limit. A write's error names it, but with 16 descriptors the process took 76 s to end. A soft limit is raised. | Open |
+| In the first two runs of `stalled_cuts`, workers ended by `SIGHUP`, calls waited up to 42 s until the stalls ended, and one read missed a write of the libdcfs client | The shell that had started both exited during a stall, which orphans a process group. That client reported nothing afterwards, so it was probably killed, and P2 allows the loss. I cannot explain why other workers survived. | Not confirmed. It did not recur under `setsid`. |
+
+Not checked: the speed and balance of P4, P5, the flapping rule of P6, address changes, `io_submit`, and mappings or byte-range locks of one
+file from several machines.
+
+## Third audit
+
+On one machine of 32 cores, at a load average of 45 to 140, with drives in memory. Build A is from just before `1dc5071`, and build B has the
+product code of `76b7f1a`.
+
+`tests/audit/stress_scenarios.py` takes the options of `scenarios.py`. Its workload adds concurrent stores to mapped pages on three mounts,
+io_uring, counters under `fcntl` locks, and 32 threads that create files in one directory. One file is truncated, written, appended to
+and stored to by all clients in turn; reads, loads and `sendfile` must equal a model of it. `checker_test` damages the files, and all nine checks report that.
+
+| Scenario | Build A | Build B |
+| --- | --- | --- |
+| `random_faults --duration 240 --seed 31` | 177,637 calls, none wrong or failed. **18 took up to 10.3 s**, and `status` 6.8 s | 301,358 calls; kept. Longest 1.95 s for a closed file, otherwise 3.02 s |
+| `random_faults` on 5 servers | 213,883 calls; kept | |
+| `stalls`: all servers, and everything, for 2, 4 and 8 s, then random faults; 14 servers, and 7 with links of 40 MiB/s | 217,104 calls; none failed | |
+| `stalls --duration 160 --seed 3 --servers 16 --racks 8` | **A mount hung and lost unsynced writes** | 206,519 calls; kept |
+| `slow_drives`: two servers at 128 KiB/s, then all at 2 MiB/s with 24 large writers | Nothing wrong, failed or rebuilt. No overrun with two slow servers. **Calls of up to 116 s in the overload** | |
+| `full_directory` on two leaders | Kept; longest call 0.84 s | Kept |
+| `three_losses` | The right files failed, but **one after 30.6 s** | Kept |
+| `many_writers`, `long_outage`, `full_cluster`, `losses_while_filling`, `operations`, `metadata_recovery` | Kept | |
+
+| Symptom | Cause | Outcome |
+| --- | --- | --- |
+| After a failover, a healthy mount hung for 25 s and was fenced. After the next outage it never resumed. | A deadline of `TimePoint::min()` plus 2 ms overflowed in the event loop, which then armed no timer again. I first suspected the leader search, and then a data race. | Fixed in `10431a8` |
+| `EIO` after 30.6 s | From the log and the code: once the lost slots are replaced, each of two consecutive reads waits 10 s for the missing stripe | Fixed after build B, in `3fc3cd2`; its author saw 23.5 s |
+| In the overload, `write` took up to 116 s, `close` 56 s and `open` 43 s. The large files took 213 s, and 45 s without the other workload. `status` called half of the identical drives slow, and six pieces were logged as missing or corrupt without any damage. | Unknown | Open |
+| A crash of all servers for 5 s fenced a healthy mount, which reported its lost writes with `EIO` | Unknown; it was in the run with the hung mount | P2 allows it |
+| All calls stalled once for 10 s | Probably the machine: a second cluster lost all its leaders in the same seconds | Not confirmed |
+
+Not checked: separate machines, real disks, partly cut-off clients, address changes, `io_submit`, more than one io_uring request
+in flight per process, and mappings or locks on a mount that alone is paused or killed. Garbage collection was checked only by `full_cluster` and the read-backs.
 
 ## Second audit
 

@@ -81,3 +81,11 @@ A request to create a learner deleted any other replica of the group on its serv
 learner and the addition of a successor, it deleted a voter. Replica ids are random, so they cannot order the two. The
 request now carries the index of the membership that its learner was added to, and a replica that is listed in a later
 one stays. `ADelayedCreationDoesNotDeleteANewerReplica` is the race.
+
+## Two replicas that stall together
+
+`test_a_leader_that_is_starved_of_cpu_time_hands_over` failed once in CI. Its two starved servers both had a replica of the manager, and
+handed the leadership to each other until the backoff held it there for 51 s. They ran in the same 20 ms of every 270, as processes under one
+CPU quota do, so neither saw the other lag. The simulation's starved processes had run out of step. In step, 9 of 20 seeds failed.
+
+A handover carried the count of slow predecessors. It now carries their ids, and they rank behind every other successor. All 20 seeds pass.

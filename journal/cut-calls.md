@@ -59,6 +59,16 @@ A call through `io_uring`, `io_submit` or `splice`, or of a process that the mou
 outlasts descheduling, but not a crash of the client, the loss of its lease, or the death of the thread. The simulation draws
 such calls too, but never as synchronous writes: no design without the call's length can make those both durable and atomic.
 
+## One mechanism
+
+Inspected calls first kept their cut blocks in the handle, and the others in holds with their own splitting, timers and data, all
+inside the client. The two differ only in whether the call may already have returned. So `fuse/cut_calls` now has one record, which
+also owns a range hold in that case, and the client offers only that hold and the steps of a write. The line count did not fall. Five
+duration constants went, and so did the client's knowledge of threads' states.
+
+The client used to end write holds itself: at a close, at a disconnection and before a buffered attribute change. The first two
+are now done by the owner of the hold, and the third waits for it instead of tearing its block.
+
 ## Changes to the checks
 
 The history check no longer excuses the half block of a failed synchronous write, and the test of tiny segments no longer excuses a

@@ -178,3 +178,5 @@ The goal of no failure in 20,000 seeds was missed. No run lost data or returned 
 | `3af5a2f` | 16919 | The namespace search reached its limit | It stops at a listing that depends on exchanges by crashed clients 25 s earlier. | Undecided, with the newer search too |
 | `43c03ba` | 7227 | `fsync` took 6.4 s | Two of five racks were cut off, with drives of 7 MiB/s under an urgent rebuild. Small stripes were abandoned after 250 ms at a busy drive, probably with nowhere else to go. | Open |
 | `43c03ba` | 2274 | A read took 2.9 s, counted from 5 s after a power cut | Not diagnosed. A rack was rolled back during the cut. | Open |
+
+The open seeds are diagnosed in [overload-simulation.md](overload-simulation.md).

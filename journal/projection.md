@@ -80,3 +80,26 @@ The estimate sums over sequences of drive and server losses, each within the reb
 576,000 groups, any three servers share about 30, so at 8+2 the answer is simply the rate of triple losses. For independent
 failures, Clay's shorter rebuild lowers it from 3e-6 to 2e-6. If 1% of the server losses take another server along, it is
 1.5e-3 with either codec. Only more parity helps with that.
+
+## Processor costs of servers with several threads
+
+| Constant | Source |
+| --- | --- |
+| Reads 1.4, writes 1.1, a Clay rebuild 7.5 CPU-s/GB; 66% usable | The three phases of [full-server](full-server.md) on 10 cores. The split between source and worker is a guess, which an even load does not notice. |
+| A shard: 85 us per stripe, 180 per file | The slope of the [idle runs](shard-load.md#on-an-idle-machine), and their creations |
+| 135 us per session and second | The earlier 236, times the 0.57 that batched renewals measured |
+| The manager: 275 us per client and second, and per task | `manager_benchmark` on a shared machine: 0.55 cores, and 0.75 for 24,000 tasks in 33 s |
+| A mount; a stripe's lookup | Not measured again |
+
+| Check | Measured | Model |
+| --- | --- | --- |
+| Full server on 10 cores, rebuilt GB/s. The constants come from this run. | 0.53 to 0.62 | 0.54 |
+| The same on 4 cores; on 1 | 0.60; 0.18 | 0.20; 0.05 |
+| 12 unthrottled servers on 10 reserved cores, 1.38 GB lost, almost no reads. The model has 16 servers with 10.5 cores. | 2.1 s | 0.9 s |
+| Limit ratio: 240 x 24, throttled links. The model has 8 times the bytes and the bandwidth. | 0.84 | 0.58 |
+| 120 servers, throttled drives, with a tail of 14 s | 1.57 | 0.66 |
+| 60 and 120 machines, links capped from outside, at 2542690 | 1.53; 1.69 | 0.57; 0.61 |
+
+The model is linear in the threads and the server is not: it is three times too slow below ten threads, so it is probably too fast above.
+The unthrottled cluster also paid for the copies of its memory drives, 11.5 CPU-s/GB in all, which explains 1.5 s of its 2.1. The
+model has no pacing and no tail, and the last three rows show what those cost. At the target, the links are under a quarter full with ten threads.

@@ -42,6 +42,11 @@ the drive with most pieces, and to list every other possible holder as a former 
 inventories, and no new repair code was needed. A server that misses the restore is adopted in the same way by `fsck`,
 before its slots could be cleaned.
 
+A server that was added after the backup and is still absent at `fsck` is unknown to the manager. Garbage collection was turned on,
+and the server deleted its pieces on its return. "No drive has a piece" does not prove a deletion, because three unknown servers can
+hold a whole small stripe. Turning collection off again when such a server registers was not built. Instead, any unavailable file keeps it off
+after a recovery of the manager. The price is that the operator must delete those files first, as the runbook already said.
+
 ## Shards of different ages
 
 | Option | Verdict |

@@ -6,7 +6,7 @@ Services race requests against timeouts and each other, and the simulator crashe
 Asio's own coroutines cancel asynchronously and depend on its clock. Instead, a suspended coroutine is a `Waiter` in its
 own frame, linked into intrusive containers that it leaves on destruction. Cancellation is then destruction, and the
 event loop and the simulator share one scheduler. Asio supplies only readiness notification, one timer and `post`. It
-never holds a pointer to a buffer.
+never holds a pointer to a buffer. The loop [later used epoll itself](piece-cost.md).
 
 ## A silent connection
 

@@ -11,7 +11,7 @@ returned.
 
 | Option | Result |
 | --- | --- |
-| Plan no task for such a group while a member is `down` (`d5348de`) | The guess that this would cure the seed was wrong: its grace period is 3 s, and the servers return after 3.2 s. It stays, because it keeps such a stripe readable as soon as a slow starter is back. |
+| Plan no task for such a group while a member is `down` (`d5348de`) | The guess that this would cure the seed was wrong: its grace period is 3 s, and the servers return after 3.2 s. It was kept at first, and then removed: it also held back stripes with no spare piece ([local faults](local-faults.md)). |
 | Never swap without the inventories of all but two reconciled members | Not built. One server that does not survive a power cut would block its rebuild forever. |
 | Mark the absent members' slots as unlisted, like three lost members (`dae5875`) | The seed passed, but 26 of 15,305 seeds stayed degraded or leaked space. An unlisted slot closes its group, starts scans of the shards, and adds every member to each task, so groups without a destination repeated their tasks forever. |
 | Ask the shards for the group's stripes | Not built. It is a scan of all stripe records, and does not cover a stripe that is yet to commit. |

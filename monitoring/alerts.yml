@@ -75,6 +75,18 @@ groups:
         annotations:
           summary: Drive {{ $labels.drive }} of server {{ $labels.server }} has failed.
           description: Replace it. `dcfs status` has the error.
+      - alert: DcfsCorruptPieces
+        expr: increase(dcfs_drive_corrupt_pieces_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Drive {{ $labels.drive }} of server {{ $labels.server }} returned corrupt pieces.
+          description: They are repaired without an operator. Replace the drive if it happens again.
+      - alert: DcfsMetadataDiskFault
+        expr: dcfs_server_metadata_disk_fault == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The metadata disk of server {{ $labels.server }} ({{ $labels.address }}) has failed or is nearly full.
+          description: "`dcfs status` has the cause."
       - alert: DcfsNearlyFull
         expr: dcfs_available_bytes / dcfs_usable_bytes < 0.1
         for: 5m

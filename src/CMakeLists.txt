@@ -1,5 +1,5 @@
-dcfs_add_library(common spdlog::spdlog PkgConfig::TOML)
-dcfs_add_library(runtime dcfs_common dcfs_proto Boost::headers OpenSSL::SSL PkgConfig::ISAL Threads::Threads)
+dcfs_add_library(common spdlog::spdlog PkgConfig::ISAL PkgConfig::TOML)
+dcfs_add_library(runtime dcfs_common dcfs_proto Boost::headers OpenSSL::SSL Threads::Threads)
 dcfs_add_library(codec dcfs_common dcfs_proto PkgConfig::ISAL)
 dcfs_add_library(drive dcfs_runtime dcfs_codec PkgConfig::URING)
 dcfs_add_library(raft dcfs_runtime PkgConfig::ROCKSDB)
@@ -15,6 +15,7 @@ dcfs_add_library(compaction dcfs_client)
 
 dcfs_add_library(projection dcfs_manager dcfs_simulation)
 dcfs_add_library(server dcfs_compaction dcfs_manager dcfs_metadata dcfs_storage)
+target_compile_definitions(dcfs_server PRIVATE DCFS_VERSION="${PROJECT_VERSION}")
 dcfs_add_library(admin dcfs_client dcfs_server nlohmann_json::nlohmann_json)
 dcfs_add_library(fuse dcfs_client PkgConfig::FUSE)
 dcfs_add_library(bench dcfs_admin)
@@ -25,6 +26,8 @@ dcfs_add_library(cli dcfs_admin dcfs_bench dcfs_fuse dcfs_monitor dcfs_projectio
 add_executable(dcfs cli/main.cpp)
 target_compile_definitions(dcfs PRIVATE DCFS_VERSION="${PROJECT_VERSION}")
 target_link_libraries(dcfs PRIVATE dcfs_cli)
+# Gives the backtrace of a crash its function names, also in a stripped executable.
+set_target_properties(dcfs PROPERTIES ENABLE_EXPORTS ON)
 # glibc's allocator takes over a third of a busy shard leader's time. The sanitizers bring their own.
 if(NOT DCFS_SANITIZERS)
   target_link_libraries(dcfs PRIVATE PkgConfig::JEMALLOC)

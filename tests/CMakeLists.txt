@@ -8,12 +8,17 @@ foreach(name common runtime codec drive raft placement cluster metadata storage 
   dcfs_add_test(simulation ${name} dcfs_${name} dcfs_simulation)
 endforeach()
 dcfs_add_test(unit manager dcfs_projection)
-dcfs_add_test(simulation system dcfs_admin dcfs_server dcfs_simulation)
+add_library(modelled_server STATIC support/modelled_server.cpp)
+target_include_directories(modelled_server PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(modelled_server PUBLIC dcfs_storage)
+add_executable(manager_benchmark benchmark/manager_benchmark.cpp)
+target_link_libraries(manager_benchmark PRIVATE modelled_server dcfs_admin CLI11::CLI11)
+dcfs_add_test(simulation system modelled_server dcfs_admin dcfs_fuse dcfs_server dcfs_simulation)
 
 file(GLOB fault_simulation_sources CONFIGURE_DEPENDS simulation/random_faults/*.cpp)
 add_executable(fault_simulation ${fault_simulation_sources} simulation/system/simulated_cluster.cpp)
 target_include_directories(fault_simulation PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(fault_simulation PRIVATE dcfs_bench dcfs_simulation CLI11::CLI11)
+target_link_libraries(fault_simulation PRIVATE dcfs_bench dcfs_fuse dcfs_simulation CLI11::CLI11)
 if(DCFS_SANITIZERS)
   set(seeds_per_test 1)
 else()
@@ -24,12 +29,16 @@ foreach(index RANGE 19)
   add_test(NAME RandomFaults.KeepEveryPromise/${first_seed}
            COMMAND fault_simulation --first-seed ${first_seed} --seed-count ${seeds_per_test})
 endforeach()
-add_test(NAME RandomFaults.ASeedReplaysExactly COMMAND fault_simulation --check-determinism --seed-count 2)
+add_test(NAME RandomFaults.ASeedReplaysExactly COMMAND fault_simulation --check-determinism --seed-count 2 --jobs 2)
 get_directory_property(fault_simulation_tests TESTS)
-set_tests_properties(${fault_simulation_tests} PROPERTIES LABELS simulation TIMEOUT 600)
+# They take longest, so they start first.
+set_tests_properties(${fault_simulation_tests} PROPERTIES LABELS simulation TIMEOUT 600 COST 100)
 
 add_executable(rpc_benchmark benchmark/rpc_benchmark.cpp)
 target_include_directories(rpc_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(rpc_benchmark PRIVATE dcfs_runtime)
+
+add_executable(shard_benchmark benchmark/shard_benchmark.cpp)
+target_link_libraries(shard_benchmark PRIVATE dcfs_bench CLI11::CLI11)
 
 add_subdirectory(fuzz)

@@ -4,24 +4,41 @@
 #include <set>
 
 #include "admin/recovery/cluster_survey.h"
+#include "common/timeouts.h"
 #include "proto/metadata.pb.h"
 
 namespace dcfs {
 namespace {
 
 constexpr Duration kPollInterval = 50ms;
-constexpr Duration kCallTimeout = 10s;
+constexpr int kMaxIdleRoundCount = 3;
 
 using Description = proto::DescribeServer::Response;
 
+// Of a thousand handshakes at once, some exceed a peer's time limit. So a failed call is repeated until no server has
+// answered for the first time in a whole round, `kMaxIdleRoundCount` times in a row.
+Task<std::vector<Result<Description>>> call_servers(RpcEndpoint& endpoint, const std::vector<Address>& addresses) {
+  std::vector<Result<Description>> results(addresses.size(), Status(ErrorCode::kUnavailable, "it was not called"));
+  for (int idle_round_count = 0; idle_round_count++ < kMaxIdleRoundCount; co_await sleep_for(kPollInterval)) {
+    TaskScope calls;
+    for (size_t index = 0; index < addresses.size(); ++index) {
+      if (results[index].is_ok()) continue;
+      calls.spawn([&, index]() -> Task<> {
+        results[index] =
+            co_await endpoint.call<proto::DescribeServer>(addresses[index], {}, {timeouts::kLongCallTimeout});
+        if (results[index].is_ok()) idle_round_count = 0;
+      });
+    }
+    co_await calls.join();
+    if (std::ranges::all_of(results, &Result<Description>::is_ok)) break;
+  }
+  co_return results;
+}
+
 Task<Result<std::vector<Description>>> describe_servers(RpcEndpoint& endpoint, const std::vector<Address>& addresses) {
-  std::vector<Task<Result<Description>>> calls;
-  calls.reserve(addresses.size());
-  for (const Address& address : addresses)
-    calls.push_back(endpoint.call<proto::DescribeServer>(address, {}, {kCallTimeout}));
   std::vector<Description> descriptions;
   std::map<ServerId, Address> addresses_by_id;
-  for (auto& result : co_await when_all(std::move(calls))) {
+  for (auto& result : co_await call_servers(endpoint, addresses)) {
     const Address& address = addresses[descriptions.size()];
     if (!result.is_ok()) co_return result.get_status().add_context(fmt::format("server at {}", address));
     const auto [existing, is_new] = addresses_by_id.emplace(result->server().id(), address);
@@ -58,7 +75,7 @@ Task<bool> has_manager_history(RpcEndpoint& endpoint, const std::vector<Descript
   for (const Description& description : descriptions) {
     if (!description.is_initialized()) continue;
     const auto status =
-        co_await endpoint.call<proto::GetRaftStatus>(description.server().address(), {}, {kCallTimeout});
+        co_await endpoint.call<proto::GetRaftStatus>(description.server().address(), {}, {timeouts::kLongCallTimeout});
     if (!status.is_ok() || status->term() > 1 || !status->leader_address().empty()) co_return true;
   }
   co_return false;
@@ -86,7 +103,7 @@ Task<Status> found_manager(RpcEndpoint& endpoint, const std::vector<proto::RaftM
     request.set_raft_group_id(kManagerRaftGroup);
     request.set_replica_id(founder.replica_id());
     request.mutable_founding_members()->Assign(founders.begin(), founders.end());
-    calls.push_back(endpoint.call<proto::CreateReplica>(founder.address(), request, {kCallTimeout}));
+    calls.push_back(endpoint.call<proto::CreateReplica>(founder.address(), request, {timeouts::kLongCallTimeout}));
   }
   for (const auto& result : co_await when_all(std::move(calls))) DCFS_CO_RETURN_IF_ERROR(result);
   co_return Status();
@@ -104,7 +121,8 @@ Task<Status> check_ready(ClusterClient& cluster, const std::vector<ServerId>& se
       co_return make_error(ErrorCode::kUnavailable, "server {} is not up", id);
     }
   }
-  if (!status.accepts_writes()) co_return Status(ErrorCode::kUnavailable, "no placement group is writable");
+  if (!status.accepts_writes() && !status.is_full())
+    co_return Status(ErrorCode::kUnavailable, "no placement group is writable");
   if (map.get_shard_count() == 0 || map.get_shard_count() + 1 < map.get_raft_groups().get_records().size()) {
     co_return Status(ErrorCode::kUnavailable, "the metadata shards are being created");
   }

@@ -7,7 +7,9 @@
 
 #include "admin/bootstrap.h"
 #include "admin/recovery/recovery_check.h"
+#include "cluster/drive_call.h"
 #include "codec/stripe_layout.h"
+#include "common/timeouts.h"
 #include "proto/storage.pb.h"
 
 namespace dcfs {
@@ -16,10 +18,8 @@ namespace {
 constexpr uint32_t kStripesPerPage = 8192;
 constexpr size_t kPiecesPerCall = 16;
 constexpr size_t kCallsPerDrive = 2;
-constexpr Duration kMetadataTimeout = 10s;
 // Verification runs in the lowest traffic class, and can queue for a long time on a busy drive.
 constexpr Duration kVerifyTimeout = 5min;
-constexpr Duration kDriveCheckInterval = 200ms;
 
 enum class PieceState { kIntact, kMissing, kCorrupt, kUnreachable };
 
@@ -39,13 +39,14 @@ class Checker {
   Checker(ClusterClient& cluster, FileSystem& file_system) : cluster_(cluster), file_system_(file_system) {}
 
   Task<CheckReport> run() {
+    co_await wait_for_current_map();
     const uint64_t recovery_term = recovery::find_unchecked_recovery(cluster_.get_map());
     for (ShardId shard = 0; shard < cluster_.get_map().get_shard_count(); ++shard) {
       record_error(co_await check_shard(shard));
     }
     co_await find_paths();
     for (auto& [inode, file] : affected_files_) report_.affected_files.push_back(std::move(file));
-    const auto status = co_await get_cluster_status(cluster_, kMetadataTimeout);
+    const auto status = co_await get_cluster_status(cluster_, timeouts::kLongCallTimeout);
     record_error(status.get_status());
     report_.is_metadata_fully_replicated = status.is_ok() && status->is_metadata_fully_replicated();
     if (recovery_term != 0) report_.recovery_status = co_await recovery::end_recovery(cluster_, recovery_term, report_);
@@ -57,12 +58,19 @@ class Checker {
     if (!status.is_ok()) report_.errors.push_back(status.get_message());
   }
 
+  // The first map can come from a server that has just been cut off, and would make moved pieces look missing.
+  Task<> wait_for_current_map() {
+    const auto status = co_await get_cluster_status(cluster_, timeouts::kLongCallTimeout);
+    if (status.is_ok()) co_await cluster_.wait_for_epoch(status->map_epoch(), get_time() + timeouts::kLongCallTimeout);
+  }
+
   Task<Result<proto::ListStripes::Response>> list_stripes(ShardId shard, StripeId after, uint32_t max_count) {
     proto::ListStripes::Request request;
     request.mutable_header()->set_shard_id(shard);
     request.set_after_stripe_id(after);
     request.set_max_entry_count(max_count);
-    return cluster_.call_leader<proto::ListStripes>(get_raft_group_of_shard(shard), request, kMetadataTimeout);
+    return cluster_.call_leader<proto::ListStripes>(get_raft_group_of_shard(shard), request,
+                                                    timeouts::kLongCallTimeout);
   }
 
   Task<Status> check_shard(ShardId shard) {
@@ -113,33 +121,17 @@ class Checker {
         piece->set_piece_index(queue.front().piece_index);
         batch.push_back(queue.front());
       }
-      const auto response = co_await call_while_drive_is_up(drive, std::move(request));
-      if (!response.is_ok() || std::cmp_not_equal(response->outcomes_size(), batch.size())) co_return;
+      const auto reply = co_await call_drive<proto::VerifyPieces>(cluster_, drive, std::move(request), {},
+                                                                  {kVerifyTimeout, TrafficClass::kMaintenance});
+      if (!reply.is_ok() || std::cmp_not_equal(reply->response.outcomes_size(), batch.size())) co_return;
       for (size_t index = 0; index < batch.size(); ++index) {
-        const auto outcome = response->outcomes(index);
+        const auto outcome = reply->response.outcomes(index);
         batch[index].stripe->states[batch[index].piece_index] =
             outcome == proto::VerifyPieces::INTACT    ? PieceState::kIntact
             : outcome == proto::VerifyPieces::MISSING ? PieceState::kMissing
                                                       : PieceState::kCorrupt;
       }
     }
-  }
-
-  Task<Result<proto::VerifyPieces::Response>> call_while_drive_is_up(DriveId drive,
-                                                                     proto::VerifyPieces::Request request) {
-    const ClusterMap& map = cluster_.get_map();
-    const Address address = map.find_server_of_drive(drive)->data_address();
-    const Future<Result<proto::VerifyPieces::Response>> outcome;
-    TaskScope scope;
-    scope.spawn([&]() -> Task<> {
-      outcome.set(co_await cluster_.get_endpoint().call<proto::VerifyPieces>(
-          address, request, {kVerifyTimeout, TrafficClass::kMaintenance}));
-    });
-    scope.spawn([&]() -> Task<> {
-      while (map.is_drive_up(drive)) co_await sleep_for(kDriveCheckInterval);
-      outcome.set(make_error(ErrorCode::kUnreachable, "drive {} is down", drive));
-    });
-    co_return co_await outcome.wait();
   }
 
   Task<Status> record_stripe(const CheckedStripe& checked) {

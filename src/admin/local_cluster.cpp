@@ -11,6 +11,7 @@
 #include "admin/root_directory.h"
 #include "admin/service_modes.h"
 #include "client/client_runtime.h"
+#include "common/core_count.h"
 #include "server/server_config.h"
 
 namespace dcfs {
@@ -267,6 +268,8 @@ ConfigValues LocalCluster::make_server_config(ServerId id) const {
   values.set("drive_size", {std::to_string(shape_.drive_size)});
   values.set("drive_bandwidth", {std::to_string(shape_.drive_bandwidth)});
   values.set("network_bandwidth", {std::to_string(shape_.network_bandwidth)});
+  // The servers share this machine's cores.
+  values.set("data_threads", {std::to_string(std::max(get_available_core_count() / shape_.server_count, 1U))});
   return values;
 }
 

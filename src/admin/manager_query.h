@@ -1,7 +1,8 @@
 #pragma once
 
-#include "admin/recovery/recovery_advice.h"
 #include "client/client_runtime.h"
+#include "cluster/cluster_client.h"
+#include "proto/manager.pb.h"
 
 namespace dcfs {
 
@@ -15,14 +16,16 @@ Task<Result<typename Method::Response>> query_manager(ClusterClient& cluster) {
   co_return response;
 }
 
-// The same for a thread other than the client's. Its error says what to do if the manager has lost its quorum.
+// Returns `failure`, that of query_manager, with its likely cause and the operator's next step.
+Task<Status> explain_manager_failure(ClientRuntime& client, Status failure);
+
+// Combines both, for a thread other than the client's.
 template <typename Method>
 Result<typename Method::Response> query_manager(ClientRuntime& client) {
   return client.get_loop().run_task([&]() -> Task<Result<typename Method::Response>> {
     auto response = co_await query_manager<Method>(client.get_cluster());
     if (response.is_ok()) co_return response;
-    co_return co_await recovery::explain_manager_failure(client.get_cluster().get_endpoint(),
-                                                         client.get_config().servers, response.get_status());
+    co_return co_await explain_manager_failure(client, response.get_status());
   });
 }
 

@@ -1,8 +1,28 @@
 #include "admin/mount_process.h"
 
+#include <unistd.h>
+
 #include <csignal>
 
 namespace dcfs {
+
+Result<std::filesystem::path> get_default_mount_log_path() {
+  using std::filesystem::path;
+  if (::access("/var/log", W_OK) == 0) return path("/var/log/dcfs-mount.log");
+  const char* home = std::getenv("HOME");
+  const char* state_home = std::getenv("XDG_STATE_HOME");
+  const path directory =
+      (state_home != nullptr && *state_home == '/' ? state_home : path(home != nullptr ? home : "/") / ".local/state") /
+      "dcfs";
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (!error) return directory / "mount.log";
+  // For an account without a home directory. The name must not be predictable.
+  std::string name = "/var/tmp/dcfs-mount-log-XXXXXX";
+  if (UniqueDescriptor(::mkstemp(name.data())).get() < 0)
+    return make_system_error(errno, "cannot create a log file; pass --log");
+  return path(name);
+}
 
 Result<ProcessIdentity> start_mount_process(const std::filesystem::path& config_path,
                                             const std::filesystem::path& mount_point,

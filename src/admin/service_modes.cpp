@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/bootstrap.h"
+#include "common/timeouts.h"
 
 namespace dcfs {
 namespace {
@@ -12,7 +13,6 @@ using ClusterStatus = proto::GetClusterStatus;
 using ProgressCheck = std::function<std::string(const ClusterStatus::Response&, const ClusterStatus::Server&)>;
 
 constexpr Duration kCallTimeout = 20s;
-constexpr Duration kPollInterval = 200ms;
 
 Task<Status> wait_for_progress(ClusterClient& cluster, ServerId id, Duration timeout, ProgressCheck check) {
   const TimePoint deadline = get_time() + timeout;
@@ -25,7 +25,7 @@ Task<Status> wait_for_progress(ClusterClient& cluster, ServerId id, Duration tim
     if (get_time() >= deadline) {
       co_return make_error(ErrorCode::kTimeout, "server {}: after {}, {}", id, format_duration(timeout), obstacle);
     }
-    co_await sleep_for(kPollInterval);
+    co_await sleep_for(timeouts::kRetryDelay);
   }
 }
 
@@ -53,7 +53,8 @@ Task<Status> wait_until_drained(ClusterClient& cluster, ServerOrDrive target, Du
   return wait_for_progress(cluster, target.server, timeout, [target](const auto& status, const auto& server) {
     for (const ClusterStatus::Drive& drive : server.drives()) {
       if (drive.group_count() == 0 || drive.index() != target.drive_index.value_or(drive.index())) continue;
-      return fmt::format("{} placement groups still list drive {}", drive.group_count(), drive.index());
+      return fmt::format("{} placement groups still list {}", drive.group_count(),
+                         describe_drive(server.record().id(), drive.index(), drive.path()));
     }
     const bool has_replica = !target.drive_index && std::ranges::count(status.replica_servers(), target.server) > 0;
     return std::string(has_replica ? "it still has Raft replicas" : "");
@@ -73,7 +74,7 @@ Task<Status> leave_maintenance(ClusterClient& cluster, ServerId server, Duration
   proto::ServiceMode mode = proto::MAINTENANCE;
   DCFS_CO_RETURN_IF_ERROR(co_await wait_for_progress(cluster, server, timeout, [&](const auto&, const auto& entry) {
     mode = entry.record().mode();
-    const bool is_heard = entry.heartbeat_age_ms() * 1ms + kPollInterval < get_time() - start_time;
+    const bool is_heard = entry.heartbeat_age_ms() * 1ms + timeouts::kRetryDelay < get_time() - start_time;
     return mode > proto::MAINTENANCE || (is_heard && entry.record().state() == proto::UP) ? "" : "it is not up";
   }));
   if (mode > proto::MAINTENANCE) {

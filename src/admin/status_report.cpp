@@ -4,8 +4,9 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <cmath>
+#include <map>
 
-#include "admin/recovery/recovery_advice.h"
+#include "admin/fault_list.h"
 #include "cluster/cluster_map.h"
 #include "common/units.h"
 #include "runtime/traffic_class.h"
@@ -25,6 +26,19 @@ std::string format_code(const proto::GetClusterStatus::Code& code) {
   return fmt::format("{}+{}", code.data_count(), code.parity_count());
 }
 
+std::string format_versions(const ClusterStatus& status) {
+  std::map<std::string, size_t> server_counts;
+  for (const auto& server : status.servers()) {
+    if (server.record().mode() != proto::REMOVED) ++server_counts[server.record().version()];
+  }
+  std::string text;
+  for (const auto& [version, count] : server_counts) {
+    text += fmt::format("{}{} on {} server{}", text.empty() ? "" : "; ", version.empty() ? "unknown" : version, count,
+                        count == 1 ? "" : "s");
+  }
+  return text;
+}
+
 Json convert_server(const proto::GetClusterStatus::Server& server) {
   Json drives = Json::array();
   uint64_t used_bytes = 0;
@@ -33,8 +47,13 @@ Json convert_server(const proto::GetClusterStatus::Server& server) {
   for (const auto& drive : server.drives()) {
     drives.push_back({{"state", format_state(drive.state())},
                       {"index", drive.index()},
+                      {"path", drive.path()},
                       {"mode", format_mode(drive.mode())},
                       {"groups", drive.group_count()},
+                      {"corrupt_pieces", drive.corrupt_piece_count()},
+                      {"scrubbing", drive.needs_scrub()},
+                      {"slow", drive.is_slow()},
+                      {"probation", drive.is_on_probation()},
                       {"raw_bytes", drive.capacity_bytes()},
                       {"used_raw_bytes", drive.used_bytes()},
                       {"rebuild_read_bytes", get_rebuild_read_bytes(drive)},
@@ -48,6 +67,9 @@ Json convert_server(const proto::GetClusterStatus::Server& server) {
           {"state", format_state(server.record().state())},
           {"mode", format_mode(server.record().mode())},
           {"address", server.record().address()},
+          {"version", server.record().version()},
+          {"probation", server.is_on_probation()},
+          {"metadata_disk_fault", server.metadata_disk_fault().empty() ? Json() : Json(server.metadata_disk_fault())},
           {"used_raw_bytes", used_bytes},
           {"rebuild_read_bytes", read_bytes},
           {"rebuild_write_bytes", written_bytes},
@@ -71,17 +93,7 @@ std::string format_progress_bar(const ClusterStatus& status) {
                      std::floor(*progress * 100));
 }
 
-}  // namespace
-
-std::string format_state(proto::Availability state) { return boost::to_lower_copy(proto::Availability_Name(state)); }
-
-std::string format_mode(proto::ServiceMode mode) { return boost::to_lower_copy(proto::ServiceMode_Name(mode)); }
-
-std::string format_health(const ClusterStatus& status) {
-  return boost::to_lower_copy(proto::GetClusterStatus::Health_Name(status.health()));
-}
-
-std::string_view explain_health(const ClusterStatus& status) {
+std::string_view explain_redundancy(const ClusterStatus& status) {
   switch (status.health()) {
     case proto::GetClusterStatus::HEALTHY:
       return "all data and metadata are at full redundancy";
@@ -94,28 +106,36 @@ std::string_view explain_health(const ClusterStatus& status) {
   }
 }
 
-std::vector<std::string> list_faults(const ClusterStatus& status) {
-  std::vector<std::string> faults = recovery::list_recovery_faults(status);
-  for (const auto& server : status.servers()) {
-    const auto& record = server.record();
-    if (record.mode() == proto::REMOVED) continue;
-    const std::string name = fmt::format("server {} ({})", record.id(), record.address());
-    if (record.mode() != proto::IN_SERVICE)
-      faults.push_back(fmt::format("{} is {}", name, describe_mode(record.mode())));
-    if (record.state() != proto::UP) {
-      faults.push_back(fmt::format("{} is {}, last heard {} ago", name, format_state(record.state()),
-                                   format_duration(server.heartbeat_age_ms() * 1ms)));
-      continue;
-    }
-    for (const auto& drive : server.drives()) {
-      if (drive.mode() == proto::DRAINING)
-        faults.push_back(fmt::format("drive {} of {} is draining", drive.index(), name));
-      if (drive.state() == proto::UP || drive.mode() == proto::REMOVED) continue;
-      faults.push_back(
-          fmt::format("drive {} of {} is {}: {}", drive.index(), name, format_state(drive.state()), drive.failure()));
-    }
+}  // namespace
+
+std::string format_state(proto::Availability state) { return boost::to_lower_copy(proto::Availability_Name(state)); }
+
+std::string format_mode(proto::ServiceMode mode) { return boost::to_lower_copy(proto::ServiceMode_Name(mode)); }
+
+std::string format_health(const ClusterStatus& status) {
+  return boost::to_lower_copy(proto::GetClusterStatus::Health_Name(status.health()));
+}
+
+std::string explain_health(const ClusterStatus& status) {
+  return fmt::format("{}{}", explain_redundancy(status),
+                     status.is_full() ? "; the cluster is full: delete files or add servers" : "");
+}
+
+std::string describe_capacity(const ClusterStatus& status) {
+  std::string usage;
+  if (status.usable_bytes() > 0) {
+    usage = fmt::format("{}{:.0f}% used, {} of {} available; ", status.is_full() ? "full: " : "",
+                        std::ceil(100.0 * (status.usable_bytes() - status.available_bytes()) / status.usable_bytes()),
+                        format_size(status.available_bytes()), format_size(status.usable_bytes()));
   }
-  return faults;
+  std::string pins;
+  if (status.pinned_raw_bytes() > 0) {
+    pins = fmt::format(", with {} pinned until the next `dcfs metadata backup` or `release-backup`",
+                       format_size(status.pinned_raw_bytes()));
+  }
+  return fmt::format("{}{} of files; {} of {} raw used{}{}", usage, format_size(status.file_bytes()),
+                     format_size(status.used_raw_bytes()), format_size(status.raw_bytes()), pins,
+                     status.accepts_writes() ? "" : "; not accepting writes");
 }
 
 std::optional<double> get_rebuild_progress(const ClusterStatus& status) {
@@ -129,6 +149,7 @@ std::string describe_rebuild(const ClusterStatus& status) {
     if (!status.has_rebuild_eta_seconds()) return remaining_size + " remaining";
     return fmt::format("{} remaining, about {:.0f} s", remaining_size, std::ceil(status.rebuild_eta_seconds()));
   }
+  if (status.unavailable_count() > 0) return "waiting: unavailable stripes cannot be rebuilt until their pieces return";
   if (status.rebuild_remaining_bytes() == 0) return status.is_rebalancing() ? "idle, rebalancing" : "idle";
   const proto::GetClusterStatus::Server* next_out = nullptr;
   for (const auto& server : status.servers()) {
@@ -157,17 +178,26 @@ Json convert_status_to_json(const ClusterStatus& status) {
   for (const auto& server : status.servers()) servers.push_back(convert_server(server));
   Json stored_codes = Json::object();
   for (const auto& code : status.stored_codes()) stored_codes[format_code(code)] = code.stripe_count();
+  Json faults = Json::array();
+  for (const Fault& fault : list_faults(status)) faults.push_back(fault.description);
   return {{"health", format_health(status)},
+          {"faults", faults},
+          {"client_errors", status.client_error_count()},
           {"accepts_writes", status.accepts_writes()},
           {"capacity",
            {{"raw_bytes", status.raw_bytes()},
             {"used_raw_bytes", status.used_raw_bytes()},
-            {"file_bytes", status.file_bytes()}}},
+            {"file_bytes", status.file_bytes()},
+            {"pinned_raw_bytes", status.pinned_raw_bytes()},
+            {"usable_bytes", status.usable_bytes()},
+            {"available_bytes", status.available_bytes()},
+            {"full", status.is_full()}}},
           {"stripes",
            {{"total", status.stripe_count()},
             {"one_piece_lost", status.one_piece_lost_count()},
             {"two_pieces_lost", status.two_pieces_lost_count()},
-            {"unavailable", status.unavailable_count()}}},
+            {"unavailable", status.unavailable_count()},
+            {"exact", !status.is_counting_stripes()}}},
           {"code", {{"current", format_code(status.current_code())}, {"stripes", stored_codes}}},
           {"rebalance", {{"active", status.is_rebalancing()}, {"bytes_copied", status.copied_bytes()}}},
           {"rebuild",
@@ -191,7 +221,7 @@ std::string format_status(const ClusterStatus& status) {
   const auto removed_count =
       std::ranges::count(status.servers(), proto::REMOVED, [](const auto& server) { return server.record().mode(); });
   std::string faults;
-  for (const std::string& fault : list_faults(status)) faults += fmt::format("  {}\n", fault);
+  for (const Fault& fault : list_faults(status)) faults += fmt::format("  {}\n", fault.description);
   return fmt::format("Health    {}: {}\n", format_health(status), explain_health(status)) +
          fmt::format("Servers   {} of {} up\n{}", up_count, status.servers_size() - removed_count, faults) +
          fmt::format("Stripes   {}: {} lack one piece, {} lack more, {} are unavailable\n", status.stripe_count(),
@@ -203,9 +233,8 @@ std::string format_status(const ClusterStatus& status) {
          fmt::format("Metadata  {}; leaders on servers {}\n",
                      status.is_metadata_fully_replicated() ? "fully replicated" : "not fully replicated",
                      fmt::join(status.leader_servers(), ", ")) +
-         fmt::format("Capacity  {} of files; {} of {} raw used{}\n", format_size(status.file_bytes()),
-                     format_size(status.used_raw_bytes()), format_size(status.raw_bytes()),
-                     status.accepts_writes() ? "" : "; not accepting writes");
+         fmt::format("Capacity  {}\n", describe_capacity(status)) +
+         fmt::format("Version   {}\n", format_versions(status));
 }
 
 }  // namespace dcfs

@@ -18,9 +18,9 @@ uint64_t get_rebuild_written_bytes(const proto::GetClusterStatus::Drive& drive);
 std::string format_state(proto::Availability state);
 std::string format_mode(proto::ServiceMode mode);
 std::string format_health(const ClusterStatus& status);
-std::string_view explain_health(const ClusterStatus& status);
-// Describes each server and drive that is not up and in service.
-std::vector<std::string> list_faults(const ClusterStatus& status);
+std::string explain_health(const ClusterStatus& status);
+// Gives the use and the free space as `df` does, and then the raw bytes.
+std::string describe_capacity(const ClusterStatus& status);
 // From 0 to 1, while a rebuild is active.
 std::optional<double> get_rebuild_progress(const ClusterStatus& status);
 std::string describe_rebuild(const ClusterStatus& status);

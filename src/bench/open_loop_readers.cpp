@@ -11,10 +11,11 @@ namespace dcfs::bench {
 namespace {
 
 constexpr double kZipfExponent = 0.99;
-// There are enough threads to keep the schedule while every read takes this long.
+// The first threads keep the schedule while every read takes this long. More start when nearly all are reading.
 constexpr double kCoveredLatencySeconds = 0.5;
-constexpr size_t kMinThreadCount = 8;
-constexpr size_t kMaxThreadCount = 512;
+constexpr size_t kMinIdleThreadCount = 8;
+constexpr size_t kMaxInitialThreadCount = 512;
+constexpr size_t kMaxThreadCount = 4096;
 
 }  // namespace
 
@@ -40,14 +41,17 @@ OpenLoopReaders::OpenLoopReaders(RunState& run, FileSet files, const MountList& 
     }
   }
   last_scheduled_time_ = run_.get_seconds();
-  threads_.resize(std::clamp<size_t>(reads_per_second * kCoveredLatencySeconds, kMinThreadCount, kMaxThreadCount));
-  for (std::jthread& thread : threads_) {
-    thread = std::jthread([this](const std::stop_token& stop_token) { issue_reads(stop_token); });
-  }
+  const size_t thread_count =
+      std::clamp<size_t>(reads_per_second * kCoveredLatencySeconds, kMinIdleThreadCount, kMaxInitialThreadCount);
+  const std::lock_guard lock(mutex_);
+  while (threads_.size() < thread_count) threads_.emplace_back([this] { issue_reads(); });
 }
 
 std::vector<ReadSample> OpenLoopReaders::stop() {
-  for (std::jthread& thread : threads_) thread.request_stop();
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopped_ = true;
+  }
   threads_.clear();
   descriptors_.clear();
   return std::move(samples_);
@@ -62,15 +66,25 @@ OpenLoopReaders::Request OpenLoopReaders::draw_request() {
           .offset = random_() % (files_.file_size / read_size_) * read_size_};
 }
 
-void OpenLoopReaders::issue_reads(const std::stop_token& stop_token) {
+void OpenLoopReaders::begin_read() {
+  const std::lock_guard lock(mutex_);
+  ++reading_count_;
+  if (!is_stopped_ && threads_.size() < std::min(reading_count_ + kMinIdleThreadCount, kMaxThreadCount)) {
+    threads_.emplace_back([this] { issue_reads(); });
+  }
+}
+
+void OpenLoopReaders::issue_reads() {
   const Buffer buffer = Buffer::allocate_zeroed(read_size_);
-  while (!stop_token.stop_requested() && !run_.is_aborted()) {
+  while (!is_stopped_ && !run_.is_aborted()) {
     const Request request = draw_request();
     run_.sleep_until(request.scheduled_time);
+    begin_read();
     run_.record(read_and_verify(descriptors_[request.mount_index][request.file_index].get(), files_, request.file_index,
                                 request.offset, buffer.get_span()));
     const double latency = run_.get_seconds() - request.scheduled_time;
     const std::lock_guard lock(mutex_);
+    --reading_count_;
     samples_.push_back({request.scheduled_time, latency});
   }
 }

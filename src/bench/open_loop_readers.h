@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <random>
 #include <thread>
@@ -34,7 +35,8 @@ class OpenLoopReaders {
   };
 
   Request draw_request();
-  void issue_reads(const std::stop_token& stop_token);
+  void begin_read();
+  void issue_reads();
 
   RunState& run_;
   const FileSet files_;
@@ -47,6 +49,8 @@ class OpenLoopReaders {
   std::discrete_distribution<size_t> file_distribution_;
   double last_scheduled_time_ = 0;
   std::vector<ReadSample> samples_;
+  size_t reading_count_ = 0;
+  std::atomic<bool> is_stopped_ = false;
   std::vector<std::jthread> threads_;
 };
 

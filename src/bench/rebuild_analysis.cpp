@@ -18,6 +18,7 @@ struct SurvivorLoad {
   std::vector<double> server_bytes;
   std::vector<double> drive_bytes;
   uint64_t lost_used_bytes = 0;
+  double read_bytes = 0;
 };
 
 // Bytes on all drives, and in each direction of the network.
@@ -41,6 +42,7 @@ SurvivorLoad measure_survivors(const ClusterStatus& before, const ClusterStatus&
         continue;
       }
       load.drive_bytes.push_back(get_bytes(new_drives[index]) - get_bytes(old_drives[index]));
+      load.read_bytes += get_rebuild_read_bytes(new_drives[index]) - get_rebuild_read_bytes(old_drives[index]);
       server_bytes = server_bytes.value_or(0) + load.drive_bytes.back();
     }
     if (server_bytes) load.server_bytes.push_back(*server_bytes);
@@ -112,6 +114,7 @@ RebuildAnalysis analyze_rebuild(const RideThroughOptions& options, const RideThr
   // Pieces that were deleted before their turn are not lost, and rebuilding a piece twice earns nothing.
   analysis.lost_bytes =
       std::min(load.lost_used_bytes, record.status_after->rebuilt_bytes() - record.status_before->rebuilt_bytes());
+  analysis.read_amplification = load.read_bytes / analysis.lost_bytes;
   analysis.server_imbalance = compute_imbalance(load.server_bytes);
   analysis.drive_imbalance = compute_imbalance(load.drive_bytes);
 

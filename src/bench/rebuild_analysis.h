@@ -22,6 +22,7 @@ struct RebuildAnalysis {
   // The highest rebuild traffic over the mean, from the drives' own counters.
   double server_imbalance = 0;
   double drive_imbalance = 0;
+  double read_amplification = 0;      // The bytes that the rebuild read for each lost one.
   double data_seconds = 0;            // From the start of the rebuild until no stripe lacked a piece.
   std::optional<double> cpu_seconds;  // Of all servers in that time, client requests included.
   std::optional<SecondLoss> second_loss;

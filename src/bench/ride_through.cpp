@@ -9,6 +9,7 @@
 
 #include "bench/client_group.h"
 #include "bench/data_pattern.h"
+#include "bench/group_filler.h"
 #include "bench/scratch_cluster.h"
 #include "server/server_config.h"
 
@@ -16,9 +17,11 @@ namespace dcfs::bench {
 namespace {
 
 constexpr double kDataFraction = 0.8;  // Of the raw bytes, at 8+2.
+constexpr uint64_t kDataPieceCount = 8;
 constexpr uint64_t kCheckpointsPerDataset = 24;
 constexpr size_t kDatasetFileCount = 128;
 constexpr size_t kMinDatasetFilesPerClient = 8;
+constexpr size_t kFillerFileCount = 8;
 constexpr size_t kDestroyedServerCount = 2;
 constexpr double kAllocationFactor = 1.2;  // Over the stored bytes, for the indexes, imbalance and the rebuild.
 constexpr double kSettleSeconds = 2;
@@ -78,6 +81,10 @@ class RideThrough {
                     .seed = derive_seed(seed_, checkpoints_.size() + 1),
                     .file_count = options.small_file_count / options.client_count,
                     .file_size = kSmallFileSize};
+    filler_files_ = {.directory = "filler",
+                     .seed = derive_seed(seed_, checkpoints_.size() + 2),
+                     .file_count = options.extra_lost_bytes > 0 ? kFillerFileCount : 0,
+                     .file_size = align_up(kDataPieceCount * options.extra_lost_bytes / kFillerFileCount, kBlockSize)};
     record_.dataset_size = dataset_.get_total_size() * options.client_count;
     record_.checkpoint_size = checkpoints_[0].get_total_size() * options.client_count;
     record_.read_rate =
@@ -88,6 +95,7 @@ class RideThrough {
     DCFS_RETURN_IF_ERROR(options_.mounts.empty() ? start_cluster() : attach_to_mounts());
     save(dataset_, "Writing the dataset");
     save(small_files_, "Writing the small files");
+    fill_lost_groups();
     run_.record(scale_throttles(1));
     if (options_.survivor_slowdown > 1) run_.record(slow_down_survivor());
     pause(to_seconds(options_.start_delay) - run_.get_seconds());
@@ -123,12 +131,14 @@ class RideThrough {
     shape.drive_bandwidth *= options_.load_speedup;
     shape.network_bandwidth *= options_.load_speedup;
     const double stored_bytes =
-        (record_.dataset_size + 3.0 * record_.checkpoint_size) / kDataFraction + 3.0 * small_files_.get_total_size();
+        (record_.dataset_size + filler_files_.get_total_size() + 3.0 * record_.checkpoint_size) / kDataFraction +
+        3.0 * small_files_.get_total_size();
     if (shape.drive_size == 0) {
       // Drive files are sparse. The margin holds the rebuilds of three servers and the narrow stripes of a small
       // cluster.
-      shape.drive_size =
-          align_up(kMinDriveSize + 3 * stored_bytes / shape.server_count / shape.drives_per_server, kMiB);
+      shape.drive_size = align_up(
+          kMinDriveSize + 3 * (stored_bytes / shape.server_count + options_.extra_lost_bytes) / shape.drives_per_server,
+          kMiB);
     }
     const auto allocated_bytes = static_cast<uint64_t>(kAllocationFactor * stored_bytes);
     std::error_code error;
@@ -141,9 +151,15 @@ class RideThrough {
     std::vector<proto::SettingRecord> settings = options_.settings;
     settings.emplace_back().set_key("rebuild.grace_period");
     settings.back().set_value(fmt::format("{}ms", options_.grace_period / 1ms));
+    if (options_.extra_lost_bytes > 0) {
+      settings.emplace_back().set_key("rebalance.mode");
+      settings.back().set_value("off");
+    }
     run_.report_progress(fmt::format("Starting {} servers and {} mounts", shape.server_count, options_.mount_count));
     DCFS_ASSIGN_OR_RETURN(scratch_, ScratchCluster::create(options_.directory, shape, settings));
     run_.report_progress("The cluster accepts writes");
+    if (options_.manager_core_count > 0)
+      DCFS_RETURN_IF_ERROR(scratch_->reserve_manager_cores(options_.manager_core_count));
     scratch_->keep_logs(options_.log_directory);
     DCFS_RETURN_IF_ERROR(scratch_->allocate_drives(
         std::min(shape.drive_size, allocated_bytes / shape.server_count / shape.drives_per_server)));
@@ -172,6 +188,15 @@ class RideThrough {
   // Returns a different server for each `index`.
   ServerId select_server(uint32_t index) const {
     return (derive_seed(options_.seed, 0) % options_.shape.server_count + index) % options_.shape.server_count;
+  }
+
+  void fill_lost_groups() {
+    if (run_.is_aborted() || filler_files_.file_count == 0) return;
+    const ServerId id = select_server(0);
+    run_.report_progress(
+        fmt::format("Filling the groups of server {} ({})", id, format_size(filler_files_.get_total_size())));
+    run_.record(ensure_directory(mounts_[0] / filler_files_.directory));
+    fill_groups_of_server(run_, filler_files_, scratch_->get_cluster().get_client_config_path(), id);
   }
 
   // It happens after the dataset is written, so that the slow server holds its full share.
@@ -407,6 +432,7 @@ class RideThrough {
     verify(checkpoints_[2], "Reading the last checkpoint back");
     verify(dataset_, "Reading the dataset back");
     verify(small_files_, "Reading the small files back");
+    verify(filler_files_, "Reading the lost server's groups back");
     record_.read_back_bytes = (transferred_bytes_ - bytes_before) * options_.client_count;
     return {};
   }
@@ -418,6 +444,7 @@ class RideThrough {
   ClientGroup group_;
   FileSet dataset_;
   FileSet small_files_;
+  FileSet filler_files_;
   std::vector<FileSet> checkpoints_;
   RideThroughRecord record_;
   std::atomic<uint64_t> transferred_bytes_ = 0;

@@ -32,6 +32,7 @@ struct RideThroughOptions {
   uint64_t bytes_per_server = 2 * kGiB;  // Of dataset pieces, parity included.
   uint64_t checkpoint_size = 0;          // 0 means 1/24 of the dataset.
   uint32_t small_file_count = 0;         // Stored beside the dataset.
+  uint64_t extra_lost_bytes = 0;         // Of further pieces on the server that is lost, in its groups alone.
   uint32_t mount_count = 8;
   uint32_t writer_count = 32;
   uint64_t read_size = kMiB;
@@ -43,9 +44,10 @@ struct RideThroughOptions {
   Duration recovery_timeout = 20min;
   uint64_t seed = 1;
   RideThroughFault fault = RideThroughFault::kStop;
-  Duration second_loss_delay{};    // From the start of the rebuild to the loss of another server. 0 means never.
-  uint32_t load_speedup = 1;       // Multiplies the bandwidths while the dataset is written and read back.
-  uint32_t survivor_slowdown = 1;  // Divides the drive bandwidth of one survivor.
+  Duration second_loss_delay{};     // From the start of the rebuild to the loss of another server. 0 means never.
+  uint32_t load_speedup = 1;        // Multiplies the bandwidths while the dataset is written and read back.
+  uint32_t manager_core_count = 0;  // Reserved for the servers that run the manager.
+  uint32_t survivor_slowdown = 1;   // Divides the drive bandwidth of one survivor.
 
   // For a file system that is already running, which `shape` then describes.
   std::vector<std::string> mounts;

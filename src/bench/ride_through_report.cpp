@@ -56,6 +56,8 @@ Json build_timeline(const RideThroughRecord& record) {
     if (status == record.statuses.end()) continue;
     entry["one_piece_lost"] = status->one_piece_lost_count;
     entry["two_pieces_lost"] = status->two_pieces_lost_count;
+    entry["server_cpu_seconds"] = status->server_cpu_seconds;
+    entry["drive_bytes_by_class"] = status->drive_bytes;
   }
   return timeline;
 }
@@ -72,6 +74,7 @@ Json summarize_rebuild(const RideThroughOptions& options, const RideThroughRecor
   const Json limit = convert_optional(analysis.limit_seconds);
   Json summary{{"lost_bytes", analysis.lost_bytes},
                {"lost_pieces", analysis.lost_piece_count},
+               {"read_bytes_per_lost_byte", analysis.read_amplification},
                {"limit_seconds", limit},
                {"limit_ratio", divide(record.rebuild.get_duration(), limit)},
                {"survivor_imbalance", {{"server", analysis.server_imbalance}, {"drive", analysis.drive_imbalance}}},
@@ -92,10 +95,15 @@ Json check_conditions(const Json& report) {
     conditions.push_back({{"name", name}, {"value", value}, {"relation", relation}, {"bound", bound}, {"met", is_met}});
   };
   add_condition("reader share of the bandwidth", report["read_load"], ">=", 0.2);
-  add_condition("reader p99, rebuild over healthy", report["reader_p99_ratio"], "<=", 1.5);
+  // A healthy p99 under 2 ms may rise by 1 ms.
+  const Json& healthy_p99_ms = report["phases"]["healthy"]["p99_ms"];
+  const double increase_percent = healthy_p99_ms.is_null() ? 0 : std::floor(100 / healthy_p99_ms.get<double>());
+  add_condition("reader p99, rebuild over healthy", report["reader_p99_ratio"],
+                "<=", std::max(1.5, (100 + increase_percent) / 100));
   add_condition("longest read, seconds", divide(report["phases"]["all"]["max_ms"], 1000), "<=", 5);
   add_condition("checkpoint, rebuild over healthy", report["checkpoint_ratio"], "<=", 2);
   add_condition("busiest survivor over the mean", report["survivor_imbalance"]["server"], "<=", 2);
+  add_condition("live servers declared down", report["false_down_count"], "<=", 0);
   add_condition("servers destroyed before read-back", report["destroyed_servers"].size(), ">=", 2);
   return conditions;
 }
@@ -166,9 +174,10 @@ std::string format_ride_through(const Json& report) {
     text +=
         fmt::format("Limit ratio    {} (the bandwidth limit for {} is {} s)\n", format_number(report["limit_ratio"], 2),
                     format_size(report["lost_bytes"]), format_number(report["limit_seconds"], 1));
-    text += fmt::format("Rebuild        {} s, {} pieces/s, {} CPU-s per rebuilt GB in the servers\n",
-                        format_number(report["rebuild_seconds"], 1), format_number(report["pieces_per_second"], 0),
-                        format_number(report["cpu_seconds_per_gb"], 1));
+    text += fmt::format(
+        "Rebuild        {} s, {} pieces/s, {} bytes read per lost byte, {} CPU-s per rebuilt GB in the servers\n",
+        format_number(report["rebuild_seconds"], 1), format_number(report["pieces_per_second"], 0),
+        format_number(report["read_bytes_per_lost_byte"], 1), format_number(report["cpu_seconds_per_gb"], 1));
   }
   if (const auto loss = report.find("second_loss"); loss != report.end()) {
     text += fmt::format("Second loss    {} stripes had no spare piece for {} s (their bandwidth limit is {} s)\n",

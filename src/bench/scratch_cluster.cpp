@@ -2,15 +2,18 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/vfs.h>
 
+#include <algorithm>
 #include <csignal>
 #include <future>
 
 #include "admin/bootstrap.h"
 #include "admin/mount_process.h"
 #include "client/client_runtime.h"
+#include "common/timeouts.h"
 
 namespace dcfs::bench {
 
@@ -33,15 +36,37 @@ Status allocate_drive_file(const std::string& path, uint64_t size) {
   return {};
 }
 
+// A thread that ends meanwhile needs no affinity.
+void set_process_affinity(pid_t pid, const cpu_set_t& cores) {
+  std::error_code error;
+  for (const auto& thread : fs::directory_iterator(fmt::format("/proc/{}/task", pid), error)) {
+    sched_setaffinity(std::stoi(thread.path().filename()), sizeof(cores), &cores);
+  }
+}
+
 }  // namespace
 
-Result<std::unique_ptr<ScratchCluster>> ScratchCluster::create(const fs::path& parent_directory,
-                                                               const LocalClusterShape& shape,
-                                                               const std::vector<proto::SettingRecord>& settings) {
+Result<fs::path> create_scratch_directory(const fs::path& parent_directory) {
   DCFS_RETURN_IF_ERROR(ensure_directory(parent_directory));
   std::string directory = fs::absolute(parent_directory) / "dcfs-bench-XXXXXX";
   if (::mkdtemp(directory.data()) == nullptr)
     return make_system_error(errno, fmt::format("cannot create {}", directory));
+  return fs::path(directory);
+}
+
+Status allocate_drive_files(const std::vector<std::string>& paths, uint64_t size) {
+  std::vector<std::future<Status>> results;
+  results.reserve(paths.size());
+  for (const std::string& path : paths)
+    results.push_back(std::async(std::launch::async, allocate_drive_file, path, size));
+  for (std::future<Status>& result : results) DCFS_RETURN_IF_ERROR(result.get());
+  return {};
+}
+
+Result<std::unique_ptr<ScratchCluster>> ScratchCluster::create(const fs::path& parent_directory,
+                                                               const LocalClusterShape& shape,
+                                                               const std::vector<proto::SettingRecord>& settings) {
+  DCFS_ASSIGN_OR_RETURN(const fs::path directory, create_scratch_directory(parent_directory));
   std::unique_ptr<ScratchCluster> scratch(new ScratchCluster());
   scratch->directory_ = directory;
   DCFS_ASSIGN_OR_RETURN(scratch->cluster_, LocalCluster::create(directory, shape, settings));
@@ -60,14 +85,11 @@ ScratchCluster::~ScratchCluster() {
 }
 
 Status ScratchCluster::allocate_drives(uint64_t size) {
-  std::vector<std::future<Status>> results;
+  std::vector<std::string> paths;
   for (ServerId id = 0; id < cluster_->get_shape().server_count; ++id) {
-    for (const std::string& path : cluster_->list_drives(id)) {
-      results.push_back(std::async(std::launch::async, allocate_drive_file, path, size));
-    }
+    std::ranges::copy(cluster_->list_drives(id), std::back_inserter(paths));
   }
-  for (std::future<Status>& result : results) DCFS_RETURN_IF_ERROR(result.get());
-  return {};
+  return allocate_drive_files(paths, size);
 }
 
 Status ScratchCluster::wait_for_distinct_leaders() {
@@ -82,6 +104,31 @@ Status ScratchCluster::wait_for_distinct_leaders() {
     }
     co_return Status();
   });
+}
+
+Status ScratchCluster::reserve_manager_cores(uint32_t count) {
+  cpu_set_t other_cores{};
+  cpu_set_t manager_cores{};
+  if (sched_getaffinity(0, sizeof(other_cores), &other_cores) != 0)
+    return make_system_error(errno, "cannot list cores");
+  if (std::cmp_greater_equal(count, CPU_COUNT(&other_cores))) {
+    return make_error(ErrorCode::kInvalidArgument, "--manager-cores {} leaves none of the {} cores", count,
+                      CPU_COUNT(&other_cores));
+  }
+  for (int core = 0; std::cmp_less(CPU_COUNT(&manager_cores), count); ++core) {
+    if (CPU_ISSET(core, &other_cores)) CPU_SET(core, &manager_cores);
+    CPU_CLR(core, &other_cores);
+  }
+  DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(cluster_->get_client_config_path(), Role::kClient));
+  DCFS_ASSIGN_OR_RETURN(const auto manager, client->get_loop().run_task([&] {
+    return client->get_cluster().call_leader<proto::GetRaftStatus>(kManagerRaftGroup, {}, timeouts::kNoProgressTimeout);
+  }));
+  for (ServerId id = 0; id < cluster_->get_shape().server_count; ++id) {
+    const bool is_member = std::ranges::count(manager.members(), id, &proto::RaftMember::server_id) > 0;
+    set_process_affinity(cluster_->get_process(id).pid, is_member ? manager_cores : other_cores);
+  }
+  if (sched_setaffinity(0, sizeof(other_cores), &other_cores) != 0) return make_system_error(errno, "cannot set cores");
+  return {};
 }
 
 Result<MountList> ScratchCluster::add_mounts(size_t count) {

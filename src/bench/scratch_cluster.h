@@ -8,6 +8,12 @@
 
 namespace dcfs::bench {
 
+// Creates a directory with a unique name, and returns its absolute path.
+Result<std::filesystem::path> create_scratch_directory(const std::filesystem::path& parent_directory);
+// Allocates the first `size` bytes of each file without changing them, so that the file system below does not during a
+// measurement.
+Status allocate_drive_files(const std::vector<std::string>& paths, uint64_t size);
+
 // A local cluster with mounts, in a new directory. Destruction unmounts, stops the servers and deletes the directory.
 class ScratchCluster {
  public:
@@ -17,11 +23,13 @@ class ScratchCluster {
   ~ScratchCluster();
 
   LocalCluster& get_cluster() { return *cluster_; }
-  // Allocates the first `size` bytes of each drive file without changing them, so that the file system below does not
-  // during a measurement.
+  // Calls allocate_drive_files() for all drives.
   Status allocate_drives(uint64_t size);
   // Waits until the manager has moved the leaders of a new cluster to different servers, or gives up after a while.
   Status wait_for_distinct_leaders();
+  // Confines the servers of the manager's replicas to `count` cores, and the other servers, the calling thread and what
+  // it starts later to the remaining cores.
+  Status reserve_manager_cores(uint32_t count);
   // Starts `count` new clients.
   Result<MountList> add_mounts(size_t count);
   void unmount_all();

@@ -39,6 +39,17 @@ void add_down_servers(const ClusterStatus& status, StatusSample& sample) {
   }
 }
 
+void add_drive_bytes(const ClusterStatus& status, StatusSample& sample) {
+  for (const auto& server : status.servers()) {
+    for (const auto& drive : server.drives()) {
+      const int class_count = std::min({drive.read_bytes_size(), drive.written_bytes_size(), int{kTrafficClassCount}});
+      for (int index = 0; index < class_count; ++index) {
+        sample.drive_bytes[index] += drive.read_bytes(index) + drive.written_bytes(index);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 StatusMonitor::StatusMonitor(RunState& run, std::unique_ptr<ClientRuntime> client, std::vector<ProcessIdentity> servers)
@@ -73,7 +84,10 @@ void StatusMonitor::poll(const std::stop_token& stop_token) {
   for (double next_progress_time = 0; !stop_token.stop_requested();
        run_.sleep_until(run_.get_seconds() + poll_seconds)) {
     const Result<ClusterStatus> status = fetch_status();
-    if (!status.is_ok()) continue;
+    if (!status.is_ok()) {
+      run_.report_progress("  no status: " + status.get_status().get_message());
+      continue;
+    }
     StatusSample sample{.time = run_.get_seconds(),
                         .is_healthy = status->health() == proto::GetClusterStatus::HEALTHY,
                         .is_rebuild_active = status->is_rebuild_active(),
@@ -82,6 +96,7 @@ void StatusMonitor::poll(const std::stop_token& stop_token) {
                         .rebuild_remaining_bytes = status->rebuild_remaining_bytes(),
                         .server_cpu_seconds = sum_cpu_seconds(servers_)};
     add_down_servers(*status, sample);
+    add_drive_bytes(*status, sample);
     poll_seconds = get_poll_seconds(*status);
     if (sample.is_rebuild_active && sample.time >= next_progress_time) {
       run_.report_progress(fmt::format("  rebuilding: {} left, {} stripes lack one piece, {} lack two",

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -21,8 +22,9 @@ struct StatusSample {
   uint64_t two_pieces_lost_count = 0;
   uint64_t rebuild_remaining_bytes = 0;
   std::vector<ServerId> down_servers;
-  double longest_silence = 0;     // Seconds since the oldest last heartbeat of those.
-  double server_cpu_seconds = 0;  // The sum over the servers, since they started.
+  double longest_silence = 0;                              // Seconds since the oldest last heartbeat of those.
+  double server_cpu_seconds = 0;                           // The sum over the servers, since they started.
+  std::array<uint64_t, kTrafficClassCount> drive_bytes{};  // Read and written since the servers started.
 };
 
 // Polls a cluster's status from a thread.

@@ -40,6 +40,11 @@ void add_scenario_options(CLI::App& command, bench::RideThroughOptions& options)
                   "Multiplies the bandwidths while the dataset is written and read back")
       ->check(CLI::Range(1, 100'000))
       ->excludes("--mounts");
+  add_size_option(command, "--extra-lost-bytes", options.extra_lost_bytes,
+                  "Adds pieces to the server that is lost, by filling only its placement groups")
+      ->excludes("--mounts");
+  command.add_option("--manager-cores", options.manager_core_count, "Cores to reserve for the manager's replicas")
+      ->excludes("--mounts");
   command.add_option("--survivor-slowdown", options.survivor_slowdown, "Divides the drive bandwidth of one survivor")
       ->check(CLI::Range(1, 1000))
       ->excludes("--mounts");
@@ -100,6 +105,7 @@ void add_ride_through_command(CLI::App& parent) {
 void add_bench_commands(CLI::App& app) {
   CLI::App& parent = *app.add_subcommand("bench", "Run a benchmark that verifies every byte")->require_subcommand(1);
   add_ride_through_command(parent);
+  add_full_server_command(parent);
   add_fault_commands(parent);
   add_growth_command(parent);
   add_throughput_command(parent);

@@ -49,6 +49,7 @@ void add_fsck_command(CLI::App& app);
 void add_locate_command(CLI::App& app);
 void add_bench_commands(CLI::App& app);
 void add_growth_command(CLI::App& bench_command);
+void add_full_server_command(CLI::App& bench_command);
 void add_fault_commands(CLI::App& bench_command);
 void add_throughput_command(CLI::App& bench_command);
 void add_metadata_bench_commands(CLI::App& bench_command);

@@ -2,18 +2,18 @@
 #include "admin/settings_change.h"
 #include "cli/command.h"
 #include "client/client_runtime.h"
+#include "common/timeouts.h"
 
 namespace dcfs {
 namespace {
 
 Status print_settings(const std::filesystem::path& config_path) {
-  constexpr Duration kTimeout = 5s;
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config_path, Role::kClient));
   DCFS_RETURN_IF_ERROR(client->connect_cluster());
   return client->get_loop().run_task([&]() -> Task<Status> {
     ClusterClient& cluster = client->get_cluster();
-    DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster, kTimeout));
-    co_await cluster.wait_for_epoch(status.map_epoch(), get_time() + kTimeout);
+    DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster, timeouts::kCallTimeout));
+    co_await cluster.wait_for_epoch(status.map_epoch(), get_time() + timeouts::kCallTimeout);
     for (const SettingDescription& setting : describe_settings(cluster.get_map().get_settings())) {
       fmt::print("{:<26}{:<12}{}\n", setting.key, setting.value, setting.summary);
     }

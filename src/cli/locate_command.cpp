@@ -4,13 +4,12 @@
 #include "cli/command.h"
 #include "client/client_runtime.h"
 #include "codec/stripe_layout.h"
+#include "common/timeouts.h"
 
 namespace dcfs {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-constexpr Duration kManagerTimeout = 5s;
 
 struct LocateArguments {
   std::string path;
@@ -53,8 +52,8 @@ Result<Json> describe_extent(const ClusterMap& map, const proto::Extent& extent)
 Task<Result<Json>> locate_stripes(ClusterClient& cluster, FileSystem& file_system, std::string path) {
   DCFS_CO_ASSIGN_OR_RETURN(const InodeId inode, co_await find_regular_file(file_system, path));
   DCFS_CO_ASSIGN_OR_RETURN(const auto extents, co_await file_system.list_extents(inode));
-  DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster, kManagerTimeout));
-  co_await cluster.wait_for_epoch(status.map_epoch(), get_time() + kManagerTimeout);
+  DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster, timeouts::kCallTimeout));
+  co_await cluster.wait_for_epoch(status.map_epoch(), get_time() + timeouts::kCallTimeout);
   Json stripes = Json::array();
   for (const proto::Extent& extent : extents) {
     DCFS_CO_ASSIGN_OR_RETURN(stripes.emplace_back(), describe_extent(cluster.get_map(), extent));

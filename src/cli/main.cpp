@@ -1,24 +1,22 @@
 #include <fcntl.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 
 #include "cli/command.h"
+#include "common/crash_handler.h"
+#include "common/descriptor_limit.h"
 #include "common/files.h"
 
 namespace {
 
 // Servers and clients keep connections to every server.
 void reserve_descriptors() {
-  constexpr rlim_t kReservedDescriptorCount = 8192;
-  rlimit descriptor_limit{};
-  getrlimit(RLIMIT_NOFILE, &descriptor_limit);
-  descriptor_limit.rlim_cur = descriptor_limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &descriptor_limit);
+  constexpr uint64_t kReservedDescriptorCount = 8192;
+  const uint64_t descriptor_limit = dcfs::raise_descriptor_limit();
   // Once a process has threads, each doubling of its descriptor table blocks for an RCU grace period.
-  const auto last_descriptor = static_cast<int>(std::min(descriptor_limit.rlim_max, kReservedDescriptorCount) - 1);
+  const auto last_descriptor = static_cast<int>(std::min(descriptor_limit, kReservedDescriptorCount) - 1);
   const dcfs::UniqueDescriptor duplicate(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last_descriptor));
 }
 
@@ -26,6 +24,7 @@ void reserve_descriptors() {
 
 int main(int argc, char** argv) {
   std::signal(SIGPIPE, SIG_IGN);
+  dcfs::install_crash_handler();
   reserve_descriptors();
 
   CLI::App app("A declustered, erasure-coded distributed file system.", "dcfs");

@@ -29,6 +29,14 @@ Status run_backup(const std::filesystem::path& config_path, const std::string& b
   return {};
 }
 
+Status run_release(const std::filesystem::path& config_path) {
+  DCFS_ASSIGN_OR_RETURN(const auto client, create_administrator(config_path));
+  DCFS_RETURN_IF_ERROR(client->connect_cluster());
+  DCFS_RETURN_IF_ERROR(client->get_loop().run_task([&] { return recovery::release_backup(client->get_cluster()); }));
+  fmt::print("Released the pinned stripes. Files that are compacted can no longer be restored from any backup.\n");
+  return {};
+}
+
 void print_line(const std::string& line) {
   fmt::print("{}\n", line);
   std::ignore = std::fflush(stdout);
@@ -57,6 +65,7 @@ void add_metadata_commands(CLI::App& app) {
   const auto arguments = std::make_shared<MetadataArguments>();
   CLI::App& backup = add_client_command(parent, "backup", "Write a consistent backup of a running cluster",
                                         [=](const auto& path) { return run_backup(path, arguments->backup_path); });
+  add_client_command(parent, "release-backup", "Free the space that the latest backup pins", run_release);
   CLI::App& restore = add_client_command(
       parent, "restore", "Recover Raft groups that have lost all of their replicas",
       [=](const auto& path) { return run_recovery(path, arguments->backup_path, arguments->is_dry_run); });

@@ -1,3 +1,5 @@
+#include <csignal>
+
 #include "admin/background_process.h"
 #include "admin/mount_process.h"
 #include "cli/command.h"
@@ -5,6 +7,7 @@
 #include "common/log.h"
 #include "fuse/fuse_mount.h"
 #include "fuse/mount_options.h"
+#include "fuse/notifier_threads.h"
 
 namespace dcfs {
 namespace {
@@ -12,7 +15,7 @@ namespace {
 struct MountArguments {
   std::string mount_point;
   std::vector<std::string> options;
-  std::string log_path = "/dev/null";
+  std::string log_path;
   bool is_foreground = false;
 };
 
@@ -32,15 +35,23 @@ Status run_mount(const std::filesystem::path& config_path, const MountArguments&
                         fuse::convert_mount_options(std::filesystem::absolute(config_path), arguments.options));
   DCFS_RETURN_IF_ERROR(check_mount_point(arguments.mount_point));
   if (!arguments.is_foreground) {
-    return start_mount_process(config_path, arguments.mount_point, arguments.log_path, arguments.options).get_status();
+    std::filesystem::path log_path = arguments.log_path;
+    if (log_path.empty()) {
+      DCFS_ASSIGN_OR_RETURN(log_path, get_default_mount_log_path());
+    }
+    return start_mount_process(config_path, arguments.mount_point, log_path, arguments.options).get_status();
   }
   configure_logging(LogLevel::kInfo);
+  // The programs that use a mount outlive the terminal that started it.
+  std::signal(SIGHUP, SIG_IGN);
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config_path, Role::kClient));
   client->start_transfer_threads();
   DCFS_RETURN_IF_ERROR(client->connect_file_system());
-  return run_fuse_mount(
+  client->get_loop().run_function([&] { client->open_write_connections(); });
+  DCFS_RETURN_IF_ERROR(run_fuse_mount(
       client->get_loop(), client->get_file_system(),
-      {.mount_point = arguments.mount_point, .fuse_options = fuse_options, .on_mounted = [] { report_start({}); }});
+      {.mount_point = arguments.mount_point, .fuse_options = fuse_options, .on_mounted = [] { report_start({}); }}));
+  return client->disconnect_file_system();
 }
 
 }  // namespace
@@ -54,7 +65,17 @@ void add_mount_command(CLI::App& app) {
       ->delimiter(',')
       ->allow_extra_args(false);
   command.add_flag("--foreground", arguments->is_foreground, "Stay attached, and log to standard error");
-  command.add_option("--log", arguments->log_path, "The log file of a background mount")->excludes("--foreground");
+  command
+      .add_option(
+          "--log", arguments->log_path,
+          "The log file of a background mount. Default: /var/log/dcfs-mount.log, or else ~/.local/state/dcfs/mount.log")
+      ->excludes("--foreground");
+
+  const auto descriptors = std::make_shared<std::array<int, 3>>();
+  CLI::App& drain =
+      *app.add_subcommand(fuse::kRequestDrainCommand, "Fail the requests of a mount that has died")->group("");
+  drain.add_option("DESCRIPTORS", *descriptors, "The device and two pipes")->required();
+  drain.callback([descriptors] { std::apply(fuse::run_request_drain, *descriptors); });
 }
 
 }  // namespace dcfs

@@ -56,10 +56,10 @@ std::vector<std::string> list_assumptions(const ProjectionOptions& options) {
       fmt::format("clients read {:g} GB/s, and save {:g} GB in {} as each rebuild starts; the grace period is {}",
                   to_gigabytes(options.read_rate), to_gigabytes(options.checkpoint_size),
                   format_duration(options.checkpoint_duration), format_duration(options.grace_period)),
-      "a rebuild gets all other bandwidth; server CPU, latency, Raft and the switches cost nothing",
-      fmt::format("{} clients with {:g} cores, {} writers in {} directories, {:g} piece threads per server",
+      "a rebuild gets all other bandwidth and usable processor time; latency and the switches cost nothing",
+      fmt::format("{} clients with {:g} cores, {} writers in {} directories, {:g} data threads per server",
                   options.clients.client_count, options.clients.cores_per_client, options.clients.writer_count,
-                  options.clients.checkpoint_directory_count, options.clients.piece_threads_per_server),
+                  options.clients.checkpoint_directory_count, options.clients.data_threads_per_server),
       fmt::format("a drive fails {:g} times a year, a server {:g} times; {:g} of the bits are unreadable",
                   rates.drive_failures_per_year, rates.server_losses_per_year, rates.unreadable_bit_fraction),
       fmt::format("correlated: each lost server takes another with it with probability {:g}", rates.correlation)};
@@ -149,15 +149,23 @@ void add_client_options(CLI::App& command, projection::ClientOptions& clients) {
                   "For each client and direction");
   add_number("--writers", clients.writer_count, "Files in a checkpoint");
   add_number("--checkpoint-directories", clients.checkpoint_directory_count, "Directories that share them");
-  add_number("--piece-threads", clients.piece_threads_per_server, "Threads of a server that move pieces");
+  add_number("--data-threads,--piece-threads", clients.data_threads_per_server, "Threads of a server that move pieces");
+  command.add_option("--data-thread-utilization", clients.data_thread_utilization, "The usable part of their time")
+      ->check(CLI::Range(0.01, 1.0))
+      ->capture_default_str();
   add_number("--client-read-cost", clients.client_read_cost, "CPU seconds per GB");
   add_number("--client-write-cost", clients.client_write_cost, "CPU seconds per GB");
   add_number("--server-read-cost", clients.server_read_cost, "CPU seconds per GB");
   add_number("--server-write-cost", clients.server_write_cost, "CPU seconds per GB");
+  add_number("--rebuild-read-cost", clients.rebuild_read_cost, "CPU seconds per GB that a source supplies");
+  add_number("--rebuild-decode-cost", clients.rebuild_decode_cost, "CPU seconds per GB that a rebuild fetches");
+  add_number("--rebuild-store-cost", clients.rebuild_store_cost, "CPU seconds per rebuilt GB");
   add_number("--stripe-commit-cost", clients.stripe_commit_cost, "CPU seconds of a shard's leader");
   add_number("--stripe-lookup-cost", clients.stripe_lookup_cost, "CPU seconds of a shard's leader");
   add_number("--file-cost", clients.file_cost, "CPU seconds of a shard's leader to create or open a file");
   add_number("--session-cost", clients.session_cost, "CPU seconds of a shard's leader per client and second");
+  add_number("--manager-client-cost", clients.manager_client_cost, "CPU seconds of the manager per client and second");
+  add_number("--manager-task-cost", clients.manager_task_cost, "CPU seconds of the manager per group task");
 }
 
 Status run_simulation(const SimulateArguments& arguments) {
@@ -203,7 +211,8 @@ void add_simulate_command(CLI::App& app) {
   add_size_option(command, "--data-size", options.file_bytes, "The bytes in files");
   add_size_option(command, "--read-rate", options.read_rate, "Bytes per second that clients read");
   add_size_option(command, "--checkpoint-size", options.checkpoint_size, "Saved at the start of each rebuild");
-  add_duration_option(command, "--checkpoint-duration", options.checkpoint_duration, "The time that saving it takes");
+  add_duration_option(command, "--checkpoint-duration", options.checkpoint_duration,
+                      "The time that saving it takes, if the processors allow it");
   add_duration_option(command, "--grace-period", options.grace_period, "rebuild.grace_period");
   command.add_option("--code", arguments->codes, "DATA+PARITY; may be repeated")->capture_default_str();
   command.add_option("--codec", arguments->codec, "layout.codec, which applies at 8+2")->capture_default_str();

@@ -4,8 +4,8 @@
 #include <map>
 #include <memory>
 
-#include "client/call_continuation.h"
 #include "client/data_cache.h"
+#include "client/file_types.h"
 
 namespace dcfs::client {
 
@@ -19,13 +19,16 @@ class CallPrefetcher {
     explicit Call(StripeReader& reader) : reader_(reader) {}
 
     // Takes the prefetch of exactly this range, or starts to fetch it. The call must outlive the wait for the slice.
-    DataCache::Slice read(const StripeLocation& location, uint64_t length);
-    void prefetch(const StripeLocation& location, uint64_t length);
+    DataCache::Slice read(const StripeLocation& location, uint64_t length, TimePoint first_attempt_time);
+    void prefetch(InodeId inode, const StripeLocation& location, uint64_t length);
     // Returns the next request that is expected and not yet prefetched, or an empty range.
     Range take_expected_request();
 
    private:
     friend CallPrefetcher;
+
+    bool is_offloaded() const;
+    void start_fetch(const StripeLocation& location, uint64_t length, ReadOptions options);
 
     StripeReader& reader_;
     Range requested_;
@@ -40,7 +43,7 @@ class CallPrefetcher {
   explicit CallPrefetcher(StripeReader& reader) : reader_(reader) {}
 
   // Returns the call to which the request for `range` belongs.
-  std::shared_ptr<Call> record_request(Range range, CallContinuation continuation);
+  std::shared_ptr<Call> record_request(Range range, FileReadOptions options);
 
  private:
   StripeReader& reader_;

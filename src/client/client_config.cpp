@@ -1,5 +1,7 @@
 #include "client/client_config.h"
 
+#include <sys/utsname.h>
+
 #include "cluster/address.h"
 
 namespace dcfs {
@@ -27,6 +29,9 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
                                                        config.transfer_thread_count, kMaxTransferThreadCount));
   }
   DCFS_RETURN_IF_ERROR(values.get_status());
+  utsname system{};
+  DCFS_CHECK(uname(&system) == 0);
+  config.file_system.host_name = system.nodename;
   return config;
 }
 

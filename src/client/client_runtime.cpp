@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/peer_connector.h"
+#include "common/descriptor_limit.h"
 #include "common/log.h"
 #include "proto/monitoring.pb.h"
 
@@ -12,6 +14,15 @@ constexpr Duration kMapTimeout = 4s;
 constexpr Duration kRootTimeout = 20s;
 constexpr Duration kStatisticsInterval = 1s;
 constexpr Duration kStatisticsTimeout = 10s;
+
+Task<> keep_servers_connected(ClusterClient& cluster, std::vector<PeerConnector::ConnectionType> types) {
+  // Those for reads and those for writes together leave at least half of the descriptors to the application.
+  const size_t max_server_count = raise_descriptor_limit() / 4 / types.size();
+  const size_t server_count = std::max<size_t>(cluster.get_map().get_servers().get_records().size(), 1);
+  const PeerConnector connector(cluster, types, get_random()() % server_count,
+                                [=](size_t) { return max_server_count; });
+  co_await sleep_until(TimePoint::max());
+}
 
 }  // namespace
 
@@ -42,10 +53,7 @@ ClientRuntime::ClientRuntime(const ClientConfig& config, const Credential& crede
 }
 
 ClientRuntime::~ClientRuntime() {
-  if (file_system_) {
-    const Status status = loop_.run_task([&] { return file_system_->disconnect(); });
-    if (!status.is_ok()) DCFS_LOG_WARNING("cannot disconnect cleanly: {}", status.get_message());
-  }
+  if (const Status status = disconnect_file_system(); !status.is_ok()) DCFS_LOG_WARNING("{}", status.get_message());
   loop_.run_function([&] {
     scope_.reset();
     file_system_.reset();
@@ -57,7 +65,7 @@ ClientRuntime::~ClientRuntime() {
 
 void ClientRuntime::start_transfer_threads() {
   if (config_.transfer_thread_count == 0) return;
-  transfer_threads_ = std::make_unique<EndpointPool>(config_.transfer_thread_count, [this] {
+  transfer_threads_ = std::make_unique<EndpointPool>(config_.transfer_thread_count, *endpoint_, [this] {
     return create_tcp_transport(credential_, config_.encrypt_piece_traffic);
   });
 }
@@ -80,19 +88,36 @@ Status ClientRuntime::connect_file_system() {
     file_system_ = std::make_unique<FileSystem>(*cluster_, options);
     scope_ = std::make_unique<TaskScope>();
     scope_->spawn(report_statistics());
+    scope_->spawn(keep_servers_connected(
+        *cluster_, {{TrafficClass::kClientRead}, {TrafficClass::kReadAhead, transfer_threads_.get()}}));
     return file_system_->connect(kRootTimeout);
   });
 }
 
+Status ClientRuntime::disconnect_file_system() {
+  if (!file_system_ || std::exchange(is_disconnected_, true)) return {};
+  const Status status = loop_.run_task([&] { return file_system_->disconnect(); });
+  return status.is_ok() ? status : status.add_context("cannot disconnect cleanly, and any uncommitted writes are lost");
+}
+
+void ClientRuntime::open_write_connections() {
+  if (std::exchange(has_write_connections_, true)) return;
+  scope_->spawn(keep_servers_connected(
+      *cluster_, {{TrafficClass::kClientWrite, transfer_threads_.get()}, {TrafficClass::kClientWrite}}));
+}
+
 // A report that fails is dropped, and an idle client sends none.
 Task<> ClientRuntime::report_statistics() {
-  while (true) {
-    co_await sleep_for(kStatisticsInterval);
+  for (Duration delay{};;) {
+    co_await sleep_for(std::max(kStatisticsInterval, std::exchange(delay, {})));
     proto::ReportClientStatistics::Request request;
     *request.mutable_statistics() = file_system_->take_statistics();
-    if (request.statistics().ByteSizeLong() == 0) continue;
-    std::ignore = co_await cluster_->call_leader<proto::ReportClientStatistics>(kManagerRaftGroup, std::move(request),
-                                                                                kStatisticsTimeout);
+    if (request.statistics().writes().ByteSizeLong() > 0) open_write_connections();
+    for (const DriveId drive : file_system_->list_impaired_drives()) request.add_slow_drive_ids(drive);
+    if (request.statistics().ByteSizeLong() == 0 && request.slow_drive_ids().empty()) continue;
+    const auto response = co_await cluster_->call_leader<proto::ReportClientStatistics>(
+        kManagerRaftGroup, std::move(request), kStatisticsTimeout);
+    if (response.is_ok()) delay = response->delay_us() * 1us;
   }
 }
 

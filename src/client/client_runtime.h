@@ -25,6 +25,10 @@ class ClientRuntime {
   Status connect_cluster();
   // Also creates the file system client. It is disconnected on destruction.
   Status connect_file_system();
+  // Starts connecting to all servers for writes, which otherwise begins after the first write. Call it on the loop.
+  void open_write_connections();
+  // Commits the buffered writes and closes the sessions. Only the first call has an effect.
+  Status disconnect_file_system();
 
   const ClientConfig& get_config() const { return config_; }
   const Credential& get_credential() const { return credential_; }
@@ -45,6 +49,8 @@ class ClientRuntime {
   std::unique_ptr<RpcEndpoint> endpoint_;
   std::unique_ptr<ClusterClient> cluster_;
   std::unique_ptr<FileSystem> file_system_;
+  bool is_disconnected_ = false;
+  bool has_write_connections_ = false;
   std::unique_ptr<TaskScope> scope_;
 };
 

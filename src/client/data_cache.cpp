@@ -15,13 +15,14 @@ uint64_t estimate_size(Range range) { return range.expand_to_blocks().get_length
 
 }  // namespace
 
-void DataCache::visit_entries(const StripeLocation& location, uint64_t length, bool is_prefetch, const auto& visitor) {
+void DataCache::visit_entries(const StripeLocation& location, uint64_t length, ReadOptions options,
+                              const auto& visitor) {
   const StripeId stripe = location.stripe->id();
   for (Range rest{location.stripe_offset, location.stripe_offset + length}; !rest.is_empty();) {
     const auto next = entries_.upper_bound({stripe, rest.begin});
     const bool has_next = next != entries_.end() && next->first.first == stripe;
     const uint64_t gap_end = has_next ? std::min(next->second.range.begin, rest.end) : rest.end;
-    Entry& entry = gap_end > rest.begin ? add_entry(location, {rest.begin, gap_end}, is_prefetch) : next->second;
+    Entry& entry = gap_end > rest.begin ? add_entry(location, {rest.begin, gap_end}, options) : next->second;
     const Range part = entry.range.intersect(rest);
     visitor(entry, part);
     rest.begin = part.end;
@@ -29,10 +30,11 @@ void DataCache::visit_entries(const StripeLocation& location, uint64_t length, b
   evict_excess();
 }
 
-std::vector<DataCache::Slice> DataCache::read(const StripeLocation& location, uint64_t length, bool is_shared) {
+std::vector<DataCache::Slice> DataCache::read(const StripeLocation& location, uint64_t length, bool is_shared,
+                                              ReadOptions options) {
   std::vector<Slice> slices;
-  visit_entries(location, length, /*is_prefetch=*/false, [&](Entry& entry, Range part) {
-    slices.push_back({entry.fetch, part.begin - entry.range.begin, part.get_length(), entry.is_prefetch});
+  visit_entries(location, length, options, [&](Entry& entry, Range part) {
+    slices.push_back({entry.fetch, part.begin - entry.range.begin, part.get_length()});
     entry.last_use_time = get_time();
     State state = State::kCached;
     if (entry.state == State::kPrefetched && part.end < entry.range.end) {
@@ -45,8 +47,8 @@ std::vector<DataCache::Slice> DataCache::read(const StripeLocation& location, ui
   return slices;
 }
 
-void DataCache::prefetch(const StripeLocation& location, uint64_t length) {
-  visit_entries(location, length, /*is_prefetch=*/true, [](Entry&, Range) {});
+void DataCache::prefetch(InodeId inode, const StripeLocation& location, uint64_t length) {
+  visit_entries(location, length, {TrafficClass::kReadAhead, /*is_prefetch=*/true, inode}, [](Entry&, Range) {});
 }
 
 uint64_t DataCache::get_prefetch_room() {
@@ -59,12 +61,11 @@ uint64_t DataCache::get_prefetch_room() {
   return Range{prefetched.bytes, capacity_ / 4 * 3}.get_length();
 }
 
-DataCache::Entry& DataCache::add_entry(const StripeLocation& location, Range range, bool is_prefetch) {
+DataCache::Entry& DataCache::add_entry(const StripeLocation& location, Range range, ReadOptions options) {
   const Key key{location.stripe->id(), range.end};
   Entry& entry = entries_[key];
   entry.range = range;
-  entry.is_prefetch = is_prefetch;
-  entry.state = is_prefetch ? State::kPrefetched : State::kCached;
+  entry.state = options.is_prefetch ? State::kPrefetched : State::kCached;
   entry.last_use_time = get_time();
   Queue& queue = get_queue(entry.state);
   entry.position = queue.keys.insert(queue.keys.end(), key);
@@ -74,15 +75,14 @@ DataCache::Entry& DataCache::add_entry(const StripeLocation& location, Range ran
     return evicted.first == key.first && evicted.second.overlaps(range);
   };
   if (std::ranges::any_of(early_evictions_, is_needed_again)) max_streamed_bytes_ += 2 * estimate_size(range);
-  fetches_.spawn(fetch(location.stripe, range, is_prefetch, entry.fetch));
+  fetches_.spawn(fetch(location.stripe, range, options, entry.fetch), options.traffic_class);
   return entry;
 }
 
-Task<> DataCache::fetch(std::shared_ptr<const proto::Stripe> stripe, Range range, bool is_prefetch,
+Task<> DataCache::fetch(std::shared_ptr<const proto::Stripe> stripe, Range range, ReadOptions options,
                         Future<Result<BufferChain>> result) {
-  const TrafficClass traffic_class = is_prefetch ? TrafficClass::kReadAhead : TrafficClass::kClientRead;
   auto data = co_await reader_.read(*stripe, static_cast<uint32_t>(range.begin),
-                                    static_cast<uint32_t>(range.get_length()), {traffic_class, is_prefetch});
+                                    static_cast<uint32_t>(range.get_length()), options);
   if (!data.is_ok()) erase({stripe->id(), range.end});
   result.set(std::move(data));
 }

@@ -23,16 +23,15 @@ class DataCache {
     Future<Result<BufferChain>> fetch;
     uint64_t offset = 0;
     uint64_t length = 0;
-    bool is_prefetch = false;  // It has a lower priority, so its failure does not show that a demand read would fail.
   };
 
   DataCache(StripeReader& reader, uint64_t capacity_bytes) : reader_(reader), capacity_(capacity_bytes) {}
 
   // Returns consecutive slices for `length` bytes at `location`, and starts to fetch what is missing. `is_shared`
   // tells that other readers have the file open, and prevents early eviction.
-  std::vector<Slice> read(const StripeLocation& location, uint64_t length, bool is_shared);
+  std::vector<Slice> read(const StripeLocation& location, uint64_t length, bool is_shared, ReadOptions options);
   // Starts to fetch what is missing, and protects it from eviction until it is read or abandoned.
-  void prefetch(const StripeLocation& location, uint64_t length);
+  void prefetch(InodeId inode, const StripeLocation& location, uint64_t length);
   // The bytes that may still be prefetched.
   uint64_t get_prefetch_room();
 
@@ -51,16 +50,15 @@ class DataCache {
   struct Entry {
     Range range;
     Future<Result<BufferChain>> fetch;
-    bool is_prefetch = false;
     State state = State::kCached;
     TimePoint last_use_time;
     std::list<Key>::iterator position;  // In the queue of its state.
   };
 
   // Calls `visitor(Entry&, Range)` for the consecutive parts of the range, which it first makes entries for.
-  void visit_entries(const StripeLocation& location, uint64_t length, bool is_prefetch, const auto& visitor);
-  Entry& add_entry(const StripeLocation& location, Range range, bool is_prefetch);
-  Task<> fetch(std::shared_ptr<const proto::Stripe> stripe, Range range, bool is_prefetch,
+  void visit_entries(const StripeLocation& location, uint64_t length, ReadOptions options, const auto& visitor);
+  Entry& add_entry(const StripeLocation& location, Range range, ReadOptions options);
+  Task<> fetch(std::shared_ptr<const proto::Stripe> stripe, Range range, ReadOptions options,
                Future<Result<BufferChain>> result);
   Queue& get_queue(State state) { return queues_[static_cast<size_t>(state)]; }
   void move_to_queue(Entry& entry, State state);

@@ -1,66 +1,25 @@
 #include "client/file_reader.h"
 
+#include "client/file_leases.h"
+#include "common/timeouts.h"
+
 namespace dcfs::client {
 namespace {
-
-// A stripe that is still referenced looks deleted if the only servers that answer have old disks, as when a cluster
-// starts after a power cut.
-constexpr Duration kMissingStripeTimeout = 10s;
-constexpr Duration kMissingStripeRetryDelay = 250ms;
 
 void append_chain(BufferChain& chain, BufferChain suffix) {
   chain.insert(chain.end(), std::make_move_iterator(suffix.begin()), std::make_move_iterator(suffix.end()));
 }
 
-// A hold is void once the session has expired, because other clients could then write the block.
-bool has_valid_read_hold(OpenFile& file, uint64_t thread_id) {
-  const BlockHold* hold = file.get_holds().find(thread_id);
-  const ShardSession& session = file.get_session();
-  return hold != nullptr && hold->kind == BlockHold::Kind::kRead && session.is_valid() &&
-         hold->expiry_count == session.get_expiry_count();
+void hold_for_read(OpenFile& file, RangeHold& hold, Range range) {
+  file.holds.add(hold, {.range = range, .needs_read_lease = true, .lease_term = file.session.get_term()});
 }
 
-// True if the thread's hold has everything from `offset` to the end of the file. Reading on after that would mix two
-// versions of the block.
-bool holds_end_of_file(OpenFile& file, uint64_t offset, uint64_t thread_id) {
-  BlockHolds& holds = file.get_holds();
-  const BlockHold* hold = holds.find(thread_id);
-  return has_valid_read_hold(file, thread_id) && hold->cut_offset == offset && hold->range.end == kWholeFile.end &&
-         !holds.contains([](const BlockHold& other) { return other.kind != BlockHold::Kind::kRead; });
-}
-
-// Returns up to `length` bytes that the thread's previous request has left for `offset`. Ends the thread's hold, unless
-// this request is cut inside the same block again.
-BufferChain take_held_data(OpenFile& file, uint64_t offset, uint64_t length, CallContinuation call) {
-  BlockHolds& holds = file.get_holds();
-  BlockHold* hold = holds.find(call.thread_id);
-  if (hold == nullptr) return {};
-  BufferChain data;
-  if (has_valid_read_hold(file, call.thread_id) && hold->cut_offset == offset && !hold->data.empty()) {
-    const uint64_t taken = std::min<uint64_t>(length, hold->data.size());
-    data.push_back(hold->data.slice(0, taken));
-    hold->data = hold->data.slice(taken, hold->data.size() - taken);
-    hold->cut_offset += taken;
-    if (call.may_continue && !hold->data.empty()) return data;
-  }
-  holds.end(call.thread_id);
-  return data;
-}
-
-// Moves the bytes of `data` after `range` to the thread's hold.
-void hold_excess_data(BlockHolds& holds, const CallContinuation& call, Range range, BufferChain& data) {
-  const uint64_t length = range.get_length();
-  const uint64_t total_size = get_total_size(data);
-  if (total_size < length) {
-    holds.end(call.thread_id);
-    return;
-  }
-  if (BlockHold* hold = holds.find(call.thread_id)) {
-    hold->cut_offset = range.end;
-    hold->data = flatten_chain(slice_chain(data, length, total_size - length));
-    holds.finish_request(call, length);
-  }
-  data = slice_chain(data, 0, length);
+// For a file that grants no read lease, or whose block a write holds: takes the write lease instead.
+Task<Status> lease_and_hold_last_block(OpenFile& file, RangeHold& hold, Range range) {
+  const Semaphore::Permit lock = co_await file.lock_exclusively();
+  DCFS_CO_ASSIGN_OR_RETURN(const Range leased, co_await lease_for_read(file, range));
+  hold_for_read(file, hold, {range.end - kBlockSize, leased.end});
+  co_return Status();
 }
 
 }  // namespace
@@ -72,57 +31,69 @@ FileReader::Source FileReader::Source::slice(uint64_t offset, uint64_t length) c
 
 FileReader::FileReader(StripeReader& stripe_reader, MetadataClient& metadata, MetadataCache& metadata_cache,
                        uint64_t cache_capacity)
-    : metadata_(metadata),
+    : stripe_reader_(stripe_reader),
+      metadata_(metadata),
       metadata_cache_(metadata_cache),
       cache_(stripe_reader, cache_capacity),
       call_prefetcher_(stripe_reader) {}
 
-Task<Result<BufferChain>> FileReader::read(Handle& handle, uint64_t offset, uint64_t length, CallContinuation call) {
+Task<Result<BufferChain>> FileReader::read(Handle& handle, uint64_t offset, uint64_t length, FileReadOptions options) {
   DCFS_CO_RETURN_IF_ERROR(handle.read_error);
   if (offset >= kMaxFileSize || length == 0) co_return BufferChain();
   const Range range{offset, offset + std::min(length, kMaxFileSize - offset)};
   OpenFile& file = *handle.file;
-  const auto direct_call = handle.flags.is_direct ? call_prefetcher_.record_request(range, call) : nullptr;
-  const bool is_at_end_of_file = holds_end_of_file(file, offset, call.thread_id);
-  BufferChain data = take_held_data(file, offset, length, call);
-  Range rest{offset + get_total_size(data), range.end};
-  if (rest.is_empty() || is_at_end_of_file) co_return data;
+  const auto direct_call = handle.flags.is_direct ? call_prefetcher_.record_request(range, options) : nullptr;
 
   // A held write may be a whole call that has returned.
-  if (!file.get_holds().is_empty()) {
-    const bool may_extend_range = file.get_pipeline().get_buffered_end() < rest.end;
-    co_await file.get_holds().wait_for_existing([rest, may_extend_range](const BlockHold& hold) {
-      return hold.kind != BlockHold::Kind::kRead && hold.cut_offset > rest.begin &&
-             (hold.range.begin < rest.end || may_extend_range);
+  if (file.holds.get_written_end() > range.begin) {
+    const bool may_extend_range = file.pipeline.get_buffered_end() < range.end;
+    co_await file.holds.wait_for_existing([range, may_extend_range](const HeldRange& hold) {
+      return hold.written_end > range.begin && (hold.range.begin < range.end || may_extend_range);
     });
   }
-  const uint64_t holding_thread = call.may_continue && range.end % kBlockSize != 0 ? call.thread_id : 0;
-  if (holding_thread != 0) {
-    rest.end = align_up(rest.end, kBlockSize);
-    co_await file.wait_for_queued_writes();
+  RangeHold* hold = options.last_block_hold;
+  if (hold != nullptr) co_await file.lock_exclusively();  // The writes that are queued go first.
+
+  BufferChain data;
+  for (Range rest = range; !rest.is_empty();) {
+    DCFS_CO_ASSIGN_OR_RETURN(Part part, co_await read_part(handle, rest, hold, direct_call.get()));
+    rest.begin += get_total_size(part.data);
+    append_chain(data, std::move(part.data));
+    if (part.reaches_end_of_file) break;
   }
-  while (!rest.is_empty()) {
-    auto part = co_await read_part(handle, rest, holding_thread, direct_call.get());
-    if (!part.is_ok()) {
-      file.get_holds().end(holding_thread);
-      co_return part.get_status();
-    }
-    rest.begin += get_total_size(part->data);
-    append_chain(data, std::move(part->data));
-    if (part->reaches_end_of_file) break;
-  }
-  if (holding_thread != 0) hold_excess_data(file.get_holds(), call, range, data);
+  if (hold != nullptr) hold->cancel_timeout();
   co_return data;
 }
 
-Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range, uint64_t holding_thread,
+Task<Result<std::optional<uint64_t>>> FileReader::seek(Handle& handle, uint64_t offset, bool is_hole) {
+  DCFS_CO_RETURN_IF_ERROR(handle.read_error);
+  OpenFile& file = *handle.file;
+  co_await file.holds.wait_for_existing(is_write_hold);
+  // The window doubles, so that a walk over all holes of a file takes linear time.
+  for (uint64_t position = offset; position < kMaxFileSize;) {
+    const Range window{position, std::min(align_up(2 * position - offset + kMiB, kBlockSize), kMaxFileSize)};
+    DCFS_CO_ASSIGN_OR_RETURN(const Snapshot snapshot, co_await take_snapshot(file, window, /*hold=*/nullptr));
+    if (snapshot.range.is_empty()) break;
+    RangeSet data = file.get_possibly_dirty_pages();
+    for (const auto& [end, source] : snapshot.sources.get_intervals()) data.add(source.range);
+    const uint64_t found = is_hole ? data.find_run(position).end : data.find_next_byte(position);
+    if (found < snapshot.range.end) co_return std::optional(found);
+    if (snapshot.reaches_end_of_file) co_return is_hole ? std::optional(snapshot.range.end) : std::nullopt;
+    position = snapshot.range.end;
+  }
+  co_return std::optional<uint64_t>();
+}
+
+Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range, RangeHold* hold,
                                                      CallPrefetcher::Call* direct_call) {
-  const InodeId inode = handle.file->get_inode();
+  const InodeId inode = handle.file->inode;
   const TimePoint start_time = get_time();
   StripeId failed_stripe = 0;
   Status failure;
+  uint32_t failure_count = 0;
+  TimePoint first_fetch_time;  // Of failed_stripe.
   while (true) {
-    DCFS_CO_ASSIGN_OR_RETURN(const Snapshot snapshot, co_await take_snapshot(*handle.file, range, holding_thread));
+    DCFS_CO_ASSIGN_OR_RETURN(const Snapshot snapshot, co_await take_snapshot(*handle.file, range, hold));
     DCFS_CO_RETURN_IF_ERROR(handle.read_error);
     // A stripe that cannot be read is no error if it has been overwritten, and perhaps deleted, since the last
     // snapshot.
@@ -131,61 +102,71 @@ Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range
       return stripe && stripe->id() == failed_stripe;
     };
     const bool is_retry = !failure.is_ok() && std::ranges::any_of(snapshot.sources.get_intervals(), uses_failed_stripe);
-    const Duration elapsed = get_time() - start_time;
-    const bool may_reappear = failure.get_code() == ErrorCode::kNotFound && elapsed < kMissingStripeTimeout;
-    if (!failure.is_ok() && (elapsed >= kOperationTimeout || (is_retry && !may_reappear))) {
+    // A referenced stripe looks deleted while the only servers that answer have old disks, as after a power cut. A
+    // timeout may be that of an older fetch, which this call joined.
+    const bool is_missing = failure.get_code() == ErrorCode::kNotFound;
+    const bool is_final = is_retry ? failure.get_code() == ErrorCode::kCorruption ||
+                                         stripe_reader_.is_overdue(failed_stripe, first_fetch_time)
+                                   : !is_missing && failure_count > 1 && get_time() >= start_time + kOperationTimeout;
+    if (!failure.is_ok() && is_final) {
+      if (is_missing) stripe_reader_.record_unavailability(failed_stripe);
       co_return make_error(ErrorCode::kIoError, "cannot read inode {}: {}", inode, failure.to_string());
     }
-    if (is_retry) co_await sleep_for(kMissingStripeRetryDelay);
-    const bool has_hold = handle.file->get_holds().find(holding_thread) != nullptr;
-    auto data = co_await fetch(handle, snapshot, direct_call, failed_stripe);
+    if (!is_retry) first_fetch_time = get_time();
+    if (is_retry && is_missing) co_await sleep_for(timeouts::kRetryDelay);
+    const bool has_hold = hold != nullptr && hold->is_active();
+    auto data =
+        co_await fetch(handle, snapshot, direct_call, is_retry ? first_fetch_time : TimePoint::max(), failed_stripe);
     // The thread's next request would get the rest of the cut block from a later snapshot.
-    if (data.is_ok() && has_hold && !has_valid_read_hold(*handle.file, holding_thread) &&
-        get_time() < start_time + kOperationTimeout) {
-      handle.file->get_holds().end(holding_thread);
+    if (data.is_ok() && has_hold && !hold->is_valid()) {
+      hold->release();
       failure = {};
       continue;
     }
     if (data.is_ok()) co_return Part{*std::move(data), snapshot.reaches_end_of_file};
     failure = data.get_status();
-    handle.file->get_holds().end(holding_thread);
+    ++failure_count;
+    if (hold != nullptr) hold->release();
     metadata_cache_.evict(inode);
   }
 }
 
-Task<Result<FileReader::Snapshot>> FileReader::take_snapshot(OpenFile& file, Range range, uint64_t holding_thread) {
+Task<Result<FileReader::Snapshot>> FileReader::take_snapshot(OpenFile& file, Range range, RangeHold* hold) {
   while (true) {
-    const uint64_t cache_generation = file.get_session().get_cache_generation();
-    DCFS_CO_ASSIGN_OR_RETURN(const ExtentSnapshot committed, co_await metadata_.get_extents(file.get_inode(), range));
+    const uint64_t cache_generation = file.session.get_cache_generation();
+    DCFS_CO_ASSIGN_OR_RETURN(const ExtentSnapshot committed, co_await metadata_.get_extents(file.inode, range));
     if (!file.may_overlay_writes()) {
       DCFS_CO_RETURN_IF_ERROR(co_await file.wait_until_overlay_allowed());
       continue;
     }
-    const BlockHolds::Predicate is_half_written = [range](const BlockHold& hold) {
-      return hold.is_flushed && hold.range.overlaps(range);
+    const RangeHolds::Predicate is_half_written = [range](const HeldRange& held) {
+      return held.has_partial_block && held.range.overlaps(range);
     };
-    if (file.get_holds().contains(is_half_written)) {
-      co_await file.get_holds().wait_for_existing(is_half_written);
+    if (file.holds.contains(is_half_written)) {
+      co_await file.holds.wait_for_existing(is_half_written);
       continue;
     }
-    const WritePipeline& pipeline = file.get_pipeline();
+    const WritePipeline& pipeline = file.pipeline;
     const uint64_t size = std::max(committed.file_size, pipeline.get_buffered_end());
     Snapshot snapshot{.range = committed.range.intersect({0, size}),
                       .reaches_end_of_file = size <= committed.range.end,
                       .sources = {}};
-    const bool includes_cut_block = committed.range.end == range.end && size > range.end - kBlockSize;
+    const bool includes_last_block = committed.range.end == range.end && size > range.end - kBlockSize;
     // A hold from an earlier iteration may have timed out during the wait for the extents.
-    if (holding_thread != 0 && includes_cut_block && file.get_holds().find(holding_thread) == nullptr) {
+    if (hold != nullptr && includes_last_block && !hold->is_active()) {
       // A failover has voided the read lease. Asking again is quick, while a write lease waits for every session.
-      if (!committed.is_leased && cache_generation != file.get_session().get_cache_generation()) continue;
-      if (!committed.is_leased || !file.try_hold_for_read(holding_thread, range)) {
-        DCFS_CO_RETURN_IF_ERROR(co_await file.lease_and_hold_for_read(holding_thread, range));
+      if (!committed.is_leased && cache_generation != file.session.get_cache_generation()) continue;
+      const Range last_block{range.end - kBlockSize, size < range.end ? kWholeFile.end : range.end};
+      const auto is_conflicting = [&](const HeldRange& held) {
+        return held.is_write && held.range.overlaps(last_block);
+      };
+      if (!committed.is_leased || file.holds.contains(is_conflicting)) {
+        DCFS_CO_RETURN_IF_ERROR(co_await lease_and_hold_last_block(file, *hold, range));
         continue;
       }
+      hold_for_read(file, *hold, last_block);
     }
-    // If the file ends in the cut block, the hold keeps it from growing.
-    BlockHold* hold = file.get_holds().find(holding_thread);
-    if (hold != nullptr && includes_cut_block && size < range.end) hold->range.end = kWholeFile.end;
+
     committed.extents.visit(snapshot.range, [&](Range part, StripeLocation location) {
       snapshot.sources.assign(part, {{}, std::move(location)});
     });
@@ -197,20 +178,26 @@ Task<Result<FileReader::Snapshot>> FileReader::take_snapshot(OpenFile& file, Ran
 }
 
 Task<Result<BufferChain>> FileReader::fetch(Handle& handle, const Snapshot& snapshot, CallPrefetcher::Call* direct_call,
-                                            StripeId& failed_stripe) {
+                                            TimePoint first_attempt_time, StripeId& failed_stripe) {
   // All fetches start before any is awaited.
   std::vector<std::vector<DataCache::Slice>> slices;
   bool has_to_wait = false;
+  // A stream needs bandwidth, not a low latency, and a restore starts thousands of them at once.
+  const bool is_streaming = !snapshot.reaches_end_of_file && handle.read_ahead.is_streaming(snapshot.range);
+  const ReadOptions options{.traffic_class = is_streaming ? TrafficClass::kReadAhead : TrafficClass::kClientRead,
+                            .inode = handle.file->inode,
+                            .first_attempt_time = first_attempt_time};
   for (const auto& [end, source] : snapshot.sources.get_intervals()) {
     const StripeLocation& location = source.value.location;
     if (!location.stripe) continue;
     const uint64_t length = source.range.get_length();
-    slices.push_back(direct_call != nullptr ? std::vector{direct_call->read(location, length)}
-                                            : cache_.read(location, length, handle.file->get_handle_count() > 1));
+    slices.push_back(direct_call != nullptr
+                         ? std::vector{direct_call->read(location, length, first_attempt_time)}
+                         : cache_.read(location, length, handle.file->handles.get_count() > 1, options));
     has_to_wait |= std::ranges::any_of(slices.back(), [](const auto& slice) { return !slice.fetch.is_ready(); });
   }
   if (direct_call != nullptr) {
-    prefetch_call(handle.file->get_inode(), *direct_call);
+    prefetch_call(handle.file->inode, *direct_call);
   } else if (!snapshot.reaches_end_of_file) {
     read_ahead(handle, snapshot.range, has_to_wait);
   }
@@ -227,7 +214,7 @@ Task<Result<BufferChain>> FileReader::fetch(Handle& handle, const Snapshot& snap
     for (const DataCache::Slice& slice : *next_slices++) {
       const Result<BufferChain> fetched = co_await slice.fetch.wait();
       if (!fetched.is_ok()) {
-        failed_stripe = slice.is_prefetch ? 0 : source.value.location.stripe->id();
+        failed_stripe = source.value.location.stripe->id();
         co_return fetched.get_status();
       }
       append_chain(data, slice_chain(*fetched, slice.offset, slice.length));
@@ -242,7 +229,7 @@ void FileReader::prefetch_call(InodeId inode, CallPrefetcher::Call& call) {
     const auto committed = metadata_.find_cached_extents(inode, request);
     if (!committed) return;
     committed->extents.visit(committed->range, [&](Range part, const StripeLocation& location) {
-      call.prefetch(location, part.get_length());
+      call.prefetch(inode, location, part.get_length());
     });
   }
 }
@@ -251,10 +238,10 @@ void FileReader::read_ahead(Handle& handle, Range range, bool had_to_wait) {
   const Range ahead = handle.read_ahead.record_read(range, had_to_wait, cache_.get_prefetch_room());
   if (ahead.is_empty()) return;
   // Only leased extents are used: asking for more would recall the leases of writers that the reader may never meet.
-  const auto committed = metadata_.find_cached_extents(handle.file->get_inode(), ahead);
+  const auto committed = metadata_.find_cached_extents(handle.file->inode, ahead);
   if (!committed) return;
-  committed->extents.visit(committed->range, [this](Range part, const StripeLocation& location) {
-    cache_.prefetch(location, part.get_length());
+  committed->extents.visit(committed->range, [&](Range part, const StripeLocation& location) {
+    cache_.prefetch(handle.file->inode, location, part.get_length());
   });
   handle.read_ahead.record_prefetch(committed->range.end);
 }

@@ -2,7 +2,7 @@
 
 #include "client/call_prefetcher.h"
 #include "client/data_cache.h"
-#include "client/open_file_table.h"
+#include "client/open_file.h"
 
 namespace dcfs::client {
 
@@ -13,7 +13,9 @@ class FileReader {
   FileReader(StripeReader& stripe_reader, MetadataClient& metadata, MetadataCache& metadata_cache,
              uint64_t cache_capacity);
 
-  Task<Result<BufferChain>> read(Handle& handle, uint64_t offset, uint64_t length, CallContinuation call);
+  Task<Result<BufferChain>> read(Handle& handle, uint64_t offset, uint64_t length, FileReadOptions options);
+  // FileSystem::seek().
+  Task<Result<std::optional<uint64_t>>> seek(Handle& handle, uint64_t offset, bool is_hole);
 
  private:
   // Buffered bytes, or else a part of a stripe.
@@ -35,16 +37,16 @@ class FileReader {
     bool reaches_end_of_file = false;
   };
 
-  // `holding_thread` is 0, or the thread for which the last block of `range` is to be held. `direct_call` is null
-  // unless the handle has O_DIRECT.
-  Task<Result<Part>> read_part(Handle& handle, Range range, uint64_t holding_thread, CallPrefetcher::Call* direct_call);
-  Task<Result<Snapshot>> take_snapshot(OpenFile& file, Range range, uint64_t holding_thread);
-  // On failure, sets `failed_stripe`, to 0 if only a prefetch failed.
+  // `hold` is FileReadOptions::last_block_hold. `direct_call` is null unless the handle has O_DIRECT.
+  Task<Result<Part>> read_part(Handle& handle, Range range, RangeHold* hold, CallPrefetcher::Call* direct_call);
+  Task<Result<Snapshot>> take_snapshot(OpenFile& file, Range range, RangeHold* hold);
+  // See ReadOptions for `first_attempt_time`. On failure, sets `failed_stripe`.
   Task<Result<BufferChain>> fetch(Handle& handle, const Snapshot& snapshot, CallPrefetcher::Call* direct_call,
-                                  StripeId& failed_stripe);
+                                  TimePoint first_attempt_time, StripeId& failed_stripe);
   void prefetch_call(InodeId inode, CallPrefetcher::Call& call);
   void read_ahead(Handle& handle, Range range, bool had_to_wait);
 
+  StripeReader& stripe_reader_;
   MetadataClient& metadata_;
   MetadataCache& metadata_cache_;
   DataCache cache_;

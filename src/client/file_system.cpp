@@ -1,7 +1,10 @@
 #include "client/file_system.h"
 
-#include "client/cut_calls.h"
+#include "client/file_pages.h"
+#include "client/file_reader.h"
+#include "client/file_write.h"
 #include "client/lock_table.h"
+#include "client/open_file_table.h"
 #include "cluster/client_statistics.h"
 
 namespace dcfs {
@@ -9,8 +12,9 @@ namespace {
 
 constexpr uint64_t kMinMemoryLimit = 64 * kMiB;
 
-// Shares of the memory limit, in sixteenths. The remaining two are for the parity and copies of stripes in flight.
+// Shares of the memory limit, in sixteenths.
 constexpr uint64_t kWriteShare = 7;
+constexpr uint64_t kReadShare = 2;
 constexpr uint64_t kDataCacheShare = 6;
 constexpr uint64_t kMetadataCacheShare = 1;
 
@@ -24,10 +28,11 @@ uint64_t get_memory_share(const FileSystemOptions& options, uint64_t sixteenths)
 struct FileSystem::Components : client::SessionObserver {
   Components(ClusterClient& cluster_client, const FileSystemOptions& options)
       : cluster(cluster_client),
-        stripe_reader(cluster, std::make_shared<DriveMonitor>(cluster, options.transfer_threads)),
+        stripe_reader(cluster, std::make_shared<DriveMonitor>(cluster, options.transfer_threads),
+                      get_memory_share(options, kReadShare)),
         stripe_writer(cluster, stripe_reader.get_monitor()),
         space_credit(cluster),
-        sessions(cluster, *this),
+        sessions(cluster, *this, options.host_name),
         metadata_cache(sessions, get_memory_share(options, kMetadataCacheShare)),
         metadata(sessions, metadata_cache),
         locks(sessions),
@@ -40,7 +45,17 @@ struct FileSystem::Components : client::SessionObserver {
     metadata_cache.handle_recall(recall.inode_id(), recall.order());
     files.answer_recall(recall);
   }
-  void drop_read_leases(ShardId shard) override { metadata_cache.drop_shard(shard); }
+  void drop_read_leases(ShardId shard) override {
+    metadata_cache.drop_shard(shard);
+    files.handle_read_lease_loss(shard);
+  }
+  bool watches_sizes() const override { return files.has_kernel_cache(); }
+  void handle_revocation(const proto::Revocation& revocation) override {
+    if (revocation.kind() == proto::Revocation::WRITE_LEASES || locks.drop_inode(revocation.inode_id())) {
+      files.handle_revocation(revocation);
+    }
+  }
+  uint64_t get_write_progress_count() const override { return write_scheduler.get_progress_count(); }
   void handle_fencing(ShardId shard) override { files.handle_fencing(shard, locks.drop_shard(shard)); }
   std::vector<InodeId> list_open_inodes(ShardId shard) const override { return files.list_inodes(shard); }
   Task<> wait_for_lease_users(ShardId shard, uint64_t term) override { return files.wait_for_read_holds(shard, term); }
@@ -72,6 +87,7 @@ Task<Status> FileSystem::connect(Duration timeout) {
 Task<Status> FileSystem::disconnect() {
   const Status sync_status = co_await components_->files.sync_all();
   const Status close_status = co_await components_->sessions.close_all();
+  co_await components_->space_credit.return_spare_credit();
   co_return sync_status.is_ok() ? close_status : sync_status;
 }
 
@@ -79,8 +95,8 @@ Task<Result<proto::Attributes>> FileSystem::lookup(InodeId directory, std::strin
   return components_->files.lookup(directory, std::move(name), remote_writes);
 }
 
-Task<Result<proto::Attributes>> FileSystem::get_attributes(InodeId inode) {
-  co_return co_await components_->files.overlay_attributes(co_await components_->metadata.get_attributes(inode));
+Task<Result<proto::Attributes>> FileSystem::get_attributes(InodeId inode, RemoteWrites remote_writes) {
+  return components_->files.get_attributes(inode, remote_writes);
 }
 
 Task<Result<proto::Attributes>> FileSystem::set_attributes(proto::SetAttributes::Request changes) {
@@ -124,37 +140,88 @@ Task<Result<FileHandle>> FileSystem::open(InodeId inode, OpenFlags flags) {
   return components_->files.open(inode, flags);
 }
 
-Task<Result<BufferChain>> FileSystem::read(FileHandle handle, uint64_t offset, uint64_t length, CallContinuation call) {
+Task<Result<BufferChain>> FileSystem::read(FileHandle handle, uint64_t offset, uint64_t length,
+                                           FileReadOptions options) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
   const TimePoint start_time = get_time();
-  auto data = co_await client::read_call_part(components_->reader, *state, offset, length, call);
+  auto data = co_await components_->reader.read(*state, offset, length, options);
   record_operation(*components_->statistics.mutable_reads(), get_time() - start_time,
                    data.is_ok() ? get_total_size(*data) : 0, !data.is_ok());
   co_return data;
 }
 
-Task<Result<uint64_t>> FileSystem::write(FileHandle handle, uint64_t offset, Buffer data, CallContinuation call) {
+Task<Result<uint64_t>> FileSystem::write(FileHandle handle, uint64_t offset, Buffer data, FileWriteOptions options) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
   const TimePoint start_time = get_time();
   const uint64_t length = data.size();
-  auto result = co_await client::write_call_part(*state, offset, std::move(data), call);
-  record_operation(*components_->statistics.mutable_writes(), get_time() - start_time, result.is_ok() ? length : 0,
-                   !result.is_ok());
+  client::RangeHold hold;
+  auto result = co_await client::FileWrite(state, hold).run(offset, std::move(data), options);
+  record_write(start_time, length, result.get_status());
   co_return result;
 }
 
-Task<Status> FileSystem::update(FileHandle handle, uint64_t offset, uint64_t length,
-                                std::function<uint64_t(std::span<uint8_t>)> modify) {
+Result<std::unique_ptr<client::FileWrite>> FileSystem::start_write(FileHandle handle, client::RangeHold& hold) {
+  DCFS_ASSIGN_OR_RETURN(auto state, components_->files.get_handle(handle));
+  return std::make_unique<client::FileWrite>(std::move(state), hold);
+}
+
+void FileSystem::record_write(TimePoint start_time, uint64_t length, const Status& status) {
+  record_operation(*components_->statistics.mutable_writes(), get_time() - start_time, status.is_ok() ? length : 0,
+                   !status.is_ok());
+}
+
+Result<InodeId> FileSystem::get_inode(FileHandle handle) const {
+  DCFS_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
+  return state->file->inode;
+}
+
+Task<Result<std::optional<uint64_t>>> FileSystem::seek(FileHandle handle, uint64_t offset, bool is_hole) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
+  co_return co_await components_->reader.seek(*state, offset, is_hole);
+}
+
+void FileSystem::set_kernel_cache(KernelCache* kernel) { components_->files.set_kernel_cache(kernel); }
+
+Task<Result<BufferChain>> FileSystem::read_pages(FileHandle handle, uint64_t offset, uint64_t length) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
   const TimePoint start_time = get_time();
   const auto read_contents = [&] { return components_->reader.read(*state, offset, length, {}); };
-  Status status = co_await state->file->update(*state, offset, length, read_contents, std::move(modify));
-  record_operation(*components_->statistics.mutable_writes(), get_time() - start_time, status.is_ok() ? length : 0,
-                   !status.is_ok());
+  auto data = co_await client::read_leased_pages(*state->file, {offset, offset + length}, read_contents);
+  record_operation(*components_->statistics.mutable_reads(), get_time() - start_time,
+                   data.is_ok() ? get_total_size(*data) : 0, !data.is_ok());
+  co_return data;
+}
+
+Task<Status> FileSystem::write_back(FileHandle handle, uint64_t offset, Buffer data) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
+  const TimePoint start_time = get_time();
+  const uint64_t length = data.size();
+  Status status = co_await client::write_back_pages(*state->file, offset, std::move(data));
+  record_write(start_time, length, status);
   co_return status;
 }
 
-void FileSystem::end_call(InodeId inode, uint64_t thread_id) { components_->files.end_call(inode, thread_id); }
+void FileSystem::forget_pages(InodeId inode) { components_->files.get_pages().forget_inode(inode); }
+
+bool FileSystem::has_read_only_pages(InodeId inode) const {
+  return components_->files.get_pages().overlaps(inode, kWholeFile, client::LeaseKind::kRead);
+}
+
+std::optional<uint64_t> FileSystem::get_known_size(InodeId inode) const {
+  const auto file = components_->files.find_file(inode);
+  return file && file->handles.get_count() > 0 ? std::optional(file->size_watch.get_known_size().size) : std::nullopt;
+}
+
+bool FileSystem::is_size_watched(InodeId inode) const {
+  const auto file = components_->files.find_file(inode);
+  return file && file->size_watch.has_other_watcher();
+}
+
+void FileSystem::fail_writable_handles(InodeId inode, const Status& cause) {
+  if (const auto file = components_->files.find_file(inode)) file->handles.fail_all_writers(cause);
+}
+
+bool FileSystem::is_delaying_requests() const { return components_->write_scheduler.is_delaying_requests(); }
 
 Task<> FileSystem::wait_for_write_admission() { return components_->write_scheduler.wait_for_admission(); }
 
@@ -188,7 +255,10 @@ Task<Status> FileSystem::set_extended_attribute(proto::SetExtendedAttribute::Req
 }
 
 Task<Result<std::optional<proto::FileLock>>> FileSystem::set_lock(proto::SetLock::Request request) {
-  return components_->locks.set_lock(std::move(request));
+  auto conflict = co_await components_->locks.set_lock(request);
+  // The lock may guard mapped pages whose lease has expired.
+  if (conflict.is_ok()) co_await components_->files.get_pages().wait_for_invalidations(request.inode_id());
+  co_return conflict;
 }
 
 Task<Status> FileSystem::release_locks(InodeId inode, uint64_t owner, bool is_flock) {
@@ -204,5 +274,9 @@ Task<Result<std::vector<proto::Extent>>> FileSystem::list_extents(InodeId inode)
 }
 
 proto::ClientStatistics FileSystem::take_statistics() { return std::exchange(components_->statistics, {}); }
+
+std::vector<DriveId> FileSystem::list_impaired_drives() const {
+  return components_->stripe_reader.get_monitor()->list_impaired_drives();
+}
 
 }  // namespace dcfs

@@ -7,7 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "client/call_continuation.h"
 #include "client/file_types.h"
 #include "cluster/cluster_client.h"
 #include "proto/manager.pb.h"
@@ -16,6 +15,10 @@
 namespace dcfs {
 
 class EndpointPool;
+class KernelCache;
+namespace client {
+class FileWrite;
+}
 namespace proto {
 class ClientStatistics;
 }
@@ -23,6 +26,7 @@ class ClientStatistics;
 struct FileSystemOptions {
   uint64_t memory_limit = kGiB;  // For buffered writes, read-ahead and cached data together. At least 64 MiB.
   EndpointPool* transfer_threads = nullptr;  // Optional. It must outlive the FileSystem.
+  std::string host_name = {};                // Identifies the client in the events of the cluster.
 };
 
 // One client of the file system, by inode id. It is coherent with every other client, and checks no permissions.
@@ -41,7 +45,7 @@ class FileSystem {
   Task<Result<proto::Attributes>> lookup(InodeId directory, std::string name,
                                          RemoteWrites remote_writes = RemoteWrites::kIncluded);
   // Includes the effect of this client's buffered writes.
-  Task<Result<proto::Attributes>> get_attributes(InodeId inode);
+  Task<Result<proto::Attributes>> get_attributes(InodeId inode, RemoteWrites remote_writes = RemoteWrites::kIncluded);
   // `changes.header` is ignored.
   Task<Result<proto::Attributes>> set_attributes(proto::SetAttributes::Request changes);
   // Returns the next entries after `after_name`. It also caches their attributes, for the lookups that follow.
@@ -58,25 +62,45 @@ class FileSystem {
   // Returns kStaleInode if the file was unlinked and this client does not have it open.
   Task<Result<FileHandle>> open(InodeId inode, OpenFlags flags);
   // Returns fewer than `length` bytes only at the end of the file.
-  Task<Result<BufferChain>> read(FileHandle handle, uint64_t offset, uint64_t length, CallContinuation call = {});
+  Task<Result<BufferChain>> read(FileHandle handle, uint64_t offset, uint64_t length, FileReadOptions options = {});
   // Keeps a reference to `data`, which the caller must not modify afterwards. Returns the offset that it wrote at.
   // Only `data.size()` counts toward the memory limit: from 64 KiB up, `data` should fill most of its allocation.
-  Task<Result<uint64_t>> write(FileHandle handle, uint64_t offset, Buffer data, CallContinuation call = {});
-  // An atomic read-modify-write of `length` bytes, also through an appending handle. `modify` is called at most once,
-  // with the contents padded with zeros. It returns the offset after its last change, up to which the file is extended.
-  Task<Status> update(FileHandle handle, uint64_t offset, uint64_t length,
-                      std::function<uint64_t(std::span<uint8_t>)> modify);
-  // Tells that the thread's last read or write of `inode` does not continue. Until then, or until a timeout, sync and
-  // set_attributes wait for it.
-  void end_call(InodeId inode, uint64_t thread_id);
-  // For a caller that queues requests: waits while too many writes wait for memory. The next part of a cut call may be
-  // in that queue, so the holds on cut blocks do not time out meanwhile.
+  Task<Result<uint64_t>> write(FileHandle handle, uint64_t offset, Buffer data, FileWriteOptions options = {});
+  // For a caller that runs the steps of write() itself, and then adds each request to the statistics.
+  Result<std::unique_ptr<client::FileWrite>> start_write(FileHandle handle, client::RangeHold& hold);
+  void record_write(TimePoint start_time, uint64_t length, const Status& status);
+  Result<InodeId> get_inode(FileHandle handle) const;
+  // Returns the first offset from `offset` that is in a hole, or else that has data. The end of the file counts as a
+  // hole. Returns nothing if there is none, or if `offset` is not inside the file.
+  Task<Result<std::optional<uint64_t>>> seek(FileHandle handle, uint64_t offset, bool is_hole);
+  // For a caller that queues requests: waits while too many writes wait for memory.
   Task<> wait_for_write_admission();
+  // True if requests may be queued behind that wait, and will advance.
+  bool is_delaying_requests() const;
   // Makes the file's writes so far durable: fsync, and each close of a descriptor. Once writes made through `handle`
   // have been lost, it fails every time.
   Task<Status> sync(FileHandle handle);
   // Syncs, then frees the handle whatever the result.
   Task<Status> close(FileHandle handle);
+
+  // For a mount: keeps `kernel` coherent from now on. Call it before any file is open, and with null before `kernel` is
+  // destroyed, once no read_pages() is in progress.
+  void set_kernel_cache(KernelCache* kernel);
+  // Reads whole pages into the kernel's cache, where they stay until KernelCache::invalidate_pages().
+  Task<Result<BufferChain>> read_pages(FileHandle handle, uint64_t offset, uint64_t length);
+  // Buffers dirty pages, up to the end of the file, under the write lease that they were read under. If that lease was
+  // lost, so are the stores, and the file's writable handles fail.
+  Task<Status> write_back(FileHandle handle, uint64_t offset, Buffer data);
+  // The kernel has evicted the inode with its pages.
+  void forget_pages(InodeId inode);
+  // True if the kernel has read pages of the file under a read lease that this client still has.
+  bool has_read_only_pages(InodeId inode) const;
+  // Returns the size of an open file. With a kernel cache, it includes every change that has returned on any client.
+  std::optional<uint64_t> get_known_size(InodeId inode) const;
+  // True if a change of the size of an open file waits for other mounts.
+  bool is_size_watched(InodeId inode) const;
+  // Makes write, sync and close fail with `cause` on the file's writable handles.
+  void fail_writable_handles(InodeId inode, const Status& cause);
 
   Task<Result<std::string>> get_extended_attribute(InodeId inode, std::string name);
   Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId inode);
@@ -92,6 +116,8 @@ class FileSystem {
   Task<Result<std::vector<proto::Extent>>> list_extents(InodeId inode);
   // Returns the statistics of the reads, writes and syncs since the previous call.
   proto::ClientStatistics take_statistics();
+  // Returns the drives that this client routes around.
+  std::vector<DriveId> list_impaired_drives() const;
 
  private:
   struct Components;

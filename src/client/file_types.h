@@ -9,6 +9,10 @@
 
 namespace dcfs {
 
+namespace client {
+class RangeHold;
+}
+
 using FileHandle = uint64_t;
 
 struct NewInode {
@@ -21,11 +25,26 @@ struct NewInode {
 
 struct OpenFlags {
   bool is_writable = false;
-  bool is_append = false;       // Writes ignore their offset and go to the end of the file.
-  bool is_direct = false;       // Reads bypass the data cache and read-ahead.
-  bool is_synchronous = false;  // Each write is durable when it returns.
+  bool is_append = false;        // Writes ignore their offset and go to the end of the file.
+  bool is_direct = false;        // Reads bypass the data cache and read-ahead.
+  bool is_synchronous = false;   // Each write is durable when it returns.
+  bool may_dirty_pages = false;  // The kernel may map its cached pages shared and writable.
   bool truncate = false;
   bool must_clear_set_id = false;  // When it truncates. The caller lacks CAP_FSETID.
+};
+
+// For a read that is one part of a larger call.
+struct FileReadOptions {
+  uint64_t thread_id = 0;
+  bool has_max_length = false;  // The caller makes no longer reads, so the thread probably continues this one.
+  // Receives a hold on the last block, if the file reaches it, from the moment of its contents. If the file ends there,
+  // the hold also keeps it from growing. The read must end on a block boundary.
+  client::RangeHold* last_block_hold = nullptr;
+};
+
+struct FileWriteOptions {
+  bool is_synchronous = false;     // Like the flag of the handle, for this write only.
+  bool must_clear_set_id = false;  // The writer lacks CAP_FSETID.
 };
 
 // Whether attributes must reflect what other clients have buffered, which makes those clients commit it.

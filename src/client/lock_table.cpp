@@ -10,12 +10,18 @@ Task<Result<std::optional<proto::FileLock>>> LockTable::set_lock(proto::SetLock:
   const proto::FileLock& lock = request.lock();
   const OwnerKey key{request.inode_id(), lock.owner(), lock.is_flock()};
   ++owners_[key].unanswered_count;
-  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await session.mutate<proto::SetLock>(request, timeout));
-  if (incarnation != session.get_incarnation()) {
-    co_return make_error(ErrorCode::kIoError, "the session ended while it locked inode {}", request.inode_id());
+  proto::SetLock::Response response;
+  // A revocation may have overtaken the response. Setting the lock again is harmless if it has not.
+  for (std::optional<uint64_t> fencing_count; fencing_count != session.get_fencing_count();) {
+    fencing_count = session.get_fencing_count();
+    DCFS_CO_ASSIGN_OR_RETURN(response, co_await session.mutate<proto::SetLock>(request, timeout));
+    if (incarnation != session.get_incarnation()) {
+      co_return make_error(ErrorCode::kIoError, "the session ended while it locked inode {}", request.inode_id());
+    }
   }
 
   OwnerLocks& locks = owners_[key];
+  locks.session_pin = session.pin_session();
   locks.unanswered_count -= std::min<size_t>(locks.unanswered_count, 1);
   if (!response.has_conflict() && !request.test_only()) {
     const Range range = lock.is_flock() ? kWholeFile : Range::from_proto(lock.range());
@@ -41,6 +47,17 @@ Task<Status> LockTable::release_locks(InodeId inode, uint64_t owner, bool is_flo
   lock.set_owner(owner);
   lock.set_is_flock(is_flock);
   co_return (co_await set_lock(std::move(request))).get_status();
+}
+
+bool LockTable::drop_inode(InodeId inode) {
+  bool had_locks = false;
+  for (auto owner = owners_.lower_bound({inode, 0, false});
+       owner != owners_.end() && std::get<0>(owner->first) == inode; ++owner) {
+    had_locks |= !std::exchange(owner->second.ranges, {}).is_empty();
+    // The shard may have set a lock after the revocation, which release_locks() must still remove.
+    ++owner->second.unanswered_count;
+  }
+  return had_locks;
 }
 
 std::vector<InodeId> LockTable::drop_shard(ShardId shard) {

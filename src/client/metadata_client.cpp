@@ -96,12 +96,24 @@ Task<> MetadataClient::prefetch_entries(InodeId directory) {
 
 Task<Result<proto::Attributes>> MetadataClient::get_attributes(InodeId inode, RemoteWrites remote_writes,
                                                                Duration timeout) {
+  proto::GetAttributes::Request request;
+  request.set_inode_id(inode);
+  request.set_ignores_buffered_writes(remote_writes == RemoteWrites::kIgnored);
+  return read_attributes(std::move(request), timeout);
+}
+
+Task<Result<proto::Attributes>> MetadataClient::watch_size(InodeId inode, Duration timeout) {
+  proto::GetAttributes::Request request;
+  request.set_inode_id(inode);
+  request.set_watch_listing(sessions_.get_session(inode).get_next_listing_number());
+  return read_attributes(std::move(request), timeout);
+}
+
+Task<Result<proto::Attributes>> MetadataClient::read_attributes(proto::GetAttributes::Request request,
+                                                                Duration timeout) {
   while (true) {
-    if (const auto* cached = cache_.find(inode)) co_return cached->attributes;
-    const MetadataCache::Request pending(cache_, inode);
-    proto::GetAttributes::Request request;
-    request.set_ignores_buffered_writes(remote_writes == RemoteWrites::kIgnored);
-    request.set_inode_id(inode);
+    if (const auto* cached = cache_.find(request.inode_id())) co_return cached->attributes;
+    const MetadataCache::Request pending(cache_, request.inode_id());
     DCFS_CO_ASSIGN_OR_RETURN(const auto response,
                              co_await pending.get_session().query<proto::GetAttributes>(request, timeout));
     cache_.insert(pending, response.inode());
@@ -138,18 +150,23 @@ std::optional<ExtentSnapshot> MetadataClient::find_cached_extents(InodeId inode,
   const uint64_t covered_end = cached->contents.covered.find_run(range.begin).end;
   if (covered_end < std::min(range.end, size)) range.end = align_down(covered_end, kBlockSize);
   if (range.is_empty()) return std::nullopt;
-  ExtentSnapshot snapshot{.file_size = size, .range = range, .extents = {}, .is_leased = true};
+  ExtentSnapshot snapshot{.file_size = size,
+                          .truncation_count = cached->attributes.truncation_count(),
+                          .range = range,
+                          .extents = {},
+                          .is_leased = true};
   snapshot.extents.assign_from(cached->contents.extents, range);
   return snapshot;
 }
 
-Task<Result<ExtentSnapshot>> MetadataClient::get_extents(InodeId inode, Range range) {
+Task<Result<ExtentSnapshot>> MetadataClient::get_extents(InodeId inode, Range range, bool needs_read_lease) {
   if (auto cached = find_cached_extents(inode, range)) co_return std::move(*cached);
   while (true) {
     const MetadataCache::Request pending(cache_, inode);
     proto::GetExtents::Request request;
     request.set_inode_id(inode);
     *request.mutable_range() = range.expand_to_blocks().to_proto();
+    request.set_needs_read_lease(needs_read_lease);
     DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await pending.get_session().query<proto::GetExtents>(request));
     const Range covered = Range::from_proto(response.covered());
     if (covered.begin > range.begin || covered.end <= range.begin) {
@@ -165,6 +182,7 @@ Task<Result<ExtentSnapshot>> MetadataClient::get_extents(InodeId inode, Range ra
     if (auto cached = find_cached_extents(inode, range)) co_return std::move(*cached);
     if (cache_.is_outdated(response.inode().attributes())) continue;
     co_return ExtentSnapshot{.file_size = response.inode().attributes().size(),
+                             .truncation_count = response.inode().attributes().truncation_count(),
                              .range = range.intersect(covered),
                              .extents = std::move(extents)};
   }
@@ -202,16 +220,20 @@ Task<Result<MetadataClient::CreatedInode>> MetadataClient::create_inode(InodeId 
   const MetadataCache::Bypass bypass(cache_, directory, name);
   const MetadataCache::Request pending(cache_, directory);
   ShardSession& session = pending.get_session();
-  const uint64_t incarnation = session.get_incarnation();
+  const uint64_t fencing_count = session.get_fencing_count();
   DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await session.mutate<proto::CreateInode>(std::move(request)));
   CreatedInode created{.attributes = response.inode().attributes(), .write_lease = {}};
   const InodeId id = created.attributes.inode_id();
   cache_.apply_changes(response.changes(), make_entry_update(directory, name, id));
   cache_.insert(pending, response.inode(),
                 [&](InodeId, InodeContents& contents) { contents.has_all_entries = S_ISDIR(inode.mode); });
-  if (response.has_write_lease() && incarnation == session.get_incarnation() &&
+  if (response.has_write_lease() && fencing_count == session.get_fencing_count() &&
       !cache_.is_recalled(id, response.write_lease())) {
     created.write_lease = response.write_lease();
+  }
+  // The file is on another shard, which keeps it after an unlink only for a session that lists it as open.
+  if (acquire_write_lease && get_owner_shard(id) != get_owner_shard(directory)) {
+    DCFS_CO_RETURN_IF_ERROR(co_await sessions_.get_session(id).wait_until_valid(get_time() + kOperationTimeout));
   }
   co_return created;
 }
@@ -255,14 +277,16 @@ Task<Status> MetadataClient::rename(const proto::Rename::Request& request) {
   co_return Status();
 }
 
-Task<Result<proto::Attributes>> MetadataClient::set_attributes(const proto::SetAttributes::Request& request) {
+Task<Result<MetadataClient::ChangedInode>> MetadataClient::set_attributes(
+    const proto::SetAttributes::Request& request) {
   const MetadataCache::Bypass bypass(cache_, request.inode_id());
   ShardSession& session = sessions_.get_session(request.inode_id());
   DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await session.mutate<proto::SetAttributes>(request));
   cache_.apply_changes(response.changes(), [&](InodeId, InodeContents& contents) {
     if (request.has_size() || request.has_punch_hole()) contents = {};
   });
-  co_return find_changed_attributes(response.changes(), request.inode_id());
+  DCFS_CO_ASSIGN_OR_RETURN(auto attributes, find_changed_attributes(response.changes(), request.inode_id()));
+  co_return ChangedInode{std::move(attributes), response.is_size_watched()};
 }
 
 Task<Result<proto::AcquireWriteLease::Response>> MetadataClient::acquire_write_lease(InodeId inode, Range range) {

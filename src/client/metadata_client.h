@@ -8,6 +8,7 @@ namespace dcfs::client {
 // The committed state of a file range at one version.
 struct ExtentSnapshot {
   uint64_t file_size = 0;
+  uint64_t truncation_count = 0;
   Range range;  // A non-empty prefix of the requested range. If it is shorter, it ends on a block boundary.
   ExtentMap extents;
   bool is_leased = false;
@@ -22,6 +23,11 @@ class MetadataClient {
     std::optional<proto::LeaseOrder> write_lease;  // On the whole file.
   };
 
+  struct ChangedInode {
+    proto::Attributes attributes;
+    bool is_size_watched = false;  // By another session.
+  };
+
   MetadataClient(SessionTable& sessions, MetadataCache& cache) : sessions_(sessions), cache_(cache) {}
 
   Task<Result<proto::Attributes>> lookup(InodeId directory, const std::string& name, RemoteWrites remote_writes);
@@ -29,7 +35,10 @@ class MetadataClient {
                                                  Duration timeout = kOperationTimeout);
   Task<Result<DirectoryPage>> read_directory(InodeId directory, const std::string& after_name,
                                              uint32_t max_entry_count = kEntriesPerPage);
-  Task<Result<ExtentSnapshot>> get_extents(InodeId inode, Range range);
+  // Like get_attributes(), and afterwards the session has a read lease or a size watch on the file.
+  Task<Result<proto::Attributes>> watch_size(InodeId inode, Duration timeout);
+  // See proto::GetExtents for `needs_read_lease`.
+  Task<Result<ExtentSnapshot>> get_extents(InodeId inode, Range range, bool needs_read_lease = false);
   std::optional<ExtentSnapshot> find_cached_extents(InodeId inode, Range range);
   Task<Result<std::vector<proto::Extent>>> list_extents(InodeId inode);
 
@@ -38,7 +47,7 @@ class MetadataClient {
   Task<Result<proto::Attributes>> link(InodeId inode, InodeId directory, const std::string& name);
   Task<Status> remove(InodeId directory, const std::string& name, bool is_directory);
   Task<Status> rename(const proto::Rename::Request& request);
-  Task<Result<proto::Attributes>> set_attributes(const proto::SetAttributes::Request& request);
+  Task<Result<ChangedInode>> set_attributes(const proto::SetAttributes::Request& request);
 
   Task<Result<proto::AcquireWriteLease::Response>> acquire_write_lease(InodeId inode, Range range);
   // Releases the write leases up to `order`, which must have no uncommitted writes, soon and together with those of
@@ -55,6 +64,7 @@ class MetadataClient {
  private:
   static constexpr uint32_t kEntriesPerPage = 1024;
 
+  Task<Result<proto::Attributes>> read_attributes(proto::GetAttributes::Request request, Duration timeout);
   Task<> prefetch_entries(InodeId directory);
   Task<Result<proto::Attributes>> lookup_once(InodeId directory, const std::string& name, RemoteWrites remote_writes);
 

@@ -2,6 +2,9 @@
 
 #include <sys/stat.h>
 
+#include "client/file_attributes.h"
+#include "client/file_leases.h"
+
 namespace dcfs::client {
 namespace {
 
@@ -13,13 +16,19 @@ Task<Status> sync_handle(std::shared_ptr<Handle> handle) {
   co_return handle->write_error;
 }
 
-Task<Status> sync_file(std::shared_ptr<OpenFile> file) { co_return co_await file->sync_all(); }
+Task<Status> sync_file(std::shared_ptr<OpenFile> file) { co_return co_await file->sync(); }
+
+// The current handles may rely on the lock.
+void fail_handles_after_lock_loss(OpenFile& file) {
+  file.handles.fail_reads_and_writes(
+      make_error(ErrorCode::kIoError, "a lock on inode {} was lost with the session", file.inode));
+}
 
 }  // namespace
 
-Handle::Handle(std::shared_ptr<OpenFile> open_file, OpenFlags open_flags) : file(std::move(open_file)) {
-  flags = open_flags;
-  file->add_handle(*this);
+void OpenFileTable::set_kernel_cache(KernelCache* kernel) {
+  size_tasks_.cancel();
+  pages_.set_kernel(kernel);
 }
 
 Task<Result<proto::Attributes>> OpenFileTable::lookup(InodeId directory, std::string name, RemoteWrites remote_writes) {
@@ -41,17 +50,18 @@ Task<Result<CreatedFile>> OpenFileTable::create(InodeId directory, const std::st
   // If another thread has opened the file already, it may have changed the size or released the lease.
   const bool is_first_user = !find_file(created.attributes.inode_id());
   const std::shared_ptr<OpenFile> file = get_file(created.attributes.inode_id());
-  if (created.write_lease && is_first_user) file->adopt_lease(*created.write_lease, created.attributes);
-  co_return CreatedFile{std::move(created.attributes), add_handle(std::make_shared<Handle>(file, flags))};
+  if (created.write_lease && is_first_user) adopt_lease(*file, *created.write_lease, created.attributes);
+  DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await open_handle(file, flags));
+  co_return CreatedFile{std::move(created.attributes), handle};
 }
 
 Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags) {
   // From here on renewals list the inode, so it is not purged if it still has a link below, or has only just lost it.
   const std::shared_ptr<OpenFile> file = get_file(inode);
   const bool is_retained = std::ranges::any_of(recent_lookups_, [&](const auto& lookup) {
-    return lookup.first == inode && file->get_session().delays_purges_since(lookup.second);
+    return lookup.first == inode && file->session.delays_purges_since(lookup.second);
   });
-  if (!file->has_handles() && !is_retained) {
+  if (file->handles.get_count() == 0 && !is_retained) {
     DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
                              co_await context_.metadata.get_attributes(inode, RemoteWrites::kIgnored));
     if (S_ISDIR(attributes.mode())) co_return make_error(ErrorCode::kIsDirectory, "inode {} is a directory", inode);
@@ -61,13 +71,26 @@ Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags) {
     if (attributes.link_count() == 0) co_return make_error(ErrorCode::kStaleInode, "inode {} was unlinked", inode);
   }
   if (flags.truncate) {
+    co_await pages_.invalidate(inode, kWholeFile);
     proto::SetAttributes::Request request;
     request.set_inode_id(inode);
     request.set_size(0);
     request.set_clear_set_id_bits(flags.must_clear_set_id);
-    DCFS_CO_RETURN_IF_ERROR(co_await file->set_attributes(request));
+    DCFS_CO_RETURN_IF_ERROR(co_await set_file_attributes(*file, request));
   }
-  co_return add_handle(std::make_shared<Handle>(file, flags));
+  co_return co_await open_handle(file, flags);
+}
+
+Task<Result<FileHandle>> OpenFileTable::open_handle(std::shared_ptr<OpenFile> file, OpenFlags flags) {
+  if (has_kernel_cache()) DCFS_CO_RETURN_IF_ERROR(co_await file->size_watch.start(kOperationTimeout));
+  auto handle = std::make_shared<Handle>(file, flags);
+  if (flags.may_dirty_pages) {
+    pages_.start_invalidation(file->inode, kWholeFile, LeaseKind::kRead);
+    co_await pages_.wait_for_invalidations(file->inode);
+    handle->write_error = {};  // Stores that were discarded meanwhile are older than the handle.
+  }
+  handles_[++last_handle_] = std::move(handle);
+  co_return last_handle_;
 }
 
 Result<std::shared_ptr<Handle>> OpenFileTable::get_handle(FileHandle id) const {
@@ -85,10 +108,11 @@ Task<Status> OpenFileTable::close(FileHandle id) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto handle, get_handle(id));
   handles_.erase(id);
   const std::shared_ptr<OpenFile> file = handle->file;
-  file->begin_close(*handle);
+  handle->is_closed = true;
+  co_await release_unused_leases(*file);
   // The commit outlives a close that times out, and a release alone is not worth waiting for.
-  if (handle->flags.is_writable || file->get_pipeline().is_releasing()) {
-    tasks_.spawn([file] { return file->drain(); });
+  if (handle->flags.is_writable || file->pipeline.is_releasing()) {
+    tasks_.spawn([file] { return drain_writes(*file); });
   }
   if (!handle->flags.is_writable) co_return handle->write_error;
   co_return co_await sync_handle(handle);
@@ -103,9 +127,24 @@ Task<Status> OpenFileTable::sync_all() {
   co_return Status();
 }
 
+Task<Result<proto::Attributes>> OpenFileTable::get_attributes(InodeId inode, RemoteWrites remote_writes) {
+  const std::shared_ptr<OpenFile> file = remote_writes == RemoteWrites::kIncluded ? find_file(inode) : nullptr;
+  const FileSize initial_size = file ? file->size_watch.get_known_size() : FileSize();
+  DCFS_CO_ASSIGN_OR_RETURN(
+      proto::Attributes attributes,
+      co_await overlay_attributes(co_await context_.metadata.get_attributes(inode, remote_writes)));
+  // The attributes include every size that was known before the request, unless its writes were lost.
+  if (file && file->size_watch.get_known_size() == initial_size) {
+    file->size_watch.set_exact_size(FileSize::from_proto(attributes));
+  }
+  // After an expiry, pages are dropped in the background. An open or a cached read must not overtake that.
+  if (remote_writes == RemoteWrites::kIncluded) co_await pages_.wait_for_invalidations(inode);
+  co_return attributes;
+}
+
 Task<Result<proto::Attributes>> OpenFileTable::set_attributes(const proto::SetAttributes::Request& request) {
   const std::shared_ptr<OpenFile> file = get_file(request.inode_id());
-  DCFS_CO_ASSIGN_OR_RETURN(std::optional<proto::Attributes> attributes, co_await file->set_attributes(request));
+  DCFS_CO_ASSIGN_OR_RETURN(std::optional<proto::Attributes> attributes, co_await set_file_attributes(*file, request));
   if (attributes) co_return *std::move(attributes);
   co_return co_await overlay_attributes(co_await context_.metadata.get_attributes(request.inode_id()));
 }
@@ -114,7 +153,7 @@ bool OpenFileTable::try_overlay_attributes(proto::Attributes& attributes) const 
   const std::shared_ptr<OpenFile> file = find_file(attributes.inode_id());
   if (!file) return true;
   if (!file->may_overlay_writes()) return false;
-  file->overlay_attributes(attributes);
+  overlay_buffered_changes(*file, attributes);
   return true;
 }
 
@@ -122,18 +161,17 @@ Task<Result<proto::Attributes>> OpenFileTable::overlay_attributes(Result<proto::
   while (attributes.is_ok() && !try_overlay_attributes(*attributes)) {
     const std::shared_ptr<OpenFile> file = find_file(attributes->inode_id());
     DCFS_CO_RETURN_IF_ERROR(co_await file->wait_until_overlay_allowed());
-    attributes = co_await context_.metadata.get_attributes(file->get_inode());
+    attributes = co_await context_.metadata.get_attributes(file->inode);
   }
   co_return attributes;
 }
 
-void OpenFileTable::end_call(InodeId inode, uint64_t thread_id) {
-  if (const std::shared_ptr<OpenFile> file = find_file(inode)) file->end_call(thread_id);
-}
-
 void OpenFileTable::answer_recall(const proto::Recall& recall) {
-  if (const std::shared_ptr<OpenFile> file = find_file(recall.inode_id())) {
-    tasks_.spawn([file, recall] { return file->answer_recall(recall); });
+  if (recall.has_announced_size()) return size_tasks_.spawn(apply_announcement(recall));
+  const InodeId inode = recall.inode_id();
+  if (const std::shared_ptr<OpenFile> file = pages_.overlaps(inode, kWholeFile) ? get_file(inode) : find_file(inode)) {
+    if (recall.is_size_watched()) file->size_watch.record_other_watcher();
+    tasks_.spawn([file, recall] { return release_recalled_leases(*file, recall); });
     return;
   }
   proto::Recall release = recall;
@@ -142,10 +180,44 @@ void OpenFileTable::answer_recall(const proto::Recall& recall) {
   context_.sessions.get_session(recall.inode_id()).release_lease(std::move(release));
 }
 
+Task<> OpenFileTable::apply_announcement(proto::Recall recall) {
+  ShardSession& session = context_.sessions.get_session(recall.inode_id());
+  if (const std::shared_ptr<OpenFile> file = find_file(recall.inode_id()); file && has_kernel_cache()) {
+    file->size_watch.observe_size(FileSize::from_proto(recall.announced_size()));
+    co_await pages_.get_kernel()->update_size(recall.inode_id());
+  }
+  session.release_lease(std::move(recall));
+}
+
+void OpenFileTable::handle_read_lease_loss(ShardId shard) {
+  if (!has_kernel_cache()) return;
+  pages_.invalidate_shard(shard, LeaseKind::kRead);
+  for (const InodeId inode : list_inodes(shard)) size_tasks_.spawn(refresh_size(inode));
+}
+
+Task<> OpenFileTable::refresh_size(InodeId inode) {
+  const Semaphore::Permit permit = co_await refreshes_.acquire();
+  const std::shared_ptr<OpenFile> file = find_file(inode);
+  // The watch fails only if the file was purged or the client has disconnected.
+  if (file && file->size_watch.is_started() && (co_await file->size_watch.start(kNoTimeout)).is_ok()) {
+    co_await pages_.get_kernel()->update_size(inode);
+  }
+}
+
+void OpenFileTable::handle_revocation(const proto::Revocation& revocation) {
+  const std::shared_ptr<OpenFile> file = find_file(revocation.inode_id());
+  if (!file) return;
+  if (revocation.kind() == proto::Revocation::LOCKS) {
+    fail_handles_after_lock_loss(*file);
+  } else {
+    discard_revoked_leases(*file);
+  }
+}
+
 void OpenFileTable::handle_fencing(ShardId shard, const std::vector<InodeId>& inodes_with_lost_locks) {
-  for (const InodeId inode : list_inodes(shard)) find_file(inode)->handle_fencing();
+  for (const InodeId inode : list_inodes(shard)) discard_revoked_leases(*find_file(inode));
   for (const InodeId inode : inodes_with_lost_locks) {
-    if (const std::shared_ptr<OpenFile> file = find_file(inode)) file->handle_lock_loss();
+    if (const std::shared_ptr<OpenFile> file = find_file(inode)) fail_handles_after_lock_loss(*file);
   }
 }
 
@@ -159,12 +231,10 @@ std::vector<InodeId> OpenFileTable::list_inodes(ShardId shard) const {
 }
 
 Task<> OpenFileTable::wait_for_read_holds(ShardId shard, uint64_t term) {
-  const auto is_old_read = [term](const BlockHold& hold) {
-    return hold.kind == BlockHold::Kind::kRead && hold.term < term;
-  };
+  const auto is_old_read = [term](const HeldRange& hold) { return hold.lease_term < term; };
   for (const InodeId inode : list_inodes(shard)) {
     const std::shared_ptr<OpenFile> file = find_file(inode);
-    if (file && file->get_holds().contains(is_old_read)) co_await file->get_holds().wait_for_existing(is_old_read);
+    if (file && file->holds.contains(is_old_read)) co_await file->holds.wait_for_existing(is_old_read);
   }
 }
 
@@ -175,17 +245,12 @@ std::shared_ptr<OpenFile> OpenFileTable::find_file(InodeId inode) const {
 
 std::shared_ptr<OpenFile> OpenFileTable::get_file(InodeId inode) {
   if (std::shared_ptr<OpenFile> file = find_file(inode)) return file;
-  std::shared_ptr<OpenFile> file(new OpenFile(context_, inode), [this](const OpenFile* unused_file) {
-    files_.erase(unused_file->get_inode());
+  std::shared_ptr<OpenFile> file(new OpenFile(context_, pages_, inode), [this](const OpenFile* unused_file) {
+    files_.erase(unused_file->inode);
     delete unused_file;
   });
   files_[inode] = file;
   return file;
-}
-
-FileHandle OpenFileTable::add_handle(std::shared_ptr<Handle> handle) {
-  handles_[++last_handle_] = std::move(handle);
-  return last_handle_;
 }
 
 }  // namespace dcfs::client

@@ -6,24 +6,18 @@
 #include <vector>
 
 #include "client/open_file.h"
-#include "client/read_ahead.h"
 
 namespace dcfs::client {
-
-struct Handle : HandleState {
-  Handle(std::shared_ptr<OpenFile> open_file, OpenFlags open_flags);
-  Handle(const Handle&) = delete;
-  Handle& operator=(const Handle&) = delete;
-  ~Handle() { file->remove_handle(*this); }
-
-  const std::shared_ptr<OpenFile> file;
-  ReadAhead read_ahead;
-};
 
 // The handles of one client. A file stays here while it has a handle, a running operation or uncommitted writes.
 class OpenFileTable {
  public:
-  explicit OpenFileTable(WriteContext context) : context_(context) {}
+  explicit OpenFileTable(WriteContext context) : context_(context), pages_(context.sessions) {}
+
+  void set_kernel_cache(KernelCache* kernel);
+  bool has_kernel_cache() const { return pages_.get_kernel() != nullptr; }
+  CachedPages& get_pages() { return pages_; }
+  std::shared_ptr<OpenFile> find_file(InodeId inode) const;
 
   // Like that of MetadataClient, with buffered writes. An open() that follows at once succeeds despite an unlink.
   Task<Result<proto::Attributes>> lookup(InodeId directory, std::string name, RemoteWrites remote_writes);
@@ -33,8 +27,8 @@ class OpenFileTable {
   Task<Status> sync(FileHandle id);
   Task<Status> close(FileHandle id);
   Task<Status> sync_all();
-  void end_call(InodeId inode, uint64_t thread_id);
 
+  Task<Result<proto::Attributes>> get_attributes(InodeId inode, RemoteWrites remote_writes);
   Task<Result<proto::Attributes>> set_attributes(const proto::SetAttributes::Request& request);
   // Adds the effect of buffered writes to attributes that have only just been read. Returns false if it cannot now.
   bool try_overlay_attributes(proto::Attributes& attributes) const;
@@ -42,22 +36,31 @@ class OpenFileTable {
   Task<Result<proto::Attributes>> overlay_attributes(Result<proto::Attributes> attributes);
 
   void answer_recall(const proto::Recall& recall);
+  void handle_read_lease_loss(ShardId shard);
+  void handle_revocation(const proto::Revocation& revocation);
   void handle_fencing(ShardId shard, const std::vector<InodeId>& inodes_with_lost_locks);
   std::vector<InodeId> list_inodes(ShardId shard) const;
   // Waits for the end of the read holds on the shard's files that began before `term`.
   Task<> wait_for_read_holds(ShardId shard, uint64_t term);
 
  private:
-  std::shared_ptr<OpenFile> find_file(InodeId inode) const;
+  static constexpr uint64_t kMaxParallelRefreshCount = 16;
+
+  Task<Result<FileHandle>> open_handle(std::shared_ptr<OpenFile> file, OpenFlags flags);
+  Task<> apply_announcement(proto::Recall recall);
+  // Starts the size watch again, and gives the kernel the size.
+  Task<> refresh_size(InodeId inode);
   std::shared_ptr<OpenFile> get_file(InodeId inode);
-  FileHandle add_handle(std::shared_ptr<Handle> handle);
 
   const WriteContext context_;
+  CachedPages pages_;
   std::map<InodeId, std::weak_ptr<OpenFile>> files_;
   std::map<FileHandle, std::shared_ptr<Handle>> handles_;
   std::deque<std::pair<InodeId, TimePoint>> recent_lookups_;  // With their start times.
   FileHandle last_handle_ = 0;
+  Semaphore refreshes_{kMaxParallelRefreshCount};
   TaskScope tasks_;
+  TaskScope size_tasks_;  // They call the kernel cache.
 };
 
 }  // namespace dcfs::client

@@ -2,13 +2,6 @@
 
 namespace dcfs::client {
 
-proto::ByteRange Range::to_proto() const {
-  proto::ByteRange range;
-  range.set_begin(begin);
-  range.set_end(end);
-  return range;
-}
-
 void RangeSet::add(Range range) {
   if (range.is_empty()) return;
   auto next = ends_.upper_bound(range.begin);

@@ -1,34 +1,11 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
-#include <limits>
 #include <map>
 
-#include "common/units.h"
-#include "proto/metadata.pb.h"
+#include "cluster/file_range.h"
 
 namespace dcfs::client {
-
-// The bytes [begin, end).
-struct Range {
-  uint64_t begin = 0;
-  uint64_t end = 0;
-
-  static Range from_proto(const proto::ByteRange& range) { return {range.begin(), range.end()}; }
-  proto::ByteRange to_proto() const;
-
-  bool is_empty() const { return end <= begin; }
-  uint64_t get_length() const { return is_empty() ? 0 : end - begin; }
-  Range intersect(Range other) const { return {std::max(begin, other.begin), std::min(end, other.end)}; }
-  bool overlaps(Range other) const { return !intersect(other).is_empty(); }
-  Range expand_to_blocks() const { return {align_down(begin, kBlockSize), align_up(end, kBlockSize)}; }
-  bool operator==(const Range&) const = default;
-};
-
-inline constexpr Range kWholeFile{0, std::numeric_limits<uint64_t>::max()};
-// The limit of the metadata service. A write beyond it must fail at once, not in its commit.
-inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 62;
 
 // A set of bytes, stored as maximal runs.
 class RangeSet {
@@ -44,6 +21,10 @@ class RangeSet {
   Range find_run(uint64_t offset) const;
   // Returns where the first run that begins at or after `offset` does, or the end of kWholeFile.
   uint64_t find_next_begin(uint64_t offset) const;
+  // Returns the first byte of the set at or after `offset`, or the end of kWholeFile.
+  uint64_t find_next_byte(uint64_t offset) const {
+    return find_run(offset).is_empty() ? find_next_begin(offset) : offset;
+  }
   bool covers(Range range) const { return find_run(range.begin).end >= range.end; }
   bool overlaps(Range range) const;
 

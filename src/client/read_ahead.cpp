@@ -1,5 +1,6 @@
 #include "client/read_ahead.h"
 
+#include <algorithm>
 #include <bit>
 
 namespace dcfs::client {
@@ -15,6 +16,8 @@ constexpr uint64_t kMinWindowFromStart = 128 * kKiB;
 constexpr uint64_t kInitialWindowLimit = 4 * kMiB;
 constexpr uint64_t kMaxWindow = 64 * kMiB;
 constexpr uint64_t kMaxFetchSize = 8 * kMiB;
+// A shorter read at the start of a file is likely to be of a header or of a whole sample.
+constexpr uint64_t kMinStreamStartLength = 512 * kKiB;
 
 }  // namespace
 
@@ -38,6 +41,12 @@ Range ReadAhead::record_read(Range range, bool had_to_wait, uint64_t room) {
   // Aligned steps of up to half the window make few, large fetches.
   const uint64_t step = std::clamp(std::bit_floor(window / 2), kBlockSize, kMaxFetchSize);
   return {std::max(stream.prefetched_end, stream.consumed.end), align_down(stream.consumed.end + window, step)};
+}
+
+bool ReadAhead::is_streaming(Range range) const {
+  if (range.begin == 0) return range.get_length() >= kMinStreamStartLength;
+  return std::ranges::any_of(
+      streams_, [&](const Stream& stream) { return stream.prefetched_end > 0 && stream.consumed.end == range.begin; });
 }
 
 ReadAhead::Stream& ReadAhead::select_stream(Range range) {

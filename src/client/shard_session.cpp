@@ -1,18 +1,24 @@
 #include "client/shard_session.h"
 
+#include <ranges>
+
 #include "common/log.h"
+#include "common/timeouts.h"
 
 namespace dcfs::client {
 namespace {
 
-// The shard's term of 3 s, less a margin for clock drift.
-constexpr Duration kLeaseDuration = 2800ms;
-constexpr Duration kRenewalInterval = 500ms;
-constexpr Duration kRecallPollDuration = 2s;
-constexpr Duration kCloseTimeout = 5s;
+using timeouts::kClientLeaseDuration;
+using timeouts::kSessionRenewalInterval;
+
+// Shorter than an operation's timeout, whose error then names the cause.
+constexpr Duration kRenewalTimeout = timeouts::kNoProgressTimeout / 2;
+constexpr Duration kMaxIdleTime = 1min;
 constexpr size_t kMaxReleasesPerRequest = 1024;
 
 }  // namespace
+
+const Duration kOperationTimeout = timeouts::kNoProgressTimeout;
 
 bool is_ordered_before(const proto::LeaseOrder& left, const proto::LeaseOrder& right) {
   return std::pair(left.term(), left.sequence()) < std::pair(right.term(), right.sequence());
@@ -23,28 +29,55 @@ bool is_outcome_unknown(ErrorCode code) {
          code == ErrorCode::kNotLeader;
 }
 
-ShardSession::ShardSession(ClusterClient& cluster, ShardId shard, SessionObserver& observer)
-    : cluster_(cluster), shard_(shard), observer_(observer) {
+ShardSession::ShardSession(const SessionContext& context, ShardId shard)
+    : context_(context), shard_(shard), observer_(context.observer) {
   tasks_.spawn(run());
 }
 
 Task<Status> ShardSession::wait_until_valid(TimePoint deadline) {
-  while (!is_valid()) {
+  const TimePoint now = get_time();
+  return wait_for_renewal({now, std::min(deadline - now, kNoTimeout)}, /*accepts_late_renewal=*/false);
+}
+
+Task<Status> ShardSession::wait_for_renewal(Timeout timeout, bool accepts_late_renewal) {
+  // After a failed request the kernel at once repeats it, or sends one that has waited for the same lock. Its system
+  // call has used up its timeout, so it waits only as long as a shard that has just returned needs to answer.
+  const bool follows_timeout = last_timeout_time_ >= last_answer_time_ + kRenewalTimeout &&
+                               timeout.start_time <= last_timeout_time_ + timeouts::kMinSilenceTimeout;
+  if (follows_timeout && timeout.duration <= kOperationTimeout) {
+    timeout = {get_time(), std::min(timeout.duration, timeouts::kFailoverTime)};
+  }
+  while (!is_valid() && !(accepts_late_renewal && valid_until_ >= timeout.start_time + kClientLeaseDuration)) {
     if (is_closed_) co_return make_error(ErrorCode::kIoError, "the client has disconnected from shard {}", shard_);
-    if (get_time() >= deadline) co_return make_unreachable_error(last_error_);
-    co_await validity_changed_.wait_until(deadline);
+    const Duration remaining_time = get_remaining_time(timeout, last_answer_time_);
+    if (remaining_time <= 0s) co_return record_timeout(last_error_);
+    record_use();
+    if (id_ == 0 && !std::exchange(is_requested_, true)) renewal_needed_.notify_all();
+    co_await validity_changed_.wait_until(get_time() + remaining_time);
   }
   co_return Status();
 }
 
+Duration ShardSession::get_remaining_time(Timeout timeout, TimePoint last_progress_time) const {
+  const TimePoint now = get_time();
+  return std::max({timeout.start_time, last_progress_time, context_.stall_detector.get_last_stall_end()}) +
+         timeout.duration - now;
+}
+
+Duration ShardSession::get_remaining_call_time(Timeout timeout) const {
+  return get_remaining_time(timeout, is_other_shard_unreachable_ ? timeout.start_time : last_answer_time_);
+}
+
 Status ShardSession::check_reachable(TimePoint start) const {
-  if (get_time() < std::max(start, last_renewal_time_) + kOperationTimeout) return {};
+  if (get_remaining_time({start, kOperationTimeout}, last_answer_time_) > 0s) return {};
   return make_unreachable_error(last_error_);
 }
 
 void ShardSession::observe_term(uint64_t term) {
   if (term <= term_) return;
   const bool is_first_term = std::exchange(term_, term) == 0;
+  last_recall_.set_term(term);
+  last_recall_.set_sequence(0);
   if (is_first_term) return;
   drop_read_leases();
   // The new leader's mutations wait for our acknowledgement.
@@ -64,26 +97,27 @@ void ShardSession::return_read_lease(InodeId inode, const proto::LeaseOrder& gra
   observer_.handle_recall(release);
 }
 
+ShardSession::Pin ShardSession::pin_writes(InodeId inode, StripeId first_id) {
+  return {this, [this, position = write_pins_.emplace(inode, first_id)](const void*) { write_pins_.erase(position); }};
+}
+
 Task<Status> ShardSession::close() {
-  proto::CloseSession::Request request;
-  *request.mutable_header() = make_header();
   is_closed_ = true;
   tasks_.cancel();
-  end_incarnation();
   validity_changed_.notify_all();
-  if (request.header().session_id() == 0) co_return Status();
-  const auto response = co_await call<proto::CloseSession>(std::move(request), kCloseTimeout);
-  co_return response.get_code() == ErrorCode::kSessionClosed ? Status() : response.get_status();
+  co_return co_await end_incarnation();
 }
 
 Task<> ShardSession::run() {
   while (true) {
+    while (!is_requested_ && observer_.list_open_inodes(shard_).empty()) co_await renewal_needed_.wait();
     co_await open_session();
+    is_requested_ = false;
     incarnation_tasks_.spawn(poll_recalls());
     incarnation_tasks_.spawn(send_releases());
-    co_await renew_until_fenced();
-    DCFS_LOG_WARNING("shard {} closed the session of this client, which opens a new one", shard_);
-    end_incarnation();
+    co_await renew_session();
+    if (id_ == 0) DCFS_LOG_WARNING("shard {} closed the session of this client", shard_);
+    std::ignore = co_await end_incarnation();  // After a failure, the shard closes the session for its silence.
   }
 }
 
@@ -92,71 +126,118 @@ Task<> ShardSession::open_session() {
     while (id_ == 0) id_ = get_random()();
     proto::OpenSession::Request request;
     *request.mutable_header() = make_header();
+    request.set_host_name(context_.host_name);
     const TimePoint send_time = get_time();
-    const auto response = co_await call<proto::OpenSession>(std::move(request), kOperationTimeout);
+    const auto response = co_await call<proto::OpenSession>(std::move(request), kRenewalTimeout);
     if (response.is_ok()) {
       observe_term(response->term());
+      last_answer_time_ = get_time();
       extend_validity(send_time);
       co_return;
     }
     last_error_ = response.get_status();
-    co_await sleep_for(kRenewalInterval);
+    co_await sleep_for(kSessionRenewalInterval);
   }
 }
 
-Task<> ShardSession::renew_until_fenced() {
+Task<> ShardSession::renew_session() {
   proto::RenewSession::Request request;
   *request.mutable_header() = make_header();
+  uint64_t revocation_count = 0;
+  TimePoint last_use_time = get_time();
   while (id_ != 0) {
     if (const uint64_t term = term_; term != request.acknowledged_term()) {
       co_await observer_.wait_for_lease_users(shard_, term);
       request.set_acknowledged_term(term);
     }
-    last_listing_time_ = get_time();
-    const std::vector<InodeId> open_inodes = observer_.list_open_inodes(shard_);
-    request.mutable_open_inode_ids()->Assign(open_inodes.begin(), open_inodes.end());
-
+    describe_client_state(request);
     const TimePoint send_time = get_time();
-    const auto response = co_await call<proto::RenewSession>(request, kLeaseDuration);
+    if (std::exchange(was_used_, false) || session_pin_.use_count() > 1 || !request.open_inode_ids().empty()) {
+      last_use_time = send_time;
+    }
+    if (send_time - last_use_time >= kMaxIdleTime) break;
+
+    const auto response = co_await call<proto::RenewSession>(request, kRenewalTimeout);
     if (id_ == 0) break;
     if (!response.is_ok()) {
       last_error_ = response.get_status();
-      co_await renewal_needed_.wait_until(send_time + kRenewalInterval);
+      co_await renewal_needed_.wait_until(send_time + kSessionRenewalInterval);
       continue;
     }
     observe_term(response->term());
-    const bool was_revoked = response->revocation_count() != request.acknowledged_revocation_count();
-    if (was_revoked) drop_read_leases();
-    request.set_acknowledged_revocation_count(response->revocation_count());
+    if (response->term() != term_) continue;
+    if (std::exchange(revocation_count, response->revocation_count()) != response->revocation_count())
+      drop_read_leases();
+    apply_revocations(*response);
+    deliver_recalls(response->recalls());
+    listed_inodes_.assign(request.open_inode_ids().begin(), request.open_inode_ids().end());
     request.set_orphan_mark(response->orphan_mark());
-    if (response->term() == term_) extend_validity(send_time);
-    const bool is_acknowledged = !was_revoked && request.acknowledged_term() == term_;
-    if (is_acknowledged) co_await renewal_needed_.wait_until(send_time + kRenewalInterval);
+    is_other_shard_unreachable_ = response->is_other_shard_unreachable();
+    if (!response->is_log_stalled()) last_answer_time_ = get_time();
+    extend_validity(send_time);
+    if (request.acknowledged_term() == term_ && !is_listing_due_)
+      co_await renewal_needed_.wait_until(send_time + kSessionRenewalInterval);
+  }
+}
+
+void ShardSession::describe_client_state(proto::RenewSession::Request& request) {
+  last_listing_time_ = get_time();
+  is_listing_due_ = false;
+  const std::vector<InodeId> open_inodes = observer_.list_open_inodes(shard_);
+  request.mutable_open_inode_ids()->Assign(open_inodes.begin(), open_inodes.end());
+  if (observer_.watches_sizes()) request.set_listing_number(++listing_count_);
+  std::erase_if(listed_inodes_, [&](InodeId inode) { return !std::ranges::binary_search(open_inodes, inode); });
+  request.set_acknowledged_revocation_index(pending_requests_.empty() ? revocation_index_
+                                                                      : pending_requests_.begin()->second);
+  request.set_write_progress_count(observer_.get_write_progress_count());
+  request.set_first_pinned_stripe_id(write_pins_.empty() ? 0 : std::ranges::min(write_pins_ | std::views::values));
+  request.clear_storing_inode_ids();
+  for (auto pin = write_pins_.begin(); pin != write_pins_.end(); pin = write_pins_.upper_bound(pin->first)) {
+    request.add_storing_inode_ids(pin->first);
+  }
+  *request.mutable_last_recall() = last_recall_;
+}
+
+void ShardSession::apply_revocations(const proto::RenewSession::Response& response) {
+  const uint64_t applied_index = revocation_index_;
+  for (const proto::Revocation& revocation : response.revocations()) {
+    if (revocation.log_index() <= applied_index) continue;
+    revocation_index_ = std::max(revocation_index_, revocation.log_index());
+    ++fencing_count_;
+    observer_.handle_revocation(revocation);
   }
 }
 
 Task<> ShardSession::poll_recalls() {
   proto::WaitForRecalls::Request request;
   *request.mutable_header() = make_header();
-  request.set_wait_ms(kRecallPollDuration / 1ms);
-  proto::LeaseOrder& cursor = *request.mutable_after();
-  cursor.set_term(term_);
+  request.set_wait_ms(kOperationTimeout / 1ms);
   while (true) {
-    const auto response = co_await call<proto::WaitForRecalls>(request, kRecallPollDuration + kLeaseDuration);
-    if (!response.is_ok() || response->term() < cursor.term()) {
+    *request.mutable_after() = last_recall_;
+    const auto response = co_await call<proto::WaitForRecalls>(request, kOperationTimeout + kRenewalTimeout);
+    if (!response.is_ok()) {
       co_await sleep_for(kRetryDelay);
       continue;
     }
     observe_term(response->term());
-    if (response->term() > cursor.term()) {
-      cursor.set_term(response->term());
-      cursor.set_sequence(0);
-    }
-    for (const proto::Recall& recall : response->recalls()) {
-      if (is_ordered_before(cursor, recall.order())) cursor = recall.order();
-      observer_.handle_recall(recall);
-    }
+    deliver_recalls(response->recalls());
   }
+}
+
+void ShardSession::deliver_recalls(const google::protobuf::RepeatedPtrField<proto::Recall>& recalls) {
+  std::vector<InodeId> unlisted_inodes;
+  for (const proto::Recall& recall : recalls) {
+    if (!is_ordered_before(last_recall_, recall.order())) continue;
+    last_recall_ = recall.order();
+    observer_.handle_recall(recall);
+    if (!std::ranges::binary_search(listed_inodes_, recall.inode_id())) unlisted_inodes.push_back(recall.inode_id());
+  }
+  if (unlisted_inodes.empty()) return;
+  // The recall may be for an unlink, and the shard keeps only the files that it knows to be open.
+  const std::vector<InodeId> open_inodes = observer_.list_open_inodes(shard_);
+  const auto is_open = [&](InodeId inode) { return std::ranges::binary_search(open_inodes, inode); };
+  is_listing_due_ |= std::ranges::any_of(unlisted_inodes, is_open);
+  if (is_listing_due_) renewal_needed_.notify_all();
 }
 
 Task<> ShardSession::send_releases() {
@@ -175,36 +256,44 @@ Task<> ShardSession::send_releases() {
   }
 }
 
-void ShardSession::end_incarnation() {
+Task<Status> ShardSession::end_incarnation() {
+  proto::CloseSession::Request request;
+  *request.mutable_header() = make_header();
   mark_fenced();
   observer_.handle_fencing(shard_);
   incarnation_tasks_.cancel();
-  pending_request_ids_.clear();
+  pending_requests_.clear();
+  revocation_index_ = 0;
   last_request_id_ = 0;
   unresolved_mutation_count_ = 0;
   queued_releases_.clear();
   release_deadline_ = TimePoint::max();
+  if (request.header().session_id() == 0) co_return Status();
+  const auto response = co_await call<proto::CloseSession>(std::move(request), timeouts::kCallTimeout);
+  co_return response.get_code() == ErrorCode::kSessionClosed ? Status() : response.get_status();
 }
 
 void ShardSession::mark_fenced() {
   if (id_ == 0) return;
   id_ = 0;
   ++incarnation_;
+  ++fencing_count_;
   valid_until_ = TimePoint::min();
   drop_read_leases();
+  validity_changed_.notify_all();
   renewal_needed_.notify_all();
 }
 
 void ShardSession::extend_validity(TimePoint send_time) {
   if (!is_valid()) ++expiry_count_;
-  valid_until_ = send_time + kLeaseDuration;
-  last_renewal_time_ = get_time();
+  valid_until_ = send_time + kClientLeaseDuration;
   last_error_ = {};
   validity_changed_.notify_all();
 }
 
 void ShardSession::drop_read_leases() {
   ++cache_generation_;
+  listed_inodes_.clear();  // The cause may be a new leader or a new session.
   observer_.drop_read_leases(shard_);
 }
 
@@ -217,10 +306,22 @@ proto::RequestHeader ShardSession::make_header() const {
 
 proto::RequestHeader ShardSession::begin_request() {
   proto::RequestHeader header = make_header();
-  pending_request_ids_.insert(++last_request_id_);
+  pending_requests_.emplace(++last_request_id_, revocation_index_);
   header.set_request_id(last_request_id_);
-  header.set_lowest_pending_request_id(*pending_request_ids_.begin());
+  header.set_lowest_pending_request_id(pending_requests_.begin()->first);
+  header.set_revocation_index(revocation_index_);
   return header;
+}
+
+void ShardSession::add_unlisted_open_inodes(proto::RequestHeader& header) const {
+  std::vector<InodeId> inodes;
+  std::ranges::set_difference(observer_.list_open_inodes(shard_), listed_inodes_, std::back_inserter(inodes));
+  header.mutable_unlisted_open_inode_ids()->Assign(inodes.begin(), inodes.end());
+}
+
+Status ShardSession::record_timeout(const Status& cause) {
+  last_timeout_time_ = get_time();
+  return make_unreachable_error(cause);
 }
 
 Status ShardSession::make_unreachable_error(const Status& cause) const {
@@ -230,7 +331,9 @@ Status ShardSession::make_unreachable_error(const Status& cause) const {
 
 ShardSession& SessionTable::get_session(InodeId inode) {
   const ShardId shard = get_owner_shard(inode);
-  return sessions_.try_emplace(shard, cluster_, shard, observer_).first->second;
+  ShardSession& session = sessions_.try_emplace(shard, context_, shard).first->second;
+  session.record_use();
+  return session;
 }
 
 Task<Status> SessionTable::close_all() {

@@ -6,12 +6,13 @@
 #include <vector>
 
 #include "cluster/cluster_client.h"
+#include "cluster/stall_detector.h"
 #include "proto/metadata.pb.h"
 
 namespace dcfs::client {
 
-// How long an operation waits for a shard that has no leader.
-inline constexpr Duration kOperationTimeout = 25s;
+// How long an operation waits for a shard that does not answer.
+extern const Duration kOperationTimeout;
 // For background work, which ends with an answer or with the session.
 inline constexpr Duration kNoTimeout = 24h * 365;
 
@@ -27,34 +28,62 @@ class SessionObserver {
   // Must lead to ShardSession::release_lease(recall), unless the session is fenced first.
   virtual void handle_recall(const proto::Recall& recall) = 0;
   virtual void drop_read_leases(ShardId shard) = 0;
-  // Write leases and locks are lost. Called from the session's own task, before the next session opens.
+  // The write leases or the locks on one inode are lost. Called before the session becomes valid again.
+  virtual void handle_revocation(const proto::Revocation& revocation) = 0;
+  // All write leases and locks are lost. Called from the session's own task, before the next session opens.
   virtual void handle_fencing(ShardId shard) = 0;
+  // In ascending order.
   virtual std::vector<InodeId> list_open_inodes(ShardId shard) const = 0;
+  virtual bool watches_sizes() const { return false; }
+  // Increases while the client's writes to the drives advance.
+  virtual uint64_t get_write_progress_count() const = 0;
   // Waits until no operation in progress relies on a read lease from before `term`.
   virtual Task<> wait_for_lease_users(ShardId shard, uint64_t term) = 0;
 };
 
-// Keeps a session with one shard: opens it, renews it, polls for recalls, and replaces it when it is fenced.
+// What the sessions of one client share.
+struct SessionContext {
+  ClusterClient& cluster;
+  SessionObserver& observer;
+  std::string host_name;
+  StallDetector stall_detector;
+};
+
+// Keeps a session with one shard: opens it on demand, renews it, receives its recalls, and closes it when it is idle.
+//
+// Timeouts measure the shard's silence. While it answers renewals, a call waits for as long as it takes, as for a slow
+// holder of a lease. Time in which this process did not run is not counted.
 class ShardSession {
  public:
-  ShardSession(ClusterClient& cluster, ShardId shard, SessionObserver& observer);
+  // Has its effect until the last copy is destroyed. Must not outlive the session.
+  using Pin = std::shared_ptr<const void>;
+
+  ShardSession(const SessionContext& context, ShardId shard);
 
   // True while the shard honours the session's leases. Test it at the moment of use, never before a co_await.
   bool is_valid() const { return get_time() < valid_until_; }
   // True if what was read under a read lease is current.
-  bool may_use_cache() const { return unresolved_mutation_count_ == 0 && is_valid(); }
-  // Changes with each fencing. Write leases, locks and stripe ids belong to one incarnation.
+  bool may_use_cache() {
+    record_use();
+    return unresolved_mutation_count_ == 0 && is_valid();
+  }
+  // Changes when the session closes. Write leases, locks and stripe ids belong to one incarnation.
   uint64_t get_incarnation() const { return incarnation_; }
+  // Changes with each revocation too. A write lease or lock that was granted across a change may be lost already.
+  uint64_t get_fencing_count() const { return fencing_count_; }
   // Changes whenever all read leases are dropped, which includes those in responses still in flight.
   uint64_t get_cache_generation() const { return cache_generation_; }
   // True if an inode that had a link at `time` cannot be purged before the next renewal, which lists the open inodes.
   bool delays_purges_since(TimePoint time) const { return is_valid() && last_listing_time_ < time; }
   uint64_t get_term() const { return term_; }
+  TimePoint get_expiry_time() const { return valid_until_; }
+  // For `watch_listing` in a request.
+  uint64_t get_next_listing_number() const { return listing_count_ + 1; }
   // The number of times that the session became valid after it was not.
   uint64_t get_expiry_count() const { return expiry_count_; }
 
   Task<Status> wait_until_valid(TimePoint deadline);
-  // Returns an error if the session has been invalid for kOperationTimeout, all of it after `start`.
+  // Returns an error if the shard has been silent for kOperationTimeout, all of it after `start`.
   Status check_reachable(TimePoint start) const;
   // Drops the read leases if `term` is new.
   void observe_term(uint64_t term);
@@ -62,6 +91,12 @@ class ShardSession {
   void release_lease(proto::Recall release, Duration max_delay = 0s);
   // Gives up a read lease unasked, after whatever a recall of it would wait for.
   void return_read_lease(InodeId inode, const proto::LeaseOrder& grant);
+  // The session closes once it has been unused for a minute, unless it has open inodes or is pinned.
+  void record_use() { was_used_ = true; }
+  Pin pin_session() const { return session_pin_; }
+  // Keeps the stripe id ranges from `first_id` on open, and the write leases on `inode` in spite of a recall, for as
+  // long as the client's writes advance.
+  Pin pin_writes(InodeId inode, StripeId first_id);
   // Ends the session for good.
   Task<Status> close();
 
@@ -69,13 +104,14 @@ class ShardSession {
   template <typename Method>
   Task<Result<typename Method::Response>> query(typename Method::Request request,
                                                 Duration timeout = kOperationTimeout) {
-    const TimePoint deadline = get_time() + timeout;
+    const Timeout limit{get_time(), timeout};
+    const Pin pin = pin_session();
     while (true) {
-      DCFS_CO_RETURN_IF_ERROR(co_await wait_until_valid(deadline));
+      DCFS_CO_RETURN_IF_ERROR(co_await wait_for_renewal(limit, /*accepts_late_renewal=*/true));
       *request.mutable_header() = make_header();
-      request.mutable_header()->set_lease_term(term_);
-      auto response = co_await call<Method>(request, deadline - get_time());
-      if (is_outcome_unknown(response.get_code())) co_return make_unreachable_error(response.get_status());
+      if (is_valid()) request.mutable_header()->set_lease_term(term_);
+      auto response = co_await call_with_retries<Method>(request, limit);
+      if (is_outcome_unknown(response.get_code())) co_return record_timeout(response.get_status());
       if (response.get_code() != ErrorCode::kSessionClosed) co_return response;
     }
   }
@@ -84,23 +120,32 @@ class ShardSession {
   template <typename Method>
   Task<Result<typename Method::Response>> mutate(typename Method::Request request,
                                                  Duration timeout = kOperationTimeout) {
-    const TimePoint deadline = get_time() + timeout;
+    const Timeout limit{get_time(), timeout};
+    const Pin pin = pin_session();
     // A client that was fenced while it was paused finds out here, while the request is still safe to send.
-    DCFS_CO_RETURN_IF_ERROR(co_await wait_until_valid(deadline));
+    DCFS_CO_RETURN_IF_ERROR(co_await wait_for_renewal(limit, /*accepts_late_renewal=*/true));
     PendingMutation<Method> pending(*this, std::move(request));
-    auto response = co_await call_until<Method>(pending.request, deadline);
-    if (is_outcome_unknown(response.get_code())) co_return make_unreachable_error(response.get_status());
+    auto response = co_await call_with_retries<Method>(pending.request, limit);
+    if (is_outcome_unknown(response.get_code())) co_return record_timeout(response.get_status());
     pending.is_answered = true;
     co_return response;
   }
 
  private:
+  struct Timeout {
+    TimePoint start_time;
+    Duration duration;
+  };
+
   // Owns a request id. The shard does not recall our leases for our own mutation, so one that timed out or was
   // cancelled could outdate the cache at any later time. The cache is therefore off until a retry is answered.
   template <typename Method>
   struct PendingMutation {
     PendingMutation(ShardSession& owner, typename Method::Request body) : session(owner), request(std::move(body)) {
       *request.mutable_header() = session.begin_request();
+      if constexpr (std::same_as<Method, proto::Remove> || std::same_as<Method, proto::Rename>) {
+        session.add_unlisted_open_inodes(*request.mutable_header());
+      }
     }
     PendingMutation(const PendingMutation&) = delete;
     PendingMutation& operator=(const PendingMutation&) = delete;
@@ -108,7 +153,7 @@ class ShardSession {
       if (request.header().session_id() != session.id_) return;
       constexpr bool kChangesInodes = requires(typename Method::Response response) { response.changes(); };
       if (is_answered || !kChangesInodes) {
-        session.pending_request_ids_.erase(request.header().request_id());
+        session.pending_requests_.erase(request.header().request_id());
         return;
       }
       ++session.unresolved_mutation_count_;
@@ -123,24 +168,27 @@ class ShardSession {
   template <typename Method>
   Task<Result<typename Method::Response>> call(typename Method::Request request, Duration timeout) {
     const SessionId id = request.header().session_id();
-    auto response = co_await cluster_.call_leader<Method>(get_raft_group_of_shard(shard_), std::move(request), timeout);
+    auto response = co_await context_.cluster.call_leader<Method>(get_raft_group_of_shard(shard_), std::move(request),
+                                                                  timeout, /*attempt_timeout=*/timeout);
     if (response.get_code() == ErrorCode::kSessionClosed && id == id_) mark_fenced();
     co_return response;
   }
 
   template <typename Method>
-  Task<Result<typename Method::Response>> call_until(const typename Method::Request& request, TimePoint deadline) {
+  Task<Result<typename Method::Response>> call_with_retries(const typename Method::Request& request, Timeout timeout) {
     while (true) {
-      auto response = co_await call<Method>(request, std::min(deadline - get_time(), kOperationTimeout));
-      if (!is_outcome_unknown(response.get_code()) || get_time() + kRetryDelay >= deadline) co_return response;
+      auto response = co_await call<Method>(request, std::min(get_remaining_call_time(timeout), kOperationTimeout));
+      if (!is_outcome_unknown(response.get_code()) || get_remaining_call_time(timeout) <= kRetryDelay)
+        co_return response;
       co_await sleep_for(kRetryDelay);
     }
   }
 
   template <typename Method>
   Task<> resolve_mutation(typename Method::Request request) {
-    std::ignore = co_await call_until<Method>(request, TimePoint::max());
-    pending_request_ids_.erase(request.header().request_id());
+    const Pin pin = pin_session();
+    std::ignore = co_await call_with_retries<Method>(request, {get_time(), kNoTimeout});
+    pending_requests_.erase(request.header().request_id());
     drop_read_leases();
     --unresolved_mutation_count_;
   }
@@ -149,34 +197,57 @@ class ShardSession {
 
   Task<> run();
   Task<> open_session();
-  Task<> renew_until_fenced();
+  // Returns once the session is fenced or idle.
+  Task<> renew_session();
+  void describe_client_state(proto::RenewSession::Request& request);
+  void apply_revocations(const proto::RenewSession::Response& response);
   Task<> poll_recalls();
+  void deliver_recalls(const google::protobuf::RepeatedPtrField<proto::Recall>& recalls);
   Task<> send_releases();
-  void end_incarnation();
+  Task<Status> end_incarnation();
   void mark_fenced();
   void extend_validity(TimePoint send_time);
+  // A late renewal does not make the session valid, but shows that it was open after `timeout.start_time`.
+  Task<Status> wait_for_renewal(Timeout timeout, bool accepts_late_renewal);
+  Duration get_remaining_time(Timeout timeout, TimePoint last_progress_time) const;
+  Duration get_remaining_call_time(Timeout timeout) const;
   void drop_read_leases();
   proto::RequestHeader make_header() const;
   proto::RequestHeader begin_request();
+  void add_unlisted_open_inodes(proto::RequestHeader& header) const;
   Status make_unreachable_error(const Status& cause) const;
+  // Returns the error of a call that has timed out.
+  Status record_timeout(const Status& cause);
 
-  ClusterClient& cluster_;
+  const SessionContext& context_;
   const ShardId shard_;
   SessionObserver& observer_;
 
   SessionId id_ = 0;  // 0 between sessions.
   uint64_t incarnation_ = 0;
+  uint64_t fencing_count_ = 0;
+  uint64_t revocation_index_ = 0;  // Of the latest revocation in this incarnation.
+  proto::LeaseOrder last_recall_;
   uint64_t cache_generation_ = 0;
   uint64_t term_ = 0;
   uint64_t expiry_count_ = 0;
+  uint64_t listing_count_ = 0;
   TimePoint valid_until_ = TimePoint::min();
-  TimePoint last_renewal_time_ = TimePoint::min();
+  TimePoint last_timeout_time_ = TimePoint::min();
+  TimePoint last_answer_time_ = TimePoint::min();  // Of a leader whose log advances.
   TimePoint last_listing_time_ = TimePoint::max();
+  std::vector<InodeId> listed_inodes_;  // Open by both the last answered renewal and the one in flight. Ascending.
+  bool is_listing_due_ = false;         // The next renewal does not wait for its interval.
   Status last_error_;
+  bool is_other_shard_unreachable_ = false;
   bool is_closed_ = false;
+  bool is_requested_ = false;  // Someone has waited for the next incarnation.
+  bool was_used_ = false;      // Since the last renewal.
+  const Pin session_pin_ = std::make_shared<bool>();
+  std::multimap<InodeId, StripeId> write_pins_;
 
   uint64_t last_request_id_ = 0;
-  std::set<uint64_t> pending_request_ids_;
+  std::map<uint64_t, uint64_t> pending_requests_;  // Their revocation indexes, by request id.
   size_t unresolved_mutation_count_ = 0;
   std::vector<proto::Recall> queued_releases_;
   TimePoint release_deadline_ = TimePoint::max();
@@ -191,15 +262,15 @@ class ShardSession {
 // The sessions of one client, each opened on first use.
 class SessionTable {
  public:
-  SessionTable(ClusterClient& cluster, SessionObserver& observer) : cluster_(cluster), observer_(observer) {}
+  SessionTable(ClusterClient& cluster, SessionObserver& observer, std::string host_name)
+      : context_{cluster, observer, std::move(host_name), {}} {}
 
   // Returns the session with the shard that owns `inode`. It lives as long as the table.
   ShardSession& get_session(InodeId inode);
   Task<Status> close_all();
 
  private:
-  ClusterClient& cluster_;
-  SessionObserver& observer_;
+  SessionContext context_;
   std::map<ShardId, ShardSession> sessions_;
 };
 

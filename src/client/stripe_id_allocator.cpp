@@ -1,11 +1,13 @@
 #include "client/stripe_id_allocator.h"
 
+#include "common/timeouts.h"
+
 namespace dcfs::client {
 namespace {
 
 constexpr uint32_t kIdsPerRange = 16384;
-// Half of the time after which the shard closes a range, which leaves the other half to store and commit a stripe.
-constexpr Duration kRangeLifetime = 10s;
+// The other half leaves time for a renewal to report the pin of the last id.
+constexpr Duration kRangeLifetime = timeouts::kStripeRangeLifetime / 2;
 
 }  // namespace
 
@@ -33,6 +35,10 @@ Task<Result<StripeId>> StripeIdAllocator::allocate_id(InodeId inode) {
     range.expiry_time = get_time() + kRangeLifetime;
   }
   co_return range.next_id++;
+}
+
+ShardSession::Pin StripeIdAllocator::pin_ranges(InodeId inode) {
+  return sessions_.get_session(inode).pin_writes(inode, std::max<StripeId>(ranges_[get_owner_shard(inode)].next_id, 1));
 }
 
 void StripeIdAllocator::discard_range(StripeId stripe) {

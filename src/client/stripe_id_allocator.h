@@ -13,6 +13,8 @@ class StripeIdAllocator {
 
   // Returns an unused id for a stripe of `inode`.
   Task<Result<StripeId>> allocate_id(InodeId inode);
+  // Keeps the ids that are allocated for `inode` from now on valid for a commit, however slow their stripes are.
+  ShardSession::Pin pin_ranges(InodeId inode);
   // Stops using the range of `stripe`, which may have been closed.
   void discard_range(StripeId stripe);
 

@@ -32,6 +32,7 @@ class WriteBuffer {
   std::vector<FragmentMap> take_all(uint64_t stripe_size);
 
   const FragmentMap& get_fragments() const { return fragments_; }
+  uint64_t get_byte_count() const { return runs_.get_byte_count(); }
   // True if there are so many fragments that waiting for them to join is pointless.
   bool is_fragmented(uint64_t stripe_size) const;
 

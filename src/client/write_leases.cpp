@@ -14,25 +14,27 @@ constexpr size_t kMaxUsedRangeCount = 4096;
 }  // namespace
 
 bool WriteLeases::is_changing(Range range) const {
-  return is_acquiring(range) || std::ranges::any_of(surrendered_ranges_, std::bind_front(&Range::overlaps, range));
+  return is_acquiring(range) || std::ranges::any_of(releasing_ranges_, std::bind_front(&Range::overlaps, range));
 }
 
-Task<Result<proto::Attributes>> WriteLeases::acquire(Range range) {
+Task<Result<proto::AcquireWriteLease::Response>> WriteLeases::acquire(Range range) {
   const auto acquisition = acquisitions_.insert(acquisitions_.end(), {.range = range});
   const ScopeExit end_acquisition([this, acquisition] {
     acquisitions_.erase(acquisition);
     changed_.notify_all();
   });
   const uint64_t incarnation = session_.get_incarnation();
+  const uint64_t fencing_count = session_.get_fencing_count();
   const auto grant = co_await metadata_.acquire_write_lease(inode_, range);
-  if (incarnation != session_.get_incarnation()) co_return proto::Attributes();
+  if (incarnation != session_.get_incarnation()) co_return proto::AcquireWriteLease::Response();
   DCFS_CO_RETURN_IF_ERROR(grant);
+  if (fencing_count != session_.get_fencing_count()) co_return grant;
   add_grant(Range::from_proto(grant->granted()), grant->write_lease());
   for (const proto::Recall& release : acquisition->releases) {
     if (!is_ordered_before(release.order(), grant->write_lease()))
       ranges_.remove(Range::from_proto(release.write_range()));
   }
-  co_return grant->inode().attributes();
+  co_return grant;
 }
 
 void WriteLeases::add_grant(Range range, const proto::LeaseOrder& order) {
@@ -48,24 +50,24 @@ void WriteLeases::record_use(Range range) {
 
 bool WriteLeases::is_idle() const { return !is_acquiring() && get_time() >= last_use_time_ + kIdleTime; }
 
-Task<proto::Recall> WriteLeases::begin_surrender(proto::Recall recall) {
+Task<proto::Recall> WriteLeases::begin_release(proto::Recall recall, uint64_t max_end) {
   Range range = Range::from_proto(recall.write_range());
   // If the recall is for a grant in flight, the waiting write uses that first. Otherwise contending writers could take
   // the lease from each other without ever writing.
   const TimePoint deadline = get_time() + kGrantArrivalTimeout;
   while (is_acquiring(range) && !ranges_.overlaps(range) && co_await changed_.wait_until(deadline)) {
   }
-  range.end = find_next_writer(range.end);
+  range.end = std::min(find_next_writer(range.end), max_end);
   *recall.mutable_write_range() = range.to_proto();
   ranges_.remove(range);
   used_ranges_.remove(range);
   for (Acquisition& acquisition : acquisitions_) acquisition.releases.push_back(recall);
-  surrendered_ranges_.push_back(range);
+  releasing_ranges_.push_back(range);
   co_return recall;
 }
 
-void WriteLeases::end_surrender(const proto::Recall& release) {
-  surrendered_ranges_.erase(std::ranges::find(surrendered_ranges_, Range::from_proto(release.write_range())));
+void WriteLeases::end_release(const proto::Recall& release) {
+  releasing_ranges_.erase(std::ranges::find(releasing_ranges_, Range::from_proto(release.write_range())));
   changed_.notify_all();
 }
 
@@ -74,7 +76,7 @@ void WriteLeases::clear() {
   used_ranges_.clear();
 }
 
-std::optional<proto::LeaseOrder> WriteLeases::surrender_all() {
+std::optional<proto::LeaseOrder> WriteLeases::release_all() {
   clear();
   return std::exchange(latest_grant_, std::nullopt);
 }

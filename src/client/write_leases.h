@@ -20,22 +20,22 @@ class WriteLeases {
   bool is_changing(Range range) const;
   Task<> wait_for_change(TimePoint deadline) { co_await changed_.wait_until(deadline); }
 
-  // Asks for `range`, and returns the file's attributes at the grant. A recall or a fencing may have overtaken the
+  // Asks for `range`. A recall or a fencing may have overtaken the
   // grant, so the caller tests covers() again.
-  Task<Result<proto::Attributes>> acquire(Range range);
+  Task<Result<proto::AcquireWriteLease::Response>> acquire(Range range);
   void add_grant(Range range, const proto::LeaseOrder& order);
   // Tells where a writer is active, so that recalls of the bytes before `range` leave it alone.
   void record_use(Range range);
   bool is_idle() const;
 
-  // Stops new writes in the range of `recall` and after it, up to the next active writer. Returns the release for that
-  // range, to be passed to end_surrender() once its writes are committed.
-  Task<proto::Recall> begin_surrender(proto::Recall recall);
-  void end_surrender(const proto::Recall& release);
+  // Stops new writes in the range of `recall` and after it, up to the next active writer or `max_end`. Returns the
+  // release for that range, to be passed to end_release() once its writes are committed.
+  Task<proto::Recall> begin_release(proto::Recall recall, uint64_t max_end);
+  void end_release(const proto::Recall& release);
   // Stops all new writes. The leases stay ours until they are released.
   void clear();
   // Stops all new writes, and returns the order that releases every grant, if there was one.
-  std::optional<proto::LeaseOrder> surrender_all();
+  std::optional<proto::LeaseOrder> release_all();
 
  private:
   struct Acquisition {
@@ -55,7 +55,7 @@ class WriteLeases {
   TimePoint last_use_time_ = TimePoint::min();
   std::optional<proto::LeaseOrder> latest_grant_;
   std::list<Acquisition> acquisitions_;
-  std::vector<Range> surrendered_ranges_;
+  std::vector<Range> releasing_ranges_;
   Condition changed_;
 };
 

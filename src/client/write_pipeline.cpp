@@ -2,14 +2,17 @@
 
 #include "cluster/attribute_changes.h"
 #include "common/log.h"
+#include "common/timeouts.h"
 
 namespace dcfs::client {
 namespace {
 
+// A file waits its turn once for this many bytes, so that small writes do not wait behind those of bulk writers.
+constexpr uint64_t kMinPacedBytes = 256 * kKiB;
 // A commit takes no further batch once it has this many extents.
 constexpr int kExtentsPerCommit = 1024;
-constexpr int kMaxStoreCount = 16;
-constexpr Duration kReachabilityCheckInterval = 1s;
+// Full stripes that nobody waits for share one commit, which costs the shard several times as much as a stripe.
+constexpr Duration kStreamCommitInterval = 1s;
 
 std::vector<FileRun> list_runs(const FragmentMap& fragments) {
   std::vector<FileRun> runs;
@@ -73,10 +76,21 @@ void WritePipeline::insert_attribute_changes(const proto::SetAttributes::Request
   start_commits();
 }
 
+Task<> WritePipeline::pace_writer(uint64_t bytes) {
+  unpaced_bytes_ += bytes;
+  if (unpaced_bytes_ < kMinPacedBytes) co_return;
+  // The writer may hold a block that a recall waits for. The pin tells the shard that the drives are the cause.
+  const ShardSession::Pin pin = context_.stripe_ids.pin_ranges(inode_);
+  co_await context_.scheduler.pace_writer(std::exchange(unpaced_bytes_, 0));
+}
+
 void WritePipeline::seal() {
   unregister_buffer();
-  if (buffer_.get_fragments().is_empty()) return;
-  for (FragmentMap& part : buffer_.take_all(context_.scheduler.get_full_stripe_size())) add_batch(std::move(part));
+  if (!buffer_.get_fragments().is_empty()) {
+    for (FragmentMap& part : buffer_.take_all(context_.scheduler.get_full_stripe_size())) add_batch(std::move(part));
+  }
+  urgent_batch_count_ = finished_batch_count_ + batches_.size();
+  commit_requested_.notify_all();
 }
 
 void WritePipeline::seal_and_release(const proto::LeaseOrder& order) {
@@ -104,8 +118,16 @@ Task<Status> WritePipeline::wait_for_release() {
 }
 
 Task<Status> WritePipeline::wait_for_progress(TimePoint start) {
-  co_await progressed_.wait_until(get_time() + kReachabilityCheckInterval);
-  co_return context_.sessions.get_session(inode_).check_reachable(start);
+  co_await progressed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+  DCFS_CO_RETURN_IF_ERROR(context_.sessions.get_session(inode_).check_reachable(start));
+  // A commit may wait for other clients for as long as its shard answers.
+  co_return batches_.empty() || batches_.front().extents ? Status() : context_.scheduler.check_progress(start);
+}
+
+void WritePipeline::discard_unstored_writes(const Status& cause) {
+  if (is_committing_) return;
+  discard(cause);
+  start_commits();
 }
 
 void WritePipeline::abort(const Status& cause) {
@@ -132,6 +154,12 @@ uint64_t WritePipeline::get_buffered_end() const {
   uint64_t end = buffer_.get_fragments().get_end();
   for (const Batch& batch : batches_) end = std::max(end, batch.fragments.get_end());
   return end;
+}
+
+uint64_t WritePipeline::get_buffered_byte_count() const {
+  uint64_t byte_count = buffer_.get_byte_count();
+  for (const Batch& batch : batches_) byte_count += batch.sealed_charge.get_bytes();
+  return byte_count;
 }
 
 void WritePipeline::overlay_attributes(proto::Attributes& attributes) const {
@@ -168,29 +196,43 @@ void WritePipeline::start_store(Batch& batch) {
   BufferChain data = collect_data(batch.fragments);
   batch.sealed_charge = context_.scheduler.charge_sealed(get_total_size(data));
   batch.extents.reset();
-  ++batch.store_count;
-  store_tasks_.spawn(finish_store(batch, context_.scheduler.store(inode_, std::move(data))));
+  batch.stripe_id_pin = context_.stripe_ids.pin_ranges(inode_);
+  const auto on_abandoned = std::bind_front(&WritePipeline::report_abandoned_stripe, this);
+  store_tasks_.spawn(finish_store(batch, context_.scheduler.store(inode_, std::move(data), on_abandoned)),
+                     TrafficClass::kClientWrite);
 }
 
 Task<> WritePipeline::finish_store(Batch& batch, Task<Result<std::vector<StripeWriter::StoredStripe>>> store) {
   const auto stripes = co_await store;
   if (stripes.is_ok()) {
-    batch.space.consume_space();
+    uint64_t raw_bytes = 0;
+    for (const StripeWriter::StoredStripe& stored : *stripes) raw_bytes += stored.raw_bytes;
+    batch.space.consume_space(raw_bytes);
     batch.extents = make_extents(list_runs(batch.fragments), *stripes);
-    for (const StripeWriter::StoredStripe& stored : *stripes) {
-      std::ranges::copy(stored.abandoned_stripes, std::back_inserter(batch.abandoned_stripes));
-    }
   } else {
     batch.extents = stripes.get_status();
   }
   start_commits();
 }
 
+// The deletion must not wait for the commit of the rewrite, which may need the space.
+void WritePipeline::report_abandoned_stripe(const proto::Stripe& stripe) {
+  // The servers find the pieces of further ones by themselves.
+  if (abandoned_stripes_.size() < kExtentsPerCommit) abandoned_stripes_.push_back(stripe);
+  start_commits();
+}
+
 bool WritePipeline::is_commit_ready() const {
-  return batches_.empty() ? is_releasing() : batches_.front().extents.has_value();
+  return !abandoned_stripes_.empty() || (batches_.empty() ? is_releasing() : batches_.front().extents.has_value());
+}
+
+bool WritePipeline::may_delay_commit() const {
+  return get_time() < next_commit_time_ && finished_batch_count_ >= urgent_batch_count_ && !is_releasing() &&
+         abandoned_stripes_.empty() && context_.scheduler.has_spare_memory();
 }
 
 void WritePipeline::start_commits() {
+  commit_requested_.notify_all();
   if (is_committing_ || !is_commit_ready()) return;
   is_committing_ = true;
   commit_task_.spawn(run_commits());
@@ -198,6 +240,8 @@ void WritePipeline::start_commits() {
 
 Task<> WritePipeline::run_commits() {
   while (is_commit_ready()) {
+    while (may_delay_commit()) co_await commit_requested_.wait_until(next_commit_time_);
+    next_commit_time_ = get_time() + kStreamCommitInterval;
     const Status status = co_await commit_stored_batches();
     if (!status.is_ok()) discard(status);
     progressed_.notify_all();
@@ -206,9 +250,11 @@ Task<> WritePipeline::run_commits() {
 }
 
 Task<Status> WritePipeline::commit_stored_batches() {
-  if (!batches_.empty()) DCFS_CO_RETURN_IF_ERROR(*batches_.front().extents);
+  if (!batches_.empty() && batches_.front().extents) DCFS_CO_RETURN_IF_ERROR(*batches_.front().extents);
   proto::Commit::Request request;
   request.set_inode_id(inode_);
+  for (proto::Stripe& stripe : std::exchange(abandoned_stripes_, {}))
+    *request.add_abandoned_stripes() = std::move(stripe);
   size_t batch_count = 0;
   for (const Batch& batch : batches_) {
     if (!batch.extents || !batch.extents->is_ok() || request.extents_size() >= kExtentsPerCommit) break;
@@ -216,7 +262,6 @@ Task<Status> WritePipeline::commit_stored_batches() {
       request.mutable_attributes()->MergeFrom(*batch.attribute_changes);
     } else {
       request.mutable_extents()->Add((*batch.extents)->begin(), (*batch.extents)->end());
-      request.mutable_abandoned_stripes()->Add(batch.abandoned_stripes.begin(), batch.abandoned_stripes.end());
       request.set_modification_time_ns(batch.modification_time_ns);
       if (request.has_attributes()) request.mutable_attributes()->clear_modification_time_ns();
     }
@@ -225,7 +270,10 @@ Task<Status> WritePipeline::commit_stored_batches() {
   if (release_ && batch_count == batches_.size()) *request.mutable_release_write_leases() = *release_;
 
   const auto changes = co_await context_.metadata.commit(request);
-  if (changes.get_code() == ErrorCode::kRangeClosed) co_return store_again(batch_count, changes.get_status());
+  if (changes.get_code() == ErrorCode::kRangeClosed) {
+    store_again(batch_count);
+    co_return Status();
+  }
   if (request.has_release_write_leases()) release_.reset();
   DCFS_CO_RETURN_IF_ERROR(changes);
   for (const proto::Attributes& attributes : changes->inodes()) observe_attributes(attributes);
@@ -234,15 +282,13 @@ Task<Status> WritePipeline::commit_stored_batches() {
   co_return Status();
 }
 
-Status WritePipeline::store_again(size_t batch_count, const Status& cause) {
+void WritePipeline::store_again(size_t batch_count) {
   for (size_t index = 0; index < batch_count; ++index) {
     Batch& batch = batches_[index];
     if (batch.attribute_changes) continue;
-    if (batch.store_count == kMaxStoreCount) return cause;
     for (const proto::Extent& extent : **batch.extents) context_.stripe_ids.discard_range(extent.stripe().id());
     start_store(batch);
   }
-  return {};
 }
 
 void WritePipeline::discard(const Status& cause) {

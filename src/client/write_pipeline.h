@@ -31,14 +31,19 @@ class WritePipeline {
   void insert(uint64_t offset, const Buffer& data, WriteReservation reservation, uint64_t sequence);
   // Queues a change of permissions, owners or times after the writes so far. It needs a lease on the whole file.
   void insert_attribute_changes(const proto::SetAttributes::Request& changes, uint64_t sequence);
+  // Delays the acknowledgement of a write of `bytes` while too much is buffered.
+  Task<> pace_writer(uint64_t bytes);
   // Starts to store everything that is buffered.
   void seal();
   // Releases the write leases up to `order` with the last commit. Nothing may be inserted while is_releasing().
   void seal_and_release(const proto::LeaseOrder& order);
-  // Waits until the writes so far are committed or lost. If `may_time_out`, fails once the shard is unreachable.
+  // Waits until the writes so far are committed or lost. If `may_time_out`, fails once the shard is unreachable or no
+  // stripe progresses. The writes are then kept.
   Task<Status> flush(bool may_time_out);
   // Waits for the end of seal_and_release().
   Task<Status> wait_for_release();
+  // Like abort(), but still releases the leases. Does nothing while a commit is in progress.
+  void discard_unstored_writes(const Status& cause);
   // Drops all uncommitted writes.
   void abort(const Status& cause);
 
@@ -49,6 +54,7 @@ class WritePipeline {
   FragmentMap get_fragments(Range range) const;
   // The end of the uncommitted data, or 0.
   uint64_t get_buffered_end() const;
+  uint64_t get_buffered_byte_count() const;
   size_t get_batch_count() const { return batches_.size(); }
   // Applies the uncommitted changes other than those of the size.
   void overlay_attributes(proto::Attributes& attributes) const;
@@ -65,19 +71,20 @@ class WritePipeline {
     int64_t modification_time_ns = 0;
     ByteCharge sealed_charge;
     WriteReservation space;
-    int store_count = 0;
+    ShardSession::Pin stripe_id_pin;
     std::optional<Result<std::vector<proto::Extent>>> extents;  // Set once it is stored, or has failed.
-    std::vector<proto::Stripe> abandoned_stripes;
   };
 
   void add_batch(FragmentMap fragments);
   void start_store(Batch& batch);
   Task<> finish_store(Batch& batch, Task<Result<std::vector<StripeWriter::StoredStripe>>> store);
+  void report_abandoned_stripe(const proto::Stripe& stripe);
   bool is_commit_ready() const;
+  bool may_delay_commit() const;
   void start_commits();
   Task<> run_commits();
   Task<Status> commit_stored_batches();
-  Status store_again(size_t batch_count, const Status& cause);
+  void store_again(size_t batch_count);
   void discard(const Status& cause);
   void unregister_buffer();
   Task<Status> wait_for_progress(TimePoint start);
@@ -92,17 +99,22 @@ class WritePipeline {
   int64_t modification_time_ns_ = 0;
   int64_t change_time_ns_ = 0;
 
+  uint64_t unpaced_bytes_ = 0;
   std::deque<Batch> batches_;
   uint64_t finished_batch_count_ = 0;  // Committed or lost.
   uint64_t loss_count_ = 0;
   Status last_loss_;
   std::optional<proto::LeaseOrder> release_;
+  std::vector<proto::Stripe> abandoned_stripes_;  // Since the last commit.
   bool is_committing_ = false;
+  uint64_t urgent_batch_count_ = 0;  // The commits up to this many finished batches are not delayed.
+  TimePoint next_commit_time_ = TimePoint::min();
 
   uint64_t committed_version_ = 0;
   uint64_t committed_size_ = 0;
 
   Condition progressed_;
+  Condition commit_requested_;
   TaskScope store_tasks_;
   TaskScope commit_task_;
 };

@@ -2,21 +2,20 @@
 
 #include <algorithm>
 
+#include "common/timeouts.h"
+
 namespace dcfs::client {
 namespace {
 
 constexpr Duration kMaxUnsealedAge = 1s;
-// The window grows while stripes are stored faster than this, and shrinks while they are slower. It is several times
-// what an idle 50 MiB/s drive takes for a piece, so that no drive runs out of work.
-constexpr Duration kTargetStoreLatency = 300ms;
-constexpr double kMaxWindowGain = 0.5;  // Per round trip.
-constexpr uint64_t kMinWindowBytes = 16 * kMiB;
-constexpr uint64_t kInitialWindowBytes = 32 * kMiB;
+constexpr uint64_t kMinWindowBytes = 8 * kMiB;  // One full stripe.
 // Enough sealed data to refill the window without a gap. More would only delay sync and recalls.
 constexpr uint64_t kMaxBacklogBytes = 16 * kMiB;
 constexpr uint64_t kMaxUnadmittedBytes = 32 * kMiB;
 // A request queue that advances for this long without waiting for admission counts as drained.
 constexpr Duration kQueueDrainTime = 200ms;
+// A released writer that sends nothing for this long has finished.
+constexpr Duration kExpectedWriteLifetime = kQueueDrainTime / 4;
 // What a small stripe counts for in the window, which thereby bounds the number of requests as well.
 constexpr uint64_t kMinStripeCost = 64 * kKiB;
 
@@ -52,7 +51,7 @@ WriteReservation& WriteReservation::operator=(WriteReservation&& other) noexcept
 }
 
 WriteReservation::~WriteReservation() {
-  if (space_bytes_ > 0) credit_->release(space_bytes_, /*was_stored=*/false);
+  if (space_bytes_ > 0) credit_->release(space_bytes_, /*stored_raw_bytes=*/0);
 }
 
 void WriteReservation::transfer(WriteReservation& target, uint64_t bytes) {
@@ -60,13 +59,13 @@ void WriteReservation::transfer(WriteReservation& target, uint64_t bytes) {
   transfer_space(target, bytes);
 }
 
-void WriteReservation::consume_space() {
-  if (space_bytes_ > 0) credit_->release(std::exchange(space_bytes_, 0), /*was_stored=*/true);
+void WriteReservation::consume_space(uint64_t raw_bytes) {
+  if (space_bytes_ > 0) credit_->release(std::exchange(space_bytes_, 0), raw_bytes);
 }
 
 void WriteReservation::transfer_space(WriteReservation& target, uint64_t bytes) {
+  bytes = std::min(bytes, space_bytes_);  // Data from reserve_memory() has none.
   if (bytes == 0) return;
-  DCFS_CHECK(bytes <= space_bytes_);
   target.credit_ = credit_;
   target.space_bytes_ += bytes;
   space_bytes_ -= bytes;
@@ -78,25 +77,34 @@ WriteScheduler::WriteScheduler(StripeWriter& writer, SpaceCredit& credit, Stripe
       credit_(credit),
       stripe_ids_(stripe_ids),
       memory_limit_(memory_limit),
-      window_bytes_(kInitialWindowBytes),
-      window_(window_bytes_) {
+      window_(kMinWindowBytes, memory_limit),
+      small_stripe_window_(2 * kMinWindowBytes) {
   tasks_.spawn(seal_old_data());
 }
 
-Task<Result<WriteReservation>> WriteScheduler::reserve(uint64_t bytes) {
+Task<Result<WriteReservation>> WriteScheduler::reserve(uint64_t bytes, TimePoint space_deadline) {
   const TimePoint start = get_time();
+  consume_expected_writes(bytes);
+  if (stall_time_ > get_progress_time()) co_return make_stall_error();
   WriteReservation reservation;
   {
     const ByteCharge unadmitted(unadmitted_, bytes);
     const Semaphore::Permit turn = co_await admission_.acquire();
-    DCFS_CO_RETURN_IF_ERROR(co_await wait_for_room(bytes, start));
+    DCFS_CO_RETURN_IF_ERROR(co_await wait_for_memory(bytes, start));
     reservation.memory_ = {memory_, bytes};
   }
-  const Status credit_status = co_await credit_.reserve(bytes);
+  const Status credit_status = co_await credit_.reserve(bytes, space_deadline);
   if (is_outcome_unknown(credit_status.get_code())) co_return Status(ErrorCode::kIoError, credit_status.to_string());
   DCFS_CO_RETURN_IF_ERROR(credit_status);
   reservation.credit_ = &credit_;
   reservation.space_bytes_ = bytes;
+  co_return reservation;
+}
+
+Task<WriteReservation> WriteScheduler::reserve_memory(uint64_t bytes) {
+  while (!(co_await wait_for_memory(bytes, get_time())).is_ok()) co_await memory_.decreased.wait();
+  WriteReservation reservation;
+  reservation.memory_ = {memory_, bytes};
   co_return reservation;
 }
 
@@ -112,46 +120,90 @@ bool WriteScheduler::is_delaying_requests() const {
   return unadmitted_.bytes >= kMaxUnadmittedBytes ? sealed_.bytes > 0 : get_time() < queue_drain_deadline_;
 }
 
-Task<Status> WriteScheduler::wait_for_room(uint64_t bytes, TimePoint start) {
-  while (true) {
-    const bool has_memory = memory_.bytes == 0 || memory_.bytes + bytes <= memory_limit_;
-    if (has_memory && backlog_.bytes <= kMaxBacklogBytes) co_return Status();
-    // Partial stripes are sealed only when the stripes in flight will not free enough.
-    while (!has_memory && sealed_.bytes < memory_limit_ / 2 && !unsealed_files_.empty()) seal_oldest_file();
-    const TimePoint deadline =
-        std::max({start, sealed_.last_decrease_time, backlog_.last_decrease_time}) + kOperationTimeout;
-    if (get_time() >= deadline) {
-      co_return make_error(ErrorCode::kIoError, "{} of buffered writes made no progress for {}",
-                           format_size(memory_.bytes), format_duration(kOperationTimeout));
+Task<Status> WriteScheduler::wait_for_memory(uint64_t bytes, TimePoint start) {
+  while (!make_memory_available(bytes, memory_limit_)) {
+    DCFS_CO_RETURN_IF_ERROR(check_progress(start));
+    co_await room_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+  }
+  co_return Status();
+}
+
+bool WriteScheduler::make_memory_available(uint64_t bytes, uint64_t limit) {
+  if (memory_.bytes == 0 || memory_.bytes + bytes <= limit) return true;
+  while (sealed_.bytes < limit / 2 && !unsealed_files_.empty()) seal_oldest_file();
+  return false;
+}
+
+Task<> WriteScheduler::pace_writer(uint64_t bytes) {
+  if (pacing_turn_.get_used_units() == 0 && may_release_writer(bytes)) co_return;
+  const TimePoint start = get_time();
+  const Semaphore::Permit turn = co_await pacing_turn_.acquire();
+  while (!may_release_writer(bytes)) {
+    if (!check_progress(start).is_ok()) {
+      stall_time_ = get_time();
+      co_return;
     }
-    co_await room_changed_.wait_until(deadline);
+    co_await room_changed_.wait_until(expected_writes_.empty() ? get_time() + timeouts::kProgressCheckInterval
+                                                               : expected_writes_.front().expiry_time);
+  }
+  // Without this charge, one opening would release every waiting writer.
+  expected_writes_.push_back({get_time() + kExpectedWriteLifetime, {expected_, bytes}});
+}
+
+bool WriteScheduler::may_release_writer(uint64_t bytes) {
+  consume_expected_writes(0);
+  // The rest of the memory is for parity, and for the first writes of new writers.
+  const uint64_t limit = std::min(memory_limit_ / 3 + 2 * window_.get_size(), memory_limit_ / 4 * 3);
+  const bool has_memory = make_memory_available(expected_.bytes + bytes, limit);
+  // Without sealed data, waiting would free nothing.
+  return (has_memory || sealed_.bytes + expected_.bytes == 0) && backlog_.bytes + expected_.bytes <= kMaxBacklogBytes;
+}
+
+void WriteScheduler::consume_expected_writes(uint64_t bytes) {
+  for (; !expected_writes_.empty(); expected_writes_.pop_front()) {
+    ExpectedWrite& write = expected_writes_.front();
+    if (get_time() >= write.expiry_time) continue;
+    if (bytes < write.charge.get_bytes()) return write.charge.resize(write.charge.get_bytes() - bytes);
+    bytes -= write.charge.get_bytes();
   }
 }
 
-Task<Result<std::vector<StripeWriter::StoredStripe>>> WriteScheduler::store(InodeId inode, BufferChain data) {
+TimePoint WriteScheduler::get_progress_time() const {
+  return std::max(writer_.get_progress().time, sealed_.last_decrease_time);
+}
+
+Status WriteScheduler::check_progress(TimePoint start) const {
+  const TimePoint progress_time = std::max(start, get_progress_time());
+  return writer_.get_monitor().is_overdue(progress_time, timeouts::kNoProgressTimeout) ? make_stall_error() : Status();
+}
+
+Status WriteScheduler::make_stall_error() const {
+  const Status& cause = writer_.get_progress().last_failure;
+  const ErrorCode code = cause.get_code() == ErrorCode::kNoSpace ? ErrorCode::kNoSpace : ErrorCode::kIoError;
+  return make_error(code, "{} of buffered writes made no progress for {}{}{}", format_size(memory_.bytes),
+                    format_duration(timeouts::kNoProgressTimeout), cause.is_ok() ? "" : ": ", cause.get_message());
+}
+
+Task<Result<std::vector<StripeWriter::StoredStripe>>> WriteScheduler::store(
+    InodeId inode, BufferChain data, StripeWriter::AbandonedStripeHandler on_abandoned) {
   ByteCharge backlog(backlog_, std::max<uint64_t>(get_total_size(data), kMinStripeCost));
-  return store_in_window(inode, std::move(data), std::move(backlog));
+  return store_in_window(inode, std::move(data), std::move(on_abandoned), std::move(backlog));
 }
 
-Task<Result<std::vector<StripeWriter::StoredStripe>>> WriteScheduler::store_in_window(InodeId inode, BufferChain data,
-                                                                                      ByteCharge backlog) {
+Task<Result<std::vector<StripeWriter::StoredStripe>>> WriteScheduler::store_in_window(
+    InodeId inode, BufferChain data, StripeWriter::AbandonedStripeHandler on_abandoned, ByteCharge backlog) {
   const uint64_t cost = backlog.get_bytes();
-  const Semaphore::Permit slot = co_await window_.acquire(cost);
+  const bool is_small = cost <= GroupSelector::kMaxSmallStripeBytes;
+  Semaphore::Permit slot = co_await (is_small ? small_stripe_window_.acquire(cost) : window_.acquire(inode, cost));
   backlog.resize(0);
-  const TimePoint start = get_time();
-  auto stripes = co_await writer_.write(std::move(data), [this, inode] { return stripe_ids_.allocate_id(inode); });
-  adapt_window(cost, get_time() - start);
-  co_return stripes;
-}
-
-void WriteScheduler::adapt_window(uint64_t bytes, Duration latency) {
-  const double gain =
-      std::clamp(1 - to_seconds(latency) / to_seconds(kTargetStoreLatency), -kMaxWindowGain, kMaxWindowGain);
-  const bool is_limiting = window_.get_waiter_count() > 0;
-  if (gain > 0 && !is_limiting) return;
-  const double window = static_cast<double>(window_bytes_) + gain * static_cast<double>(bytes);
-  window_bytes_ = static_cast<uint64_t>(std::max<double>(window, kMinWindowBytes));
-  window_.set_capacity(window_bytes_);
+  // A busy drive's last piece must not keep the other drives idle. The limit per drive bounds such pieces.
+  const auto leave_window = [&](std::optional<Duration> queue_latency) {
+    if (!is_small && queue_latency) window_.record_completion(cost, *queue_latency);
+    slot = {};
+  };
+  const auto allocate_id = [this, inode] { return stripe_ids_.allocate_id(inode); };
+  StripeWriter::Handlers handlers{std::move(on_abandoned), leave_window};
+  co_return co_await writer_.write(std::move(data), allocate_id, TrafficClass::kClientWrite, std::move(handlers));
 }
 
 WriteScheduler::UnsealedPosition WriteScheduler::add_unsealed_file(std::function<void()> seal) {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <list>
 
+#include "client/stripe/space_credit.h"
 #include "client/stripe_id_allocator.h"
 #include "client/stripe_io.h"
 
@@ -45,7 +47,7 @@ class WriteReservation {
   void transfer(WriteReservation& target, uint64_t bytes);
   void transfer_space(WriteReservation& target, uint64_t bytes);
   // Turns the reserved space into used space, counted as one stripe.
-  void consume_space();
+  void consume_space(uint64_t raw_bytes);
   ByteCharge& get_memory() { return memory_; }
 
  private:
@@ -58,6 +60,9 @@ class WriteReservation {
 
 // Shares write-behind among all files of a client: admits writes in arrival order, bounds the stripes in flight, and
 // decides when partial stripes are sealed.
+//
+// Back-pressure delays the completion of a write, not its admission. A writer that waits for a completion holds no
+// memory once its data is stored, and leaves no request in the kernel's queue, where reads would wait behind it.
 class WriteScheduler {
  public:
   struct UnsealedFile {
@@ -70,26 +75,50 @@ class WriteScheduler {
 
   uint64_t get_full_stripe_size() const { return writer_.get_full_stripe_size(); }
   // Waits until `bytes` more may be buffered. More than the memory limit is admitted once nothing else is buffered.
-  Task<Result<WriteReservation>> reserve(uint64_t bytes);
+  Task<Result<WriteReservation>> reserve(uint64_t bytes, TimePoint space_deadline = TimePoint::max());
+  // For data that cannot be refused: takes no space credit, and waits for memory without a timeout.
+  Task<WriteReservation> reserve_memory(uint64_t bytes);
+  // Call it after buffering `bytes`, and before acknowledging them. Waits, in arrival order, until there is room for as
+  // many again. If nothing progresses it returns too, and reserve() then fails until something does.
+  Task<> pace_writer(uint64_t bytes);
   // Waits while too many bytes wait in reserve().
   Task<> wait_for_admission();
   // Whether requests may be queued behind wait_for_admission(), and stripes in flight will let them advance.
   bool is_delaying_requests() const;
+  // Advances while this client's stripes do, even if they only wait in queues.
+  uint64_t get_progress_count() const { return writer_.get_progress().count; }
+  // Fails if no buffered write has progressed for timeouts::kNoProgressTimeout, all of it after `start`: with kNoSpace
+  // if the drives are full, and otherwise with kIoError.
+  Status check_progress(TimePoint start) const;
 
+  // True while stored data may wait for its commit without delaying any write.
+  bool has_spare_memory() const { return sealed_.bytes < memory_limit_ / 4; }
   // Counts sealed data until it is committed.
   ByteCharge charge_sealed(uint64_t bytes) { return {sealed_, bytes}; }
   // Stores `data` once the window has room. It counts as backlog from this call, not from the start of the task.
-  Task<Result<std::vector<StripeWriter::StoredStripe>>> store(InodeId inode, BufferChain data);
+  Task<Result<std::vector<StripeWriter::StoredStripe>>> store(InodeId inode, BufferChain data,
+                                                              StripeWriter::AbandonedStripeHandler on_abandoned);
 
   // Registers a file whose unsealed data dates from now.
   UnsealedPosition add_unsealed_file(std::function<void()> seal);
   void remove_unsealed_file(UnsealedPosition position) { unsealed_files_.erase(position); }
 
  private:
-  Task<Result<std::vector<StripeWriter::StoredStripe>>> store_in_window(InodeId inode, BufferChain data,
-                                                                        ByteCharge backlog);
-  Task<Status> wait_for_room(uint64_t bytes, TimePoint start);
-  void adapt_window(uint64_t bytes, Duration latency);
+  // The next write of a writer that pace_writer() has released.
+  struct ExpectedWrite {
+    TimePoint expiry_time;
+    ByteCharge charge;
+  };
+
+  Task<Result<std::vector<StripeWriter::StoredStripe>>> store_in_window(
+      InodeId inode, BufferChain data, StripeWriter::AbandonedStripeHandler on_abandoned, ByteCharge backlog);
+  Task<Status> wait_for_memory(uint64_t bytes, TimePoint start);
+  // Whether `bytes` more fit under `limit`. If not, seals partial stripes unless those in flight will free enough.
+  bool make_memory_available(uint64_t bytes, uint64_t limit);
+  bool may_release_writer(uint64_t bytes);
+  void consume_expected_writes(uint64_t bytes);
+  TimePoint get_progress_time() const;
+  Status make_stall_error() const;
   Task<> seal_old_data();
   void seal_oldest_file();
 
@@ -107,8 +136,13 @@ class WriteScheduler {
   ByteCharge::Counter unadmitted_{admitted_};
   TimePoint queue_drain_deadline_ = TimePoint::min();
 
-  uint64_t window_bytes_;
-  Semaphore window_;
+  Semaphore pacing_turn_{1};
+  ByteCharge::Counter expected_{room_changed_};
+  std::deque<ExpectedWrite> expected_writes_;
+  TimePoint stall_time_ = TimePoint::min();  // When pace_writer() last returned for lack of progress.
+
+  FairWindow window_;
+  Semaphore small_stripe_window_;  // An fsync usually waits for a small stripe, which must not wait for large ones.
 
   std::list<UnsealedFile> unsealed_files_;  // Oldest first.
   Condition unsealed_file_added_;

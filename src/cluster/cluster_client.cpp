@@ -1,28 +1,32 @@
 #include "cluster/cluster_client.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "cluster/generation.h"
+#include "cluster/seed_search.h"
+#include "common/timeouts.h"
+#include "runtime/peer_health.h"
 
 namespace dcfs {
 namespace {
 
-// Longer than a wait for an expired session's lease.
-constexpr Duration kAttemptTimeout = 5s;
 // How long the leader may be silent during a call before the other replicas are asked who leads.
-constexpr Duration kCallSilence = 250ms;
-constexpr Duration kLongPollSilence = 1s;
+constexpr Duration kCallSilence = timeouts::kStallTimeout / 2;
+constexpr Duration kLongPollSilence = 2 * timeouts::kStallTimeout;
 constexpr Duration kFirstRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 100ms;
 
 constexpr Duration kMapPollDuration = 900ms;
 constexpr Duration kMapReplyTimeout = 1s;
-constexpr Duration kFirstMapReplyTimeout = 500ms;
-constexpr uint64_t kMaxSkippedSeedCount = 4;
 constexpr Duration kMapLifetime = 4s;
 constexpr Duration kMapRetryDelay = 20ms;
 // A source that has been silent for this long may be compared with another, and is replaced if it is this far behind.
-constexpr Duration kMapVerificationDelay = 100ms;
+constexpr Duration kMapVerificationDelay = timeouts::kMinSilenceTimeout;
+// Enough to get past the servers of the tolerated faults.
+constexpr uint64_t kInitialMapServerCount = 3;
+// A prime, so that the sequence reaches every server, and consecutive ones are rarely in one rack.
+constexpr uint64_t kMapServerStride = 2'654'435'761;
 // Bounds the deltas that the manager sends to all servers together at 10,000 per second.
 constexpr Duration kMapIntervalPerServer = 100us;
 
@@ -42,8 +46,18 @@ std::vector<Address> select_manager_seeds(const std::vector<Address>& seeds, Clu
 ClusterClient::ClusterClient(RpcEndpoint& endpoint, std::vector<Address> seeds, MapSource map_source)
     : endpoint_(endpoint),
       seeds_(std::move(seeds)),
+      map_source_(map_source),
       locator_(endpoint, map_, select_manager_seeds(seeds_, map_source)) {
-  scope_.spawn(follow_map(map_source));
+  scope_.spawn(follow_map());
+}
+
+ClusterClient::ClusterClient(RpcEndpoint& endpoint, ClusterClient& primary)
+    : endpoint_(endpoint),
+      primary_(primary),
+      seeds_(primary.seeds_),
+      map_source_(primary.map_source_),
+      locator_(endpoint, map_, select_manager_seeds(seeds_, map_source_)) {
+  scope_.spawn(follow_primary());
 }
 
 Task<bool> ClusterClient::wait_for_epoch(uint64_t epoch, TimePoint deadline) {
@@ -59,18 +73,25 @@ Task<Status> ClusterClient::wait_for_map(Duration timeout) {
                        seeds_.size(), last_map_error_.is_ok() ? "" : ": ", last_map_error_.get_message());
 }
 
-bool ClusterClient::is_map_current() const { return get_time() < map_current_until_; }
+bool ClusterClient::is_map_current() const {
+  DCFS_CHECK(&primary_ == this);
+  return get_time() < map_current_until_;
+}
+
+void ClusterClient::verify_map_source() {
+  primary_.mailbox_.send([&primary = primary_] { primary.verification_requested_.notify_all(); });
+}
 
 Task<Status> ClusterClient::retry_at_leader(RaftGroupId raft_group, const Attempt& attempt, Duration timeout,
-                                            Duration long_poll_duration) {
+                                            Duration attempt_timeout, Duration long_poll_duration) {
   const TimePoint deadline = get_time() + timeout;
   const Duration silence = long_poll_duration > 0s ? kLongPollSilence : kCallSilence;
   Status status(ErrorCode::kNotLeader, "no replica reports that it leads");
   for (Duration delay = kFirstRetryDelay; get_time() < deadline; delay = std::min(2 * delay, kMaxRetryDelay)) {
     const Route leader = locator_.get_leader(raft_group);
     if (!leader.destination.empty()) {
-      const Duration attempt_timeout = std::min(deadline - get_time(), long_poll_duration + kAttemptTimeout);
-      status = co_await run_attempt(raft_group, leader, attempt(leader, attempt_timeout), silence);
+      const Duration call_timeout = std::min(deadline - get_time(), long_poll_duration + attempt_timeout);
+      status = co_await run_attempt(raft_group, leader, attempt(leader, call_timeout), silence);
       if (!is_retryable(status.get_code())) {
         locator_.record_response(raft_group, leader);
         co_return status;
@@ -100,12 +121,20 @@ Task<Status> ClusterClient::run_attempt(RaftGroupId raft_group, Route leader, Ta
   co_return co_await outcome.wait();
 }
 
-Task<> ClusterClient::follow_map(MapSource map_source) {
+Task<> ClusterClient::follow_map() {
   std::optional<Address> server;
-  if (map_source == MapSource::kAnyServer) server = seeds_.front();
-  size_t seed_index = 0;
+  if (map_source_ != MapSource::kManager) server = seeds_.front();
+  size_t next_seed_index = 0;
+  const auto poll_source = [&]() -> Task<Status> {
+    if (server && map_.get_epoch() == 0 && seeds_.size() > 1) {
+      DCFS_CO_ASSIGN_OR_RETURN(const size_t index, co_await find_live_seed(endpoint_, seeds_, next_seed_index));
+      server = seeds_[index];
+      next_seed_index = index + 1;
+    }
+    co_return co_await update_map(server, map_.get_epoch() == 0 && server ? kCallSilence : kMapPollDuration);
+  };
   while (true) {
-    const Status status = co_await update_map(server, kMapPollDuration);
+    const Status status = co_await poll_source();
     locator_.set_map_server(status.is_ok() ? server.value_or("") : "");
     if (status.is_ok()) {
       map_current_until_ = get_time() + kMapLifetime;
@@ -114,15 +143,24 @@ Task<> ClusterClient::follow_map(MapSource map_source) {
       continue;
     }
     if (last_map_error_.get_code() != ErrorCode::kPermissionDenied) last_map_error_ = status;
-    if (status.get_code() == ErrorCode::kTimeout) ++map_timeout_count_;
     co_await sleep_for(kMapRetryDelay);
     if (server) {
-      // A new client tries the seeds in turn, because each repeated draw of a silent one would cost it a timeout.
-      server = map_.get_epoch() == 0 ? seeds_[++seed_index % seeds_.size()] : choose_map_server();
+      server = choose_map_server();
     } else {
       // A peer may know where the manager's replicas have moved.
-      static_cast<void>(co_await update_map(choose_map_server(), 0s));
+      Status peer_status = co_await update_map(choose_map_server(), 0s);
+      if (peer_status.get_code() == ErrorCode::kPermissionDenied) last_map_error_ = std::move(peer_status);
     }
+  }
+}
+
+Task<> ClusterClient::follow_primary() {
+  while (true) {
+    map_.apply(co_await call_on_primary([epoch = map_.get_epoch()](ClusterClient& primary) -> Task<ReplicaUpdate> {
+      co_await primary.wait_for_epoch(epoch + 1, TimePoint::max());
+      co_return primary.map_.make_replica_update(epoch);
+    }));
+    map_changed_.notify_all();
   }
 }
 
@@ -155,9 +193,7 @@ Task<Result<proto::MapDelta>> ClusterClient::fetch_delta(const std::optional<Add
     return request;
   };
   if (server) {
-    // A new client soon skips its first few silent seeds. If there are more, they may only be busy.
-    const bool is_first_fetch = since_epoch == 0 && map_timeout_count_ < kMaxSkippedSeedCount;
-    const Duration timeout = is_first_fetch ? kFirstMapReplyTimeout : wait + kMapReplyTimeout;
+    const Duration timeout = wait + kMapReplyTimeout;
     DCFS_CO_ASSIGN_OR_RETURN(auto response,
                              co_await watch_map(*server, fill_request(proto::WatchMap::Request()), timeout));
     co_return std::move(*response.mutable_delta());
@@ -173,6 +209,7 @@ Task<Result<proto::WatchMap::Response>> ClusterClient::watch_map(Address server,
   const Future<Result<proto::WatchMap::Response>> outcome;
   TaskScope scope;
   const auto ask_other_server = [&]() -> Task<> {
+    if (!endpoint_.get_peer_health()->get_budget().try_spend(ExtraWork::kRetry)) co_return;
     const Address other = choose_map_server();
     proto::WatchMap::Request immediate_request;
     immediate_request.set_since_epoch(request.since_epoch());
@@ -183,9 +220,17 @@ Task<Result<proto::WatchMap::Response>> ClusterClient::watch_map(Address server,
     outcome.set(std::move(response));
   };
   scope.spawn([&]() -> Task<> { outcome.set(co_await endpoint_.call<proto::WatchMap>(server, request, {timeout})); });
+  if (map_source_ == MapSource::kOwnServer && server != seeds_.front()) {
+    scope.spawn([&]() -> Task<> {
+      auto response = co_await endpoint_.call<proto::WatchMap>(seeds_.front(), request, {timeout});
+      if (!response.is_ok() || response->delta().epoch() <= request.since_epoch()) co_return;
+      faster_map_server_ = seeds_.front();
+      outcome.set(std::move(response));
+    });
+  }
   scope.spawn([&]() -> Task<> {
     for (TimePoint last_time = get_time();;) {
-      co_await map_doubted_.wait();
+      co_await verification_requested_.wait();
       if (get_time() < last_time + kMapVerificationDelay) continue;
       last_time = get_time();
       scope.spawn(ask_other_server);
@@ -194,14 +239,18 @@ Task<Result<proto::WatchMap::Response>> ClusterClient::watch_map(Address server,
   co_return co_await outcome.wait();
 }
 
-Address ClusterClient::choose_map_server() const {
+// Each new server costs a connection. So a process cycles through the start of its own sequence of them, and the length
+// of the cycle grows with the logarithm of the choices.
+Address ClusterClient::choose_map_server() {
   std::vector<const Address*> candidates;
   for (const auto& [id, server] : map_.get_servers().get_records()) {
     if (server.state() == proto::UP) candidates.push_back(&server.address());
   }
+  if (++map_server_step_ >= kInitialMapServerCount + std::bit_width(++map_server_choice_count_)) map_server_step_ = 0;
+  const uint64_t index = map_server_offset_ + map_server_step_ * kMapServerStride;
   // The seeds keep a share, in case every address in the map is outdated.
-  if (candidates.empty() || get_random()() % 8 == 0) return seeds_[get_random()() % seeds_.size()];
-  return *candidates[get_random()() % candidates.size()];
+  if (candidates.empty() || get_random()() % 8 == 0) return seeds_[index % seeds_.size()];
+  return *candidates[index % candidates.size()];
 }
 
 }  // namespace dcfs

@@ -6,6 +6,7 @@
 
 #include "cluster/cluster_map.h"
 #include "cluster/leader_locator.h"
+#include "runtime/mailbox.h"
 #include "runtime/rpc.h"
 
 namespace dcfs {
@@ -16,11 +17,14 @@ class ClusterClient {
  public:
   enum class MapSource {
     kManager,    // For a server's control executor, which then serves the map to others.
-    kAnyServer,  // Starts with the first seed.
+    kAnyServer,  // Starts with the first seed that answers.
+    kOwnServer,  // For a server's other executors. Uses another server only while that is ahead of the only seed.
   };
 
   // `seeds` are control addresses of any servers. There is at least one.
   ClusterClient(RpcEndpoint& endpoint, std::vector<Address> seeds, MapSource map_source);
+  // Creates a replica, whose map follows that of `primary`, a client on another thread that must outlive it.
+  ClusterClient(RpcEndpoint& endpoint, ClusterClient& primary);
 
   RpcEndpoint& get_endpoint() { return endpoint_; }
   // Its epoch never decreases, and it is always a state that the manager has committed.
@@ -29,22 +33,35 @@ class ClusterClient {
   Task<bool> wait_for_epoch(uint64_t epoch, TimePoint deadline);
   // Waits for the first map. The error names the last failure to fetch one.
   Task<Status> wait_for_map(Duration timeout);
-  // False if the map's source has not answered for a few seconds.
+  // False if the map's source has not answered for a few seconds. Not for a replica.
   bool is_map_current() const;
   // Call it when an outdated map could explain a failure or a delay. Asks another server whether the map's source is
   // behind, long before a timeout would show that, and switches to it if so. Frequent calls cost little.
-  void verify_map_source() { map_doubted_.notify_all(); }
+  void verify_map_source();
+  // Adds a server to ask while the map does not lead to the manager.
+  void suggest_manager_replica(const Address& address) { locator_.suggest_manager_replica(address); }
+
+  // Awaits `function(primary)` on the primary's thread, by the rules of Mailbox::call. A client that is no replica is
+  // its own primary. Control calls go this way, so that a process has one connection to a peer and one search for a
+  // leader.
+  template <typename Function>
+  auto call_on_primary(Function function) {
+    return primary_.mailbox_.call(
+        [&primary = primary_, function = std::move(function)]() mutable { return function(primary); });
+  }
 
   // Calls the leader of `raft_group`. Finds it, and retries after kNotLeader, kUnreachable, kUnavailable and a
   // change of leader, so the request must be idempotent. Returns kTimeout with the last cause after `timeout`.
+  // A request that the same leader has left unanswered for `attempt_timeout` is sent again.
   template <typename Method>
   Task<Result<typename Method::Response>> call_leader(RaftGroupId raft_group, typename Method::Request request,
-                                                      Duration timeout) {
+                                                      Duration timeout,
+                                                      Duration attempt_timeout = kDefaultAttemptTimeout) {
     Duration long_poll_duration = 0s;
     if constexpr (requires { request.wait_ms(); }) long_poll_duration = std::chrono::milliseconds(request.wait_ms());
     typename Method::Response response;
-    const Attempt attempt = [&](Route route, Duration attempt_timeout) -> Task<Status> {
-      auto result = co_await call_on_route<Method>(endpoint_, std::move(route), request, attempt_timeout);
+    const Attempt attempt = [&](Route route, Duration call_timeout) -> Task<Status> {
+      auto result = co_await call_on_route<Method>(endpoint_, std::move(route), request, call_timeout);
       if constexpr (requires { response.is_leader(); }) {
         // A former leader whose replica was removed answers kNotFound.
         if (result.is_ok() ? !result->is_leader() : result.get_code() == ErrorCode::kNotFound) {
@@ -54,38 +71,47 @@ class ClusterClient {
       DCFS_CO_ASSIGN_OR_RETURN(response, std::move(result));
       co_return Status();
     };
-    DCFS_CO_RETURN_IF_ERROR(co_await retry_at_leader(raft_group, attempt, timeout, long_poll_duration));
+    DCFS_CO_RETURN_IF_ERROR(
+        co_await retry_at_leader(raft_group, attempt, timeout, attempt_timeout, long_poll_duration));
     co_return response;
   }
 
  private:
+  static constexpr Duration kDefaultAttemptTimeout = 5s;
+
   using Attempt = std::function<Task<Status>(Route, Duration)>;
 
   Task<Status> retry_at_leader(RaftGroupId raft_group, const Attempt& attempt, Duration timeout,
-                               Duration long_poll_duration);
+                               Duration attempt_timeout, Duration long_poll_duration);
   // Abandons the attempt as soon as another server is known to lead, or the leader needs another route.
   Task<Status> run_attempt(RaftGroupId raft_group, Route leader, Task<Status> attempt, Duration silence);
 
-  Task<> follow_map(MapSource map_source);
+  Task<> follow_map();
+  Task<> follow_primary();
   // Fetches from the manager if `server` is unset.
   Task<Status> update_map(std::optional<Address> server, Duration wait);
   Task<Result<proto::MapDelta>> fetch_delta(const std::optional<Address>& server, uint64_t since_epoch, Duration wait);
   Task<Result<proto::WatchMap::Response>> watch_map(Address server, proto::WatchMap::Request request, Duration timeout);
-  Address choose_map_server() const;
+  Address choose_map_server();
 
   RpcEndpoint& endpoint_;
+  ClusterClient& primary_ = *this;
   const std::vector<Address> seeds_;
+  const MapSource map_source_;
   ClusterMap map_;
   std::vector<proto::MapDelta> pages_;  // Of the delta that is being fetched.
   uint64_t latest_epoch_ = 0;           // The highest that a source has reported.
   Condition map_changed_;
-  Condition map_doubted_;
+  Condition verification_requested_;
   std::optional<Address> faster_map_server_;
   TimePoint map_current_until_;
   Status last_map_error_;
-  uint64_t map_timeout_count_ = 0;
+  const uint32_t map_server_offset_ = get_random()();
+  uint64_t map_server_step_ = 0;
+  uint64_t map_server_choice_count_ = 0;
   LeaderLocator locator_;
   TaskScope scope_;
+  Mailbox mailbox_;
 };
 
 }  // namespace dcfs

@@ -60,8 +60,26 @@ proto::MapDelta ClusterMap::make_delta(uint64_t since_epoch) const {
   // Only the group table is large enough to need cutting.
   const uint64_t cut_epoch = groups_.pack_changes(since_epoch, kMaxGroupsPerDelta, *delta.mutable_packed_groups());
   delta.set_epoch(cut_epoch != 0 ? cut_epoch : epoch_);
+  add_small_tables(delta);
+  return delta;
+}
+
+void ClusterMap::apply(ReplicaUpdate update) {
+  apply(update.delta);
+  groups_.adopt_snapshot(std::move(update.groups));
+}
+
+ReplicaUpdate ClusterMap::make_replica_update(uint64_t since_epoch) const {
+  ReplicaUpdate update{.groups = groups_.get_snapshot()};
+  update.delta.set_since_epoch(since_epoch);
+  update.delta.set_epoch(epoch_);
+  add_small_tables(update.delta);
+  return update;
+}
+
+void ClusterMap::add_small_tables(proto::MapDelta& delta) const {
   const auto copy_changes = [&](const auto& table, auto* records) {
-    table.visit_changes(since_epoch, [&](const auto& record) {
+    table.visit_changes(delta.since_epoch(), [&](const auto& record) {
       if (record.epoch() > delta.epoch()) return false;
       *records->Add() = record;
       return true;
@@ -71,11 +89,24 @@ proto::MapDelta ClusterMap::make_delta(uint64_t since_epoch) const {
   copy_changes(drives_, delta.mutable_drives());
   copy_changes(raft_groups_, delta.mutable_raft_groups());
   copy_changes(setting_records_, delta.mutable_settings());
-  return delta;
 }
 
 uint64_t get_failure_domain(const proto::ServerRecord& server) {
   return server.has_rack() ? uint64_t{1} << 32 | server.rack() : server.id();
+}
+
+std::string describe_drive(ServerId server, uint32_t index, std::string_view path) {
+  const std::string name = fmt::format("drive {} of server {}", index, server);
+  return path.empty() ? name : fmt::format("{} ({})", name, path);
+}
+
+std::string describe_drive(const proto::DriveRecord& drive) {
+  return describe_drive(drive.server_id(), drive.index(), drive.path());
+}
+
+std::string describe_drive(const ClusterMap& map, DriveId drive) {
+  const proto::DriveRecord* record = map.get_drives().find(drive);
+  return record == nullptr ? fmt::format("the unknown drive with id {}", drive) : describe_drive(*record);
 }
 
 std::string_view describe_mode(proto::ServiceMode mode) {

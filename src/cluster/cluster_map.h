@@ -40,6 +40,12 @@ class RecordTable {
   std::map<std::pair<uint64_t, Id>, const Record*> by_epoch_;
 };
 
+// Brings a replica of a map up to date. The replica may belong to another thread, and shares the group table's memory.
+struct ReplicaUpdate {
+  proto::MapDelta delta;  // Without the groups.
+  GroupMirror::Snapshot groups;
+};
+
 // One copy of the cluster map. Pointers to records stay valid, but their contents change with each apply().
 class ClusterMap {
  public:
@@ -71,7 +77,14 @@ class ClusterMap {
   // Returns the changes after `since_epoch`, cut at an epoch boundary if there are too many for one message.
   proto::MapDelta make_delta(uint64_t since_epoch) const;
 
+  // A map that takes these updates takes them all from one map, and takes no deltas.
+  void apply(ReplicaUpdate update);
+  ReplicaUpdate make_replica_update(uint64_t since_epoch) const;
+
  private:
+  // Adds the records between the two epochs of `delta`, except for the groups.
+  void add_small_tables(proto::MapDelta& delta) const;
+
   uint64_t epoch_ = 0;
   ClusterSettings settings_;
   RecordTable<ServerId, proto::ServerRecord> servers_;
@@ -83,6 +96,11 @@ class ClusterMap {
 
 // Returns a number that is equal for exactly the servers of one failure domain.
 uint64_t get_failure_domain(const proto::ServerRecord& server);
+
+// Returns the name that every message gives a drive: its index, its server and its path.
+std::string describe_drive(ServerId server, uint32_t index, std::string_view path);
+std::string describe_drive(const proto::DriveRecord& drive);
+std::string describe_drive(const ClusterMap& map, DriveId drive);
 
 // Returns a phrase that completes "the server is".
 std::string_view describe_mode(proto::ServiceMode mode);

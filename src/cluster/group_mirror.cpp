@@ -60,7 +60,8 @@ const proto::GroupRecord* GroupMirror::find(GroupId id) const {
 }
 
 bool GroupMirror::load(GroupId id, proto::GroupRecord& record) const {
-  return id < offsets_.size() && offsets_[id] != kNoOffset && parse_record(get_record(log_, offsets_[id]), record);
+  return id < offsets_.size() && offsets_[id] != kNoOffset &&
+         parse_record(get_record(snapshot_.records, offsets_[id]), record);
 }
 
 const std::map<GroupId, proto::GroupRecord>& GroupMirror::get_records() const {
@@ -70,7 +71,7 @@ const std::map<GroupId, proto::GroupRecord>& GroupMirror::get_records() const {
 
 void GroupMirror::visit_changes(uint64_t epoch, const std::function<bool(const proto::GroupRecord&)>& visitor) const {
   proto::GroupRecord record;
-  for (auto entry = find_first_change(epoch); entry != entries_.end(); ++entry) {
+  for (auto entry = find_first_change(epoch); entry != snapshot_.entries.end(); ++entry) {
     if (is_current(*entry) && load(entry->id, record) && !visitor(record)) return;
   }
 }
@@ -83,49 +84,76 @@ void GroupMirror::apply(const proto::MapDelta& delta) {
     DCFS_CHECK(parse_record(*serialized, record));
     append(record, *serialized);
   }
-  if (!is_sorted_ || entries_.size() > group_count_ + group_count_ / 2) compact();
+  if (!is_sorted_) compact(0);
 }
 
 uint64_t GroupMirror::pack_changes(uint64_t since_epoch, size_t max_count, std::string& packed_groups) const {
   size_t count = 0;
   uint64_t last_epoch = 0;
-  for (auto entry = find_first_change(since_epoch); entry != entries_.end(); ++entry) {
+  for (auto entry = find_first_change(since_epoch); entry != snapshot_.entries.end(); ++entry) {
     if (!is_current(*entry)) continue;
     if (count >= max_count && entry->epoch > last_epoch) return last_epoch;
-    append_record(packed_groups, get_record(log_, entry->offset));
+    append_record(packed_groups, get_record(snapshot_.records, entry->offset));
     last_epoch = entry->epoch;
     ++count;
   }
   return 0;
 }
 
+void GroupMirror::adopt_snapshot(Snapshot snapshot) {
+  const size_t known_count = snapshot.log == snapshot_.log ? snapshot_.entries.size() : 0;
+  snapshot_ = std::move(snapshot);
+  for (const Entry& entry : snapshot_.entries.subspan(known_count)) {
+    index_entry(entry);
+    const auto parsed = parsed_records_.find(entry.id);
+    if (parsed != parsed_records_.end()) load(entry.id, parsed->second);
+  }
+}
+
 void GroupMirror::append(const proto::GroupRecord& record, std::string_view serialized) {
-  DCFS_CHECK(record.id() <= kMaxGroupId && log_.size() < kNoOffset);
-  if (record.id() >= offsets_.size()) offsets_.resize(record.id() + 1, kNoOffset);
-  group_count_ += offsets_[record.id()] == kNoOffset;
-  is_sorted_ &= entries_.empty() || entries_.back().epoch <= record.epoch();
-  offsets_[record.id()] = log_.size();
-  entries_.push_back({record.epoch(), record.id(), offsets_[record.id()]});
-  append_record(log_, serialized);
+  const size_t size = kLengthSize + serialized.size();
+  if (log_->entries.size() == log_->entries.capacity() || log_->records.size() + size > log_->records.capacity()) {
+    compact(size);
+  }
+  DCFS_CHECK(record.id() <= kMaxGroupId && log_->records.size() < kNoOffset);
+  is_sorted_ &= log_->entries.empty() || log_->entries.back().epoch <= record.epoch();
+  log_->entries.push_back({record.epoch(), record.id(), static_cast<uint32_t>(log_->records.size())});
+  append_record(log_->records, serialized);
+  snapshot_.records = log_->records;
+  snapshot_.entries = log_->entries;
+  index_entry(log_->entries.back());
   if (const auto parsed = parsed_records_.find(record.id()); parsed != parsed_records_.end()) parsed->second = record;
 }
 
-void GroupMirror::compact() {
-  std::erase_if(entries_, [&](const Entry& entry) { return !is_current(entry); });
-  if (!std::exchange(is_sorted_, true)) {
-    std::ranges::sort(entries_, {}, [](const Entry& entry) { return std::pair(entry.epoch, entry.id); });
-  }
-  const std::string old_log = std::exchange(log_, {});
-  log_.reserve(old_log.size());
-  for (Entry& entry : entries_) {
-    const std::string_view record = get_record(old_log, entry.offset);
-    entry.offset = offsets_[entry.id] = log_.size();
-    append_record(log_, record);
-  }
+void GroupMirror::index_entry(const Entry& entry) {
+  if (entry.id >= offsets_.size()) offsets_.resize(entry.id + 1, kNoOffset);
+  group_count_ += offsets_[entry.id] == kNoOffset;
+  offsets_[entry.id] = entry.offset;
 }
 
-std::vector<GroupMirror::Entry>::const_iterator GroupMirror::find_first_change(uint64_t epoch) const {
-  return std::ranges::upper_bound(entries_, epoch, {}, &Entry::epoch);
+void GroupMirror::compact(size_t extra_size) {
+  log_ = std::make_shared<Log>();
+  log_->entries.reserve(group_count_ + group_count_ / 2 + 1);
+  size_t size = 0;
+  for (const Entry& entry : snapshot_.entries) {
+    if (!is_current(entry)) continue;
+    log_->entries.push_back(entry);
+    size += kLengthSize + get_record(snapshot_.records, entry.offset).size();
+  }
+  if (!std::exchange(is_sorted_, true)) {
+    std::ranges::sort(log_->entries, {}, [](const Entry& entry) { return std::pair(entry.epoch, entry.id); });
+  }
+  log_->records.reserve(size + size / 2 + extra_size);
+  for (Entry& entry : log_->entries) {
+    const std::string_view record = get_record(snapshot_.records, entry.offset);
+    entry.offset = offsets_[entry.id] = log_->records.size();
+    append_record(log_->records, record);
+  }
+  snapshot_ = {log_, log_->records, log_->entries};
+}
+
+std::span<const GroupMirror::Entry>::iterator GroupMirror::find_first_change(uint64_t epoch) const {
+  return std::ranges::upper_bound(snapshot_.entries, epoch, {}, &Entry::epoch);
 }
 
 }  // namespace dcfs

@@ -2,6 +2,8 @@
 
 #include <functional>
 #include <map>
+#include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,7 +17,26 @@ namespace dcfs {
 // The group table of one copy of the map. Every process has all groups but uses few, so they are kept serialized, in
 // a log in epoch order: about 55 bytes for each, and a delta is a copy of the log's tail. See journal/cluster-map.md.
 class GroupMirror {
+  struct Entry {
+    uint64_t epoch = 0;
+    GroupId id = 0;
+    uint32_t offset = 0;  // In the log's records.
+  };
+
+  // Only ever appended to, and only within its capacity, so other threads can read what it held earlier.
+  struct Log {
+    std::string records;
+    std::vector<Entry> entries;  // In the order of the records. Some are superseded.
+  };
+
  public:
+  // The contents of a log at one time. Immutable, and valid on any thread.
+  struct Snapshot {
+    std::shared_ptr<const Log> log;  // Only keeps the memory alive.
+    std::string_view records;
+    std::span<const Entry> entries;
+  };
+
   // Checks that `packed_groups` is in the format of MapDelta.packed_groups.
   static Status validate(std::string_view packed_groups);
 
@@ -37,20 +58,21 @@ class GroupMirror {
   // epoch, and returns that epoch. Returns 0 if it appended all.
   uint64_t pack_changes(uint64_t since_epoch, size_t max_count, std::string& packed_groups) const;
 
- private:
-  struct Entry {
-    uint64_t epoch = 0;
-    GroupId id = 0;
-    uint32_t offset = 0;  // In `log_`.
-  };
+  const Snapshot& get_snapshot() const { return snapshot_; }
+  // Makes this table equal to the one of `snapshot`, without a copy of its records. All snapshots must come from one
+  // table, in order, and no groups may be applied besides.
+  void adopt_snapshot(Snapshot snapshot);
 
+ private:
   void append(const proto::GroupRecord& record, std::string_view serialized);
-  void compact();
-  std::vector<Entry>::const_iterator find_first_change(uint64_t epoch) const;
+  void index_entry(const Entry& entry);
+  // Moves the current records to a new log, which has room for half as many again and for `extra_size` more bytes.
+  void compact(size_t extra_size);
+  std::span<const Entry>::iterator find_first_change(uint64_t epoch) const;
   bool is_current(const Entry& entry) const { return offsets_[entry.id] == entry.offset; }
 
-  std::string log_;
-  std::vector<Entry> entries_;     // In log order. Some are superseded.
+  std::shared_ptr<Log> log_ = std::make_shared<Log>();  // Stays empty in a table that adopts snapshots.
+  Snapshot snapshot_;
   std::vector<uint32_t> offsets_;  // Of the current records, by id.
   size_t group_count_ = 0;
   bool is_sorted_ = true;  // The manager loads its table in the order of ids.

@@ -1,38 +1,47 @@
 #include "cluster/leader_locator.h"
 
 #include <algorithm>
-#include <functional>
-#include <set>
+#include <bit>
+
+#include "common/timeouts.h"
+#include "runtime/peer_health.h"
 
 namespace dcfs {
 namespace {
 
-constexpr Duration kQueryTimeout = 1s;
 // How long the presumed leader has to answer before the other replicas are asked too.
-constexpr Duration kLeaderHeadStart = 100ms;
+constexpr Duration kLeaderSilence = timeouts::kMinSilenceTimeout;
+// The longest head start is one election timeout.
+constexpr int kMaxDelayFactor = timeouts::kMaxElectionTimeout / kLeaderSilence;
 // A search asks again at this interval, so that a silent replica does not delay news of an election.
-constexpr Duration kQueryInterval = 100ms;
+constexpr Duration kQueryInterval = timeouts::kRaftHeartbeatInterval;
 constexpr Duration kSearchDuration = 1s;
 constexpr Duration kDirectQueryInterval = 2s;
 // Bounds the queries that a replica gets from all servers together, at two searches for each, to 5,000 per second.
 constexpr Duration kQueryIntervalPerServer = 400us;
 // How long the map's server may go without relaying an answer before the replicas are asked directly.
-constexpr Duration kMapServerSilence = 200ms;
+constexpr Duration kMapServerSilence = 2 * kLeaderSilence;
 // The same, for a leader that the replicas follow. The map's server may be cut off from it, as a server that is its own
 // source certainly is, and must find another route before its heartbeats are overdue.
-constexpr Duration kRelayedLeaderSilence = 300ms;
+constexpr Duration kRelayedLeaderSilence = 3 * kLeaderSilence;
 // The manager is founded on the servers with the lowest ids, which usually come first.
 constexpr size_t kPreferredSeedCount = 5;
 // If most replicas have not answered by then, they are asked through other servers.
-constexpr Duration kIndirectQueryDelay = 300ms;
+constexpr Duration kIndirectQueryDelay = 3 * kLeaderSilence;
 constexpr size_t kRelaysPerRound = 4;
-constexpr size_t kMaxEagerRelayServerCount = 32;
-constexpr uint64_t kRoundsPerLargeClusterRelay = 8;
+// After this many rounds in vain, relays are used only once per search.
+constexpr uint64_t kRoundsPerSearch = kSearchDuration / kQueryInterval;
+constexpr Duration kSuggestionLifetime = timeouts::kIoErrorDeadline;
 
 }  // namespace
 
 LeaderLocator::LeaderLocator(RpcEndpoint& endpoint, const ClusterMap& map, std::vector<Address> seeds)
     : endpoint_(endpoint), map_(map), seeds_(std::move(seeds)) {}
+
+void LeaderLocator::suggest_manager_replica(const Address& address) {
+  std::erase_if(suggestion_times_, [](const auto& entry) { return entry.second + kSuggestionLifetime < get_time(); });
+  suggestion_times_[address] = get_time();
+}
 
 Route LeaderLocator::get_leader(RaftGroupId raft_group) {
   Group& group = groups_[raft_group];
@@ -45,9 +54,7 @@ Route LeaderLocator::get_leader(RaftGroupId raft_group) {
   if (record != nullptr && group.leader.destination.empty()) group.leader.destination = record->leader_address();
   if (!group.leader.relay.empty() && get_time() >= group.next_direct_query_time) {
     group.next_direct_query_time = get_time() + kDirectQueryInterval;
-    searches_.spawn([this, raft_group, route = Route{group.leader.destination}]() -> Task<> {
-      co_await query_replica(raft_group, route);
-    });
+    start_query(raft_group, {group.leader.destination});
   }
   return group.leader;
 }
@@ -84,45 +91,55 @@ void LeaderLocator::start_search(RaftGroupId raft_group, bool ask_leader_first) 
 Task<> LeaderLocator::run_search(RaftGroupId raft_group, bool ask_leader_first) {
   Group& group = groups_[raft_group];
   group.answering_replicas.clear();
-  bool is_found = false;
-  Condition found;
-  const TimePoint relay_time = get_time() + kLeaderHeadStart;
-  std::set<Route> pending;
-  TaskScope queries;
-  const std::function<void(const Route&)> start_query = [&](const Route& route) {
-    if (!pending.insert(route).second) return;
-    queries.spawn([&, route]() -> Task<> {
-      const std::optional<Route> leader = co_await query_replica(raft_group, route);
-      if (leader == route) {
-        is_found = true;
-        found.notify_all();
-      } else if (leader && get_time() >= relay_time) {
-        start_query(*leader);
-      }
-      pending.erase(route);
-    });
-  };
-
+  group.is_found = false;
+  const Address previous_leader = group.leader.destination;
+  const TimePoint search_time = get_time();
+  group.relay_time = search_time + group.delay_factor * kLeaderSilence;
   if (ask_leader_first && !group.leader.destination.empty()) {
-    start_query(group.leader);
-    co_await found.wait_until(get_time() + kLeaderHeadStart);
+    start_query(raft_group, group.leader);
+    co_await group.found.wait_until(group.relay_time);
   }
   const TimePoint start_time = get_time();
   Address relay = group.failed_search_count == 0 ? map_server_ : Address();
-  while (!is_found && get_time() < start_time + kSearchDuration) {
+  while (!group.is_found && get_time() < start_time + kSearchDuration) {
     const bool is_leader_silent = group.last_leader_report_time >= start_time + kRelayedLeaderSilence;
     if (is_leader_silent || get_time() >= std::max(start_time, group.last_replica_response_time) + kMapServerSilence)
       relay.clear();
-    for (const Address& address : list_candidates(raft_group)) start_query({address, address == relay ? "" : relay});
-    if (get_time() >= start_time + kIndirectQueryDelay)
-      std::ranges::for_each(list_indirect_routes(raft_group), start_query);
-    co_await found.wait_until(get_time() + get_query_interval(group));
+    for (const Address& address : list_candidates(raft_group))
+      start_query(raft_group, {address, address == relay ? "" : relay});
+    if (get_time() >= start_time + kIndirectQueryDelay) {
+      for (const Route& route : list_indirect_routes(raft_group)) start_query(raft_group, route);
+    }
+    co_await group.found.wait_until(get_time() + get_query_interval(group));
   }
-  group.failed_search_count = is_found ? 0 : group.failed_search_count + 1;
+  group.failed_search_count = group.is_found ? 0 : group.failed_search_count + 1;
+  const bool is_leader_reported = group.last_leader_report_time >= get_time() - timeouts::kMinElectionTimeout;
+  const bool is_leader_late =
+      is_leader_reported && group.leader.destination == previous_leader && get_time() > search_time + kLeaderSilence;
+  group.delay_factor = is_leader_late ? std::min(2 * group.delay_factor, kMaxDelayFactor) : 1;
+  if (group.is_found) group.indirect_round_count = 0;
   // The next search asks the seeds too.
-  if (!is_found) group.leader_term = 0;
+  if (!group.is_found && !is_leader_reported) group.leader_term = 0;
   group.is_searching = false;
   group.changed.notify_all();
+}
+
+// A query outlives its search. A replica that is behind thus has at most one from each route in its queue.
+void LeaderLocator::start_query(RaftGroupId raft_group, const Route& route) {
+  Group& group = groups_[raft_group];
+  if (group.queried_routes.contains(route)) return;
+  if (route != group.leader && !endpoint_.get_peer_health()->get_budget().try_spend(ExtraWork::kRetry)) return;
+  group.queried_routes.insert(route);
+  searches_.spawn([this, raft_group, route, &group]() -> Task<> {
+    const std::optional<Route> leader = co_await query_replica(raft_group, route);
+    if (leader == route) {
+      group.is_found = true;
+      group.found.notify_all();
+    } else if (leader && group.is_searching && !group.is_found && get_time() >= group.relay_time) {
+      start_query(raft_group, *leader);
+    }
+    group.queried_routes.erase(route);
+  });
 }
 
 std::vector<Address> LeaderLocator::list_candidates(RaftGroupId raft_group) {
@@ -130,13 +147,15 @@ std::vector<Address> LeaderLocator::list_candidates(RaftGroupId raft_group) {
   std::vector<Address> candidates = group.reported_members;
   const auto* record = map_.get_raft_groups().find(raft_group);
   if (record != nullptr) {
-    for (const auto& member : record->members()) candidates.push_back(member.address());
+    for (const auto& member : record->members()) {
+      const proto::ServerRecord* server = map_.get_servers().find(member.server_id());
+      candidates.push_back(server != nullptr ? server->address() : member.address());
+    }
   }
   // The map names the shards' replicas, but the manager has to be found without it.
   if (raft_group == kManagerRaftGroup && (record == nullptr || group.leader_term == 0)) {
     candidates.insert(candidates.end(), seeds_.begin(), seeds_.begin() + std::min(kPreferredSeedCount, seeds_.size()));
-    // Asking all seeds at once would cost a connection from every server to each of them.
-    candidates.push_back(seeds_[(seed_offset_ + group.failed_search_count) % seeds_.size()]);
+    for (const auto& [address, time] : suggestion_times_) candidates.push_back(address);
   }
   return candidates;
 }
@@ -148,23 +167,28 @@ Duration LeaderLocator::get_query_interval(const Group& group) const {
   return std::max<Duration>(kQueryInterval, kQueryIntervalPerServer * map_.get_servers().get_records().size());
 }
 
-// A server that is cut off from all replicas of one group can still lead another.
+// A server that is cut off from all replicas of one group can still lead another. Each relay costs a connection, so a
+// process always uses the same sequence of them, and the part in use grows with the logarithm of the rounds.
 std::vector<Route> LeaderLocator::list_indirect_routes(RaftGroupId raft_group) {
   Group& group = groups_[raft_group];
   const auto* record = map_.get_raft_groups().find(raft_group);
   const auto& servers = map_.get_servers().get_records();
   std::vector<Route> routes;
   if (record == nullptr || 2 * std::ssize(group.answering_replicas) > record->members_size()) return routes;
-  // In a large cluster, a busy replica is the likelier cause, and each relay costs every caller a connection.
-  const bool is_large = servers.size() > kMaxEagerRelayServerCount;
-  if (is_large && get_random()() % kRoundsPerLargeClusterRelay != 0) return routes;
-  if (is_large) group.last_relay_id = std::next(servers.begin(), get_random()() % servers.size())->first;
-  for (size_t count = 0; count < std::min(is_large ? 1 : kRelaysPerRound, servers.size()); ++count) {
-    auto relay = servers.upper_bound(group.last_relay_id);
-    if (relay == servers.end()) relay = servers.begin();
-    group.last_relay_id = relay->first;
-    const Address& destination = record->members(get_random()() % record->members_size()).address();
-    if (relay->second.state() == proto::UP) routes.push_back({destination, relay->second.address()});
+  const uint64_t round = ++group.indirect_round_count;
+  if (round > kRoundsPerSearch && round % kRoundsPerSearch != 0) return routes;
+  std::vector<const Address*> relays;
+  for (const auto& [id, server] : servers) {
+    const bool is_member = std::ranges::count(record->members(), id, &proto::RaftMember::server_id) > 0;
+    if (server.state() == proto::UP && (!is_member || group.answering_replicas.contains(server.address()))) {
+      relays.push_back(&server.address());
+    }
+  }
+  const size_t relay_count = std::min<size_t>(2 * std::bit_width(round), relays.size());
+  for (size_t count = 0; count < std::min(kRelaysPerRound, relay_count); ++count) {
+    const size_t index = relay_offset_ % relays.size() + (round * kRelaysPerRound + count) % relay_count;
+    routes.push_back(
+        {record->members(get_random()() % record->members_size()).address(), *relays[index % relays.size()]});
   }
   return routes;
 }
@@ -172,7 +196,11 @@ std::vector<Route> LeaderLocator::list_indirect_routes(RaftGroupId raft_group) {
 Task<std::optional<Route>> LeaderLocator::query_replica(RaftGroupId raft_group, Route route) {
   proto::GetRaftStatus::Request request;
   request.set_raft_group_id(raft_group);
-  const auto status = co_await call_on_route<proto::GetRaftStatus>(endpoint_, route, request, kQueryTimeout);
+  const TimePoint send_time = get_time();
+  const auto status =
+      co_await call_on_route<proto::GetRaftStatus>(endpoint_, route, request, timeouts::kNoProgressTimeout);
+  // So late an answer may be outdated, and its route is no better than the present one.
+  if (get_time() > send_time + kSearchDuration) co_return std::nullopt;
   Group& group = groups_[raft_group];
   if (status.is_ok()) group.answering_replicas.insert(route.destination);
   if (!status.is_ok() || status->term() < std::max(group.leader_term, group.first_term)) co_return std::nullopt;
@@ -181,11 +209,15 @@ Task<std::optional<Route>> LeaderLocator::query_replica(RaftGroupId raft_group, 
   if (!status->leader_address().empty() || group.reported_members.empty()) {
     group.reported_members.clear();
     for (const auto& member : status->members()) group.reported_members.push_back(member.address());
+    // A leader that has moved is in no membership and no map until it is reached.
+    if (!status->leader_address().empty()) group.reported_members.push_back(status->leader_address());
   }
   if (!status->is_leader()) {
     if (status->leader_address().empty()) co_return std::nullopt;
     co_return Route{status->leader_address(), route.relay.empty() ? route.destination : route.relay};
   }
+  // An answer through a relay does not replace the route that answered first.
+  if (group.is_found && !route.relay.empty() && status->term() == group.leader_term) co_return route;
   group.leader = {status->leader_address().empty() ? route.destination : status->leader_address(), route.relay};
   group.leader_term = status->term();
   group.last_response_time = get_time();

@@ -13,7 +13,8 @@ namespace dcfs {
 // follow a leader that does not answer, another server relays the calls.
 //
 // Thousands of callers search at the same moment, and a busy leader looks like a lost one. So a search first goes
-// through the server that supplies the map, which needs no new connection.
+// through the server that supplies the map, which needs no new connection, and every search that finds the leader
+// merely late doubles the delays of the next.
 class LeaderLocator {
  public:
   // `seeds` are asked for the manager while the map does not lead to it.
@@ -21,6 +22,7 @@ class LeaderLocator {
 
   // An empty `address` means that no server is known to supply the map.
   void set_map_server(Address address) { map_server_ = std::move(address); }
+  void suggest_manager_replica(const Address& address);
   // Returns the route to the presumed leader. Its destination is empty if none is known.
   Route get_leader(RaftGroupId raft_group);
   // Records that the destination of `route` answered as the leader.
@@ -44,13 +46,19 @@ class LeaderLocator {
     TimePoint last_leader_report_time;     // When a replica last named a leader.
     uint32_t failed_search_count = 0;      // Consecutive.
     std::set<Address> answering_replicas;  // Since the last search began.
-    ServerId last_relay_id = 0;
+    uint64_t indirect_round_count = 0;     // Since the leader was last found.
+    std::set<Route> queried_routes;        // With a query in progress, which may be from an earlier search.
+    TimePoint relay_time;                  // From then on, the search calls a leader through a replica that names it.
+    int delay_factor = 1;
     bool is_searching = false;
+    bool is_found = false;  // Since the last search began.
+    Condition found;
     Condition changed;
   };
 
   void start_search(RaftGroupId raft_group, bool ask_leader_first);
   Task<> run_search(RaftGroupId raft_group, bool ask_leader_first);
+  void start_query(RaftGroupId raft_group, const Route& route);
   std::vector<Address> list_candidates(RaftGroupId raft_group);
   Duration get_query_interval(const Group& group) const;
   std::vector<Route> list_indirect_routes(RaftGroupId raft_group);
@@ -60,8 +68,9 @@ class LeaderLocator {
   RpcEndpoint& endpoint_;
   const ClusterMap& map_;
   const std::vector<Address> seeds_;
+  std::map<Address, TimePoint> suggestion_times_;
   Address map_server_;
-  const size_t seed_offset_ = get_random()();
+  const size_t relay_offset_ = get_random()();
   std::map<RaftGroupId, Group> groups_;
   TaskScope searches_;
 };

@@ -2,13 +2,9 @@
 
 #include <algorithm>
 
+#include "common/timeouts.h"
+
 namespace dcfs {
-namespace {
-
-// Longer than any long poll.
-constexpr Duration kMaxForwardTimeout = 2min;
-
-}  // namespace
 
 Task<Result<proto::ForwardCall::Response>> forward_call(RpcEndpoint& endpoint, const ClusterMap& map,
                                                         proto::ForwardCall::Request request, Role caller_role) {
@@ -19,7 +15,7 @@ Task<Result<proto::ForwardCall::Response>> forward_call(RpcEndpoint& endpoint, c
                            [&](const auto& entry) { return entry.second.address() == request.address(); })) {
     co_return make_error(ErrorCode::kUnavailable, "address '{}' is not in the cluster map", request.address());
   }
-  const Duration timeout = std::min<Duration>(request.timeout_ms() * 1ms, kMaxForwardTimeout);
+  const Duration timeout = std::min<Duration>(request.timeout_ms() * 1ms, timeouts::kMaxLongPollDuration * 2);
   proto::ForwardCall::Response response;
   DCFS_CO_ASSIGN_OR_RETURN(
       *response.mutable_message(),

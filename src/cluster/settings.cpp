@@ -9,6 +9,7 @@
 #include <variant>
 
 #include "common/spelling.h"
+#include "common/timeouts.h"
 
 namespace dcfs {
 namespace {
@@ -99,6 +100,8 @@ constexpr auto kDefinitions = std::to_array<Definition>({
      "The time in which each drive verifies all of its pieces once."},
     {"compaction.quiet_period", DurationField{&ClusterSettings::compaction_quiet_period, 0s, 8760h},
      "How long a file must be unchanged before it is compacted. A file that keeps changing waits six times as long."},
+    {"rebalance.mode", ChoiceField{&ClusterSettings::is_rebalancing_enabled, "off", "automatic"},
+     "Whether slots move to even out the drives. Rebuilds and drains run in either mode."},
     {"layout.data_pieces", CountField{&ClusterSettings::data_piece_count, 1, 28}, "Data pieces of new stripes."},
     {"layout.parity_pieces", CountField{&ClusterSettings::parity_piece_count, 2, 4},
      "Parity pieces of new stripes. Metadata has twice as many replicas, plus one."},
@@ -116,6 +119,12 @@ constexpr auto kDefinitions = std::to_array<Definition>({
 
 std::string normalize_setting_key(std::string_view key) {
   return boost::to_lower_copy(boost::trim_copy(std::string(key)));
+}
+
+static_assert(ClusterSettings().down_timeout == timeouts::kDefaultDownTimeout);
+
+Duration get_heartbeat_interval(const ClusterSettings& settings) {
+  return settings.down_timeout / timeouts::kHeartbeatsPerDownTimeout;
 }
 
 Status apply_setting(ClusterSettings& settings, std::string_view key, std::string_view value) {

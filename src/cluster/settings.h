@@ -16,6 +16,7 @@ struct ClusterSettings {
   Duration down_timeout = 2s;
   Duration scrub_interval = 168h;
   Duration compaction_quiet_period = 5s;
+  bool is_rebalancing_enabled = true;
   uint64_t data_piece_count = 8;
   uint64_t parity_piece_count = 2;
   bool uses_clay_codec = true;
@@ -26,6 +27,11 @@ struct ClusterSettings {
 
 // Metadata survives as many losses as data does. This is also the fewest failure domains that a cluster can have.
 inline uint32_t get_raft_replica_count(const ClusterSettings& settings) { return 2 * settings.parity_piece_count + 1; }
+
+// It follows membership.down_timeout, so raising that also relieves the manager of a large cluster.
+Duration get_heartbeat_interval(const ClusterSettings& settings);
+// Returns how long the manager's view of a server that is up can lag behind that server.
+inline Duration get_max_report_delay(const ClusterSettings& settings) { return 2 * get_heartbeat_interval(settings); }
 
 struct SettingDescription {
   std::string key;

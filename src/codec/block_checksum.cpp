@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "codec/crc32c.h"
+#include "common/crc32c.h"
 #include "common/hash.h"
 #include "common/units.h"
 

@@ -117,6 +117,67 @@ Status finish_block(StripeId stripe, const StripeLayout& layout, BlockTable& tab
                     address.piece_index, stripe, address.offset);
 }
 
+class ProgramReconstruction final : public Reconstruction {
+ public:
+  ProgramReconstruction(StripeId stripe, const StripeLayout& layout, PieceMask sources, const StripeBlocks& targets)
+      : stripe_(stripe),
+        layout_(layout),
+        targets_(targets),
+        program_(get_program(layout, sources, get_piece_mask(targets))),
+        remaining_blocks_(expand_to_codewords(layout, merge_blocks(targets))),
+        table_(layout_, get_span(remaining_blocks_)) {
+    for (const uint32_t piece : list_pieces(get_piece_mask(targets))) {
+      const BlockSpan span = get_span(targets[piece]);
+      DCFS_CHECK(make_block_set(span) == targets[piece]);
+      table_.add_range(results_.emplace_back(PieceRange{piece, span.offset, Buffer::allocate(span.length)}));
+    }
+  }
+
+  Status add_source(const PieceRange& range) {
+    if (table_.add_range(range)) return {};
+    return make_error(ErrorCode::kCorruption, "piece {} of stripe {:#x} disagrees with the other sources",
+                      range.piece_index, stripe_);
+  }
+
+  bool is_complete() const override { return remaining_blocks_.none(); }
+
+  Status run_step() override {
+    for (uint32_t count = 0; count < kClayDepth && !is_complete(); count += layout_.get_codeword_depth()) {
+      DCFS_RETURN_IF_ERROR(compute_codeword(remaining_blocks_._Find_first()));
+    }
+    return {};
+  }
+
+  std::vector<PieceRange> take_results() override { return std::move(results_); }
+
+ private:
+  Status compute_codeword(uint32_t first_block) {
+    const uint32_t depth = layout_.get_codeword_depth();
+    CodingProgram::Addresses addresses{};
+    for (uint32_t operand = 0; operand < targets_.size() * depth; ++operand) {
+      addresses[operand] = table_.get_address(operand / depth, first_block + operand % depth);
+    }
+    program_->run(program_->find_dependencies(get_operands(targets_, first_block, depth)), addresses, scratch_);
+    for (uint32_t block = first_block; block < first_block + depth; ++block) {
+      for (PieceRange& result : results_) {
+        if (targets_[result.piece_index][block])
+          DCFS_RETURN_IF_ERROR(finish_block(stripe_, layout_, table_, result, block));
+      }
+      remaining_blocks_.reset(block);
+    }
+    return {};
+  }
+
+  const StripeId stripe_;
+  const StripeLayout layout_;
+  const StripeBlocks targets_;
+  const std::shared_ptr<const CodingProgram> program_;
+  BlockSet remaining_blocks_;  // Whole codewords.
+  BlockTable table_;
+  std::vector<PieceRange> results_;
+  std::vector<Buffer> scratch_;
+};
+
 }  // namespace
 
 bool can_repair(const StripeLayout& layout, PieceMask target_pieces) {
@@ -187,40 +248,20 @@ std::optional<PieceMask> find_sufficient_sources(const StripeLayout& layout, con
 Result<std::vector<PieceRange>> reconstruct_blocks(StripeId stripe, const StripeLayout& layout,
                                                    const std::vector<PieceRange>& ranges, PieceMask sources,
                                                    const StripeBlocks& targets) {
-  DCFS_RETURN_IF_ERROR(check_arguments(layout, ranges, sources, targets));
-  const BlockSet codewords = expand_to_codewords(layout, merge_blocks(targets));
-  BlockTable table(layout, get_span(codewords));
-  for (const PieceRange& range : ranges) {
-    if ((sources >> range.piece_index & 1) == 0 || table.add_range(range)) continue;
-    return make_error(ErrorCode::kCorruption, "piece {} of stripe {:#x} disagrees with the other sources",
-                      range.piece_index, stripe);
-  }
-  std::vector<PieceRange> results;
-  for (const uint32_t piece : list_pieces(get_piece_mask(targets))) {
-    const BlockSpan span = get_span(targets[piece]);
-    DCFS_CHECK(make_block_set(span) == targets[piece]);
-    table.add_range(results.emplace_back(PieceRange{piece, span.offset, Buffer::allocate(span.length)}));
-  }
+  DCFS_ASSIGN_OR_RETURN(const auto reconstruction, Reconstruction::create(stripe, layout, ranges, sources, targets));
+  while (!reconstruction->is_complete()) DCFS_RETURN_IF_ERROR(reconstruction->run_step());
+  return reconstruction->take_results();
+}
 
-  const auto program = get_program(layout, sources, get_piece_mask(targets));
-  const uint32_t depth = layout.get_codeword_depth();
-  CodingProgram::Addresses addresses;
-  std::vector<Buffer> scratch;
-  for (uint32_t first_block = 0; first_block < kMaxBlocksPerPiece; first_block += depth) {
-    if (!codewords[first_block]) continue;
-    addresses.fill(nullptr);
-    for (uint32_t operand = 0; operand < targets.size() * depth; ++operand) {
-      addresses[operand] = table.get_address(operand / depth, first_block + operand % depth);
-    }
-    program->run(program->find_dependencies(get_operands(targets, first_block, depth)), addresses, scratch);
-    for (PieceRange& result : results) {
-      for (uint32_t block = first_block; block < first_block + depth; ++block) {
-        if (targets[result.piece_index][block])
-          DCFS_RETURN_IF_ERROR(finish_block(stripe, layout, table, result, block));
-      }
-    }
+Result<std::unique_ptr<Reconstruction>> Reconstruction::create(StripeId stripe, const StripeLayout& layout,
+                                                               const std::vector<PieceRange>& ranges, PieceMask sources,
+                                                               const StripeBlocks& targets) {
+  DCFS_RETURN_IF_ERROR(check_arguments(layout, ranges, sources, targets));
+  auto reconstruction = std::make_unique<ProgramReconstruction>(stripe, layout, sources, targets);
+  for (const PieceRange& range : ranges) {
+    if ((sources >> range.piece_index & 1) != 0) DCFS_RETURN_IF_ERROR(reconstruction->add_source(range));
   }
-  return results;
+  return std::unique_ptr<Reconstruction>(std::move(reconstruction));
 }
 
 }  // namespace dcfs

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -28,5 +29,20 @@ std::optional<PieceMask> find_sufficient_sources(const StripeLayout& layout, con
 Result<std::vector<PieceRange>> reconstruct_blocks(StripeId stripe, const StripeLayout& layout,
                                                    const std::vector<PieceRange>& ranges, PieceMask sources,
                                                    const StripeBlocks& targets);
+
+// The work of reconstruct_blocks() in steps of some tens of microseconds, between which a thread can serve requests.
+class Reconstruction {
+ public:
+  // The data of `ranges` must outlive the result.
+  static Result<std::unique_ptr<Reconstruction>> create(StripeId stripe, const StripeLayout& layout,
+                                                        const std::vector<PieceRange>& ranges, PieceMask sources,
+                                                        const StripeBlocks& targets);
+  virtual ~Reconstruction() = default;
+
+  virtual bool is_complete() const = 0;
+  virtual Status run_step() = 0;
+  // Requires is_complete().
+  virtual std::vector<PieceRange> take_results() = 0;
+};
 
 }  // namespace dcfs

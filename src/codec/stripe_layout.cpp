@@ -9,12 +9,15 @@ namespace {
 
 // Each piece costs a request and an index entry, so a short stripe gets one data piece per this many bytes.
 constexpr uint32_t kBytesPerShortPiece = 16 * kKiB;
+// Clay's rebuild is worth at most a tenth of a piece in padding.
+constexpr uint32_t kMinPieceBytesPerPaddingByte = 10;
+constexpr uint32_t kClayCodewordSize = kClayDepth * kBlockSize;
+static_assert(kMinPieceBytesPerPaddingByte > kClayDataCount, "no piece may hold only padding");
 
 bool is_valid_size(uint32_t size) { return size > 0 && size <= kMaxPieceSize && size % kBlockSize == 0; }
 
 bool fits_clay(uint32_t data_count, uint32_t parity_count, uint32_t piece_size) {
-  return data_count == kClayDataCount && parity_count == kClayParityCount &&
-         piece_size % (kClayDepth * kBlockSize) == 0;
+  return data_count == kClayDataCount && parity_count == kClayParityCount && piece_size % kClayCodewordSize == 0;
 }
 
 }  // namespace
@@ -43,7 +46,14 @@ StripeLayout choose_layout(const StripeLayout& full_layout, uint32_t length) {
   layout.piece_size = align_up(divide_round_up(length, data_count), kBlockSize);
   // Rounding the piece size up can make the last pieces unnecessary.
   layout.data_count = divide_round_up(length, layout.piece_size);
-  if (!fits_clay(layout.data_count, layout.parity_count, layout.piece_size)) layout.codec = CodecId::kReedSolomon;
+  const uint32_t padded_size = align_up(layout.piece_size, kClayCodewordSize);
+  if (layout.codec == CodecId::kClay && fits_clay(layout.data_count, layout.parity_count, padded_size) &&
+      padded_size <= full_layout.piece_size &&
+      padded_size - layout.piece_size <= padded_size / kMinPieceBytesPerPaddingByte) {
+    layout.piece_size = padded_size;
+  } else {
+    layout.codec = CodecId::kReedSolomon;
+  }
   return layout;
 }
 

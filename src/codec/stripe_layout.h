@@ -66,7 +66,7 @@ struct StripeLayout {
 
 // Returns the layout for `length` bytes, from 1 to the capacity of `full_layout`, which is that of the group's largest
 // stripe. A short stripe has smaller and fewer data pieces, and no piece holds only padding. It uses Reed-Solomon
-// if the codec of `full_layout` is not defined for its shape.
+// if the codec of `full_layout` is not defined for its shape, and a little more padding would not change that.
 StripeLayout choose_layout(const StripeLayout& full_layout, uint32_t length);
 // Returns the bytes of all pieces of the stripes that hold `length` bytes, if only the last stripe is short.
 uint64_t get_raw_size(const StripeLayout& full_layout, uint64_t length);

@@ -1,14 +1,14 @@
 #include "common/buffer.h"
 
-#include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
 
 #include "common/buffer_pool.h"
-#include "common/files.h"
 #include "common/units.h"
 
 namespace dcfs {
@@ -25,25 +25,30 @@ BufferPool& get_pool() {
   return *pool;
 }
 
+struct AlignedDeleter {
+  void operator()(uint8_t* data) const {
+    // The allocator gets new pages at the same addresses. A page that is larger than a block may hold other buffers.
+    if (!are_pages_reusable && getpagesize() == kBlockSize) madvise(data, size - size % kBlockSize, MADV_DONTNEED);
+    if constexpr (kUsePool) {
+      get_pool().release(data, size);
+    } else {
+      std::free(data);
+    }
+  }
+
+  size_t size;
+  bool are_pages_reusable = true;
+};
+
 std::shared_ptr<uint8_t> allocate_aligned(size_t size) {
   if constexpr (kUsePool) {
     size = align_up(size, kBlockSize);
-    return {get_pool().allocate(size), [size](uint8_t* data) { get_pool().release(data, size); }};
+    return {get_pool().allocate(size), AlignedDeleter{size}};
   }
   void* allocation = nullptr;
   DCFS_CHECK(posix_memalign(&allocation, kBlockSize, size) == 0);
-  return {static_cast<uint8_t*>(allocation), std::free};
+  return {static_cast<uint8_t*>(allocation), AlignedDeleter{size}};
 }
-
-struct FileUnmapper {
-  void operator()(uint8_t* /*data*/) const {
-    munmap(mapping.data(), mapping.size());
-    close(descriptor);
-  }
-
-  int descriptor;
-  std::span<uint8_t> mapping;
-};
 
 Buffer map_zero_buffer() {
   void* mapping = mmap(nullptr, kZeroBufferSize, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -76,22 +81,14 @@ Buffer Buffer::copy_from(std::string_view bytes) {
   return copy_from(std::span(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()));
 }
 
+void Buffer::prevent_page_reuse() const {
+  auto* deleter = std::get_deleter<AlignedDeleter>(data_);
+  if (deleter != nullptr) std::atomic_ref(deleter->are_pages_reusable).store(false);
+}
+
 void protect_buffer_pool_from_fork() {
   const auto unlock = [] { get_pool().get_mutex().unlock(); };
   DCFS_CHECK(pthread_atfork([] { get_pool().get_mutex().lock(); }, unlock, unlock) == 0);
-}
-
-Buffer Buffer::map_file(int descriptor, size_t size) {
-  UniqueDescriptor duplicate(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
-  auto* mapping = static_cast<uint8_t*>(mmap(nullptr, size, PROT_READ, MAP_SHARED, duplicate.get(), 0));
-  if (mapping == MAP_FAILED) return {};
-  return {std::shared_ptr<uint8_t>(mapping, FileUnmapper{duplicate.release(), {mapping, size}}), size};
-}
-
-std::optional<FilePosition> Buffer::find_file_position() const {
-  const auto* file = std::get_deleter<FileUnmapper>(data_);
-  if (file == nullptr) return std::nullopt;
-  return FilePosition{file->descriptor, static_cast<uint64_t>(data() - file->mapping.data())};
 }
 
 size_t get_total_size(const BufferChain& chain) {

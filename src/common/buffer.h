@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -11,11 +10,6 @@
 #include "common/check.h"
 
 namespace dcfs {
-
-struct FilePosition {
-  int descriptor = -1;
-  uint64_t offset = 0;
-};
 
 // A reference-counted view of a memory allocation. Copies and slices share the bytes and may be used on any thread.
 // By convention only the allocator of a buffer writes to it, and only to bytes that it has not yet shared.
@@ -30,13 +24,6 @@ class Buffer {
   static Buffer copy_from(std::span<const uint8_t> bytes);
   static Buffer copy_from(std::string_view bytes);
 
-  // Returns a read-only mapping of the first `size` bytes of a file, or an empty buffer if that fails. Its bytes change
-  // with the file, and touching them after a truncation raises SIGBUS, so it is only for find_file_position().
-  static Buffer map_file(int descriptor, size_t size);
-
-  // Returns where the bytes are if they come from map_file(). The descriptor is open while the buffer exists.
-  std::optional<FilePosition> find_file_position() const;
-
   uint8_t* data() const { return data_.get(); }
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
@@ -47,6 +34,9 @@ class Buffer {
     DCFS_CHECK(offset <= size_ && length <= size_ - offset);
     return {std::shared_ptr<uint8_t>(data_, data() + offset), length};
   }
+
+  // Call it if the kernel may refer to the buffer's pages after its release. They are then never written again.
+  void prevent_page_reuse() const;
 
  private:
   std::shared_ptr<uint8_t> data_;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -15,7 +14,7 @@ namespace dcfs {
 
 // Allocates whole blocks by best fit. Freed memory merges with its neighbours and serves any size and
 // any thread, so the resident size stays near the peak of the live allocations, and reuse costs no page faults.
-// It uses huge pages where they are cheap to get, or reused often. Thread-safe.
+// It uses transparent huge pages. Thread-safe.
 class BufferPool {
  public:
   static constexpr size_t kHugePageSize = 2 * kMiB;
@@ -32,14 +31,7 @@ class BufferPool {
   std::mutex& get_mutex() const { return mutex_; }
 
  private:
-  struct Page {
-    size_t used_bytes = 0;
-    uint64_t served_bytes = 0;  // Allocated since the last attempt to make it a huge page.
-  };
-
   void add_region(size_t min_size);
-  // Makes a page that is not yet resident a huge page, unless that has been slow.
-  void prepare_page(uint8_t* page);
   void insert_free_range(uint8_t* begin, size_t size);
   void erase_free_range(uint8_t* begin, size_t size);
   // Calls `visitor(page, byte_count)` for each huge page that a range overlaps.
@@ -50,10 +42,8 @@ class BufferPool {
   std::vector<std::pair<void*, size_t>> regions_;
   std::map<uint8_t*, size_t> free_by_address_;
   std::set<std::pair<size_t, uint8_t*>> free_by_size_;
-  std::unordered_map<uint8_t*, Page> pages_;
+  std::unordered_map<uint8_t*, size_t> used_bytes_by_page_;
   std::set<uint8_t*> cached_pages_;
-  // The next new pages that stay small. The first one does, which is all that a mostly idle process needs.
-  std::atomic<int64_t> small_page_count_ = 1;
 };
 
 }  // namespace dcfs

@@ -51,6 +51,7 @@ constexpr auto kDescriptions = std::to_array<ErrorDescription>({
     {ErrorCode::kOutOfRange, "out of range", ERANGE},
     {ErrorCode::kForked, "forked", ECHILD},
     {ErrorCode::kShutDown, "shut down", ESHUTDOWN},
+    {ErrorCode::kOverloaded, "overloaded", EIO},
 });
 
 // A code from a newer peer is described as kInternal.

@@ -49,6 +49,7 @@ enum class ErrorCode : uint8_t {
   kOutOfRange,
   kForked,  // The object belongs to the parent process.
   kShutDown,
+  kOverloaded,  // A queue is full, and the request was not executed. Retry it when there has been progress.
 };
 
 // Success, or an error code with a message that names the cause.

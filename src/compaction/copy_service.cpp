@@ -1,5 +1,7 @@
 #include "compaction/copy_service.h"
 
+#include "common/timeouts.h"
+
 namespace dcfs {
 namespace {
 
@@ -11,8 +13,6 @@ constexpr uint64_t kMaxCopyBytes = 64 * kMiB;
 constexpr int kMaxSourceCount = 4096;
 constexpr size_t kMaxWaitingCopyCount = 16;
 constexpr uint64_t kMaxRunningReadCount = 32;
-// The shard closes the range of stripe ids by then, so a later result could not commit.
-constexpr Duration kCopyTimeout = 20s;
 
 Status check_request(const CopyExtents::Request& request) {
   uint64_t byte_count = 0;
@@ -42,8 +42,9 @@ Task<Result<CopyExtents::Response>> CopyService::handle_request(CopyExtents::Req
   if (copy_slots_.get_waiter_count() >= kMaxWaitingCopyCount) {
     co_return make_error(ErrorCode::kUnavailable, "{} copies are already waiting", kMaxWaitingCopyCount);
   }
-  auto response = co_await run_with_deadline(copy_extents(request), get_time() + kCopyTimeout);
-  if (!response) co_return make_error(ErrorCode::kTimeout, "the copy took over {}", format_duration(kCopyTimeout));
+  auto response = co_await run_with_deadline(copy_extents(request), get_time() + timeouts::kStripeRangeLifetime);
+  if (!response)
+    co_return make_error(ErrorCode::kTimeout, "the copy took over {}", format_duration(timeouts::kStripeRangeLifetime));
   co_return *std::move(response);
 }
 

@@ -2,14 +2,13 @@
 
 #include <fcntl.h>
 #include <linux/fs.h>
-#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <climits>
 
 #include "common/files.h"
@@ -21,12 +20,9 @@ namespace drive {
 
 namespace {
 
-// How long closing waits for operations in flight. After that, the kernel keeps the file locked until they complete.
-constexpr Duration kCloseTimeout = 1s;
-
-FileOperation make_transfer(FileOperation::Kind kind, int descriptor, uint64_t offset, BufferChain buffers) {
+FileOperation make_transfer(FileOperation::Kind kind, uint64_t offset, BufferChain buffers) {
   if (buffers.size() > IOV_MAX) buffers.resize(IOV_MAX);
-  FileOperation operation{kind, descriptor, offset, std::move(buffers)};
+  FileOperation operation{kind, offset, std::move(buffers)};
   for (const Buffer& buffer : operation.buffers) {
     // tmpfs accepts unaligned direct I/O, and would hide the error.
     DCFS_CHECK((offset | buffer.size() | reinterpret_cast<uintptr_t>(buffer.data())) % kBlockSize == 0);
@@ -35,51 +31,36 @@ FileOperation make_transfer(FileOperation::Kind kind, int descriptor, uint64_t o
   return operation;
 }
 
-int64_t execute_synchronously(const FileOperation& operation) {
-  if (operation.kind == FileOperation::Kind::kSync) return 0;
-  const auto transfer = operation.kind == FileOperation::Kind::kRead ? preadv : pwritev;
-  const ssize_t result = transfer(operation.descriptor, operation.vectors.data(),
-                                  static_cast<int>(operation.vectors.size()), static_cast<off_t>(operation.offset));
-  return result < 0 ? -errno : result;
-}
-
 class FileDevice final : public BlockDevice {
  public:
-  FileDevice(std::filesystem::path path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
-
-  ~FileDevice() override {
-    const TimePoint deadline = std::chrono::steady_clock::now() + kCloseTimeout;
-    const auto complete = [&](const auto& operation) { return ring_->block_until_complete(*operation, deadline); };
-    // The kernel may drop its references to the file only later, which would make an immediate reopening fail.
-    if (std::ranges::all_of(cancelled_operations_, complete)) flock(descriptor_.get(), LOCK_UN);
-  }
+  FileDevice(std::filesystem::path path, std::unique_ptr<IoRing> ring)
+      : path_(std::move(path)), ring_(std::move(ring)) {}
 
   Status initialize(uint64_t create_size) {
     struct stat opened{};
-    if (fstat(descriptor_.get(), &opened) != 0) return make_file_error(errno, "find");
+    if (fstat(descriptor_, &opened) != 0) return make_file_error(errno, "find");
     is_block_device_ = S_ISBLK(opened.st_mode);
     // O_EXCL has claimed a block device. A lock on it would make udev defer its events for as long as the server runs.
-    if (!is_block_device_ && flock(descriptor_.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (!is_block_device_ && flock(descriptor_, LOCK_EX | LOCK_NB) != 0) {
       if (errno != EWOULDBLOCK) return make_file_error(errno, "lock");
       return make_error(ErrorCode::kUnavailable, "the drive {} is in use by another server, or is listed twice",
                         path_.native());
     }
     DCFS_ASSIGN_OR_RETURN(size_, read_size());
+    create_size_ = is_block_device_ ? 0 : create_size;
     // An empty file is new, or its creation was interrupted.
-    if (!is_block_device_ && size_ == 0 && create_size > 0) DCFS_RETURN_IF_ERROR(set_file_size(create_size));
+    if (size_ == 0) DCFS_RETURN_IF_ERROR(restore_size());
     is_dedicated_ = !is_block_device_ && size_ == create_size;
-    if (is_memory_file()) {
-      mapping_ = Buffer::map_file(descriptor_.get(), size_);
-    } else {
-      DCFS_ASSIGN_OR_RETURN(ring_, IoRing::get_for_current_thread());
-      const int flags = fcntl(descriptor_.get(), F_GETFL);
-      if (fcntl(descriptor_.get(), F_SETFL, flags | O_DIRECT) != 0) return make_file_error(errno, "enable O_DIRECT on");
+    // EINVAL means that the file system has no direct I/O. A sync still makes its buffered writes durable.
+    if (fcntl(descriptor_, F_SETFL, fcntl(descriptor_, F_GETFL) | O_DIRECT) != 0 && errno != EINVAL) {
+      return make_file_error(errno, "enable O_DIRECT on");
     }
     return {};
   }
 
   uint64_t get_size() const override { return size_; }
   bool is_dedicated() const override { return is_dedicated_; }
+  Status restore_size() override { return size_ < create_size_ ? set_file_size(create_size_) : Status(); }
 
   Task<Status> read(uint64_t offset, Buffer destination) override {
     return transfer(FileOperation::Kind::kRead, offset, {std::move(destination)});
@@ -89,16 +70,23 @@ class FileDevice final : public BlockDevice {
     return transfer(FileOperation::Kind::kWrite, offset, std::move(source));
   }
 
-  // A read from a truncated file must fail on this drive, and not in the socket.
-  Buffer get_mapping() const override {
-    const bool is_whole = !mapping_.empty() && std::cmp_equal(lseek(descriptor_.get(), 0, SEEK_END), size_);
-    return is_whole ? mapping_ : Buffer();
+  // A file keeps its blocks, which its file system might not have again.
+  Task<Status> discard(uint64_t offset, uint64_t length) override {
+    if (!is_block_device_) co_return co_await BlockDevice::discard(offset, length);
+    // The duplicate keeps the device claimed, so that nobody writes to it before a cancelled discard has ended.
+    const auto duplicate = std::make_shared<UniqueDescriptor>(fcntl(descriptor_, F_DUPFD_CLOEXEC, 0));
+    const auto error_number = std::make_shared<int>(0);
+    co_await run_blocking([duplicate, error_number, range = std::array{offset, length}] {
+      if (ioctl(duplicate->get(), BLKDISCARD, range.data()) != 0) *error_number = errno;
+    });
+    co_return *error_number == 0 ? Status()
+                                 : make_system_error(*error_number, "cannot discard free space of " + path_.native());
   }
 
   Task<Status> sync() override {
     const auto cancelled_operations = cancelled_operations_;
     for (const auto& operation : cancelled_operations) co_await operation->result.wait();
-    const int64_t result = co_await execute({FileOperation::Kind::kSync, descriptor_.get()});
+    const int64_t result = co_await execute({FileOperation::Kind::kSync});
     co_return result < 0 ? make_file_error(static_cast<int>(-result), "sync") : Status();
   }
 
@@ -130,7 +118,7 @@ class FileDevice final : public BlockDevice {
   Result<uint64_t> read_size() const {
     if (!is_block_device_) return read_file_size();
     uint64_t size = 0;
-    if (ioctl(descriptor_.get(), BLKGETSIZE64, &size) != 0) return make_file_error(errno, "get the size of");
+    if (ioctl(descriptor_, BLKGETSIZE64, &size) != 0) return make_file_error(errno, "get the size of");
     return size;
   }
 
@@ -138,8 +126,7 @@ class FileDevice final : public BlockDevice {
   Result<uint64_t> read_file_size() const {
     struct stat opened{};
     struct stat named{};
-    if (fstat(descriptor_.get(), &opened) != 0 || stat(path_.c_str(), &named) != 0)
-      return make_file_error(errno, "find");
+    if (fstat(descriptor_, &opened) != 0 || stat(path_.c_str(), &named) != 0) return make_file_error(errno, "find");
     if (opened.st_dev != named.st_dev || opened.st_ino != named.st_ino) {
       return make_error(ErrorCode::kIoError, "the drive {} was replaced by another file", path_.native());
     }
@@ -149,25 +136,16 @@ class FileDevice final : public BlockDevice {
   }
 
   Status set_file_size(uint64_t size) {
-    if (ftruncate(descriptor_.get(), static_cast<off_t>(size)) != 0 || fsync(descriptor_.get()) != 0) {
+    if (ftruncate(descriptor_, static_cast<off_t>(size)) != 0 || fsync(descriptor_) != 0) {
       return make_file_error(errno, "set the size of");
     }
     size_ = size;
     return sync_directory(std::filesystem::absolute(path_).parent_path());
   }
 
-  // I/O on tmpfs is a memory copy that io_uring would hand to a worker thread: see journal/piece-store.md.
-  bool is_memory_file() const {
-    struct stat file{};
-    struct statfs file_system{};
-    return fstat(descriptor_.get(), &file) == 0 && S_ISREG(file.st_mode) &&
-           fstatfs(descriptor_.get(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC;
-  }
-
   Task<int64_t> execute(FileOperation operation) {
-    if (!ring_) co_return execute_synchronously(operation);
     const auto shared_operation = std::make_shared<FileOperation>(std::move(operation));
-    co_await ring_->start_operation(shared_operation);
+    ring_->start_operation(shared_operation);
     const CancellationGuard guard{*this, shared_operation};
     co_return co_await shared_operation->result.wait();
   }
@@ -176,8 +154,8 @@ class FileDevice final : public BlockDevice {
     const std::string_view action = kind == FileOperation::Kind::kRead ? "read" : "write";
     const uint64_t length = get_total_size(buffers);
     for (uint64_t position = 0; position < length;) {
-      const int64_t result = co_await execute(
-          make_transfer(kind, descriptor_.get(), offset + position, slice_chain(buffers, position, length - position)));
+      const int64_t result =
+          co_await execute(make_transfer(kind, offset + position, slice_chain(buffers, position, length - position)));
       if (result == -EINTR) continue;
       if (result < 0) co_return make_file_error(static_cast<int>(-result), action);
       // A short transfer continues at a block boundary. One that moves no whole block has reached the end of the file.
@@ -192,12 +170,12 @@ class FileDevice final : public BlockDevice {
   }
 
   std::filesystem::path path_;
-  UniqueDescriptor descriptor_;
+  std::unique_ptr<IoRing> ring_;
+  const int descriptor_ = ring_->get_descriptor();
   uint64_t size_ = 0;
+  uint64_t create_size_ = 0;
   bool is_block_device_ = false;
   bool is_dedicated_ = false;
-  Buffer mapping_;                // Only for a file on tmpfs.
-  std::shared_ptr<IoRing> ring_;  // Null for a file on tmpfs.
   std::vector<std::shared_ptr<FileOperation>> cancelled_operations_;
 };
 
@@ -220,7 +198,8 @@ Result<std::unique_ptr<BlockDevice>> open_block_device(const std::filesystem::pa
     const int error_number = errno;
     return make_system_error(error_number, fmt::format("cannot open the drive {}", path.native()));
   }
-  auto device = std::make_unique<drive::FileDevice>(path, descriptor);
+  DCFS_ASSIGN_OR_RETURN(auto ring, drive::IoRing::create(UniqueDescriptor(descriptor)));
+  auto device = std::make_unique<drive::FileDevice>(path, std::move(ring));
   DCFS_RETURN_IF_ERROR(device->initialize(create_size));
   return std::unique_ptr<BlockDevice>(std::move(device));
 }

@@ -19,8 +19,10 @@ class BlockDevice {
   virtual uint64_t get_size() const = 0;
   virtual Task<Status> read(uint64_t offset, Buffer destination) = 0;
   virtual Task<Status> write(uint64_t offset, BufferChain source) = 0;
-  // Returns the whole device from Buffer::map_file() if it is in memory, and otherwise an empty buffer.
-  virtual Buffer get_mapping() const { return {}; }
+  // Tells flash that a range is unused. Its contents are then unspecified. Not every device supports it.
+  virtual Task<Status> discard(uint64_t /*offset*/, uint64_t /*length*/) {
+    co_return Status(ErrorCode::kUnsupported, "the drive is not a block device");
+  }
   // Makes every write that has completed durable. Also waits for cancelled writes to take effect.
   virtual Task<Status> sync() = 0;
   // Fails if the size changed, or if the path no longer names the file that was opened.
@@ -28,10 +30,12 @@ class BlockDevice {
   // True for a file as open_block_device() creates it, in which unknown contents are damage. In anything else they may
   // be another program's data: device names change, and replacement drives are not always new.
   virtual bool is_dedicated() const { return true; }
+  // Extends a regular file that is shorter than the `create_size` of open_block_device(), as after a truncation.
+  virtual Status restore_size() { return {}; }
 };
 
-// Opens `path` exclusively, with O_DIRECT and io_uring. If it does not exist and `create_size` is not 0, creates a
-// regular file of that size. Requires an EventLoop as current executor. A file on tmpfs uses plain system calls.
+// Opens `path` exclusively, with O_DIRECT and its own io_uring. If it does not exist and `create_size` is not 0,
+// creates a regular file of that size. Requires an EventLoop as current executor.
 Result<std::unique_ptr<BlockDevice>> open_block_device(const std::filesystem::path& path, uint64_t create_size);
 
 }  // namespace dcfs

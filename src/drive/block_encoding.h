@@ -5,8 +5,8 @@
 #include <span>
 #include <string_view>
 
-#include "codec/crc32c.h"
 #include "common/check.h"
+#include "common/crc32c.h"
 
 // Little-endian encoding of metadata blocks. Every such block starts with the CRC32C of its other bytes.
 namespace dcfs::drive {

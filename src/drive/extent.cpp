@@ -35,4 +35,17 @@ void append_extents(ExtentList& extents, const ExtentList& suffix) {
   }
 }
 
+ExtentList fill_gaps(const ExtentList& extents, uint64_t max_gap_block_count) {
+  ExtentList spans;
+  for (const Extent& extent : extents) {
+    if (!spans.empty() && extent.first_block >= spans.back().get_end_block() &&
+        extent.first_block - spans.back().get_end_block() <= max_gap_block_count) {
+      spans.back().block_count = extent.get_end_block() - spans.back().first_block;
+    } else {
+      spans.push_back(extent);
+    }
+  }
+  return spans;
+}
+
 }  // namespace dcfs::drive

@@ -22,5 +22,7 @@ uint64_t count_blocks(const ExtentList& extents);
 ExtentList slice_extents(const ExtentList& extents, uint64_t block_index, uint64_t block_count);
 // Appends `suffix`, and merges adjacent extents.
 void append_extents(ExtentList& extents, const ExtentList& suffix);
+// Joins the extents that follow each other within `max_gap_block_count` blocks, by including the gaps.
+ExtentList fill_gaps(const ExtentList& extents, uint64_t max_gap_block_count);
 
 }  // namespace dcfs::drive

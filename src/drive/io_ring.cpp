@@ -1,45 +1,90 @@
 #include "drive/io_ring.h"
 
+#include <liburing.h>
+#include <sys/file.h>
+
+#include <array>
+#include <climits>
+#include <map>
+#include <thread>
+
 namespace dcfs::drive {
 
 namespace {
 
-// Also bounds the operations in flight, so neither the submission queue nor the completion queue can overflow.
-constexpr unsigned kQueueDepth = 256;
+// The queues are small, because they count against RLIMIT_MEMLOCK. The kernel keeps completions that overflow.
+constexpr unsigned kSubmissionQueueSize = 32;
+constexpr unsigned kCompletionQueueSize = 128;
 constexpr Duration kSubmissionRetryDelay = 1ms;
-constexpr Duration kBlockingPollInterval = 10ms;
+// Closing blocks the thread only for operations that are younger than this. A drive is closed for hanging only
+// when its oldest operation is far older, so that never blocks.
+constexpr Duration kCloseTimeout = 1s;
 
-void prepare_entry(io_uring_sqe* entry, const FileOperation& operation) {
+void prepare_entry(io_uring_sqe* entry, int descriptor, const FileOperation& operation) {
   switch (operation.kind) {
     case FileOperation::Kind::kRead:
-      io_uring_prep_readv(entry, operation.descriptor, operation.vectors.data(), operation.vectors.size(),
-                          operation.offset);
+      io_uring_prep_readv(entry, descriptor, operation.vectors.data(), operation.vectors.size(), operation.offset);
       break;
     case FileOperation::Kind::kWrite:
-      io_uring_prep_writev(entry, operation.descriptor, operation.vectors.data(), operation.vectors.size(),
-                           operation.offset);
+      io_uring_prep_writev(entry, descriptor, operation.vectors.data(), operation.vectors.size(), operation.offset);
       break;
     case FileOperation::Kind::kSync:
-      io_uring_prep_fsync(entry, operation.descriptor, IORING_FSYNC_DATASYNC);
+      io_uring_prep_fsync(entry, descriptor, IORING_FSYNC_DATASYNC);
       break;
   }
 }
 
 }  // namespace
 
-Result<std::shared_ptr<IoRing>> IoRing::get_for_current_thread() {
-  thread_local std::weak_ptr<IoRing> thread_ring;
-  if (std::shared_ptr<IoRing> existing = thread_ring.lock()) return existing;
-  io_uring ring{};
-  if (const int result = io_uring_queue_init(kQueueDepth, &ring, 0); result < 0) {
-    return make_system_error(-result, "cannot create an io_uring (check the sysctl kernel.io_uring_disabled)");
+// What must exist for as long as the kernel has an operation.
+struct IoRing::KernelState {
+  ~KernelState() {
+    io_uring_queue_exit(&ring);
+    // The kernel may drop its references to the file only later, which would make an immediate reopening fail.
+    flock(file.get(), LOCK_UN);
   }
-  auto created = std::make_shared<IoRing>(ring);
-  thread_ring = created;
-  return created;
+
+  void reap_completions() {
+    io_uring_cqe* completion = nullptr;
+    while (io_uring_peek_cqe(&ring, &completion) == 0) {
+      operations.extract(io_uring_cqe_get_data64(completion)).mapped()->result.set(completion->res);
+      io_uring_cqe_seen(&ring, completion);
+    }
+  }
+
+  void block_for_completions(Duration timeout) {
+    __kernel_timespec kernel_timeout{timeout / 1s, (timeout % 1s).count()};
+    io_uring_cqe* completion = nullptr;
+    io_uring_submit_and_wait_timeout(&ring, &completion, 1, &kernel_timeout, nullptr);
+    reap_completions();
+  }
+
+  UniqueDescriptor file;
+  io_uring ring;
+  std::map<uint64_t, std::shared_ptr<FileOperation>> operations;  // By id, so the oldest is first.
+};
+
+Result<std::unique_ptr<IoRing>> IoRing::create(UniqueDescriptor file) {
+  io_uring ring{};
+  const auto initialize_ring = [&](unsigned flags) {
+    io_uring_params parameters{.cq_entries = kCompletionQueueSize, .flags = IORING_SETUP_CQSIZE | flags};
+    return io_uring_queue_init_params(kSubmissionQueueSize, &ring, &parameters);
+  };
+  // A completion need not interrupt the thread, which polls after every turn. Linux before 5.19 lacks the flag.
+  int result = initialize_ring(IORING_SETUP_COOP_TASKRUN);
+  if (result == -EINVAL) result = initialize_ring(0);
+  if (result < 0) {
+    return make_system_error(-result,
+                             "cannot create an io_uring (check the sysctl kernel.io_uring_disabled and ulimit -l)");
+  }
+  // All rings of a thread share the kernel's workers for calls that block. Under the default limit on their number,
+  // the calls of one hung file could occupy them all.
+  std::array<unsigned, 2> worker_limits{INT_MAX, 0};
+  io_uring_register_iowq_max_workers(&ring, worker_limits.data());
+  return std::unique_ptr<IoRing>(new IoRing(std::make_unique<KernelState>(std::move(file), ring)));
 }
 
-IoRing::IoRing(const io_uring& ring) : ring_(ring), queue_slots_(kQueueDepth), watcher_(ring.ring_fd) {
+IoRing::IoRing(std::unique_ptr<KernelState> kernel) : kernel_(std::move(kernel)), watcher_(kernel_->ring.ring_fd) {
   loops_.spawn(run_submission_loop());
   loops_.spawn(run_completion_loop());
 }
@@ -47,56 +92,45 @@ IoRing::IoRing(const io_uring& ring) : ring_(ring), queue_slots_(kQueueDepth), w
 IoRing::~IoRing() {
   loops_.cancel();
   watcher_.reset();
-  while (!in_flight_.empty()) block_for_completions();
-  io_uring_queue_exit(&ring_);
+  while (!kernel_->operations.empty()) {
+    const Duration timeout = kernel_->operations.begin()->second->start_time + kCloseTimeout - get_time();
+    if (timeout <= Duration::zero()) break;
+    kernel_->block_for_completions(timeout);
+  }
+  if (kernel_->operations.empty()) return;
+  std::thread([kernel = std::move(kernel_)] {
+    while (!kernel->operations.empty()) kernel->block_for_completions(kCloseTimeout);
+  }).detach();
 }
 
-Task<> IoRing::start_operation(std::shared_ptr<FileOperation> operation) {
-  Semaphore::Permit permit = co_await queue_slots_.acquire();
-  io_uring_sqe* entry = io_uring_get_sqe(&ring_);
-  DCFS_CHECK(entry != nullptr);
-  prepare_entry(entry, *operation);
-  io_uring_sqe_set_data64(entry, next_operation_id_);
-  in_flight_.emplace(next_operation_id_++, InFlightOperation{std::move(operation), std::move(permit)});
-  operation_queued_.notify_all();
-}
+int IoRing::get_descriptor() const { return kernel_->file.get(); }
 
-bool IoRing::block_until_complete(const FileOperation& operation, TimePoint deadline) {
-  while (!operation.result.is_ready() && std::chrono::steady_clock::now() < deadline) block_for_completions();
-  return operation.result.is_ready();
+void IoRing::start_operation(std::shared_ptr<FileOperation> operation) {
+  unsubmitted_operations_.push_back(std::move(operation));
+  operation_started_.notify_all();
 }
 
 Task<> IoRing::run_submission_loop() {
+  io_uring* const ring = &kernel_->ring;
   while (true) {
-    while (io_uring_sq_ready(&ring_) == 0) co_await operation_queued_.wait();
+    while (unsubmitted_operations_.empty() && io_uring_sq_ready(ring) == 0) co_await operation_started_.wait();
+    for (; !unsubmitted_operations_.empty() && io_uring_sq_space_left(ring) > 0; unsubmitted_operations_.pop_front()) {
+      io_uring_sqe* entry = io_uring_get_sqe(ring);
+      prepare_entry(entry, get_descriptor(), *unsubmitted_operations_.front());
+      io_uring_sqe_set_data64(entry, next_operation_id_);
+      kernel_->operations.emplace(next_operation_id_++, std::move(unsubmitted_operations_.front()));
+    }
     // Entries that the kernel does not accept, for lack of memory, stay queued.
-    const bool has_progressed = io_uring_submit(&ring_) > 0;
-    reap_completions();
+    const bool has_progressed = io_uring_submit(ring) > 0;
+    kernel_->reap_completions();
     if (!has_progressed) co_await sleep_for(kSubmissionRetryDelay);
   }
 }
 
 Task<> IoRing::run_completion_loop() {
   while (true) {
-    reap_completions();
-    co_await watcher_->wait_readable();
-  }
-}
-
-void IoRing::block_for_completions() {
-  io_uring_submit(&ring_);
-  __kernel_timespec timeout{0, kBlockingPollInterval.count()};
-  io_uring_cqe* completion = nullptr;
-  io_uring_wait_cqe_timeout(&ring_, &completion, &timeout);
-  reap_completions();
-}
-
-void IoRing::reap_completions() {
-  io_uring_cqe* completion = nullptr;
-  while (io_uring_peek_cqe(&ring_, &completion) == 0) {
-    const auto node = in_flight_.extract(io_uring_cqe_get_data64(completion));
-    node.mapped().operation->result.set(completion->res);
-    io_uring_cqe_seen(&ring_, completion);
+    kernel_->reap_completions();
+    co_await watcher_->wait_for_new_input();
   }
 }
 

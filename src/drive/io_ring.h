@@ -1,14 +1,14 @@
 #pragma once
 
-#include <liburing.h>
 #include <sys/uio.h>
 
+#include <deque>
 #include <memory>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
 #include "common/buffer.h"
+#include "common/files.h"
 #include "common/status.h"
 #include "runtime/event_loop.h"
 
@@ -19,44 +19,40 @@ struct FileOperation {
   enum class Kind { kRead, kWrite, kSync };
 
   Kind kind = Kind::kSync;
-  int descriptor = -1;
   uint64_t offset = 0;
   BufferChain buffers;
   std::vector<iovec> vectors;  // Point into `buffers`.
   Future<int64_t> result;      // A byte count, or a negated errno.
+  TimePoint start_time = get_time();
 };
 
-// The io_uring of one thread. The operations of one turn of the event loop are submitted in one system call.
+// An open file with its own io_uring, so that a file that hangs delays no other. It does not limit the operations in
+// flight: that is the scheduler's task.
 class IoRing {
  public:
-  // Returns the calling thread's ring, which exists while it has a user.
-  static Result<std::shared_ptr<IoRing>> get_for_current_thread();
+  static Result<std::unique_ptr<IoRing>> create(UniqueDescriptor file);
 
-  explicit IoRing(const io_uring& ring);
-  // Blocks until the kernel has completed every operation.
+  // Unlocks and closes the file once the kernel has completed every operation. If the file hangs, that happens later,
+  // on another thread.
   ~IoRing();
 
-  // Returns once `operation` is queued. From then on it runs to completion, and its result is set.
-  Task<> start_operation(std::shared_ptr<FileOperation> operation);
-  // Blocks the thread until `operation` has a result. Returns false if `deadline` passed first.
-  bool block_until_complete(const FileOperation& operation, TimePoint deadline);
+  int get_descriptor() const;
+  // The operation runs to completion whether or not anyone waits for its result. Those that start together are
+  // submitted in one system call.
+  void start_operation(std::shared_ptr<FileOperation> operation);
 
  private:
-  struct InFlightOperation {
-    std::shared_ptr<FileOperation> operation;
-    Semaphore::Permit permit;
-  };
+  struct KernelState;
+
+  explicit IoRing(std::unique_ptr<KernelState> kernel);
 
   Task<> run_submission_loop();
   Task<> run_completion_loop();
-  void block_for_completions();
-  void reap_completions();
 
-  io_uring ring_;
-  Semaphore queue_slots_;
+  std::unique_ptr<KernelState> kernel_;
+  std::deque<std::shared_ptr<FileOperation>> unsubmitted_operations_;
   uint64_t next_operation_id_ = 0;
-  std::unordered_map<uint64_t, InFlightOperation> in_flight_;
-  Condition operation_queued_;
+  Condition operation_started_;
   std::optional<DescriptorWatcher> watcher_;
   TaskScope loops_;
 };

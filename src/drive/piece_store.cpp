@@ -4,6 +4,7 @@
 #include <cstring>
 #include <map>
 
+#include "common/log.h"
 #include "drive/checksum_cache.h"
 #include "drive/journal.h"
 
@@ -16,8 +17,8 @@ namespace {
 // Holds the checksums of about 3,600 data pieces of 1 MiB.
 constexpr uint64_t kChecksumCacheBytes = 4 * kMiB;
 constexpr size_t kMaxQueuedDeletionsPerCall = 4096;
-// Copying less than this is cheaper than the additional system calls.
-constexpr uint32_t kMinMappedLength = 64 * kKiB;
+// Some flash serves no read during a discard, so discards are short and far apart.
+constexpr Duration kDiscardInterval = 1s;
 
 std::string describe_key(const PieceKey& key) {
   return fmt::format("the piece of stripe {} in group {}, slot {}", key.stripe, key.slot.group, key.slot.slot);
@@ -67,8 +68,7 @@ ExtentList select_extents(const ExtentList& piece_extents, Extent range, const B
 
 class JournaledPieceStore final : public PieceStore {
  public:
-  JournaledPieceStore(BlockDevice& device, uint64_t bandwidth)
-      : is_mappable_(!device.get_mapping().empty()), device_(device, bandwidth) {}
+  JournaledPieceStore(BlockDevice& device, uint64_t bandwidth) : device_(device, bandwidth) {}
 
   Task<Status> load() {
     // Waits for the cancelled writes of an earlier store on the same device.
@@ -76,48 +76,46 @@ class JournaledPieceStore final : public PieceStore {
     DCFS_CO_ASSIGN_OR_RETURN(const Superblock superblock, co_await load_superblock(device_));
     identity_ = superblock.identity;
     capacity_bytes_ = superblock.geometry.get_data_area().block_count * kBlockSize;
-    co_return co_await journal_.emplace(device_, superblock, index_, allocator_).recover();
+    DCFS_CO_RETURN_IF_ERROR(co_await journal_.emplace(device_, superblock, index_, allocator_).recover());
+    discard_loop_.spawn(discard_free_space());
+    co_return Status();
   }
 
-  Task<Status> write_piece(PieceKey key, StripeLayout layout, StoredRange piece, TrafficClass traffic_class) override {
+  Task<Status> stage_piece(PieceKey key, StripeLayout layout, StoredRange piece, IoOrigin origin) override {
     DCFS_CO_RETURN_IF_ERROR(get_failure());
     DCFS_CO_RETURN_IF_ERROR(validate_piece(key, layout, piece));
-    DCFS_CO_RETURN_IF_ERROR(co_await write_and_append(key, layout, std::move(piece), traffic_class));
-    co_return co_await journal_->wait_for_commit();
+    const PieceShape shape = get_piece_shape(key, layout);
+    DCFS_CO_ASSIGN_OR_RETURN(const ExtentList extents, allocator_.allocate(shape.get_block_count()));
+    // Until the journal takes the extents over, an error or a cancellation frees them.
+    const auto pin = allocator_.pin_allocation(extents);
+    pin->deferred_extents = extents;
+    DCFS_CO_RETURN_IF_ERROR(co_await device_.write(extents, encode_piece(shape, piece), origin, pin));
+    std::string inline_checksums = piece.checksums.substr(0, shape.get_inline_checksum_size());
+    DCFS_CO_RETURN_IF_ERROR(journal_->append_record(PutRecord{key, layout, extents, std::move(inline_checksums)}));
+    pin->deferred_extents.clear();
+
+    // The cache may still hold the entry of an earlier piece at this block. Parity is rarely read.
+    checksum_cache_.erase(extents.front().first_block);
+    if (!layout.is_parity(layout.get_piece_index(key.stripe, key.slot.slot))) {
+      checksum_cache_.insert(extents.front().first_block, std::move(piece.checksums));
+    }
+    co_return Status();
   }
 
-  Task<Result<StoredRange>> read_piece(PieceKey key, uint32_t offset, uint32_t length, TrafficClass traffic_class,
-                                       BlockSet omitted) override {
+  Task<Status> wait_for_commit() override { return journal_->wait_for_commit(); }
+
+  Task<Result<StoredBlocks>> read_blocks(PieceKey key, uint32_t offset, uint32_t length, IoOrigin origin,
+                                         BlockSet omitted) override {
     while (true) {
       const std::optional<PieceLocation> location = index_.find_location(key);
       if (!location) co_return make_error(ErrorCode::kNotFound, "{} is not on the drive", describe_key(key));
       DCFS_CO_RETURN_IF_ERROR(validate_range(location->layout, offset, length));
       const Extent range{offset / kBlockSize, length / kBlockSize};
       DCFS_CO_ASSIGN_OR_RETURN(
-          std::optional<StoredRange> result,
-          co_await read_range(*location, get_piece_shape(key, location->layout), range, omitted, traffic_class));
+          std::optional<StoredBlocks> result,
+          co_await read_range(*location, get_piece_shape(key, location->layout), range, omitted, origin));
       if (result) co_return *std::move(result);
     }
-  }
-
-  Task<Result<StoredRange>> map_piece(PieceKey key, uint32_t offset, uint32_t length,
-                                      TrafficClass traffic_class) override {
-    const std::optional<PieceLocation> location = index_.find_location(key);
-    if (!is_mappable_ || length < kMinMappedLength || !location || location->extents.size() != 1) {
-      co_return co_await read_piece(key, offset, length, traffic_class, {});
-    }
-    DCFS_CO_RETURN_IF_ERROR(validate_range(location->layout, offset, length));
-    const auto pin = allocator_.pin_allocation(location->extents);
-    const PieceShape shape = get_piece_shape(key, location->layout);
-    // Reading no data fills the checksum cache.
-    DCFS_CO_RETURN_IF_ERROR(co_await read_range(*location, shape, {}, {}, traffic_class));
-    if (const std::string* checksums = checksum_cache_.find(pin->first_block)) {
-      const Extent range{offset / kBlockSize, length / kBlockSize};
-      StoredRange result{{}, slice_checksums(*checksums, shape, range)};
-      result.data = co_await device_.map({pin->first_block + range.first_block, range.block_count}, traffic_class);
-      if (!result.data.empty()) co_return result;
-    }
-    co_return co_await read_piece(key, offset, length, traffic_class, {});
   }
 
   Task<Status> delete_pieces(std::vector<PieceKey> keys) override {
@@ -170,55 +168,49 @@ class JournaledPieceStore final : public PieceStore {
   Duration estimate_queue_delay(TrafficClass traffic_class) const override {
     return device_.estimate_queue_delay(traffic_class);
   }
+  uint64_t get_completed_bytes() const override { return device_.get_completed_bytes(); }
+  Duration get_stall_duration() const override { return device_.get_stall_duration(); }
   void set_bandwidth(uint64_t bandwidth) override { device_.set_bandwidth(bandwidth); }
   double get_measured_bandwidth() const override { return device_.get_measured_bandwidth(); }
   Status get_failure() const override { return device_.get_failure(); }
   Task<Status> check_device() override { return journal_->verify_device(); }
 
  private:
-  Task<Status> write_and_append(PieceKey key, StripeLayout layout, StoredRange piece, TrafficClass traffic_class) {
-    const PieceShape shape = get_piece_shape(key, layout);
-    DCFS_CO_ASSIGN_OR_RETURN(const ExtentList extents, allocator_.allocate(shape.get_block_count()));
-    // Until the journal takes the extents over, an error or a cancellation frees them.
-    const auto pin = allocator_.pin_allocation(extents);
-    pin->deferred_extents = extents;
-    DCFS_CO_RETURN_IF_ERROR(co_await device_.write(extents, encode_piece(shape, piece), traffic_class, pin));
-    std::string inline_checksums = piece.checksums.substr(0, shape.get_inline_checksum_size());
-    DCFS_CO_RETURN_IF_ERROR(journal_->append_record(PutRecord{key, layout, extents, std::move(inline_checksums)}));
-    pin->deferred_extents.clear();
-
-    // The cache may still hold the entry of an earlier piece at this block. Parity is rarely read.
-    checksum_cache_.erase(extents.front().first_block);
-    if (!layout.is_parity(layout.get_piece_index(key.stripe, key.slot.slot))) {
-      checksum_cache_.insert(extents.front().first_block, std::move(piece.checksums));
+  Task<> discard_free_space() {
+    for (Status status; status.get_code() != ErrorCode::kUnsupported;) {
+      co_await sleep_for(kDiscardInterval);
+      const std::optional<Extent> extent = allocator_.begin_discard();
+      if (!extent) continue;
+      status = co_await device_.discard(*extent);
+      allocator_.end_discard();
+      if (!status.is_ok()) DCFS_LOG_DEBUG("{}", status.to_string());
     }
-    co_return Status();
   }
 
   // Reads the logical blocks `range` of a piece. Returns nothing if `location` became outdated.
-  Task<Result<std::optional<StoredRange>>> read_range(const PieceLocation& location, PieceShape shape, Extent range,
-                                                      const BlockSet& omitted, TrafficClass traffic_class) {
+  Task<Result<std::optional<StoredBlocks>>> read_range(const PieceLocation& location, PieceShape shape, Extent range,
+                                                       const BlockSet& omitted, IoOrigin origin) {
     const auto pin = allocator_.pin_allocation(location.extents);
-    const bool is_cacheable = traffic_class != TrafficClass::kMaintenance;
+    const bool is_cacheable = origin.traffic_class != TrafficClass::kMaintenance;
     ExtentList extents = select_extents(location.extents, range, omitted);
     const uint64_t data_size = count_blocks(extents) * kBlockSize;
     if (const std::string* checksums = is_cacheable ? checksum_cache_.find(pin->first_block) : nullptr) {
-      StoredRange result{Buffer::allocate(data_size), slice_checksums(*checksums, shape, range)};
-      DCFS_CO_RETURN_IF_ERROR(co_await device_.read(std::move(extents), result.data, traffic_class));
+      StoredBlocks result{.checksums = slice_checksums(*checksums, shape, range)};
+      DCFS_CO_ASSIGN_OR_RETURN(result.data, co_await device_.read_scattered(std::move(extents), origin));
       co_return std::optional(std::move(result));
     }
 
     std::optional<std::string> checksums;
     if (shape.checksum_block_count == 0) {
-      DCFS_CO_ASSIGN_OR_RETURN(checksums, co_await journal_->read_inline_checksums(location, traffic_class));
-      if (!checksums) co_return std::optional<StoredRange>();
+      DCFS_CO_ASSIGN_OR_RETURN(checksums, co_await journal_->read_inline_checksums(location, origin.traffic_class));
+      if (!checksums) co_return std::optional<StoredBlocks>();
     }
     append_extents(extents, slice_extents(location.extents, shape.data_block_count, shape.checksum_block_count));
-    const Buffer blocks = Buffer::allocate(count_blocks(extents) * kBlockSize);
-    DCFS_CO_RETURN_IF_ERROR(co_await device_.read(std::move(extents), blocks, traffic_class));
-    if (!checksums) checksums = blocks.get_string_view().substr(data_size, shape.get_checksum_size());
+    DCFS_CO_ASSIGN_OR_RETURN(const BufferChain blocks, co_await device_.read_scattered(std::move(extents), origin));
+    if (!checksums)
+      checksums = flatten_chain(slice_chain(blocks, data_size, shape.get_checksum_size())).get_string_view();
 
-    StoredRange result{blocks.slice(0, data_size), slice_checksums(*checksums, shape, range)};
+    StoredBlocks result{slice_chain(blocks, 0, data_size), slice_checksums(*checksums, shape, range)};
     if (is_cacheable) checksum_cache_.insert(pin->first_block, *std::move(checksums));
     co_return std::optional(std::move(result));
   }
@@ -240,7 +232,6 @@ class JournaledPieceStore final : public PieceStore {
     uint64_t record_number = 0;
   };
 
-  const bool is_mappable_;
   DriveIdentity identity_;
   uint64_t capacity_bytes_ = 0;
   PieceIndex index_;
@@ -250,11 +241,17 @@ class JournaledPieceStore final : public PieceStore {
   ExtentAllocator allocator_;  // Declared before the device, whose writes hold pins.
   ScheduledDevice device_;
   std::optional<Journal> journal_;
+  TaskScope discard_loop_;
 };
 
 }  // namespace
 
 }  // namespace drive
+
+Task<Result<StoredRange>> PieceStore::read_piece(PieceKey key, uint32_t offset, uint32_t length, IoOrigin origin) {
+  DCFS_CO_ASSIGN_OR_RETURN(StoredBlocks blocks, co_await read_blocks(key, offset, length, origin, /*omitted=*/{}));
+  co_return StoredRange{flatten_chain(blocks.data), std::move(blocks.checksums)};
+}
 
 Task<Result<DriveIdentity>> PieceStore::read_identity(BlockDevice& device) {
   drive::ScheduledDevice scheduled_device(device, 0);

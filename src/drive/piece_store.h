@@ -27,19 +27,18 @@ class PieceStore {
   // Destroy the tasks of all operations first.
   virtual ~PieceStore() = default;
 
-  // Returns once the piece is durable; only then is it listed or readable. Replaces a piece with the same key
-  // atomically. Returns kNoSpace if the drive is full.
-  virtual Task<Status> write_piece(PieceKey key, StripeLayout layout, StoredRange piece,
-                                   TrafficClass traffic_class) = 0;
+  // Writes the data and queues the piece's record. If it fails or is cancelled, nothing is stored. Otherwise the next
+  // commit makes the piece durable, and only then listed and readable, in place of any piece with the same key.
+  // Returns kNoSpace if the drive is full.
+  virtual Task<Status> stage_piece(PieceKey key, StripeLayout layout, StoredRange piece, IoOrigin origin) = 0;
+  // Returns once every piece that was staged before is durable.
+  virtual Task<Status> wait_for_commit() = 0;
   // `offset` and `length` are multiples of kBlockSize. A kMaintenance read takes nothing from a cache.
   // Returns kNotFound if there is no such piece. A concurrent deletion never yields another piece's bytes.
-  // The data skips the blocks in `omitted`, which are not read. The checksums cover the whole range.
-  virtual Task<Result<StoredRange>> read_piece(PieceKey key, uint32_t offset, uint32_t length,
-                                               TrafficClass traffic_class, BlockSet omitted = {}) = 0;
-  // Like read_piece(), but a drive in memory may return the data from Buffer::map_file(). Those bytes change if the
-  // piece is deleted and its space reused before they are consumed, so the consumer must verify the checksums.
-  virtual Task<Result<StoredRange>> map_piece(PieceKey key, uint32_t offset, uint32_t length,
-                                              TrafficClass traffic_class) = 0;
+  Task<Result<StoredRange>> read_piece(PieceKey key, uint32_t offset, uint32_t length, IoOrigin origin);
+  // The same without the blocks in `omitted`.
+  virtual Task<Result<StoredBlocks>> read_blocks(PieceKey key, uint32_t offset, uint32_t length, IoOrigin origin,
+                                                 BlockSet omitted) = 0;
   // Ignores missing pieces. Works on a full drive. Returns once the deletion is durable.
   virtual Task<Status> delete_pieces(std::vector<PieceKey> keys) = 0;
 
@@ -61,6 +60,10 @@ class PieceStore {
   virtual const DriveIdentity& get_identity() const = 0;
   virtual DriveStatistics get_statistics() const = 0;
   virtual Duration estimate_queue_delay(TrafficClass traffic_class) const = 0;
+  // The bytes of requests that the device has transferred. It advances within a large request.
+  virtual uint64_t get_completed_bytes() const = 0;
+  // For how long the device has had operations without completing any. 0 while it is idle.
+  virtual Duration get_stall_duration() const = 0;
   // In bytes per second.
   virtual double get_measured_bandwidth() const = 0;
   // Changes the throttle that open() was given.

@@ -6,6 +6,7 @@
 #include "codec/stripe_layout.h"
 #include "common/buffer.h"
 #include "common/ids.h"
+#include "runtime/fair_queue.h"
 #include "runtime/traffic_class.h"
 
 namespace dcfs {
@@ -31,6 +32,21 @@ struct PieceEntry {
 struct StoredRange {
   Buffer data;
   std::string checksums;
+};
+
+// The same with only some of the range's blocks. The checksums cover the whole range.
+struct StoredBlocks {
+  BufferChain data;
+  std::string checksums;
+};
+
+// For whom a drive does a transfer.
+struct IoOrigin {
+  IoOrigin(TrafficClass origin_class, FlowId origin_flow_id = 0)
+      : traffic_class(origin_class), flow_id(origin_flow_id) {}
+
+  TrafficClass traffic_class;
+  FlowId flow_id;
 };
 
 struct DriveIdentity {

@@ -1,5 +1,7 @@
 #include "drive/scheduled_device.h"
 
+#include <algorithm>
+
 #include "common/log.h"
 
 namespace dcfs::drive {
@@ -9,6 +11,22 @@ namespace {
 // The timeout is counted in intervals, because a pause of the process must not expire it.
 constexpr Duration kTimeoutInterval = 1s;
 constexpr int kTimeoutIntervalCount = 30;
+// About the processor time of one direct read. A gap is read if the device transfers it in less.
+constexpr Duration kOperationCost = 15us;
+
+// Returns the blocks of `extents`. `source` holds those of `spans`, the result of fill_gaps().
+BufferChain drop_gaps(const ExtentList& spans, const Buffer& source, const ExtentList& extents) {
+  BufferChain blocks;
+  blocks.reserve(extents.size());
+  auto span = spans.begin();
+  uint64_t span_offset = 0;
+  for (const Extent& extent : extents) {
+    blocks.push_back(source.slice(span_offset + (extent.first_block - span->first_block) * kBlockSize,
+                                  extent.block_count * kBlockSize));
+    if (extent.get_end_block() == span->get_end_block()) span_offset += (span++)->block_count * kBlockSize;
+  }
+  return blocks;
+}
 
 Task<Status> run_concurrently(std::vector<Task<Status>> tasks) {
   if (tasks.size() == 1) co_return co_await tasks.front();
@@ -18,34 +36,36 @@ Task<Status> run_concurrently(std::vector<Task<Status>> tasks) {
 
 }  // namespace
 
-Task<Status> ScheduledDevice::read(ExtentList extents, Buffer destination, TrafficClass traffic_class) {
+Task<Result<BufferChain>> ScheduledDevice::read_scattered(ExtentList extents, IoOrigin origin) {
+  const double gap_bytes = scheduler_.get_peak_read_bandwidth() * to_seconds(kOperationCost);
+  const ExtentList spans = fill_gaps(extents, static_cast<uint64_t>(gap_bytes) / kBlockSize);
+  const Buffer blocks = Buffer::allocate(count_blocks(spans) * kBlockSize);
+  DCFS_CO_RETURN_IF_ERROR(co_await read(spans, blocks, origin));
+  co_return spans.size() == extents.size() ? BufferChain{blocks} : drop_gaps(spans, blocks, extents);
+}
+
+Task<Status> ScheduledDevice::read(ExtentList extents, Buffer destination, IoOrigin origin) {
   return transfer(
-      std::move(extents), traffic_class, statistics_.read_bytes[static_cast<size_t>(traffic_class)],
+      std::move(extents), origin, IoScheduler::Direction::kRead,
       [this, destination = std::move(destination)](uint64_t device_offset, uint64_t offset, uint64_t length) {
-        return run_with_timeout(device_.read(device_offset, destination.slice(offset, length)));
+        return device_.read(device_offset, destination.slice(offset, length));
       });
 }
 
-Task<Buffer> ScheduledDevice::map(Extent extent, TrafficClass traffic_class) {
-  const Buffer mapping = device_.get_mapping();
-  if (mapping.empty()) co_return Buffer();
-  std::ignore = co_await transfer({extent}, traffic_class, statistics_.read_bytes[static_cast<size_t>(traffic_class)],
-                                  [](uint64_t, uint64_t, uint64_t) -> Task<Status> { co_return Status(); });
-  co_return mapping.slice(extent.first_block * kBlockSize, extent.block_count * kBlockSize);
+Task<Status> ScheduledDevice::write(ExtentList extents, BufferChain source, IoOrigin origin,
+                                    std::shared_ptr<void> pin) {
+  return transfer(std::move(extents), origin, IoScheduler::Direction::kWrite,
+                  [this, source = std::move(source), pin = std::move(pin)](uint64_t device_offset, uint64_t offset,
+                                                                           uint64_t length) -> Task<Status> {
+                    DCFS_CO_RETURN_IF_ERROR(failure_);
+                    co_return record_status(co_await device_.write(device_offset, slice_chain(source, offset, length)));
+                  });
 }
 
-Task<Status> ScheduledDevice::write(ExtentList extents, BufferChain source, TrafficClass traffic_class,
-                                    std::shared_ptr<void> pin) {
-  // A rebuilt piece has cost several reads and holds its worker's window, so it goes before the reads of its class.
-  const bool is_rebuild =
-      traffic_class == TrafficClass::kUrgentRebuild || traffic_class == TrafficClass::kGentleRebuild;
-  return transfer(
-      std::move(extents), traffic_class, statistics_.written_bytes[static_cast<size_t>(traffic_class)],
-      [this, source = std::move(source), pin = std::move(pin)](uint64_t device_offset, uint64_t offset,
-                                                               uint64_t length) {
-        return write_detached(device_offset, slice_chain(source, offset, length), pin);
-      },
-      is_rebuild ? IoScheduler::Precedence::kHigh : IoScheduler::Precedence::kNormal);
+Task<Status> ScheduledDevice::discard(Extent extent) {
+  DCFS_CO_RETURN_IF_ERROR(failure_);
+  co_return co_await run_with_timeout(
+      device_.discard(extent.first_block * kBlockSize, extent.block_count * kBlockSize));
 }
 
 Task<Status> ScheduledDevice::sync() {
@@ -62,9 +82,14 @@ Status ScheduledDevice::record_status(const Status& status) {
   return failure_;
 }
 
-Task<Status> ScheduledDevice::transfer(ExtentList extents, TrafficClass traffic_class, uint64_t& byte_counter,
-                                       ExtentFunction transfer_extent, IoScheduler::Precedence precedence) {
-  const auto transfer_slice = [&](uint64_t offset, uint64_t length) -> Task<Status> {
+Task<Status> ScheduledDevice::transfer(ExtentList extents, IoOrigin origin, IoScheduler::Direction direction,
+                                       ExtentFunction transfer_extent) {
+  const uint64_t total_length = count_blocks(extents) * kBlockSize;
+  auto& byte_counters = direction == IoScheduler::Direction::kRead ? statistics_.read_bytes : statistics_.written_bytes;
+  uint64_t& byte_counter = byte_counters[static_cast<size_t>(origin.traffic_class)];
+  auto transfer_slice = [this, origin, &byte_counter, extents = std::move(extents),
+                         transfer_extent = std::move(transfer_extent)](uint64_t offset,
+                                                                       uint64_t length) -> Task<Status> {
     byte_counter += length;
     const TimePoint throttled_completion = throttle_.reserve(length);
     std::vector<Task<Status>> parts;
@@ -72,34 +97,30 @@ Task<Status> ScheduledDevice::transfer(ExtentList extents, TrafficClass traffic_
       parts.push_back(transfer_extent(extent.first_block * kBlockSize, offset, extent.block_count * kBlockSize));
       offset += extent.block_count * kBlockSize;
     }
-    Status status = co_await run_concurrently(std::move(parts));
+    Status status = co_await run_with_timeout(run_concurrently(std::move(parts)));
     if (throttled_completion > get_time()) co_await sleep_until(throttled_completion);
+    if (status.is_ok() && origin.traffic_class != TrafficClass::kControl) completed_bytes_ += length;
     co_return status;
   };
-  co_return co_await scheduler_.run(traffic_class, count_blocks(extents) * kBlockSize, std::cref(transfer_slice),
-                                    precedence);
-}
-
-Task<Status> ScheduledDevice::write_detached(uint64_t device_offset, BufferChain source, std::shared_ptr<void> pin) {
-  DCFS_CO_RETURN_IF_ERROR(failure_);
-  const Future<Status> result;
-  detached_writes_.spawn([this, device_offset, source = std::move(source), pin = std::move(pin), result]() -> Task<> {
-    result.set(record_status(co_await run_with_timeout(device_.write(device_offset, source))));
-  });
-  co_return co_await result.wait();
+  return scheduler_.run(origin.traffic_class, total_length, std::move(transfer_slice), origin.flow_id, direction);
 }
 
 Task<Status> ScheduledDevice::run_with_timeout(Task<Status> operation) {
+  if (operations_.empty()) progress_time_ = get_time();
+  OperationEntry entry;
+  operations_.push_back(entry);
   std::optional<Status> status;
   Condition finished;
   TaskScope scope;
   scope.spawn([&]() -> Task<> {
     status = co_await operation;
+    progress_time_ = get_time();
     finished.notify_all();
   });
-  for (int count = 0; count < kTimeoutIntervalCount && !has_timed_out_; ++count) {
+  for (int count = 0; count < kTimeoutIntervalCount && !has_timed_out_;) {
     co_await finished.wait_until(get_deadline(kTimeoutInterval));
     if (status) co_return *std::move(status);
+    if (&operations_.front() == &entry) ++count;
   }
   has_timed_out_ = true;
   if (failure_.is_ok()) {

@@ -11,19 +11,20 @@ namespace dcfs::drive {
 
 // The only path to a drive's device: it schedules, throttles and counts every transfer, and latches the first failure.
 //
-// An operation that the device does not complete within 30 s is a failure with the code kUnavailable. From then on all
-// operations fail, reads included, so that no request holds its server's resources for a drive that hangs.
+// An operation that has been the oldest on the device for 30 s is a failure with the code kUnavailable. From then on
+// all operations fail, reads included, so that no request holds its server's resources for a drive that hangs.
 class ScheduledDevice {
  public:
   ScheduledDevice(BlockDevice& device, uint64_t bandwidth) : device_(device), throttle_(bandwidth) {}
 
   // A failed read does not set the failure.
-  Task<Status> read(ExtentList extents, Buffer destination, TrafficClass traffic_class);
-  // Like read(), but returns a part of the device's mapping. Returns an empty buffer at once if there is none.
-  Task<Buffer> map(Extent extent, TrafficClass traffic_class);
+  Task<Status> read(ExtentList extents, Buffer destination, IoOrigin origin);
+  // The same, but a fast device also reads short gaps between the extents, to save operations. The result omits them.
+  Task<Result<BufferChain>> read_scattered(ExtentList extents, IoOrigin origin);
   // If the task is cancelled, `pin` is held until the slices that had reached the device have completed.
-  Task<Status> write(ExtentList extents, BufferChain source, TrafficClass traffic_class,
-                     std::shared_ptr<void> pin = nullptr);
+  Task<Status> write(ExtentList extents, BufferChain source, IoOrigin origin, std::shared_ptr<void> pin = nullptr);
+  // Only a timeout sets the failure.
+  Task<Status> discard(Extent extent);
   Task<Status> sync();
   Status check_identity() { return record_status(device_.check_identity()); }
 
@@ -37,26 +38,32 @@ class ScheduledDevice {
   Duration estimate_queue_delay(TrafficClass traffic_class) const {
     return scheduler_.estimate_queue_delay(traffic_class);
   }
+  // Of every class but kControl, which also flows on a drive that serves no request.
+  uint64_t get_completed_bytes() const { return completed_bytes_; }
+  Duration get_stall_duration() const { return operations_.empty() ? Duration() : get_time() - progress_time_; }
   void set_bandwidth(uint64_t bandwidth) { throttle_ = Throttle(bandwidth); }
   double get_measured_bandwidth() const { return scheduler_.get_measured_bandwidth(); }
 
  private:
+  struct OperationEntry : ListHook {};
+
   // Transfers one contiguous part, which starts at `request_offset` of its request.
   using ExtentFunction = std::function<Task<Status>(uint64_t device_offset, uint64_t request_offset, uint64_t length)>;
 
-  Task<Status> transfer(ExtentList extents, TrafficClass traffic_class, uint64_t& byte_counter,
-                        ExtentFunction transfer_extent,
-                        IoScheduler::Precedence precedence = IoScheduler::Precedence::kNormal);
-  Task<Status> write_detached(uint64_t device_offset, BufferChain source, std::shared_ptr<void> pin);
+  Task<Status> read_exactly(ExtentList extents, Buffer destination, IoOrigin origin);
+  Task<Status> transfer(ExtentList extents, IoOrigin origin, IoScheduler::Direction direction,
+                        ExtentFunction transfer_extent);
   Task<Status> run_with_timeout(Task<Status> operation);
 
   BlockDevice& device_;
   Throttle throttle_;
-  IoScheduler scheduler_;
   DriveStatistics statistics_;
   Status failure_;
   bool has_timed_out_ = false;
-  TaskScope detached_writes_;
+  uint64_t completed_bytes_ = 0;
+  IntrusiveList<OperationEntry> operations_;  // Those on the device, the oldest first.
+  TimePoint progress_time_;                   // When the device last completed an operation or ceased to be idle.
+  IoScheduler scheduler_;
 };
 
 }  // namespace dcfs::drive

@@ -6,7 +6,6 @@
 #include <climits>
 #include <memory>
 
-#include "fuse/thread_inspection.h"
 #include "runtime/executor.h"
 
 namespace dcfs::fuse {
@@ -33,9 +32,10 @@ Task<std::invoke_result_t<Function>> run_on_worker(Semaphore& workers, Function 
   co_return std::move(*result).value();
 }
 
-Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool has_max_length, Semaphore& workers) {
+Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, Semaphore& workers) {
+  if (transfer.call) co_return *transfer.call;
   const bool is_direct = (transfer.flags & O_DIRECT) != 0;
-  const TimePoint deadline = get_time() + (is_direct && !has_max_length ? kShortDirectSleepTimeout : kSleepTimeout);
+  const TimePoint deadline = get_time() + (is_direct && !expects_sleep ? kShortDirectSleepTimeout : kSleepTimeout);
   const auto get_call = [thread_id = transfer.thread_id] { return get_transfer_call(thread_id); };
   std::optional<Duration> initial_cpu_time;
   for (Duration delay{};; delay = std::clamp(2 * delay, kMinRetryDelay, kMaxRetryDelay)) {
@@ -102,6 +102,20 @@ Task<std::optional<bool>> inspect_call(Transfer transfer, uint64_t max_length, S
 
 }  // namespace
 
+Task<std::optional<bool>> inspect_append_flag(Transfer& transfer, Semaphore& workers) {
+  const Result<TransferCall> call =
+      transfer.call.emplace(co_await wait_for_call(transfer, /*expects_sleep=*/true, workers));
+  if (!call.is_ok() || !call->is_write) co_return std::nullopt;
+  const bool descriptor_appends = (transfer.flags & O_APPEND) != 0;
+  if (!(descriptor_appends ? call->has_no_append_flag : call->has_append_flag)) co_return descriptor_appends;
+  // The issuer of an asynchronous request can be in another call by now.
+  Transfer overridden = transfer;
+  overridden.flags ^= O_APPEND;
+  const auto remainder =
+      co_await run_on_worker(workers, [overridden, call] { return find_remainder(overridden, *call); });
+  co_return remainder ? std::optional(!descriptor_appends) : std::nullopt;
+}
+
 Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length, Semaphore& workers) {
   CallContinuation call{.thread_id = transfer.thread_id,
                         .has_max_length = transfer.length == max_length,
@@ -111,10 +125,12 @@ Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length, 
   const bool is_append = transfer.is_write && (transfer.flags & O_APPEND) != 0;
   // A cut request has a byte in each of its pages.
   const bool may_be_cut = transfer.length >= get_page_limit(max_length);
-  if (transfer.thread_id == 0 || !may_be_cut || !(ends_inside_block || is_append)) co_return call;
+  const bool needs_inspection =
+      ends_inside_block || is_append || (call.has_max_length && transfer.extends_watched_file);
+  if (transfer.thread_id == 0 || !may_be_cut || !needs_inspection) co_return call;
   const std::optional<bool> continues = co_await inspect_call(transfer, max_length, workers);
   call.will_continue = continues.value_or(false);
-  call.may_continue = continues.value_or(ends_inside_block || transfer.length >= kMinCutAppendLength);
+  call.may_continue = continues.value_or(ends_inside_block || (is_append && transfer.length >= kMinCutAppendLength));
   co_return call;
 }
 

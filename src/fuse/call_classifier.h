@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/call_continuation.h"
 #include "common/ids.h"
+#include "fuse/call_continuation.h"
 #include "runtime/synchronization.h"
 #include "runtime/task.h"
 
@@ -16,13 +16,19 @@ struct Transfer {
   uint64_t offset = 0;
   uint64_t length = 0;
   bool is_write = false;
-  int flags = 0;                 // Of the call, as for open(2).
-  uint64_t appended_length = 0;  // Of an append: the bytes in the earlier requests of its call.
+  int flags = 0;                      // Of the call, as for open(2).
+  uint64_t appended_length = 0;       // Of an append: the bytes in the earlier requests of its call.
+  bool extends_watched_file = false;  // It waits for other mounts, unless its call is known to continue.
+  std::optional<Result<TransferCall>> call = std::nullopt;  // Set once its thread has been inspected.
 };
 
 // An inspection can block its worker thread on the lock of an address space, whose owner may wait for a reply that
 // needs a worker. So inspections may occupy only this many of the event loop's eight.
 inline constexpr uint64_t kMaxInspectionWorkerCount = 4;
+
+// A WRITE has the flags of the descriptor, but not those of pwritev2(2). Returns whether its call appends, unless the
+// arguments of the call are unavailable.
+Task<std::optional<bool>> inspect_append_flag(Transfer& transfer, Semaphore& workers);
 
 // The kernel cuts a call at `max_length`, and a vectored call also after about 256 segments. No field of a request says
 // whether it is the last, so this compares it with the arguments of the call in which its thread sleeps. If those are

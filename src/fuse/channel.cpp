@@ -30,15 +30,6 @@ uint32_t choose_max_page_count() {
   return std::clamp<uint32_t>(limit, 2, kMiB / getpagesize() + 1);
 }
 
-// The kernel rejects a notification for an inode that it has evicted, which then needs none.
-template <typename Arguments>
-void send_notification(int descriptor, fuse_notify_code code, Arguments arguments, iovec payload = {}) {
-  fuse_out_header header{
-      .len = static_cast<uint32_t>(sizeof(header) + sizeof(arguments) + payload.iov_len), .error = code, .unique = 0};
-  const std::array<iovec, 3> segments{{{&header, sizeof(header)}, {&arguments, sizeof(arguments)}, payload}};
-  std::ignore = ::writev(descriptor, segments.data(), segments.size());
-}
-
 }  // namespace
 
 // With one page to spare, the byte limit cuts a call before the page limit can, whatever the alignment of the caller's
@@ -60,6 +51,11 @@ Result<std::unique_ptr<Channel>> Channel::mount(const std::filesystem::path& mou
                                                 void* context) {
   operations.init = [](void* channel, fuse_conn_info* connection) {
     static_cast<Channel*>(channel)->negotiate_features(*connection);
+  };
+  operations.retrieve_reply = [](fuse_req_t request, void* channel, fuse_ino_t, off_t, fuse_bufvec*) {
+    ++static_cast<Channel*>(channel)->received_barrier_count_;
+    static_cast<Channel*>(channel)->barrier_received_.notify_all();
+    fuse_reply_none(request);
   };
   std::unique_ptr<Channel> channel(new Channel(context));
   DCFS_RETURN_IF_ERROR(channel->start_session(mount_point, fuse_options, operations));
@@ -97,10 +93,10 @@ Status Channel::start_session(const std::filesystem::path& mount_point, const st
   return {};
 }
 
+// Without FUSE_CAP_ATOMIC_O_TRUNC, a truncating open sends SETATTR, whose reply says what size the kernel must cache.
 void Channel::negotiate_features(fuse_conn_info& connection) {
-  connection.want = connection.capable &
-                    (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_AUTO_INVAL_DATA |
-                     FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
+  connection.want = connection.capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_AUTO_INVAL_DATA |
+                                          FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
   connection.max_read = connection.max_write = max_io_size_;
   connection.max_background = connection.congestion_threshold = kMaxBackgroundRequestCount;
   next_reply_kind_ = ReplyKind::kInit;
@@ -142,6 +138,10 @@ Result<size_t> Channel::dispatch_request() {
     return make_system_error(errno, "cannot read from /dev/fuse");
   }
   request.size = size;
+  if (const auto* header = static_cast<const fuse_in_header*>(request.mem); header->opcode == FUSE_INIT) {
+    const auto& init = *reinterpret_cast<const fuse_init_in*>(header + 1);
+    can_map_direct_io_files_ = (init.flags & FUSE_INIT_EXT) && (init.flags2 & kAllowSharedMmapFlag);
+  }
   fuse_session_process_buf(session_, &request);
   return size;
 }
@@ -173,18 +173,12 @@ Task<> Channel::reply_data_from_worker(Request& request, BufferChain data) {
   });
 }
 
-// Both notifications lock pages, which may be waiting for a reply from the event loop.
-Task<> Channel::raise_cached_size(InodeId inode, uint64_t previous_size, uint64_t size) {
-  return run_blocking([descriptor = worker_descriptor_, inode, previous_size, size] {
-    // Only a STORE of at least one byte raises the size, and it does so before it copies. That byte must not replace
-    // one in a mapped page, so its source address is null and the copy fails.
-    send_notification(descriptor->get(), FUSE_NOTIFY_STORE,
-                      fuse_notify_store_out{.nodeid = inode, .offset = size - 1, .size = 1}, {nullptr, 1});
-    if (previous_size >= size) return;
-    // The page at the previous end of the file was padded with zeros.
-    send_notification(descriptor->get(), FUSE_NOTIFY_INVAL_INODE,
-                      fuse_notify_inval_inode_out{.ino = inode, .off = static_cast<int64_t>(previous_size)});
-  });
+// The kernel puts its answer to an empty RETRIEVE at the end of the request queue.
+Task<> Channel::wait_for_queued_requests(InodeId inode) {
+  if (fuse_lowlevel_notify_retrieve(session_, inode, /*size=*/0, /*offset=*/0, this) != 0) co_return;
+  const uint64_t barrier_count = ++sent_barrier_count_;
+  while (received_barrier_count_ < barrier_count) co_await barrier_received_.wait();
+  co_await yield_now();
 }
 
 bool Channel::reply_open(Request& request, const fuse_file_info& file) {

@@ -6,7 +6,7 @@
 #include "common/files.h"
 #include "common/units.h"
 #include "fuse/request.h"
-#include "runtime/task.h"
+#include "runtime/synchronization.h"
 
 namespace dcfs::fuse {
 
@@ -33,6 +33,8 @@ class Channel {
 
   static void* get_context(fuse_req_t request) { return static_cast<Channel*>(fuse_req_userdata(request))->context_; }
   uint32_t get_max_io_size() const { return max_io_size_; }
+  // False before Linux 6.6.
+  bool can_map_direct_io_files() const { return can_map_direct_io_files_; }
   int get_descriptor() const { return fuse_session_fd(session_); }
 
   // Reads one request and calls its callback. Returns its size, 0 if there is none, or kNotFound once unmounted.
@@ -43,8 +45,9 @@ class Channel {
   // Replies to a READ from a worker thread, so that the kernel's copy runs on another core.
   Task<> reply_data_from_worker(Request& request, BufferChain data);
 
-  // Makes the kernel's cached size of `inode` at least `size`, and drops its cached pages from `previous_size` on.
-  Task<> raise_cached_size(InodeId inode, uint64_t previous_size, uint64_t size);
+  // Returns once the operations of all requests that the kernel has queued so far have started. Does nothing unless the
+  // kernel has `inode`, a regular file.
+  Task<> wait_for_queued_requests(InodeId inode);
 
   // Both return false if the kernel no longer waits for the reply, and so will not release the handle.
   bool reply_open(Request& request, const fuse_file_info& file);
@@ -67,6 +70,10 @@ class Channel {
   Buffer receive_buffer_;
   ReplyKind next_reply_kind_ = ReplyKind::kOther;
   uint64_t deferred_request_id_ = 0;
+  bool can_map_direct_io_files_ = false;
+  uint64_t sent_barrier_count_ = 0;
+  uint64_t received_barrier_count_ = 0;
+  Condition barrier_received_;
   std::shared_ptr<UniqueDescriptor> worker_descriptor_;  // A worker may outlive the session.
 };
 

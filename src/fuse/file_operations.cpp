@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "client/scope_exit.h"
+#include "fuse/range_copy.h"
 
 namespace dcfs::fuse {
 
@@ -21,6 +22,17 @@ Status check_open_permission(const Request& request, const proto::Attributes& at
   const int shift = user == attributes.user_id() ? 6 : request.is_caller_in_group(attributes.group_id()) ? 3 : 0;
   if ((attributes.mode() >> shift & required) == required) return {};
   return make_error(ErrorCode::kPermissionDenied, "user {} may not open inode {:#x}", user, attributes.inode_id());
+}
+
+OpenFlags convert_kernel_flags(int flags) {
+  OpenFlags result = convert_open_flags(flags);
+  result.may_dirty_pages = (flags & O_ACCMODE) == O_RDWR;
+  return result;
+}
+
+// True if `transfer` starts where its thread's request `previous` has ended.
+bool is_continuation(const std::optional<Transfer>& previous, const Transfer& transfer) {
+  return previous && previous->thread_id == transfer.thread_id && previous->get_end() == transfer.offset;
 }
 
 Transfer describe_transfer(const Request& request, InodeId inode, off_t offset, size_t length, int flags) {
@@ -42,7 +54,7 @@ Task<Status> FileOperations::create(Request& request, InodeId directory, std::st
                                     fuse_file_info file) {
   for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
     Result<CreatedFile> created = co_await file_system_.create_file(directory, name, make_new_inode(request, mode),
-                                                                    convert_open_flags(file.flags));
+                                                                    convert_kernel_flags(file.flags));
     // Another mount has created the name since the kernel looked it up.
     if (created.get_code() == ErrorCode::kAlreadyExists && !(file.flags & O_EXCL)) {
       created = co_await open_existing_entry(request, directory, name, file.flags);
@@ -56,7 +68,7 @@ Task<Status> FileOperations::create(Request& request, InodeId directory, std::st
 }
 
 Task<Result<FileHandle>> FileOperations::open_inode(const Request& request, InodeId inode, int flags) {
-  OpenFlags open_flags = convert_open_flags(flags);
+  OpenFlags open_flags = convert_kernel_flags(flags);
   open_flags.must_clear_set_id = request.get_caller().uid != 0;
   return file_system_.open(inode, open_flags);
 }
@@ -73,27 +85,31 @@ Task<Result<CreatedFile>> FileOperations::open_existing_entry(const Request& req
 }
 
 Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHandle handle, fuse_file_info file,
-                                         const proto::Attributes* attributes) {
-  const OpenFlags flags = convert_open_flags(file.flags);
+                                         proto::Attributes* attributes) {
+  const OpenFlags flags = convert_kernel_flags(file.flags);
   file.fh = handle;
-  // Also for O_DIRECT: without direct_io, the kernel ends a read at its own, possibly outdated, file size, and
-  // completes a short read from the page cache.
-  file.direct_io = true;
-  // The kernel then drops the pages that mmap, splice and sendfile have cached.
-  file.keep_cache = false;
-  if ((file.flags & O_ACCMODE) == O_RDWR) pages_.add_handle(inode, handle);
+  // Streaming through the page cache costs a copy. But each mmap(2) of a file with direct_io drops all its pages, and
+  // before Linux 6.6 a shared one fails. So a file that has been mapped and not changed since is opened without it.
+  const bool prefers_page_cache = file_system_.has_read_only_pages(inode) || !channel_.can_map_direct_io_files();
+  file.direct_io = flags.is_writable || flags.is_direct || !prefers_page_cache;
+  file.keep_cache = true;
+  // The request may be cancelled, or the kernel may no longer wait for the reply.
+  const client::ScopeExit close_if_unused([this, handle] {
+    if (!open_files_.contains(handle))
+      closes_.spawn([this, handle]() -> Task<> { std::ignore = co_await file_system_.close(handle); });
+  });
+  co_await state_.sizes.update(inode);
+  if (attributes != nullptr) {
+    state_.sizes.prepare_reply(*attributes);
+    state_.sizes.add_reference(inode);
+  }
   if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {
     open_files_[handle].flags = flags;
-    if (attributes != nullptr) sizes_.record_reply(*attributes);
-    if (flags.truncate) sizes_.record_empty_file(inode);
-    if (flags.is_writable) {
-      sizes_.begin_use(inode, KernelSizeKeeper::Use::kWritableHandle);
-      truncations_.add_writable_handle(inode, handle, file.flags);
-    }
+    if (flags.is_writable) state_.truncation_guard.add_writable_handle(inode);
     co_return {};
   }
-  pages_.remove_handle(inode, handle);
-  co_return co_await file_system_.close(handle);
+  if (attributes != nullptr) state_.sizes.remove_references(inode, 1);
+  co_return {};
 }
 
 auto FileOperations::register_end(const Transfer& transfer) {
@@ -108,6 +124,7 @@ auto FileOperations::register_end(const Transfer& transfer) {
 }
 
 Task<CallContinuation> FileOperations::begin_transfer(Transfer transfer) {
+  const auto pending_request = state_.cut_calls.record_pending_request(transfer.inode, transfer.thread_id);
   const CallContinuation call = co_await classify_request(transfer, channel_.get_max_io_size(), inspection_workers_);
   // The parts of an asynchronous call arrive in parallel. One that starts inside a block must find the hold that the
   // previous part leaves.
@@ -122,12 +139,16 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
   const client::ScopeExit end_read([this] { --active_read_count_; });
   const Transfer transfer = describe_transfer(request, inode, offset, length, file.flags);
   const auto registration = register_end(transfer);
-  const CallContinuation call = co_await begin_transfer(transfer);
-  DCFS_CO_ASSIGN_OR_RETURN(const BufferChain data, co_await file_system_.read(file.fh, offset, length, call));
-  // Only a read into the page cache has no lock owner.
-  if (file.lock_owner == 0) pages_.record_read(inode, offset, length, data, sizes_.get_max_size(inode));
+  // Only a read into the page cache has no lock owner. It can block an invalidation until PageCache knows of it.
+  const bool reads_pages = file.lock_owner == 0;
+  if (!reads_pages) co_await state_.truncations.wait_for_background(inode);
+  const CallContinuation call = reads_pages ? CallContinuation() : co_await begin_transfer(transfer);
+  DCFS_CO_ASSIGN_OR_RETURN(const BufferChain data,
+                           co_await (reads_pages ? state_.pages.read(inode, file.fh, offset, length)
+                                                 : state_.cut_calls.read(file.fh, offset, length, call)));
   // A lone reader waits for the copy in any case, and would only lose a wake-up to the worker.
   if (active_read_count_ > 1 && get_total_size(data) >= kMinOffloadedReplySize) {
+    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
     co_await channel_.reply_data_from_worker(request, data);
   } else {
     request.reply_data(data);
@@ -139,31 +160,71 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
                                    fuse_file_info file) {
   const size_t length = payload.data.size();
   if (file.writepage) {
-    DCFS_CO_RETURN_IF_ERROR(co_await pages_.write_back(inode, file.fh, offset, std::move(payload.data)));
+    DCFS_CO_RETURN_IF_ERROR(co_await state_.pages.write_back(inode, file.fh, offset, std::move(payload.data)));
     fuse_reply_write(request.release(), length);
     co_return {};
   }
-  // These are the flags of this call, with those of F_SETFL and pwritev2().
-  const int flags = file.flags;
-  Transfer transfer = describe_transfer(request, inode, offset, length, flags);
+  Transfer transfer = describe_transfer(request, inode, offset, length, file.flags);
   transfer.is_write = true;
-  sizes_.record_write(inode, transfer.get_end());
-  truncations_.record_write(inode, file.fh, static_cast<pid_t>(transfer.thread_id), flags);
-  std::optional<Transfer>& cut_append = open_files_.at(file.fh).cut_append;
-  const std::optional<Transfer> previous = (flags & O_APPEND) ? std::exchange(cut_append, {}) : std::nullopt;
-  if (previous && previous->thread_id == transfer.thread_id && previous->get_end() == transfer.offset) {
-    transfer.appended_length = previous->appended_length + previous->length;
-  }
+  const auto inode_lock = state_.pages.record_locking_request(inode);
+  state_.truncation_guard.record_write(inode, request.get_caller().pid);
   const auto registration = register_end(transfer);
-  DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await get_write_handle(inode, file.fh, flags & O_APPEND));
-  CallContinuation call = co_await begin_transfer(transfer);
-  // The kernel locks the inode for a whole write call, and exclusively for an append.
-  call.excludes_appends = true;
-  call.must_clear_set_id = payload.must_clear_set_id;
-  call.is_synchronous = (flags & O_DSYNC) != 0;
-  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.write(handle, offset, std::move(payload.data), call));
-  if ((flags & O_APPEND) && call.will_continue) cut_append = transfer;
+  OpenFile& open_file = open_files_.at(file.fh);
+  Semaphore::Permit append_lock;
+  if (file.flags & O_APPEND) {
+    const uint64_t failed_append_count = open_file.failed_append_count;
+    append_lock = co_await open_file.append_mutex.acquire();
+    // The later parts of a call must not close the gap that a failed one leaves.
+    if (open_file.failed_append_count != failed_append_count) co_return open_file.last_append_error;
+  }
+  if (const Status status = co_await write_part(file.fh, transfer, std::move(payload)); !status.is_ok()) {
+    state_.sizes.record_failed_write(inode);
+    ++open_file.failed_append_count;
+    co_return open_file.last_append_error = status;
+  }
+  state_.sizes.record_write(inode, transfer.get_end());
   fuse_reply_write(request.release(), length);
+  co_return {};
+}
+
+Task<> FileOperations::resolve_append_flag(OpenFile& open_file, Transfer& transfer) {
+  if (const std::optional<Transfer> previous = std::exchange(open_file.cut_append, {});
+      previous && is_continuation(previous, transfer)) {
+    transfer.appended_length = previous->appended_length + previous->length;
+    transfer.flags |= O_APPEND;
+    co_return;
+  }
+  // The kernel starts an append at its cached size.
+  const bool may_append = state_.sizes.may_be_append_offset(transfer.inode, transfer.offset);
+  const bool descriptor_appends = (transfer.flags & O_APPEND) != 0;
+  if (!may_append && !descriptor_appends) co_return;
+  const auto pending_request = state_.cut_calls.record_pending_request(transfer.inode, transfer.thread_id);
+  const bool continues_overwrite = is_continuation(std::exchange(open_file.cut_overwrite, {}), transfer);
+  const bool is_append = (co_await inspect_append_flag(transfer, inspection_workers_))
+                             .value_or(descriptor_appends && may_append && !continues_overwrite);
+  if (descriptor_appends && !is_append && transfer.length == channel_.get_max_io_size())
+    open_file.cut_overwrite = transfer;
+  transfer.flags = is_append ? transfer.flags | O_APPEND : transfer.flags & ~O_APPEND;
+}
+
+Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Channel::WritePayload payload) {
+  OpenFile& open_file = open_files_.at(handle);
+  co_await resolve_append_flag(open_file, transfer);
+  const bool is_append = (transfer.flags & O_APPEND) != 0;
+  DCFS_CO_ASSIGN_OR_RETURN(const FileHandle write_handle, co_await get_write_handle(transfer.inode, handle, is_append));
+  transfer.extends_watched_file =
+      file_system_.is_size_watched(transfer.inode) && transfer.get_end() > file_system_.get_known_size(transfer.inode);
+  const CallContinuation call = co_await begin_transfer(transfer);
+  // The kernel locks the inode for a whole write call, and exclusively for an append.
+  state_.cut_calls.end_other_appends(transfer.inode, transfer.thread_id);
+  const FileWriteOptions options{.is_synchronous = (transfer.flags & O_DSYNC) != 0,
+                                 .must_clear_set_id = payload.must_clear_set_id};
+  DCFS_CO_ASSIGN_OR_RETURN(
+      const uint64_t offset,
+      co_await state_.cut_calls.write(write_handle, transfer.offset, std::move(payload.data), call, options));
+  if (is_append && call.will_continue) open_file.cut_append = transfer;
+  // Another client has appended since the call began, and the kernel counts only the bytes of this one.
+  if (offset > transfer.offset && !call.will_continue) co_await state_.sizes.raise(transfer.inode);
   co_return {};
 }
 
@@ -182,10 +243,36 @@ Task<Result<FileHandle>> FileOperations::get_write_handle(InodeId inode, FileHan
   co_return *open_file.second_handle;
 }
 
+Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, off_t source_offset,
+                                        fuse_file_info source, InodeId target_inode, off_t target_offset,
+                                        fuse_file_info target, size_t length, int) {
+  const auto inode_lock = state_.pages.record_locking_request(target_inode);
+  state_.truncation_guard.record_write(target_inode, request.get_caller().pid);
+  for (const InodeId inode : {source_inode, target_inode}) {
+    state_.cut_calls.end_call(inode, request.get_caller().pid);
+    co_await state_.truncations.wait_for_background(inode);
+  }
+  DCFS_CO_ASSIGN_OR_RETURN(const FileHandle write_handle,
+                           co_await get_write_handle(target_inode, target.fh, /*is_append=*/false));
+  const RangeCopy copy{source.fh, static_cast<uint64_t>(source_offset), write_handle,
+                       static_cast<uint64_t>(target_offset), length};
+  if (!should_copy_in_client(copy, state_.sizes.get_size(target_inode).value_or(0))) {
+    co_return Status(ErrorCode::kUnsupported, "the kernel copies this range itself");
+  }
+  const FileWriteOptions options{.must_clear_set_id = request.get_caller().uid != 0};
+  const Result<uint64_t> copied_length =
+      co_await copy_in_client(file_system_, copy, options, [&request] { return request.is_interrupted(); });
+  co_await state_.sizes.raise(target_inode);  // A copy that fails may have extended the file too.
+  DCFS_CO_RETURN_IF_ERROR(copied_length);
+  if (*copied_length > 0) state_.sizes.record_write(target_inode, copy.target_offset + *copied_length);
+  fuse_reply_write(request.release(), *copied_length);
+  co_return {};
+}
+
 // Stripes are written when their data is, so there is no space to set aside: allocation only extends the file.
 Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode, off_t offset, off_t length,
-                                      fuse_file_info file) {
-  truncations_.record_write(inode, file.fh, request.get_caller().pid, /*flags=*/0);
+                                      fuse_file_info) {
+  state_.truncation_guard.record_write(inode, request.get_caller().pid);
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if (mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) {
     co_return make_error(ErrorCode::kUnsupported, "fallocate mode {:#x} is not supported", mode);
@@ -194,49 +281,66 @@ Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode,
   proto::SetAttributes::Request changes;
   changes.set_inode_id(inode);
   changes.set_clear_set_id_bits(request.get_caller().uid != 0);
-  if (!(mode & FALLOC_FL_KEEP_SIZE)) {
-    changes.set_minimum_size(offset + length);
-    sizes_.record_write(inode, offset + length);
-  }
+  if (!(mode & FALLOC_FL_KEEP_SIZE)) changes.set_minimum_size(offset + length);
   if (mode & kZeroingModes) {
     changes.mutable_punch_hole()->set_begin(offset);
     changes.mutable_punch_hole()->set_end(offset + length);
-    co_await pages_.restore_copy(inode, offset);
-    co_await pages_.restore_copy(inode, offset + length);
   }
-  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.set_attributes(std::move(changes)));
-  if (mode & kZeroingModes) pages_.record_hole(inode, offset, offset + length);
+  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.set_attributes(changes));
+  // Otherwise the kernel would drop the pages beyond its size, even dirty ones.
+  co_await state_.sizes.raise(inode);
+  state_.sizes.record_write(inode, changes.minimum_size());
+  co_return {};
+}
+
+Task<Status> FileOperations::seek(Request& request, InodeId inode, off_t offset, int whence, fuse_file_info file) {
+  state_.cut_calls.end_call(inode, request.get_caller().pid);
+  co_await state_.truncations.wait_for_background(inode);
+  DCFS_CO_ASSIGN_OR_RETURN(const auto found, co_await file_system_.seek(file.fh, offset, whence == SEEK_HOLE));
+  if (found) {
+    fuse_reply_lseek(request.release(), static_cast<off_t>(*found));
+  } else {
+    request.reply_errno(ENXIO);
+  }
   co_return {};
 }
 
 Task<Status> FileOperations::sync(Request& request, InodeId inode, int, fuse_file_info file) {
-  file_system_.end_call(inode, request.get_caller().pid);
-  return sync_handles(file.fh);
+  state_.cut_calls.end_call(inode, request.get_caller().pid);
+  const auto inode_lock = state_.pages.record_locking_request(inode);
+  co_return co_await sync_handles(inode, file.fh);
 }
 
-Task<Status> FileOperations::sync_handles(FileHandle handle) {
+Task<Status> FileOperations::sync_handles(InodeId inode, FileHandle handle) {
+  co_await state_.truncations.wait_for_background(inode);
   const std::optional<FileHandle> second_handle = open_files_.at(handle).second_handle;
   DCFS_CO_RETURN_IF_ERROR(co_await file_system_.sync(handle));
   co_return second_handle ? co_await file_system_.sync(*second_handle) : Status();
 }
 
 Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_info file) {
-  file_system_.end_call(inode, request.get_caller().pid);
-  const Status sync_status = open_files_.at(file.fh).flags.is_writable ? co_await sync_handles(file.fh) : Status();
+  state_.cut_calls.end_call(inode, request.get_caller().pid);
+  // The locks must be released even if the request is cancelled.
+  const Future<Status> result;
+  open_files_.at(file.fh).flushes.spawn(
+      [this, inode, file, result]() -> Task<> { result.set(co_await sync_and_unlock(inode, file)); });
+  return result.wait();
+}
+
+Task<Status> FileOperations::sync_and_unlock(InodeId inode, fuse_file_info file) {
+  const Status sync_status =
+      open_files_.at(file.fh).flags.is_writable ? co_await sync_handles(inode, file.fh) : Status();
   const Status unlock_status = co_await locks_.release_process_locks(inode, file);
   co_return sync_status.is_ok() ? unlock_status : sync_status;
 }
 
 Task<Status> FileOperations::release(Request&, InodeId inode, fuse_file_info file) {
-  if (open_files_.at(file.fh).flags.is_writable) {
-    sizes_.end_use(inode, KernelSizeKeeper::Use::kWritableHandle);
-    truncations_.remove_writable_handle(inode, file.fh);
-    pages_.remove_handle(inode, file.fh);
-  }
+  co_await open_files_.at(file.fh).flushes.join();
+  if (open_files_.at(file.fh).flags.is_writable) state_.truncation_guard.remove_writable_handle(inode);
   const std::optional<FileHandle> second_handle = open_files_.extract(file.fh).mapped().second_handle;
   Status status = co_await locks_.release_open_file_locks(inode, file);
   for (const std::optional<FileHandle> handle : {second_handle, std::optional(file.fh)}) {
-    const Status close_status = handle ? co_await file_system_.close(*handle) : Status();
+    const Status close_status = handle ? co_await state_.cut_calls.close(*handle) : Status();
     if (status.is_ok()) status = close_status;
   }
   co_return status;

@@ -13,20 +13,17 @@ namespace dcfs::fuse {
 // The requests on open regular files.
 class FileOperations {
  public:
-  FileOperations(FileSystem& file_system, Channel& channel, LockOperations& locks, KernelSizeKeeper& sizes,
-                 TruncationGuard& truncations, MappedPages& pages)
-      : file_system_(file_system),
-        channel_(channel),
-        locks_(locks),
-        sizes_(sizes),
-        truncations_(truncations),
-        pages_(pages) {}
+  FileOperations(FileSystem& file_system, Channel& channel, LockOperations& locks, MountState& state)
+      : file_system_(file_system), channel_(channel), locks_(locks), state_(state) {}
 
   Task<Status> open(Request& request, InodeId inode, fuse_file_info file);
   Task<Status> create(Request& request, InodeId directory, std::string name, mode_t mode, fuse_file_info file);
   Task<Status> read(Request& request, InodeId inode, size_t length, off_t offset, fuse_file_info file);
   Task<Status> write(Request& request, InodeId inode, Channel::WritePayload payload, off_t offset, fuse_file_info file);
+  Task<Status> copy_range(Request& request, InodeId source_inode, off_t source_offset, fuse_file_info source,
+                          InodeId target_inode, off_t target_offset, fuse_file_info target, size_t length, int flags);
   Task<Status> allocate(Request& request, InodeId inode, int mode, off_t offset, off_t length, fuse_file_info file);
+  Task<Status> seek(Request& request, InodeId inode, off_t offset, int whence, fuse_file_info file);
   Task<Status> sync(Request& request, InodeId inode, int is_data_only, fuse_file_info file);
   // Each close of a descriptor.
   Task<Status> flush(Request& request, InodeId inode, fuse_file_info file);
@@ -36,19 +33,30 @@ class FileOperations {
  private:
   struct OpenFile {
     OpenFlags flags;
-    // A handle with the opposite of `flags.is_append`, for writes after F_SETFL.
+    // A handle with the opposite of `flags.is_append`, for F_SETFL and pwritev2().
     std::optional<FileHandle> second_handle;
     // The last append request, if its call will continue. The kernel runs one append call at a time on an inode.
     std::optional<Transfer> cut_append;
+    // The last request through O_APPEND, if it did not append and its call may continue.
+    std::optional<Transfer> cut_overwrite;
+    // The parts of an asynchronous call arrive together, and those of an append must run in that order.
+    Semaphore append_mutex{1};
+    uint64_t failed_append_count = 0;
+    Status last_append_error;
+    TaskScope flushes;
   };
 
   Task<Result<FileHandle>> open_inode(const Request& request, InodeId inode, int flags);
   Task<Result<CreatedFile>> open_existing_entry(const Request& request, InodeId directory, std::string name, int flags);
   // Sends the reply to OPEN, or to CREATE if `attributes` is set.
   Task<Status> finish_open(Request& request, InodeId inode, FileHandle handle, fuse_file_info file,
-                           const proto::Attributes* attributes);
+                           proto::Attributes* attributes);
+  // Sets or clears O_APPEND in the flags of `transfer`, as its call has.
+  Task<> resolve_append_flag(OpenFile& open_file, Transfer& transfer);
+  Task<Status> write_part(FileHandle handle, Transfer transfer, Channel::WritePayload payload);
   Task<Result<FileHandle>> get_write_handle(InodeId inode, FileHandle handle, bool is_append);
-  Task<Status> sync_handles(FileHandle handle);
+  Task<Status> sync_and_unlock(InodeId inode, fuse_file_info file);
+  Task<Status> sync_handles(InodeId inode, FileHandle handle);
   // Registers `transfer` in `unaligned_ends_` until the result is destroyed.
   auto register_end(const Transfer& transfer);
   Task<CallContinuation> begin_transfer(Transfer transfer);
@@ -56,9 +64,7 @@ class FileOperations {
   FileSystem& file_system_;
   Channel& channel_;
   LockOperations& locks_;
-  KernelSizeKeeper& sizes_;
-  TruncationGuard& truncations_;
-  MappedPages& pages_;
+  MountState& state_;
   // The kernel releases a handle only after its other requests have their replies.
   std::map<FileHandle, OpenFile> open_files_;
   Semaphore inspection_workers_{kMaxInspectionWorkerCount};
@@ -66,6 +72,7 @@ class FileOperations {
   // The requests in progress that end inside a block, by thread id, inode and end offset.
   std::multiset<std::tuple<uint64_t, InodeId, uint64_t>> unaligned_ends_;
   Condition unaligned_request_finished_;
+  TaskScope closes_;
 };
 
 }  // namespace dcfs::fuse

@@ -5,9 +5,11 @@
 #include <sys/sysmacros.h>
 
 #include <array>
+#include <atomic>
 #include <csignal>
 #include <fstream>
 
+#include "common/log.h"
 #include "fuse/request_server.h"
 
 namespace dcfs {
@@ -33,7 +35,10 @@ class StopEvent {
   StopEvent() {
     sem_init(&semaphore_, 0, 0);
     struct sigaction action{};
-    action.sa_handler = [](int) { notify(); };
+    action.sa_handler = [](int signal_number) {
+      signal_number_ = signal_number;
+      notify();
+    };
     action.sa_flags = SA_RESTART;
     for (size_t index = 0; index < kStopSignals.size(); ++index) {
       sigaction(kStopSignals[index], &action, &previous_actions_[index]);
@@ -49,12 +54,15 @@ class StopEvent {
 
   // Async-signal-safe.
   static void notify() { sem_post(&semaphore_); }
-  static void wait() {
+  // Returns the signal, or 0.
+  static int wait() {
     while (sem_wait(&semaphore_) != 0) DCFS_CHECK(errno == EINTR);
+    return signal_number_;
   }
 
  private:
   static inline sem_t semaphore_;
+  static inline std::atomic<int> signal_number_ = 0;
   std::array<struct sigaction, kStopSignals.size()> previous_actions_{};
 };
 
@@ -95,8 +103,11 @@ Status run_fuse_mount(EventLoop& loop, FileSystem& file_system, const MountOptio
     co_return {};
   }));
   raise_kernel_read_ahead(mount_point);
+  DCFS_LOG_INFO("process {} has mounted {}", getpid(), mount_point.string());
   if (options.on_mounted) options.on_mounted();
-  StopEvent::wait();
+  const int signal_number = StopEvent::wait();
+  DCFS_LOG_INFO("the mount at {} ends: {}", mount_point.string(),
+                signal_number == 0 ? "the kernel has closed the connection" : fmt::format("signal {}", signal_number));
   const Status status = loop.run_task([&] { return mount->stop(); });
   loop.run_function([&] { mount.reset(); });
   return status;

@@ -4,7 +4,7 @@
 
 #include <cstdio>
 
-#include "client/scope_exit.h"
+#include "fuse/thread_inspection.h"
 
 namespace dcfs::fuse {
 
@@ -39,27 +39,35 @@ NewInode make_new_inode(const Request& request, mode_t mode) {
 
 Task<Status> NamespaceOperations::reply_with_entry(Request& request, DirectoryNodes::Location location,
                                                    Task<Result<proto::Attributes>> operation) {
-  DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await operation);
+  DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, co_await operation);
   NodeId node = attributes.inode_id();
   if (S_ISDIR(attributes.mode())) node = nodes_.add_reference(node, location, request.get_caller().pid);
-  if (request.reply_entry(attributes, node)) {
-    sizes_.record_reply(attributes);
-  } else {
+  state_.sizes.prepare_reply(attributes);
+  state_.sizes.add_reference(node);
+  if (!request.reply_entry(attributes, node)) {
     nodes_.remove_references(node, 1);
+    state_.sizes.remove_references(node, 1);
   }
   co_return {};
 }
 
 Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std::string name) {
-  // The kernel asks again before it checks or reports any attribute. KernelSizeKeeper corrects the size that it keeps.
+  // The kernel asks again before it checks or reports any attribute.
   return reply_with_entry(request, {directory, name},
                           file_system_.lookup(nodes_.get_inode(directory), name, RemoteWrites::kIgnored));
 }
 
 Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, fuse_file_info) {
   nodes_.record_use(node, request.get_caller().pid);
-  DCFS_CO_ASSIGN_OR_RETURN(const auto attributes, co_await file_system_.get_attributes(nodes_.get_inode(node)));
-  co_await sizes_.raise_cached_size(attributes);
+  const InodeId inode = nodes_.get_inode(node);
+  // KernelNotifier::lower_size() asks only for the known size, and other clients wait for it.
+  const bool is_notifier = state_.sizes.get_size(inode) && is_own_thread(request.get_caller().pid);
+  if (!is_notifier) co_await state_.truncations.wait_for_background(inode);
+  DCFS_CO_ASSIGN_OR_RETURN(auto attributes, co_await file_system_.get_attributes(
+                                                inode, is_notifier ? RemoteWrites::kIgnored : RemoteWrites::kIncluded));
+  // The caller gets the size even if the kernel discards the reply, and may then touch a mapping up to it.
+  if (!is_notifier) co_await state_.sizes.raise(inode);
+  state_.sizes.prepare_reply(attributes);
   request.reply_attributes(attributes);
   co_return {};
 }
@@ -70,8 +78,12 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
     return field_mask & now_flag ? Executor::get_current().get_wall_time() : convert_to_nanoseconds(time);
   };
   const InodeId inode = nodes_.get_inode(node);
-  DCFS_CO_RETURN_IF_ERROR(truncations_.check_attribute_change(inode, request.get_caller().pid,
-                                                              field_mask & FUSE_SET_ATTR_SIZE ? file.fh : 0));
+  const Status guard_status = state_.truncation_guard.check_attribute_change(
+      inode, request.get_caller().pid, (field_mask & FUSE_SET_ATTR_SIZE) && file.fh != 0);
+  if (!guard_status.is_ok()) {
+    state_.sizes.record_failed_write(inode);
+    co_return guard_status;
+  }
   proto::SetAttributes::Request changes;
   changes.set_inode_id(inode);
   if (field_mask & FUSE_SET_ATTR_MODE) changes.set_permissions(values.st_mode & ALLPERMS);
@@ -82,18 +94,13 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
     changes.set_access_time_ns(get_time_value(values.st_atim, FUSE_SET_ATTR_ATIME_NOW));
   if (field_mask & FUSE_SET_ATTR_MTIME)
     changes.set_modification_time_ns(get_time_value(values.st_mtim, FUSE_SET_ATTR_MTIME_NOW));
-  file_system_.end_call(inode, request.get_caller().pid);
+  state_.cut_calls.end_call(inode, request.get_caller().pid);
   // The kernel asks for this itself only if the mode that it saw last has the bits.
   changes.set_clear_set_id_bits(changes.has_size() && request.get_caller().uid != 0);
-  const bool is_truncation = changes.has_size();
-  if (is_truncation) co_await pages_.restore_copy(inode, changes.size());
-  if (is_truncation) sizes_.begin_use(inode, KernelSizeKeeper::Use::kTruncation);
-  const client::ScopeExit end_truncation([this, inode, is_truncation] {
-    if (is_truncation) sizes_.end_use(inode, KernelSizeKeeper::Use::kTruncation);
-  });
-  DCFS_CO_ASSIGN_OR_RETURN(const auto attributes, co_await file_system_.set_attributes(std::move(changes)));
-  if (is_truncation) sizes_.record_truncation(inode, values.st_size);
-  sizes_.record_reply(attributes);
+  DCFS_CO_ASSIGN_OR_RETURN(auto attributes, co_await (changes.has_size() ? state_.truncations.truncate(changes)
+                                                                         : file_system_.set_attributes(changes)));
+  co_await state_.sizes.wait_for_notifications(inode);
+  state_.sizes.prepare_unconditional_reply(attributes);
   request.reply_attributes(attributes);
   co_return {};
 }
@@ -166,7 +173,7 @@ Task<Status> NamespaceOperations::rename(Request& request, NodeId source_directo
 Task<Status> NamespaceOperations::get_extended_attribute(Request& request, NodeId node, std::string name,
                                                          size_t capacity) {
   DCFS_CO_RETURN_IF_ERROR(check_attribute_name(name));
-  truncations_.record_attribute_read(nodes_.get_inode(node), request.get_caller().pid, name);
+  state_.truncation_guard.record_attribute_read(nodes_.get_inode(node), request.get_caller().pid, name);
   DCFS_CO_ASSIGN_OR_RETURN(const std::string value,
                            co_await file_system_.get_extended_attribute(nodes_.get_inode(node), std::move(name)));
   reply_with_attribute_value(request, value, capacity);

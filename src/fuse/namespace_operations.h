@@ -2,9 +2,7 @@
 
 #include "client/file_system.h"
 #include "fuse/directory_nodes.h"
-#include "fuse/kernel_size_keeper.h"
-#include "fuse/mapped_pages.h"
-#include "fuse/truncation_guard.h"
+#include "fuse/mount_state.h"
 
 namespace dcfs::fuse {
 
@@ -14,9 +12,8 @@ namespace dcfs::fuse {
 // the reply unless the function has replied. kStaleInode becomes ESTALE, on which the kernel resolves the path again.
 class NamespaceOperations {
  public:
-  NamespaceOperations(FileSystem& file_system, KernelSizeKeeper& sizes, TruncationGuard& truncations,
-                      MappedPages& pages, DirectoryNodes& nodes)
-      : file_system_(file_system), sizes_(sizes), truncations_(truncations), pages_(pages), nodes_(nodes) {}
+  NamespaceOperations(FileSystem& file_system, MountState& state, DirectoryNodes& nodes)
+      : file_system_(file_system), state_(state), nodes_(nodes) {}
 
   Task<Status> lookup(Request& request, NodeId directory, std::string name);
   Task<Status> get_attributes(Request& request, NodeId node, fuse_file_info file);
@@ -44,9 +41,7 @@ class NamespaceOperations {
                                 Task<Result<proto::Attributes>> operation);
 
   FileSystem& file_system_;
-  KernelSizeKeeper& sizes_;
-  TruncationGuard& truncations_;
-  MappedPages& pages_;
+  MountState& state_;
   DirectoryNodes& nodes_;
 };
 

@@ -2,8 +2,6 @@
 
 #include <type_traits>
 
-#include "common/log.h"
-
 namespace dcfs::fuse {
 
 namespace {
@@ -11,9 +9,6 @@ namespace {
 // After receiving this much, the operations and the network get their turn.
 constexpr size_t kMaxBatchBytes = kMiB;
 constexpr size_t kMaxBatchRequestCount = 32;
-// One system call is a series of requests, two per path component. Polling this long for the next one costs less CPU
-// than sleeping and being woken, and cuts the latency to a third (journal/fuse.md).
-constexpr Duration kPollPeriod = 50us;
 // Lets the requests in progress at an unmount finish. The last closes are among them.
 constexpr Duration kDrainTimeout = 2s;
 
@@ -40,14 +35,6 @@ Group& unwrap_group(std::optional<Group>& group) {
   return *group;
 }
 
-template <typename Group, typename Operation, typename... Arguments>
-Task<> run_operation(Request request, Group& group, Operation operation, Arguments... arguments) {
-  const Status status = co_await (group.*operation)(request, std::move(arguments)...);
-  // The application sees only the errno, which says little for this one.
-  if (status.to_errno() == EIO) DCFS_LOG_WARNING("a request failed: {}", status.to_string());
-  if (!request.has_reply()) request.reply_errno(status.to_errno());
-}
-
 RequestServer& get_server(fuse_req_t request) { return *static_cast<RequestServer*>(Channel::get_context(request)); }
 
 }  // namespace
@@ -57,10 +44,10 @@ Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_sys
                                                             const std::string& fuse_options) {
   std::unique_ptr<RequestServer> server(new RequestServer(file_system));
   DCFS_ASSIGN_OR_RETURN(server->channel_, Channel::mount(mount_point, fuse_options, make_callbacks(), server.get()));
-  server->sizes_.emplace(*server->channel_);
-  server->names_.emplace(file_system, *server->sizes_, server->truncations_, server->pages_, server->nodes_);
-  server->files_.emplace(file_system, *server->channel_, server->locks_, *server->sizes_, server->truncations_,
-                         server->pages_);
+  DCFS_ASSIGN_OR_RETURN(auto threads, NotifierThreads::create(server->channel_->get_descriptor()));
+  MountState& state = server->state_.emplace(file_system, *server->channel_, std::move(threads), mount_point);
+  server->names_.emplace(file_system, state, server->nodes_);
+  server->files_.emplace(file_system, *server->channel_, server->locks_, state);
   return server;
 }
 
@@ -83,14 +70,12 @@ Task<Status> RequestServer::receive_requests() {
   DescriptorWatcher watcher(channel_->get_descriptor());
   size_t batch_bytes = 0;
   size_t batch_request_count = 0;
-  TimePoint poll_deadline = TimePoint::min();
   while (true) {
     const Result<size_t> size = channel_->dispatch_request();
     if (!size.is_ok()) co_return size.get_code() == ErrorCode::kNotFound ? Status() : size.get_status();
-    if (*size > 0) poll_deadline = get_time() + kPollPeriod;
     batch_bytes += *size;
     if (*size > 0 && batch_bytes < kMaxBatchBytes && ++batch_request_count < kMaxBatchRequestCount) continue;
-    co_await (*size == 0 && get_time() >= poll_deadline ? watcher.wait_readable() : yield_now());
+    co_await (*size == 0 ? watcher.wait_readable() : yield_now());
     batch_bytes = batch_request_count = 0;
     // Meanwhile requests wait in the kernel, where a write's data stays in the application's own memory.
     co_await file_system_.wait_for_write_admission();
@@ -100,8 +85,9 @@ Task<Status> RequestServer::receive_requests() {
 template <auto kGroup, auto kOperation, typename... Arguments>
 void RequestServer::start_operation(fuse_req_t request, Arguments... arguments) {
   RequestServer& server = get_server(request);
-  server.operations_.spawn(
-      run_operation(Request(request), unwrap_group(server.*kGroup), kOperation, copy_argument(arguments)...));
+  server.operations_.start(request, [&](Request& started) {
+    return (unwrap_group(server.*kGroup).*kOperation)(started, copy_argument(arguments)...);
+  });
 }
 
 template <auto kGroup, auto kOperation, typename... Arguments>
@@ -119,7 +105,7 @@ fuse_lowlevel_ops RequestServer::make_callbacks() {
   callbacks.forget = [](fuse_req_t request, NodeId node, uint64_t count) {
     RequestServer& server = get_server(request);
     server.nodes_.remove_references(node, count);
-    server.sizes_->forget_inode(node);
+    if (server.state_->sizes.remove_references(node, count)) server.file_system_.forget_pages(node);
     fuse_reply_none(request);
   };
   callbacks.getattr = start_operation<kNames, &NamespaceOperations::get_attributes>;
@@ -154,15 +140,18 @@ fuse_lowlevel_ops RequestServer::make_callbacks() {
   callbacks.open = start_operation<kFiles, &FileOperations::open>;
   callbacks.create = start_directory_operation<kFiles, &FileOperations::create>;
   callbacks.read = start_operation<kFiles, &FileOperations::read>;
+  callbacks.copy_file_range = start_operation<kFiles, &FileOperations::copy_range>;
   callbacks.fallocate = start_operation<kFiles, &FileOperations::allocate>;
+  callbacks.lseek = start_operation<kFiles, &FileOperations::seek>;
   callbacks.fsync = start_operation<kFiles, &FileOperations::sync>;
   callbacks.flush = start_operation<kFiles, &FileOperations::flush>;
   callbacks.release = start_operation<kFiles, &FileOperations::release>;
   callbacks.write = [](fuse_req_t request, InodeId inode, const char* data, size_t size, off_t offset,
                        fuse_file_info* file) {
     RequestServer& server = get_server(request);
-    server.operations_.spawn(run_operation(Request(request), *server.files_, &FileOperations::write, inode,
-                                           server.channel_->take_write_payload(data, size), offset, *file));
+    server.operations_.start(request, [&](Request& started) {
+      return server.files_->write(started, inode, server.channel_->take_write_payload(data, size), offset, *file);
+    });
   };
   return callbacks;
 }

@@ -2,6 +2,7 @@
 
 #include "fuse/directory_operations.h"
 #include "fuse/file_operations.h"
+#include "fuse/running_operations.h"
 #include "runtime/event_loop.h"
 
 namespace dcfs::fuse {
@@ -19,7 +20,7 @@ class RequestServer {
 
  private:
   explicit RequestServer(FileSystem& file_system)
-      : file_system_(file_system), pages_(file_system), directories_(file_system), locks_(file_system) {}
+      : file_system_(file_system), directories_(file_system), locks_(file_system) {}
 
   static fuse_lowlevel_ops make_callbacks();
   // Starts `kOperation`, a function of the member `kGroup`, with copies of a callback's arguments.
@@ -32,16 +33,14 @@ class RequestServer {
 
   FileSystem& file_system_;
   std::unique_ptr<Channel> channel_;
-  std::optional<KernelSizeKeeper> sizes_;
-  TruncationGuard truncations_;
-  MappedPages pages_;
+  std::optional<MountState> state_;
   DirectoryNodes nodes_;
   std::optional<NamespaceOperations> names_;
   DirectoryOperations directories_;
   LockOperations locks_;
   std::optional<FileOperations> files_;
   Future<Status> outcome_;
-  TaskScope operations_;
+  RunningOperations operations_;
 };
 
 }  // namespace dcfs::fuse

@@ -17,6 +17,7 @@ namespace {
 
 // Every field that is needed is within this many bytes of the start of its file.
 constexpr size_t kMaxTextSize = 2048;
+constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
 
 struct CallSignature {
   int64_t number;
@@ -68,6 +69,28 @@ ThreadStatus get_thread_status(uint64_t thread_id) {
   return {kRunnable, std::chrono::nanoseconds(parse_decimal(read_thread_file(thread_id, "schedstat").c_str()))};
 }
 
+bool is_thread_killed(uint64_t thread_id) {
+  const std::string status = read_thread_file(thread_id, "status");
+  const auto get_mask = [&](std::string_view label) {
+    const char* field = find_field(status, label);
+    return field == nullptr ? 0 : std::strtoull(field, nullptr, 16);
+  };
+  // The kernel turns a fatal signal into a SIGKILL for each thread. The signal itself stays pending during the exit.
+  const uint64_t unhandled_signals = get_mask("\nShdPnd:") & ~(get_mask("\nSigBlk:") | get_mask("\nSigCgt:"));
+  return (get_mask("\nSigPnd:") >> (SIGKILL - 1) & 1) != 0 ||
+         (unhandled_signals != 0 && get_thread_status(thread_id).state == ThreadStatus::State::kExited);
+}
+
+bool is_waiting_for_page(uint64_t thread_id) {
+  const auto is_blocked = [&] { return get_thread_status(thread_id).state == ThreadStatus::State::kUninterruptible; };
+  if (!is_blocked()) return false;
+  const std::string function = read_thread_file(thread_id, "wchan");
+  if (function.size() <= 1) return is_blocked();
+  return function.find("folio") != std::string::npos || function.find("page") != std::string::npos;
+}
+
+bool is_own_thread(uint64_t thread_id) { return ::tgkill(::getpid(), static_cast<pid_t>(thread_id), 0) == 0; }
+
 std::optional<uint64_t> get_file_size_limit(uint64_t thread_id) {
   const std::string limits = read_thread_file(thread_id, "limits");
   const char* field = find_field(limits, "Max file size");
@@ -96,7 +119,8 @@ Result<TransferCall> get_transfer_call(uint64_t thread_id) {
                       .address = registers[1],
                       .count = signature->is_vectored ? static_cast<uint32_t>(registers[2]) : registers[2],
                       .offset = has_offset ? std::optional(registers[3]) : std::nullopt,
-                      .has_append_flag = signature->has_flags && (registers[5] & RWF_APPEND) != 0};
+                      .has_append_flag = signature->has_flags && (registers[5] & RWF_APPEND) != 0,
+                      .has_no_append_flag = signature->has_flags && (registers[5] & kNoAppendFlag) != 0};
 }
 
 std::optional<std::vector<iovec>> get_call_segments(uint64_t thread_id, const TransferCall& call) {

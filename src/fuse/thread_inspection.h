@@ -5,15 +5,29 @@
 #include <optional>
 #include <vector>
 
-#include "client/call_continuation.h"
 #include "common/ids.h"
 #include "common/status.h"
+#include "common/units.h"
 
 // What /proc tells about the thread that has issued a request.
 namespace dcfs::fuse {
 
+// The scheduler's view of a thread.
+struct ThreadStatus {
+  enum class State : uint8_t { kRunnable, kUninterruptible, kSleeping, kExited };
+
+  State state = State::kSleeping;
+  Duration cpu_time{};
+};
+
 // Needs no access rights and takes no lock of the thread. A thread that /proc hides counts as sleeping.
 ThreadStatus get_thread_status(uint64_t thread_id);
+
+// True if a fatal signal is pending, or has made the thread begin to exit.
+bool is_thread_killed(uint64_t thread_id);
+bool is_own_thread(uint64_t thread_id);
+// For a thread of this process. On a kernel without symbols, every uninterruptible sleep counts.
+bool is_waiting_for_page(uint64_t thread_id);
 
 // Returns RLIMIT_FSIZE, if there is one.
 std::optional<uint64_t> get_file_size_limit(uint64_t thread_id);
@@ -24,9 +38,10 @@ struct TransferCall {
   bool is_vectored = false;
   int descriptor = -1;
   uint64_t address = 0;
-  uint64_t count = 0;              // Of bytes, or of vectors.
-  std::optional<uint64_t> offset;  // Unset for the file position.
-  bool has_append_flag = false;    // RWF_APPEND
+  uint64_t count = 0;               // Of bytes, or of vectors.
+  std::optional<uint64_t> offset;   // Unset for the file position.
+  bool has_append_flag = false;     // RWF_APPEND
+  bool has_no_append_flag = false;  // RWF_NOAPPEND
 };
 
 // The functions below need the right to trace the thread. They block while it replaces its program, and those that

@@ -80,14 +80,14 @@ Result<size_t> File::read_parts(std::span<uint8_t> buffer, uint64_t offset) {
 Result<uint64_t> File::write_at(std::span<const uint8_t> data, int64_t offset) {
   if (!is_writable()) return Status(ErrorCode::kBadHandle, "the file is not open for writing");
   DCFS_RETURN_IF_ERROR(check_range(offset, data.size()));
-  const CallContinuation call{.must_clear_set_id = !connection_->get_identity().is_root()};
+  const FileWriteOptions options{.must_clear_set_id = !connection_->get_identity().is_root()};
   uint64_t position = offset;
   while (!data.empty()) {
     const size_t length =
         flags_ & O_APPEND ? std::min(data.size(), kMaxAppendPartSize) : get_part_size(position, data.size());
     Buffer part = Buffer::copy_from(data.first(length));
     DCFS_ASSIGN_OR_RETURN(const uint64_t written_offset, connection_->run_task([&](FileSystem& file_system) {
-      return file_system.write(opened_.handle, position, std::move(part), call);
+      return file_system.write(opened_.handle, position, std::move(part), options);
     }));
     position = written_offset + length;
     data = data.subspan(length);

@@ -8,29 +8,6 @@
 namespace dcfs::manager {
 namespace {
 
-// How long a new leader waits for the slot reports, without which it would plan a rebuild as if groups were equal.
-constexpr Duration kMaxReportWait = 1s;
-// Servers take turns with their full reports. All at once, they would delay heartbeats beyond the down timeout.
-constexpr size_t kMaxReportingSlotCount = 65536;
-
-proto::Heartbeat::Request copy_without_slots(const proto::Heartbeat::Request& heartbeat) {
-  proto::Heartbeat::Request copy;
-  *copy.mutable_server() = heartbeat.server();
-  copy.set_incarnation(heartbeat.incarnation());
-  copy.set_unanswered_count(heartbeat.unanswered_count());
-  for (const proto::DriveReport& report : heartbeat.drives()) {
-    proto::DriveReport& drive = *copy.add_drives();
-    drive.set_index(report.index());
-    drive.set_format_id(report.format_id());
-    drive.set_failure(report.failure());
-    drive.set_capacity_bytes(report.capacity_bytes());
-    drive.set_used_bytes(report.used_bytes());
-    *drive.mutable_read_bytes() = report.read_bytes();
-    *drive.mutable_written_bytes() = report.written_bytes();
-  }
-  return copy;
-}
-
 proto::GetClusterStatus::Code describe_code(GroupMonitor::Shape shape, uint64_t stripe_count) {
   proto::GetClusterStatus::Code code;
   code.set_data_count(shape.width - shape.parity_count);
@@ -43,14 +20,14 @@ proto::GetClusterStatus::Code describe_code(GroupMonitor::Shape shape, uint64_t 
 
 Controller::Controller(ManagerState& state, TaskSink& sink)
     : state_(state),
-      start_time_(get_time()),
       topology_(compute_topology(state)),
-      space_(state, topology_),
-      membership_(state, topology_, space_),
       monitor_(state, [this](GroupId group) { planner_.observe_group(group); }),
+      space_(state, topology_, monitor_),
+      membership_(state, topology_, space_),
       planner_(get_view(), sink),
       maintainer_(get_view()),
-      rebalancer_(get_view()) {
+      rebalancer_(get_view()),
+      reports_(state) {
   table_.set_drives(topology_.drives);
   state_.set_listener([this](const proto::StateChange& change) { observe_change(change); });
 }
@@ -65,10 +42,11 @@ void Controller::observe_change(const proto::StateChange& change) {
     rebalancer_.observe_topology();
   }
   monitor_.observe_change(change);
+  reports_.observe_change(change);
 }
 
 Result<bool> Controller::admit_heartbeat(const proto::Heartbeat::Request& heartbeat) {
-  return membership_.observe_heartbeat(copy_without_slots(heartbeat));
+  return membership_.observe_heartbeat(heartbeat);
 }
 
 Result<proto::Heartbeat::Response> Controller::answer_heartbeat(const proto::Heartbeat::Request& heartbeat) {
@@ -77,37 +55,52 @@ Result<proto::Heartbeat::Response> Controller::answer_heartbeat(const proto::Hea
   if (server == nullptr || server->state.incarnation() != heartbeat.incarnation()) {
     return make_error(ErrorCode::kAlreadyExists, "another process has registered with server id {}", id);
   }
-  ReportProgress& progress = reports_[id];
-  if (progress.incarnation != heartbeat.incarnation()) {
-    progress = {.incarnation = heartbeat.incarnation()};
+  if (reports_.start_reports(id)) {
     // What a failed drive held stays known, to count the stripes that are lost with it.
     for (const DriveId drive : server->drives) {
       if (state_.get_drive(drive).state.failure().empty()) monitor_.forget_usage(drive);
     }
   }
-  // One that timed out can still arrive, and would replace newer slot reports that are never sent again.
-  if (heartbeat.sequence() < progress.sequence) {
-    return make_error(ErrorCode::kStaleVersion, "heartbeat {} of server {} arrived after heartbeat {}",
-                      heartbeat.sequence(), id, progress.sequence);
-  }
-  progress.sequence = heartbeat.sequence();
-  if (progress.report_id == 0 && can_start_report()) progress.report_id = get_random()() | 1;
-  const bool has_current_slots = progress.report_id != 0 && heartbeat.report_id() == progress.report_id;
   for (const proto::DriveReport& report : heartbeat.drives()) {
-    const std::optional<DriveId> drive = membership_.find_drive(id, report);
+    const std::optional<DriveId> drive = membership_.find_drive(id, report.format_id());
     if (!drive || !report.failure().empty()) continue;
     space_.observe_drive(*drive, report.used_bytes());
     planner_.observe_bandwidth(*drive, report.bandwidth());
-    if (!has_current_slots) continue;
-    for (const proto::SlotUsage& usage : report.slots()) monitor_.observe_usage(*drive, usage);
   }
-  progress.is_complete |= has_current_slots && heartbeat.completed_report_id() == progress.report_id;
+  for (const proto::TaskProgress& progress : heartbeat.started_tasks()) planner_.observe_progress(progress);
 
   proto::Heartbeat::Response response;
   response.set_map_epoch(state_.get_map().get_epoch());
-  response.set_report_id(progress.report_id);
+  response.set_report_id(reports_.get_report_id(id));
   membership_.request_reformats(heartbeat, std::bind_front(&Controller::can_spare_failed_drive, this), response);
   return response;
+}
+
+void Controller::observe_slow_drive(DriveId drive) {
+  if (drive > 0 && drive <= state_.get_drive_count() && state_.get_drive(drive).is_up())
+    slow_report_times_[drive] = get_time();
+}
+
+Result<proto::ReportSlots::Response> Controller::observe_slots(const proto::ReportSlots::Request& report) {
+  DCFS_ASSIGN_OR_RETURN(proto::ReportSlots::Response response, reports_.admit_report(report));
+  for (const proto::ReportSlots::Drive& entry : report.drives()) {
+    const std::optional<DriveId> drive = membership_.find_drive(report.server_id(), entry.format_id());
+    if (!drive) continue;
+    for (const proto::SlotUsage& usage : entry.slots()) monitor_.observe_usage(*drive, usage);
+  }
+  return response;
+}
+
+void Controller::observe_dispatch_failure(proto::GroupTaskResult result) {
+  const ManagerState::Group& group = state_.get_group(result.group_id());
+  if (!group.has_task()) return;
+  const ServerId worker = state_.get_drive(group.record->task_destinations(0).drive_id()).record->server_id();
+  const proto::Heartbeat::Request* heartbeat = membership_.find_heartbeat(worker);
+  const auto is_this_task = [&](const proto::TaskProgress& progress) {
+    return progress.group_id() == result.group_id() && progress.task_id() == result.task_id();
+  };
+  if (heartbeat == nullptr || std::ranges::none_of(heartbeat->started_tasks(), is_this_task))
+    observe_result(std::move(result));
 }
 
 void Controller::observe_audit(const GroupAudit& audit) {
@@ -118,14 +111,15 @@ void Controller::observe_audit(const GroupAudit& audit) {
 // A failed drive keeps its pieces until its slots are rebuilt, unless it is the only possible destination for them.
 bool Controller::can_spare_failed_drive(GroupId group) const {
   const GroupAssessment& assessment = monitor_.get_assessment(group);
-  const SlotMask doubtful_slots =
+  const SlotMask incomplete_slots =
       assessment.unreachable_slots | assessment.unreconciled_slots | assessment.damaged_slots;
-  return planner_.is_blocked(group) && monitor_.is_current() && assessment.stripes.unavailable == 0 &&
-         std::cmp_less_equal(std::popcount(doubtful_slots), assessment.parity_count);
+  return planner_.is_blocked(group) && monitor_.is_current() && reports_.are_losses_reported() &&
+         !monitor_.has_loss_backlog() && assessment.stripes.unavailable == 0 &&
+         std::cmp_less_equal(std::popcount(incomplete_slots), assessment.parity_count);
 }
 
 Status Controller::request_mode(const proto::SetServiceMode::Request& request, bool is_metadata_redundant) {
-  if (!are_reports_complete() || !assess_groups()) {
+  if (!reports_.are_reports_complete() || !reports_.are_losses_reported() || !assess_groups()) {
     return {ErrorCode::kUnavailable, "the manager's leader does not have the reports of all servers yet"};
   }
   DCFS_ASSIGN_OR_RETURN(const ModeChange change, check_mode_request(get_view(), request, is_metadata_redundant));
@@ -133,59 +127,50 @@ Status Controller::request_mode(const proto::SetServiceMode::Request& request, b
   return {};
 }
 
-bool Controller::can_start_report() const {
-  size_t slot_count = 0;
-  for (const auto& [id, progress] : reports_) {
-    if (progress.report_id == 0 || progress.is_complete) continue;
-    for (const DriveId drive : state_.find_server(id)->drives) {
-      if (state_.get_drive(drive).is_up()) slot_count += state_.get_drive(drive).groups.size();
-    }
-  }
-  return slot_count < kMaxReportingSlotCount;
-}
-
-bool Controller::are_reports_complete() const {
-  return std::ranges::all_of(state_.get_servers(), [&](const auto& entry) {
-    const auto& [id, server] = entry;
-    const auto progress = reports_.find(id);
-    return server.record->state() != proto::UP || (progress != reports_.end() && progress->second.is_complete &&
-                                                   progress->second.incarnation == server.state.incarnation());
-  });
+bool Controller::are_counts_exact() const {
+  return !monitor_.has_backlog() && monitor_.get_totals().unaudited_group_count == 0 &&
+         reports_.are_reports_complete() && reports_.are_losses_reported();
 }
 
 bool Controller::assess_groups() {
-  // Each group would otherwise be assessed once for every member's turn.
-  monitor_.set_defers_reports(std::ranges::any_of(reports_, [&](const auto& entry) {
-    return entry.second.report_id == 0 && state_.find_server(entry.first)->record->state() == proto::UP;
-  }));
+  // Each group would otherwise be assessed once for every member's first report.
+  monitor_.set_defers_reports(!reports_.are_reports_complete());
   monitor_.assess_changed_groups();
   const uint64_t lost_bytes = monitor_.get_totals().lost_bytes;
   peak_lost_bytes_ = lost_bytes == 0 ? 0 : std::max(peak_lost_bytes_, lost_bytes);
   return monitor_.is_current();
 }
 
-bool Controller::can_plan_groups() const {
-  return state_.get_cluster().is_initialized() &&
-         (get_time() >= start_time_ + kMaxReportWait || are_reports_complete());
+// A server that does not report is soon down, or else too slow to wait for.
+RebuildPlanner::UsageState Controller::get_usage_state() {
+  if (!reports_.are_losses_reported() || monitor_.has_loss_backlog()) {
+    report_wait_time_ = report_wait_time_.value_or(get_time());
+    const bool has_timed_out = get_time() >= *report_wait_time_ + state_.get_settings().down_timeout;
+    return has_timed_out ? RebuildPlanner::UsageState::kSufficient : RebuildPlanner::UsageState::kAwaited;
+  }
+  report_wait_time_.reset();
+  return reports_.are_reports_complete() && !monitor_.has_backlog() ? RebuildPlanner::UsageState::kComplete
+                                                                    : RebuildPlanner::UsageState::kSufficient;
 }
 
 void Controller::plan_groups(StateUpdate& update) {
-  if (!assess_groups() || !can_plan_groups()) return;
-  planner_.plan_changes(update);
+  if (!assess_groups() || !state_.get_cluster().is_initialized()) return;
+  const RebuildPlanner::UsageState usage_state = get_usage_state();
+  planner_.plan_changes(usage_state, update);
   for (const GroupId group : std::exchange(cleared_groups_, {})) {
     const GroupAssessment& assessment = monitor_.get_assessment(group);
     if (update.has_group(group) || !assessment.is_audited || assessment.stripes.unavailable > 0) continue;
     release_unlisted_slots(state_, state_.get_group(group), update);
   }
-  const bool is_quiet = !planner_.is_rebuilding() && are_reports_complete();
+  const bool is_quiet = !planner_.is_rebuilding() && usage_state == RebuildPlanner::UsageState::kComplete;
   maintainer_.plan_changes(rebalancer_.is_balanced(), is_quiet, update);
-  if (is_quiet && !maintainer_.is_filling()) rebalancer_.plan_changes(update);
+  if (is_quiet && !maintainer_.is_filling()) rebalancer_.plan_changes(reports_.has_backlog(), update);
 }
 
 TimePoint Controller::get_next_deadline() const {
   if (monitor_.has_backlog()) return get_time();
   const TimePoint deadline = membership_.get_detector().get_next_deadline();
-  if (!can_plan_groups()) return deadline;
+  if (!state_.get_cluster().is_initialized()) return deadline;
   return std::min({deadline, planner_.get_next_deadline(), maintainer_.get_next_deadline()});
 }
 
@@ -195,17 +180,42 @@ bool Controller::accepts_writes() const {
          std::ranges::any_of(shapes, [](const auto& entry) { return entry.second.writable_count > 0; });
 }
 
-proto::GetClusterStatus::Response Controller::describe_cluster() const {
+bool Controller::is_drive_slow(DriveId drive) const {
+  constexpr Duration kSlowReportLifetime = 10s;
+  const auto report = slow_report_times_.find(drive);
+  return (report != slow_report_times_.end() && get_time() < report->second + kSlowReportLifetime) ||
+         planner_.avoids_slow_drive(drive);
+}
+
+bool Controller::holds_unavailable_stripes(const ManagerState::Server& server) const {
+  const auto is_unavailable = [&](GroupId group) { return monitor_.get_assessment(group).stripes.unavailable > 0; };
+  return monitor_.get_totals().stripes.unavailable > 0 && std::ranges::any_of(server.drives, [&](DriveId drive) {
+           return std::ranges::any_of(state_.get_drive(drive).groups, is_unavailable);
+         });
+}
+
+proto::GetClusterStatus::Response Controller::describe_cluster() {
   const GroupMonitor::Totals& totals = monitor_.get_totals();
   proto::GetClusterStatus::Response status;
-  status.set_health(monitor_.get_worst_health());
-  status.set_accepts_writes(accepts_writes());
+  const bool are_losses_counted = reports_.are_losses_reported() && !monitor_.has_loss_backlog();
+  status.set_is_counting_stripes(!are_losses_counted || !reports_.are_reports_complete());
+  status.set_health(monitor_.get_worst_health(/*assumes_full_groups=*/!are_losses_counted));
+  // An unreported slot may have damaged pieces.
+  if (status.is_counting_stripes()) status.set_health(std::max(status.health(), proto::GetClusterStatus::DEGRADED));
+  if (const auto capacity = space_.get_capacity(); capacity.is_ok()) {
+    status.set_usable_bytes(capacity->total_bytes());
+    status.set_available_bytes(capacity->available_bytes());
+    status.set_is_full(space_.is_full());
+  }
+  status.set_fill_limit(topology_.fill_limit);
+  status.set_accepts_writes(accepts_writes() && !status.is_full());
   status.set_map_epoch(state_.get_map().get_epoch());
   status.set_raw_bytes(topology_.capacity_bytes);
   status.set_stripe_count(totals.stripes.total);
   status.set_one_piece_lost_count(totals.stripes.one_piece_lost);
   status.set_two_pieces_lost_count(totals.stripes.two_pieces_lost);
   status.set_unavailable_count(totals.stripes.unavailable);
+  status.set_deferred_stripe_count(totals.deferred_stripe_count);
   status.set_is_rebuild_active(planner_.is_rebuilding());
   status.set_rebuild_remaining_bytes(totals.lost_bytes);
   status.set_rebuild_total_bytes(peak_lost_bytes_);
@@ -220,8 +230,18 @@ proto::GetClusterStatus::Response Controller::describe_cluster() const {
   for (const auto& [shape, counts] : totals.shapes) {
     if (counts.stripe_count > 0) *status.add_stored_codes() = describe_code(shape, counts.stripe_count);
   }
-  for (const auto& [id, server] : state_.get_servers()) *status.add_servers() = describe_server(server);
+  for (const auto& [id, server] : state_.get_servers()) {
+    *status.add_servers() = describe_server(server);
+    if (server.record->state() != proto::UP && server.record->mode() != proto::REMOVED &&
+        holds_unavailable_stripes(server)) {
+      status.add_servers_needed_for_unavailable_stripes(id);
+    }
+  }
   for (const placement::DriveProperties& drive : topology_.drives) {
+    // Any of its pieces may be corrupt.
+    if (state_.get_drive(drive.id).record->needs_scrub() && state_.get_drive(drive.id).is_up()) {
+      status.set_health(std::max(status.health(), proto::GetClusterStatus::DEGRADED));
+    }
     if (drive.capacity_bytes == 0) continue;
     status.set_used_raw_bytes(status.used_raw_bytes() + space_.get_used_bytes(drive.id).value_or(0));
   }
@@ -238,12 +258,20 @@ proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::
     if (!is_new && entry.failure().empty()) continue;
     entry.set_state(drive.record->state());
     entry.set_failure(drive.state.failure());
+    entry.set_path(drive.record->path());
+    entry.set_corrupt_piece_count(drive.state.corrupt_piece_count());
+    entry.set_needs_scrub(drive.record->needs_scrub());
+    entry.set_is_on_probation(drive.state.is_on_probation());
+    entry.set_is_slow(drive.is_up() && is_drive_slow(id));
     entry.set_mode(drive.record->mode());
     entry.set_group_count(drive.groups.size());
     entry.set_capacity_bytes(drive.record->capacity_bytes());
     entry.set_used_bytes(drive.state.failure().empty() ? space_.get_used_bytes(id).value_or(0) : 0);
   }
+  proto::GetClusterStatus::Server description;
+  description.set_metadata_disk_fault(server.state.metadata_disk_fault());
   if (const proto::Heartbeat::Request* heartbeat = membership_.find_heartbeat(server.record->id())) {
+    description.set_metadata_disk_fault(heartbeat->metadata_disk_fault());
     for (const proto::DriveReport& report : heartbeat->drives()) {
       const auto [position, is_new] = drives.try_emplace(report.index());
       proto::GetClusterStatus::Drive& entry = position->second;
@@ -251,12 +279,13 @@ proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::
         entry.set_state(proto::OUT);
         entry.set_failure(report.failure());
       }
+      entry.set_path(report.path());
       *entry.mutable_read_bytes() = report.read_bytes();
       *entry.mutable_written_bytes() = report.written_bytes();
     }
   }
-  proto::GetClusterStatus::Server description;
   *description.mutable_record() = *server.record;
+  description.set_is_on_probation(server.state.is_on_probation());
   const FailureDetector& detector = membership_.get_detector();
   description.set_heartbeat_age_ms(detector.get_silence(server.record->id()) / 1ms);
   if (server.record->state() == proto::DOWN) {

@@ -1,10 +1,12 @@
 #pragma once
 
-#include <map>
+#include <optional>
+#include <set>
 
 #include "manager/membership.h"
 #include "manager/rebalancer.h"
 #include "manager/rebuild_planner.h"
+#include "manager/report_tracker.h"
 #include "manager/table_maintainer.h"
 
 namespace dcfs::manager {
@@ -21,7 +23,12 @@ class Controller {
   Result<bool> admit_heartbeat(const proto::Heartbeat::Request& heartbeat);
   // The second half, which takes in the usage.
   Result<proto::Heartbeat::Response> answer_heartbeat(const proto::Heartbeat::Request& heartbeat);
+  Result<proto::ReportSlots::Response> observe_slots(const proto::ReportSlots::Request& report);
+  // Fails a task that could not be sent to its worker, unless the worker is already running it.
+  void observe_dispatch_failure(proto::GroupTaskResult result);
   void observe_result(proto::GroupTaskResult result) { planner_.observe_result(std::move(result)); }
+  // For the status only.
+  void observe_slow_drive(DriveId drive);
   void observe_audit(const GroupAudit& audit);
   // Refuses `request`, or leaves it to the next plan_membership(), which must be applied before the next request.
   Status request_mode(const proto::SetServiceMode::Request& request, bool is_metadata_redundant);
@@ -32,50 +39,42 @@ class Controller {
   // Returns when the two are due even if nothing else happens.
   TimePoint get_next_deadline() const;
 
-  // True once every UP server has reported all of its slots to this leader.
-  bool are_reports_complete() const;
   // Assesses a batch of changed groups, and returns true if describe_cluster() now reflects the replicated state.
   bool assess_groups();
   // Describes everything but the metadata.
-  proto::GetClusterStatus::Response describe_cluster() const;
-  // True if the stripe counts include all reports so far, and an audit where they need one.
-  bool are_counts_current() const {
-    return !monitor_.has_backlog() && monitor_.get_totals().unaudited_group_count == 0;
-  }
+  proto::GetClusterStatus::Response describe_cluster();
+  // True if the counts of the stripes that lack pieces rest on current reports, and on an audit where they need one.
+  bool are_counts_exact() const;
   bool has_group_table() const { return state_.get_group_count() > 0 && !maintainer_.is_filling(); }
 
   const Topology& get_topology() const { return topology_; }
   const GroupMonitor& get_monitor() const { return monitor_; }
+  const ReportTracker& get_reports() const { return reports_; }
   FailureDetector& get_detector() { return membership_.get_detector(); }
   SpaceAllocator& get_space() { return space_; }
 
  private:
-  struct ReportProgress {
-    uint64_t incarnation = 0;
-    uint64_t sequence = 0;
-    uint64_t report_id = 0;  // 0 until it is the server's turn.
-    bool is_complete = false;
-  };
-
   ClusterView get_view() { return {state_, topology_, monitor_, space_, table_}; }
   void observe_change(const proto::StateChange& change);
   bool accepts_writes() const;
-  bool can_start_report() const;
-  bool can_plan_groups() const;
+  bool is_drive_slow(DriveId drive) const;
+  bool holds_unavailable_stripes(const ManagerState::Server& server) const;
+  RebuildPlanner::UsageState get_usage_state();
   bool can_spare_failed_drive(GroupId group) const;
   proto::GetClusterStatus::Server describe_server(const ManagerState::Server& server) const;
 
   ManagerState& state_;
-  const TimePoint start_time_;
   Topology topology_;
   placement::GroupTable table_;
+  GroupMonitor monitor_;
   SpaceAllocator space_;
   Membership membership_;
-  GroupMonitor monitor_;
   RebuildPlanner planner_;
   TableMaintainer maintainer_;
   Rebalancer rebalancer_;
-  std::map<ServerId, ReportProgress> reports_;
+  ReportTracker reports_;
+  std::optional<TimePoint> report_wait_time_;  // Since when some loss has not been fully reported.
+  std::map<DriveId, TimePoint> slow_report_times_;
   uint64_t peak_lost_bytes_ = 0;      // Since none were lost.
   std::set<GroupId> cleared_groups_;  // An audit has just found no stripes in their hidden slots.
 };

@@ -1,7 +1,7 @@
 #include "manager/destination_chooser.h"
 
 #include <algorithm>
-#include <limits>
+#include <iterator>
 
 #include "manager/membership.h"
 #include "runtime/executor.h"
@@ -12,7 +12,6 @@ namespace {
 // The seals and inventories of tasks are batched, so a task without pieces adds little load.
 constexpr int64_t kTaskCostBytes = kKiB;
 constexpr int64_t kPieceCostBytes = 16 * kKiB;
-constexpr int64_t kUnlimitedTolerance = std::numeric_limits<int64_t>::max();
 // Pieces that are rebuilt onto a server that was recently out may soon have to be rebuilt again.
 constexpr double kMaxDestinationDowntimeScore = 0.6;
 // A drive with this many times less bandwidth than the median would be the tail of the rebuild.
@@ -43,6 +42,23 @@ void DestinationChooser::update_candidates() {
   stable_drives_ = select_stable_drives(view_.state, view_.topology.up_drives, kMaxDestinationDowntimeScore);
   slow_drives_ = select_slow_drives(view_.topology.up_drives, bandwidths_);
   std::erase_if(stable_drives_, [&](DriveId drive) { return slow_drives_.contains(drive); });
+  stable_drives_by_server_.assign(view_.state.get_servers().size(), {});
+  for (const DriveId drive : stable_drives_)
+    stable_drives_by_server_[view_.table.get_server_index(drive)].push_back(drive);
+}
+
+// A random sample misses the last servers that are below their share, so the one with the fewest writes is added.
+std::vector<DriveId> DestinationChooser::sample_stable_drives(std::span<const DriveId> other_members) const {
+  std::span<const DriveId> least_loaded;
+  for (const std::vector<DriveId>& drives : stable_drives_by_server_) {
+    if (drives.empty()) continue;
+    const bool has_less_load =
+        least_loaded.empty() || load_.get_server_write_bytes(drives[0]) < load_.get_server_write_bytes(least_loaded[0]);
+    if (has_less_load && !view_.table.shares_domain(drives[0], other_members)) least_loaded = drives;
+  }
+  std::vector<DriveId> sample = view_.table.sample_drives(stable_drives_, other_members, get_random());
+  std::ranges::copy(view_.table.sample_drives(least_loaded, other_members, get_random()), std::back_inserter(sample));
+  return sample;
 }
 
 void DestinationChooser::forecast_task(GroupId group, const TaskGoal& goal) {
@@ -98,7 +114,7 @@ std::optional<DriveId> DestinationChooser::choose_drive(GroupId group, std::span
   const auto is_unfit = [&](DriveId drive) {
     // A slot that moves only because of probation must not move to a server on probation.
     if ((assessment.unreachable_slots | assessment.leaving_slots) == 0 &&
-        view_.state.get_drive(drive).server->state.is_on_probation())
+        view_.state.get_drive(drive).is_on_probation())
       return true;
     if (std::ranges::count(members, drive) > 0) return true;
     return std::cmp_greater(reserved_bytes_[drive] + assessment.slot_bytes, view_.space.get_rebuild_room(drive));
@@ -106,15 +122,15 @@ std::optional<DriveId> DestinationChooser::choose_drive(GroupId group, std::span
   const auto is_avoided = [&](DriveId drive) {
     return std::ranges::find(avoided, drive, &proto::SlotAssignment::drive_id) != avoided.end();
   };
-  std::vector<DriveId> sample = view_.table.sample_drives(stable_drives_, other_members, get_random());
+  std::vector<DriveId> sample = sample_stable_drives(other_members);
   std::erase_if(sample, [&](DriveId drive) { return is_unfit(drive) || is_avoided(drive); });
   if (sample.empty()) {
     sample = view_.table.sample_drives(view_.topology.up_drives, other_members, get_random());
     std::erase_if(sample, is_unfit);
   }
+  const placement::RebuildLoad& load = view_.state.get_settings().uses_clay_codec ? repair_load_ : load_;
   // Empty groups would otherwise all go to the least loaded drive, and unbalance the table.
-  const int64_t load_tolerance = assessment.slot_bytes == 0 ? kUnlimitedTolerance : get_slot_cost(assessment);
-  return load_.choose_destination(sample, other_members, load_tolerance);
+  return load.choose_destination(sample, other_members, assessment.slot_bytes == 0 ? 0 : get_slot_cost(assessment));
 }
 
 void DestinationChooser::charge_task(GroupId group, const Destinations& destinations) {
@@ -125,6 +141,7 @@ void DestinationChooser::charge_task(GroupId group, const Destinations& destinat
     if ((replaced_slots & get_slot_bit(destination.slot())) == 0) continue;
     charge.writers.push_back(destination.drive_id());
     load_.add_writes(destination.drive_id(), charge.bytes);
+    repair_load_.add_writes(destination.drive_id(), charge.bytes);
     reserved_bytes_[destination.drive_id()] += charge.stored_bytes;
   }
   charge.spares = load_.choose_spares(charge.readers, record.drive_ids_size() - record.parity_count());
@@ -149,10 +166,12 @@ DestinationChooser::Charge& DestinationChooser::reset_charge(GroupId group, Slot
   charge.bytes = get_slot_cost(assessment);
   charge.stored_bytes = assessment.slot_bytes;
   if ((replaced_slots & assessment.unreachable_slots) == 0) return charge;
+  charge.repair_read_bytes = charge.bytes * (assessment.width - assessment.parity_count) / (assessment.width - 1);
   for (const DriveId member : view_.state.get_group(group).record->drive_ids()) {
     if (!view_.state.get_drive(member).is_up() || slow_drives_.contains(member)) continue;
     charge.readers.push_back(member);
     load_.add_reads(member, charge.bytes);
+    repair_load_.add_reads(member, charge.repair_read_bytes);
   }
   return charge;
 }
@@ -161,9 +180,14 @@ void DestinationChooser::release_task(GroupId group) {
   const auto node = charges_.extract(group);
   if (node.empty()) return;
   const Charge& charge = node.mapped();
-  for (const DriveId reader : charge.readers) load_.add_reads(reader, -charge.bytes);
+  for (const DriveId reader : charge.readers) {
+    load_.add_reads(reader, -charge.bytes);
+    repair_load_.add_reads(reader, -charge.repair_read_bytes);
+  }
+  for (const DriveId spare : charge.spares) repair_load_.add_reads(spare, -charge.repair_read_bytes);
   for (const DriveId writer : charge.writers) {
     load_.add_writes(writer, -charge.bytes);
+    repair_load_.add_writes(writer, -charge.bytes);
     reserved_bytes_[writer] -= charge.stored_bytes;
   }
 }

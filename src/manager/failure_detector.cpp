@@ -14,9 +14,7 @@ constexpr Duration kMassFailureDelay = 10min;
 constexpr Duration kSuspectSilence = 400ms;
 // Every server has to find a new leader and connect to it twice, and the leader takes the TLS handshakes in turn.
 constexpr Duration kReconnectionTimePerServer = 4ms;
-// This many servers rarely fall silent together in many failure domains. More often the leader is overloaded, and
-// declaring them down would add a rebuild to its load. They get a multiple of the timeout.
-constexpr size_t kOverloadServerCount = 32;
+// While heartbeats are late everywhere, declaring servers down would add a rebuild to the load that delays them.
 constexpr int kOverloadTimeoutFactor = 5;
 constexpr int kSuspectTimeoutDivisor = 4;
 
@@ -52,7 +50,9 @@ void FailureDetector::record_heartbeat(const proto::Heartbeat::Request& heartbea
   const ManagerState::Server* server = state_.find_server(id);
   const bool is_new_process = server == nullptr || server->state.incarnation() != heartbeat.incarnation();
   const bool is_unanswered = heartbeat.unanswered_count() > 0;
-  const bool was_unanswered = std::exchange(contacts_[id].was_unanswered, is_unanswered);
+  Contact& contact = contacts_[id];
+  const bool was_unanswered = std::exchange(contact.was_unanswered, is_unanswered);
+  if (!is_new_process && !is_unanswered && is_late(contact)) contact.late_arrival_time = get_time();
   // One missed reply is normal after a change of leader, but it is not enough evidence to bring a server back.
   if (is_new_process || !is_unanswered || (!was_unanswered && server->record->state() == proto::UP)) record_contact(id);
 }
@@ -61,38 +61,54 @@ void FailureDetector::advance() {
   const TimePoint now = get_time();
   const Duration stall = now - time_ - kTickInterval;
   const Duration down_timeout = state_.get_settings().down_timeout;
-  const bool is_overloaded = are_many_servers_late();
+  for (auto& [id, contact] : contacts_) {
+    if (stall > 0s && contact.deadline > time_) {
+      contact.deadline = std::clamp(now + down_timeout, contact.deadline, contact.deadline + stall);
+    }
+  }
+  const bool is_overloaded = are_heartbeats_delayed();
   std::set<uint64_t> down_domains;
   for (const auto& [id, server] : state_.get_servers()) {
     Contact& contact = contacts_.at(id);
-    if (stall > 0s && contact.deadline > time_)
-      contact.deadline = std::clamp(now + down_timeout, contact.deadline, contact.deadline + stall);
     if (is_overloaded && contact.deadline > time_) {
       const TimePoint latest_deadline = contact.last_time + kOverloadTimeoutFactor * down_timeout;
-      contact.deadline = std::max(contact.deadline, std::min(now + down_timeout, latest_deadline));
+      contact.deadline =
+          std::max(contact.deadline, std::min(now + get_heartbeat_interval(state_.get_settings()), latest_deadline));
     }
     if (contact.deadline <= now && server.record->state() != proto::OUT) {
       down_domains.insert(get_failure_domain(*server.record));
     }
   }
   time_ = now;
-  is_mass_failure_ = down_domains.size() >= state_.get_settings().parity_piece_count + kMassFailureMargin;
-  if (is_mass_failure_ || is_overloaded) last_mass_failure_time_ = now;
+  is_mass_failure_ = is_widespread(down_domains);
+  if (is_mass_failure_) last_mass_failure_time_ = now;
 }
 
-bool FailureDetector::are_many_servers_late() const {
-  const TimePoint late_time = get_time() - state_.get_settings().down_timeout / 2;
+bool FailureDetector::is_late(const Contact& contact) const {
+  return contact.deadline > time_ && contact.deadline <= get_time() + state_.get_settings().down_timeout / 2;
+}
+
+bool FailureDetector::is_widespread(const std::set<uint64_t>& domains) const {
+  return domains.size() >= state_.get_settings().parity_piece_count + kMassFailureMargin;
+}
+
+bool FailureDetector::are_heartbeats_delayed() const {
+  const TimePoint earliest_arrival_time = get_time() - state_.get_settings().down_timeout;
+  size_t up_count = 0;
   size_t late_count = 0;
   std::set<uint64_t> late_domains;
-  for (const auto& [id, contact] : contacts_) {
-    if (contact.deadline <= time_ || contact.last_time > late_time) continue;
-    const ManagerState::Server* server = state_.find_server(id);
-    if (server == nullptr) continue;
+  std::set<uint64_t> late_arrival_domains;
+  for (const auto& [id, server] : state_.get_servers()) {
+    const Contact& contact = contacts_.at(id);
+    if (contact.deadline <= time_) continue;
+    ++up_count;
+    if (contact.late_arrival_time > earliest_arrival_time)
+      late_arrival_domains.insert(get_failure_domain(*server.record));
+    if (!is_late(contact)) continue;
     ++late_count;
-    late_domains.insert(get_failure_domain(*server->record));
+    late_domains.insert(get_failure_domain(*server.record));
   }
-  return late_count >= kOverloadServerCount &&
-         late_domains.size() >= state_.get_settings().parity_piece_count + kMassFailureMargin;
+  return is_widespread(late_arrival_domains) || (2 * late_count > up_count && is_widespread(late_domains));
 }
 
 proto::Availability FailureDetector::get_expected_state(ServerId server) const {

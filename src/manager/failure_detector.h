@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "manager/manager_state.h"
 
@@ -38,10 +39,15 @@ class FailureDetector {
   struct Contact {
     TimePoint last_time;
     TimePoint deadline;  // For the next contact. It is in the past once the server should not be UP.
+    TimePoint late_arrival_time = TimePoint::min();  // Of the last heartbeat that was late, but in time.
     bool was_unanswered = false;
   };
 
-  bool are_many_servers_late() const;
+  // True if the server is UP and has used half of its timeout, without counting the leader's stalls.
+  bool is_late(const Contact& contact) const;
+  bool is_widespread(const std::set<uint64_t>& domains) const;
+  // True if late heartbeats have just arrived from many failure domains, or if most servers are late now.
+  bool are_heartbeats_delayed() const;
 
   const ManagerState& state_;
   std::map<ServerId, Contact> contacts_;

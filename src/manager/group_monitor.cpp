@@ -33,6 +33,7 @@ void count_stripes(int64_t stripe_count, uint32_t lost_count, GroupAssessment& a
     counts.unavailable += stripe_count;
   } else {
     (lost_count == 1 ? counts.one_piece_lost : counts.two_pieces_lost) += stripe_count;
+    if (lost_count == assessment.parity_count) counts.without_spare += stripe_count;
   }
   assessment.health = std::max(assessment.health, get_health(lost_count, assessment.parity_count));
 }
@@ -117,19 +118,31 @@ void GroupMonitor::observe_audit(const GroupAudit& audit) {
 
 void GroupMonitor::mark_changed(GroupId group, bool is_awaited) {
   Group& entry = groups_[group - 1];
-  if (std::exchange(is_awaited ? entry.is_awaited : entry.is_reported, true)) return;
-  (is_awaited ? awaited_groups_ : reported_groups_).push_back(group);
+  if (is_awaited) {
+    if (!std::exchange(entry.is_awaited, true)) awaited_groups_.push_back(group);
+  } else if ((entry.assessment.unreachable_slots | entry.assessment.damaged_slots) != 0) {
+    if (!std::exchange(entry.is_degraded, true)) degraded_groups_.push_back(group);
+  } else if (!std::exchange(entry.is_reported, true)) {
+    reported_groups_.push_back(group);
+  }
 }
 
 void GroupMonitor::assess_changed_groups() {
-  for (size_t count = 0; count < kAssessmentBatchSize && has_backlog(); ++count) {
-    const bool is_awaited = !awaited_groups_.empty();
-    std::vector<GroupId>& groups = is_awaited ? awaited_groups_ : reported_groups_;
+  const auto assess_last_group = [&](std::vector<GroupId>& groups, bool Group::* is_listed) {
     const GroupId id = groups.back();
     groups.pop_back();
-    (is_awaited ? groups_[id - 1].is_awaited : groups_[id - 1].is_reported) = false;
+    groups_[id - 1].*is_listed = false;
     assess_group(id);
-    if (is_awaited) listener_(id);
+    return id;
+  };
+  for (size_t count = 0; count < kAssessmentBatchSize && has_backlog(); ++count) {
+    if (!is_current()) {
+      listener_(assess_last_group(awaited_groups_, &Group::is_awaited));
+    } else if (has_loss_backlog()) {
+      assess_last_group(degraded_groups_, &Group::is_degraded);
+    } else {
+      assess_last_group(reported_groups_, &Group::is_reported);
+    }
   }
 }
 
@@ -162,7 +175,7 @@ GroupAssessment GroupMonitor::assess_members(const ManagerState::Group& group) c
       assessment.unreconciled_slots |= bit;
     }
     if (drive.record->state() == proto::OUT) assessment.out_slots |= bit;
-    if (drive.server->state.is_on_probation()) assessment.probation_slots |= bit;
+    if (drive.is_on_probation()) assessment.probation_slots |= bit;
     if (drive.is_leaving()) assessment.leaving_slots |= bit;
     assessment.is_writable &= drive.is_up() && drive.record->accepts_writes();
   }
@@ -237,6 +250,9 @@ void GroupMonitor::assess_stripes(const ManagerState::Group& group, const std::v
   const bool is_task_due = assessment.unreconciled_slots != 0 || (assessment.out_slots != 0 && group.has_task()) ||
                            (assessment.has_reachable_holder && assessment.unreachable_slots == 0);
   if (is_task_due) assessment.health = std::max(assessment.health, proto::GetClusterStatus::DEGRADED);
+  const Health member_health =
+      get_health(count_lost_pieces(get_all_slots(assessment.width), assessment), assessment.parity_count);
+  assessment.full_group_health = std::max(assessment.health, member_health);
 }
 
 void GroupMonitor::add_to_totals(const GroupAssessment& assessment, int sign) {
@@ -246,8 +262,12 @@ void GroupMonitor::add_to_totals(const GroupAssessment& assessment, int sign) {
   totals_.stripes.two_pieces_lost += sign * assessment.stripes.two_pieces_lost;
   totals_.stripes.unavailable += sign * assessment.stripes.unavailable;
   totals_.lost_bytes += sign * assessment.lost_bytes;
+  if (std::popcount(assessment.unreachable_slots) > assessment.parity_count && assessment.out_slots == 0) {
+    totals_.deferred_stripe_count += sign * assessment.stripes.without_spare;
+  }
   if (assessment.hidden_slots != 0 && !assessment.is_audited) totals_.unaudited_group_count += sign;
   totals_.group_counts_by_health[assessment.health] += sign;
+  totals_.group_counts_by_full_group_health[assessment.full_group_health] += sign;
   ShapeCounts& counts = totals_.shapes[{assessment.width, assessment.parity_count}];
   counts.group_count += sign;
   counts.stripe_count += sign * assessment.stripes.total;
@@ -255,15 +275,11 @@ void GroupMonitor::add_to_totals(const GroupAssessment& assessment, int sign) {
   if (assessment.is_writable) counts.writable_count += sign;
 }
 
-bool GroupMonitor::has_rebuilt_pieces(GroupId group) const {
-  const proto::GroupRecord& record = *state_.get_group(group).record;
-  return std::ranges::any_of(groups_[group - 1].reports,
-                             [&](const SlotReport& report) { return !is_member(record, report.slot, report.drive); });
-}
-
-Health GroupMonitor::get_worst_health() const {
+Health GroupMonitor::get_worst_health(bool assumes_full_groups) const {
+  const auto& group_counts =
+      assumes_full_groups ? totals_.group_counts_by_full_group_health : totals_.group_counts_by_health;
   int health = proto::GetClusterStatus::Health_MAX;
-  while (health > 0 && totals_.group_counts_by_health[health] == 0) --health;
+  while (health > 0 && group_counts[health] == 0) --health;
   return static_cast<Health>(health);
 }
 

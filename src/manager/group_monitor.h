@@ -23,6 +23,7 @@ struct StripeCounts {
   int64_t one_piece_lost = 0;
   int64_t two_pieces_lost = 0;  // Or more, if they are still readable.
   int64_t unavailable = 0;
+  int64_t without_spare = 0;  // Still readable. They are also in one of the counts above.
 };
 
 // What follows from a group's record, the states of its members and their reports.
@@ -43,6 +44,7 @@ struct GroupAssessment {
   bool is_open = false;
   bool is_writable = false;
   Health health = proto::GetClusterStatus::HEALTHY;
+  Health full_group_health = proto::GetClusterStatus::HEALTHY;  // If it has a stripe in all of its slots.
   StripeCounts stripes;
   int64_t slot_bytes = 0;  // The mean over its slots, like `slot_piece_count`.
   int64_t slot_piece_count = 0;
@@ -74,8 +76,11 @@ class GroupMonitor {
   struct Totals {
     StripeCounts stripes;
     int64_t lost_bytes = 0;
+    // Readable stripes without a spare piece, in groups that have lost more members than they have parity pieces.
+    int64_t deferred_stripe_count = 0;
     int64_t unaudited_group_count = 0;
     std::array<int64_t, proto::GetClusterStatus::Health_ARRAYSIZE> group_counts_by_health{};
+    std::array<int64_t, proto::GetClusterStatus::Health_ARRAYSIZE> group_counts_by_full_group_health{};
     std::map<Shape, ShapeCounts> shapes;
   };
   using Listener = std::function<void(GroupId)>;
@@ -95,17 +100,21 @@ class GroupMonitor {
 
   // Assesses a bounded number of changed groups, first those that the listener awaits.
   void assess_changed_groups();
-  // While it is set, groups whose usage alone has changed are not assessed, because more of their reports are due.
+  // While it is set, groups without a loss whose usage alone has changed are not assessed, because more reports are
+  // due.
   void set_defers_reports(bool defers_reports) { defers_reports_ = defers_reports; }
   // True if the results below reflect the replicated state. They may still lag behind the reports.
   bool is_current() const { return awaited_groups_.empty(); }
-  bool has_backlog() const { return !awaited_groups_.empty() || (!defers_reports_ && !reported_groups_.empty()); }
+  // True if some report of a group with an unreachable member is not assessed yet.
+  bool has_loss_backlog() const { return !degraded_groups_.empty(); }
+  bool has_backlog() const {
+    return !awaited_groups_.empty() || has_loss_backlog() || (!defers_reports_ && !reported_groups_.empty());
+  }
 
   const GroupAssessment& get_assessment(GroupId group) const { return groups_[group - 1].assessment; }
-  // True if a destination of the group's task that is not yet a member has reported pieces.
-  bool has_rebuilt_pieces(GroupId group) const;
   const Totals& get_totals() const { return totals_; }
-  Health get_worst_health() const;
+  // With `assumes_full_groups`, a group counts as holding stripes whatever the reports say.
+  Health get_worst_health(bool assumes_full_groups = false) const;
 
  private:
   struct StripeClass {
@@ -129,6 +138,7 @@ class GroupMonitor {
     GroupAssessment assessment;
     bool is_awaited = false;
     bool is_reported = false;
+    bool is_degraded = false;  // It is in `degraded_groups_`.
   };
 
   void mark_changed(GroupId group, bool is_awaited);
@@ -145,7 +155,8 @@ class GroupMonitor {
   Listener listener_;
   std::deque<Group> groups_;  // By id, from 1.
   std::vector<GroupId> awaited_groups_;
-  std::vector<GroupId> reported_groups_;                            // Only their usage has changed.
+  std::vector<GroupId> reported_groups_;  // Only their usage has changed.
+  std::vector<GroupId> degraded_groups_;  // The same, but they have an unreachable member or damage.
   std::map<GroupId, std::optional<int64_t>> hidden_stripe_counts_;  // Of the groups with hidden slots.
   bool defers_reports_ = false;
   Totals totals_;

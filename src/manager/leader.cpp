@@ -4,7 +4,9 @@
 
 #include "cluster/client_statistics.h"
 #include "cluster/generation.h"
+#include "cluster/peer_connector.h"
 #include "common/log.h"
+#include "common/timeouts.h"
 
 namespace dcfs::manager {
 namespace {
@@ -13,10 +15,35 @@ constexpr Duration kProposalRetryDelay = 50ms;
 constexpr Duration kMaxWatchWait = 60s;
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kInitializationWait = 1s;
-// Longer than the default down timeout, so that after a failover each server has either reported or is down.
-constexpr Duration kStatusReportWait = 2500ms;
-constexpr Duration kFreedSpaceReportDelay = 700ms;
+// `dcfs status` answers within 5 s.
+constexpr Duration kMaxReportWait = 3s;
 constexpr Duration kMaxStatisticsAge = 200ms;
+// All clients together send at most one report of their statistics in this time.
+constexpr Duration kClientReportSpacing = 4ms;
+constexpr size_t kMaxSmallDeltaSize = 16 * kKiB;
+constexpr int kMaxEventsPerCall = 16;
+constexpr size_t kMaxEventLength = kKiB;
+
+uint64_t count_errors(const proto::ClientStatistics& statistics) {
+  return statistics.reads().error_count() + statistics.writes().error_count() + statistics.syncs().error_count();
+}
+
+std::set<ServerId> list_missing_voters(const ClusterMap& map, const std::vector<RaftGroupId>& raft_groups) {
+  std::set<ServerId> servers;
+  for (const RaftGroupId raft_group : raft_groups) {
+    for (const proto::RaftMember& member : map.get_raft_groups().find(raft_group)->members()) {
+      const proto::ServerRecord* server = map.get_servers().find(member.server_id());
+      if (!member.is_learner() && server != nullptr && server->state() != proto::UP) servers.insert(server->id());
+    }
+  }
+  return servers;
+}
+
+// The first tasks of a rebuild go to all servers at once.
+Task<> keep_workers_connected(ClusterClient& cluster) {
+  const PeerConnector connector(cluster, {{TrafficClass::kControl}}, 0, std::identity());
+  co_await sleep_until(TimePoint::max());
+}
 
 }  // namespace
 
@@ -26,7 +53,7 @@ Leader::Leader(ClusterClient& cluster, Replica& replica, ManagerState& state)
       state_(state),
       dispatcher_(cluster.get_endpoint(), state.get_map(),
                   [this](proto::GroupTaskResult result) {
-                    controller_.observe_result(std::move(result));
+                    controller_.observe_dispatch_failure(std::move(result));
                     wake_control_loop();
                   }),
       controller_(state, dispatcher_),
@@ -44,9 +71,12 @@ Leader::Leader(ClusterClient& cluster, Replica& replica, ManagerState& state)
   if (state.get_cluster().is_initialized()) replica_placer_.enable_shards();
   scope_.spawn(probe_previous_leader());
   scope_.spawn(run_control_loop());
+  scope_.spawn(keep_workers_connected(cluster));
 }
 
+// Planning takes at most half of the thread's time, and membership changes do not wait for it.
 Task<> Leader::run_control_loop() {
+  TimePoint next_planning_time = get_time();
   while (true) {
     has_work_ = false;
     ++started_round_;
@@ -57,15 +87,24 @@ Task<> Leader::run_control_loop() {
     applied_round_ = started_round_;
     round_applied_.notify_all();
 
+    if (get_time() < next_planning_time) {
+      if (!has_work_) co_await work_added_.wait_until(next_planning_time);
+      continue;
+    }
+    const TimePoint start_time = get_time();
     StateUpdate group_update(state_);
     controller_.plan_groups(group_update);
+    const Duration planning_duration = get_time() - start_time;
     co_await commit(group_update);
+    next_planning_time = get_time() + std::min(planning_duration, FailureDetector::kTickInterval / 2);
 
     const TimePoint deadline = controller_.get_next_deadline();
     if (has_work_ || deadline <= get_time()) {
       co_await yield_now();
     } else {
+      planning_deadline_ = deadline;
       co_await work_added_.wait_until(deadline);
+      planning_deadline_ = TimePoint::max();
     }
   }
 }
@@ -129,19 +168,62 @@ Task<bool> Leader::wait_until(std::function<bool()> predicate, TimePoint deadlin
   co_return true;
 }
 
+// After a failover, each server has by then either reported or is down.
+TimePoint Leader::get_report_deadline() const {
+  return get_time() +
+         std::min(kMaxReportWait, state_.get_settings().down_timeout + get_heartbeat_interval(state_.get_settings()));
+}
+
+void Leader::record_refusal(const proto::ServerRecord& server, const Status& cause) {
+  const ManagerState::Server* registered = state_.find_server(server.id());
+  if (registered == nullptr) return;
+  // At the registered address, these are delayed heartbeats.
+  if (cause.get_code() != ErrorCode::kInvalidArgument && registered->record->address() == server.address()) return;
+  if (refused_processes_.size() >= state_.get_servers().size() ||
+      !refused_processes_.emplace(server.id(), server.address()).second)
+    return;
+  queue_edit([description = fmt::format("the server at {} was refused: {}", server.address(), cause.get_message())](
+                 StateUpdate& update) { update.add_event(description.substr(0, kMaxEventLength)); });
+}
+
 Leader::Answer<proto::Heartbeat> Leader::handle(proto::Heartbeat::Request request) {
-  DCFS_CO_ASSIGN_OR_RETURN(const bool needs_commit, controller_.admit_heartbeat(request));
+  const Result<bool> admission = controller_.admit_heartbeat(request);
+  if (!admission.is_ok()) record_refusal(request.server(), admission.get_status());
+  DCFS_CO_ASSIGN_OR_RETURN(const bool needs_commit, admission);
   if (needs_commit) co_await wait_for_next_round();
   DCFS_CO_ASSIGN_OR_RETURN(proto::Heartbeat::Response response, controller_.answer_heartbeat(request));
   replica_placer_.observe_heartbeat(request);
-  DCFS_CO_RETURN_IF_ERROR(co_await replica_.confirm_leadership());
+  // A server relies on the epoch of its first reply, and a reformat cannot be undone. Other replies only keep it from
+  // looking for another leader.
+  const bool must_be_current = request.report_id() == 0 || !response.reformat_format_ids().empty() ||
+                               !response.reformat_unreadable_indexes().empty();
+  Task<Status> confirmation = must_be_current ? replica_.confirm_leadership() : confirm_recent_leadership();
+  DCFS_CO_RETURN_IF_ERROR(co_await confirmation);
   co_return response;
+}
+
+Task<Status> Leader::confirm_recent_leadership() {
+  if (confirmation_time_ > get_time() - timeouts::kRaftHeartbeatInterval) co_return Status();
+  if (const std::optional<Future<Status>> pending = pending_confirmation_) co_return co_await pending->wait();
+  const Future<Status> outcome = pending_confirmation_.emplace();
+  Status status = co_await replica_.confirm_leadership();
+  if (status.is_ok()) confirmation_time_ = get_time();
+  pending_confirmation_.reset();
+  outcome.set(status);
+  co_return status;
+}
+
+// Every server reports at once after a loss or a failover. Heartbeats and Raft's messages are served in between.
+Leader::Answer<proto::ReportSlots> Leader::handle(proto::ReportSlots::Request request) {
+  const Semaphore::Permit permit = co_await report_lock_.acquire();
+  co_await yield_now();
+  co_return controller_.observe_slots(request);
 }
 
 // The results need not be durable before the reply: the next leader repeats the tasks, and the worker its results.
 Leader::Answer<proto::ReportGroupTasks> Leader::handle(proto::ReportGroupTasks::Request request) {
   for (proto::GroupTaskResult& result : *request.mutable_results()) controller_.observe_result(std::move(result));
-  wake_control_loop();
+  if (controller_.get_next_deadline() < planning_deadline_) wake_control_loop();
   co_return proto::ReportGroupTasks::Response();
 }
 
@@ -151,21 +233,33 @@ Leader::Answer<proto::WatchManagerMap> Leader::handle(proto::WatchManagerMap::Re
       get_time() + std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kMaxWatchWait);
   while (state_.get_map().get_epoch() <= request.since_epoch() && co_await epoch_advanced_.wait_until(deadline)) {
   }
+  // Every server asks for the same delta at once. Large ones take turns with the other calls.
+  const Semaphore::Permit permit = co_await delta_lock_.acquire();
   proto::WatchManagerMap::Response response;
+  if (get_time() > deadline + timeouts::kStallTimeout) {
+    // The caller would time out before a delta arrives. After an empty page it asks again, and no work is wasted.
+    const uint64_t epoch = state_.get_map().get_epoch();
+    response.mutable_delta()->set_epoch(std::min(request.since_epoch(), epoch));
+    response.mutable_delta()->set_latest_epoch(epoch);
+    co_return response;
+  }
   *response.mutable_delta() = state_.get_map().make_delta(request.since_epoch());
+  if (response.delta().packed_groups().size() > kMaxSmallDeltaSize) co_await yield_now();
   co_return response;
 }
 
 Leader::Answer<proto::AcquireSpaceCredit> Leader::handle(proto::AcquireSpaceCredit::Request request) {
   DCFS_CO_ASSIGN_OR_RETURN(proto::AcquireSpaceCredit::Response response,
                            controller_.get_space().acquire_credit(request));
-  if (response.is_full()) response.set_is_full((co_await statistics_.fetch_totals(0s)).pending_deletion_count() == 0);
-  if (!response.is_full()) co_return response;
+  if (response.granted_bytes() >= request.needed_bytes()) co_return response;
 
-  // Deletions that have just finished may not be in the heartbeats yet.
-  co_await sleep_for(kFreedSpaceReportDelay);
-  request.clear_stored_bytes();
-  co_return controller_.get_space().acquire_credit(request);
+  Reclamation reclamation = Reclamation::kNone;
+  if (controller_.get_space().lacks_space(request))
+    reclamation = co_await statistics_.request_reclamation(kMaxStatisticsAge);
+  const Status status = controller_.get_space().check_blocked_request(request, reclamation);
+  response.set_is_full(status.get_code() == ErrorCode::kNoSpace);
+  if (!response.is_full()) DCFS_CO_RETURN_IF_ERROR(status);
+  co_return response;
 }
 
 Leader::Answer<proto::GetCapacity> Leader::handle(proto::GetCapacity::Request /*request*/) {
@@ -232,7 +326,7 @@ Leader::Answer<proto::SetSetting> Leader::handle(proto::SetSetting::Request requ
 Leader::Answer<proto::SetServiceMode> Leader::handle(proto::SetServiceMode::Request request) {
   const auto is_metadata_redundant = [this] { return replica_placer_.get_summary().is_fully_replicated(); };
   // A new leader has yet to see the replicas.
-  if (request.mode() == proto::MAINTENANCE) co_await wait_until(is_metadata_redundant, get_time() + kStatusReportWait);
+  if (request.mode() == proto::MAINTENANCE) co_await wait_until(is_metadata_redundant, get_report_deadline());
   while (is_changing_mode_) co_await sleep_for(kPollInterval);
   DCFS_CO_RETURN_IF_ERROR(controller_.request_mode(request, is_metadata_redundant()));
   is_changing_mode_ = true;
@@ -242,24 +336,39 @@ Leader::Answer<proto::SetServiceMode> Leader::handle(proto::SetServiceMode::Requ
 }
 
 Leader::Answer<proto::GetClusterStatus> Leader::handle(proto::GetClusterStatus::Request /*request*/) {
-  const auto are_counts_complete = [this] {
-    return controller_.assess_groups() && controller_.are_counts_current() && controller_.are_reports_complete();
+  const TimePoint deadline = get_report_deadline();
+  // Only the control loop assesses a change of state. Otherwise the calls that wait for it would each add to its cost.
+  const auto is_assessed = [this] { return controller_.get_monitor().is_current(); };
+  const auto are_counts_exact = [&] {
+    return is_assessed() && controller_.assess_groups() && controller_.are_counts_exact();
   };
-  co_await wait_until(are_counts_complete, get_time() + kStatusReportWait);
-  const uint64_t file_bytes = (co_await statistics_.fetch_totals(kMaxStatisticsAge)).file_bytes();
+  co_await wait_until(are_counts_exact, deadline);
+  const proto::GetShardStatistics::Response statistics = co_await statistics_.fetch_totals(kMaxStatisticsAge);
   DCFS_CO_RETURN_IF_ERROR(co_await replica_.confirm_leadership());
-  while (!controller_.assess_groups()) co_await yield_now();
+  co_await wait_until(are_counts_exact, deadline);
+  co_await wait_until(is_assessed, TimePoint::max());
 
   // Nothing suspends from here on, so every part of the reply reflects the same epoch.
   proto::GetClusterStatus::Response status = controller_.describe_cluster();
+  if (status.is_counting_stripes() || controller_.get_reports().has_backlog()) {
+    // The reports of the groups without a loss lag, but the shards know the total.
+    status.set_stripe_count(
+        std::max(statistics.stripe_count(),
+                 status.one_piece_lost_count() + status.two_pieces_lost_count() + status.unavailable_count()));
+  }
   const ReplicaPlacer::Summary metadata = replica_placer_.get_summary();
-  const bool is_known = metadata.has_all_shards && controller_.are_reports_complete();
-  status.set_health(std::max({status.health(), metadata.health,
-                              is_known ? proto::GetClusterStatus::HEALTHY : proto::GetClusterStatus::DEGRADED}));
+  status.set_health(
+      std::max({status.health(), metadata.health,
+                metadata.has_all_shards ? proto::GetClusterStatus::HEALTHY : proto::GetClusterStatus::DEGRADED}));
   status.set_accepts_writes(status.accepts_writes() && metadata.has_all_shards);
-  status.set_file_bytes(file_bytes);
+  status.set_file_bytes(statistics.file_bytes());
+  status.set_pinned_raw_bytes(statistics.pinned_raw_bytes());
   status.mutable_raft_groups_without_quorum()->Assign(metadata.groups_without_quorum.begin(),
                                                       metadata.groups_without_quorum.end());
+  const std::set<ServerId> missing_voters = list_missing_voters(state_.get_map(), metadata.groups_without_quorum);
+  status.mutable_missing_voter_servers()->Assign(missing_voters.begin(), missing_voters.end());
+  status.set_client_error_count(count_errors(client_statistics_));
+  if (last_client_error_time_) status.set_last_client_error_age_ms((get_time() - *last_client_error_time_) / 1ms);
   status.set_is_garbage_collection_off(is_garbage_collection_off(state_.get_map()));
   status.set_is_metadata_fully_replicated(metadata.is_fully_replicated());
   status.mutable_leader_servers()->Assign(metadata.leader_servers.begin(), metadata.leader_servers.end());
@@ -276,9 +385,28 @@ Leader::Answer<proto::ListEvents> Leader::handle(proto::ListEvents::Request requ
   co_return response;
 }
 
+Leader::Answer<proto::RecordEvents> Leader::handle(proto::RecordEvents::Request request) {
+  if (request.descriptions_size() > kMaxEventsPerCall) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the request has {} descriptions, expected at most {}",
+                         request.descriptions_size(), kMaxEventsPerCall);
+  }
+  queue_edit([request = std::move(request)](StateUpdate& update) {
+    for (const std::string& description : request.descriptions())
+      update.add_event(description.substr(0, kMaxEventLength));
+  });
+  co_await wait_for_next_round();
+  co_return proto::RecordEvents::Response();
+}
+
 Leader::Answer<proto::ReportClientStatistics> Leader::handle(proto::ReportClientStatistics::Request request) {
   add_statistics(client_statistics_, request.statistics());
-  co_return proto::ReportClientStatistics::Response();
+  if (count_errors(request.statistics()) > 0) last_client_error_time_ = get_time();
+  for (const DriveId drive : request.slow_drive_ids()) controller_.observe_slow_drive(drive);
+  const TimePoint now = get_time();
+  statistics_budget_time_ = std::max(statistics_budget_time_, now) + kClientReportSpacing;
+  proto::ReportClientStatistics::Response response;
+  response.set_delay_us((statistics_budget_time_ - now) / 1us);
+  co_return response;
 }
 
 Leader::Answer<proto::GetClientStatistics> Leader::handle(proto::GetClientStatistics::Request /*request*/) {

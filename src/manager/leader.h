@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "cluster/cluster_client.h"
@@ -28,6 +29,7 @@ class Leader {
   TaskScope& get_scope() { return scope_; }
 
   Answer<proto::Heartbeat> handle(proto::Heartbeat::Request request);
+  Answer<proto::ReportSlots> handle(proto::ReportSlots::Request request);
   Answer<proto::ReportGroupTasks> handle(proto::ReportGroupTasks::Request request);
   Answer<proto::WatchManagerMap> handle(proto::WatchManagerMap::Request request);
   Answer<proto::AcquireSpaceCredit> handle(proto::AcquireSpaceCredit::Request request);
@@ -37,6 +39,7 @@ class Leader {
   Answer<proto::SetServiceMode> handle(proto::SetServiceMode::Request request);
   Answer<proto::GetClusterStatus> handle(proto::GetClusterStatus::Request request);
   Answer<proto::ListEvents> handle(proto::ListEvents::Request request);
+  Answer<proto::RecordEvents> handle(proto::RecordEvents::Request request);
   Answer<proto::ReportClientStatistics> handle(proto::ReportClientStatistics::Request request);
   Answer<proto::GetClientStatistics> handle(proto::GetClientStatistics::Request request);
   // In recovery_handlers.cpp.
@@ -55,7 +58,13 @@ class Leader {
   Task<> wait_for_next_round();
   Task<Status> publish_raft_group(proto::RaftGroupRecord record);
   Task<> probe_previous_leader();
+  // Like Replica::confirm_leadership(), but a confirmation that has just ended counts too.
+  Task<Status> confirm_recent_leadership();
   Status check_cluster_size(uint32_t server_count, const ClusterSettings& settings) const;
+  // Records one event for each process that claims the id of a server and is refused.
+  void record_refusal(const proto::ServerRecord& server, const Status& cause);
+  // Returns until when a call may wait for the servers' reports.
+  TimePoint get_report_deadline() const;
   // Returns false if `deadline` passes first.
   Task<bool> wait_until(std::function<bool()> predicate, TimePoint deadline);
 
@@ -67,7 +76,16 @@ class Leader {
   uint64_t applied_round_ = 0;
   bool has_work_ = false;
   bool is_changing_mode_ = false;
+  std::set<std::pair<ServerId, Address>> refused_processes_;
   proto::ClientStatistics client_statistics_;
+  std::optional<TimePoint> last_client_error_time_;
+  TimePoint statistics_budget_time_ = TimePoint::min();
+  TimePoint planning_deadline_ = TimePoint::max();  // The control loop plans again by then.
+  TimePoint confirmation_time_ = TimePoint::min();
+  std::optional<Future<Status>> pending_confirmation_;
+  // Each admits one costly call per turn of the executor.
+  Semaphore report_lock_{1};
+  Semaphore delta_lock_{1};
   Condition work_added_;
   Condition round_applied_;
   Condition epoch_advanced_;

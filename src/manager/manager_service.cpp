@@ -1,6 +1,7 @@
 #include "manager/manager_service.h"
 
 #include "manager/leader.h"
+#include "raft/leader_call.h"
 
 namespace dcfs {
 namespace {
@@ -9,13 +10,6 @@ namespace {
 constexpr Duration kHandoverCostPerServer = 30ms;
 
 Status make_not_leader_error() { return {ErrorCode::kNotLeader, "this server is not the manager's leader"}; }
-
-// The reply to a call that runs in the leader's scope. If leadership ends first, the reply is kNotLeader.
-template <typename Response>
-struct PendingReply {
-  ~PendingReply() { future.set(make_not_leader_error()); }
-  Future<Result<Response>> future;
-};
 
 }  // namespace
 
@@ -48,17 +42,17 @@ void ManagerService::add_leader_method(Role minimum_role) {
   using Response = Method::Response;
   service_.add_method<Method>(minimum_role, [this](Method::Request request, CallContext&) -> Task<Result<Response>> {
     if (!leader_) co_return make_not_leader_error();
-    auto reply = std::make_shared<PendingReply<Response>>();
-    const Future<Result<Response>> future = reply->future;
-    leader_->get_scope().spawn([answer = leader_->handle(std::move(request)),
-                                reply = std::move(reply)]() mutable -> Task<> { reply->future.set(co_await answer); });
-    co_return co_await future.wait();
+    co_return co_await run_in_leader_scope<Response>(
+        leader_->get_scope(),
+        [&leader = *leader_, request = std::move(request)]() mutable { return leader.handle(std::move(request)); });
   });
 }
 
 ManagerService::ManagerService(ClusterClient& cluster) : cluster_(cluster), service_(cluster.get_endpoint()) {
   add_leader_method<proto::Heartbeat>(Role::kServer);
+  add_leader_method<proto::ReportSlots>(Role::kServer);
   add_leader_method<proto::ReportGroupTasks>(Role::kServer);
+  add_leader_method<proto::RecordEvents>(Role::kServer);
   add_leader_method<proto::WatchManagerMap>(Role::kClient);
   add_leader_method<proto::AcquireSpaceCredit>(Role::kClient);
   add_leader_method<proto::GetCapacity>(Role::kClient);

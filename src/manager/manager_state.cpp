@@ -7,9 +7,10 @@
 namespace dcfs::manager {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+// Version 2 adds the scrubs, counters and probation of drives. They are absent in version 1, which means none, so that
+// state needs no conversion. The next change stamps it.
+constexpr uint32_t kFormatVersion = 2;
 constexpr uint64_t kMaxEventCount = 1000;
-constexpr int kMaxGroupsPerUpdate = 2048;
 
 // A key is one of these bytes, followed by the record's id in hexadecimal or by the setting's key.
 enum class Table : char {
@@ -122,6 +123,7 @@ void ManagerState::install(const proto::StateChange& change) {
     drive.record = map_.get_drives().find(state.id());
     drive.server = &servers_[drive.record->server_id()];
     drive.state = state;
+    drive.state_time = get_time();
   }
   for (const proto::GroupState& state : change.groups()) {
     groups_.at(state.id() - 1) = {map_.get_groups().find(state.id()), state};

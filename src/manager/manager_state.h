@@ -13,6 +13,9 @@
 
 namespace dcfs::manager {
 
+// Bounds one log entry, and so one epoch of the map.
+inline constexpr int kMaxGroupsPerUpdate = 2048;
+
 // The replicated state, in memory with its indexes. Every replica has one, so a new leader need not load anything.
 class ManagerState {
  public:
@@ -26,9 +29,11 @@ class ManagerState {
     const proto::DriveRecord* record = nullptr;
     const Server* server = nullptr;
     proto::DriveState state;
+    TimePoint state_time;
     std::vector<GroupId> groups;  // Sorted. Those that list it as a member, a former member or a destination.
 
     bool is_up() const { return record->state() == proto::UP; }
+    bool is_on_probation() const { return state.is_on_probation() || server->state.is_on_probation(); }
     // True if it or its server is draining or removed.
     bool is_leaving() const { return std::max(record->mode(), server->record->mode()) >= proto::DRAINING; }
   };

@@ -17,11 +17,13 @@ constexpr double kProbationStartScore = 1.5;
 constexpr double kProbationEndScore = 0.25;
 // Even the shortest outage causes a rebuild if it overlaps another, so no slots move back for one half-life after it.
 constexpr double kMinOutageScore = 0.5;
+// A drive on probation is reformatted only below this score. Each further failure thus costs it one half-life.
+constexpr double kMaxReformatScore = 1;
 // If many servers flap, the cause is not in them, and moving their pieces would only fill the others.
 constexpr size_t kMinProbationLimit = 2;
 constexpr size_t kServersPerProbation = 20;
-// A drive takes writes a little beyond the fill limit, so that space credit is honoured despite uneven fill. Once a
-// rebuild has used the reserve, the margin counts from the mean fill, for credit from before and for compaction.
+// A drive takes writes a little beyond the fill limit, so that space credit is honoured despite uneven fill. Once
+// faults have used the reserve, the margin counts from the reference fill, for credit from before and for compaction.
 constexpr double kFullMargin = 0.04;
 constexpr double kMaxWritableFill = 0.97;
 constexpr double kFullHysteresis = 0.02;
@@ -61,6 +63,14 @@ const proto::DriveReport* find_working_report(const proto::Heartbeat::Request& h
   return position == heartbeat.drives().end() ? nullptr : &*position;
 }
 
+const ManagerState::Drive* find_last_drive(const ManagerState& state, ServerId id, uint32_t index) {
+  const ManagerState::Server* server = state.find_server(id);
+  if (server == nullptr) return nullptr;
+  const auto position = std::find_if(server->drives.rbegin(), server->drives.rend(),
+                                     [&](DriveId drive) { return state.get_drive(drive).record->index() == index; });
+  return position == server->drives.rend() ? nullptr : &state.get_drive(*position);
+}
+
 // Explains why `heartbeat` has no working drive like `drive`.
 std::string describe_absence(const proto::Heartbeat::Request& heartbeat, const proto::DriveRecord& drive) {
   const auto report = std::ranges::find(heartbeat.drives(), drive.index(), &proto::DriveReport::index);
@@ -68,21 +78,58 @@ std::string describe_absence(const proto::Heartbeat::Request& heartbeat, const p
   return report->failure().empty() ? "a drive with another format id replaced it" : report->failure();
 }
 
-}  // namespace
-
-double get_downtime_score(const ManagerState::Server& server, const ClusterSettings& settings) {
-  const Milliseconds unit = get_downtime_unit(settings);
-  const double age = (get_time() - server.state_time) / unit;
-  return Milliseconds(server.state.downtime_ms()) / unit * std::exp2(-age / kDowntimeHalfLife);
+// Adds what the counters of `report` have gained, and tracks the scrub that a corrupt piece starts.
+void plan_corruption(const proto::DriveReport& report, bool was_reopened, proto::DriveRecord& record,
+                     proto::DriveState& state, StateUpdate& update) {
+  const auto get_increase = [&](uint64_t previous, uint64_t current) {
+    return was_reopened || current < previous ? current : current - previous;
+  };
+  const uint64_t piece_count = get_increase(state.reported_corrupt_piece_count(), report.corrupt_piece_count());
+  if (const uint64_t bytes = get_increase(state.reported_repaired_bytes(), report.repaired_bytes()); bytes > 0) {
+    proto::ClusterState& cluster = update.edit_cluster();
+    cluster.set_rebuilt_bytes(cluster.rebuilt_bytes() + bytes);
+  }
+  state.set_corrupt_piece_count(state.corrupt_piece_count() + piece_count);
+  state.set_reported_corrupt_piece_count(report.corrupt_piece_count());
+  state.set_reported_repaired_bytes(report.repaired_bytes());
+  if (piece_count > 0 && !record.needs_scrub()) {
+    record.set_needs_scrub(true);
+    update.add_event(fmt::format("{} has corrupt pieces: a scrub of the drive has started", describe_drive(record)));
+  }
+  if (record.needs_scrub() && report.scrub_state() == proto::DriveReport::COMPLETED) {
+    record.set_needs_scrub(false);
+    update.add_event(fmt::format("the scrub of {} has ended; the drive has had {} corrupt pieces",
+                                 describe_drive(record), state.corrupt_piece_count()));
+  }
 }
+
+// Returns true if it has changed `state`. The text of a fault may vary while it lasts, so only its start and end count.
+bool plan_metadata_disk(const proto::Heartbeat::Request& heartbeat, proto::ServerState& state, StateUpdate& update) {
+  const std::string& fault = heartbeat.metadata_disk_fault();
+  if (fault.empty() == state.metadata_disk_fault().empty()) return false;
+  state.set_metadata_disk_fault(fault);
+  update.add_event(fault.empty() ? fmt::format("the metadata disk of server {} has recovered", state.id())
+                                 : fmt::format("server {} takes no new metadata replicas: {}", state.id(), fault));
+  return true;
+}
+
+// Returns the recent downtime of a server or a drive, in grace periods.
+double get_downtime_score(const auto& entry, const ClusterSettings& settings) {
+  const Milliseconds unit = get_downtime_unit(settings);
+  const double age = (get_time() - entry.state_time) / unit;
+  return Milliseconds(entry.state.downtime_ms()) / unit * std::exp2(-age / kDowntimeHalfLife);
+}
+
+}  // namespace
 
 std::vector<DriveId> select_stable_drives(const ManagerState& state, const std::vector<DriveId>& drives,
                                           double max_score) {
   std::vector<DriveId> stable_drives;
   std::ranges::copy_if(drives, std::back_inserter(stable_drives), [&](DriveId drive) {
     const ManagerState::Server& server = *state.get_drive(drive).server;
-    return server.record->mode() == proto::IN_SERVICE && !server.state.is_on_probation() &&
-           get_downtime_score(server, state.get_settings()) < max_score;
+    return server.record->mode() == proto::IN_SERVICE && !state.get_drive(drive).is_on_probation() &&
+           get_downtime_score(server, state.get_settings()) < max_score &&
+           get_downtime_score(state.get_drive(drive), state.get_settings()) < max_score;
   });
   return stable_drives;
 }
@@ -94,6 +141,17 @@ Result<bool> Membership::observe_heartbeat(const proto::Heartbeat::Request& hear
   DCFS_RETURN_IF_ERROR(validate_heartbeat(heartbeat));
   DCFS_RETURN_IF_ERROR(check_identity(heartbeat));
   const ServerId id = heartbeat.server().id();
+  const proto::Heartbeat::Request* previous = find_heartbeat(id);
+  if (previous != nullptr && previous->incarnation() == heartbeat.incarnation() &&
+      previous->sequence() > heartbeat.sequence()) {
+    return make_error(ErrorCode::kStaleVersion, "heartbeat {} of server {} arrived after heartbeat {}",
+                      heartbeat.sequence(), id, previous->sequence());
+  }
+  const ManagerState::Server* server = state_.find_server(id);
+  if (server != nullptr &&
+      (server->record->state() != proto::UP || server->state.incarnation() != heartbeat.incarnation())) {
+    space_.observe_server_return();
+  }
   detector_.record_heartbeat(heartbeat);
   heartbeats_[id] = heartbeat;
   StateUpdate trial(state_);
@@ -122,6 +180,19 @@ Status Membership::check_identity(const proto::Heartbeat::Request& heartbeat) co
   if (is_previous ? is_up || has_moved : is_up && has_moved) {
     return make_error(ErrorCode::kAlreadyExists, "another process with server id {} is registered at {}", claimed.id(),
                       server->record->address());
+  }
+  const bool is_drained =
+      server->record->mode() == proto::DRAINING &&
+      std::ranges::all_of(server->drives, [&](DriveId drive) { return state_.get_drive(drive).groups.empty(); });
+  // Only its drives tell a server that has moved from another machine that was given its id.
+  const auto is_registered = [&](const proto::DriveReport& report) {
+    return find_drive(claimed.id(), report.format_id()).has_value();
+  };
+  if (has_moved && !is_drained && std::ranges::none_of(heartbeat.drives(), is_registered)) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "server id {} is registered at {}, and this process has none of that server's drives; give it a "
+                      "new id, or drain that server first",
+                      claimed.id(), server->record->address());
   }
   return {};
 }
@@ -155,7 +226,7 @@ void Membership::plan_server(ServerId id, StateUpdate& update) const {
   }
   if (heartbeat == nullptr || plan.record.mode() == proto::REMOVED) return;
   for (const proto::DriveReport& report : heartbeat->drives()) {
-    if (is_working(report) && !find_drive(id, report)) plan_new_drive(plan, report, update);
+    if (is_working(report) && !find_drive(id, report.format_id())) plan_new_drive(plan, report, update);
   }
 }
 
@@ -180,6 +251,7 @@ Membership::ServerPlan Membership::plan_transition(const ManagerState::Server& s
   if (plan.has_restarted) {
     plan.record.set_address(heartbeat->server().address());
     plan.record.set_data_address(heartbeat->server().data_address());
+    plan.record.set_version(heartbeat->server().version());
     plan.state.set_previous_incarnation(server.state.incarnation());
     plan.state.set_incarnation(heartbeat->incarnation());
     update.add_event(fmt::format("server {} restarted at {}", id, plan.record.address()));
@@ -191,8 +263,8 @@ Membership::ServerPlan Membership::plan_transition(const ManagerState::Server& s
   const bool has_new_state = plan.record.state() != server.record->state();
   if (has_new_state && plan.record.state() == proto::UP) {
     const Duration outage = get_time() - server.state_time + std::chrono::milliseconds(server.state.silence_ms());
-    const bool is_excused = detector_.is_mass_failure() || plan.record.mode() == proto::MAINTENANCE;
-    if (!is_excused) downtime_score = std::max(kMinOutageScore, downtime_score + std::min(1.0, outage / unit));
+    const bool is_exempt = detector_.is_mass_failure() || plan.record.mode() == proto::MAINTENANCE;
+    if (!is_exempt) downtime_score = std::max(kMinOutageScore, downtime_score + std::min(1.0, outage / unit));
     update.add_event(fmt::format("server {} is up after {}", id, format_duration(outage)));
   } else if (has_new_state) {
     update.add_event(fmt::format("server {} is {}: no heartbeat for {}", id,
@@ -204,7 +276,8 @@ Membership::ServerPlan Membership::plan_transition(const ManagerState::Server& s
 
   const bool has_new_record = has_new_state || plan.has_restarted || plan.record.mode() != server.record->mode();
   if (has_new_record) update.put_server(plan.record);
-  if (has_new_record || plan.state.is_on_probation() != server.state.is_on_probation()) {
+  const bool has_new_disk_state = heartbeat != nullptr && plan_metadata_disk(*heartbeat, plan.state, update);
+  if (has_new_record || has_new_disk_state || plan.state.is_on_probation() != server.state.is_on_probation()) {
     plan.state.set_silence_ms(to_milliseconds(detector_.get_silence(id)));
     plan.state.set_downtime_ms(to_milliseconds(downtime_score * unit));
     update.put_server_state(plan.state);
@@ -223,8 +296,7 @@ void Membership::plan_drive_mode(const ServerPlan& server, proto::DriveRecord& r
                                  StateUpdate& update) const {
   if (mode_change_ && mode_change_->drive == record.id()) {
     record.set_mode(mode_change_->mode);
-    update.add_event(
-        fmt::format("drive {} of server {} is {}", record.index(), record.server_id(), describe_mode(record.mode())));
+    update.add_event(fmt::format("{} is {}", describe_drive(record), describe_mode(record.mode())));
   }
   if (server.record.mode() == proto::REMOVED) record.set_mode(proto::REMOVED);
   if (record.mode() == proto::REMOVED) state.set_failure("it was removed");
@@ -237,14 +309,42 @@ void Membership::plan_probation(ServerPlan& plan, double downtime_score, StateUp
     update.add_event(fmt::format("server {} is stable: its probation ends", plan.record.id()));
     return;
   }
-  if (downtime_score < kProbationStartScore) return;
-  const auto& servers = state_.get_servers();
-  const size_t probation_count =
-      std::ranges::count_if(servers, [](const auto& entry) { return entry.second.state.is_on_probation(); }) +
-      std::ranges::count_if(update.get_change().servers(), &proto::ServerState::is_on_probation);
-  if (probation_count >= std::max(kMinProbationLimit, servers.size() / kServersPerProbation)) return;
+  if (downtime_score < kProbationStartScore || !has_room_on_probation(plan.record.id(), update)) return;
   plan.state.set_is_on_probation(true);
   update.add_event(fmt::format("server {} is flapping: it is on probation and its pieces move", plan.record.id()));
+}
+
+bool Membership::has_room_on_probation(ServerId server, const StateUpdate& update) const {
+  std::set<ServerId> servers{server};
+  for (DriveId id = 1; id <= state_.get_drive_count(); ++id) {
+    const ManagerState::Drive& drive = state_.get_drive(id);
+    if (drive.is_on_probation() && drive.state.failure().empty()) servers.insert(drive.record->server_id());
+  }
+  for (const proto::ServerState& state : update.get_change().servers()) {
+    if (state.is_on_probation()) servers.insert(state.id());
+  }
+  for (const proto::DriveState& state : update.get_change().drives()) {
+    if (state.is_on_probation() && state.id() <= state_.get_drive_count())
+      servers.insert(state_.get_drive(state.id()).record->server_id());
+  }
+  return servers.size() <= std::max(kMinProbationLimit, state_.get_servers().size() / kServersPerProbation);
+}
+
+// A failed drive is out at once, so each failure counts as a whole grace period.
+void Membership::plan_drive_probation(const ManagerState::Drive& drive, bool has_failed, proto::DriveState& state,
+                                      StateUpdate& update) const {
+  const double score =
+      std::min(get_downtime_score(drive, state_.get_settings()) + (has_failed ? 1 : 0), 2 * kMaxReformatScore);
+  state.set_downtime_ms(to_milliseconds(score * get_downtime_unit(state_.get_settings())));
+  if (state.is_on_probation() && state.failure().empty() && score <= kProbationEndScore) {
+    state.set_is_on_probation(false);
+    update.add_event(fmt::format("{} is stable: its probation ends", describe_drive(*drive.record)));
+  } else if (!state.is_on_probation() && has_failed && score >= kProbationStartScore &&
+             has_room_on_probation(drive.record->server_id(), update)) {
+    state.set_is_on_probation(true);
+    update.add_event(
+        fmt::format("{} keeps failing: it is on probation and gets no data", describe_drive(*drive.record)));
+  }
 }
 
 void Membership::plan_existing_drive(const ServerPlan& server, const ManagerState::Drive& drive,
@@ -256,34 +356,52 @@ void Membership::plan_existing_drive(const ServerPlan& server, const ManagerStat
   const proto::Heartbeat::Request* heartbeat =
       record.mode() == proto::REMOVED ? nullptr : find_heartbeat(record.server_id());
   if (const proto::DriveReport* report = heartbeat ? find_working_report(*heartbeat, record.format_id()) : nullptr) {
-    if (had_failed) update.add_event(fmt::format("drive {} of server {} is back", report->index(), record.server_id()));
+    if (had_failed)
+      update.add_event(
+          fmt::format("drive {} of server {} is back at {}", report->index(), record.server_id(), report->path()));
     // A drive that was OUT has missed deletions, even if its process only paused.
     const bool is_returning = record.state() == proto::OUT && server.record.state() == proto::UP;
     if (had_failed || is_returning || server.has_restarted) state.set_restart_epoch(update.get_epoch());
     state.clear_failure();
     state.set_is_full(is_drive_full(*report, state.is_full()));
     record.set_index(report->index());
+    record.set_path(report->path());
     record.set_capacity_bytes(report->capacity_bytes());
+    plan_corruption(*report, had_failed || server.has_restarted, record, state, update);
   } else if (heartbeat != nullptr && !had_failed) {
     state.set_failure(describe_absence(*heartbeat, record));
-    update.add_event(
-        fmt::format("drive {} of server {} is out: {}", record.index(), record.server_id(), state.failure()));
+    update.add_event(fmt::format("{} is out: {}", describe_drive(record), state.failure()));
   }
+  // A drive that is gone after a restart was replaced by the operator.
+  const bool has_failed = heartbeat != nullptr && !had_failed && !state.failure().empty() && !server.has_restarted;
+  plan_drive_probation(drive, has_failed, state, update);
   record.set_state(state.failure().empty() ? server.record.state() : proto::OUT);
   record.set_accepts_writes(accepts_writes(server, state) && record.mode() == proto::IN_SERVICE);
-  if (record.SerializeAsString() != drive.record->SerializeAsString() ||
-      state.SerializeAsString() != drive.state.SerializeAsString()) {
-    update.put_drive(std::move(record), state);
+  // The decay of the downtime is no change.
+  const uint64_t downtime_ms = state.downtime_ms();
+  state.set_downtime_ms(drive.state.downtime_ms());
+  if (record.SerializeAsString() == drive.record->SerializeAsString() &&
+      state.SerializeAsString() == drive.state.SerializeAsString()) {
+    return;
   }
+  state.set_downtime_ms(downtime_ms);
+  update.put_drive(std::move(record), state);
 }
 
 void Membership::plan_new_drive(const ServerPlan& server, const proto::DriveReport& report, StateUpdate& update) const {
   proto::DriveState state;
   state.set_id(update.allocate_drive_id());
+  const ManagerState::Drive* predecessor = find_last_drive(state_, server.record.id(), report.index());
+  if (predecessor != nullptr && !server.has_restarted && predecessor->record->mode() == proto::IN_SERVICE) {
+    const ClusterSettings& settings = state_.get_settings();
+    state.set_downtime_ms(to_milliseconds(get_downtime_score(*predecessor, settings) * get_downtime_unit(settings)));
+    state.set_is_on_probation(predecessor->state.is_on_probation());
+  }
   proto::DriveRecord record;
   record.set_id(state.id());
   record.set_server_id(server.record.id());
   record.set_index(report.index());
+  record.set_path(report.path());
   record.set_format_id(report.format_id());
   record.set_capacity_bytes(report.capacity_bytes());
   record.set_state(server.record.state());
@@ -292,7 +410,8 @@ void Membership::plan_new_drive(const ServerPlan& server, const proto::DriveRepo
 }
 
 bool Membership::is_drive_full(const proto::DriveReport& report, bool was_full) const {
-  const double limit = std::min(kMaxWritableFill, std::max(topology_.fill_limit, space_.get_mean_fill()) + kFullMargin);
+  const double limit =
+      std::min(kMaxWritableFill, std::max(topology_.fill_limit, space_.get_reference_fill()) + kFullMargin);
   return report.used_bytes() > (limit - (was_full ? kFullHysteresis : 0)) * report.capacity_bytes();
 }
 
@@ -306,11 +425,11 @@ const proto::Heartbeat::Request* Membership::find_heartbeat(ServerId server) con
   return position == heartbeats_.end() ? nullptr : &position->second;
 }
 
-std::optional<DriveId> Membership::find_drive(ServerId server, const proto::DriveReport& report) const {
+std::optional<DriveId> Membership::find_drive(ServerId server, uint64_t format_id) const {
   const ManagerState::Server* entry = state_.find_server(server);
   if (entry == nullptr) return std::nullopt;
-  const auto position = std::ranges::find(entry->drives, report.format_id(),
-                                          [&](DriveId id) { return state_.get_drive(id).record->format_id(); });
+  const auto position =
+      std::ranges::find(entry->drives, format_id, [&](DriveId id) { return state_.get_drive(id).record->format_id(); });
   return position == entry->drives.end() ? std::nullopt : std::optional(*position);
 }
 
@@ -327,7 +446,12 @@ void Membership::request_reformats(const proto::Heartbeat::Request& heartbeat,
           report.format_id() == 0 ? !drive.state.failure().empty() : drive.record->format_id() == report.format_id();
       return is_match && !std::ranges::all_of(drive.groups, can_spare);
     });
-    if (is_needed) continue;
+    // A drive that still has groups is the only destination for their slots.
+    const ManagerState::Drive* drive = find_last_drive(state_, server.record->id(), report.index());
+    const bool must_wait = drive != nullptr && drive->state.is_on_probation() && drive->groups.empty() &&
+                           !drive->is_leaving() && topology_.is_probation_enforced() &&
+                           get_downtime_score(*drive, state_.get_settings()) > kMaxReformatScore;
+    if (is_needed || must_wait) continue;
     if (report.format_id() == 0) {
       response.add_reformat_unreadable_indexes(report.index());
     } else {

@@ -11,11 +11,8 @@
 
 namespace dcfs::manager {
 
-// Returns the server's recent downtime, in grace periods. Each outage counts as at most one.
-double get_downtime_score(const ManagerState::Server& server, const ClusterSettings& settings);
-
-// Returns those of `drives` whose servers are in service, are not on probation and have a downtime score below
-// `max_score`.
+// Returns those of `drives` that are in service and not on probation, and whose recent downtime and that of their
+// server is below `max_score` grace periods. Each outage counts as at most one.
 std::vector<DriveId> select_stable_drives(const ManagerState& state, const std::vector<DriveId>& drives,
                                           double max_score);
 
@@ -27,7 +24,7 @@ class Membership {
   FailureDetector& get_detector() { return detector_; }
   const FailureDetector& get_detector() const { return detector_; }
 
-  // Takes note of a heartbeat without slot reports, or refuses it. Returns true if it calls for a change of state,
+  // Takes note of a heartbeat, or refuses it. Returns true if it calls for a change of state,
   // which the next plan_changes() makes.
   Result<bool> observe_heartbeat(const proto::Heartbeat::Request& heartbeat);
   // The next plan_changes() makes `change`.
@@ -36,9 +33,9 @@ class Membership {
 
   // Returns null unless this leader has had a heartbeat from `server`.
   const proto::Heartbeat::Request* find_heartbeat(ServerId server) const;
-  // Returns the registered drive that `report` describes.
-  std::optional<DriveId> find_drive(ServerId server, const proto::DriveReport& report) const;
+  std::optional<DriveId> find_drive(ServerId server, uint64_t format_id) const;
   // Asks for the reformat of the failed drives in `heartbeat` whose groups, if they have any, all satisfy `can_spare`.
+  // A drive that keeps failing waits for it.
   void request_reformats(const proto::Heartbeat::Request& heartbeat, const std::function<bool(GroupId)>& can_spare,
                          proto::Heartbeat::Response& response) const;
 
@@ -58,6 +55,11 @@ class Membership {
   void plan_drive_mode(const ServerPlan& server, proto::DriveRecord& record, proto::DriveState& state,
                        StateUpdate& update) const;
   void plan_probation(ServerPlan& plan, double downtime_score, StateUpdate& update) const;
+  // Sets the drive's downtime as of now. `has_failed` means in this update.
+  void plan_drive_probation(const ManagerState::Drive& drive, bool has_failed, proto::DriveState& state,
+                            StateUpdate& update) const;
+  // True unless too many other servers are on probation, or have a drive that is.
+  bool has_room_on_probation(ServerId server, const StateUpdate& update) const;
   void plan_existing_drive(const ServerPlan& server, const ManagerState::Drive& drive, StateUpdate& update) const;
   void plan_new_drive(const ServerPlan& server, const proto::DriveReport& report, StateUpdate& update) const;
   bool is_drive_full(const proto::DriveReport& report, bool was_full) const;

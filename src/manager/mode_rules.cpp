@@ -82,8 +82,8 @@ Status check_no_groups(const ManagerState& state, std::span<const DriveId> drive
     const ManagerState::Drive& drive = state.get_drive(id);
     const bool is_out = drive.record->state() == proto::OUT;
     if (drive.groups.empty() || (is_forced && is_out)) continue;
-    return make_error(ErrorCode::kInvalidArgument, "{} placement groups list drive {}; {}", drive.groups.size(),
-                      drive.record->index(),
+    return make_error(ErrorCode::kInvalidArgument, "{} placement groups list {}; {}", drive.groups.size(),
+                      describe_drive(*drive.record),
                       is_out ? "wait for the rebuild, or give up its pieces with --force" : "drain it first");
   }
   return {};
@@ -126,7 +126,7 @@ Result<ModeChange> check_mode_request(const ClusterView& view, const proto::SetS
   if (request.has_drive_index()) {
     change.drive = find_drive_at_index(view.state, *server, request.drive_index());
     if (!change.drive) return make_error(ErrorCode::kNotFound, "{} has no drive {}", name, request.drive_index());
-    name = fmt::format("drive {} of {}", request.drive_index(), name);
+    name = describe_drive(view.state.get_map(), *change.drive);
   }
   const auto is_outdated = [&](const auto& record) {
     return request.known_epoch() != 0 && request.known_epoch() < record.epoch() && record.mode() != change.mode;

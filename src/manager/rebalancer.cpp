@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "manager/group_coverage.h"
 #include "manager/membership.h"
 #include "manager/task_rules.h"
 #include "runtime/executor.h"
@@ -42,7 +43,7 @@ void Rebalancer::observe_topology() {
   next_check_time_ = get_time() + kSettleTime;
 }
 
-void Rebalancer::plan_changes(StateUpdate& update) {
+void Rebalancer::plan_changes(bool has_report_backlog, StateUpdate& update) {
   const Topology& topology = view_.topology;
   if (get_time() < next_check_time_ || topology.up_drives.size() < topology.drive_count || update.is_full()) return;
   if (!measure_groups()) return;
@@ -58,8 +59,11 @@ void Rebalancer::plan_changes(StateUpdate& update) {
   const bool has_new_drives = std::exchange(last_drive_count_, drive_count) != drive_count;
   const double tolerance = (is_growing && !has_new_drives ? kRapidGrowthStartDeviation : kStartDeviation) * mean_fill;
   const auto is_underfull = [&](DriveId drive) { return sizes_.get_fill(drive) < mean_fill - tolerance; };
-  if (is_active_ || std::ranges::any_of(destinations, is_underfull) ||
-      !list_drives_above(mean_fill + tolerance).empty()) {
+  // The drives that have had their turn to report would look overfull.
+  const bool are_sizes_outdated = has_report_backlog && is_growing && !has_new_drives;
+  const bool is_uneven =
+      std::ranges::any_of(destinations, is_underfull) || !list_drives_above(mean_fill + tolerance).empty();
+  if (view_.state.get_settings().is_rebalancing_enabled && (is_active_ || (is_uneven && !are_sizes_outdated))) {
     start_moves(destinations, mean_fill, update);
   }
 
@@ -108,6 +112,7 @@ std::vector<DriveId> Rebalancer::list_drives_above(double fill) const {
 
 // The destinations take turns, so that they all fill at the same rate.
 void Rebalancer::start_moves(std::vector<DriveId> destinations, double mean_fill, StateUpdate& update) {
+  pinned_groups_ = check_group_coverage(view_, view_.topology.writable_width).needed_groups;
   std::map<DriveId, size_t> move_counts;
   for (const auto& [group, destination] : moves_) ++move_counts[destination];
   const size_t max_move_count = std::min(kMaxMoveCount, view_.state.get_group_count() / kGroupsPerMove);
@@ -174,7 +179,8 @@ bool Rebalancer::start_move_from(DriveId source, DriveId destination, StateUpdat
 bool Rebalancer::is_movable(GroupId id, const StateUpdate& update) const {
   const ManagerState::Group& group = view_.state.get_group(id);
   const GroupAssessment& assessment = view_.monitor.get_assessment(id);
-  return !group.has_task() && !update.has_group(id) && (assessment.unreachable_slots | assessment.hidden_slots) == 0 &&
+  return !group.has_task() && !update.has_group(id) && !pinned_groups_.contains(id) &&
+         (assessment.unreachable_slots | assessment.hidden_slots) == 0 &&
          get_task_goal(group, assessment, view_.topology).is_empty();
 }
 

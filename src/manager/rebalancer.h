@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "manager/cluster_view.h"
 
@@ -17,7 +18,7 @@ class Rebalancer {
   // Call it when any drive record changes.
   void observe_topology();
   // Call it only while no rebuild runs.
-  void plan_changes(StateUpdate& update);
+  void plan_changes(bool has_report_backlog, StateUpdate& update);
   // True if the last check found nothing to move, and no drive has changed since.
   bool is_balanced() const { return is_balanced_; }
   bool is_active() const { return is_active_; }
@@ -42,6 +43,7 @@ class Rebalancer {
   double last_total_fill_ = 0;
   bool is_active_ = false;
   std::map<GroupId, DriveId> moves_;  // The destination of each running move.
+  std::set<GroupId> pinned_groups_;   // They must stay writable: see GroupCoverage.
 };
 
 }  // namespace dcfs::manager

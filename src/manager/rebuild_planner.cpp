@@ -15,10 +15,13 @@ constexpr Duration kFirstRetryDelay = 100ms;
 constexpr uint32_t kMaxRetryDoublingCount = 6;
 // The first retries go to the same destinations, which keep the pieces that they already have.
 constexpr uint32_t kMaxFailuresPerDestination = 3;
-// Lets heartbeats show the effect of a task before it is repeated.
-constexpr Duration kRepeatDelay = 1500ms;
+// Lets the slot reports show the effect of a task before it is repeated.
+constexpr int kHeartbeatsPerRepetition = 3;
 constexpr Duration kUnavailableRepeatDelay = 30s;
 constexpr Duration kBlockedRetryInterval = 5s;
+// An epoch costs the leader one reply for each server, so the results of tasks share one.
+constexpr Duration kSwapIntervalPerServer = 2ms;
+constexpr Duration kMaxSwapInterval = 500ms;
 
 }  // namespace
 
@@ -29,18 +32,47 @@ void RebuildPlanner::observe_group(GroupId group) {
   if (is_tracked || entry.has_task() || !get_goal(group).is_empty()) changed_groups_.insert(group);
 }
 
-void RebuildPlanner::observe_topology() { changed_groups_.merge(std::exchange(blocked_groups_, {})); }
+void RebuildPlanner::observe_topology() {
+  changed_groups_.merge(std::exchange(blocked_groups_, {}));
+  next_swap_time_ = TimePoint::min();
+}
 
 void RebuildPlanner::observe_result(proto::GroupTaskResult result) {
   const GroupId id = result.group_id();
   if (id == 0 || id > view_.state.get_group_count()) return;
   const ManagerState::Group& group = view_.state.get_group(id);
-  if (group.has_task() && group.state.task_epoch() == result.task_id()) results_[id] = std::move(result);
+  if (!group.has_task() || group.state.task_epoch() != result.task_id()) return;
+  stragglers_.remove_task(id, result.failure().empty());
+  results_[id] = std::move(result);
 }
 
-void RebuildPlanner::plan_changes(StateUpdate& update) {
-  const TimePoint now = get_time();
+void RebuildPlanner::observe_progress(const proto::TaskProgress& progress) {
+  const auto task = tasks_.find(progress.group_id());
+  if (task == tasks_.end() || task->second.id != progress.task_id()) return;
+  stragglers_.observe_progress(progress.group_id(), progress.completed_stripe_count(), progress.stripe_count());
+}
+
+// The last results of a rebuild do not wait.
+TimePoint RebuildPlanner::get_swap_time() const {
+  if (results_.empty()) return TimePoint::max();
+  return results_.size() >= tasks_.size() ? get_time() : std::max(next_swap_time_, get_time());
+}
+
+void RebuildPlanner::finish_tasks(StateUpdate& update) {
+  if (const TimePoint swap_time = get_swap_time(); swap_time > get_time()) return;
   while (!results_.empty() && !update.is_full()) finish_task(results_.extract(results_.begin()).mapped(), update);
+  const Duration interval =
+      std::min<Duration>(kMaxSwapInterval, kSwapIntervalPerServer * view_.state.get_servers().size());
+  next_swap_time_ = results_.empty() ? get_time() + interval : TimePoint::min();
+}
+
+void RebuildPlanner::plan_changes(UsageState usage_state, StateUpdate& update) {
+  const TimePoint now = get_time();
+  usage_state_ = usage_state;
+  for (auto& [needed_state, groups] : waiting_groups_) {
+    if (usage_state >= needed_state) changed_groups_.merge(std::exchange(groups, {}));
+  }
+  finish_tasks(update);
   for (; !delay_ends_.empty() && delay_ends_.begin()->first <= now; delay_ends_.erase(delay_ends_.begin())) {
     changed_groups_.insert(delay_ends_.begin()->second);
   }
@@ -64,8 +96,8 @@ void RebuildPlanner::plan_changes(StateUpdate& update) {
 }
 
 TimePoint RebuildPlanner::get_next_deadline() const {
-  if (!results_.empty() || !changed_groups_.empty() || can_plan_next_task()) return get_time();
-  return std::min({delay_ends_.empty() ? TimePoint::max() : delay_ends_.begin()->first,
+  if (!changed_groups_.empty() || can_plan_next_task()) return get_time();
+  return std::min({get_swap_time(), delay_ends_.empty() ? TimePoint::max() : delay_ends_.begin()->first,
                    blocked_groups_.empty() ? TimePoint::max() : blocked_retry_time_,
                    queue_.empty() ? stragglers_.get_next_deadline() : TimePoint::max()});
 }
@@ -81,11 +113,15 @@ void RebuildPlanner::finish_task(const proto::GroupTaskResult& result, StateUpda
       group.record->version() != result.group_version()) {
     return;
   }
-  proto::ClusterState& cluster = update.edit_cluster();
-  cluster.set_rebuilt_bytes(cluster.rebuilt_bytes() + result.reconstructed_bytes());
-  cluster.set_copied_bytes(cluster.copied_bytes() + result.copied_bytes());
   const Status status = check_task_result(view_.state, group, result);
-  stragglers_.remove_task(id, status.is_ok());
+  // A retry keeps the pieces of a failed task. If the members have returned, they are discarded, like those of a
+  // cancelled task.
+  const SlotMask replaced_slots = get_replaced_slots(*group.record, list_destinations(*group.record));
+  if (status.is_ok() || (replaced_slots & ~get_goal(id).replaced_slots) == 0) {
+    proto::ClusterState& cluster = update.edit_cluster();
+    cluster.set_rebuilt_bytes(cluster.rebuilt_bytes() + result.reconstructed_bytes());
+    cluster.set_copied_bytes(cluster.copied_bytes() + result.copied_bytes());
+  }
   if (status.is_ok()) {
     if (result.unavailable_stripe_count() > group.state.unavailable_stripe_count()) {
       update.add_event(fmt::format("group {} has {} unavailable stripes", id, result.unavailable_stripe_count()));
@@ -96,7 +132,9 @@ void RebuildPlanner::finish_task(const proto::GroupTaskResult& result, StateUpda
                               (!group.state.unlisted_holders().empty() &&
                                view_.monitor.get_assessment(id).unreachable_slots !=
                                    get_replaced_slots(*group.record, list_destinations(*group.record)));
-    const Duration duration = awaits_drive ? kUnavailableRepeatDelay : kRepeatDelay;
+    const Duration duration = awaits_drive
+                                  ? kUnavailableRepeatDelay
+                                  : kHeartbeatsPerRepetition * get_heartbeat_interval(view_.state.get_settings());
     delay_group(id, {get_time() + duration, 0, {}});
     return;
   }
@@ -123,6 +161,15 @@ void RebuildPlanner::review_group(GroupId id) {
   const ManagerState::Group& group = view_.state.get_group(id);
   const TaskGoal goal = get_goal(id);
   if (queue_keys_.contains(id)) dequeue_group(id);
+  const UsageState needed_state = goal.needs_complete_reports ? UsageState::kComplete : UsageState::kSufficient;
+  const bool is_urgent = goal.traffic_class == TrafficClass::kUrgentRebuild && !goal.needs_complete_reports;
+  if (usage_state_ < needed_state && !is_urgent && !(group.has_task() && tasks_.contains(id))) {
+    if (!group.has_task()) forget_task(id);
+    if (goal.traffic_class == TrafficClass::kGentleRebuild && !goal.is_empty() && rebuild_start_)
+      rebuilding_groups_.insert(id);
+    waiting_groups_[needed_state].insert(id);
+    return;
+  }
   if (group.has_task() && is_task_adequate(id, goal)) return send_task(id, goal);
   if (!group.has_task()) {
     forget_task(id);
@@ -147,7 +194,7 @@ void RebuildPlanner::review_group(GroupId id) {
 bool RebuildPlanner::is_task_adequate(GroupId id, const TaskGoal& goal) const {
   const ManagerState::Group& group = view_.state.get_group(id);
   const GroupAssessment& assessment = view_.monitor.get_assessment(id);
-  if (is_task_outdated(view_.state, group) || must_wait_for_members(assessment)) return false;
+  if (is_task_outdated(view_.state, group)) return false;
   if (group.state.is_task_rebalancing()) return assessment.unreachable_slots == 0 && goal.replaced_slots == 0;
   return get_replaced_slots(*group.record, list_destinations(*group.record)) == goal.replaced_slots;
 }
@@ -171,7 +218,8 @@ void RebuildPlanner::send_task(GroupId id, const TaskGoal& goal) {
   sink_.put_task(worker, std::move(description), priority);
   // Urgent tasks stay where they are, since the backlog of suspended ones says nothing about a worker's speed.
   stragglers_.remove_task(id, false);
-  if (goal.traffic_class == TrafficClass::kGentleRebuild && (goal.replaced_slots & assessment.unreachable_slots) != 0) {
+  if (!results_.contains(id) && goal.traffic_class == TrafficClass::kGentleRebuild &&
+      (goal.replaced_slots & assessment.unreachable_slots) != 0) {
     stragglers_.add_task(id, worker, get_slot_cost(assessment), priority);
   }
 }
@@ -234,7 +282,7 @@ void RebuildPlanner::start_task(GroupId id, const TaskGoal& goal, const Destinat
 
 void RebuildPlanner::move_tasks_off_stragglers(StateUpdate& update) {
   const std::vector<GroupId> groups =
-      stragglers_.select_tasks_to_move([&](GroupId group) { return view_.monitor.has_rebuilt_pieces(group); });
+      stragglers_.select_tasks_to_move(get_max_report_delay(view_.state.get_settings()));
   if (!groups.empty()) chooser_.update_candidates();
   for (const GroupId id : groups) {
     if (update.is_full()) return;

@@ -15,6 +15,13 @@ namespace dcfs::manager {
 // goes into an update, and a task is handed to the sink only once its group's committed record lists it.
 class RebuildPlanner {
  public:
+  // How far the monitor's usage can be trusted. Urgent tasks are planned in every state.
+  enum class UsageState {
+    kAwaited,     // The sizes of the groups with a loss are about to arrive.
+    kSufficient,  // For a rebuild, but a group that looks empty may not be.
+    kComplete,
+  };
+
   RebuildPlanner(const ClusterView& view, TaskSink& sink) : view_(view), sink_(sink), chooser_(view) {}
 
   // Call it when the monitor has assessed a changed group.
@@ -22,10 +29,11 @@ class RebuildPlanner {
   // Call it when any drive record changes.
   void observe_topology();
   void observe_result(proto::GroupTaskResult result);
+  void observe_progress(const proto::TaskProgress& progress);
   void observe_bandwidth(DriveId drive, uint64_t bandwidth) { chooser_.observe_bandwidth(drive, bandwidth); }
 
   // The monitor must be current, and `update` must be applied before the next call.
-  void plan_changes(StateUpdate& update);
+  void plan_changes(UsageState usage_state, StateUpdate& update);
   // Returns when plan_changes() is due even if nothing is observed.
   TimePoint get_next_deadline() const;
 
@@ -33,6 +41,7 @@ class RebuildPlanner {
   bool is_rebuilding() const { return rebuild_start_.has_value(); }
   // True if a slot of `group` needs another drive and none is possible.
   bool is_blocked(GroupId group) const { return blocked_groups_.contains(group); }
+  bool avoids_slow_drive(DriveId drive) const { return is_rebuilding() && chooser_.is_slow(drive); }
   // Returns the bytes per second since is_rebuilding() became true, once there are any.
   std::optional<double> get_rebuild_rate() const;
 
@@ -55,6 +64,9 @@ class RebuildPlanner {
   using QueueKey = std::tuple<TrafficClass, int64_t, GroupId>;
 
   TaskGoal get_goal(GroupId group) const;
+  // Returns when the results that have arrived are due to be committed.
+  TimePoint get_swap_time() const;
+  void finish_tasks(StateUpdate& update);
   void finish_task(const proto::GroupTaskResult& result, StateUpdate& update);
   void delay_group(GroupId group, Delay delay);
   bool is_delayed(GroupId group, const TaskGoal& goal) const;
@@ -74,6 +86,9 @@ class RebuildPlanner {
   DestinationChooser chooser_;
   StragglerDetector stragglers_;
   std::map<GroupId, proto::GroupTaskResult> results_;
+  TimePoint next_swap_time_ = TimePoint::min();
+  UsageState usage_state_ = UsageState::kAwaited;
+  std::map<UsageState, std::set<GroupId>> waiting_groups_;  // By the state that their tasks need.
   std::set<GroupId> changed_groups_;
   std::set<QueueKey> queue_;  // The groups whose task must be started, replaced or cancelled.
   std::map<GroupId, QueueKey> queue_keys_;

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 
 #include "cluster/generation.h"
 #include "manager/leader.h"
@@ -16,12 +17,40 @@ bool is_listed(const proto::GroupRecord& record, const proto::SlotAssignment& ho
          });
 }
 
-// The new version cancels a running task, which does not know the holders.
-void adopt_holders(const ManagerState& state, const proto::AdoptSlots::Group& request, StateUpdate& update) {
-  if (request.id() == 0 || request.id() > state.get_group_count() || update.has_group(request.id())) return;
+// Makes the holders members of a retired group, and fills its other slots. Returns false if too few domains are up.
+bool restore_members(const ManagerState& state, const proto::AdoptSlots::Group& request, proto::GroupRecord& record) {
+  if (request.width() > state.get_drive_count() || request.parity_count() >= request.width()) return false;
+  auto& members = *record.mutable_drive_ids();
+  members.Resize(static_cast<int>(request.width()), 0);
+  std::set<uint64_t> used_domains;
+  const auto assign_drive = [&](DriveId& member, DriveId id) {
+    if (member != 0 || id == 0 || id > state.get_drive_count()) return;
+    const ManagerState::Drive& drive = state.get_drive(id);
+    if (drive.is_up() && used_domains.insert(get_failure_domain(*drive.server->record)).second) member = id;
+  };
+  for (const proto::SlotAssignment& holder : request.holders()) {
+    if (holder.slot() < request.width()) assign_drive(members[static_cast<int>(holder.slot())], holder.drive_id());
+  }
+  for (DriveId& member : members) {
+    for (size_t count = 0; member == 0 && count < state.get_drive_count(); ++count) {
+      assign_drive(member, 1 + (request.id() + count) % state.get_drive_count());
+    }
+  }
+  record.set_parity_count(request.parity_count());
+  record.set_is_retired(false);
+  return std::ranges::count(members, 0) == 0;
+}
+
+// The new version cancels a running task, which does not know the holders. Returns false if it cannot list them.
+bool adopt_holders(const ManagerState& state, const proto::AdoptSlots::Group& request, StateUpdate& update) {
+  if (request.id() == 0 || request.id() > state.get_group_count() || update.has_group(request.id())) return false;
   const ManagerState::Group& group = state.get_group(request.id());
   proto::GroupRecord record = *group.record;
   proto::GroupState group_state = group.state;
+  if (record.is_retired()) {
+    if (!restore_members(state, request, record)) return false;
+    group_state.mutable_complete_epochs()->Resize(record.drive_ids_size(), 0);
+  }
   for (const proto::SlotAssignment& holder : request.holders()) {
     const bool is_valid = std::cmp_less(holder.slot(), record.drive_ids_size()) && holder.drive_id() != 0 &&
                           holder.drive_id() <= state.get_drive_count();
@@ -29,11 +58,12 @@ void adopt_holders(const ManagerState& state, const proto::AdoptSlots::Group& re
     *record.add_former_members() = holder;
     add_unlisted_holder(holder, group_state);
   }
-  if (record.former_members_size() == group.record->former_members_size()) return;
+  if (!group.record->is_retired() && record.former_members_size() == group.record->former_members_size()) return true;
   record.set_version(record.version() + 1);
   record.clear_task_destinations();
   group_state.set_is_task_rebalancing(false);
   update.put_group(std::move(record), std::move(group_state));
+  return true;
 }
 
 }  // namespace
@@ -62,15 +92,17 @@ Leader::Answer<proto::AdoptSlots> Leader::handle(proto::AdoptSlots::Request requ
   if (!is_garbage_collection_off(state_.get_map())) {
     co_return Status(ErrorCode::kStaleVersion, "slots are adopted only between a recovery and fsck");
   }
+  proto::AdoptSlots::Response response;
   for (int next_index = 0; next_index < request.groups_size();) {
     queue_edit([&](StateUpdate& update) {
       for (; next_index < request.groups_size() && !update.is_full(); ++next_index) {
-        adopt_holders(state_, request.groups(next_index), update);
+        const proto::AdoptSlots::Group& group = request.groups(next_index);
+        if (!adopt_holders(state_, group, update)) response.add_refused_group_ids(group.id());
       }
     });
     co_await wait_for_next_round();
   }
-  co_return proto::AdoptSlots::Response();
+  co_return response;
 }
 
 Leader::Answer<proto::RecordCheck> Leader::handle(proto::RecordCheck::Request request) {

@@ -10,14 +10,13 @@ namespace {
 constexpr Duration kCreationTimeout = 3s;
 // How long a replica counts as redundant after it was last seen to have caught up.
 constexpr Duration kLagTimeout = 3s;
-// How long a heartbeat or a Raft leader's status can lag behind a replica's creation or loss.
-constexpr Duration kReportDelay = 1s;
 
 }  // namespace
 
 void ReplicaMonitor::observe_heartbeat(const proto::Heartbeat::Request& heartbeat) {
   ServerReport& report = reports_[heartbeat.server().id()];
   report.time = get_time();
+  report.has_metadata_disk_fault = !heartbeat.metadata_disk_fault().empty();
   report.replicas.assign(heartbeat.replicas().begin(), heartbeat.replicas().end());
   if (report.incarnation != 0 && report.incarnation != heartbeat.incarnation()) report.restart_time = report.time;
   report.incarnation = heartbeat.incarnation();
@@ -40,7 +39,7 @@ ReplicaMonitor::MemberState ReplicaMonitor::get_member_state(RaftGroupId raft_gr
                                                              const proto::RaftMember& member) const {
   const auto* server = map_.get_servers().find(member.server_id());
   if (server == nullptr) return MemberState::kHealthy;  // A founding member that has yet to register.
-  if (server->state() == proto::OUT || server->address() != member.address()) return MemberState::kLost;
+  if (server->state() == proto::OUT) return MemberState::kLost;
   if (server->state() == proto::DOWN)
     return server->mode() == proto::DRAINING ? MemberState::kLost : MemberState::kDown;
   if (server->mode() == proto::DRAINING) return MemberState::kDraining;
@@ -67,9 +66,11 @@ bool ReplicaMonitor::is_redundant(RaftGroupId raft_group, const proto::RaftMembe
   const auto position = reports_.find(member.server_id());
   if (position == reports_.end()) return true;
   const ServerReport& report = position->second;
-  return report.restart_time < observation.last_current_time - kReportDelay &&
+  // A heartbeat or a Raft leader's status can lag behind a replica's creation or loss.
+  const Duration report_delay = get_max_report_delay(map_.get_settings());
+  return report.restart_time < observation.last_current_time - report_delay &&
          (has_replica(report.replicas, member.replica_id()) ||
-          report.time < observation.first_seen_time + kReportDelay);
+          report.time < observation.first_seen_time + report_delay);
 }
 
 proto::GetClusterStatus::Health ReplicaMonitor::assess_group(const proto::RaftGroupRecord& record) const {

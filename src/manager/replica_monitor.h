@@ -25,6 +25,7 @@ class ReplicaMonitor {
     TimePoint time;
     std::vector<proto::ReplicaReport> replicas;
     uint64_t incarnation = 0;
+    bool has_metadata_disk_fault = false;
     TimePoint restart_time = TimePoint::min();  // When this leader last saw the incarnation change.
   };
 

@@ -15,10 +15,20 @@ const proto::RaftMember& choose_surplus_voter(const ClusterMap& map, const std::
   return duplicate == voters.end() ? voters.back() : *duplicate;
 }
 
+// Returns the first of `members` in the failure domain of `other`, or null.
+const proto::RaftMember* find_member_in_domain(const ClusterMap& map, const std::vector<proto::RaftMember>& members,
+                                               const proto::RaftMember& other) {
+  const auto member = std::ranges::find_if(members, [&](const proto::RaftMember& candidate) {
+    return select_one_per_domain(map, {candidate, other}).size() == 1;
+  });
+  return member == members.end() ? nullptr : &*member;
+}
+
 }  // namespace
 
-// A replacement is promoted before the lost voter is removed. The quorum therefore never shrinks, and a commit made
-// while two replicas are down is on all the others.
+// Voters are replaced one at a time, so that the quorum does not shrink, and a commit made while two
+// replicas are down is on all the others. A replacement is promoted before the lost voter is removed, unless they
+// share a failure domain: with two voters in it, the loss of that domain and one more would cost the quorum.
 Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const RaftStatus& status) {
   const auto get_state = [&](const proto::RaftMember& member) { return monitor_.get_member_state(raft_group, member); };
   std::vector<proto::RaftMember> voters;
@@ -26,6 +36,11 @@ Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const R
   for (const auto& member : status.members()) (member.is_learner() ? learners : voters).push_back(member);
   std::ranges::sort(voters, {}, [&](const proto::RaftMember& member) {
     return std::tuple(get_state(member), member.replica_id() != status.replica_id(), member.replica_id());
+  });
+
+  // A learner whose predecessor is already removed is promoted first.
+  std::ranges::partition(learners, [&](const proto::RaftMember& learner) {
+    return find_member_in_domain(map_, voters, learner) == nullptr;
   });
 
   const size_t target_count = get_raft_replica_count(map_.get_settings());
@@ -41,6 +56,14 @@ Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const R
   kept = select_one_per_domain(map_, std::move(kept));
 
   proto::ChangeMembership::Request request;
+  for (const proto::RaftMember& member : status.members()) {
+    const proto::ServerRecord* server = map_.get_servers().find(member.server_id());
+    if (server == nullptr || server->state() != proto::UP || server->address() == member.address()) continue;
+    request.mutable_change_address()->set_replica_id(member.replica_id());
+    request.mutable_change_address()->set_address(server->address());
+    DCFS_CO_RETURN_IF_ERROR(co_await change_membership(raft_group, status, request));
+    co_return true;
+  }
   const auto remove_member = [&](const proto::RaftMember& member) -> Task<Result<bool>> {
     request.set_remove_replica_id(member.replica_id());
     DCFS_CO_RETURN_IF_ERROR(co_await change_membership(raft_group, status, request));
@@ -49,7 +72,8 @@ Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const R
   };
   if (voters.size() > target_count) co_return co_await remove_member(choose_surplus_voter(map_, voters));
   for (const auto& learner : learners) {
-    if (kept.size() >= target_count || get_state(learner) != MemberState::kHealthy) {
+    if (kept.size() >= target_count || get_state(learner) != MemberState::kHealthy ||
+        find_member_in_domain(map_, kept, learner) != nullptr) {
       co_return co_await remove_member(learner);
     }
     kept.push_back(learner);
@@ -58,13 +82,20 @@ Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const R
     if (const auto learner = choose_member(map_, kept, monitor_)) {
       // A server holds one replica of a group, so the one that it lost has to go first.
       const auto predecessor = std::ranges::find(voters, learner->server_id(), &proto::RaftMember::server_id);
-      if (predecessor != voters.end()) co_return co_await remove_member(*predecessor);
-      DCFS_CO_RETURN_IF_ERROR(co_await add_learner(raft_group, status, *learner));
-      co_return true;
+      if (predecessor == voters.end()) {
+        DCFS_CO_RETURN_IF_ERROR(co_await add_learner(raft_group, status, *learner));
+        co_return true;
+      }
+      if (voters.size() == target_count || learners.empty()) co_return co_await remove_member(*predecessor);
     }
   }
   for (const auto& learner : learners) {
     if (std::ranges::count(status.current_replica_ids(), learner.replica_id()) == 0) continue;
+    // A draining voter may be needed for the quorum, and stays until after the promotion.
+    const proto::RaftMember* predecessor = find_member_in_domain(map_, voters, learner);
+    if (predecessor != nullptr && get_state(*predecessor) >= MemberState::kDown && voters.size() == target_count) {
+      co_return co_await remove_member(*predecessor);
+    }
     request.set_promote_replica_id(learner.replica_id());
     DCFS_CO_RETURN_IF_ERROR(co_await change_membership(raft_group, status, request));
     record_event_(fmt::format("Raft group {}: added a replica on server {}", raft_group, learner.server_id()));

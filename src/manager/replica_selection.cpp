@@ -36,7 +36,7 @@ std::optional<proto::RaftMember> choose_member(const ClusterMap& map, const std:
   std::pair<uint32_t, uint64_t> best_rank;
   for (const auto& [id, server] : map.get_servers().get_records()) {
     if (server.state() != proto::UP || !is_in_service(map, id) || !monitor.get_reports().contains(id) ||
-        used_domains.contains(get_failure_domain(server)))
+        monitor.get_reports().at(id).has_metadata_disk_fault || used_domains.contains(get_failure_domain(server)))
       continue;
     const std::pair<uint32_t, uint64_t> rank(replica_counts[id], get_random()());
     if (best == nullptr || rank < best_rank) std::tie(best, best_rank) = std::pair(&server, rank);

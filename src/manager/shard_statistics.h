@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cluster/cluster_client.h"
+#include "manager/space_allocator.h"
 #include "proto/metadata.pb.h"
 
 namespace dcfs::manager {
@@ -14,14 +15,17 @@ class ShardStatistics {
 
   // Uses a poll that started at most `max_age` before the call. Concurrent callers share polls.
   Task<proto::GetShardStatistics::Response> fetch_totals(Duration max_age);
+  // Has the shards compact at once, for a write that waits for space, and returns what they have yet to finish.
+  Task<Reclamation> request_reclamation(Duration max_age);
 
  private:
-  Task<> poll_shard(ShardId shard);
+  Task<> poll_shard(ShardId shard, bool expedites_compaction);
 
   ClusterClient& cluster_;
   const ClusterMap& map_;
   std::map<ShardId, proto::GetShardStatistics::Response> shards_;
   TimePoint poll_time_ = TimePoint::min();
+  bool expedites_compaction_ = false;  // In the next poll.
   TaskScope polls_;
 };
 

@@ -5,21 +5,31 @@
 #include <optional>
 #include <vector>
 
+#include "manager/group_monitor.h"
 #include "manager/topology.h"
 
 namespace dcfs::manager {
 
+// What the shards are doing that may free space.
+enum class Reclamation { kNone, kDeletion, kCompaction };
+
 // Tracks the space on drives, and the credit that clients hold for data that they have not stored yet. Credit is not
-// replicated: clients declare it with each call, and drives accept a margin beyond what is granted.
+// replicated: clients declare it with each call, and drives accept a margin beyond what is granted. Credit can delay a
+// write, but only stored bytes make the cluster full.
 class SpaceAllocator {
  public:
-  SpaceAllocator(const ManagerState& state, const Topology& topology) : state_(state), topology_(topology) {}
+  SpaceAllocator(const ManagerState& state, const Topology& topology, const GroupMonitor& monitor)
+      : state_(state), topology_(topology), monitor_(monitor) {}
 
   void observe_drive(DriveId drive, uint64_t used_bytes);
+  // Notes that a server has returned or restarted. It soon deletes the pieces whose deletion it missed.
+  void observe_server_return();
   // Returns nothing until the drive has reported to this leader.
   std::optional<uint64_t> get_used_bytes(DriveId drive) const;
-  // Returns the used fraction of the drives that are up.
-  double get_mean_fill();
+  // Returns the mean used fraction of the drives that are up, or if that is higher, the fraction that enough failure
+  // domains for one stripe do not exceed. Drives must accept writes up to it, or buffered writes would have nowhere to
+  // go.
+  double get_reference_fill();
   // Returns the raw bytes that a rebuild may still write to `drive`, which includes its reserve.
   uint64_t get_rebuild_room(DriveId drive) const;
 
@@ -27,25 +37,48 @@ class SpaceAllocator {
   Result<proto::AcquireSpaceCredit::Response> acquire_credit(const proto::AcquireSpaceCredit::Request& request);
   Result<proto::GetCapacity::Response> get_capacity();
 
+  // True if so little space is free that `request`, which got no grant, may have to fail.
+  bool lacks_space(const proto::AcquireSpaceCredit::Request& request) const;
+  // Decides on a request that got no grant: OK if its write should go on waiting, and otherwise kNoSpace or kIoError.
+  Status check_blocked_request(const proto::AcquireSpaceCredit::Request& request, Reclamation reclamation);
+  // True if a write of one stripe would fail, or one has failed and no space has been freed since.
+  bool is_full() const;
+
  private:
   struct Credit {
+    uint64_t held_bytes = 0;
+    uint64_t reserved_bytes = 0;  // The part that buffered writes need.
+    TimePoint renewal_time;
+    bool is_silent = false;  // Its spare part has lapsed, and `silent_credit_bytes_` has the rest.
+  };
+  struct RecentStore {
     uint64_t bytes = 0;
     TimePoint expiry;
   };
 
   // Updates `free_bytes_` and drops what has expired, at a bounded rate.
   Status refresh();
+  void expire_credit();
+  uint64_t& get_credit_total(const Credit& credit) { return credit.is_silent ? silent_credit_bytes_ : credit_bytes_; }
+  uint64_t get_nearly_full_bytes() const;
 
   const ManagerState& state_;
   const Topology& topology_;
+  const GroupMonitor& monitor_;
   std::vector<std::optional<uint64_t>> used_bytes_;  // By drive id.
   std::map<uint64_t, Credit> credits_;               // By client id.
-  std::deque<Credit> recent_stores_;                 // Until heartbeats are sure to include them.
+  std::deque<RecentStore> recent_stores_;            // Until heartbeats are sure to include them.
   uint64_t credit_bytes_ = 0;
+  uint64_t silent_credit_bytes_ = 0;
   uint64_t recently_stored_bytes_ = 0;
-  double mean_fill_ = 0;
-  uint64_t free_bytes_ = 0;  // Raw, below the fill limit.
+  double reference_fill_ = 0;
+  uint64_t free_bytes_ = 0;             // Raw, below the fill limit.
+  uint64_t free_bytes_at_refusal_ = 0;  // 0 once more are free.
   TimePoint next_refresh_time_ = TimePoint::min();
+  TimePoint last_change_time_ = TimePoint::min();      // Of any drive's used bytes.
+  TimePoint last_compaction_time_ = TimePoint::min();  // When one was last seen to be pending, like a deletion below.
+  TimePoint last_deletion_time_ = TimePoint::min();
+  TimePoint last_return_time_ = TimePoint::min();
 };
 
 }  // namespace dcfs::manager

@@ -1,12 +1,11 @@
 #include "manager/stripe_auditor.h"
 
+#include "common/timeouts.h"
 #include "proto/metadata.pb.h"
 
 namespace dcfs::manager {
 namespace {
 
-constexpr Duration kCheckInterval = 200ms;
-constexpr Duration kCallTimeout = 5s;
 constexpr size_t kMaxGroupsPerAudit = 16384;
 // Audits are repeated to notice deletions, with pauses of this many times their duration.
 constexpr int kPauseFactor = 10;
@@ -24,7 +23,7 @@ Task<> StripeAuditor::run_audits() {
   TimePoint repeat_time = TimePoint::min();
   Duration shortest_duration = Duration::max();  // The others include waits for shard leaders.
   while (true) {
-    co_await sleep_for(kCheckInterval);
+    co_await sleep_for(timeouts::kRetryDelay);
     if (monitor_.get_totals().unaudited_group_count == 0 && get_time() < repeat_time) continue;
     std::vector<GroupAudit> audits = monitor_.list_audits(kMaxGroupsPerAudit);
     const TimePoint start_time = get_time();
@@ -53,7 +52,7 @@ Task<Status> StripeAuditor::add_shard_counts(ShardId shard, std::vector<GroupAud
   }
   do {
     DCFS_CO_ASSIGN_OR_RETURN(const auto page, co_await cluster_.call_leader<proto::CountStripes>(
-                                                  get_raft_group_of_shard(shard), request, kCallTimeout));
+                                                  get_raft_group_of_shard(shard), request, timeouts::kCallTimeout));
     if (page.stripe_counts_size() != request.filters_size()) {
       co_return make_error(ErrorCode::kInternal, "shard {} returned {} counts for {} filters", shard,
                            page.stripe_counts_size(), request.filters_size());

@@ -20,44 +20,46 @@ constexpr Duration kSweepInterval = 5s;
 
 void TableMaintainer::plan_changes(bool is_balanced, bool is_usage_known, StateUpdate& update) {
   const Topology& topology = view_.topology;
-  const Census census = take_census();
-  const bool is_short = census.full_width_count < kMinTableFraction * topology.target_group_count;
-  const bool is_new_table = census.full_width_count == 0 || census.obsolete_count > census.full_width_count;
+  const GroupCounts group_counts = count_groups();
+  const bool is_short = group_counts.full_width_count < kMinTableFraction * topology.target_group_count;
+  const bool is_new_table =
+      group_counts.full_width_count == 0 || group_counts.obsolete_count > group_counts.full_width_count;
   is_filling_ = (is_filling_ || (is_short && (is_balanced || is_new_table))) &&
-                census.full_width_count < topology.target_group_count && census.writable_width == topology.group_width;
-  const bool has_enough_domains = census.writable_width > view_.state.get_settings().parity_piece_count;
+                group_counts.full_width_count < topology.target_group_count &&
+                group_counts.writable_width == topology.group_width;
+  const bool has_enough_domains = group_counts.writable_width > view_.state.get_settings().parity_piece_count;
   const uint64_t min_writable_count = std::max(
       kMinWritableGroupCount, kMinWritableMembershipsPerDrive * topology.writable_drives.size() / topology.group_width);
 
   if (is_filling_) {
-    create_groups(topology.target_group_count - census.full_width_count, topology.group_width, update);
-  } else if (has_enough_domains && census.writable_count < min_writable_count) {
-    create_groups(min_writable_count - census.writable_count, census.writable_width, update);
-  } else if (const auto coverage = check_group_coverage(view_, census.writable_width);
+    create_groups(topology.target_group_count - group_counts.full_width_count, topology.group_width, update);
+  } else if (has_enough_domains && group_counts.writable_count < min_writable_count) {
+    create_groups(min_writable_count - group_counts.writable_count, group_counts.writable_width, update);
+  } else if (const auto coverage = check_group_coverage(view_, group_counts.writable_width);
              !coverage.missing_group_drives.empty()) {
-    if (!update.is_full()) create_group(census.writable_width, coverage.missing_group_drives, update);
+    if (!update.is_full()) create_group(group_counts.writable_width, coverage.missing_group_drives, update);
   } else if (has_enough_domains && is_usage_known) {
-    return close_groups(census, coverage, update);
+    return close_groups(group_counts, coverage, update);
   }
   sweep_cursor_ = 0;
 }
 
 TimePoint TableMaintainer::get_next_deadline() const { return sweep_cursor_ > 0 ? get_time() : TimePoint::max(); }
 
-TableMaintainer::Census TableMaintainer::take_census() const {
+TableMaintainer::GroupCounts TableMaintainer::count_groups() const {
   const Topology& topology = view_.topology;
-  Census census{.writable_width = topology.writable_width};
+  GroupCounts group_counts{.writable_width = topology.writable_width};
   for (const auto& [shape, counts] : view_.monitor.get_totals().shapes) {
-    if (is_obsolete(shape, census.writable_width)) {
-      census.obsolete_count += counts.open_count;
+    if (is_obsolete(shape, group_counts.writable_width)) {
+      group_counts.obsolete_count += counts.open_count;
       continue;
     }
-    census.writable_count += counts.writable_count;
+    group_counts.writable_count += counts.writable_count;
     if (shape.width >= topology.group_width && shape.width <= topology.domain_count) {
-      census.full_width_count += counts.open_count;
+      group_counts.full_width_count += counts.open_count;
     }
   }
-  return census;
+  return group_counts;
 }
 
 bool TableMaintainer::is_obsolete(GroupMonitor::Shape shape, uint32_t writable_width) const {
@@ -123,9 +125,10 @@ void TableMaintainer::create_group(uint32_t width, std::span<const DriveId> cand
 }
 
 // The newest groups are closed first: they were made for a passing shortage, and the older ones are better balanced.
-void TableMaintainer::close_groups(const Census& census, const GroupCoverage& coverage, StateUpdate& update) {
+void TableMaintainer::close_groups(const GroupCounts& group_counts, const GroupCoverage& coverage,
+                                   StateUpdate& update) {
   const auto max_count = static_cast<uint64_t>(kMaxTableFraction * view_.topology.target_group_count);
-  uint64_t surplus_count = census.full_width_count - std::min(census.full_width_count, max_count);
+  uint64_t surplus_count = group_counts.full_width_count - std::min(group_counts.full_width_count, max_count);
   // While some drives take no writes, the surplus may be all that is writable.
   if (view_.topology.writable_drives.size() < view_.topology.drive_count) surplus_count = 0;
   if (sweep_cursor_ == 0) {
@@ -140,7 +143,7 @@ void TableMaintainer::close_groups(const Census& census, const GroupCoverage& co
     if (!assessment.is_open || update.has_group(id)) continue;
     // A group that is wider than the cluster can shed a member only by retiring, once compaction has emptied it.
     if (assessment.slot_bytes < max_slot_bytes && assessment.width <= view_.topology.domain_count &&
-        !is_obsolete({assessment.width, assessment.parity_count}, census.writable_width)) {
+        !is_obsolete({assessment.width, assessment.parity_count}, group_counts.writable_width)) {
       if (surplus_count == 0 || !assessment.is_writable || coverage.needed_groups.contains(id)) continue;
       --surplus_count;
     }

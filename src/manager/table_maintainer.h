@@ -18,14 +18,14 @@ class TableMaintainer {
   bool is_filling() const { return is_filling_; }
 
  private:
-  struct Census {
+  struct GroupCounts {
     uint32_t writable_width = 0;  // The best that the writable drives allow.
     uint64_t full_width_count = 0;
     uint64_t writable_count = 0;  // Of at least `writable_width`.
     uint64_t obsolete_count = 0;
   };
 
-  Census take_census() const;
+  GroupCounts count_groups() const;
   bool is_obsolete(GroupMonitor::Shape shape, uint32_t writable_width) const;
   int64_t get_max_slot_bytes() const;
   // Reopens up to `count` closed groups that would be writable at `width`, and returns how many.
@@ -33,7 +33,7 @@ class TableMaintainer {
   void set_closed(GroupId id, bool is_closed, StateUpdate& update) const;
   void create_groups(uint64_t count, uint32_t width, StateUpdate& update);
   void create_group(uint32_t width, std::span<const DriveId> candidates, StateUpdate& update);
-  void close_groups(const Census& census, const GroupCoverage& coverage, StateUpdate& update);
+  void close_groups(const GroupCounts& group_counts, const GroupCoverage& coverage, StateUpdate& update);
 
   ClusterView view_;
   bool is_filling_ = false;

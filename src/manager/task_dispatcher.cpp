@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
+#include "common/timeouts.h"
+
 namespace dcfs::manager {
 namespace {
 
 constexpr size_t kMaxTasksPerCall = 1024;
-constexpr Duration kCallTimeout = 2s;
 constexpr Duration kCallRetryDelay = 100ms;
 constexpr int kMaxCallAttemptCount = 3;
 constexpr Duration kSuspensionRefreshInterval = 2s;  // A suspension lapses after 5 s.
@@ -63,7 +64,8 @@ Task<> TaskDispatcher::send_tasks(ServerId worker) {
     Status status;
     for (int attempt = 0; attempt < kMaxCallAttemptCount; ++attempt) {
       const Address address = map_.get_servers().find(worker)->data_address();
-      status = (co_await endpoint_.call<proto::StartGroupTasks>(address, request, {kCallTimeout})).get_status();
+      status = (co_await endpoint_.call<proto::StartGroupTasks>(address, request, {timeouts::kPeerCallTimeout}))
+                   .get_status();
       if (status.is_ok()) break;
       co_await sleep_for(kCallRetryDelay);
     }

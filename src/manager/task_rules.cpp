@@ -79,7 +79,6 @@ void release_unlisted_holders(const ManagerState& state, const proto::GroupTaskR
   holders.erase(std::remove_if(holders.begin(), holders.end(), is_released), holders.end());
 }
 
-// True if a task on every member may find stripes that the members lack, or lets a former member delete its pieces.
 // For a task that found no stripe. A stripe has more pieces than parity pieces, so one of them would be in a slot that
 // the task has completed, or on that slot's former member. A group with a lost member and no destination can thus
 // retire.
@@ -92,6 +91,7 @@ bool can_ignore_other_slots(const ManagerState& state, const proto::GroupRecord&
          });
 }
 
+// True if a task on every member may find stripes that the members lack, or lets a former member delete its pieces.
 bool needs_full_task(const ManagerState::Group& group, const GroupAssessment& assessment) {
   if (assessment.has_reachable_holder || assessment.has_failed_holder) return true;
   if (group.state.unlisted_slots() != 0) return false;
@@ -141,15 +141,9 @@ SlotMask get_replaced_slots(const proto::GroupRecord& record, const Destinations
   return slots;
 }
 
-bool must_wait_for_members(const GroupAssessment& assessment) {
-  return count_slots(assessment.unreachable_slots) <= assessment.parity_count &&
-         count_slots(assessment.unreachable_slots | assessment.unreconciled_slots) > assessment.parity_count &&
-         (assessment.unreachable_slots & ~assessment.out_slots) != 0;
-}
-
 TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& assessment, const Topology& topology) {
   const uint32_t unreachable_count = count_slots(assessment.unreachable_slots);
-  if (group.record->is_retired() || must_wait_for_members(assessment)) return {};
+  if (group.record->is_retired()) return {};
   if (unreachable_count > assessment.parity_count && !is_partial_rebuild_useful(assessment)) return {};
 
   TaskGoal goal{.traffic_class = get_traffic_class(assessment)};
@@ -166,6 +160,9 @@ TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& 
   goal.in_place_slots = group.state.unavailable_stripe_count() > 0 || needs_full_task(group, assessment) || is_retirable
                             ? get_all_slots(assessment.width) & ~assessment.unreachable_slots
                             : assessment.unreconciled_slots | assessment.damaged_slots;
+  const bool saves_no_stripe = assessment.stripes.one_piece_lost + assessment.stripes.two_pieces_lost == 0;
+  goal.needs_complete_reports = (unreachable_count > assessment.parity_count && saves_no_stripe) ||
+                                (is_retirable && goal.traffic_class == TrafficClass::kMaintenance);
   return goal;
 }
 
@@ -236,7 +233,8 @@ Status check_task_result(const ManagerState& state, const ManagerState::Group& g
   for (int index = 0; index < destinations.size(); ++index) {
     const DriveId drive = destinations[index].drive_id();
     if (result.destination_incarnations(index) != state.get_drive(drive).server->state.incarnation()) {
-      return make_error(ErrorCode::kStaleVersion, "the server of destination drive {} has restarted", drive);
+      return make_error(ErrorCode::kStaleVersion, "the destination {} has restarted",
+                        describe_drive(state.get_map(), drive));
     }
   }
   if (is_task_outdated(state, group)) return {ErrorCode::kStaleVersion, "one of its drives has restarted or is down"};

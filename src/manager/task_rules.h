@@ -19,6 +19,7 @@ struct TaskGoal {
   // True if the task only repairs damage, retries unavailable stripes or confirms that the group is empty. What calls
   // for such a task can outlast it, so these are spaced out.
   bool is_repeatable = false;
+  bool needs_complete_reports = false;  // It rests on the absence of stripes from the reports.
   TrafficClass traffic_class = TrafficClass::kMaintenance;
 
   bool is_empty() const { return (replaced_slots | in_place_slots) == 0; }
@@ -32,10 +33,6 @@ Destinations list_destinations(const proto::GroupRecord& record);
 std::vector<DriveId> list_future_members(const proto::GroupRecord& record, const Destinations& destinations);
 // Returns the slots that `destinations` move to other drives.
 SlotMask get_replaced_slots(const proto::GroupRecord& record, const Destinations& destinations);
-
-// True if a member that is within its grace period may have the only piece of a stripe, because too many of the others
-// have restarted, perhaps with old disks. A task would not list that stripe, and could swap the member out.
-bool must_wait_for_members(const GroupAssessment& assessment);
 
 TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& assessment, const Topology& topology);
 // True if the running task's result could not be trusted or used: a destination is unreachable, more members

@@ -14,8 +14,7 @@ void find_writable_drives(const ManagerState& state, Topology& topology) {
   for (const DriveId id : topology.up_drives) {
     const ManagerState::Drive& drive = state.get_drive(id);
     // The record reflects probation only from the server's next heartbeat.
-    if (!drive.record->accepts_writes() || (drive.server->state.is_on_probation() && topology.is_probation_enforced()))
-      continue;
+    if (!drive.record->accepts_writes() || (drive.is_on_probation() && topology.is_probation_enforced())) continue;
     topology.writable_drives.push_back(id);
     domains.insert(topology.drives[id - 1].domain);
   }
@@ -43,7 +42,7 @@ Topology compute_topology(const ManagerState& state, std::span<const DriveId> ex
     if (!drive.is_up()) continue;
     topology.up_drives.push_back(id);
     up_domains.insert(domain);
-    if (!drive.server->state.is_on_probation() && !drive.state.is_full()) trusted_domains.insert(domain);
+    if (!drive.is_on_probation() && !drive.state.is_full()) trusted_domains.insert(domain);
   }
   topology.domain_count = capacity_by_domain.size();
   topology.up_domain_count = up_domains.size();

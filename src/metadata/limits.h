@@ -9,7 +9,6 @@ namespace dcfs::metadata {
 
 inline constexpr size_t kMaxNameLength = 255;
 inline constexpr size_t kMaxSymlinkLength = 4095;
-inline constexpr uint64_t kMaxFileSize = uint64_t{1} << 62;
 inline constexpr uint32_t kMaxLinkCount = 65000;  // Of a file. A directory may have any number of subdirectories.
 inline constexpr size_t kMaxExtendedAttributeNameLength = 255;
 inline constexpr size_t kMaxExtendedAttributeValueSize = 64 * kKiB;

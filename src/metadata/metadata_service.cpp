@@ -8,6 +8,7 @@
 #include "metadata/leader/maintenance.h"
 #include "metadata/leader/participant.h"
 #include "metadata/state/apply.h"
+#include "raft/leader_call.h"
 
 namespace dcfs {
 namespace {
@@ -16,6 +17,13 @@ using metadata::Leadership;
 using LeadershipMap = std::map<ShardId, Leadership*>;
 
 constexpr size_t kMaxTasksPerShard = 200'000;
+// Of a burst of requests, only this many at a time enter the executor's queue, in which Raft's messages wait too.
+constexpr uint64_t kMaxStartingCallCount = 32;
+
+// Their delay would expire sessions, or hold up calls that have started.
+template <typename Method>
+constexpr bool kIsUrgent = std::same_as<Method, proto::RenewSession> || std::same_as<Method, proto::WaitForRecalls> ||
+                           std::same_as<Method, proto::ReleaseLeases> || std::same_as<Method, proto::FinishTransaction>;
 
 Status make_not_leader_error(ShardId shard_id) {
   return make_error(ErrorCode::kNotLeader, "this server does not lead shard {}", shard_id);
@@ -67,24 +75,12 @@ class ShardStateMachine final : public StateMachine {
   metadata::WriteObserver observer_;
 };
 
-// A request that a leadership owns. If that ends first, the destructor answers kNotLeader.
 template <typename Method>
-struct PendingCall {
-  explicit PendingCall(Method::Request request) : request(std::move(request)) {}
-  ~PendingCall() {
-    if (!result.is_ready()) result.set(make_not_leader_error(request.header().shard_id()));
-  }
-
-  Method::Request request;
-  Future<Result<typename Method::Response>> result;
-};
-
-template <typename Method>
-Task<> run_call(Leadership& leadership, std::unique_ptr<PendingCall<Method>> call) {
-  auto result = co_await metadata::handle_request(leadership, call->request);
+metadata::Response<Method> run_call(Leadership& leadership, const typename Method::Request& request) {
+  auto result = co_await metadata::handle_request(leadership, request);
   // A failed store reads as empty, which must never reach a caller as an answer.
   if (Status status = leadership.replica.check_store(); !status.is_ok()) result = std::move(status);
-  call->result.set(std::move(result));
+  co_return result;
 }
 
 }  // namespace
@@ -96,9 +92,10 @@ class MetadataService::Dispatcher {
     using namespace proto;
     add_methods<OpenSession, RenewSession, CloseSession, WaitForRecalls, ReleaseLeases, Lookup, GetAttributes,
                 GetExtents, ReadDirectory, CreateInode, Link, Remove, Rename, SetAttributes, AcquireWriteLease,
-                AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock, GetShardStatistics>(
-        Role::kClient);
-    add_methods<ListStripes, RepairNamespace, EndNamespaceRepair>(Role::kAdministrator);
+                AnnounceSize, AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock,
+                GetShardStatistics>(Role::kClient);
+    add_methods<ListStripes, RepairNamespace, EndNamespaceRepair, ProtectBackup, ReleaseBackupPins>(
+        Role::kAdministrator);
     add_methods<ResolveStripes, CountStripes, InspectInode, PrepareTransaction, FinishTransaction, GetTransactionState>(
         Role::kServer);
   }
@@ -117,21 +114,26 @@ class MetadataService::Dispatcher {
 
   template <typename Method>
   metadata::Response<Method> dispatch(Method::Request request) {
+    Semaphore::Permit start_permit;
+    if constexpr (!kIsUrgent<Method>) start_permit = co_await starting_calls_.acquire();
     const ShardId shard_id = request.header().shard_id();
     const auto entry = leaderships_.find(shard_id);
     if (entry == leaderships_.end()) co_return make_not_leader_error(shard_id);
     Leadership& leadership = *entry->second;
-    if (leadership.scope.get_task_count() >= kMaxTasksPerShard) {
+    if (!kIsUrgent<Method> &&
+        leadership.scope.get_task_count() + starting_calls_.get_waiter_count() >= kMaxTasksPerShard) {
       co_return make_error(ErrorCode::kUnavailable, "shard {} has {} requests in flight", shard_id, kMaxTasksPerShard);
     }
-    auto call = std::make_unique<PendingCall<Method>>(std::move(request));
-    const auto result = call->result;
-    leadership.scope.spawn(run_call(leadership, std::move(call)));
-    co_return co_await result.wait();
+    auto handler = [&leadership, request = std::move(request), start_permit = std::move(start_permit)]() mutable {
+      start_permit = {};
+      return run_call<Method>(leadership, request);
+    };
+    co_return co_await run_in_leader_scope<typename Method::Response>(leadership.scope, std::move(handler));
   }
 
   ClusterClient& cluster_;
   LeadershipMap leaderships_;
+  Semaphore starting_calls_{kMaxStartingCallCount};
   RpcService service_;
 };
 

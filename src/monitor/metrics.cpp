@@ -47,12 +47,15 @@ class MetricSet {
 void add_cluster_metrics(MetricSet& metrics, const ClusterStatus& status) {
   metrics.add_gauge("health", "0 healthy, 1 degraded, 2 critical, 3 unavailable.", status.health());
   metrics.add_gauge("accepts_writes", "1 if the cluster accepts writes.", status.accepts_writes());
+  metrics.add_gauge("full", "1 if writes fail for lack of space.", status.is_full());
   metrics.add_gauge("metadata_fully_replicated", "1 if every Raft group has all of its replicas.",
                     status.is_metadata_fully_replicated());
   metrics.add_gauge("garbage_collection_off", "1 from a metadata recovery until fsck has run.",
                     status.is_garbage_collection_off());
   metrics.add_gauge("raw_capacity_bytes", "The capacity of the drives.", status.raw_bytes());
   metrics.add_gauge("raw_used_bytes", "The space that pieces occupy, with parity.", status.used_raw_bytes());
+  metrics.add_gauge("raw_pinned_bytes", "The part of that space that only the latest metadata backup needs.",
+                    status.pinned_raw_bytes());
   metrics.add_gauge("file_bytes", "The size of the stored file data.", status.file_bytes());
   metrics.add_gauge("stripes", "All stripes.", status.stripe_count());
   for (const auto& [state, count] : {std::pair{"one_piece_lost", status.one_piece_lost_count()},
@@ -82,6 +85,8 @@ void add_server_metrics(MetricSet& metrics, const proto::GetClusterStatus::Serve
   const Labels labels = {{"server", id}, {"address", record.address()}};
   metrics.add_gauge("server_state", "0 up, 1 down, 2 out.", record.state(), labels);
   metrics.add_gauge("server_mode", "0 in service, 1 maintenance, 2 draining.", record.mode(), labels);
+  metrics.add_gauge("server_metadata_disk_fault", "1 if the disk of its Raft replicas has failed or is nearly full.",
+                    server.metadata_disk_fault().empty() ? 0 : 1, labels);
   const auto add_traffic = [&](const char* name, const char* help, const auto& counters) {
     for (int index = 1; index < std::min<int>(counters.size(), kTrafficClassCount); ++index) {
       metrics.add_counter(name, help, counters[index], {{"server", id}, {"class", kTrafficClassNames[index]}});
@@ -93,6 +98,14 @@ void add_server_metrics(MetricSet& metrics, const proto::GetClusterStatus::Serve
     if (drive.mode() == proto::REMOVED) continue;
     const Labels drive_labels = {{"server", id}, {"drive", std::to_string(drive.index())}};
     metrics.add_gauge("drive_state", "0 up, 1 down, 2 out.", drive.state(), drive_labels);
+    Labels info_labels = drive_labels;
+    // A label must be UTF-8.
+    info_labels["path"] = nlohmann::json::parse(dump_json(drive.path()));
+    metrics.add_gauge("drive_info", "Always 1. Gives the drive's path on its server.", 1, info_labels);
+    metrics.add_counter("drive_corrupt_pieces_total", "Pieces that failed their checksums.",
+                        drive.corrupt_piece_count(), drive_labels);
+    metrics.add_gauge("drive_scrubbing", "1 from a corrupt piece until all pieces are verified.", drive.needs_scrub(),
+                      drive_labels);
     metrics.add_gauge("drive_capacity_bytes", "The drive's capacity.", drive.capacity_bytes(), drive_labels);
     metrics.add_gauge("drive_used_bytes", "The space that the drive's pieces occupy.", drive.used_bytes(),
                       drive_labels);

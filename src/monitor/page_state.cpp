@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "admin/fault_list.h"
+
 namespace dcfs::monitor {
 namespace {
 
@@ -28,7 +30,7 @@ Json convert_sample(const Sample& sample) {
           {"rebuild_rate", sample.rebuild_rate}};
 }
 
-Json convert_server(const proto::GetClusterStatus::Server& server) {
+Json convert_server(const proto::GetClusterStatus::Server& server, double fill_limit) {
   uint64_t used_bytes = 0;
   uint64_t capacity_bytes = 0;
   int drive_count = 0;
@@ -48,14 +50,18 @@ Json convert_server(const proto::GetClusterStatus::Server& server) {
           {"drive_count", drive_count},
           {"up_drive_count", up_drive_count},
           {"used_bytes", used_bytes},
-          {"capacity_bytes", capacity_bytes}};
+          {"usable_bytes", fill_limit * capacity_bytes}};
 }
 
 Json convert_observation(const Observation& observation) {
   const ClusterStatus& status = observation.status;
   Json servers = Json::array();
   for (const auto& server : status.servers()) {
-    if (server.record().mode() != proto::REMOVED) servers.push_back(convert_server(server));
+    if (server.record().mode() != proto::REMOVED) servers.push_back(convert_server(server, status.fill_limit()));
+  }
+  Json faults = Json::array();
+  for (const Fault& fault : list_faults(status)) {
+    faults.push_back({{"description", fault.description}, {"is_notice", fault.severity == Severity::kNotice}});
   }
   Json events = Json::array();
   const auto& all_events = observation.events.events();
@@ -65,15 +71,13 @@ Json convert_observation(const Observation& observation) {
   return {
       {"health", format_health(status)},
       {"explanation", explain_health(status)},
-      {"faults", list_faults(status)},
+      {"faults", faults},
       {"stripe_count", status.stripe_count()},
       {"at_risk_count", status.one_piece_lost_count() + status.two_pieces_lost_count() + status.unavailable_count()},
       {"rebuild", describe_rebuild(status)},
       {"rebuild_progress", convert_optional(get_rebuild_progress(status))},
       {"is_metadata_fully_replicated", status.is_metadata_fully_replicated()},
-      {"accepts_writes", status.accepts_writes()},
-      {"used_bytes", status.used_raw_bytes()},
-      {"capacity_bytes", status.raw_bytes()},
+      {"capacity", describe_capacity(status)},
       {"servers", servers},
       {"events", events}};
 }

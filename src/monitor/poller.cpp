@@ -57,7 +57,9 @@ std::vector<Sample> Poller::list_samples(Duration after_wall_time) const {
 Task<> Poller::poll_repeatedly() {
   while (true) {
     const TimePoint start_time = get_time();
-    record_observation(co_await observe_cluster());
+    auto observation = co_await observe_cluster();
+    if (!observation.is_ok()) observation = co_await explain_manager_failure(client_, observation.get_status());
+    record_observation(std::move(observation));
     co_await sleep_for(start_time + kPollInterval - get_time());
   }
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <functional>
-#include <limits>
 
 namespace dcfs::placement {
 
@@ -20,38 +19,45 @@ void RebuildLoad::add_load(DriveId drive, Load load) {
   add(server_loads_, table_.get_server_index(drive));
 }
 
-double RebuildLoad::get_cost(DriveId drive, size_t write_weight) const {
-  const Load drive_load = get_load(drive_loads_, drive);
-  const Load server_load = get_load(server_loads_, table_.get_server_index(drive));
-  const double server_bytes = server_load.read_bytes + static_cast<double>(write_weight) * server_load.write_bytes;
-  return drive_load.read_bytes + drive_load.write_bytes +
-         server_bytes / std::max(1U, table_.get_server_drive_count(drive));
+int64_t RebuildLoad::get_server_write_bytes(DriveId drive) const {
+  return get_load(server_loads_, table_.get_server_index(drive)).write_bytes;
+}
+
+// The writes are left out: they will be even, but only some of them are planned yet.
+double RebuildLoad::get_source_cost(DriveId drive) const {
+  const double server_bytes = get_load(server_loads_, table_.get_server_index(drive)).read_bytes;
+  return get_load(drive_loads_, drive).read_bytes + server_bytes / std::max(1U, table_.get_server_drive_count(drive));
+}
+
+// Either the drives or the links may be the bottleneck, so the larger load counts. At the end of an even plan, the two
+// are equal. Their sum would give a server with few reads more than its share of the inbound traffic.
+double RebuildLoad::get_destination_cost(DriveId drive, size_t member_count, int64_t bytes) const {
+  const double inbound_bytes = static_cast<double>(member_count) * (get_server_write_bytes(drive) + bytes);
+  return std::max<double>(get_load(drive_loads_, drive).get_total_bytes() + bytes,
+                          inbound_bytes / std::max(1U, table_.get_server_drive_count(drive)));
 }
 
 std::optional<DriveId> RebuildLoad::choose_destination(std::span<const DriveId> candidates,
-                                                       std::span<const DriveId> members,
-                                                       int64_t tolerance_bytes) const {
-  // The destination's server receives about one piece from each member for each piece that it writes.
-  const size_t write_weight = members.size();
-  double least_load = std::numeric_limits<double>::max();
-  for (const DriveId drive : candidates) least_load = std::min(least_load, get_cost(drive, write_weight));
-
-  std::optional<DriveId> best_drive;
-  double best_cost = 0;
-  for (const DriveId drive : candidates) {
-    if (get_cost(drive, write_weight) > least_load + tolerance_bytes) continue;
-    const double cost = table_.get_joining_cost(drive, members);
-    if (best_drive && cost >= best_cost) continue;
-    best_drive = drive;
-    best_cost = cost;
+                                                       std::span<const DriveId> members, int64_t bytes) const {
+  if (candidates.empty()) return std::nullopt;
+  std::vector<DriveId> drives(candidates.begin(), candidates.end());
+  if (bytes > 0) {
+    // A drive is out if another could take two such slots at no higher cost, or has a whole slot less load.
+    const auto get_cost_of_two = [&](DriveId drive) { return get_destination_cost(drive, members.size(), 2 * bytes); };
+    const double max_cost = get_cost_of_two(std::ranges::min(drives, {}, get_cost_of_two));
+    std::erase_if(drives,
+                  [&](DriveId drive) { return get_destination_cost(drive, members.size(), bytes) >= max_cost; });
+    const auto get_drive_bytes = [&](DriveId drive) { return get_load(drive_loads_, drive).get_total_bytes(); };
+    const int64_t max_bytes = get_drive_bytes(std::ranges::min(drives, {}, get_drive_bytes)) + bytes;
+    std::erase_if(drives, [&](DriveId drive) { return get_drive_bytes(drive) >= max_bytes; });
   }
-  return best_drive;
+  return std::ranges::min(drives, {}, [&](DriveId drive) { return table_.get_joining_cost(drive, members); });
 }
 
 std::vector<DriveId> RebuildLoad::choose_spares(std::span<const DriveId> sources, size_t needed_count) const {
   if (sources.size() <= needed_count) return {};
   std::vector<DriveId> spares(sources.begin(), sources.end());
-  std::ranges::sort(spares, std::greater{}, [&](DriveId drive) { return get_cost(drive, 1); });
+  std::ranges::sort(spares, std::greater{}, [&](DriveId drive) { return get_source_cost(drive); });
   spares.resize(sources.size() - needed_count);
   return spares;
 }

@@ -1,14 +1,14 @@
 #include "projection/client_throughput.h"
 
+#include <algorithm>
 #include <limits>
 
 #include "placement/table_shape.h"
 #include "projection/projection.h"
+#include "runtime/class_arbiter.h"
 
 namespace dcfs::projection {
 namespace {
-
-constexpr double kRebuildProcessorShare = 0.5;
 
 // A resource and its use, in its own unit: bytes or CPU seconds.
 struct Resource {
@@ -16,8 +16,7 @@ struct Resource {
   double capacity = 0;  // Per second.
   double per_read_byte = 0;
   double per_written_byte = 0;
-  double stream_share = 1;  // Of the steady reads, the part that passes through it.
-  double fixed_use = 0;     // Per second.
+  double fixed_use = 0;  // Per second.
   double per_checkpoint = 0;
 };
 
@@ -30,35 +29,45 @@ std::vector<Resource> list_resources(const ProjectionOptions& options, const Cod
   const double checkpoint_shard_count = std::min<double>(shard_count, clients.checkpoint_directory_count);
   const double server_network = server_count * options.network_bandwidth;
   const double client_network = 1.0 * clients.client_count * clients.client_network_bandwidth;
-  const double thread_count =
-      server_count * clients.piece_threads_per_server * (is_rebuilding ? 1 - kRebuildProcessorShare : 1);
+  const double data_core_count =
+      server_count * (get_data_core_count(options) - (is_rebuilding ? get_guaranteed_rebuild_cores(options) : 0));
   return {
       {"drives", server_count * options.drives_per_server * options.drive_bandwidth, 1, amplification},
       {"server network, out", server_network, 1, 0},
       {"server network, in", server_network, 0, amplification},
-      {"server piece threads", thread_count, clients.server_read_cost / kGigabyte,
+      {"server data threads", data_core_count, clients.server_read_cost / kGigabyte,
        clients.server_write_cost / kGigabyte},
       {"client network, in", client_network, 1, 0},
       {"client network, out", client_network, 0, amplification},
       {"client cores", clients.client_count * clients.cores_per_client, clients.client_read_cost / kGigabyte,
        clients.client_write_cost / kGigabyte},
       {.name = "shard leaders",
-       .capacity = checkpoint_shard_count,
+       .capacity = shard_count,
        .per_read_byte = clients.stripe_lookup_cost / stripe_size,
        .per_written_byte = clients.stripe_commit_cost / stripe_size,
-       .stream_share = checkpoint_shard_count / shard_count,
-       .fixed_use = checkpoint_shard_count * clients.client_count * clients.session_cost,
-       .per_checkpoint = clients.writer_count * clients.file_cost},
+       .fixed_use = shard_count * clients.client_count * clients.session_cost,
+       .per_checkpoint = clients.writer_count * clients.file_cost * shard_count / checkpoint_shard_count},
+      {.name = "manager leader", .capacity = 1, .fixed_use = clients.client_count * clients.manager_client_cost},
   };
 }
 
 }  // namespace
 
+double get_data_core_count(const ProjectionOptions& options) {
+  return std::min<double>(options.clients.data_threads_per_server, options.drives_per_server) *
+         options.clients.data_thread_utilization;
+}
+
+double get_guaranteed_rebuild_cores(const ProjectionOptions& options) {
+  return get_data_core_count(options) *
+         ClassArbiter::get_guaranteed_share(static_cast<size_t>(TrafficClass::kGentleRebuild));
+}
+
 std::vector<ResourceLoad> project_client_load(const ProjectionOptions& options, const Code& code, bool is_rebuilding) {
   std::vector<ResourceLoad> loads;
   for (const Resource& resource : list_resources(options, code, is_rebuilding)) {
     if (resource.capacity == 0) continue;  // It has no limit.
-    const double stream_use = resource.fixed_use + resource.stream_share * options.read_rate * resource.per_read_byte;
+    const double stream_use = resource.fixed_use + options.read_rate * resource.per_read_byte;
     const auto get_seconds = [&](double per_byte) {
       const double use = resource.per_checkpoint + per_byte * options.checkpoint_size;
       if (use == 0) return 0.0;

@@ -6,7 +6,6 @@ namespace dcfs::manager {
 namespace {
 
 constexpr Duration kStepDuration = 100ms;
-constexpr uint64_t kStepsPerHeartbeat = 5;
 
 Duration get_thread_cpu_time() {
   timespec time{};
@@ -15,21 +14,6 @@ Duration get_thread_cpu_time() {
 }
 
 }  // namespace
-
-void ModelCluster::MemoryStore::put(std::string_view key, std::string_view value) {
-  if (keeps_values_) values_[std::string(key)] = value;
-}
-
-std::optional<std::string> ModelCluster::MemoryStore::get(std::string_view key) const {
-  const auto position = values_.find(key);
-  return position == values_.end() ? std::nullopt : std::optional(position->second);
-}
-
-void ModelCluster::MemoryStore::scan(std::string_view begin, std::string_view end, const Visitor& visitor) const {
-  for (auto position = values_.lower_bound(begin); position != values_.end() && position->first < end; ++position) {
-    if (!visitor(position->first, position->second)) return;
-  }
-}
 
 ModelCluster::ModelCluster(const Options& options) : options_(options) {
   fail_over(true);
@@ -46,7 +30,9 @@ ModelCluster::~ModelCluster() = default;
 void ModelCluster::run_for(Duration duration) {
   for (Duration elapsed = 0s; elapsed < duration; elapsed += kStepDuration) {
     simulator_.run_for(kStepDuration);
-    if (++step_count_ % kStepsPerHeartbeat == 0) {
+    const uint64_t steps_per_heartbeat =
+        std::max<uint64_t>(1, get_heartbeat_interval(state_->get_settings()) / kStepDuration);
+    if (++step_count_ % steps_per_heartbeat == 0) {
       for (Server& server : servers_) send_server_heartbeat(server);
     }
     process_.run_function([&] {
@@ -60,6 +46,10 @@ void ModelCluster::run_for(Duration duration) {
         controller_->observe_audit(audit);
       run_controller();
     });
+    // Servers answer a loss as soon as their maps show it.
+    if (controller_->get_reports().are_losses_reported()) continue;
+    for (const Server& server : servers_) send_slot_report(server);
+    process_.run_function([&] { run_controller(); });
   }
 }
 
@@ -135,9 +125,28 @@ proto::SlotUsage ModelCluster::describe_slot(GroupId group, uint32_t slot) const
 
 void ModelCluster::report_usage(DriveId drive, const proto::SlotUsage& usage) {
   const proto::DriveRecord& record = *state_->get_drive(drive).record;
-  proto::Heartbeat::Request heartbeat = get_server(record.server_id()).heartbeat;
-  *heartbeat.mutable_drives(record.index())->add_slots() = usage;
-  DCFS_CHECK(send_heartbeat(heartbeat).is_ok());
+  proto::ReportSlots::Request report;
+  proto::ReportSlots::Drive& entry = *report.add_drives();
+  entry.set_format_id(record.format_id());
+  *entry.add_slots() = usage;
+  send_slot_report(get_server(record.server_id()), std::move(report));
+}
+
+void ModelCluster::send_slot_report(const Server& server, proto::ReportSlots::Request report) {
+  if (server.is_silent || !server.sends_slot_reports) return;
+  report.set_server_id(server.heartbeat.server().id());
+  report.set_report_id(server.heartbeat.report_id());
+  report.set_is_complete(true);
+  report.set_exact_epoch(state_->get_map().get_epoch());
+  DriveId last_drive = 0;
+  for (const auto& [drive, group, slot] : std::exchange(changed_slots_[report.server_id()], {})) {
+    const ManagerState::Drive& entry = state_->get_drive(drive);
+    if (!entry.state.failure().empty()) continue;
+    if (std::exchange(last_drive, drive) != drive) report.add_drives()->set_format_id(entry.record->format_id());
+    *report.mutable_drives()->rbegin()->add_slots() = describe_slot(group, slot);
+  }
+  // A new leader refuses it, and then asks for all slots.
+  process_.run_function([&] { measure_call([&] { std::ignore = controller_->observe_slots(report); }); });
 }
 
 Result<proto::Heartbeat::Response> ModelCluster::send_heartbeat(const proto::Heartbeat::Request& heartbeat) {
@@ -156,23 +165,17 @@ Result<proto::Heartbeat::Response> ModelCluster::send_heartbeat(const proto::Hea
 void ModelCluster::send_server_heartbeat(Server& server) {
   if (server.is_silent) return;
   const ServerId id = server.heartbeat.server().id();
-  proto::Heartbeat::Request heartbeat = server.heartbeat;
-  for (const auto& [drive, group, slot] : std::exchange(changed_slots_[id], {})) {
-    const ManagerState::Drive& entry = state_->get_drive(drive);
-    if (!entry.state.failure().empty()) continue;
-    *heartbeat.mutable_drives(entry.record->index())->add_slots() = describe_slot(group, slot);
-  }
+  const proto::Heartbeat::Request heartbeat = server.heartbeat;
   const Result<proto::Heartbeat::Response> response = send_heartbeat(heartbeat);
   server.status = response.get_status();
   const bool is_answered = response.is_ok() && server.gets_replies;
   server.heartbeat.set_unanswered_count(is_answered ? 0 : heartbeat.unanswered_count() + 1);
-  if (!is_answered) return;
-  server.response = *response;
-  if (response->report_id() == heartbeat.report_id()) return;
-  server.heartbeat.set_report_id(response->report_id());
-  server.heartbeat.set_completed_report_id(response->report_id());
-  mark_all_slots_changed(id);
-  send_server_heartbeat(server);
+  if (is_answered) {
+    server.response = *response;
+    server.heartbeat.set_report_id(response->report_id());
+    if (response->report_id() != heartbeat.report_id()) mark_all_slots_changed(id);
+  }
+  send_slot_report(server);
 }
 
 proto::GroupTaskResult ModelCluster::make_result(const proto::GroupTask& task) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "manager/controller.h"
+#include "raft/memory_store.h"
 #include "simulation/simulator.h"
 
 namespace dcfs::manager {
@@ -31,6 +32,7 @@ class ModelCluster : private TaskSink {
     bool is_silent = false;
     bool gets_replies = true;
     bool finishes_tasks = true;
+    bool sends_slot_reports = true;
   };
   // The thread's CPU time in the production code.
   struct CpuUsage {
@@ -59,8 +61,6 @@ class ModelCluster : private TaskSink {
   // Gives each group as many full stripes as `get_stripe_count` returns.
   void store_stripes(const std::function<uint64_t(GroupId)>& get_stripe_count);
   uint64_t get_stripe_count(GroupId group) const { return group < stripe_counts_.size() ? stripe_counts_[group] : 0; }
-  // Has `drive` report `slot` of `group` with its next heartbeat.
-  void mark_slot_changed(DriveId drive, GroupId group, uint32_t slot);
   void report_usage(DriveId drive, const proto::SlotUsage& usage);
   Result<proto::Heartbeat::Response> send_heartbeat(const proto::Heartbeat::Request& heartbeat);
 
@@ -79,25 +79,23 @@ class ModelCluster : private TaskSink {
   const std::map<GroupId, SentTask>& get_tasks() const { return tasks_; }
   proto::GetClusterStatus::Response get_status();
   // True once the leader has assessed the reports of all servers.
-  bool has_all_reports() const { return controller_->are_reports_complete() && controller_->are_counts_current(); }
+  bool has_all_reports() const { return controller_->are_counts_exact(); }
   // Returns the usage since the last call.
   CpuUsage take_cpu_usage() { return std::exchange(cpu_usage_, {}); }
   Result<proto::AcquireSpaceCredit::Response> acquire_credit(uint64_t client, uint64_t held_bytes,
                                                              uint64_t requested_bytes, uint64_t needed_bytes = 0);
 
  private:
-  class MemoryStore : public KeyValueTransaction {
+  class OptionalStore : public MemoryStore {
    public:
-    explicit MemoryStore(bool keeps_values) : keeps_values_(keeps_values) {}
+    explicit OptionalStore(bool keeps_values) : keeps_values_(keeps_values) {}
 
-    std::optional<std::string> get(std::string_view key) const override;
-    void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override;
-    void put(std::string_view key, std::string_view value) override;
-    void erase(std::string_view key) override { values_.erase(std::string(key)); }
+    void put(std::string_view key, std::string_view value) override {
+      if (keeps_values_) MemoryStore::put(key, value);
+    }
 
    private:
     const bool keeps_values_;
-    std::map<std::string, std::string, std::less<>> values_;
   };
 
   struct ChangedSlot {
@@ -107,18 +105,21 @@ class ModelCluster : private TaskSink {
   };
 
   void measure_call(const std::function<void()>& call);
+  void mark_slot_changed(DriveId drive, GroupId group, uint32_t slot);
   void mark_all_slots_changed(ServerId id);
   void put_task(ServerId worker, proto::GroupTask task, uint64_t priority) override;
   void remove_task(GroupId group) override { tasks_.erase(group); }
   void commit(const std::function<void(StateUpdate&)>& plan);
   void run_controller();
   void send_server_heartbeat(Server& server);
+  // Reports all of the server's changed slots, whatever the budget.
+  void send_slot_report(const Server& server, proto::ReportSlots::Request report = {});
   proto::SlotUsage describe_slot(GroupId group, uint32_t slot) const;
 
   const Options options_;
   Simulator simulator_{1};
   SimulatedProcess& process_ = simulator_.create_process("manager");
-  MemoryStore store_{options_.keeps_store};
+  OptionalStore store_{options_.keeps_store};
   std::unique_ptr<ManagerState> state_;
   std::unique_ptr<Controller> controller_;
   std::deque<Server> servers_;

@@ -16,7 +16,7 @@ using manager::ModelCluster;
 
 constexpr Duration kMinStep = 100ms;
 constexpr double kStepsPerRebuild = 500;
-constexpr Duration kMaxRebuildTime = 24h;
+constexpr Duration kMaxRebuildTime = 30 * 24h;
 constexpr double kUnlimitedBandwidth = 1e18;
 
 uint32_t get_width(Code code) { return code.data_count + code.parity_count; }
@@ -30,16 +30,33 @@ uint64_t get_peak_resident_bytes() {
   return usage.ru_maxrss * kKiB;
 }
 
-// Returns what the clients leave to each drive and server.
-Bandwidths get_spare_bandwidths(const ProjectionOptions& options, Code code, double server_count, bool is_saving) {
+TransferCosts get_transfer_costs(const ClientOptions& clients) {
+  return {.read = clients.rebuild_read_cost / kGigabyte,
+          .decode = clients.rebuild_decode_cost / kGigabyte,
+          .store = clients.rebuild_store_cost / kGigabyte,
+          .task = clients.manager_task_cost};
+}
+
+// A checkpoint takes longer than requested if the processors of the servers or of the shards' leaders need it.
+double get_save_seconds(const ProjectionOptions& options, Code code) {
+  const std::vector<ResourceLoad> loads = project_client_load(options, code, true);
+  return std::max(to_seconds(options.checkpoint_duration),
+                  std::ranges::max(loads, {}, &ResourceLoad::save_seconds).save_seconds);
+}
+
+// Returns what the clients leave to each drive and server, while they save `save_rate` file bytes per second.
+Bandwidths get_spare_bandwidths(const ProjectionOptions& options, Code code, double server_count, double save_rate) {
   const double read_rate = options.read_rate / server_count;
-  const double write_rate = is_saving ? options.checkpoint_size / to_seconds(options.checkpoint_duration) *
-                                            get_width(code) / code.data_count / server_count
-                                      : 0;
+  const double write_rate = save_rate * get_width(code) / code.data_count / server_count;
   const double network = options.network_bandwidth == 0 ? kUnlimitedBandwidth : options.network_bandwidth;
+  const ClientOptions& clients = options.clients;
+  const double cores = get_data_core_count(options) - read_rate * clients.server_read_cost / kGigabyte;
+  const double save_cores = save_rate / server_count * clients.server_write_cost / kGigabyte;
   return {.drive = options.drive_bandwidth - (read_rate + write_rate) / options.drives_per_server,
           .network_out = network - read_rate,
-          .network_in = network - write_rate};
+          .network_in = network - write_rate,
+          .cores = std::max(cores - save_cores, std::min(cores, get_guaranteed_rebuild_cores(options))),
+          .manager_cores = 1 - clients.client_count * clients.manager_client_cost};
 }
 
 class Projector {
@@ -55,7 +72,8 @@ class Projector {
                                {"layout.codec", code.is_clay ? "clay" : "reed-solomon"},
                                {"rebuild.grace_period", fmt::format("{}ms", options.grace_period / 1ms)}},
                   .keeps_store = false}),
-        live_server_count_(options.server_count) {}
+        live_server_count_(options.server_count),
+        save_seconds_(get_save_seconds(options, code)) {}
 
   Result<Projection> run() {
     Projection projection{.code = code_, .group_count = cluster_.get_state().get_group_count()};
@@ -115,13 +133,12 @@ class Projector {
     const Duration step =
         kMinStep * (1 + static_cast<int64_t>(limit_seconds / kStepsPerRebuild / to_seconds(kMinStep)));
 
-    TransferModel transfers(cluster_);
+    TransferModel transfers(cluster_, get_transfer_costs(options_.clients));
     for (auto health = cluster_.get_status().health(); health != ClusterStatus::HEALTHY;) {
       if (time >= kMaxRebuildTime) {
         return make_error(ErrorCode::kTimeout, "a rebuild takes more than {}", format_duration(kMaxRebuildTime));
       }
-      const bool is_saving = time - start_time < options_.checkpoint_duration;
-      transfers.advance(step, get_spare_bandwidths(options_, code_, live_server_count_, is_saving));
+      transfers.advance(step, get_spare_resources(to_seconds(time - start_time) < save_seconds_));
       time += step;
       if (health >= ClusterStatus::CRITICAL) loss.no_spare_seconds = to_seconds(time);
       health = cluster_.get_status().health();
@@ -135,15 +152,23 @@ class Projector {
     return loss;
   }
 
+  Bandwidths get_spare_resources(bool is_saving) const {
+    return get_spare_bandwidths(options_, code_, live_server_count_,
+                                is_saving ? options_.checkpoint_size / save_seconds_ : 0);
+  }
+
   // Each lost byte takes `data_count` reads and transfers, and one write.
   double get_limit_seconds(double lost_bytes) const {
     const double bytes_per_server = lost_bytes / live_server_count_;
     const auto get_seconds = [&](bool is_saving) {
-      const Bandwidths spare = get_spare_bandwidths(options_, code_, live_server_count_, is_saving);
-      return bytes_per_server * std::max((code_.data_count + 1) / (spare.drive * options_.drives_per_server),
-                                         code_.data_count / std::min(spare.network_out, spare.network_in));
+      const Bandwidths spare = get_spare_resources(is_saving);
+      const TransferCosts costs = get_transfer_costs(options_.clients);
+      return bytes_per_server *
+             std::max({(code_.data_count + 1) / (spare.drive * options_.drives_per_server),
+                       code_.data_count / std::min(spare.network_out, spare.network_in),
+                       (code_.data_count * (costs.read + costs.decode) + costs.store) / spare.cores});
     };
-    const double saving_seconds = std::min(get_seconds(true), to_seconds(options_.checkpoint_duration));
+    const double saving_seconds = std::min(get_seconds(true), save_seconds_);
     return saving_seconds + (1 - saving_seconds / get_seconds(true)) * get_seconds(false);
   }
 
@@ -168,6 +193,7 @@ class Projector {
   const Code code_;
   ModelCluster cluster_;
   uint32_t live_server_count_;
+  const double save_seconds_;
 };
 
 }  // namespace
@@ -189,9 +215,19 @@ Status check_options(const ProjectionOptions& options, Code code) {
                       "the data size {} is not between {} and {}, which the survivors hold",
                       format_size(options.file_bytes), format_size(min_file_bytes), format_size(max_file_bytes));
   }
-  const Bandwidths spare = get_spare_bandwidths(options, code, survivor_count, true);
+  const Bandwidths spare = get_spare_bandwidths(options, code, survivor_count,
+                                                options.checkpoint_size / to_seconds(options.checkpoint_duration));
   if (options.checkpoint_duration <= 0s || std::min({spare.drive, spare.network_out, spare.network_in}) <= 0) {
     return {ErrorCode::kInvalidArgument, "the reads and the checkpoint leave no bandwidth for a rebuild"};
+  }
+  if (spare.cores <= 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the reads alone need more than the {:g} usable cores of each server's data threads",
+                      get_data_core_count(options));
+  }
+  if (spare.manager_cores <= 0) {
+    return make_error(ErrorCode::kInvalidArgument, "{} clients need more than the one core of the manager's leader",
+                      options.clients.client_count);
   }
   return {};
 }

@@ -40,10 +40,10 @@ struct Code {
 struct LossProjection {
   uint32_t server_count = 0;  // 0 for the loss of one drive.
   uint64_t lost_bytes = 0;
-  double exposure_seconds = 0;  // From the loss to full redundancy.
-  double no_spare_seconds = 0;  // From the loss until every stripe has a spare piece again.
-  std::optional<double>
-      limit_ratio;  // Of a single loss: the time after the grace period, over Reed-Solomon's bandwidth limit.
+  double exposure_seconds = 0;        // From the loss to full redundancy.
+  double no_spare_seconds = 0;        // From the loss until every stripe has a spare piece again.
+  std::optional<double> limit_ratio;  // Of a single loss: the time after the grace period, over Reed-Solomon's limit on
+                                      // the scarcest resource.
   double drive_imbalance = 0;
   manager::ModelCluster::CpuUsage cpu_usage;
 };

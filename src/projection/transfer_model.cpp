@@ -10,6 +10,9 @@ constexpr size_t kRunningTasksPerWorker = 64;
 // The repair of one piece of an 8+2 Clay stripe reads half of each of the others.
 constexpr int kClaySourceCount = 9;
 constexpr float kClayReadFraction = 0.5;
+constexpr double kNanosecondsPerSecond = 1e9;
+// Of a longer step, the manager runs only through the end.
+constexpr Duration kMaxManagerRunTime = 1s;
 
 bool is_urgent(const proto::GroupTask& task) {
   return task.traffic_class() == static_cast<uint32_t>(TrafficClass::kUrgentRebuild);
@@ -17,13 +20,14 @@ bool is_urgent(const proto::GroupTask& task) {
 
 }  // namespace
 
-TransferModel::TransferModel(manager::ModelCluster& cluster)
-    : cluster_(cluster), drive_bytes_(cluster.get_state().get_drive_count() + 1) {}
+TransferModel::TransferModel(manager::ModelCluster& cluster, TransferCosts costs)
+    : cluster_(cluster), costs_(costs), drive_bytes_(cluster.get_state().get_drive_count() + 1) {}
 
 void TransferModel::advance(Duration duration, const Bandwidths& spare) {
   std::vector<double> capacities(drive_bytes_.size(), spare.drive);
+  capacities[kManagerResource] = spare.manager_cores * kNanosecondsPerSecond;
   for (size_t count = cluster_.get_state().get_servers().size(); count > 0; --count) {
-    capacities.insert(capacities.end(), {spare.network_out, spare.network_in});
+    capacities.insert(capacities.end(), {spare.network_out, spare.network_in, spare.cores * kNanosecondsPerSecond});
   }
   const std::vector<GroupId> groups = select_running_tasks();
   std::vector<const Route*> routes;
@@ -35,12 +39,29 @@ void TransferModel::advance(Duration duration, const Bandwidths& spare) {
     Flow& flow = flows_.at(groups[index]);
     const double bytes = std::min(flow.remaining_bytes, rates[index] * to_seconds(duration));
     for (const auto [resource, amount] : flow.route) {
-      if (resource < drive_bytes_.size()) drive_bytes_[resource] += bytes * amount;
+      if (resource != kManagerResource && resource < drive_bytes_.size()) drive_bytes_[resource] += bytes * amount;
     }
     flow.remaining_bytes -= bytes;
     if (flow.remaining_bytes <= 0) cluster_.finish_task(groups[index]);
   }
-  cluster_.run_for(duration);
+  report_progress(groups);
+  if (duration > kMaxManagerRunTime) cluster_.stall_for(duration - kMaxManagerRunTime);
+  cluster_.run_for(std::min(duration, kMaxManagerRunTime));
+}
+
+void TransferModel::report_progress(const std::vector<GroupId>& groups) {
+  for (const auto& [id, server] : cluster_.get_state().get_servers())
+    cluster_.get_server(id).heartbeat.clear_started_tasks();
+  for (const GroupId group : groups) {
+    const Flow& flow = flows_.at(group);
+    proto::TaskProgress& progress =
+        *cluster_.get_server(cluster_.get_tasks().at(group).worker).heartbeat.add_started_tasks();
+    progress.set_group_id(group);
+    progress.set_task_id(flow.task_id);
+    progress.set_stripe_count(cluster_.get_stripe_count(group));
+    progress.set_completed_stripe_count(progress.stripe_count() -
+                                        static_cast<uint64_t>(flow.remaining_bytes / manager::kModelPieceSize));
+  }
 }
 
 std::vector<GroupId> TransferModel::select_running_tasks() const {
@@ -63,20 +84,23 @@ TransferModel::Flow& TransferModel::ensure_flow(GroupId group) {
   const manager::ModelCluster::SentTask& sent = cluster_.get_tasks().at(group);
   Flow& flow = flows_[group];
   if (flow.task_id == sent.task.task_id()) return flow;
-  flow = {sent.task.task_id(), make_route(sent),
-          static_cast<double>(cluster_.get_stripe_count(group) * manager::kModelPieceSize)};
-  // The report of a destination tells the manager that the task has started.
-  for (const proto::SlotAssignment& destination : sent.task.destinations()) {
-    cluster_.mark_slot_changed(destination.drive_id(), group, destination.slot());
-  }
+  const auto slot_bytes = static_cast<double>(cluster_.get_stripe_count(group) * manager::kModelPieceSize);
+  flow = {sent.task.task_id(), make_route(sent, slot_bytes), slot_bytes};
   return flow;
 }
 
-Route TransferModel::make_route(const manager::ModelCluster::SentTask& sent) const {
+Route TransferModel::make_route(const manager::ModelCluster::SentTask& sent, double slot_bytes) const {
   Route route;
+  if (slot_bytes > 0)
+    route.push_back({kManagerResource, static_cast<float>(costs_.task * kNanosecondsPerSecond / slot_bytes)});
   const auto add_transfer = [&](DriveId drive, bool is_read, float amount) {
     route.push_back({drive, amount});
     const ServerId server = cluster_.get_state().get_drive(drive).record->server_id();
+    const auto add_cpu_time = [&](ServerId id, double seconds_per_byte) {
+      route.push_back({get_cores(id), static_cast<float>(amount * seconds_per_byte * kNanosecondsPerSecond)});
+    };
+    add_cpu_time(server, is_read ? costs_.read : costs_.store);
+    if (is_read) add_cpu_time(sent.worker, costs_.decode);
     if (server == sent.worker) return;
     route.push_back({get_network_out(is_read ? server : sent.worker), amount});
     route.push_back({get_network_in(is_read ? sent.worker : server), amount});

@@ -1,5 +1,6 @@
 #include "raft/election.h"
 
+#include "common/timeouts.h"
 #include "raft/membership.h"
 
 namespace dcfs::raft {
@@ -10,7 +11,8 @@ void Election::record_vote(ReplicaId voter_id, const proto::RaftResponseHeader& 
   const auto [position, is_first] = ballots_.try_emplace(voter_id);
   Ballot& ballot = position->second;
   if (!is_first && send_time < ballot.send_time) return;
-  if (header.is_recovering() && header.boot_id() != ballot.header.boot_id()) veto_deadline_ = now + kRecoveryDelay;
+  if (header.is_recovering() && header.boot_id() != ballot.header.boot_id())
+    veto_deadline_ = now + timeouts::kVoteRecoveryDelay;
   ballot = {header, decision, send_time};
 }
 
@@ -25,7 +27,7 @@ Election::Outcome Election::get_outcome(TimePoint now) const {
   bool has_rejection = false;
   for (const auto& [voter_id, ballot] : ballots_) {
     has_rejection |= ballot.decision == Vote::REJECTED;
-    if (!is_supporting(voter_id, ballot) || now - ballot.send_time > kVoteLifetime) continue;
+    if (!is_supporting(voter_id, ballot) || now - ballot.send_time > timeouts::kVoteLifetime) continue;
     ++vote_count;
     if (ballot.header.is_recovering() || ballot.send_time < recovery_time_) ++recovering_vote_count;
   }
@@ -34,7 +36,7 @@ Election::Outcome Election::get_outcome(TimePoint now) const {
   if (has_rejection && ballots_.size() >= quorum_size) return Outcome::kContested;
   if (vote_count < quorum_size) return Outcome::kUndecided;
   const bool can_be_vetoed = ballots_.size() < count_voters(membership_) && now < veto_deadline_;
-  return can_be_vetoed && kind_ != Kind::kPreVote ? Outcome::kAwaitingVetoes : Outcome::kWonWithRecoveringVoters;
+  return can_be_vetoed && !is_pre_vote() ? Outcome::kAwaitingVetoes : Outcome::kWonWithRecoveringVoters;
 }
 
 std::set<BootId> Election::list_supporters() const {

@@ -14,7 +14,8 @@ namespace dcfs::raft {
 // entry is then consulted, and rejects a candidate that lacks it.
 class Election {
  public:
-  enum class Kind : uint8_t { kPreVote, kVote, kTransfer };
+  // A probe is a pre-vote beside a slow leader. It asks only whether a quorum answers this replica promptly.
+  enum class Kind : uint8_t { kProbe, kPreVote, kVote, kTransfer };
   enum class Outcome : uint8_t {
     kUndecided,
     kContested,       // A quorum has responded, but a rejection prevents a win.
@@ -29,6 +30,7 @@ class Election {
       : kind_(kind), membership_(std::move(membership)), detector_(detector), recovery_time_(recovery_time) {}
 
   Kind get_kind() const { return kind_; }
+  bool is_pre_vote() const { return kind_ <= Kind::kPreVote; }
   // `send_time` is when the request was sent.
   void record_vote(ReplicaId voter_id, const proto::RaftResponseHeader& header, Vote::Decision decision,
                    TimePoint send_time, TimePoint now);

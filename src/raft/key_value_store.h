@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "common/units.h"
 #include "runtime/task.h"
 
 namespace dcfs {
@@ -56,12 +58,21 @@ struct WriteBatch {
 class KeyValueStore : public KeyValueReader {
  public:
   virtual Status get_status() const = 0;
-  // Reads see the batch at once.
+  // Reads see the batch at once. It does not wait for the disk.
   virtual void write(const WriteBatch& batch) = 0;
-  // Makes durable every batch written before the task started.
+  // Makes durable every batch written before the task started. It takes longer while the disk is behind, which
+  // is the only back-pressure on writes.
   virtual Task<Status> sync() = 0;
   // Returns a view that later writes do not change. It must not outlive the store.
   virtual std::unique_ptr<KeyValueReader> create_snapshot() const = 0;
+};
+
+struct DiskSpace {
+  // The rest is for the flushes and compactions of the existing stores.
+  bool is_low() const { return available_bytes < std::min(capacity_bytes / 10, kGiB); }
+
+  uint64_t available_bytes = 0;
+  uint64_t capacity_bytes = 0;
 };
 
 // Creates, lists and deletes the key-value stores of one server.
@@ -71,10 +82,12 @@ class KeyValueEngine {
 
   // Returns the names in ascending order.
   virtual Result<std::vector<std::string>> list_stores() const = 0;
-  // Opens the store `name`, or durably creates an empty one.
+  // Opens the store `name`, or durably creates an empty one. It must not outlive the engine.
   virtual Task<Result<std::unique_ptr<KeyValueStore>>> open_store(std::string name) = 0;
   // Atomically deletes the store `name`, which must exist and be closed.
   virtual Task<Status> delete_store(std::string name) = 0;
+  // Returns an error if a store has failed and the disk still takes no writes.
+  virtual Task<Result<DiskSpace>> check_disk() = 0;
 };
 
 // Keeps each store in a RocksDB database under `directory`, which it creates.

@@ -2,20 +2,23 @@
 
 #include <algorithm>
 
+#include "common/timeouts.h"
 #include "raft/membership.h"
 
 namespace dcfs::raft {
 namespace {
 
 // Timeouts count ticks rather than time, so that a leader that was descheduled does not blame its followers.
-constexpr int kTimeoutTickCount = kMaxElectionTimeout / kHeartbeatInterval;
+constexpr int kTimeoutTickCount = timeouts::kMaxElectionTimeout / timeouts::kRaftHeartbeatInterval;
+// A follower that is silent for this long was so before the leader lost its quorum.
+constexpr int kAbsenceTickCount = 2 * kTimeoutTickCount;
 constexpr int kMaxAppendsInFlight = 8;
 constexpr int kMaxHeartbeatsInFlight = 8;
 constexpr uint64_t kMaxAppendBytes = 512 * kKiB;
 constexpr int kMaxAppendEntryCount = 2048;
 // A follower counts as lagging for this many ticks for each one in which it lags, and for at most 10 s afterwards.
 constexpr int kLagScorePerTick = 10;
-constexpr int kMaxLagScore = 10s / kHeartbeatInterval;
+constexpr int kMaxLagScore = 10s / timeouts::kRaftHeartbeatInterval;
 
 }  // namespace
 
@@ -85,11 +88,12 @@ void Leader::update_confirmed_round() {
 }
 
 // A disk is slow if it lacks what a quorum had synced a tick ago, so disks that are all slow do not count.
-void Leader::measure_lag(TimePoint now) {
+void Leader::measure_lag(TimePoint now, Duration cpu_time) {
   const uint64_t commit_index = recent_commit_indexes_.back() > first_index_ ? recent_commit_indexes_.back() : 0;
   const bool has_slow_disk =
       storage_.get_durable_point().last_index < commit_index && get_commit_index() >= last_tick_index_;
-  slowness_.record_tick(has_slow_disk || confirmed_round_ < last_tick_round_, now);
+  is_quorum_late_ = confirmed_round_ < last_tick_round_;
+  slowness_.record_tick(has_slow_disk || is_quorum_late_, now, cpu_time);
   for (auto& [follower_id, follower] : followers_) {
     const bool is_late = follower.confirmed_round < last_tick_confirmed_round_ || follower.match_index < commit_index;
     if (follower.recovery != Recovery::kComplete) continue;
@@ -99,13 +103,13 @@ void Leader::measure_lag(TimePoint now) {
   last_tick_index_ = storage_.get_last_index();
 }
 
-bool Leader::tick(TimePoint now) {
+bool Leader::tick(TimePoint now, Duration cpu_time) {
   update_confirmed_round();
-  measure_lag(now);
+  measure_lag(now, cpu_time);
   last_tick_round_ = start_round();
   for (auto& [follower_id, follower] : followers_) {
     follower.is_heartbeat_due = true;
-    follower.silent_tick_count = std::min(follower.silent_tick_count + 1, kTimeoutTickCount);
+    follower.silent_tick_count = std::min(follower.silent_tick_count + 1, kAbsenceTickCount);
     if (follower.recovery == Recovery::kDelayed && now >= follower.recovery_time) {
       follower.recovery = Recovery::kConfirming;
       follower.recovery_round = round_;
@@ -135,7 +139,8 @@ void Leader::collect_follower_requests(const proto::RaftMember& member, uint64_t
 
   // Rounds use heartbeats, because the response to an append waits for a sync.
   const bool is_round_due = follower.sent_round < round_ && !member.is_learner() && !follower.has_failed;
-  if ((follower.is_heartbeat_due || is_round_due) && follower.heartbeats_in_flight < kMaxHeartbeatsInFlight) {
+  // A burst of rounds must not hold back the ticks' heartbeats, or a long round trip would look like silence.
+  if (follower.is_heartbeat_due || (is_round_due && follower.heartbeats_in_flight < kMaxHeartbeatsInFlight)) {
     Append::Request& request = add_request(member, commit_index, /*has_entries=*/false, outbox);
     if (follower.is_heartbeat_due) *request.mutable_remembered_counters() = detector_.list_counters();
     follower.is_heartbeat_due = false;
@@ -181,10 +186,16 @@ bool Leader::send_transfer(ReplicaId follower_id, uint64_t commit_index, Outbox&
   const Follower& follower = followers_.at(follower_id);
   if (follower.mode != Mode::kReplicating || follower.next_index <= storage_.get_last_index()) return false;
   const proto::RaftMember& member = *find_member(storage_.get_membership(), follower_id);
-  Append::Request& request = add_request(member, commit_index, /*has_entries=*/false, outbox);
-  request.set_should_campaign(true);
-  if (slowness_.should_hand_over()) request.set_slow_handover_count(slowness_.get_handover_count() + 1);
+  add_request(member, commit_index, /*has_entries=*/false, outbox).set_should_campaign(true);
   return true;
+}
+
+void Leader::offer_leadership(ReplicaId follower_id, uint64_t commit_index, Outbox& outbox) {
+  const proto::RaftMember& member = *find_member(storage_.get_membership(), follower_id);
+  Append::Request& request = add_request(member, commit_index, /*has_entries=*/false, outbox);
+  for (const ReplicaId id : slowness_.list_slow_leaders(identity_.replica_id)) request.add_slow_leader_ids(id);
+  // The next offer goes to another follower, because this one may be cut off from the rest.
+  ++followers_.at(follower_id).offer_count;
 }
 
 void Leader::handle_append_result(const AppendTicket& ticket, const Append::Response* response, TimePoint now) {
@@ -227,7 +238,7 @@ void Leader::handle_new_boot(Follower& follower, BootId boot_id, TimePoint now) 
   follower.confirmed_round = 0;
   follower.lag_score = 0;
   follower.recovery = confirmed_boot_ids_.contains(boot_id) ? Recovery::kCatchingUp : Recovery::kDelayed;
-  follower.recovery_time = now + kRecoveryDelay;
+  follower.recovery_time = now + timeouts::kVoteRecoveryDelay;
   follower.recovery_index = first_index_;
 }
 
@@ -275,18 +286,30 @@ bool Leader::is_current(ReplicaId replica_id) const {
 
 bool Leader::is_lagging(ReplicaId replica_id) const {
   const auto position = followers_.find(replica_id);
-  return position != followers_.end() && position->second.lag_score > 0;
+  return position != followers_.end() && (position->second.lag_score > 0 || is_quorum_late_);
 }
 
 std::optional<ReplicaId> Leader::choose_successor() const {
   const Membership& membership = storage_.get_membership();
   if (!slowness_.should_hand_over() && is_voter(membership, identity_.replica_id)) return std::nullopt;
+  // A leader cannot see the lag of a follower that stalls at the same times, so a handover is the stronger evidence.
+  const auto get_rank = [&](ReplicaId id) {
+    return std::tuple(followers_.at(id).offer_count, slowness_.get_predecessor_rank(id), followers_.at(id).lag_score);
+  };
   std::optional<ReplicaId> successor_id;
   for (const auto& [follower_id, follower] : followers_) {
     if (!is_voter(membership, follower_id) || !is_current(follower_id)) continue;
-    if (!successor_id || follower.lag_score < followers_.at(*successor_id).lag_score) successor_id = follower_id;
+    if (!successor_id || get_rank(follower_id) < get_rank(*successor_id)) successor_id = follower_id;
   }
   return successor_id;
+}
+
+bool Leader::is_dispensable() const {
+  const Membership& membership = storage_.get_membership();
+  const size_t voter_count = std::ranges::count_if(followers_, [&](const auto& entry) {
+    return is_voter(membership, entry.first) && entry.second.silent_tick_count < kAbsenceTickCount;
+  });
+  return voter_count >= get_quorum_size(membership);
 }
 
 uint64_t Leader::get_needed_index() const {

@@ -26,11 +26,13 @@ class Leader {
   uint64_t start_round() { return ++round_; }
   uint64_t get_confirmed_round() const { return confirmed_round_; }
 
-  // Call it every kHeartbeatInterval. Returns false once no quorum has responded for an election timeout.
-  bool tick(TimePoint now);
+  // Call it every timeouts::kRaftHeartbeatInterval. Returns false once no quorum has responded for an election timeout.
+  bool tick(TimePoint now, Duration cpu_time);
   void collect_requests(uint64_t commit_index, Outbox& outbox);
   // Asks `follower_id` to campaign, if it has been sent the whole log. Returns whether it did.
   bool send_transfer(ReplicaId follower_id, uint64_t commit_index, Outbox& outbox);
+  // Asks a voter to campaign if a quorum answers it promptly.
+  void offer_leadership(ReplicaId follower_id, uint64_t commit_index, Outbox& outbox);
 
   // `response` is null if the call failed.
   void handle_append_result(const AppendTicket& ticket, const Append::Response* response, TimePoint now);
@@ -43,13 +45,15 @@ class Leader {
   void set_handover_cost(Duration cost) { slowness_.set_handover_cost(cost); }
   // Returns the voter to hand over to, if this leader is too slow or is no longer a voter.
   std::optional<ReplicaId> choose_successor() const;
+  // Whether the followers that answered recently form a quorum without this replica.
+  bool is_dispensable() const;
   // Responsive followers still need the entries after this index.
   uint64_t get_needed_index() const;
 
  private:
   enum class Mode : uint8_t { kProbing, kReplicating, kSnapshotNeeded, kSendingSnapshot };
   enum class Recovery : uint8_t {
-    kDelayed,     // Counts for nothing. Waits for kRecoveryDelay, or for the follower's first response.
+    kDelayed,     // Counts for nothing. Waits for timeouts::kVoteRecoveryDelay, or for the follower's first response.
     kConfirming,  // Counts for nothing. Waits for a round that the other voters confirm.
     kCatchingUp,  // Knows the current term, so it confirms rounds. Waits for the log up to recovery_index.
     kComplete,
@@ -66,6 +70,7 @@ class Leader {
     uint64_t sent_round = 0;
     uint64_t confirmed_round = 0;
     int lag_score = 0;  // Rises in each tick in which the follower lags, and falls slowly in the others.
+    uint64_t offer_count = 0;
     int appends_in_flight = 0;
     int heartbeats_in_flight = 0;
     int silent_tick_count = 0;
@@ -83,7 +88,7 @@ class Leader {
   // Returns the highest value that a quorum of voters has reached.
   uint64_t get_quorum_value(uint64_t own_value, uint64_t (*get_value)(const Follower&)) const;
   void update_confirmed_round();
-  void measure_lag(TimePoint now);
+  void measure_lag(TimePoint now, Duration cpu_time);
 
   void collect_follower_requests(const proto::RaftMember& member, uint64_t commit_index, Outbox& outbox);
   Append::Request& add_request(const proto::RaftMember& member, uint64_t commit_index, bool has_entries,
@@ -107,6 +112,7 @@ class Leader {
   uint64_t last_tick_round_ = 0;
   uint64_t last_tick_confirmed_round_ = 0;
   uint64_t last_tick_index_ = 0;
+  bool is_quorum_late_ = false;  // At the last tick.
   SlownessDetector slowness_;
   std::deque<uint64_t> recent_commit_indexes_;  // One per tick, oldest first.
 };

@@ -53,6 +53,11 @@ Result<Membership> apply_membership_change(Membership membership, const proto::C
     } else {
       members.erase(member);
     }
+  } else if (request.has_change_address()) {
+    const ReplicaId replica_id = request.change_address().replica_id();
+    const auto member = std::ranges::find(members, replica_id, &proto::RaftMember::replica_id);
+    if (member == members.end()) return make_error(ErrorCode::kNotFound, "replica {} is not a member", replica_id);
+    member->set_address(request.change_address().address());
   } else {
     return make_error(ErrorCode::kInvalidArgument, "ChangeMembership request has no change");
   }

@@ -9,15 +9,6 @@
 // The vocabulary that the parts of the Raft core share.
 namespace dcfs::raft {
 
-inline constexpr Duration kHeartbeatInterval = 100ms;
-inline constexpr Duration kMinElectionTimeout = 450ms;
-inline constexpr Duration kMaxElectionTimeout = 800ms;
-// A candidate counts a vote for this long after it sent the request.
-inline constexpr Duration kVoteLifetime = 700ms;
-// After this time, votes that a replica cast before its restart, and may have forgotten, have expired.
-inline constexpr Duration kRecoveryDelay = 800ms;
-static_assert(kRecoveryDelay > kVoteLifetime * 11 / 10, "the margin must cover clock drift");
-
 using BootId = uint64_t;
 using Entry = proto::RaftEntry;
 using Membership = proto::RaftMembership;

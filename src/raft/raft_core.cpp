@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/timeouts.h"
 #include "raft/membership.h"
 
 namespace dcfs::raft {
@@ -12,6 +13,11 @@ constexpr Duration kMinShortTimeout = 30ms;
 constexpr Duration kMaxShortTimeout = 250ms;
 // Enough for several attempts by a candidate whose round trips take about as long as an election timeout.
 constexpr Duration kDeferralDuration = 5s;
+// A leader that handed over or lost its quorum leaves two elections to the others. If it is slow, it would keep them
+// from campaigning while its votes expire, or win and have to hand over again.
+constexpr Duration kYieldDuration = timeouts::kFailoverTime;
+// For the entries in a vote response, which each candidate requests at every tick.
+constexpr uint64_t kMaxMissingEntryBytes = 64 * kKiB;
 
 }  // namespace
 
@@ -31,7 +37,8 @@ RaftCore::RaftCore(ReplicaIdentity identity, RaftStorage& storage, uint64_t seed
 Outbox RaftCore::poll(TimePoint now) {
   Outbox outbox;
   if (!leader_ && !election_ && now >= election_deadline_) start_election(Election::Kind::kPreVote, now);
-  if (election_) poll_election(now, outbox);
+  if (is_probing()) poll_probe(now, outbox);
+  if (election_ && !is_probing()) poll_election(now, outbox);
   if (leader_) poll_leader(now, outbox);
   return outbox;
 }
@@ -46,7 +53,7 @@ Duration RaftCore::choose_duration(Duration minimum, Duration maximum) {
 }
 
 void RaftCore::reset_election_timer(TimePoint now) {
-  election_deadline_ = now + choose_duration(kMinElectionTimeout, kMaxElectionTimeout);
+  election_deadline_ = now + choose_duration(timeouts::kMinElectionTimeout, timeouts::kMaxElectionTimeout);
 }
 
 void RaftCore::shorten_election_timer(TimePoint now) {
@@ -100,7 +107,7 @@ bool RaftCore::can_campaign() const {
 }
 
 bool RaftCore::has_live_leader(TimePoint now) const {
-  return leader_ || (leader_id_ != 0 && now - leader_contact_time_ < kMinElectionTimeout);
+  return leader_ || (leader_id_ != 0 && now - leader_contact_time_ < timeouts::kMinElectionTimeout);
 }
 
 Vote::Response RaftCore::handle_vote_request(const Vote::Request& request, TimePoint now) {
@@ -109,9 +116,38 @@ Vote::Response RaftCore::handle_vote_request(const Vote::Request& request, TimeP
   const Vote::Decision decision = decide_vote(request, now);
   response.set_decision(has_lost_state() ? Vote::ABSTAINED : decision);
   response.set_has_better_log(can_campaign() && has_better_log(request));
+  if (response.has_better_log() && !has_live_leader(now)) add_missing_entries(request, response);
   *response.mutable_header() = make_response_header();
   *response.mutable_remembered_counters() = detector_.list_counters();
   return response;
+}
+
+void RaftCore::add_missing_entries(const Vote::Request& request, Vote::Response& response) const {
+  if (request.last_index() < storage_.get_base_index() ||
+      !storage_.has_entry(request.last_index(), request.last_term()) ||
+      storage_.count_bytes_after(request.last_index()) > kMaxMissingEntryBytes) {
+    return;
+  }
+  response.set_previous_index(request.last_index());
+  response.set_previous_term(request.last_term());
+  for (uint64_t index = request.last_index() + 1; index <= storage_.get_last_index(); ++index) {
+    const auto entry = storage_.read_entry(index);
+    if (!entry) return;
+    *response.add_missing_entries() = *entry;
+  }
+}
+
+// The log becomes a longer prefix of some leader's log, as through a delayed append. It loses no entry, and nobody
+// counts these as acknowledged, so the election restriction still holds.
+bool RaftCore::try_append_missing_entries(const Vote::Response& response, TimePoint now) {
+  if (response.missing_entries().empty() || response.previous_index() != storage_.get_last_index() ||
+      response.previous_term() != storage_.get_last_term()) {
+    return false;
+  }
+  if (response.header().term() > storage_.get_term()) advance_term(response.header().term(), now);
+  storage_.write_entries(response.previous_index() + 1,
+                         {response.missing_entries().begin(), response.missing_entries().end()});
+  return true;
 }
 
 bool RaftCore::has_better_log(const Vote::Request& request) const {
@@ -123,6 +159,7 @@ Vote::Decision RaftCore::decide_vote(const Vote::Request& request, TimePoint now
   const uint64_t term = request.header().term();
   if (request.header().source_replica_id() == leader_id_ && term > storage_.get_term()) leader_id_ = 0;
   if (term < storage_.get_term() || (has_live_leader(now) && !request.is_transfer())) return Vote::REJECTED;
+  if (request.is_pre_vote() && request.is_transfer()) return Vote::GRANTED;
   // Two candidates that cannot reach each other would otherwise take turns to end each other's wait for vetoes.
   if (request.is_pre_vote() && now < candidate_support_deadline_) return Vote::REJECTED;
   if (!request.is_pre_vote() && term > storage_.get_term()) advance_term(term, now);
@@ -138,7 +175,7 @@ Vote::Decision RaftCore::decide_vote(const Vote::Request& request, TimePoint now
   }
   if (!request.is_pre_vote()) {
     voted_boot_id_ = request.boot_id();
-    if (request.is_awaiting_vetoes()) candidate_support_deadline_ = now + kMinElectionTimeout;
+    if (request.is_awaiting_vetoes()) candidate_support_deadline_ = now + timeouts::kMinElectionTimeout;
     election_.reset();
     reset_election_timer(now);
   }
@@ -147,11 +184,17 @@ Vote::Decision RaftCore::decide_vote(const Vote::Request& request, TimePoint now
 
 void RaftCore::handle_vote_response(const VoteTicket& ticket, const Vote::Response& response, TimePoint now) {
   detector_.remember_counters(response.remembered_counters());
-  // After a power cut this candidate cannot win against that voter. If the voter is slow, the candidates with worse
-  // logs would also take turns to end its elections.
-  if (is_recovering_ && leader_id_ == 0 && response.has_better_log() && now < ticket.send_time + kVoteLifetime) {
-    election_.reset();
-    deferral_end_time_ = now + kDeferralDuration;
+  // After a power cut this candidate cannot win against that voter without its entries. If the voter is slow, the
+  // candidates with worse logs would also take turns to end its elections.
+  if (is_recovering_ && leader_id_ == 0 && response.has_better_log()) {
+    if (try_append_missing_entries(response, now)) {
+      election_.reset();
+      deferral_end_time_ = now;
+      shorten_election_timer(now);
+    } else if (response.missing_entries().empty() && now < ticket.send_time + timeouts::kVoteLifetime) {
+      election_.reset();
+      deferral_end_time_ = now + kDeferralDuration;
+    }
   }
   if (!election_ || ticket.election_id != election_id_) return;
   if (response.header().term() > storage_.get_term()) {
@@ -170,15 +213,30 @@ void RaftCore::start_election(Election::Kind kind, TimePoint now) {
     advance_term(storage_.get_term() + 1, now);
     voted_boot_id_ = boot_id_;
   }
-  const TimePoint recovery_time = is_recovering_ ? boot_time_ + kRecoveryDelay : TimePoint::min();
+  const TimePoint recovery_time = is_recovering_ ? boot_time_ + timeouts::kVoteRecoveryDelay : TimePoint::min();
   election_.emplace(kind, storage_.get_membership(), detector_, recovery_time);
   ++election_id_;
   next_tick_time_ = now;
 }
 
+void RaftCore::start_probe(TimePoint now) {
+  if (election_ || is_recovering_) return;
+  election_.emplace(Election::Kind::kProbe, storage_.get_membership(), detector_, TimePoint::min());
+  election_->record_vote(identity_.replica_id, make_response_header(), Vote::GRANTED, now, now);
+  ++election_id_;
+  next_tick_time_ = now;
+  probe_deadline_ = now + timeouts::kRaftHeartbeatInterval;
+}
+
+void RaftCore::poll_probe(TimePoint now, Outbox& outbox) {
+  if (now >= probe_deadline_) return election_.reset();
+  if (election_->get_outcome(now) == Election::Outcome::kWon) return start_election(Election::Kind::kTransfer, now);
+  if (now >= next_tick_time_) request_votes(now, outbox);
+}
+
 void RaftCore::poll_election(TimePoint now, Outbox& outbox) {
   if (has_lost_state()) return become_follower(now);
-  const bool is_pre_vote = election_->get_kind() == Election::Kind::kPreVote;
+  const bool is_pre_vote = election_->is_pre_vote();
   // The candidate's own sync runs in parallel with the voters'. Until it ends, the candidate cannot time out, and can
   // win only without its own vote: waiting for a slow disk would leave the group without a leader.
   const bool is_synced = is_pre_vote || storage_.get_durable_point().term == storage_.get_term();
@@ -190,6 +248,7 @@ void RaftCore::poll_election(TimePoint now, Outbox& outbox) {
     if (!is_pre_vote) {
       return become_leader(outcome == Election::Outcome::kWon ? std::set<BootId>() : election_->list_supporters(), now);
     }
+    if (outcome == Election::Outcome::kWon && now < yield_end_time_) return become_follower(now);
     start_election(Election::Kind::kVote, now);
   } else if (outcome == Election::Outcome::kAwaitingVetoes) {
     reset_election_timer(now);
@@ -203,8 +262,8 @@ void RaftCore::poll_election(TimePoint now, Outbox& outbox) {
 
 // Repeated requests reach voters that are starting, renew votes, and keep the voters from campaigning.
 void RaftCore::request_votes(TimePoint now, Outbox& outbox) {
-  next_tick_time_ = now + kHeartbeatInterval;
-  const bool is_pre_vote = election_->get_kind() == Election::Kind::kPreVote;
+  next_tick_time_ = now + timeouts::kRaftHeartbeatInterval;
+  const bool is_pre_vote = election_->is_pre_vote();
   for (const auto& member : storage_.get_membership().members()) {
     if (member.is_learner() || member.replica_id() == identity_.replica_id) continue;
     auto& [address, ticket, request] = outbox.votes.emplace_back();
@@ -216,7 +275,7 @@ void RaftCore::request_votes(TimePoint now, Outbox& outbox) {
     request.set_last_term(storage_.get_last_term());
     request.set_is_pre_vote(is_pre_vote);
     request.set_is_awaiting_vetoes(election_->get_outcome(now) == Election::Outcome::kAwaitingVetoes);
-    request.set_is_transfer(election_->get_kind() == Election::Kind::kTransfer);
+    request.set_is_transfer(election_->get_kind() == Election::Kind::kTransfer || is_probing());
     *request.mutable_remembered_counters() = detector_.list_counters();
   }
 }
@@ -226,14 +285,18 @@ void RaftCore::become_leader(std::set<BootId> confirmed_boot_ids, TimePoint now)
   is_recovering_ = false;
   leader_id_ = identity_.replica_id;
   leader_.emplace(identity_, storage_, detector_, std::move(confirmed_boot_ids),
-                  SlownessDetector(std::exchange(slow_handover_count_, 0), now));
-  next_tick_time_ = now + kHeartbeatInterval;
+                  SlownessDetector(std::exchange(slow_leader_ids_, {}), now));
+  next_tick_time_ = now + timeouts::kRaftHeartbeatInterval;
 }
 
 void RaftCore::poll_leader(TimePoint now, Outbox& outbox) {
-  if (now >= next_tick_time_) {
-    next_tick_time_ = now + kHeartbeatInterval;
-    if (!leader_->tick(now)) return resign_leadership(now);
+  const bool is_tick = now >= next_tick_time_;
+  if (is_tick) {
+    next_tick_time_ = now + timeouts::kRaftHeartbeatInterval;
+    if (!leader_->tick(now, cpu_time_)) {
+      if (leader_->is_dispensable()) yield_end_time_ = now + kYieldDuration;
+      return resign_leadership(now);
+    }
     detector_.advance_counter(now);
   }
   commit_index_ = std::max(get_commit_index(), leader_->get_commit_index());
@@ -244,14 +307,20 @@ void RaftCore::poll_leader(TimePoint now, Outbox& outbox) {
   }
   if (storage_.get_membership_index() > commit_index_) return;
   const std::optional<ReplicaId> successor_id = leader_->choose_successor();
-  const bool has_handed_over = successor_id && leader_->send_transfer(*successor_id, commit_index_, outbox);
-  if (has_handed_over || !is_voter(storage_.get_membership(), identity_.replica_id)) become_follower(now);
+  if (!is_voter(storage_.get_membership(), identity_.replica_id)) {
+    if (successor_id) leader_->send_transfer(*successor_id, commit_index_, outbox);
+    return become_follower(now);
+  }
+  // A slow leader stays until it is replaced. If the whole group is slow, no election could succeed.
+  if (!is_tick || !successor_id) return;
+  leader_->offer_leadership(*successor_id, commit_index_, outbox);
+  if (leader_->is_dispensable()) yield_end_time_ = now + kYieldDuration;
 }
 
 bool RaftCore::accept_leader(const proto::RaftRequestHeader& header, TimePoint now) {
   if (header.term() < storage_.get_term()) return false;
   if (header.term() > storage_.get_term()) advance_term(header.term(), now);
-  become_follower(now);
+  if (!is_probing()) become_follower(now);
   voted_boot_id_ = boot_id_;
   leader_id_ = header.source_replica_id();
   leader_contact_time_ = now;
@@ -278,7 +347,8 @@ Result<Append::Response> RaftCore::handle_append_request(Append::Request request
   }
   *response.mutable_header() = make_response_header();
   if (response.is_accepted()) {
-    slow_handover_count_ = request.slow_handover_count();
+    if (!is_probing()) slow_leader_ids_.assign(request.slow_leader_ids().begin(), request.slow_leader_ids().end());
+    if (!request.slow_leader_ids().empty()) start_probe(now);
     if (request.should_campaign()) start_election(Election::Kind::kTransfer, now);
   }
   return response;
@@ -343,7 +413,7 @@ Status RaftCore::transfer_leadership(ReplicaId replica_id, TimePoint now) {
   }
   if (leader_->is_lagging(replica_id)) return make_error(ErrorCode::kUnavailable, "replica {} is slow", replica_id);
   transfer_target_id_ = replica_id;
-  transfer_deadline_ = replica_id == identity_.replica_id ? TimePoint::min() : now + kMaxElectionTimeout;
+  transfer_deadline_ = replica_id == identity_.replica_id ? TimePoint::min() : now + timeouts::kMaxElectionTimeout;
   return {};
 }
 
@@ -353,7 +423,6 @@ proto::GetRaftStatus::Response RaftCore::get_status() const {
   status.set_replica_id(identity_.replica_id);
   status.set_term(storage_.get_term());
   status.set_is_leader(is_leader());
-  if (const auto* leader = find_member(membership, leader_id_)) status.set_leader_address(leader->address());
   *status.mutable_members() = membership.members();
   status.set_membership_index(storage_.get_membership_index());
   status.set_is_membership_committed(storage_.get_membership_index() <= get_commit_index());

@@ -32,6 +32,11 @@ class RaftCore {
   Leader* get_leader() { return leader_ ? &*leader_ : nullptr; }
   bool is_leader() const { return leader_.has_value(); }
   uint64_t get_commit_index() const { return std::max(commit_index_, storage_.get_applied_index()); }
+  // 0 if it is unknown.
+  ReplicaId get_leader_id() const { return leader_id_; }
+  // The processor time that the thread has used. Set it before a poll at or after the deadline.
+  void set_cpu_time(Duration cpu_time) { cpu_time_ = cpu_time; }
+  // Leaves `leader_address` empty.
   proto::GetRaftStatus::Response get_status() const;
 
   // These two require a leader. The first returns the index of the entry that it appended.
@@ -51,8 +56,13 @@ class RaftCore {
   bool can_campaign() const;
   bool has_live_leader(TimePoint now) const;
   bool has_better_log(const Vote::Request& request) const;
+  void add_missing_entries(const Vote::Request& request, Vote::Response& response) const;
+  bool try_append_missing_entries(const Vote::Response& response, TimePoint now);
   Vote::Decision decide_vote(const Vote::Request& request, TimePoint now);
   void start_election(Election::Kind kind, TimePoint now);
+  bool is_probing() const { return election_ && election_->get_kind() == Election::Kind::kProbe; }
+  void start_probe(TimePoint now);
+  void poll_probe(TimePoint now, Outbox& outbox);
   void poll_election(TimePoint now, Outbox& outbox);
   void request_votes(TimePoint now, Outbox& outbox);
   void become_leader(std::set<BootId> confirmed_boot_ids, TimePoint now);
@@ -64,6 +74,7 @@ class RaftCore {
   ReplicaIdentity identity_;
   RaftStorage& storage_;
   std::mt19937_64 random_;
+  Duration cpu_time_{};
   BootId boot_id_;
   RollbackDetector detector_;
   bool is_recovering_ = true;
@@ -76,13 +87,15 @@ class RaftCore {
   TimePoint leader_contact_time_;
   TimePoint candidate_support_deadline_ = TimePoint::min();
   TimePoint deferral_end_time_ = TimePoint::min();  // A recovering replica does not campaign before then.
+  TimePoint yield_end_time_ = TimePoint::min();     // Until then, a former leader stops after the pre-vote.
   TimePoint election_deadline_;
+  TimePoint probe_deadline_;
   TimePoint next_tick_time_;  // Of a leader's heartbeats, or of a candidate's repeated requests.
 
   std::optional<Election> election_;
   uint64_t election_id_ = 0;
   std::optional<Leader> leader_;
-  uint32_t slow_handover_count_ = 0;  // From the last leader that asked this replica to campaign.
+  std::vector<ReplicaId> slow_leader_ids_;  // From the last leader that asked this replica to campaign.
   ReplicaId transfer_target_id_ = 0;
   TimePoint transfer_deadline_ = TimePoint::min();
 };

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/log.h"
+#include "common/timeouts.h"
 #include "raft/membership.h"
 #include "raft/replica_driver.h"
 #include "raft/state_import.h"
@@ -13,6 +14,13 @@ namespace {
 
 using raft::ReplicaDriver;
 using raft::ReplicaIdentity;
+
+constexpr Duration kFirstReopenDelay = 1s;
+constexpr Duration kMaxReopenDelay = 32 * kFirstReopenDelay;
+
+bool is_disk_error(const Status& status) {
+  return status.get_code() == ErrorCode::kNoSpace || status.get_code() == ErrorCode::kIoError;
+}
 
 std::string make_store_name(const ReplicaIdentity& identity) {
   return fmt::format("{}-{}", identity.raft_group_id, identity.replica_id);
@@ -50,7 +58,7 @@ class RaftHost::Implementation {
         endpoint_(endpoint),
         engine_(engine),
         factory_(std::move(factory)),
-        options_(options),
+        options_(std::move(options)),
         service_(endpoint) {}
 
   Task<Status> start() {
@@ -58,6 +66,8 @@ class RaftHost::Implementation {
     for (const ReplicaIdentity& identity : identities) {
       const Status status = co_await open_replica(identity, std::nullopt);
       if (status.get_code() == ErrorCode::kUnsupported) co_return status;
+      if (is_disk_error(status))
+        stopped_replicas_[make_store_name(identity)] = {identity.raft_group_id, identity.replica_id};
       if (!status.is_ok())
         DCFS_LOG_ERROR("cannot open Raft store {}: {}", make_store_name(identity), status.to_string());
     }
@@ -84,6 +94,52 @@ class RaftHost::Implementation {
       replicas.push_back({raft_group_id, replica->get_replica_id(), replica->get_term(), replica->is_leader()});
     }
     return replicas;
+  }
+
+  std::vector<HostedReplica> collect_stopped_replicas() {
+    for (auto next = replicas_.begin(); next != replicas_.end();) {
+      const auto position = next++;
+      const auto& [raft_group_id, replica] = *position;
+      if (!is_disk_error(replica->get_store_status())) continue;
+      const ReplicaId replica_id = replica->get_replica_id();
+      stopped_replicas_[make_store_name({raft_group_id, replica_id})] = {raft_group_id, replica_id,
+                                                                         replica->get_term()};
+      replicas_.extract(position).mapped().reset();
+    }
+    std::vector<HostedReplica> replicas;
+    replicas.reserve(stopped_replicas_.size());
+    for (const auto& [name, replica] : stopped_replicas_) replicas.push_back(replica);
+    return replicas;
+  }
+
+  // The back-off lets the manager replace a replica that fails again and again.
+  Task<> reopen_replica(ReplicaIdentity identity) {
+    const std::string name = make_store_name(identity);
+    const auto permit = co_await store_mutex_.acquire();
+    if (!stopped_replicas_.contains(name) || replicas_.contains(identity.raft_group_id)) co_return;
+    auto& [next_time, delay] = reopen_schedules_[identity.raft_group_id];
+    if (get_time() < next_time) co_return;
+    delay = get_time() > next_time + kMaxReopenDelay ? kFirstReopenDelay : std::min(2 * delay, kMaxReopenDelay);
+    next_time = get_time() + delay;
+    const Status status = co_await open_replica(identity, std::nullopt);
+    DCFS_LOG_INFO("reopening Raft store {}: {}", name, status.to_string());
+    if (!is_disk_error(status)) stopped_replicas_.erase(name);
+  }
+
+  Task<> delete_stopped_replica(ReplicaIdentity identity) {
+    const auto permit = co_await store_mutex_.acquire();
+    const Status status = co_await delete_replicas(identity.raft_group_id, identity.replica_id);
+    DCFS_LOG_INFO("deleting the replaced Raft store {}: {}", make_store_name(identity), status.to_string());
+  }
+
+  bool has_other_address(const proto::ReplicaLocation& location) const {
+    const auto replica = find_replica(location.raft_group_id());
+    return replica.is_ok() && (*replica)->has_other_address(location.server_id(), location.address());
+  }
+
+  void record_address(RaftGroupId raft_group_id, ReplicaId replica_id, const Address& address) {
+    if (const auto replica = find_replica(raft_group_id); replica.is_ok())
+      (*replica)->record_address(replica_id, address);
   }
 
   std::vector<proto::SurveyServer::Replica> survey_replicas() const {
@@ -120,6 +176,11 @@ class RaftHost::Implementation {
   }
 
  private:
+  struct ReopenSchedule {
+    TimePoint next_time = TimePoint::min();
+    Duration delay{};
+  };
+
   template <typename Method>
   using Response = Task<Result<typename Method::Response>>;
 
@@ -164,6 +225,12 @@ class RaftHost::Implementation {
     co_return Status();
   }
 
+  Task<Status> delete_store(ReplicaIdentity identity) {
+    DCFS_CO_RETURN_IF_ERROR(co_await engine_.delete_store(make_store_name(identity)));
+    stopped_replicas_.erase(make_store_name(identity));
+    co_return Status();
+  }
+
   // Deletes the replica `replica_id`, or else any replica of the group, whether it is running or damaged.
   Task<Status> delete_replicas(RaftGroupId raft_group_id, std::optional<ReplicaId> replica_id) {
     const auto is_selected = [&](RaftGroupId other_group_id, ReplicaId other_id) {
@@ -178,7 +245,7 @@ class RaftHost::Implementation {
     DCFS_CO_ASSIGN_OR_RETURN(const auto identities, list_stored_replicas());
     for (const ReplicaIdentity& identity : identities) {
       if (!is_selected(identity.raft_group_id, identity.replica_id)) continue;
-      DCFS_CO_RETURN_IF_ERROR(co_await engine_.delete_store(make_store_name(identity)));
+      DCFS_CO_RETURN_IF_ERROR(co_await delete_store(identity));
     }
     co_return Status();
   }
@@ -191,7 +258,7 @@ class RaftHost::Implementation {
       const auto running = replicas_.find(raft_group_id);
       const bool is_running = running != replicas_.end() && running->second->get_replica_id() == identity.replica_id;
       if (identity.raft_group_id != raft_group_id || is_running) continue;
-      DCFS_CO_RETURN_IF_ERROR(co_await engine_.delete_store(make_store_name(identity)));
+      DCFS_CO_RETURN_IF_ERROR(co_await delete_store(identity));
     }
     co_return Status();
   }
@@ -203,10 +270,7 @@ class RaftHost::Implementation {
     if (first_term == first_terms_.end() || term == 0 || term >= first_term->second) return false;
     DCFS_LOG_WARNING("Raft group {} was recovered without replica {}, which is deleted", identity.raft_group_id,
                      identity.replica_id);
-    deletions_.spawn([this, identity]() -> Task<> {
-      const auto permit = co_await store_mutex_.acquire();
-      std::ignore = co_await delete_replicas(identity.raft_group_id, identity.replica_id);
-    });
+    deletions_.spawn(delete_stopped_replica(identity));
     return true;
   }
 
@@ -260,7 +324,7 @@ class RaftHost::Implementation {
   Response<proto::TransferLeadership> transfer_leadership(proto::TransferLeadership::Request request) {
     DCFS_CO_ASSIGN_OR_RETURN(ReplicaDriver * replica, find_replica(request.raft_group_id()));
     DCFS_CO_ASSIGN_OR_RETURN(const auto ended, replica->transfer_leadership(request.replica_id()));
-    if (co_await run_with_deadline(ended.wait(), get_time() + raft::kMaxElectionTimeout)) {
+    if (co_await run_with_deadline(ended.wait(), get_time() + timeouts::kMaxElectionTimeout)) {
       co_return proto::TransferLeadership::Response();
     }
     co_return make_error(ErrorCode::kUnavailable, "replica {} did not catch up in time", request.replica_id());
@@ -331,21 +395,44 @@ class RaftHost::Implementation {
   RaftOptions options_;
   Semaphore store_mutex_{1};  // Serializes the creation and deletion of replicas.
   std::map<RaftGroupId, std::unique_ptr<ReplicaDriver>> replicas_;
-  std::map<RaftGroupId, raft::StateImport> imports_;  // Changed only under `store_mutex_`.
-  std::map<RaftGroupId, uint64_t> first_terms_;       // Of the latest generations.
+  std::map<RaftGroupId, raft::StateImport> imports_;       // Changed only under `store_mutex_`.
+  std::map<RaftGroupId, uint64_t> first_terms_;            // Of the latest generations.
+  std::map<std::string, HostedReplica> stopped_replicas_;  // By store name.
+  std::map<RaftGroupId, ReopenSchedule> reopen_schedules_;
   TaskScope deletions_;
   RpcService service_;
 };
 
 RaftHost::RaftHost(ServerId server_id, RpcEndpoint& endpoint, KeyValueEngine& engine, StateMachineFactory factory,
                    RaftOptions options)
-    : implementation_(std::make_unique<Implementation>(server_id, endpoint, engine, std::move(factory), options)) {}
+    : implementation_(
+          std::make_unique<Implementation>(server_id, endpoint, engine, std::move(factory), std::move(options))) {}
 
 RaftHost::~RaftHost() = default;
 
 Task<Status> RaftHost::start() { return implementation_->start(); }
 
 std::vector<RaftHost::HostedReplica> RaftHost::list_replicas() const { return implementation_->list_replicas(); }
+
+std::vector<RaftHost::HostedReplica> RaftHost::collect_stopped_replicas() {
+  return implementation_->collect_stopped_replicas();
+}
+
+Task<> RaftHost::reopen_replica(HostedReplica replica) {
+  return implementation_->reopen_replica({replica.raft_group_id, replica.replica_id});
+}
+
+Task<> RaftHost::delete_stopped_replica(HostedReplica replica) {
+  return implementation_->delete_stopped_replica({replica.raft_group_id, replica.replica_id});
+}
+
+bool RaftHost::has_other_address(const proto::ReplicaLocation& location) const {
+  return implementation_->has_other_address(location);
+}
+
+void RaftHost::record_address(RaftGroupId raft_group_id, ReplicaId replica_id, const Address& address) {
+  implementation_->record_address(raft_group_id, replica_id, address);
+}
 
 std::vector<proto::SurveyServer::Replica> RaftHost::survey_replicas() const {
   return implementation_->survey_replicas();

@@ -28,6 +28,17 @@ class RaftHost {
   Task<Status> start();
   std::vector<HostedReplica> list_replicas() const;
 
+  // Closes the replicas that a full disk or an I/O error has stopped, and returns all such replicas.
+  std::vector<HostedReplica> collect_stopped_replicas();
+  // Does nothing if the last attempt was too recent: the interval doubles with each one.
+  Task<> reopen_replica(HostedReplica replica);
+  Task<> delete_stopped_replica(HostedReplica replica);
+
+  // Whether this server's replica of the group has another address for the member on that server.
+  bool has_other_address(const proto::ReplicaLocation& location) const;
+  // Tells this server's replica of the group that the member `replica_id` has answered at `address`.
+  void record_address(RaftGroupId raft_group_id, ReplicaId replica_id, const Address& address);
+
   std::vector<proto::SurveyServer::Replica> survey_replicas() const;
   // Stops the group's replica if its term is below `first_term`, and does not open such a replica any more.
   void retire_generations(RaftGroupId raft_group_id, uint64_t first_term);

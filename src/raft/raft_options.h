@@ -1,5 +1,7 @@
 #pragma once
 
+#include <string>
+
 #include "common/units.h"
 
 namespace dcfs {
@@ -9,6 +11,7 @@ struct RaftOptions {
   uint64_t retained_entry_count = 20'000;
   uint64_t retained_bytes = 32 * kMiB;
   uint64_t snapshot_chunk_bytes = kMiB;
+  std::string address;  // This server's. Empty means that which each membership records.
 };
 
 }  // namespace dcfs

@@ -1,6 +1,8 @@
 #include "raft/replica_driver.h"
 
 #include "common/log.h"
+#include "common/timeouts.h"
+#include "raft/membership.h"
 
 namespace dcfs::raft {
 namespace {
@@ -9,8 +11,6 @@ constexpr uint64_t kMaxCommandBytes = 8 * kMiB;
 constexpr uint64_t kMaxUnappliedBytes = 256 * kMiB;
 // Keeps a long backlog from delaying heartbeats.
 constexpr int kMaxAppliedEntriesPerStep = 256;
-constexpr Duration kAppendTimeout = 5s;
-constexpr Duration kHeartbeatTimeout = 2s;
 
 Future<Status> make_ready_future() {
   Future<Status> future;
@@ -26,7 +26,7 @@ ReplicaDriver::ReplicaDriver(ReplicaIdentity identity, std::unique_ptr<RaftStora
       storage_(std::move(storage)),
       endpoint_(endpoint),
       factory_(std::move(factory)),
-      options_(options),
+      options_(std::move(options)),
       core_(identity, *storage_, get_random()(), get_time()),
       current_sync_(make_ready_future()) {
   state_machine_ = factory_(*this);
@@ -41,6 +41,31 @@ Status ReplicaDriver::check_store() const {
   if (status.is_ok()) return {};
   return make_error(ErrorCode::kUnavailable, "the store of replica {} of Raft group {} has failed: {}",
                     identity_.replica_id, identity_.raft_group_id, status.get_message());
+}
+
+proto::GetRaftStatus::Response ReplicaDriver::get_status() const {
+  proto::GetRaftStatus::Response status = core_.get_status();
+  if (const auto* leader = find_member(storage_->get_membership(), core_.get_leader_id())) {
+    status.set_leader_address(is_leader() && !options_.address.empty() ? options_.address
+                                                                       : addresses_.get_address(*leader));
+  }
+  return status;
+}
+
+Address ReplicaDriver::get_address(ReplicaId replica_id, const Address& recorded_address) const {
+  const proto::RaftMember* member = find_member(storage_->get_membership(), replica_id);
+  return member == nullptr ? recorded_address : addresses_.get_address(*member);
+}
+
+bool ReplicaDriver::has_other_address(ServerId server_id, const Address& address) const {
+  return std::ranges::any_of(storage_->get_membership().members(), [&](const proto::RaftMember& member) {
+    return member.server_id() == server_id && addresses_.get_address(member) != address;
+  });
+}
+
+void ReplicaDriver::record_address(ReplicaId replica_id, const Address& address) {
+  if (const auto* member = find_member(storage_->get_membership(), replica_id))
+    addresses_.record_address(*member, address);
 }
 
 Task<> ReplicaDriver::run() {
@@ -61,7 +86,9 @@ Task<> ReplicaDriver::run() {
 void ReplicaDriver::run_step() {
   is_read_round_open_ = false;
   if (core_.is_leader() && state_machine_) core_.get_leader()->set_handover_cost(state_machine_->get_handover_cost());
-  send_requests(core_.poll(get_time()));
+  const TimePoint now = get_time();
+  if (now >= core_.get_deadline()) core_.set_cpu_time(Executor::get_current().get_cpu_time());
+  send_requests(core_.poll(now));
   if (storage_->needs_sync()) sync_requested_.notify_all();
   if (!is_serving()) stop_serving();
   apply_entries();
@@ -116,31 +143,37 @@ void ReplicaDriver::send_requests(Outbox outbox) {
   for (auto& outgoing : outbox.votes) tasks_.spawn(send_vote_request(std::move(outgoing)));
   for (auto& outgoing : outbox.appends) tasks_.spawn(send_append_request(std::move(outgoing)));
   for (auto& destination : outbox.snapshot_destinations) {
-    auto sender = std::make_unique<SnapshotSender>(
-        *storage_, identity_.make_header(destination.replica_id(), get_term()), options_.snapshot_chunk_bytes);
+    proto::RaftRequestHeader header = identity_.make_header(destination.replica_id(), get_term());
+    header.set_source_address(options_.address);
+    auto sender = std::make_unique<SnapshotSender>(*storage_, std::move(header), options_.snapshot_chunk_bytes);
     snapshot_tasks_.spawn(send_snapshot(std::move(sender), std::move(destination), get_term()));
   }
   if (!core_.is_leader()) snapshot_tasks_.cancel();
 }
 
 Task<> ReplicaDriver::send_vote_request(OutgoingRequest<Vote, VoteTicket> outgoing) {
+  outgoing.request.mutable_header()->set_source_address(options_.address);
   const auto response =
-      co_await endpoint_.call<Vote>(outgoing.address, std::move(outgoing.request), {.timeout = kHeartbeatTimeout});
+      co_await endpoint_.call<Vote>(get_address(outgoing.ticket.voter_id, outgoing.address),
+                                    std::move(outgoing.request), {.timeout = timeouts::kPeerCallTimeout});
   if (!response.is_ok()) co_return;
   core_.handle_vote_response(outgoing.ticket, *response, get_time());
   request_step();
 }
 
 Task<> ReplicaDriver::send_append_request(OutgoingRequest<Append, AppendTicket> outgoing) {
-  const CallOptions options{.timeout = outgoing.ticket.has_entries ? kAppendTimeout : kHeartbeatTimeout};
-  const auto response = co_await endpoint_.call<Append>(outgoing.address, std::move(outgoing.request), options);
+  outgoing.request.mutable_header()->set_source_address(options_.address);
+  const CallOptions options{.timeout =
+                                outgoing.ticket.has_entries ? timeouts::kCallTimeout : timeouts::kPeerCallTimeout};
+  const auto response = co_await endpoint_.call<Append>(get_address(outgoing.ticket.follower_id, outgoing.address),
+                                                        std::move(outgoing.request), options);
   core_.handle_append_result(outgoing.ticket, response.is_ok() ? &*response : nullptr, get_time());
   request_step();
 }
 
 Task<> ReplicaDriver::send_snapshot(std::unique_ptr<SnapshotSender> sender, proto::RaftMember destination,
                                     uint64_t term) {
-  const Status status = co_await sender->send(endpoint_, destination.address());
+  const Status status = co_await sender->send(endpoint_, addresses_.get_address(destination));
   DCFS_LOG_INFO("Raft group {}: snapshot for replica {} ended: {}", identity_.raft_group_id, destination.replica_id(),
                 status.to_string());
   if (!core_.is_leader() || get_term() != term) co_return;
@@ -149,6 +182,7 @@ Task<> ReplicaDriver::send_snapshot(std::unique_ptr<SnapshotSender> sender, prot
 }
 
 Result<ReplicaDriver::DeferredResponse<Vote>> ReplicaDriver::handle_request(const Vote::Request& request) {
+  record_address(request.header().source_replica_id(), request.header().source_address());
   Vote::Response response = core_.handle_vote_request(request, get_time());
   request_step();
   const bool is_promise = response.decision() == Vote::GRANTED && !request.is_pre_vote();
@@ -156,6 +190,7 @@ Result<ReplicaDriver::DeferredResponse<Vote>> ReplicaDriver::handle_request(cons
 }
 
 Result<ReplicaDriver::DeferredResponse<Append>> ReplicaDriver::handle_request(Append::Request request) {
+  record_address(request.header().source_replica_id(), request.header().source_address());
   const bool has_entries = !request.entries().empty();
   request_step();
   auto response = core_.handle_append_request(std::move(request), get_time());

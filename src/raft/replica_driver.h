@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "raft/member_addresses.h"
 #include "raft/raft_core.h"
 #include "raft/replica.h"
 #include "raft/snapshot_sender.h"
@@ -35,7 +36,11 @@ class ReplicaDriver final : public Replica {
 
   ReplicaId get_replica_id() const { return identity_.replica_id; }
   bool is_leader() const { return core_.is_leader(); }
-  proto::GetRaftStatus::Response get_status() const { return core_.get_status(); }
+  proto::GetRaftStatus::Response get_status() const;
+  // Whether requests for the member on `server_id`, if there is one, go to an address other than `address`.
+  bool has_other_address(ServerId server_id, const Address& address) const;
+  void record_address(ReplicaId replica_id, const Address& address);
+  Status get_store_status() const { return storage_->get_status(); }
 
   Result<DeferredResponse<Vote>> handle_request(const Vote::Request& request);
   Result<DeferredResponse<Append>> handle_request(Append::Request request);
@@ -71,6 +76,7 @@ class ReplicaDriver final : public Replica {
   Future<Status> get_term_sync_future();
 
   void send_requests(Outbox outbox);
+  Address get_address(ReplicaId replica_id, const Address& recorded_address) const;
   Task<> send_vote_request(OutgoingRequest<Vote, VoteTicket> outgoing);
   Task<> send_append_request(OutgoingRequest<Append, AppendTicket> outgoing);
   Task<> send_snapshot(std::unique_ptr<SnapshotSender> sender, proto::RaftMember destination, uint64_t term);
@@ -93,6 +99,7 @@ class ReplicaDriver final : public Replica {
   StateMachineFactory factory_;
   RaftOptions options_;
   RaftCore core_;
+  MemberAddresses addresses_;
 
   bool is_step_requested_ = false;
   Condition step_requested_;

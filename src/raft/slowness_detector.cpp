@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/timeouts.h"
+
 namespace dcfs::raft {
 namespace {
 
@@ -11,17 +13,18 @@ constexpr Duration kMaxSlowDuration = 800ms;
 constexpr Duration kMaxTickWeight = 400ms;
 // A leader that is slow for over a third of the time eventually hands over.
 constexpr int kRecoveryDivisor = 2;
-constexpr uint32_t kPromptHandoverCount = 2;
+constexpr size_t kPromptHandoverCount = 2;
 constexpr int kBackoffFactor = 8;
-constexpr uint32_t kMaxBackoffCount = 3;
+constexpr size_t kMaxBackoffCount = 3;
 // A leader that is not slow for this long shows that the group as a whole is not.
 constexpr Duration kBackoffResetDuration = 3s;
 
 }  // namespace
 
-void SlownessDetector::record_tick(bool is_slow, TimePoint now) {
+void SlownessDetector::record_tick(bool is_slow, TimePoint now, Duration cpu_time) {
+  const bool is_loaded = cpu_time - std::exchange(last_cpu_time_, cpu_time) > (now - last_tick_time_) / 2;
   const Duration elapsed = std::min(now - std::exchange(last_tick_time_, now), kMaxTickWeight);
-  if (is_slow || elapsed > 2 * kHeartbeatInterval) {
+  if (!is_loaded && (is_slow || elapsed > 2 * timeouts::kRaftHeartbeatInterval)) {
     slow_duration_ += elapsed;
     last_slow_time_ = now;
     return;
@@ -29,14 +32,24 @@ void SlownessDetector::record_tick(bool is_slow, TimePoint now) {
   slow_duration_ = std::max(slow_duration_ - elapsed / kRecoveryDivisor, Duration::zero());
   if (now < last_slow_time_ + kBackoffResetDuration) return;
   slow_duration_ = {};
-  handover_count_ = 0;
+  slow_predecessors_.clear();
 }
 
 bool SlownessDetector::should_hand_over() const {
   Duration limit = kMaxSlowDuration;
-  const uint32_t backoff_end = std::min(handover_count_, kPromptHandoverCount + kMaxBackoffCount - 1);
-  for (uint32_t count = kPromptHandoverCount; count <= backoff_end; ++count) limit *= kBackoffFactor;
+  for (size_t count = kPromptHandoverCount; count <= slow_predecessors_.size(); ++count) limit *= kBackoffFactor;
   return last_slow_time_ == last_tick_time_ && slow_duration_ >= std::max(limit, handover_cost_);
+}
+
+size_t SlownessDetector::get_predecessor_rank(ReplicaId replica_id) const {
+  return slow_predecessors_.rend() - std::find(slow_predecessors_.rbegin(), slow_predecessors_.rend(), replica_id);
+}
+
+std::vector<ReplicaId> SlownessDetector::list_slow_leaders(ReplicaId leader_id) const {
+  std::vector<ReplicaId> leader_ids = slow_predecessors_;
+  leader_ids.push_back(leader_id);
+  if (leader_ids.size() >= kPromptHandoverCount + kMaxBackoffCount) leader_ids.erase(leader_ids.begin());
+  return leader_ids;
 }
 
 }  // namespace dcfs::raft

@@ -10,20 +10,26 @@ namespace dcfs::raft {
 // a group tolerates, are prompt, and each further one in a row takes several times as long.
 class SlownessDetector {
  public:
-  // `handover_count` is the number of predecessors in a row that handed over because they were slow.
-  SlownessDetector(uint32_t handover_count, TimePoint now)
-      : handover_count_(handover_count), last_tick_time_(now), last_slow_time_(now) {}
+  // `slow_predecessors` are the leaders in a row that handed over because they were slow, oldest first.
+  SlownessDetector(std::vector<ReplicaId> slow_predecessors, TimePoint now)
+      : slow_predecessors_(std::move(slow_predecessors)), last_tick_time_(now), last_slow_time_(now) {}
 
   // Call it at each of the leader's ticks. A tick that is late counts as slow too.
-  void record_tick(bool is_slow, TimePoint now);
+  // A tick in which the thread's `cpu_time` rose by over half of the elapsed time never does: the load would follow
+  // the leadership, and the handover would add to it.
+  void record_tick(bool is_slow, TimePoint now, Duration cpu_time);
   void set_handover_cost(Duration cost) { handover_cost_ = cost; }
   bool should_hand_over() const;
-  uint32_t get_handover_count() const { return handover_count_; }
+  // Returns 0 unless `replica_id` is a slow predecessor, and the highest value for the most recent one.
+  size_t get_predecessor_rank(ReplicaId replica_id) const;
+  // Returns the `slow_predecessors` of the replica that `leader_id` hands over to.
+  std::vector<ReplicaId> list_slow_leaders(ReplicaId leader_id) const;
 
  private:
-  uint32_t handover_count_;
+  std::vector<ReplicaId> slow_predecessors_;
   Duration handover_cost_{};
   TimePoint last_tick_time_;
+  Duration last_cpu_time_{};
   TimePoint last_slow_time_;
   Duration slow_duration_{};  // Rises while the leader is slow, and falls more slowly while it is not.
 };

@@ -1,11 +1,8 @@
 #include "raft/snapshot_sender.h"
 
+#include "common/timeouts.h"
+
 namespace dcfs::raft {
-namespace {
-
-constexpr Duration kChunkTimeout = 10s;
-
-}  // namespace
 
 SnapshotSender::SnapshotSender(RaftStorage& storage, proto::RaftRequestHeader header, uint64_t chunk_bytes)
     : storage_(storage),
@@ -23,8 +20,8 @@ Task<Status> SnapshotSender::send(RpcEndpoint& endpoint, Address address) {
     // A failed scan looks like the end of the keys.
     DCFS_CO_RETURN_IF_ERROR(storage_.get_status());
     is_last = chunk.is_last();
-    DCFS_CO_RETURN_IF_ERROR(
-        co_await endpoint.call<proto::InstallRaftSnapshot>(address, std::move(chunk), {.timeout = kChunkTimeout}));
+    DCFS_CO_RETURN_IF_ERROR(co_await endpoint.call<proto::InstallRaftSnapshot>(
+        address, std::move(chunk), {.timeout = timeouts::kLongCallTimeout}));
   }
   co_return Status();
 }

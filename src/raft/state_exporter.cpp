@@ -2,12 +2,11 @@
 
 #include <algorithm>
 
+#include "common/timeouts.h"
+
 namespace dcfs::raft {
 namespace {
 
-// Well below the session term, so that an administrator who disappears costs no client its leases.
-constexpr Duration kMaxPauseDuration = 1s;
-constexpr Duration kIdleTimeout = 1min;
 constexpr size_t kMaxExportCount = 16;
 constexpr uint64_t kPageBytes = kMiB;
 
@@ -121,11 +120,11 @@ void StateExporter::close(uint64_t export_id) {
 
 Task<> StateExporter::enforce_timeouts(uint64_t export_id) {
   while (exports_.contains(export_id)) {
-    co_await sleep_for(kMaxPauseDuration);
+    co_await sleep_for(timeouts::kMaxExportPause);
     const Result<Export*> entry = find_export(export_id);
     if (!entry.is_ok()) co_return;
     end_pause(**entry);
-    if (get_time() > (*entry)->last_use_time + kIdleTimeout) close(export_id);
+    if (get_time() > (*entry)->last_use_time + timeouts::kExportLifetime) close(export_id);
   }
 }
 

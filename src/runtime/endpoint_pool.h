@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "runtime/mailbox.h"
 #include "runtime/rpc.h"
 
 namespace dcfs {
@@ -17,7 +18,8 @@ class EndpointPool {
  public:
   using TransportFactory = std::function<std::unique_ptr<Transport>()>;
 
-  EndpointPool(size_t thread_count, const TransportFactory& create_transport);
+  // The endpoints share the process state of `main_endpoint`.
+  EndpointPool(size_t thread_count, const RpcEndpoint& main_endpoint, const TransportFactory& create_transport);
   ~EndpointPool();
 
   std::vector<Executor*> list_executors() const;
@@ -26,18 +28,20 @@ class EndpointPool {
   // A cancellation reaches that thread only later, so `function` must own what it uses.
   template <typename T>
   Task<T> run(uint64_t affinity, std::function<Task<T>(RpcEndpoint&)> function) {
-    const auto result = std::make_shared<std::optional<T>>();
-    co_await run_job(affinity, [result, function = std::move(function)](RpcEndpoint& endpoint) -> Task<> {
-      result->emplace(co_await function(endpoint));
-    });
-    co_return std::move(**result);
+    Worker& worker = *workers_[affinity % workers_.size()];
+    return worker.mailbox->call([&worker, function = std::move(function)] { return function(*worker.endpoint); });
   }
 
  private:
-  struct Job;
-  struct Worker;
+  struct Worker {
+    Worker(const RpcEndpoint& main_endpoint, const TransportFactory& create_transport);
+    ~Worker();
 
-  Task<> run_job(uint64_t affinity, std::function<Task<>(RpcEndpoint&)> function);
+    std::unique_ptr<Executor> executor;
+    std::unique_ptr<Transport> transport;
+    std::optional<RpcEndpoint> endpoint;
+    std::optional<Mailbox> mailbox;
+  };
 
   std::vector<std::unique_ptr<Worker>> workers_;
 };

@@ -1,16 +1,23 @@
 #include "runtime/event_loop.h"
 
 #include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
 #include <array>
+#include <atomic>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include <cerrno>
 #include <csignal>
 #include <ctime>
+#include <mutex>
+#include <span>
 #include <thread>
+
+#include "common/files.h"
 
 namespace dcfs {
 namespace {
@@ -19,24 +26,22 @@ namespace asio = boost::asio;
 
 constexpr size_t kMaxWorkerCount = 8;
 constexpr size_t kMaxThreadNameLength = 15;
-// A chain of wakeups runs without polling for I/O in between, but only for this long.
-constexpr Duration kMaxTimeBetweenPolls = 100us;
+constexpr size_t kMaxEventsPerTurn = 128;
 
 // Starts a thread only when all the existing ones are busy. Destruction waits for the submitted work.
 class WorkerPool {
  public:
   ~WorkerPool() { work_guard_.reset(); }
 
-  void submit(asio::io_context& completion_context, std::function<void()> work, std::function<void()> on_completion) {
+  void submit(Executor& executor, std::function<void()> work, std::function<void()> on_completion) {
     if (++pending_count_ > threads_.size() && threads_.size() < kMaxWorkerCount) {
       threads_.emplace_back([this] { context_.run(); });
     }
-    asio::post(context_,
-               [this, &completion_context, work = std::move(work), on_completion = std::move(on_completion)]() mutable {
-                 std::exchange(work, nullptr)();
-                 --pending_count_;
-                 asio::post(completion_context, std::move(on_completion));
-               });
+    asio::post(context_, [this, &executor, work = std::move(work), on_completion = std::move(on_completion)]() mutable {
+      std::exchange(work, nullptr)();
+      --pending_count_;
+      executor.post(std::move(on_completion));
+    });
   }
 
  private:
@@ -60,13 +65,54 @@ void block_sigpipe() {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 
+int check_system_call(int result, std::string_view name) {
+  if (result < 0) fail_check(make_system_error(errno, name).get_message());
+  return result;
+}
+
 }  // namespace
 
 struct EventLoop::State {
-  asio::io_context context{1};
-  asio::steady_timer timer{context};
+  State() {
+    // They are edge-triggered, so they never have to be read.
+    for (const int descriptor : {timer.get(), wake_up.get()}) {
+      epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
+      check_system_call(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
+    }
+  }
+
+  // The timer is only ever moved to an earlier time. Most deadlines are cancelled, and one needless wakeup is cheaper
+  // than a system call for each of them.
+  void set_timer(TimePoint deadline, TimePoint now) {
+    if (now < timer_deadline && timer_deadline <= deadline) return;
+    timer_deadline = deadline;
+    const Duration time = deadline.time_since_epoch();
+    const itimerspec setting{.it_value = {time / 1s, time % 1s / 1ns}};
+    check_system_call(timerfd_settime(timer.get(), TFD_TIMER_ABSTIME, &setting, nullptr), "timerfd_settime");
+  }
+
+  // Returns false if a function has been posted.
+  bool try_begin_sleep() {
+    const std::lock_guard lock(mutex);
+    return is_sleeping = posted_functions.empty();
+  }
+
+  std::vector<std::function<void()>> take_posted_functions() {
+    const std::lock_guard lock(mutex);
+    is_sleeping = false;
+    return std::exchange(posted_functions, {});
+  }
+
+  const UniqueDescriptor epoll{check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
+  const UniqueDescriptor timer{check_system_call(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC), "timerfd_create")};
+  const UniqueDescriptor wake_up{check_system_call(eventfd(0, EFD_CLOEXEC), "eventfd")};
   TimePoint timer_deadline = TimePoint::max();
-  bool is_turn_pending = false;
+  bool is_stopped = false;
+
+  std::mutex mutex;  // Guards the next two.
+  std::vector<std::function<void()>> posted_functions;
+  bool is_sleeping = false;
+
   std::mt19937_64 random = create_seeded_generator();
   std::optional<WorkerPool> workers;
   TaskScope scope;
@@ -78,7 +124,7 @@ EventLoop::EventLoop(std::string thread_name) : state_(std::make_unique<State>()
 }
 
 EventLoop::~EventLoop() {
-  post([this] { state_->context.stop(); });
+  post([this] { state_->is_stopped = true; });
   state_->thread.join();
 }
 
@@ -86,8 +132,10 @@ void EventLoop::run_thread(const std::string& thread_name) {
   pthread_setname_np(pthread_self(), thread_name.substr(0, kMaxThreadNameLength).c_str());
   block_sigpipe();
   const Activation activation(*this);
-  const auto work_guard = asio::make_work_guard(state_->context);
-  state_->context.run();
+  while (!state_->is_stopped) {
+    run_turn();
+    handle_events(get_next_turn_time());
+  }
   state_->scope.cancel();
   state_->workers.reset();
 }
@@ -97,7 +145,7 @@ void EventLoop::run_function(const std::function<void()>& function) {
 }
 
 void EventLoop::run_to_completion(Task<> task) {
-  DCFS_CHECK(!state_->context.get_executor().running_in_this_thread());
+  DCFS_CHECK(std::this_thread::get_id() != state_->thread.get_id());
   // The loop owns the promise, because set_value may still be running when the caller returns.
   const auto run = [](Task<> inner, std::promise<void> finished) -> Task<> {
     co_await Task<>(std::move(inner));
@@ -105,9 +153,7 @@ void EventLoop::run_to_completion(Task<> task) {
   };
   std::promise<void> promise;
   const std::future<void> future = promise.get_future();
-  asio::post(state_->context, [this, root = run(std::move(task), std::move(promise))]() mutable {
-    state_->scope.spawn(std::move(root));
-  });
+  post([&] { state_->scope.spawn(run(std::move(task), std::move(promise))); });
   future.wait();
 }
 
@@ -118,84 +164,88 @@ TimePoint EventLoop::get_time() const {
   return TimePoint(std::chrono::seconds(now.tv_sec) + std::chrono::nanoseconds(now.tv_nsec));
 }
 
+Duration EventLoop::get_cpu_time() const {
+  timespec time{};
+  DCFS_CHECK(::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time) == 0);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 int64_t EventLoop::get_wall_time() const {
   return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
 std::mt19937_64& EventLoop::get_random() { return state_->random; }
 
-void EventLoop::post(std::function<void()> function) { asio::post(state_->context, std::move(function)); }
+void EventLoop::post(std::function<void()> function) {
+  const std::lock_guard lock(state_->mutex);
+  state_->posted_functions.push_back(std::move(function));
+  // Under the lock, because the function may lead to the destruction of the loop.
+  if (std::exchange(state_->is_sleeping, false)) eventfd_write(state_->wake_up.get(), 1);
+}
 
 void EventLoop::submit_blocking(std::function<void()> work, std::function<void()> on_completion) {
   if (!state_->workers) state_->workers.emplace();
-  state_->workers->submit(state_->context, std::move(work), std::move(on_completion));
+  state_->workers->submit(*this, std::move(work), std::move(on_completion));
 }
 
-// The timer is only ever moved to an earlier time. Most deadlines are cancelled, and one needless wakeup is cheaper
-// than a system call for each of them.
-void EventLoop::request_turn() {
-  if (state_->is_turn_pending) return;
-  const TimePoint time = get_next_turn_time();
-  if (time == TimePoint::min()) {
-    state_->is_turn_pending = true;
-    asio::post(state_->context, [this] { run_turns(); });
-  } else if (time < state_->timer_deadline) {
-    state_->timer_deadline = time;
-    state_->timer.expires_after(time - get_time());
-    state_->timer.async_wait([this](const boost::system::error_code& error) {
-      if (error) return;
-      state_->timer_deadline = TimePoint::max();
-      if (!state_->is_turn_pending) run_turns();
-    });
+void EventLoop::handle_events(TimePoint deadline) {
+  const TimePoint now = get_time();
+  const bool is_sleeping = deadline > now && state_->try_begin_sleep();
+  if (is_sleeping) state_->set_timer(deadline, now);
+  std::array<epoll_event, kMaxEventsPerTurn> events;
+  int event_count = epoll_wait(state_->epoll.get(), events.data(), events.size(), is_sleeping ? -1 : 0);
+  if (event_count < 0 && errno == EINTR) event_count = 0;
+  for (const epoll_event& event : std::span(events).first(check_system_call(event_count, "epoll_wait"))) {
+    if (auto* watcher = static_cast<DescriptorWatcher*>(event.data.ptr)) watcher->handle_events(event.events);
   }
+  // After the events, because a function may destroy a watcher.
+  for (std::function<void()>& function : state_->take_posted_functions()) std::exchange(function, nullptr)();
 }
 
-void EventLoop::run_turns() {
-  state_->is_turn_pending = true;
-  const TimePoint poll_time = get_time() + kMaxTimeBetweenPolls;
-  do {
-    run_turn();
-  } while (get_next_turn_time() == TimePoint::min() && get_time() < poll_time);
-  state_->is_turn_pending = false;
-  request_turn();
-}
-
-// Shared with Asio's handlers, which run after a cancelled wait and even after the watcher's destruction.
-struct DescriptorWatcher::State : std::enable_shared_from_this<State> {
-  struct Direction {
-    asio::posix::descriptor_base::wait_type wait_type;
-    bool is_armed = false;
-    Condition ready;
-  };
-
-  State(asio::io_context& context, int native_descriptor) : descriptor(context, native_descriptor) {}
-
-  Task<> wait_until_ready(Direction& direction) {
-    if (!std::exchange(direction.is_armed, true)) {
-      descriptor.async_wait(direction.wait_type,
-                            [self = shared_from_this(), &direction](const boost::system::error_code& error) {
-                              direction.is_armed = false;
-                              if (error != asio::error::operation_aborted) direction.ready.notify_all();
-                            });
-    }
-    return direction.ready.wait();
-  }
-
-  asio::posix::stream_descriptor descriptor;
-  Direction read{asio::posix::descriptor_base::wait_read};
-  Direction write{asio::posix::descriptor_base::wait_write};
-};
-
-DescriptorWatcher::DescriptorWatcher(int descriptor) {
+DescriptorWatcher::DescriptorWatcher(int descriptor) : descriptor_(descriptor) {
   auto* loop = dynamic_cast<EventLoop*>(&Executor::get_current());
   DCFS_CHECK(loop != nullptr);
-  state_ = std::make_shared<State>(loop->state_->context, descriptor);
+  epoll_descriptor_ = loop->state_->epoll.get();
+  register_events(EPOLL_CTL_ADD);
 }
 
-DescriptorWatcher::~DescriptorWatcher() { state_->descriptor.release(); }
+DescriptorWatcher::~DescriptorWatcher() {
+  check_system_call(epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, descriptor_, nullptr), "epoll_ctl");
+}
 
-Task<> DescriptorWatcher::wait_readable() { co_await state_->wait_until_ready(state_->read); }
+Task<> DescriptorWatcher::wait_readable() {
+  register_events(EPOLL_CTL_MOD);
+  co_await readable_.wait();
+}
 
-Task<> DescriptorWatcher::wait_writable() { co_await state_->wait_until_ready(state_->write); }
+Task<> DescriptorWatcher::wait_writable() {
+  has_waiting_writer_ = true;
+  register_events(EPOLL_CTL_MOD);
+  co_await writable_.wait();
+}
+
+Task<> DescriptorWatcher::wait_for_new_input() {
+  if (!has_new_input_) co_await readable_.wait();
+  // The end of the input has no event of its own if it arrives together with the last bytes.
+  has_new_input_ = has_input_ended_;
+}
+
+void DescriptorWatcher::register_events(int operation) {
+  epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET, .data = {.ptr = this}};
+  if (has_waiting_writer_) event.events |= EPOLLOUT;
+  check_system_call(epoll_ctl(epoll_descriptor_, operation, descriptor_, &event), "epoll_ctl");
+}
+
+void DescriptorWatcher::handle_events(uint32_t events) {
+  has_input_ended_ = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+  if (has_input_ended_ || (events & EPOLLIN) != 0) {
+    has_new_input_ = true;
+    readable_.notify_all();
+  }
+  if ((events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0) {
+    has_waiting_writer_ = false;
+    writable_.notify_all();
+  }
+}
 
 }  // namespace dcfs

@@ -16,8 +16,6 @@ class EventLoop : public Executor {
   explicit EventLoop(std::string thread_name);
   ~EventLoop() override;
 
-  // Runs `function` on the loop and blocks until it returns. Call it from another thread.
-  void run_function(const std::function<void()>& function);
   // Runs the Task that `function` returns on the loop, and blocks until it has a result. Call it from another thread.
   template <typename Function>
   auto run_task(Function function) -> decltype(function().await_resume()) {
@@ -28,8 +26,10 @@ class EventLoop : public Executor {
 
   TimePoint get_time() const override;
   int64_t get_wall_time() const override;
+  Duration get_cpu_time() const override;
   std::mt19937_64& get_random() override;
   void post(std::function<void()> function) override;
+  void run_function(const std::function<void()>& function) override;
   void submit_blocking(std::function<void()> work, std::function<void()> on_completion) override;
 
  private:
@@ -38,8 +38,10 @@ class EventLoop : public Executor {
 
   void run_thread(const std::string& thread_name);
   void run_to_completion(Task<> task);
-  void request_turn() override;
-  void run_turns();
+  // The thread reads get_next_turn_time() before every wait.
+  void request_turn() override {}
+  // Handles the pending events. If there are none, waits for one until `deadline`.
+  void handle_events(TimePoint deadline);
 
   std::unique_ptr<State> state_;
 };
@@ -53,14 +55,26 @@ class DescriptorWatcher {
   DescriptorWatcher& operator=(const DescriptorWatcher&) = delete;
   ~DescriptorWatcher();
 
-  // Both may return spuriously.
+  // All may return spuriously.
   Task<> wait_readable();
   Task<> wait_writable();
+  // Like wait_readable(), but without a system call. Since its last wait, the caller must have consumed all input.
+  Task<> wait_for_new_input();
 
  private:
-  struct State;
+  friend class EventLoop;
 
-  std::shared_ptr<State> state_;
+  // Makes the kernel report the descriptor's present readiness, and each later change.
+  void register_events(int operation);
+  void handle_events(uint32_t events);
+
+  int epoll_descriptor_;
+  const int descriptor_;
+  bool has_new_input_ = false;
+  bool has_input_ended_ = false;
+  bool has_waiting_writer_ = false;
+  Condition readable_;
+  Condition writable_;
 };
 
 }  // namespace dcfs

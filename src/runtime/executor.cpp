@@ -1,21 +1,35 @@
 #include "runtime/executor.h"
 
+#include <algorithm>
+
 #include "runtime/synchronization.h"
 
 namespace dcfs {
 namespace {
 
+// The limits on what one resumption is charged. A simulated clock stands still, and a real one also counts a pause of
+// the process.
+constexpr Duration kMinResumptionCost = 250ns;
+constexpr Duration kMaxResumptionCost = 10ms;
+
+constexpr ClassArbiter::ClassSet kUnlimitedClasses((1U << static_cast<size_t>(BackgroundLimiter::kFirstLimitedClass)) -
+                                                   1);
+
 thread_local Executor* current_executor = nullptr;
 
 }  // namespace
 
-Waiter::Waiter(TimePoint deadline) : executor_(Executor::get_current()), deadline_(deadline) {}
+Waiter::Waiter(TimePoint deadline) : Waiter(deadline, Executor::get_current().get_traffic_class()) {}
+
+Waiter::Waiter(TimePoint deadline, TrafficClass traffic_class)
+    : executor_(Executor::get_current()), deadline_(deadline), traffic_class_(traffic_class) {}
 
 void Waiter::wake() {
   ListHook::unlink();
   SetHook::unlink();
-  const bool was_empty = executor_.ready_queue_.empty();
-  executor_.ready_queue_.push_back(*this);
+  IntrusiveList<Waiter>& queue = executor_.ready_queues_[static_cast<size_t>(traffic_class_)];
+  const bool was_empty = queue.empty();
+  queue.push_back(*this);
   if (was_empty) executor_.request_turn();
 }
 
@@ -36,24 +50,47 @@ Executor::Activation::Activation(Executor& executor) : previous_(std::exchange(c
 Executor::Activation::~Activation() { current_executor = previous_; }
 
 void Executor::run_turn() {
-  const TimePoint now = get_time();
+  TimePoint now = get_time();
+  if (turn_due_time_ < now) limiter_.record_delay(now - turn_due_time_, now);
+  turn_deadline_ = now + kMaxTurnDuration;
   while (!timers_.empty() && timers_.begin()->deadline_ <= now) {
     timers_.begin()->has_expired_ = true;
     timers_.begin()->wake();
   }
-  // Coroutines that become ready from here on wait for the next turn, so that they cannot starve I/O and timers.
-  IntrusiveList<Waiter> batch;
-  batch.swap(ready_queue_);
-  while (!batch.empty()) {
-    const std::coroutine_handle<> handle = batch.front().handle_;
-    batch.pop_front();
+  ClassArbiter::ClassSet ready_classes = get_runnable_classes(now);
+  for (Duration total_cost{}; ready_classes.any() && total_cost < kMaxTurnDuration;
+       ready_classes = get_runnable_classes(now)) {
+    const size_t class_index = arbiter_.select_class(ready_classes);
+    const std::coroutine_handle<> handle = ready_queues_[class_index].front().handle_;
+    ready_queues_[class_index].pop_front();
+    traffic_class_ = static_cast<TrafficClass>(class_index);
     handle.resume();
+    const TimePoint start_time = std::exchange(now, get_time());
+    const Duration cost = std::clamp(now - start_time, kMinResumptionCost, kMaxResumptionCost);
+    arbiter_.charge_class(class_index, to_seconds(cost), ready_classes, /*cost_per_second=*/1);
+    limiter_.record_resumption(static_cast<TrafficClass>(class_index), cost, now);
+    total_cost += cost;
   }
+  traffic_class_ = TrafficClass::kControl;
+  limiter_.record_delay(now - turn_deadline_, now);
+  turn_due_time_ = std::max(now, get_next_turn_time());
+}
+
+ClassArbiter::ClassSet Executor::get_runnable_classes(TimePoint now) const {
+  return now < limiter_.get_resume_time() ? get_ready_classes() & kUnlimitedClasses : get_ready_classes();
+}
+
+ClassArbiter::ClassSet Executor::get_ready_classes() const {
+  ClassArbiter::ClassSet classes;
+  for (size_t index = 0; index < kTrafficClassCount; ++index) classes[index] = !ready_queues_[index].empty();
+  return classes;
 }
 
 TimePoint Executor::get_next_turn_time() const {
-  if (!ready_queue_.empty()) return TimePoint::min();
-  return timers_.empty() ? TimePoint::max() : timers_.begin()->deadline_;
+  const ClassArbiter::ClassSet classes = get_ready_classes();
+  if ((classes & kUnlimitedClasses).any()) return TimePoint::min();
+  const TimePoint timer_deadline = timers_.empty() ? TimePoint::max() : timers_.begin()->deadline_;
+  return classes.any() ? std::min(timer_deadline, limiter_.get_resume_time()) : timer_deadline;
 }
 
 TimePoint get_deadline(Duration duration) {
@@ -71,10 +108,10 @@ Task<> sleep_for(Duration duration) {
   co_await waiter;
 }
 
-Task<> yield_now() {
-  Waiter waiter;
-  waiter.wake();
-  co_await waiter;
+Task<> yield_now() { return sleep_until(TimePoint::min()); }
+
+Task<> yield_if_due() {
+  if (Executor::get_current().is_yield_due()) co_await yield_now();
 }
 
 Task<> run_blocking(std::function<void()> work) {

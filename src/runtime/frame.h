@@ -14,6 +14,25 @@ inline constexpr size_t kMaxPayloadSize = 16 * kMiB;
 
 using MethodId = uint64_t;
 
+// The values are part of the wire format. The RPC layer sends and sees only the first kind.
+enum class FrameKind : uint8_t {
+  kMessage,
+  kFragment,         // A part of the payload of the next message.
+  kFeedback,         // Only FlowControl.
+  kAcknowledgement,  // Only the count of large payloads that a TcpConnection has read.
+};
+
+// What the two sides of a PacedConnection tell each other.
+struct FlowControl {
+  TimePoint send_time;         // By the sender's clock.
+  TimePoint echo_time;         // The `send_time` of the last received frame plus the time since its receipt, or 0.
+  Duration expected_delay{};   // Until the frame has left the link of the sender, at its estimated rate.
+  uint32_t queued_bytes = 0;   // What the sender has to send after this frame.
+  uint32_t granted_bytes = 0;  // Added to the peer's credit.
+  uint32_t sampled_bytes = 0;  // Of payloads received since the last report.
+  Duration excess_delay{};     // Of the last of those, beyond what the rates of the two links explain.
+};
+
 // One request or response. The side that opened a connection sends requests, and the other side responses.
 struct Frame {
   size_t get_size() const { return message.size() + get_total_size(payload); }
@@ -23,6 +42,11 @@ struct Frame {
   ErrorCode error_code = ErrorCode::kOk;  // Responses only.
   std::string message;                    // A serialized Protobuf message, or the text of the error.
   BufferChain payload;                    // At most one buffer in a received frame.
+  FrameKind kind = FrameKind::kMessage;
+  FlowControl flow;
+  // In a received frame: how long its first and its last byte had been on this host when they were read.
+  Duration first_byte_wait{};
+  Duration last_byte_wait{};
 };
 
 inline Status check_frame_size(size_t message_size, size_t payload_size) {

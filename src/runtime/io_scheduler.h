@@ -2,11 +2,13 @@
 
 #include <array>
 #include <functional>
-#include <list>
-#include <optional>
+#include <memory>
 
 #include "common/status.h"
 #include "runtime/bandwidth_estimator.h"
+#include "runtime/cap_pacer.h"
+#include "runtime/class_arbiter.h"
+#include "runtime/fair_queue.h"
 #include "runtime/task_scope.h"
 #include "runtime/traffic_class.h"
 
@@ -30,60 +32,71 @@ class Throttle {
 
 // Orders all the transfers of one drive, or of one direction of a network interface, by traffic class.
 //
-// Classes are served in the order of TrafficClass, except that a class that has fallen below its guaranteed share goes
-// first. Requests of one class are served by precedence, and then in arrival order. The device holds about two slices
-// at a time: one in service, and one that covers the completion latency. kControl requests start at once. Must outlive
-// its requests.
+// ClassArbiter chooses the class, and the flows of a class get equal shares. The device holds about two slices at a
+// time: one in service, and one that covers the completion latency. While clients read, the other classes also keep the
+// device below any cap that CapPacer has found. kControl requests start at once. Must outlive its requests.
 class IoScheduler {
  public:
   // Transfers the bytes [offset, offset + length) of a request. `offset` is a multiple of kBlockSize. A slice occupies
   // the device until it returns, so it must wait for nothing but the device.
   using SliceFunction = std::function<Task<Status>(uint64_t offset, uint64_t length)>;
 
-  enum class Precedence : uint8_t { kHigh, kNormal };
+  // Within a class, writes go first: a rebuilt piece has cost several reads, and holds its worker's window.
+  enum class Direction : uint8_t { kWrite, kRead };
 
   IoScheduler() = default;
   IoScheduler(const IoScheduler&) = delete;
   IoScheduler& operator=(const IoScheduler&) = delete;
 
   // Cuts a request of `length` bytes into slices and calls `transfer_slice` for each when its turn comes. Slices may
-  // run concurrently. Returns the first error, after all started slices have ended.
-  Task<Status> run(TrafficClass traffic_class, uint64_t length, SliceFunction transfer_slice,
-                   Precedence precedence = Precedence::kNormal);
+  // run concurrently. Returns the first error, after all started slices have ended. Cancellation drops the slices
+  // that have not started. The others keep their capacity until they end, so `transfer_slice` must own what it uses.
+  Task<Status> run(TrafficClass traffic_class, uint64_t length, SliceFunction transfer_slice, FlowId flow_id = 0,
+                   Direction direction = Direction::kRead);
   // Estimates how long a new request of `traffic_class` would wait, from the queued bytes and the measured bandwidth.
   Duration estimate_queue_delay(TrafficClass traffic_class) const;
-  // Bytes per second of busy time.
-  double get_measured_bandwidth() const { return estimator_.get_bandwidth(); }
+  // Bytes per second of busy time, or the paced rate of reads if that is lower.
+  double get_measured_bandwidth() const;
+  // Unlike the measured bandwidth, it does not fall when the operations are small.
+  double get_peak_read_bandwidth() const {
+    return directions_[static_cast<size_t>(Direction::kRead)].pacer.get_peak_rate();
+  }
 
  private:
   struct Request;
-  class Slice;
 
-  struct ClassQueue {
-    std::list<Request*> requests;
-    uint64_t queued_bytes = 0;
-    // The bytes that the guaranteed share owes this class. Negative after it has used idle capacity.
-    double credit = 0;
+  // The requests of one direction. Reads and writes may have separate caps.
+  struct DirectionState {
+    std::array<FairQueue, kTrafficClassCount> queues;
+    CapPacer pacer;
+    size_t running_background_count = 0;
+
+    ClassArbiter::ClassSet get_waiting_classes() const;
   };
 
   // A probe lets the device drain and then runs one slice alone, to measure the completion latency.
   enum class ProbeState { kNone, kDraining, kRunning };
 
-  bool has_background_requests() const;
+  ClassArbiter::ClassSet get_waiting_classes() const;
+  // Returns the waiting classes that the pacer does not hold back.
+  ClassArbiter::ClassSet get_startable_classes(const DirectionState& direction, TimePoint now) const;
   bool has_capacity(size_t class_index) const;
-  uint64_t get_slice_length(size_t class_index, uint64_t remaining_bytes) const;
-  std::optional<size_t> select_class() const;
-  void charge_class(size_t class_index, uint64_t bytes);
+  uint64_t get_slice_length(const Request& request) const;
   void dispatch_slices();
-  void dequeue_request(Request& request);
-  Task<> run_slice(Request& request, uint64_t offset, Slice slice);
+  void schedule_dispatch(TimePoint time);
+  void start_slice(Request& request, uint64_t length);
+  Task<> run_slice(std::shared_ptr<Request> request, uint64_t offset, uint64_t length, bool is_probe);
 
-  std::array<ClassQueue, kTrafficClassCount> queues_;
+  std::array<DirectionState, 2> directions_;  // By Direction.
+  ClassArbiter arbiter_;
   BandwidthEstimator estimator_;
   uint64_t in_flight_bytes_ = 0;
   size_t in_flight_count_ = 0;
   ProbeState probe_state_ = ProbeState::kNone;
   TimePoint next_probe_time_;
+  TimePoint pacing_end_time_;
+  TimePoint next_dispatch_time_ = TimePoint::max();
+  TaskScope tasks_;
 };
 
 }  // namespace dcfs

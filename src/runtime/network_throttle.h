@@ -1,9 +1,13 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
+#include <optional>
 
 #include "runtime/io_scheduler.h"
+#include "runtime/link_pacer.h"
+#include "runtime/mailbox.h"
 
 namespace dcfs {
 
@@ -19,6 +23,12 @@ class NetworkThrottle {
     throttle_ = Throttle(bytes_per_second);
   }
 
+  // Makes transfers wait in `primary`, which belongs to the executor of `mailbox`. Both must outlive this throttle.
+  void share_limit(NetworkThrottle& primary, const Mailbox& mailbox) {
+    primary_ = &primary;
+    primary_mailbox_ = &mailbox;
+  }
+
   // Counts a transfer that needs no delay and returns true. Otherwise the caller must await transfer().
   bool try_transfer(TrafficClass traffic_class, uint64_t bytes);
   // Returns when the bytes have passed, or abandons them at `deadline`.
@@ -30,9 +40,18 @@ class NetworkThrottle {
   uint64_t get_transferred_bytes(TrafficClass traffic_class) const;
 
  private:
-  bool is_throttled(TrafficClass traffic_class) const { return is_limited_ && traffic_class != TrafficClass::kControl; }
+  bool is_throttled(TrafficClass traffic_class) const {
+    return primary_->is_limited_ && traffic_class != TrafficClass::kControl;
+  }
+  Task<> transfer_in_primary(TrafficClass traffic_class, uint64_t bytes, TimePoint deadline);
 
-  bool is_limited_;
+  NetworkThrottle* primary_ = this;
+  const Mailbox* primary_mailbox_ = nullptr;
+  // The estimates of another thread's primary, as of this throttle's last transfer.
+  std::array<Duration, kTrafficClassCount> primary_queue_delays_{};
+  std::optional<double> primary_bandwidth_;
+
+  std::atomic<bool> is_limited_;
   std::array<uint64_t, kTrafficClassCount> transferred_bytes_{};
   Throttle throttle_;
   IoScheduler scheduler_;
@@ -43,6 +62,7 @@ struct NetworkInterface {
 
   NetworkThrottle outbound;
   NetworkThrottle inbound;
+  std::unique_ptr<LinkScheduler> link_scheduler = std::make_unique<LinkScheduler>(std::make_shared<NetworkLink>());
 };
 
 }  // namespace dcfs

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "runtime/network_throttle.h"
+#include "runtime/peer_health.h"
 #include "runtime/rpc_channel.h"
 #include "runtime/rpc_server.h"
 
@@ -18,14 +19,14 @@ struct RpcEndpoint::State {
   std::shared_ptr<RpcChannel> get_channel(const ChannelKey& key) {
     std::shared_ptr<RpcChannel>& channel = channels[key];
     if (!channel || !channel->is_accepting_calls()) {
-      channel = std::make_shared<RpcChannel>(key.first, key.second);
-      scope.spawn(run_channel(key, channel));
+      channel = std::make_shared<RpcChannel>(key.first, key.second, [this, key] { return get_channel(key); });
+      scope.spawn(run_channel(key, channel), TrafficClass::kControl);
     }
     return channel;
   }
 
   Task<> run_channel(ChannelKey key, std::shared_ptr<RpcChannel> channel) {
-    co_await channel->run(transport, interface.inbound);
+    co_await channel->run(transport, interface, *peer_health);
     const auto position = channels.find(key);
     if (position != channels.end() && position->second == channel) channels.erase(position);
   }
@@ -45,8 +46,11 @@ struct RpcEndpoint::State {
   }
 
   Transport& transport;
+  std::shared_ptr<PeerHealth> peer_health = std::make_shared<PeerHealth>();
   NetworkInterface interface;
   RpcServer server{interface};
+  Listener::AcceptFunction on_accept;
+  std::vector<std::unique_ptr<Listener>> listeners;
   std::map<ChannelKey, std::shared_ptr<RpcChannel>> channels;
   TaskScope scope;
 };
@@ -56,7 +60,38 @@ RpcEndpoint::RpcEndpoint(Transport& transport, uint64_t network_bandwidth)
 
 RpcEndpoint::~RpcEndpoint() = default;
 
-Status RpcEndpoint::listen(const Address& address) { return state_->server.listen(state_->transport, address); }
+Status RpcEndpoint::listen(const Address& address) {
+  NetworkLink& link = *state_->interface.link_scheduler->link;
+  link.outbound.configure_for_server();
+  link.inbound.configure_for_server();
+  const auto on_accept = [this](std::unique_ptr<Connection> connection) {
+    if (state_->on_accept) return state_->on_accept(std::move(connection));
+    serve_connection(std::move(connection));
+  };
+  DCFS_ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener, state_->transport.listen(address, on_accept));
+  state_->listeners.push_back(std::move(listener));
+  return {};
+}
+
+const std::shared_ptr<PeerHealth>& RpcEndpoint::get_peer_health() const { return state_->peer_health; }
+
+void RpcEndpoint::share_process_state(const RpcEndpoint& other) {
+  state_->peer_health = other.state_->peer_health;
+  state_->interface.link_scheduler = std::make_unique<LinkScheduler>(other.state_->interface.link_scheduler->link);
+}
+
+void RpcEndpoint::share_server_state(RpcEndpoint& other, const Mailbox& mailbox) {
+  share_process_state(other);
+  state_->server.share_admission(other.state_->server);
+  state_->interface.outbound.share_limit(other.state_->interface.outbound, mailbox);
+  state_->interface.inbound.share_limit(other.state_->interface.inbound, mailbox);
+}
+
+void RpcEndpoint::set_accept_function(Listener::AcceptFunction on_accept) { state_->on_accept = std::move(on_accept); }
+
+void RpcEndpoint::serve_connection(std::unique_ptr<Connection> connection) {
+  state_->server.add_connection(std::move(connection));
+}
 
 void RpcEndpoint::set_network_bandwidth(uint64_t network_bandwidth) {
   state_->interface.outbound.set_bandwidth(network_bandwidth);

@@ -15,7 +15,12 @@
 // payload, which is neither parsed nor copied. A received payload is one Buffer::allocate allocation.
 namespace dcfs {
 
+class Mailbox;
+class PeerHealth;
 class RpcServer;
+
+// An endpoint stops receiving the requests of a traffic class while its running calls cost this much.
+inline constexpr uint64_t kRequestBytesPerClass = kGiB;
 
 struct CallOptions {
   Duration timeout = 5s;
@@ -34,11 +39,12 @@ struct CallContext {
   TrafficClass traffic_class = TrafficClass::kControl;
   Buffer request_payload;
   BufferChain response_payload;
-  bool can_send_files = false;  // Whether `response_payload` may come from Buffer::map_file().
+  uint64_t connection_id = 0;   // Unique within the endpoint and its EndpointGroup.
+  uint64_t admission_cost = 0;  // What the call takes of kRequestBytesPerClass.
 };
 
 // What becomes of a running handler when its caller stops waiting, or its connection closes. kStop frees the queues
-// of a drive from abandoned reads. Calls in the control class do not signal that they have stopped waiting.
+// of a drive from abandoned reads. A request whose handler has not started is dropped in either case.
 enum class OnCancellation { kContinue, kStop };
 
 namespace detail {
@@ -58,6 +64,16 @@ class RpcEndpoint {
 
   Status listen(const Address& address);
   void set_network_bandwidth(uint64_t network_bandwidth);
+  const std::shared_ptr<PeerHealth>& get_peer_health() const;
+  // Adopts the peer health and the link rates of another endpoint of this process, which may belong to another thread.
+  // Call it before this endpoint has any connection.
+  void share_process_state(const RpcEndpoint& other);
+  // Also adopts its request budgets and its network throttle. `mailbox` belongs to the executor of `other`, and both
+  // must outlive this endpoint.
+  void share_server_state(RpcEndpoint& other, const Mailbox& mailbox);
+  // Passes accepted connections to `on_accept` instead of serve_connection(), unless it is empty.
+  void set_accept_function(Listener::AcceptFunction on_accept);
+  void serve_connection(std::unique_ptr<Connection> connection);
 
   // Returns the handler's result, or kTimeout, kUnreachable, kPermissionDenied, or kUnavailable if the peer has not
   // registered the method. If the call is cancelled or times out, a request that is still queued is not sent, and a

@@ -1,74 +1,77 @@
 #include "runtime/rpc_channel.h"
 
-#include <algorithm>
-
 #include "common/log.h"
+#include "common/timeouts.h"
 #include "proto/rpc.pb.h"
+#include "runtime/paced_connection.h"
+#include "runtime/peer_health.h"
 
 namespace dcfs {
 namespace {
 
-constexpr Duration kConnectAttemptTimeout = 5s;
-constexpr Duration kProbeTimeout = 250ms;
-// A cancellation after this much silence is treated like a timeout. Earlier ones are normal for hedged requests.
-constexpr Duration kSuspiciousSilence = 1s;
-constexpr Duration kIdleTimeout = 3min;
+constexpr Duration kCheckInterval = timeouts::kStallTimeout / 2;
+// While calls wait, a probe gives TCP something to acknowledge after this many checks without a response.
+constexpr int kChecksPerProbe = 4;
+constexpr uint64_t kUnusedCallId = 0;
 constexpr uint64_t kMaxThrottledResponseBytes = 16 * kMiB;
+
+Frame make_cancellation(uint64_t call_id) {
+  return {.call_id = call_id, .method_id = get_method_descriptor<proto::CancelCall>().id};
+}
 
 }  // namespace
 
 RpcChannel::PendingCall::PendingCall(RpcChannel& owner, Frame request, TimePoint deadline)
-    : channel(owner), call_id(owner.next_call_id_++), start_time(owner.executor_.get_time()), waiter(deadline) {
+    : channel(owner), call_id(owner.next_call_id_++), start_time(get_time()), waiter(deadline) {
   request.call_id = call_id;
-  ticket = channel.send_queue_.push(std::move(request));
+  ticket = channel.send_frame(std::move(request));
   channel.pending_calls_.emplace(call_id, this);
 }
 
 RpcChannel::PendingCall::~PendingCall() {
   const bool was_sent = !channel.send_queue_.withdraw(ticket);
-  if (was_sent && !result && channel.traffic_class_ != TrafficClass::kControl) {
-    channel.send_queue_.push({.call_id = call_id, .method_id = get_method_descriptor<proto::CancelCall>().id});
-  }
+  if (was_sent && !result) channel.send_frame(make_cancellation(call_id));
   channel.pending_calls_.erase(call_id);
-  channel.last_call_end_time_ = channel.executor_.get_time();
-  const Duration silence = channel.last_call_end_time_ - std::max(start_time, channel.last_receive_time_);
-  if (!result && silence >= kSuspiciousSilence) channel.request_probe();
-  if (channel.is_retired_) channel.state_changed_.notify_all();
 }
 
-RpcChannel::RpcChannel(Address address, TrafficClass traffic_class)
-    : executor_(Executor::get_current()), address_(std::move(address)), traffic_class_(traffic_class) {}
+RpcChannel::RpcChannel(Address address, TrafficClass traffic_class, ReplacementFunction get_replacement)
+    : address_(std::move(address)), traffic_class_(traffic_class), get_replacement_(std::move(get_replacement)) {}
 
 Task<Result<Frame>> RpcChannel::call(Frame request, TimePoint deadline) {
   PendingCall pending(*this, std::move(request), deadline);
   co_await pending.waiter;
   if (pending.result) co_return std::move(*pending.result);
-  request_probe();
-  co_return make_error(ErrorCode::kTimeout, "no response within {}", format_duration(deadline - pending.start_time));
+  co_return make_error(ErrorCode::kTimeout, "no {} within {}", is_connected_ ? "response" : "connection",
+                       format_duration(deadline - pending.start_time));
 }
 
-Task<> RpcChannel::run(Transport& transport, NetworkThrottle& inbound_throttle) {
-  const Result<std::unique_ptr<Connection>> connection = co_await connect(transport);
+Task<> RpcChannel::run(Transport& transport, NetworkInterface& interface, PeerHealth& peer_health) {
+  Result<std::unique_ptr<Connection>> connection = co_await connect(transport);
   if (!connection.is_ok()) {
     close(connection.get_status());
     co_return;
   }
-  needs_probe_ = false;
-  last_receive_time_ = last_call_end_time_ = get_time();
+  (*connection)->set_arrival_handler([&] { peer_health.record_answer(address_); });
+  *connection = schedule_connection(std::move(*connection), *interface.link_scheduler);
+  is_connected_ = true;
   TaskScope scope;
-  scope.spawn([&]() -> Task<> { close(co_await send_queue_.run(**connection)); });
-  scope.spawn([&]() -> Task<> { close(co_await receive_responses(**connection, inbound_throttle)); });
-  co_await wait_until_unused();
-  close({ErrorCode::kUnreachable, is_retired_ ? "the connection was silent" : "the connection was idle"});
+  scope.spawn([&]() -> Task<> { close(co_await send_queue_.run(**connection)); }, traffic_class_);
+  scope.spawn([&]() -> Task<> { close(co_await receive_responses(**connection, interface.inbound)); }, traffic_class_);
+  scope.spawn([&]() -> Task<> {
+    co_await wait_until_stalled(**connection);
+    is_retired_ = true;
+    co_await drain_calls(**connection);
+    close({ErrorCode::kUnreachable, "the connection was replaced, because its retransmissions were not acknowledged"});
+  });
+  while (!close_reason_) co_await closed_.wait();
 }
 
+// An attempt outlives the calls that started it. Otherwise a peer that is slower than their timeouts is never reached.
 Task<Result<std::unique_ptr<Connection>>> RpcChannel::connect(Transport& transport) {
-  while (!pending_calls_.empty()) {
-    auto outcome =
-        co_await run_with_deadline(transport.connect(address_, traffic_class_), get_deadline(kConnectAttemptTimeout));
-    if (outcome) co_return std::move(*outcome);
+  while (true) {
+    Result<std::unique_ptr<Connection>> connection = co_await transport.connect(address_, traffic_class_);
+    if (connection.get_code() != ErrorCode::kTimeout || pending_calls_.empty()) co_return std::move(connection);
   }
-  co_return Status(ErrorCode::kUnreachable, "every call ended before the connection was established");
 }
 
 Task<Status> RpcChannel::receive_responses(Connection& connection, NetworkThrottle& throttle) {
@@ -77,7 +80,7 @@ Task<Status> RpcChannel::receive_responses(Connection& connection, NetworkThrott
   while (true) {
     Result<Frame> response = co_await connection.receive();
     if (!response.is_ok()) co_return response.get_status();
-    last_receive_time_ = get_time();
+    has_received_ = true;
     // The response to a cancelled call is charged too, because it has used the network.
     const size_t payload_size = get_total_size(response->payload);
     if (throttle.try_transfer(traffic_class_, payload_size)) {
@@ -101,29 +104,38 @@ void RpcChannel::complete_call(Frame response) {
   }
 }
 
-void RpcChannel::request_probe() {
-  needs_probe_ = true;
-  state_changed_.notify_all();
+SendQueue::Ticket RpcChannel::send_frame(Frame frame) {
+  has_sent_ = true;
+  frame_sent_.notify_all();
+  return send_queue_.push(std::move(frame));
 }
 
-Task<> RpcChannel::wait_until_unused() {
-  while (!close_reason_) {
-    const TimePoint idle_deadline = (pending_calls_.empty() ? last_call_end_time_ : get_time()) + kIdleTimeout;
-    if (pending_calls_.empty() && (is_retired_ || idle_deadline <= get_time())) co_return;
-    if (needs_probe_ && !is_retired_) {
-      co_await probe_connection();
-    } else {
-      co_await state_changed_.wait_until(idle_deadline);
+Task<> RpcChannel::wait_until_stalled(const Connection& connection) {
+  DeliveryState state = DeliveryState::kAcknowledged;
+  for (int silent_check_count = 0; state != DeliveryState::kStalled;) {
+    const bool needs_probes = !pending_calls_.empty();
+    silent_check_count = std::exchange(has_received_, false) || !needs_probes ? 0 : silent_check_count + 1;
+    if (silent_check_count >= kChecksPerProbe && state == DeliveryState::kAcknowledged) {
+      send_frame(make_cancellation(kUnusedCallId));
+      silent_check_count = 0;
     }
+    while (!has_sent_ && !needs_probes && state == DeliveryState::kAcknowledged) co_await frame_sent_.wait();
+    has_sent_ = false;
+    co_await sleep_for(kCheckInterval);
+    state = connection.get_delivery_state();
   }
 }
 
-Task<> RpcChannel::probe_connection() {
-  const TimePoint start_time = get_time();
-  Frame ping{.method_id = get_method_descriptor<proto::Ping>().id};
-  const Result<Frame> response = co_await call(std::move(ping), start_time + kProbeTimeout);
-  is_retired_ = !response.is_ok() && last_receive_time_ <= start_time;
-  needs_probe_ = false;
+Task<> RpcChannel::drain_calls(const Connection& connection) {
+  while (!pending_calls_.empty()) {
+    const std::shared_ptr<RpcChannel> replacement = get_replacement_();
+    const bool was_connected = replacement->is_connected_;
+    if (connection.get_delivery_state() == DeliveryState::kAcknowledged) send_frame(make_cancellation(kUnusedCallId));
+    co_await sleep_for(kCheckInterval);
+    const bool was_refused =
+        replacement->close_reason_ && replacement->close_reason_->get_code() != ErrorCode::kTimeout;
+    if ((was_connected || was_refused) && connection.get_delivery_state() == DeliveryState::kStalled) co_return;
+  }
 }
 
 void RpcChannel::close(Status reason) {
@@ -135,7 +147,7 @@ void RpcChannel::close(Status reason) {
   }
   send_queue_.clear();
   close_reason_ = std::move(reason);
-  state_changed_.notify_all();
+  closed_.notify_all();
 }
 
 }  // namespace dcfs

@@ -1,10 +1,15 @@
 #include "runtime/rpc_server.h"
 
 #include <algorithm>
+#include <atomic>
+#include <deque>
 
 #include "common/log.h"
+#include "common/timeouts.h"
 #include "proto/rpc.pb.h"
+#include "runtime/paced_connection.h"
 #include "runtime/send_queue.h"
+#include "runtime/shared_semaphore.h"
 
 namespace dcfs {
 namespace {
@@ -13,23 +18,56 @@ namespace {
 // requests may be long polls, so a connection can have 16,384 of them. A piece request usually has a large response,
 // so a connection can have 512.
 constexpr uint64_t kRequestBytesPerConnection = 64 * kMiB;
-constexpr uint64_t kRequestBytesPerClass = kGiB;
 constexpr uint64_t kMinControlRequestCost = 4 * kKiB;
 constexpr uint64_t kMinPieceRequestCost = 128 * kKiB;
 constexpr size_t kMaxQueuedResponseBytes = 16 * kMiB;
 constexpr size_t kMaxErrorMessageSize = 64 * kKiB;
-// Longer than the caller's idle timeout, so that a live caller closes first and never races with this one.
-constexpr Duration kIdleTimeout = 10min;
+// A connection is read past the requests that wait for admission, up to this size, so that cancellations reach them.
+constexpr uint64_t kMaxWaitingRequestBytes = kMiB;
+constexpr uint64_t kMinWaitingRequestCost = 256;
+
+Frame make_cancelled_response(uint64_t call_id) {
+  return {.call_id = call_id, .error_code = ErrorCode::kInterrupted, .message = "the call was cancelled"};
+}
 
 }  // namespace
 
+// What the servers of an EndpointGroup share. Thread-safe.
+struct RpcServer::Admission {
+  Admission() {
+    for (size_t index = 0; index < kTrafficClassCount; ++index) request_budgets.emplace_back(kRequestBytesPerClass);
+  }
+
+  // By traffic class. It also counts the calls of closed connections, whose handlers keep running.
+  std::deque<SharedSemaphore> request_budgets;
+  std::atomic<uint64_t> connection_count = 0;
+};
+
 // The state of an accepted connection that its calls share. It outlives the connection.
 struct RpcServer::Peer {
+  struct WaitingRequest {
+    Frame frame;
+    Semaphore::Permit permit;
+  };
+
+  // A cancelled call is still answered, which tells the caller's connection that the request's memory is free.
+  void cancel_call(uint64_t call_id) {
+    if (const auto signal = stop_signals.extract(call_id)) {
+      signal.mapped().set(true);
+    } else if (auto request = waiting_requests.extract(call_id)) {
+      responses.push(make_cancelled_response(call_id), std::move(request.mapped().permit));
+    } else {
+      responses.replace_frame(make_cancelled_response(call_id));
+    }
+  }
+
+  uint64_t connection_id = 0;
+  Semaphore waiting_budget{kMaxWaitingRequestBytes};
+  std::multimap<uint64_t, WaitingRequest> waiting_requests;  // By call id, which is the order of arrival.
+  Condition request_arrived;
   Semaphore request_budget{kRequestBytesPerConnection};
   SendQueue responses;
   bool is_connected = true;
-  size_t running_call_count = 0;
-  bool was_active = false;  // A call ended since the last idle check.
   // The unanswered calls of cancellable methods. Setting the value stops the handler.
   std::map<uint64_t, Future<bool>> stop_signals;
 };
@@ -38,25 +76,17 @@ struct RpcServer::Peer {
 class RpcServer::IncomingCall {
  public:
   IncomingCall(Frame frame, const Connection& connection, std::shared_ptr<Peer> peer, Semaphore::Permit peer_permit,
-               Semaphore::Permit class_permit)
+               SharedSemaphore::Permit class_permit)
       : method_id(frame.method_id),
         message(std::move(frame.message)),
-        context{connection.get_peer_role(),
-                connection.get_traffic_class(),
-                flatten_chain(frame.payload),
-                {},
-                connection.can_send_files()},
+        context{connection.get_peer_role(), connection.get_traffic_class(), flatten_chain(frame.payload)},
         call_id_(frame.call_id),
         peer_(std::move(peer)),
         peer_permit_(std::move(peer_permit)),
-        class_permit_(std::move(class_permit)) {
-    ++peer_->running_call_count;
-  }
+        class_permit_(std::move(class_permit)) {}
 
   ~IncomingCall() {
     if (const auto signal = peer_->stop_signals.extract(call_id_)) signal.mapped().set(true);
-    --peer_->running_call_count;
-    peer_->was_active = true;
     if (is_response_expected()) fail({ErrorCode::kUnreachable, "the service stopped during the call"});
   }
 
@@ -84,22 +114,18 @@ class RpcServer::IncomingCall {
   bool has_responded_ = false;
   std::shared_ptr<Peer> peer_;
   Semaphore::Permit peer_permit_;
-  Semaphore::Permit class_permit_;
+  SharedSemaphore::Permit class_permit_;
 };
 
-RpcServer::RpcServer(NetworkInterface& interface) : interface_(interface) {
-  for (size_t index = 0; index < kTrafficClassCount; ++index) request_budgets_.emplace_back(kRequestBytesPerClass);
+RpcServer::RpcServer(NetworkInterface& interface) : interface_(interface), admission_(std::make_shared<Admission>()) {
+  // receive_requests() answers a Ping without admission. The registration lets one be forwarded.
   const auto handle_ping = [](std::string, CallContext&) -> Task<Result<std::string>> { co_return std::string(); };
   add_method({get_method_descriptor<proto::Ping>(), Role::kClient, handle_ping, scope_});
 }
 
-Status RpcServer::listen(Transport& transport, const Address& address) {
-  const auto on_accept = [this](std::unique_ptr<Connection> connection) {
-    scope_.spawn(serve_connection(std::move(connection)));
-  };
-  DCFS_ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener, transport.listen(address, on_accept));
-  listeners_.push_back(std::move(listener));
-  return {};
+void RpcServer::add_connection(std::unique_ptr<Connection> connection) {
+  const TrafficClass traffic_class = connection->get_traffic_class();
+  scope_.spawn(serve_connection(std::move(connection)), traffic_class);
 }
 
 void RpcServer::add_method(Method method) {
@@ -116,54 +142,78 @@ void RpcServer::remove_methods(const TaskScope& scope) {
 }
 
 Task<> RpcServer::serve_connection(std::unique_ptr<Connection> connection) {
-  const auto peer = std::make_shared<Peer>();
   Status error;
   Condition failed;
+  // After a partition during which the caller was idle, only this side knows that TCP has backed off. A paced caller
+  // then sends less than a frame, because its grant is held up too.
+  connection->set_arrival_handler([&, &transport_connection = *connection, last_arrival_time = get_time()]() mutable {
+    const TimePoint now = get_time();
+    if (now < std::exchange(last_arrival_time, now) + timeouts::kStallTimeout) return;
+    if (transport_connection.get_delivery_state() != DeliveryState::kStalled) return;
+    error = {ErrorCode::kUnreachable, "a response would wait for the retransmission of an earlier frame"};
+    failed.notify_all();
+  });
+  connection = schedule_connection(std::move(connection), *interface_.link_scheduler);
+  const auto peer = std::make_shared<Peer>();
+  peer->connection_id = ++admission_->connection_count;
   const auto record_error = [&](Task<Status> task) -> Task<> {
     error = co_await task;
     failed.notify_all();
   };
   TaskScope scope;
   scope.spawn(record_error(peer->responses.run(*connection)));
-  scope.spawn(record_error(receive_requests(*connection, peer)));
-  while (error.is_ok()) {
-    co_await failed.wait_until(get_deadline(kIdleTimeout));
-    const bool is_active = std::exchange(peer->was_active, false) || peer->running_call_count > 0;
-    if (!is_active) break;
-  }
-  DCFS_LOG_DEBUG("closing an accepted connection: {}", error.is_ok() ? "idle" : error.to_string());
+  scope.spawn(record_error(receive_requests(*connection, *peer)));
+  scope.spawn(admit_requests(*connection, peer));
+  while (error.is_ok()) co_await failed.wait();
+  scope.cancel();
+  DCFS_LOG_DEBUG("closing an accepted connection: {}", error.to_string());
+  peer->waiting_requests.clear();
   peer->is_connected = false;
   peer->responses.clear();
   for (const auto& [call_id, signal] : peer->stop_signals) signal.set(true);
 }
 
-Task<Status> RpcServer::receive_requests(Connection& connection, std::shared_ptr<Peer> peer) {
-  const TrafficClass traffic_class = connection.get_traffic_class();
-  const uint64_t min_cost = traffic_class == TrafficClass::kControl ? kMinControlRequestCost : kMinPieceRequestCost;
-  Semaphore& class_budget = request_budgets_[static_cast<size_t>(traffic_class)];
+Task<Status> RpcServer::receive_requests(Connection& connection, Peer& peer) {
   while (true) {
+    // The next frame's payload is not allocated while the waiting requests exceed their budget.
+    if (peer.waiting_budget.get_used_units() >= kMaxWaitingRequestBytes) co_await peer.waiting_budget.acquire();
     DCFS_CO_ASSIGN_OR_RETURN(Frame request, co_await connection.receive());
+    const uint64_t call_id = request.call_id;
     if (request.method_id == get_method_descriptor<proto::CancelCall>().id) {
-      if (const auto signal = peer->stop_signals.extract(request.call_id)) signal.mapped().set(true);
+      peer.cancel_call(call_id);
       continue;
     }
-    const uint64_t cost = std::max<uint64_t>(request.get_size(), min_cost);
-    co_await peer->responses.wait_until_drained_to(kMaxQueuedResponseBytes);
-    Semaphore::Permit peer_permit = co_await peer->request_budget.acquire(cost);
-    Semaphore::Permit class_permit = co_await class_budget.acquire(cost);
-    auto call = std::make_unique<IncomingCall>(std::move(request), connection, peer, std::move(peer_permit),
-                                               std::move(class_permit));
-    if (interface_.inbound.try_transfer(traffic_class, call->context.request_payload.size())) {
-      dispatch_call(std::move(call));
+    Semaphore::Permit permit =
+        co_await peer.waiting_budget.acquire(std::max(request.get_size(), kMinWaitingRequestCost));
+    if (request.method_id == get_method_descriptor<proto::Ping>().id) {
+      peer.responses.push({.call_id = call_id}, std::move(permit));
     } else {
-      scope_.spawn(dispatch_after_throttle(std::move(call)));
+      peer.waiting_requests.emplace(call_id, Peer::WaitingRequest{std::move(request), std::move(permit)});
+      peer.request_arrived.notify_all();
     }
   }
 }
 
-Task<> RpcServer::dispatch_after_throttle(std::unique_ptr<IncomingCall> call) {
-  co_await interface_.inbound.transfer(call->context.traffic_class, call->context.request_payload.size());
-  dispatch_call(std::move(call));
+Task<> RpcServer::admit_requests(const Connection& connection, std::shared_ptr<Peer> peer) {
+  const TrafficClass traffic_class = connection.get_traffic_class();
+  const uint64_t min_cost = traffic_class == TrafficClass::kControl ? kMinControlRequestCost : kMinPieceRequestCost;
+  SharedSemaphore& class_budget = admission_->request_budgets[static_cast<size_t>(traffic_class)];
+  auto& requests = peer->waiting_requests;
+  while (true) {
+    while (requests.empty()) co_await peer->request_arrived.wait();
+    const uint64_t call_id = requests.begin()->first;
+    const uint64_t cost = std::max<uint64_t>(requests.begin()->second.frame.get_size(), min_cost);
+    co_await peer->responses.wait_until_drained_to(kMaxQueuedResponseBytes);
+    Semaphore::Permit peer_permit = co_await peer->request_budget.acquire(cost);
+    SharedSemaphore::Permit class_permit = co_await class_budget.acquire(cost);
+    if (auto request = requests.extract(call_id)) {
+      auto call = std::make_unique<IncomingCall>(std::move(request.mapped().frame), connection, peer,
+                                                 std::move(peer_permit), std::move(class_permit));
+      call->context.connection_id = peer->connection_id;
+      call->context.admission_cost = cost;
+      dispatch_call(std::move(call));
+    }
+  }
 }
 
 Result<const RpcServer::Method*> RpcServer::find_method(MethodId id, Role caller_role) const {
@@ -180,13 +230,16 @@ Result<const RpcServer::Method*> RpcServer::find_method(MethodId id, Role caller
 void RpcServer::dispatch_call(std::unique_ptr<IncomingCall> call) {
   const Result<const Method*> method = find_method(call->method_id, call->context.caller_role);
   if (!method.is_ok()) return call->fail(method.get_status());
-  const bool is_cancellable = (*method)->on_cancellation == OnCancellation::kStop;
-  (*method)->scope.spawn(is_cancellable ? run_until_cancelled(**method, std::move(call))
-                                        : run_handler(**method, std::move(call)));
+  TaskScope& scope = (*method)->scope;
+  if ((*method)->on_cancellation == OnCancellation::kContinue)
+    return scope.spawn(run_handler(**method, std::move(call)));
+  Future<bool> stop_signal = call->make_stop_signal();
+  scope.spawn(run_until_cancelled(**method, std::move(call), std::move(stop_signal)));
 }
 
-Task<> RpcServer::run_until_cancelled(const Method& method, std::unique_ptr<IncomingCall> call) {
-  const Future<bool> stop_signal = call->make_stop_signal();
+Task<> RpcServer::run_until_cancelled(const Method& method, std::unique_ptr<IncomingCall> call,
+                                      Future<bool> stop_signal) {
+  if (stop_signal.is_ready()) co_return;
   TaskScope scope;
   scope.spawn(run_handler(method, std::move(call)));
   co_await stop_signal.wait();
@@ -194,6 +247,10 @@ Task<> RpcServer::run_until_cancelled(const Method& method, std::unique_ptr<Inco
 
 Task<> RpcServer::run_handler(const Method& method, std::unique_ptr<IncomingCall> call) {
   const TrafficClass traffic_class = call->context.traffic_class;
+  const size_t request_payload_size = call->context.request_payload.size();
+  if (!interface_.inbound.try_transfer(traffic_class, request_payload_size)) {
+    co_await interface_.inbound.transfer(traffic_class, request_payload_size);
+  }
   Result<std::string> message = co_await method.handler(std::move(call->message), call->context);
   if (!message.is_ok()) co_return call->fail(message.get_status());
   if (!call->is_response_expected()) co_return;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -23,29 +22,30 @@ class RpcServer {
 
   explicit RpcServer(NetworkInterface& interface);
 
-  Status listen(Transport& transport, const Address& address);
+  // Adopts the request budgets of `other`, which may belong to another thread. Call it before any connection is added.
+  void share_admission(const RpcServer& other) { admission_ = other.admission_; }
+  void add_connection(std::unique_ptr<Connection> connection);
   void add_method(Method method);
   void remove_methods(const TaskScope& scope);
   // Fails unless the method is registered and `caller_role` may call it.
   Result<const Method*> find_method(MethodId id, Role caller_role) const;
 
  private:
+  struct Admission;
   struct Peer;
   class IncomingCall;
 
   Task<> serve_connection(std::unique_ptr<Connection> connection);
-  Task<Status> receive_requests(Connection& connection, std::shared_ptr<Peer> peer);
-  Task<> dispatch_after_throttle(std::unique_ptr<IncomingCall> call);
+  static Task<Status> receive_requests(Connection& connection, Peer& peer);
+  Task<> admit_requests(const Connection& connection, std::shared_ptr<Peer> peer);
   void dispatch_call(std::unique_ptr<IncomingCall> call);
-  Task<> run_until_cancelled(const Method& method, std::unique_ptr<IncomingCall> call);
+  Task<> run_until_cancelled(const Method& method, std::unique_ptr<IncomingCall> call, Future<bool> stop_signal);
   Task<> run_handler(const Method& method, std::unique_ptr<IncomingCall> call);
 
   NetworkInterface& interface_;
   std::map<MethodId, Method> methods_;
-  // By traffic class. It also counts the calls of closed connections, whose handlers keep running.
-  std::deque<Semaphore> request_budgets_;
+  std::shared_ptr<Admission> admission_;
   TaskScope scope_;
-  std::vector<std::unique_ptr<Listener>> listeners_;
 };
 
 }  // namespace dcfs

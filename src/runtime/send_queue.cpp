@@ -1,5 +1,7 @@
 #include "runtime/send_queue.h"
 
+#include <algorithm>
+
 namespace dcfs {
 namespace {
 
@@ -25,6 +27,17 @@ bool SendQueue::withdraw(Ticket ticket) {
   return true;
 }
 
+void SendQueue::replace_frame(Frame frame) {
+  const auto position =
+      std::ranges::find(entries_, frame.call_id, [](const auto& entry) { return entry.second.frame.call_id; });
+  if (position == entries_.end()) return;
+  Entry& entry = position->second;
+  queued_bytes_ -= std::exchange(entry.size, frame.get_size());
+  queued_bytes_ += entry.size;
+  entry.frame = std::move(frame);
+  shrank_.notify_all();
+}
+
 Task<> SendQueue::wait_until_drained_to(size_t bytes) {
   while (queued_bytes_ > bytes) co_await shrank_.wait();
 }
@@ -37,7 +50,7 @@ Task<Status> SendQueue::run(Connection& connection) {
   while (true) {
     while (entries_.empty()) co_await grew_.wait();
     DCFS_CO_RETURN_IF_ERROR(co_await connection.send(take_batch()));
-    if (!entries_.empty()) co_await yield_now();
+    if (!entries_.empty()) co_await yield_if_due();
   }
 }
 
@@ -49,6 +62,7 @@ std::vector<Frame> SendQueue::take_batch() {
     batch_bytes += entry.size;
     batch.push_back(std::move(entry.frame));
     withdraw(ticket);
+    batch.back().flow.queued_bytes = std::min<size_t>(queued_bytes_, kGiB);
   }
   return batch;
 }

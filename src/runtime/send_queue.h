@@ -17,6 +17,8 @@ class SendQueue {
   Ticket push(Frame frame, Semaphore::Permit permit = {});
   // Removes a frame, unless the connection has already taken it. Returns whether it was removed.
   bool withdraw(Ticket ticket);
+  // Puts `frame` in the position of the queued frame that has its call id, if there is one.
+  void replace_frame(Frame frame);
   // Waits until at most `bytes` are queued.
   Task<> wait_until_drained_to(size_t bytes);
   void clear();

@@ -7,7 +7,7 @@
 #include "runtime/executor.h"
 
 // Synchronization between the coroutines of one executor. Nothing here is thread-safe. A notified coroutine resumes
-// on a later turn of the executor, never inside the notifying call. Every wait is safe to cancel.
+// after the notifying one has suspended, never inside the notifying call. Every wait is safe to cancel.
 namespace dcfs {
 
 // A condition variable. Callers test their predicate in a loop. Destroying it leaves its waiters suspended until their

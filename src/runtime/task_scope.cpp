@@ -9,7 +9,7 @@ struct TaskScope::Root::promise_type : Entry {
     }
   };
 
-  promise_type(TaskScope& owner, Task<>& /*task*/) : scope(owner) {}
+  promise_type(TaskScope& owner, Task<>& /*task*/, TrafficClass /*traffic_class*/) : scope(owner) {}
 
   Root get_return_object() {
     handle = std::coroutine_handle<promise_type>::from_promise(*this);
@@ -27,7 +27,7 @@ struct TaskScope::Root::promise_type : Entry {
 
 TaskScope::~TaskScope() { cancel(); }
 
-void TaskScope::spawn(Task<> task) { run_root(std::move(task)); }
+void TaskScope::spawn(Task<> task, TrafficClass traffic_class) { run_root(std::move(task), traffic_class); }
 
 Task<> TaskScope::join() {
   while (task_count_ > 0) co_await became_empty_.wait();
@@ -37,8 +37,8 @@ void TaskScope::cancel() {
   while (!entries_.empty()) destroy_entry(entries_.back());
 }
 
-TaskScope::Root TaskScope::run_root(Task<> task) {
-  Waiter start;
+TaskScope::Root TaskScope::run_root(Task<> task, TrafficClass traffic_class) {
+  Waiter start(TimePoint::max(), traffic_class);
   start.wake();
   co_await start;
   co_await task;

@@ -17,12 +17,12 @@ class TaskScope {
   TaskScope& operator=(const TaskScope&) = delete;
   ~TaskScope();
 
-  // The task starts on a later turn of the executor. Tasks start in the order of these calls.
-  void spawn(Task<> task);
+  // The task starts after the caller has suspended. Tasks of one traffic class start in the order of these calls.
+  void spawn(Task<> task, TrafficClass traffic_class = Executor::get_current().get_traffic_class());
   // Keeps `function` alive while its coroutine runs, which makes lambda captures safe.
   template <std::invocable Function>
-  void spawn(Function function) {
-    spawn(invoke_function(std::move(function)));
+  void spawn(Function function, TrafficClass traffic_class = Executor::get_current().get_traffic_class()) {
+    spawn(invoke_function(std::move(function)), traffic_class);
   }
 
   // Waits until no task is left.
@@ -40,7 +40,7 @@ class TaskScope {
     std::coroutine_handle<> handle;
   };
 
-  Root run_root(Task<> task);
+  Root run_root(Task<> task, TrafficClass traffic_class);
   void destroy_entry(Entry& entry);
 
   template <typename Function>

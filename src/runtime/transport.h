@@ -16,6 +16,16 @@ namespace dcfs {
 
 using Address = std::string;  // "host:port"
 
+// What the peer's kernel has confirmed of the bytes that were sent. A slow or paused process still acknowledges.
+enum class DeliveryState {
+  kAcknowledged,
+  kInFlight,
+  kStalled,  // Consecutive retransmissions got no acknowledgement, and the interval between them is growing.
+};
+
+// Whether connections of `traffic_class` yield the link to those of the classes before it: see PacedConnection.
+constexpr bool is_paced(TrafficClass traffic_class) { return traffic_class > TrafficClass::kClientRead; }
+
 // An authenticated, ordered stream of frames of one traffic class. One send and one receive may run at a time. After
 // either has failed or been cancelled, the connection can only be destroyed, which closes it.
 class Connection {
@@ -26,13 +36,27 @@ class Connection {
   Role get_peer_role() const { return peer_role_; }
   TrafficClass get_traffic_class() const { return traffic_class_; }
 
+  virtual DeliveryState get_delivery_state() const = 0;
+
   // Returns when the frames are in the bounded send buffer.
   virtual Task<Status> send(std::vector<Frame> frames) = 0;
   virtual Task<Result<Frame>> receive() = 0;
-  // Whether a payload may come from Buffer::map_file().
-  virtual bool can_send_files() const { return false; }
+  // On a connection that a Transport has returned, receive() calls `handler` whenever it has read any bytes. A frame
+  // can take longer to cross a saturated link than any timeout.
+  void set_arrival_handler(std::function<void()> handler) { arrival_handler_ = std::move(handler); }
+
+  // Move a connection that a Listener has just accepted to another executor: call the first on the old one, and the
+  // second on the new one. In between, any thread may destroy it.
+  virtual void detach_executor() {}
+  virtual void attach_executor() {}
+
+ protected:
+  void report_arrival() const {
+    if (arrival_handler_) arrival_handler_();
+  }
 
  private:
+  std::function<void()> arrival_handler_;
   Role peer_role_;
   TrafficClass traffic_class_;
 };
@@ -51,14 +75,15 @@ class Transport {
   virtual ~Transport() = default;
 
   // Fails with kUnreachable if the connection is refused, and with kPermissionDenied if either side rejects the
-  // other's credential. Keeps trying while the peer is silent, so the caller sets a deadline.
+  // other's credential. Waits without limit for a slow process. After kTimeout, another attempt may succeed.
   virtual Task<Result<std::unique_ptr<Connection>>> connect(Address address, TrafficClass traffic_class) = 0;
   // Calls `on_accept` with each connection that has been authenticated.
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address, Listener::AcceptFunction on_accept) = 0;
 };
 
 // Requires an EventLoop as current executor. Every connection starts with a mutual TLS 1.3 handshake. Connections for
-// piece traffic continue in plain text unless either side sets `encrypt_piece_traffic`.
+// piece traffic continue in plain text unless either side sets `encrypt_piece_traffic`. A process needs several
+// sockets per server, so this raises its soft limit on descriptors.
 std::unique_ptr<Transport> create_tcp_transport(const Credential& credential, bool encrypt_piece_traffic);
 
 }  // namespace dcfs

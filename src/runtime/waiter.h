@@ -5,6 +5,7 @@
 #include <coroutine>
 
 #include "common/units.h"
+#include "runtime/traffic_class.h"
 
 namespace dcfs {
 
@@ -25,10 +26,12 @@ class Waiter : public ListHook, public SetHook {
  public:
   // Belongs to the current executor. When awaited, it suspends until wake() is called or `deadline` passes.
   explicit Waiter(TimePoint deadline = TimePoint::max());
+  // The coroutine continues in `traffic_class` instead of its present class.
+  Waiter(TimePoint deadline, TrafficClass traffic_class);
   Waiter(const Waiter&) = delete;
   Waiter& operator=(const Waiter&) = delete;
 
-  // Moves the waiter from its wait queue to the end of its executor's ready queue.
+  // Moves the waiter from its wait queue to the end of its traffic class's ready queue.
   void wake();
 
   bool await_ready() const noexcept { return false; }
@@ -44,6 +47,7 @@ class Waiter : public ListHook, public SetHook {
   Executor& executor_;
   std::coroutine_handle<> handle_;
   TimePoint deadline_;
+  TrafficClass traffic_class_;
   bool has_expired_ = false;
 };
 

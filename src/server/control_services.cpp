@@ -2,11 +2,17 @@
 
 #include <algorithm>
 
+#include "common/timeouts.h"
+
 namespace dcfs {
 namespace {
 
 constexpr Duration kReplicaReportInterval = 250ms;
-constexpr Duration kMaxMapWait = 10s;
+
+RaftOptions add_address(RaftOptions options, const Address& address) {
+  options.address = address;
+  return options;
+}
 
 }  // namespace
 
@@ -22,14 +28,18 @@ ControlServices::ControlServices(RpcEndpoint& endpoint, KeyValueEngine& engine, 
             return replica.get_raft_group_id() == kManagerRaftGroup ? manager_.create_state_machine(replica)
                                                                     : metadata_.create_state_machine(replica);
           },
-          raft_options),
-      generations_(cluster_, engine, raft_, server_, std::move(seeds)),
+          add_address(std::move(raft_options), server_.address())),
+      generations_(cluster_, engine, raft_, server_, seeds),
+      directory_(cluster_, raft_, server_, std::move(seeds)),
+      disk_monitor_(cluster_, engine, raft_, generations_),
       service_(endpoint) {}
 
 Task<Status> ControlServices::start() {
   DCFS_CO_RETURN_IF_ERROR(co_await generations_.load_generations());
   DCFS_CO_RETURN_IF_ERROR(co_await raft_.start());
   generations_.start();
+  directory_.start();
+  scope_.spawn(disk_monitor_.run());
   update_replica_reports();
   scope_.spawn([this]() -> Task<> {
     while (true) {
@@ -73,10 +83,12 @@ void ControlServices::update_replica_reports() {
 }
 
 Task<Result<proto::WatchMap::Response>> ControlServices::watch_map(proto::WatchMap::Request request) {
-  const Duration wait = std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kMaxMapWait);
+  const Duration wait = std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), timeouts::kLongCallTimeout);
   const bool has_changes = co_await cluster_.wait_for_epoch(request.since_epoch() + 1, get_time() + wait);
   if (!has_changes && !cluster_.is_map_current()) {
-    co_return make_error(ErrorCode::kUnavailable, "server {} has no contact with the manager", server_.id());
+    const Status cause = co_await cluster_.wait_for_map(0s);
+    co_return make_error(ErrorCode::kUnavailable, "server {} has no contact with the manager{}{}", server_.id(),
+                         cause.is_ok() ? "" : ": ", cause.get_message());
   }
   proto::WatchMap::Response response;
   *response.mutable_delta() = cluster_.get_map().make_delta(request.since_epoch());

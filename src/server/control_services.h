@@ -10,6 +10,8 @@
 #include "proto/manager.pb.h"
 #include "raft/raft_host.h"
 #include "server/generation_service.h"
+#include "server/metadata_disk_monitor.h"
+#include "server/replica_directory.h"
 
 namespace dcfs {
 
@@ -23,6 +25,8 @@ class ControlServices {
   Task<Status> start();
   // Thread-safe. Lags by a fraction of a heartbeat interval.
   std::vector<proto::ReplicaReport> list_replicas() const;
+  // Thread-safe. Empty if the disk can take new replicas.
+  std::string get_metadata_disk_fault() const { return disk_monitor_.get_fault(); }
 
  private:
   void update_replica_reports();
@@ -34,6 +38,8 @@ class ControlServices {
   MetadataService metadata_;
   RaftHost raft_;
   GenerationService generations_;
+  ReplicaDirectory directory_;
+  MetadataDiskMonitor disk_monitor_;
   mutable std::mutex replica_reports_mutex_;
   std::vector<proto::ReplicaReport> replica_reports_;
   RpcService service_;

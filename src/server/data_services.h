@@ -9,12 +9,12 @@
 
 namespace dcfs {
 
-// The services behind a server's data address. They run on their own executor, so that piece traffic and metadata
+// The services behind a server's data address. They run on their own threads, so that piece traffic and metadata
 // traffic do not delay each other.
 class DataServices {
  public:
-  // `endpoint` listens on `options.server.data_address()`.
-  static Task<Result<std::unique_ptr<DataServices>>> start(RpcEndpoint& endpoint, StorageOptions options);
+  // The main endpoint of `endpoints` listens on `options.server.data_address()`.
+  static Task<Result<std::unique_ptr<DataServices>>> start(EndpointGroup& endpoints, StorageOptions options);
 
   StorageService& get_storage() { return *storage_; }
 

@@ -1,6 +1,7 @@
 #include "server/generation_service.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "cluster/generation.h"
 #include "common/log.h"
@@ -10,6 +11,9 @@ namespace {
 
 // Exists only after a recovery. Its values are RaftGeneration records, and its keys their decimal Raft group ids.
 constexpr char kStoreName[] = "generations";
+// Its value is decimal. A store without it has version 1.
+constexpr char kVersionKey[] = "v";
+constexpr char kFormatVersion[] = "1";
 constexpr size_t kMaxSeedsAtStart = 16;
 // A starting server waits this long for silent seeds, unless another one is in contact with the manager.
 constexpr Duration kQueryTimeout = 500ms;
@@ -31,11 +35,10 @@ GenerationService::GenerationService(ClusterClient& cluster, KeyValueEngine& eng
 
 Task<Status> GenerationService::load_generations() {
   DCFS_CO_ASSIGN_OR_RETURN(const auto store_names, engine_.list_stores());
-  if (std::ranges::count(store_names, kStoreName) > 0) {
-    if (const Status status = co_await load_store(); !status.is_ok()) {
-      DCFS_LOG_ERROR("the store '{}' is damaged, and is rebuilt from the seeds: {}", kStoreName, status.to_string());
-      std::ignore = co_await engine_.delete_store(kStoreName);
-    }
+  is_store_synchronized_ = std::ranges::count(store_names, kStoreName) == 0;
+  if (const Status status = co_await synchronize_store(); !status.is_ok()) {
+    if (status.get_code() == ErrorCode::kUnsupported) co_return status;
+    DCFS_LOG_ERROR("cannot read the store '{}': {}", kStoreName, status.to_string());
   }
   service_.add_method<proto::ListGenerations>(
       Role::kServer, [this](auto request, CallContext&) { return answer_peer(std::move(request)); });
@@ -43,16 +46,38 @@ Task<Status> GenerationService::load_generations() {
   co_return Status();
 }
 
-Task<Status> GenerationService::load_store() {
+Task<Status> GenerationService::synchronize_store() {
+  const auto permit = co_await store_mutex_.acquire();
+  if (std::exchange(is_store_synchronized_, true)) co_return Status();
+  Status status = co_await merge_with_store();
+  if (status.get_code() == ErrorCode::kCorruption ||
+      (status.get_code() == ErrorCode::kIoError && (co_await engine_.check_disk()).is_ok())) {
+    DCFS_LOG_ERROR("the store '{}' is damaged, and is rebuilt from the seeds: {}", kStoreName, status.to_string());
+    status = co_await engine_.delete_store(kStoreName);
+    if (status.is_ok()) status = co_await merge_with_store();
+  }
+  if (!status.is_ok()) is_store_synchronized_ = false;
+  co_return status;
+}
+
+Task<Status> GenerationService::merge_with_store() {
   DCFS_CO_ASSIGN_OR_RETURN(const auto store, co_await engine_.open_store(kStoreName));
+  if (const std::string version = store->get(kVersionKey).value_or(kFormatVersion); version != kFormatVersion) {
+    co_return make_error(ErrorCode::kUnsupported,
+                         "the store '{}' has format version {}, but the newest supported is {}", kStoreName, version,
+                         kFormatVersion);
+  }
   store->scan("0", ":", [&](std::string_view, std::string_view value) {
     proto::RaftGeneration generation;
-    if (!generation.ParseFromArray(value.data(), static_cast<int>(value.size()))) return true;
-    raft_.retire_generations(generation.raft_group_id(), generation.first_term());
-    generations_[generation.raft_group_id()] = generation;
+    if (generation.ParseFromArray(value.data(), static_cast<int>(value.size()))) add_generation(generation);
     return true;
   });
-  co_return store->get_status();
+  WriteBatch batch;
+  batch.put(kVersionKey, kFormatVersion);
+  for (const auto& [raft_group, generation] : generations_)
+    batch.put(std::to_string(raft_group), generation.SerializeAsString());
+  store->write(batch);
+  co_return co_await store->sync();
 }
 
 // Lost replicas that return together could elect a leader before any map reaches them.
@@ -63,8 +88,8 @@ Task<> GenerationService::query_seeds_at_start() {
   const auto pending_count = std::make_shared<size_t>(query_count);
   for (size_t index = 0; index < query_count; ++index) {
     scope_.spawn([this, index, finished, pending_count]() -> Task<> {
-      const bool is_informed = co_await query_server(seeds_[index]);
-      if (--*pending_count == 0 || is_informed) finished.set(true);
+      const bool has_current_map = co_await query_server(seeds_[index]);
+      if (--*pending_count == 0 || has_current_map) finished.set(true);
     });
   }
   co_await finished.wait();
@@ -103,30 +128,32 @@ Task<> GenerationService::follow_map() {
 
 // A superseded manager would supply its own map, so its replicas cannot rely on that.
 Task<> GenerationService::poll_seeds() {
-  for (size_t index = 0;; ++index) {
+  for (size_t round = 0;;) {
     co_await sleep_for(kPollInterval);
+    const auto replicas = raft_.list_replicas();
     const bool hosts_manager =
-        std::ranges::count(raft_.list_replicas(), kManagerRaftGroup, &RaftHost::HostedReplica::raft_group_id) > 0;
-    if (hosts_manager || !cluster_.is_map_current()) co_await query_server(seeds_[index % seeds_.size()]);
+        std::ranges::count(replicas, kManagerRaftGroup, &RaftHost::HostedReplica::raft_group_id) > 0;
+    if (!hosts_manager && cluster_.is_map_current()) continue;
+    // Each seed costs a connection, and a server without replicas has none to retire.
+    const size_t seed_count =
+        replicas.empty() ? std::min<size_t>(std::bit_width(round + 1), seeds_.size()) : seeds_.size();
+    co_await query_server(seeds_[round++ % seed_count]);
   }
+}
+
+bool GenerationService::add_generation(const proto::RaftGeneration& generation) {
+  if (generation.first_term() <= get_known_first_term(generation.raft_group_id())) return false;
+  generations_[generation.raft_group_id()] = generation;
+  raft_.retire_generations(generation.raft_group_id(), generation.first_term());
+  return true;
 }
 
 Task<> GenerationService::learn_generation(proto::RaftGeneration generation) {
-  if (generation.first_term() <= get_known_first_term(generation.raft_group_id())) co_return;
-  generations_[generation.raft_group_id()] = generation;
-  raft_.retire_generations(generation.raft_group_id(), generation.first_term());
-  if (const Status status = co_await store_generation(generation); !status.is_ok()) {
+  if (!add_generation(generation)) co_return;
+  is_store_synchronized_ = false;
+  if (const Status status = co_await synchronize_store(); !status.is_ok()) {
     DCFS_LOG_ERROR("cannot store the generation of Raft group {}: {}", generation.raft_group_id(), status.to_string());
   }
-}
-
-Task<Status> GenerationService::store_generation(const proto::RaftGeneration& generation) {
-  const auto permit = co_await store_mutex_.acquire();
-  DCFS_CO_ASSIGN_OR_RETURN(const auto store, co_await engine_.open_store(kStoreName));
-  WriteBatch batch;
-  batch.put(std::to_string(generation.raft_group_id()), generation.SerializeAsString());
-  store->write(batch);
-  co_return co_await store->sync();
 }
 
 uint64_t GenerationService::get_known_first_term(RaftGroupId raft_group) const {

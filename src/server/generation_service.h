@@ -19,18 +19,21 @@ class GenerationService {
   Task<Status> load_generations();
   // Call it after `raft` has started.
   void start();
+  // Completes the reading and writing of the store that a disk error has prevented.
+  Task<Status> synchronize_store();
 
  private:
   using Generations = google::protobuf::RepeatedPtrField<proto::RaftGeneration>;
 
-  Task<Status> load_store();
+  Task<Status> merge_with_store();
   Task<> query_seeds_at_start();
   // Returns true if the server answered, and is in contact with the manager.
   Task<bool> query_server(Address address);
   Task<> follow_map();
   Task<> poll_seeds();
   Task<> learn_generation(proto::RaftGeneration generation);
-  Task<Status> store_generation(const proto::RaftGeneration& generation);
+  // Returns false if it is already known.
+  bool add_generation(const proto::RaftGeneration& generation);
   uint64_t get_known_first_term(RaftGroupId raft_group) const;
   Generations list_generations() const;
 
@@ -46,6 +49,7 @@ class GenerationService {
   std::map<RaftGroupId, proto::RaftGeneration> generations_;
   std::set<Address> peer_addresses_;
   Semaphore store_mutex_{1};
+  bool is_store_synchronized_ = true;
   RpcService service_;
   TaskScope scope_;
 };

@@ -1,9 +1,15 @@
 #include "server/server_config.h"
 
+#include <algorithm>
+
 #include "cluster/address.h"
+#include "common/core_count.h"
 
 namespace dcfs {
 namespace {
+
+// Each data thread has its own rebuild connections to every peer: see journal/data-threads.md.
+constexpr uint32_t kMaxDefaultDataThreadCount = 12;
 
 // Returns the optional size `key`, which is 0 or at least `minimum`.
 uint64_t get_size_above(ConfigValues& values, std::string_view key, uint64_t minimum) {
@@ -30,6 +36,12 @@ Result<ServerConfig> parse_server_config(ConfigValues values) {
   config.drive_size = get_size_above(values, "drive_size", kMinDriveSize);
   config.drive_bandwidth = get_size_above(values, "drive_bandwidth", kMinBandwidth);
   config.network_bandwidth = get_size_above(values, "network_bandwidth", kMinBandwidth);
+  const uint32_t thread_limit = values.contains("data_threads")
+                                    ? values.get_integer("data_threads")
+                                    : std::min(get_available_core_count(), kMaxDefaultDataThreadCount);
+  if (thread_limit == 0)
+    values.record_error("data_threads", {ErrorCode::kInvalidArgument, "0 is below the minimum of 1"});
+  config.data_thread_count = std::min<size_t>(thread_limit, config.drives.size());
   // Off because it doubles or triples the CPU time per byte. Untrusted networks need it: see journal/deployment.md.
   config.encrypt_piece_traffic = values.get_boolean("encrypt_piece_traffic", false);
   const std::string listen_host = values.contains("listen_host") ? values.get_text("listen_host") : "";

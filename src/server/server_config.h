@@ -26,6 +26,8 @@ inline constexpr auto kServerConfigKeys = std::to_array<ConfigKey>({
      .description = "Bytes per second for each drive, reread on SIGHUP. Default: unlimited."},
     {.name = "network_bandwidth",
      .description = "Bytes per second in each direction, reread on SIGHUP. Default: unlimited."},
+    {.name = "data_threads",
+     .description = "Threads that move pieces. It uses at most one per drive. Default: one per core, up to 12."},
     {.name = "encrypt_piece_traffic",
      .description = "Whether all file data to and from it is encrypted. Default false."},
 });
@@ -41,6 +43,7 @@ struct ServerConfig {
   uint64_t drive_size = 0;
   uint64_t drive_bandwidth = 0;
   uint64_t network_bandwidth = 0;
+  uint32_t data_thread_count = 1;  // At most the number of drives.
   bool encrypt_piece_traffic = false;
 };
 

@@ -2,12 +2,14 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <regex>
 
 #include "common/log.h"
+#include "drive/superblock.h"
+#include "metadata/state/schema.h"
+#include "runtime/tcp/wire_format.h"
 
 namespace dcfs {
 namespace {
@@ -29,7 +31,10 @@ Result<UniqueDescriptor> claim_directory(const ServerConfig& config, const Clust
                         config.directory.string(), *stored, expected);
     }
   }
-  DCFS_RETURN_IF_ERROR(replace_text_file(path, expected));
+  // A server with a full disk still serves its pieces.
+  if (const Status status = replace_text_file(path, expected); status.get_code() != ErrorCode::kNoSpace) {
+    DCFS_RETURN_IF_ERROR(status);
+  }
   return lock;
 }
 
@@ -44,17 +49,24 @@ void raise_thread_priority() {
 
 ServerRuntime::Listener::~Listener() {
   loop.run_function([&] {
+    endpoints.reset();
     endpoint.reset();
     transport.reset();
   });
 }
 
 Status ServerRuntime::Listener::listen(const ServerConfig& config, const Credential& credential, const Address& address,
-                                       uint64_t bandwidth) {
+                                       uint64_t bandwidth, size_t thread_count) {
+  const auto create_transport = [&] { return create_tcp_transport(credential, config.encrypt_piece_traffic); };
+  std::vector<EndpointGroup::Thread> other_threads;
+  while (other_threads.size() + 1 < thread_count) {
+    other_threads.push_back({&other_loops.emplace_back(thread_name), create_transport});
+  }
   Status status;
   loop.run_function([&] {
-    transport = create_tcp_transport(credential, config.encrypt_piece_traffic);
+    transport = create_transport();
     endpoint = std::make_unique<RpcEndpoint>(*transport, bandwidth);
+    endpoints = std::make_unique<EndpointGroup>(*endpoint, other_threads);
     status = endpoint->listen(address);
   });
   return status;
@@ -65,13 +77,12 @@ Result<std::unique_ptr<ServerRuntime>> ServerRuntime::start(const ServerConfig& 
   if (credential.get_role() != Role::kServer) {
     return make_error(ErrorCode::kPermissionDenied, "{} is not a server credential", config.credential.string());
   }
-  // Providing a huge page can stop the thread that serves client reads for 10 to 30 ms: see journal/rebuild-speed.md.
-  // A refusal costs only latency.
-  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
   std::unique_ptr<ServerRuntime> server(new ServerRuntime());
   server->control_.loop.run_function(raise_thread_priority);
-  DCFS_RETURN_IF_ERROR(server->control_.listen(config, credential, config.listen_address, 0));
-  DCFS_RETURN_IF_ERROR(server->data_.listen(config, credential, config.listen_data_address, config.network_bandwidth));
+  DCFS_RETURN_IF_ERROR(
+      server->control_.listen(config, credential, config.listen_address, /*bandwidth=*/0, /*thread_count=*/1));
+  DCFS_RETURN_IF_ERROR(server->data_.listen(config, credential, config.listen_data_address, config.network_bandwidth,
+                                            config.data_thread_count));
   DCFS_ASSIGN_OR_RETURN(server->directory_lock_, claim_directory(config, credential.get_cluster_id()));
   DCFS_RETURN_IF_ERROR(server->start_control_services(config));
   DCFS_RETURN_IF_ERROR(server->start_data_services(config, credential.get_cluster_id()));
@@ -107,12 +118,15 @@ Status ServerRuntime::start_data_services(const ServerConfig& config, const Clus
   StorageOptions options{.cluster_id = cluster_id,
                          .server = config.record,
                          .drive_bandwidth = config.drive_bandwidth,
-                         .list_replicas = [this] { return control_services_->list_replicas(); }};
+                         .list_replicas = [this] { return control_services_->list_replicas(); },
+                         .get_metadata_disk_fault = [this] { return control_services_->get_metadata_disk_fault(); }};
+  options.server.set_version(fmt::format("{} (wire {}, metadata {}, drive {})", DCFS_VERSION, tcp::kWireVersion,
+                                         metadata::kSchemaVersion, drive::kDriveFormatVersion));
   for (const std::string& path : config.drives) {
     options.drives.push_back({path, [path, size = config.drive_size] { return open_block_device(path, size); }});
   }
   DCFS_ASSIGN_OR_RETURN(data_services_,
-                        data_.loop.run_task([&] { return DataServices::start(*data_.endpoint, std::move(options)); }));
+                        data_.loop.run_task([&] { return DataServices::start(*data_.endpoints, std::move(options)); }));
   return {};
 }
 

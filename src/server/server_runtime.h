@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "common/files.h"
@@ -10,7 +11,7 @@
 
 namespace dcfs {
 
-// A server in a real process: one thread for the control services and one for the data services.
+// A server in a real process: one thread for the control services and one or more for the data services.
 class ServerRuntime {
  public:
   // Takes the ports before it touches the directory or a drive.
@@ -21,16 +22,21 @@ class ServerRuntime {
   void set_throttles(const ServerConfig& config);
 
  private:
-  // An event loop with a listening endpoint.
+  // The event loops that serve one address.
   struct Listener {
-    explicit Listener(std::string thread_name) : loop(std::move(thread_name)) {}
+    explicit Listener(std::string name) : thread_name(std::move(name)) {}
     ~Listener();
 
-    Status listen(const ServerConfig& config, const Credential& credential, const Address& address, uint64_t bandwidth);
+    // Starts `thread_count` - 1 further loops.
+    Status listen(const ServerConfig& config, const Credential& credential, const Address& address, uint64_t bandwidth,
+                  size_t thread_count);
 
-    EventLoop loop;
+    const std::string thread_name;
+    EventLoop loop{thread_name};
+    std::deque<EventLoop> other_loops;
     std::unique_ptr<Transport> transport;
     std::unique_ptr<RpcEndpoint> endpoint;
+    std::unique_ptr<EndpointGroup> endpoints;
   };
 
   ServerRuntime() = default;

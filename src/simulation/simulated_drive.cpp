@@ -32,7 +32,8 @@ class SimulatedDrive::Device final : public BlockDevice {
 
   Task<Status> read(uint64_t offset, Buffer destination) override {
     check_alignment(offset, destination);
-    DCFS_CO_RETURN_IF_ERROR(co_await complete_at(draw_completion_time(), offset + destination.size()));
+    DCFS_CO_RETURN_IF_ERROR(
+        co_await complete_at(draw_completion_time(destination.size()), offset + destination.size()));
     for (uint64_t position = 0; position < destination.size(); position += kBlockSize) {
       std::memcpy(destination.data() + position, drive_.get_block((offset + position) / kBlockSize).data(), kBlockSize);
     }
@@ -42,7 +43,7 @@ class SimulatedDrive::Device final : public BlockDevice {
   Task<Status> write(uint64_t offset, BufferChain source) override {
     for (const Buffer& buffer : source) check_alignment(offset, buffer);
     const uint64_t end_offset = offset + get_total_size(source);
-    const TimePoint completion_time = draw_completion_time();
+    const TimePoint completion_time = draw_completion_time(end_offset - offset);
     // The write takes effect at its completion time even if this task is cancelled.
     in_flight_writes_.emplace(completion_time, InFlightWrite{offset, std::move(source)});
     co_return co_await complete_at(completion_time, end_offset);
@@ -51,7 +52,7 @@ class SimulatedDrive::Device final : public BlockDevice {
   Task<Status> sync() override {
     // Writes that complete during the sync are not covered by it.
     const uint64_t covered_write_count = drive_.next_write_number_;
-    TimePoint completion_time = draw_completion_time();
+    TimePoint completion_time = draw_completion_time(0);
     if (!in_flight_writes_.empty()) completion_time = std::max(completion_time, in_flight_writes_.rbegin()->first);
     DCFS_CO_RETURN_IF_ERROR(co_await complete_at(completion_time, 0));
     auto& unsynced_writes = drive_.unsynced_writes_;
@@ -70,9 +71,15 @@ class SimulatedDrive::Device final : public BlockDevice {
     BufferChain source;
   };
 
-  TimePoint draw_completion_time() const {
+  TimePoint draw_completion_time(uint64_t byte_count) {
+    const auto [bandwidth, operations_per_second] = drive_.speed_;
+    Duration service_time{};
+    if (bandwidth > 0) service_time = Duration(1s) * byte_count / bandwidth;
+    if (operations_per_second > 0)
+      service_time = std::max<Duration>(service_time, Duration(1s) / operations_per_second);
+    idle_time_ = std::max(idle_time_, get_time()) + service_time;
     const Duration jitter(get_random()() % (kMaxOperationDelay - kMinOperationDelay).count());
-    return get_time() + kMinOperationDelay + jitter + drive_.extra_delay_;
+    return idle_time_ + kMinOperationDelay + jitter + drive_.extra_delay_;
   }
 
   Task<Status> complete_at(TimePoint completion_time, uint64_t end_offset) {
@@ -94,6 +101,7 @@ class SimulatedDrive::Device final : public BlockDevice {
 
   SimulatedDrive& drive_;
   uint64_t size_;
+  TimePoint idle_time_;  // When the queue of operations becomes empty.
   std::multimap<TimePoint, InFlightWrite> in_flight_writes_;
 };
 

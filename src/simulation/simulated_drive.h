@@ -8,6 +8,12 @@
 
 namespace dcfs {
 
+// The limits of a device that serves its operations in FIFO order. 0 means unlimited.
+struct DriveSpeed {
+  uint64_t bandwidth = 0;  // Bytes per second, for reads and writes together.
+  uint64_t operations_per_second = 0;
+};
+
 // The contents of a simulated drive. They outlive the processes that open it. Storage is sparse, and a copy is an
 // independent snapshot that shares unchanged blocks.
 class SimulatedDrive {
@@ -26,6 +32,8 @@ class SimulatedDrive {
   void set_failing(bool is_failing) { is_failing_ = is_failing; }
   // Adds `delay` to every operation.
   void set_extra_delay(std::chrono::nanoseconds delay) { extra_delay_ = delay; }
+  // The server is not told of `speed`. Operations that have started keep their completion times.
+  void set_speed(DriveSpeed speed) { speed_ = speed; }
   // Damages one written block, chosen from `seed`: flips a bit, zeroes it, or copies another block over it.
   void corrupt_random_block(uint64_t seed);
   // Inverts the lowest bit of the byte at `offset`.
@@ -48,6 +56,7 @@ class SimulatedDrive {
   uint64_t next_write_number_ = 0;
   bool is_failing_ = false;
   Duration extra_delay_{};
+  DriveSpeed speed_;
 };
 
 }  // namespace dcfs

@@ -14,6 +14,8 @@ using Pairs = std::map<std::string, std::string, std::less<>>;
 // The values that a batch replaced, in the order of its updates.
 using UndoRecord = std::vector<std::pair<std::string, std::optional<std::string>>>;
 
+Status make_full_disk_error() { return {ErrorCode::kNoSpace, "the simulated disk is full"}; }
+
 std::optional<std::string> get_value(const Pairs& pairs, std::string_view key) {
   const auto pair = pairs.find(key);
   return pair == pairs.end() ? std::nullopt : std::optional(pair->second);
@@ -58,21 +60,22 @@ struct SimulatedKeyValueEngine::Contents {
 
 class SimulatedKeyValueEngine::Store : public KeyValueStore {
  public:
-  Store(const SimulatedKeyValueEngine& engine, std::shared_ptr<Contents> contents)
+  Store(SimulatedKeyValueEngine& engine, std::shared_ptr<Contents> contents)
       : engine_(engine), contents_(std::move(contents)) {}
 
-  Status get_status() const override { return contents_->status; }
+  Status get_status() const override { return write_status_.is_ok() ? contents_->status : write_status_; }
 
   std::optional<std::string> get(std::string_view key) const override {
-    return contents_->status.is_ok() ? get_value(contents_->pairs, key) : std::nullopt;
+    return get_status().is_ok() ? get_value(contents_->pairs, key) : std::nullopt;
   }
 
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override {
-    if (contents_->status.is_ok()) scan_pairs(contents_->pairs, begin, end, visitor);
+    if (get_status().is_ok()) scan_pairs(contents_->pairs, begin, end, visitor);
   }
 
   void write(const WriteBatch& batch) override {
-    if (!contents_->status.is_ok()) return;
+    if (engine_.is_full_) write_status_ = make_full_disk_error();
+    if (!get_status().is_ok()) return;
     Pairs& pairs = contents_->pairs;
     UndoRecord& undo = contents_->unsynced_batches.emplace_back();
     for (const auto& [kind, key, operand] : batch.operations) {
@@ -91,11 +94,16 @@ class SimulatedKeyValueEngine::Store : public KeyValueStore {
   Task<Status> sync() override {
     const uint64_t batch_count = contents_->synced_batch_count + contents_->unsynced_batches.size();
     const Duration jitter(get_random()() % (kMaximumSyncTime - kMinimumSyncTime).count());
-    co_await sleep_for(kMinimumSyncTime + jitter + engine_.extra_delay_);
+    TimePoint start_time = get_time();
+    if (engine_.syncs_per_second_ > 0) {
+      start_time = engine_.idle_time_ =
+          std::max(engine_.idle_time_, start_time) + Duration(1s) / engine_.syncs_per_second_;
+    }
+    co_await sleep_until(start_time + kMinimumSyncTime + jitter + engine_.extra_delay_);
     for (; contents_->synced_batch_count < batch_count; ++contents_->synced_batch_count) {
       contents_->unsynced_batches.pop_front();
     }
-    co_return contents_->status;
+    co_return get_status();
   }
 
   std::unique_ptr<KeyValueReader> create_snapshot() const override {
@@ -103,8 +111,9 @@ class SimulatedKeyValueEngine::Store : public KeyValueStore {
   }
 
  private:
-  const SimulatedKeyValueEngine& engine_;
+  SimulatedKeyValueEngine& engine_;
   std::shared_ptr<Contents> contents_;
+  Status write_status_;
 };
 
 SimulatedKeyValueEngine& SimulatedKeyValueEngine::operator=(const SimulatedKeyValueEngine& other) {
@@ -119,8 +128,14 @@ Result<std::vector<std::string>> SimulatedKeyValueEngine::list_stores() const {
   return names;
 }
 
+Task<Result<DiskSpace>> SimulatedKeyValueEngine::check_disk() {
+  if (is_full_) co_return make_full_disk_error();
+  co_return DiskSpace{.available_bytes = kGiB, .capacity_bytes = kGiB};
+}
+
 Task<Result<std::unique_ptr<KeyValueStore>>> SimulatedKeyValueEngine::open_store(std::string name) {
   co_await sleep_for(kMinimumSyncTime);
+  if (is_full_) co_return make_full_disk_error();
   auto& contents = stores_[name];
   if (!contents) contents = std::make_shared<Contents>();
   DCFS_CO_RETURN_IF_ERROR(contents->status);

@@ -18,6 +18,7 @@ class SimulatedKeyValueEngine : public KeyValueEngine {
   Result<std::vector<std::string>> list_stores() const override;
   Task<Result<std::unique_ptr<KeyValueStore>>> open_store(std::string name) override;
   Task<Status> delete_store(std::string name) override;
+  Task<Result<DiskSpace>> check_disk() override;
 
   // Drops a suffix of each store's unsynced batches, chosen from `seed`. Call it while no store is open.
   void lose_power(uint64_t seed);
@@ -27,6 +28,11 @@ class SimulatedKeyValueEngine : public KeyValueEngine {
   void corrupt_stores();
   // Adds `delay` to every sync.
   void set_extra_delay(Duration delay) { extra_delay_ = delay; }
+  // Makes the syncs of all stores share a FIFO queue with this rate. 0 means unlimited.
+  void set_syncs_per_second(uint64_t rate) { syncs_per_second_ = rate; }
+  // While the disk is full, opening a store fails with kNoSpace, and so does a write, which fails its store until that
+  // is opened again.
+  void set_full(bool is_full) { is_full_ = is_full; }
 
  private:
   struct Contents;
@@ -34,6 +40,9 @@ class SimulatedKeyValueEngine : public KeyValueEngine {
 
   std::map<std::string, std::shared_ptr<Contents>> stores_;
   Duration extra_delay_{};
+  uint64_t syncs_per_second_ = 0;
+  TimePoint idle_time_;  // When the queue of syncs becomes empty.
+  bool is_full_ = false;
 };
 
 }  // namespace dcfs

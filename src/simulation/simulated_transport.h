@@ -1,13 +1,12 @@
 #pragma once
 
 #include <memory>
-#include <string>
 
 #include "simulation/simulated_network.h"
 
 namespace dcfs {
 
-// Returns a transport on `host` that behaves like the TCP transport with a credential of `role`.
-std::unique_ptr<Transport> create_simulated_transport(SimulatedNetwork& network, std::string host, Role role);
+// Returns a transport of `process` that behaves like the TCP transport with a credential of `role`.
+std::unique_ptr<Transport> create_simulated_transport(SimulatedNetwork& network, SimulatedProcess& process, Role role);
 
 }  // namespace dcfs

@@ -47,12 +47,23 @@ void Simulator::set_host_conditions(const std::string& host, HostConditions cond
   network_->set_host_conditions(host, conditions);
 }
 
+void Simulator::set_link_capacity(const std::string& host, LinkCapacity capacity) {
+  network_->set_link_capacity(host, capacity);
+}
+
 void Simulator::set_link_blocked(const std::string& from_host, const std::string& to_host, bool is_blocked) {
   network_->set_link_blocked(from_host, to_host, is_blocked);
 }
 
 void Simulator::set_host_isolated(const std::string& host, bool is_isolated) {
   network_->set_host_isolated(host, is_isolated);
+}
+
+void Simulator::enable_retransmission_backoff() { network_->enable_retransmission_backoff(); }
+
+void Simulator::set_address_blocked(const std::string& host, const Address& address, bool is_blocked) {
+  network_->set_link_blocked(host, address, is_blocked);
+  network_->set_link_blocked(address, host, is_blocked);
 }
 
 void Simulator::unblock_all_links() { network_->unblock_all_links(); }

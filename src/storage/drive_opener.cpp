@@ -3,31 +3,24 @@
 #include <algorithm>
 #include <set>
 
+#include "common/timeouts.h"
 #include "drive/blank_device.h"
 #include "storage/map_queries.h"
 
 namespace dcfs::storage {
 namespace {
 
-// Covers the election of a manager after a restart of the whole cluster.
-constexpr Duration kFirstMapTimeout = 10s;
 // The kernel can release the drives of a killed process a moment after it has ended.
 constexpr Duration kDriveLockTimeout = 3s;
 constexpr Duration kDriveLockRetryDelay = 20ms;
 
-// What a device holds, before anything is written to it.
-struct Probe {
+struct Probe : ProbeResult {
   std::unique_ptr<BlockDevice> device;  // Null if it could not be opened.
-  Result<DriveIdentity> identity;
-
-  bool is_blank() const { return device && identity.get_code() == ErrorCode::kNotFound; }
-  bool has_foreign_data() const { return device && identity.get_code() == ErrorCode::kAlreadyExists; }
-  bool is_in_use() const { return !device && identity.get_code() == ErrorCode::kUnavailable; }
 };
 
 Task<Probe> probe_drive(const DriveSource& source) {
   auto device = source.open_device();
-  if (!device.is_ok()) co_return Probe{nullptr, device.get_status()};
+  if (!device.is_ok()) co_return Probe{{.is_open = false, .identity = device.get_status()}, nullptr};
   auto identity = co_await PieceStore::read_identity(**device);
   if (identity.get_code() == ErrorCode::kNotFound && !(*device)->is_dedicated()) {
     if (Status status = co_await check_device_is_blank(**device); !status.is_ok()) identity = std::move(status);
@@ -36,7 +29,7 @@ Task<Probe> probe_drive(const DriveSource& source) {
     identity = make_error(ErrorCode::kAlreadyExists, "{}; to destroy it, run `dcfs erase-drive --yes {}`",
                           identity.get_status().get_message(), source.name);
   }
-  co_return Probe{*std::move(device), std::move(identity)};
+  co_return Probe{{.is_open = true, .identity = std::move(identity)}, *std::move(device)};
 }
 
 Task<Probe> probe_drive_once_released(const DriveSource& source) {
@@ -49,7 +42,7 @@ Task<Probe> probe_drive_once_released(const DriveSource& source) {
 }
 
 // Fails if the drive is in use, or was formatted by someone whose data this server must not touch.
-Status check_ownership(const Probe& probe, const StorageOptions& options) {
+Status check_ownership(const ProbeResult& probe, const StorageOptions& options) {
   if (probe.is_in_use() || probe.identity.get_code() == ErrorCode::kUnsupported) return probe.identity.get_status();
   if (!probe.identity.is_ok()) return {};
   if (probe.identity->cluster_id != options.cluster_id) {
@@ -72,12 +65,13 @@ bool was_used_by_cluster(const ClusterMap& map, ServerId server, uint32_t index)
 
 // Only the map can tell a drive that was lost or overwritten from a mistake in the configuration.
 Task<Status> check_unusable_drives(ClusterClient& cluster, const StorageOptions& options,
-                                   const std::vector<Probe>& probes) {
+                                   const std::vector<ProbeResult>& probes) {
   const ClusterMap& map = cluster.get_map();
-  const bool has_own_drive = std::ranges::any_of(probes, [](const Probe& probe) { return probe.identity.is_ok(); });
-  const TimePoint deadline = get_time() + kFirstMapTimeout;
+  const bool has_own_drive =
+      std::ranges::any_of(probes, [](const ProbeResult& probe) { return probe.identity.is_ok(); });
+  const TimePoint deadline = get_time() + timeouts::kLongCallTimeout;
   for (uint32_t index = 0; index < probes.size(); ++index) {
-    if (probes[index].device && !probes[index].has_foreign_data()) continue;
+    if (probes[index].is_open && !probes[index].has_foreign_data()) continue;
     if (co_await wait_for_map(cluster, deadline,
                               [&] { return was_used_by_cluster(map, options.server.id(), index); })) {
       continue;
@@ -97,9 +91,9 @@ Task<DriveState> load_drive(std::unique_ptr<BlockDevice> device, uint64_t format
 
 Task<DriveState> format_drive(std::unique_ptr<BlockDevice> device, const StorageOptions& options) {
   const DriveIdentity identity{options.cluster_id, options.server.id(), std::max<uint64_t>(get_random()(), 1)};
-  if (Status status = co_await PieceStore::format(*device, identity); !status.is_ok()) {
-    co_return DriveState{nullptr, 0, std::move(status)};
-  }
+  Status status = device->restore_size();
+  if (status.is_ok()) status = co_await PieceStore::format(*device, identity);
+  if (!status.is_ok()) co_return DriveState{nullptr, 0, std::move(status)};
   co_return co_await load_drive(std::move(device), identity.format_id, options);
 }
 
@@ -109,12 +103,12 @@ Task<DriveState> open_drive(Probe probe, const StorageOptions& options) {
   co_return co_await load_drive(std::move(probe.device), probe.identity->format_id, options);
 }
 
-// Loads a drive that was not there at the start, unless it is another name for, or a copy of, one in `states`.
-Task<Result<DriveState>> adopt_drive(Probe probe, const StorageOptions& options, std::span<const DriveState> states) {
+// Loads a drive that was not there at the start, unless it is another name for, or a copy of, one in `directory`.
+Task<Result<DriveState>> adopt_drive(Probe probe, const StorageOptions& options, const DriveDirectory& directory) {
   const uint64_t format_id = probe.identity->format_id;
-  if (const auto other = std::ranges::find(states, format_id, &DriveState::format_id); other != states.end()) {
+  if (const std::optional<uint32_t> other_index = directory.find_drive_index(format_id)) {
     co_return make_error(ErrorCode::kAlreadyExists, "it has the format id of drive {}",
-                         options.drives[other - states.begin()].name);
+                         options.drives[*other_index].name);
   }
   co_return co_await load_drive(std::move(probe.device), format_id, options);
 }
@@ -129,12 +123,25 @@ bool may_overwrite(const Probe& probe, bool was_used) {
 
 }  // namespace
 
-Task<Result<std::vector<DriveState>>> open_drives(ClusterClient& cluster, const StorageOptions& options) {
-  std::vector<Probe> probes;
+Task<ProbeResult> DriveOpener::probe_device(uint32_t index) {
+  Probe probe = co_await probe_drive_once_released(options_.drives[index]);
+  devices_[index] = std::move(probe.device);
+  co_return ProbeResult{probe.is_open, std::move(probe.identity)};
+}
+
+Task<> DriveOpener::open_device(uint32_t index, ProbeResult result) {
+  Probe probe{std::move(result), std::move(devices_.at(index))};
+  DriveState state = co_await open_drive(std::move(probe), options_);
+  states_[index] = std::move(state);
+}
+
+Task<Status> open_drives(ClusterClient& cluster, const StorageOptions& options, DriveOpeners& openers) {
+  std::vector<ProbeResult> probes;
   std::set<uint64_t> format_ids;
-  for (const DriveSource& source : options.drives) {
-    Probe probe = co_await probe_drive_once_released(source);
-    DCFS_CO_RETURN_IF_ERROR(check_ownership(probe, options).add_context("drive " + source.name));
+  for (uint32_t index = 0; index < options.drives.size(); ++index) {
+    ProbeResult probe = co_await openers[get_thread_index(index, openers.size())].call(
+        [index](DriveOpener& opener) { return opener.probe_device(index); });
+    DCFS_CO_RETURN_IF_ERROR(check_ownership(probe, options).add_context("drive " + options.drives[index].name));
     if (probe.identity.is_ok() && !format_ids.insert(probe.identity->format_id).second) {
       probe.identity = make_error(ErrorCode::kCorruption, "is a copy of another drive, with format id {}",
                                   probe.identity->format_id);
@@ -143,19 +150,21 @@ Task<Result<std::vector<DriveState>>> open_drives(ClusterClient& cluster, const 
   }
   DCFS_CO_RETURN_IF_ERROR(co_await check_unusable_drives(cluster, options, probes));
 
-  std::vector<Task<DriveState>> openings;
-  openings.reserve(probes.size());
-  for (Probe& probe : probes) openings.push_back(open_drive(std::move(probe), options));
-  co_return co_await when_all(std::move(openings));
+  TaskScope openings;
+  for (uint32_t index = 0; index < probes.size(); ++index) {
+    openings.spawn(openers[get_thread_index(index, openers.size())].call(
+        [index, probe = probes[index]](DriveOpener& opener) { return opener.open_device(index, probe); }));
+  }
+  co_await openings.join();
+  co_return Status();
 }
 
-Task<Result<DriveState>> reopen_drive(const StorageOptions& options, std::span<const DriveState> states,
-                                      uint32_t index) {
+Task<Result<DriveState>> reopen_drive(const StorageOptions& options, const DriveDirectory& directory, uint32_t index,
+                                      uint64_t format_id) {
   Probe probe = co_await probe_drive(options.drives[index]);
   DCFS_CO_RETURN_IF_ERROR(check_ownership(probe, options));
   DCFS_CO_RETURN_IF_ERROR(probe.identity);
-  const uint64_t format_id = states[index].format_id;
-  if (format_id == 0) co_return co_await adopt_drive(std::move(probe), options, states);
+  if (format_id == 0) co_return co_await adopt_drive(std::move(probe), options, directory);
   if (probe.identity->format_id != format_id) {
     co_return make_error(ErrorCode::kIoError, "the format id is {}, expected {}", probe.identity->format_id, format_id);
   }
@@ -165,16 +174,16 @@ Task<Result<DriveState>> reopen_drive(const StorageOptions& options, std::span<c
 }
 
 Task<Result<DriveState>> reformat_drive(const ClusterMap& map, const StorageOptions& options,
-                                        std::span<const DriveState> states, uint32_t index) {
+                                        const DriveDirectory& directory, uint32_t index, uint64_t format_id) {
   Probe probe = co_await probe_drive(options.drives[index]);
   DCFS_CO_RETURN_IF_ERROR(check_ownership(probe, options));
   if (!probe.identity.is_ok()) {
     if (!may_overwrite(probe, was_used_by_cluster(map, options.server.id(), index))) {
       co_return probe.identity.get_status();
     }
-  } else if (!probe.device->is_dedicated() && probe.identity->format_id != states[index].format_id) {
+  } else if (!probe.device->is_dedicated() && probe.identity->format_id != format_id) {
     // The manager has given up the drive that failed, not the one that has its name now.
-    co_return co_await adopt_drive(std::move(probe), options, states);
+    co_return co_await adopt_drive(std::move(probe), options, directory);
   }
   DriveState state = co_await format_drive(std::move(probe.device), options);
   DCFS_CO_RETURN_IF_ERROR(state.failure);

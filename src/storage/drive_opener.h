@@ -1,10 +1,12 @@
 #pragma once
 
+#include <deque>
+#include <map>
 #include <memory>
-#include <span>
-#include <vector>
 
 #include "cluster/cluster_client.h"
+#include "runtime/thread_bound.h"
+#include "storage/drive_directory.h"
 #include "storage/local_drive.h"
 #include "storage/storage_options.h"
 
@@ -17,16 +19,47 @@ struct DriveState {
   Status failure;
 };
 
+using DriveStates = std::map<uint32_t, DriveState>;  // By drive index.
+
+// What a device holds, before anything is written to it.
+struct ProbeResult {
+  bool is_open = false;
+  Result<DriveIdentity> identity;
+
+  bool is_blank() const { return is_open && identity.get_code() == ErrorCode::kNotFound; }
+  bool has_foreign_data() const { return is_open && identity.get_code() == ErrorCode::kAlreadyExists; }
+  bool is_in_use() const { return !is_open && identity.get_code() == ErrorCode::kUnavailable; }
+};
+
+// Holds one thread's devices during the start, because a device belongs to the executor that opened it.
+class DriveOpener {
+ public:
+  explicit DriveOpener(const StorageOptions& options) : options_(options) {}
+
+  Task<ProbeResult> probe_device(uint32_t index);
+  // Loads the device that probe_device() opened, or formats it if `result` shows that it is blank.
+  Task<> open_device(uint32_t index, ProbeResult result);
+  DriveStates take_states() { return std::move(states_); }
+
+ private:
+  const StorageOptions& options_;
+  std::map<uint32_t, std::unique_ptr<BlockDevice>> devices_;
+  DriveStates states_;
+};
+
+using DriveOpeners = std::deque<ThreadBound<DriveOpener>>;  // By thread index.
+
 // Opens every drive and formats the blank ones, after all have passed the checks of StorageService::start.
-Task<Result<std::vector<DriveState>>> open_drives(ClusterClient& cluster, const StorageOptions& options);
+Task<Status> open_drives(ClusterClient& cluster, const StorageOptions& options, DriveOpeners& openers);
 
-// Opens the drive at `index` again with its contents, if it has the format id of its state, or if that had none.
-Task<Result<DriveState>> reopen_drive(const StorageOptions& options, std::span<const DriveState> states,
-                                      uint32_t index);
+// Opens the drive at `index` again with its contents, if it has `format_id`, or if that is 0.
+Task<Result<DriveState>> reopen_drive(const StorageOptions& options, const DriveDirectory& directory, uint32_t index,
+                                      uint64_t format_id);
 
-// Opens the drive at `index` again and formats it, unless it now fails the checks of StorageService::start. A device
-// that is not dedicated keeps foreign data, and is loaded instead if it is another drive of this server.
+// Opens the drive at `index`, which had `format_id`, again and formats it, unless it now fails the checks of
+// StorageService::start. A device that is not dedicated keeps foreign data, and is loaded instead if it is another
+// drive of this server.
 Task<Result<DriveState>> reformat_drive(const ClusterMap& map, const StorageOptions& options,
-                                        std::span<const DriveState> states, uint32_t index);
+                                        const DriveDirectory& directory, uint32_t index, uint64_t format_id);
 
 }  // namespace dcfs::storage

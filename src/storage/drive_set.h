@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -7,24 +8,26 @@
 
 namespace dcfs::storage {
 
-// The drives of this server: their health, their ids in the map, and their return after a failure.
+// The drives of one data thread: their health, their ids in the map, and their return after a failure.
 //
 // A reformat waits until the old LocalDrive is released. Hold its pointer only across operations on that drive, and
 // refer to it by DriveId while waiting for anything else.
 class DriveSet {
  public:
-  DriveSet(ClusterClient& cluster, const StorageOptions& options, std::vector<DriveState> states);
+  // Keeps their format ids in `directory` up to date. Calls `on_state_change` when a drive fails or comes back.
+  DriveSet(ClusterClient& cluster, const StorageOptions& options, DriveDirectory& directory, DriveStates states,
+           std::function<void()> on_state_change);
 
-  // By index.
-  const std::vector<DriveState>& get_states() const { return states_; }
-  // Random for each start of the service.
-  uint64_t get_incarnation() const { return incarnation_; }
+  const DriveStates& get_states() const { return states_; }
+  uint64_t get_incarnation() const { return directory_.get_incarnation(); }
   // Returns the id of the drive at `index`, if the map has it.
-  std::optional<DriveId> find_drive_id(uint32_t index);
+  std::optional<DriveId> find_drive_id(uint32_t index) { return find_id_by_format(states_.at(index).format_id); }
+  // The same for any drive of this server.
+  std::optional<DriveId> find_id_by_format(uint64_t format_id);
   // Returns the open drives that the map has.
   std::vector<DriveId> list_drive_ids();
 
-  // Returns kUnavailable unless `id` is an open drive of this server. The drive may have failed.
+  // Returns kUnavailable unless `id` is an open drive of this set. The drive may have failed.
   Result<std::shared_ptr<LocalDrive>> find_readable_drive(DriveId id) const;
   // Also requires that the drive has not failed and that the map is current.
   Result<std::shared_ptr<LocalDrive>> find_writable_drive(DriveId id) const;
@@ -39,8 +42,6 @@ class DriveSet {
 
   // Has the drive at `index` reformatted in the background if it has failed.
   void request_reformat(uint32_t index);
-  // Notified when a drive fails or comes back.
-  Condition& get_state_change() { return state_change_; }
 
  private:
   Task<> monitor_drive(uint32_t index);
@@ -49,15 +50,15 @@ class DriveSet {
 
   ClusterClient& cluster_;
   const StorageOptions& options_;
-  const uint64_t incarnation_;
-  std::vector<DriveState> states_;
-  std::vector<bool> is_reformat_requested_;
+  DriveDirectory& directory_;
+  DriveStates states_;
+  const std::function<void()> on_state_change_;
+  std::vector<bool> is_reformat_requested_;         // By index.
   std::map<uint32_t, std::string> restore_errors_;  // By index: the last one that was logged.
   std::map<uint64_t, DriveId> ids_by_format_;
   uint64_t scanned_epoch_ = 0;  // Up to which `ids_by_format_` reflects the map.
   std::optional<uint64_t> registration_epoch_;
   Condition registered_;
-  Condition state_change_;
   TaskScope scope_;
 };
 

@@ -8,6 +8,11 @@ namespace {
 using proto::SurveyDrives;
 using LastStripeIds = std::map<ShardId, StripeId>;
 
+struct ThreadSurvey {
+  std::map<uint32_t, SurveyDrives::Drive> drives;  // By index.
+  LastStripeIds last_ids;
+};
+
 Task<> survey_slots(std::shared_ptr<LocalDrive> drive, SurveyDrives::Drive& survey, LastStripeIds& last_ids) {
   const PieceStore& store = drive->get_store();
   for (const SlotKey key : store.list_slots()) {
@@ -27,24 +32,35 @@ Task<> survey_slots(std::shared_ptr<LocalDrive> drive, SurveyDrives::Drive& surv
   }
 }
 
+Task<ThreadSurvey> survey_thread(DriveThread& thread) {
+  ThreadSurvey result;
+  for (const auto& [index, state] : thread.drives.get_states()) {
+    if (!state.drive || !state.failure.is_ok()) continue;
+    SurveyDrives::Drive& survey = result.drives[index];
+    survey.set_index(index);
+    survey.set_format_id(state.format_id);
+    survey.set_capacity_bytes(state.drive->get_store().get_statistics().capacity_bytes);
+    co_await survey_slots(state.drive, survey, result.last_ids);
+  }
+  co_return result;
+}
+
 }  // namespace
 
-DriveSurveyService::DriveSurveyService(RpcEndpoint& endpoint, DriveSet& drives) : drives_(drives), service_(endpoint) {
+DriveSurveyService::DriveSurveyService(RpcEndpoint& endpoint, DriveThreads& threads)
+    : threads_(threads), service_(endpoint) {
   service_.add_method<SurveyDrives>(Role::kAdministrator, [this](auto, CallContext&) { return survey_drives(); });
 }
 
 Task<Result<SurveyDrives::Response>> DriveSurveyService::survey_drives() {
-  SurveyDrives::Response response;
+  std::map<uint32_t, SurveyDrives::Drive> drives;
   LastStripeIds last_ids;
-  for (uint32_t index = 0; index < drives_.get_states().size(); ++index) {
-    const DriveState& state = drives_.get_states()[index];
-    if (!state.drive || !state.failure.is_ok()) continue;
-    SurveyDrives::Drive& survey = *response.add_drives();
-    survey.set_index(index);
-    survey.set_format_id(state.format_id);
-    survey.set_capacity_bytes(state.drive->get_store().get_statistics().capacity_bytes);
-    co_await survey_slots(state.drive, survey, last_ids);
+  for (ThreadSurvey& survey : co_await threads_.call_all(&survey_thread)) {
+    drives.merge(survey.drives);
+    for (const auto& [shard, stripe] : survey.last_ids) last_ids[shard] = std::max(last_ids[shard], stripe);
   }
+  SurveyDrives::Response response;
+  for (auto& [index, drive] : drives) *response.add_drives() = std::move(drive);
   for (const auto& [shard, stripe] : last_ids) response.add_last_stripe_ids(stripe);
   co_return response;
 }

@@ -1,19 +1,19 @@
 #pragma once
 
 #include "proto/recovery.pb.h"
-#include "storage/drive_set.h"
+#include "storage/drive_thread.h"
 
 namespace dcfs::storage {
 
 // Serves SurveyDrives, from which a recovery learns where pieces are and which stripe ids were used.
 class DriveSurveyService {
  public:
-  DriveSurveyService(RpcEndpoint& endpoint, DriveSet& drives);
+  DriveSurveyService(RpcEndpoint& endpoint, DriveThreads& threads);
 
  private:
   Task<Result<proto::SurveyDrives::Response>> survey_drives();
 
-  DriveSet& drives_;
+  DriveThreads& threads_;
   RpcService service_;
 };
 

@@ -2,13 +2,14 @@
 
 #include <bit>
 
-#include "storage/drive_call.h"
+#include "cluster/drive_call.h"
+#include "common/timeouts.h"
+#include "storage/map_queries.h"
 #include "storage/stripe_resolver.h"
 
 namespace dcfs::storage {
 namespace {
 
-constexpr Duration kTaskMapTimeout = 10s;
 // What a piece counts for in the window at least. It bounds the number of small requests in flight.
 constexpr uint64_t kMinPieceCharge = 32 * kKiB;
 
@@ -33,8 +34,8 @@ uint32_t get_lost_slots(const TaskPlan& plan, const StripeJob& job) {
 
 }  // namespace
 
-GroupTaskRun::GroupTaskRun(const TaskEnvironment& environment, const proto::GroupTask& task)
-    : environment_(environment), task_(task) {}
+GroupTaskRun::GroupTaskRun(const TaskEnvironment& environment, const proto::GroupTask& task, TaskControl& control)
+    : environment_(environment), task_(task), control_(control) {}
 
 GroupTaskRun::~GroupTaskRun() { environment_.scheduler.remove_queue(*this); }
 
@@ -47,17 +48,18 @@ Task<proto::GroupTaskResult> GroupTaskRun::run_task() {
 }
 
 Task<Status> GroupTaskRun::run_phases() {
-  if (!co_await environment_.cluster.wait_for_epoch(task_.map_epoch(), get_time() + kTaskMapTimeout)) {
+  if (!co_await environment_.cluster.wait_for_epoch(task_.map_epoch(), get_time() + timeouts::kNoProgressTimeout)) {
     co_return make_error(ErrorCode::kTimeout, "the worker's map did not reach epoch {}", task_.map_epoch());
   }
   DCFS_CO_ASSIGN_OR_RETURN(plan_, co_await plan_task(environment_.inventories, task_));
+  co_await remove_garbage_jobs(environment_.cluster, plan_);
   for (const Holder& holder : plan_.holders) {
     if (holder.summary.is_ok()) result_.add_inventoried_drive_ids(holder.drive);
   }
   remove_infeasible_jobs();
   DCFS_CO_RETURN_IF_ERROR(co_await transfer_stripes());
   DCFS_CO_RETURN_IF_ERROR(co_await resolve_incomplete_stripes());
-  co_await count_doubtful_reconstructions();
+  co_await count_unconfirmed_reconstructions();
   co_return co_await describe_destinations();
 }
 
@@ -79,16 +81,32 @@ void GroupTaskRun::add_incomplete_stripe(const StripeJob& job, Status transient_
 
 Task<Status> GroupTaskRun::transfer_stripes() {
   if (!plan_.jobs.empty()) environment_.scheduler.add_queue(*this);
+  transfers_.spawn(preempt_fetches_when_suspended());
   while (ended_job_count_ < plan_.jobs.size() && store_error_.is_ok()) co_await job_ended_.wait();
   environment_.scheduler.remove_queue(*this);
   transfers_.cancel();
   co_return store_error_;
 }
 
-TrafficClass GroupTaskRun::get_traffic_class() const { return static_cast<TrafficClass>(task_.traffic_class()); }
+Task<> GroupTaskRun::preempt_fetches_when_suspended() {
+  while (true) {
+    co_await environment_.scheduler.wait_for_suspension();
+    for (const auto& [job, fetch] : running_fetches_) fetch->preempt_reads();
+  }
+}
+
+bool GroupTaskRun::has_waiting_job() const {
+  return !preempted_jobs_.empty() || started_job_count_ < plan_.jobs.size();
+}
+
+const StripeJob& GroupTaskRun::get_next_job() const {
+  return preempted_jobs_.empty() ? plan_.jobs[started_job_count_] : *preempted_jobs_.back();
+}
+
+TrafficClass GroupTaskRun::get_traffic_class() const { return control_.traffic_class; }
 
 double GroupTaskRun::estimate_wait_seconds() const {
-  const FetchRequest request = make_fetch_request(task_, plan_, plan_.jobs[started_job_count_]);
+  const FetchRequest request = make_fetch_request(task_, plan_, get_next_job());
   const std::vector<PieceSource> sources = select_sources(request, environment_.loads);
   double total_seconds = 0;
   for (const PieceSource& source : sources) total_seconds += environment_.loads.estimate_wait_seconds(source.drive);
@@ -96,22 +114,37 @@ double GroupTaskRun::estimate_wait_seconds() const {
 }
 
 void GroupTaskRun::start_next_transfer() {
-  const StripeJob& job = plan_.jobs[started_job_count_++];
-  if (started_job_count_ == plan_.jobs.size()) environment_.scheduler.remove_queue(*this);
+  const StripeJob& job = get_next_job();
+  if (preempted_jobs_.empty()) {
+    ++started_job_count_;
+    control_.stripe_count = plan_.jobs.size();
+  } else {
+    preempted_jobs_.pop_back();
+  }
+  if (!has_waiting_job()) environment_.scheduler.remove_queue(*this);
+  const TrafficClass traffic_class = get_traffic_class();
   // A copy reserves as much as decoding does, because it may turn into that.
   const uint64_t piece_count = std::max<uint64_t>(job.layout.data_count, std::popcount(job.destinations));
-  auto reservation = std::make_unique<TransferScheduler::Reservation>(environment_.scheduler, get_traffic_class(),
+  auto reservation = std::make_unique<TransferScheduler::Reservation>(environment_.scheduler, traffic_class,
                                                                       piece_count * get_piece_charge(job.layout));
-  auto fetch =
-      std::make_unique<StripeFetch>(environment_.cluster, environment_.loads, make_fetch_request(task_, plan_, job));
-  transfers_.spawn(transfer_stripe(job, std::move(fetch), std::move(reservation)));
+  FetchRequest request = make_fetch_request(task_, plan_, job);
+  request.traffic_class = traffic_class;
+  auto fetch = std::make_unique<StripeFetch>(environment_.cluster, environment_.loads, std::move(request));
+  running_fetches_[&job] = fetch.get();
+  transfers_.spawn(transfer_stripe(job, std::move(fetch), std::move(reservation)), traffic_class);
 }
 
 Task<> GroupTaskRun::transfer_stripe(const StripeJob& job, std::unique_ptr<StripeFetch> fetch,
                                      std::unique_ptr<TransferScheduler::Reservation> reservation) {
   Result<std::vector<PieceRange>> pieces = co_await fetch->wait_for_pieces();
   if (pieces.is_ok()) reservation->record_fetch_time(fetch->get_median_read_time());
+  running_fetches_.erase(&job);
   fetch.reset();
+  if (pieces.get_code() == ErrorCode::kInterrupted) {
+    if (!has_waiting_job()) environment_.scheduler.add_queue(*this);
+    preempted_jobs_.push_back(&job);
+    co_return;
+  }
   if (pieces.is_ok()) {
     reservation->shrink_to(pieces->size() * get_piece_charge(job.layout));
     std::vector<Task<Status>> stores;
@@ -129,7 +162,7 @@ Task<> GroupTaskRun::transfer_stripe(const StripeJob& job, std::unique_ptr<Strip
   } else {
     add_incomplete_stripe(job, pieces.get_code() == ErrorCode::kUnavailable ? pieces.get_status() : Status());
   }
-  ++ended_job_count_;
+  control_.completed_stripe_count = ++ended_job_count_;
   job_ended_.notify_all();
 }
 
@@ -142,21 +175,22 @@ void GroupTaskRun::count_stored_pieces(const StripeJob& job) {
   for (const proto::GroupTask::Source& source : task_.sources()) source_slots |= 1U << source.slot();
   const uint64_t bytes = uint64_t{job.layout.piece_size} * std::popcount(lost_slots);
   if ((lost_slots & ~source_slots) == 0) {
-    doubtful_bytes_[job.stripe] = bytes;
+    unconfirmed_bytes_[job.stripe] = bytes;
   } else {
     result_.set_reconstructed_bytes(result_.reconstructed_bytes() + bytes);
   }
 }
 
 // A reachable drive usually lacks a piece because the seal aborted its write, or because it has just been deleted.
-Task<> GroupTaskRun::count_doubtful_reconstructions() {
+Task<> GroupTaskRun::count_unconfirmed_reconstructions() {
   std::vector<StripeId> stripes;
-  stripes.reserve(doubtful_bytes_.size());
-  for (const auto& [stripe, bytes] : doubtful_bytes_) stripes.push_back(stripe);
-  const std::vector<Fate> fates = co_await resolve_stripes(environment_.cluster, stripes, OpenRanges::kKeep);
+  stripes.reserve(unconfirmed_bytes_.size());
+  for (const auto& [stripe, bytes] : unconfirmed_bytes_) stripes.push_back(stripe);
+  const std::vector<StripeState> stripe_states =
+      co_await resolve_stripes(environment_.cluster, stripes, OpenRanges::kKeep);
   for (size_t index = 0; index < stripes.size(); ++index) {
-    if (fates[index] != proto::ResolveStripes::REFERENCED) continue;
-    result_.set_reconstructed_bytes(result_.reconstructed_bytes() + doubtful_bytes_[stripes[index]]);
+    if (stripe_states[index] != proto::ResolveStripes::REFERENCED) continue;
+    result_.set_reconstructed_bytes(result_.reconstructed_bytes() + unconfirmed_bytes_[stripes[index]]);
   }
 }
 
@@ -169,7 +203,7 @@ Task<Status> GroupTaskRun::store_piece(PieceWrite write) {
   const auto reply =
       co_await call_drive<proto::StoreRebuiltPiece>(environment_.cluster, write.drive, std::move(request),
                                                     {write.piece.data}, {kBackgroundTimeout, get_traffic_class()});
-  co_return reply.get_status().add_context(fmt::format("storing on drive {}", write.drive));
+  co_return reply.get_status().add_context("storing on " + describe_drive(environment_.cluster.get_map(), write.drive));
 }
 
 // Most are aborted writes, or stripes that are being deleted. Closing their ranges rules out a later commit.
@@ -177,11 +211,12 @@ Task<Status> GroupTaskRun::resolve_incomplete_stripes() {
   std::vector<StripeId> stripes;
   stripes.reserve(incomplete_stripes_.size());
   for (const IncompleteStripe& incomplete : incomplete_stripes_) stripes.push_back(incomplete.stripe);
-  const std::vector<Fate> fates = co_await resolve_stripes(environment_.cluster, stripes, OpenRanges::kClose);
+  const std::vector<StripeState> stripe_states =
+      co_await resolve_stripes(environment_.cluster, stripes, OpenRanges::kClose);
   for (size_t index = 0; index < stripes.size(); ++index) {
-    if (fates[index] == proto::ResolveStripes::GARBAGE) continue;
+    if (stripe_states[index] == proto::ResolveStripes::GARBAGE) continue;
     DCFS_CO_RETURN_IF_ERROR(incomplete_stripes_[index].transient_error);
-    if (fates[index] != proto::ResolveStripes::REFERENCED) {
+    if (stripe_states[index] != proto::ResolveStripes::REFERENCED) {
       co_return make_error(ErrorCode::kUnavailable, "shard {} did not resolve the incomplete stripe {}",
                            get_owner_shard(stripes[index]), stripes[index]);
     }
@@ -198,7 +233,8 @@ Task<Status> GroupTaskRun::describe_destinations() {
                                  make_inventory_query(task_, holder, proto::InventorySlots::FINAL)));
     // After a restart the drive may be an older copy, without the pieces that were listed or stored.
     if (inventory.incarnation() != holder.summary->incarnation()) {
-      co_return make_error(ErrorCode::kUnavailable, "the server of drive {} restarted", holder.drive);
+      co_return make_error(ErrorCode::kUnavailable, "{} has restarted",
+                           describe_drive(environment_.cluster.get_map(), holder.drive));
     }
     *result_.add_usage() = inventory.usage();
     result_.add_destination_incarnations(inventory.incarnation());

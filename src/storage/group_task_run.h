@@ -1,12 +1,14 @@
 #pragma once
 
+#include <atomic>
+
 #include "storage/piece_writer.h"
 #include "storage/task_plan.h"
 #include "storage/transfer_scheduler.h"
 
 namespace dcfs::storage {
 
-// What the tasks of one server share.
+// What the tasks of one thread share.
 struct TaskEnvironment {
   ClusterClient& cluster;
   DriveSet& drives;
@@ -16,11 +18,18 @@ struct TaskEnvironment {
   TransferScheduler& scheduler;
 };
 
+// What a run shares with the list of tasks, which may belong to another thread.
+struct TaskControl {
+  std::atomic<TrafficClass> traffic_class = TrafficClass::kGentleRebuild;  // Overrides that of the task.
+  std::atomic<uint64_t> stripe_count = 0;                                  // 0 until the first transfer has started.
+  std::atomic<uint64_t> completed_stripe_count = 0;
+};
+
 // One execution of a GroupTask, from the seal to the result.
 class GroupTaskRun : private TransferScheduler::Queue {
  public:
-  // `task` must outlive the run. Its traffic class may change meanwhile.
-  GroupTaskRun(const TaskEnvironment& environment, const proto::GroupTask& task);
+  // `task` and `control` must outlive the run.
+  GroupTaskRun(const TaskEnvironment& environment, const proto::GroupTask& task, TaskControl& control);
   ~GroupTaskRun() override;
 
   Task<proto::GroupTaskResult> run_task();
@@ -41,21 +50,28 @@ class GroupTaskRun : private TransferScheduler::Queue {
   void remove_infeasible_jobs();
   void add_incomplete_stripe(const StripeJob& job, Status transient_error);
   Task<Status> transfer_stripes();
+  Task<> preempt_fetches_when_suspended();
+  bool has_waiting_job() const;
+  const StripeJob& get_next_job() const;
   Task<> transfer_stripe(const StripeJob& job, std::unique_ptr<StripeFetch> fetch,
                          std::unique_ptr<TransferScheduler::Reservation> reservation);
   void count_stored_pieces(const StripeJob& job);
-  Task<> count_doubtful_reconstructions();
+  Task<> count_unconfirmed_reconstructions();
   Task<Status> store_piece(PieceWrite write);
   Task<Status> resolve_incomplete_stripes();
   Task<Status> describe_destinations();
 
   const TaskEnvironment& environment_;
   const proto::GroupTask& task_;
+  TaskControl& control_;
   TaskPlan plan_;
   size_t started_job_count_ = 0;
   size_t ended_job_count_ = 0;
+  std::vector<const StripeJob*> preempted_jobs_;  // They start again before the others.
+  std::map<const StripeJob*, StripeFetch*> running_fetches_;
   std::vector<IncompleteStripe> incomplete_stripes_;
-  std::map<StripeId, uint64_t> doubtful_bytes_;  // Reconstructed for slots whose drives are reachable.
+  // Reconstructed for slots whose drives are reachable. They count once the shard confirms a reference to the stripe.
+  std::map<StripeId, uint64_t> unconfirmed_bytes_;
   Status store_error_;
   proto::GroupTaskResult result_;
   Condition job_ended_;

@@ -3,14 +3,13 @@
 #include <functional>
 
 #include "common/log.h"
+#include "common/timeouts.h"
 
 namespace dcfs::storage {
 namespace {
 
 constexpr Duration kSuspensionTerm = 5s;
-constexpr Duration kMapWaitTimeout = 10s;
 constexpr Duration kReportTimeout = 3s;
-constexpr Duration kReportRetryDelay = 200ms;
 constexpr int kMaxResultsPerReport = 1024;
 
 // Far more tasks run than transfer at a time, so that seals and inventories stay ahead of the data. A more urgent
@@ -46,17 +45,26 @@ Status validate_task(const proto::GroupTask& task) {
 
 }  // namespace
 
-GroupTaskWorker::GroupTaskWorker(ClusterClient& cluster, DriveSet& drives, PieceWriter& writer,
-                                 SourceLoadTracker& loads, size_t drive_count)
-    : cluster_(cluster),
-      inventories_(cluster),
-      scheduler_(drive_count),
-      environment_{cluster, drives, writer, loads, inventories_, scheduler_},
-      service_(cluster.get_endpoint()) {
+GroupTaskWorker::GroupTaskWorker(ClusterClient& cluster, DriveThreads& threads)
+    : cluster_(cluster), threads_(threads), service_(cluster.get_endpoint()) {
   service_.add_method<proto::StartGroupTasks>(Role::kServer,
                                               std::bind_front(&GroupTaskWorker::start_group_tasks, this));
   scope_.spawn(remove_ended_tasks());
   scope_.spawn(report_results());
+}
+
+std::vector<proto::TaskProgress> GroupTaskWorker::list_started_tasks() const {
+  std::vector<proto::TaskProgress> tasks;
+  for (const GroupId group : running_groups_) {
+    const Entry& entry = entries_.at(group);
+    if (entry.control->stripe_count == 0) continue;
+    proto::TaskProgress& progress = tasks.emplace_back();
+    progress.set_group_id(group);
+    progress.set_task_id(entry.task.task_id());
+    progress.set_stripe_count(entry.control->stripe_count);
+    progress.set_completed_stripe_count(entry.control->completed_stripe_count);
+  }
+  return tasks;
 }
 
 GroupTaskWorker::QueueKey GroupTaskWorker::get_queue_key(const Entry& entry) {
@@ -69,7 +77,10 @@ Task<Result<proto::StartGroupTasks::Response>> GroupTaskWorker::start_group_task
     DCFS_CO_RETURN_IF_ERROR(validate_task(task).add_context(fmt::format("task for group {}", task.group_id())));
   }
   for (const proto::GroupTask& task : request.tasks()) add_task(task);
-  scheduler_.suspend_gentle_transfers(get_time() + (request.suspend_gentle_tasks() ? kSuspensionTerm : 0s));
+  const TimePoint deadline = request.suspend_gentle_tasks() ? get_time() + kSuspensionTerm : TimePoint::min();
+  for (ThreadBound<DriveThread>& member : threads_.members) {
+    member.send([deadline](DriveThread& thread) { thread.scheduler.suspend_gentle_transfers(deadline); });
+  }
   start_queued_tasks();
   co_return proto::StartGroupTasks::Response();
 }
@@ -83,6 +94,7 @@ void GroupTaskWorker::add_task(const proto::GroupTask& task) {
     if (entry.task.group_version() == task.group_version() && entry.task.task_id() == task.task_id()) {
       const bool is_queued = queue_.erase(get_queue_key(entry)) > 0;
       entry.task.set_traffic_class(task.traffic_class());
+      entry.control->traffic_class = static_cast<TrafficClass>(task.traffic_class());
       if (is_queued) queue_.insert(get_queue_key(entry));
       // The leader that acknowledged the result may have been replaced before it acted on it.
       if (entry.result) unreported_groups_.insert(group);
@@ -93,6 +105,7 @@ void GroupTaskWorker::add_task(const proto::GroupTask& task) {
   }
   Entry& entry = entries_[group];
   entry.task = task;
+  entry.control->traffic_class = static_cast<TrafficClass>(task.traffic_class());
   entry.sequence = next_sequence_++;
   queue_.insert(get_queue_key(entry));
   task_added_.notify_all();
@@ -117,8 +130,12 @@ void GroupTaskWorker::start_queued_tasks() {
 }
 
 Task<> GroupTaskWorker::run_task(Entry& entry) {
-  GroupTaskRun run(environment_, entry.task);
-  entry.result = co_await run.run_task();
+  ThreadBound<DriveThread>& owner = threads_.find_owner(cluster_.get_map(), entry.task.destinations(0).drive_id());
+  entry.result = co_await owner.call(
+      [task = entry.task, control = entry.control](DriveThread& thread) -> Task<proto::GroupTaskResult> {
+        GroupTaskRun run(thread.task_environment, task, *control);
+        co_return co_await run.run_task();
+      });
   const GroupId group = entry.task.group_id();
   if (!entry.result->failure().empty())
     DCFS_LOG_INFO("the task for group {} failed: {}", group, entry.result->failure());
@@ -135,7 +152,7 @@ Task<> GroupTaskWorker::remove_ended_tasks() {
     if (entries_.empty()) {
       co_await task_added_.wait();
     } else {
-      co_await cluster_.wait_for_epoch(scanned_epoch + 1, get_time() + kMapWaitTimeout);
+      co_await cluster_.wait_for_epoch(scanned_epoch + 1, get_time() + timeouts::kLongCallTimeout);
     }
     map.get_groups().visit_changes(scanned_epoch, [&](const proto::GroupRecord& group) {
       const auto position = entries_.find(group.id());
@@ -161,7 +178,7 @@ Task<> GroupTaskWorker::report_results() {
       const auto position = entries_.find(result.group_id());
       if (position != entries_.end() && position->second.result) unreported_groups_.insert(result.group_id());
     }
-    co_await sleep_for(kReportRetryDelay);
+    co_await sleep_for(timeouts::kRetryDelay);
   }
 }
 

@@ -3,23 +3,26 @@
 #include <map>
 #include <set>
 
-#include "storage/group_task_run.h"
+#include "storage/drive_thread.h"
 
 namespace dcfs::storage {
 
 // Serves StartGroupTasks: queues the tasks, runs them in order of urgency, and reports their results. A task is kept
-// until the map shows a later version of its group, and is cancelled then if it still runs.
+// until the map shows a later version of its group, and is cancelled then if it still runs. It runs on the thread
+// of its first destination.
 class GroupTaskWorker {
  public:
-  // The memory for pieces in transit follows `drive_count`.
-  GroupTaskWorker(ClusterClient& cluster, DriveSet& drives, PieceWriter& writer, SourceLoadTracker& loads,
-                  size_t drive_count);
+  GroupTaskWorker(ClusterClient& cluster, DriveThreads& threads);
+
+  // Returns the running tasks that have started to transfer stripes.
+  std::vector<proto::TaskProgress> list_started_tasks() const;
 
  private:
   struct Entry {
     proto::GroupTask task;
     uint64_t sequence = 0;
     std::optional<proto::GroupTaskResult> result;
+    std::shared_ptr<TaskControl> control = std::make_shared<TaskControl>();
     TaskScope scope;
   };
 
@@ -38,9 +41,7 @@ class GroupTaskWorker {
   Task<> report_results();
 
   ClusterClient& cluster_;
-  InventoryClient inventories_;
-  TransferScheduler scheduler_;
-  const TaskEnvironment environment_;
+  DriveThreads& threads_;
   uint64_t next_sequence_ = 0;
   std::set<QueueKey> queue_;
   std::set<GroupId> running_groups_;

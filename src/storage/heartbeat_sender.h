@@ -1,37 +1,44 @@
 #pragma once
 
-#include "storage/drive_set.h"
+#include <set>
+#include <string>
+
+#include "storage/drive_thread.h"
+#include "storage/slot_reporter.h"
 
 namespace dcfs::storage {
 
-// Reports the drives and their changed slots to the manager, and passes its replies on to the drive set.
+class GroupTaskWorker;
+
+// Tells the manager that the server is alive and how its drives and tasks are, and passes the replies on to the drive
+// sets and the slot reporter.
 class HeartbeatSender {
  public:
-  HeartbeatSender(ClusterClient& cluster, const StorageOptions& options, DriveSet& drives);
+  // A notification of `drive_state_change` sends the next heartbeat early.
+  HeartbeatSender(ClusterClient& cluster, const StorageOptions& options, DriveThreads& threads,
+                  Condition& drive_state_change, const GroupTaskWorker& worker);
 
  private:
   Task<> send_heartbeats();
-  // Returns true if the manager replied and is still waiting for slots, so that the next one is due at once.
-  Task<bool> send_heartbeat();
-  Task<> decay_client_reads();
-
-  proto::Heartbeat::Request build_request(bool has_slots);
-  Duration get_down_timeout() const;
-  bool is_cluster_large() const;
+  // Logs each distinct cause once per outage.
+  Task<> log_failure(Status failure);
+  // Also renews `working_drives_`.
+  Task<proto::Heartbeat::Request> build_request();
   void apply_response(const proto::Heartbeat::Response& response);
-  void mark_slots_of_changed_groups();
-  void mark_reported_slots_changed(const proto::Heartbeat::Request& request);
-  bool has_changed_slots() const;
+  std::vector<SlotReporter::Drive> list_working_drives();
 
   ClusterClient& cluster_;
   const StorageOptions& options_;
-  DriveSet& drives_;
+  DriveThreads& threads_;
+  Condition& drive_state_change_;
+  const GroupTaskWorker& worker_;
   uint64_t last_sequence_ = 0;
   uint64_t report_id_ = 0;
-  uint64_t completed_report_id_ = 0;
   uint32_t unanswered_count_ = 0;
-  uint64_t scanned_epoch_ = 0;
-  TimePoint report_pause_end_ = TimePoint::min();
+  std::set<std::string> logged_failures_;
+  // By format id, as of the last heartbeat.
+  std::map<uint64_t, std::shared_ptr<SlotUsageTable>> working_drives_;
+  SlotReporter slot_reporter_;
   TaskScope scope_;
 };
 

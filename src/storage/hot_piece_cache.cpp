@@ -1,5 +1,7 @@
 #include "storage/hot_piece_cache.h"
 
+#include "storage/drive_directory.h"
+
 namespace dcfs::storage {
 namespace {
 
@@ -16,10 +18,15 @@ Task<> load_piece(std::shared_ptr<LocalDrive> drive, PieceKey key, uint32_t size
 
 }  // namespace
 
+HotPieceCache::HotPieceCache(double share)
+    : max_cached_bytes_(scale_limit(kMaxCachedBytes, share)), max_entry_count_(scale_limit(kMaxEntryCount, share)) {
+  tasks_.spawn(expire_entries());
+}
+
 std::optional<HotPieceCache::Piece> HotPieceCache::record_read(DriveId drive_id, std::shared_ptr<LocalDrive> drive,
                                                                PieceKey piece_key, uint32_t piece_size,
                                                                uint32_t length) {
-  while (cached_bytes_ > kMaxCachedBytes || entries_.size() >= kMaxEntryCount) erase_oldest_entry();
+  while (cached_bytes_ > max_cached_bytes_ || entries_.size() >= max_entry_count_) erase_oldest_entry();
   const auto [position, is_new] = entries_.try_emplace({drive_id, piece_key});
   if (is_new) {
     expiries_.emplace_back(get_time() + kEntryLifetime, position->first);
@@ -48,11 +55,11 @@ void HotPieceCache::erase_oldest_entry() {
   expiries_.pop_front();
 }
 
-Task<Result<StoredRange>> read_hot_piece(HotPieceCache::Piece hot_piece, uint32_t offset, uint32_t length) {
+Task<Result<StoredBlocks>> read_hot_piece(HotPieceCache::Piece hot_piece, uint32_t offset, uint32_t length) {
   DCFS_CO_ASSIGN_OR_RETURN(const StoredRange piece, co_await hot_piece.wait());
   const size_t stride = piece.checksums.size() / (piece.data.size() / kBlockSize);
-  co_return StoredRange{piece.data.slice(offset, length),
-                        piece.checksums.substr(offset / kBlockSize * stride, length / kBlockSize * stride)};
+  co_return StoredBlocks{{piece.data.slice(offset, length)},
+                         piece.checksums.substr(offset / kBlockSize * stride, length / kBlockSize * stride)};
 }
 
 }  // namespace dcfs::storage

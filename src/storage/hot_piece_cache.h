@@ -17,7 +17,8 @@ class HotPieceCache {
  public:
   using Piece = Future<Result<StoredRange>>;
 
-  HotPieceCache() { tasks_.spawn(expire_entries()); }
+  // `share` is its fraction of the server's cache.
+  explicit HotPieceCache(double share);
 
   // Counts a read-ahead request for `length` bytes of a piece that `drive` has. Returns the whole piece if more than
   // its size was requested recently, and otherwise nothing.
@@ -36,6 +37,8 @@ class HotPieceCache {
   Task<> expire_entries();
   void erase_oldest_entry();
 
+  const uint64_t max_cached_bytes_;
+  const size_t max_entry_count_;
   std::map<Key, Entry> entries_;
   std::deque<std::pair<TimePoint, Key>> expiries_;  // One for each entry, in ascending order.
   uint64_t cached_bytes_ = 0;
@@ -44,6 +47,6 @@ class HotPieceCache {
 };
 
 // Returns a block-aligned range of `hot_piece`, once that is loaded.
-Task<Result<StoredRange>> read_hot_piece(HotPieceCache::Piece hot_piece, uint32_t offset, uint32_t length);
+Task<Result<StoredBlocks>> read_hot_piece(HotPieceCache::Piece hot_piece, uint32_t offset, uint32_t length);
 
 }  // namespace dcfs::storage

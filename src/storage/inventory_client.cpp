@@ -1,6 +1,6 @@
 #include "storage/inventory_client.h"
 
-#include "storage/drive_call.h"
+#include "cluster/drive_call.h"
 
 namespace dcfs::storage {
 namespace {
@@ -23,13 +23,14 @@ Result<Inventory> validate_inventory(Inventory inventory) {
 Task<Result<Inventory>> InventoryClient::query_inventory(InventoryQuery query) {
   const DriveId drive = query.drive_id();
   const proto::ServerRecord* server = cluster_.get_map().find_server_of_drive(drive);
-  if (server == nullptr) co_return make_error(ErrorCode::kUnavailable, "drive {} is not in the map", drive);
+  if (server == nullptr) co_return make_error(ErrorCode::kUnavailable, "drive id {} is not in the map", drive);
   const auto [queue, is_new] = queues_.try_emplace(server->id());
   if (is_new) scope_.spawn(send_queries(server->id()));
   const Future<Result<Inventory>> future;
   queue->second.push_back({std::move(query), future});
   Result<Inventory> inventory = co_await future.wait();
-  if (!inventory.is_ok()) co_return inventory.get_status().add_context(fmt::format("inventory of drive {}", drive));
+  if (!inventory.is_ok())
+    co_return inventory.get_status().add_context("inventory of " + describe_drive(cluster_.get_map(), drive));
   co_return inventory;
 }
 
@@ -47,8 +48,10 @@ Task<> InventoryClient::send_queries(ServerId server) {
 Task<> InventoryClient::send_batch(std::vector<PendingQuery> batch) {
   proto::InventorySlots::Request request;
   for (const PendingQuery& pending : batch) *request.add_queries() = pending.query;
-  auto reply = co_await call_drive<proto::InventorySlots>(cluster_, batch.front().query.drive_id(), std::move(request),
-                                                          {}, {.timeout = kInventoryTimeout});
+  auto reply = co_await cluster_.call_on_primary([request = std::move(request)](ClusterClient& primary) {
+    return call_drive<proto::InventorySlots>(primary, request.queries(0).drive_id(), request, {},
+                                             {.timeout = kInventoryTimeout});
+  });
   if (reply.is_ok() && reply->response.inventories_size() != std::ssize(batch)) {
     reply = make_error(ErrorCode::kInvalidArgument, "{} inventories answer {} queries",
                        reply->response.inventories_size(), batch.size());

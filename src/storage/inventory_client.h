@@ -7,12 +7,13 @@
 
 namespace dcfs::storage {
 
-// Sends the inventory queries of all tasks, in batches, with one call at a time to each server.
+// Sends the inventory queries of one thread's tasks, in batches, with one call at a time to each server.
 class InventoryClient {
  public:
   explicit InventoryClient(ClusterClient& cluster) : cluster_(cluster) {}
 
   Task<Result<Inventory>> query_inventory(InventoryQuery query);
+  const ClusterMap& get_map() const { return cluster_.get_map(); }
 
  private:
   struct PendingQuery {

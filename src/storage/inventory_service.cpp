@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "storage/map_queries.h"
+#include "storage/drive_thread.h"
 
 namespace dcfs::storage {
 namespace {
@@ -32,10 +32,46 @@ void forget_missing_pieces(LocalDrive& drive, SlotKey slot) {
   }
 }
 
+Status check_assignment(const ClusterMap& map, const InventoryQuery& query) {
+  const uint64_t version = get_group_version(map, query.group_id());
+  if (version == query.group_version() && is_assigned(map, get_location(query))) return {};
+  return make_error(ErrorCode::kStaleVersion,
+                    "slot {} of group {} is not on the drive at version {}; the map has version {}", query.slot(),
+                    query.group_id(), query.group_version(), version);
+}
+
+Task<Result<Inventory>> take_inventory(DriveThread& thread, const InventoryQuery& query, size_t page_size) {
+  const ClusterMap& map = thread.cluster.get_map();
+  // Once this thread's map shows the assignment, no further cleanup of the slot starts while the task lasts.
+  co_await thread.drives.wait_for_current_map(get_time() + kMapLagTimeout, [&] {
+    return get_group_version(map, query.group_id()) > query.group_version() || check_assignment(map, query).is_ok();
+  });
+  DCFS_CO_ASSIGN_OR_RETURN(const auto drive, thread.drives.find_writable_drive(query.drive_id()));
+  DCFS_CO_RETURN_IF_ERROR(check_assignment(map, query));
+  const SlotKey slot = get_location(query).slot;
+  DCFS_CO_RETURN_IF_ERROR(co_await drive->get_store().seal_group(slot.group, query.group_version()));
+  co_await drive->wait_for_slot(slot);
+  DCFS_CO_RETURN_IF_ERROR(drive->get_store().get_failure());
+  DCFS_CO_RETURN_IF_ERROR(check_assignment(map, query));
+
+  Inventory inventory;
+  if (query.kind() == proto::InventorySlots::PIECES)
+    add_page(*drive, slot, query.first_stripe_id(), page_size, inventory);
+  if (query.kind() == proto::InventorySlots::FINAL) forget_missing_pieces(*drive, slot);
+  // A new member may have pieces from an earlier assignment, and has missed the deletions since.
+  if (query.kind() == proto::InventorySlots::FINAL && !is_member(map, get_location(query))) {
+    thread.garbage_collector.schedule_slot(get_location(query));
+  }
+  inventory.set_incarnation(thread.drives.get_incarnation());
+  *inventory.mutable_usage() = drive->get_usage().get_usage(slot);
+  for (const uint64_t digest : drive->get_usage().get_digests(slot)) inventory.add_digests(digest);
+  co_return inventory;
+}
+
 }  // namespace
 
-InventoryService::InventoryService(ClusterClient& cluster, DriveSet& drives, GarbageCollector& garbage_collector)
-    : cluster_(cluster), drives_(drives), garbage_collector_(garbage_collector), service_(cluster.get_endpoint()) {
+InventoryService::InventoryService(ClusterClient& cluster, DriveThreads& threads)
+    : cluster_(cluster), threads_(threads), service_(cluster.get_endpoint()) {
   service_.add_method<proto::InventorySlots>(Role::kServer, std::bind_front(&InventoryService::inventory_slots, this));
 }
 
@@ -50,7 +86,10 @@ Task<Result<proto::InventorySlots::Response>> InventoryService::inventory_slots(
   const size_t page_size = kMaxPiecesPerResponse / std::max<size_t>(listing_count, 1);
   // The queries run concurrently, so that the seals of one drive share a sync.
   std::vector<Task<Result<Inventory>>> tasks;
-  for (const InventoryQuery& query : request.queries()) tasks.push_back(take_inventory(query, page_size));
+  for (const InventoryQuery& query : request.queries()) {
+    const auto take = [query, page_size](DriveThread& thread) { return take_inventory(thread, query, page_size); };
+    tasks.push_back(threads_.find_owner(cluster_.get_map(), query.drive_id()).call(take));
+  }
   proto::InventorySlots::Response response;
   for (Result<Inventory>& inventory : co_await when_all(std::move(tasks))) {
     if (inventory.is_ok()) {
@@ -60,43 +99,6 @@ Task<Result<proto::InventorySlots::Response>> InventoryService::inventory_slots(
     }
   }
   co_return response;
-}
-
-Task<Result<Inventory>> InventoryService::take_inventory(const InventoryQuery& query, size_t page_size) {
-  // Once this server's map shows the assignment, no further cleanup of the slot starts while the task lasts.
-  co_await drives_.wait_for_current_map(get_time() + kMapLagTimeout, [&] {
-    return get_group_version(cluster_.get_map(), query.group_id()) > query.group_version() ||
-           check_assignment(query).is_ok();
-  });
-  DCFS_CO_ASSIGN_OR_RETURN(const auto drive, drives_.find_writable_drive(query.drive_id()));
-  DCFS_CO_RETURN_IF_ERROR(check_assignment(query));
-  const SlotKey slot = get_location(query).slot;
-  DCFS_CO_RETURN_IF_ERROR(co_await drive->get_store().seal_group(slot.group, query.group_version()));
-  co_await drive->wait_for_slot(slot);
-  DCFS_CO_RETURN_IF_ERROR(drive->get_store().get_failure());
-  DCFS_CO_RETURN_IF_ERROR(check_assignment(query));
-
-  Inventory inventory;
-  if (query.kind() == proto::InventorySlots::PIECES)
-    add_page(*drive, slot, query.first_stripe_id(), page_size, inventory);
-  if (query.kind() == proto::InventorySlots::FINAL) forget_missing_pieces(*drive, slot);
-  // A new member may have pieces from an earlier assignment, and has missed the deletions since.
-  if (query.kind() == proto::InventorySlots::FINAL && !is_member(cluster_.get_map(), get_location(query))) {
-    garbage_collector_.schedule_slot(get_location(query));
-  }
-  inventory.set_incarnation(drives_.get_incarnation());
-  *inventory.mutable_usage() = drive->get_usage().get_usage(slot);
-  for (const uint64_t digest : drive->get_usage().get_digests(slot)) inventory.add_digests(digest);
-  co_return inventory;
-}
-
-Status InventoryService::check_assignment(const InventoryQuery& query) const {
-  const ClusterMap& map = cluster_.get_map();
-  const uint64_t version = get_group_version(map, query.group_id());
-  if (version == query.group_version() && is_assigned(map, get_location(query))) return {};
-  return make_error(ErrorCode::kStaleVersion,
-                    "slot {} of group {} is not on drive {} at version {}; the map has version {}", query.slot(),
-                    query.group_id(), query.drive_id(), query.group_version(), version);
 }
 
 }  // namespace dcfs::storage

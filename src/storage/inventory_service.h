@@ -1,30 +1,28 @@
 #pragma once
 
+#include "cluster/cluster_client.h"
 #include "proto/storage.pb.h"
-#include "storage/drive_set.h"
-#include "storage/garbage_collector.h"
 
 namespace dcfs::storage {
+
+struct DriveThreads;
 
 using InventoryQuery = proto::InventorySlots::Query;
 using Inventory = proto::InventorySlots::Inventory;
 
 inline constexpr int kMaxInventoryQueryCount = 256;
 
-// Serves InventorySlots.
+// Serves InventorySlots. Each query runs on the thread of its drive.
 class InventoryService {
  public:
-  InventoryService(ClusterClient& cluster, DriveSet& drives, GarbageCollector& garbage_collector);
+  InventoryService(ClusterClient& cluster, DriveThreads& threads);
 
  private:
   Task<Result<proto::InventorySlots::Response>> inventory_slots(proto::InventorySlots::Request request,
                                                                 CallContext& context);
-  Task<Result<Inventory>> take_inventory(const InventoryQuery& query, size_t page_size);
-  Status check_assignment(const InventoryQuery& query) const;
 
   ClusterClient& cluster_;
-  DriveSet& drives_;
-  GarbageCollector& garbage_collector_;
+  DriveThreads& threads_;
   RpcService service_;
 };
 

@@ -4,10 +4,42 @@
 
 namespace dcfs::storage {
 
+// Reserves pieces from its admission until its destruction, which brings their usage up to date.
+class LocalDrive::Mutation {
+ public:
+  Mutation(LocalDrive& drive, const std::vector<PieceKey>& keys) : drive_(drive) {
+    ++drive_.mutation_count_;
+    for (const PieceKey& key : keys) {
+      drive_.mutation_numbers_.emplace(key, drive_.mutation_count_);
+      old_layouts_.emplace_back(key, drive_.store_->find_piece(key));
+    }
+  }
+  Mutation(const Mutation&) = delete;
+  Mutation& operator=(const Mutation&) = delete;
+
+  ~Mutation() {
+    for (const auto& [key, old_layout] : old_layouts_) {
+      if (const auto layout = drive_.store_->find_piece(key); is_committed_ || layout != old_layout) {
+        drive_.usage_->replace_piece(key, old_layout, layout);
+      }
+      if (is_committed_) drive_.usage_->set_damaged(key, false);
+      drive_.mutation_numbers_.erase(key);
+    }
+    drive_.mutation_ended_.notify_all();
+  }
+
+  void mark_committed() { is_committed_ = true; }
+
+ private:
+  LocalDrive& drive_;
+  std::vector<std::pair<PieceKey, std::optional<StripeLayout>>> old_layouts_;
+  bool is_committed_ = false;
+};
+
 LocalDrive::LocalDrive(std::unique_ptr<BlockDevice> device, std::unique_ptr<PieceStore> store)
     : device_(std::move(device)), store_(std::move(store)) {
   for (const SlotKey slot : store_->list_slots()) {
-    for (const PieceEntry& piece : store_->list_pieces(slot)) usage_.add_piece({slot, piece.stripe}, piece.layout);
+    for (const PieceEntry& piece : store_->list_pieces(slot)) usage_->add_piece({slot, piece.stripe}, piece.layout);
   }
 }
 
@@ -24,45 +56,32 @@ Task<> LocalDrive::wait_for_slot(SlotKey slot) {
   while (has_earlier_mutation()) co_await mutation_ended_.wait();
 }
 
-Task<Status> LocalDrive::write_piece(PieceKey key, StripeLayout layout, StoredRange piece, TrafficClass traffic_class) {
+Task<Status> LocalDrive::write_piece(PieceKey key, StripeLayout layout, StoredRange piece, IoOrigin origin) {
   DCFS_CHECK(!mutation_numbers_.contains(key));
-  co_return co_await run_mutation({key}, store_->write_piece(key, layout, std::move(piece), traffic_class));
+  auto mutation = std::make_unique<Mutation>(*this, std::vector{key});
+  DCFS_CO_RETURN_IF_ERROR(co_await store_->stage_piece(key, layout, std::move(piece), origin));
+  co_return co_await commit_mutation(std::move(mutation), store_->wait_for_commit());
 }
 
 Task<Status> LocalDrive::delete_pieces(std::vector<PieceKey> keys) {
   std::ranges::sort(keys);
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   std::erase_if(keys, [&](const PieceKey& key) {
-    return mutation_numbers_.contains(key) || (!store_->find_piece(key) && !usage_.is_damaged(key));
+    return mutation_numbers_.contains(key) || (!store_->find_piece(key) && !usage_->is_damaged(key));
   });
   if (keys.empty()) co_return Status();
-  co_return co_await run_mutation(keys, store_->delete_pieces(keys));
+  co_return co_await commit_mutation(std::make_unique<Mutation>(*this, keys), store_->delete_pieces(keys));
 }
 
-Task<Status> LocalDrive::run_mutation(std::vector<PieceKey> keys, Task<Status> operation) {
-  ++mutation_count_;
-  for (const PieceKey& key : keys) mutation_numbers_.emplace(key, mutation_count_);
+Task<Status> LocalDrive::commit_mutation(std::unique_ptr<Mutation> mutation, Task<Status> operation) {
   const Future<Status> outcome;
-  scope_.spawn(complete_mutation(std::move(keys), std::move(operation), outcome));
-  co_return co_await outcome.wait();
-}
-
-Task<> LocalDrive::complete_mutation(std::vector<PieceKey> keys, Task<Status> operation, Future<Status> outcome) {
-  std::vector<std::optional<StripeLayout>> old_layouts;
-  old_layouts.reserve(keys.size());
-  for (const PieceKey& key : keys) old_layouts.push_back(store_->find_piece(key));
-
-  Status status = co_await operation;
-
-  for (size_t index = 0; index < keys.size(); ++index) {
-    const PieceKey& key = keys[index];
-    if (const auto layout = store_->find_piece(key)) usage_.add_piece(key, *layout);
-    if (old_layouts[index]) usage_.remove_piece(key, *old_layouts[index]);
-    if (status.is_ok()) usage_.set_damaged(key, false);
-    mutation_numbers_.erase(key);
-  }
-  mutation_ended_.notify_all();
-  outcome.set(std::move(status));
+  scope_.spawn([mutation = std::move(mutation), operation = std::move(operation), outcome]() mutable -> Task<> {
+    Status status = co_await operation;
+    if (status.is_ok()) mutation->mark_committed();
+    mutation.reset();
+    outcome.set(std::move(status));
+  });
+  return outcome.wait();
 }
 
 }  // namespace dcfs::storage

@@ -10,7 +10,8 @@
 namespace dcfs::storage {
 
 // An open drive of this server. All mutations of its pieces pass through here, which keeps the usage exact: a piece
-// has at most one mutation at a time, and a mutation runs to its end even if its caller is cancelled.
+// has at most one mutation at a time, and one that has reached the journal runs to its end even if its caller is
+// cancelled. Before that, a cancelled write leaves the drive's queue.
 //
 // A mutation is admitted before its coroutine first suspends, so no other code runs between a caller's check and it.
 class LocalDrive {
@@ -19,7 +20,9 @@ class LocalDrive {
 
   // Do not write or delete pieces through it.
   PieceStore& get_store() { return *store_; }
-  SlotUsageTable& get_usage() { return usage_; }
+  SlotUsageTable& get_usage() { return *usage_; }
+  // For another thread, which must not own the drive itself.
+  const std::shared_ptr<SlotUsageTable>& share_usage() const { return usage_; }
 
   bool has_mutation(const PieceKey& key) const { return mutation_numbers_.contains(key); }
   // Returns when `key` has no mutation.
@@ -28,18 +31,19 @@ class LocalDrive {
   Task<> wait_for_slot(SlotKey slot);
 
   // Stores or replaces a piece, which is then no longer damaged. `key` must have no mutation.
-  Task<Status> write_piece(PieceKey key, StripeLayout layout, StoredRange piece, TrafficClass traffic_class);
+  Task<Status> write_piece(PieceKey key, StripeLayout layout, StoredRange piece, IoOrigin origin);
   // Deletes the pieces and forgets their damage. Skips those that have a mutation.
   Task<Status> delete_pieces(std::vector<PieceKey> keys);
 
  private:
-  // Runs `operation`, which affects only `keys`, and then brings their usage up to date.
-  Task<Status> run_mutation(std::vector<PieceKey> keys, Task<Status> operation);
-  Task<> complete_mutation(std::vector<PieceKey> keys, Task<Status> operation, Future<Status> outcome);
+  class Mutation;
+
+  // Runs `operation` to its end even if the caller is cancelled, and then ends `mutation`.
+  Task<Status> commit_mutation(std::unique_ptr<Mutation> mutation, Task<Status> operation);
 
   std::unique_ptr<BlockDevice> device_;
   std::unique_ptr<PieceStore> store_;
-  SlotUsageTable usage_;
+  const std::shared_ptr<SlotUsageTable> usage_ = std::make_shared<SlotUsageTable>();
   std::map<PieceKey, uint64_t> mutation_numbers_;  // Of the running mutations.
   uint64_t mutation_count_ = 0;
   Condition mutation_ended_;

@@ -9,6 +9,8 @@ namespace dcfs::storage {
 
 // How long a request waits for this server's map to catch up with the caller's.
 inline constexpr Duration kMapLagTimeout = 2s;
+// Background requests may queue behind client traffic for a long time. The map detects a dead server much sooner.
+inline constexpr Duration kBackgroundTimeout = 60s;
 
 // One slot of a group on one drive.
 struct DriveSlot {

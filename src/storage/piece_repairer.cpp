@@ -12,7 +12,7 @@ namespace {
 constexpr uint64_t kConcurrentRepairCount = 4;
 constexpr size_t kMaxQueuedRepairCount = 16384;
 
-Task<Fate> resolve_stripe(ClusterClient& cluster, StripeId stripe) {
+Task<StripeState> resolve_stripe(ClusterClient& cluster, StripeId stripe) {
   co_return (co_await resolve_stripes(cluster, {stripe}, OpenRanges::kKeep)).front();
 }
 
@@ -25,12 +25,12 @@ Task<Status> read_and_verify(PieceStore& store, PieceKey key, StripeLayout layou
 
 }  // namespace
 
-PieceRepairer::PieceRepairer(ClusterClient& cluster, DriveSet& drives, SourceLoadTracker& loads)
-    : cluster_(cluster), drives_(drives), loads_(loads), repair_permits_(kConcurrentRepairCount) {}
+PieceRepairer::PieceRepairer(ClusterClient& cluster, DriveSet& drives, SourceLoadTracker& loads, double share)
+    : cluster_(cluster), drives_(drives), loads_(loads), repair_permits_(scale_limit(kConcurrentRepairCount, share)) {}
 
 Task<Result<proto::VerifyPieces::Outcome>> PieceRepairer::verify_piece(DriveId id, PieceKey key,
                                                                        StripeLayout expected_layout,
-                                                                       TrafficClass traffic_class) {
+                                                                       TrafficClass traffic_class, Origin origin) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto drive, drives_.find_readable_drive(id));
   PieceStore& store = drive->get_store();
   Status status;
@@ -44,8 +44,15 @@ Task<Result<proto::VerifyPieces::Outcome>> PieceRepairer::verify_piece(DriveId i
   const auto layout = store.find_piece(key);
   queue_repair(id, key, layout.value_or(expected_layout));
   if (!layout || status.get_code() == ErrorCode::kNotFound) co_return proto::VerifyPieces::MISSING;
-  DCFS_LOG_WARNING("drive {} has a corrupt piece of stripe {}: {}", id, key.stripe, status.to_string());
-  drive->get_usage().set_damaged(key, true);
+  if (!drive->get_usage().is_damaged(key)) {
+    DCFS_LOG_WARNING("{} has a corrupt piece of stripe {}: {}", describe_drive(cluster_.get_map(), id), key.stripe,
+                     status.to_string());
+    drive->get_usage().set_damaged(key, true);
+    CorruptionState& corruption = drive->get_usage().get_corruption();
+    ++corruption.corrupt_piece_count;
+    corruption.scrub_state = proto::DriveReport::REQUESTED;
+    corruption.needs_another_pass |= origin == Origin::kReader;
+  }
   co_return proto::VerifyPieces::CORRUPT;
 }
 
@@ -57,7 +64,8 @@ void PieceRepairer::queue_repair(DriveId id, const PieceKey& key, const StripeLa
 Task<> PieceRepairer::run_repair(DriveId id, PieceKey key, StripeLayout layout) {
   const Semaphore::Permit permit = co_await repair_permits_.acquire();
   if (const Status status = co_await repair_piece(id, key, layout); !status.is_ok()) {
-    DCFS_LOG_WARNING("cannot repair the piece of stripe {} on drive {}: {}", key.stripe, id, status.to_string());
+    DCFS_LOG_WARNING("cannot repair the piece of stripe {} on {}: {}", key.stripe,
+                     describe_drive(cluster_.get_map(), id), status.to_string());
   }
   queued_pieces_.erase({id, key});
 }
@@ -68,7 +76,10 @@ Task<Status> PieceRepairer::repair_piece(DriveId id, PieceKey key, StripeLayout 
     // Most reports of a missing piece come from a reader that raced with a deletion.
     if (co_await resolve_stripe(cluster_, key.stripe) != proto::ResolveStripes::REFERENCED) co_return Status();
     DCFS_CO_ASSIGN_OR_RETURN(const auto drive, drives_.find_writable_drive(id));
-    if (!drive->get_store().find_piece(key)) drive->get_usage().set_damaged(key, true);
+    if (!drive->get_store().find_piece(key)) {
+      DCFS_LOG_WARNING("{} lacks its piece of stripe {}", describe_drive(cluster_.get_map(), id), key.stripe);
+      drive->get_usage().set_damaged(key, true);
+    }
   }
   const Status status = co_await rebuild_piece(id, key, layout);
   // A deletion of the stripe may have made the repair fail, or may have been undone by it.
@@ -95,8 +106,10 @@ Task<Status> PieceRepairer::rebuild_piece(DriveId id, PieceKey key, StripeLayout
   DCFS_CO_ASSIGN_OR_RETURN(const auto drive, drives_.find_writable_drive(id));
   co_await drive->wait_for_piece(key);
   if (!needs_repair(id, key)) co_return Status();
-  co_return co_await drive->write_piece(key, layout, {std::move(pieces[0].data), std::move(pieces[0].checksums)},
-                                        TrafficClass::kGentleRebuild);
+  DCFS_CO_RETURN_IF_ERROR(co_await drive->write_piece(
+      key, layout, {std::move(pieces[0].data), std::move(pieces[0].checksums)}, TrafficClass::kGentleRebuild));
+  drive->get_usage().get_corruption().repaired_bytes += layout.piece_size;
+  co_return Status();
 }
 
 bool PieceRepairer::needs_repair(DriveId id, const PieceKey& key) const {

@@ -13,11 +13,17 @@ namespace dcfs::storage {
 // damaged_piece_count and the manager runs a task.
 class PieceRepairer {
  public:
-  PieceRepairer(ClusterClient& cluster, DriveSet& drives, SourceLoadTracker& loads);
+  enum class Origin { kReader, kScrub };
 
-  // Reads the whole piece, and queues a repair if it is bad. `expected_layout` is used only if the piece is missing.
+  // `share` is its fraction of the server's concurrent repairs.
+  PieceRepairer(ClusterClient& cluster, DriveSet& drives, SourceLoadTracker& loads, double share);
+
+  // Reads the whole piece, and queues a repair if it is bad. A corrupt one also requests a scrub of its drive.
+  // `expected_layout` is used only if the piece is missing.
   Task<Result<proto::VerifyPieces::Outcome>> verify_piece(DriveId id, PieceKey key, StripeLayout expected_layout,
-                                                          TrafficClass traffic_class);
+                                                          TrafficClass traffic_class, Origin origin = Origin::kReader);
+  // Returns once the repairs that are queued now have started.
+  Task<> wait_for_queued_repairs() { co_await repair_permits_.acquire(); }
 
  private:
   void queue_repair(DriveId id, const PieceKey& key, const StripeLayout& layout);

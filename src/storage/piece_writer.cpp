@@ -7,14 +7,13 @@ Task<Status> compare_with_stored_piece(PieceStore& store, const PieceWrite& writ
   const PieceKey key = write.get_key();
   if (store.find_piece(key) == write.layout) {
     DCFS_CO_ASSIGN_OR_RETURN(const StoredRange stored,
-                             co_await store.read_piece(key, 0, write.layout.piece_size, TrafficClass::kClientWrite));
+                             co_await store.read_piece(key, 0, write.layout.piece_size, TrafficClass::kReadAhead));
     if (stored.checksums == write.piece.checksums &&
         stored.data.get_string_view() == write.piece.data.get_string_view()) {
       co_return Status();
     }
   }
-  co_return make_error(ErrorCode::kAlreadyExists, "drive {} holds a different piece of stripe {}", write.drive,
-                       write.stripe);
+  co_return make_error(ErrorCode::kAlreadyExists, "the drive holds a different piece of stripe {}", write.stripe);
 }
 
 }  // namespace
@@ -54,7 +53,7 @@ proto::WritePiece::Request serialize_piece_write(const PieceWrite& write) {
 PieceWriter::PieceWriter(ClusterClient& cluster, DriveSet& drives, GarbageCollector& garbage_collector)
     : cluster_(cluster), drives_(drives), garbage_collector_(garbage_collector) {}
 
-Task<Status> PieceWriter::write_new_piece(PieceWrite write, TrafficClass traffic_class) {
+Task<Status> PieceWriter::write_new_piece(PieceWrite write, IoOrigin origin) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto drive, co_await prepare_write(write));
   // Nothing suspends between this check and the admission, so a seal either refuses the write or waits for it.
   DCFS_CO_RETURN_IF_ERROR(check_new_piece(write, drive->get_store()));
@@ -65,14 +64,14 @@ Task<Status> PieceWriter::write_new_piece(PieceWrite write, TrafficClass traffic
   }
   garbage_collector_.schedule_piece(write.drive, key);
   co_return co_await drive->write_piece(key, write.layout,
-                                        {std::move(write.piece.data), std::move(write.piece.checksums)}, traffic_class);
+                                        {std::move(write.piece.data), std::move(write.piece.checksums)}, origin);
 }
 
 Task<Status> PieceWriter::write_rebuilt_piece(PieceWrite write, TrafficClass traffic_class) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto drive, co_await prepare_write(write));
   const PieceKey key = write.get_key();
   if (!is_task_destination(cluster_.get_map(), {write.drive, key.slot})) {
-    co_return make_error(ErrorCode::kStaleVersion, "drive {} is not a destination for slot {} of group {}", write.drive,
+    co_return make_error(ErrorCode::kStaleVersion, "the drive is not a destination for slot {} of group {}",
                          key.slot.slot, write.group);
   }
   garbage_collector_.schedule_slot({write.drive, key.slot});
@@ -116,8 +115,8 @@ Status PieceWriter::check_new_piece(const PieceWrite& write, const PieceStore& s
                       write.layout.parity_count, group.drive_ids_size(), group.parity_count(), write.group);
   }
   if (const SlotKey slot = write.get_key().slot; !is_member(cluster_.get_map(), {write.drive, slot})) {
-    return make_error(ErrorCode::kInvalidArgument, "drive {} is not the member for slot {} of group {}", write.drive,
-                      slot.slot, write.group);
+    return make_error(ErrorCode::kInvalidArgument, "the drive is not the member for slot {} of group {}", slot.slot,
+                      write.group);
   }
   return {};
 }

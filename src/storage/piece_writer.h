@@ -29,7 +29,7 @@ class PieceWriter {
   PieceWriter(ClusterClient& cluster, DriveSet& drives, GarbageCollector& garbage_collector);
 
   // Stores a client's piece on a member. Repeating a write succeeds, but different data gets kAlreadyExists.
-  Task<Status> write_new_piece(PieceWrite write, TrafficClass traffic_class);
+  Task<Status> write_new_piece(PieceWrite write, IoOrigin origin);
   // Stores or replaces a piece on the destination of the task at `write.group_version`.
   Task<Status> write_rebuilt_piece(PieceWrite write, TrafficClass traffic_class);
 

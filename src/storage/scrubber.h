@@ -5,7 +5,8 @@
 
 namespace dcfs::storage {
 
-// Verifies every piece once per scrub_interval, at an even pace, and has each slot checked for garbage.
+// Verifies every piece once per scrub_interval, at an even pace, and has each slot checked for garbage. A drive on
+// which a corrupt piece was found is verified at once, as fast as maintenance traffic may go.
 class Scrubber {
  public:
   Scrubber(ClusterClient& cluster, DriveSet& drives, PieceRepairer& repairer, GarbageCollector& garbage_collector);
@@ -18,9 +19,14 @@ class Scrubber {
   };
 
   Task<> scrub_drive(uint32_t index);
-  Task<> scrub_slot(DriveSlot location, Pace& pace);
-  // Waits until the next piece is due. Returns false if the drive is empty or has failed.
+  // Verifies all pieces without pauses, and completes the requested scrub unless another pass is needed.
+  Task<> run_requested_scrub(DriveId id);
+  // Both return false if they did not verify every piece. A null `pace` means no pauses.
+  Task<bool> scrub_slots(DriveId id, uint64_t start_position, Pace* pace);
+  Task<bool> scrub_slot(DriveSlot location, Pace* pace);
+  // Waits until the next piece is due. Returns false if the drive is empty, has failed or has a requested scrub.
   Task<bool> wait_for_credit(DriveId id, Pace& pace);
+  bool is_scrub_requested(DriveId id) const;
 
   ClusterClient& cluster_;
   DriveSet& drives_;

@@ -62,7 +62,8 @@ Task<> SlotCleaner::delete_due_slots(DriveId id) {
       for (const StripeId stripe : (*drive)->get_usage().list_damaged_stripes(slot)) keys.push_back({slot, stripe});
     }
     if (const Status status = co_await (*drive)->delete_pieces(std::move(keys)); !status.is_ok()) {
-      DCFS_LOG_WARNING("cannot delete obsolete slots on drive {}: {}", id, status.to_string());
+      DCFS_LOG_WARNING("cannot delete obsolete slots on {}: {}", describe_drive(cluster_.get_map(), id),
+                       status.to_string());
     }
   }
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <set>
 #include <vector>
@@ -10,16 +12,40 @@
 
 namespace dcfs::storage {
 
+// What has been found on a drive since it was opened.
+struct CorruptionState {
+  uint64_t corrupt_piece_count = 0;
+  uint64_t repaired_bytes = 0;
+  proto::DriveReport::ScrubState scrub_state = proto::DriveReport::NOT_REQUESTED;
+  // A reader has found a corrupt piece since the scrub began, perhaps where the scrub had already been.
+  bool needs_another_pass = false;
+};
+
+enum class ReportPriority {
+  kUrgent,   // The health or a task depends on it.
+  kInitial,  // The leader has had no report of it.
+  kRoutine,
+};
+
 // Running totals of one drive's slots, and which of them the manager has yet to hear about.
+//
+// Thread-safe: the drive's thread changes the totals, and the reporting thread alone takes the pending slots.
 class SlotUsageTable {
  public:
   void add_piece(const PieceKey& key, const StripeLayout& layout);
   void remove_piece(const PieceKey& key, const StripeLayout& layout);
+  // Does both at once, so that no report counts the piece twice.
+  void replace_piece(const PieceKey& key, const std::optional<StripeLayout>& old_layout,
+                     const std::optional<StripeLayout>& new_layout);
 
   // A damaged piece is either stored and corrupt, or missing.
   void set_damaged(const PieceKey& key, bool is_damaged);
   bool is_damaged(const PieceKey& key) const;
   std::vector<StripeId> list_damaged_stripes(SlotKey slot) const;
+
+  bool has_unreported_damage() const;
+  // Only for the drive's thread.
+  CorruptionState& get_corruption() { return corruption_; }
 
   void record_client_read(SlotKey slot, uint64_t byte_count);
   void halve_client_reads();
@@ -30,11 +56,21 @@ class SlotUsageTable {
   // Returns the slots that have pieces or damage.
   std::vector<SlotKey> list_slots() const;
 
-  void mark_changed(SlotKey slot) { changed_slots_.insert(slot); }
-  void mark_all_changed();
-  bool has_changed_slots() const { return !changed_slots_.empty(); }
-  // Returns the usage of one changed slot, which then counts as unchanged.
-  proto::SlotUsage take_changed_slot();
+  void mark_changed(SlotKey slot);
+  // For a new leader, which knows none of the slots.
+  void mark_all_unreported();
+  // Moves a slot ahead of the others, if the manager lacks its usage or its recent reads.
+  void expedite_slot(SlotKey slot);
+  // While a slot is watched, each of its changes is urgent.
+  void set_watched(SlotKey slot, bool is_watched);
+  // Returns the slots that have pieces, damage or an unreported change, or are watched.
+  std::vector<SlotKey> list_tracked_slots() const;
+  bool has_slot(SlotKey slot) const;
+
+  bool has_pending_slots(ReportPriority priority) const;
+  // Returns the usage of one pending slot, which then counts as reported. The slots take turns.
+  proto::SlotUsage take_pending_slot(ReportPriority priority);
+  void add_pending_slot(SlotKey slot, ReportPriority priority);
 
  private:
   struct StripeClass {
@@ -50,9 +86,16 @@ class SlotUsageTable {
   };
 
   void finish_change(SlotKey slot);
+  std::set<SlotKey>& get_pending_slots(ReportPriority priority) {
+    return pending_slots_[static_cast<size_t>(priority)];
+  }
 
+  mutable std::recursive_mutex mutex_;
   std::map<SlotKey, Slot> slots_;
-  std::set<SlotKey> changed_slots_;
+  std::array<std::set<SlotKey>, 3> pending_slots_;  // By ReportPriority. A slot may be in several.
+  std::set<SlotKey> watched_slots_;
+  SlotKey last_taken_slot_;
+  CorruptionState corruption_;
 };
 
 }  // namespace dcfs::storage

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "cluster/cluster_map.h"
 #include "common/ids.h"
 #include "drive/block_device.h"
 #include "proto/manager.pb.h"
@@ -18,12 +20,22 @@ struct DriveSource {
 };
 
 struct StorageOptions {
+  // Both are for messages.
+  std::string get_drive_path(uint32_t index) const {
+    return std::filesystem::path(drives[index].name).lexically_normal();
+  }
+  std::string describe_drive(uint32_t index) const {
+    return dcfs::describe_drive(server.id(), index, get_drive_path(index));
+  }
+
   ClusterId cluster_id;
   proto::ServerRecord server;  // The id, the addresses and the rack.
   std::vector<DriveSource> drives;
   uint64_t drive_bandwidth = 0;  // Bytes per second of each drive's throttle, or 0.
   // Returns the server's Raft replicas, for heartbeats.
   std::function<std::vector<proto::ReplicaReport>()> list_replicas;
+  // Returns why the disk of those replicas should get no more of them, or an empty string. For heartbeats.
+  std::function<std::string()> get_metadata_disk_fault;
 };
 
 }  // namespace dcfs

@@ -1,54 +1,56 @@
 #include "storage/storage_service.h"
 
-#include <algorithm>
-
 #include "storage/drive_survey_service.h"
 #include "storage/group_task_worker.h"
 #include "storage/heartbeat_sender.h"
-#include "storage/peer_connector.h"
+#include "storage/inventory_service.h"
 #include "storage/piece_service.h"
-#include "storage/scrubber.h"
-#include "storage/slot_cleaner.h"
 
 namespace dcfs {
 
-// Each member uses only those before it.
+// Each member uses only those before it, on whichever thread. So a call to another thread never outlives its target.
 struct StorageService::Components {
-  Components(ClusterClient& cluster, StorageOptions storage_options, std::vector<storage::DriveState> drive_states)
+  Components(ClusterClient& cluster, EndpointGroup& endpoints, StorageOptions storage_options,
+             storage::DriveOpeners& openers)
       : options(std::move(storage_options)),
-        drives(cluster, options, std::move(drive_states)),
-        garbage_collector(cluster, options.server.id(), drives),
-        writer(cluster, drives, garbage_collector),
-        repairer(cluster, drives, loads),
-        scrubber(cluster, drives, repairer, garbage_collector),
-        slot_cleaner(cluster, drives),
-        worker(cluster, drives, writer, loads, options.drives.size()),
-        peer_connector(cluster, options.server.id()),
-        inventory_service(cluster, drives, garbage_collector),
-        piece_service(cluster, drives, writer, repairer),
-        survey_service(cluster.get_endpoint(), drives),
-        heartbeat_sender(cluster, options, drives) {}
+        threads{.directory{options.server.id(), options.drives.size(), endpoints.get_thread_count()}},
+        budget(options.drives.size()) {
+    const auto on_state_change = [this] { drive_state_change.send(std::mem_fn(&Condition::notify_all)); };
+    for (size_t index = 0; index < endpoints.get_thread_count(); ++index) {
+      threads.members.emplace_back(endpoints.get_executor(index), cluster, endpoints.get_endpoint(index), options,
+                                   threads.directory, threads.source_loads, openers[index], on_state_change);
+    }
+    for (size_t index = 0; index < endpoints.get_thread_count(); ++index) {
+      piece_services.emplace_back(endpoints.get_executor(index), threads, index, budget);
+    }
+    worker.emplace(cluster, threads);
+    inventory_service.emplace(cluster, threads);
+    survey_service.emplace(cluster.get_endpoint(), threads);
+    heartbeat_sender.emplace(cluster, options, threads, drive_state_change.get_local(), *worker);
+  }
 
   StorageOptions options;
-  storage::DriveSet drives;
-  storage::SourceLoadTracker loads;
-  storage::GarbageCollector garbage_collector;
-  storage::PieceWriter writer;
-  storage::PieceRepairer repairer;
-  storage::Scrubber scrubber;
-  storage::SlotCleaner slot_cleaner;
-  storage::GroupTaskWorker worker;
-  storage::PeerConnector peer_connector;
-  storage::InventoryService inventory_service;
-  storage::PieceService piece_service;
-  storage::DriveSurveyService survey_service;
-  storage::HeartbeatSender heartbeat_sender;
+  ThreadBound<Condition> drive_state_change{Executor::get_current()};
+  storage::DriveThreads threads;
+  storage::DriveBudget budget;
+  std::deque<ThreadBound<storage::PieceService>> piece_services;
+  // These run on the main thread, which has all control connections.
+  std::optional<storage::GroupTaskWorker> worker;
+  std::optional<storage::InventoryService> inventory_service;
+  std::optional<storage::DriveSurveyService> survey_service;
+  std::optional<storage::HeartbeatSender> heartbeat_sender;
 };
 
-Task<Result<std::unique_ptr<StorageService>>> StorageService::start(ClusterClient& cluster, StorageOptions options) {
-  DCFS_CO_ASSIGN_OR_RETURN(auto drive_states, co_await storage::open_drives(cluster, options));
-  auto components = std::make_unique<Components>(cluster, std::move(options), std::move(drive_states));
-  co_return std::unique_ptr<StorageService>(new StorageService(std::move(components)));
+Task<Result<std::unique_ptr<StorageService>>> StorageService::start(ClusterClient& cluster, EndpointGroup& endpoints,
+                                                                    StorageOptions options) {
+  DCFS_CHECK(endpoints.get_thread_count() <= options.drives.size());
+  storage::DriveOpeners openers;
+  for (size_t index = 0; index < endpoints.get_thread_count(); ++index) {
+    openers.emplace_back(endpoints.get_executor(index), options);
+  }
+  DCFS_CO_RETURN_IF_ERROR(co_await storage::open_drives(cluster, options, openers));
+  co_return std::unique_ptr<StorageService>(
+      new StorageService(std::make_unique<Components>(cluster, endpoints, options, openers)));
 }
 
 StorageService::StorageService(std::unique_ptr<Components> components) : components_(std::move(components)) {}
@@ -56,9 +58,13 @@ StorageService::StorageService(std::unique_ptr<Components> components) : compone
 StorageService::~StorageService() = default;
 
 void StorageService::set_drive_bandwidth(uint64_t bandwidth) {
-  components_->options.drive_bandwidth = bandwidth;
-  for (const storage::DriveState& state : components_->drives.get_states()) {
-    if (state.drive) state.drive->get_store().set_bandwidth(bandwidth);
+  for (ThreadBound<storage::DriveThread>& member : components_->threads.members) {
+    member.send([bandwidth](storage::DriveThread& thread) {
+      thread.options.drive_bandwidth = bandwidth;
+      for (const auto& [index, state] : thread.drives.get_states()) {
+        if (state.drive) state.drive->get_store().set_bandwidth(bandwidth);
+      }
+    });
   }
 }
 

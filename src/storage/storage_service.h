@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cluster/cluster_client.h"
+#include "runtime/endpoint_group.h"
 #include "storage/storage_options.h"
 
 namespace dcfs {
@@ -13,7 +14,11 @@ class StorageService {
   // Opens the drives and formats blank ones. A damaged drive is reported as failed. Fails, having written nothing, if
   // a drive belongs to another cluster or server, is in use, or has a newer format, or if the cluster has never used
   // it and it holds foreign data or cannot be opened.
-  static Task<Result<std::unique_ptr<StorageService>>> start(ClusterClient& cluster, StorageOptions options);
+  //
+  // The drives are divided between the threads of `endpoints`, of which there must not be more. `cluster` uses its main
+  // endpoint.
+  static Task<Result<std::unique_ptr<StorageService>>> start(ClusterClient& cluster, EndpointGroup& endpoints,
+                                                             StorageOptions options);
 
   ~StorageService();
 

@@ -2,9 +2,12 @@
 
 #include <algorithm>
 
+#include "cluster/drive_call.h"
 #include "common/log.h"
+#include "common/timeouts.h"
 #include "proto/storage.pb.h"
-#include "storage/drive_call.h"
+#include "runtime/peer_health.h"
+#include "storage/map_queries.h"
 
 namespace dcfs::storage {
 namespace {
@@ -14,11 +17,12 @@ namespace {
 // journal/rebuild-speed.md.
 constexpr double kSpareMarginFactor = 2;
 constexpr double kMinSpareMarginSeconds = 0.5;
-// A further source is read when no read has ended for this long, and for twice as long as the others took.
-constexpr Duration kMinHedgeDelay = 2s;
+constexpr Duration kSourceCheckInterval = timeouts::kStallTimeout;
+// A source is slow if most others have answered, and it has taken this multiple of their time.
+constexpr int kSlowSourceFactor = 2;
+// If more drives are that slow at once, the cause is a link or the clients' load, and further reads would add to it.
+constexpr size_t kMaxSlowDriveCount = 4;
 constexpr Duration kReportTimeout = 1s;
-// Decoding a smaller piece takes less time than handing it to another thread.
-constexpr uint32_t kMinOffloadedPieceSize = 256 * kKiB;
 
 // A repair waits for all of its sources, so it is not used if one has a far longer wait than the others.
 constexpr double kRepairWaitFactor = 3;
@@ -72,7 +76,8 @@ std::vector<PieceSource> select_repair_sources(const FetchRequest& request, cons
   const std::vector<PieceSource> sources = select_further_sources(request, loads, 0, 1);
   const auto is_target = [&](const PieceSource& source) { return (targets >> source.piece_index & 1) != 0; };
   if (sources.size() <= request.layout.data_count || std::ranges::any_of(request.sources, is_target)) return {};
-  const double typical_wait = loads.estimate_wait_seconds(sources[sources.size() / 2].drive);
+  const double typical_wait =
+      std::max(loads.estimate_wait_seconds(sources[sources.size() / 2].drive), to_seconds(loads.get_mean_read_time()));
   // Decoding can leave out one slow source. With more of them, a repair at least reads less from each.
   const bool has_straggler =
       std::ranges::count_if(sources, &PieceSource::is_slow) == 1 ||
@@ -106,8 +111,7 @@ StripeFetch::StripeFetch(ClusterClient& cluster, SourceLoadTracker& loads, Fetch
       loads_(loads),
       request_(std::move(request)),
       repair_sources_(select_repair_sources(request_, loads)),
-      start_time_(get_time()),
-      last_progress_time_(start_time_) {
+      start_time_(get_time()) {
   if (repair_sources_.empty()) {
     start_missing_reads(0);
     return;
@@ -118,24 +122,30 @@ StripeFetch::StripeFetch(ClusterClient& cluster, SourceLoadTracker& loads, Fetch
 }
 
 Task<std::optional<std::vector<PieceRange>>> StripeFetch::wait_for_repair() {
-  while (!pending_indexes_.empty() && pieces_.size() + pending_indexes_.size() == repair_sources_.size()) {
-    if (!co_await read_ended_.wait_until(get_hedge_time())) break;
+  while (!pending_drives_.empty() && pieces_.size() + pending_drives_.size() == repair_sources_.size()) {
+    if (!co_await read_ended_.wait_until(get_deadline(kSourceCheckInterval)) && count_bypassed_sources() > 0) break;
   }
   scope_.cancel();
-  pending_indexes_.clear();
+  pending_drives_.clear();
   std::vector<PieceRange> ranges = std::exchange(pieces_, {});
   const std::vector<PieceSource> sources = std::exchange(repair_sources_, {});
   if (ranges.size() < sources.size()) co_return std::nullopt;
-  auto targets = co_await decode_pieces(std::move(ranges), get_source_mask(sources), get_target_mask(request_));
-  co_return targets.is_ok() ? std::optional(*std::move(targets)) : std::nullopt;
+  auto targets = co_await decode_pieces(ranges, get_source_mask(sources), get_target_mask(request_));
+  if (targets.is_ok()) co_return *std::move(targets);
+  for (const PieceRange& range : ranges) {
+    if (const Status status = verify_piece_range(request_.stripe, request_.layout, range); !status.is_ok()) {
+      co_await report_corruption(*std::ranges::find(sources, range.piece_index, &PieceSource::piece_index), status);
+    }
+  }
+  co_return std::nullopt;
 }
 
 void StripeFetch::start_read(PieceSource source, const BlockSet& blocks) {
-  pending_indexes_.insert(source.piece_index);
-  last_progress_time_ = get_time();
+  pending_drives_[source.piece_index] = source.drive;
   scope_.spawn(
       read_source(source, blocks,
-                  std::make_unique<SourceLoadTracker::PendingRead>(loads_, source.drive, blocks.count() * kBlockSize)));
+                  std::make_unique<SourceLoadTracker::PendingRead>(loads_, source.drive, blocks.count() * kBlockSize)),
+      request_.traffic_class);
 }
 
 Task<Result<std::vector<PieceRange>>> StripeFetch::wait_for_pieces() {
@@ -143,29 +153,35 @@ Task<Result<std::vector<PieceRange>>> StripeFetch::wait_for_pieces() {
     if (auto repaired = co_await wait_for_repair()) co_return *std::move(repaired);
     transient_error_ = {};
   }
-  size_t hedge_count = 0;
+  size_t bypassed_count = 0;
   while (!has_all_targets() && pieces_.size() < request_.layout.data_count) {
-    start_missing_reads(hedge_count);
-    if (pending_indexes_.empty()) {
+    if (is_preempted_) co_return Status(ErrorCode::kInterrupted, "an urgent repair preempted the fetch");
+    start_missing_reads(bypassed_count);
+    if (pending_drives_.empty()) {
       co_await scope_.join();
       if (!transient_error_.is_ok()) co_return Status(ErrorCode::kUnavailable, transient_error_.get_message());
       co_return make_error(ErrorCode::kCorruption, "stripe {} has {} intact pieces and needs {}", request_.stripe,
                            pieces_.size(), request_.layout.data_count);
     }
-    if (!co_await read_ended_.wait_until(get_hedge_time())) {
-      ++hedge_count;
-      last_progress_time_ = get_time();
-    }
+    if (!co_await read_ended_.wait_until(get_deadline(kSourceCheckInterval))) bypassed_count = count_bypassed_sources();
   }
   scope_.cancel();
   co_return co_await assemble_targets();
+}
+
+void StripeFetch::preempt_reads() {
+  if (request_.traffic_class == TrafficClass::kUrgentRebuild || pending_drives_.empty()) return;
+  is_preempted_ = true;
+  scope_.cancel();
+  pending_drives_.clear();
+  read_ended_.notify_all();
 }
 
 Duration StripeFetch::get_median_read_time() const { return read_times_.at(read_times_.size() / 2); }
 
 void StripeFetch::start_missing_reads(size_t extra_count) {
   PieceMask covered = get_source_mask(pieces_);
-  for (const uint32_t index : pending_indexes_) covered |= 1U << index;
+  for (const auto& [index, drive] : pending_drives_) covered |= 1U << index;
   for (const PieceSource& source : select_further_sources(request_, loads_, covered, extra_count)) {
     std::erase_if(request_.sources, [&](const PieceSource& other) {
       return other.drive == source.drive && other.piece_index == source.piece_index;
@@ -178,18 +194,20 @@ Task<> StripeFetch::read_source(PieceSource source, BlockSet blocks,
                                 std::unique_ptr<SourceLoadTracker::PendingRead> pending_read) {
   Result<PieceRange> piece = co_await read_piece(source, blocks, *pending_read);
   pending_read.reset();
+  if (const proto::ServerRecord* server = cluster_.get_map().find_server_of_drive(source.drive)) {
+    loads_.get_prober().record_outcome(*server, source.drive, piece.get_code());
+  }
   if (piece.is_ok()) {
     pieces_.push_back(*std::move(piece));
+    cluster_.get_endpoint().get_peer_health()->get_budget().record_prompt_transfer(blocks.count() * kBlockSize);
     read_times_.push_back(get_time() - start_time_);
-    last_progress_time_ = get_time();
   } else if (is_piece_damaged(piece.get_code())) {
-    DCFS_LOG_WARNING("drive {} has a damaged piece of stripe {}: {}", source.drive, request_.stripe,
-                     piece.get_status().to_string());
-    co_await report_corruption(source);
+    co_await report_corruption(source, piece.get_status());
   } else if (piece.get_code() != ErrorCode::kNotFound) {
-    transient_error_ = piece.get_status().add_context(fmt::format("reading from drive {}", source.drive));
+    transient_error_ =
+        piece.get_status().add_context("reading from " + describe_drive(cluster_.get_map(), source.drive));
   }
-  pending_indexes_.erase(source.piece_index);
+  pending_drives_.erase(source.piece_index);
   read_ended_.notify_all();
 }
 
@@ -215,12 +233,17 @@ Task<Result<PieceRange>> StripeFetch::read_piece(PieceSource source, BlockSet bl
   }
   PieceRange piece{source.piece_index, 0, std::move(reply.payload), std::move(*reply.response.mutable_checksums()),
                    omitted};
-  DCFS_CO_RETURN_IF_ERROR(verify_piece_range(request_.stripe, layout, piece));
+  // A repaired data piece must match the checksums that the parity carries, which also verifies its sources.
+  const bool is_verified_by_result = !repair_sources_.empty() && !layout.is_parity(request_.target_indexes.front());
+  DCFS_CO_RETURN_IF_ERROR(is_verified_by_result ? check_range_shape(layout, piece)
+                                                : verify_piece_range(request_.stripe, layout, piece));
   co_return piece;
 }
 
 // The handler outlives a call that times out, so the report takes effect without this fetch waiting for it.
-Task<> StripeFetch::report_corruption(PieceSource source) {
+Task<> StripeFetch::report_corruption(PieceSource source, Status error) {
+  DCFS_LOG_WARNING("{} has a damaged piece of stripe {}: {}", describe_drive(cluster_.get_map(), source.drive),
+                   request_.stripe, error.to_string());
   proto::VerifyPieces::Request request;
   request.set_drive_id(source.drive);
   proto::VerifyPieces::Piece& piece = *request.add_pieces();
@@ -232,10 +255,26 @@ Task<> StripeFetch::report_corruption(PieceSource source) {
                                                          {kReportTimeout, request_.traffic_class});
 }
 
-TimePoint StripeFetch::get_hedge_time() const {
-  // With no reply at all, the cause is more likely client traffic than one source, and a hedge would only add load.
-  const Duration minimum_delay = pieces_.empty() ? kBackgroundTimeout / 4 : kMinHedgeDelay;
-  return last_progress_time_ + std::max(minimum_delay, 2 * (last_progress_time_ - start_time_));
+size_t StripeFetch::count_bypassed_sources() {
+  DriveProber& prober = loads_.get_prober();
+  ExtraWorkBudget& budget = cluster_.get_endpoint().get_peer_health()->get_budget();
+  // Without one of its sources, a repair starts again as a decode.
+  const uint64_t extra_bytes =
+      uint64_t{request_.layout.piece_size} * (repair_sources_.empty() ? 1 : request_.layout.data_count);
+  const Duration elapsed = get_time() - start_time_;
+  const bool are_slow =
+      pieces_.size() > 2 * pending_drives_.size() && elapsed > kSlowSourceFactor * read_times_.back() &&
+      elapsed > kRepairWaitFactor * loads_.get_mean_read_time() &&
+      loads_.count_drives_pending_since(get_time() - elapsed / kSlowSourceFactor) <= kMaxSlowDriveCount;
+  size_t count = 0;
+  for (const auto& [index, drive] : pending_drives_) {
+    prober.check_request(drive, start_time_);
+    const PieceMask piece = 1U << index;
+    if (are_slow && (bypassed_pieces_ & piece) == 0 && budget.try_spend(ExtraWork::kReroute, extra_bytes))
+      bypassed_pieces_ |= piece;
+    if ((bypassed_pieces_ & piece) != 0 || prober.is_unresponsive(drive)) ++count;
+  }
+  return count;
 }
 
 bool StripeFetch::has_all_targets() const {
@@ -244,20 +283,17 @@ bool StripeFetch::has_all_targets() const {
   });
 }
 
-// A large piece is decoded on a worker thread, because this one also serves client reads.
+// Decodes on this thread, whose cache holds what it has just received.
 Task<Result<std::vector<PieceRange>>> StripeFetch::decode_pieces(std::vector<PieceRange> ranges, PieceMask sources,
                                                                  PieceMask targets) const {
-  const auto result = std::make_shared<Result<std::vector<PieceRange>>>(std::vector<PieceRange>());
-  auto decode = [stripe = request_.stripe, layout = request_.layout, ranges = std::move(ranges), sources, targets,
-                 result] {
-    *result = reconstruct_blocks(stripe, layout, ranges, sources, list_whole_pieces(layout, targets));
-  };
-  if (request_.layout.piece_size < kMinOffloadedPieceSize) {
-    decode();
-  } else {
-    co_await run_blocking(std::move(decode));
+  const StripeLayout& layout = request_.layout;
+  DCFS_CO_ASSIGN_OR_RETURN(const auto reconstruction, Reconstruction::create(request_.stripe, layout, ranges, sources,
+                                                                             list_whole_pieces(layout, targets)));
+  while (!reconstruction->is_complete()) {
+    co_await yield_if_due();
+    DCFS_CO_RETURN_IF_ERROR(reconstruction->run_step());
   }
-  co_return std::move(*result);
+  co_return reconstruction->take_results();
 }
 
 Task<Result<std::vector<PieceRange>>> StripeFetch::assemble_targets() {

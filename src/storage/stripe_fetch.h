@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 #include <vector>
 
 #include "cluster/cluster_client.h"
@@ -30,8 +30,8 @@ struct FetchRequest {
 std::vector<PieceSource> select_sources(const FetchRequest& request, const SourceLoadTracker& loads);
 
 // Produces verified pieces of one stripe: by copy if sources have all of them, by repair if the codec and the sources
-// allow it, and by decoding otherwise. It replaces a source that fails or is far slower than the others, and reports a
-// corrupt piece to its server.
+// allow it, and by decoding otherwise. It replaces a source that fails or is unresponsive, and a slow one within the
+// budget for extra work, and reports a corrupt piece to its server.
 class StripeFetch {
  public:
   // The first reads count as load at once, so that the choice for the next stripe already sees them.
@@ -40,19 +40,22 @@ class StripeFetch {
   // Returns the pieces in the order of `target_indexes`. The error is kCorruption if too few intact pieces exist on
   // the sources, and kUnavailable if a source that did not answer might have made the difference.
   Task<Result<std::vector<PieceRange>>> wait_for_pieces();
+  // Cancels the pending reads of a fetch that is not urgent. wait_for_pieces() then returns kInterrupted.
+  void preempt_reads();
   // The median time that the successful reads took. One slow source does not change it.
   Duration get_median_read_time() const;
 
  private:
-  // Returns nothing if any source fails or is late, or if the result is wrong. It then leaves no read pending.
+  // Returns nothing if any source fails or is unresponsive, or if the result is wrong. It then leaves no read pending.
   Task<std::optional<std::vector<PieceRange>>> wait_for_repair();
   void start_read(PieceSource source, const BlockSet& blocks);
   void start_missing_reads(size_t extra_count);
   Task<> read_source(PieceSource source, BlockSet blocks, std::unique_ptr<SourceLoadTracker::PendingRead> pending_read);
   Task<Result<PieceRange>> read_piece(PieceSource source, BlockSet blocks,
                                       SourceLoadTracker::PendingRead& pending_read);
-  Task<> report_corruption(PieceSource source);
-  TimePoint get_hedge_time() const;
+  Task<> report_corruption(PieceSource source, Status error);
+  // Probes the pending sources when that is due, and returns how many of them another source should stand in for.
+  size_t count_bypassed_sources();
   bool has_all_targets() const;
   Task<Result<std::vector<PieceRange>>> assemble_targets();
   Task<Result<std::vector<PieceRange>>> decode_pieces(std::vector<PieceRange> ranges, PieceMask sources,
@@ -63,11 +66,12 @@ class StripeFetch {
   FetchRequest request_;                     // Its sources are those not yet read.
   std::vector<PieceSource> repair_sources_;  // Not empty while a repair is attempted.
   std::vector<PieceRange> pieces_;
-  std::set<uint32_t> pending_indexes_;
-  std::vector<Duration> read_times_;  // Ascending.
+  std::map<uint32_t, DriveId> pending_drives_;  // By piece index.
+  std::vector<Duration> read_times_;            // Ascending.
   Status transient_error_;
   const TimePoint start_time_;
-  TimePoint last_progress_time_;  // When a read last started or succeeded.
+  PieceMask bypassed_pieces_ = 0;  // Those of slow sources, for which the budget has allowed extra reads.
+  bool is_preempted_ = false;
   Condition read_ended_;
   TaskScope scope_;
 };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "cluster/cluster_client.h"
@@ -7,15 +8,19 @@
 
 namespace dcfs::storage {
 
-using Fate = proto::ResolveStripes::Fate;
+using StripeState = proto::ResolveStripes::State;
 
 enum class OpenRanges {
   kKeep,
   kClose,  // Leaves no stripe undecided, at the price of a rewrite for the client that owns the range.
 };
 
-// Asks the stripes' shards which of them are garbage, and returns the fates in the same order. A stripe whose shard
+// Asks the stripes' shards which of them are garbage, and returns the states in the same order. A stripe whose shard
 // does not answer is UNDECIDED.
-Task<std::vector<Fate>> resolve_stripes(ClusterClient& cluster, std::vector<StripeId> stripes, OpenRanges open_ranges);
+Task<std::vector<StripeState>> resolve_stripes(ClusterClient& cluster, std::vector<StripeId> stripes,
+                                               OpenRanges open_ranges);
+// The same for a garbage check, which the shards may delay. No stripe was garbage at `live_time`, if that is set.
+Task<std::vector<StripeState>> resolve_stripes_in_background(ClusterClient& cluster, std::vector<StripeId> stripes,
+                                                             std::optional<TimePoint> live_time);
 
 }  // namespace dcfs::storage

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
+
+#include "storage/stripe_resolver.h"
 
 namespace dcfs::storage {
 namespace {
@@ -56,7 +59,8 @@ class TaskPlanner {
     Condition answered;
     TaskScope queries;
     for (Holder& holder : holders_) {
-      holder.summary = make_error(ErrorCode::kTimeout, "drive {} sent no inventory in time", holder.drive);
+      holder.summary = make_error(ErrorCode::kTimeout, "{} sent no inventory in time",
+                                  describe_drive(inventories_.get_map(), holder.drive));
       queries.spawn([&]() -> Task<> {
         holder.summary =
             co_await inventories_.query_inventory(make_inventory_query(task_, holder, proto::InventorySlots::DIGESTS));
@@ -137,7 +141,8 @@ class TaskPlanner {
     while (true) {
       DCFS_CO_ASSIGN_OR_RETURN(const Inventory page, co_await inventories_.query_inventory(query));
       if (page.incarnation() != holder.summary->incarnation()) {
-        co_return make_error(ErrorCode::kUnavailable, "the server of drive {} restarted", holder.drive);
+        co_return make_error(ErrorCode::kUnavailable, "{} has restarted",
+                             describe_drive(inventories_.get_map(), holder.drive));
       }
       for (const auto& piece : page.pieces()) {
         DCFS_CO_ASSIGN_OR_RETURN(const StripeLayout layout, parse_layout(piece.layout()));
@@ -180,6 +185,26 @@ class TaskPlanner {
 Task<Result<TaskPlan>> plan_task(InventoryClient& inventories, const proto::GroupTask& task) {
   TaskPlanner planner(inventories, task);
   co_return co_await planner.build_plan();
+}
+
+Task<> remove_garbage_jobs(ClusterClient& cluster, TaskPlan& plan) {
+  std::vector<StripeId> stripes;
+  for (const StripeJob& job : plan.jobs) {
+    uint32_t slots_without_piece = 0;
+    for (size_t index = 0; index < plan.holders.size(); ++index) {
+      const Holder& holder = plan.holders[index];
+      if (holder.is_reconciled && holder.summary.is_ok() && (job.sources & get_holder_bit(index)) == 0) {
+        slots_without_piece |= 1U << holder.slot;
+      }
+    }
+    if ((slots_without_piece & get_slot_mask(job.stripe, job.layout)) != 0) stripes.push_back(job.stripe);
+  }
+  const std::vector<StripeState> stripe_states = co_await resolve_stripes(cluster, stripes, OpenRanges::kKeep);
+  std::set<StripeId> garbage;
+  for (size_t index = 0; index < stripes.size(); ++index) {
+    if (stripe_states[index] == proto::ResolveStripes::GARBAGE) garbage.insert(stripes[index]);
+  }
+  std::erase_if(plan.jobs, [&](const StripeJob& job) { return garbage.contains(job.stripe); });
 }
 
 InventoryQuery make_inventory_query(const proto::GroupTask& task, const Holder& holder,

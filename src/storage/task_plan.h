@@ -36,6 +36,9 @@ struct TaskPlan {
 // Seals the group on the task's drives, and finds what its destinations lack. Every stripe that is committed or can
 // still commit is covered: it has all of its pieces on members, each acknowledged before that member's seal.
 Task<Result<TaskPlan>> plan_task(InventoryClient& inventories, const proto::GroupTask& task);
+// Removes the jobs whose stripe a reconciled member lacks and its shard declares garbage. Otherwise a server that has
+// missed the deletion of short stripes would have them all restored.
+Task<> remove_garbage_jobs(ClusterClient& cluster, TaskPlan& plan);
 
 InventoryQuery make_inventory_query(const proto::GroupTask& task, const Holder& holder,
                                     proto::InventorySlots::Kind kind);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "storage/drive_directory.h"
+
 namespace dcfs::storage {
 namespace {
 
@@ -12,15 +14,15 @@ constexpr size_t kCandidateCount = 8;
 constexpr size_t kBaseTransferCount = 3;
 constexpr uint64_t kMaxWindowSizePerDrive = 64 * kMiB;
 constexpr size_t kMaxCountedDriveCount = 8;
-// The time that a read should wait at a source. A longer one lengthens the tail of the rebuild, and a shorter one lets
-// drives idle: see journal/rebuild-speed.md.
-constexpr Duration kTargetFetchTime = 500ms;
-constexpr double kMaxShrinkFactor = 0.5;
+// The time that a fetch should take, as a multiple of the unloaded time and at most. A longer one lengthens the tail of
+// the rebuild, and a shorter one lets drives idle: see journal/rebuild-speed.md.
+constexpr double kFetchTimeFactor = 8;
+constexpr Duration kMaxFetchTime = 500ms;
 
 }  // namespace
 
 bool TransferScheduler::is_full(const Window& window) const {
-  return window.reserved_bytes >= window.size && window.transfer_count >= min_transfer_count_;
+  return window.reserved_bytes >= window.limit.get_size() && window.transfer_count >= min_transfer_count_;
 }
 
 TransferScheduler::Reservation::Reservation(TransferScheduler& scheduler, TrafficClass traffic_class,
@@ -32,17 +34,12 @@ TransferScheduler::Reservation::Reservation(TransferScheduler& scheduler, Traffi
 
 TransferScheduler::Reservation::~Reservation() {
   // The next rebuild may meet another load.
-  if (--window_.transfer_count == 0 && scheduler_.queues_.empty()) window_.size = 0;
+  if (--window_.transfer_count == 0 && scheduler_.queues_.empty()) window_.limit = scheduler_.initial_limit_;
   shrink_to(0);
 }
 
 void TransferScheduler::Reservation::record_fetch_time(Duration fetch_time) {
-  // Over one window of stripes, this at most doubles or halves the size.
-  const double factor = std::max(1 - to_seconds(fetch_time) / to_seconds(kTargetFetchTime), -kMaxShrinkFactor);
-  if (factor > 0 && !scheduler_.is_full(window_)) return;
-  const uint64_t size = factor > 0 ? std::max(window_.size, window_.reserved_bytes - byte_count_) : window_.size;
-  window_.size = static_cast<uint64_t>(std::clamp<double>(
-      static_cast<double>(size) + factor * static_cast<double>(byte_count_), 0, scheduler_.max_window_size_));
+  window_.limit.record_completion(byte_count_, fetch_time, scheduler_.is_full(window_));
 }
 
 void TransferScheduler::Reservation::shrink_to(uint64_t byte_count) {
@@ -51,9 +48,13 @@ void TransferScheduler::Reservation::shrink_to(uint64_t byte_count) {
   scheduler_.changed_.notify_all();
 }
 
-TransferScheduler::TransferScheduler(size_t drive_count)
-    : min_transfer_count_(kBaseTransferCount + std::min(drive_count, kMaxCountedDriveCount)),
-      max_window_size_(kMaxWindowSizePerDrive * std::min(drive_count, kMaxCountedDriveCount)) {
+TransferScheduler::TransferScheduler(size_t drive_count, double share)
+    : min_transfer_count_(scale_limit(kBaseTransferCount + std::min(drive_count, kMaxCountedDriveCount), share)),
+      initial_limit_(
+          {.max_size = scale_limit(kMaxWindowSizePerDrive * std::min(drive_count, kMaxCountedDriveCount), share),
+           .latency_factor = kFetchTimeFactor,
+           .max_latency = kMaxFetchTime}),
+      windows_(kTrafficClassCount, {initial_limit_}) {
   scope_.spawn(dispatch_transfers());
 }
 
@@ -69,6 +70,7 @@ void TransferScheduler::remove_queue(Queue& queue) {
 
 void TransferScheduler::suspend_gentle_transfers(TimePoint deadline) {
   suspension_deadline_ = deadline;
+  if (get_time() < deadline) suspended_.notify_all();
   changed_.notify_all();
 }
 

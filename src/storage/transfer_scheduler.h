@@ -1,8 +1,8 @@
 #pragma once
 
-#include <array>
 #include <vector>
 
+#include "runtime/adaptive_window.h"
 #include "runtime/task_scope.h"
 #include "runtime/traffic_class.h"
 
@@ -11,11 +11,10 @@ namespace dcfs::storage {
 // Decides which task rebuilds a stripe next, within a window of memory. The window is what keeps requests queued at
 // the source drives. Each traffic class has its own, so that slow gentle transfers never hold back urgent ones.
 //
-// A window grows while its stripes arrive sooner than a target time and shrinks while they arrive later, so it follows
-// the bandwidth that the sources and the network can spare.
+// A window follows the bandwidth that the sources and the network can spare, times their unloaded latency.
 class TransferScheduler {
   struct Window {
-    uint64_t size = 0;
+    AdaptiveWindow limit;
     uint64_t reserved_bytes = 0;
     size_t transfer_count = 0;
   };
@@ -50,14 +49,16 @@ class TransferScheduler {
     virtual void start_next_transfer() = 0;
   };
 
-  // The limits of a window follow the server's `drive_count`.
-  explicit TransferScheduler(size_t drive_count);
+  // The limits of a window follow the server's `drive_count`. This scheduler gets the fraction `share` of them.
+  TransferScheduler(size_t drive_count, double share);
 
   void add_queue(Queue& queue);
   // Does nothing if `queue` was already removed.
   void remove_queue(Queue& queue);
   // Only urgent transfers start before `deadline`. Call it also after a queue's traffic class has changed.
   void suspend_gentle_transfers(TimePoint deadline);
+  // Returns at each call of suspend_gentle_transfers() with a future deadline.
+  Task<> wait_for_suspension() { return suspended_.wait(); }
 
  private:
   bool is_full(const Window& window) const;
@@ -65,10 +66,11 @@ class TransferScheduler {
   Queue* select_queue() const;
 
   const size_t min_transfer_count_;
-  const uint64_t max_window_size_;
-  std::array<Window, kTrafficClassCount> windows_;
-  std::vector<Queue*> queues_;  // Oldest first.
+  const AdaptiveWindow initial_limit_;
+  std::vector<Window> windows_;  // By traffic class.
+  std::vector<Queue*> queues_;   // Oldest first.
   TimePoint suspension_deadline_;
+  Condition suspended_;
   Condition changed_;
   TaskScope scope_;
 };

@@ -31,6 +31,8 @@ def log(text):
 
 
 class Audit:
+    workload_class = Workload
+
     def __init__(self, cluster, options):
         self.cluster, self.options = cluster, options
         self.failure_count = 0
@@ -88,7 +90,7 @@ class Audit:
         self.mounts = [self.cluster.mount() for _ in range(3)]
         locations = dict(enumerate(map(str, [*self.mounts[:2], self.cluster.config, self.link_fragile_mount()])))
         log_path = self.options.output_directory / "events.jsonl"
-        workload = Workload(locations, len(locations), log_path, fragile_clients, archive_rate)
+        workload = self.workload_class(locations, len(locations), log_path, fragile_clients, archive_rate)
         workload.run_once(locations[0], "create_objects")
         workload.start()
         try:
@@ -521,8 +523,10 @@ class Audit:
                 time.sleep(5)
 
 
-def run_scenario():
-    scenarios = [name.removeprefix("run_") for name in dir(Audit) if name.startswith("run_") and name != "run_workload"]
+def run_scenario(audit_class):
+    scenarios = [
+        name.removeprefix("run_") for name in vars(audit_class) if name.startswith("run_") and name != "run_workload"
+    ]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", choices=scenarios)
     parser.add_argument("--output-directory", type=Path, required=True, help="for the events and the logs")
@@ -538,7 +542,7 @@ def run_scenario():
     options.cluster_directory.mkdir(parents=True)
     sys.path.append(str(harness.PACKAGE_PATH))
     cluster = harness.Cluster(options.cluster_directory, options.base_port)
-    audit = Audit(cluster, options)
+    audit = audit_class(cluster, options)
     try:
         getattr(audit, f"run_{options.scenario}")()
     finally:
@@ -553,4 +557,4 @@ def run_scenario():
 
 
 if __name__ == "__main__":
-    sys.exit(run_scenario())
+    sys.exit(run_scenario(Audit))

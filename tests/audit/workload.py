@@ -12,6 +12,7 @@ import importlib
 import json
 import mmap
 import multiprocessing
+import operator
 import os
 import random
 import socket
@@ -56,10 +57,13 @@ class MountFile:
         self.descriptor = os.open(path, flags, 0o666)
 
     def pread(self, length, offset):
+        self.vector_count = 0
         if random.random() < 0.7:
             return os.pread(self.descriptor, length, offset)
         buffer = memoryview(bytearray(length))
-        return bytes(buffer[: os.preadv(self.descriptor, self._split(buffer), offset)])
+        vectors = self._split(buffer)
+        self.vector_count = len(vectors)
+        return bytes(buffer[: os.preadv(self.descriptor, vectors, offset)])
 
     def pwrite(self, data, offset):
         return os.pwritev(self.descriptor, [data] if random.random() < 0.7 else self._split(data), offset)
@@ -69,6 +73,9 @@ class MountFile:
 
     def stat(self):
         return os.fstat(self.descriptor)
+
+    def truncate(self, size):
+        os.ftruncate(self.descriptor, size)
 
     def fsync(self):
         os.fsync(self.descriptor)
@@ -150,6 +157,8 @@ class Counters:
 
 class Worker:
     """One process. A client in `fragile_clients` may be killed or fenced, so only its synced writes count."""
+
+    steps = ("write_records", "read_records", "write_files", "read_files", "use_names")
 
     def __init__(self, workload, client, location, is_fragile):
         self.workload, self.counters, self.client, self.location = workload, workload.counters, client, location
@@ -234,7 +243,17 @@ class Worker:
                     stale = [
                         v for v in older if data.startswith(get_content(client, kind, v, size)[start:end], position)
                     ]
-                    self.report("wrong", f"record {client}/{kind} at {offset + start}: not {versions}, but {stale[:1]}")
+                    block = data[position : position + end - start]
+                    self.report(
+                        "wrong",
+                        f"record {client}/{kind} at {offset + start}: not {versions}, but {stale[:1]}",
+                        file_class=type(file).__name__,
+                        vector_count=getattr(file, "vector_count", 0),
+                        equal_byte_counts=[
+                            sum(map(operator.eq, block, get_content(client, kind, v, size)[start:end]))
+                            for v in versions
+                        ],
+                    )
                     break
                 start = end
 
@@ -401,6 +420,8 @@ class Worker:
 class Workload:
     """`locations` maps the index of each client on this machine to its mount point or client.toml."""
 
+    worker_class = Worker
+
     def __init__(
         self, locations, client_count, log_path, fragile_clients=(), archive_rate=MIB // 4, directory="/audit"
     ):
@@ -415,7 +436,7 @@ class Workload:
 
     def run_worker(self, client, location, step, is_repeated):
         random.seed()
-        worker = Worker(self, client, location, is_fragile=is_repeated and client in self.fragile_clients)
+        worker = self.worker_class(self, client, location, is_fragile=is_repeated and client in self.fragile_clients)
         worker.run_step(step)
         while is_repeated and not self.stop_flag[0]:
             worker.run_step(step)
@@ -430,8 +451,7 @@ class Workload:
 
     def start(self):
         for client, location in self.locations.items():
-            steps = ["write_records", "read_records", "write_files", "read_files", "use_names"]
-            for step in steps + ([] if client in self.fragile_clients else ["append_records"]):
+            for step in self.worker_class.steps + (() if client in self.fragile_clients else ("append_records",)):
                 arguments = (client, location, step, True)
                 self.processes.append(multiprocessing.Process(target=self.run_worker, args=arguments, daemon=True))
                 self.processes[-1].start()
@@ -458,7 +478,7 @@ class Workload:
         return summary
 
 
-def run_on_one_of_many_machines():
+def run_on_one_of_many_machines(workload_class):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--machines", nargs="+", required=True, help="HOST:PORT of each machine, for the counters")
     parser.add_argument("--index", type=int, required=True, help="this machine's index in --machines")
@@ -470,7 +490,9 @@ def run_on_one_of_many_machines():
     options = parser.parse_args()
     locations = dict(enumerate(options.locations, options.index * len(options.locations)))
     client_count = len(locations) * len(options.machines)
-    workload = Workload(locations, client_count, options.log, options.fragile_clients, directory=options.directory)
+    workload = workload_class(
+        locations, client_count, options.log, options.fragile_clients, directory=options.directory
+    )
     peers = [(socket.gethostbyname(host), int(port)) for host, port in (m.split(":") for m in options.machines)]
     arguments = (list(locations), ("", peers.pop(options.index)[1]), peers)
     multiprocessing.Process(target=workload.counters.exchange, args=arguments, daemon=True).start()
@@ -489,4 +511,4 @@ def run_on_one_of_many_machines():
 
 
 if __name__ == "__main__":
-    sys.exit(run_on_one_of_many_machines())
+    sys.exit(run_on_one_of_many_machines(Workload))

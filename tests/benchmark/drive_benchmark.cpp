@@ -73,7 +73,8 @@ class DriveBenchmark {
     const StripeLayout layout{CodecId::kReedSolomon, 8, 2, 10, size, kBlockSize};
     const StoredRange piece{Buffer::allocate_zeroed(size), std::string(size / kBlockSize * 4, 'c')};
     co_await run_operations(count, concurrency, [&](uint64_t index) -> Task<> {
-      check_status(co_await store_->write_piece(get_key(index), layout, piece, TrafficClass::kClientWrite));
+      check_status(co_await store_->stage_piece(get_key(index), layout, piece, TrafficClass::kClientWrite));
+      check_status(co_await store_->wait_for_commit());
     });
   }
 

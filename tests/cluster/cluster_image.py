@@ -16,7 +16,7 @@ from pathlib import Path
 
 from harness import KIB, MIB, Cluster, make_data, run_command
 
-# The servers' addresses are stored in the Raft groups, so an image always uses the same ports.
+# An image contains its configuration files, so it always uses the same ports.
 BASE_PORT = 23900
 DIRECTORY_PLACEHOLDER = "@DIRECTORY@"
 SERVER_COUNT = 12

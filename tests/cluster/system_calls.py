@@ -54,13 +54,13 @@ def allocate_range(descriptor, mode, offset, length):
         raise OSError(ctypes.get_errno(), "fallocate")
 
 
-def transfer_asynchronously(descriptor, is_write, buffer, offset):
+def transfer_asynchronously(descriptor, is_write, buffer, offset, flags=0):
     """Submits one request with io_submit(2) and returns its result. x86-64 only."""
     io_setup, io_destroy, io_getevents, io_submit = 206, 207, 208, 209
     context, event = ctypes.c_ulong(), ctypes.create_string_buffer(32)
     address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
     request = ctypes.create_string_buffer(
-        struct.pack("16xH2xIQQq16x", is_write, descriptor, address, len(buffer), offset)
+        struct.pack("12xIH2xIQQq16x", flags, is_write, descriptor, address, len(buffer), offset)
     )
     one = ctypes.c_long(1)
     assert LIBC.syscall(io_setup, 1, ctypes.byref(context)) == 0

@@ -6,7 +6,7 @@ import struct
 from pathlib import Path
 
 from cluster_image import describe_tree, extract_image
-from harness import KIB, MIB, compute_crc32c, make_data
+from harness import KIB, MIB, compute_crc32c, make_data, run_dcfs
 
 IMAGES = sorted(Path(__file__).with_name("images").glob("format-*.tar.xz"))
 
@@ -23,6 +23,10 @@ def test_every_image_opens_whole(prepare_cluster):
         cluster.wait_until_healthy()
         cluster.run_client_command("fsck")
         assert cluster.get_status()["servers"][0]["drives"][0]["state"] == "up"
+        (version,) = {server["version"] for server in cluster.get_status()["servers"]}
+        assert version.startswith(run_dcfs("--version").stdout.split()[1] + " (wire ")
+        assert f"{version} on 12 servers" in cluster.run_client_command("status").stdout
+        cluster.run_client_command("metadata backup", cluster.directory / "backup")
 
         data = make_data(3 * MIB, seed=1)
         (mount / "new").write_bytes(data)

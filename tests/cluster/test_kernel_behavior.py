@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import itertools
 import mmap
 import os
 import subprocess
@@ -64,10 +65,11 @@ def test_a_failed_asynchronous_write_keeps_the_data_of_another_mount(mounts):
         (0, readable, MAX_FILE_SIZE, errno.EFBIG),
         (os.O_DIRECT, unreadable, MIB, errno.EFAULT),
     ]
-    for index, (open_flags, buffer, offset, expected_errno) in enumerate(cases):
+    for index, (later_flags, case) in enumerate(itertools.product([os.O_DIRECT, 0], cases)):
+        open_flags, buffer, offset, expected_errno = case
         name = f"file-{index}"
         with open_descriptor(first / name, os.O_CREAT | os.O_WRONLY | open_flags) as descriptor:
-            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, later_flags)
             os.posix_fallocate(descriptor, 0, 1)
             (second / name).write_bytes(data)
             assert transfer_asynchronously(descriptor, True, buffer, offset) == -expected_errno

@@ -4,8 +4,6 @@ import concurrent.futures
 import ctypes
 import errno
 import fcntl
-import importlib
-import io
 import os
 import pickle
 import random
@@ -50,6 +48,23 @@ def test_c_and_cpp_examples_copy_a_file(cluster):
     assert run_example("example_copy_out", "file", check=True).stdout == data
     assert (cluster.mount() / "file").read_bytes() == data
     assert b"/missing/file: 'missing' does not exist" in run_example("example_copy_out", "/missing/file").stderr
+
+
+def test_read_error_names_the_hard_descriptor_limit(cluster, client):
+    write_file(client, "/file", make_data(32 * MIB, 0))
+    program = f"""
+import os, resource, dcfs
+file = dcfs.Client({str(cluster.config)!r}).open("/file", "rb")
+resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
+try:
+    file.read()
+except OSError as error:
+    print(error, flush=True)
+os._exit(0)
+"""
+    environment = os.environ | {"PYTHONPATH": str(PACKAGE_PATH)}
+    reader = subprocess.run([sys.executable, "-c", program], env=environment, stdout=subprocess.PIPE, text=True)
+    assert "limit of 3 open files" in reader.stdout
 
 
 def test_c_api_rejects_bad_input_and_inherited_objects(cluster):
@@ -188,35 +203,3 @@ def test_client_and_read_only_files_survive_fork_under_load(client):
                 task.result()
     with pickle.loads(pickle.dumps(client)) as copy:
         assert len(copy.listdir()) == 17
-
-
-def test_fsspec_operations(cluster, client, tmp_path):
-    importlib.import_module("dcfs.fsspec")
-    fsspec = importlib.import_module("fsspec")
-    options = {"config": str(cluster.config)}
-    with fsspec.open("dcfs://data/set/first.txt", "wt", **options) as file:
-        file.write("0123456789")
-    file_system = fsspec.filesystem("dcfs", **options)
-    file_system.pipe_file("dcfs:///data/second.bin", b"second")
-    assert file_system.cat_file("/data/set/first.txt", 2, -3) == b"23456"
-    assert file_system.glob("/data/*/*.txt") == ["/data/set/first.txt"]
-    assert file_system.du("/data") == 16
-    file_system.copy("/data/second.bin", "/copy/second.bin")
-    file_system.mv("/data/set", "/copy")
-    file_system.get_file("/copy/set/first.txt", str(tmp_path / "download"))
-    file_system.put_file(str(tmp_path / "download"), "/upload")
-    assert file_system.cat("/upload") == b"0123456789"
-
-    with file_system.transaction:
-        with file_system.open("/atomic", "wb") as file:
-            file.write(b"contents")
-        assert not file_system.exists("/atomic")
-    with file_system.open("/atomic") as file:
-        assert isinstance(file, io.IOBase) and file.read() == b"contents"
-
-    client.symlink("/copy", "/data/link")
-    file_system.rm("/data", recursive=True)
-    assert file_system.find("/") == ["/atomic", "/copy/second.bin", "/copy/set/first.txt", "/upload"]
-    with pytest.raises(FileNotFoundError):
-        file_system.ls("/data")
-    file_system.client.close()

@@ -4,15 +4,25 @@ import concurrent.futures
 import contextlib
 import ctypes
 import errno
+import itertools
 import mmap
 import os
+import signal
+import struct
+import time
+from pathlib import Path
 
 import pytest
-from harness import MIB, make_data
-from system_calls import BLOCK_SIZE, LIBC, expect_errno, open_descriptor
-
-COPY_LIMIT = 128 * MIB  # kMaxCopyBytes of src/fuse/mapped_pages.cpp.
-PUNCH_HOLE_MODE = 3
+from harness import MIB, wait_until
+from system_calls import (
+    BLOCK_SIZE,
+    FALLOC_FL_KEEP_SIZE,
+    FALLOC_FL_PUNCH_HOLE,
+    allocate_range,
+    expect_errno,
+    open_descriptor,
+    run_in_children,
+)
 
 
 @contextlib.contextmanager
@@ -26,15 +36,24 @@ def write_synced(path, offset, data):
         os.pwrite(descriptor, data, offset)
 
 
-def punch_hole(descriptor, offset, length):
-    assert LIBC.fallocate(descriptor, PUNCH_HOLE_MODE, ctypes.c_int64(offset), ctypes.c_int64(length)) == 0
+def repeat_for(duration):
+    deadline = time.monotonic() + duration
+    return itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count(1))
 
 
-def evict_copies(mount):
-    (mount / "large").write_bytes(b"l" * (COPY_LIMIT + MIB))
-    with map_file(mount / "large") as (_, mapping):
-        assert set(mapping[::BLOCK_SIZE]) == {ord("l")}
-    (mount / "large").unlink()
+def run_concurrently(*functions):
+    """Uses processes, because a page fault blocks all threads of an interpreter."""
+    return run_in_children(lambda function: function(), [[function] for function in functions])
+
+
+def increment_counters(path, index, page_count):
+    """Increments the 8-byte counter `index` of each page, and returns how often."""
+    with map_file(path) as (_, mapping), memoryview(mapping).cast("Q") as counters:
+        for count in repeat_for(2):
+            for position in range(index, page_count * BLOCK_SIZE // 8, BLOCK_SIZE // 8):
+                counters[position] += 1
+                assert counters[position] == count
+    return count
 
 
 def test_two_mounts_store_to_alternating_bytes_of_one_page(mounts):
@@ -152,30 +171,95 @@ def test_a_store_does_not_undo_the_truncation_of_another_mount(mounts):
     assert (second / "file").read_bytes() == b"s" + b"a" * 9
 
 
-def test_without_a_copy_only_a_conflicting_page_fails(mounts):
+def test_mappings_show_each_write_and_each_store_of_another_mount(mounts):
     first, second = mounts
-    expected = bytearray(make_data(6 * BLOCK_SIZE, seed=0))
-    (first / "file").write_bytes(expected)
-    with map_file(first / "file") as (descriptor, mapping):
-        assert mapping[:] == expected
-        evict_copies(first)
+    (first / "file").write_bytes(bytes(2 * BLOCK_SIZE))
+    with (
+        open_descriptor(second / "file", os.O_RDONLY) as reader,
+        mmap.mmap(reader, 0, mmap.MAP_SHARED, mmap.PROT_READ) as shared,
+        mmap.mmap(reader, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as private,
+        map_file(first / "file") as (writer, mapping),
+    ):
+        for value in range(1, 40):
+            os.pwrite(writer, bytes([value]), 0)
+            assert shared[0] == private[0] == value
+            mapping[BLOCK_SIZE] = value
+            assert shared[BLOCK_SIZE] == private[BLOCK_SIZE] == value
+            mapping[1] = value
+            allocate_range(writer, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, 1)
+            assert shared[:2] == private[:2] == bytes([0, value])
 
-        write_synced(second / "file", 100, b"remote")
-        expected[100:106] = b"remote"
-        mapping[:4] = b"lost"
-        mapping[BLOCK_SIZE : BLOCK_SIZE + 4] = expected[BLOCK_SIZE : BLOCK_SIZE + 4] = b"kept"
-        with expect_errno(errno.EIO):
-            mapping.flush()
 
-        hole_offset = 2 * BLOCK_SIZE + 100
-        previous_byte = expected[hole_offset]
-        punch_hole(descriptor, hole_offset, BLOCK_SIZE)
-        expected[hole_offset : hole_offset + BLOCK_SIZE] = bytes(BLOCK_SIZE)
-        mapping[hole_offset] = expected[hole_offset] = previous_byte
-        for offset in (3 * BLOCK_SIZE, 4 * BLOCK_SIZE, 5 * BLOCK_SIZE):
-            mapping[offset : offset + 4] = expected[offset : offset + 4] = b"kept"
-        os.pwrite(descriptor, b"own", 4 * BLOCK_SIZE + 100)
-        expected[4 * BLOCK_SIZE + 100 : 4 * BLOCK_SIZE + 103] = b"own"
-        os.ftruncate(descriptor, 5 * BLOCK_SIZE + 100)
-        os.fsync(descriptor)
-        assert (second / "file").read_bytes() == expected[: 5 * BLOCK_SIZE + 100]
+def test_a_store_of_the_earlier_value_replaces_the_write_of_another_mount(mounts):
+    first, second = mounts
+    (first / "file").write_bytes(b"a")
+    with map_file(first / "file") as (_, mapping):
+        assert mapping[:] == b"a"
+        write_synced(second / "file", 0, b"b")
+        mapping[:] = b"a"
+    assert (second / "file").read_bytes() == b"a"
+
+
+def test_counters_in_shared_pages_survive_truncations_appends_and_syncs_on_both_mounts(mounts):
+    page_count = 8
+    size = page_count * BLOCK_SIZE
+    paths = [mount / "file" for mount in mounts]
+    paths[0].write_bytes(bytes(size))
+
+    def change_file(path):
+        with open_descriptor(path, os.O_WRONLY | os.O_APPEND) as descriptor:
+            for count in repeat_for(2):
+                os.ftruncate(descriptor, size + 8 * BLOCK_SIZE)
+                os.write(descriptor, bytes(8))
+                os.ftruncate(descriptor, size + count % 3 * 8)
+                os.fsync(descriptor)
+
+    counts = run_concurrently(
+        *(lambda index=index: increment_counters(paths[index % 2], index, page_count) for index in range(4)),
+        *(lambda path=path: change_file(path) for path in paths),
+    )[:4]
+    assert paths[1].read_bytes()[:size] == struct.pack("4Q", *counts).ljust(BLOCK_SIZE, b"\0") * page_count
+
+
+def test_a_fenced_mount_discards_its_stores_and_reports_it(cluster, mounts):
+    first, second = mounts
+    for name in ("shared", "private"):
+        (first / name).write_bytes(b"aaaa")
+    descriptor = os.open(first / "shared", os.O_RDWR)
+    with mmap.mmap(descriptor, 0) as mapping, map_file(first / "private") as (_, private_mapping):
+        mapping[0] = private_mapping[0] = ord("s")
+        cluster.mount_processes[first].send_signal(signal.SIGSTOP)
+        try:
+            write_synced(second / "shared", 1, b"b")
+        finally:
+            cluster.mount_processes[first].send_signal(signal.SIGCONT)
+        for sync in (mapping.flush, lambda: os.fsync(descriptor), lambda: os.close(descriptor)):
+            with expect_errno(errno.EIO):
+                sync()
+        wait_until(lambda: mapping[:] == b"abaa")
+        private_mapping.flush()
+    assert (second / "shared").read_bytes() == b"abaa"
+    assert (second / "private").read_bytes() == b"saaa"
+
+
+def test_a_mount_that_is_killed_during_an_invalidation_exits(cluster, mounts):
+    first, second = mounts
+    size = 64 * MIB
+    (first / "file").touch()
+    os.truncate(first / "file", size)
+    process = cluster.mount_processes[first]
+
+    def is_waiting_for_write_back():
+        tasks = f"/proc/{process.pid}/task"
+        return any("State:\tD" in Path(tasks, name, "status").read_text() for name in os.listdir(tasks))
+
+    descriptor = os.open(first / "file", os.O_RDWR)
+    with mmap.mmap(descriptor, 0) as mapping, concurrent.futures.ThreadPoolExecutor() as pool:
+        os.close(descriptor)
+        mapping[:] = b"s" * size
+        truncation = pool.submit(os.truncate, second / "file", 0)
+        while not is_waiting_for_write_back():
+            assert not truncation.done()
+        process.kill()
+        process.wait(30)
+        truncation.result()

@@ -102,6 +102,26 @@ def test_recover_quorum_after_three_lost_replicas(cluster, raft_group):
     check_tree(mount / "after")
 
 
+def test_a_file_that_was_compacted_after_the_backup_is_restored(cluster):
+    cluster.run_client_command("config set", "compaction.quiet_period", "1h")
+    with open(cluster.mount() / "log", "wb", buffering=0) as file:
+        for index in range(20):
+            file.write(make_data(100, index))
+            os.fsync(file.fileno())
+    backup_path = back_up(cluster)
+    cluster.run_client_command("config set", "compaction.quiet_period", "1s")
+    wait_until(lambda: len(cluster.locate("/log")) == 1)
+    time.sleep(1)  # Unpinned stripes are deleted within this time.
+
+    erase_stores(cluster, list_replica_stores(cluster, 1))
+    cluster.run_client_command("metadata restore", backup_path)
+    assert (cluster.mount() / "log").read_bytes() == b"".join(make_data(100, index) for index in range(20))
+    wait_until(lambda: len(cluster.locate("/log")) == 1)
+    wait_until(lambda: cluster.get_status()["capacity"]["pinned_raw_bytes"] == 20 * 3 * 4 * KIB)
+    cluster.run_client_command("metadata release-backup")
+    wait_until(lambda: cluster.get_status()["capacity"]["pinned_raw_bytes"] == 0)
+
+
 def test_lost_replicas_that_return_are_deleted(cluster):
     write_tree(cluster.mount() / "before")
     old_stores = list_replica_stores(cluster, MANAGER)[:3]
@@ -148,7 +168,9 @@ def test_restore_after_the_loss_of_all_metadata(cluster):
 
     report = json.loads(cluster.run_client_command("fsck", "--json", check=False).stdout)
     assert [file["path"] for file in report["affected_files"]] == ["/deleted"]
-    assert report["garbage_collection"] == "on"
+    assert report["garbage_collection"] == "off"
+    (mount / "deleted").unlink()
+    wait_until(lambda: cluster.run_client_command("fsck", check=False).returncode == 0)
     wait_until(lambda: cluster.get_status()["capacity"]["used_raw_bytes"] < used_bytes - 32 * MIB)
     check_tree(cluster.mount() / "saved")
 
@@ -234,7 +256,7 @@ def test_refusals(prepare_cluster):
         (saved[:-1], "truncated"),
         (saved + b"\0", "corrupt"),
         (saved[:middle] + bytes([saved[middle] ^ 1]) + saved[middle + 1 :], "corrupt"),
-        (saved[:8] + b"\2" + saved[9:], "format version 2"),
+        (saved[:8] + b"\3" + saved[9:], "format version 3"),
         (b"some other file" * 10, "not a dcfs metadata backup"),
     ]:
         damaged.write_bytes(contents)

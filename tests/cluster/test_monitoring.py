@@ -1,6 +1,8 @@
 """`dcfs status --watch`, and `dcfs monitor` as Prometheus and a browser see it."""
 
+import collections
 import contextlib
+import errno
 import json
 import os
 import re
@@ -12,12 +14,15 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+from itertools import combinations
+from pathlib import Path
 
 import pytest
 from harness import DCFS, MIB, REPOSITORY, make_data, run_command, wait_until
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
+from system_calls import expect_errno
 
 RULES = REPOSITORY / "monitoring/alerts.yml"
 MONITOR_PORT_OFFSET = 120
@@ -79,6 +84,15 @@ def browser(tmp_path):
         options.add_argument("--no-sandbox")
     with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
         yield driver
+
+
+def list_raft_groups(cluster):
+    """Returns the server ids of each Raft group."""
+    groups = collections.defaultdict(set)
+    for server in cluster.get_servers():
+        for store in Path(server["directory"]).glob("raft/*-*"):
+            groups[store.name.split("-")[0]].add(server["id"])
+    return groups.values()
 
 
 def read_directly(path, request_count):
@@ -205,6 +219,37 @@ def test_the_page_follows_a_rebuild(slow_cluster, browser):
         cluster.signal_server(7, signal.SIGCONT)
     wait_until(lambda: get_text("#health") == "unknown")
     assert not browser.find_element(By.ID, "servers").is_displayed()
+
+
+def test_the_page_and_the_status_name_the_servers_to_restart(cluster, browser):
+    path = cluster.mount() / "shard"
+    path.write_bytes(make_data(96 * MIB, seed=2))
+
+    def get_reports():
+        result = cluster.run_client_command("status", check=False)
+        return result.stdout + result.stderr, browser.find_element(By.TAG_NAME, "body").text
+
+    def wait_for_both_reports(pattern):
+        wait_until(lambda: all(re.search(pattern, report, re.DOTALL) for report in get_reports()))
+
+    with run_monitor(cluster) as url:
+        browser.get(url)
+        cluster.run_client_command("config set", "rebuild.grace_period", "1h")
+        cluster.run_client_command("drain", "--server", 0, "--no-wait")
+        groups = list_raft_groups(cluster)
+        lost = next(ids for ids in combinations(range(1, 12), 3) if all(len(set(ids) & group) < 3 for group in groups))
+        cluster.kill_servers(*lost)
+        wait_for_both_reports(
+            "too few pieces to be read or rebuilt; restart server {} .*server {} .*server {} ".format(*lost)
+        )
+        wait_for_both_reports(rf"server {lost[-1]} \S+ is down.*server 0 \S+ is draining")
+        assert not any("starts in" in report for report in get_reports())
+        with expect_errno(errno.EIO):
+            path.read_bytes()
+        wait_for_both_reports(r"clients have reported \d+ errors")
+
+        cluster.kill_servers(*set(range(1, 12)) - set(lost))
+        wait_for_both_reports(r"lost its quorum\. Restart .*127\.0\.0\.1:\d+")
 
 
 def test_markup_in_a_drive_path_stays_text(prepare_cluster, browser, tmp_path):

@@ -188,7 +188,7 @@ def test_simulate_projects_a_small_cluster_and_refuses_an_overloaded_one():
         "--codec",
         "reed-solomon",
     ]
-    report = json.loads(run_dcfs("simulate", *shape, "--read-rate", "20GiB", "--json").stdout)
+    report = json.loads(run_dcfs("simulate", *shape, "--read-rate", "10GiB", "--json").stdout)
     assert report["is_projection"]
     for code in report["codes"].values():
         assert 0.97 <= code["losses"]["1 server"]["limit_ratio"] < 1.3

@@ -14,16 +14,17 @@ from pathlib import Path
 import pytest
 from harness import KIB, MIB, REPOSITORY, compute_crc32c, make_data, run_dcfs, wait_until
 
-CONTROL_HELLO = b"DCFS\x01\x00\x01\x00"
-FRAME_HEADER = struct.Struct("<BBHIIIQQ")
+WIRE_VERSION = 2
+CONTROL_HELLO = b"DCFS%c\x00\x01\x00" % WIRE_VERSION
+FRAME_HEADER = struct.Struct("<BBHIIIQQ36x")
 # Every other method must refuse a client. Add a name only if a client that misuses it cannot change the cluster's
 # membership or settings, or delete pieces.
 CLIENT_METHODS = """
-    AcquireSpaceCredit AcquireWriteLease AllocateStripeIds CancelCall CloseSession Commit CreateInode DescribeServer
-    ForwardCall GetAttributes GetCapacity GetClientStatistics GetClusterStatus GetExtendedAttributes GetExtents
-    GetRaftStatus GetShardStatistics Link ListEvents Lookup OpenSession Ping ReadDirectory ReadPiece ReleaseLeases
-    Remove Rename RenewSession ReportClientStatistics SetAttributes SetExtendedAttribute SetLock VerifyPieces
-    WaitForRecalls WatchManagerMap WatchMap WritePiece
+    AcquireSpaceCredit AcquireWriteLease AllocateStripeIds AnnounceSize CancelCall CloseSession Commit CreateInode
+    DescribeServer ForwardCall GetAttributes GetCapacity GetClientStatistics GetClusterStatus GetExtendedAttributes
+    GetExtents GetRaftStatus GetShardStatistics Link ListEvents Lookup OpenSession Ping ProbeDrives ReadDirectory
+    ReadPiece ReleaseLeases Remove Rename RenewSession ReportClientStatistics SetAttributes SetExtendedAttribute SetLock
+    VerifyPieces WaitForRecalls WatchManagerMap WatchMap WritePiece
 """
 
 
@@ -35,7 +36,7 @@ def compute_method_id(name):
 
 
 def encode_header(method, message_size, message_checksum):
-    header = FRAME_HEADER.pack(1, 0, 0, message_size, 0, message_checksum, 1, compute_method_id(method))
+    header = FRAME_HEADER.pack(WIRE_VERSION, 0, 0, message_size, 0, message_checksum, 1, compute_method_id(method))
     return header + struct.pack("<I", compute_crc32c(header))
 
 

@@ -16,7 +16,7 @@ endfunction()
 add_library(dcfs_fuzz_support STATIC EXCLUDE_FROM_ALL fuzz_support.cpp message_generator.cpp
             ../simulation/system/simulated_cluster.cpp)
 target_include_directories(dcfs_fuzz_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(dcfs_fuzz_support PUBLIC dcfs_admin dcfs_server dcfs_simulation GTest::gtest)
+target_link_libraries(dcfs_fuzz_support PUBLIC dcfs_admin dcfs_fuse dcfs_server dcfs_simulation GTest::gtest)
 
 dcfs_add_fuzzer(frame 20000)
 dcfs_add_fuzzer(drive 1000)

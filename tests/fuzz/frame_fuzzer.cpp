@@ -1,5 +1,5 @@
 // Feeds arbitrary bytes to a TCP connection. Whatever it accepts must encode to a frame that decodes the same.
-#include "codec/crc32c.h"
+#include "common/crc32c.h"
 #include "drive/block_encoding.h"
 #include "fuzz/fuzz_support.h"
 #include "runtime/tcp/tcp_connection.h"
@@ -23,6 +23,7 @@ class InputStream : public tcp::ByteStream {
     bytes_ = bytes_.slice(size, bytes_.size() - size);
     co_return size;
   }
+  DeliveryState get_delivery_state() const override { return DeliveryState::kAcknowledged; }
   Task<Status> write_all(BufferChain /*chain*/) override { co_return tcp::make_closed_error(); }
 
  private:

@@ -2,8 +2,8 @@
 // refuse any of them, but no server may crash or hang, at once or in the background work that follows.
 #include <sys/stat.h>
 
-#include "codec/crc32c.h"
 #include "codec/stripe_codec.h"
+#include "common/crc32c.h"
 #include "fuzz/message_generator.h"
 #include "proto/compaction.pb.h"
 #include "proto/metadata_state.pb.h"
@@ -37,8 +37,8 @@ class RequestSender {
     while (input_.remaining_bytes() > 0) {
       send_one_of<OpenSession, RenewSession, CloseSession, WaitForRecalls, ReleaseLeases, Lookup, GetAttributes,
                   GetExtents, ReadDirectory, CreateInode, Link, Remove, Rename, SetAttributes, AcquireWriteLease,
-                  AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock, ResolveStripes,
-                  ListStripes, GetShardStatistics, InspectInode, PrepareTransaction, FinishTransaction,
+                  AnnounceSize, AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock,
+                  ResolveStripes, ListStripes, GetShardStatistics, InspectInode, PrepareTransaction, FinishTransaction,
                   GetTransactionState, WritePiece, ReadPiece, VerifyPieces, DeleteStripes, StartGroupTasks,
                   InventorySlots, StoreRebuiltPiece, CopyExtents>();
     }

@@ -43,9 +43,15 @@ inline TestPiece make_test_piece(StripeId stripe, uint32_t block_count, uint64_t
   return {{{1, 0}, stripe}, block_count, seed};
 }
 
+inline Task<Status> write_piece(PieceStore& store, PieceKey key, StripeLayout layout, StoredRange piece,
+                                TrafficClass traffic_class = TrafficClass::kClientWrite) {
+  DCFS_CO_RETURN_IF_ERROR(co_await store.stage_piece(key, layout, std::move(piece), traffic_class));
+  co_return co_await store.wait_for_commit();
+}
+
 inline Task<Status> write_test_piece(PieceStore& store, TestPiece piece,
                                      TrafficClass traffic_class = TrafficClass::kClientWrite) {
-  return store.write_piece(piece.key, piece.get_layout(), piece.generate_range(0, piece.block_count), traffic_class);
+  return write_piece(store, piece.key, piece.get_layout(), piece.generate_range(0, piece.block_count), traffic_class);
 }
 
 // Returns kInternal if the store has other contents for the key of `piece`.

@@ -6,6 +6,8 @@
 namespace dcfs::recovery {
 namespace {
 
+constexpr Duration kShardTimeout = 1min;
+
 Task<Result<BackupSummary>> write_backup(const std::vector<RemoteExport>& exports, const ClusterId& cluster_id,
                                          const std::filesystem::path& path) {
   proto::BackupRecord::Header header;
@@ -27,15 +29,54 @@ Task<Result<BackupSummary>> write_backup(const std::vector<RemoteExport>& export
                           writer->get_byte_count()};
 }
 
+// Calls `Method` on every shard's leader at once. Returns the first error.
+template <typename Method>
+Task<Status> call_shards(ClusterClient& cluster, ShardId shard_count,
+                         std::function<void(ShardId, typename Method::Request&)> fill_request) {
+  std::vector<Task<Result<typename Method::Response>>> calls;
+  for (ShardId shard = 0; shard < shard_count; ++shard) {
+    typename Method::Request request;
+    request.mutable_header()->set_shard_id(shard);
+    fill_request(shard, request);
+    calls.push_back(cluster.call_leader<Method>(get_raft_group_of_shard(shard), std::move(request), kShardTimeout));
+  }
+  for (const auto& response : co_await when_all(std::move(calls))) DCFS_CO_RETURN_IF_ERROR(response);
+  co_return Status();
+}
+
+uint64_t get_log_index(const std::vector<RemoteExport>& exports, ShardId shard) {
+  return exports[get_raft_group_of_shard(shard)].position.index();
+}
+
 }  // namespace
 
 Task<Result<BackupSummary>> back_up_metadata(ClusterClient& cluster, ClusterId cluster_id, std::filesystem::path path) {
-  DCFS_CO_ASSIGN_OR_RETURN(const std::vector<RemoteExport> exports, co_await open_consistent_exports(cluster));
+  const auto protect_stripes = [&](const std::vector<RemoteExport>& exports) {
+    return call_shards<proto::ProtectBackup>(cluster, exports.size() - 1, [&exports](ShardId shard, auto& request) {
+      request.set_backup_log_index(get_log_index(exports, shard));
+    });
+  };
+  DCFS_CO_ASSIGN_OR_RETURN(const auto exports, co_await open_consistent_exports(cluster, protect_stripes));
   TaskScope renewals;
   renewals.spawn(keep_exports_open(exports));
   Result<BackupSummary> summary = co_await write_backup(exports, cluster_id, path);
   co_await close_exports(exports);
+  DCFS_CO_RETURN_IF_ERROR(summary);
+  // The previous backup was the latest until now.
+  const Status released =
+      co_await call_shards<proto::ReleaseBackupPins>(cluster, summary->shard_count, [&](ShardId shard, auto& request) {
+        request.mutable_release()->set_last_log_index(get_log_index(exports, shard));
+      });
+  DCFS_CO_RETURN_IF_ERROR(released.add_context("the backup is complete, but the previous one still pins stripes"));
   co_return summary;
+}
+
+Task<Status> release_backup(ClusterClient& cluster) {
+  return call_shards<proto::ReleaseBackupPins>(
+      cluster, cluster.get_map().get_shard_count(), [](ShardId, auto& request) {
+        request.mutable_release()->set_last_log_index(std::numeric_limits<uint64_t>::max());
+        request.mutable_release()->set_ends_protection(true);
+      });
 }
 
 }  // namespace dcfs::recovery

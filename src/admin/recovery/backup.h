@@ -13,7 +13,9 @@ struct BackupSummary {
 };
 
 // Writes the state of the manager and of every shard, as of one instant, to `path`. Clients may keep working.
-// Requires the administrator role.
+// Until the next backup, compaction frees no stripe that this one refers to. Requires the administrator role.
 Task<Result<BackupSummary>> back_up_metadata(ClusterClient& cluster, ClusterId cluster_id, std::filesystem::path path);
+// Frees the stripes that only the latest backup refers to, and pins no more of them.
+Task<Status> release_backup(ClusterClient& cluster);
 
 }  // namespace dcfs::recovery

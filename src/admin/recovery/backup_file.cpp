@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
-#include "codec/crc32c.h"
+#include "common/crc32c.h"
 #include "common/units.h"
 #include "metadata/state/schema.h"
 
@@ -14,8 +14,8 @@ namespace {
 
 constexpr std::string_view kMagic = "DCFSMETA";
 // Covers the keys and values as well: raise it with the format version of the manager or of the shards.
-constexpr uint32_t kFormatVersion = 1;
-static_assert(metadata::kSchemaVersion == 1);
+constexpr uint32_t kFormatVersion = 2;
+static_assert(metadata::kSchemaVersion == 2);
 
 constexpr size_t kIntegerSize = sizeof(uint32_t);
 constexpr size_t kPreambleSize = kMagic.size() + kIntegerSize;
@@ -105,9 +105,10 @@ Status BackupReader::check_preamble() const {
   DCFS_ASSIGN_OR_RETURN(const std::string preamble, read_bytes(0, kPreambleSize));
   if (!preamble.starts_with(kMagic)) return {ErrorCode::kInvalidArgument, "the file is not a dcfs metadata backup"};
   const uint32_t version = decode_integer(preamble, kMagic.size());
-  if (version == kFormatVersion) return {};
-  return make_error(ErrorCode::kUnsupported, "the backup has format version {}, but this release reads version {}",
-                    version, kFormatVersion);
+  if (version >= 1 && version <= kFormatVersion) return {};
+  return make_error(ErrorCode::kUnsupported,
+                    "the backup has format version {}, but this release reads versions 1 to {}", version,
+                    kFormatVersion);
 }
 
 Status BackupReader::verify_file() {

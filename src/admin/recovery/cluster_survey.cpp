@@ -4,31 +4,28 @@
 #include <span>
 
 #include "cluster/generation.h"
+#include "common/timeouts.h"
 
 namespace dcfs::recovery {
 namespace {
 
-constexpr Duration kSurveyTimeout = 2s;
-constexpr Duration kMapTimeout = 30s;
 constexpr Duration kDriveSurveyTimeout = 10min;
 constexpr Duration kDriveOpenTimeout = 1min;
-constexpr Duration kPollInterval = 200ms;
-// Longer than an election after a power cut, and than the leases that the last leader granted.
-constexpr Duration kMinLeaderAbsence = 4s;
 // A leader without a quorum resigns sooner, and its followers give up on it.
 constexpr Duration kMinLeaderPresence = 2500ms;
-constexpr Duration kVerdictTimeout = 30s;
 
 Task<Result<proto::SurveyDrives::Response>> survey_server_drives(RpcEndpoint& endpoint, proto::ServerRecord server) {
   const TimePoint deadline = get_time() + kDriveOpenTimeout;
   while (true) {
     auto response = co_await endpoint.call<proto::SurveyDrives>(server.data_address(), {}, {kDriveSurveyTimeout});
     if (response.is_ok()) co_return response;
-    // A server that is starting has not registered the method yet.
-    if (response.get_code() != ErrorCode::kUnavailable || get_time() >= deadline) {
+    // A server that is starting has not registered the method yet, and a handshake can exceed its time limit.
+    const bool is_transient =
+        response.get_code() == ErrorCode::kUnavailable || response.get_code() == ErrorCode::kUnreachable;
+    if (!is_transient || get_time() >= deadline) {
       co_return response.get_status().add_context(fmt::format("cannot survey the drives of server {}", server.id()));
     }
-    co_await sleep_for(kPollInterval);
+    co_await sleep_for(timeouts::kRetryDelay);
   }
 }
 
@@ -87,7 +84,7 @@ Task<Status> ClusterSurvey::refresh() {
   for (size_t index = 0; index < addresses_.size();) {
     std::vector<Task<Result<Server>>> calls;
     for (const Address& address : std::span(addresses_).subspan(index)) {
-      calls.push_back(endpoint_.call<proto::SurveyServer>(address, {}, {kSurveyTimeout}));
+      calls.push_back(endpoint_.call<proto::SurveyServer>(address, {}, {timeouts::kPeerCallTimeout}));
     }
     for (Result<Server>& server : co_await when_all(std::move(calls))) {
       const Address address = addresses_[index++];
@@ -111,8 +108,9 @@ Task<Status> ClusterSurvey::update_map() {
   for (uint64_t latest_epoch = source.map_epoch(); map_.get_epoch() < latest_epoch;) {
     proto::WatchMap::Request request;
     request.set_since_epoch(map_.get_epoch());
-    DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await endpoint_.call<proto::WatchMap>(source.server().address(),
-                                                                                           request, {kMapTimeout}));
+    DCFS_CO_ASSIGN_OR_RETURN(
+        const auto response,
+        co_await endpoint_.call<proto::WatchMap>(source.server().address(), request, {timeouts::kRecoveryStepTimeout}));
     DCFS_CO_RETURN_IF_ERROR(GroupMirror::validate(response.delta().packed_groups()));
     map_.apply(response.delta());
     latest_epoch = response.delta().latest_epoch();
@@ -126,7 +124,8 @@ Task<Result<std::set<RaftGroupId>>> ClusterSurvey::find_lost_groups(uint32_t min
     TimePoint first_time;
   };
   std::map<RaftGroupId, Observation> observations;
-  for (const TimePoint deadline = get_time() + kVerdictTimeout;; co_await sleep_for(kPollInterval)) {
+  for (const TimePoint deadline = get_time() + timeouts::kRecoveryStepTimeout;;
+       co_await sleep_for(timeouts::kRetryDelay)) {
     const TimePoint start_time = get_time();
     DCFS_CO_RETURN_IF_ERROR(co_await refresh());
     std::set<RaftGroupId> lost_groups;
@@ -137,7 +136,7 @@ Task<Result<std::set<RaftGroupId>>> ClusterSurvey::find_lost_groups(uint32_t min
       if (observation.has_leader != current.has_leader) observation = current;
       const Duration duration = start_time - observation.first_time;
       const bool is_in_contact = group == kManagerRaftGroup && std::ranges::any_of(servers_, &Server::is_map_current);
-      if (!current.has_leader && duration >= kMinLeaderAbsence && !is_in_contact) {
+      if (!current.has_leader && duration >= timeouts::kMinLeaderAbsence && !is_in_contact) {
         lost_groups.insert(group);
       } else if (find_leader(group) == nullptr || (!has_reachable_quorum(group) && duration < kMinLeaderPresence)) {
         undecided_group = group;

@@ -9,8 +9,6 @@ namespace {
 
 // The ids that follow the last known group are retired, in case groups that hold no reachable piece had them.
 constexpr GroupId kGroupIdMargin = 1024;
-// A map delta is cut only between epochs.
-constexpr GroupId kGroupsPerEpoch = 2048;
 
 struct Holder {
   uint32_t slot = 0;
@@ -122,7 +120,7 @@ class ManagerRewriter {
       proto::GroupRecord& record = *get_delta().add_groups();
       proto::GroupState& state = *result_.change.add_groups();
       record.set_id(id);
-      record.set_epoch(first_epoch_ + id / kGroupsPerEpoch);
+      record.set_epoch(first_epoch_ + id / manager::kMaxGroupsPerUpdate);
       record.set_version(first_epoch_);
       state.set_id(id);
       DCFS_RETURN_IF_ERROR(fill_group(record, state));

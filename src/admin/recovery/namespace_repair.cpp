@@ -5,11 +5,11 @@
 #include <algorithm>
 
 #include "admin/recovery/namespace_audit.h"
+#include "common/timeouts.h"
 
 namespace dcfs::recovery {
 namespace {
 
-constexpr Duration kCallTimeout = 30s;
 constexpr int kMaxRoundCount = 8;
 constexpr size_t kConcurrentRepairCount = 32;
 
@@ -27,7 +27,8 @@ template <typename Method>
 Task<Result<typename Method::Response>> call_shard(ClusterClient& cluster, ShardId shard,
                                                    typename Method::Request request) {
   request.mutable_header()->set_shard_id(shard);
-  return cluster.call_leader<Method>(get_raft_group_of_shard(shard), std::move(request), kCallTimeout);
+  return cluster.call_leader<Method>(get_raft_group_of_shard(shard), std::move(request),
+                                     timeouts::kRecoveryStepTimeout);
 }
 
 Task<Result<Findings>> audit_shards(std::span<const RemoteExport> shards) {
@@ -53,7 +54,6 @@ Task<Status> create_lost_and_found(ClusterClient& cluster, const std::string& na
   proto::EntryRecord entry;
   entry.set_file_type(S_IFDIR);
   *request.add_steps() = make_entry_step(kRootInode, name, 0, entry);
-  request.mutable_new_inode()->set_depth(1);
   proto::Attributes& attributes = *request.mutable_new_inode()->mutable_attributes();
   attributes.set_mode(S_IFDIR | S_IRWXU);
   attributes.set_user_id(root.user_id());

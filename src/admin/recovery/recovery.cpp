@@ -7,17 +7,15 @@
 #include "admin/bootstrap.h"
 #include "admin/recovery/group_import.h"
 #include "admin/recovery/manager_rewriter.h"
-#include "admin/recovery/memory_store.h"
 #include "admin/recovery/recovery_plan.h"
 #include "admin/recovery/remote_export.h"
 #include "admin/recovery/shard_rewriter.h"
 #include "cluster/generation.h"
+#include "common/timeouts.h"
+#include "raft/memory_store.h"
 
 namespace dcfs::recovery {
 namespace {
-
-constexpr Duration kManagerTimeout = 30s;
-constexpr Duration kPollInterval = 100ms;
 
 struct LostGroup {
   StateSource source;
@@ -104,7 +102,7 @@ class Recovery {
 
   // Guards against a partition between this machine and replicas that still work.
   Task<Status> check_manager_agrees() {
-    DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster_, kManagerTimeout));
+    DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster_, timeouts::kRecoveryStepTimeout));
     for (const auto& [id, group] : lost_groups_) {
       const bool is_known = id <= survey_.get_map().get_shard_count();
       if (!is_known || survey_.has_reachable_quorum(id) ||
@@ -142,10 +140,12 @@ class Recovery {
       group.import.emplace(cluster_.get_endpoint(), id, group.members);
       imports.push_back(id == kManagerRaftGroup ? import_manager(group) : import_shard(id, group));
     }
-    for (const Status& status : co_await when_all(std::move(imports))) DCFS_CO_RETURN_IF_ERROR(status);
+    const std::vector<Status> import_statuses = co_await when_all(std::move(imports));
 
+    // This comes first, because the repair of a group that has returned can cancel an import.
     DCFS_CO_RETURN_IF_ERROR(co_await survey_.refresh());
     for (const auto& [id, group] : lost_groups_) DCFS_CO_RETURN_IF_ERROR(check_source_is_current(id, group.source));
+    for (const Status& status : import_statuses) DCFS_CO_RETURN_IF_ERROR(status);
     for (const auto& [id, group] : lost_groups_) {
       DCFS_CO_RETURN_IF_ERROR(co_await group.import->activate(group.generation, group.source.position.index()));
     }
@@ -162,9 +162,11 @@ class Recovery {
 
   Task<Status> import_shard(RaftGroupId id, LostGroup& group) {
     const ShardId shard = get_shard_of_raft_group(id);
-    const bool has_age = group.source.kind != StateSource::Kind::kSurvivor;
-    const Duration age(has_age ? Executor::get_current().get_wall_time() - backup_->get_header().wall_time_ns() : 0);
-    ShardRewriter rewriter(shard, first_term_, find_last_counter(survey_, drives_, shard), age);
+    std::optional<Duration> backup_age;
+    if (group.source.kind != StateSource::Kind::kSurvivor) {
+      backup_age = Duration(Executor::get_current().get_wall_time() - backup_->get_header().wall_time_ns());
+    }
+    ShardRewriter rewriter(shard, first_term_, find_last_counter(survey_, drives_, shard), backup_age);
     DCFS_CO_RETURN_IF_ERROR(co_await read_source(id, [&](proto::StatePage page) -> Task<Status> {
       DCFS_CO_ASSIGN_OR_RETURN(proto::StatePage rewritten, rewriter.rewrite_page(std::move(page)));
       co_return co_await group.import->add_page(std::move(rewritten));
@@ -234,17 +236,18 @@ class Recovery {
       const auto lost = lost_groups_.find(id);
       request.set_description(fmt::format("{} was recovered{}", describe_raft_group(id),
                                           lost == lost_groups_.end() ? "" : " " + lost->second.source.description));
-      DCFS_CO_RETURN_IF_ERROR(
-          co_await cluster_.call_leader<proto::RecordRecovery>(kManagerRaftGroup, request, kManagerTimeout));
+      DCFS_CO_RETURN_IF_ERROR(co_await cluster_.call_leader<proto::RecordRecovery>(kManagerRaftGroup, request,
+                                                                                   timeouts::kRecoveryStepTimeout));
     }
     co_return Status();
   }
 
   // The manager learns of the new replicas from heartbeats.
   Task<Status> wait_for_quorums() {
-    for (const TimePoint deadline = get_time() + kManagerTimeout; get_time() < deadline;
-         co_await sleep_for(kPollInterval)) {
-      DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster_, kManagerTimeout));
+    for (const TimePoint deadline = get_time() + timeouts::kRecoveryStepTimeout; get_time() < deadline;
+         co_await sleep_for(timeouts::kRetryDelay)) {
+      DCFS_CO_ASSIGN_OR_RETURN(const auto status,
+                               co_await get_cluster_status(cluster_, timeouts::kRecoveryStepTimeout));
       if (status.raft_groups_without_quorum().empty()) co_return Status();
     }
     co_return Status(ErrorCode::kUnavailable, "the manager still reports a Raft group without a quorum");

@@ -2,29 +2,24 @@
 
 #include "admin/bootstrap.h"
 #include "cluster/generation.h"
+#include "common/timeouts.h"
 
 namespace dcfs::recovery {
 namespace {
 
-constexpr Duration kCallTimeout = 30s;
-constexpr Duration kLeaderTimeout = 10s;
-// Longer than a leader pauses, so that a silent leader does not delay the next attempt much.
-constexpr Duration kPausedCallTimeout = 2s;
 constexpr int kMaxAttemptCount = 8;
-constexpr Duration kRenewalInterval = 15s;
-constexpr Duration kRetryDelay = 250ms;
 
 Task<Result<Address>> find_leader(ClusterClient& cluster, RaftGroupId raft_group) {
   proto::GetRaftStatus::Request request;
   request.set_raft_group_id(raft_group);
-  DCFS_CO_ASSIGN_OR_RETURN(const auto status,
-                           co_await cluster.call_leader<proto::GetRaftStatus>(raft_group, request, kLeaderTimeout));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await cluster.call_leader<proto::GetRaftStatus>(
+                                                  raft_group, request, timeouts::kLongCallTimeout));
   co_return status.leader_address();
 }
 
 Task<Result<std::vector<Address>>> find_leaders(ClusterClient& cluster) {
-  DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster, kLeaderTimeout));
-  if (!co_await cluster.wait_for_epoch(status.map_epoch(), get_time() + kLeaderTimeout)) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster, timeouts::kLongCallTimeout));
+  if (!co_await cluster.wait_for_epoch(status.map_epoch(), get_time() + timeouts::kLongCallTimeout)) {
     co_return make_error(ErrorCode::kUnavailable, "no server has map epoch {}", status.map_epoch());
   }
   std::vector<Task<Result<Address>>> searches;
@@ -43,7 +38,7 @@ Task<Status> confirm_export(const RemoteExport& source) {
   request.set_raft_group_id(source.raft_group);
   request.set_export_id(source.id);
   const auto response =
-      co_await source.endpoint->call<proto::ConfirmStateExport>(source.address, request, {kPausedCallTimeout});
+      co_await source.endpoint->call<proto::ConfirmStateExport>(source.address, request, {timeouts::kPeerCallTimeout});
   co_return response.get_status().add_context(describe_raft_group(source.raft_group));
 }
 
@@ -80,7 +75,7 @@ Task<Status> RemoteExport::visit_pages(PageVisitor visitor, std::string begin_ke
   request.set_begin_key(std::move(begin_key));
   request.set_end_key(std::move(end_key));
   for (bool is_last = false; !is_last;) {
-    auto response = co_await endpoint->call<proto::ReadStateExport>(address, request, {kCallTimeout});
+    auto response = co_await endpoint->call<proto::ReadStateExport>(address, request, {timeouts::kRecoveryStepTimeout});
     if (!response.is_ok()) {
       co_return response.get_status().add_context(
           fmt::format("cannot read {} from {}", describe_raft_group(raft_group), address));
@@ -97,7 +92,7 @@ Task<> RemoteExport::close() const {
   proto::CloseStateExport::Request request;
   request.set_raft_group_id(raft_group);
   request.set_export_id(id);
-  std::ignore = co_await endpoint->call<proto::CloseStateExport>(address, request, {kPausedCallTimeout});
+  std::ignore = co_await endpoint->call<proto::CloseStateExport>(address, request, {timeouts::kPeerCallTimeout});
 }
 
 Task<Result<RemoteExport>> open_export(RpcEndpoint& endpoint, Address address, RaftGroupId raft_group,
@@ -105,27 +100,30 @@ Task<Result<RemoteExport>> open_export(RpcEndpoint& endpoint, Address address, R
   proto::OpenStateExport::Request request;
   request.set_raft_group_id(raft_group);
   request.set_kind(kind);
-  const Duration timeout = kind == proto::OpenStateExport::LEADER ? kPausedCallTimeout : kCallTimeout;
+  const Duration timeout =
+      kind == proto::OpenStateExport::LEADER ? timeouts::kPeerCallTimeout : timeouts::kRecoveryStepTimeout;
   const auto response = co_await endpoint.call<proto::OpenStateExport>(address, request, {timeout});
   DCFS_CO_RETURN_IF_ERROR(response.get_status().add_context(describe_raft_group(raft_group)));
   co_return RemoteExport{&endpoint, std::move(address), raft_group, response->export_id(), response->position()};
 }
 
-Task<Result<std::vector<RemoteExport>>> open_consistent_exports(ClusterClient& cluster) {
+Task<Result<std::vector<RemoteExport>>> open_consistent_exports(
+    ClusterClient& cluster, std::function<Task<Status>(const std::vector<RemoteExport>&)> accept) {
   for (int attempt_count = 1;; ++attempt_count) {
     DCFS_CO_ASSIGN_OR_RETURN(const std::vector<Address> leaders, co_await find_leaders(cluster));
     std::vector<RemoteExport> exports;
-    const Status status = co_await try_consistent_exports(cluster.get_endpoint(), leaders, exports);
+    Status status = co_await try_consistent_exports(cluster.get_endpoint(), leaders, exports);
+    if (status.is_ok() && accept) status = co_await accept(exports);
     if (status.is_ok()) co_return exports;
     co_await close_exports(exports);
     if (status.get_code() == ErrorCode::kPermissionDenied || attempt_count == kMaxAttemptCount) co_return status;
-    co_await sleep_for(kRetryDelay);
+    co_await sleep_for(timeouts::kRetryDelay);
   }
 }
 
 Task<> keep_exports_open(const std::vector<RemoteExport>& exports) {
   while (true) {
-    co_await sleep_for(kRenewalInterval);
+    co_await sleep_for(timeouts::kExportRenewalInterval);
     for (const RemoteExport& source : exports) std::ignore = co_await source.visit_pages(nullptr, "", "");
   }
 }

@@ -24,7 +24,9 @@ struct RemoteExport {
 Task<Result<RemoteExport>> open_export(RpcEndpoint& endpoint, Address address, RaftGroupId raft_group,
                                        proto::OpenStateExport::Kind kind);
 // Exports the manager, at index 0, and every shard, all as of one instant. Clients wait for about two round trips.
-Task<Result<std::vector<RemoteExport>>> open_consistent_exports(ClusterClient& cluster);
+// If `accept` returns an error for the exports, it tries again with new ones.
+Task<Result<std::vector<RemoteExport>>> open_consistent_exports(
+    ClusterClient& cluster, std::function<Task<Status>(const std::vector<RemoteExport>&)> accept = nullptr);
 // Never returns. It keeps the exports from expiring while others are read.
 Task<> keep_exports_open(const std::vector<RemoteExport>& exports);
 Task<> close_exports(const std::vector<RemoteExport>& exports);

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "admin/recovery/memory_store.h"
 #include "metadata/state/apply.h"
+#include "raft/memory_store.h"
 #include "runtime/executor.h"
 
 namespace dcfs::recovery {
@@ -19,13 +19,25 @@ constexpr uint64_t kCounterLimit = uint64_t{1} << kShardShift;
 
 bool belongs_to_session(Table table) {
   return table == Table::kSessions || table == Table::kOutcomes || table == Table::kWriteLeases ||
-         table == Table::kLocks || table == Table::kSessionLocks || table == Table::kStripeRanges;
+         table == Table::kRevocations || table == Table::kLocks || table == Table::kOverflowLocks ||
+         table == Table::kSessionLocks || table == Table::kStripeRanges;
+}
+
+// The pins in a backup are for the previous backup, and were released when this one was complete.
+bool belongs_to_pin(Table table, const std::string& value) {
+  proto::StripeRecord stripe;
+  return table == Table::kBackupPins ||
+         (table == Table::kStripes && stripe.ParseFromString(value) && stripe.live_bytes() == 0);
 }
 
 }  // namespace
 
-ShardRewriter::ShardRewriter(ShardId shard, uint64_t first_term, uint64_t last_known_counter, Duration age)
-    : shard_(shard), last_known_counter_(last_known_counter), age_(std::max<Duration>(age, 0s)) {
+ShardRewriter::ShardRewriter(ShardId shard, uint64_t first_term, uint64_t last_known_counter,
+                             std::optional<Duration> backup_age)
+    : shard_(shard),
+      last_known_counter_(last_known_counter),
+      age_(std::max<Duration>(backup_age.value_or(0s), 0s)),
+      is_backup_(backup_age.has_value()) {
   generation_.set_raft_group_id(get_raft_group_of_shard(shard));
   generation_.set_first_term(first_term);
 }
@@ -35,7 +47,7 @@ Result<proto::StatePage> ShardRewriter::rewrite_page(proto::StatePage page) {
   for (proto::StatePage::Pair& pair : *page.mutable_pairs()) {
     if (pair.key().empty()) return make_error(ErrorCode::kCorruption, "shard {} has an empty key", shard_);
     const Table table = metadata::get_key_table(pair.key());
-    if (belongs_to_session(table)) continue;
+    if (belongs_to_session(table) || (is_backup_ && belongs_to_pin(table, pair.value()))) continue;
     if (table == Table::kShard) DCFS_RETURN_IF_ERROR(rewrite_shard_record(*pair.mutable_value()));
     if (table == Table::kInodes) DCFS_RETURN_IF_ERROR(rewrite_inode(*pair.mutable_value()));
     *rewritten.add_pairs() = std::move(pair);
@@ -63,6 +75,10 @@ Status ShardRewriter::rewrite_shard_record(std::string& value) {
   if (id_floor >= kCounterLimit - kIdMargin) {
     return make_error(ErrorCode::kNoSpace, "shard {} has too few ids left for a state that is {} old", shard_,
                       format_duration(age_));
+  }
+  if (is_backup_) {
+    record.set_last_protected_stripe_id(make_sharded_id(shard_, record.last_stripe_counter()));
+    record.clear_pinned_raw_bytes();
   }
   generation_.set_id_floor(id_floor);
   record.set_last_inode_counter(id_floor);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "common/ids.h"
 #include "common/status.h"
 #include "common/units.h"
@@ -12,8 +14,8 @@ namespace dcfs::recovery {
 // had.
 class ShardRewriter {
  public:
-  // `last_known_counter` is the highest id counter seen outside the state. `age` is that of the state, if it is known.
-  ShardRewriter(ShardId shard, uint64_t first_term, uint64_t last_known_counter, Duration age);
+  // `last_known_counter` is the highest id counter seen outside the state. `backup_age` is unset for a survivor.
+  ShardRewriter(ShardId shard, uint64_t first_term, uint64_t last_known_counter, std::optional<Duration> backup_age);
 
   Result<proto::StatePage> rewrite_page(proto::StatePage page);
   // Returns the state of a new shard if the pages so far had no shard record, and an empty page otherwise.
@@ -28,6 +30,7 @@ class ShardRewriter {
   ShardId shard_;
   uint64_t last_known_counter_;
   Duration age_;
+  bool is_backup_;
   proto::RaftGeneration generation_;
 };
 

@@ -46,7 +46,7 @@ Status FaultInjector::kill_everything() {
   count_fault("kill_everything", client_count > 0 ? "servers and clients" : "servers");
   std::vector<ServerId> ids = servers_.list_servers();
   std::erase_if(ids, [&](ServerId id) { return contains(absent_servers_, id); });
-  servers_.get_fault_log().begin_outage(std::nullopt, /*may_fail_operations=*/false);
+  servers_.get_fault_log().begin_outage({});
   DCFS_RETURN_IF_ERROR(servers_.kill_servers(ids));
   for (size_t index = 0; index < client_count; ++index) DCFS_RETURN_IF_ERROR(mounts_.kill_client(index));
   servers_.sleep_for(random_.draw_log_uniform(0.1, 4));

@@ -9,9 +9,10 @@ TimePoint get_history_time() {
   return steady_clock::now() + kOffset;
 }
 
-void FaultLog::begin_outage(std::optional<history::ClientId> client, bool may_fail_operations) {
+void FaultLog::begin_outage(history::Outage outage) {
   const std::lock_guard lock(mutex_);
-  outages_.push_back({.client = client, .start_time = get_history_time(), .may_fail_operations = may_fail_operations});
+  outage.start_time = get_history_time();
+  outages_.push_back(outage);
 }
 
 void FaultLog::end_outage(std::optional<history::ClientId> client) {

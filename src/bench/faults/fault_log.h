@@ -14,7 +14,7 @@ TimePoint get_history_time();
 class FaultLog {
  public:
   // `client` is unset for an outage of all clients.
-  void begin_outage(std::optional<history::ClientId> client, bool may_fail_operations);
+  void begin_outage(history::Outage outage);
   void end_outage(std::optional<history::ClientId> client);
   void copy_to(history::History& history) const;
 

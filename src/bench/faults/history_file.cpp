@@ -27,7 +27,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DataRun, offset, length, write_i
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Operation, type, client, start_time, end_time, error, error_message,
                                                 inode, handle, write_id, offset, length, size, runs, is_file_complete,
                                                 entry, target, listing, link_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Outage, client, start_time, end_time, may_fail_operations)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Outage, client, start_time, end_time, may_fail_operations,
+                                                is_client_alive, may_refuse_writes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(History, operations, outages)
 
 }  // namespace dcfs::history

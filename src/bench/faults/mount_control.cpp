@@ -33,14 +33,14 @@ Status MountControl::add_client() {
 
 Status MountControl::pause_client(size_t index) {
   DCFS_RETURN_IF_ERROR(check_running(index));
-  fault_log_.begin_outage(index, /*may_fail_operations=*/true);
+  fault_log_.begin_outage({.client = index, .may_fail_operations = true, .is_client_alive = true});
   send_signal(processes_[index], SIGSTOP);
   return {};
 }
 
 Status MountControl::kill_client(size_t index) {
   DCFS_RETURN_IF_ERROR(check_running(index));
-  fault_log_.begin_outage(index, /*may_fail_operations=*/true);
+  fault_log_.begin_outage({.client = index, .may_fail_operations = true});
   stop_processes({processes_[index]}, SIGKILL);
   dead_mount_points_.push_back(fs::read_symlink(mounts_[index]));
   return {};

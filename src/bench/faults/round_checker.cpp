@@ -9,6 +9,7 @@ namespace dcfs::bench {
 namespace {
 
 constexpr history::LatencyLimits kLatencyLimits{.client_fault_delay = 3s};
+constexpr Duration kFirstClockErrorStep = 250us;
 
 using history::History;
 using history::Operation;
@@ -91,10 +92,18 @@ bool RoundChecker::check_round(uint64_t round, History history) {
   shorten_interrupted_reads(history);
   resolve_append_offsets(history);
   add_fixed_directories(history);
-  for (Operation& operation : history.operations) {
-    if (operation.start_time != TimePoint() && operation.has_returned()) operation.end_time += clock_error_;
+  // An order that fits a smaller clock error fits the whole one too, and is much easier to find.
+  bool has_namespace_order = false;
+  for (Duration added_time{}; added_time < clock_error_;) {
+    has_namespace_order = has_namespace_order || history::has_evident_namespace_order(history);
+    const Duration step = std::min(std::max(added_time, kFirstClockErrorStep), clock_error_ - added_time);
+    for (Operation& operation : history.operations) {
+      if (operation.start_time != TimePoint() && operation.has_returned()) operation.end_time += step;
+    }
+    added_time += step;
   }
-  const std::vector<history::Violation> violations = history::check_history(history, kLatencyLimits);
+  const std::vector<history::Violation> violations =
+      history::check_history(history, kLatencyLimits, has_namespace_order);
   for (size_t index = 0; index < violations.size(); ++index) {
     const auto& [promise, description] = violations[index];
     ++violation_counts_[promise];

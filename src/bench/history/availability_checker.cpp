@@ -1,17 +1,42 @@
 #include <algorithm>
+#include <cerrno>
 
+#include "bench/history/file_demand.h"
 #include "bench/history/file_history.h"
 #include "bench/history/history_checker.h"
+#include "common/timeouts.h"
 
 namespace dcfs::history {
 namespace {
 
 // How long after an outage a client may still be finding out what it lost.
 constexpr Duration kRecoveryTime = 5s;
+// The shortest wait after which a call may give up, even on a fast clock: that of a read from silent drives.
+constexpr Duration kMinTimeout = 17s;
+
+// Whether `operation` may be the kernel's repetition of a request that has timed out. Such an operation gets only
+// timeouts::kFailoverTime more. The earlier failure is checked by itself.
+bool follows_timeout(const History& history, const Operation& operation) {
+  return std::ranges::any_of(history.operations, [&](const Operation& other) {
+    return other.client == operation.client && !other.has_known_outcome() && other.has_returned() &&
+           operation.start_time <= other.end_time + timeouts::add_clock_drift(timeouts::kMinSilenceTimeout) &&
+           timeouts::add_clock_drift(operation.end_time - other.end_time) >= timeouts::kFailoverTime;
+  });
+}
 
 bool is_affected(const Outage& outage, const Operation& operation, TimePoint start_time) {
   return outage.client.value_or(operation.client) == operation.client && outage.start_time <= operation.end_time &&
          start_time - kRecoveryTime <= outage.end_time;
+}
+
+// `start_time` is that of the operation, or of the open of its handle.
+bool may_cause_failure(const Outage& outage, const Operation& operation, TimePoint start_time) {
+  if (outage.may_refuse_writes && operation.error == ENOSPC && operation.write_id != 0) {
+    return is_affected(outage, operation, operation.start_time);
+  }
+  const bool may_hang = outage.end_time == TimePoint::max();
+  return outage.may_fail_operations && (operation.has_returned() || may_hang) &&
+         is_affected(outage, operation, start_time);
 }
 
 // A handle whose writes were lost fails from then on, and a file that was unlinked in a client's absence is gone.
@@ -42,7 +67,12 @@ Duration get_latency_limit(const History& history, const Operation& operation, c
     return outage.client && !operation.is_file_complete && outage.start_time <= operation.end_time &&
            outage.start_time >= operation.start_time - limits.client_fault_delay;
   });
-  return limits.healthy_time + limit * std::max<int64_t>(fault_count, 1) +
+  Duration recall_delay{};
+  for (const Outage& outage : history.outages) {
+    const bool overlaps = outage.start_time <= operation.end_time && outage.end_time >= operation.start_time;
+    if (overlaps && !operation.is_file_complete) recall_delay += outage.recall_delay;
+  }
+  return limits.healthy_time + recall_delay + limit * std::max<int64_t>(fault_count, 1) +
          limits.client_fault_delay * client_fault_count;
 }
 
@@ -61,16 +91,21 @@ TimePoint find_latency_origin(const History& history, const Operation& operation
 std::vector<Violation> check_availability(const History& history, const LatencyLimits& limits) {
   std::vector<Violation> violations;
   const auto open_times = find_open_times(history);
+  std::map<InodeId, FileDemand> demands;
   for (const Operation& operation : history.operations) {
     if (!operation.has_known_outcome()) {
       const TimePoint start_time =
           operation.handle == 0 ? operation.start_time : open_times.at({operation.client, operation.handle});
-      const bool is_excused = std::ranges::any_of(history.outages, [&](const Outage& outage) {
-        const bool may_hang = outage.end_time == TimePoint::max();
-        return outage.may_fail_operations && (operation.has_returned() || may_hang) &&
-               is_affected(outage, operation, start_time);
+      const bool is_failure_allowed = std::ranges::any_of(history.outages, [&](const Outage& outage) {
+        if (!may_cause_failure(outage, operation, start_time)) return false;
+        if (!outage.is_client_alive || operation.end_time - operation.start_time >= kMinTimeout) return true;
+        if (follows_timeout(history, operation)) return true;
+        if (operation.is_namespace_operation()) return false;
+        const FileDemand& demand = demands.try_emplace(operation.inode, history, operation.inode).first->second;
+        return demand.is_needed_by_others(operation.client, outage.start_time,
+                                          std::min(outage.end_time, operation.end_time) + kRecoveryTime);
       });
-      if (is_excused) continue;
+      if (is_failure_allowed) continue;
       const char* summary = operation.has_returned() ? "an operation failed" : "an operation never returned";
       violations.push_back(make_violation("P3", summary, {&operation}));
     } else if (operation.end_time - operation.start_time > limits.read) {

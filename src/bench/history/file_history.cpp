@@ -104,7 +104,8 @@ std::optional<Violation> resolve_sources(FileHistory& file) {
         write.begin = run.write_offset;
         write.end = write.begin + write.operation->length;
       }
-      if (run.write_offset != write.begin || read->end_time < write.operation->start_time) {
+      if (run.write_offset != write.begin || run.get_end() > write.end ||
+          read->end_time < write.operation->start_time) {
         return make_violation("P1", fmt::format("bytes [{}, {}) are misplaced", run.offset, run.get_end()),
                               {write.operation, read});
       }

@@ -99,6 +99,11 @@ struct Outage {
   TimePoint start_time;
   TimePoint end_time = TimePoint::max();
   bool may_fail_operations = false;  // Otherwise it only delays them.
+  // The client is only paused or cut off. So an operation may fail only by a timeout, or on a file that another client
+  // needed.
+  bool is_client_alive = false;
+  bool may_refuse_writes = false;  // The cluster may be full, so that a write, but never a sync, returns ENOSPC.
+  Duration recall_delay{};         // How much longer than a silent client this one may keep a lease that another needs.
 };
 
 struct History {

@@ -19,9 +19,9 @@ std::vector<Violation> check_files(const History& history) {
   return violations;
 }
 
-std::vector<Violation> check_history(const History& history, const LatencyLimits& limits) {
+std::vector<Violation> check_history(const History& history, const LatencyLimits& limits, bool has_namespace_order) {
   std::vector<Violation> violations = check_files(history);
-  std::ranges::move(check_namespace(history), std::back_inserter(violations));
+  if (!has_namespace_order) std::ranges::move(check_namespace(history), std::back_inserter(violations));
   std::ranges::move(check_availability(history, limits), std::back_inserter(violations));
   return violations;
 }

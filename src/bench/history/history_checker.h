@@ -18,11 +18,14 @@ struct LatencyLimits {
 std::vector<Violation> check_files(const History& history);
 // P2 for names: the namespace operations are linearizable with respect to a tree with POSIX semantics.
 std::vector<Violation> check_namespace(const History& history);
+// Runs only the first search of check_namespace(), so false proves nothing.
+bool has_evident_namespace_order(const History& history);
 // P3: outside of outages no operation fails, and none exceeds its limit, however many servers fail. Only during or just
 // after an outage, of any client, does the limit apply once for each of the `fault_times` that overlap the operation.
 std::vector<Violation> check_availability(const History& history, const LatencyLimits& limits);
 
-// Runs all of the above.
-std::vector<Violation> check_history(const History& history, const LatencyLimits& limits = {});
+// Runs all checks. `has_namespace_order` skips check_namespace().
+std::vector<Violation> check_history(const History& history, const LatencyLimits& limits = {},
+                                     bool has_namespace_order = false);
 
 }  // namespace dcfs::history

@@ -4,8 +4,10 @@
 // The first searches therefore try few of them. Any order that they find is valid, and a violation is reported only if
 // the unrestricted search finds none either.
 #include <algorithm>
+#include <random>
 #include <unordered_map>
 
+#include "bench/history/entry_names.h"
 #include "bench/history/file_history.h"
 #include "bench/history/history_checker.h"
 #include "bench/history/namespace_model.h"
@@ -17,6 +19,8 @@ namespace {
 // A history with a violation can need exponential time. One without rarely needs ten steps per operation.
 constexpr size_t kMinStepLimit = 2'000'000;
 constexpr size_t kStepLimitPerOperation = 100;
+constexpr size_t kMaxVariationCount = 400;
+constexpr size_t kMaxStalledStepCount = 10'000;
 
 bool is_query(const Operation& operation) { return operation.type >= OperationType::kLookup; }
 
@@ -47,35 +51,48 @@ std::set<const Operation*> find_evident_renames(const std::vector<const Operatio
   return renames;
 }
 
-// When a search tries an operation with an unknown outcome.
-enum class Strategy : uint8_t {
-  kRelated,              // Only just before an operation that it may interact with.
-  kEvidentRenamesFirst,  // The same, but an evident rename as early as possible.
-  kAll,
+// Returns the operations that constrain or change the namespace, by start time.
+std::vector<const Operation*> list_namespace_operations(const History& history) {
+  std::vector<const Operation*> operations;
+  for (const Operation& operation : history.operations) {
+    if (!operation.is_namespace_operation() || (is_query(operation) && !operation.has_known_outcome())) continue;
+    operations.push_back(&operation);
+  }
+  std::ranges::sort(operations, {}, &Operation::start_time);
+  return operations;
+}
+
+// When a search tries the operations with an unknown outcome.
+struct Strategy {
+  std::set<const Operation*> eager_operations;  // As early as possible.
+  bool is_restricted = true;                    // The others only just before an operation that they may interact with.
+  size_t max_stalled_step_count = SIZE_MAX;     // Steps in a row that get no further in the history.
 };
 
 class LinearizationSearch {
  public:
-  LinearizationSearch(const History& history, Strategy strategy) : strategy_(strategy), model_(history) {
-    for (const Operation& operation : history.operations) {
-      if (!operation.is_namespace_operation() || (is_query(operation) && !operation.has_known_outcome())) continue;
-      operations_.push_back(&operation);
-    }
-    std::ranges::sort(operations_, {}, &Operation::start_time);
+  LinearizationSearch(const History& history, const std::vector<const Operation*>& operations, Strategy strategy)
+      : strategy_(std::move(strategy)),
+        model_(history),
+        operations_(operations),
+        independent_operations_(find_independent_operations(history)) {
     for (size_t index = 0; index < operations_.size(); ++index) pending_.insert(pending_.end(), index);
-    if (strategy_ == Strategy::kEvidentRenamesFirst) evident_renames_ = find_evident_renames(operations_);
   }
+
+  // Returns the end of the first operation that no order has explained.
+  TimePoint get_furthest_deadline() const { return furthest_deadline_; }
 
   std::optional<Violation> find_violation() {
     const size_t step_limit = kMinStepLimit + kStepLimitPerOperation * operations_.size();
     std::vector<Choice> stack{make_choice()};
     for (size_t step_count = 0; !stack.empty() && step_count < step_limit; ++step_count) {
+      if (++stalled_step_count_ > strategy_.max_stalled_step_count) break;
       Choice& choice = stack.back();
       if (choice.is_complete) return std::nullopt;
       if (const auto index = std::exchange(choice.taken, std::nullopt)) toggle_pending(*index);
       last_assumption_ = choice.last_assumption;
       model_.undo_changes(choice.change_count);
-      if (choice.candidates.size() == choice.unknown_count && strategy_ != Strategy::kAll)
+      if (choice.candidates.size() == choice.unknown_count && strategy_.is_restricted)
         drop_unrelated_candidates(choice);
       if (choice.candidates.empty()) {
         stack.pop_back();
@@ -85,7 +102,7 @@ class LinearizationSearch {
     }
     return make_violation("P2",
                           fmt::format("{} order of the namespace operations explains the first of these",
-                                      stack.empty() ? "no" : "within the search limit, no"),
+                                      stack.empty() ? "no" : "undecided: within the search limit, no"),
                           furthest_candidates_);
   }
 
@@ -128,13 +145,18 @@ class LinearizationSearch {
     const TimePoint deadline = operations_[choice.candidates.back()]->end_time;
     if (deadline > furthest_deadline_) {
       furthest_deadline_ = deadline;
+      stalled_step_count_ = 0;
       furthest_candidates_.clear();
       for (const size_t index : choice.candidates) furthest_candidates_.push_back(operations_[index]);
       std::ranges::reverse(furthest_candidates_);
     }
+    for (const size_t index : choice.candidates) {
+      if (!independent_operations_.contains(operations_[index])) continue;
+      return {.candidates = {index}, .last_assumption = last_assumption_, .change_count = choice.change_count};
+    }
     for (size_t position = choice.unknown_count; position-- > 0;) {
       const auto candidate = choice.candidates.begin() + static_cast<ptrdiff_t>(position);
-      if (!evident_renames_.contains(operations_[*candidate])) continue;
+      if (!strategy_.eager_operations.contains(operations_[*candidate])) continue;
       std::rotate(candidate, candidate + 1, choice.candidates.end());
       --choice.unknown_count;
     }
@@ -194,25 +216,54 @@ class LinearizationSearch {
 
   const Strategy strategy_;
   NamespaceModel model_;
-  std::vector<const Operation*> operations_;    // By start time.
-  std::set<const Operation*> evident_renames_;  // They are tried first.
+  const std::vector<const Operation*>& operations_;
+  const std::set<const Operation*> independent_operations_;  // They lose nothing by going first.
   std::set<size_t> pending_;
   uint64_t linearized_hash_ = 0;  // Of the operations with a known outcome.
   std::deque<Assumption> assumptions_;
   const Assumption* last_assumption_ = nullptr;
   std::unordered_multimap<uint64_t, const Assumption*> visited_states_;
   TimePoint furthest_deadline_ = TimePoint::min();
+  size_t stalled_step_count_ = 0;
   std::vector<const Operation*> furthest_candidates_;
 };
 
+// The effect of an operation can show so much later that backtracking never returns to it. So this varies the eager
+// operations at random, and keeps each variation that gets at least as far. Returns whether it found an order.
+bool search_eager_operations(const History& history, const std::vector<const Operation*>& operations) {
+  Strategy best{.eager_operations = find_evident_renames(operations), .max_stalled_step_count = kMaxStalledStepCount};
+  TimePoint best_deadline = TimePoint::min();
+  std::mt19937_64 random(operations.size());
+  for (size_t attempt = 0; attempt < kMaxVariationCount; ++attempt) {
+    Strategy strategy = best;
+    for (const Operation* operation : operations) {
+      if (attempt == 0 || operation->has_known_outcome() || random() % (2 + attempt % 16) != 0) continue;
+      if (strategy.eager_operations.erase(operation) == 0) strategy.eager_operations.insert(operation);
+    }
+    LinearizationSearch search(history, operations, strategy);
+    if (!search.find_violation()) return true;
+    if (search.get_furthest_deadline() < best_deadline) continue;
+    best_deadline = search.get_furthest_deadline();
+    best = std::move(strategy);
+  }
+  return false;
+}
+
 }  // namespace
 
+bool has_evident_namespace_order(const History& history) {
+  const std::vector<const Operation*> operations = list_namespace_operations(history);
+  return !LinearizationSearch(history, operations, {find_evident_renames(operations)}).find_violation();
+}
+
 std::vector<Violation> check_namespace(const History& history) {
-  std::optional<Violation> violation;
-  for (const Strategy strategy : {Strategy::kEvidentRenamesFirst, Strategy::kRelated, Strategy::kAll}) {
-    violation = LinearizationSearch(history, strategy).find_violation();
-    if (!violation) break;
+  const std::vector<const Operation*> operations = list_namespace_operations(history);
+  for (const Strategy& strategy : {Strategy{find_evident_renames(operations)}, Strategy()}) {
+    if (!LinearizationSearch(history, operations, strategy).find_violation()) return {};
   }
+  if (search_eager_operations(history, operations)) return {};
+  std::optional<Violation> violation =
+      LinearizationSearch(history, operations, {.is_restricted = false}).find_violation();
   return violation ? std::vector{std::move(*violation)} : std::vector<Violation>();
 }
 

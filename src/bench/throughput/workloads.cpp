@@ -91,14 +91,18 @@ Status copy_from_mapping(WorkloadContext& context, size_t file_index) {
   return {};
 }
 
+Status drop_cached_pages(const WorkloadContext& context, size_t file_index) {
+  DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor file, open_file(context, 0, file_index, O_RDONLY));
+  const int error = ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  return error == 0 ? Status() : make_system_error(error, fmt::format("cannot drop the pages of file {}", file_index));
+}
+
 void read_mappings(WorkloadContext& context) {
   std::jthread eviction;
   for (size_t index = 0; index < context.files.file_count; ++index) {
     context.run.record(copy_from_mapping(context, index));
-    // Opening a file drops its cached pages, which later files then reuse. In a virtual machine, new pages would time
-    // the host's page faults instead.
-    eviction =
-        std::jthread([&context, index] { context.run.record(open_file(context, 0, index, O_RDONLY).get_status()); });
+    // Later files reuse these pages. In a virtual machine, new pages would time the host's page faults instead.
+    eviction = std::jthread([&context, index] { context.run.record(drop_cached_pages(context, index)); });
   }
 }
 

@@ -1,41 +1,23 @@
 #include "client/stripe/drive_monitor.h"
 
 #include <algorithm>
-#include <set>
+#include <bit>
 
-#include "proto/storage.pb.h"
+#include "common/timeouts.h"
+#include "runtime/peer_health.h"
 
 namespace dcfs {
 
 namespace {
 
-// A silent server costs a request the sum of these two.
-constexpr Duration kSilenceBeforeProbe = 40ms;
-constexpr Duration kProbeAnswerTime = 100ms;
-
-// If more servers than this are being probed, the likely cause is this client: a busy thread, or many new connections.
-// Abandoning their requests would add to its load, so their probes get more time.
-constexpr size_t kMaxPromptProbeCount = 16;
-constexpr Duration kOverloadedProbeDelay = 1s;
-
-constexpr Duration kProbeTimeout = 1s;
-constexpr Duration kProbeRetryInterval = 100ms;
-constexpr Duration kMinSlowPeriod = 2s;
-constexpr Duration kMaxSlowPeriod = 30s;
 constexpr Duration kRefusalPeriod = 1s;
-// A drive that was last seen to be slow this long ago may have recovered, and gives way to one that is slow now.
-constexpr Duration kEvidenceLifetime = 1s;
-constexpr Duration kDelayBeforeMapVerification = 300ms;
-// The drives that are marked slow at once are in at most this many failure domains, or this fraction of those in use.
-constexpr size_t kSlowDomainLimit = 2;
-constexpr size_t kDrivesPerSlowDrive = 16;
 constexpr double kSlowBandwidthFactor = 4;
-constexpr double kAveragedBandwidthCount = 64;
-// A shorter service time is not worth a reconstruction, and its measurement is noisy.
-constexpr Duration kMinSlowServiceTime = 10ms;
+constexpr uint64_t kSamplesPerMedianUpdate = 16;
+// A shorter service time or queueing delay is not worth a reaction, and its measurement is noisy.
+constexpr Duration kMinSignificantDelay = 10ms;
 constexpr size_t kMinOffloadedPayloadSize = 256 * kKiB;
-
-bool is_answer(ErrorCode code) { return code != ErrorCode::kTimeout && code != ErrorCode::kUnreachable; }
+// What a small read counts for in a drive's queue, which thereby bounds the number of requests as well.
+constexpr uint64_t kMinReadCost = 32 * kKiB;
 
 }  // namespace
 
@@ -49,95 +31,73 @@ DriveMonitor::WriteReservation::~WriteReservation() {
   monitor_.write_finished_.notify_all();
 }
 
-void DriveMonitor::check_request(DriveId drive, TimePoint send_time) {
-  const TimePoint now = get_time();
-  if (now < send_time + kSilenceBeforeProbe) return;
-  if (now >= send_time + kDelayBeforeMapVerification && is_server_silent(drive)) cluster_.verify_map_source();
-  const proto::DriveRecord* record = cluster_.get_map().get_drives().find(drive);
-  if (record != nullptr && now >= servers_[record->server_id()].last_answer_time + kSilenceBeforeProbe) {
-    start_probing(record->server_id(), now + kProbeAnswerTime);
-  }
+DriveMonitor::DriveMonitor(ClusterClient& cluster, EndpointPool* transfer_threads)
+    : cluster_(cluster),
+      transfer_threads_(transfer_threads),
+      budget_(cluster.get_endpoint().get_peer_health()->get_budget()),
+      prober_(cluster),
+      slow_drives_(kTrafficClassCount, SlowDriveTable(cluster.get_map())) {}
+
+void DriveMonitor::record_delay(DriveId drive, TrafficClass traffic_class, Duration delay) {
+  slow_drives_[static_cast<size_t>(traffic_class)].record_delay(drive, delay);
+  drives_[drive].was_busy = is_busy(drive);
 }
 
-bool DriveMonitor::is_server_silent(DriveId drive) const {
-  if (probes_.get_task_count() == 0) return false;
-  const proto::DriveRecord* record = cluster_.get_map().get_drives().find(drive);
-  const auto server = record == nullptr ? servers_.end() : servers_.find(record->server_id());
-  const Duration delay = probes_.get_task_count() > kMaxPromptProbeCount ? kOverloadedProbeDelay : 0s;
-  return server != servers_.end() && get_time() - delay >= server->second.silent_from;
-}
-
-void DriveMonitor::Mark::set() {
-  evidence_time = get_time();
-  const bool was_set_recently = evidence_time < end_time + kMaxSlowPeriod;
-  if (!is_set()) period = was_set_recently ? std::min(2 * period, kMaxSlowPeriod) : kMinSlowPeriod;
-  end_time = evidence_time + period;
-}
-
-bool DriveMonitor::has_room_for_slow_drive(DriveId drive) const {
-  size_t slow_count = 0;
-  std::set<uint64_t> slow_domains;
-  for (const auto& [id, other] : drives_) {
-    const proto::ServerRecord* server = cluster_.get_map().find_server_of_drive(id);
-    if (server == nullptr || (id != drive && !other.slow.is_set())) continue;
-    ++slow_count;
-    slow_domains.insert(get_failure_domain(*server));
-  }
-  return slow_domains.size() <= kSlowDomainLimit || slow_count <= drives_.size() / kDrivesPerSlowDrive;
-}
-
-bool DriveMonitor::try_mark_slow(DriveId drive) {
-  Mark& mark = drives_[drive].slow;
-  while (!mark.is_set() && !has_room_for_slow_drive(drive)) {
-    const auto get_age = [](const auto& entry) {
-      return entry.second.slow.is_set() ? get_time() - entry.second.slow.evidence_time : Duration::zero();
+std::vector<DriveId> DriveMonitor::list_impaired_drives() const {
+  std::vector<DriveId> impaired_drives;
+  for (const auto& [drive, state] : drives_) {
+    const auto is_slow = [drive](const SlowDriveTable& table) {
+      return table.estimate_delay(drive, SlowDriveTable::Scope::kDrive, timeouts::kStallTimeout / 2) > 0s;
     };
-    const auto oldest = std::ranges::max_element(drives_, {}, get_age);
-    if (get_age(*oldest) < kEvidenceLifetime) return false;
-    oldest->second.slow.end_time = get_time();
+    if (prober_.is_unresponsive(drive) || (!state.was_busy && std::ranges::any_of(slow_drives_, is_slow))) {
+      impaired_drives.push_back(drive);
+    }
   }
-  mark.set();
-  return true;
+  return impaired_drives;
 }
 
-void DriveMonitor::mark_late(DriveId drive) {
-  const proto::ServerRecord* server = cluster_.get_map().find_server_of_drive(drive);
-  if (server != nullptr) late_domains_[get_failure_domain(*server)].set();
-}
-
-bool DriveMonitor::is_late(DriveId drive) const {
-  const proto::ServerRecord* server = late_domains_.empty() ? nullptr : cluster_.get_map().find_server_of_drive(drive);
-  const auto mark = server == nullptr ? late_domains_.end() : late_domains_.find(get_failure_domain(*server));
-  return mark != late_domains_.end() && mark->second.is_set();
-}
-
-bool DriveMonitor::clear_oldest_mark() {
-  Mark* oldest = nullptr;
-  std::set<uint64_t> domains;
-  const auto visit_mark = [&](uint64_t domain, Mark& mark) {
-    if (!mark.is_set()) return;
-    domains.insert(domain);
-    if (oldest == nullptr || mark.evidence_time < oldest->evidence_time) oldest = &mark;
-  };
-  for (auto& [domain, mark] : late_domains_) visit_mark(domain, mark);
-  for (auto& [id, state] : drives_) {
-    if (const auto* server = cluster_.get_map().find_server_of_drive(id))
-      visit_mark(get_failure_domain(*server), state.slow);
+void DriveMonitor::record_transfer(const Transfer& transfer) {
+  Duration service_time{};
+  bool has_low_bandwidth = false;
+  if (transfer.bandwidth > 0) {
+    const auto bandwidth = static_cast<double>(transfer.bandwidth);
+    record_bandwidth(bandwidth);
+    service_time = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(transfer.length / bandwidth));
+    // The estimate of a drive that has recovered lags behind.
+    service_time = std::min(service_time, transfer.latency);
+    has_low_bandwidth = kSlowBandwidthFactor * bandwidth < median_bandwidth_ && service_time >= kMinSignificantDelay;
   }
-  if (oldest == nullptr) return false;
-  if (domains.size() <= kSlowDomainLimit && get_time() < oldest->evidence_time + kEvidenceLifetime) return false;
-  oldest->end_time = get_time();
-  return true;
+  drives_[transfer.drive].has_low_bandwidth = has_low_bandwidth;
+  if (has_low_bandwidth) {
+    record_delay(transfer.drive, transfer.traffic_class, transfer.latency);
+  } else if (std::max(transfer.queue_delay, transfer.latency - service_time) > timeouts::kMaxTargetLatency) {
+    if (get_slow_drives(transfer.traffic_class).estimate_delay(transfer.drive) == 0s) budget_.record_overload();
+  } else if (!was_queued(transfer, service_time)) {
+    budget_.record_prompt_transfer(transfer.length);
+  } else if (transfer.traffic_class == TrafficClass::kClientRead) {
+    // The other classes keep a queue on purpose.
+    budget_.record_queued_transfer(transfer.length);
+  }
 }
 
-void DriveMonitor::record_bandwidth(DriveId drive, uint64_t bandwidth, uint32_t length) {
-  if (bandwidth == 0) return;
-  const auto sample = static_cast<double>(bandwidth);
-  mean_bandwidth_ += (sample - mean_bandwidth_) / kAveragedBandwidthCount;
-  const bool is_low =
-      kSlowBandwidthFactor * sample < mean_bandwidth_ && length / sample >= to_seconds(kMinSlowServiceTime);
-  drives_[drive].has_low_bandwidth = is_low;
-  if (is_low) try_mark_slow(drive);
+// A mean would let one much faster drive, or one outdated estimate, make all other drives look slow.
+void DriveMonitor::record_bandwidth(double bandwidth) {
+  bandwidth_samples_[bandwidth_sample_count_++ % bandwidth_samples_.size()] = bandwidth;
+  const size_t sample_count = std::min(bandwidth_sample_count_, bandwidth_samples_.size());
+  if (sample_count > kSamplesPerMedianUpdate && bandwidth_sample_count_ % kSamplesPerMedianUpdate != 0) return;
+  auto samples = bandwidth_samples_;
+  const auto median = samples.begin() + (sample_count - 1) / 2;
+  std::nth_element(samples.begin(), median, samples.begin() + sample_count);
+  median_bandwidth_ = *median;
+}
+
+// The latency covers every queue on the path. The server's figure is valid even if this client never saw it idle.
+bool DriveMonitor::was_queued(const Transfer& transfer, Duration service_time) {
+  const std::pair<TrafficClass, int> key(transfer.traffic_class, std::bit_width(transfer.length));
+  WindowedMinimum& minimum = unloaded_latencies_.try_emplace(key, timeouts::kUnloadedLatencyPeriod).first->second;
+  const Duration unloaded_latency = minimum.add_sample(transfer.latency, get_time());
+  return transfer.latency - unloaded_latency > std::max(unloaded_latency, kMinSignificantDelay) ||
+         transfer.queue_delay > std::max(2 * service_time, kMinSignificantDelay);
 }
 
 bool DriveMonitor::has_low_bandwidth(DriveId drive) const {
@@ -145,21 +105,21 @@ bool DriveMonitor::has_low_bandwidth(DriveId drive) const {
   return state != nullptr && state->has_low_bandwidth;
 }
 
-void DriveMonitor::mark_refusing(DriveId drive) { drives_[drive].refusing_until = get_time() + kRefusalPeriod; }
-
-bool DriveMonitor::should_avoid_reading(DriveId drive) const {
-  const DriveState* state = find_drive(drive);
-  return is_server_silent(drive) || (state != nullptr && state->slow.is_set());
+bool DriveMonitor::is_busy(DriveId drive) const {
+  return kSlowBandwidthFactor * prober_.get_throughput(drive) > median_bandwidth_;
 }
 
-bool DriveMonitor::should_avoid_writing(DriveId drive, bool is_small_stripe) const {
+void DriveMonitor::record_refusal(DriveId drive) { drives_[drive].refusing_until = get_time() + kRefusalPeriod; }
+
+bool DriveMonitor::is_refusing(DriveId drive) const {
   const DriveState* state = find_drive(drive);
-  return should_avoid_reading(drive) || (state != nullptr && get_time() < state->refusing_until) ||
-         (is_small_stripe && is_late(drive));
+  return state != nullptr && get_time() < state->refusing_until;
 }
 
-Task<Semaphore::Permit> DriveMonitor::admit_read_ahead(DriveId drive, uint64_t bytes) {
-  return drives_[drive].read_ahead_bytes.acquire(bytes);
+Task<Semaphore::Permit> DriveMonitor::admit_read(DriveId drive, TrafficClass traffic_class, uint64_t bytes) {
+  DriveState& state = drives_[drive];
+  Semaphore& queue = traffic_class == TrafficClass::kClientRead ? state.read_bytes : state.read_ahead_bytes;
+  return queue.acquire(std::max(bytes, kMinReadCost));
 }
 
 bool DriveMonitor::has_room_for_write(DriveId drive, uint64_t bytes) const {
@@ -170,38 +130,6 @@ bool DriveMonitor::has_room_for_write(DriveId drive, uint64_t bytes) const {
 // A caller that waits for a small transfer would lose more in two wake-ups than it gains.
 bool DriveMonitor::should_offload(bool is_prefetch, size_t payload_size) const {
   return transfer_threads_ != nullptr && (is_prefetch || payload_size >= kMinOffloadedPayloadSize);
-}
-
-void DriveMonitor::record_outcome(ServerId server, ErrorCode code) {
-  if (!is_answer(code)) {
-    start_probing(server, get_time() + (code == ErrorCode::kUnreachable ? 0s : kProbeAnswerTime));
-    return;
-  }
-  ServerState& state = servers_[server];
-  state.last_answer_time = get_time();
-  state.silent_from = TimePoint::max();
-}
-
-void DriveMonitor::start_probing(ServerId server, TimePoint silent_from) {
-  ServerState& state = servers_[server];
-  state.silent_from = std::min(state.silent_from, silent_from);
-  if (!std::exchange(state.is_probing, true)) probes_.spawn(probe_until_answered(server));
-}
-
-Task<> DriveMonitor::probe_until_answered(ServerId server) {
-  ServerState& state = servers_[server];
-  const proto::ServerRecord& record = *cluster_.get_map().get_servers().find(server);
-  // Once the map shows the server as down, the map keeps requests away from it.
-  while (state.silent_from != TimePoint::max() && record.state() == proto::UP) {
-    const TimePoint retry_time = get_time() + kProbeRetryInterval;
-    // A request to verify no pieces needs no drive.
-    const auto response = co_await cluster_.get_endpoint().call<proto::VerifyPieces>(
-        record.data_address(), {}, {.timeout = kProbeTimeout, .traffic_class = TrafficClass::kClientRead});
-    record_outcome(server, response.get_code());
-    if (!is_answer(response.get_code())) co_await sleep_until(retry_time);
-  }
-  state.silent_from = TimePoint::max();
-  state.is_probing = false;
 }
 
 const DriveMonitor::DriveState* DriveMonitor::find_drive(DriveId drive) const {

@@ -2,14 +2,16 @@
 
 #include <algorithm>
 
+#include "common/timeouts.h"
+
 namespace dcfs {
 
 namespace {
 
 // A stripe this small adds little to a queue and usually has an fsync waiting for it, so it is never held back.
 constexpr uint64_t kMaxUnqueuedBytes = 64 * kKiB;
-// Rewriting a stripe this small costs less than a wait for a slow drive.
-constexpr uint64_t kMaxSmallStripeBytes = 256 * kKiB;
+// A large stripe is not worth narrowing or moving for a shorter delay.
+constexpr Duration kMinLargeStripeDelay = timeouts::kStallTimeout / 2;
 // After finding this many groups with a full queue, waiting is better than searching on.
 constexpr size_t kMaxFullGroupCount = 64;
 // Bounds the search for a better group when one drive that is to be avoided is in nearly all of them.
@@ -21,21 +23,24 @@ int get_data_count(const proto::GroupRecord& group) { return group.drive_ids_siz
 
 }  // namespace
 
-Task<Result<GroupSelector::Placement>> GroupSelector::place_stripe(uint64_t offered_bytes) {
-  const bool is_queued = offered_bytes > kMaxUnqueuedBytes;
+Task<Result<GroupSelector::Placement>> GroupSelector::place_stripe(Request request) {
+  const bool is_queued = request.offered_bytes > kMaxUnqueuedBytes;
   Semaphore::Permit turn;
   if (is_queued) turn = co_await turn_.acquire();
   while (true) {
-    const std::optional<Candidate> candidate = find_candidate(offered_bytes);
+    const std::optional<Candidate> candidate = find_candidate(request);
     if (!candidate) co_return explain_unwritable_cluster();
-    // Some of the marks must be outdated, unless more drives are slow than the cluster tolerates.
-    if (candidate->rank >= Rank::kHasAvoidedMember && monitor_.clear_oldest_mark()) continue;
-    if (candidate->has_room || !is_queued) co_return reserve_group(*candidate, offered_bytes);
+    if (candidate->has_room || !is_queued) co_return reserve_group(*candidate, request.offered_bytes);
     co_await monitor_.wait_for_write_room(get_time() + DriveMonitor::kCheckInterval);
   }
 }
 
-std::optional<GroupSelector::Candidate> GroupSelector::find_candidate(uint64_t offered_bytes) {
+Duration GroupSelector::estimate_best_delay(const Request& request) {
+  const std::optional<Candidate> candidate = find_candidate(request);
+  return candidate ? candidate->delay : Duration::max();
+}
+
+std::optional<GroupSelector::Candidate> GroupSelector::find_candidate(const Request& request) {
   const int widest_data_count = groups_.get_widest_layout().data_count;
   const std::vector<GroupId>& groups = groups_.list_open_groups();
   if (groups.empty()) return std::nullopt;
@@ -43,8 +48,8 @@ std::optional<GroupSelector::Candidate> GroupSelector::find_candidate(uint64_t o
   const size_t start = std::ranges::upper_bound(groups, last_group_) - groups.begin();
 
   const auto get_order = [](const Candidate& candidate) {
-    const int64_t partial_slot_count = candidate.rank == Rank::kPartial ? candidate.slots.count : 0;
-    return std::tuple(candidate.rank, !candidate.has_room, -partial_slot_count);
+    const int64_t partial_slot_count = candidate.rank >= Rank::kPartial ? candidate.slots.count : 0;
+    return std::tuple(candidate.rank, candidate.delay, !candidate.has_room, -partial_slot_count);
   };
   std::optional<Candidate> best;
   size_t full_count = 0;
@@ -56,28 +61,34 @@ std::optional<GroupSelector::Candidate> GroupSelector::find_candidate(uint64_t o
     map_.get_groups().load(groups[(start + step) % groups.size()], group);
     if (!map_.is_group_writable(group)) continue;
     ++examined_count;
-    const Candidate candidate = rate_group(group, offered_bytes, widest_data_count);
+    const Candidate candidate = rate_group(group, request, widest_data_count);
     if (!best || get_order(candidate) < get_order(*best)) best = candidate;
     if (candidate.rank == Rank::kWidest && (candidate.has_room || ++full_count == kMaxFullGroupCount)) break;
   }
   return best;
 }
 
-GroupSelector::Candidate GroupSelector::rate_group(const proto::GroupRecord& group, uint64_t offered_bytes,
+GroupSelector::Candidate GroupSelector::rate_group(const proto::GroupRecord& group, const Request& request,
                                                    int widest_data_count) const {
   const uint32_t width = group.drive_ids_size();
+  std::vector<Duration> delays;
+  delays.reserve(width);
+  for (const DriveId drive : group.drive_ids()) delays.push_back(estimate_delay(drive, request));
   Candidate candidate{group.id(), get_data_count(group) < widest_data_count ? Rank::kNarrow : Rank::kWidest, true,
-                      find_longest_usable_range(group, offered_bytes <= kMaxSmallStripeBytes)};
-  if (candidate.slots.count <= group.parity_count()) {
-    const auto is_silent = [&](DriveId drive) { return monitor_.is_server_silent(drive); };
-    candidate.rank =
-        std::ranges::any_of(group.drive_ids(), is_silent) ? Rank::kHasSilentMember : Rank::kHasAvoidedMember;
-    candidate.slots = {0, width};
-  } else if (candidate.slots.count < width) {
-    candidate.rank = Rank::kPartial;
+                      find_longest_range(delays, 0s)};
+  if (candidate.slots.count < width) candidate.rank = Rank::kPartial;
+  // Admits the avoided members, the least slow first, until a stripe fits.
+  while (candidate.slots.count <= group.parity_count()) {
+    Duration next_delay = Duration::max();
+    for (const Duration delay : delays) {
+      if (delay > candidate.delay) next_delay = std::min(next_delay, delay);
+    }
+    candidate.rank = Rank::kHasAvoidedMember;
+    candidate.delay = next_delay;
+    candidate.slots = find_longest_range(delays, next_delay);
   }
   const uint64_t piece_bytes =
-      std::min(offered_bytes / (candidate.slots.count - group.parity_count()), map_.get_settings().piece_size);
+      std::min(request.offered_bytes / (candidate.slots.count - group.parity_count()), map_.get_settings().piece_size);
   for (uint32_t step = 0; step < candidate.slots.count && candidate.has_room; ++step) {
     candidate.has_room =
         monitor_.has_room_for_write(group.drive_ids((candidate.slots.first + step) % width), piece_bytes);
@@ -85,12 +96,22 @@ GroupSelector::Candidate GroupSelector::rate_group(const proto::GroupRecord& gro
   return candidate;
 }
 
-GroupSelector::SlotRange GroupSelector::find_longest_usable_range(const proto::GroupRecord& group,
-                                                                  bool is_small_stripe) const {
-  const uint32_t width = group.drive_ids_size();
+Duration GroupSelector::estimate_delay(DriveId drive, const Request& request) const {
+  const DriveProber& prober = monitor_.get_prober();
+  if (prober.is_server_silent(drive) || prober.is_unresponsive(drive)) return Duration::max();
+  if (monitor_.is_refusing(drive)) return timeouts::kIoErrorDeadline;
+  // A small stripe can go elsewhere at no cost, and a rewrite must not discover a slow server drive by drive.
+  using enum SlowDriveTable::Scope;
+  return monitor_.get_slow_drives(request.traffic_class)
+      .estimate_delay(drive, request.is_small() || request.is_rewrite ? kDomain : kDomainIfRepeated,
+                      request.is_small() ? 0s : kMinLargeStripeDelay);
+}
+
+GroupSelector::SlotRange GroupSelector::find_longest_range(std::span<const Duration> delays, Duration max_delay) {
+  const uint32_t width = delays.size();
   SlotRange longest;
   for (uint32_t position = 0, start = 0; start < width && longest.count < width; ++position) {
-    if (monitor_.should_avoid_writing(group.drive_ids(position % width), is_small_stripe)) {
+    if (delays[position % width] > max_delay) {
       start = position + 1;
     } else if (position + 1 - start > longest.count) {
       longest = {start, position + 1 - start};
@@ -105,9 +126,8 @@ GroupSelector::Placement GroupSelector::reserve_group(const Candidate& candidate
   StripeLayout full_layout = groups_.get_full_layout(group);
   full_layout.data_count = candidate.slots.count - group.parity_count();
   const uint32_t length = std::min<uint64_t>(offered_bytes, full_layout.get_capacity());
-  Placement placement{group, choose_layout(full_layout, length), length, candidate.rank >= Rank::kHasAvoidedMember,
-                      offered_bytes <= kMaxSmallStripeBytes};
-  if (candidate.rank == Rank::kPartial) placement.first_slot = candidate.slots.first;
+  Placement placement{group, choose_layout(full_layout, length), length};
+  if (std::cmp_less(candidate.slots.count, group.drive_ids_size())) placement.first_slot = candidate.slots.first;
   for (const DriveId drive : group.drive_ids()) {
     placement.reservations.push_back(
         std::make_unique<DriveMonitor::WriteReservation>(monitor_, drive, placement.layout.piece_size));

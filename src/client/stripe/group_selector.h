@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "client/stripe/drive_monitor.h"
@@ -14,12 +15,21 @@ namespace dcfs {
 // uses a stripe with fewer data pieces, in consecutive slots between those members.
 class GroupSelector {
  public:
+  // Rewriting a stripe this small costs less than a wait for a slow drive.
+  static constexpr uint64_t kMaxSmallStripeBytes = 256 * kKiB;
+
+  struct Request {
+    bool is_small() const { return offered_bytes <= kMaxSmallStripeBytes; }
+
+    uint64_t offered_bytes = 0;
+    TrafficClass traffic_class = TrafficClass::kClientWrite;
+    bool is_rewrite = false;
+    uint32_t slow_attempt_count = 0;  // Of the stripe, abandoned for a slow or stalled drive.
+  };
   struct Placement {
     proto::GroupRecord group;
     StripeLayout layout;
-    uint32_t length = 0;              // What the stripe takes of the offered bytes.
-    bool has_avoided_member = false;  // There was no alternative.
-    bool is_small = false;
+    uint32_t length = 0;                 // What the stripe takes of the offered bytes.
     std::optional<uint32_t> first_slot;  // If set, the stripe needs an id that puts its first piece there.
     std::vector<std::unique_ptr<DriveMonitor::WriteReservation>> reservations;  // By slot.
   };
@@ -28,12 +38,15 @@ class GroupSelector {
 
   // Waits, in order of arrival, for room in the drives' queues. Returns kNoSpace or kUnavailable if no group is
   // writable.
-  Task<Result<Placement>> place_stripe(uint64_t offered_bytes);
+  Task<Result<Placement>> place_stripe(Request request);
+  // Returns the delay of the slowest member in the best placement: 0 if no member is to be avoided, and Duration::max()
+  // if one is unresponsive or no group is writable.
+  Duration estimate_best_delay(const Request& request);
   StripeLayout get_widest_layout() const { return groups_.get_widest_layout(); }
 
  private:
   // In order of preference.
-  enum class Rank : uint8_t { kWidest, kNarrow, kPartial, kHasAvoidedMember, kHasSilentMember };
+  enum class Rank : uint8_t { kWidest, kNarrow, kPartial, kHasAvoidedMember };
   struct SlotRange {
     uint32_t first = 0;
     uint32_t count = 0;  // It wraps around after the last slot.
@@ -43,11 +56,14 @@ class GroupSelector {
     Rank rank = Rank::kWidest;
     bool has_room = false;
     SlotRange slots;
+    Duration delay{};  // Of the slowest member in `slots`.
   };
 
-  std::optional<Candidate> find_candidate(uint64_t offered_bytes);
-  Candidate rate_group(const proto::GroupRecord& group, uint64_t offered_bytes, int widest_data_count) const;
-  SlotRange find_longest_usable_range(const proto::GroupRecord& group, bool is_small_stripe) const;
+  std::optional<Candidate> find_candidate(const Request& request);
+  Candidate rate_group(const proto::GroupRecord& group, const Request& request, int widest_data_count) const;
+  // Returns 0 unless the drive is to be avoided.
+  Duration estimate_delay(DriveId drive, const Request& request) const;
+  static SlotRange find_longest_range(std::span<const Duration> delays, Duration max_delay);
   Placement reserve_group(const Candidate& candidate, uint64_t offered_bytes);
   Status explain_unwritable_cluster() const;
 

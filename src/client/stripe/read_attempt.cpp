@@ -2,52 +2,47 @@
 
 #include <algorithm>
 
+#include "common/timeouts.h"
 #include "proto/storage.pb.h"
 
 namespace dcfs {
 
-namespace {
-
-// A drive that the map shows as down is a last resort, and is unlikely to answer.
-constexpr Duration kDownDriveTimeout = 1s;
-// With too few good sources, the read first relies on the pieces that hold its data, and then asks every piece.
-constexpr Duration kDirectReadPeriod = 200ms;
-// How long a read that waits for a silent piece takes to ask the pieces that have failed again.
-constexpr Duration kFailedPieceRetryDelay = 500ms;
-
-BlockSet list_codeword_blocks(const StripeLayout& layout, const StripeBlocks& targets) {
-  return expand_to_codewords(layout, merge_blocks(targets));
-}
-
-}  // namespace
-
 ReadAttempt::ReadAttempt(const ClusterMap& map, const proto::GroupRecord& group, DriveMonitor& monitor,
-                         HedgePolicy& hedge_policy, const Parameters& parameters)
+                         HedgePolicy& hedge_policy, const Parameters& parameters, TimePoint& progress_time,
+                         Semaphore::Permit& memory)
     : map_(map),
       group_(group),
       monitor_(monitor),
       hedge_policy_(hedge_policy),
       parameters_(parameters),
       layout_(parameters.layout),
+      progress_time_(progress_time),
+      memory_(memory),
       pieces_(layout_.get_piece_count()),
-      needed_(pieces_.size()),
-      received_(pieces_.size()) {
+      assembler_(parameters.stripe, layout_, parameters.cells),
+      planner_(layout_, assembler_, [this](uint32_t index) { return is_unavailable(pieces_[index]); }) {
   for (uint32_t index = 0; index < pieces_.size(); ++index) {
     pieces_[index].drive = group.drive_ids(layout_.get_slot(parameters.stripe, index));
-  }
-  for (const CellRange& cell : parameters.cells) {
-    needed_[cell.piece_index] |= make_block_set(cell.piece_offset, cell.length);
   }
 }
 
 Task<Result<BufferChain>> ReadAttempt::run() {
   request_ranges();
   while (true) {
-    if (auto data = try_assemble()) co_return *std::move(data);
+    if (auto data = assembler_.try_assemble()) {
+      // The piece with the damaged checksum may be the one that has not answered yet. Its server verifies the report.
+      for (const Fetch& fetch : fetches_) {
+        if (!data->is_ok() || !reads_whole_codewords_ || !fetch.is_pending) continue;
+        pieces_[fetch.piece_index].failure = {ErrorCode::kCorruption, "it is an unverified source of a failed repair"};
+      }
+      if (data->is_ok() || reads_whole_codewords_ || layout_.get_codeword_depth() == 1) co_return *std::move(data);
+      restart_with_whole_codewords();
+    }
     if (have_members_changed()) co_return make_error(ErrorCode::kStaleVersion, "the group's members changed");
     DCFS_CO_RETURN_IF_ERROR(check_failures());
     const TimePoint next_check_time = check_pending_fetches();
     request_ranges();
+    update_progress_time();
     co_await fetch_finished_.wait_until(next_check_time);
   }
 }
@@ -63,54 +58,14 @@ std::vector<ReadAttempt::DamagedPiece> ReadAttempt::get_damaged_pieces() const {
   return damaged;
 }
 
-ReadAttempt::Health ReadAttempt::get_health(const Piece& piece) const {
-  if (!piece.failure.is_ok()) return Health::kFailed;
-  if (!map_.is_drive_up(piece.drive)) return Health::kDown;
-  return piece.is_hedged || monitor_.should_avoid_reading(piece.drive) ? Health::kAvoided : Health::kGood;
+bool ReadAttempt::is_unavailable(const Piece& piece) const {
+  return !piece.failure.is_ok() || piece.is_retried || !map_.is_drive_up(piece.drive) ||
+         monitor_.get_prober().is_unresponsive(piece.drive);
 }
 
-StripeBlocks ReadAttempt::list_absent_blocks() const {
-  StripeBlocks absent(pieces_.size());
-  for (uint32_t index = 0; index < layout_.data_count; ++index) {
-    if (!is_subset(needed_[index], received_[index])) absent[index] = needed_[index];
-  }
-  return absent;
-}
-
-Buffer ReadAttempt::extract_bytes(const CellRange& cell) const {
-  const BlockSet blocks = make_block_set(cell.piece_offset, cell.length);
-  for (const PieceRange& range : ranges_) {
-    if (range.piece_index == cell.piece_index && is_subset(blocks, range.get_blocks())) {
-      return range.slice(cell.piece_offset, cell.length);
-    }
-  }
-  // The blocks arrived in several replies.
-  const uint32_t head_length = kBlockSize - cell.piece_offset % kBlockSize;
-  DCFS_CHECK(head_length < cell.length);
-  BufferChain parts;
-  for (uint32_t offset = 0, length = head_length; offset < cell.length; offset += length, length = kBlockSize) {
-    parts.push_back(
-        extract_bytes({cell.piece_index, cell.piece_offset + offset, std::min(length, cell.length - offset)}));
-  }
-  return flatten_chain(parts);
-}
-
-std::optional<Result<BufferChain>> ReadAttempt::try_assemble() {
-  if (const StripeBlocks absent = list_absent_blocks(); get_piece_mask(absent) != 0) {
-    const std::optional<PieceMask> sources = find_sufficient_sources(layout_, received_, absent);
-    if (!sources) return std::nullopt;
-    auto targets = reconstruct_blocks(parameters_.stripe, layout_, ranges_, *sources, absent);
-    if (!targets.is_ok()) {
-      if (reads_whole_codewords_ || layout_.get_codeword_depth() == 1) return targets.get_status();
-      restart_with_whole_codewords();
-      return std::nullopt;
-    }
-    std::ranges::move(*targets, std::back_inserter(ranges_));
-  }
-  BufferChain data;
-  data.reserve(parameters_.cells.size());
-  for (const CellRange& cell : parameters_.cells) data.push_back(extract_bytes(cell));
-  return data;
+Duration ReadAttempt::estimate_delay(const Piece& piece) const {
+  if (monitor_.get_prober().is_server_silent(piece.drive)) return timeouts::kMaxSilenceTimeout;
+  return monitor_.get_slow_drives(parameters_.options.traffic_class).estimate_delay(piece.drive);
 }
 
 // The checksums of omitted blocks are unverified. Reading those blocks too shows which piece has a damaged one.
@@ -118,9 +73,8 @@ void ReadAttempt::restart_with_whole_codewords() {
   reads_whole_codewords_ = true;
   scope_.cancel();
   fetches_.clear();
-  ranges_.clear();
-  std::ranges::fill(received_, BlockSet());
-  for (Piece& piece : pieces_) piece.requested.reset();
+  assembler_.discard_ranges();
+  for (uint32_t index = 0; index < pieces_.size(); ++index) planner_.forget_requests(index);
 }
 
 bool ReadAttempt::have_members_changed() const {
@@ -133,12 +87,14 @@ bool ReadAttempt::have_members_changed() const {
 
 Status ReadAttempt::check_failures() const {
   const auto has_failed = [](const Piece& piece) { return !piece.failure.is_ok(); };
-  const bool is_overdue = get_time() >= parameters_.deadline;
+  const bool is_overdue = monitor_.is_overdue(progress_time_, parameters_.no_progress_timeout);
+  const bool has_blocks = get_piece_mask(assembler_.get_received_blocks()) != 0;
   // A silent server must not delay the news that the stripe was deleted.
   const auto lacks_piece = [](const Piece& piece) { return piece.failure.get_code() == ErrorCode::kNotFound; };
   const bool may_be_deleted = std::ranges::any_of(pieces_, lacks_piece);
   const auto is_lost = [&](const Piece& piece) {
-    const bool is_silent = map_.is_drive_up(piece.drive) ? monitor_.is_server_silent(piece.drive) : ranges_.empty();
+    const bool is_silent =
+        map_.is_drive_up(piece.drive) ? monitor_.get_prober().is_server_silent(piece.drive) : !has_blocks;
     return has_failed(piece) || (may_be_deleted && is_silent);
   };
   if (std::ranges::count_if(pieces_, is_lost) <= layout_.parity_count && !is_overdue) return {};
@@ -149,15 +105,17 @@ Status ReadAttempt::check_failures() const {
     return make_error(ErrorCode::kNotFound, "{} pieces are missing", missing_count);
   // The other answers tell a deleted stripe from a damaged or unreachable one.
   const auto may_answer = [&](const Fetch& fetch) {
-    return fetch.is_pending && get_health(pieces_[fetch.piece_index]) == Health::kGood;
+    const Piece& piece = pieces_[fetch.piece_index];
+    return fetch.is_pending && !is_unavailable(piece) && estimate_delay(piece) == 0s;
   };
   if (!is_overdue && std::ranges::any_of(fetches_, may_answer)) return {};
-  const bool has_any_piece = missing_count < damaged.size() || !ranges_.empty();
+  const bool has_any_piece = missing_count < damaged.size() || has_blocks;
   if (missing_count > 0 && !has_any_piece) return make_error(ErrorCode::kNotFound, "no reachable server has a piece");
 
   std::string causes = is_overdue ? "the read timed out" : "too few pieces are readable";
   for (const Piece& piece : pieces_) {
-    if (has_failed(piece)) causes += fmt::format("; drive {}: {}", piece.drive, piece.failure.to_string());
+    if (has_failed(piece))
+      causes += fmt::format("; {}: {}", describe_drive(map_, piece.drive), piece.failure.to_string());
   }
   return {damaged.size() > layout_.parity_count ? ErrorCode::kCorruption : ErrorCode::kUnavailable, causes};
 }
@@ -165,57 +123,62 @@ Status ReadAttempt::check_failures() const {
 TimePoint ReadAttempt::check_pending_fetches() {
   const TimePoint now = get_time();
   const TrafficClass traffic_class = parameters_.options.traffic_class;
-  TimePoint next_check_time = now + DriveMonitor::kCheckInterval;
+  TimePoint next_check_time = now + DriveMonitor::get_check_interval(now - start_time_);
   for (const Fetch& fetch : fetches_) {
     if (!fetch.is_pending) continue;
     const TimePoint send_time = fetch.send_time.value_or(now);
-    Piece& piece = pieces_[fetch.piece_index];
-    monitor_.check_request(piece.drive, send_time);
-    const uint32_t length = fetch.get_size();
-    const TimePoint hedge_time = send_time + hedge_policy_.get_hedge_delay(traffic_class, length);
-    const TimePoint slow_time = monitor_.has_low_bandwidth(piece.drive)
-                                    ? hedge_time
-                                    : send_time + hedge_policy_.get_slow_drive_delay(traffic_class, length);
-    if (now >= slow_time && !monitor_.is_server_silent(piece.drive) && monitor_.try_mark_slow(piece.drive)) {
-      piece.is_hedged = true;
-    } else if (now < hedge_time) {
-      next_check_time = std::min(next_check_time, hedge_time);
-    } else if (get_health(piece) == Health::kGood) {
-      piece.is_hedged = try_hedge(fetch);
+    const DriveId drive = pieces_[fetch.piece_index].drive;
+    monitor_.get_prober().check_request(drive, send_time);
+    const Duration age = now - send_time;
+    const Duration hedge_delay = hedge_policy_.get_hedge_delay(traffic_class, fetch.get_size());
+    const bool is_slow = age >= hedge_policy_.get_slow_drive_delay(traffic_class, fetch.get_size()) ||
+                         (age >= hedge_delay && monitor_.has_low_bandwidth(drive));
+    if (is_slow && !monitor_.get_prober().is_server_silent(drive)) {
+      monitor_.record_delay(drive, traffic_class, age);
+    }
+    if (age >= hedge_delay) {
+      try_avoid_piece(fetch.piece_index, age, ExtraWork::kHedge);
+    } else {
+      next_check_time = std::min(next_check_time, send_time + hedge_delay);
     }
   }
   return next_check_time;
 }
 
-bool ReadAttempt::try_hedge(const Fetch& late_fetch) {
-  StripeBlocks targets(pieces_.size());
-  targets[late_fetch.piece_index] = late_fetch.blocks;
-  const std::optional<StripeBlocks> plan = plan_reconstruction(targets);
-  if (!plan) return false;
-  uint64_t block_count = 0;
-  for (uint32_t index = 0; index < pieces_.size(); ++index)
-    block_count += ((*plan)[index] & ~pieces_[index].requested).count();
-  return hedge_policy_.try_spend_budget(block_count * kBlockSize);
+void ReadAttempt::update_progress_time() {
+  const TimePoint earliest_time = start_time_ + timeouts::kMinProgressingAttemptAge;
+  if (get_time() < earliest_time) return;
+  const bool has_plan = planner_.plan_read().has_value();
+  const PieceMask ignored_pieces = has_plan ? planner_.select_avoided_pieces() : 0;
+  std::vector<TimePoint> times(pieces_.size(), get_time());
+  for (const Fetch& fetch : fetches_) {
+    const Piece& piece = pieces_[fetch.piece_index];
+    if ((ignored_pieces >> fetch.piece_index & 1) != 0) continue;
+    if (!piece.failure.is_ok()) {
+      times[fetch.piece_index] = TimePoint::min();
+    } else if (fetch.is_pending) {
+      times[fetch.piece_index] = monitor_.get_prober().get_progress_time(piece.drive);
+    }
+  }
+  // A plan needs its slowest request. Without one every piece was asked, and the parity can replace the slowest.
+  std::ranges::sort(times);
+  const TimePoint progress_time = times[has_plan ? 0 : layout_.parity_count];
+  if (progress_time >= earliest_time) progress_time_ = std::max(progress_time_, progress_time);
 }
 
-std::optional<StripeBlocks> ReadAttempt::plan_reconstruction(const StripeBlocks& targets) const {
-  // Among equals, the piece index decides. Slots rotate with the stripe id, so that spreads the load.
-  const BlockSet codewords = list_codeword_blocks(layout_, targets);
-  std::vector<std::pair<size_t, uint32_t>> candidates;
+void ReadAttempt::avoid_slow_drives() {
   for (uint32_t index = 0; index < pieces_.size(); ++index) {
-    const bool is_good = get_health(pieces_[index]) == Health::kGood || is_subset(codewords, received_[index]);
-    // What a piece supplies to the caller in any case costs nothing extra.
-    const size_t extra_block_count = (codewords & ~pieces_[index].requested & ~needed_[index]).count();
-    if (is_good && targets[index].none()) candidates.emplace_back(extra_block_count, index);
+    try_avoid_piece(index, estimate_delay(pieces_[index]), ExtraWork::kReroute);
   }
-  if (candidates.size() < layout_.data_count) return std::nullopt;
-  std::ranges::sort(candidates);
-  // A repair has one more source to wait for, which pays only if it spares blocks of the data pieces.
-  const bool is_repair = can_repair(layout_, get_piece_mask(targets)) && candidates[layout_.data_count - 2].first > 0;
-  if (!is_repair) candidates.resize(layout_.data_count);
-  PieceMask sources = 0;
-  for (const auto& [extra_block_count, index] : candidates) sources |= 1U << index;
-  return list_required_blocks(layout_, sources, targets);
+}
+
+void ReadAttempt::try_avoid_piece(uint32_t piece_index, Duration delay, ExtraWork work) {
+  planner_.try_avoid_piece(piece_index, delay, [this, drive = pieces_[piece_index].drive, delay, work](uint64_t bytes) {
+    const bool is_faulty =
+        monitor_.get_prober().is_server_silent(drive) ||
+        (work == ExtraWork::kReroute && monitor_.has_low_bandwidth(drive) && delay >= timeouts::kStallTimeout);
+    return is_faulty || monitor_.get_budget().try_spend(work, bytes);
+  });
 }
 
 void ReadAttempt::clear_transient_failures() {
@@ -224,40 +187,28 @@ void ReadAttempt::clear_transient_failures() {
     const ErrorCode code = piece.failure.get_code();
     const bool is_transient =
         code == ErrorCode::kUnavailable || code == ErrorCode::kUnreachable || code == ErrorCode::kTimeout;
-    if (!is_transient || get_time() < piece.failure_time + kFailedPieceRetryDelay) continue;
+    if (!is_transient || get_time() < piece.failure_time + timeouts::kStallTimeout) continue;
     piece.failure = {};
-    piece.is_hedged = true;  // It remains a last resort.
-    piece.requested = received_[index];
+    piece.is_retried = true;
+    planner_.forget_requests(index);
   }
 }
 
 void ReadAttempt::request_ranges() {
-  StripeBlocks plan = list_absent_blocks();
-  StripeBlocks bypassed(pieces_.size());
-  Health worst_health = Health::kGood;
-  for (const uint32_t index : list_pieces(get_piece_mask(plan))) {
-    const Health health = get_health(pieces_[index]);
-    if (health != Health::kGood) std::swap(plan[index], bypassed[index]);
-    worst_health = std::max(worst_health, health);
+  avoid_slow_drives();
+  std::optional<StripeBlocks> feasible_plan = planner_.plan_read();
+  if (!feasible_plan) {
+    // The wait for a piece to return must not hold up the reads of other stripes.
+    memory_ = {};
+    clear_transient_failures();
   }
-
-  if (worst_health != Health::kGood) {
-    const bool prefers_direct_read = worst_health == Health::kAvoided && get_time() < start_time_ + kDirectReadPeriod;
-    std::optional<StripeBlocks> additions = plan_reconstruction(bypassed);
-    if (!additions) {
-      clear_transient_failures();
-      additions =
-          prefers_direct_read ? bypassed : StripeBlocks(pieces_.size(), list_codeword_blocks(layout_, bypassed));
-    }
-    std::ranges::transform(plan, *additions, plan.begin(), std::bit_or());
-  }
+  // With too many unavailable pieces, the read asks every piece and takes the first that answer.
+  const StripeBlocks plan = feasible_plan ? *std::move(feasible_plan) : planner_.plan_exhaustive_read();
   for (const uint32_t index : list_pieces(get_piece_mask(plan))) {
-    Piece& piece = pieces_[index];
-    const BlockSet blocks =
-        (reads_whole_codewords_ ? expand_to_codewords(layout_, plan[index]) : plan[index]) & ~piece.requested;
-    if (blocks.none() || !piece.failure.is_ok()) continue;
-    piece.requested |= blocks;
-    scope_.spawn(run_fetch(fetches_.emplace_back(Fetch{index, blocks})));
+    if (!pieces_[index].failure.is_ok()) continue;
+    const BlockSet blocks = planner_.record_request(
+        index, reads_whole_codewords_ ? expand_to_codewords(layout_, plan[index]) : plan[index]);
+    if (blocks.any()) scope_.spawn(run_fetch(fetches_.emplace_back(Fetch{index, blocks})));
   }
 }
 
@@ -266,8 +217,7 @@ Task<> ReadAttempt::run_fetch(Fetch& fetch) {
   fetch.is_pending = false;
   if (range.is_ok()) {
     hedge_policy_.record_latency(parameters_.options.traffic_class, fetch.get_size(), get_time() - *fetch.send_time);
-    received_[fetch.piece_index] |= fetch.blocks;
-    ranges_.push_back(*std::move(range));
+    assembler_.add_range(*std::move(range));
   } else {
     pieces_[fetch.piece_index].failure = range.get_status();
     pieces_[fetch.piece_index].failure_time = get_time();
@@ -278,10 +228,8 @@ Task<> ReadAttempt::run_fetch(Fetch& fetch) {
 Task<Result<PieceRange>> ReadAttempt::read_piece(Fetch& fetch) {
   const DriveId drive = pieces_[fetch.piece_index].drive;
   const uint32_t length = fetch.get_size();
-  Semaphore::Permit permit;
-  if (parameters_.options.traffic_class != TrafficClass::kClientRead) {
-    permit = co_await monitor_.admit_read_ahead(drive, length);
-  }
+  const TrafficClass traffic_class = parameters_.options.traffic_class;
+  const Semaphore::Permit permit = co_await monitor_.admit_read(drive, traffic_class, length);
 
   proto::ReadPiece::Request request;
   request.set_group_id(group_.id());
@@ -293,8 +241,7 @@ Task<Result<PieceRange>> ReadAttempt::read_piece(Fetch& fetch) {
   request.set_length(span.length);
   request.set_omitted_blocks(serialize_block_set(omitted));
   fetch.send_time = get_time();
-  const CallOptions options{.timeout = map_.is_drive_up(drive) ? parameters_.deadline - start_time_ : kDownDriveTimeout,
-                            .traffic_class = parameters_.options.traffic_class};
+  const CallOptions options{Duration::max(), traffic_class};
   const auto make_range = [index = fetch.piece_index, span, omitted](const Reply<proto::ReadPiece>& reply) {
     return PieceRange{index, span.offset, reply.payload, reply.response.checksums(), omitted};
   };
@@ -306,7 +253,8 @@ Task<Result<PieceRange>> ReadAttempt::read_piece(Fetch& fetch) {
   DCFS_CO_ASSIGN_OR_RETURN(
       const auto reply, co_await monitor_.call_drive<proto::ReadPiece>(drive, std::move(request), {}, options, verify,
                                                                        parameters_.options.is_prefetch));
-  monitor_.record_bandwidth(drive, reply.response.bandwidth(), length);
+  monitor_.record_transfer({drive, traffic_class, length, get_time() - *fetch.send_time,
+                            reply.response.queue_delay_us() * 1us, reply.response.bandwidth()});
   co_return make_range(reply);
 }
 

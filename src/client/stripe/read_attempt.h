@@ -3,13 +3,16 @@
 #include <deque>
 #include <optional>
 
+#include "client/stripe/read_planner.h"
 #include "client/stripe_io.h"
-#include "codec/reconstruction.h"
 
 namespace dcfs {
 
 // One attempt to read a range of a stripe from the current members of its group. Whenever a request ends or is overdue,
-// it works out the cheapest set of blocks that yields the data, and requests what it lacks of them.
+// it updates the plan and requests what it lacks of it.
+//
+// Reconstruction around a piece that is unavailable or silent is necessary work. Around one that is only slow it is
+// extra work, and starts only if the budget pays for the additional blocks.
 class ReadAttempt {
  public:
   struct Parameters {
@@ -17,7 +20,7 @@ class ReadAttempt {
     StripeLayout layout;
     std::vector<CellRange> cells;
     ReadOptions options;
-    TimePoint deadline;
+    Duration no_progress_timeout{};
   };
   struct DamagedPiece {
     uint32_t piece_index = 0;
@@ -25,9 +28,10 @@ class ReadAttempt {
     bool is_missing = false;  // Otherwise it is corrupt.
   };
 
-  // `group` is a record in `map`, with the layout's width. All arguments outlive the attempt.
+  // `group` is a record in `map`, with the layout's width. All arguments outlive the attempt, which advances
+  // `progress_time` while its requests do. It releases `memory` if it has to wait for a piece to become available.
   ReadAttempt(const ClusterMap& map, const proto::GroupRecord& group, DriveMonitor& monitor, HedgePolicy& hedge_policy,
-              const Parameters& parameters);
+              const Parameters& parameters, TimePoint& progress_time, Semaphore::Permit& memory);
 
   // Returns kStaleVersion if the group's members changed, kNotFound if the servers lack the stripe, kCorruption if too
   // many pieces are damaged, and kUnavailable if another attempt may succeed.
@@ -43,33 +47,27 @@ class ReadAttempt {
     std::optional<TimePoint> send_time;  // Unset while it waits for room in the drive's queue.
     bool is_pending = true;
   };
-  // In order of preference as a source.
-  enum class Health : uint8_t { kGood, kAvoided, kDown, kFailed };
   struct Piece {
     DriveId drive = 0;
-    BlockSet requested;
-    bool is_hedged = false;
+    bool is_retried = false;  // After a failure. It remains a last resort.
     Status failure;
     TimePoint failure_time;
   };
 
-  Health get_health(const Piece& piece) const;
-  // Returns the blocks of the data pieces that the caller needs and that have not all arrived.
-  StripeBlocks list_absent_blocks() const;
-  Buffer extract_bytes(const CellRange& cell) const;
-
-  // Returns the data if the blocks received so far determine it.
-  std::optional<Result<BufferChain>> try_assemble();
+  bool is_unavailable(const Piece& piece) const;
+  // Returns 0 unless the drive is known to be slow, or its server has begun to be silent.
+  Duration estimate_delay(const Piece& piece) const;
   void restart_with_whole_codewords();
   bool have_members_changed() const;
   // Returns an error if no outstanding request can make the attempt succeed.
   Status check_failures() const;
 
-  // Marks late pieces as hedged. Returns when to check again.
+  // Probes the drives of late requests, records them as slow and hedges them. Returns when to check again.
   TimePoint check_pending_fetches();
-  bool try_hedge(const Fetch& late_fetch);
-  // Returns what to read from good pieces to reconstruct `targets`, or nothing if too few are good.
-  std::optional<StripeBlocks> plan_reconstruction(const StripeBlocks& targets) const;
+  void update_progress_time();
+  void avoid_slow_drives();
+  // Plans without a piece that is expected to take `delay`, if that is possible and the budget pays for it.
+  void try_avoid_piece(uint32_t piece_index, Duration delay, ExtraWork work);
   // Lets pieces be requested again some time after their server was unreachable or not ready.
   void clear_transient_failures();
   void request_ranges();
@@ -82,11 +80,12 @@ class ReadAttempt {
   HedgePolicy& hedge_policy_;
   const Parameters& parameters_;
   const StripeLayout& layout_;
+  TimePoint& progress_time_;
+  Semaphore::Permit& memory_;
   const TimePoint start_time_ = get_time();
   std::vector<Piece> pieces_;
-  StripeBlocks needed_;  // What the caller's range takes from each piece.
-  StripeBlocks received_;
-  std::vector<PieceRange> ranges_;  // Verified.
+  ReadAssembler assembler_;
+  ReadPlanner planner_;
   bool reads_whole_codewords_ = false;
   std::deque<Fetch> fetches_;
   Condition fetch_finished_;

@@ -1,8 +1,10 @@
+#include "client/stripe/space_credit.h"
+
 #include <algorithm>
 #include <numeric>
 
 #include "client/scope_exit.h"
-#include "client/stripe_io.h"
+#include "common/timeouts.h"
 
 namespace dcfs {
 
@@ -16,12 +18,8 @@ constexpr int64_t kInitialTargetBytes = 32 * kMiB;
 constexpr int64_t kCapacityPerTargetByte = 64;
 constexpr Duration kIdleTime = 2s;
 // Each renewal gives up what has become too much spare credit, which other clients may be waiting for.
-constexpr Duration kRenewalInterval = 1s;
-// Credit that others return and the space of deleted files arrive within this time. The rest may never arrive.
-constexpr Duration kPartialGrantTimeout = 4s;
+constexpr Duration kRenewalInterval = timeouts::kSessionTerm / 3;
 constexpr Duration kPartialGrantRetryDelay = 100ms;
-constexpr Duration kCallTimeout = 60s;
-constexpr Duration kReserveTimeout = 60s;
 
 }  // namespace
 
@@ -37,44 +35,53 @@ SpaceCredit::SpaceCredit(ClusterClient& cluster)
   scope_.spawn(maintain_credit());
 }
 
-Task<Status> SpaceCredit::reserve(uint64_t file_bytes) {
+Task<Status> SpaceCredit::reserve(uint64_t file_bytes, TimePoint deadline) {
   last_use_time_ = get_time();
   const int64_t raw_bytes = estimate_raw_bytes(file_bytes);
-  const TimePoint start = last_use_time_;
+  const TimePoint start_time = get_time();
   const uint64_t first_call_number = call_count_ + 1;
   while (get_unreserved_bytes() < raw_bytes) {
     // The answer to an earlier call may not reflect a deletion that preceded this write.
     if (refused_call_number_ >= first_call_number) co_return last_refusal_;
-    if (was_grant_partial_ && last_call_time_ >= start + kPartialGrantTimeout) {
-      co_return make_error(ErrorCode::kNoSpace, "no space for {} bytes became free in {}", file_bytes,
-                           format_duration(kPartialGrantTimeout));
-    }
+    if (was_grant_partial_ && last_response_time_ >= deadline)
+      co_return Status(ErrorCode::kNoSpace, "no space was freed in time");
     const auto demand = demands_.insert(raw_bytes);
     const client::ScopeExit remove_demand([this, demand] { demands_.erase(demand); });
     demand_changed_.notify_all();
-    if (!co_await credit_changed_.wait_until(start + kReserveTimeout)) {
-      co_return make_error(ErrorCode::kTimeout, "the manager granted no space for {} bytes in {}", file_bytes,
-                           format_duration(kReserveTimeout));
+    if (!co_await credit_changed_.wait_until(std::max(start_time, last_response_time_) +
+                                             timeouts::kNoProgressTimeout)) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "cannot reserve space for {} bytes: the manager has not answered for {}", file_bytes,
+                           format_duration(timeouts::kNoProgressTimeout));
     }
   }
   reserved_file_bytes_ += file_bytes;
+  blocked_time_.reset();
   if (needs_refill()) demand_changed_.notify_all();
   co_return {};
 }
 
-void SpaceCredit::release(uint64_t file_bytes, bool was_stored) {
+void SpaceCredit::release(uint64_t file_bytes, uint64_t stored_raw_bytes) {
   DCFS_CHECK(file_bytes <= reserved_file_bytes_);
   reserved_file_bytes_ -= file_bytes;
-  if (was_stored) {
-    const int64_t raw_bytes = estimate_raw_bytes(file_bytes);
-    held_bytes_ -= raw_bytes;
-    unreported_bytes_ += raw_bytes;
-  }
+  held_bytes_ -= stored_raw_bytes;
+  unreported_bytes_ += stored_raw_bytes;
   credit_changed_.notify_all();
 }
 
+Task<> SpaceCredit::return_spare_credit() {
+  last_use_time_ = last_call_time_ = TimePoint::min();
+  demand_changed_.notify_all();
+  const TimePoint deadline = get_time() + kRenewalInterval;
+  while (counted_bytes_ > 0 && reserved_file_bytes_ == 0 && co_await credit_changed_.wait_until(deadline)) {
+    last_call_time_ = TimePoint::min();
+  }
+}
+
 int64_t SpaceCredit::estimate_raw_bytes(uint64_t file_bytes) const {
-  return get_raw_size(groups_.get_widest_layout(), file_bytes);
+  StripeLayout layout = groups_.get_widest_layout();
+  layout.data_count = std::max(1, layout.data_count - layout.parity_count);
+  return get_raw_size(layout, file_bytes);
 }
 
 // Small writes usually merge before they are stored, so the reservations count as one run of stripes. If they do not
@@ -100,7 +107,11 @@ bool SpaceCredit::needs_refill() const {
 }
 
 TimePoint SpaceCredit::get_next_call_time() const {
-  if (needs_refill()) return last_call_time_ + (was_grant_partial_ ? kPartialGrantRetryDelay : 0s);
+  if (needs_refill()) {
+    if (!was_grant_partial_) return last_call_time_;
+    const Duration blocked_duration = blocked_time_ ? get_time() - *blocked_time_ : 0s;
+    return last_call_time_ + std::clamp(blocked_duration / 16, kPartialGrantRetryDelay, kRenewalInterval);
+  }
   if (counted_bytes_ == 0 && unreported_bytes_ == 0) return TimePoint::max();
   return last_call_time_ + kRenewalInterval;
 }
@@ -138,7 +149,14 @@ proto::AcquireSpaceCredit::Request SpaceCredit::prepare_request() {
   request.set_client_id(client_id_);
   request.set_held_bytes(held_bytes_);
   request.set_stored_bytes(std::exchange(unreported_bytes_, 0));
-  if (is_blocked) request.set_needed_bytes(std::max<int64_t>(0, *demands_.begin() - get_unreserved_bytes()));
+  request.set_reserved_bytes(estimate_raw_bytes(reserved_file_bytes_) + get_demanded_bytes());
+  if (is_blocked) {
+    blocked_time_ = blocked_time_.value_or(get_time());
+    request.set_needed_bytes(std::max<int64_t>(0, *demands_.begin() - get_unreserved_bytes()));
+    request.set_blocked_ms((get_time() - *blocked_time_) / 1ms);
+  } else {
+    blocked_time_.reset();
+  }
   if (needs_refill()) {
     adapt_target();
     request.set_requested_bytes(
@@ -150,18 +168,20 @@ proto::AcquireSpaceCredit::Request SpaceCredit::prepare_request() {
 Task<> SpaceCredit::exchange_credit() {
   const proto::AcquireSpaceCredit::Request request = prepare_request();
   ++call_count_;
-  const auto response =
-      co_await cluster_.call_leader<proto::AcquireSpaceCredit>(kManagerRaftGroup, request, kCallTimeout);
+  const auto response = co_await cluster_.call_leader<proto::AcquireSpaceCredit>(kManagerRaftGroup, request,
+                                                                                 timeouts::kNoProgressTimeout);
   last_call_time_ = get_time();
   const uint64_t granted_bytes = response.is_ok() ? std::min(response->granted_bytes(), request.requested_bytes()) : 0;
   held_bytes_ += granted_bytes;
   counted_bytes_ = request.held_bytes() + granted_bytes;
   if (response.is_ok()) {
+    last_response_time_ = get_time();
     max_spare_bytes_ = std::min<uint64_t>(response->max_spare_bytes(), get_max_target_bytes());
     held_bytes_ -= std::max<int64_t>(0, get_unreserved_bytes() - get_demanded_bytes() - max_spare_bytes_);
   }
   was_grant_partial_ = granted_bytes < request.requested_bytes();
-  if (was_grant_partial_ && (!response.is_ok() || response->is_full())) {
+  if (was_grant_partial_ && (response.is_ok() ? response->is_full() : response.get_code() != ErrorCode::kTimeout)) {
+    blocked_time_.reset();
     refused_call_number_ = call_count_;
     last_refusal_ = response.is_ok() ? make_error(ErrorCode::kNoSpace, "the cluster is full")
                                      : response.get_status().add_context("cannot reserve space");

@@ -2,19 +2,15 @@
 
 #include "client/stripe/read_attempt.h"
 #include "client/stripe_io.h"
+#include "common/timeouts.h"
 
 namespace dcfs {
 
 namespace {
 
-constexpr Duration kReadTimeout = 18s;
-// One system call can read a stripe several times in a row: ahead, on demand, and again after a short count. Only the
-// first waits kReadTimeout for too many lost members.
-constexpr Duration kRepeatedReadTimeout = 2s;
-constexpr Duration kUnavailabilityLifetime = 5s;
-constexpr Duration kMinRetryDelay = 10ms;
-constexpr Duration kMaxRetryDelay = 500ms;
-constexpr Duration kMapQueryTimeout = 500ms;
+// Two of the largest prefetches, so that one is in service while the other waits for its last piece.
+constexpr uint64_t kMinReadAheadWindowBytes = 16 * kMiB;
+constexpr uint32_t kMaxSmallReadBytes = 256 * kKiB;
 
 Result<ReadAttempt::Parameters> make_parameters(const proto::Stripe& stripe, uint32_t offset, uint32_t length,
                                                 ReadOptions options, Duration timeout) {
@@ -23,7 +19,7 @@ Result<ReadAttempt::Parameters> make_parameters(const proto::Stripe& stripe, uin
     return make_error(ErrorCode::kInvalidArgument, "offset {} and length {} exceed the {} bytes of stripe {:#x}",
                       offset, length, layout.get_capacity(), stripe.id());
   }
-  return ReadAttempt::Parameters{stripe.id(), layout, layout.map_range(offset, length), options, get_time() + timeout};
+  return ReadAttempt::Parameters{stripe.id(), layout, layout.map_range(offset, length), options, timeout};
 }
 
 Status check_group(const proto::GroupRecord* group, const StripeLayout& layout) {
@@ -39,28 +35,43 @@ Status check_group(const proto::GroupRecord* group, const StripeLayout& layout) 
 
 }  // namespace
 
-StripeReader::StripeReader(ClusterClient& cluster, std::shared_ptr<DriveMonitor> monitor)
+StripeReader::StripeReader(ClusterClient& cluster, std::shared_ptr<DriveMonitor> monitor, uint64_t memory_limit)
     : cluster_(cluster),
       monitor_(monitor ? std::move(monitor) : std::make_shared<DriveMonitor>(cluster)),
-      reporter_(*monitor_) {}
+      reporter_(*monitor_),
+      small_read_memory_(memory_limit / 2),
+      large_read_memory_(memory_limit / 2),
+      read_ahead_window_(kMinReadAheadWindowBytes, std::numeric_limits<int64_t>::max()) {}
 
 Task<Result<BufferChain>> StripeReader::read(proto::Stripe stripe, uint32_t offset, uint32_t length,
                                              ReadOptions options) {
-  const bool is_repeated = was_unavailable(stripe.id());
-  if (is_repeated && options.traffic_class == TrafficClass::kReadAhead) {
+  const bool is_read_ahead = options.traffic_class == TrafficClass::kReadAhead;
+  if (is_read_ahead && options.is_prefetch && was_unavailable(stripe.id(), get_time())) {
     co_return make_error(ErrorCode::kIoError, "stripe {:#x} has too few pieces to be read ahead", stripe.id());
   }
-  const Duration timeout = is_repeated ? kRepeatedReadTimeout : kReadTimeout;
+  const Duration timeout = get_timeout(stripe.id(), std::min(get_time(), options.first_attempt_time));
   DCFS_CO_ASSIGN_OR_RETURN(const auto parameters, make_parameters(stripe, offset, length, options, timeout));
-  hedge_policy_.earn_budget(length);
+  const bool is_small = length <= kMaxSmallReadBytes;
+  const bool uses_window = is_read_ahead && !is_small;
+  Semaphore::Permit memory;
+  if (uses_window) {
+    memory = co_await read_ahead_window_.acquire(options.inode, length);
+  } else if (options.traffic_class == TrafficClass::kClientRead) {
+    memory = co_await (is_small ? small_read_memory_ : large_read_memory_).acquire(length);
+  }
+  const TimePoint start_time = get_time();
+  // Even a late repetition gets the time to find the cause.
+  TimePoint progress_time =
+      std::clamp(options.first_attempt_time, start_time + timeouts::kRepeatedReadTimeout - timeout, start_time);
+  const auto has_timed_out = [&] { return monitor_->is_overdue(progress_time, timeout); };
   const ClusterMap& map = cluster_.get_map();
-  for (Duration retry_delay = kMinRetryDelay;; retry_delay = std::min(2 * retry_delay, kMaxRetryDelay)) {
+  for (uint32_t attempt_count = 0;; ++attempt_count) {
     const proto::GroupRecord* group = map.get_groups().find(stripe.group_id());
     Status failure = check_group(group, parameters.layout);
     size_t lost_count = 0;
     if (failure.is_ok()) {
       const uint64_t group_version = group->version();
-      ReadAttempt attempt(map, *group, *monitor_, hedge_policy_, parameters);
+      ReadAttempt attempt(map, *group, *monitor_, hedge_policy_, parameters, progress_time, memory);
       Result<BufferChain> data = co_await attempt.run();
       std::vector<DriveId> drives_without_piece;
       for (const ReadAttempt::DamagedPiece& piece : attempt.get_damaged_pieces()) {
@@ -68,36 +79,50 @@ Task<Result<BufferChain>> StripeReader::read(proto::Stripe stripe, uint32_t offs
         if (data.is_ok() || !piece.is_missing) reporter_.report(piece.drive, stripe, piece.piece_index);
         if (piece.is_missing) drives_without_piece.push_back(piece.drive);
       }
-      if (data.is_ok()) co_return data;
+      if (data.is_ok()) {
+        if (uses_window) read_ahead_window_.record_completion(length, get_time() - start_time);
+        co_return data;
+      }
       lost_count = attempt.get_damaged_pieces().size() +
                    std::ranges::count_if(group->drive_ids(), [&](DriveId drive) { return !map.is_drive_up(drive); });
       const bool is_map_current = co_await synchronize_map(std::move(drives_without_piece));
       failure = is_map_current ? data.get_status() : make_error(ErrorCode::kUnavailable, "the cluster map is outdated");
-      if (group->version() != group_version && get_time() < parameters.deadline) continue;
+      if (group->version() != group_version && !has_timed_out()) continue;
     }
 
-    if (get_time() >= parameters.deadline && lost_count > parameters.layout.parity_count) {
-      record_unavailability(stripe.id());
-    }
     const ErrorCode code = failure.get_code();
-    if (code == ErrorCode::kNotFound || code == ErrorCode::kCorruption || get_time() >= parameters.deadline) {
-      co_return make_error(code == ErrorCode::kNotFound ? code : ErrorCode::kIoError,
-                           "cannot read stripe {:#x} in group {}: {}", stripe.id(), stripe.group_id(),
-                           failure.get_message());
+    const bool is_conclusive = code == ErrorCode::kNotFound || code == ErrorCode::kCorruption;
+    // The backoff precedes the timeout check, because an attempt that starts overdue fails without a cause.
+    if (!is_conclusive && !has_timed_out()) {
+      memory = {};
+      cluster_.verify_map_source();
+      co_await sleep_for(timeouts::get_backoff_delay(attempt_count));
     }
-    cluster_.verify_map_source();
-    co_await sleep_for(retry_delay);
+    if (has_timed_out() && lost_count > parameters.layout.parity_count) record_unavailability(stripe.id());
+    if (is_conclusive || has_timed_out()) {
+      co_return make_error(is_conclusive ? code : ErrorCode::kIoError, "cannot read stripe {:#x} in group {}: {}",
+                           stripe.id(), stripe.group_id(), failure.get_message());
+    }
   }
 }
 
-bool StripeReader::was_unavailable(StripeId stripe) const {
+bool StripeReader::is_overdue(StripeId stripe, TimePoint progress_time) const {
+  return monitor_->is_overdue(progress_time, get_timeout(stripe, progress_time));
+}
+
+Duration StripeReader::get_timeout(StripeId stripe, TimePoint start_time) const {
+  return was_unavailable(stripe, start_time) ? timeouts::kRepeatedReadTimeout : timeouts::kReadTimeout;
+}
+
+bool StripeReader::was_unavailable(StripeId stripe, TimePoint time) const {
   const auto entry = unavailability_expiries_.find(stripe);
-  return entry != unavailability_expiries_.end() && get_time() < entry->second;
+  return entry != unavailability_expiries_.end() && time < entry->second;
 }
 
 void StripeReader::record_unavailability(StripeId stripe) {
   std::erase_if(unavailability_expiries_, [](const auto& entry) { return entry.second <= get_time(); });
-  unavailability_expiries_[stripe] = get_time() + kUnavailabilityLifetime;
+  // The next read follows a call for the extents.
+  unavailability_expiries_[stripe] = get_time() + timeouts::kCallTimeout;
 }
 
 // A server deletes its pieces of a group once its map shows that it is no longer a member. So a missing piece means a
@@ -110,13 +135,13 @@ Task<bool> StripeReader::synchronize_map(std::vector<DriveId> drives) {
   calls.reserve(drives.size());
   for (const DriveId drive : drives) {
     calls.push_back(cluster_.get_endpoint().call<proto::WatchMap>(map.find_server_of_drive(drive)->address(), request,
-                                                                  {.timeout = kMapQueryTimeout}));
+                                                                  {.timeout = timeouts::kStallTimeout}));
   }
   uint64_t latest_epoch = 0;
   for (const auto& response : co_await when_all(std::move(calls))) {
     if (response.is_ok()) latest_epoch = std::max(latest_epoch, response->delta().latest_epoch());
   }
-  co_return co_await cluster_.wait_for_epoch(latest_epoch, get_time() + kMapQueryTimeout);
+  co_return co_await cluster_.wait_for_epoch(latest_epoch, get_time() + timeouts::kStallTimeout);
 }
 
 }  // namespace dcfs

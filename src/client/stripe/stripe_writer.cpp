@@ -3,18 +3,14 @@
 #include "client/stripe/write_attempt.h"
 #include "client/stripe_io.h"
 #include "common/log.h"
+#include "common/timeouts.h"
 
 namespace dcfs {
 
 namespace {
 
-// Both count from the first failure. Deletions in progress can end a lack of space, but only soon.
-constexpr Duration kRetryPeriod = 60s;
-constexpr Duration kNoSpaceRetryPeriod = 15s;
 // The first rewrites go to other groups at once. Further failures suggest a stale map or an outage.
 constexpr uint32_t kImmediateRetryCount = 3;
-constexpr Duration kRetryDelayStep = 10ms;
-constexpr Duration kMaxRetryDelay = 250ms;
 
 Task<Result<StripeId>> allocate_id_for_placement(const GroupSelector::Placement& placement,
                                                  const StripeWriter::StripeIdSource& allocate_id) {
@@ -34,10 +30,11 @@ StripeWriter::StripeWriter(ClusterClient& cluster, std::shared_ptr<DriveMonitor>
 uint32_t StripeWriter::get_full_stripe_size() const { return selector_.get_widest_layout().get_capacity(); }
 
 Task<Result<std::vector<StripeWriter::StoredStripe>>> StripeWriter::write(BufferChain data, StripeIdSource allocate_id,
-                                                                          TrafficClass traffic_class) {
+                                                                          TrafficClass traffic_class,
+                                                                          Handlers handlers) {
   std::vector<StoredStripe> stripes;
   for (size_t remaining = get_total_size(data); remaining > 0;) {
-    DCFS_CO_ASSIGN_OR_RETURN(StoredStripe stripe, co_await write_stripe(data, allocate_id, traffic_class));
+    DCFS_CO_ASSIGN_OR_RETURN(StoredStripe stripe, co_await write_stripe(data, allocate_id, traffic_class, handlers));
     remaining -= stripe.length;
     data = slice_chain(data, stripe.length, remaining);
     stripes.push_back(std::move(stripe));
@@ -47,39 +44,55 @@ Task<Result<std::vector<StripeWriter::StoredStripe>>> StripeWriter::write(Buffer
 
 Task<Result<StripeWriter::StoredStripe>> StripeWriter::write_stripe(const BufferChain& data,
                                                                     const StripeIdSource& allocate_id,
-                                                                    TrafficClass traffic_class) {
-  std::optional<TimePoint> first_failure_time;
-  std::optional<TimePoint> no_space_time;  // The start of the current series of kNoSpace failures.
-  std::vector<proto::Stripe> abandoned_stripes;
-  uint32_t timeout_count = 0;
+                                                                    TrafficClass traffic_class,
+                                                                    const Handlers& handlers) {
+  const TimePoint start_time = get_time();
+  uint32_t abandoned_count = 0;
+  uint32_t slow_attempt_count = 0;
   for (uint32_t attempt_count = 0;; ++attempt_count) {
     if (attempt_count > kImmediateRetryCount) {
-      co_await sleep_for(std::min(kMaxRetryDelay, kRetryDelayStep * (attempt_count - kImmediateRetryCount)));
+      co_await sleep_for(timeouts::get_backoff_delay(attempt_count - kImmediateRetryCount - 1));
     }
-    Result<GroupSelector::Placement> placement = co_await selector_.place_stripe(get_total_size(data));
+    const GroupSelector::Request request{get_total_size(data), traffic_class, abandoned_count > 0, slow_attempt_count};
+    Result<GroupSelector::Placement> placement = co_await selector_.place_stripe(request);
+    const uint64_t attempt_epoch = cluster_.get_map().get_epoch();
     Status failure = placement.get_status();
+    const uint32_t length = placement.is_ok() ? placement->length : 0;
     if (placement.is_ok()) {
       // Only now, because an id could expire during the wait for a placement.
       DCFS_CO_ASSIGN_OR_RETURN(const StripeId id, co_await allocate_id_for_placement(*placement, allocate_id));
-      const uint32_t length = placement->length;
-      WriteAttempt attempt(cluster_.get_map(), *monitor_, *std::move(placement), id, timeout_count);
-      Result<proto::Stripe> stripe = co_await attempt.run(slice_chain(data, 0, length), traffic_class);
-      if (stripe.is_ok()) co_return StoredStripe{*std::move(stripe), length, std::move(abandoned_stripes)};
-      abandoned_stripes.push_back(attempt.get_stripe());
+      const uint64_t raw_bytes = get_raw_size(placement->layout, placement->layout.get_capacity());
+      WriteAttempt attempt(cluster_.get_map(), *monitor_, selector_, request, *std::move(placement), id);
+      const auto on_nearly_stored = [&] {
+        if (!handlers.on_nearly_stored || length < request.offered_bytes) return;
+        const Duration latency = attempt.get_start_time() - start_time + attempt.get_scaled_median_latency();
+        handlers.on_nearly_stored(abandoned_count == 0 ? std::optional(latency) : std::nullopt);
+      };
+      Result<proto::Stripe> stripe = co_await attempt.run(slice_chain(data, 0, length), progress_, on_nearly_stored);
+      if (stripe.is_ok()) {
+        progress_.last_failure = {};
+        co_return StoredStripe{*std::move(stripe), length, raw_bytes};
+      }
+      ++abandoned_count;
+      if (handlers.on_abandoned) handlers.on_abandoned(attempt.get_stripe());
       failure = stripe.get_status();
+      if (failure.get_code() == ErrorCode::kTimeout) ++slow_attempt_count;
       DCFS_LOG_DEBUG("abandoning stripe {:#x}: {}", id, failure.to_string());
     }
 
+    progress_.last_failure = failure;
     cluster_.verify_map_source();
-    if (failure.get_code() == ErrorCode::kTimeout) ++timeout_count;
-    const TimePoint now = get_time();
-    const bool is_full = failure.get_code() == ErrorCode::kNoSpace;
-    first_failure_time = first_failure_time.value_or(now);
-    no_space_time = is_full ? no_space_time.value_or(now) : std::optional<TimePoint>();
-    if (now >= *first_failure_time + kRetryPeriod || (is_full && now >= *no_space_time + kNoSpaceRetryPeriod)) {
-      co_return make_error(is_full ? ErrorCode::kNoSpace : ErrorCode::kIoError,
-                           "cannot store a stripe after {} attempts: {}", attempt_count + 1, failure.get_message());
-    }
+    if (length > 0 && abandoned_count > kImmediateRetryCount) co_await wait_for_retry(length, attempt_epoch);
+  }
+}
+
+Task<> StripeWriter::wait_for_retry(uint32_t length, uint64_t attempt_epoch) {
+  const uint64_t progress_count = progress_.count;
+  // The budget may stay empty for as long as reads are overloaded.
+  const TimePoint deadline = get_time() + timeouts::kMaxSilenceTimeout;
+  while (progress_.count == progress_count && get_time() < deadline &&
+         !monitor_->get_budget().try_spend(ExtraWork::kReroute, length)) {
+    if (co_await cluster_.wait_for_epoch(attempt_epoch + 1, get_time() + timeouts::kRetryDelay)) break;
   }
 }
 

@@ -12,6 +12,7 @@ const std::vector<GroupId>& WritableGroups::list_open_groups() const {
 StripeLayout WritableGroups::get_widest_layout() const {
   apply_changes();
   if (widest_group_ != 0) return get_full_layout(*map_.get_groups().find(widest_group_));
+  if (!open_groups_.empty()) return get_full_layout(*map_.get_groups().find(open_groups_.back()));
   const ClusterSettings& settings = map_.get_settings();
   return make_layout(settings.data_piece_count + settings.parity_piece_count, settings.parity_piece_count);
 }

@@ -16,8 +16,8 @@ class WritableGroups {
 
   // Returns the groups that are not closed, in ascending order. Their drives or tasks can still make them unwritable.
   const std::vector<GroupId>& list_open_groups() const;
-  // Returns the layout of a full stripe in the widest writable group, or in one of the configured width if there is
-  // none.
+  // Returns the layout of a full stripe in the widest writable group, or else in the newest open one, or else in one of
+  // the configured width.
   StripeLayout get_widest_layout() const;
   // Returns the layout of a full stripe in `group`.
   StripeLayout get_full_layout(const proto::GroupRecord& group) const;

@@ -58,9 +58,9 @@ bool ClaimTable::has_pending_change(InodeId inode_id) const {
   return queue->second.nodes.size() > counts[to_index(ClaimMode::kRead)] + counts[to_index(ClaimMode::kReadData)];
 }
 
-bool ClaimTable::has_exclusive_claim(InodeId inode_id) const {
+bool ClaimTable::has_claim(InodeId inode_id, ClaimMode mode) const {
   const auto queue = queues_.find(inode_id);
-  return queue != queues_.end() && queue->second.mode_counts[to_index(ClaimMode::kExclusive)] > 0;
+  return queue != queues_.end() && queue->second.mode_counts[to_index(mode)] > 0;
 }
 
 bool ClaimTable::has_conflict(const Node& left, const Node& right) {

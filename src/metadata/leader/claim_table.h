@@ -57,7 +57,7 @@ class ClaimTable {
   Claim enqueue(InodeId inode_id, ClaimMode mode, Range range = {});
 
   bool has_pending_change(InodeId inode_id) const;
-  bool has_exclusive_claim(InodeId inode_id) const;
+  bool has_claim(InodeId inode_id, ClaimMode mode) const;
 
  private:
   static bool has_conflict(const Node& left, const Node& right);

@@ -97,7 +97,7 @@ bool should_rewrite(const KeyValueReader& state, const std::vector<proto::Extent
     if (target.is_obsolete(layout.group_width(), layout.parity_count())) return true;
     cost += get_raw_share(state, extent) + (previous_end == extent.file_offset() ? kExtentCostBytes : 0);
     live_bytes += extent.length();
-    previous_end = to_range(extent).end;
+    previous_end = Range::from_proto(extent).end;
   }
   return cost > kMaxCostRatio * get_raw_size(target.full_layout, live_bytes);
 }

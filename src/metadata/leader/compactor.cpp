@@ -11,6 +11,7 @@ constexpr Duration kShapeCheckInterval = 5s;
 constexpr size_t kRecordsPerScan = 256;
 // For the queue and for restriping, each. It bounds the stripes in flight that no space credit covers.
 constexpr uint64_t kMaxRunningPassCount = 4;
+constexpr uint64_t kFileBytesPerPinnedByte = 8;
 
 // Runs a task for each selected record of a table, a few at a time and at most one for each id.
 class RecordProcessor {
@@ -66,7 +67,7 @@ Task<> run_pass(Leadership& leadership, InodeId inode_id) {
   if (!(co_await leadership.propose(command)).is_ok()) co_return;
   const auto record = read_compaction(leadership, inode_id);
   if (!record) co_return;
-  const Status status = co_await compact_range(leadership, inode_id, to_range(record->pass_range()));
+  const Status status = co_await compact_range(leadership, inode_id, Range::from_proto(record->pass_range()));
   if (!status.is_ok()) DCFS_LOG_INFO("cannot compact inode {} now: {}", inode_id, status.to_string());
   command.mutable_end_compaction_pass()->set_inode_id(inode_id);
   command.mutable_end_compaction_pass()->set_has_failed(!status.is_ok());
@@ -77,25 +78,34 @@ Task<> drain_compaction_queue(Leadership& leadership) {
   RecordProcessor passes(leadership, Table::kCompactions, [&](InodeId id) { return run_pass(leadership, id); });
   while (true) {
     co_await sleep_for(kQueueScanInterval);
-    const Duration quiet_period = leadership.cluster.get_map().get_settings().compaction_quiet_period;
+    const Duration quiet_period = std::exchange(leadership.is_compaction_expedited, false)
+                                      ? 0s
+                                      : leadership.cluster.get_map().get_settings().compaction_quiet_period;
     co_await passes.scan<proto::CompactionRecord>(0, std::numeric_limits<InodeId>::max(), [&](const auto& record) {
       return is_pass_due(record, Executor::get_current().get_wall_time(), quiet_period);
     });
   }
 }
 
+// Widening only saves space, so it must not fill the cluster with stripes that a backup pins.
+bool should_postpone_widening(const Leadership& leadership) {
+  const proto::ShardRecord shard = read_shard_record(leadership.get_state());
+  return shard.pinned_raw_bytes() > shard.file_bytes() / kFileBytesPerPinnedByte;
+}
+
 // Returns the first failure. Stripe ids grow with time, so the stripes from one outage are close together.
-Task<Status> restripe_shape(Leadership& leadership, const proto::StripeShapeRecord& shape) {
+Task<Status> restripe_shape(Leadership& leadership, const proto::StripeShapeRecord& shape, bool is_widening) {
   Status first_failure;
   RecordProcessor rewrites(leadership, Table::kStripes, [&](StripeId id) -> Task<> {
     const auto record = read_record<proto::StripeRecord>(leadership.get_state(), make_key(Table::kStripes, id));
-    if (!record) co_return;
-    Status status = co_await compact_range(leadership, record->inode_id(), to_range(record->file_range()));
+    if (!record || (is_widening && should_postpone_widening(leadership))) co_return;
+    Status status = co_await compact_range(leadership, record->inode_id(), Range::from_proto(record->file_range()));
     if (first_failure.is_ok()) first_failure = std::move(status);
   });
   co_await rewrites.scan<proto::StripeRecord>(shape.first_stripe_id(), shape.last_stripe_id(), [&](const auto& record) {
     const proto::StripeLayout& layout = record.stripe().layout();
-    return layout.group_width() == shape.group_width() && layout.parity_count() == shape.parity_count();
+    return record.live_bytes() > 0 && layout.group_width() == shape.group_width() &&
+           layout.parity_count() == shape.parity_count();
   });
   co_await rewrites.join();
   co_return first_failure;
@@ -106,9 +116,12 @@ Task<Status> restripe_obsolete_shapes(Leadership& leadership, TargetLayout targe
   Status first_failure;
   for (const proto::StripeShapeRecord& shape : shard.stripe_shapes()) {
     if (!target.is_obsolete(shape.group_width(), shape.parity_count())) continue;
+    const bool is_widening =
+        shape.group_width() <= target.max_width && shape.parity_count() >= target.full_layout.parity_count;
+    if (is_widening && should_postpone_widening(leadership)) continue;
     DCFS_LOG_INFO("shard {} restripes {} stripes from width {} to width {}", leadership.shard_id, shape.stripe_count(),
                   shape.group_width(), target.full_layout.group_width);
-    Status status = co_await restripe_shape(leadership, shape);
+    Status status = co_await restripe_shape(leadership, shape, is_widening);
     if (first_failure.is_ok()) first_failure = std::move(status);
   }
   co_return first_failure;
@@ -139,6 +152,19 @@ Task<> maintain_stripe_shapes(Leadership& leadership) {
 void start_compaction(Leadership& leadership) {
   leadership.scope.spawn(drain_compaction_queue(leadership));
   leadership.scope.spawn(maintain_stripe_shapes(leadership));
+}
+
+bool expedite_compaction(Leadership& leadership) {
+  bool has_pending_file = false;
+  size_t record_count = 0;
+  leadership.get_state().scan(make_key(Table::kCompactions, InodeId{0}),
+                              make_key(Table::kCompactions, std::numeric_limits<InodeId>::max()),
+                              [&](std::string_view /*key*/, std::string_view value) {
+                                has_pending_file = parse_record<proto::CompactionRecord>(value).failure_count() == 0;
+                                return !has_pending_file && ++record_count < kRecordsPerScan;
+                              });
+  leadership.is_compaction_expedited |= has_pending_file;
+  return has_pending_file;
 }
 
 }  // namespace dcfs::metadata

@@ -8,4 +8,7 @@ namespace dcfs::metadata {
 // store, so the next leader continues their work.
 void start_compaction(Leadership& leadership);
 
+// Makes the queued files skip their quiet period. Returns true if any is queued whose last pass did not fail.
+bool expedite_compaction(Leadership& leadership);
+
 }  // namespace dcfs::metadata

@@ -1,5 +1,6 @@
 #include "metadata/leader/coordinator.h"
 
+#include "common/timeouts.h"
 #include "metadata/leader/handlers.h"
 #include "metadata/leader/mutation.h"
 
@@ -9,8 +10,6 @@ namespace {
 // A participant may wait for a failover and for the expiry of a session. Creating an inode waits for neither.
 constexpr Duration kPrepareTimeout = 15s;
 constexpr Duration kCreateTimeout = 1s;
-constexpr Duration kFinishTimeout = 5s;
-constexpr Duration kFinishRetryInterval = 200ms;
 
 // While it exists, participants that ask about the transaction are told to wait.
 class RunningTransaction {
@@ -50,13 +49,14 @@ Response<proto::FinishTransaction> send_finish(Leadership& leadership, const pro
   *request.mutable_id() = id;
   request.set_prepare_index(participant.prepare_index());
   request.set_is_committed(is_committed);
-  return leadership.call_shard<proto::FinishTransaction>(participant.shard_id(), std::move(request), kFinishTimeout);
+  return leadership.call_shard<proto::FinishTransaction>(participant.shard_id(), std::move(request),
+                                                         timeouts::kCallTimeout);
 }
 
 Task<> deliver_commit(Leadership& leadership, proto::DecisionRecord decision) {
   for (const proto::Participant& participant : decision.participants()) {
     while (!(co_await send_finish(leadership, decision.id(), participant, true)).is_ok()) {
-      co_await sleep_for(kFinishRetryInterval);
+      co_await sleep_for(timeouts::kRetryDelay);
     }
   }
   proto::ShardCommand command;
@@ -71,7 +71,7 @@ Task<> deliver_abort(Leadership& leadership, proto::DecisionRecord decision) {
   }
 }
 
-// Prepares a new directory on its shard, and points the local entry at it. If that shard does not answer, the directory
+// Prepares a new inode on its shard, and points the local entry at it. If that shard does not answer, the inode
 // stays on this one. It claims no inode that others can wait for, so it may precede the claims of lower shards.
 Task<> prepare_remote_inode(Leadership& leadership, RunningTransaction& transaction, NamespacePlan& plan) {
   const auto remote = std::ranges::find_if(plan.changes, [&](const auto& entry) {
@@ -121,7 +121,9 @@ Task<Result<proto::Outcome>> execute_plan(Leadership& leadership, const proto::R
   proto::ShardCommand::ChangeNamespace& operation = *command.mutable_change_namespace();
   *operation.mutable_change() = std::move(plan.changes[leadership.shard_id]);
   *operation.mutable_outcome() = std::move(plan.outcome);
-  if (plan.grants_write_lease) *operation.mutable_write_lease() = leadership.sessions.make_order();
+  if (plan.grants_write_lease && operation.change().has_new_inode()) {
+    *operation.mutable_write_lease() = leadership.sessions.make_order();
+  }
   if (has_participants) *operation.mutable_decision() = decision;
   Result<proto::Outcome> outcome = co_await leadership.propose(std::move(command));
   if (!has_participants) co_return outcome;

@@ -7,19 +7,6 @@
 namespace dcfs::metadata {
 namespace {
 
-// Directories down to this depth go to the shards in turn. Below it, one in kDeepSpreadInterval does: a directory on
-// another shard than its parent costs a two-phase commit.
-constexpr uint32_t kMaxSpreadDepth = 2;
-constexpr uint64_t kDeepSpreadInterval = 32;
-
-ShardId choose_directory_shard(Leadership& leadership, uint32_t depth) {
-  const uint32_t shard_count = leadership.cluster.get_map().get_shard_count();
-  if (shard_count <= 1 || (depth > kMaxSpreadDepth && get_random()() % kDeepSpreadInterval != 0)) {
-    return leadership.shard_id;
-  }
-  return (leadership.shard_id + ++leadership.spread_directory_count) % shard_count;
-}
-
 Status check_new_inode(const proto::CreateInode::Request& request) {
   const uint32_t mode = request.mode();
   if (!(S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) || S_ISCHR(mode) || S_ISBLK(mode) || S_ISFIFO(mode) ||
@@ -40,11 +27,11 @@ proto::InodeRecord make_inode(const proto::CreateInode::Request& request, const 
   const bool inherits_group = (parent.attributes().mode() & S_ISGID) != 0;
   uint32_t mode = request.mode() & (S_IFMT | ALLPERMS);
   proto::InodeRecord inode;
+  *inode.mutable_link() = make_link_record(request.directory_id(), request.name());
   proto::Attributes& attributes = *inode.mutable_attributes();
   if (S_ISDIR(mode)) {
     if (inherits_group) mode |= S_ISGID;
     attributes.set_parent_id(request.directory_id());
-    inode.set_depth(parent.depth() + 1);
   } else if (S_ISLNK(mode)) {
     attributes.set_symlink_target(request.symlink_target());
     attributes.set_size(request.symlink_target().size());
@@ -75,13 +62,18 @@ Task<Result<proto::Outcome>> create_inode(Leadership& leadership, const proto::C
   DCFS_CO_RETURN_IF_ERROR(check_new_inode(request));
   DCFS_CO_ASSIGN_OR_RETURN(const auto parent,
                            co_await inspect_free_name(leadership, request.directory_id(), request.name()));
-  const ShardId shard_id =
-      S_ISDIR(request.mode()) ? choose_directory_shard(leadership, parent.depth() + 1) : leadership.shard_id;
   NamespacePlan plan;
+  plan.grants_write_lease = request.acquire_write_lease() && S_ISREG(request.mode());
+  InodePlacer& placer = leadership.inode_placer;
+  ShardId shard_id = leadership.shard_id;
+  if (S_ISDIR(request.mode())) shard_id = placer.place_directory(parent.attributes());
+  if (plan.grants_write_lease) shard_id = placer.place_file(request.directory_id(), request.header().session_id());
   plan.add_set_entry(request.directory_id(), request.name(), 0, make_entry(0, request.mode()));
   *plan.changes[shard_id].mutable_new_inode() = make_inode(request, parent);
-  plan.grants_write_lease = request.acquire_write_lease() && S_ISREG(request.mode());
-  co_return co_await execute_plan(leadership, request.header(), std::move(plan));
+  DCFS_CO_ASSIGN_OR_RETURN(proto::Outcome outcome,
+                           co_await execute_plan(leadership, request.header(), std::move(plan)));
+  if (outcome.has_write_lease()) placer.record_leased_file(request.directory_id(), outcome.inode().inode_id());
+  co_return outcome;
 }
 
 Task<Result<proto::Attributes>> read_link_target(Leadership& leadership, InodeId inode_id) {

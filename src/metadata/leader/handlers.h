@@ -37,6 +37,7 @@ Response<proto::SetExtendedAttribute> handle_request(Leadership& leadership,
                                                      const proto::SetExtendedAttribute::Request& request);
 Response<proto::AcquireWriteLease> handle_request(Leadership& leadership,
                                                   const proto::AcquireWriteLease::Request& request);
+Response<proto::AnnounceSize> handle_request(Leadership& leadership, const proto::AnnounceSize::Request& request);
 Response<proto::Commit> handle_request(Leadership& leadership, const proto::Commit::Request& request);
 Response<proto::SetLock> handle_request(Leadership& leadership, const proto::SetLock::Request& request);
 
@@ -48,6 +49,11 @@ Response<proto::CountStripes> handle_request(Leadership& leadership, const proto
 Response<proto::ListStripes> handle_request(Leadership& leadership, const proto::ListStripes::Request& request);
 Response<proto::GetShardStatistics> handle_request(Leadership& leadership,
                                                    const proto::GetShardStatistics::Request& request);
+
+// In backup_handlers.cpp.
+Response<proto::ProtectBackup> handle_request(Leadership& leadership, const proto::ProtectBackup::Request& request);
+Response<proto::ReleaseBackupPins> handle_request(Leadership& leadership,
+                                                  const proto::ReleaseBackupPins::Request& request);
 
 // In repair_handlers.cpp.
 Response<proto::RepairNamespace> handle_request(Leadership& leadership, const proto::RepairNamespace::Request& request);

@@ -1,6 +1,9 @@
+#include "common/timeouts.h"
 #include "metadata/leader/handlers.h"
 #include "metadata/leader/mutation.h"
+#include "metadata/leader/participant.h"
 #include "metadata/leader/recall.h"
+#include "metadata/leader/revocation.h"
 #include "metadata/state/locks.h"
 
 namespace dcfs::metadata {
@@ -8,7 +11,6 @@ namespace {
 
 // A contended write lease is not recalled for this long, so that its holder can use it before the recall arrives.
 constexpr Duration kMinimumLeaseTenure = 2ms;
-constexpr Duration kMaxLockWait = 1min;
 
 // Returns a claim under which no other session holds a read lease, or a write lease in `range`.
 Task<Claim> claim_for_writing(Leadership& leadership, InodeId inode_id, Range range, SessionId session_id) {
@@ -18,6 +20,12 @@ Task<Claim> claim_for_writing(Leadership& leadership, InodeId inode_id, Range ra
   co_return std::move(claim);
 }
 
+// A new leader knows the watches once the sessions have acknowledged its term.
+Task<bool> is_size_watched(Leadership& leadership, const auto& request) {
+  co_await leadership.sessions.wait_for_inherited_leases();
+  co_return leadership.size_watches.has_other_watcher(request.inode_id(), request.header().session_id());
+}
+
 Task<> hold_claim([[maybe_unused]] Claim claim, Duration duration) { co_await sleep_for(duration); }
 
 Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
@@ -25,7 +33,7 @@ Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
   const InodeId inode_id = request.inode_id();
   const SessionId session_id = request.header().session_id();
   DCFS_CO_RETURN_IF_ERROR(check_range(request.range()));
-  const Range range = to_range(request.range()).align_to_blocks();
+  const Range range = Range::from_proto(request.range()).expand_to_blocks();
   leadership.write_leases.recall_if_fragmented(inode_id, session_id);
   Claim claim = co_await claim_for_writing(leadership, inode_id, range, session_id);
 
@@ -33,22 +41,24 @@ Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
   command.mutable_grant_write_lease()->set_inode_id(inode_id);
   proto::WriteLease& lease = *command.mutable_grant_write_lease()->mutable_lease();
   *lease.mutable_range() =
-      to_message(claim.extend_range(leadership.write_leases.find_next_other_lease(inode_id, range.end, session_id)));
+      claim.extend_range(leadership.write_leases.find_next_other_lease(inode_id, range.end, session_id)).to_proto();
   *lease.mutable_order() = leadership.sessions.make_order();
   Result<proto::Outcome> outcome = co_await leadership.propose(std::move(command));
   if (claim.has_waiters()) leadership.scope.spawn(hold_claim(std::move(claim), kMinimumLeaseTenure));
   co_return outcome;
 }
 
-// Returns the lock that still conflicts at `deadline`. Waits beyond it for an expired holder to be fenced.
+// Returns the lock that still conflicts at `deadline`. Waits beyond it for the revocation of a silent holder's locks.
 Task<std::optional<proto::HeldLock>> wait_for_lock(Leadership& leadership, const proto::SetLock::Request& request,
                                                    TimePoint deadline) {
   while (true) {
     auto conflict = find_conflicting_lock(leadership.get_state(), request.inode_id(), request.header().session_id(),
                                           request.lock());
     if (!conflict) co_return std::nullopt;
-    TimePoint wake_time = fence_if_expired(leadership, conflict->session_id());
-    if (const auto holder = leadership.sessions.find(conflict->session_id()); !holder || !holder->is_closing) {
+    const RevocationKey key{request.inode_id(), proto::Revocation::LOCKS};
+    TimePoint wake_time = revoke_if_silent(leadership, conflict->session_id(), key);
+    const auto holder = leadership.sessions.find(conflict->session_id());
+    if (!holder || !holder->proposed_revocations.contains(key)) {
       if (get_time() >= deadline) co_return conflict;
       wake_time = std::min(wake_time, deadline);
     }
@@ -59,7 +69,7 @@ Task<std::optional<proto::HeldLock>> wait_for_lock(Leadership& leadership, const
 }  // namespace
 
 Response<proto::SetAttributes> handle_request(Leadership& leadership, const proto::SetAttributes::Request& request) {
-  co_return make_changes_response<proto::SetAttributes>(
+  auto response = make_changes_response<proto::SetAttributes>(
       co_await run_mutation(leadership, request.header(), [&]() -> Task<Result<proto::Outcome>> {
         const Claim claim =
             co_await claim_for_writing(leadership, request.inode_id(), kWholeFile, request.header().session_id());
@@ -67,6 +77,8 @@ Response<proto::SetAttributes> handle_request(Leadership& leadership, const prot
         *command.mutable_set_attributes() = request;
         co_return co_await leadership.propose(std::move(command));
       }));
+  if (response.is_ok()) response->set_is_size_watched(co_await is_size_watched(leadership, request));
+  co_return response;
 }
 
 Response<proto::SetExtendedAttribute> handle_request(Leadership& leadership,
@@ -87,9 +99,21 @@ Response<proto::AcquireWriteLease> handle_request(Leadership& leadership,
                              return acquire_write_lease(leadership, request);
                            }));
   proto::AcquireWriteLease::Response response;
+  response.set_is_size_watched(co_await is_size_watched(leadership, request));
   *response.mutable_granted() = outcome.write_lease().range();
   *response.mutable_write_lease() = outcome.write_lease().order();
   *response.mutable_inode() = lease_outcome_attributes(leadership, outcome.inode(), request.header().session_id());
+  co_return response;
+}
+
+Response<proto::AnnounceSize> handle_request(Leadership& leadership, const proto::AnnounceSize::Request& request) {
+  proto::AnnounceSize::Response response;
+  response.set_is_size_watched(co_await is_size_watched(leadership, request));
+  co_await leadership.size_watches.announce(
+      request.inode_id(), request.header().session_id(),
+      request.has_size() ? std::optional(FileSize::from_proto(request.size())) : std::nullopt);
+  // A later leader may have further watchers.
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
   co_return response;
 }
 
@@ -114,7 +138,8 @@ Response<proto::SetLock> handle_request(Leadership& leadership, const proto::Set
       *response.mutable_conflict() = held->lock();
     co_return response;
   }
-  const TimePoint deadline = get_time() + std::min<Duration>(request.wait_ms() * 1ms, kMaxLockWait);
+  co_await wait_for_creation(leadership, request.inode_id());
+  const TimePoint deadline = get_time() + std::min<Duration>(request.wait_ms() * 1ms, timeouts::kMaxLongPollDuration);
   DCFS_CO_ASSIGN_OR_RETURN(const proto::Outcome outcome,
                            co_await run_mutation(leadership, request.header(), [&]() -> Task<Result<proto::Outcome>> {
                              co_await wait_for_lock(leadership, request, deadline);

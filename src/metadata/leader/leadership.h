@@ -8,14 +8,23 @@
 
 #include "cluster/cluster_client.h"
 #include "metadata/leader/claim_table.h"
+#include "metadata/leader/inode_placer.h"
 #include "metadata/leader/keyed_mutex.h"
 #include "metadata/leader/read_lease_table.h"
+#include "metadata/leader/size_watch_table.h"
+#include "metadata/leader/stripe_history.h"
 #include "metadata/leader/write_lease_table.h"
 #include "metadata/state/schema.h"
 #include "raft/replica.h"
 #include "runtime/task_scope.h"
 
 namespace dcfs::metadata {
+
+struct StripeRangeGrant {
+  StripeId first_id = 0;
+  SessionId session_id = 0;
+  TimePoint time;
+};
 
 // What a shard's leader keeps in memory for one term. Every request and background task runs in `scope`, so it is
 // cancelled only when the whole leadership ends, and a claim always outlasts the proposal that it protects.
@@ -42,7 +51,10 @@ struct Leadership {
   Task<Result<typename Method::Response>> call_shard(ShardId target_shard_id, Method::Request request,
                                                      Duration timeout) {
     request.mutable_header()->set_shard_id(target_shard_id);
-    return cluster.call_leader<Method>(get_raft_group_of_shard(target_shard_id), std::move(request), timeout);
+    auto response =
+        co_await cluster.call_leader<Method>(get_raft_group_of_shard(target_shard_id), std::move(request), timeout);
+    if (response.get_code() == ErrorCode::kTimeout) last_shard_timeout_time = get_time();
+    co_return response;
   }
 
   Replica& replica;
@@ -55,22 +67,31 @@ struct Leadership {
   InodeSignals signals;
   ReadLeaseTable read_leases{sessions, signals};
   WriteLeaseTable write_leases{sessions, signals};
+  SizeWatchTable size_watches{sessions, signals, read_leases};
   ClaimTable claims;
   // By store key, and taken before any claim: entry keys in ascending order, then one outcome or transaction key.
   KeyedMutex key_mutex;
 
-  std::map<InodeId, uint64_t> orphan_log_indexes;
+  std::map<InodeId, proto::OrphanRecord> orphans;
   std::set<InodeId> discarding_inode_ids;
-  std::map<StripeId, TimePoint> stripe_range_grant_times;  // By the last id of the range.
+  std::map<StripeId, StripeRangeGrant> stripe_range_grants;  // By the last id of the range.
+  StripeHistory stripe_history;
+  TimePoint next_lookup_time;  // For the pacing of garbage checks.
   Condition deletion_queued;
+  bool is_compaction_expedited = false;  // Applies to the next scan of the compaction queue.
 
   uint64_t proposal_count = 0;
   std::set<uint64_t> pending_proposal_numbers;
   Condition proposal_finished;
+  TimePoint last_log_progress_time;                      // While proposals are pending.
+  TimePoint last_shard_timeout_time = TimePoint::min();  // Of a call to another shard.
+
+  // By the client's host name. They are not in the manager's events yet.
+  std::map<std::string, std::vector<RevocationKey>> unreported_revocations;
 
   std::set<Order> running_transactions;                    // Those that this shard coordinates.
   std::map<uint64_t, std::vector<Claim>> prepared_claims;  // By prepare index.
-  uint32_t spread_directory_count = 0;
+  InodePlacer inode_placer{shard_id, cluster.get_map(), write_leases};
 
   TaskScope scope;
 };

@@ -27,6 +27,11 @@ Task<Result<proto::Outcome>> run_mutation(Leadership& leadership, const proto::R
     guard.emplace(co_await leadership.key_mutex.lock(make_outcome_key(header)));
     if (auto outcome = read_outcome(leadership.get_state(), header)) co_return to_result(*std::move(outcome));
   }
+  if (const std::shared_ptr<Session> session = leadership.sessions.find(header.session_id())) {
+    for (const InodeId inode_id : header.unlisted_open_inode_ids()) {
+      session->unlisted_open_inodes[inode_id] = leadership.replica.get_applied_index();
+    }
+  }
   Result<proto::Outcome> result = co_await attempt();
   while (result.get_code() == ErrorCode::kStaleVersion) {
     co_await yield_now();

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "common/timeouts.h"
 #include "metadata/leader/handlers.h"
 #include "metadata/leader/recall.h"
 #include "metadata/state/namespace_change.h"
@@ -10,8 +11,6 @@ namespace dcfs::metadata {
 namespace {
 
 using proto::InspectInode;
-
-constexpr Duration kInspectTimeout = 10s;
 
 Response<InspectInode> inspect_local_inode(Leadership& leadership, const InspectInode::Request& request) {
   const Claim claim = co_await leadership.claims.acquire(request.inode_id(), ClaimMode::kRead);
@@ -31,10 +30,10 @@ void NamespacePlan::add_set_entry(InodeId directory_id, const std::string& name,
   if (entry) *step.mutable_entry() = *entry;
 }
 
-void NamespacePlan::add_change_links(InodeId inode_id, int link_delta, InodeId new_parent_id) {
+proto::NamespaceStep::ChangeLinks& NamespacePlan::add_change_links(InodeId inode_id, int link_delta) {
   proto::NamespaceStep::ChangeLinks& step = *add_step(inode_id).mutable_change_links();
   step.set_link_delta(link_delta);
-  step.set_new_parent_id(new_parent_id);
+  return step;
 }
 
 void NamespacePlan::add_parent_check(InodeId directory_id, InodeId expected_parent_id) {
@@ -45,6 +44,13 @@ proto::NamespaceStep& NamespacePlan::add_step(InodeId inode_id) {
   proto::NamespaceStep& step = *changes[get_owner_shard(inode_id)].add_steps();
   step.set_inode_id(inode_id);
   return step;
+}
+
+proto::LinkRecord make_link_record(InodeId directory_id, const std::string& name) {
+  proto::LinkRecord link;
+  link.set_directory_id(directory_id);
+  link.set_name(name);
+  return link;
 }
 
 Status check_name(const std::string& name) {
@@ -76,7 +82,7 @@ Response<InspectInode> inspect_inode(Leadership& leadership, InodeId inode_id, s
   request.set_name(std::move(name));
   const ShardId owner_id = get_owner_shard(inode_id);
   if (owner_id == leadership.shard_id) co_return co_await inspect_local_inode(leadership, request);
-  co_return co_await leadership.call_shard<InspectInode>(owner_id, std::move(request), kInspectTimeout);
+  co_return co_await leadership.call_shard<InspectInode>(owner_id, std::move(request), timeouts::kLongCallTimeout);
 }
 
 Response<InspectInode> inspect_name(Leadership& leadership, InodeId directory_id, std::string name) {

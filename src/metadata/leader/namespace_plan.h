@@ -13,14 +13,16 @@ struct NamespacePlan {
   // An `entry` without a value removes the name.
   void add_set_entry(InodeId directory_id, const std::string& name, InodeId expected_inode_id,
                      const std::optional<proto::EntryRecord>& entry);
-  void add_change_links(InodeId inode_id, int link_delta, InodeId new_parent_id = 0);
+  proto::NamespaceStep::ChangeLinks& add_change_links(InodeId inode_id, int link_delta);
   void add_parent_check(InodeId directory_id, InodeId expected_parent_id);
   proto::NamespaceStep& add_step(InodeId inode_id);
 
   std::map<ShardId, proto::NamespaceChange> changes;
-  bool grants_write_lease = false;  // On the new inode.
+  bool grants_write_lease = false;  // On the new inode, if it is on the coordinator's shard.
   proto::Outcome outcome;
 };
+
+proto::LinkRecord make_link_record(InodeId directory_id, const std::string& name);
 
 Status check_name(const std::string& name);
 Status check_local_directory(const Leadership& leadership, InodeId directory_id);

@@ -1,5 +1,6 @@
 #include "metadata/leader/participant.h"
 
+#include "common/timeouts.h"
 #include "metadata/leader/handlers.h"
 #include "metadata/leader/namespace_plan.h"
 
@@ -9,7 +10,6 @@ namespace {
 using proto::GetTransactionState;
 
 constexpr Duration kInquiryInterval = 500ms;
-constexpr Duration kInquiryTimeout = 5s;
 
 std::optional<proto::PreparedRecord> read_prepared(const Leadership& leadership, const proto::TransactionId& id) {
   return read_record<proto::PreparedRecord>(leadership.get_state(), make_transaction_key(Table::kPrepared, id));
@@ -25,7 +25,7 @@ Task<> resolve_transaction(Leadership& leadership, proto::TransactionId id, uint
     co_await sleep_for(kInquiryInterval);
     if (!leadership.prepared_claims.contains(prepare_index)) co_return;
     const auto answer =
-        co_await leadership.call_shard<GetTransactionState>(id.coordinator_shard_id(), inquiry, kInquiryTimeout);
+        co_await leadership.call_shard<GetTransactionState>(id.coordinator_shard_id(), inquiry, timeouts::kCallTimeout);
     if (!answer.is_ok() || answer->state() == GetTransactionState::RUNNING) continue;
     proto::FinishTransaction::Request finish;
     *finish.mutable_id() = id;
@@ -56,6 +56,13 @@ void recover_prepared_transactions(Leadership& leadership) {
     }
     hold_until_finished(leadership, record, std::move(claims));
   });
+}
+
+Task<> wait_for_creation(Leadership& leadership, InodeId inode_id) {
+  if (leadership.claims.has_claim(inode_id, ClaimMode::kExclusive) &&
+      !read_inode(leadership.get_state(), inode_id).is_ok()) {
+    const Claim claim = co_await leadership.claims.acquire(inode_id, ClaimMode::kRead);
+  }
 }
 
 Response<proto::PrepareTransaction> handle_request(Leadership& leadership,

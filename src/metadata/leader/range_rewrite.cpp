@@ -1,5 +1,6 @@
 #include "metadata/leader/range_rewrite.h"
 
+#include "common/timeouts.h"
 #include "metadata/leader/recall.h"
 #include "proto/compaction.pb.h"
 
@@ -8,7 +9,6 @@ namespace {
 
 // Enough for a segment in the smallest stripes, with rewrites around late servers.
 constexpr uint32_t kStripeIdsPerCopy = 4096;
-constexpr Duration kCopyTimeout = 25s;
 
 // Any server will do. A random one spreads the traffic and the encoding over the cluster.
 Result<Address> choose_copy_server(const ClusterMap& map) {
@@ -29,9 +29,10 @@ Task<Result<proto::CopyExtents::Response>> copy_extents(Leadership& leadership,
   request.mutable_sources()->Add(sources.begin(), sources.end());
   *request.mutable_stripe_ids() = grant.stripe_ids();
   DCFS_CO_ASSIGN_OR_RETURN(const Address server, choose_copy_server(leadership.cluster.get_map()));
-  DCFS_CO_ASSIGN_OR_RETURN(proto::CopyExtents::Response response,
-                           co_await leadership.cluster.get_endpoint().call<proto::CopyExtents>(
-                               server, std::move(request), {.timeout = kCopyTimeout}));
+  DCFS_CO_ASSIGN_OR_RETURN(
+      proto::CopyExtents::Response response,
+      co_await leadership.cluster.get_endpoint().call<proto::CopyExtents>(
+          server, std::move(request), {.timeout = timeouts::kStripeRangeLifetime + timeouts::kCallTimeout}));
   for (const StripeId stripe_id : response.missing_stripe_ids()) {
     if (!leadership.get_state().get(make_key(Table::kStripes, stripe_id))) continue;
     co_return make_error(ErrorCode::kIoError, "stripe {:#x} is referenced, but its pieces are missing", stripe_id);
@@ -88,7 +89,7 @@ Task<Status> compact_range(Leadership& leadership, InodeId inode_id, Range range
     if (!target) co_return make_error(ErrorCode::kUnavailable, "too few failure domains accept writes");
 
     const std::vector<proto::Extent> extents = list_segment_extents(leadership.get_state(), inode_id, *offset);
-    offset = extents.empty() ? (segment_index + 1) * kSegmentSize : to_range(extents.back()).end;
+    offset = extents.empty() ? (segment_index + 1) * kSegmentSize : Range::from_proto(extents.back()).end;
     if (should_rewrite(leadership.get_state(), extents, *target)) {
       Status status = co_await rewrite_extents(leadership, inode_id, extents, *target);
       if (first_failure.is_ok()) first_failure = std::move(status);

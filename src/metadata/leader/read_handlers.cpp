@@ -3,6 +3,7 @@
 
 #include "metadata/leader/handlers.h"
 #include "metadata/leader/namespace_plan.h"
+#include "metadata/leader/participant.h"
 #include "metadata/leader/recall.h"
 #include "metadata/state/extents.h"
 
@@ -16,7 +17,8 @@ constexpr uint32_t kMaxEntriesPerResponse = 2048;
 
 // Returns nothing if the attributes cannot be had without waiting.
 std::optional<proto::LeasedAttributes> lease_child(Leadership& leadership, InodeId inode_id, SessionId session_id) {
-  if (get_owner_shard(inode_id) != leadership.shard_id || leadership.claims.has_exclusive_claim(inode_id) ||
+  if (get_owner_shard(inode_id) != leadership.shard_id ||
+      leadership.claims.has_claim(inode_id, ClaimMode::kExclusive) ||
       leadership.write_leases.has_other_holder(inode_id, session_id)) {
     return std::nullopt;
   }
@@ -35,12 +37,12 @@ Task<Claim> claim_for_reading(Leadership& leadership, InodeId inode_id, ClaimMod
 
 // A read that passes the end of the file depends on the size, which any write after the end changes.
 Range get_dependent_range(Range range, uint64_t file_size) {
-  return (range.end > file_size ? Range{std::min(range.begin, file_size), kUnboundedEnd} : range).align_to_blocks();
+  return (range.end > file_size ? Range{std::min(range.begin, file_size), kUnboundedEnd} : range).expand_to_blocks();
 }
 
 void list_extents(const KeyValueReader& state, const proto::InodeRecord& inode, Range range,
                   proto::GetExtents::Response& response) {
-  const Range requested = range.align_to_blocks();
+  const Range requested = range.expand_to_blocks();
   Range covered{requested.begin, response.inode().has_read_lease() ? kUnboundedEnd : requested.end};
   visit_extents(state, inode, covered, [&](proto::Extent extent) {
     const int max_count = extent.file_offset() < requested.end ? kMaxExtentsPerResponse : kPrefetchedExtentCount;
@@ -51,7 +53,7 @@ void list_extents(const KeyValueReader& state, const proto::InodeRecord& inode, 
     *response.add_extents() = clip_extent(std::move(extent), covered);
     return true;
   });
-  *response.mutable_covered() = to_message(covered);
+  *response.mutable_covered() = covered.to_proto();
 }
 
 // A page takes milliseconds, so many in one turn of the event loop would delay Raft's heartbeats into an election.
@@ -76,6 +78,7 @@ Response<proto::Lookup> read_state(Leadership& leadership, const proto::Lookup::
 
 Response<proto::GetAttributes> read_state(Leadership& leadership, const proto::GetAttributes::Request& request) {
   const SessionId session_id = request.header().session_id();
+  leadership.size_watches.add(request.inode_id(), session_id, request.watch_listing());
   // Every open reads the attributes. Taking the leases of active writers each time would keep them from writing.
   if (!request.ignores_buffered_writes() && leadership.write_leases.has_other_holder(request.inode_id(), session_id)) {
     co_await wait_for_buffered_writes(leadership, request.inode_id());
@@ -87,10 +90,30 @@ Response<proto::GetAttributes> read_state(Leadership& leadership, const proto::G
   co_return response;
 }
 
+Response<proto::GetExtents> read_extents_with_lease(Leadership& leadership, const proto::GetExtents::Request& request) {
+  const SessionId session_id = request.header().session_id();
+  const InodeId inode_id = request.inode_id();
+  const Claim claim = co_await claim_for_reading(leadership, inode_id, ClaimMode::kReadData, kWholeFile, session_id);
+  DCFS_CO_ASSIGN_OR_RETURN(const auto inode, read_regular_file(leadership.get_state(), inode_id));
+  proto::GetExtents::Response response;
+  *response.mutable_inode()->mutable_attributes() = inode.attributes();
+  // Write claims wait behind this one, and recall the lease once they are admitted. Others may be past their recalls.
+  if (!leadership.claims.has_claim(inode_id, ClaimMode::kUpdate) &&
+      !leadership.claims.has_claim(inode_id, ClaimMode::kExclusive)) {
+    if (auto order = leadership.read_leases.grant(inode_id, session_id, /*ignores_contention=*/true)) {
+      *response.mutable_inode()->mutable_read_lease() = *std::move(order);
+    }
+  }
+  list_extents(leadership.get_state(), inode, Range::from_proto(request.range()), response);
+  co_return response;
+}
+
 Response<proto::GetExtents> read_state(Leadership& leadership, const proto::GetExtents::Request& request) {
   const SessionId session_id = request.header().session_id();
-  const Range range = to_range(request.range());
+  const Range range = Range::from_proto(request.range());
   DCFS_CO_RETURN_IF_ERROR(check_range(request.range()));
+  co_await wait_for_creation(leadership, request.inode_id());
+  if (request.needs_read_lease()) co_return co_await read_extents_with_lease(leadership, request);
   // The range to claim depends on the size, which a truncation can reduce until the claim is admitted.
   std::optional<Claim> claim;
   Range claimed;

@@ -14,11 +14,13 @@ constexpr size_t kStormRecallCount = 8;
 
 }  // namespace
 
-std::optional<proto::LeaseOrder> ReadLeaseTable::grant(InodeId inode_id, SessionId session_id) {
+std::optional<proto::LeaseOrder> ReadLeaseTable::grant(InodeId inode_id, SessionId session_id,
+                                                       bool ignores_contention) {
   const std::shared_ptr<Session> session = sessions_.find(session_id);
   if (!session || session->is_expired() || lease_count_ >= kMaxLeaseCount) return std::nullopt;
-  if (const auto entry = contention_.find(inode_id);
-      entry != contention_.end() && entry->second.suppresses_grants && get_time() < entry->second.expiry) {
+  if (const auto entry = contention_.find(inode_id); !ignores_contention && entry != contention_.end() &&
+                                                     entry->second.suppresses_grants &&
+                                                     get_time() < entry->second.expiry) {
     entry->second.last_session_id = session_id;
     return std::nullopt;
   }

@@ -15,7 +15,7 @@ class ReadLeaseTable {
   ReadLeaseTable(SessionTable& sessions, InodeSignals& signals) : sessions_(sessions), signals_(signals) {}
 
   // Refuses if the session has expired, the inode is contended or the table is full.
-  std::optional<proto::LeaseOrder> grant(InodeId inode_id, SessionId session_id);
+  std::optional<proto::LeaseOrder> grant(InodeId inode_id, SessionId session_id, bool ignores_contention = false);
   // Recalls the leases of all other sessions. Call it once for each mutation: it also measures contention.
   void recall(InodeId inode_id, SessionId requester_id);
   // Returns 0 if no other session holds a lease.

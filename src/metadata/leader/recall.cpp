@@ -1,23 +1,16 @@
 #include "metadata/leader/recall.h"
 
-#include "common/log.h"
+#include "metadata/leader/revocation.h"
 
 namespace dcfs::metadata {
 namespace {
 
-constexpr Duration kFenceRetryInterval = 100ms;
-
-Task<> close_fenced_session(Leadership& leadership, SessionId session_id) {
-  DCFS_LOG_INFO("shard {} closes the expired session {}", leadership.shard_id, session_id);
-  proto::ShardCommand command;
-  command.set_close_session_id(session_id);
-  while (!(co_await leadership.propose(command)).is_ok()) co_await sleep_for(kFenceRetryInterval);
-}
-
-// Returns after any change of the inode's leases, or when a holder expires.
+// Returns after any change of the inode's leases, or when a holder may have become silent.
 Task<> wait_for_holders(Leadership& leadership, InodeId inode_id, const std::set<SessionId>& holder_ids) {
   TimePoint deadline = TimePoint::max();
-  for (const SessionId holder_id : holder_ids) deadline = std::min(deadline, fence_if_expired(leadership, holder_id));
+  for (const SessionId holder_id : holder_ids) {
+    deadline = std::min(deadline, revoke_if_silent(leadership, holder_id, {inode_id, proto::Revocation::WRITE_LEASES}));
+  }
   return leadership.signals.wait_until(inode_id, deadline);
 }
 
@@ -53,15 +46,6 @@ Task<> wait_for_buffered_writes(Leadership& leadership, InodeId inode_id) {
     if (holder_ids.empty()) co_return;
     co_await wait_for_holders(leadership, inode_id, holder_ids);
   }
-}
-
-TimePoint fence_if_expired(Leadership& leadership, SessionId session_id) {
-  const std::shared_ptr<Session> session = leadership.sessions.find(session_id);
-  if (session && !session->is_expired()) return session->expiry;
-  if (session && !std::exchange(session->is_closing, true)) {
-    leadership.scope.spawn(close_fenced_session(leadership, session_id));
-  }
-  return get_time() + kSessionTerm;
 }
 
 }  // namespace dcfs::metadata

@@ -30,10 +30,11 @@ Task<Status> plan_ancestor_checks(Leadership& leadership, InodeId moved_id, Inod
 }
 
 Task<Status> plan_move(Leadership& leadership, const proto::EntryRecord& moved, InodeId old_parent_id,
-                       InodeId new_parent_id, NamespacePlan& plan) {
-  const bool changes_parent = S_ISDIR(moved.file_type()) && old_parent_id != new_parent_id;
-  plan.add_change_links(moved.inode_id(), 0, changes_parent ? new_parent_id : 0);
-  if (!changes_parent) co_return Status();
+                       InodeId new_parent_id, const std::string& new_name, NamespacePlan& plan) {
+  proto::NamespaceStep::ChangeLinks& step = plan.add_change_links(moved.inode_id(), 0);
+  *step.mutable_new_link() = make_link_record(new_parent_id, new_name);
+  if (!S_ISDIR(moved.file_type()) || old_parent_id == new_parent_id) co_return Status();
+  step.set_new_parent_id(new_parent_id);
   co_return co_await plan_ancestor_checks(leadership, moved.inode_id(), new_parent_id, plan);
 }
 
@@ -68,9 +69,11 @@ Task<Result<NamespacePlan>> plan_rename(Leadership& leadership, const proto::Ren
   plan.add_set_entry(source_parent_id, request.source_name(), source.inode_id(),
                      request.exchange() ? std::optional(target) : std::nullopt);
   plan.add_set_entry(target_parent_id, request.target_name(), target.inode_id(), source);
-  DCFS_CO_RETURN_IF_ERROR(co_await plan_move(leadership, source, source_parent_id, target_parent_id, plan));
+  DCFS_CO_RETURN_IF_ERROR(
+      co_await plan_move(leadership, source, source_parent_id, target_parent_id, request.target_name(), plan));
   if (request.exchange()) {
-    DCFS_CO_RETURN_IF_ERROR(co_await plan_move(leadership, target, target_parent_id, source_parent_id, plan));
+    DCFS_CO_RETURN_IF_ERROR(
+        co_await plan_move(leadership, target, target_parent_id, source_parent_id, request.source_name(), plan));
   } else if (target.inode_id() != 0) {
     DCFS_CO_RETURN_IF_ERROR(check_entry_type(target, S_ISDIR(source.file_type())));
     plan.add_change_links(target.inode_id(), -1);

@@ -1,3 +1,4 @@
+#include "common/timeouts.h"
 #include "metadata/leader/handlers.h"
 #include "metadata/leader/mutation.h"
 #include "metadata/state/sessions.h"
@@ -5,8 +6,8 @@
 namespace dcfs::metadata {
 namespace {
 
-constexpr Duration kMaxPollDuration = 1min;
 constexpr int kMaxRecallsPerResponse = 4096;
+constexpr size_t kMaxHostNameLength = 255;
 
 // Only a confirmed leader may say that a session is closed: a deposed one has not seen the newest sessions.
 Task<Result<std::shared_ptr<Session>>> find_session(Leadership& leadership, const proto::RequestHeader& header) {
@@ -17,25 +18,69 @@ Task<Result<std::shared_ptr<Session>>> find_session(Leadership& leadership, cons
   co_return make_session_closed_error(header.session_id());
 }
 
-bool may_be_dormant(const std::shared_ptr<Session>& session) {
-  return session && (session->is_dormant || session->is_becoming_dormant);
+// `receipt_time` precedes the confirmation of leadership, and so the start of any later leader's term.
+Task<Status> extend_session(Leadership& leadership, SessionId session_id, TimePoint receipt_time) {
+  while (const std::shared_ptr<Session> session = leadership.sessions.find(session_id)) {
+    if (session->is_dormant || session->is_becoming_dormant) {
+      proto::ShardCommand command;
+      command.set_resume_session_id(session_id);
+      DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
+    } else if (session->is_closing || !session->proposed_revocations.empty() ||
+               !leadership.sessions.list_overdue_recalls(*session).empty()) {
+      co_await session->changed.wait_until(get_time() + timeouts::kSessionRenewalInterval);
+    } else {
+      session->expiry = std::max(session->expiry, receipt_time + timeouts::kSessionTerm);
+      session->last_renewal_time = get_time();
+      co_return Status();
+    }
+  }
+  co_return make_session_closed_error(session_id);
 }
 
-// `receipt_time` precedes the confirmation of leadership, and so the start of any later leader's term.
-Task<Result<std::shared_ptr<Session>>> extend_session(Leadership& leadership, SessionId session_id,
-                                                      TimePoint receipt_time) {
-  while (may_be_dormant(leadership.sessions.find(session_id))) {
-    proto::ShardCommand command;
-    command.set_resume_session_id(session_id);
-    DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
+Task<Status> confirm_renewal(Leadership& leadership, const Session& session, const proto::RequestHeader& header) {
+  const TimePoint receipt_time = get_time();
+  co_await leadership.sessions.wait_for_renewal_batch(session);
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(header));
+  co_return co_await extend_session(leadership, header.session_id(), receipt_time);
+}
+
+void record_client_state(Session& session, const proto::RenewSession::Request& request) {
+  if (request.write_progress_count() > session.write_progress_count) {
+    session.write_progress_count = request.write_progress_count();
+    session.last_write_progress_time = get_time();
+    for (auto& [sequence, pending] : session.recalls) {
+      if (pending.recall.has_write_range() &&
+          std::ranges::binary_search(request.storing_inode_ids(), pending.recall.inode_id())) {
+        pending.last_progress_time = get_time();
+      }
+    }
   }
-  std::shared_ptr<Session> session = leadership.sessions.find(session_id);
-  if (!session) co_return make_session_closed_error(session_id);
-  if (session->is_closing || session->has_overdue_recall()) {
-    co_return make_error(ErrorCode::kUnavailable, "session {} is about to be closed", session_id);
+  if (request.orphan_mark() < session.orphan_mark) return;
+  session.orphan_mark = request.orphan_mark();
+  session.open_inode_ids.assign(request.open_inode_ids().begin(), request.open_inode_ids().end());
+  std::erase_if(session.unlisted_open_inodes, [&](const auto& entry) { return entry.second < request.orphan_mark(); });
+  session.first_pinned_stripe_id = request.first_pinned_stripe_id();
+}
+
+Task<> erase_revocations(Leadership& leadership, SessionId session_id, uint64_t last_log_index) {
+  proto::ShardCommand command;
+  command.mutable_header()->set_session_id(session_id);
+  command.set_acknowledged_revocation_index(last_log_index);
+  std::ignore = co_await leadership.propose(std::move(command));  // Otherwise the next renewal proposes it again.
+}
+
+void list_recalls(const Leadership& leadership, SessionId session_id, const Session& session,
+                  const proto::LeaseOrder& after, google::protobuf::RepeatedPtrField<proto::Recall>& recalls) {
+  for (auto entry = session.recalls.upper_bound(after.term() == leadership.term ? after.sequence() : 0);
+       entry != session.recalls.end() && recalls.size() < kMaxRecallsPerResponse; ++entry) {
+    proto::Recall& recall = *recalls.Add() = entry->second.recall;
+    recall.set_is_size_watched(leadership.size_watches.has_other_watcher(recall.inode_id(), session_id));
   }
-  session->expiry = std::max(session->expiry, receipt_time + kSessionTerm);
-  co_return session;
+}
+
+bool is_log_stalled(const Leadership& leadership) {
+  return !leadership.pending_proposal_numbers.empty() &&
+         get_time() >= leadership.last_log_progress_time + timeouts::kSessionTerm;
 }
 
 }  // namespace
@@ -49,6 +94,7 @@ Response<proto::OpenSession> handle_request(Leadership& leadership, const proto:
   }
   proto::ShardCommand command;
   command.set_open_session_id(session_id);
+  command.set_host_name(request.host_name().substr(0, kMaxHostNameLength));
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
   DCFS_CO_RETURN_IF_ERROR(co_await extend_session(leadership, session_id, receipt_time));
   proto::OpenSession::Response response;
@@ -57,19 +103,30 @@ Response<proto::OpenSession> handle_request(Leadership& leadership, const proto:
 }
 
 Response<proto::RenewSession> handle_request(Leadership& leadership, const proto::RenewSession::Request& request) {
-  const TimePoint receipt_time = get_time();
   const SessionId session_id = request.header().session_id();
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
-  DCFS_CO_ASSIGN_OR_RETURN(const auto session, co_await extend_session(leadership, session_id, receipt_time));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto session, co_await find_session(leadership, request.header()));
+  record_client_state(*session, request);
+  leadership.size_watches.apply_renewal(request, request.acknowledged_term() >= leadership.term);
+  ++session->running_renewal_count;
+  const Status status = co_await confirm_renewal(leadership, *session, request.header());
+  --session->running_renewal_count;
+  DCFS_CO_RETURN_IF_ERROR(status);
   if (request.acknowledged_term() >= leadership.term) leadership.sessions.acknowledge_term(session_id);
-  if (request.orphan_mark() >= session->orphan_mark) {
-    session->orphan_mark = request.orphan_mark();
-    session->open_inode_ids.assign(request.open_inode_ids().begin(), request.open_inode_ids().end());
-  }
+
   proto::RenewSession::Response response;
   response.set_term(leadership.term);
   response.set_orphan_mark(leadership.replica.get_applied_index());
   response.set_revocation_count(session->revocation_count);
+  for (const auto& [key, revocation] : session->revocations) {
+    if (revocation.log_index() > request.acknowledged_revocation_index()) *response.add_revocations() = revocation;
+  }
+  if (response.revocations_size() < std::ssize(session->revocations)) {
+    leadership.scope.spawn(erase_revocations(leadership, session_id, request.acknowledged_revocation_index()));
+  }
+  list_recalls(leadership, session_id, *session, request.last_recall(), *response.mutable_recalls());
+  response.set_is_log_stalled(is_log_stalled(leadership));
+  response.set_is_other_shard_unreachable(get_time() <
+                                          leadership.last_shard_timeout_time + timeouts::kNoProgressTimeout);
   co_return response;
 }
 
@@ -87,18 +144,14 @@ Response<proto::WaitForRecalls> handle_request(Leadership& leadership, const pro
   }
   DCFS_CO_ASSIGN_OR_RETURN(const auto session, co_await find_session(leadership, request.header()));
   const bool is_same_term = request.after().term() == leadership.term;
-  const uint64_t after_sequence = is_same_term ? request.after().sequence() : 0;
-  const TimePoint deadline = get_time() + std::min<Duration>(request.wait_ms() * 1ms, kMaxPollDuration);
-  while (is_same_term && session->recalls.upper_bound(after_sequence) == session->recalls.end()) {
+  const TimePoint deadline = get_time() + std::min<Duration>(request.wait_ms() * 1ms, timeouts::kMaxLongPollDuration);
+  while (is_same_term && session->recalls.upper_bound(request.after().sequence()) == session->recalls.end()) {
     if (!co_await session->changed.wait_until(deadline)) break;
     DCFS_CO_RETURN_IF_ERROR(co_await find_session(leadership, request.header()));
   }
   proto::WaitForRecalls::Response response;
   response.set_term(leadership.term);
-  for (auto entry = session->recalls.upper_bound(after_sequence);
-       entry != session->recalls.end() && response.recalls_size() < kMaxRecallsPerResponse; ++entry) {
-    *response.add_recalls() = entry->second.recall;
-  }
+  list_recalls(leadership, request.header().session_id(), *session, request.after(), *response.mutable_recalls());
   co_return response;
 }
 
@@ -110,6 +163,8 @@ Response<proto::ReleaseLeases> handle_request(Leadership& leadership, const prot
   command.mutable_header()->set_session_id(session_id);
   for (const proto::Recall& release : request.releases()) {
     leadership.write_leases.record_answer(session_id, release);
+    if (release.order().term() == leadership.term) leadership.size_watches.record_answer(session_id, release);
+    leadership.size_watches.add(release.inode_id(), session_id, release.watch_listing());
     if (release.keeps_leases()) continue;
     leadership.read_leases.release(release.inode_id(), session_id, to_order(release.order()));
     if (leadership.write_leases.covers_lease(session_id, release)) {

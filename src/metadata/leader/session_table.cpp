@@ -2,18 +2,17 @@
 
 #include <algorithm>
 
+#include "common/timeouts.h"
+
 namespace dcfs::metadata {
 namespace {
 
-// Long enough to flush a full write buffer to slow drives.
-constexpr Duration kRecallTimeout = 2min;
-constexpr Duration kOverdueRenewalDelay = 1s;
+using timeouts::kSessionTerm;
+
+constexpr Duration kMinAbsence = 5min;
+constexpr Duration kMinRenewalBatchInterval = timeouts::kSessionRenewalInterval / 50;
 
 }  // namespace
-
-bool Session::has_overdue_recall() const {
-  return !recalls.empty() && get_time() - recalls.begin()->second.time > kRecallTimeout;
-}
 
 SessionTable::SessionTable(uint64_t term) : term_(term), inherited_lease_expiry_(get_time() + kSessionTerm) {}
 
@@ -21,7 +20,9 @@ void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& reco
   std::shared_ptr<Session>& session = sessions_[session_id];
   if (!session) {
     session = std::make_shared<Session>();
+    session->host_name = record.host_name();
     session->expiry = get_time() + kSessionTerm;
+    session->last_renewal_time = session->last_write_progress_time = get_time();
   }
   session->is_dormant = record.is_dormant();
   if (is_inherited && !record.is_dormant()) unacknowledged_ids_.insert(session_id);
@@ -38,9 +39,42 @@ std::shared_ptr<Session> SessionTable::find(SessionId session_id) const {
 }
 
 bool SessionTable::has_expiring_session() const {
-  return std::ranges::any_of(sessions_, [](const auto& entry) {
-    return !entry.second->is_dormant && get_time() >= entry.second->expiry - kSessionTerm + kOverdueRenewalDelay;
+  return std::ranges::any_of(sessions_, [this](const auto& entry) {
+    return !entry.second->is_dormant && get_silence(*entry.second) >= 2 * timeouts::kSessionRenewalInterval;
   });
+}
+
+Duration SessionTable::get_silence(const Session& session) const {
+  if (session.running_renewal_count > 0) return 0s;
+  // The clock is read first, so that a stall within this function is not counted.
+  const TimePoint now = get_time();
+  return now - std::max(session.last_renewal_time, stall_detector_.get_last_stall_end());
+}
+
+Duration SessionTable::get_time_without_write_progress(const Session& session) const {
+  const TimePoint now = get_time();
+  return now - std::max(session.last_write_progress_time, stall_detector_.get_last_stall_end());
+}
+
+bool SessionTable::is_silent(const Session& session) const { return get_silence(session) >= kSessionTerm; }
+
+bool SessionTable::is_absent(const Session& session) const { return get_silence(session) >= kMinAbsence; }
+
+std::vector<proto::Recall> SessionTable::list_overdue_recalls(const Session& session) const {
+  std::vector<proto::Recall> recalls;
+  const TimePoint cutoff_time = get_time() - timeouts::kRecallProgressTimeout;
+  for (const auto& [sequence, pending] : session.recalls) {
+    if (std::max(pending.time, stall_detector_.get_last_stall_end()) > cutoff_time) break;
+    if (!pending.is_optional && pending.last_progress_time <= cutoff_time) recalls.push_back(pending.recall);
+  }
+  return recalls;
+}
+
+Task<> SessionTable::wait_for_renewal_batch(const Session& session) {
+  const TimePoint now = get_time();
+  if (!unacknowledged_ids_.empty() || session.expiry < now + kSessionTerm / 2) co_return;
+  if (renewal_batch_time_ < now) renewal_batch_time_ = std::max(now, renewal_batch_time_ + kMinRenewalBatchInterval);
+  if (renewal_batch_time_ > now) co_await sleep_until(renewal_batch_time_);
 }
 
 void SessionTable::acknowledge_term(SessionId session_id) {
@@ -64,7 +98,7 @@ uint64_t SessionTable::add_recall(SessionId session_id, InodeId inode_id, std::o
   proto::Recall recall;
   recall.set_inode_id(inode_id);
   *recall.mutable_order() = make_order();
-  if (write_range) *recall.mutable_write_range() = to_message(*write_range);
+  if (write_range) *recall.mutable_write_range() = write_range->to_proto();
   Session& session = get(session_id);
   session.recalls.emplace(last_sequence_, PendingRecall{std::move(recall), get_time()});
   session.changed.notify_all();

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/stall_detector.h"
 #include "common/ids.h"
 #include "metadata/range.h"
 #include "proto/metadata_state.pb.h"
@@ -13,28 +14,45 @@
 
 namespace dcfs::metadata {
 
-inline constexpr Duration kSessionTerm = 3s;
-
 struct PendingRecall {
   proto::Recall recall;
   TimePoint time;
+  TimePoint last_progress_time = time;  // Of the writes that the holder has to commit first.
+  bool is_optional = false;             // No other session needs the lease, so it is never revoked for this recall.
 };
 
-struct Session {
-  bool is_expired() const { return get_time() >= expiry; }
-  // True if the client has left a recall unanswered for so long that it must lose its session.
-  bool has_overdue_recall() const;
+using RevocationKey = std::pair<InodeId, proto::Revocation::Kind>;
 
+struct Session {
+  // True once the client has stopped using its leases. That may be the leader's fault, so it justifies no loss.
+  bool is_expired() const { return get_time() >= expiry; }
+
+  std::string host_name;
   TimePoint expiry;
-  bool is_closing = false;  // The leader has decided to fence it.
+  TimePoint last_renewal_time;  // When the leader finished with a renewal.
+  uint32_t running_renewal_count = 0;
+  bool is_closing = false;
   // While either is set, the next leader may not wait for this session, so it must not be renewed.
   bool is_dormant = false;
   bool is_becoming_dormant = false;
-  uint64_t revocation_count = 0;
+
+  uint64_t revocation_count = 0;  // Of its read leases.
+  std::map<RevocationKey, proto::Revocation> revocations;
+  std::set<RevocationKey> proposed_revocations;  // It must not be renewed until they are applied.
+  size_t write_leased_file_count = 0;
+
+  // From its renewals.
   uint64_t orphan_mark = 0;
   std::vector<InodeId> open_inode_ids;
+  StripeId first_pinned_stripe_id = 0;
+  uint64_t write_progress_count = 0;
+  TimePoint last_write_progress_time;
+  // From its mutations and from orphan records, each with a log index. A renewal with a higher `orphan_mark` supersedes
+  // it.
+  std::map<InodeId, uint64_t> unlisted_open_inodes;
+
   std::map<uint64_t, PendingRecall> recalls;  // By the sequence of their order.
-  Condition changed;                          // A recall was added, or the session closed.
+  Condition changed;                          // A recall was added, a revocation was applied, or the session closed.
 };
 
 // The leader's view of the replicated sessions, and the source of lease orders.
@@ -51,6 +69,20 @@ class SessionTable {
   std::shared_ptr<Session> find(SessionId session_id) const;
   Session& get(SessionId session_id) const { return *sessions_.at(session_id); }
   const std::map<SessionId, std::shared_ptr<Session>>& get_sessions() const { return sessions_; }
+
+  // These count only the time for which the client is responsible: none from before the leader's own last stall, and
+  // none that a renewal spent in the leader.
+  Duration get_silence(const Session& session) const;
+  Duration get_time_without_write_progress(const Session& session) const;
+  // True if the session has been silent for a whole term, and so has expired as well.
+  bool is_silent(const Session& session) const;
+  // True after minutes of silence. The session then no longer keeps unlinked files from being purged.
+  bool is_absent(const Session& session) const;
+  // Returns the recalls that the client neither answers nor works on.
+  std::vector<proto::Recall> list_overdue_recalls(const Session& session) const;
+
+  // Delays a renewal that the session does not need yet, so that many share one confirmation by a quorum.
+  Task<> wait_for_renewal_batch(const Session& session);
 
   void acknowledge_term(SessionId session_id);
   // Waits until no read lease of an earlier term can be in use.
@@ -69,7 +101,9 @@ class SessionTable {
   std::map<SessionId, std::shared_ptr<Session>> sessions_;
   std::set<SessionId> unacknowledged_ids_;
   TimePoint inherited_lease_expiry_;
+  TimePoint renewal_batch_time_ = TimePoint::min();
   Condition all_acknowledged_;
+  StallDetector stall_detector_;
 };
 
 }  // namespace dcfs::metadata

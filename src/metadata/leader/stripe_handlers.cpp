@@ -1,4 +1,6 @@
 #include "codec/stripe_layout.h"
+#include "common/timeouts.h"
+#include "metadata/leader/compactor.h"
 #include "metadata/leader/handlers.h"
 #include "metadata/leader/mutation.h"
 #include "metadata/state/stripes.h"
@@ -10,32 +12,59 @@ using proto::ResolveStripes;
 
 constexpr uint32_t kMaxStripesPerResponse = 16384;
 
-// Adds the last id of each range that leaves a stripe undecided to `open_range_ids`.
-ResolveStripes::Response read_fates(const Leadership& leadership, const ResolveStripes::Request& request,
-                                    std::set<StripeId>& open_range_ids) {
+// Sweeps, as after a power cut, get at most 20,000 lookups in the store a second: a quarter of a core if none is
+// cached.
+constexpr Duration kLookupInterval = 50us;
+constexpr Duration kMaxLookupDelay = timeouts::kNoProgressTimeout / 2;
+constexpr Duration kMaxLiveAge = 24h;
+
+struct Resolution {
+  ResolveStripes::Response response;
+  std::set<StripeId> open_range_ids;  // The last id of each range that leaves a stripe undecided.
+  int lookup_count = 0;
+};
+
+Resolution resolve_stripes(const Leadership& leadership, const ResolveStripes::Request& request) {
   const KeyValueReader& state = leadership.get_state();
   const StripeId last_granted_id = make_sharded_id(leadership.shard_id, read_shard_record(state).last_stripe_counter());
-  ResolveStripes::Response response;
+  const bool has_live_time = request.has_live_age_ms() && request.live_age_ms() < kMaxLiveAge / 1ms;
+  const TimePoint live_time =
+      has_live_time ? get_time() - std::chrono::milliseconds(request.live_age_ms()) : TimePoint::min();
+  Resolution resolution;
+  ResolveStripes::Response& response = resolution.response;
   response.set_term(leadership.term);
   for (const StripeId stripe_id : request.stripe_ids()) {
-    if (state.get(make_key(Table::kStripes, stripe_id))) {
-      response.add_fates(ResolveStripes::REFERENCED);
+    const bool is_known = leadership.stripe_history.is_referenced(stripe_id, live_time);
+    resolution.lookup_count += !is_known;
+    if (is_known || state.get(make_key(Table::kStripes, stripe_id))) {
+      response.add_stripe_states(ResolveStripes::REFERENCED);
     } else if (const std::optional<StripeRange> range = find_open_range(state, stripe_id)) {
-      open_range_ids.insert(range->last_id);
-      response.add_fates(ResolveStripes::UNDECIDED);
+      resolution.open_range_ids.insert(range->last_id);
+      response.add_stripe_states(ResolveStripes::UNDECIDED);
     } else {
-      response.add_fates(stripe_id > last_granted_id ? ResolveStripes::UNDECIDED : ResolveStripes::GARBAGE);
+      response.add_stripe_states(stripe_id > last_granted_id ? ResolveStripes::UNDECIDED : ResolveStripes::GARBAGE);
     }
   }
-  return response;
+  return resolution;
 }
 
-// Visits the referenced stripes above `after_stripe_id` in ascending order, until `visitor` returns false.
+// A garbage collector has one call in flight, so a delayed response slows it down.
+Task<> pace_lookups(Leadership& leadership, int lookup_count) {
+  if (lookup_count == 0) co_return;
+  const TimePoint turn_time = std::clamp(leadership.next_lookup_time, get_time(), get_time() + kMaxLookupDelay);
+  leadership.next_lookup_time = turn_time + lookup_count * kLookupInterval;
+  co_await sleep_until(turn_time);
+}
+
+// Visits the stripes of files above `after_stripe_id` in ascending order, until `visitor` returns false.
 void scan_stripes(const Leadership& leadership, StripeId after_stripe_id,
                   const std::function<bool(const proto::StripeRecord&)>& visitor) {
-  leadership.get_state().scan(
-      make_key(Table::kStripes, after_stripe_id) + '\0', make_prefix_end(make_key(Table::kStripes)),
-      [&](std::string_view, std::string_view value) { return visitor(parse_record<proto::StripeRecord>(value)); });
+  leadership.get_state().scan(make_key(Table::kStripes, after_stripe_id) + '\0',
+                              make_prefix_end(make_key(Table::kStripes)),
+                              [&](std::string_view, std::string_view value) {
+                                const auto record = parse_record<proto::StripeRecord>(value);
+                                return record.live_bytes() == 0 || visitor(record);
+                              });
 }
 
 }  // namespace
@@ -57,13 +86,13 @@ Response<ResolveStripes> handle_request(Leadership& leadership, const ResolveStr
                          leadership.shard_id);
   }
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
-  std::set<StripeId> open_range_ids;
-  ResolveStripes::Response response = read_fates(leadership, request, open_range_ids);
+  const auto [response, open_range_ids, lookup_count] = resolve_stripes(leadership, request);
+  if (request.is_background()) co_await pace_lookups(leadership, lookup_count);
   if (!request.close_ranges() || open_range_ids.empty()) co_return response;
   proto::ShardCommand command;
   command.mutable_close_stripe_ranges()->mutable_ids()->Add(open_range_ids.begin(), open_range_ids.end());
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
-  co_return read_fates(leadership, request, open_range_ids);
+  co_return resolve_stripes(leadership, request).response;
 }
 
 Response<proto::ListStripes> handle_request(Leadership& leadership, const proto::ListStripes::Request& request) {
@@ -108,9 +137,11 @@ Response<proto::GetShardStatistics> handle_request(Leadership& leadership,
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
   const proto::ShardRecord shard = read_shard_record(leadership.get_state());
   proto::GetShardStatistics::Response response;
+  if (request.expedites_compaction()) response.set_has_pending_compaction(expedite_compaction(leadership));
   response.set_inode_count(shard.inode_count());
   response.set_file_bytes(shard.file_bytes());
   response.set_stripe_count(shard.stripe_count());
+  response.set_pinned_raw_bytes(shard.pinned_raw_bytes());
   response.set_pending_deletion_count(shard.orphan_count() + shard.discard_count() + shard.deletion_tail() -
                                       shard.deletion_head());
   co_return response;

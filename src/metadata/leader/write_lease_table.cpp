@@ -11,7 +11,10 @@ void WriteLeaseTable::set_leases(SessionId session_id, InodeId inode_id, proto::
   File& file = files_[inode_id];
   const auto [entry, is_new] = file.holdings.try_emplace(session_id);
   Holding& holding = entry->second;
-  if (is_new) holding.committed_sequence = sessions_.get_last_sequence();
+  if (is_new) {
+    holding.committed_sequence = sessions_.get_last_sequence();
+    ++sessions_.get(session_id).write_leased_file_count;
+  }
   // Both lists ascend and mostly agree, so only their differences touch the index.
   auto old_lease = holding.list.leases().begin();
   const auto erase_old_leases_before = [&](uint64_t offset) {
@@ -20,7 +23,7 @@ void WriteLeaseTable::set_leases(SessionId session_id, InodeId inode_id, proto::
     }
   };
   for (const proto::WriteLease& lease : list.leases()) {
-    const Range range = to_range(lease.range());
+    const Range range = Range::from_proto(lease.range());
     erase_old_leases_before(range.begin);
     if (old_lease != holding.list.leases().end() && old_lease->range().begin() == range.begin) {
       const proto::WriteLease& replaced = *old_lease++;
@@ -38,6 +41,7 @@ void WriteLeaseTable::set_leases(SessionId session_id, InodeId inode_id, proto::
   if (holding.list.leases().empty()) {
     if (holding.commit_request) sessions_.get(session_id).recalls.erase(holding.commit_request->second);
     file.holdings.erase(entry);
+    --sessions_.get(session_id).write_leased_file_count;
   }
   if (file.holdings.empty()) files_.erase(inode_id);
   signals_.notify(inode_id);
@@ -46,6 +50,14 @@ void WriteLeaseTable::set_leases(SessionId session_id, InodeId inode_id, proto::
 bool WriteLeaseTable::has_other_holder(InodeId inode_id, SessionId requester_id) const {
   const auto file = files_.find(inode_id);
   return file != files_.end() && file->second.holdings.size() > file->second.holdings.count(requester_id);
+}
+
+bool WriteLeaseTable::has_silent_holder(InodeId inode_id) const {
+  const auto file = files_.find(inode_id);
+  return file != files_.end() && std::ranges::any_of(file->second.holdings, [&](const auto& holding) {
+           const Session& session = sessions_.get(holding.first);
+           return sessions_.is_silent(session) && !sessions_.is_absent(session);
+         });
 }
 
 bool WriteLeaseTable::holds_range(SessionId session_id, InodeId inode_id, Range range) const {
@@ -65,7 +77,7 @@ bool WriteLeaseTable::covers_lease(SessionId session_id, const proto::Recall& re
   const Holding* holding = find_holding(session_id, recall.inode_id());
   return holding != nullptr && std::ranges::any_of(holding->list.leases(), [&](const auto& lease) {
            return to_order(lease.order()) <= to_order(recall.order()) &&
-                  to_range(lease.range()).overlaps(to_range(recall.write_range()));
+                  Range::from_proto(lease.range()).overlaps(Range::from_proto(recall.write_range()));
          });
 }
 
@@ -87,7 +99,8 @@ std::set<SessionId> WriteLeaseTable::recall(InodeId inode_id, Range range, Sessi
   for (; entry != file->second.leases.end() && entry->first < range.end; ++entry) {
     const Lease& lease = entry->second;
     if (lease.session_id == requester_id || lease.end <= range.begin) continue;
-    add_recall(lease.session_id, inode_id, range.intersect({entry->first, lease.end}), lease.order);
+    add_recall(lease.session_id, inode_id, range.intersect({entry->first, lease.end}), lease.order,
+               /*is_optional=*/false);
     holder_ids.insert(lease.session_id);
   }
   return holder_ids;
@@ -96,7 +109,7 @@ std::set<SessionId> WriteLeaseTable::recall(InodeId inode_id, Range range, Sessi
 void WriteLeaseTable::recall_if_fragmented(InodeId inode_id, SessionId session_id) {
   const Holding* holding = find_holding(session_id, inode_id);
   if (holding != nullptr && holding->list.leases_size() >= kMaxLeasesPerHolding) {
-    add_recall(session_id, inode_id, kWholeFile, Order());
+    add_recall(session_id, inode_id, kWholeFile, Order(), /*is_optional=*/true);
   }
 }
 
@@ -129,13 +142,18 @@ const WriteLeaseTable::Holding* WriteLeaseTable::find_holding(SessionId session_
   return holding == file->second.holdings.end() ? nullptr : &holding->second;
 }
 
-void WriteLeaseTable::add_recall(SessionId session_id, InodeId inode_id, Range range, Order order) {
+void WriteLeaseTable::add_recall(SessionId session_id, InodeId inode_id, Range range, Order order, bool is_optional) {
+  std::map<uint64_t, PendingRecall>& recalls = sessions_.get(session_id).recalls;
   std::vector<uint64_t>& sequences = files_.at(inode_id).holdings.at(session_id).recall_sequences;
-  const bool is_covered = std::ranges::any_of(sequences, [&](uint64_t sequence) {
-    const proto::Recall& pending = sessions_.get(session_id).recalls.at(sequence).recall;
-    return order <= to_order(pending.order()) && to_range(pending.write_range()).contains(range);
-  });
-  if (!is_covered) sequences.push_back(sessions_.add_recall(session_id, inode_id, range));
+  for (const uint64_t sequence : sequences) {
+    PendingRecall& pending = recalls.at(sequence);
+    if (order <= to_order(pending.recall.order()) && Range::from_proto(pending.recall.write_range()).contains(range)) {
+      pending.is_optional &= is_optional;
+      return;
+    }
+  }
+  sequences.push_back(sessions_.add_recall(session_id, inode_id, range));
+  recalls.at(sequences.back()).is_optional = is_optional;
 }
 
 }  // namespace dcfs::metadata

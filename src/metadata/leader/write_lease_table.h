@@ -21,6 +21,8 @@ class WriteLeaseTable {
   void set_leases(SessionId session_id, InodeId inode_id, proto::WriteLeaseList list);
 
   bool has_other_holder(InodeId inode_id, SessionId requester_id) const;
+  // True if a session that is silent, but not yet absent, has a lease. It probably has the file open.
+  bool has_silent_holder(InodeId inode_id) const;
   // True if the session's leases cover every byte of `range`.
   bool holds_range(SessionId session_id, InodeId inode_id, Range range) const;
   // True if `recall`, as a release, would free anything.
@@ -57,7 +59,7 @@ class WriteLeaseTable {
 
   const Holding* find_holding(SessionId session_id, InodeId inode_id) const;
   // Does nothing if a pending recall already covers `range` of a lease that was granted at `order`.
-  void add_recall(SessionId session_id, InodeId inode_id, Range range, Order order);
+  void add_recall(SessionId session_id, InodeId inode_id, Range range, Order order, bool is_optional);
 
   SessionTable& sessions_;
   InodeSignals& signals_;

@@ -1,6 +1,7 @@
 #include "metadata/state/apply.h"
 
 #include "metadata/state/attributes.h"
+#include "metadata/state/backup_pins.h"
 #include "metadata/state/commit.h"
 #include "metadata/state/compaction_queue.h"
 #include "metadata/state/extents.h"
@@ -37,8 +38,19 @@ Status apply_operation(Update& update, const Command& command) {
       return replace_extents(update, command.replace_extents());
     case Command::kPrepareTransaction:
       return prepare_transaction(update, command.prepare_transaction());
+    case Command::kProtectBackupLogIndex:
+      return protect_stripes(update, command.protect_backup_log_index());
+    case Command::kReleasePins:
+      release_pins(update, command.release_pins());
+      break;
     case Command::kOpenSessionId:
-      open_session(update, command.open_session_id());
+      open_session(update, command.open_session_id(), command.host_name());
+      break;
+    case Command::kRevoke:
+      apply_revocation(update, command.revoke().session_id(), command.revoke().revocation());
+      break;
+    case Command::kAcknowledgedRevocationIndex:
+      erase_revocations(update, command.acknowledged_revocation_index());
       break;
     case Command::kCloseSessionId:
       close_session(update, command.close_session_id());
@@ -51,11 +63,15 @@ Status apply_operation(Update& update, const Command& command) {
       break;
     case Command::kReleaseWriteLeases:
       for (const proto::Recall& release : command.release_write_leases().releases()) {
-        release_write_leases(update, release.inode_id(), to_range(release.write_range()), to_order(release.order()));
+        release_write_leases(update, release.inode_id(), Range::from_proto(release.write_range()),
+                             to_order(release.order()));
       }
       break;
     case Command::kCloseStripeRanges:
       for (const StripeId id : command.close_stripe_ranges().ids()) update.erase(make_key(Table::kStripeRanges, id));
+      break;
+    case Command::kRecordOpenOrphans:
+      record_open_orphans(update, command.record_open_orphans());
       break;
     case Command::kPurgeOrphans:
       purge_orphans(update, command.purge_orphans());
@@ -115,10 +131,9 @@ proto::Outcome apply_command(ShardId shard_id, uint64_t log_index, const Command
                            log_index, shard_id, command.format_version(), kSchemaVersion));
   }
   Update update(shard_id, log_index, command, transaction, observer);
-  if (update.get_shard_record().schema_version() == 0) {
-    update.get_shard_record().set_schema_version(kSchemaVersion);
-    if (shard_id == get_owner_shard(kRootInode)) create_root(update);
-  }
+  const uint32_t stored_version = update.get_shard_record().schema_version();
+  update.get_shard_record().set_schema_version(std::max(stored_version, update.get_format_version()));
+  if (stored_version == 0 && shard_id == get_owner_shard(kRootInode)) create_root(update);
   proto::Outcome outcome = apply_request(update, command);
   update.finish();
   return outcome;

@@ -17,11 +17,13 @@ Status change_contents(Update& update, proto::InodeRecord& inode, const proto::S
   if (request.has_punch_hole()) {
     DCFS_RETURN_IF_ERROR(check_range(request.punch_hole()));
   }
-  DCFS_RETURN_IF_ERROR(require_finished_discards(update, inode));
+  DCFS_RETURN_IF_ERROR(limit_discard_backlog(update, inode));
 
   if (request.has_size() && request.size() < old_size) discard_range(update, inode, {request.size(), old_size});
-  if (request.has_punch_hole()) discard_range(update, inode, to_range(request.punch_hole()).intersect({0, old_size}));
+  if (request.has_punch_hole())
+    discard_range(update, inode, Range::from_proto(request.punch_hole()).intersect({0, old_size}));
   attributes.set_size(new_size);
+  attributes.set_truncation_count(attributes.truncation_count() + request.has_size());
   attributes.set_modification_time_ns(update.get_time_ns());
   return {};
 }

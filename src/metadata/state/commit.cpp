@@ -6,6 +6,7 @@
 #include "cluster/attribute_changes.h"
 #include "codec/stripe_layout.h"
 #include "metadata/state/extents.h"
+#include "metadata/state/sessions.h"
 #include "metadata/state/stripes.h"
 #include "metadata/state/write_leases.h"
 
@@ -36,15 +37,17 @@ Status check_write_leases(const Update& update, const proto::Commit::Request& re
                       request.inode_id());
   }
   for (const proto::Extent& extent : request.extents()) {
-    if (is_range_leased(leases, to_range(extent))) continue;
+    if (is_range_leased(leases, Range::from_proto(extent))) continue;
     return make_error(ErrorCode::kInvalidArgument, "the session has no write lease for {} bytes at file_offset {}",
                       extent.length(), extent.file_offset());
   }
   return {};
 }
 
-Status check_new_stripe(const Update& update, StripeId stripe_id) {
-  const std::optional<StripeRange> range = find_open_range(update.get_state(), stripe_id);
+// `range` is that of the previous stripe, which is usually the same.
+Status check_new_stripe(const Update& update, StripeId stripe_id, std::optional<StripeRange>& range) {
+  if (!range || stripe_id < range->first_id || stripe_id > range->last_id)
+    range = find_open_range(update.get_state(), stripe_id);
   if (!range || range->session_id != update.get_session_id()) {
     return make_error(ErrorCode::kRangeClosed, "stripe {} is not in an open range of the session", stripe_id);
   }
@@ -57,16 +60,17 @@ Status check_new_stripe(const Update& update, StripeId stripe_id) {
 // Validates new extents, and returns the records of their stripes.
 Result<StripeRecords> collect_stripes(const Update& update, InodeId inode_id, const Extents& extents) {
   StripeRecords stripes;
+  std::optional<StripeRange> range;
   for (const proto::Extent& extent : extents) {
     DCFS_RETURN_IF_ERROR(check_extent(extent));
     proto::StripeRecord& record = stripes[extent.stripe().id()];
     if (!record.has_stripe()) {
-      DCFS_RETURN_IF_ERROR(check_new_stripe(update, extent.stripe().id()));
+      DCFS_RETURN_IF_ERROR(check_new_stripe(update, extent.stripe().id(), range));
       *record.mutable_stripe() = extent.stripe();
       record.set_inode_id(inode_id);
     }
     record.set_live_bytes(record.live_bytes() + extent.length());
-    *record.mutable_file_range() = to_message(to_range(extent).enclose(to_range(record.file_range())));
+    *record.mutable_file_range() = Range::from_proto(extent).enclose(Range::from_proto(record.file_range())).to_proto();
   }
   return stripes;
 }
@@ -85,10 +89,10 @@ Extents clip_to_unchanged_bytes(const KeyValueReader& state, const proto::InodeR
   Extents clipped;
   for (const proto::Extent& copy : command.copies()) {
     std::vector<Range> runs;
-    visit_extents(state, inode, to_range(copy), [&](const proto::Extent& current) {
+    visit_extents(state, inode, Range::from_proto(copy), [&](const proto::Extent& current) {
       if (!source_ids.contains(current.stripe().id())) return true;
-      if (runs.empty() || runs.back().end != current.file_offset()) runs.push_back(to_range(current));
-      runs.back().end = to_range(current).end;
+      if (runs.empty() || runs.back().end != current.file_offset()) runs.push_back(Range::from_proto(current));
+      runs.back().end = Range::from_proto(current).end;
       return true;
     });
     for (const Range run : runs) *clipped.Add() = clip_extent(copy, run);
@@ -97,10 +101,11 @@ Extents clip_to_unchanged_bytes(const KeyValueReader& state, const proto::InodeR
 }
 
 Status commit_writes(Update& update, const proto::Commit::Request& request) {
+  DCFS_RETURN_IF_ERROR(check_not_revoked(update.get_state(), request.header(), request.inode_id()));
   DCFS_ASSIGN_OR_RETURN(proto::InodeRecord inode, read_regular_file(update.get_state(), request.inode_id()));
   DCFS_ASSIGN_OR_RETURN(const StripeRecords stripes, collect_stripes(update, request.inode_id(), request.extents()));
   DCFS_RETURN_IF_ERROR(check_write_leases(update, request));
-  DCFS_RETURN_IF_ERROR(require_finished_discards(update, inode));
+  DCFS_RETURN_IF_ERROR(limit_discard_backlog(update, inode));
   write_extents(update, inode, stripes, request.extents());
   if (!request.extents().empty()) {
     inode.mutable_attributes()->set_modification_time_ns(
@@ -117,8 +122,9 @@ Status commit_extents(Update& update, const proto::Commit::Request& request) {
   if (!request.extents().empty() || request.has_attributes()) {
     DCFS_RETURN_IF_ERROR(commit_writes(update, request));
   }
+  std::optional<StripeRange> range;
   for (const proto::Stripe& stripe : request.abandoned_stripes()) {
-    if (check_new_stripe(update, stripe.id()).is_ok()) queue_deletion(update, stripe);
+    if (check_new_stripe(update, stripe.id(), range).is_ok()) queue_deletion(update, stripe);
   }
   if (request.has_release_write_leases()) {
     release_write_leases(update, request.inode_id(), kWholeFile, to_order(request.release_write_leases()));

@@ -3,12 +3,12 @@
 namespace dcfs::metadata {
 
 void queue_compaction(Update& update, InodeId inode_id, Range range) {
-  if (range.empty()) return;
+  if (range.is_empty()) return;
   const std::string key = make_key(Table::kCompactions, inode_id);
   auto record = read_record<proto::CompactionRecord>(update.get_state(), key).value_or(proto::CompactionRecord());
   if (!record.has_changed_range()) record.set_first_change_time_ns(update.get_time_ns());
   record.set_last_change_time_ns(update.get_time_ns());
-  *record.mutable_changed_range() = to_message(range.enclose(to_range(record.changed_range())));
+  *record.mutable_changed_range() = range.enclose(Range::from_proto(record.changed_range())).to_proto();
   update.put(key, record);
 }
 
@@ -16,7 +16,8 @@ void begin_compaction_pass(Update& update, InodeId inode_id) {
   const std::string key = make_key(Table::kCompactions, inode_id);
   auto record = read_record<proto::CompactionRecord>(update.get_state(), key);
   if (!record) return;
-  *record->mutable_pass_range() = to_message(to_range(record->pass_range()).enclose(to_range(record->changed_range())));
+  *record->mutable_pass_range() =
+      Range::from_proto(record->pass_range()).enclose(Range::from_proto(record->changed_range())).to_proto();
   record->clear_changed_range();
   update.put(key, *record);
 }

@@ -5,6 +5,7 @@
 
 #include "codec/stripe_layout.h"
 #include "metadata/state/compaction_queue.h"
+#include "metadata/state/extent_maps.h"
 #include "metadata/state/stripes.h"
 
 namespace dcfs::metadata {
@@ -14,18 +15,20 @@ namespace {
 constexpr uint64_t kMaxExtentLength = uint64_t{kMaxGroupWidth} * kMaxPieceSize;
 // The padding of a longer extent and the cost of its record are too small to justify a rewrite.
 constexpr uint64_t kMinEfficientExtentLength = kMiB;
+// Bounds the inode's record. Each such range stands for the discarding of many extents.
+constexpr int kMaxMappedRangeCount = 256;
 
-std::string make_extent_key(InodeId inode_id, const proto::Extent& extent) {
-  return make_key(Table::kExtents, inode_id, to_range(extent).end);
+std::string make_extent_key(uint64_t map_id, const proto::Extent& extent) {
+  return make_key(Table::kExtents, map_id, Range::from_proto(extent).end);
 }
 
 // Visits the stored extents that overlap `range`, whole.
-void scan_extents(const KeyValueReader& state, InodeId inode_id, Range range,
+void scan_extents(const KeyValueReader& state, uint64_t map_id, Range range,
                   const std::function<bool(proto::Extent)>& visitor) {
   range.end = std::min(range.end, kMaxFileSize);
-  if (range.empty()) return;
-  state.scan(make_key(Table::kExtents, inode_id, range.begin + 1),
-             make_key(Table::kExtents, inode_id, range.end + kMaxExtentLength),
+  if (range.is_empty()) return;
+  state.scan(make_key(Table::kExtents, map_id, range.begin + 1),
+             make_key(Table::kExtents, map_id, range.end + kMaxExtentLength),
              [&](std::string_view, std::string_view value) {
                auto extent = parse_record<proto::Extent>(value);
                return extent.file_offset() < range.end && visitor(std::move(extent));
@@ -39,11 +42,10 @@ void set_extent_bytes(Update& update, proto::InodeRecord& inode, uint64_t byte_c
 }
 
 // Erases `range` from at most `budget` extents, which it reduces. Returns the part of `range` that is left to do.
-Range erase_extents(Update& update, proto::InodeRecord& inode, Range range, size_t& budget) {
-  const InodeId inode_id = inode.attributes().inode_id();
+Range erase_extents(Update& update, proto::InodeRecord& inode, uint64_t map_id, Range range, size_t& budget) {
   std::vector<proto::Extent> extents;
   Range remainder;
-  scan_extents(update.get_state(), inode_id, range, [&](proto::Extent extent) {
+  scan_extents(update.get_state(), map_id, range, [&](proto::Extent extent) {
     if (extents.size() == budget) {
       remainder = range.intersect({extent.file_offset(), kUnboundedEnd});
       return false;
@@ -54,45 +56,30 @@ Range erase_extents(Update& update, proto::InodeRecord& inode, Range range, size
   budget -= extents.size();
   Range affected;  // Where the cost of the remaining extents may have risen.
   for (const proto::Extent& extent : extents) {
-    update.erase(make_extent_key(inode_id, extent));
-    for (const Range part : to_range(extent).subtract(range)) {
+    update.erase(make_extent_key(map_id, extent));
+    for (const Range part : Range::from_proto(extent).subtract(range)) {
       const proto::Extent kept = clip_extent(extent, part);
-      update.put(make_extent_key(inode_id, kept), kept);
+      update.put(make_extent_key(map_id, kept), kept);
     }
-    const Range erased = to_range(extent).intersect(range);
+    const Range erased = Range::from_proto(extent).intersect(range);
     affected =
         affected.enclose(erased).enclose(release_stripe_bytes(update, extent.stripe().id(), erased.end - erased.begin));
     set_extent_bytes(update, inode, inode.extent_bytes() - (erased.end - erased.begin));
   }
-  if (inode.extent_bytes() > 0 && !inode.is_purged()) queue_compaction(update, inode_id, affected);
+  if (inode.extent_bytes() > 0 && !inode.is_purged()) queue_compaction(update, inode.attributes().inode_id(), affected);
   return remainder;
 }
 
-void set_discarded_ranges(Update& update, proto::InodeRecord& inode, const std::vector<Range>& ranges) {
-  const bool was_queued = !inode.discarded_ranges().empty();
-  inode.clear_discarded_ranges();
-  for (const Range range : ranges) *inode.add_discarded_ranges() = to_message(range);
-  if (was_queued == !ranges.empty()) return;
-
-  proto::ShardRecord& shard = update.get_shard_record();
-  const std::string key = make_key(Table::kDiscards, inode.attributes().inode_id());
-  if (was_queued) {
-    update.erase(key);
-    shard.set_discard_count(shard.discard_count() - 1);
-  } else {
-    update.put(key, "");
-    shard.set_discard_count(shard.discard_count() + 1);
-  }
-}
-
-// Works on the inode's discarded ranges and on `new_range`, within `budget`.
+// Works on `new_range` and then on the inode's discarded ranges, within `budget`.
 void erase_discarded_extents(Update& update, proto::InodeRecord& inode, Range new_range, size_t& budget) {
-  std::vector<Range> ranges;
-  for (const proto::ByteRange& range : inode.discarded_ranges()) ranges.push_back(to_range(range));
-  ranges.push_back(new_range);
-  for (Range& range : ranges) range = inode.extent_bytes() == 0 ? Range() : erase_extents(update, inode, range, budget);
-  std::erase_if(ranges, [](Range range) { return range.empty(); });
+  std::vector<MappedRange> ranges = list_live_ranges(inode, new_range);
+  std::ranges::copy(get_discarded_ranges(inode), std::back_inserter(ranges));
+  for (auto& [range, map_id] : ranges) {
+    range = inode.extent_bytes() == 0 ? Range() : erase_extents(update, inode, map_id, range, budget);
+  }
+  std::erase_if(ranges, [](const MappedRange& mapped) { return mapped.range.is_empty(); });
   set_discarded_ranges(update, inode, ranges);
+  erase_empty_remapped_ranges(inode, new_range);
 }
 
 void put_or_erase_inode(Update& update, proto::InodeRecord& inode) {
@@ -106,7 +93,7 @@ void put_or_erase_inode(Update& update, proto::InodeRecord& inode) {
 }  // namespace
 
 proto::Extent clip_extent(proto::Extent extent, Range range) {
-  const Range kept = to_range(extent).intersect(range);
+  const Range kept = Range::from_proto(extent).intersect(range);
   extent.set_stripe_offset(extent.stripe_offset() + (kept.begin - extent.file_offset()));
   extent.set_file_offset(kept.begin);
   extent.set_length(kept.end - kept.begin);
@@ -116,16 +103,9 @@ proto::Extent clip_extent(proto::Extent extent, Range range) {
 void visit_extents(const KeyValueReader& state, const proto::InodeRecord& inode, Range range,
                    const std::function<bool(proto::Extent)>& visitor) {
   if (inode.extent_bytes() == 0) return;
-  std::vector<Range> parts{range.intersect({0, inode.attributes().size()})};
-  for (const proto::ByteRange& discarded : inode.discarded_ranges()) {
-    std::vector<Range> kept_parts;
-    for (const Range part : parts)
-      std::ranges::copy(part.subtract(to_range(discarded)), std::back_inserter(kept_parts));
-    parts = std::move(kept_parts);
-  }
   bool should_continue = true;
-  for (const Range part : parts) {
-    scan_extents(state, inode.attributes().inode_id(), part, [&](proto::Extent extent) {
+  for (const auto& [part, map_id] : list_live_ranges(inode, range.intersect({0, inode.attributes().size()}))) {
+    scan_extents(state, map_id, part, [&](proto::Extent extent) {
       should_continue = visitor(clip_extent(std::move(extent), part));
       return should_continue;
     });
@@ -135,10 +115,14 @@ void visit_extents(const KeyValueReader& state, const proto::InodeRecord& inode,
 
 void write_extent(Update& update, proto::InodeRecord& inode, const proto::Extent& extent) {
   proto::Attributes& attributes = *inode.mutable_attributes();
-  const Range range = to_range(extent);
+  const Range range = Range::from_proto(extent);
   size_t budget = std::numeric_limits<size_t>::max();  // The extent's length bounds the work.
-  erase_extents(update, inode, range.intersect({0, attributes.size()}), budget);
-  update.put(make_extent_key(attributes.inode_id(), extent), extent);
+  remap_discarded_ranges(update, inode, range);
+  for (const auto& [part, map_id] : list_live_ranges(inode, range)) {
+    erase_extents(update, inode, map_id, part.intersect({0, attributes.size()}), budget);
+    const proto::Extent clipped = clip_extent(extent, part);
+    update.put(make_extent_key(map_id, clipped), clipped);
+  }
   if (extent.length() < kMinEfficientExtentLength && inode.extent_bytes() > 0) {
     queue_compaction(update, attributes.inode_id(), range);
   }
@@ -158,8 +142,13 @@ void continue_discard(Update& update, InodeId inode_id) {
   put_or_erase_inode(update, *inode);
 }
 
-Status require_finished_discards(Update& update, const proto::InodeRecord& inode) {
-  if (inode.discarded_ranges().empty()) return {};
+Status limit_discard_backlog(Update& update, const proto::InodeRecord& inode) {
+  // Version 1 had no remapping.
+  const int max_range_count = update.get_format_version() == 1 ? 0 : kMaxMappedRangeCount;
+  if (inode.discarded_ranges().empty() ||
+      inode.discarded_ranges_size() + inode.remapped_ranges_size() < max_range_count) {
+    return {};
+  }
   const InodeId inode_id = inode.attributes().inode_id();
   continue_discard(update, inode_id);
   return make_error(ErrorCode::kStaleVersion, "inode {} still had discarded extents", inode_id);

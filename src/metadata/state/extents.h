@@ -18,9 +18,9 @@ void write_extent(Update& update, proto::InodeRecord& inode, const proto::Extent
 // Makes `range` a hole. Extents beyond the budget of one command are left to continue_discard().
 void discard_range(Update& update, proto::InodeRecord& inode, Range range);
 void continue_discard(Update& update, InodeId inode_id);
-// A precondition of write_extent() and discard_range(). If earlier discards are unfinished, it continues them and
+// A precondition of write_extent() and discard_range(). If too many discards are unfinished, it continues them and
 // returns kStaleVersion, so that the leader proposes the command again.
-Status require_finished_discards(Update& update, const proto::InodeRecord& inode);
+Status limit_discard_backlog(Update& update, const proto::InodeRecord& inode);
 
 // Deletes unlinked inodes.
 void purge_orphans(Update& update, const proto::ShardCommand::Ids& inode_ids);

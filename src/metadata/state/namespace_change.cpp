@@ -127,6 +127,7 @@ void execute_change(Update& update, const proto::NamespaceChange& change) {
       set_entry(update, inode, step.set_entry(), change.new_inode().attributes().inode_id());
     } else {
       change_links(update, *inode.mutable_attributes(), step.change_links());
+      if (step.change_links().has_new_link()) *inode.mutable_link() = step.change_links().new_link();
     }
   }
   for (auto& [inode_id, inode] : changed_inodes) update.publish_inode(inode);
@@ -159,7 +160,7 @@ Status change_namespace(Update& update, const proto::ShardCommand::ChangeNamespa
   }
   if (!command.has_write_lease()) return {};
   proto::WriteLease lease;
-  *lease.mutable_range() = to_message(kWholeFile);
+  *lease.mutable_range() = kWholeFile.to_proto();
   *lease.mutable_order() = command.write_lease();
   return grant_write_lease(update, change.new_inode().attributes().inode_id(), lease);
 }
@@ -179,6 +180,16 @@ void finish_transaction(Update& update, const proto::FinishTransaction::Request&
   if (!record || record->prepare_index() != request.prepare_index()) return;
   if (request.is_committed()) execute_change(update, record->change());
   update.erase(key);
+}
+
+void record_open_orphans(Update& update, const proto::ShardCommand::OpenOrphans& command) {
+  for (const auto& entry : command.entries()) {
+    const std::string key = make_key(Table::kOrphans, entry.inode_id());
+    auto orphan = read_record<proto::OrphanRecord>(update.get_state(), key);
+    if (!orphan) continue;
+    orphan->add_session_ids(entry.session_id());
+    update.put(key, *orphan);
+  }
 }
 
 }  // namespace dcfs::metadata

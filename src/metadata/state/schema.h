@@ -11,26 +11,30 @@
 
 namespace dcfs::metadata {
 
-// Of the keys, the records and the commands.
-inline constexpr uint32_t kSchemaVersion = 1;
+// Of the keys, the records and the commands. Every record of an earlier version is valid, and every command of one has
+// the effect that it had then. The first command of a version raises the store to it.
+inline constexpr uint32_t kSchemaVersion = 2;
 
 // A key is the table's byte, then its ids as big-endian 64-bit integers, then a name if it has one.
 enum class Table : char {
   kShard = 'H',               // () -> ShardRecord
   kInodes = 'I',              // (inode) -> InodeRecord
   kEntries = 'E',             // (directory, name) -> EntryRecord
-  kExtents = 'X',             // (inode, end offset) -> Extent. A forward scan from an offset finds its extent.
+  kExtents = 'X',             // (extent map, end offset) -> Extent. A forward scan from an offset finds its extent.
   kExtendedAttributes = 'A',  // (inode, name) -> the value
   kOrphans = 'O',             // (inode) -> OrphanRecord
   kDiscards = 'T',            // (inode) -> nothing. The inodes with discarded ranges.
   kStripes = 'S',             // (stripe) -> StripeRecord
   kStripeRanges = 'R',        // (last stripe id) -> StripeRangeRecord
   kDeletions = 'Q',           // (queue index) -> Stripe
+  kBackupPins = 'B',          // (log index, stripe) -> nothing. The stripes without live bytes.
   kCompactions = 'M',         // (inode) -> CompactionRecord
   kSessions = 'C',            // (session) -> SessionRecord
   kOutcomes = 'D',            // (session, request) -> Outcome
   kWriteLeases = 'W',         // (session, inode) -> WriteLeaseList
+  kRevocations = 'V',         // (session, inode, kind) -> Revocation
   kLocks = 'L',               // (inode) -> LockList
+  kOverflowLocks = 'J',       // (inode, length class, first byte, session, owner, is flock) -> HeldLock
   kSessionLocks = 'K',        // (session, inode) -> nothing. An index of kLocks.
   kPrepared = 'P',            // (coordinator, term, sequence) -> PreparedRecord
   kDecisions = 'Y',           // (coordinator, term, sequence) -> DecisionRecord

@@ -19,9 +19,11 @@ void erase_outcomes(Update& update, SessionId session_id, uint64_t begin_id, uin
 
 }  // namespace
 
-void open_session(Update& update, SessionId session_id) {
+void open_session(Update& update, SessionId session_id, const std::string& host_name) {
   const std::string key = make_key(Table::kSessions, session_id);
-  if (!update.get_state().get(key)) update.put(key, proto::SessionRecord());
+  proto::SessionRecord session;
+  session.set_host_name(host_name);
+  if (!update.get_state().get(key)) update.put(key, session);
 }
 
 void close_session(Update& update, SessionId session_id) {
@@ -30,6 +32,7 @@ void close_session(Update& update, SessionId session_id) {
   if (!session) return;
   release_session_locks(update, session_id);
   update.erase_prefix(make_key(Table::kWriteLeases, session_id));
+  update.erase_prefix(make_key(Table::kRevocations, session_id));
   update.erase_range(make_key(Table::kOutcomes, session_id, session->lowest_pending_request_id()),
                      make_prefix_end(make_key(Table::kOutcomes, session_id)));
   update.erase(key);
@@ -41,6 +44,36 @@ void set_session_dormancy(Update& update, SessionId session_id, bool is_dormant)
   if (!session) return;
   session->set_is_dormant(is_dormant);
   update.put(key, *session);
+}
+
+void apply_revocation(Update& update, SessionId session_id, proto::Revocation revocation) {
+  const InodeId inode_id = revocation.inode_id();
+  const bool revokes_locks = revocation.kind() == proto::Revocation::LOCKS;
+  const std::string key = make_key(revokes_locks ? Table::kSessionLocks : Table::kWriteLeases, session_id, inode_id);
+  if (!update.get_state().get(key)) return;
+  if (revokes_locks) {
+    release_inode_locks(update, session_id, inode_id);
+  } else {
+    update.erase(key);
+  }
+  revocation.set_log_index(update.get_log_index());
+  update.put(make_key(Table::kRevocations, session_id, inode_id, static_cast<int>(revocation.kind())), revocation);
+}
+
+void erase_revocations(Update& update, uint64_t last_log_index) {
+  std::vector<std::string> keys;
+  scan_prefix(update.get_state(), make_key(Table::kRevocations, update.get_session_id()),
+              [&](std::string_view key, std::string_view value) {
+                if (parse_record<proto::Revocation>(value).log_index() <= last_log_index) keys.emplace_back(key);
+              });
+  for (const std::string& key : keys) update.erase(key);
+}
+
+Status check_not_revoked(const KeyValueReader& state, const proto::RequestHeader& header, InodeId inode_id) {
+  const auto revocation = read_record<proto::Revocation>(
+      state, make_key(Table::kRevocations, header.session_id(), inode_id, int{proto::Revocation::WRITE_LEASES}));
+  if (!revocation || revocation->log_index() <= header.revocation_index()) return {};
+  return make_error(ErrorCode::kIoError, "the write leases on inode {} were revoked", inode_id);
 }
 
 Status admit_request(Update& update, const proto::RequestHeader& header) {

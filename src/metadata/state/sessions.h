@@ -4,11 +4,18 @@
 
 namespace dcfs::metadata {
 
-void open_session(Update& update, SessionId session_id);
+void open_session(Update& update, SessionId session_id, const std::string& host_name);
 // Releases the session's write leases and locks. Its stripe id ranges count as closed from now on.
 void close_session(Update& update, SessionId session_id);
 // Does nothing if the session is closed.
 void set_session_dormancy(Update& update, SessionId session_id, bool is_dormant);
+
+// Takes what `revocation` names from the session, and records that for its client. Does nothing if it holds none.
+void apply_revocation(Update& update, SessionId session_id, proto::Revocation revocation);
+// Erases the revocations of the command's session up to `last_log_index`.
+void erase_revocations(Update& update, uint64_t last_log_index);
+// Refuses a commit that its client built before it knew of a revocation, even if it has new leases by now.
+Status check_not_revoked(const KeyValueReader& state, const proto::RequestHeader& header, InodeId inode_id);
 
 // Refuses a request of a closed session or one that the client no longer waits for, and forgets the outcomes that
 // `header` acknowledges.

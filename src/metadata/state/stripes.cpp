@@ -1,6 +1,7 @@
 #include "metadata/state/stripes.h"
 
 #include "metadata/limits.h"
+#include "metadata/state/backup_pins.h"
 
 namespace dcfs::metadata {
 namespace {
@@ -55,7 +56,8 @@ std::optional<StripeRange> find_open_range(const KeyValueReader& state, StripeId
   state.scan(make_key(Table::kStripeRanges, stripe_id), make_key(Table::kStripeRanges, stripe_id + kMaxStripeRangeSize),
              [&](std::string_view key, std::string_view value) {
                const auto record = parse_record<proto::StripeRangeRecord>(value);
-               if (record.first_id() <= stripe_id) range = StripeRange{get_key_id(key, 0), record.session_id()};
+               if (record.first_id() <= stripe_id)
+                 range = StripeRange{record.first_id(), get_key_id(key, 0), record.session_id()};
                return false;
              });
   if (range && range->session_id != 0 && !state.get(make_key(Table::kSessions, range->session_id))) return std::nullopt;
@@ -73,13 +75,18 @@ Range release_stripe_bytes(Update& update, StripeId stripe_id, uint64_t byte_cou
   const std::string key = make_key(Table::kStripes, stripe_id);
   auto record = read_record<proto::StripeRecord>(update.get_state(), key);
   if (!record) return {};  // The store has failed, and this update will not commit.
+  if (update.is_compaction()) record_compaction(update, *record);
   if (record->live_bytes() > byte_count) {
     record->set_live_bytes(record->live_bytes() - byte_count);
     update.put(key, *record);
-    return to_range(record->file_range());
+    return Range::from_proto(record->file_range());
   }
-  update.erase(key);
-  queue_deletion(update, record->stripe());
+  if (record->needs_pin() && stripe_id <= update.get_shard_record().last_protected_stripe_id()) {
+    pin_stripe(update, *record);
+  } else {
+    update.erase(key);
+    queue_deletion(update, record->stripe());
+  }
   proto::ShardRecord& shard = update.get_shard_record();
   shard.set_stripe_count(shard.stripe_count() - 1);
   remove_from_shape(shard, record->stripe());

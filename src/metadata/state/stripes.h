@@ -7,6 +7,7 @@
 namespace dcfs::metadata {
 
 struct StripeRange {
+  StripeId first_id = 0;
   StripeId last_id = 0;
   SessionId session_id = 0;
 };
@@ -16,8 +17,8 @@ Status allocate_stripe_ids(Update& update, uint32_t count);
 std::optional<StripeRange> find_open_range(const KeyValueReader& state, StripeId stripe_id);
 
 void add_stripe(Update& update, const proto::StripeRecord& record);
-// Queues the stripe for deletion if these were its last live bytes. Otherwise returns a file range that contains
-// the remaining ones.
+// If these were its last live bytes, queues the stripe for deletion or pins it for a backup. Otherwise returns a file
+// range that contains the remaining ones.
 Range release_stripe_bytes(Update& update, StripeId stripe_id, uint64_t byte_count);
 void queue_deletion(Update& update, const proto::Stripe& stripe);
 void advance_deletion_queue(Update& update, uint64_t new_head);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <string>
@@ -20,8 +21,10 @@ class Update {
 
   ShardId get_shard_id() const { return shard_id_; }
   uint64_t get_log_index() const { return log_index_; }
+  uint32_t get_format_version() const { return std::max(command_.format_version(), 1U); }
   int64_t get_time_ns() const { return command_.time_ns(); }
   SessionId get_session_id() const { return command_.header().session_id(); }
+  bool is_compaction() const { return command_.has_replace_extents(); }
   const KeyValueReader& get_state() const { return transaction_; }
 
   // Changes to it are stored by finish().

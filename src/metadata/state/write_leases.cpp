@@ -7,9 +7,9 @@ proto::WriteLeaseList subtract_leases(const proto::WriteLeaseList& list, Range r
   proto::WriteLeaseList remainder;
   for (const proto::WriteLease& lease : list.leases()) {
     const Range released = to_order(lease.order()) <= order ? range : Range();
-    for (const Range part : to_range(lease.range()).subtract(released)) {
+    for (const Range part : Range::from_proto(lease.range()).subtract(released)) {
       proto::WriteLease& kept = *remainder.add_leases();
-      *kept.mutable_range() = to_message(part);
+      *kept.mutable_range() = part.to_proto();
       *kept.mutable_order() = lease.order();
     }
   }
@@ -21,7 +21,7 @@ proto::WriteLeaseList subtract_leases(const proto::WriteLeaseList& list, Range r
 Status grant_write_lease(Update& update, InodeId inode_id, const proto::WriteLease& lease) {
   DCFS_ASSIGN_OR_RETURN(const proto::InodeRecord inode, read_regular_file(update.get_state(), inode_id));
   proto::WriteLeaseList list = subtract_leases(read_write_leases(update.get_state(), update.get_session_id(), inode_id),
-                                               to_range(lease.range()), to_order(lease.order()));
+                                               Range::from_proto(lease.range()), to_order(lease.order()));
   *list.add_leases() = lease;
   std::sort(list.mutable_leases()->begin(), list.mutable_leases()->end(),
             [](const auto& left, const auto& right) { return left.range().begin() < right.range().begin(); });
@@ -52,7 +52,7 @@ bool is_range_leased(const proto::WriteLeaseList& list, Range range) {
   for (const proto::WriteLease& lease : list.leases()) {
     if (lease.range().begin() <= range.begin) range.begin = std::max(range.begin, lease.range().end());
   }
-  return range.empty();
+  return range.is_empty();
 }
 
 }  // namespace dcfs::metadata

@@ -97,7 +97,7 @@ function drawCharts() {
 function createServerItem(server) {
   const isImpaired = server.state === "up" && server.up_drive_count < server.drive_count;
   const mode = server.mode === "in_service" ? "" : `, ${server.mode}`;
-  const usedPercent = Math.round((100 * server.used_bytes) / Math.max(server.capacity_bytes, 1));
+  const usedPercent = Math.min(100, Math.ceil((100 * server.used_bytes) / Math.max(server.usable_bytes, 1)));
   return createHtml(
     "li",
     { class: isImpaired ? "impaired" : server.state },
@@ -118,7 +118,8 @@ function showHealth(health, explanation, faults) {
   document.body.classList.toggle("disconnected", health === "unknown");
   getElement("health").className = getElement("health").textContent = health;
   getElement("explanation").textContent = explanation;
-  updateList("faults", faults.map((fault) => createHtml("li", {}, fault)));
+  const createFaultItem = (fault) => createHtml("li", fault.is_notice ? { class: "notice" } : {}, fault.description);
+  updateList("faults", faults.map(createFaultItem));
 }
 
 function showCluster(cluster) {
@@ -128,8 +129,7 @@ function showCluster(cluster) {
   getElement("progress").hidden = cluster.rebuild_progress === null;
   getElement("progress").value = cluster.rebuild_progress ?? 0;
   getElement("metadata").textContent = `${cluster.is_metadata_fully_replicated ? "" : "not "}fully replicated`;
-  const usage = `${formatSize(cluster.used_bytes)} of ${formatSize(cluster.capacity_bytes)} used`;
-  getElement("capacity").textContent = cluster.accepts_writes ? usage : `${usage}; not accepting writes`;
+  getElement("capacity").textContent = cluster.capacity;
   updateList("servers", cluster.servers.map(createServerItem));
   const createEventItem = (event) =>
     createHtml("li", {}, createHtml("time", {}, new Date(event.time_ms).toLocaleString("sv")), event.description);

@@ -5,6 +5,7 @@
 #include "common/buffer.h"
 #include "common/status.h"
 #include "runtime/task.h"
+#include "runtime/transport.h"
 
 namespace dcfs::tcp {
 
@@ -13,14 +14,21 @@ class ByteStream {
  public:
   virtual ~ByteStream() = default;
 
+  virtual DeliveryState get_delivery_state() const = 0;
+  // The time since the kernel received the bytes that were read last. 0 if it records no arrival times.
+  virtual Duration get_read_delay() const { return {}; }
+  // As for a Connection.
+  virtual void detach_executor() {}
+  virtual void attach_executor() {}
+
   // Reads at least one byte into `destination`, and continues in `overflow` only if that is full. Returns the total.
   // The end of the stream is an error.
   virtual Task<Result<size_t>> read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) = 0;
   virtual Task<Status> write_all(BufferChain chain) = 0;
-  // The same, but the stream may refer to the memory of `chain` until the peer has read it, or the stream is destroyed.
-  virtual Task<Status> write_by_reference(BufferChain chain) { return write_all(std::move(chain)); }
-  // Whether write_all() takes buffers from Buffer::map_file().
-  virtual bool can_send_files() const { return false; }
+  // The same, but the stream may refer to the memory of the buffers from `first_index` on until the peer has read it.
+  virtual Task<Status> write_by_reference(BufferChain chain, size_t /*first_index*/) {
+    return write_all(std::move(chain));
+  }
 };
 
 // Tracks the part of a chain that remains to be written.

@@ -1,13 +1,18 @@
 #include "runtime/tcp/socket.h"
 
+#include <linux/pkt_sched.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
-#include <sys/sendfile.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <cstring>
+
+#include "common/descriptor_limit.h"
+#include "common/log.h"
 
 namespace dcfs::tcp {
 namespace {
@@ -18,10 +23,18 @@ constexpr size_t kMaxWriteVectorCount = 256;
 // sooner, and still allow for a long round trip.
 constexpr Duration kConnectAttemptInterval = 250ms;
 constexpr Duration kConnectAttemptLifetime = 950ms;
+// The caller then resolves the host again.
+constexpr int kMaxConnectAttemptCount = 12;
 
 // Accepted sockets inherit the options. None is required for correctness, so failures are ignored.
 Result<std::unique_ptr<Socket>> create_socket(const SocketAddress& address) {
   const int descriptor = socket(address.storage.ss_family, SOCK_STREAM | kSocketFlags, 0);
+  if (descriptor < 0 && errno == EMFILE) {
+    // Callers retry, so the error of a call may never reach the user.
+    static std::atomic_flag was_logged;
+    if (!was_logged.test_and_set()) DCFS_LOG_ERROR("cannot connect to a server: {}", describe_descriptor_limit());
+    return Status(ErrorCode::kUnreachable, describe_descriptor_limit());
+  }
   if (descriptor < 0) return make_connection_error(errno, "socket");
   const int enabled = 1;
   setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
@@ -32,20 +45,19 @@ Result<std::unique_ptr<Socket>> create_socket(const SocketAddress& address) {
   return std::make_unique<Socket>(descriptor);
 }
 
-// Sends the buffers before the first that is in a file. Its pages are attached to the socket without a copy.
-ssize_t send_buffers(int descriptor, std::span<const Buffer> buffers, SplicePipe* pipe) {
-  if (const std::optional<FilePosition> file = buffers.front().find_file_position()) {
-    auto offset = static_cast<off_t>(file->offset);
-    return sendfile(descriptor, file->descriptor, &offset, buffers.front().size());
-  }
+ssize_t send_buffers(int descriptor, std::span<const Buffer> buffers, SplicePipe* pipe, int flags) {
   std::array<iovec, kMaxWriteVectorCount> vectors;
   msghdr message{.msg_iov = vectors.data()};
   for (const Buffer& buffer : buffers.first(std::min(buffers.size(), vectors.size()))) {
-    if (buffer.find_file_position()) break;
     vectors[message.msg_iovlen++] = {buffer.data(), buffer.size()};
   }
   if (pipe != nullptr) return pipe->send(descriptor, {vectors.data(), message.msg_iovlen});
-  return sendmsg(descriptor, &message, MSG_NOSIGNAL | (message.msg_iovlen < buffers.size() ? MSG_MORE : 0));
+  return sendmsg(descriptor, &message, flags | MSG_NOSIGNAL | (message.msg_iovlen < buffers.size() ? MSG_MORE : 0));
+}
+
+void enable_reset_on_close(int descriptor) {
+  const linger reset{.l_onoff = 1, .l_linger = 0};
+  setsockopt(descriptor, SOL_SOCKET, SO_LINGER, &reset, sizeof(reset));
 }
 
 }  // namespace
@@ -58,6 +70,8 @@ Socket::Socket(int descriptor) : descriptor_(descriptor), watcher_(std::in_place
 
 Socket::~Socket() {
   watcher_.reset();
+  // The end of the stream would wait for the next retransmission.
+  if (Socket::get_delivery_state() == DeliveryState::kStalled) enable_reset_on_close(descriptor_);
   close(descriptor_);
 }
 
@@ -65,10 +79,11 @@ Task<Result<std::unique_ptr<Socket>>> Socket::connect(SocketAddress address) {
   std::optional<Result<std::unique_ptr<Socket>>> first_outcome;
   Condition finished;
   TaskScope attempts;
-  while (!first_outcome) {
+  for (int attempt_count = 0; !first_outcome; ++attempt_count) {
+    if (attempt_count == kMaxConnectAttemptCount) co_return Status(ErrorCode::kTimeout, "the host does not answer");
     attempts.spawn([&]() -> Task<> {
-      auto outcome = co_await run_with_deadline(attempt_connection(address), get_deadline(kConnectAttemptLifetime));
-      if (!outcome || first_outcome) co_return;
+      Result<std::unique_ptr<Socket>> outcome = co_await attempt_connection(address);
+      if (outcome.get_code() == ErrorCode::kTimeout || first_outcome) co_return;
       first_outcome = std::move(outcome);
       finished.notify_all();
     });
@@ -79,10 +94,17 @@ Task<Result<std::unique_ptr<Socket>>> Socket::connect(SocketAddress address) {
 
 Task<Result<std::unique_ptr<Socket>>> Socket::attempt_connection(SocketAddress address) {
   DCFS_CO_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, create_socket(address));
-  // Repeating connect returns the outcome of the attempt that is in progress.
+  const TimePoint deadline = get_deadline(kConnectAttemptLifetime);
+  // Repeating connect returns the outcome of the attempt that is in progress. It precedes the test of the deadline, so
+  // that a delay of this thread never discards an established connection.
   while (::connect(socket->descriptor_, address.get_pointer(), address.length) != 0 && errno != EISCONN) {
     if (errno != EINPROGRESS && errno != EALREADY) co_return make_connection_error(errno, "connect");
-    co_await socket->watcher_->wait_writable();
+    if (get_time() >= deadline) co_return Status(ErrorCode::kTimeout, "the host does not answer");
+    const auto wait_writable = [&]() -> Task<bool> {
+      co_await socket->watcher_->wait_writable();
+      co_return true;
+    };
+    co_await run_with_deadline(wait_writable(), deadline);
   }
   co_return std::move(socket);
 }
@@ -98,9 +120,68 @@ Task<Result<std::unique_ptr<Socket>>> Socket::accept() {
   while (true) {
     const int descriptor = accept4(descriptor_, nullptr, nullptr, kSocketFlags);
     if (descriptor >= 0) co_return std::make_unique<Socket>(descriptor);
+    if (errno == EMFILE) co_return Status(ErrorCode::kUnavailable, describe_descriptor_limit());
     if (errno != EAGAIN && errno != ECONNABORTED) co_return make_system_error(errno, "accept");
     co_await watcher_->wait_readable();
   }
+}
+
+DeliveryState Socket::get_delivery_state() const {
+  // One timeout is an ordinary loss. Each is at least 200 ms, and grows with the connection's round-trip time.
+  constexpr uint8_t kStalledTimeoutCount = 2;
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  // A Unix socket has no retransmissions.
+  DCFS_CHECK(getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size) == 0 || errno == EOPNOTSUPP);
+  if (std::max(info.tcpi_retransmits, info.tcpi_probes) >= kStalledTimeoutCount) return DeliveryState::kStalled;
+  return info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0 ? DeliveryState::kInFlight : DeliveryState::kAcknowledged;
+}
+
+void Socket::set_keepalive_interval(std::chrono::seconds interval) const {
+  const int enabled = 1;
+  const int probe_count = 3;
+  const auto seconds = static_cast<int>(interval.count());
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_KEEPIDLE, &seconds, sizeof(seconds));
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_KEEPINTVL, &seconds, sizeof(seconds));
+  setsockopt(descriptor_, IPPROTO_TCP, TCP_KEEPCNT, &probe_count, sizeof(probe_count));
+  setsockopt(descriptor_, SOL_SOCKET, SO_KEEPALIVE, &enabled, sizeof(enabled));
+}
+
+void Socket::set_priority(TrafficClass traffic_class) const {
+  // No class is below the default, because other programs could then starve it.
+  const int priority = traffic_class == TrafficClass::kControl ? TC_PRIO_INTERACTIVE : TC_PRIO_BESTEFFORT;
+  setsockopt(descriptor_, SOL_SOCKET, SO_PRIORITY, &priority, sizeof(priority));
+}
+
+void Socket::enable_arrival_times() {
+  const int enabled = 1;
+  setsockopt(descriptor_, SOL_SOCKET, SO_TIMESTAMPNS, &enabled, sizeof(enabled));
+  has_arrival_times_ = true;
+}
+
+void Socket::peek_arrival_time() {
+  uint8_t byte = 0;
+  iovec vector{&byte, 1};
+  if (has_arrival_times_) receive_bytes({&vector, 1}, MSG_PEEK);
+}
+
+Duration Socket::get_read_delay() const {
+  if (arrival_wall_time_ == 0) return {};
+  return Duration(std::max<int64_t>(Executor::get_current().get_wall_time() - arrival_wall_time_, 0));
+}
+
+ssize_t Socket::receive_bytes(std::span<iovec> vectors, int flags) {
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec))> control;
+  msghdr message{.msg_iov = vectors.data(),
+                 .msg_iovlen = vectors.size(),
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t size = recvmsg(descriptor_, &message, flags);
+  if (size <= 0) return size;
+  timespec time{};
+  if (const cmsghdr* header = CMSG_FIRSTHDR(&message)) std::memcpy(&time, CMSG_DATA(header), sizeof(time));
+  arrival_wall_time_ = (time.tv_sec * 1s + time.tv_nsec * 1ns) / 1ns;
+  return size;
 }
 
 bool Socket::has_peer_closed() const {
@@ -110,10 +191,9 @@ bool Socket::has_peer_closed() const {
 
 Task<Result<size_t>> Socket::read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) {
   std::array<iovec, 2> vectors{{{destination.data(), destination.size()}, {overflow.data(), overflow.size()}}};
-  msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
   while (true) {
-    if (is_drained_) co_await watcher_->wait_readable();
-    const ssize_t size = recvmsg(descriptor_, &message, 0);
+    if (is_drained_) co_await watcher_->wait_for_new_input();
+    const ssize_t size = receive_bytes(vectors, 0);
     is_drained_ = std::cmp_less(size, destination.size() + overflow.size());
     if (size > 0) co_return static_cast<size_t>(size);
     if (size == 0) co_return make_closed_error();
@@ -123,21 +203,22 @@ Task<Result<size_t>> Socket::read_some(std::span<uint8_t> destination, std::span
 
 Task<Status> Socket::write_all(BufferChain chain) { return write_chain(std::move(chain), nullptr); }
 
-Task<Status> Socket::write_by_reference(BufferChain chain) {
+Task<Status> Socket::write_by_reference(BufferChain chain, size_t first_index) {
   if (!std::exchange(has_written_by_reference_, true)) {
     // Closing must discard the unsent bytes, whose memory is then reused.
-    const linger reset{.l_onoff = 1, .l_linger = 0};
-    setsockopt(descriptor_, SOL_SOCKET, SO_LINGER, &reset, sizeof(reset));
+    enable_reset_on_close(descriptor_);
   }
-  return write_chain(std::move(chain), SplicePipe::get_for_current_thread());
+  BufferChain referenced(chain.begin() + static_cast<ptrdiff_t>(first_index), chain.end());
+  chain.resize(first_index);
+  DCFS_CO_RETURN_IF_ERROR(co_await write_chain(std::move(chain), nullptr, MSG_MORE));
+  co_return co_await write_chain(std::move(referenced), SplicePipe::get_for_current_thread());
 }
 
-Task<Status> Socket::write_chain(BufferChain chain, SplicePipe* pipe) {
+Task<Status> Socket::write_chain(BufferChain chain, SplicePipe* pipe, int flags) {
   ChainCursor cursor(chain);
   while (!cursor.get_remaining().empty()) {
-    const ssize_t size = send_buffers(descriptor_, cursor.get_remaining(), pipe);
+    const ssize_t size = send_buffers(descriptor_, cursor.get_remaining(), pipe, flags);
     if (size < 0 && errno != EAGAIN) co_return make_connection_error(errno, "send");
-    if (size == 0) co_return Status(ErrorCode::kUnreachable, "the file of a payload was truncated");
     if (size > 0) {
       cursor.advance(size);
     } else {

@@ -16,28 +16,41 @@ class Socket : public ByteStream {
   explicit Socket(int descriptor);
   ~Socket() override;
 
-  // Runs until the peer accepts or refuses.
+  // Returns kTimeout if the host neither accepts nor refuses for a few seconds.
   static Task<Result<std::unique_ptr<Socket>>> connect(SocketAddress address);
   static Result<std::unique_ptr<Socket>> listen(const SocketAddress& address);
   Task<Result<std::unique_ptr<Socket>>> accept();
 
   Task<Result<size_t>> read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) override;
   Task<Status> write_all(BufferChain chain) override;
-  Task<Status> write_by_reference(BufferChain chain) override;
-  bool can_send_files() const override { return true; }
+  Task<Status> write_by_reference(BufferChain chain, size_t first_index) override;
 
+  DeliveryState get_delivery_state() const override;
+  // Makes the kernel probe the peer after each `interval` of silence, and fail the connection if it stops answering.
+  void set_keepalive_interval(std::chrono::seconds interval) const;
+  // Selects the band of the interface's queue, if it has bands.
+  void set_priority(TrafficClass traffic_class) const;
+  void enable_arrival_times();
+  // Updates get_read_delay() for the next bytes, which the caller then reads from the descriptor itself.
+  void peek_arrival_time();
+  Duration get_read_delay() const override;
   bool has_peer_closed() const;
   int get_descriptor() const { return descriptor_; }
   DescriptorWatcher& get_watcher() { return *watcher_; }
+  void detach_executor() override { watcher_.reset(); }
+  void attach_executor() override { watcher_.emplace(descriptor_); }
 
  private:
   static Task<Result<std::unique_ptr<Socket>>> attempt_connection(SocketAddress address);
-  // Sends without a copy if `pipe` is set.
-  Task<Status> write_chain(BufferChain chain, SplicePipe* pipe);
+  ssize_t receive_bytes(std::span<iovec> vectors, int flags);
+  // Sends without a copy if `pipe` is set, and otherwise with the `flags` of sendmsg().
+  Task<Status> write_chain(BufferChain chain, SplicePipe* pipe, int flags = 0);
 
   int descriptor_;
   std::optional<DescriptorWatcher> watcher_;
   bool is_drained_ = false;  // The last read was short, so another would only return EAGAIN.
+  bool has_arrival_times_ = false;
+  int64_t arrival_wall_time_ = 0;  // Of the bytes that were read last, or 0.
   bool has_written_by_reference_ = false;
 };
 

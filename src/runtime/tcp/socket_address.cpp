@@ -4,30 +4,74 @@
 
 #include <charconv>
 #include <cstring>
-
-#include "runtime/executor.h"
+#include <mutex>
 
 namespace dcfs::tcp {
 namespace {
 
-bool is_valid_port(std::string_view text) {
-  uint16_t port = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), port);
-  return error == std::errc() && end == text.end() && port != 0;
-}
+// How long a connection to a known host waits for a newer address.
+constexpr Duration kRefreshTimeout = 20ms;
 
-Result<SocketAddress> look_up_address(const Address& address, int flags) {
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+// Thread-safe.
+class KnownHosts {
+ public:
+  // Never destroyed, because a library's threads can outlive the static objects of its host process.
+  static KnownHosts& get_instance() {
+    static auto* const instance = new KnownHosts();
+    return *instance;
+  }
+
+  void set_address(const std::string& host, const SocketAddress& address) {
+    const std::lock_guard lock(mutex_);
+    addresses_[host] = address;
+  }
+
+  std::optional<SocketAddress> find_address(const std::string& host) {
+    const std::lock_guard lock(mutex_);
+    const auto position = addresses_.find(host);
+    return position == addresses_.end() ? std::nullopt : std::optional(position->second);
+  }
+
+ private:
+  // A child process must not inherit the mutex in its locked state.
+  KnownHosts() {
+    const auto unlock = [] { get_instance().mutex_.unlock(); };
+    pthread_atfork([] { get_instance().mutex_.lock(); }, unlock, unlock);
+  }
+
+  std::mutex mutex_;
+  std::map<std::string, SocketAddress> addresses_;
+};
+
+Result<HostAndPort> split_address(std::string_view address) {
   const size_t colon = address.rfind(':');
-  if (colon == Address::npos || colon == 0 || !is_valid_port(address.substr(colon + 1))) {
+  const std::string_view port_text = address.substr(colon + 1);
+  uint16_t port = 0;
+  const auto [end, error] = std::from_chars(port_text.begin(), port_text.end(), port);
+  if (colon == Address::npos || colon == 0 || error != std::errc() || end != port_text.end() || port == 0) {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid address \"{}\": expected host:port with a port from 1 to 65535", address);
   }
-  std::string host = address.substr(0, colon);
+  std::string_view host = address.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return HostAndPort{std::string(host), port};
+}
 
-  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+SocketAddress add_port(SocketAddress address, uint16_t port) {
+  static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
+  reinterpret_cast<sockaddr_in*>(&address.storage)->sin_port = htons(port);
+  return address;
+}
+
+Result<SocketAddress> query_resolver(const std::string& host, int flags) {
+  const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), address.c_str() + colon + 1, &hints, &entries); error != 0) {
+  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &entries); error != 0) {
     return make_error(ErrorCode::kUnreachable, "cannot resolve host \"{}\": {}", host, gai_strerror(error));
   }
   const addrinfo* entry = entries;
@@ -41,14 +85,35 @@ Result<SocketAddress> look_up_address(const Address& address, int flags) {
 
 }  // namespace
 
-Result<SocketAddress> resolve_address_blocking(const Address& address) { return look_up_address(address, 0); }
+Result<SocketAddress> look_up_host(const std::string& host) { return query_resolver(host, 0); }
 
-Task<Result<SocketAddress>> resolve_address(Address address) {
-  const auto result = std::make_shared<Result<SocketAddress>>(look_up_address(address, AI_NUMERICHOST));
-  if (result->get_code() == ErrorCode::kUnreachable) {
-    co_await run_blocking([result, address] { *result = resolve_address_blocking(address); });
-  }
-  co_return *result;
+Result<SocketAddress> resolve_address_blocking(const Address& address) {
+  DCFS_ASSIGN_OR_RETURN(const HostAndPort parts, split_address(address));
+  DCFS_ASSIGN_OR_RETURN(const SocketAddress host_address, look_up_host(parts.host));
+  return add_port(host_address, parts.port);
+}
+
+Task<Result<SocketAddress>> AddressResolver::resolve_address(Address address) {
+  DCFS_CO_ASSIGN_OR_RETURN(const HostAndPort parts, split_address(address));
+  const Result<SocketAddress> numeric_address = query_resolver(parts.host, AI_NUMERICHOST);
+  if (numeric_address.is_ok()) co_return add_port(*numeric_address, parts.port);
+
+  const std::optional<SocketAddress> known_address = KnownHosts::get_instance().find_address(parts.host);
+  const auto [lookup, is_new] = pending_lookups_.try_emplace(parts.host);
+  if (is_new) scope_.spawn(run_lookup(parts.host));
+  const auto outcome = co_await run_with_deadline(lookup->second.wait(),
+                                                  known_address ? get_deadline(kRefreshTimeout) : TimePoint::max());
+  if (outcome && outcome->is_ok()) co_return add_port(**outcome, parts.port);
+  if (known_address) co_return add_port(*known_address, parts.port);
+  co_return outcome->get_status();
+}
+
+Task<> AddressResolver::run_lookup(std::string host) {
+  const Semaphore::Permit permit = co_await lookup_slots_.acquire();
+  const auto result = std::make_shared<Result<SocketAddress>>(SocketAddress());
+  co_await run_blocking([result, host, look_up = look_up_] { *result = look_up(host); });
+  if (result->is_ok()) KnownHosts::get_instance().set_address(host, **result);
+  pending_lookups_.extract(host).mapped().set(*result);
 }
 
 }  // namespace dcfs::tcp

@@ -1,4 +1,6 @@
+#include "common/descriptor_limit.h"
 #include "common/log.h"
+#include "common/timeouts.h"
 #include "runtime/tcp/tcp_connection.h"
 #include "runtime/tcp/tls_stream.h"
 #include "runtime/tcp/wire_format.h"
@@ -7,10 +9,16 @@ namespace dcfs {
 namespace tcp {
 namespace {
 
-// Together they bound the descriptors and the memory that unauthenticated peers can hold.
-constexpr Duration kHandshakeTimeout = 3s;
+// These bound the descriptors and the memory that unauthenticated peers can hold. A handshake that has begun may take
+// longer than kMinHandshakeTimeout for as long as no other needs its slot, because the peer may only lack CPU time.
+constexpr Duration kMinHandshakeTimeout = timeouts::kMaxSilenceTimeout;
+constexpr Duration kMaxHandshakeTimeout = 2 * timeouts::kIoErrorDeadline;
 constexpr uint64_t kMaxConcurrentHandshakes = 1024;
-constexpr Duration kAcceptRetryDelay = 250ms;
+// A caller that waits for the listener's next step sends nothing else that would reveal a partition.
+constexpr auto kHandshakeKeepaliveInterval = 1s;
+// Idle connections stay open. This closes those of hosts that have gone.
+constexpr auto kKeepaliveInterval = 60s;
+constexpr Duration kWarningInterval = 1min;
 
 struct SecurityOptions {
   Hello make_hello(TrafficClass traffic_class) const {
@@ -36,6 +44,9 @@ Task<Result<Hello>> receive_hello(TlsStream& stream) {
 
 std::unique_ptr<Connection> create_connection(std::unique_ptr<TlsStream> stream, Role peer_role, Hello own_hello,
                                               Hello peer_hello) {
+  stream->get_socket().set_keepalive_interval(kKeepaliveInterval);
+  stream->get_socket().set_priority(own_hello.traffic_class);
+  if (is_paced(own_hello.traffic_class)) stream->get_socket().enable_arrival_times();
   if (!own_hello.requires_encryption && !peer_hello.requires_encryption) {
     return std::make_unique<TcpConnection>(stream->release_socket(), peer_role, own_hello.traffic_class);
   }
@@ -46,11 +57,11 @@ std::unique_ptr<Connection> create_connection(std::unique_ptr<TlsStream> stream,
 class TcpListener : public Listener {
  public:
   TcpListener(Address address, std::unique_ptr<Socket> socket, const SecurityOptions& options,
-              Semaphore& handshake_step_lock, AcceptFunction on_accept)
+              HandshakeScheduler& handshakes, AcceptFunction on_accept)
       : address_(std::move(address)),
         socket_(std::move(socket)),
         options_(options),
-        handshake_step_lock_(handshake_step_lock),
+        handshakes_(handshakes),
         on_accept_(std::move(on_accept)) {
     scope_.spawn(accept_connections());
   }
@@ -62,42 +73,54 @@ class TcpListener : public Listener {
       Result<std::unique_ptr<Socket>> socket = co_await socket_->accept();
       if (socket.is_ok()) {
         scope_.spawn(admit_connection(std::move(*socket), std::move(permit)));
-        co_await yield_now();
       } else {
         DCFS_LOG_WARNING("listener {}: {}", address_, socket.get_status().get_message());
-        co_await sleep_for(kAcceptRetryDelay);
+        co_await sleep_for(timeouts::kRetryDelay);
       }
     }
   }
 
-  // Failures are logged only at debug level, because anyone who can reach the port can cause them.
   Task<> admit_connection(std::unique_ptr<Socket> socket, Semaphore::Permit /*permit*/) {
-    // A silent peer costs no TLS state.
-    if (!co_await run_with_deadline(wait_for_first_bytes(*socket), get_deadline(kHandshakeTimeout))) co_return;
-    co_await wait_for_turn();
-    if (socket->has_peer_closed()) co_return;
-    auto outcome = co_await run_with_deadline(authenticate_peer(std::move(socket)), get_deadline(kHandshakeTimeout));
-    if (outcome && outcome->is_ok()) co_return on_accept_(std::move(**outcome));
-    DCFS_LOG_DEBUG("listener {}: handshake failed: {}", address_,
-                   outcome ? outcome->get_status().to_string() : "timeout");
+    const TimePoint deadline = get_deadline(kMaxHandshakeTimeout);
+    bool has_begun = false;
+    std::unique_ptr<TlsStream> stream;
+    // A caller sends its ClientHello in one write, however little CPU time it gets.
+    const auto may_continue = [&] {
+      return has_begun && !(stream && stream->has_incomplete_client_hello()) &&
+             handshake_slots_.get_waiter_count() == 0 && get_time() < deadline;
+    };
+    const Future<Status> outcome;
+    TaskScope scope;
+    scope.spawn([&]() -> Task<> {
+      // A silent peer costs no TLS state.
+      co_await socket->get_watcher().wait_readable();
+      has_begun = true;
+      Result<std::unique_ptr<Connection>> connection = co_await authenticate_peer(std::move(socket), stream);
+      outcome.set(connection.get_status());
+      if (connection.is_ok()) on_accept_(std::move(*connection));
+    });
+    std::optional<Status> status;
+    do {
+      status = co_await run_with_deadline(outcome.wait(), get_deadline(kMinHandshakeTimeout));
+    } while (!status && may_continue());
+    if (!status || !status->is_ok()) log_failure(status.value_or(Status(ErrorCode::kTimeout, "")));
   }
 
-  static Task<Status> wait_for_first_bytes(Socket& socket) {
-    co_await socket.get_watcher().wait_readable();
-    co_return Status();
+  // Anyone who can reach the port can cause a failure, but only a member of the cluster gets as far as the hello.
+  void log_failure(const Status& error) {
+    const bool is_warning = error.get_code() == ErrorCode::kUnsupported && get_time() >= next_warning_time_;
+    if (is_warning) next_warning_time_ = get_deadline(kWarningInterval);
+    log_message(is_warning ? LogLevel::kWarning : LogLevel::kDebug, "listener {}: handshake failed: {}", address_,
+                error.to_string());
   }
 
-  // A handshake starts only after the pending steps of the earlier ones. If a burst of them all advanced together,
-  // they would all reach their timeout together, and be repeated.
-  Task<> wait_for_turn() {
-    const Semaphore::Permit admission = co_await admission_lock_.acquire();
-    const Semaphore::Permit step = co_await handshake_step_lock_.acquire();
-    co_await yield_now();
-  }
-
-  Task<Result<std::unique_ptr<Connection>>> authenticate_peer(std::unique_ptr<Socket> socket) {
-    auto stream = std::make_unique<TlsStream>(std::move(socket), options_.credential, TlsStream::Side::kAccepting);
-    DCFS_CO_ASSIGN_OR_RETURN(const Role peer_role, co_await stream->run_handshake(handshake_step_lock_));
+  // `stream` owns the socket during the handshake.
+  Task<Result<std::unique_ptr<Connection>>> authenticate_peer(std::unique_ptr<Socket> socket,
+                                                              std::unique_ptr<TlsStream>& stream) {
+    const HandshakeScheduler::HandshakeId id = co_await handshakes_.start_handshake();
+    if (socket->has_peer_closed()) co_return make_closed_error();
+    stream = std::make_unique<TlsStream>(std::move(socket), options_.credential, TlsStream::Side::kAccepting);
+    DCFS_CO_ASSIGN_OR_RETURN(const Role peer_role, co_await stream->run_handshake(handshakes_, id));
     const Result<Hello> peer_hello = co_await receive_hello(*stream);
     // Even an unsupported hello is answered, so that the peer can report both versions.
     const Hello own_hello = peer_hello.is_ok() ? options_.make_hello(peer_hello->traffic_class) : Hello();
@@ -110,9 +133,9 @@ class TcpListener : public Listener {
   Address address_;
   std::unique_ptr<Socket> socket_;
   const SecurityOptions& options_;
-  Semaphore& handshake_step_lock_;
+  HandshakeScheduler& handshakes_;
   AcceptFunction on_accept_;
-  Semaphore admission_lock_{1};
+  TimePoint next_warning_time_;
   Semaphore handshake_slots_{kMaxConcurrentHandshakes};
   TaskScope scope_;
 };
@@ -122,15 +145,19 @@ class TcpTransport : public Transport {
   explicit TcpTransport(SecurityOptions options) : options_(std::move(options)) {}
 
   Task<Result<std::unique_ptr<Connection>>> connect(Address address, TrafficClass traffic_class) override {
-    DCFS_CO_ASSIGN_OR_RETURN(const SocketAddress socket_address, co_await resolve_address(address));
+    DCFS_CO_ASSIGN_OR_RETURN(const SocketAddress socket_address, co_await resolver_.resolve_address(address));
+    const HandshakeScheduler::HandshakeId id = co_await handshakes_.start_handshake();
+    const TimePoint earliest_timeout = get_deadline(kMinHandshakeTimeout);
     DCFS_CO_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, co_await Socket::connect(socket_address));
+    socket->set_keepalive_interval(kHandshakeKeepaliveInterval);
     auto stream = std::make_unique<TlsStream>(std::move(socket), options_.credential, TlsStream::Side::kConnecting);
-    DCFS_CO_ASSIGN_OR_RETURN(const Role peer_role, co_await stream->run_handshake(handshake_step_lock_));
-    DCFS_CO_RETURN_IF_ERROR(check_listener_role(peer_role));
     const Hello own_hello = options_.make_hello(traffic_class);
-    DCFS_CO_RETURN_IF_ERROR(co_await send_hello(*stream, own_hello));
-    DCFS_CO_ASSIGN_OR_RETURN(const Hello peer_hello, co_await receive_hello(*stream));
-    co_return create_connection(std::move(stream), peer_role, own_hello, peer_hello);
+    const Result<Hello> peer_hello = co_await run_until_stalled(*stream, authenticate_listener(*stream, id, own_hello));
+    if (peer_hello.get_code() == ErrorCode::kUnreachable && get_time() >= earliest_timeout) {
+      co_return Status(ErrorCode::kTimeout, "the handshake timed out: " + peer_hello.get_status().get_message());
+    }
+    DCFS_CO_RETURN_IF_ERROR(peer_hello);
+    co_return create_connection(std::move(stream), Role::kServer, own_hello, *peer_hello);
   }
 
   // Resolves a host name on the loop, which is acceptable because a process listens once, at its start.
@@ -138,19 +165,38 @@ class TcpTransport : public Transport {
     DCFS_ASSIGN_OR_RETURN(const SocketAddress socket_address, resolve_address_blocking(address));
     Result<std::unique_ptr<Socket>> socket = Socket::listen(socket_address);
     if (!socket.is_ok()) return socket.get_status().add_context("cannot listen on " + address);
-    return {std::make_unique<TcpListener>(address, std::move(*socket), options_, handshake_step_lock_,
-                                          std::move(on_accept))};
+    return {std::make_unique<TcpListener>(address, std::move(*socket), options_, handshakes_, std::move(on_accept))};
   }
 
  private:
+  Task<Result<Hello>> authenticate_listener(TlsStream& stream, HandshakeScheduler::HandshakeId id, Hello own_hello) {
+    DCFS_CO_ASSIGN_OR_RETURN(const Role peer_role, co_await stream.run_handshake(handshakes_, id));
+    DCFS_CO_RETURN_IF_ERROR(check_listener_role(peer_role));
+    DCFS_CO_RETURN_IF_ERROR(co_await send_hello(stream, own_hello));
+    co_return co_await receive_hello(stream);
+  }
+
+  static Task<Result<Hello>> run_until_stalled(const TlsStream& stream, Task<Result<Hello>> handshake) {
+    const Future<Result<Hello>> outcome;
+    TaskScope scope;
+    scope.spawn([&]() -> Task<> { outcome.set(co_await Task<Result<Hello>>(std::move(handshake))); });
+    do {
+      const auto hello = co_await run_with_deadline(outcome.wait(), get_deadline(kHandshakeKeepaliveInterval));
+      if (hello) co_return *hello;
+    } while (stream.get_delivery_state() != DeliveryState::kStalled);
+    co_return Status(ErrorCode::kTimeout, "the host stopped answering during the handshake");
+  }
+
   SecurityOptions options_;
-  Semaphore handshake_step_lock_{1};
+  AddressResolver resolver_;
+  HandshakeScheduler handshakes_;
 };
 
 }  // namespace
 }  // namespace tcp
 
 std::unique_ptr<Transport> create_tcp_transport(const Credential& credential, bool encrypt_piece_traffic) {
+  raise_descriptor_limit();
   return std::make_unique<tcp::TcpTransport>(tcp::SecurityOptions{credential, encrypt_piece_traffic});
 }
 

@@ -40,31 +40,37 @@ TlsStream::TlsStream(std::unique_ptr<Socket> socket, const Credential& credentia
 }
 
 template <typename Operation>
-Task<Status> TlsStream::run_operation(Operation operation, Semaphore* step_lock) {
-  while (true) {
-    if (step_lock != nullptr) {
-      const Semaphore::Permit permit = co_await step_lock->acquire();
-      co_await yield_now();
-    }
-    ERR_clear_error();
-    const int result = operation();
-    if (result == 1) co_return Status();
-    const int error_number = errno;
-    switch (SSL_get_error(session_.get(), result)) {
-      case SSL_ERROR_WANT_READ:
-        co_await socket_->get_watcher().wait_readable();
-        break;
-      case SSL_ERROR_WANT_WRITE:
-        co_await socket_->get_watcher().wait_writable();
-        break;
-      case SSL_ERROR_ZERO_RETURN:
-        co_return make_closed_error();
-      case SSL_ERROR_SYSCALL:
-        co_return make_connection_error(error_number, "TLS");
-      default:
-        co_return take_protocol_error();
-    }
+Result<TlsStream::Progress> TlsStream::try_operation(Operation operation) {
+  ERR_clear_error();
+  const int result = operation();
+  if (result == 1) return Progress::kComplete;
+  const int error_number = errno;
+  switch (SSL_get_error(session_.get(), result)) {
+    case SSL_ERROR_WANT_READ:
+      return Progress::kNeedsRead;
+    case SSL_ERROR_WANT_WRITE:
+      return Progress::kNeedsWrite;
+    case SSL_ERROR_ZERO_RETURN:
+      return make_closed_error();
+    case SSL_ERROR_SYSCALL:
+      return make_connection_error(error_number, "TLS");
+    default:
+      return take_protocol_error();
   }
+}
+
+template <typename Operation>
+Task<Status> TlsStream::run_operation(Operation operation) {
+  while (true) {
+    DCFS_CO_ASSIGN_OR_RETURN(const Progress progress, try_operation(operation));
+    if (progress == Progress::kComplete) co_return Status();
+    co_await wait_for_socket(progress);
+  }
+}
+
+Task<> TlsStream::wait_for_socket(Progress progress) {
+  DescriptorWatcher& watcher = socket_->get_watcher();
+  return progress == Progress::kNeedsRead ? watcher.wait_readable() : watcher.wait_writable();
 }
 
 Status TlsStream::take_protocol_error() {
@@ -76,11 +82,28 @@ Status TlsStream::take_protocol_error() {
                     text);
 }
 
-Task<Result<Role>> TlsStream::run_handshake(Semaphore& step_lock) {
-  DCFS_CO_RETURN_IF_ERROR(co_await run_operation([this] { return SSL_do_handshake(session_.get()); }, &step_lock));
+Task<Result<Role>> TlsStream::run_handshake(HandshakeScheduler& scheduler, HandshakeScheduler::HandshakeId id) {
+  Result<Progress> progress = Progress::kComplete;
+  const auto run_step = [&] { progress = try_operation([this] { return SSL_do_handshake(session_.get()); }); };
+  // The caller's first step is cheap, and the listener does not wait long for it.
+  if (SSL_is_server(session_.get()) == 0) {
+    run_step();
+  } else {
+    co_await scheduler.run_step(id, run_step);
+  }
+  while (progress.is_ok() && *progress != Progress::kComplete) {
+    co_await wait_for_socket(*progress);
+    co_await scheduler.run_step(id, run_step);
+  }
+  DCFS_CO_RETURN_IF_ERROR(progress);
   const X509* certificate = SSL_get0_peer_certificate(session_.get());
   if (certificate == nullptr) co_return Status(ErrorCode::kPermissionDenied, "the peer presented no certificate");
   co_return openssl::get_certificate_role(certificate);
+}
+
+bool TlsStream::has_incomplete_client_hello() const {
+  BIO* socket = SSL_get_rbio(session_.get());
+  return BIO_number_read(socket) > 0 && BIO_number_written(socket) == 0;
 }
 
 void TlsStream::enable_read_ahead() { SSL_set_read_ahead(session_.get(), 1); }
@@ -88,6 +111,7 @@ void TlsStream::enable_read_ahead() { SSL_set_read_ahead(session_.get(), 1); }
 Task<Result<size_t>> TlsStream::read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) {
   SSL* session = session_.get();
   if (is_drained_) co_await socket_->get_watcher().wait_readable();
+  if (SSL_pending(session) == 0) socket_->peek_arrival_time();
   size_t size = 0;
   DCFS_CO_RETURN_IF_ERROR(
       co_await run_operation([&] { return SSL_read_ex(session, destination.data(), destination.size(), &size); }));
@@ -103,6 +127,7 @@ Task<Result<size_t>> TlsStream::read_some(std::span<uint8_t> destination, std::s
 Task<Status> TlsStream::write_all(BufferChain chain) {
   ChainCursor cursor(chain);
   while (!cursor.get_remaining().empty()) {
+    co_await yield_if_due();
     const Buffer record = take_record(cursor);
     if (++sent_record_count_ % records_per_key_ == 0) {
       // OpenSSL reads nothing while an update is unsent, so two peers with full sockets would wait for each other.

@@ -4,7 +4,7 @@
 
 #include "runtime/credentials.h"
 #include "runtime/openssl.h"
-#include "runtime/synchronization.h"
+#include "runtime/tcp/handshake_scheduler.h"
 #include "runtime/tcp/socket.h"
 
 namespace dcfs::tcp {
@@ -21,20 +21,32 @@ class TlsStream : public ByteStream {
   TlsStream(std::unique_ptr<Socket> socket, const Credential& credential, Side side,
             uint64_t records_per_key = kRecordsPerKey);
 
-  // Returns the peer's role, or kPermissionDenied if either side rejects the other's certificate. Handshakes that
-  // share `step_lock` run one step per turn of the event loop, so a burst of them barely delays other connections.
-  Task<Result<Role>> run_handshake(Semaphore& step_lock);
+  // Returns the peer's role, or kPermissionDenied if either side rejects the other's certificate.
+  Task<Result<Role>> run_handshake(HandshakeScheduler& scheduler, HandshakeScheduler::HandshakeId id);
+  // Whether the accepting side has read a part of a ClientHello, and waits for the rest.
+  bool has_incomplete_client_hello() const;
   void enable_read_ahead();
+  Socket& get_socket() { return *socket_; }
   // Ends the use of this object.
   std::unique_ptr<Socket> release_socket() { return std::move(socket_); }
 
+  DeliveryState get_delivery_state() const override { return socket_->get_delivery_state(); }
+  Duration get_read_delay() const override { return socket_->get_read_delay(); }
+  void detach_executor() override { socket_->detach_executor(); }
+  void attach_executor() override { socket_->attach_executor(); }
   Task<Result<size_t>> read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) override;
   Task<Status> write_all(BufferChain chain) override;
 
  private:
-  // Repeats `operation`, an OpenSSL call that returns 1 on success, whenever the socket is ready for it.
+  enum class Progress { kComplete, kNeedsRead, kNeedsWrite };
+
+  // Calls `operation`, an OpenSSL function that returns 1 on success.
   template <typename Operation>
-  Task<Status> run_operation(Operation operation, Semaphore* step_lock = nullptr);
+  Result<Progress> try_operation(Operation operation);
+  // Repeats `operation` whenever the socket is ready for it.
+  template <typename Operation>
+  Task<Status> run_operation(Operation operation);
+  Task<> wait_for_socket(Progress progress);
   Status take_protocol_error();
 
   std::unique_ptr<Socket> socket_;

@@ -10,9 +10,9 @@
 // The bytes on a TCP connection, as specified in docs/wire-format.md. Every function is pure.
 namespace dcfs::tcp {
 
-inline constexpr uint8_t kWireVersion = 1;
+inline constexpr uint8_t kWireVersion = 2;
 inline constexpr size_t kHelloSize = 8;
-inline constexpr size_t kFrameHeaderSize = 36;
+inline constexpr size_t kFrameHeaderSize = 72;
 
 // The first bytes that each side sends after the TLS handshake.
 struct Hello {
@@ -30,10 +30,14 @@ struct FrameHeader {
   uint32_t message_checksum = 0;
   uint64_t call_id = 0;
   MethodId method_id = 0;
+  FrameKind kind = FrameKind::kMessage;
+  FlowControl flow;
+  uint8_t acknowledged_payload_count = 0;
 };
 
-// Copies the headers and messages into one allocation, and shares the payloads.
-BufferChain encode_frames(const std::vector<Frame>& frames);
+// Copies the headers and messages into one allocation, and shares the payloads. The first header carries
+// `acknowledged_payload_count`.
+BufferChain encode_frames(const std::vector<Frame>& frames, uint8_t acknowledged_payload_count = 0);
 // Checks the version, the checksum and the size limits, so that the sizes are safe to allocate.
 Result<FrameHeader> decode_frame_header(std::span<const uint8_t, kFrameHeaderSize> bytes);
 // Checks the message's checksum and assembles the frame.

@@ -216,6 +216,24 @@ TEST_F(StripeIo, SaturationCausesFewHedges) {
   EXPECT_LT(take_total(&MockPieceServer::read_bytes), 1.15 * kReaderCount * kReadCount * kCellSize);
 }
 
+TEST_F(StripeIo, LargeReadsWaitForMemoryAndSmallOnesPassThem) {
+  constexpr uint64_t kMemoryLimit = 8 * kMiB;
+  const proto::Stripe stripe = write_stripe(kMiB);
+  for (const auto& server : servers_.get_members()) server->bandwidth = kMiB;
+  simulator_.run_task(process_, [&]() -> Task<> {
+    StripeReader reader(client_->cluster, nullptr, kMemoryLimit);
+    TaskScope scope;
+    for (int count = 0; count < 100; ++count) {
+      scope.spawn([&]() -> Task<> { EXPECT_TRUE((co_await reader.read(stripe, 0, kMiB)).is_ok()); });
+    }
+    co_await sleep_for(100ms);
+    EXPECT_LE(take_total(&MockPieceServer::read_bytes), kMemoryLimit);
+    EXPECT_TRUE((co_await reader.read(stripe, 0, kBlockSize)).is_ok());
+    EXPECT_GT(scope.get_task_count(), 90);
+    co_await scope.join();
+  });
+}
+
 TEST_F(StripeIo, DamagedPiecesAreReportedOnce) {
   const proto::Stripe stripe = write_stripe(kMiB);
   corrupt_piece(stripe, 3);
@@ -364,14 +382,17 @@ TEST_F(StripeIo, OverloadKeepsDrivesBusyWithShortQueuesAndNoRewrites) {
   for (const auto& server : servers_.get_members()) EXPECT_LT(server->max_queue_delay, 400ms);
 }
 
-TEST_F(StripeIo, OnlyPersistentLackOfSpaceFailsAWrite) {
+TEST_F(StripeIo, AStripeWaitsForSpaceAndReportsItsLack) {
   const auto set_write_error = [&](const Status& error) {
     for (const auto& server : servers_.get_members()) server->write_error = error;
   };
   set_write_error(make_error(ErrorCode::kNoSpace, "the drive is full"));
-  EXPECT_EQ(simulator_.run_task(process_, [&] { return start_write(kBlockSize); }).get_code(), ErrorCode::kNoSpace);
-  simulator_.schedule_event(simulator_.get_time() + 5s, [&] { set_write_error({}); });
-  EXPECT_LT(time_writes(1, kBlockSize), 6s);
+  simulator_.schedule_event(simulator_.get_time() + 1min, [&] {
+    EXPECT_EQ(client_->writer.get_progress().count, 0);
+    EXPECT_EQ(client_->writer.get_progress().last_failure.get_code(), ErrorCode::kNoSpace);
+    set_write_error({});
+  });
+  EXPECT_LT(time_writes(1, kBlockSize), 61s);
 }
 
 }  // namespace

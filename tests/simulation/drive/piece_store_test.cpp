@@ -57,7 +57,7 @@ TEST(PieceStore, RejectsInvalidArguments) {
   SimulatedStore store(4 * kMiB);
   const TestPiece piece = make_test_piece(10, 2);
   const auto write = [&](StripeLayout layout, StoredRange range) {
-    return store.run(store->write_piece(piece.key, layout, std::move(range), TrafficClass::kClientWrite)).get_code();
+    return store.run(write_piece(*store, piece.key, layout, std::move(range))).get_code();
   };
   const auto read = [&](uint32_t offset, uint32_t length) {
     return store.run(store->read_piece(piece.key, offset, length, TrafficClass::kClientRead)).get_code();
@@ -75,8 +75,7 @@ TEST(PieceStore, AcceptsAnUnalignedBuffer) {
   const TestPiece piece = make_test_piece(10, 2);
   StoredRange range = piece.generate_range(0, 2);
   range.data = flatten_chain({Buffer::allocate_zeroed(1), range.data}).slice(1, range.data.size());
-  ASSERT_TRUE(
-      is_success(store.run(store->write_piece(piece.key, piece.get_layout(), range, TrafficClass::kClientWrite))));
+  ASSERT_TRUE(is_success(store.run(write_piece(*store, piece.key, piece.get_layout(), range))));
   EXPECT_TRUE(is_success(store.verify(piece)));
 }
 
@@ -143,7 +142,7 @@ TEST(PieceStore, FullIndexRefusesPiecesButStillSealsAndDeletes) {
   Status status;
   while (status.is_ok()) {
     keys.push_back({{1, 31}, 32 * keys.size()});
-    status = store.run(store->write_piece(keys.back(), layout, range, TrafficClass::kClientWrite));
+    status = store.run(write_piece(*store, keys.back(), layout, range));
   }
   EXPECT_EQ(status.get_code(), ErrorCode::kNoSpace);
   EXPECT_EQ(store->get_statistics().used_bytes, (keys.size() - 1) * layout.piece_size);
@@ -182,6 +181,36 @@ TEST(PieceStore, CancelledWriteKeepsItsBlocksUntilTheDeviceCompletesIt) {
   store.simulator.run_for(2s);
   EXPECT_TRUE(is_success(store.verify(make_test_piece(20, 1))));
   EXPECT_EQ(store->get_statistics().used_bytes, kBlockSize);
+}
+
+TEST(PieceStore, ADeviceThatSuddenlySlowsDownDoesNotTimeOutWhileItProgresses) {
+  SimulatedStore store(64 * kMiB);
+  const TestPiece piece = make_test_piece(10, 256);
+  for (int index = 0; index < 20; ++index) ASSERT_TRUE(is_success(store.write(piece)));
+  store.drive.set_speed({.bandwidth = 64 * kKiB});
+  std::vector<Task<Status>> reads;
+  while (reads.size() < 4) reads.push_back(verify_test_piece(*store, piece));
+  for (const Status& status : store.run(when_all(std::move(reads)))) EXPECT_TRUE(is_success(status));
+}
+
+TEST(PieceStore, OnlyAFastDeviceReadsTheGapsBetweenRequestedBlocks) {
+  for (const uint64_t bandwidth : {uint64_t{0}, 50 * kMiB}) {
+    SimulatedStore store(16 * kMiB, 1, bandwidth);
+    const TestPiece piece = make_test_piece(10, 256);
+    ASSERT_TRUE(is_success(store.write(piece)));
+    ASSERT_TRUE(is_success(store.verify(piece)));
+    std::mt19937 random(1);
+    BlockSet omitted;
+    std::string expected;
+    for (uint32_t block = 0; block < 256; ++block) {
+      omitted[block] = random() % 3 > 0;
+      if (!omitted[block]) expected += piece.generate_range(block, 1).data.get_string_view();
+    }
+    const auto range = store.run(store->read_blocks(piece.key, 0, kMiB, TrafficClass::kGentleRebuild, omitted));
+    EXPECT_TRUE(flatten_chain(range->data).get_string_view() == expected);
+    const uint64_t read_bytes = store->get_statistics().read_bytes[static_cast<size_t>(TrafficClass::kGentleRebuild)];
+    EXPECT_EQ(read_bytes > expected.size(), bandwidth == 0);
+  }
 }
 
 TEST(PieceStore, ThrottledWritesReachTheBandwidthAndDoNotDelaySeals) {

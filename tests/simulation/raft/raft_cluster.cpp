@@ -8,7 +8,7 @@ namespace dcfs::raft {
 namespace {
 
 // Small enough that compaction and snapshots of several chunks are common.
-constexpr RaftOptions kOptions{.retained_entry_count = 20, .snapshot_chunk_bytes = 40};
+const RaftOptions kOptions{.retained_entry_count = 20, .snapshot_chunk_bytes = 40};
 constexpr uint64_t kKeyCount = 16;
 constexpr int kCallersPerKind = 2;
 

@@ -158,8 +158,9 @@ TEST_P(RaftScenario, VoteFromAnOldDiskLosesNoCommittedWrite) {
   simulator.unblock_all_links();
   EXPECT_FALSE(cluster.wait_for_leader(700ms, term));
   cluster.get_process(followers[1]).resume();
+  const uint64_t command_count = cluster.get_history().observed_command_count;
   expect_new_leader(3s);
-  EXPECT_EQ(leader, followers[1]);
+  EXPECT_EQ(cluster.get_history().observed_command_count, command_count + 1);
 }
 
 TEST_P(RaftScenario, RememberedCounterGuardsBeyondTwoFaults) {

@@ -70,6 +70,50 @@ TEST(SlowGroupTest, HandoversBecomeRareIfEveryReplicaIsSlow) {
   EXPECT_LE(cluster.get_leader_term(), term + 4);
 }
 
+// No election can succeed, because a vote expires before it arrives.
+TEST(SlowGroupTest, ALeaderStaysIfEveryRoundTripExceedsTheVoteLifetime) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    RaftCluster cluster(seed);
+    cluster.set_workload_enabled(true);
+    const ServerId leader = cluster.find_leader().value();
+    for (Duration delay = 100ms; delay <= 600ms; delay += 100ms) {
+      cluster.get_simulator().set_network_delay(delay - 50ms, delay);
+      cluster.get_simulator().run_for(200ms);
+    }
+    cluster.get_simulator().run_for(1min);
+    ASSERT_EQ(cluster.find_leader(), leader) << "seed " << seed;
+    EXPECT_TRUE(cluster.write(leader, 3s).is_ok()) << "seed " << seed;
+  }
+}
+
+// Neither sees the other lag, because they run at the same times.
+TEST(SlowGroupTest, TwoReplicasThatStallTogetherDoNotHandOverBackAndForth) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    RaftCluster cluster(seed);
+    Simulator& simulator = cluster.get_simulator();
+    const ServerId leader = cluster.find_leader().value();
+    const std::set<ServerId> stalled_servers = {leader, RaftCluster::list_followers(leader).front()};
+    for (int round = 0; round < 15; ++round) {
+      for (const ServerId id : stalled_servers) cluster.get_process(id).pause();
+      simulator.run_for(250ms);
+      for (const ServerId id : stalled_servers) cluster.get_process(id).resume();
+      simulator.run_for(20ms);
+    }
+    EXPECT_FALSE(stalled_servers.contains(cluster.find_leader().value_or(leader))) << "seed " << seed;
+  }
+}
+
+TEST(SlowGroupTest, ALeaderThatIsLateBecauseOfItsLoadDoesNotHandOver) {
+  RaftCluster cluster(1);
+  SimulatedProcess& leader = cluster.get_process(cluster.find_leader().value());
+  const uint64_t term = cluster.get_leader_term();
+  for (int round = 0; round < 100; ++round) {
+    leader.run_function([&] { leader.consume_cpu(250ms); });
+    cluster.get_simulator().run_for(260ms);
+  }
+  EXPECT_EQ(cluster.get_leader_term(), term);
+}
+
 TEST(SlowGroupTest, APowerCutEndsWithALeaderAlthoughOnlyASlowReplicaHasTheNewestEntry) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     RaftCluster cluster(seed);
@@ -83,6 +127,20 @@ TEST(SlowGroupTest, APowerCutEndsWithALeaderAlthoughOnlyASlowReplicaHasTheNewest
   }
 }
 
+TEST(SlowGroupTest, AfterAPowerCutTheOthersCopyTheNewestEntryFromALossyReplica) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    RaftCluster cluster(seed);
+    const ServerId leader = cluster.find_leader().value();
+    const uint64_t term = cluster.get_leader_term();
+    cluster.set_isolated(leader, true);
+    EXPECT_EQ(cluster.write(leader, 50ms).get_code(), ErrorCode::kTimeout);
+    for (ServerId id = 0; id < RaftCluster::kVoterCount; ++id) cluster.cut_power(id);
+    cluster.get_simulator().set_host_conditions(cluster.get_process(leader).get_host(), {.loss_percent = 38});
+    cluster.heal();
+    EXPECT_TRUE(cluster.wait_for_leader(4s, term)) << "seed " << seed;
+  }
+}
+
 TEST(SlowGroupTest, ACandidateWithASlowDiskDoesNotDelayTheElection) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     RaftCluster cluster(seed);
@@ -91,6 +149,36 @@ TEST(SlowGroupTest, ACandidateWithASlowDiskDoesNotDelayTheElection) {
     cluster.get_engine(RaftCluster::list_followers(leader).front()).set_extra_delay(5s);
     cluster.crash_server(leader);
     EXPECT_TRUE(cluster.wait_for_leader(1500ms, term)) << "seed " << seed;
+  }
+}
+
+TEST(SlowGroupTest, ALossyLeaderThatHandsOverDoesNotDelayTheElectionOfItsSuccessor) {
+  for (uint64_t seed = 0; seed < 500; ++seed) {
+    RaftCluster cluster(seed);
+    Simulator& simulator = cluster.get_simulator();
+    cluster.set_workload_enabled(true);
+    const ServerId leader = cluster.find_leader().value();
+    simulator.set_host_conditions(cluster.get_process(leader).get_host(), {.loss_percent = 26});
+    cluster.set_isolated(RaftCluster::list_followers(leader).front(), true);
+    const auto is_replaced = [&] { return cluster.find_leader().value_or(leader) != leader; };
+    EXPECT_TRUE(simulator.run_until(is_replaced, 2500ms)) << "seed " << seed;
+  }
+}
+
+TEST(SlowGroupTest, ALeaderThatResignedCampaignsAtOnceIfTheQuorumNeedsIt) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    RaftCluster cluster(seed);
+    cluster.set_workload_enabled(true);
+    const std::vector<ServerId> followers = RaftCluster::list_followers(cluster.find_leader().value());
+    const uint64_t term = cluster.get_leader_term();
+    for (const size_t index : {0, 1}) cluster.crash_server(followers[index]);
+    cluster.get_simulator().run_for(1s);
+    cluster.set_isolated(followers[2], true);
+    cluster.get_simulator().run_for(1s);
+    ASSERT_FALSE(cluster.find_leader());
+    cluster.get_simulator().reset_connections(cluster.get_process(followers[2]).get_host());
+    cluster.set_isolated(followers[2], false);
+    EXPECT_TRUE(cluster.wait_for_leader(800ms, term)) << "seed " << seed;
   }
 }
 

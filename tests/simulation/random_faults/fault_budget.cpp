@@ -62,8 +62,13 @@ Task<> FaultBudget::poll_status() {
 bool FaultBudget::has_recovered(DomainId domain, const Impairment& impairment, TimePoint request_time) const {
   if (impairment.needs_check || impairment.end_time > request_time - kReportDelay) return false;
   return std::ranges::all_of(last_status_.servers(), [&](const auto& server) {
-    return get_failure_domain(server.record()) != domain || server.record().mode() == proto::REMOVED ||
-           server.record().state() == (impairment.is_permanent ? proto::OUT : proto::UP);
+    const proto::ServerRecord& record = server.record();
+    if (get_failure_domain(record) != domain || record.mode() == proto::REMOVED) return true;
+    if (impairment.is_permanent) return record.state() == proto::OUT;
+    // A server that takes seconds to open its drives sends no heartbeat meanwhile, and may not be down yet.
+    if (request_time - server.heartbeat_age_ms() * 1ms < impairment.end_time) return false;
+    // After a stall, the manager may still take the process at the old address to be up.
+    return record.state() == proto::UP && record.address() == cluster_.get_server(record.id()).record.address();
   });
 }
 

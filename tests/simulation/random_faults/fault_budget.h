@@ -29,6 +29,8 @@ class FaultBudget {
   void begin_power_loss() { power_return_time_ = TimePoint::max(); }
   void end_power_loss() { power_return_time_ = cluster_.get_simulator().get_time(); }
 
+  bool is_impaired(DomainId domain) const { return impairments_.contains(domain); }
+  bool is_power_off() const { return power_return_time_ == TimePoint::max(); }
   bool is_recovering_from_power_loss() const { return power_return_time_.has_value(); }
   bool is_fully_recovered() const { return impairments_.empty() && !power_return_time_; }
   const proto::GetClusterStatus::Response& get_last_status() const { return last_status_; }

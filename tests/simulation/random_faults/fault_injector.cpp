@@ -3,19 +3,22 @@
 #include <fmt/format.h>
 
 #include "common/log.h"
+#include "common/timeouts.h"
 
 namespace dcfs::faults {
 namespace {
 
-constexpr uint32_t kMaxServerCount = 16;
+constexpr uint32_t kMaxAddedServerCount = 11;
 constexpr int kVictimAttemptCount = 4;
 // A session outlasts an interruption of this length, so no operation may fail.
 constexpr Duration kHarmlessClientOutage = 1500ms;
+// Stalls without progress between them could add up to the time after which a call rightly fails.
+constexpr Duration kMinStallInterval = 10s;
 
 }  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, const SimulatedClusterOptions& options, Workload& workload,
-                             history::History& history, uint64_t seed)
+                             history::History& history, uint64_t seed, const std::set<std::string>& required_faults)
     : cluster_(cluster),
       simulator_(cluster.get_simulator()),
       options_(options),
@@ -24,7 +27,21 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SimulatedClusterOp
       random_(seed),
       budget_(cluster),
       operator_(cluster) {
-  const std::vector<FaultType> all_types{
+  const uint32_t enabled_percent = random_.draw_element<uint32_t>({15, 30, 60});
+  while (fault_types_.empty()) {
+    for (const FaultType& type : list_fault_types()) {
+      if (random_.draw_percent(enabled_percent / type.cost)) fault_types_.insert(fault_types_.end(), type.weight, type);
+    }
+  }
+  const size_t required_weight = divide_round_up(fault_types_.size(), 2);
+  for (const FaultType& type : list_fault_types()) {
+    if (required_faults.contains(std::string(type.name)))
+      fault_types_.insert(fault_types_.end(), required_weight, type);
+  }
+}
+
+std::vector<FaultInjector::FaultType> FaultInjector::list_fault_types() {
+  return {
       {"crash", 4, &FaultInjector::crash_servers},
       {"pause", 4, &FaultInjector::pause_servers},
       {"isolation", 3, &FaultInjector::isolate_servers},
@@ -38,6 +55,16 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SimulatedClusterOp
       {"slow drives", 2, &FaultInjector::slow_down_drives},
       {"slow network", 2, &FaultInjector::slow_down_network},
       {"slow process", 2, &FaultInjector::slow_down_processes},
+      {"limited processor", 2, &FaultInjector::limit_processors},
+      {"limited link", 2, &FaultInjector::limit_links},
+      {"limited disks", 2, &FaultInjector::limit_disks},
+      {"full metadata disk", 2, &FaultInjector::fill_metadata_disks},
+      {"overload", 4, &FaultInjector::overload_cluster, 7},
+      {"server link overload", 4, &FaultInjector::overload_server_links, 30},
+      {"full cluster", 2, &FaultInjector::fill_cluster, 2},
+      {"address change", 2, &FaultInjector::change_addresses},
+      {"leader stall", 2, &FaultInjector::stall_leaders},
+      {"cluster stall", 1, &FaultInjector::stall_cluster},
       {"permanent loss", 2, &FaultInjector::lose_domain},
       {"new server", 1, &FaultInjector::add_server},
       {"drain", 2, &FaultInjector::drain_server},
@@ -45,15 +72,17 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SimulatedClusterOp
       {"power loss", 1, &FaultInjector::cut_power},
       {"connection reset", 2, &FaultInjector::reset_connections},
       {"clock change", 1, &FaultInjector::change_clock},
-      {"client interruption", 2, &FaultInjector::interrupt_client},
+      {"client pause", 1, &FaultInjector::pause_client},
+      {"client isolation", 1, &FaultInjector::isolate_client},
+      {"isolation from the drives", 1, &FaultInjector::isolate_client_from_drives},
       {"client crash", 1, &FaultInjector::crash_client},
   };
-  const uint32_t enabled_percent = random_.draw_element<uint32_t>({15, 30, 60});
-  while (fault_types_.empty()) {
-    for (const FaultType& type : all_types) {
-      if (random_.draw_percent(enabled_percent)) fault_types_.insert(fault_types_.end(), type.weight, type);
-    }
-  }
+}
+
+std::vector<std::string> FaultInjector::list_fault_names() {
+  std::vector<std::string> names;
+  for (const FaultType& type : list_fault_types()) names.emplace_back(type.name);
+  return names;
 }
 
 void FaultInjector::inject_faults(Duration duration) {
@@ -105,14 +134,14 @@ Duration FaultInjector::draw_fault_duration() {
   return random_.draw_percent(30) ? random_.draw_duration(5ms, 2s) : random_.draw_duration(1s, 30s);
 }
 
-std::optional<FaultInjector::Victim> FaultInjector::draw_victim() {
+std::optional<FaultInjector::Victim> FaultInjector::draw_victim(uint32_t leader_percent) {
   const auto& leaders = budget_.get_last_status().leader_servers();
   for (int attempt = 0; attempt < kVictimAttemptCount; ++attempt) {
-    const ServerId id = !leaders.empty() && random_.draw_percent(40)
+    const ServerId id = !leaders.empty() && random_.draw_percent(leader_percent)
                             ? leaders[random_.draw_integer(0, leaders.size() - 1)]
                             : random_.draw_integer(0, cluster_.get_server_count() - 1);
     const DomainId domain = get_failure_domain(cluster_.get_server(id).record);
-    if (lost_servers_.contains(id) || !budget_.may_begin_fault(domain)) continue;
+    if (lost_servers_.contains(id) || !budget_.may_begin_fault(domain) || !has_known_addresses(domain)) continue;
     return Victim{domain, random_.draw_percent(50) ? list_servers(domain) : std::vector{id}};
   }
   return std::nullopt;
@@ -187,6 +216,12 @@ void FaultInjector::start_server(SimulatedServer& server) {
   cluster_.begin_server_start(server.record.id());
 }
 
+void FaultInjector::stall_process(SimulatedProcess& process, Duration duration) {
+  if (process.is_paused()) return;
+  process.pause();
+  schedule_action(duration, [&process] { process.resume(); });
+}
+
 void FaultInjector::set_link_blocked(const std::string& from_host, const std::string& to_host, bool is_blocked) {
   uint32_t& count = block_counts_[{from_host, to_host}];
   count += is_blocked ? 1 : -1;
@@ -203,6 +238,13 @@ void FaultInjector::take_snapshot() {
     snapshot.drives.clear();
     for (const auto& drive : server.drives) snapshot.drives.push_back(*drive);
   }
+}
+
+bool FaultInjector::has_known_addresses(DomainId domain) const {
+  return std::ranges::all_of(budget_.get_last_status().servers(), [&](const auto& server) {
+    const proto::ServerRecord& record = cluster_.get_server(server.record().id()).record;
+    return get_failure_domain(record) != domain || record.address() == server.record().address();
+  });
 }
 
 void FaultInjector::crash_servers() {
@@ -351,6 +393,58 @@ void FaultInjector::slow_down_processes() {
   impair_servers(std::bind_front(set_interval, interval), std::bind_front(set_interval, 0s));
 }
 
+// A server with a new address is told from a duplicate by its drives, so the manager must know those.
+void FaultInjector::change_addresses() {
+  const std::optional<Victim> victim = draw_victim();
+  if (!victim || budget_.is_impaired(victim->domain)) return;
+  for (const auto& server : budget_.get_last_status().servers()) {
+    const auto is_up = [](const auto& drive) { return drive.state() == proto::UP; };
+    if (std::ranges::count(victim->servers, server.record().id()) > 0 && std::ranges::none_of(server.drives(), is_up))
+      return;
+  }
+  const auto move_server = [this](SimulatedServer& server) {
+    stop_server(server);
+    cluster_.change_address(server.record.id());
+  };
+  impair_victim(*victim, 0s, move_server, std::bind_front(&FaultInjector::start_server, this));
+}
+
+// Each pause takes about an election timeout, so that a leader may or may not be replaced.
+void FaultInjector::stall_leaders() {
+  const std::optional<Victim> victim = draw_victim(/*leader_percent=*/100);
+  if (!victim) return;
+  budget_.begin_fault(victim->domain);
+  Duration delay{};
+  for (uint64_t count = random_.draw_scaled(1, 12); count > 0; --count) {
+    const Duration duration = random_.draw_duration(150ms, 1500ms);
+    schedule_action(delay, [=, this] {
+      record_fault(fmt::format("servers {} stall for {}", fmt::join(victim->servers, ", "), format_duration(duration)));
+      for (const ServerId id : victim->servers) stall_process(*cluster_.get_server(id).process, duration);
+    });
+    delay += duration + random_.draw_duration(20ms, 2s);
+  }
+  schedule_action(delay, [=, this] { budget_.end_fault(victim->domain, FaultBudget::Ending::kServersReturn); });
+}
+
+// Like a suspended hypervisor, on which the clients may run too. No client may be fenced for it.
+void FaultInjector::stall_cluster() {
+  const Duration duration = random_.draw_duration(100ms, 10s);
+  const bool stalls_clients = random_.draw_percent(30);
+  if (simulator_.get_time() < stall_end_time_ + kMinStallInterval || budget_.is_power_off()) return;
+  stall_end_time_ = simulator_.get_time() + duration;
+  record_fault(
+      fmt::format("all servers {}stall for {}", stalls_clients ? "and clients " : "", format_duration(duration)));
+  history_.outages.push_back({.start_time = simulator_.get_time(), .end_time = simulator_.get_time() + duration});
+  const auto stall = [&](SimulatedProcess& process) {
+    stall_process(process, duration - random_.draw_duration(10us, 50ms));
+  };
+  for (ServerId id = 0; id < cluster_.get_server_count(); ++id) stall(*cluster_.get_server(id).process);
+  for (size_t index = 0; stalls_clients && index < workload_.get_client_count(); ++index) {
+    stall(*workload_.get_client(index).get_client().process);
+  }
+  schedule_action(duration, [this] { record_fault("the stall ends"); });
+}
+
 // Stripes that become too wide are rewritten.
 void FaultInjector::lose_domain() {
   const std::optional<Victim> victim = draw_victim();
@@ -369,7 +463,9 @@ void FaultInjector::lose_domain() {
 }
 
 void FaultInjector::add_server() {
-  if (cluster_.get_server_count() >= kMaxServerCount || budget_.is_recovering_from_power_loss()) return;
+  if (cluster_.get_server_count() >= options_.server_count + kMaxAddedServerCount ||
+      budget_.is_recovering_from_power_loss())
+    return;
   // A rack that was lost stays lost.
   if (options_.rack_count > 0 && !lost_servers_.empty()) return;
   record_fault(fmt::format("server {} is added", cluster_.get_server_count()));
@@ -403,8 +499,9 @@ void FaultInjector::maintain_servers() {
   }
 }
 
+// Servers that start during a stall would not take part in it.
 void FaultInjector::cut_power() {
-  if (budget_.is_recovering_from_power_loss()) return;
+  if (budget_.is_recovering_from_power_loss() || simulator_.get_time() < stall_end_time_) return;
   record_fault("power loss");
   budget_.begin_power_loss();
   const Duration duration = random_.draw_duration(10ms, 8s);
@@ -446,29 +543,44 @@ void FaultInjector::change_clock() {
   process.step_wall_clock(step);
 }
 
-// Pauses a client, or cuts it off.
-void FaultInjector::interrupt_client() {
+void FaultInjector::interrupt_client(const std::function<void(SimulatedClient&, bool)>& set_interrupted,
+                                     Duration recall_delay) {
   const size_t index = random_.draw_integer(0, workload_.get_client_count() - 1);
   if (!interrupted_clients_.insert(index).second) return;
   RecordingClient& client = workload_.get_client(index);
-  const bool is_pause = random_.draw_percent(50);
   const Duration duration = draw_fault_duration();
   history_.outages.push_back({.client = client.get_id(),
                               .start_time = simulator_.get_time(),
                               .end_time = simulator_.get_time() + duration,
-                              .may_fail_operations = duration > kHarmlessClientOutage});
-  const auto set_interrupted = [=, this, &client](bool is_interrupted) {
-    SimulatedProcess& process = *client.get_client().process;
-    record_fault(fmt::format("{} of client {} on {} {}", is_pause ? "pause" : "isolation", client.get_id(),
-                             process.get_host(), is_interrupted ? "begins" : "ends"));
-    if (is_pause) return is_interrupted ? process.pause() : process.resume();
-    simulator_.set_host_isolated(process.get_host(), is_interrupted);
-  };
-  set_interrupted(true);
-  schedule_action(duration, [=, this] {
-    set_interrupted(false);
+                              .may_fail_operations = duration > kHarmlessClientOutage,
+                              .is_client_alive = true,
+                              .recall_delay = recall_delay});
+  const std::string description =
+      fmt::format("{} of client {} on {}", current_fault_name_, client.get_id(), client.get_client().host);
+  record_fault(description + " begins");
+  set_interrupted(client.get_client(), true);
+  schedule_action(duration, [=, this, &client] {
+    record_fault(description + " ends");
+    set_interrupted(client.get_client(), false);
     interrupted_clients_.erase(index);
   });
+}
+
+void FaultInjector::pause_client() {
+  interrupt_client(
+      [](SimulatedClient& client, bool is_paused) { is_paused ? client.process->pause() : client.process->resume(); });
+}
+
+void FaultInjector::isolate_client() {
+  interrupt_client(
+      [this](SimulatedClient& client, bool is_isolated) { simulator_.set_host_isolated(client.host, is_isolated); });
+}
+
+// The client still reaches the shards, and renews its leases.
+void FaultInjector::isolate_client_from_drives() {
+  interrupt_client(
+      [this](SimulatedClient& client, bool is_isolated) { cluster_.set_drives_reachable(client, !is_isolated); },
+      timeouts::kRecallProgressTimeout);
 }
 
 void FaultInjector::crash_client() {

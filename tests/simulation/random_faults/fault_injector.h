@@ -8,12 +8,18 @@
 
 namespace dcfs::faults {
 
+// Returns the limits of healthy machines.
+MachineLimits draw_machine_limits(Random& random);
+
 // Injects random faults into a cluster and its clients. Each instance enables a random subset of the fault types, so
 // that some runs repeat one type many times.
 class FaultInjector {
  public:
+  // The types named in `required_faults` are always enabled.
   FaultInjector(SimulatedCluster& cluster, const SimulatedClusterOptions& options, Workload& workload,
-                history::History& history, uint64_t seed);
+                history::History& history, uint64_t seed, const std::set<std::string>& required_faults);
+
+  static std::vector<std::string> list_fault_names();
 
   // Runs the simulation: begins faults for `duration`, and returns once the last of them has ended.
   void inject_faults(Duration duration);
@@ -22,6 +28,7 @@ class FaultInjector {
   const FaultBudget& get_budget() const { return budget_; }
   const ClusterOperator& get_operator() const { return operator_; }
   const std::vector<std::string>& get_fault_events() const { return fault_events_; }
+  const std::vector<std::string>& get_failures() const { return failures_; }
 
  private:
   // One server, or all the servers of a rack.
@@ -37,14 +44,17 @@ class FaultInjector {
     std::string_view name;
     uint32_t weight;
     void (FaultInjector::*inject)();
+    uint32_t cost = 1;  // A type that makes a run this many times as expensive is enabled that much less often.
   };
+  enum class Resource : uint8_t { kDrives, kLinks, kProcessors };
   using ServerAction = std::function<void(SimulatedServer&)>;
 
+  static std::vector<FaultType> list_fault_types();
   void begin_random_fault();
   void schedule_action(Duration delay, std::function<void()> action);
   void record_fault(std::string_view description);
   Duration draw_fault_duration();
-  std::optional<Victim> draw_victim();
+  std::optional<Victim> draw_victim(uint32_t leader_percent = 40);
   std::vector<ServerId> list_servers(DomainId domain) const;
   std::set<DomainId> list_domains() const;
   // Whether full redundancy remains possible for Raft without `servers`, and without those that are being drained.
@@ -61,8 +71,17 @@ class FaultInjector {
   // A server runs while every stop has had its start.
   void stop_server(SimulatedServer& server);
   void start_server(SimulatedServer& server);
+  void stall_process(SimulatedProcess& process, Duration duration);
   void set_link_blocked(const std::string& from_host, const std::string& to_host, bool is_blocked);
   void take_snapshot();
+  // Whether the manager has recorded the present addresses of the servers of `domain`.
+  bool has_known_addresses(DomainId domain) const;
+  void limit_servers(const MachineLimits& limits);
+  void overload_resource(Resource resource, bool limits_servers);
+  // Once the workload's burst has ended, records `outage` and calls `on_end`.
+  void poll_burst(history::Outage outage, const std::function<void()>& on_end);
+  // Calls `set_interrupted` with true for a client that is not yet interrupted, and later with false.
+  void interrupt_client(const std::function<void(SimulatedClient&, bool)>& set_interrupted, Duration recall_delay = 0s);
 
   void crash_servers();
   void pause_servers();
@@ -77,6 +96,16 @@ class FaultInjector {
   void slow_down_drives();
   void slow_down_network();
   void slow_down_processes();
+  void limit_processors();
+  void limit_links();
+  void limit_disks();
+  void fill_metadata_disks();
+  void overload_cluster();
+  void overload_server_links();
+  void fill_cluster();
+  void change_addresses();
+  void stall_leaders();
+  void stall_cluster();
   void lose_domain();
   void add_server();
   void drain_server();
@@ -84,7 +113,9 @@ class FaultInjector {
   void cut_power();
   void reset_connections();
   void change_clock();
-  void interrupt_client();
+  void pause_client();
+  void isolate_client();
+  void isolate_client_from_drives();
   void crash_client();
 
   SimulatedCluster& cluster_;
@@ -99,6 +130,9 @@ class FaultInjector {
   std::vector<FaultType> fault_types_;  // Each as often as its weight.
   std::string current_fault_name_;
   std::vector<std::string> fault_events_;
+  std::vector<std::string> failures_;
+  bool has_begun_burst_ = false;  // One for each run keeps it cheap.
+  TimePoint stall_end_time_;
   // They run between the simulator's events, because adding a server runs the simulator.
   std::multimap<TimePoint, std::function<void()>> actions_;
   std::map<ServerId, uint32_t> stop_counts_;

@@ -12,6 +12,7 @@
 #include <map>
 
 #include "common/log.h"
+#include "simulation/random_faults/fault_injector.h"
 #include "simulation/random_faults/simulation_run.h"
 
 namespace dcfs::faults {
@@ -25,15 +26,14 @@ struct Options {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
   uint32_t job_count = 1;
-  uint32_t fault_seconds = 45;
+  RunOptions run;
   bool check_determinism = false;
 };
 
 // Returns whether the seed passed.
 bool run_seed(uint64_t seed, const Options& options) {
-  const Duration duration = std::chrono::seconds(options.fault_seconds);
-  RunReport report = run_simulation(seed, duration);
-  if (options.check_determinism && run_simulation(seed, duration).trace_hash != report.trace_hash) {
+  RunReport report = run_simulation(seed, options.run);
+  if (options.check_determinism && run_simulation(seed, options.run).trace_hash != report.trace_hash) {
     report.failures.emplace_back("a second run had another trace hash");
   }
   std::string text = fmt::format("seed {} {}: {} operations, {} fault events, {} simulated, trace hash {:016x}\n", seed,
@@ -54,7 +54,7 @@ pid_t start_seed(uint64_t seed, const Options& options) {
   DCFS_CHECK(child >= 0);
   if (child > 0) return child;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  const rlim_t cpu_seconds = kCpuSecondsPerSimulatedSecond * options.fault_seconds;
+  const rlim_t cpu_seconds = kCpuSecondsPerSimulatedSecond * options.run.fault_seconds;
   const rlimit limit{cpu_seconds, cpu_seconds};
   setrlimit(RLIMIT_CPU, &limit);
   std::exit(run_seed(seed, options) ? EXIT_SUCCESS : EXIT_FAILURE);
@@ -90,8 +90,13 @@ int main(int argc, char** argv) {
   app.add_option("--first-seed", options.first_seed, "The first seed of the range");
   app.add_option("--seed-count", options.seed_count, "The number of seeds");
   app.add_option("--jobs", options.job_count, "Seeds to run in parallel")->check(CLI::PositiveNumber);
-  app.add_option("--fault-seconds", options.fault_seconds, "Simulated time in which faults begin")
+  app.add_option("--fault-seconds", options.run.fault_seconds, "Simulated time in which faults begin")
       ->check(CLI::PositiveNumber);
+  app.add_option("--servers", options.run.server_count, "The number of servers, instead of a random one")
+      ->check(CLI::Range(5, 1000));
+  app.add_option("--faults", options.run.required_faults, "Fault types that every seed uses often, besides its own")
+      ->delimiter(',')
+      ->check(CLI::IsMember(dcfs::faults::FaultInjector::list_fault_names()));
   app.add_flag("--check-determinism", options.check_determinism, "Run each seed twice and compare the traces");
   CLI11_PARSE(app, argc, argv);
 

@@ -7,6 +7,7 @@
 
 namespace dcfs::faults {
 
+using fuse::CallContinuation;
 using history::Operation;
 
 namespace {
@@ -150,17 +151,21 @@ Task<bool> RecordingClient::write(OpenedFile file, uint64_t offset, uint64_t len
 
   const bool is_cut = cut_length > 0;
   const uint64_t thread_id = is_cut ? ++last_thread_id_ : 0;
-  auto result = co_await get_file_system().write(file.handle, offset, data.slice(0, is_cut ? cut_length : length),
-                                                 describe_first_request(thread_id, file.flags));
+  auto result = co_await client_.cut_calls->write(file.handle, offset, data.slice(0, is_cut ? cut_length : length),
+                                                  describe_first_request(thread_id, file.flags));
   if (result.is_ok()) operation.offset = *result;
   if (result.is_ok() && is_cut) {
-    result =
-        co_await get_file_system().write(file.handle, *result + cut_length, data.slice(cut_length, length - cut_length),
-                                         describe_last_request(thread_id, file.flags));
+    result = co_await client_.cut_calls->write(file.handle, *result + cut_length,
+                                               data.slice(cut_length, length - cut_length),
+                                               describe_last_request(thread_id, file.flags));
+    if (result.get_code() == ErrorCode::kNoSpace) {  // The call returns the length of its first request.
+      operation.length = cut_length;
+      result = operation.offset;
+    }
   }
   if (!recorder_.end_operation(operation, result.get_status())) co_return false;
   if (file.flags.is_synchronous) recorder_.end_operation(begin_file_operation(OperationType::kSync, file), {});
-  co_return true;
+  co_return operation.length == length;
 }
 
 Task<uint64_t> RecordingClient::read(OpenedFile file, uint64_t offset, uint64_t length, uint64_t cut_length) {
@@ -171,11 +176,11 @@ Task<uint64_t> RecordingClient::read(OpenedFile file, uint64_t offset, uint64_t 
 
   const bool is_cut = cut_length > 0;
   const uint64_t thread_id = is_cut ? ++last_thread_id_ : 0;
-  auto data = co_await get_file_system().read(file.handle, offset, is_cut ? cut_length : length,
-                                              describe_first_request(thread_id, file.flags));
+  auto data = co_await client_.cut_calls->read(file.handle, offset, is_cut ? cut_length : length,
+                                               describe_first_request(thread_id, file.flags));
   if (is_cut && data.is_ok() && get_total_size(*data) == cut_length) {
-    auto rest = co_await get_file_system().read(file.handle, offset + cut_length, length - cut_length,
-                                                describe_last_request(thread_id, file.flags));
+    auto rest = co_await client_.cut_calls->read(file.handle, offset + cut_length, length - cut_length,
+                                                 describe_last_request(thread_id, file.flags));
     if (rest.is_ok()) rest->insert(rest->begin(), data->begin(), data->end());
     data = std::move(rest);
   }
@@ -208,7 +213,7 @@ Task<bool> RecordingClient::sync(OpenedFile file) {
 
 Task<bool> RecordingClient::close(OpenedFile file) {
   Operation& operation = begin_file_operation(OperationType::kSync, file);
-  co_return recorder_.end_operation(operation, co_await get_file_system().close(file.handle));
+  co_return recorder_.end_operation(operation, co_await client_.cut_calls->close(file.handle));
 }
 
 }  // namespace dcfs::faults

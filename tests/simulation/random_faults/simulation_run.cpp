@@ -3,21 +3,29 @@
 #include "admin/file_system_check.h"
 #include "bench/history/history_checker.h"
 #include "codec/stripe_layout.h"
+#include "server/server_config.h"
 #include "simulation/random_faults/fault_injector.h"
 
 namespace dcfs::faults {
 namespace {
 
 constexpr uint64_t kPieceSize = 16 * kKiB;
+// Some rules apply only above 32 servers.
+constexpr uint32_t kLargeClusterPercent = 4;
 constexpr Duration kWorkerStopTimeout = 1min;
 constexpr Duration kRecoveryTimeout = 3min;
 // The files that a crashed client had open are kept for 5 minutes, in case it is only paused.
 constexpr Duration kReclamationTimeout = 6min;
 
-SimulatedClusterOptions draw_cluster_options(Random& random) {
+SimulatedClusterOptions draw_cluster_options(Random& random, uint32_t server_count) {
   SimulatedClusterOptions options{.seed = random.draw_seed(), .drive_size = 128 * kMiB};
-  options.server_count = random.draw_integer(5, 14);
+  options.server_count =
+      random.draw_percent(kLargeClusterPercent) ? random.draw_integer(33, 48) : random.draw_integer(5, 14);
+  if (server_count > 0) options.server_count = server_count;
   options.drives_per_server = random.draw_percent(25) ? 2 : 1;
+  options.max_data_thread_count = options.seed % 4 == 0 ? 1 : options.drives_per_server;
+  if (options.server_count * options.drives_per_server <= 7) options.drive_size = kMinDriveSize;
+  options.limits = draw_machine_limits(random);
   if (options.server_count > 5 && random.draw_percent(20)) {
     options.rack_count = random.draw_integer(5, options.server_count - 1);
   }
@@ -46,12 +54,13 @@ SimulatedClusterOptions draw_cluster_options(Random& random) {
 }
 
 std::string describe_shape(const SimulatedClusterOptions& options, Duration network_delay) {
-  std::string text = fmt::format("servers={}x{} racks={} drive={}/s network={}/s delay={} raft_log={}",
-                                 options.server_count, options.drives_per_server, options.rack_count,
-                                 format_size(options.drive_bandwidth), format_size(options.network_bandwidth),
-                                 format_duration(network_delay), options.raft.retained_entry_count);
+  std::string text =
+      fmt::format("servers={}x{} threads={} racks={} drive={}/s network={}/s delay={} raft_log={}",
+                  options.server_count, options.drives_per_server, options.max_data_thread_count, options.rack_count,
+                  format_size(options.drive_bandwidth), format_size(options.network_bandwidth),
+                  format_duration(network_delay), options.raft.retained_entry_count);
   for (const auto& [key, value] : options.settings) text += fmt::format(" {}={}", key, value);
-  return text;
+  return text + " " + describe_limits(options.limits);
 }
 
 std::string summarize_status(proto::GetClusterStatus::Response status) {
@@ -134,9 +143,9 @@ Status verify_recovery(SimulatedCluster& cluster, Workload& workload, FaultInjec
 
 }  // namespace
 
-RunReport run_simulation(uint64_t seed, Duration fault_duration) {
+RunReport run_simulation(uint64_t seed, const RunOptions& run_options) {
   Random random(seed);
-  const SimulatedClusterOptions options = draw_cluster_options(random);
+  const SimulatedClusterOptions options = draw_cluster_options(random, run_options.server_count);
   const Duration network_delay = random.draw_duration(100us, 10ms);
   RunReport report{.shape = describe_shape(options, network_delay)};
   DCFS_LOG_INFO("seed {}: {}", seed, report.shape);
@@ -145,14 +154,17 @@ RunReport run_simulation(uint64_t seed, Duration fault_duration) {
   Simulator& simulator = cluster.get_simulator();
   const TimePoint start_time = simulator.get_time();
   simulator.set_network_delay(network_delay / 10, network_delay);
+  simulator.enable_retransmission_backoff();
   Recorder recorder(simulator);
   const uint64_t stripe_size =
       std::stoul(options.settings.at("layout.piece_size")) * std::stoul(options.settings.at("layout.data_pieces"));
   Workload workload(cluster, recorder, random.draw_seed(), stripe_size);
-  FaultInjector injector(cluster, options, workload, recorder.get_history(), random.draw_seed());
+  FaultInjector injector(cluster, options, workload, recorder.get_history(), random.draw_seed(),
+                         run_options.required_faults);
 
-  injector.inject_faults(fault_duration);
+  injector.inject_faults(std::chrono::seconds(run_options.fault_seconds));
   const Status recovery = verify_recovery(cluster, workload, injector);
+  report.failures = injector.get_failures();
   for (const history::Violation& violation : history::check_history(recorder.get_history())) {
     report.failures.push_back(fmt::format("{}: {}", violation.promise, violation.description));
   }

@@ -1,11 +1,18 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
 #include "common/units.h"
 
 namespace dcfs::faults {
+
+struct RunOptions {
+  uint32_t fault_seconds = 45;
+  uint32_t server_count = 0;  // 0 draws it.
+  std::set<std::string> required_faults;
+};
 
 struct RunReport {
   std::string shape;
@@ -17,6 +24,6 @@ struct RunReport {
 };
 
 // Simulates a cluster under load and faults, and checks every promise. The run is a function of the arguments.
-RunReport run_simulation(uint64_t seed, Duration fault_duration);
+RunReport run_simulation(uint64_t seed, const RunOptions& run_options);
 
 }  // namespace dcfs::faults

@@ -18,6 +18,7 @@ constexpr uint64_t kMaxCallLength = 256 * kKiB;
 constexpr uint64_t kMarkerPollCount = 50;
 constexpr Duration kMarkerPollInterval = 150ms;
 constexpr Duration kMaxMarkerUpdateInterval = 10s;
+constexpr Duration kBurstPhaseInterval = 1s;
 
 }  // namespace
 
@@ -45,6 +46,20 @@ void Workload::replace_client(size_t index) {
   cluster_.crash_client(get_client(index).get_client());
   active_clients_[index] = &add_client();
   start_workers(get_client(index));
+}
+
+void Workload::begin_burst(const Burst& burst) {
+  burst_file_count_ = burst_writer_count_ = burst.client_count * burst.files_per_client;
+  const uint64_t file_size = align_up(burst.byte_count / burst_file_count_, kCellSize);
+  for (uint64_t count = 0; count < burst.client_count; ++count) {
+    RecordingClient& client = add_client();
+    cluster_.set_limits(client.get_client(), burst.client_limits);
+    client.get_client().process->run_function([&] {
+      for (uint64_t index = 0; index < burst.files_per_client; ++index) {
+        client.get_client().scope->spawn(use_burst_file(client, file_size, burst.reads_back));
+      }
+    });
+  }
 }
 
 void Workload::start_workers(RecordingClient& client) {
@@ -195,6 +210,24 @@ Task<> Workload::read_complete_file(RecordingClient& client) {
     co_await sleep_between_operations();
   }
   co_await client.close(*file);
+}
+
+Task<> Workload::use_burst_file(RecordingClient& client, uint64_t size, bool reads_back) {
+  const EntryName entry = make_entry("burst", ++temporary_file_count_);
+  std::optional<OpenedFile> file = co_await client.create_file(entry);
+  for (uint64_t offset = 0; file && offset < size; offset += kMaxCallLength) {
+    if (!co_await client.write(*file, offset, std::min(size - offset, kMaxCallLength))) break;
+  }
+  if (file) co_await client.close(*file);
+  for (--burst_writer_count_; burst_writer_count_ > 0;) co_await sleep_for(kBurstPhaseInterval);
+  if (file && reads_back) file = co_await client.open(file->inode, {.is_direct = true});
+  if (file && reads_back) {
+    for (uint64_t offset = 0; offset < size; offset += kMiB) co_await client.read(*file, offset, kMiB);
+    co_await client.close(*file);
+  }
+  co_await sleep_for(kBurstPhaseInterval);
+  co_await client.remove(entry, /*is_directory=*/false);
+  --burst_file_count_;
 }
 
 Task<> Workload::change_tree(RecordingClient& client) {

@@ -7,6 +7,15 @@
 
 namespace dcfs::faults {
 
+// New clients that write many files at once, read them back, and delete them.
+struct Burst {
+  uint64_t client_count = 1;
+  uint64_t files_per_client = 1;
+  uint64_t byte_count = 0;  // Of all files together.
+  MachineLimits client_limits;
+  bool reads_back = true;
+};
+
 // Random operations on several clients: on shared files, on checkpoints, and on a contended directory tree.
 class Workload {
  public:
@@ -18,6 +27,8 @@ class Workload {
   RecordingClient& get_client(size_t index) { return *active_clients_.at(index); }
   // Crashes a client, and starts another with the same index.
   void replace_client(size_t index);
+  void begin_burst(const Burst& burst);
+  bool is_burst_running() const { return burst_file_count_ > 0; }
 
   // Lets the workers close their files. Returns false if that takes longer than `timeout`.
   bool stop_workers(Duration timeout);
@@ -41,6 +52,7 @@ class Workload {
   Task<> replace_checkpoint(RecordingClient& client);
   Task<> write_complete_file(RecordingClient& client, EntryName entry, uint64_t size);
   Task<> read_complete_file(RecordingClient& client);
+  Task<> use_burst_file(RecordingClient& client, uint64_t size, bool reads_back);
   Task<> change_tree(RecordingClient& client);
   Task<> visit_subtree(RecordingClient& client, InodeId directory, bool should_delete);
 
@@ -67,6 +79,8 @@ class Workload {
   InodeId tree_root_ = 0;
   InodeId marker_file_ = 0;
   uint64_t temporary_file_count_ = 0;
+  uint64_t burst_file_count_ = 0;  // Not yet deleted.
+  uint64_t burst_writer_count_ = 0;
   bool is_stopping_ = false;
 };
 

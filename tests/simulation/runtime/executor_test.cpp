@@ -32,6 +32,69 @@ TEST_F(ExecutorTest, TimersFireByDeadlineAndThenInStartOrder) {
   EXPECT_THAT(order_, ElementsAre(1, 2, 3, 0));
 }
 
+TEST_F(ExecutorTest, AClientReadOvertakesReadyBackgroundTasksAndTheirChildren) {
+  run([&]() -> Task<> {
+    TaskScope scope;
+    const auto record_index = [&](int index) -> Task<> { co_return order_.push_back(index); };
+    const auto spawn_children = [&]() -> Task<> {
+      scope.spawn(record_index(0));
+      co_return scope.spawn(record_index(1), TrafficClass::kClientRead);
+    };
+    scope.spawn(spawn_children(), TrafficClass::kGentleRebuild);
+    scope.spawn(record_index(2), TrafficClass::kGentleRebuild);
+    co_await scope.join();
+  });
+  EXPECT_THAT(order_, ElementsAre(1, 2, 0));
+}
+
+TEST_F(ExecutorTest, BusyClassesGetTheirSharesOfTheProcessor) {
+  using enum TrafficClass;
+  constexpr int kStepCount = 100'000;
+  std::map<TrafficClass, double> shares;
+  run([&]() -> Task<> {
+    TaskScope scope;
+    int step_count = 0;
+    const std::function<Task<>()> run_step = [&]() -> Task<> {
+      process_.consume_cpu(1us);
+      shares[Executor::get_current().get_traffic_class()] += 1.0 / kStepCount;
+      if (++step_count < kStepCount) scope.spawn(run_step());
+      co_return;
+    };
+    for (const TrafficClass traffic_class : {kControl, kClientRead, kUrgentRebuild, kGentleRebuild}) {
+      scope.spawn(run_step(), traffic_class);
+    }
+    co_await scope.join();
+  });
+  EXPECT_NEAR(shares[kUrgentRebuild], 0.50, 0.01);
+  EXPECT_NEAR(shares[kGentleRebuild], 0.05, 0.01);
+  EXPECT_GT(shares[kControl], 0.14);
+  EXPECT_GT(shares[kClientRead], 0.14);
+}
+
+TEST_F(ExecutorTest, ARebuildLeavesTheProcessorIdleOnlyWhileAThreadWithReadersIsPreempted) {
+  TaskScope scope;
+  const auto repeat_work = [&](Duration interval) -> Task<> {
+    for (;; co_await sleep_for(interval)) process_.consume_cpu(50us);
+  };
+  process_.run_function([&] {
+    scope.spawn(repeat_work(10ms), TrafficClass::kClientRead);
+    scope.spawn(repeat_work(0s), TrafficClass::kGentleRebuild);
+  });
+  const auto measure_utilization = [&](Duration preemption) {
+    const Duration cpu_time = process_.get_cpu_time();
+    for (int index = 0; index < 1000; ++index) {
+      simulator_.run_for(20ms);
+      process_.pause();
+      simulator_.run_for(preemption);
+      process_.resume();
+    }
+    return to_seconds(process_.get_cpu_time() - cpu_time) / 20;
+  };
+  EXPECT_GT(measure_utilization(0ms), 0.9);
+  EXPECT_THAT(measure_utilization(3ms), testing::DoubleNear(0.1, 0.05));
+  process_.run_function([&] { scope.cancel(); });
+}
+
 TEST_F(ExecutorTest, TaskCancelledAfterNotificationDoesNotResume) {
   run([&]() -> Task<> {
     Condition condition;

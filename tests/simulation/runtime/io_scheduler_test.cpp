@@ -17,6 +17,28 @@ struct DeviceModel {
   Duration fixed_latency = 50us;
   Duration mean_random_latency = 50us;
   uint64_t min_operation_bytes = 0;  // A shorter operation takes as long as one of this size.
+  // The bytes per second of a token bucket in front of the device, as a function of the elapsed time. 0 means none.
+  std::function<uint64_t(Duration)> get_cap = [](Duration) { return 0; };
+  Duration pause_per_period{};  // The device also stops for this long in each period, whatever its load.
+};
+
+// Like a cgroup's cap, it is refilled every 100 ms and holds at most two refills. Transfers pass in FIFO order.
+class TokenBucket {
+ public:
+  static constexpr Duration kPeriod = 100ms;
+
+  TimePoint reserve(uint64_t bytes, uint64_t cap) {
+    if (cap == 0) return get_time();
+    const double refill = static_cast<double>(cap) * to_seconds(kPeriod);
+    for (; refill_time_ + kPeriod <= get_time(); refill_time_ += kPeriod)
+      tokens_ = std::min(tokens_ + refill, 2 * refill);
+    for (tokens_ -= static_cast<double>(bytes); tokens_ < 0; refill_time_ += kPeriod) tokens_ += refill;
+    return std::max(get_time(), refill_time_);
+  }
+
+ private:
+  TimePoint refill_time_ = get_time();
+  double tokens_ = 0;
 };
 
 // The alternatives to IoScheduler that journal/rebuild-speed.md compares.
@@ -72,6 +94,10 @@ class LoadGenerator {
   Task<> transfer(TrafficClass traffic_class, uint64_t length) {
     const auto transfer_slice = [&](uint64_t, uint64_t bytes) -> Task<Status> {
       bytes = std::max(bytes, device_.min_operation_bytes);
+      const Duration elapsed = get_time() - start_time_;
+      const TimePoint pause_end = get_time() - elapsed % TokenBucket::kPeriod + device_.pause_per_period;
+      const TimePoint admission_time = std::max(pause_end, bucket_.reserve(bytes, device_.get_cap(elapsed)));
+      if (admission_time > get_time()) co_await sleep_until(admission_time);
       const double random_factor = std::exponential_distribution<double>(1)(get_random());
       const auto random_latency = std::chrono::duration_cast<Duration>(random_factor * device_.mean_random_latency);
       co_await sleep_until(throttle_.reserve(bytes) + device_.fixed_latency + random_latency);
@@ -130,6 +156,8 @@ class LoadGenerator {
   DeviceModel device_;
   Workload workload_;
   Throttle throttle_{device_.bandwidth};
+  TokenBucket bucket_;
+  const TimePoint start_time_ = get_time();
   IoScheduler scheduler_;
   Measurement measurement_;
   Duration max_latency_{};  // Since the last adjustment of the rate.
@@ -157,26 +185,62 @@ TEST(Throttle, ServesInOrderAndSavesNoBurst) {
   });
 }
 
-TEST(IoScheduler, ServesAClassByPrecedenceAndThenInArrivalOrder) {
-  simulate([]() -> Task<> {
-    using enum IoScheduler::Precedence;
-    IoScheduler scheduler;
+constexpr FlowId kWriteFlow = 100;
+
+// Submits (flow, length) requests at once, and returns their indexes in the order of completion.
+std::vector<size_t> get_completion_order(const std::vector<std::pair<FlowId, uint64_t>>& requests) {
+  return simulate([&]() -> Task<std::vector<size_t>> {
     Throttle throttle(kMiB);
+    IoScheduler scheduler;
     const auto transfer_slice = [&](uint64_t, uint64_t length) -> Task<Status> {
       co_await throttle.transfer(length);
       co_return Status();
     };
-    std::vector<int> completion_order;
+    std::vector<size_t> order;
     TaskScope scope;
-    int request_count = 0;
-    for (const IoScheduler::Precedence precedence : {kNormal, kNormal, kHigh, kHigh}) {
-      scope.spawn([&, precedence, index = request_count++]() -> Task<> {
-        EXPECT_TRUE((co_await scheduler.run(TrafficClass::kGentleRebuild, kMiB, transfer_slice, precedence)).is_ok());
-        completion_order.push_back(index);
+    for (size_t index = 0; index < requests.size(); ++index) {
+      scope.spawn([&, index]() -> Task<> {
+        const auto [flow_id, length] = requests[index];
+        const auto direction = flow_id == kWriteFlow ? IoScheduler::Direction::kWrite : IoScheduler::Direction::kRead;
+        EXPECT_TRUE(
+            (co_await scheduler.run(TrafficClass::kClientWrite, length, transfer_slice, flow_id, direction)).is_ok());
+        order.push_back(index);
       });
     }
     co_await scope.join();
-    EXPECT_EQ(completion_order, std::vector({2, 3, 0, 1}));
+    co_return order;
+  });
+}
+
+TEST(IoScheduler, ServesWritesFirstAndEachFlowInArrivalOrder) {
+  EXPECT_EQ(get_completion_order({{0, kMiB}, {0, kMiB}, {kWriteFlow, kMiB}, {kWriteFlow, kMiB}}),
+            std::vector<size_t>({2, 3, 0, 1}));
+}
+
+TEST(IoScheduler, FlowsAlternateAndASmallRequestOvertakes) {
+  EXPECT_EQ(get_completion_order({{1, kMiB}, {1, kMiB}, {1, kMiB}, {2, kMiB}, {2, kMiB}, {3, kBlockSize}}),
+            std::vector<size_t>({5, 0, 3, 1, 4, 2}));
+}
+
+TEST(IoScheduler, FlowsGetEqualBytesWhateverTheirRequestSize) {
+  constexpr uint64_t kSize = 400 * kKiB;
+  EXPECT_EQ(get_completion_order({{1, kMiB}, {1, kMiB}, {2, kSize}, {2, kSize}, {2, kSize}, {2, kSize}}),
+            std::vector<size_t>({2, 3, 0, 4, 5, 1}));
+}
+
+TEST(IoScheduler, CancellationsDoNotDeepenTheQueueOfAHungDevice) {
+  simulate([]() -> Task<> {
+    IoScheduler scheduler;
+    int started_count = 0;
+    const auto hang = [&](uint64_t, uint64_t) -> Task<Status> {
+      ++started_count;
+      co_await sleep_for(1h);
+      co_return Status();
+    };
+    for (int index = 0; index < 1000; ++index) {
+      co_await run_with_deadline(scheduler.run(TrafficClass::kClientRead, kReadSize, hang), get_deadline(3ms));
+    }
+    EXPECT_EQ(started_count, 2);
   });
 }
 
@@ -223,6 +287,64 @@ TEST(IoScheduler, SlowTimersLeaveTheDeviceMostlyBusy) {
              loaded.get_latency_ms(0.99));
   EXPECT_GT(loaded.utilization, 0.9);
   EXPECT_LT(loaded.get_latency_ms(0.99), 1.4 * healthy.get_latency_ms(0.99));
+}
+
+TEST(IoScheduler, StaysBelowAnUnknownCapThatAllowsBursts) {
+  for (const uint64_t cap : {10 * kMiB, 200 * kMiB}) {
+    for (const double load : {0.2, 0.5}) {
+      const DeviceModel device{.bandwidth = kGiB, .get_cap = [=](Duration) { return cap; }};
+      const double cap_fraction = static_cast<double>(cap) / kGiB;
+      const Measurement healthy = measure(device, {load * cap_fraction});
+      const Measurement loaded = measure(device, {load * cap_fraction, {TrafficClass::kGentleRebuild}});
+      fmt::print("cap {}, reads {}: utilization {:.3f}, p99 {:.2f} -> {:.2f} ms, p99.9 {:.2f} ms\n", format_size(cap),
+                 load, loaded.utilization / cap_fraction, healthy.get_latency_ms(0.99), loaded.get_latency_ms(0.99),
+                 loaded.get_latency_ms(0.999));
+      EXPECT_GT(loaded.utilization / cap_fraction, 0.88);
+      EXPECT_LT(loaded.get_latency_ms(0.99), healthy.get_latency_ms(0.99) + 1);
+    }
+  }
+}
+
+TEST(IoScheduler, FollowsACapThatHalves) {
+  const DeviceModel device{.bandwidth = kGiB, .get_cap = [](Duration time) { return kGiB / (time < 10s ? 16 : 32); }};
+  const Measurement result = measure(device, {0.2 / 32, {TrafficClass::kGentleRebuild}, 120s});
+  EXPECT_GT(result.utilization, 0.9 / 32);
+  EXPECT_LT(result.get_latency_ms(0.99), 2);
+}
+
+TEST(IoScheduler, UsesTheWholeDeviceAfterACapIsLifted) {
+  const DeviceModel device{.bandwidth = 200 * kMiB,
+                           .get_cap = [](Duration time) { return time < 10s ? 10 * kMiB : 0; }};
+  EXPECT_GT(measure(device, {0.01, {TrafficClass::kGentleRebuild}, 150s}).utilization, 0.5);
+}
+
+TEST(IoScheduler, ADeviceThatWasSlowForOneSecondIsNotPacedAfterwards) {
+  simulate([]() -> Task<> {
+    IoScheduler scheduler;
+    Throttle fast_device(64 * kMiB);
+    Throttle slow_device(kMiB);
+    const TimePoint slow_time = get_time() + 1s;
+    uint64_t late_bytes = 0;
+    const auto transfer = [&](uint64_t, uint64_t bytes) -> Task<Status> {
+      co_await (get_time() > slow_time && get_time() < slow_time + 1s ? slow_device : fast_device).transfer(bytes);
+      if (get_time() > slow_time + 2s) late_bytes += bytes;
+      co_return Status();
+    };
+    const auto write_continuously = [&]() -> Task<> {
+      while (true) EXPECT_TRUE((co_await scheduler.run(TrafficClass::kClientWrite, kMiB, transfer)).is_ok());
+    };
+    TaskScope scope;
+    scope.spawn(write_continuously());
+    EXPECT_TRUE((co_await scheduler.run(TrafficClass::kClientRead, kBlockSize, transfer)).is_ok());
+    co_await sleep_until(slow_time + 3s);
+    EXPECT_GT(late_bytes, 60 * kMiB);
+  });
+}
+
+TEST(IoScheduler, PausesThatPacingCannotPreventCostLittleBandwidth) {
+  const Measurement result = measure({.pause_per_period = 20ms}, {0.2, {TrafficClass::kGentleRebuild}});
+  fmt::print("utilization {:.3f}\n", result.utilization);
+  EXPECT_GT(result.utilization, 0.7);
 }
 
 TEST(IoScheduler, EveryClassGetsItsGuaranteedShare) {
@@ -277,6 +399,7 @@ TEST(IoScheduler, CancelledRequestsLeaveTheQueue) {
     EXPECT_LT(scheduler.estimate_queue_delay(TrafficClass::kClientRead), 2ms);
 
     requests.cancel();
+    co_await sleep_for(2ms);  // The slices on the device complete.
     EXPECT_EQ(scheduler.estimate_queue_delay(TrafficClass::kClientWrite), 0s);
     const TimePoint start_time = get_time();
     EXPECT_TRUE((co_await scheduler.run(TrafficClass::kClientWrite, kMiB, transfer_slice)).is_ok());

@@ -173,19 +173,19 @@ TEST_F(RpcTest, UnsentRequestsOfEndedCallsAreDropped) {
   EXPECT_THAT(started_, ElementsAre("sent"));
 }
 
-TEST_F(RpcTest, SilentConnectionIsReplacedWithoutFailingItsOtherCalls) {
+TEST_F(RpcTest, ARunningCallSurvivesAPartitionIfItsConnectionRecovers) {
   spawn_call("sleep", {.timeout = 1min});
   simulator_.run_for(1s);
   simulator_.set_link_blocked("client", "server", true);
   EXPECT_EQ(run_call("old connection", {.timeout = 1s}).get_code(), ErrorCode::kTimeout);
   simulator_.run_for(1s);
-  // This request is never delivered, which shows that it waited for a new connection.
   EXPECT_EQ(run_call("new connection", {.timeout = 1s}).get_code(), ErrorCode::kTimeout);
   simulator_.unblock_all_links();
   EXPECT_TRUE(run_call("healed", {.timeout = 10ms}).is_ok());
   wait_for_calls();
   EXPECT_THAT(results_, ElementsAre(ErrorCode::kOk));
-  EXPECT_THAT(started_, testing::UnorderedElementsAre("sleep", "old connection", "healed"));
+  // The request on the old connection arrives together with its cancellation.
+  EXPECT_THAT(started_, ElementsAre("sleep", "healed"));
 }
 
 TEST_F(RpcTest, ThousandsOfLongPollsRunConcurrently) {
@@ -203,11 +203,32 @@ TEST_F(RpcTest, BackPressureBoundsAdmittedBytes) {
   EXPECT_THAT(results_, testing::Each(ErrorCode::kOk));
 }
 
-TEST_F(RpcTest, CallsSucceedAroundTheIdleTimeouts) {
-  for (const Duration idle_time : {179s, 181s, 599s, 601s, 3600s}) {
-    EXPECT_TRUE(run_call("hello").is_ok());
-    simulator_.run_for(idle_time);
+// A call on an open connection takes one round trip, and one that has to connect takes two.
+TEST_F(RpcTest, AConnectionSurvivesIdleTimeAndAPausedPeer) {
+  simulator_.set_network_delay(10ms, 10ms);
+  for (const TrafficClass traffic_class : {TrafficClass::kControl, TrafficClass::kClientWrite}) {
+    EXPECT_TRUE(run_call("first", {1s, traffic_class}).is_ok());
+    simulator_.run_for(1h);
+    EXPECT_TRUE(run_call("after idle time", {25ms, traffic_class}).is_ok());
+    server_process_.pause();
+    EXPECT_EQ(run_call("paused", {5s, traffic_class}).get_code(), ErrorCode::kTimeout);
+    simulator_.run_for(5s);
+    server_process_.resume();
+    EXPECT_TRUE(run_call("after the pause", {25ms, traffic_class}).is_ok());
   }
+}
+
+TEST_F(RpcTest, CancelledRequestsLeaveTheAdmissionQueue) {
+  for (int index = 0; index < 512; ++index) spawn_call("sleep", {1min, TrafficClass::kClientRead});
+  for (int index = 0; index < 1000; ++index) spawn_call("cancelled", {1s, TrafficClass::kClientRead});
+  simulator_.run_for(100ms);
+  const auto ping = [&] {
+    return client_->endpoint.call<proto::Ping>(kAddress, {}, {10ms, TrafficClass::kClientRead});
+  };
+  EXPECT_TRUE(simulator_.run_task(client_process_, ping).is_ok());
+  wait_for_calls();
+  EXPECT_TRUE(run_call("last", {1s, TrafficClass::kClientRead}).is_ok());
+  EXPECT_EQ(std::ranges::count(started_, "cancelled"), 0);
 }
 
 TEST_F(RpcTest, ThrottleLimitsPieceTrafficButNotControlTraffic) {

@@ -96,7 +96,7 @@ TEST_F(DriveSetTest, ADriveThatIsEmptiedInUseIsReportedAndReformattedOnlyOnReque
   cluster.commit_stripe(cluster.create_group());
 }
 
-TEST_F(DriveSetTest, HeartbeatsReportUsageWithinASecondAndRepeatWhatWasLost) {
+TEST_F(DriveSetTest, UsageIsReportedWithinASecondAndRepeatedIfItWasLost) {
   const std::vector<TestStripe> stripes = commit_stripes(4);
   cluster.run_for(600ms);
   ASSERT_EQ(cluster.get_usage(group, {2, 2}).classes_size(), 1);
@@ -109,8 +109,29 @@ TEST_F(DriveSetTest, HeartbeatsReportUsageWithinASecondAndRepeatWhatWasLost) {
   control.answers_heartbeats = true;
   cluster.run_for(1s);
   EXPECT_EQ(cluster.get_piece_count(group, {2, 2}), 3);
+  const uint64_t sequence = control.last_reports.at(2).sequence();
   cluster.run_for(1s);
-  EXPECT_EQ(cluster.get_drive_report(2).slots_size(), 0);
+  EXPECT_EQ(control.last_reports.at(2).sequence(), sequence);
+}
+
+TEST_F(DriveSetTest, RoutineReportsKeepTheManagersPaceUntilTheGroupLosesAMember) {
+  control.routine_report_delay = 20s;
+  const std::vector<TestStripe> stripes = commit_stripes(1);
+  cluster.run_for(1s);
+  commit_stripes(3);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_piece_count(group, {2, 2}), 1);
+
+  proto::MapDelta delta;
+  (*delta.add_drives() = *control.get_map().get_drives().find(cluster.get_drive_id(0))).set_state(proto::DOWN);
+  cluster.publish(std::move(delta));
+  const uint64_t loss_epoch = control.get_map().get_epoch();
+  cluster.run_for(100ms);
+  EXPECT_EQ(cluster.get_piece_count(group, {2, 2}), 4);
+  EXPECT_EQ(control.last_reports.at(2).exact_epoch(), loss_epoch);
+  cluster.delete_stripe(stripes[0], 2);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_piece_count(group, {2, 2}), 3);
 }
 
 TEST_F(DriveSetTest, ANewReportIdBringsAFullReport) {
@@ -119,7 +140,8 @@ TEST_F(DriveSetTest, ANewReportIdBringsAFullReport) {
   control.slot_usage.clear();
   control.report_id = 2;
   cluster.run_for(600ms);
-  EXPECT_EQ(control.last_heartbeats.at(2).completed_report_id(), 2);
+  EXPECT_EQ(control.last_reports.at(2).report_id(), 2);
+  EXPECT_TRUE(control.last_reports.at(2).is_complete());
   EXPECT_EQ(cluster.get_piece_count(group, {2, 2}), 4);
 }
 

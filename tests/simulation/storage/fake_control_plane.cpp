@@ -24,6 +24,7 @@ FakeControlPlane::FakeControlPlane(Transport& transport, uint32_t server_count) 
     return response;
   });
   add_immediate_method<proto::Heartbeat>(leader, [this](const auto& request) { return receive_heartbeat(request); });
+  add_immediate_method<proto::ReportSlots>(leader, [this](const auto& request) { return receive_report(request); });
   add_immediate_method<proto::ResolveStripes>(leader, [this](const auto& request) { return resolve_stripes(request); });
   add_immediate_method<proto::ReportGroupTasks>(leader, [this](const auto& request) {
     for (const proto::GroupTaskResult& result : request.results()) results[result.group_id()] = result;
@@ -97,8 +98,6 @@ Result<proto::Heartbeat::Response> FakeControlPlane::receive_heartbeat(const pro
       record.set_index(report.index());
       record.set_format_id(report.format_id());
     }
-    if (request.report_id() != report_id) continue;
-    for (const auto& usage : report.slots()) slot_usage[{server, {usage.group_id(), usage.slot()}}] = usage;
   }
   if (!delta.servers().empty() || !delta.drives().empty()) publish(std::move(delta));
 
@@ -110,15 +109,26 @@ Result<proto::Heartbeat::Response> FakeControlPlane::receive_heartbeat(const pro
   return response;
 }
 
+Result<proto::ReportSlots::Response> FakeControlPlane::receive_report(const proto::ReportSlots::Request& request) {
+  if (!answers_heartbeats || request.report_id() != report_id) return Status(ErrorCode::kStaleVersion, "refused");
+  last_reports[request.server_id()] = request;
+  for (const auto& drive : request.drives()) {
+    for (const auto& usage : drive.slots()) slot_usage[{request.server_id(), {usage.group_id(), usage.slot()}}] = usage;
+  }
+  proto::ReportSlots::Response response;
+  if (!request.is_expedited()) response.set_delay_us(routine_report_delay / 1us);
+  return response;
+}
+
 Result<proto::ResolveStripes::Response> FakeControlPlane::resolve_stripes(
     const proto::ResolveStripes::Request& request) {
   if (!answers_resolutions) return Status(ErrorCode::kUnavailable, "resolutions are disabled");
   proto::ResolveStripes::Response response;
   for (const StripeId stripe : request.stripe_ids()) {
     ++resolution_counts[stripe];
-    if (request.close_ranges()) fates.try_emplace(stripe, proto::ResolveStripes::GARBAGE);
-    const auto position = fates.find(stripe);
-    response.add_fates(position == fates.end() ? proto::ResolveStripes::UNDECIDED : position->second);
+    if (request.close_ranges()) stripe_states.try_emplace(stripe, proto::ResolveStripes::GARBAGE);
+    const auto position = stripe_states.find(stripe);
+    response.add_stripe_states(position == stripe_states.end() ? proto::ResolveStripes::UNDECIDED : position->second);
   }
   return response;
 }

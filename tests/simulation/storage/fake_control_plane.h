@@ -29,14 +29,16 @@ class FakeControlPlane {
   std::set<ServerId> frozen_maps;  // These servers get no further changes.
   bool answers_heartbeats = true;
   uint64_t report_id = 1;
+  Duration routine_report_delay{};
   std::set<uint64_t> reformat_format_ids;
   std::set<uint32_t> reformat_unreadable_indexes;
   std::map<ServerId, proto::Heartbeat::Request> last_heartbeats;
+  std::map<ServerId, proto::ReportSlots::Request> last_reports;
   std::map<std::pair<ServerId, SlotKey>, proto::SlotUsage> slot_usage;
   std::map<GroupId, proto::GroupTaskResult> results;
 
   bool answers_resolutions = true;
-  std::map<StripeId, proto::ResolveStripes::Fate> fates;  // UNDECIDED by default.
+  std::map<StripeId, proto::ResolveStripes::State> stripe_states;  // UNDECIDED by default.
   std::map<StripeId, int> resolution_counts;
 
  private:
@@ -50,6 +52,7 @@ class FakeControlPlane {
   RpcService& add_port(Transport& transport, const Address& address);
   Task<Result<proto::WatchMap::Response>> watch_map(ServerId server, proto::WatchMap::Request request);
   Result<proto::Heartbeat::Response> receive_heartbeat(const proto::Heartbeat::Request& request);
+  Result<proto::ReportSlots::Response> receive_report(const proto::ReportSlots::Request& request);
   Result<proto::ResolveStripes::Response> resolve_stripes(const proto::ResolveStripes::Request& request);
 
   ClusterMap map_;

@@ -169,7 +169,7 @@ TEST_F(GroupTaskTest, EveryStripeThatCanCommitReachesTheDestination) {
     if (std::ranges::count_if(outcomes, [&](const auto& outcome) { return !wait_for_status(outcome).is_ok(); }) == 0) {
       ++committable_count;
       expect_pieces({stripe}, {0, 10});
-      EXPECT_FALSE(control.fates.contains(stripe.id)) << "the range of a complete stripe stays open";
+      EXPECT_FALSE(control.stripe_states.contains(stripe.id)) << "the range of a complete stripe stays open";
     } else {
       ++refused_count;
     }
@@ -189,7 +189,7 @@ TEST_F(GroupTaskTest, AnAbortedWriteIsGarbageAndALostStripeBlocksNoOther) {
   const proto::GroupTaskResult result = cluster.run_task(cluster.announce_task(group, {{0, 10}}));
   ASSERT_EQ(result.failure(), "");
   EXPECT_EQ(result.unavailable_stripe_count(), 1);
-  EXPECT_EQ(control.fates[aborted.id], proto::ResolveStripes::GARBAGE);
+  EXPECT_EQ(control.stripe_states[aborted.id], proto::ResolveStripes::GARBAGE);
   expect_pieces(stripes, {0, 10});
 }
 
@@ -218,7 +218,7 @@ TEST_F(GroupTaskTest, AFormerMemberCompletesAnUnavailableStripe) {
 
 TEST_F(GroupTaskTest, AStripeThatIsDeletedDuringTheTaskIsNotUnavailable) {
   std::vector<TestStripe> stripes = start_long_task();
-  control.fates[stripes.back().id] = proto::ResolveStripes::GARBAGE;
+  control.stripe_states[stripes.back().id] = proto::ResolveStripes::GARBAGE;
   for (ServerId server = 1; server <= 3; ++server) cluster.delete_stripe(stripes.back(), server);
   stripes.pop_back();
   const proto::GroupTaskResult result = cluster.wait_for_result(group);
@@ -360,6 +360,19 @@ TEST_F(GroupTaskTest, SuspensionHoldsGentleTasksUntilTheyBecomeUrgentOrItLapses)
   EXPECT_FALSE(control.results.contains(other_group));
   cluster.run_for(2s);
   EXPECT_TRUE(control.results.contains(other_group));
+}
+
+TEST_F(GroupTaskTest, SuspensionPreemptsRunningFetchesWhichLaterStartAgain) {
+  const std::vector<TestStripe> stripes = commit_stripes(4, 256 * kKiB);
+  lose_server(0);
+  const proto::GroupTask task = cluster.announce_task(group, {{0, 10}});
+  cluster.start_tasks({task});
+  cluster.run_for(50ms);
+  cluster.start_tasks({task}, true);
+  EXPECT_LE(count_rebuild_reads(), 8);
+  EXPECT_FALSE(control.results.contains(group));
+  EXPECT_EQ(cluster.wait_for_result(group).failure(), "");
+  for (const TestStripe& stripe : stripes) EXPECT_TRUE(cluster.check_piece(stripe, {0, 10}).is_ok());
 }
 
 TEST_F(GroupTaskTest, RefusesInvalidTasks) {

@@ -76,7 +76,7 @@ TEST_F(GarbageTest, AnAbortedWriteIsKeptWhileUndecidedAndThenDeleted) {
   cluster.run_for(1min);
   EXPECT_TRUE(has_piece(stripe, {0, 0}));
   control.answers_resolutions = true;
-  control.fates[stripe.id] = proto::ResolveStripes::GARBAGE;
+  control.stripe_states[stripe.id] = proto::ResolveStripes::GARBAGE;
   cluster.run_for(30s);
   EXPECT_FALSE(has_piece(stripe, {0, 0}));
 }
@@ -84,7 +84,7 @@ TEST_F(GarbageTest, AnAbortedWriteIsKeptWhileUndecidedAndThenDeleted) {
 TEST_F(GarbageTest, AnAbortedWriteThatOutlastsTheDelayOfItsCheckIsDeleted) {
   cluster.run_for(15s);  // Each server checks all of its pieces shortly after its start.
   const TestStripe stripe = cluster.make_stripe(group);
-  control.fates[stripe.id] = proto::ResolveStripes::GARBAGE;
+  control.stripe_states[stripe.id] = proto::ResolveStripes::GARBAGE;
   get_drive(0).set_extra_delay(12s);
   const TimePoint start_time = cluster.get_simulator().get_time();
   ASSERT_TRUE(cluster.write_piece(stripe, 0).is_ok());
@@ -102,7 +102,7 @@ TEST_F(GarbageTest, DeletionsThatWereMissedAreFoundAfterARestartOrAnAbsence) {
   cluster.set_server_state(1, proto::UP);
   // A shard whose map still shows the servers as down skips them.
   cluster.run_for(4s);
-  control.fates[stripes[0].id] = proto::ResolveStripes::GARBAGE;
+  control.stripe_states[stripes[0].id] = proto::ResolveStripes::GARBAGE;
   cluster.run_for(8s);
   for (const uint32_t slot : {0, 1}) {
     EXPECT_FALSE(has_piece(stripes[0], {slot, slot}));
@@ -115,7 +115,7 @@ TEST_F(GarbageTest, AStripeThatIsDeletedLateInALongTaskIsRemovedFromTheDestinati
   lose_server(0);
   ASSERT_EQ(cluster.run_task(cluster.announce_task(group, {{0, 10}})).failure(), "");
   cluster.run_for(2min);
-  control.fates[stripes[0].id] = proto::ResolveStripes::GARBAGE;
+  control.stripe_states[stripes[0].id] = proto::ResolveStripes::GARBAGE;
   cluster.end_task(group, true);
   cluster.run_for(5s);
   EXPECT_FALSE(has_piece(stripes[0], {0, 10}));
@@ -134,7 +134,7 @@ TEST_F(RepairTest, ACorruptPieceIsRepairedWithoutATask) {
 
 TEST_F(RepairTest, AMissingPieceIsRepairedOnlyIfItsStripeIsReferenced) {
   const std::vector<TestStripe> stripes = commit_stripes(2);
-  control.fates[stripes[1].id] = proto::ResolveStripes::GARBAGE;
+  control.stripe_states[stripes[1].id] = proto::ResolveStripes::GARBAGE;
   for (const TestStripe& stripe : stripes) {
     cluster.delete_stripe(stripe, 4);
     EXPECT_EQ(*cluster.verify_piece(stripe, {4, 4}), proto::VerifyPieces::MISSING);
@@ -177,7 +177,7 @@ TEST_F(RepairTest, TheScrubIsPacedAndFindsCorruptionAndGarbage) {
   cluster.run_for(1min);
   EXPECT_EQ(cluster.get_read_bytes(5, TrafficClass::kMaintenance), 0);
   cluster.corrupt_piece(stripes[7], {4, 4});
-  control.fates[stripes[8].id] = proto::ResolveStripes::GARBAGE;
+  control.stripe_states[stripes[8].id] = proto::ResolveStripes::GARBAGE;
   cluster.set_setting("scrub.interval", "100s");
   cluster.run_for(50s);
   EXPECT_GT(cluster.get_read_bytes(5, TrafficClass::kMaintenance), 7 * 16 * kKiB);

@@ -83,10 +83,13 @@ Status StorageCluster::start_server(ServerId id) {
   Status status = simulator_.run_task(*server.process, [&]() -> Task<Status> {
     server.transport = server.process->create_transport(Role::kServer);
     server.endpoint = std::make_unique<RpcEndpoint>(*server.transport);
+    server.endpoints =
+        std::make_unique<EndpointGroup>(*server.endpoint, server.process->get_other_threads(server.drives.size() - 1));
     DCFS_CO_RETURN_IF_ERROR(server.endpoint->listen(get_data_address(id)));
     server.cluster = std::make_unique<ClusterClient>(*server.endpoint, std::vector{options.server.address()},
                                                      ClusterClient::MapSource::kAnyServer);
-    DCFS_CO_ASSIGN_OR_RETURN(server.storage, co_await StorageService::start(*server.cluster, options));
+    DCFS_CO_ASSIGN_OR_RETURN(server.storage,
+                             co_await StorageService::start(*server.cluster, *server.endpoints, options));
     co_return Status();
   });
   if (!status.is_ok()) crash_server(id);
@@ -98,6 +101,7 @@ void StorageCluster::crash_server(ServerId id) {
   server.process->run_function([&] {
     server.storage.reset();
     server.cluster.reset();
+    server.endpoints.reset();
     server.endpoint.reset();
     server.transport.reset();
   });
@@ -217,7 +221,7 @@ TestStripe StorageCluster::commit_stripe(GroupId group, uint32_t piece_size, uin
   for (const Status& status : simulator_.run_task(client_process_, [&] { return when_all(std::move(writes)); })) {
     require_ok(status);
   }
-  control_->fates[stripe.id] = proto::ResolveStripes::REFERENCED;
+  control_->stripe_states[stripe.id] = proto::ResolveStripes::REFERENCED;
   return stripe;
 }
 

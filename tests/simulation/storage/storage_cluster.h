@@ -48,6 +48,7 @@ class StorageCluster {
     std::vector<std::unique_ptr<SimulatedDrive>> drives;
     std::unique_ptr<Transport> transport;
     std::unique_ptr<RpcEndpoint> endpoint;
+    std::unique_ptr<EndpointGroup> endpoints;  // With a thread for each drive.
     std::unique_ptr<ClusterClient> cluster;
     std::unique_ptr<StorageService> storage;
   };
@@ -113,10 +114,10 @@ class StorageCluster {
   void spawn(std::function<Task<>()> function);
 
   CodecId codec = CodecId::kReedSolomon;  // Of the stripes that it makes.
+  void publish(proto::MapDelta delta);
 
  private:
   static Address get_data_address(ServerId server) { return fmt::format("server-{}:7001", server); }
-  void publish(proto::MapDelta delta);
 
   Simulator simulator_;
   SimulatedProcess& control_process_;

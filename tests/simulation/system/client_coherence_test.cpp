@@ -217,6 +217,7 @@ TEST_P(ClientCoherenceTest, ContendedUnalignedCallsAreFreshAndBlockAtomic) {
 
   for (uint64_t thread_id = 1; thread_id <= 2 * kClientCount; ++thread_id) {
     clients_[thread_id % kClientCount].spawn([&, thread_id](FileSystem& files) -> Task<> {
+      fuse::CutCalls& calls = clients_[thread_id % kClientCount].get_cut_calls();
       const FileHandle handle = *co_await files.open(inode, kWritable);
       for (int step = 0; step < 150; ++step) {
         co_await sleep_for(draw_length(20000) * 1us);
@@ -231,10 +232,10 @@ TEST_P(ClientCoherenceTest, ContendedUnalignedCallsAreFreshAndBlockAtomic) {
                                 [&](uint64_t offset, uint64_t length, CallContinuation part) -> Task<> {
                                   const auto span = bytes.subspan(offset - begin * kCellSize, length);
                                   if (is_write) {
-                                    EXPECT_EQ(*co_await files.write(handle, offset, Buffer::copy_from(span), part),
+                                    EXPECT_EQ(*co_await calls.write(handle, offset, Buffer::copy_from(span), part),
                                               offset);
                                   } else {
-                                    copy_chain(*co_await files.read(handle, offset, length, part), span);
+                                    copy_chain(*co_await calls.read(handle, offset, length, part), span);
                                   }
                                 });
         if (is_write) {
@@ -243,7 +244,7 @@ TEST_P(ClientCoherenceTest, ContendedUnalignedCallsAreFreshAndBlockAtomic) {
           reads.emplace_back(call, std::move(cells));
         }
       }
-      EXPECT_TRUE((co_await files.close(handle)).is_ok());
+      EXPECT_TRUE((co_await calls.close(handle)).is_ok());
     });
   }
   run_with_faults_until_idle(inode);
@@ -256,12 +257,13 @@ TEST_P(ClientCoherenceTest, HeldReadsDoNotDeadlockWithTruncations) {
   Duration longest_read{};
   for (uint64_t thread_id = 1; thread_id <= 2 * kClientCount; ++thread_id) {
     clients_[thread_id % kClientCount].spawn([&, thread_id](FileSystem& files) -> Task<> {
+      fuse::CutCalls& calls = clients_[thread_id % kClientCount].get_cut_calls();
       const FileHandle handle = *co_await files.open(inode, kWritable);
       proto::SetAttributes::Request truncation;
       truncation.set_inode_id(inode);
       for (int step = 0; step < 100; ++step) {
         const TimePoint start_time = simulator_.get_time();
-        EXPECT_TRUE((co_await files.read(handle, draw(kMaxSize), 100, {thread_id, true})).is_ok());
+        EXPECT_TRUE((co_await calls.read(handle, draw(kMaxSize), 100, {thread_id, true})).is_ok());
         longest_read = std::max(longest_read, simulator_.get_time() - start_time);
         truncation.set_size(draw(kMaxSize));
         EXPECT_TRUE((co_await files.set_attributes(truncation)).is_ok());
@@ -277,18 +279,19 @@ TEST_P(ClientCoherenceTest, ConcurrentAppendsAreAtomic) {
   std::map<uint64_t, std::string> records;  // By offset.
   for (uint64_t thread_id = 1; thread_id <= 2 * kClientCount; ++thread_id) {
     clients_[thread_id % kClientCount].spawn([&, thread_id](FileSystem& files) -> Task<> {
+      fuse::CutCalls& calls = clients_[thread_id % kClientCount].get_cut_calls();
       const FileHandle handle = *co_await files.open(inode, kAppending);
       for (int step = 0; step < 80; ++step) {
         const Buffer record = make_test_data(draw_length(200 * kKiB), thread_id * 1000 + step);
         const uint64_t cut = 1 + draw(record.size());
         const uint64_t offset =
-            *co_await files.write(handle, 0, record.slice(0, cut), {thread_id, cut < record.size()});
+            *co_await calls.write(handle, 0, record.slice(0, cut), {thread_id, cut < record.size()});
         co_await sleep_for(draw(5000) * 1us);
-        EXPECT_TRUE((co_await files.write(handle, 0, record.slice(cut, record.size() - cut), {thread_id})).is_ok());
+        EXPECT_TRUE((co_await calls.write(handle, 0, record.slice(cut, record.size() - cut), {thread_id})).is_ok());
         EXPECT_TRUE(records.emplace(offset, record.get_string_view()).second);
         EXPECT_GE((co_await files.get_attributes(inode))->size(), offset + record.size());
       }
-      EXPECT_TRUE((co_await files.close(handle)).is_ok());
+      EXPECT_TRUE((co_await calls.close(handle)).is_ok());
     });
   }
   run_with_faults_until_idle(inode);
@@ -353,11 +356,11 @@ TEST(StalledReadTest, ACutReadKeepsItsBlockAlthoughItsExtentsArriveAfterTheHoldT
       reader.get_attributes(file.attributes.inode_id());
       ASSERT_TRUE(writer.write(file.handle, 0, std::string(2 * kBlockSize, 'a')).is_ok());
     }
-    reader.spawn([&](FileSystem& files) -> Task<> {
+    reader.spawn([&](FileSystem&) -> Task<> {
       const CallContinuation call{.thread_id = kThreadId, .may_continue = true, .get_thread_status = [](uint64_t) {
                                     return ThreadStatus{ThreadStatus::State::kRunnable};
                                   }};
-      EXPECT_TRUE((co_await files.read(handle, 0, kCutOffset, call)).is_ok());
+      EXPECT_TRUE((co_await reader.get_cut_calls().read(handle, 0, kCutOffset, call)).is_ok());
     });
     simulator.run_for(step * 700us);
     if (reader.is_idle()) continue;

@@ -99,6 +99,7 @@ TEST_F(CompactionTest, ARewriteDoesNotSpreadToOtherSegments) {
 TEST_F(CompactionTest, AFileThatNeverRestsIsCompactedRarelyAndItsWriterNeverWaits) {
   create_file("hot", 4 * kMiB);
   uint64_t max_used_bytes = 0;
+  uint64_t last_used_bytes = 0;
   Duration max_latency{};
   for (int second = 0; second < 150; ++second) {
     for (int count = 0; count < 10; ++count) {
@@ -106,7 +107,10 @@ TEST_F(CompactionTest, AFileThatNeverRestsIsCompactedRarelyAndItsWriterNeverWait
       overwrite_random_bytes("hot", 64 * kKiB);
       max_latency = std::max(max_latency, get_time() - start);
     }
-    max_used_bytes = std::max(max_used_bytes, get_used_bytes());
+    // One heartbeat can fall between a copy and the deletion of its sources.
+    const uint64_t used_bytes = get_used_bytes();
+    EXPECT_LE(used_bytes, (20 + 5.1) * kMiB);
+    max_used_bytes = std::max(max_used_bytes, std::min(used_bytes, std::exchange(last_used_bytes, used_bytes)));
   }
   EXPECT_LE(max_used_bytes, 20 * kMiB);
   EXPECT_LE(get_maintenance_written_bytes(), 5 * 5.1 * kMiB);
@@ -165,11 +169,19 @@ class CompactionRaceTest : public CompactionTest {
 };
 
 TEST_F(CompactionRaceTest, AnOverwriteDuringTheCopyWinsAndTheRestCommits) {
-  SimulatedProcess& copier = *cluster.get_server(wait_for_copy()).process;
-  copier.pause();
+  const std::string copier = cluster.get_server(wait_for_copy()).host;
+  // The copier may lead the shard, so a pause of its process could end the compaction.
+  const auto set_copy_blocked = [&](bool is_blocked) {
+    for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
+      const SimulatedServer& server = cluster.get_server(id);
+      if (server.host == copier) continue;
+      cluster.get_simulator().set_address_blocked(copier, server.record.data_address(), is_blocked);
+    }
+  };
+  set_copy_blocked(true);
   write_and_sync("file", kMiB + 7, 1000);
   ASSERT_GT(list_extents("file").size(), 5);
-  copier.resume();
+  set_copy_blocked(false);
   run_for(3s);
   EXPECT_EQ(list_extents("file").size(), 3);
   expect_bounded_space_and_no_further_work();

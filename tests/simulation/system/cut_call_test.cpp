@@ -47,6 +47,22 @@ class DelayedCallTest : public testing::Test {
   std::string other_result_;
 };
 
+TEST(CutWriteTest, TheCutBlockHasSpaceIfTheClusterFillsBetweenTwoRequests) {
+  SimulatedCluster cluster({.server_count = 5, .drive_size = 64 * kMiB});
+  TestClient client(cluster);
+  const FileHandle handle = client.create("file").handle;
+  const FileHandle filler = client.create("filler", kAppending).handle;
+  const std::string head = make_test_string(kCutOffset, 1);
+  ASSERT_TRUE(client.write(handle, 0, head, kContinuingPart).is_ok());
+  for (uint64_t length = kMiB; length >= kBlockSize; length /= 16) {
+    while (client.write(filler, 0, std::string(length, 'f')).is_ok()) {
+    }
+  }
+  EXPECT_EQ(client.write(handle, kCutOffset, std::string(8 * kMiB, 't'), kLastPart).get_code(), ErrorCode::kNoSpace);
+  EXPECT_TRUE(client.sync(handle).is_ok());
+  EXPECT_EQ(client.read(handle, 0, kMiB), head);
+}
+
 TEST_F(DelayedCallTest, AContinuingWriteHidesItsCutBlockAndDelaysNobody) {
   ASSERT_TRUE(write_head(kContinuingPart).is_ok());
   EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), mixed_data_);
@@ -68,11 +84,60 @@ TEST_F(DelayedCallTest, AContinuingReadKeepsItsCutBlockAndTheEndOfTheFile) {
   EXPECT_EQ(client_.read(file_.handle, kSize, 1, kLastPart), "n");
 }
 
+TEST_F(DelayedCallTest, AReadWhoseHoldExpiredDuringALongFetchIsNotTorn) {
+  const FileHandle handle = client_.open(file_.attributes.inode_id(), {.is_direct = true});
+  std::string data;
+  cluster_.set_drives_reachable(client_.get_client(), false);
+  client_.spawn([&](FileSystem&) -> Task<> {
+    fuse::CutCalls& calls = *client_.get_client().cut_calls;
+    data = flatten_chain(
+               *co_await calls.read(handle, 0, kCutOffset, {.thread_id = kLastPart.thread_id, .may_continue = true}))
+               .get_string_view();
+    data +=
+        flatten_chain(*co_await calls.read(handle, kCutOffset, kFileSize - kCutOffset, kLastPart)).get_string_view();
+  });
+  // The replies wait in the socket of the paused client.
+  cluster_.get_simulator().run_for(20ms);
+  client_.get_client().process->pause();
+  cluster_.set_drives_reachable(client_.get_client(), true);
+  cluster_.get_simulator().run_for(1min);
+  ASSERT_TRUE(other_client_.write(other_handle_, 0, new_data_).is_ok());
+  ASSERT_TRUE(other_client_.sync(other_handle_).is_ok());
+  client_.get_client().process->resume();
+  ASSERT_TRUE(cluster_.get_simulator().run_until([&] { return client_.is_idle(); }, 10s));
+  EXPECT_EQ(data[kCutOffset - 1], data[kCutOffset]);
+}
+
+TEST_F(DelayedCallTest, AHoldLastsWhileTheMountInspectsTheNextRequest) {
+  client_.spawn([&](FileSystem&) -> Task<> {
+    fuse::CutCalls& calls = client_.get_cut_calls();
+    const CallContinuation call{.thread_id = kLastPart.thread_id, .may_continue = true};
+    const Buffer head = flatten_chain(*co_await calls.read(file_.handle, 0, kCutOffset, call));
+    const auto pending_request = calls.record_pending_request(file_.attributes.inode_id(), call.thread_id);
+    co_await sleep_for(1s);
+    const Buffer tail = flatten_chain(*co_await calls.read(file_.handle, kCutOffset, 1, kLastPart));
+    EXPECT_EQ(head.get_string_view().back(), tail.get_string_view().front());
+  });
+  cluster_.get_simulator().run_for(500ms);
+  ASSERT_TRUE(other_client_.write(other_handle_, 0, new_data_).is_ok());
+  EXPECT_TRUE(cluster_.get_simulator().run_until([&] { return client_.is_idle(); }, 10s));
+}
+
+TEST_F(DelayedCallTest, ASlowReadKeepsAHoldThatNothingWaitsFor) {
+  const FileHandle handle = client_.open(file_.attributes.inode_id(), {.is_direct = true});
+  for (ServerId id = 0; id < cluster_.get_server_count(); ++id) cluster_.get_server(id).drives[0]->set_extra_delay(6s);
+  client_.spawn([&](FileSystem&) -> Task<> {
+    const CallContinuation call{.thread_id = kLastPart.thread_id, .may_continue = true};
+    EXPECT_TRUE((co_await client_.get_client().cut_calls->read(handle, 0, kCutOffset, call)).is_ok());
+  });
+  EXPECT_TRUE(cluster_.get_simulator().run_until([&] { return client_.is_idle(); }, 15s));
+}
+
 TEST_F(DelayedCallTest, AnAbortedWriteLeavesWholeBlocksAndFailsTheHandleUnlessItsThreadWasKilled) {
   const auto abort_write = [this](CallContinuation call) {
     EXPECT_TRUE(write_head(call).is_ok());
     return client_.run([&](FileSystem& files) {
-      files.end_call(file_.attributes.inode_id(), call.thread_id);
+      client_.get_cut_calls().end_call(file_.attributes.inode_id(), call.thread_id);
       return files.sync(file_.handle);
     });
   };
@@ -108,16 +173,17 @@ TEST_F(DelayedCallTest, AHoldLastsWhileASynchronousRequestWaitsForSlowDrives) {
     }
   };
   delay_drives(7s);
-  client_.spawn([&](FileSystem& files) -> Task<> {
+  client_.spawn([&](FileSystem&) -> Task<> {
     const TimePoint start_time = get_time();
-    CallContinuation call = kUncertainPart;
-    call.is_synchronous = true;
+    fuse::CutCalls& calls = client_.get_cut_calls();
     const Buffer data = Buffer::copy_from(new_data_);
-    EXPECT_TRUE((co_await files.write(file_.handle, 0, data.slice(0, kCutOffset), call)).is_ok());
+    EXPECT_TRUE(
+        (co_await calls.write(file_.handle, 0, data.slice(0, kCutOffset), kUncertainPart, {.is_synchronous = true}))
+            .is_ok());
     EXPECT_GT(get_time() - start_time, 6s);
     co_await sleep_for(5ms);
     const Buffer tail = data.slice(kCutOffset, kFileSize - kCutOffset);
-    EXPECT_TRUE((co_await files.write(file_.handle, kCutOffset, tail, kLastPart)).is_ok());
+    EXPECT_TRUE((co_await calls.write(file_.handle, kCutOffset, tail, kLastPart)).is_ok());
   });
   cluster_.get_simulator().run_for(1s);
   start_other_read();

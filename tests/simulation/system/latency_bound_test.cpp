@@ -100,6 +100,33 @@ TEST(LatencyBoundTest, AReadOfADeletedStripeDoesNotWaitForSilentServers) {
   EXPECT_LT(cluster.get_now() - start_time, 1s);
 }
 
+TEST(LatencyBoundTest, AReadThatQueuedForLongFollowsAnOverwriteOfItsStripe) {
+  constexpr size_t kFileSize = 16 * kMiB;
+  ClusterWithFiles cluster(make_options(5, "60s"));
+  cluster.write_files(1, kFileSize);
+  const std::string contents = make_test_string(kFileSize, 0);
+  TestClient reader(cluster, {.memory_limit = 16 * kMiB});
+  TestClient writer(cluster);
+  const InodeId inode = reader.lookup("0")->inode_id();
+  const FileHandle handle = reader.open(inode, {.is_direct = true});
+  cluster.set_limits(reader.get_client(), {.link = {.bandwidth = 256 * kKiB, .queue_bytes = 128 * kKiB}});
+  for (size_t offset = 0; offset < kFileSize; offset += kMiB) {
+    reader.spawn([&, offset](FileSystem& files) -> Task<> {
+      const auto data = co_await files.read(handle, offset, kMiB);
+      EXPECT_TRUE(data.is_ok() && flatten_chain(*data).get_string_view() == contents.substr(offset, kMiB))
+          << data.get_status().to_string();
+    });
+  }
+  cluster.run_for(30s);
+  const FileHandle write_handle = writer.open(inode, kWritable);
+  for (size_t offset = 0; offset < kFileSize; offset += kMiB) {
+    ASSERT_TRUE(writer.write(write_handle, offset, contents.substr(offset, kMiB)).is_ok());
+  }
+  ASSERT_TRUE(writer.close(write_handle).is_ok());
+  ASSERT_FALSE(reader.is_idle());
+  EXPECT_TRUE(cluster.get_simulator().run_until([&] { return reader.is_idle(); }, 3min));
+}
+
 TEST(LatencyBoundTest, ALeaderIsNotMovedWhileACrashedClientsSessionExpires) {
   for (const proto::ServiceMode mode : {proto::MAINTENANCE, proto::DRAINING}) {
     ClusterWithFiles cluster(make_options(8, "60s"));
@@ -138,6 +165,18 @@ TEST(LatencyBoundTest, AClientThatDoubtsItsMapDoesNotWaitForTheTimeoutOfItsSourc
   EXPECT_GT(client.cluster->get_map().get_epoch(), epoch);
 }
 
+TEST(LatencyBoundTest, TheFileSystemCheckDoesNotTrustTheMapOfAServerThatIsCutOff) {
+  ClusterWithFiles cluster(make_options(8, "0s"));
+  for (ServerId id = 1; id < 8; ++id) {
+    cluster.get_simulator().set_link_blocked(cluster.get_server(id).host, cluster.get_server(0).host, true);
+    cluster.get_simulator().set_link_blocked(cluster.get_server(0).host, cluster.get_server(id).host, true);
+  }
+  ASSERT_TRUE(cluster.wait_for_server_state(0, proto::OUT));
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  cluster.write_files(4, 100 * kKiB);
+  EXPECT_TRUE(cluster.check_pieces().is_clean());
+}
+
 TEST(LatencyBoundTest, SmallWritesAvoidDrivesThatAreModeratelySlow) {
   ClusterWithFiles cluster(make_options(8, "60s"));
   TestClient client(cluster);
@@ -154,7 +193,7 @@ TEST(LatencyBoundTest, ASlowServerIsNotDiscoveredDriveByDrive) {
   EXPECT_LT(time_writes(cluster, client, 50), 1s);
 }
 
-TEST(LatencyBoundTest, OneSlowDriveDoesNotExcuseASlowerOne) {
+TEST(LatencyBoundTest, OneSlowDriveDoesNotMaskASlowerOne) {
   ClusterWithFiles cluster(make_options(12, "60s"));
   cluster.get_server(1).drives[0]->set_extra_delay(110ms);
   cluster.get_server(4).drives[0]->set_extra_delay(9s);

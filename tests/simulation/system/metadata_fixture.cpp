@@ -118,7 +118,7 @@ MetadataTest::MetadataTest(uint64_t seed)
     : cluster({.seed = seed, .server_count = 7, .settings = {{"metadata.shards", std::to_string(kShardCount)}}}),
       first(add_client()),
       second(add_client()) {
-  get_simulator().run_for(1s);  // Until every leader's map has all the shards.
+  get_simulator().run_for(12s);  // Until the manager has spread the leaders, so that none changes during a test.
 }
 
 ProtocolClient& MetadataTest::add_client() { return clients_.emplace_back(cluster, clients_.size() + 1, kShardCount); }

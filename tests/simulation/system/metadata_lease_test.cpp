@@ -16,7 +16,7 @@ class MetadataLeaseTest : public MetadataTest {
   PendingResponse<AcquireWriteLease> start_acquire(ProtocolClient& client, Range range = {0, 1}) {
     AcquireWriteLease::Request request;
     request.set_inode_id(file_id);
-    *request.mutable_range() = to_message(range);
+    *request.mutable_range() = range.to_proto();
     return client.start<AcquireWriteLease>(file_id, request);
   }
 
@@ -48,15 +48,15 @@ class MetadataLeaseTest : public MetadataTest {
   PendingResponse<proto::GetExtents> start_get_extents(ProtocolClient& client, Range range) {
     proto::GetExtents::Request request;
     request.set_inode_id(file_id);
-    *request.mutable_range() = to_message(range);
+    *request.mutable_range() = range.to_proto();
     return client.start<proto::GetExtents>(file_id, request);
   }
 
-  ResolveStripes::Fate resolve_stripe(StripeId stripe_id, bool close_ranges) {
+  ResolveStripes::State resolve_stripe(StripeId stripe_id, bool close_ranges) {
     ResolveStripes::Request request;
     request.add_stripe_ids(stripe_id);
     request.set_close_ranges(close_ranges);
-    return second.call<ResolveStripes>(stripe_id, request)->fates(0);
+    return second.call<ResolveStripes>(stripe_id, request)->stripe_states(0);
   }
 
   PendingResponse<proto::SetLock> start_lock(ProtocolClient& client, proto::FileLock::Type type, uint32_t wait_ms) {
@@ -129,16 +129,49 @@ TEST_F(MetadataLeaseTest, AnExpiredWriterIsFencedOnlyWhenItsLeaseIsNeeded) {
   get_simulator().run_for(1min);
   const StripeId stripe_id = allocate_stripe_id(first);
   EXPECT_EQ(second.get_attributes(file_id)->inode().attributes().size(), 0);
-  EXPECT_EQ(first.wait(start_commit(first, stripe_id)).get_code(), ErrorCode::kSessionClosed);
-  EXPECT_EQ(first.call<proto::RenewSession>(kRootInode, {}).get_code(), ErrorCode::kSessionClosed);
+  EXPECT_EQ(first.wait(start_commit(first, stripe_id)).get_code(), ErrorCode::kIoError);
+  restart_leader(0);
+  const auto renewal = first.call<proto::RenewSession>(kRootInode, {});
+  ASSERT_EQ(renewal->revocations_size(), 1);
+  EXPECT_EQ(renewal->revocations(0).inode_id(), file_id);
+  // A delayed commit from before the revocation stays invalid under a new lease.
+  ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
+  EXPECT_EQ(first.wait(start_commit(first, stripe_id)).get_code(), ErrorCode::kIoError);
+  get_simulator().run_for(21s);
   EXPECT_EQ(resolve_stripe(stripe_id, false), ResolveStripes::GARBAGE);
+}
+
+TEST_F(MetadataLeaseTest, AnAbsentSessionIsClosedUnlessItHasWriteLeases) {
+  ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
+  first.is_renewing = second.is_renewing = false;
+  get_simulator().run_for(6min);
+  EXPECT_TRUE(first.call<proto::RenewSession>(kRootInode, {})->revocations().empty());
+  EXPECT_EQ(second.call<proto::RenewSession>(kRootInode, {}).get_code(), ErrorCode::kSessionClosed);
 }
 
 TEST_F(MetadataLeaseTest, AClientThatRenewsButNeverAnswersDoesNotBlockForever) {
   ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
   first.answers_recalls = false;
   EXPECT_TRUE(second.wait(start_acquire(second)).is_ok());
-  EXPECT_EQ(first.get_attributes(file_id).get_code(), ErrorCode::kSessionClosed);
+  EXPECT_EQ(first.wait(start_commit(first, allocate_stripe_id(first))).get_code(), ErrorCode::kIoError);
+}
+
+TEST_F(MetadataLeaseTest, OnlyProgressOnTheRecalledFileKeepsItsLease) {
+  ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
+  first.answers_recalls = first.is_renewing = false;
+  const auto acquisition = start_acquire(second);
+  proto::RenewSession::Request renewal;
+  renewal.add_storing_inode_ids(0);
+  for (const InodeId storing_id : {file_id, file_id + 1}) {
+    ASSERT_FALSE(acquisition.is_ready());
+    renewal.set_storing_inode_ids(0, storing_id);
+    for (int count = 0; count < 30; ++count) {
+      renewal.set_write_progress_count(renewal.write_progress_count() + 1);
+      ASSERT_TRUE(first.call<proto::RenewSession>(kRootInode, renewal).is_ok());
+      get_simulator().run_for(1s);
+    }
+  }
+  EXPECT_TRUE(acquisition.is_ready());
 }
 
 TEST_F(MetadataLeaseTest, WritersOfDisjointRangesSplitTheFile) {
@@ -274,7 +307,7 @@ TEST_F(MetadataLeaseTest, ConcurrentCreatesInOneDirectoryShareRoundTrips) {
 
 TEST_F(MetadataLeaseTest, AStripeIsNeverBothCommittedAndDeclaredGarbage) {
   ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
-  std::set<ResolveStripes::Fate> fates;
+  std::set<ResolveStripes::State> stripe_states;
   for (int round = 0; round < 40; ++round) {
     const StripeId stripe_id = allocate_stripe_id(first);
     ASSERT_EQ(resolve_stripe(stripe_id, false), ResolveStripes::UNDECIDED);
@@ -284,11 +317,11 @@ TEST_F(MetadataLeaseTest, AStripeIsNeverBothCommittedAndDeclaredGarbage) {
     const auto resolution = second.start<ResolveStripes>(stripe_id, request);
     get_simulator().run_for(round * 100us);
     const ErrorCode code = first.wait(start_commit(first, stripe_id)).get_code();
-    const ResolveStripes::Fate fate = second.wait(resolution)->fates(0);
-    EXPECT_EQ(code, fate == ResolveStripes::REFERENCED ? ErrorCode::kOk : ErrorCode::kRangeClosed);
-    fates.insert(fate);
+    const ResolveStripes::State state = second.wait(resolution)->stripe_states(0);
+    EXPECT_EQ(code, state == ResolveStripes::REFERENCED ? ErrorCode::kOk : ErrorCode::kRangeClosed);
+    stripe_states.insert(state);
   }
-  EXPECT_EQ(fates, std::set({ResolveStripes::REFERENCED, ResolveStripes::GARBAGE}));
+  EXPECT_EQ(stripe_states, std::set({ResolveStripes::REFERENCED, ResolveStripes::GARBAGE}));
 }
 
 TEST_F(MetadataLeaseTest, AnUnusedRangeClosesByItself) {
@@ -297,6 +330,50 @@ TEST_F(MetadataLeaseTest, AnUnusedRangeClosesByItself) {
   EXPECT_EQ(resolve_stripe(stripe_id, false), ResolveStripes::UNDECIDED);
   get_simulator().run_for(6s);
   EXPECT_EQ(resolve_stripe(stripe_id, false), ResolveStripes::GARBAGE);
+}
+
+TEST_F(MetadataLeaseTest, APinnedRangeStaysOpenWhileTheClientsWritesProgress) {
+  first.is_renewing = false;
+  const StripeId earlier_id = allocate_stripe_id(first);
+  const StripeId pinned_id = allocate_stripe_id(first);
+  proto::RenewSession::Request renewal;
+  renewal.set_first_pinned_stripe_id(pinned_id);
+  const auto renew_for_a_minute = [&](uint64_t progress_per_renewal) {
+    for (int count = 0; count < 60; ++count) {
+      renewal.set_write_progress_count(renewal.write_progress_count() + progress_per_renewal);
+      renewal.set_orphan_mark(first.call<proto::RenewSession>(kRootInode, renewal)->orphan_mark());
+      get_simulator().run_for(1s);
+    }
+  };
+  renew_for_a_minute(1);
+  EXPECT_EQ(resolve_stripe(earlier_id, false), ResolveStripes::GARBAGE);
+  EXPECT_EQ(resolve_stripe(pinned_id, false), ResolveStripes::UNDECIDED);
+  renew_for_a_minute(0);
+  EXPECT_EQ(resolve_stripe(pinned_id, false), ResolveStripes::GARBAGE);
+}
+
+TEST_F(MetadataLeaseTest, ACheckForRecentGarbageLooksUpOnlyTheStripesThatChanged) {
+  const auto resolve_since = [&](StripeId stripe_id, Duration live_age) {
+    ResolveStripes::Request request;
+    request.add_stripe_ids(stripe_id);
+    request.set_live_age_ms(live_age / 1ms);
+    return second.call<ResolveStripes>(stripe_id, request)->stripe_states(0);
+  };
+  ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
+  const StripeId old_garbage_id = allocate_stripe_id(first);
+  const StripeId overwritten_id = allocate_stripe_id(first);
+  ASSERT_TRUE(first.wait(start_commit(first, overwritten_id)).is_ok());
+  get_simulator().run_for(30s);
+  restart_leader(0);
+  get_simulator().run_for(3min);
+  const StripeId abandoned_id = allocate_stripe_id(first);
+  ASSERT_TRUE(first.wait(start_commit(first, allocate_stripe_id(first))).is_ok());
+  get_simulator().run_for(30s);
+
+  EXPECT_EQ(resolve_since(overwritten_id, 1min), ResolveStripes::GARBAGE);
+  EXPECT_EQ(resolve_since(abandoned_id, 1min), ResolveStripes::GARBAGE);
+  EXPECT_EQ(resolve_since(old_garbage_id, 1min), ResolveStripes::REFERENCED);
+  EXPECT_EQ(resolve_since(old_garbage_id, 5min), ResolveStripes::GARBAGE);  // That is before this leader's term.
 }
 
 TEST_F(MetadataLeaseTest, ManyExtentsArriveInPagesThatEndOnBlockBoundaries) {
@@ -308,7 +385,7 @@ TEST_F(MetadataLeaseTest, ManyExtentsArriveInPagesThatEndOnBlockBoundaries) {
   for (; offset < kExtentCount * 100; ++page_count) {
     const auto page = second.wait(start_get_extents(second, {offset, kUnboundedEnd}));
     for (const proto::Extent& extent : page->extents())
-      ASSERT_EQ(extent.file_offset(), std::exchange(offset, to_range(extent).end));
+      ASSERT_EQ(extent.file_offset(), std::exchange(offset, Range::from_proto(extent).end));
     ASSERT_TRUE(page->covered().end() == kUnboundedEnd ||
                 (page->covered().end() == offset && offset % kBlockSize == 0));
   }

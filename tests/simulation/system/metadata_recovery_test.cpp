@@ -69,10 +69,15 @@ TEST_P(LostGroupTest, RecoverQuorumKeepsEverythingThatTheMostAdvancedSurvivorHas
   fixture.run_for(10ms);
   fixture.cluster.crash_server(voters[1]);
   fixture.erase_stores({voters[2], voters[3], voters[4]}, prefix);
+  // Otherwise the stale survivor would copy the other's entries.
+  Simulator& simulator = fixture.cluster.get_simulator();
+  simulator.set_link_blocked(fixture.cluster.get_server(stale_survivor).host,
+                             fixture.cluster.get_server(voters[1]).record.address(), true);
   fixture.start_servers({voters[1]});
   fixture.start_servers({stale_survivor});
 
   ASSERT_OK(fixture.recover_quorum());
+  simulator.unblock_all_links();
   EXPECT_THAT(fixture.output,
               HasSubstr(fmt::format("{} from the replica on server {} ", describe_raft_group(GetParam()), voters[1])));
   EXPECT_THAT(fixture.output,
@@ -380,12 +385,46 @@ TEST(MetadataRecoveryTest, FsckKeepsThePiecesOfServersThatMissedTheRestore) {
   ASSERT_OK(fixture.restore());
   fixture.run_for(30s);
   ASSERT_THAT(fixture.read_tree(), testing::Contains(testing::Pair(testing::_, kUnreadable)));
+  EXPECT_TRUE(fixture.run_fsck().is_garbage_collection_off());
 
   fixture.start_servers(new_servers);
   fixture.run_for(30s);
   fixture.run_fsck();
   fixture.run_for(2min);
   EXPECT_TREE(fixture.expected);
+  EXPECT_TRUE(fixture.run_fsck().is_clean());
+}
+
+TEST_P(SeededRecoveryTest, FsckRestoresAGroupThatOnlyServersThatMissedTheRestoreKnow) {
+  RecoveryFixture fixture(GetParam());
+  ASSERT_OK(fixture.back_up());
+  const ClusterMap& map = fixture.writer.get_client().cluster->get_map();
+  const GroupId last_known_id = map.get_groups().get_records().rbegin()->first;
+  for (int count = 0; count < 3; ++count) fixture.cluster.add_server();
+  fixture.run_for(1min);
+  proto::Stripe stripe;
+  while (stripe.group_id() <= last_known_id) {
+    ASSERT_LT(fixture.expected.size(), 200);
+    const InodeId inode = fixture.write_file(fmt::format("/{}", fixture.expected.size()), 100);
+    stripe = fixture.writer.run([&](FileSystem& files) { return files.list_extents(inode); })->front().stripe();
+  }
+  const StripeLayout layout = *parse_layout(stripe.layout());
+  std::vector<ServerId> holders;
+  for (uint32_t index = 0; index < layout.get_piece_count(); ++index) {
+    const DriveId drive = map.get_groups().find(stripe.group_id())->drive_ids(layout.get_slot(stripe.id(), index));
+    holders.push_back(map.find_server_of_drive(drive)->id());
+  }
+  for (const ServerId id : holders) fixture.cluster.crash_server(id);
+  fixture.erase_stores(fixture.list_running_servers(), "0-");
+  ASSERT_OK(fixture.restore());
+
+  fixture.start_servers(holders);
+  fixture.run_for(30s);
+  ASSERT_TRUE(map.get_groups().find(stripe.group_id())->is_retired());
+  fixture.run_fsck();
+  fixture.run_for(1min);
+  EXPECT_TREE(fixture.expected);
+  EXPECT_TRUE(fixture.run_fsck().is_clean());
 }
 
 TEST(MetadataRecoveryTest, RestoringEverythingGivesTheOldTreeAndCollectsGarbageOnlyAfterFsck) {
@@ -425,6 +464,10 @@ TEST(MetadataRecoveryTest, RestoringEverythingGivesTheOldTreeAndCollectsGarbageO
   std::vector<std::string> paths;
   for (const AffectedFile& file : fixture.run_fsck().affected_files) paths.push_back(file.path);
   EXPECT_THAT(paths, ElementsAre("/deleted", "/overwritten"));
+  EXPECT_TRUE(fixture.get_status().is_garbage_collection_off());
+  for (const std::string& path : paths) fixture.remove_file(path);
+  fixture.run_for(5s);
+  EXPECT_TRUE(fixture.run_fsck().is_clean());
   fixture.run_for(1min);
   EXPECT_LT(fixture.get_status().used_raw_bytes(), used_bytes - 10 * kMiB);
   EXPECT_TREE(fixture.expected);

@@ -34,6 +34,9 @@ class OperationsTest : public testing::Test, public OperationsFixture {
 
   // Destroys the servers of the first `count` replicas of the first shard.
   void destroy_replica_servers(uint32_t count) {
+    // An older map can still list a server that was destroyed earlier.
+    const uint64_t epoch = get_status().map_epoch();
+    ASSERT_TRUE(cluster.get_simulator().run_until([&] { return get_map().get_epoch() >= epoch; }, 1s));
     const proto::RaftGroupRecord record = *get_map().get_raft_groups().find(get_raft_group_of_shard(0));
     for (uint32_t index = 0; index < count; ++index) cluster.wipe_server(record.members(index).server_id());
   }

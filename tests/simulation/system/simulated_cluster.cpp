@@ -1,5 +1,6 @@
 #include "simulation/system/simulated_cluster.h"
 
+#include <fmt/format.h>
 #include <sys/stat.h>
 
 #include <cstring>
@@ -9,11 +10,35 @@
 namespace dcfs {
 namespace {
 
+constexpr uint32_t kFirstPort = 7000;
+
+void set_addresses(SimulatedServer& server, uint32_t port) {
+  server.record.set_address(fmt::format("{}:{}", server.host, port));
+  server.record.set_data_address(fmt::format("{}:{}", server.host, port + 1));
+}
+
 void require_ok(const Status& status) {
   if (!status.is_ok()) fail_check(status.to_string());
 }
 
 }  // namespace
+
+std::string describe_limits(const MachineLimits& limits) {
+  std::vector<std::string> parts;
+  if (const CpuCosts& costs = limits.cpu_costs; costs.per_message > 0s) {
+    parts.push_back(
+        fmt::format("cpu={}+{}/MiB", format_duration(costs.per_message), format_duration(costs.per_mebibyte)));
+  }
+  if (limits.link.bandwidth > 0) {
+    parts.push_back(
+        fmt::format("link={}/s queue={}", format_size(limits.link.bandwidth), format_size(limits.link.queue_bytes)));
+  }
+  const auto [bandwidth, operations_per_second] = limits.drive_speed;
+  if (bandwidth > 0) parts.push_back(fmt::format("disk={}/s", format_size(bandwidth)));
+  if (operations_per_second > 0) parts.push_back(fmt::format("iops={}", operations_per_second));
+  if (limits.store_syncs_per_second > 0) parts.push_back(fmt::format("syncs={}/s", limits.store_syncs_per_second));
+  return parts.empty() ? "no limits" : fmt::format("{}", fmt::join(parts, " "));
+}
 
 SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
     : options_(std::move(options)), simulator_(options_.seed) {
@@ -38,6 +63,7 @@ SimulatedClient& SimulatedCluster::create_client(Role role) {
   SimulatedClient& client = *clients_.emplace_back(std::make_unique<SimulatedClient>());
   client.host = fmt::format("client-{}", clients_.size() - 1);
   client.process = &simulator_.create_process(client.host);
+  set_limits(client, options_.limits);
   client.process->run_function([&] {
     client.transport = client.process->create_transport(role);
     client.endpoint = std::make_unique<RpcEndpoint>(*client.transport);
@@ -50,8 +76,10 @@ SimulatedClient& SimulatedCluster::create_client(Role role) {
 
 SimulatedClient& SimulatedCluster::add_unconnected_client(Role role) {
   SimulatedClient& client = create_client(role);
-  client.process->run_function(
-      [&] { client.file_system = std::make_unique<FileSystem>(*client.cluster, kSimulatedClientOptions); });
+  client.process->run_function([&] {
+    client.file_system = std::make_unique<FileSystem>(*client.cluster, kSimulatedClientOptions);
+    client.cut_calls = std::make_unique<fuse::CutCalls>(*client.file_system);
+  });
   return client;
 }
 
@@ -63,7 +91,10 @@ SimulatedClient& SimulatedCluster::add_rpc_client(Role role) {
 
 SimulatedClient& SimulatedCluster::add_client(FileSystemOptions options) {
   SimulatedClient& client = add_rpc_client(Role::kClient);
-  client.process->run_function([&] { client.file_system = std::make_unique<FileSystem>(*client.cluster, options); });
+  client.process->run_function([&] {
+    client.file_system = std::make_unique<FileSystem>(*client.cluster, options);
+    client.cut_calls = std::make_unique<fuse::CutCalls>(*client.file_system);
+  });
   require_ok(run(client, [&] { return client.file_system->connect(1min); }));
   return client;
 }
@@ -71,12 +102,30 @@ SimulatedClient& SimulatedCluster::add_client(FileSystemOptions options) {
 void SimulatedCluster::crash_client(SimulatedClient& client) {
   client.process->run_function([&] {
     client.scope.reset();
+    client.cut_calls.reset();
     client.file_system.reset();
     client.cluster.reset();
     client.endpoint.reset();
     client.transport.reset();
   });
   client.process->resume();
+}
+
+void SimulatedCluster::set_drives_reachable(const SimulatedClient& client, bool is_reachable) {
+  for (const auto& server : servers_)
+    simulator_.set_address_blocked(client.host, server->record.data_address(), !is_reachable);
+}
+
+void SimulatedCluster::set_limits(SimulatedClient& client, const MachineLimits& limits) {
+  client.process->set_cpu_costs(limits.cpu_costs);
+  simulator_.set_link_capacity(client.host, limits.link);
+}
+
+void SimulatedCluster::set_limits(SimulatedServer& server, const MachineLimits& limits) {
+  server.process->set_cpu_costs(limits.cpu_costs);
+  simulator_.set_link_capacity(server.host, limits.link);
+  for (const auto& drive : server.drives) drive->set_speed(limits.drive_speed);
+  server.engine.set_syncs_per_second(limits.store_syncs_per_second);
 }
 
 void SimulatedCluster::create_server() {
@@ -86,12 +135,12 @@ void SimulatedCluster::create_server() {
   server.drive_bandwidth = options_.drive_bandwidth;
   server.process = &simulator_.create_process(server.host);
   server.record.set_id(id);
-  server.record.set_address(server.host + ":7000");
-  server.record.set_data_address(server.host + ":7001");
+  set_addresses(server, kFirstPort);
   if (options_.rack_count > 0) server.record.set_rack(id % options_.rack_count);
   for (uint32_t count = 0; count < options_.drives_per_server; ++count) {
     server.drives.push_back(std::make_unique<SimulatedDrive>(options_.drive_size));
   }
+  set_limits(server, options_.limits);
 }
 
 ServerId SimulatedCluster::add_server() {
@@ -106,6 +155,7 @@ void SimulatedCluster::crash_server(ServerId id) {
     server.startup.cancel();
     server.data.reset();
     server.control.reset();
+    server.data_endpoints.reset();
     server.data_endpoint.reset();
     server.control_endpoint.reset();
     server.transport.reset();
@@ -120,6 +170,11 @@ void SimulatedCluster::wipe_server(ServerId id) {
   SimulatedServer& server = get_server(id);
   server.engine.restore(SimulatedKeyValueEngine());
   for (const auto& drive : server.drives) drive->restore(SimulatedDrive(options_.drive_size));
+}
+
+void SimulatedCluster::change_address(ServerId id) {
+  DCFS_CHECK(!get_server(id).is_running());
+  set_addresses(get_server(id), kFirstPort + 2 * ++address_change_count_);
 }
 
 void SimulatedCluster::start_server(ServerId id) {
@@ -139,6 +194,9 @@ Task<Status> SimulatedCluster::start_services(SimulatedServer& server) {
   server.transport = server.process->create_transport(Role::kServer);
   server.control_endpoint = std::make_unique<RpcEndpoint>(*server.transport);
   server.data_endpoint = std::make_unique<RpcEndpoint>(*server.transport, options_.network_bandwidth);
+  const size_t thread_count = std::min<size_t>(options_.max_data_thread_count, server.drives.size());
+  server.data_endpoints =
+      std::make_unique<EndpointGroup>(*server.data_endpoint, server.process->get_other_threads(thread_count - 1));
   DCFS_CO_RETURN_IF_ERROR(server.control_endpoint->listen(server.record.address()));
   DCFS_CO_RETURN_IF_ERROR(server.data_endpoint->listen(server.record.data_address()));
   server.control = std::make_unique<ControlServices>(*server.control_endpoint, server.engine, server.record,
@@ -148,12 +206,13 @@ Task<Status> SimulatedCluster::start_services(SimulatedServer& server) {
   StorageOptions storage{.cluster_id = std::string(32, 'a'),
                          .server = server.record,
                          .drive_bandwidth = server.drive_bandwidth,
-                         .list_replicas = [&server] { return server.control->list_replicas(); }};
+                         .list_replicas = [&server] { return server.control->list_replicas(); },
+                         .get_metadata_disk_fault = [&server] { return server.control->get_metadata_disk_fault(); }};
   for (const auto& drive : server.drives) {
     storage.drives.push_back({fmt::format("{}/drive-{}", server.host, storage.drives.size()),
                               [&drive]() -> Result<std::unique_ptr<BlockDevice>> { return drive->open_device(); }});
   }
-  DCFS_CO_ASSIGN_OR_RETURN(server.data, co_await DataServices::start(*server.data_endpoint, std::move(storage)));
+  DCFS_CO_ASSIGN_OR_RETURN(server.data, co_await DataServices::start(*server.data_endpoints, std::move(storage)));
   co_return Status();
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/file_system.h"
+#include "fuse/cut_calls.h"
 #include "server/control_services.h"
 #include "server/data_services.h"
 #include "simulation/simulated_drive.h"
@@ -14,18 +15,30 @@
 
 namespace dcfs {
 
-inline constexpr FileSystemOptions kSimulatedClientOptions{.memory_limit = 64 * kMiB};
+inline const FileSystemOptions kSimulatedClientOptions{.memory_limit = 64 * kMiB};
+
+// The speed of a machine, of which its process is not told. The defaults are unlimited.
+struct MachineLimits {
+  CpuCosts cpu_costs;
+  LinkCapacity link;
+  DriveSpeed drive_speed;
+  uint64_t store_syncs_per_second = 0;
+};
+
+std::string describe_limits(const MachineLimits& limits);
 
 struct SimulatedClusterOptions {
   uint64_t seed = 1;
   uint32_t server_count = 12;
   uint32_t drives_per_server = 1;
+  uint32_t max_data_thread_count = 3;  // A server has at most one for each drive.
   uint32_t rack_count = 0;
   uint64_t drive_size = 256 * kMiB;
   uint64_t drive_bandwidth = 0;
   uint64_t network_bandwidth = 0;
   std::map<std::string, std::string> settings;
   RaftOptions raft;
+  MachineLimits limits;  // Of every server and client.
 };
 
 // A server's production code on a simulated process. Its drives and its key-value engine outlive crashes.
@@ -42,6 +55,7 @@ struct SimulatedServer {
   std::unique_ptr<Transport> transport;
   std::unique_ptr<RpcEndpoint> control_endpoint;
   std::unique_ptr<RpcEndpoint> data_endpoint;
+  std::unique_ptr<EndpointGroup> data_endpoints;
   std::unique_ptr<ControlServices> control;
   std::unique_ptr<DataServices> data;
   TaskScope startup;
@@ -55,8 +69,9 @@ struct SimulatedClient {
   std::unique_ptr<Transport> transport;
   std::unique_ptr<RpcEndpoint> endpoint;
   std::unique_ptr<ClusterClient> cluster;
-  std::unique_ptr<FileSystem> file_system;  // Null for a client from add_rpc_client.
-  std::unique_ptr<TaskScope> scope;         // For a test's background tasks. A crash cancels them.
+  std::unique_ptr<FileSystem> file_system;    // Null for a client from add_rpc_client.
+  std::unique_ptr<fuse::CutCalls> cut_calls;  // Likewise.
+  std::unique_ptr<TaskScope> scope;           // For a test's background tasks. A crash cancels them.
 };
 
 // A whole cluster in one thread, on simulated time. The constructor returns once it accepts writes.
@@ -79,6 +94,11 @@ class SimulatedCluster {
   // Has the server role.
   SimulatedClient& get_administrator() { return *clients_.front(); }
   void crash_client(SimulatedClient& client);
+  // Unblocks or blocks the data addresses of all servers for `client`.
+  void set_drives_reachable(const SimulatedClient& client, bool is_reachable);
+
+  void set_limits(SimulatedClient& client, const MachineLimits& limits);
+  void set_limits(SimulatedServer& server, const MachineLimits& limits);
 
   // Runs the Task that `function` returns on the process of `client`, and returns its result.
   template <typename Function>
@@ -91,6 +111,8 @@ class SimulatedCluster {
   void crash_server(ServerId id);
   // Crashes the server and empties its drives and its key-value engine.
   void wipe_server(ServerId id);
+  // Gives a stopped server new ports. Processes that start later have them in their configuration.
+  void change_address(ServerId id);
   void start_server(ServerId id);
   // Like start_server, but returns without running the simulator.
   void begin_server_start(ServerId id);
@@ -114,6 +136,7 @@ class SimulatedCluster {
   Simulator simulator_;
   std::vector<std::unique_ptr<SimulatedServer>> servers_;
   std::vector<std::unique_ptr<SimulatedClient>> clients_;
+  uint32_t address_change_count_ = 0;
 };
 
 // Returns `size` pseudo-random bytes that depend only on `seed`.

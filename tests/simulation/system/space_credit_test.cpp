@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "client/stripe_io.h"
+#include "client/stripe/space_credit.h"
 #include "simulation/system/simulated_cluster.h"
 
 namespace dcfs {
@@ -18,17 +18,20 @@ class CreditHolder {
     client_.process->run_function([&] { credit_.reset(); });
   }
 
-  ErrorCode reserve(uint64_t file_bytes) {
-    return cluster_.run(client_, [&] { return credit_->reserve(file_bytes); }).get_code();
+  ErrorCode reserve(uint64_t file_bytes, TimePoint deadline = TimePoint::max()) {
+    return cluster_.run(client_, [&] { return credit_->reserve(file_bytes, deadline); }).get_code();
   }
   void release(uint64_t file_bytes) {
-    client_.process->run_function([&] { credit_->release(file_bytes, /*was_stored=*/false); });
+    client_.process->run_function([&] { credit_->release(file_bytes, /*stored_raw_bytes=*/0); });
   }
+  void pause() { client_.process->pause(); }
+  void resume() { client_.process->resume(); }
   uint64_t reserve_until_full() {
     uint64_t total = 0;
     ErrorCode code = ErrorCode::kOk;
     while ((code = reserve(kReservationSize)) == ErrorCode::kOk) total += kReservationSize;
-    EXPECT_EQ(code, ErrorCode::kNoSpace);
+    // Nothing is stored, so the cluster is not full.
+    EXPECT_EQ(code, ErrorCode::kIoError);
     return total;
   }
 
@@ -50,11 +53,31 @@ TEST(SpaceCreditTest, ReservationsEndAtTheCapacityAndIdleCreditIsReturned) {
 
   // Renewals keep the reservation beyond its term.
   cluster.get_simulator().run_for(45s);
-  EXPECT_EQ(second.reserve(8 * kReservationSize), ErrorCode::kNoSpace);
+  EXPECT_EQ(second.reserve(8 * kReservationSize), ErrorCode::kIoError);
 
   first.release(reserved_bytes);
   cluster.get_simulator().run_for(5s);
   EXPECT_GT(second.reserve_until_full(), reserved_bytes * 9 / 10);
+}
+
+TEST(SpaceCreditTest, AWriteOutwaitsTheReservationsOfASilentClient) {
+  SimulatedCluster cluster;
+  CreditHolder silent(cluster);
+  CreditHolder writer(cluster);
+  const uint64_t reserved_bytes = silent.reserve_until_full();
+  silent.pause();
+  EXPECT_EQ(writer.reserve(reserved_bytes / 2), ErrorCode::kOk);
+  silent.resume();
+}
+
+TEST(SpaceCreditTest, AReservationWithADeadlineDoesNotOutwaitOtherCredit) {
+  SimulatedCluster cluster;
+  CreditHolder other(cluster);
+  CreditHolder writer(cluster);
+  const uint64_t reserved_bytes = other.reserve_until_full();
+  const TimePoint deadline = cluster.get_simulator().get_time() + 10s;
+  EXPECT_EQ(writer.reserve(reserved_bytes / 2, deadline), ErrorCode::kNoSpace);
+  EXPECT_NEAR(to_seconds(cluster.get_simulator().get_time() - deadline), 0.5, 0.5);
 }
 
 TEST(SpaceCreditTest, SteadyReservationsNeverWaitForTheManager) {

@@ -9,9 +9,11 @@ constexpr Duration kMaxOperationLatency = 5s;
 // Fills a cluster from concurrent clients, and checks every result against the rules for a full cluster.
 class FullCluster : public SpaceFixture {
  public:
-  explicit FullCluster(uint32_t server_count, uint64_t drive_size = kDriveSize)
-      : SpaceFixture(
-            {.server_count = server_count, .drive_size = drive_size, .settings = {{"rebuild.grace_period", "5s"}}}) {}
+  explicit FullCluster(uint32_t server_count, uint64_t drive_size = kDriveSize, uint32_t shard_count = 0)
+      : SpaceFixture({.server_count = server_count,
+                      .drive_size = drive_size,
+                      .settings = {{"rebuild.grace_period", "5s"}, {"metadata.shards", std::to_string(shard_count)}}}) {
+  }
 
   // Each writer keeps `open_file_count` files open at a time, and ends at its first kNoSpace.
   void fill(int client_count, uint64_t file_size, int open_file_count = 1) {
@@ -53,7 +55,11 @@ class FullCluster : public SpaceFixture {
       const TimePoint start = dcfs::get_time();
       const Status status = (co_await files.write(file->handle, accepted_bytes, chunk)).get_status();
       EXPECT_LE(dcfs::get_time() - start, kMaxOperationLatency);
-      if (status.get_code() == ErrorCode::kNoSpace) break;
+      if (status.get_code() == ErrorCode::kNoSpace) {
+        const auto capacity = co_await files.get_capacity();
+        EXPECT_LE(capacity->available_bytes(), 0.03 * capacity->total_bytes());
+        break;
+      }
       EXPECT_EQ(status.get_message(), "");
       accepted_bytes += chunk.size();
     }
@@ -77,6 +83,9 @@ TEST_P(FullClusterTest, RefusesWritesAndStillDeletesAndRebuilds) {
   const double usable_fraction = static_cast<double>(fixture.get_live_bytes()) / (server_count * kDriveSize);
   fmt::print("{} servers: {:.3f} of the raw capacity is usable\n", server_count, usable_fraction);
   if (server_count >= 12) EXPECT_GE(usable_fraction, 0.5);
+
+  EXPECT_TRUE(fixture.cluster.get_status()->is_full());
+  EXPECT_FALSE(fixture.cluster.get_status()->accepts_writes());
 
   const uint64_t full_bytes = fixture.get_live_bytes();
   fixture.remove_files(/*stride=*/2);
@@ -178,6 +187,71 @@ TEST(SpaceTest, CompactionFreesSpaceInAFullCluster) {
   fixture.expect_contents();
 }
 
+TEST(SpaceTest, AWriteWaitsForTheDeadBytesThatCompactionFrees) {
+  FullCluster fixture(12);
+  fixture.fill(/*client_count=*/1, 8 * kMiB);
+  for (const auto& [name, data] : fixture.contents) fixture.truncate_file(name, std::min(data.size(), kMiB));
+  fixture.create_file("next", 16 * kMiB);
+  fixture.expect_contents();
+}
+
+TEST(SpaceTest, SmallOverwritesDoNotKeepALargeWriteWaitingInAFullCluster) {
+  FullCluster fixture(5);
+  fixture.create_file("spare", kMiB);
+  fixture.fill(/*client_count=*/1, 8 * kMiB);
+  fixture.remove_file("spare");
+  const FileHandle small_handle = fixture.client.create("small").handle;
+  fixture.client.spawn([&](FileSystem& files) -> Task<> {
+    for (uint64_t count = 0; (co_await files.write(small_handle, count % 16 * 100, make_test_data(100, count))).is_ok();
+         ++count) {
+      EXPECT_TRUE((co_await files.sync(small_handle)).is_ok());
+      co_await sleep_for(20ms);
+    }
+  });
+  TestClient writer(fixture.cluster);
+  const FileHandle handle = writer.create("large").handle;
+  writer.spawn([&](FileSystem& files) -> Task<> {
+    EXPECT_EQ((co_await files.write(handle, 0, make_test_data(8 * kMiB, 1))).get_code(), ErrorCode::kNoSpace);
+  });
+  EXPECT_TRUE(fixture.cluster.get_simulator().run_until([&] { return writer.is_idle(); }, 30s));
+}
+
+TEST(SpaceTest, AWriteWaitsForTheDeletionsThatReturningServersMissed) {
+  FullCluster fixture(12, kDriveSize, /*shard_count=*/1);
+  fixture.fill(/*client_count=*/1, 8 * kMiB);
+  const auto status = fixture.cluster.get_status();
+  std::vector<ServerId> ids;
+  for (ServerId id = 0; id < 12 && ids.empty(); ++id) {
+    if (std::ranges::count(status->replica_servers(), id) == 0) ids = {id, (id + 1) % 12, (id + 2) % 12};
+  }
+  ASSERT_FALSE(ids.empty());
+  for (const ServerId id : ids) fixture.cluster.crash_server(id);
+  fixture.run_for(3s);
+  fixture.remove_files(/*stride=*/1);
+  fixture.run_for(1500ms);
+  for (const ServerId id : ids) fixture.cluster.start_server(id);
+  fixture.run_for(2s);
+  fixture.create_file("next", 100 * kMiB);
+}
+
+class DepartedClientsTest : public testing::TestWithParam<bool> {};
+
+TEST_P(DepartedClientsTest, TheirCreditDoesNotMakeTheClusterFull) {
+  FullCluster fixture(12);
+  for (int index = 0; index < 100; ++index) {
+    TestClient writer(fixture.cluster);
+    const auto inode = writer.run([&](FileSystem& files) {
+      return write_file(files, kRootInode, fmt::format("departed-{}", index), make_test_data(2 * kMiB, index));
+    });
+    ASSERT_EQ(inode.get_status().get_message(), "") << index;
+    if (!GetParam()) ASSERT_TRUE(writer.run([](FileSystem& files) { return files.disconnect(); }).is_ok());
+    fixture.cluster.crash_client(writer.get_client());
+  }
+  fixture.fill(/*client_count=*/2, 10 * kMiB);
+}
+
+INSTANTIATE_TEST_SUITE_P(ClientsCrash, DepartedClientsTest, testing::Bool());
+
 TEST(SpaceTest, SpaceReturnsAfterOverwritesTruncationAndDeletion) {
   SpaceFixture fixture({});
   fixture.create_file("file", 32 * kMiB);
@@ -191,7 +265,7 @@ TEST(SpaceTest, SpaceReturnsAfterOverwritesTruncationAndDeletion) {
   EXPECT_EQ(fixture.get_used_bytes(), 0);
 }
 
-TEST(SpaceTest, StripesThatWereRewrittenAroundAPausedServerAreDeletedWithTheCommit) {
+TEST(SpaceTest, StripesThatWereRewrittenAroundAPausedServerAreDeleted) {
   SpaceFixture fixture({});
   fixture.create_file("first", 32 * kMiB);
   const uint64_t used_bytes = fixture.get_used_bytes();
@@ -201,6 +275,39 @@ TEST(SpaceTest, StripesThatWereRewrittenAroundAPausedServerAreDeletedWithTheComm
   fixture.cluster.get_server(id).process->resume();
   fixture.run_for(2s);
   EXPECT_LE(fixture.get_used_bytes(), 2.2 * used_bytes);
+}
+
+TEST(SpaceTest, AbandonedStripesAreDeletedBeforeTheirRewriteSucceeds) {
+  SpaceFixture fixture({.server_count = 5});
+  const FileHandle handle = fixture.client.create("file").handle;
+  const auto set_drives_failing = [&](bool is_failing) {
+    for (const ServerId id : {0, 1, 2}) fixture.cluster.get_server(id).drives[0]->set_failing(is_failing);
+  };
+  set_drives_failing(true);
+  ASSERT_TRUE(fixture.client.write(handle, 0, make_test_string(8 * kMiB, 1)).is_ok());
+  fixture.run_for(5s);
+  // A rebuild can copy the last of them just before their deletion.
+  EXPECT_LT(fixture.get_used_bytes(), 8 * kMiB);
+  set_drives_failing(false);
+  EXPECT_EQ(fixture.client.sync(handle).get_message(), "");
+}
+
+// Until the manager notices, the clients write 1+2 stripes in groups of 2+2.
+TEST(SpaceTest, CreditCoversTheNarrowerStripesOfTwoUndetectedFaults) {
+  SpaceFixture fixture({.server_count = 6, .drive_size = kDriveSize});
+  TestClient writer(fixture.cluster, {.memory_limit = kGiB});
+  const FileHandle handle = writer.create("file").handle;
+  const uint64_t usable_raw_bytes = 6 * kDriveSize * fixture.cluster.get_status()->fill_limit();
+  for (const ServerId id : {4, 5}) {
+    fixture.cluster.get_simulator().set_link_blocked(writer.get_client().host, fixture.cluster.get_server(id).host,
+                                                     true);
+  }
+  const std::string data = make_test_string(kMiB, 1);
+  uint64_t size = 0;
+  while (writer.write(handle, size, data).is_ok()) size += kMiB;
+  EXPECT_EQ(writer.sync(handle).get_message(), "");
+  EXPECT_GT(fixture.get_used_bytes(), usable_raw_bytes / 2);
+  EXPECT_LE(fixture.get_used_bytes(), usable_raw_bytes);
 }
 
 TEST(SpaceTest, ACrashedClientsCreditAndUnlinkedFilesReturn) {

@@ -132,7 +132,9 @@ TEST_F(StorageSystemTest, ThePiecesOfACrashedWriterAreCollected) {
       std::ignore = co_await write_file(*client.file_system, kRootInode, "aborted", make_test_data(32 * kMiB, 1));
     });
   });
-  cluster.get_simulator().run_for(100ms);
+  // The first pieces are stored and the others are still queued.
+  while (cluster.get_status()->used_raw_bytes() == 0) cluster.get_simulator().run_for(1ms);
+  ASSERT_EQ(client.scope->get_task_count(), 1);
   cluster.crash_client(client);
   ASSERT_GT(get_used_bytes(), 0);
   SimulatedClient& other = cluster.add_client();

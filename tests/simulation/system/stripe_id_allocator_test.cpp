@@ -10,6 +10,8 @@ namespace {
 class NullObserver : public SessionObserver {
   void handle_recall(const proto::Recall& /*recall*/) override {}
   void drop_read_leases(ShardId /*shard*/) override {}
+  void handle_revocation(const proto::Revocation& /*revocation*/) override {}
+  uint64_t get_write_progress_count() const override { return 0; }
   void handle_fencing(ShardId /*shard*/) override {}
   std::vector<InodeId> list_open_inodes(ShardId /*shard*/) const override { return {}; }
   Task<> wait_for_lease_users(ShardId /*shard*/, uint64_t /*term*/) override { co_return; }
@@ -26,7 +28,7 @@ TEST(StripeIdAllocatorTest, ConcurrentCallersEachGetConsecutiveIds) {
   SimulatedClient& client = cluster.add_rpc_client(Role::kClient);
   cluster.run(client, [&]() -> Task<> {
     NullObserver observer;
-    SessionTable sessions(*client.cluster, observer);
+    SessionTable sessions(*client.cluster, observer, client.host);
     StripeIdAllocator allocator(sessions);
     std::vector<Task<uint64_t>> callers;
     while (callers.size() < 2) callers.push_back(measure_id_distance(allocator));

@@ -9,6 +9,9 @@
 
 namespace dcfs {
 
+using fuse::CallContinuation;
+using fuse::ThreadStatus;
+
 inline constexpr OpenFlags kReadOnly{};
 inline constexpr OpenFlags kWritable{.is_writable = true};
 inline constexpr OpenFlags kAppending{.is_writable = true, .is_append = true};
@@ -27,6 +30,7 @@ class TestClient {
 
   SimulatedClient& get_client() { return *client_; }
   FileSystem& get_file_system() { return *client_->file_system; }
+  fuse::CutCalls& get_cut_calls() { return *client_->cut_calls; }
 
   // Runs the Task that `function(FileSystem&)` returns, to its end or in the background.
   auto run(auto function) {
@@ -49,17 +53,21 @@ class TestClient {
     return *run([&](FileSystem& files) { return files.open(inode, flags); });
   }
   Result<uint64_t> write(FileHandle handle, uint64_t offset, std::string_view data, CallContinuation call = {}) {
-    return run([&](FileSystem& files) { return files.write(handle, offset, Buffer::copy_from(data), call); });
+    return run([&](FileSystem& files) {
+      const Buffer buffer = Buffer::copy_from(data);
+      return call.thread_id == 0 ? files.write(handle, offset, buffer)
+                                 : get_cut_calls().write(handle, offset, buffer, call);
+    });
   }
   std::string read(FileHandle handle, uint64_t offset, uint64_t length, CallContinuation call = {}) {
-    const BufferChain data = *run([&](FileSystem& files) { return files.read(handle, offset, length, call); });
+    const BufferChain data = *run([&](FileSystem&) { return get_cut_calls().read(handle, offset, length, call); });
     return std::string(flatten_chain(data).get_string_view());
   }
   Status sync(FileHandle handle) {
     return run([&](FileSystem& files) { return files.sync(handle); });
   }
   Status close(FileHandle handle) {
-    return run([&](FileSystem& files) { return files.close(handle); });
+    return run([&](FileSystem&) { return get_cut_calls().close(handle); });
   }
   Result<proto::Attributes> lookup(const std::string& name, InodeId directory = kRootInode) {
     return run([&](FileSystem& files) { return files.lookup(directory, name); });

@@ -187,12 +187,63 @@ TEST_F(HistoryCheckerTest, DecidesManyRenamesWithUnknownOutcomesWhoseTargetsWere
   expect_clean();
 }
 
-TEST_F(HistoryCheckerTest, OnlyAnOutageOfItsOwnClientExcusesAFailure) {
+TEST_F(HistoryCheckerTest, DecidesAnExchangeWithAnUnknownOutcomeThatShowsOnlyAfterManyOthers) {
+  add_crash(1);
+  for (InodeId inode = 10; inode < 40; ++inode) {
+    const auto get_entry = [&](const std::string& prefix) {
+      return EntryName{kRootInode, prefix + std::to_string(inode)};
+    };
+    add(2, inode * 10, inode * 10 + 1, {.type = kCreateDirectory, .inode = inode, .entry = get_entry("a")});
+    add(2, inode * 10 + 2, inode * 10 + 3, {.type = kCreateDirectory, .inode = inode + 100, .entry = get_entry("b")});
+    add(1, inode * 10 + 4, kNever, {.type = kExchange, .entry = get_entry("a"), .target = get_entry("b")});
+    add(2, inode * 10 + 5, inode * 10 + 6, {.type = kRename, .entry = get_entry("a"), .target = get_entry("c")});
+  }
+  add(2, 500, 501, {.type = kLookup, .inode = 110, .entry = {kRootInode, "c10"}});
+  expect_clean();
+}
+
+TEST_F(HistoryCheckerTest, DecidesARaceAmongManyConcurrentCreations) {
+  for (InodeId inode = 100; inode < 200; ++inode) {
+    const EntryName entry{kRootInode, std::to_string(inode)};
+    add(1, 0, 50, {.type = kCreateFile, .inode = inode, .entry = entry});
+    add(1, 60, 70, {.type = kUnlink, .entry = entry});
+  }
+  add(2, 1, 2, {.type = kCreateDirectory, .inode = 10, .entry = {kRootInode, "a"}});
+  add(3, 1, 55, {.type = kLookup, .error = ENOENT, .entry = {kRootInode, "a"}});
+  expect_clean();
+  add(3, 3, 55, {.type = kLookup, .error = ENOENT, .entry = {kRootInode, "a"}});
+  expect_violation("no order");
+}
+
+TEST_F(HistoryCheckerTest, OnlyAnOutageOfItsOwnClientAllowsAFailure) {
   add(1, 0, 1, {.type = kSync, .error = EIO});
   add_crash(2);
   expect_violation("an operation failed");
   add_crash(1);
   expect_clean();
+}
+
+TEST_F(HistoryCheckerTest, APausedClientMayLoseOnlyAFileThatAnotherNeededMeanwhile) {
+  history.outages.push_back({.client = 1,
+                             .start_time = TimePoint(1s),
+                             .end_time = TimePoint(9s),
+                             .may_fail_operations = true,
+                             .is_client_alive = true});
+  add(1, 0, 1, {.type = kCreateFile, .inode = kFile, .entry = {kRootInode, "a"}});
+  add(2, 2, 3, {.type = kRename, .entry = {kRootInode, "a"}, .target = {kRootInode, "b"}});
+  add(2, 2000, 2001, {.type = kCreateFile, .inode = kFile + 1, .entry = {kRootInode, "c"}});
+  add(1, 9000, 9001, {.type = kSync, .error = EIO});
+  expect_violation("an operation failed");
+  add(2, 3000, 4000, {.type = kUnlink, .entry = {kRootInode, "b"}});
+  expect_clean();
+}
+
+TEST_F(HistoryCheckerTest, AFullClusterMayRefuseAWriteButNotASync) {
+  history.outages.push_back({.end_time = TimePoint(1s), .may_refuse_writes = true});
+  add(1, 0, 1, {.type = kWrite, .error = ENOSPC, .write_id = 1, .length = kBlockSize});
+  expect_clean();
+  add(1, 2, 3, {.type = kSync, .error = ENOSPC});
+  expect_violation("an operation failed");
 }
 
 TEST_F(HistoryCheckerTest, AClientFaultAddsItsDelayToTheLimit) {

@@ -30,6 +30,16 @@ TEST(ReadAheadTest, TheWindowGrowsOnlyWhileTheReaderWaitsAndThereIsRoom) {
   EXPECT_EQ(measure_window(true, 2 * kMiB), 2 * kMiB);
 }
 
+TEST(ReadAheadTest, OnlyLargeFirstReadsAndTheirContinuationsAreStreams) {
+  ReadAhead read_ahead;
+  EXPECT_FALSE(read_ahead.is_streaming({0, kBlockSize}));
+  EXPECT_TRUE(read_ahead.is_streaming({0, kMiB}));
+  simulate_read(read_ahead, 0, true);
+  simulate_read(read_ahead, kGiB, true);
+  EXPECT_TRUE(read_ahead.is_streaming({kMiB, 2 * kMiB}));
+  EXPECT_FALSE(read_ahead.is_streaming({kGiB + kMiB, kGiB + 2 * kMiB}));
+}
+
 TEST(ReadAheadTest, InterleavedStreamsSurviveRandomReads) {
   std::mt19937_64 random(1);
   ReadAhead read_ahead;

@@ -27,7 +27,7 @@ int copy_changes(const ClusterMap& source, ClusterMap& mirror) {
   return page_count;
 }
 
-TEST(ClusterMapTest, MirrorFollowsRandomChanges) {
+void follow_random_changes(const std::function<void(const ClusterMap&, ClusterMap&)>& update_mirror) {
   constexpr GroupId kGroupCount = 200;
   std::mt19937_64 random(1);
   ClusterMap source;
@@ -41,7 +41,9 @@ TEST(ClusterMapTest, MirrorFollowsRandomChanges) {
     source.apply(delta);
     expected_versions[id] = epoch;
     if (random() % 20 != 0) continue;
-    copy_changes(source, mirror);
+    update_mirror(source, mirror);
+    ASSERT_EQ(mirror.get_epoch(), epoch);
+    ASSERT_EQ(mirror.get_groups().get_group_count(), expected_versions.size());
     pointers.try_emplace(id, mirror.get_groups().find(id));
     for (const auto& [group, pointer] : pointers) ASSERT_EQ(pointer->version(), expected_versions[group]);
     std::map<GroupId, uint64_t> versions;
@@ -52,6 +54,17 @@ TEST(ClusterMapTest, MirrorFollowsRandomChanges) {
     ASSERT_EQ(versions, expected_versions);
   }
   EXPECT_EQ(mirror.get_groups().find(kGroupCount + 1), nullptr);
+}
+
+TEST(ClusterMapTest, MirrorFollowsRandomChanges) { follow_random_changes(copy_changes); }
+
+TEST(ClusterMapTest, ReplicaKeepsItsStateUntilItsNextUpdate) {
+  std::string expected_state = ClusterMap().make_delta(0).SerializeAsString();
+  follow_random_changes([&](const ClusterMap& source, ClusterMap& replica) {
+    EXPECT_EQ(replica.make_delta(0).SerializeAsString(), expected_state);
+    replica.apply(source.make_replica_update(replica.get_epoch()));
+    expected_state = source.make_delta(0).SerializeAsString();
+  });
 }
 
 TEST(ClusterMapTest, TableThatWasLoadedByIdIsCutAtEpochBoundaries) {

@@ -162,6 +162,15 @@ TEST(ClayCodec, RepairDetectsADamagedChecksumOfAnOmittedBlock) {
   }
 }
 
+TEST(ClayCodec, AShortStripeIsPaddedOnlyIfThatIsCheap) {
+  StripeLayout full_layout{CodecId::kClay, 8, 2, 10, kMiB, 128 * kKiB};
+  EXPECT_EQ(choose_layout(full_layout, 8 * kMiB - 100 * kKiB), full_layout);
+  EXPECT_EQ(choose_layout(full_layout, 6656 * kKiB).piece_size, 896 * kKiB);
+  EXPECT_EQ(choose_layout(full_layout, 1536 * kKiB).piece_size, 192 * kKiB);
+  full_layout.codec = CodecId::kReedSolomon;
+  EXPECT_EQ(choose_layout(full_layout, 6656 * kKiB).piece_size, 832 * kKiB);
+}
+
 TEST(ClayCodec, OtherShapesUseReedSolomon) {
   const StripeLayout full_layout{CodecId::kClay, 8, 2, 10, kMiB, 128 * kKiB};
   EXPECT_EQ(choose_layout(full_layout, 3 * kMiB).codec, CodecId::kClay);

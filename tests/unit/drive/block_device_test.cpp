@@ -15,7 +15,8 @@ namespace fs = std::filesystem;
 
 constexpr uint64_t kDriveSize = 64 * kMiB;
 
-// The parameter is the parent directory: /dev/shm uses plain system calls, and a disk file system uses io_uring.
+// The parameter is the parent directory: the kernel completes I/O on /dev/shm in worker threads, and on a disk by
+// interrupt.
 class FileDrive : public testing::TestWithParam<std::string> {
  protected:
   void SetUp() override { fs::create_directory(directory_); }
@@ -118,6 +119,16 @@ TEST_P(FileDrive, DetectsTruncation) {
   EXPECT_FALSE(check_after([&] { fs::resize_file(path_, kDriveSize / 2); }).is_ok());
   close_drive();
   EXPECT_EQ(run(open_store(0)).get_code(), ErrorCode::kCorruption);
+}
+
+TEST_P(FileDrive, RestoresTheSizeOfATruncatedFileOnlyOnRequest) {
+  ASSERT_TRUE(is_success(run(open_device(kDriveSize / 2))));
+  close_drive();
+  ASSERT_TRUE(is_success(run(open_device(kDriveSize))));
+  EXPECT_EQ(fs::file_size(path_), kDriveSize / 2);
+  EXPECT_TRUE(is_success(device_->restore_size()));
+  EXPECT_EQ(device_->get_size(), kDriveSize);
+  EXPECT_TRUE(is_success(device_->check_identity()));
 }
 
 TEST_P(FileDrive, DetectsRemoval) {

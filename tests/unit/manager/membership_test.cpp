@@ -136,25 +136,104 @@ TEST_F(MembershipTest, MassFailureExtendsTheGracePeriodToTenMinutes) {
   EXPECT_EQ(cluster.get_server_state(0), proto::OUT);
 }
 
-TEST(OverloadTest, ManyLateServersGetMoreTimeButASingleOneDoesNot) {
-  ModelCluster cluster{{.server_count = 100}};
-  const auto set_silence = [&](bool is_silent) {
-    for (ServerId id = 0; id < 40; ++id) cluster.get_server(id).is_silent = is_silent;
-  };
+class ClusterSizeTest : public testing::TestWithParam<uint32_t> {
+ protected:
+  void set_silence(ServerId begin, ServerId end, bool is_silent) {
+    for (ServerId id = begin; id < end; ++id) cluster.get_server(id).is_silent = is_silent;
+  }
+
+  ModelCluster cluster{{.server_count = GetParam(), .settings = {{"rebuild.grace_period", "60s"}}}};
+};
+
+TEST_P(ClusterSizeTest, ALateMajorityGetsMoreTimeButASingleServerDoesNot) {
+  const ServerId late_count = GetParam() * 2 / 3;
   const uint64_t epoch = cluster.get_state().get_map().get_epoch();
-  set_silence(true);
+  set_silence(0, late_count, true);
   cluster.run_for(6s);
-  set_silence(false);
+  set_silence(0, late_count, false);
   cluster.run_for(1s);
   EXPECT_EQ(cluster.get_state().get_map().get_epoch(), epoch);
 
-  cluster.get_server(50).is_silent = true;
+  cluster.get_server(late_count).is_silent = true;
   cluster.run_for(2500ms);
-  EXPECT_EQ(cluster.get_server_state(50), proto::DOWN);
-  set_silence(true);
+  EXPECT_EQ(cluster.get_server_state(late_count), proto::DOWN);
+  set_silence(0, late_count, true);
   cluster.run_for(11s);
   EXPECT_EQ(cluster.get_server_state(0), proto::DOWN);
 }
+
+TEST_P(ClusterSizeTest, AServerGetsMoreTimeWhileTheHeartbeatsOfOthersArriveLate) {
+  const uint64_t epoch = cluster.get_state().get_map().get_epoch();
+  cluster.get_server(4).is_silent = true;
+  for (int round = 0; round < 4; ++round) {
+    set_silence(0, 4, true);
+    cluster.run_for(1s);
+    set_silence(0, 4, false);
+    cluster.run_for(500ms);
+  }
+  EXPECT_EQ(cluster.get_state().get_map().get_epoch(), epoch);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_server_state(4), proto::DOWN);
+}
+
+TEST_P(ClusterSizeTest, StallsOfTheLeaderDoNotRestartAGracePeriod) {
+  cluster.get_server(3).is_silent = true;
+  for (int round = 0; round < 3; ++round) {
+    cluster.run_for(18s);
+    cluster.stall_for(1500ms);
+  }
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_server_state(3), proto::DOWN);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_server_state(3), proto::OUT);
+}
+
+INSTANTIATE_TEST_SUITE_P(ServerCounts, ClusterSizeTest, testing::Values(12, 48, 240));
+
+TEST_F(MembershipTest, AProcessWithOtherDrivesNeverTakesOverAnIdFromAnotherAddress) {
+  proto::Heartbeat::Request duplicate = cluster.get_server(3).heartbeat;
+  duplicate.set_incarnation(99);
+  duplicate.mutable_server()->set_address("elsewhere:1");
+  duplicate.mutable_drives(0)->set_format_id(77);
+  cluster.get_server(3).is_silent = true;
+  for (const Duration duration : {0s, 3s, 30s}) {
+    cluster.run_for(duration);
+    EXPECT_EQ(cluster.send_heartbeat(duplicate).get_code(), ErrorCode::kAlreadyExists);
+  }
+  cluster.restart_server(3);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_server_state(3), proto::UP);
+}
+
+// The parameter says whether the drive returns only through a reformat, or by itself with its pieces.
+class FlappingDriveTest : public MembershipTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(FlappingDriveTest, TwentyFailuresCostOneRebuild) {
+  const uint64_t stored_bytes = cluster.count_memberships(3) * 2 * kModelPieceSize;
+  ModelCluster::Server& server = cluster.get_server(3);
+  proto::DriveReport& drive = *server.heartbeat.mutable_drives(0);
+  const auto run_server = [&](int second_count) {
+    for (; second_count > 0; --second_count) {
+      cluster.run_for(1s);
+      if (GetParam() && server.response.reformat_format_ids().empty()) continue;
+      if (GetParam()) drive.set_format_id(drive.format_id() + 1);
+      drive.clear_failure();
+    }
+  };
+  for (int count = 0; count < 20; ++count) {
+    drive.set_failure("I/O error");
+    run_server(11);
+  }
+  EXPECT_EQ(cluster.get_status().rebuilt_bytes(), stored_bytes);
+  EXPECT_TRUE(cluster.get_status().servers(3).drives(0).is_on_probation());
+  EXPECT_LE(cluster.get_state().find_server(3)->drives.size(), 4);
+
+  run_server(600);
+  EXPECT_FALSE(cluster.get_status().servers(3).drives(0).is_on_probation());
+  EXPECT_NEAR(cluster.count_memberships(3), cluster.count_memberships(10), 4);
+}
+
+INSTANTIATE_TEST_SUITE_P(NeedsReformat, FlappingDriveTest, testing::Bool());
 
 TEST(ProbationTest, LapsesWhileTheOtherServersAreTooFull) {
   ModelCluster cluster{{.server_count = 7}};

@@ -33,6 +33,40 @@ TEST(ProjectionTest, ReferenceRunIsNearTheLimitAndNeverBelowIt) {
   EXPECT_GT(projection->losses.at(2).no_spare_seconds, 2);
 }
 
+TEST(ProjectionTest, ARebuildOnFastHardwareTakesTheProcessorTimeThatReadersLeave) {
+  const ProjectionOptions options{.server_count = 24,
+                                  .drives_per_server = 1,
+                                  .drive_size = 64 * kGiB,
+                                  .file_bytes = 24 * (16 * kGiB),
+                                  .read_rate = 23 * kGigabyte,
+                                  .checkpoint_size = 0,
+                                  .grace_period = 10s,
+                                  .clients = {.data_thread_utilization = 1,
+                                              .server_read_cost = 0.5,
+                                              .rebuild_read_cost = 0.5,
+                                              .rebuild_decode_cost = 0.5,
+                                              .rebuild_store_cost = 2}};
+  const LossProjection loss = run_projection(options, {8, 2, false})->losses.at(1);
+  // Each rebuilt GB costs 10 CPU seconds, and each of the 22 survivors with a drive has half a core left.
+  const double expected_seconds = 10.0 * loss.lost_bytes / kGigabyte / 11;
+  EXPECT_NEAR((loss.exposure_seconds - 10) / expected_seconds, 1.05, 0.06);
+}
+
+TEST(ProjectionTest, ARebuildWaitsForTheProcessorTimeOfTheManager) {
+  const ProjectionOptions options{
+      .server_count = 24,
+      .drives_per_server = 1,
+      .drive_size = 64 * kGiB,
+      .file_bytes = 24 * kGiB,
+      .read_rate = 0,
+      .checkpoint_size = 0,
+      .clients = {.client_count = 1, .manager_client_cost = 0.5, .manager_task_cost = 0.05}};
+  const Projection projection = *run_projection(options, {8, 2, false});
+  // The lost drive is in 10 of every 24 groups, and the manager has half a core left.
+  const double expected_seconds = projection.group_count * 10.0 / 24 * 0.05 / 0.5;
+  EXPECT_NEAR(projection.losses.at(0).exposure_seconds / expected_seconds, 1.03, 0.05);
+}
+
 ResourceLoad find_load(const ProjectionOptions& options, std::string_view name) {
   const std::vector<ResourceLoad> loads = project_client_load(options, {8, 2, true}, false);
   return *std::ranges::find(loads, name, &ResourceLoad::name);
@@ -50,11 +84,12 @@ TEST(ProjectionTest, CheckpointGetsTheBandwidthThatReadersLeave) {
   EXPECT_DOUBLE_EQ(drives.restore_seconds, 8);
 }
 
-TEST(ProjectionTest, CheckpointInOneDirectoryIsLimitedByOneShard) {
+TEST(ProjectionTest, OneDirectoryAddsOnlyTheCreationOfItsFilesToACheckpoint) {
   const double spread_seconds =
       find_load({.clients = {.checkpoint_directory_count = 40}}, "shard leaders").save_seconds;
   const double single_seconds = find_load({.clients = {.checkpoint_directory_count = 1}}, "shard leaders").save_seconds;
-  EXPECT_NEAR(single_seconds / spread_seconds, 40, 0.01);
+  // 4,096 files of 180 us, in the 72% of one leader that the sessions and the readers leave.
+  EXPECT_NEAR(single_seconds - spread_seconds, 1, 0.05);
 }
 
 TEST(ProjectionTest, CorrelatedLossesDominateAtFullDeclustering) {

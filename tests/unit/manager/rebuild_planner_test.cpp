@@ -108,6 +108,14 @@ TEST_F(RebuildPlannerTest, ReturningServerCancelsTheUnfinishedRebuild) {
   EXPECT_EQ(cluster.count_memberships(3), membership_count - 1);
 }
 
+TEST_F(RebuildPlannerTest, AResultThatTheMembersReturnDiscardsIsNotCountedAsRebuilt) {
+  lose_server(3);
+  const proto::GroupTaskResult result = cluster.make_result(get_first_task());
+  ASSERT_TRUE(cluster.send_heartbeat(cluster.get_server(3).heartbeat).is_ok());
+  cluster.report_result(result);
+  EXPECT_EQ(cluster.get_status().rebuilt_bytes(), 0);
+}
+
 TEST_F(RebuildPlannerTest, NewLeaderAdoptsRunningTasks) {
   lose_server(3);
   const auto tasks = cluster.get_tasks();
@@ -359,6 +367,40 @@ TEST_P(RebuildLoadTest, SpreadsGroupsOfUnevenSizeEvenly) {
 INSTANTIATE_TEST_SUITE_P(Shapes, RebuildLoadTest,
                          testing::Values(LoadCase{{24, 1, 4 * kGiB}, 3}, LoadCase{{24, 1, 4096 * kGiB}, 4000},
                                          LoadCase{{128, 1, 4096 * kGiB}, 4000}, LoadCase{{24, 8, 4096 * kGiB}, 4000}));
+
+class LinkLoadTest : public testing::TestWithParam<LoadCase> {};
+
+// With few stripes the table makes the sources uneven, which the destinations must not copy to the other direction.
+TEST_P(LinkLoadTest, NoServerReceivesMuchMoreThanItsShare) {
+  const ModelCluster::Options& options = GetParam().options;
+  ModelCluster cluster(options);
+  const auto get_stripe_count = [&](GroupId group) { return 1 + std::mt19937(group)() % GetParam().max_stripe_count; };
+  cluster.store_stripes(get_stripe_count);
+  cluster.get_server(3).is_silent = true;
+  cluster.run_for(10s);
+  std::vector<double> received(options.server_count);
+  std::vector<double> sent(options.server_count);
+  double stripe_count = 0;
+  for (const auto& [group, task] : cluster.get_tasks()) {
+    stripe_count += get_stripe_count(group);
+    received[task.worker] += get_stripe_count(group);
+    for (const auto& source : task.task.sources()) {
+      if (source.is_spare()) continue;
+      sent[cluster.get_state().get_drive(source.drive_id()).record->server_id()] += get_stripe_count(group) / 8.0;
+    }
+  }
+  const double share = stripe_count / (options.server_count - 1);
+  double peak_total = 0;
+  for (ServerId id = 0; id < options.server_count; ++id) peak_total = std::max(peak_total, 8 * sent[id] + received[id]);
+  fmt::print("{} x {}, {} tasks: received {:.3f}, sent {:.3f}, drives {:.3f}\n", options.server_count,
+             options.drives_per_server, cluster.get_tasks().size(), std::ranges::max(received) / share,
+             std::ranges::max(sent) / share, peak_total / 9 / share);
+  EXPECT_LE(std::ranges::max(received), std::ceil(1.1 * share));
+}
+
+INSTANTIATE_TEST_SUITE_P(Shapes, LinkLoadTest,
+                         testing::Values(LoadCase{{60, 1, 4 * kGiB}, 5}, LoadCase{{240, 1, 4 * kGiB}, 5},
+                                         LoadCase{{260, 1, kGiB}, 1}, LoadCase{{120, 24, 256 * kMiB}, 3}));
 
 }  // namespace
 }  // namespace dcfs::manager

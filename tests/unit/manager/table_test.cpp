@@ -114,13 +114,24 @@ TEST(SpaceCreditTest, GrantsTheFreeSpaceOnceAndLetsCreditLapse) {
   const auto first = cluster.acquire_credit(1, 0, raw_bytes);
   EXPECT_GT(first->granted_bytes() * 0.8, raw_bytes * 0.6);
   EXPECT_LT(first->granted_bytes(), raw_bytes * 10 / 12);
-  EXPECT_TRUE(cluster.acquire_credit(3, 0, raw_bytes, /*needed_bytes=*/raw_bytes)->is_full());
 
   const auto second = cluster.acquire_credit(2, 0, kMiB, /*needed_bytes=*/kMiB);
   EXPECT_EQ(second->granted_bytes(), 0);
-  EXPECT_FALSE(second->is_full());
-  cluster.run_for(31s);
+  EXPECT_FALSE(cluster.get_status().is_full());
+  cluster.run_for(4s);
   EXPECT_EQ(cluster.acquire_credit(2, 0, kMiB)->granted_bytes(), kMiB);
+}
+
+// Buffered writes have their credit already, and need a whole stripe's worth of failure domains.
+TEST(SpaceCreditTest, EnoughDrivesForOneStripeAcceptWritesHoweverUnevenTheFill) {
+  ModelCluster cluster({.server_count = 6});
+  for (ServerId id = 0; id < 6; ++id)
+    cluster.get_server(id).heartbeat.mutable_drives(0)->set_used_bytes(id == 0 ? 0 : (140 + 20 * id) * kMiB);
+  cluster.run_for(2s);
+  for (ServerId id = 0; id < 6; ++id) {
+    EXPECT_EQ(cluster.get_state().get_drive(cluster.get_drive_id(id)).record->accepts_writes(), id < 4) << id;
+  }
+  EXPECT_EQ(cluster.acquire_credit(1, 0, kMiB)->granted_bytes(), 0);
 }
 
 TEST(SpaceCreditTest, FullClusterRefusesWritesAndStillRebuilds) {
@@ -130,7 +141,8 @@ TEST(SpaceCreditTest, FullClusterRefusesWritesAndStillRebuilds) {
   cluster.run_for(1s);
   const auto response = cluster.acquire_credit(1, 0, kMiB, /*needed_bytes=*/kMiB);
   EXPECT_EQ(response->granted_bytes(), 0);
-  EXPECT_TRUE(response->is_full());
+  EXPECT_TRUE(cluster.get_status().is_full());
+  EXPECT_FALSE(cluster.get_status().accepts_writes());
 
   cluster.set_finishes_tasks(true);
   cluster.get_server(0).is_silent = cluster.get_server(1).is_silent = true;

@@ -10,7 +10,7 @@ namespace {
 using ByteMap = std::vector<std::pair<StripeId, uint32_t>>;
 
 void overlay_extent(ByteMap& bytes, const proto::Extent& extent) {
-  bytes.resize(std::max<size_t>(bytes.size(), to_range(extent).end));
+  bytes.resize(std::max<size_t>(bytes.size(), Range::from_proto(extent).end));
   for (uint32_t index = 0; index < extent.length(); ++index) {
     bytes[extent.file_offset() + index] = {extent.stripe().id(), extent.stripe_offset() + index};
   }
@@ -18,21 +18,19 @@ void overlay_extent(ByteMap& bytes, const proto::Extent& extent) {
 
 class ExtentModelTest : public ShardStateTest, public testing::WithParamInterface<int> {
  protected:
-  static constexpr uint64_t kMaxOffset = 2000;
-
   void change_file_randomly() {
     const uint64_t choice = random() % 8;
     if (choice < 6) return commit_random_extents();
     proto::ShardCommand command = make_request();
     proto::SetAttributes::Request& request = *command.mutable_set_attributes();
     request.set_inode_id(file_id);
-    const uint64_t offset = random() % kMaxOffset;
+    const uint64_t offset = random() % max_offset;
     if (choice == 6) {
       request.set_size(offset);
       model.resize(offset);
     } else {
-      const Range hole{offset, offset + 1 + random() % 500};
-      *request.mutable_punch_hole() = to_message(hole);
+      const Range hole{offset, offset + 1 + random() % (max_offset / 4)};
+      *request.mutable_punch_hole() = hole.to_proto();
       for (uint64_t index = hole.begin; index < std::min<uint64_t>(hole.end, model.size()); ++index) model[index] = {};
     }
     ASSERT_TRUE(apply(command).is_ok());
@@ -43,9 +41,19 @@ class ExtentModelTest : public ShardStateTest, public testing::WithParamInterfac
     std::vector<proto::Extent> extents;
     for (uint64_t count = 1 + random() % 4; count > 0; --count) {
       extents.push_back(
-          make_extent(random() % kMaxOffset, 1 + random() % 300, first_id + random() % 2, random() % 3000));
+          make_extent(random() % max_offset, 1 + random() % 300, first_id + random() % 2, random() % 3000));
       overlay_extent(model, extents.back());
       committed_ids.insert(extents.back().stripe().id());
+    }
+    ASSERT_TRUE(apply(make_commit(file_id, extents)).is_ok());
+  }
+
+  void commit_single_byte_extents() {
+    const StripeId stripe_id = allocate_stripe_ids(1);
+    committed_ids.insert(stripe_id);
+    std::vector<proto::Extent> extents;
+    for (uint64_t offset = 0; offset < max_offset; ++offset) {
+      overlay_extent(model, extents.emplace_back(make_extent(offset, 1, stripe_id, random() % 3000)));
     }
     ASSERT_TRUE(apply(make_commit(file_id, extents)).is_ok());
   }
@@ -73,6 +81,7 @@ class ExtentModelTest : public ShardStateTest, public testing::WithParamInterfac
 
   std::mt19937_64 random{static_cast<uint64_t>(GetParam())};
   InodeId file_id = create_file("file");
+  uint64_t max_offset = 2000;
   ByteMap model;
   std::set<StripeId> committed_ids;
 };
@@ -89,6 +98,28 @@ TEST_P(ExtentModelTest, RandomWritesTruncationsAndHolesMatchAByteMap) {
     ASSERT_NO_FATAL_FAILURE(check_stripes());
   }
   unlink_and_purge("file", file_id);
+  model.clear();
+  check_stripes();
+  EXPECT_EQ(count_records(Table::kExtents), 0);
+}
+
+TEST_P(ExtentModelTest, ChangesDuringUnfinishedDiscardsMatchAByteMap) {
+  max_offset = 6 * kMaxDiscardedExtentCount;
+  int remapped_step_count = 0;
+  for (int step = 0; step < 100; ++step) {
+    if (step % 10 == 0) commit_single_byte_extents();
+    ASSERT_NO_FATAL_FAILURE(change_file_randomly());
+    const proto::InodeRecord inode = *read_inode(store, file_id);
+    remapped_step_count += !inode.remapped_ranges().empty();
+    ByteMap actual(inode.attributes().size());
+    for (const proto::Extent& extent : list_extents(file_id)) overlay_extent(actual, extent);
+    ASSERT_EQ(actual, model) << "step " << step;
+  }
+  EXPECT_GT(remapped_step_count, 0);
+  unlink_and_purge("file", file_id);
+  proto::ShardCommand step;
+  step.set_continue_discard_inode_id(file_id);
+  while (count_records(Table::kDiscards) > 0) ASSERT_TRUE(apply(step).is_ok());
   model.clear();
   check_stripes();
   EXPECT_EQ(count_records(Table::kExtents), 0);
@@ -114,10 +145,11 @@ class LargeFileTest : public ShardStateTest {
   InodeId file_id = create_file("file");
 };
 
-TEST_F(LargeFileTest, AHoleIsVisibleAtOnceAndALaterWriteIntoItSurvives) {
+TEST_F(LargeFileTest, AVersion1WriteIntoAHoleStillWaitsForItsErasure) {
+  format_version = 1;
   proto::ShardCommand punch = make_request();
   punch.mutable_set_attributes()->set_inode_id(file_id);
-  *punch.mutable_set_attributes()->mutable_punch_hole() = to_message({5, kExtentCount * 10 - 5});
+  *punch.mutable_set_attributes()->mutable_punch_hole() = Range{5, kExtentCount * 10 - 5}.to_proto();
   ASSERT_TRUE(apply(punch).is_ok());
   EXPECT_LE(store.write_count, kMaxWritesPerCommand);
   EXPECT_EQ(list_extents(file_id).size(), 2);
@@ -128,6 +160,32 @@ TEST_F(LargeFileTest, AHoleIsVisibleAtOnceAndALaterWriteIntoItSurvives) {
   EXPECT_EQ(list_extents(file_id).size(), 3);
   EXPECT_EQ(read_inode(store, file_id)->attributes().allocated_bytes(), 110);
   EXPECT_EQ(count_records(Table::kDiscards), 0);
+}
+
+TEST_F(LargeFileTest, ChangesAfterAVersion1TruncationDoNotWaitForItsErasure) {
+  const auto truncate = [&](uint64_t size) {
+    proto::ShardCommand command = make_request();
+    command.mutable_set_attributes()->set_inode_id(file_id);
+    command.mutable_set_attributes()->set_size(size);
+    return apply(command);
+  };
+  format_version = 1;
+  ASSERT_TRUE(truncate(5).is_ok());
+  format_version = kSchemaVersion;
+  ASSERT_TRUE(apply(make_commit(file_id, {make_extent(40000, 100, allocate_stripe_ids(1))})).is_ok());
+  ASSERT_TRUE(truncate(40050).is_ok());
+  EXPECT_EQ(count_records(Table::kDiscards), 1);
+
+  proto::ShardCommand step;
+  step.set_continue_discard_inode_id(file_id);
+  while (count_records(Table::kDiscards) > 0) {
+    EXPECT_EQ(list_extents(file_id).size(), 2);
+    ASSERT_TRUE(apply(step).is_ok());
+  }
+  EXPECT_EQ(read_inode(store, file_id)->attributes().allocated_bytes(), 55);
+  EXPECT_EQ(read_shard_record(store).stripe_count(), 2);
+  ASSERT_TRUE(truncate(0).is_ok());
+  EXPECT_EQ(read_inode(store, file_id)->remapped_ranges_size(), 0);
 }
 
 TEST_F(LargeFileTest, APurgeProceedsInBoundedSteps) {
@@ -174,7 +232,7 @@ TEST_F(ShardStateTest, ACommitNeedsAWriteLeaseThatOnlyALaterReleaseEnds) {
   proto::ShardCommand release = make_request();
   proto::Recall& recall = *release.mutable_release_write_leases()->add_releases();
   recall.set_inode_id(file_id);
-  *recall.mutable_write_range() = to_message({kBlockSize, kUnboundedEnd});
+  *recall.mutable_write_range() = Range{kBlockSize, kUnboundedEnd}.to_proto();
   release.mutable_header()->clear_request_id();
   recall.mutable_order()->set_term(1);
   ASSERT_TRUE(apply(release).is_ok());

@@ -84,17 +84,22 @@ TEST_F(ShardStateTest, ExtendedAttributesFollowTheirFlagsAndLimits) {
   EXPECT_EQ(count_records(Table::kExtendedAttributes), 0);
 }
 
-TEST_F(ShardStateTest, RandomRangeLocksMatchAModelOfEachByte) {
+// The parameter is the number of bytes. The larger one needs overflow records.
+class RangeLockTest : public ShardStateTest, public testing::WithParamInterface<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(ByteCounts, RangeLockTest, testing::Values(24, 8000));
+
+TEST_P(RangeLockTest, RandomRangeLocksMatchAModelOfEachByte) {
   constexpr size_t kOwnerCount = 4;
-  constexpr size_t kByteCount = 24;
+  constexpr uint64_t kMaxLength = 40;
+  const uint64_t byte_count = GetParam();
   const InodeId file_id = create_file("file");
-  std::array<std::array<FileLock::Type, kByteCount>, kOwnerCount> model{};
+  std::vector model(kOwnerCount, std::vector(byte_count, FileLock::UNLOCKED));
   std::mt19937_64 random(1);
   for (int step = 0; step < 5000; ++step) {
     const size_t owner = random() % kOwnerCount;
     const auto type = static_cast<FileLock::Type>(random() % 3);
-    const uint64_t begin = random() % kByteCount;
-    const uint64_t end = begin + 1 + random() % (kByteCount - begin);
+    const uint64_t begin = random() % byte_count;
+    const uint64_t end = begin + 1 + random() % std::min(byte_count - begin, kMaxLength);
     bool expects_conflict = false;
     for (size_t other = 0; other < kOwnerCount; ++other) {
       for (uint64_t byte = begin; byte < end && other != owner; ++byte) {
@@ -106,10 +111,18 @@ TEST_F(ShardStateTest, RandomRangeLocksMatchAModelOfEachByte) {
     FileLock& lock = *command.mutable_set_lock()->mutable_lock();
     lock.set_type(type);
     lock.set_owner(owner / 2);
-    *lock.mutable_range() = to_message({begin, end});
+    *lock.mutable_range() = Range{begin, end}.to_proto();
     ASSERT_EQ(apply(command)->has_conflict(), expects_conflict) << "step " << step;
     if (!expects_conflict) std::fill(model[owner].begin() + begin, model[owner].begin() + end, type);
   }
+  EXPECT_EQ(count_records(Table::kOverflowLocks) > 0, byte_count > kMaxLength);
+  for (const SessionId session_id : {kSession, kOtherSession}) {
+    proto::ShardCommand command;
+    command.set_close_session_id(session_id);
+    ASSERT_TRUE(apply(command).is_ok());
+  }
+  for (const Table table : {Table::kLocks, Table::kOverflowLocks, Table::kSessionLocks})
+    EXPECT_EQ(count_records(table), 0);
 }
 
 TEST_F(ShardStateTest, ANewerSchemaIsRefused) {

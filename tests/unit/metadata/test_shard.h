@@ -9,30 +9,21 @@
 
 #include "metadata/state/apply.h"
 #include "metadata/state/extents.h"
+#include "raft/memory_store.h"
 
 namespace dcfs::metadata {
 
-class MemoryStore : public KeyValueTransaction {
+class CountingStore : public MemoryStore {
  public:
-  std::optional<std::string> get(std::string_view key) const override {
-    const auto entry = values.find(key);
-    return entry == values.end() ? std::nullopt : std::optional(entry->second);
-  }
-  void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override {
-    for (auto entry = values.lower_bound(begin); entry != values.end() && entry->first < end; ++entry) {
-      if (!visitor(entry->first, entry->second)) return;
-    }
-  }
   void put(std::string_view key, std::string_view value) override {
-    values[std::string(key)] = value;
+    MemoryStore::put(key, value);
     ++write_count;
   }
   void erase(std::string_view key) override {
-    values.erase(std::string(key));
+    MemoryStore::erase(key);
     ++write_count;
   }
 
-  std::map<std::string, std::string, std::less<>> values;
   size_t write_count = 0;
 };
 
@@ -51,6 +42,7 @@ class ShardStateTest : public testing::Test {
   }
 
   Result<proto::Outcome> apply(proto::ShardCommand command) {
+    command.set_format_version(format_version);
     command.set_time_ns(static_cast<int64_t>(++log_index));
     return to_result(apply_command(0, log_index, command, store, nullptr));
   }
@@ -137,7 +129,8 @@ class ShardStateTest : public testing::Test {
     return count;
   }
 
-  MemoryStore store;
+  CountingStore store;
+  uint32_t format_version = kSchemaVersion;
   uint64_t log_index = 0;
   uint64_t last_request_id = 0;
 };

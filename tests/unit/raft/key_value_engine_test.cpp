@@ -39,6 +39,12 @@ class EngineTest : public testing::Test {
     return simulator.run_task(process, [&] { return store.sync(); });
   }
 
+  // Waits until the destroyed stores are closed.
+  void restart_engine() {
+    rocksdb_engine.reset();
+    rocksdb_engine = *open_rocksdb_engine(directory.get_path() / "raft");
+  }
+
   Simulator simulator{1};
   SimulatedProcess& process = simulator.create_process("host");
   TemporaryDirectory directory;
@@ -147,6 +153,7 @@ TEST_F(EngineTest, TruncatedManifestLeavesAPrefixOrFailsTheStore) {
       put_value(*store, key, "value");
       ASSERT_TRUE(sync_store(*store).is_ok());
     }
+    restart_engine();
     std::filesystem::path store_path;
     for (const auto& entry : std::filesystem::recursive_directory_iterator(directory.get_path())) {
       if (!entry.path().filename().string().starts_with("MANIFEST")) continue;
@@ -159,6 +166,7 @@ TEST_F(EngineTest, TruncatedManifestLeavesAPrefixOrFailsTheStore) {
     } else {
       EXPECT_EQ(store.get_code(), ErrorCode::kCorruption);
     }
+    restart_engine();
     std::filesystem::remove_all(store_path);
   }
 }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "common/timeouts.h"
 #include "simulation/simulated_key_value_engine.h"
 #include "simulation/simulator.h"
 
@@ -56,7 +57,7 @@ class RaftCoreTest : public testing::Test {
 
   // Returns the requests of the real vote.
   Outbox win_pre_vote() {
-    now += kMaxElectionTimeout;
+    now += timeouts::kMaxElectionTimeout;
     answer_votes(core->poll(now), {2, 3, 4});
     Outbox outbox = core->poll(now);
     sync_storage();
@@ -73,7 +74,7 @@ class RaftCoreTest : public testing::Test {
 
   // The followers report `match_index` in response to the next heartbeat.
   void acknowledge_entries(const std::set<ReplicaId>& follower_ids, uint64_t match_index) {
-    now += kHeartbeatInterval;
+    now += timeouts::kRaftHeartbeatInterval;
     for (const auto& [address, ticket, request] : core->poll(now).appends) {
       Append::Response response;
       *response.mutable_header() = make_header(ticket.follower_id);
@@ -171,7 +172,7 @@ TEST_F(RaftCoreTest, RestartVoidsEarlierAcknowledgements) {
 TEST_F(RaftCoreTest, ExpiredVoteDoesNotCount) {
   const Outbox requests = win_pre_vote();
   answer_votes(requests, {2});
-  now += kRecoveryDelay;
+  now += timeouts::kVoteRecoveryDelay;
   answer_votes(requests, {3, 4, 5});
   core->poll(now);
   EXPECT_FALSE(core->is_leader());
@@ -186,7 +187,7 @@ TEST_F(RaftCoreTest, RestartedCandidateWaitsUntilItsOldVotesHaveExpired) {
     sync_storage();
   }
   EXPECT_TRUE(core->is_leader());
-  EXPECT_GE(now - boot_time, kRecoveryDelay);
+  EXPECT_GE(now - boot_time, timeouts::kVoteRecoveryDelay);
 }
 
 TEST_F(RaftCoreTest, RecoveringQuorumWaitsForSilentVoters) {
@@ -195,10 +196,10 @@ TEST_F(RaftCoreTest, RecoveringQuorumWaitsForSilentVoters) {
   const TimePoint start_time = now;
   while (!core->is_leader() && now < start_time + 2s) {
     answer_votes(requests, {2, 3});
-    now += kHeartbeatInterval;
+    now += timeouts::kRaftHeartbeatInterval;
     requests = core->poll(now);
   }
-  EXPECT_EQ(now - start_time, kRecoveryDelay);
+  EXPECT_EQ(now - start_time, timeouts::kVoteRecoveryDelay);
 }
 
 TEST_F(RaftCoreTest, OneRejectionDefeatsARecoveringQuorum) {

@@ -13,6 +13,17 @@
 namespace dcfs {
 namespace {
 
+TEST(EventLoopTest, TimersFireAfterADeadlineInTheDistantPast) {
+  EventLoop loop("test");
+  const Duration elapsed = loop.run_task([]() -> Task<Duration> {
+    const TimePoint start_time = get_time();
+    co_await sleep_until(TimePoint::min() + 1ms);
+    co_await sleep_for(1ms);
+    co_return get_time() - start_time;
+  });
+  EXPECT_GE(elapsed, 1ms);
+}
+
 TEST(EventLoopTest, EarlierTimerFiresBeforeAnArmedLaterOne) {
   EventLoop("test").run_task([]() -> Task<> {
     TaskScope scope;
@@ -83,6 +94,31 @@ TEST(EventLoopTest, BlockingWorkRunsConcurrentlyAndOutlivesCancellation) {
     cancelled.count_down();
   });
   EXPECT_EQ(finished_count, 3);
+}
+
+TEST(EventLoopTest, WatcherRemembersNewInputAndItsEnd) {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe2(descriptors.data(), O_NONBLOCK), 0);
+  EventLoop("test").run_task([&]() -> Task<> {
+    DescriptorWatcher watcher(descriptors[0]);
+    char byte = 0;
+    EXPECT_EQ(write(descriptors[1], "x", 1), 1);
+    co_await yield_now();
+    co_await watcher.wait_for_new_input();
+    EXPECT_EQ(read(descriptors[0], &byte, 1), 1);
+
+    TaskScope scope;
+    scope.spawn(watcher.wait_for_new_input());
+    co_await sleep_for(1ms);
+    EXPECT_EQ(scope.get_task_count(), 1);
+    EXPECT_EQ(write(descriptors[1], "x", 1), 1);
+    EXPECT_EQ(close(descriptors[1]), 0);
+    co_await scope.join();
+    EXPECT_EQ(read(descriptors[0], &byte, 1), 1);
+    co_await watcher.wait_for_new_input();
+    EXPECT_EQ(read(descriptors[0], &byte, 1), 0);
+  });
+  EXPECT_EQ(close(descriptors[0]), 0);
 }
 
 TEST(EventLoopTest, WatcherIsLevelTriggeredAndNotStarvedByYields) {

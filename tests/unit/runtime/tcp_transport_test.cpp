@@ -1,9 +1,13 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
 #include <fstream>
+#include <semaphore>
+#include <thread>
 
 #include "common/files.h"
 #include "runtime/endpoint_pool.h"
@@ -77,8 +81,8 @@ class TcpTransportTest : public testing::Test {
   // Returns the stream after the exchange of hellos, and stores the server's in server_hello_.
   Task<Result<std::unique_ptr<TlsStream>>> connect_tls(Credential credential, std::array<uint8_t, kHelloSize> hello) {
     auto stream = std::make_unique<TlsStream>(co_await connect_socket(), credential, TlsStream::Side::kConnecting);
-    Semaphore step_lock(1);
-    DCFS_CO_RETURN_IF_ERROR(co_await stream->run_handshake(step_lock));
+    HandshakeScheduler handshakes;
+    DCFS_CO_RETURN_IF_ERROR(co_await stream->run_handshake(handshakes, 0));
     DCFS_CO_RETURN_IF_ERROR(co_await stream->write_all({Buffer::copy_from(hello)}));
     DCFS_CO_RETURN_IF_ERROR(co_await stream->read_some(hello, {}));
     server_hello_ = *decode_hello(hello);
@@ -114,8 +118,8 @@ TEST_F(TcpTransportTest, TlsStreamsUpdateTheirKeysWhileBothSend) {
   const Buffer data = Buffer::allocate_zeroed(kRecordCount * SSL3_RT_MAX_PLAIN_LENGTH);
   const auto run_peer = [&](int descriptor, TlsStream::Side side) -> Task<> {
     TlsStream stream(std::make_unique<Socket>(descriptor), credential, side, kRecordsPerKey);
-    Semaphore step_lock(1);
-    EXPECT_TRUE((co_await stream.run_handshake(step_lock)).is_ok());
+    HandshakeScheduler handshakes;
+    EXPECT_TRUE((co_await stream.run_handshake(handshakes, 0)).is_ok());
     stream.enable_read_ahead();
     TaskScope sender;
     sender.spawn([&]() -> Task<> { EXPECT_TRUE((co_await stream.write_all({data})).is_ok()); });
@@ -150,51 +154,79 @@ TEST_F(TcpTransportTest, ConcurrentPayloadsOfAllSizesArriveIntact) {
   });
 }
 
-TEST_F(TcpTransportTest, PayloadsFromFilesArriveIntactUnlessTheFileIsTruncated) {
-  std::string contents(8 * kMiB, '\0');
-  std::ranges::generate(contents, std::mt19937(1));
-  const UniqueDescriptor file = *open_descriptor(directory_ / "payload", O_RDWR | O_CREAT);
-  ASSERT_TRUE(write_fully(file.get(), contents).is_ok());
-  const Buffer mapping = Buffer::map_file(file.get(), contents.size());
-  const BufferChain payload{mapping.slice(100, 7 * kMiB), Buffer::copy_from("between"), mapping.slice(0, 5)};
-  loop_.run_task([&]() -> Task<> {
-    const auto server = start_server();
-    Node client(load("client"), false);
-    const auto send = [&] {
-      return client.endpoint.call_with_payload<Echo>(address_, {}, payload, {1min, TrafficClass::kClientWrite});
-    };
-    const auto reply = co_await send();
-    EXPECT_TRUE(reply.is_ok() &&
-                reply->payload.get_string_view() == contents.substr(100, 7 * kMiB) + "between" + contents.substr(0, 5));
-    EXPECT_EQ(ftruncate(file.get(), kMiB), 0);
-    EXPECT_EQ((co_await send()).get_code(), ErrorCode::kUnreachable);
-  });
+class ReferencedPayloadTest : public TcpTransportTest {
+ protected:
+  static constexpr size_t kPayloadSize = 256 * kKiB;
+
+  // Runs `test(sender, receiver)` on the two ends of a connection without TLS.
+  void run_with_connection(auto test) {
+    loop_.run_task([&]() -> Task<> {
+      const auto client_transport = create_tcp_transport(load("client"), false);
+      const auto server_transport = create_tcp_transport(load("server"), false);
+      std::ignore = start_server();  // Finds a free port.
+      std::unique_ptr<Connection> sender;
+      const auto listener = server_transport->listen(address_, [&](auto accepted) { sender = std::move(accepted); });
+      const auto receiver = *co_await client_transport->connect(address_, TrafficClass::kClientRead);
+      while (!sender) co_await yield_now();
+      co_await test(sender, *receiver);
+    });
+  }
+
+  static Task<> send_payload(Connection& connection, Buffer payload) {
+    std::vector<Frame> frames{{.call_id = 1, .payload = {std::move(payload)}}};
+    EXPECT_TRUE((co_await connection.send(std::move(frames))).is_ok());
+  }
+};
+
+TEST_F(ReferencedPayloadTest, StaysIntactUntilThePeerHasReadIt) {
+  for (const bool is_sender_closed : {false, true}) {
+    run_with_connection([&](std::unique_ptr<Connection>& sender, Connection& receiver) -> Task<> {
+      // The receiver's window grows until a whole payload can wait in its socket.
+      TaskScope scope;
+      scope.spawn(send_payload(*sender, Buffer::allocate_zeroed(kMaxPayloadSize)));
+      EXPECT_TRUE((co_await receiver.receive()).is_ok());
+      co_await scope.join();
+
+      co_await send_payload(*sender, Buffer::allocate_zeroed(kPayloadSize));
+      if (is_sender_closed) sender.reset();
+      std::vector<Buffer> later_buffers(4 * kMaxPayloadSize / kPayloadSize);
+      for (Buffer& buffer : later_buffers) std::ranges::fill((buffer = Buffer::allocate(kPayloadSize)).get_span(), 1);
+      const Result<Frame> frame = co_await receiver.receive();
+      if (frame.is_ok()) {
+        EXPECT_EQ(std::ranges::count(frame->payload.front().get_span(), 0), kPayloadSize);
+      } else {
+        EXPECT_TRUE(is_sender_closed);
+      }
+    });
+  }
 }
 
-TEST_F(TcpTransportTest, ThePayloadOfACancelledCallIsNotReusedWhileItsSocketRefersToIt) {
-  constexpr size_t kPayloadSize = 256 * kKiB;
-  loop_.run_task([&]() -> Task<> {
-    const auto client_transport = create_tcp_transport(load("client"), false);
-    const auto server_transport = create_tcp_transport(load("server"), false);
-    std::ignore = start_server();  // Finds a free port.
-    std::unique_ptr<Connection> accepted;
-    const auto listener =
-        server_transport->listen(address_, [&](auto connection) { accepted = std::move(connection); });
-    const auto connection = *co_await client_transport->connect(address_, TrafficClass::kClientWrite);
-    std::vector<Frame> requests{{.call_id = 1, .method_id = 1, .payload = {Buffer::allocate_zeroed(kPayloadSize)}}};
-    EXPECT_TRUE((co_await connection->send(std::move(requests))).is_ok());
+TEST_F(ReferencedPayloadTest, IsReleasedAlthoughThePeerSendsNoMessage) {
+  run_with_connection([&](std::unique_ptr<Connection>& sender, Connection& receiver) -> Task<> {
+    const auto bytes = std::make_shared<std::vector<uint8_t>>(kPayloadSize);
+    co_await send_payload(*sender, {{bytes, bytes->data()}, kPayloadSize});
+    TaskScope scope;
+    scope.spawn([&]() -> Task<> {
+      const Result<Frame> frame = co_await sender->receive();
+      ADD_FAILURE() << "receive() returned " << frame.get_status().to_string();
+    });
+    co_await sleep_for(10ms);
+    EXPECT_GT(bytes.use_count(), 1);
 
-    std::vector<Buffer> later_buffers(16);
-    for (Buffer& buffer : later_buffers) std::ranges::fill((buffer = Buffer::allocate(kPayloadSize)).get_span(), 1);
-    while (!accepted) co_await yield_now();
-    const Frame request = *co_await accepted->receive();
-    EXPECT_EQ(std::ranges::count(request.payload.front().get_span(), 0), kPayloadSize);
+    EXPECT_TRUE((co_await receiver.receive()).is_ok());
+    for (const TimePoint deadline = get_deadline(1min); bytes.use_count() > 1 && get_time() < deadline;) {
+      co_await sleep_for(1ms);
+    }
+    EXPECT_EQ(bytes.use_count(), 1);
   });
 }
 
 TEST_F(TcpTransportTest, PoolRunsCallsOnItsThreadsAndCancelsThem) {
   const Credential credential = load("client");
-  EndpointPool pool(2, [&] { return create_tcp_transport(credential, false); });
+  std::optional<Node> client;
+  loop_.run_function([&] { client.emplace(credential, false); });
+  EndpointPool pool(2, client->endpoint, [&] { return create_tcp_transport(credential, false); });
+  loop_.run_function([&] { client.reset(); });
   loop_.run_task([&]() -> Task<> {
     const auto server = start_server();
     const auto call_echo = [address = address_, caller = &loop_](RpcEndpoint& endpoint) -> Task<Status> {
@@ -298,6 +330,86 @@ TEST_F(TcpTransportTest, RestartedServerIsReachedAgain) {
     server = start_server();
     address_ = "localhost" + address_.substr(address_.find(':'));
     EXPECT_TRUE((co_await call(client)).is_ok());
+  });
+}
+
+TEST_F(TcpTransportTest, ABusyThreadRunsManyHandshakeStepsPerTurn) {
+  constexpr size_t kConnectionCount = 200;
+  loop_.run_task([&]() -> Task<> {
+    const auto server = start_server();
+    const auto transport = create_tcp_transport(load("client"), false);
+    size_t turn_count = 0;
+    TaskScope other_work;
+    other_work.spawn([&]() -> Task<> {
+      for (; true; ++turn_count) {
+        std::this_thread::sleep_for(100ms);
+        co_await yield_now();
+      }
+    });
+    std::vector<Task<Result<std::unique_ptr<Connection>>>> attempts;
+    while (attempts.size() < kConnectionCount) attempts.push_back(transport->connect(address_, TrafficClass::kControl));
+    for (const auto& result : co_await when_all(std::move(attempts))) EXPECT_EQ(result.get_status().to_string(), "ok");
+    // Each side has two steps per handshake.
+    EXPECT_LT(turn_count, kConnectionCount);
+  });
+}
+
+TEST_F(TcpTransportTest, CallsLeaveAConnectionThatLosesAllPackets) {
+  const auto drop_packets_of_open_connections = [] {
+    sock_filter drop = BPF_STMT(BPF_RET | BPF_K, 0);
+    const sock_fprog program{1, &drop};
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      const int descriptor = std::stoi(entry.path().filename());
+      sockaddr peer{};
+      socklen_t size = sizeof(peer);
+      if (getpeername(descriptor, &peer, &size) != 0 || peer.sa_family != AF_INET) continue;
+      EXPECT_EQ(setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)), 0);
+    }
+  };
+  loop_.run_task([&]() -> Task<> {
+    const auto server = start_server();
+    Node client(load("client"), false);
+    EXPECT_TRUE((co_await call(client)).is_ok());
+    drop_packets_of_open_connections();
+    EXPECT_THAT((co_await call(client)).get_message(), HasSubstr("the connection was replaced"));
+    EXPECT_TRUE((co_await call(client)).is_ok());
+  });
+}
+
+TEST_F(TcpTransportTest, AKnownHostResolvesWhileLookupsFailOrHang) {
+  const auto answer = std::make_shared<Result<SocketAddress>>(look_up_host("127.0.0.2"));
+  const auto answer_permits = std::make_shared<std::counting_semaphore<>>(4);
+  loop_.run_task([&]() -> Task<> {
+    AddressResolver resolver([=](const std::string&) {
+      answer_permits->acquire();
+      return *answer;
+    });
+    const auto resolves_to = [&](Address address, Address expected) -> Task<bool> {
+      const SocketAddress result = *co_await resolver.resolve_address(address);
+      co_return std::memcmp(result.get_pointer(), resolve_address_blocking(expected)->get_pointer(), result.length) ==
+          0;
+    };
+    EXPECT_TRUE(co_await resolves_to("known.test:1", "127.0.0.2:1"));
+    *answer = Status(ErrorCode::kUnreachable, "no name server");
+    EXPECT_EQ((co_await resolver.resolve_address("new.test:1")).get_status().get_message(), "no name server");
+    // The first two lookups fail, and the others hang.
+    for (int index = 0; index < 5; ++index) EXPECT_TRUE(co_await resolves_to("known.test:2", "127.0.0.2:2"));
+  });
+  answer_permits->release();
+}
+
+TEST_F(TcpTransportTest, TheDescriptorLimitIsRaisedAndNamedInErrors) {
+  loop_.run_task([&]() -> Task<> {
+    const auto server = start_server();
+    const Credential credential = load("client");
+    Node client(credential, false);
+    rlimit limit{};
+    getrlimit(RLIMIT_NOFILE, &limit);
+    limit.rlim_cur = 3;
+    setrlimit(RLIMIT_NOFILE, &limit);
+    EXPECT_THAT((co_await call(client)).get_message(), HasSubstr("its limit of 3 open files"));
+    Node later_client(credential, false);
+    EXPECT_TRUE((co_await call(later_client)).is_ok());
   });
 }
 

@@ -25,6 +25,7 @@ class FragmentingStream : public ByteStream {
     bytes_ = bytes_.slice(size, bytes_.size() - size);
     co_return size;
   }
+  DeliveryState get_delivery_state() const override { return DeliveryState::kAcknowledged; }
   Task<Status> write_all(BufferChain /*chain*/) override { co_return make_closed_error(); }
 
  private:
@@ -82,6 +83,13 @@ TEST_F(WireFormatTest, EveryBitFlipAndTruncationIsDetected) {
   }
 }
 
+TEST_F(WireFormatTest, EveryErrorCodeIsPreserved) {
+  for (int value = 0; value <= UINT8_MAX; ++value) {
+    const auto code = static_cast<ErrorCode>(value);
+    EXPECT_EQ(decode_frames(flatten_chain(encode_frames({{.error_code = code}}))).at(0).error_code, code);
+  }
+}
+
 TEST_F(WireFormatTest, RandomBytesYieldNoFrame) {
   for (int index = 0; index < 1000; ++index) EXPECT_TRUE(decode_frames(Buffer::copy_from(make_random_bytes())).empty());
 }
@@ -91,13 +99,14 @@ TEST_F(WireFormatTest, LayoutAndHashesMatchTheSpecification) {
   const Buffer bytes = encode_frames({{7, 8, ErrorCode::kNotFound, "123456789"}}).front();
   using namespace std::string_view_literals;
   EXPECT_EQ(bytes.get_string_view().substr(0, 32),
-            "\1\2\0\0\11\0\0\0\0\0\0\0\x83\x92\x06\xe3\7\0\0\0\0\0\0\0\10\0\0\0\0\0\0\0"sv);
+            "\2\2\0\0\11\0\0\0\0\0\0\0\x83\x92\x06\xe3\7\0\0\0\0\0\0\0\10\0\0\0\0\0\0\0"sv);
 }
 
-TEST_F(WireFormatTest, NewerHelloIsRefusedWithBothVersions) {
+TEST_F(WireFormatTest, OlderHelloIsRefusedWithBothVersions) {
   auto hello = encode_hello({});
-  hello[4] = 2;
-  EXPECT_EQ(decode_hello(hello).get_status().get_message(), "the peer uses wire version 2, expected 1");
+  hello[4] = 1;
+  EXPECT_EQ(decode_hello(hello).get_status().get_message(),
+            "the peer uses wire version 1, expected 2: all servers and clients must run the same release");
 }
 
 }  // namespace

@@ -1,0 +1,111 @@
+# The last failures in 20,000 seeds
+
+## Problem
+
+[The third sweep](overload-simulation.md) left 26 failing seeds in 18,542, and did not draw the overload of the servers' links. New seeds on
+`080f66a` failed at the same rate: 25 of 18,648. A change of timing reshuffles all seeds, so each was replayed on its own binary, with added logging.
+
+## Sweeps
+
+They ran on other machines, and some were stopped before their slowest seeds had ended. The fixes were measured in these groups, not singly.
+
+| Code | Faults | Seeds that ended | Failed |
+| --- | --- | --- | --- |
+| `080f66a` | All but "server link overload" | 18,648 from 300,001 | 25 |
+| As `43ba339` | With "full cluster", on 5 and 6 servers | 1,151 | 3 |
+| As `43ba339` | With "overload" | 400 | 0 |
+| `2542690` | All but "server link overload" | 9,726 from 500,001 | 4 |
+| As `4d61f3d` | With "server link overload" | 360 from 600,001 | 5 |
+| As `4d61f3d` | All | 8,991 from 610,001 | 6 |
+| `4abe504` | All | 12,000 from 700,001 | 7 |
+
+**The goal of 20,000 seeds without a failure was missed.** Three of the last seven have a fix, and four are [open](#open).
+
+## Causes
+
+Unless noted, the test was seen to fail without the fixes. Tests without a suite are in `CombinedFaultTest`.
+
+| Seeds | Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- | --- |
+| 515112 | **A torn read** | After 25 s, a cut read kept the snapshot of its expired hold | It always reads again | `DelayedCallTest` |
+| 205303 and others | `fsync` failed in a full cluster | [Below](#full-clusters) | | `SpaceTest` |
+| 203813, 205916, 207087 | Syncs of 6 to 7 s | A drive that was slow for 0.5 s was taken for a token bucket, and paced for 45 s of backlog, at down to a tenth of its rate | A cap needs 12 transfers between its stalls | `IoScheduler` |
+| 206946, 208218, 303925 | No leader for 6 to 13 s | A replacement voted beside its predecessor in one rack, so two racks had three of six voters | The predecessor goes first | `VoterDomainTest` |
+| 210838 | No leader for 8 s after a power cut | Only a replica with 38% loss had the newest entry | Candidates copy it. Over 4 s: 88 of 300 seeds before, none after. | `SlowGroupTest` |
+| 300021 | A sync of 9 s | The rebalancer moved the only group that avoided a slow rack, as fast as it was replaced | Such groups stay | `RebalancingLeaves…` |
+| 302534 | No writes with two servers down | A flapping drive stayed unformatted in a healthy cluster of five | Probation lapses there | `AFlappingDrive…` |
+| 304935, 400150 | Stripes never freed; a cluster filled by garbage | A rebuild restored deleted 1+2 stripes from a returning server | It asks the shard if a reconciled member lacks a piece | `GarbageThatARebuild…` |
+| 306067, 503159, 610326, 611345 | Waits of up to 25 s after a partition | Only the server's side had backed off. The caller was silent for under 3 s, sent only a fragment, or had no credit. | Any bytes after 0.5 s reset it, and a caller without credit sends some | Three on `…Backoff…` |
+| 401287 | An append was fenced | It waited for space while it held a lease | A short write after 10 s | `SpaceCreditTest`, for the deadline only |
+| 610582 | `ESTALE` on an open file | It was opened from the cache and unlinked between two renewals | A recall causes a renewal | `AFileThatWasUnlinked…` |
+| 703135, 704896 | A write never returned in a full cluster | Each block that small overwrites freed extended its wait for compaction | 26 s in all | `SpaceTest` |
+| 614596 | `EIO` on saturated links | Live servers were marked down, and reads gave them 1 s | No timeout | `ReadsWaitForServers…` |
+
+The first guess for the syncs of 6 s was the rewrite policy, because stripes alternated between two drives. One of the two had no fault any more.
+The overloads of over 400 s (211068, 306663, 313529, 317459) were all on slow drives, and did not recur after that fix. They were not traced to it.
+
+For the garbage, checking short stripes after every rebuild (`43ba339`) fixed the leak but not the copying, and was replaced.
+The first fix of the torn read made a read in a queue of over 5 s repeat forever. A hold now times out only if something waits for it.
+
+## Full clusters
+
+With two of five servers down, the others are 93% full by design, so any error in the accounting is fatal. Logging each drive's fill showed four.
+
+| Error | Size |
+| --- | --- |
+| Abandoned stripes were deleted with the commit of their rewrite, which needed their space | 1,500 stripes in one second. In the test, 110 MiB for 8 MiB of data, now 6. |
+| Credit assumed the widest stripe, or the configured one while no group was writable | 2+2 was stored as 1+2 |
+| A new leader took unreported drives to be average | It saw 78 MiB free, where none was placeable |
+| The loss of a full drive lowered the mean | Credit for the space that its rebuild needed |
+
+Not built: counting credit three times over, which would limit the write buffers of small, fast clusters; and stopping rebuilds at 95%, which trades durability for it.
+
+## Saturated links
+
+A full queue of 128 KiB at 300 KiB/s makes a round trip longer than a vote's lifetime. Every leader found itself slow and handed over, and then nobody could be elected.
+
+| Option | Verdict |
+| --- | --- |
+| Longer votes | Not built: the recovery delay after each restart would grow with them. |
+| The new pacer alone | 2 of 24 seeds failed before it, 1 of 72 with it. Client reads are not paced, and still fill the queue. |
+| The leader stays until a successor has shown that a quorum answers it promptly | Chosen |
+
+That left 5 of 360, and then seeds 134 and 704860. Heartbeats were missing for up to 38 s, live servers went `out`, and swaps made stripes
+unavailable. In seed 134 the link model was at fault: eight packets of 16 KiB filled the queue, each flow took its own slot again, and
+control connections sent nothing for 14 s. A packet is now at most one flow's share. **This changed the model after a failure**, and
+someone other than its author reviewed it. Four such seeds then passed, but with other timing, so
+that proves little. Heartbeats and leader searches still time out after 1 s, and unpaced reads can still fill a real queue.
+
+## Mistakes in the simulation
+
+Someone other than their author reviewed these three.
+
+| Seeds | Mistake | Correction |
+| --- | --- | --- |
+| 309938, 317003 | A handshake waited out a backoff that the TCP transport's keepalives detect | It times out likewise |
+| 311079, 610577 | A server counted as recovered before the manager could know of its fault, and once a third domain was wiped | The status must show its address and a later heartbeat |
+| 516255 | A server with no readable drive moved, and was rightly refused as a duplicate | Such a server does not move |
+
+Two tests named the replica that had to win, and a stale one can now copy its log. `VoteFromAnOldDiskLosesNoCommittedWrite` checks the
+committed commands instead, and `LostGroupTest` keeps its two survivors apart.
+
+## The two eased tests
+
+The starved process runs one turn of the production event loop per interval, as it first did. That turn now lasts up to 100 µs, or 400 resumptions.
+
+The five-server hour ran in its original form (two drives of 1.5 GiB, seed 302) on `cff17c3`, on an idle machine of 6 cores. It **passed**:
+3.08 million calls, 626 faults, no violation and a clean `fsck`. The longest call took 7.8 s, which the limits allow only beside a client fault or an outage.
+
+## Open
+
+| Seeds | Code | Failure | What is known |
+| --- | --- | --- | --- |
+| 703473, 707442, 711856 | `4abe504` | Operations of 5.8 to 6.1 s | A server needs 3.5 to 5 ms per message. Its shard leader stays for seconds, probably because a busy leader never counts as slow. |
+| 703386 | `4abe504` | A write of 6.0 s, with two servers cut off soon after a full cluster was emptied | Not diagnosed |
+| 315961 | `080f66a` | A read of 6.2 s | Its stripe was deleted after it had read one piece, and the other holders were down, so it did not fetch the extents again |
+| 401489 | As `43ba339`, 6 servers, "full cluster" | `EIO` after a power cut | Drives of 132 KiB/s took over 10 s to open |
+| 1030307, 1019247 | `4c5bbe1` | A read of 3.4 s; a write of 6.4 s | Not diagnosed |
+| 1012917 | `4c5bbe1` | Two creates got `EIO` after 1.6 s, when their shard had not answered for 12.5 s | Not diagnosed |
+| 1045353 | `4c5bbe1` | `fsck` found one corrupt piece in a healthy cluster | Not diagnosed |
+
+The sweep of `4c5bbe1` was stopped after 19,869 of 20,064 seeds, and had only those four failures.

@@ -1,0 +1,167 @@
+#include "admin/fault_list.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <span>
+
+#include "cluster/cluster_map.h"
+#include "cluster/generation.h"
+#include "common/units.h"
+
+namespace dcfs {
+namespace {
+
+using Server = proto::GetClusterStatus::Server;
+
+constexpr size_t kMaxListedNameCount = 8;
+// Older errors of clients are only a notice.
+constexpr Duration kRecentErrorAge = 10min;
+
+class FaultCollector {
+ public:
+  template <typename... Args>
+  void add(Severity severity, fmt::format_string<Args...> format, Args&&... args) {
+    descriptions_.emplace(severity, fmt::format(format, std::forward<Args>(args)...));
+  }
+
+  std::vector<Fault> list_by_severity() const {
+    std::vector<Fault> faults;
+    faults.reserve(descriptions_.size());
+    for (const auto& [severity, description] : descriptions_) faults.push_back({severity, description});
+    return faults;
+  }
+
+ private:
+  std::multimap<Severity, std::string> descriptions_;
+};
+
+std::string describe_server(const Server& server) {
+  return fmt::format("server {} ({})", server.record().id(), server.record().address());
+}
+
+std::vector<std::string> describe_servers(const ClusterStatus& status,
+                                          const google::protobuf::RepeatedField<uint32_t>& ids) {
+  std::vector<std::string> names;
+  for (const Server& server : status.servers()) {
+    if (std::ranges::count(ids, server.record().id()) > 0) names.push_back(describe_server(server));
+  }
+  return names;
+}
+
+std::string join_names(std::span<const std::string> names) {
+  if (names.size() <= kMaxListedNameCount) return fmt::format("{}", fmt::join(names, ", "));
+  return fmt::format("{} and {} more", join_names(names.first(kMaxListedNameCount)),
+                     names.size() - kMaxListedNameCount);
+}
+
+void add_cluster_faults(const ClusterStatus& status, FaultCollector& faults) {
+  for (const RaftGroupId raft_group : status.raft_groups_without_quorum()) {
+    faults.add(Severity::kOutage, "{} has lost its quorum. {}", describe_raft_group(raft_group),
+               advise_on_lost_quorum(describe_servers(status, status.missing_voter_servers())));
+  }
+  if (status.unavailable_count() > 0) {
+    const auto holders = describe_servers(status, status.servers_needed_for_unavailable_stripes());
+    faults.add(Severity::kOutage, "{} stripes have too few pieces to be read or rebuilt; {}",
+               status.unavailable_count(),
+               holders.empty() ? "reattach the failed drives, or delete the files that `dcfs fsck` names"
+                               : fmt::format("restart {}, with the same drives", join_names(holders)));
+  }
+  if (status.deferred_stripe_count() > 0) {
+    faults.add(Severity::kWarning,
+               "{} stripes with no spare piece wait for the grace period: their groups lack more members than parity "
+               "covers, and replacing those would delay the return of unavailable stripes",
+               status.deferred_stripe_count());
+  }
+  if (status.has_last_client_error_age_ms()) {
+    const Duration age = status.last_client_error_age_ms() * 1ms;
+    faults.add(age < kRecentErrorAge ? Severity::kWarning : Severity::kNotice,
+               "clients have reported {} errors, the last {} ago; their logs have the causes",
+               status.client_error_count(), format_duration(age));
+  }
+  if (status.is_garbage_collection_off()) {
+    faults.add(Severity::kWarning, "garbage collection is off after a recovery: run `dcfs fsck`");
+  }
+  if (status.is_counting_stripes()) {
+    faults.add(Severity::kNotice, "some servers have yet to report their slots, so the stripe counts may be too low");
+  }
+}
+
+void add_drive_faults(ServerId server_id, const proto::GetClusterStatus::Drive& drive, FaultCollector& faults) {
+  const std::string name = describe_drive(server_id, drive.index(), drive.path());
+  if (drive.mode() == proto::DRAINING) faults.add(Severity::kNotice, "{} is draining", name);
+  if (drive.is_on_probation()) {
+    faults.add(Severity::kWarning, "{} keeps failing, so it is on probation and gets no data; replace it", name);
+  }
+  if (drive.state() != proto::UP) {
+    faults.add(Severity::kFailure, "{} is {}: {}; replace it unless it returns by itself", name,
+               format_state(drive.state()), drive.failure());
+    return;
+  }
+  if (drive.corrupt_piece_count() > 0) {
+    faults.add(drive.needs_scrub() ? Severity::kWarning : Severity::kNotice, "{} has had {} corrupt pieces; {}", name,
+               drive.corrupt_piece_count(),
+               drive.needs_scrub() ? "a scrub is verifying the others" : "replace it if the count grows");
+  }
+}
+
+void add_server_faults(const Server& server, FaultCollector& faults) {
+  const proto::ServerRecord& record = server.record();
+  const std::string name = describe_server(server);
+  if (record.mode() != proto::IN_SERVICE) faults.add(Severity::kNotice, "{} is {}", name, describe_mode(record.mode()));
+  if (server.is_on_probation()) {
+    faults.add(Severity::kWarning,
+               "{} keeps going down, so it is on probation and gets no data until it is stable; check its power and "
+               "its link",
+               name);
+  }
+  if (record.state() != proto::UP) {
+    const bool is_expected = record.mode() == proto::MAINTENANCE && record.state() == proto::DOWN;
+    faults.add(is_expected ? Severity::kNotice : Severity::kFailure, "{} is {}, last heard {} ago; restart it{}", name,
+               format_state(record.state()), format_duration(server.heartbeat_age_ms() * 1ms),
+               record.state() == proto::OUT ? ", or run `dcfs remove` once its data is rebuilt" : "");
+    return;
+  }
+  if (!server.metadata_disk_fault().empty()) {
+    faults.add(Severity::kWarning, "{} takes no new metadata replicas: {}", name, server.metadata_disk_fault());
+  }
+  std::vector<std::string> slow_drives;
+  for (const auto& drive : server.drives()) {
+    if (drive.mode() == proto::REMOVED) continue;
+    add_drive_faults(record.id(), drive, faults);
+    if (drive.is_slow() && drive.state() == proto::UP) {
+      slow_drives.push_back(describe_drive(record.id(), drive.index(), drive.path()));
+    }
+  }
+  if (!slow_drives.empty()) {
+    faults.add(Severity::kWarning, "{} is slow, so requests avoid {}; if that lasts, check the drives and the link",
+               name, join_names(slow_drives));
+  }
+}
+
+}  // namespace
+
+std::vector<Fault> list_faults(const ClusterStatus& status) {
+  FaultCollector faults;
+  add_cluster_faults(status, faults);
+  for (const Server& server : status.servers()) {
+    if (server.record().mode() != proto::REMOVED) add_server_faults(server, faults);
+  }
+  return faults.list_by_severity();
+}
+
+std::string advise_on_lost_quorum(const std::vector<std::string>& silent_servers) {
+  constexpr std::string_view kRecovery =
+      "run `dcfs metadata recover-quorum`, or `dcfs metadata restore` if no replica is left";
+  if (silent_servers.empty()) {
+    return fmt::format(
+        "Its servers are running: check their logs and the links between them. If they have lost their "
+        "replicas, {}",
+        kRecovery);
+  }
+  return fmt::format("Restart {}: that is enough, and loses nothing. Only if their directories are destroyed, {}",
+                     join_names(silent_servers), kRecovery);
+}
+
+}  // namespace dcfs

@@ -1,0 +1,156 @@
+#include "client/cached_pages.h"
+
+namespace dcfs::client {
+
+CachedPages::Read::Read(CachedPages& pages, InodeId inode, Range range)
+    : pages_(pages), inode_(inode), file_(pages.files_[inode]), range_(range) {
+  file_.reads.push_back(this);
+  for (RangeSet& cached : file_.pages) cached.remove(range);
+  file_.writable_pages.remove(range);
+  std::vector<Invalidation> blocked;
+  std::erase_if(file_.invalidations, [&](const auto& entry) {
+    if (entry.second.range.overlaps(range)) blocked.push_back(entry.second);
+    return entry.second.range.overlaps(range);
+  });
+  for (const Invalidation& invalidation : blocked) pages.add_invalidation(inode, file_, invalidation);
+  if (!blocked.empty()) pages.invalidation_ended_.notify_all();
+}
+
+CachedPages::Read::~Read() {
+  file_.reads.remove(this);
+  pages_.erase_if_unused(inode_);
+}
+
+void CachedPages::Read::begin_attempt(LeaseKind lease) {
+  lease_ = lease;
+  if (const ShardId shard = get_owner_shard(inode_); pages_.shards_with_expiry_timer_.insert(shard).second) {
+    pages_.tasks_.spawn(pages_.invalidate_at_expiry(pages_.sessions_.get_session(inode_), shard));
+  }
+}
+
+bool CachedPages::Read::try_finish() {
+  const std::optional<LeaseKind> lease = std::exchange(lease_, std::nullopt);
+  if (!lease || !pages_.sessions_.get_session(inode_).is_valid()) return false;
+  file_.get_pages(*lease).add(range_);
+  if (lease == LeaseKind::kWrite) file_.writable_pages.add(range_);
+  return true;
+}
+
+void CachedPages::set_kernel(KernelCache* kernel) {
+  kernel_ = kernel;
+  tasks_.cancel();
+  files_.clear();
+  shards_with_expiry_timer_.clear();
+  invalidation_ended_.notify_all();
+}
+
+bool CachedPages::overlaps(InodeId inode, Range range) const {
+  const File* file = find_file(inode);
+  return file != nullptr && (overlaps(inode, range, LeaseKind::kRead) || overlaps(inode, range, LeaseKind::kWrite) ||
+                             std::ranges::any_of(file->invalidations, [&](const auto& entry) {
+                               return entry.second.range.overlaps(range);
+                             }));
+}
+
+bool CachedPages::overlaps(InodeId inode, Range range, LeaseKind lease) const {
+  const File* file = find_file(inode);
+  const auto is_overlapping = [&](const Read* read) { return read->lease_ == lease && read->range_.overlaps(range); };
+  return file != nullptr &&
+         (file->get_pages(lease).overlaps(range) || std::ranges::any_of(file->reads, is_overlapping));
+}
+
+const RangeSet& CachedPages::get_writable_pages(InodeId inode) const {
+  static const RangeSet kNoPages;
+  const File* file = find_file(inode);
+  return file == nullptr ? kNoPages : file->writable_pages;
+}
+
+void CachedPages::start_invalidation(InodeId inode, Range range, LeaseKind lease) {
+  if (!overlaps(inode, range, lease)) return;
+  File& file = files_.at(inode);
+  for (Read* read : file.reads) {
+    if (read->lease_ == lease && read->range_.overlaps(range)) read->lease_.reset();
+  }
+  if (!file.get_pages(lease).overlaps(range)) return;
+  for (RangeSet& cached : file.pages) cached.remove(range);
+  add_invalidation(inode, file, {range, last_invalidation_id_ + 1, file.writable_pages.overlaps(range)});
+}
+
+Task<> CachedPages::wait_for_invalidations(InodeId inode) {
+  const auto is_earlier = [last_id = last_invalidation_id_](const auto& entry) {
+    return entry.second.sequence <= last_id;
+  };
+  while (files_.contains(inode) && std::ranges::any_of(files_.at(inode).invalidations, is_earlier)) {
+    co_await invalidation_ended_.wait();
+  }
+}
+
+Task<> CachedPages::invalidate(InodeId inode, Range range) {
+  for (const LeaseKind lease : {LeaseKind::kRead, LeaseKind::kWrite}) start_invalidation(inode, range, lease);
+  co_await wait_for_invalidations(inode);
+}
+
+void CachedPages::invalidate_shard(ShardId shard, LeaseKind lease) {
+  for (auto entry = files_.lower_bound(make_sharded_id(shard, 0));
+       entry != files_.end() && get_owner_shard(entry->first) == shard; ++entry) {
+    start_invalidation(entry->first, kWholeFile, lease);
+  }
+}
+
+void CachedPages::discard_writable_pages(InodeId inode) {
+  start_invalidation(inode, kWholeFile, LeaseKind::kWrite);
+  if (const auto entry = files_.find(inode); entry != files_.end()) entry->second.writable_pages.clear();
+}
+
+void CachedPages::forget_inode(InodeId inode) {
+  const auto entry = files_.find(inode);
+  if (entry == files_.end()) return;
+  entry->second.pages = {};
+  entry->second.writable_pages.clear();
+  erase_if_unused(inode);
+}
+
+const CachedPages::File* CachedPages::find_file(InodeId inode) const {
+  const auto entry = files_.find(inode);
+  return entry == files_.end() ? nullptr : &entry->second;
+}
+
+void CachedPages::add_invalidation(InodeId inode, File& file, Invalidation invalidation) {
+  RangeSet parts;
+  parts.add(invalidation.range);
+  for (const Read* read : file.reads) parts.remove(read->range_);
+  while (!parts.is_empty()) {
+    invalidation.range = parts.find_run(parts.find_next_begin(0));
+    parts.remove(invalidation.range);
+    file.invalidations.emplace(++last_invalidation_id_, invalidation);
+    tasks_.spawn(run_invalidation(inode, last_invalidation_id_, invalidation));
+  }
+}
+
+Task<> CachedPages::run_invalidation(InodeId inode, uint64_t id, Invalidation invalidation) {
+  const auto is_replaced = [&] { return !files_.contains(inode) || !files_.at(inode).invalidations.contains(id); };
+  if (is_replaced()) co_return;
+  co_await kernel_->invalidate_pages(inode, invalidation.range, invalidation.may_be_dirty);
+  if (is_replaced()) co_return;
+  File& file = files_.at(inode);
+  file.invalidations.erase(id);
+  file.writable_pages.remove(invalidation.range);
+  erase_if_unused(inode);
+  invalidation_ended_.notify_all();
+}
+
+// Dirty pages become buffered writes, which survive unless their lease is revoked.
+Task<> CachedPages::invalidate_at_expiry(ShardSession& session, ShardId shard) {
+  while (session.is_valid()) co_await sleep_until(session.get_expiry_time());
+  shards_with_expiry_timer_.erase(shard);
+  for (const LeaseKind lease : {LeaseKind::kRead, LeaseKind::kWrite}) invalidate_shard(shard, lease);
+}
+
+void CachedPages::erase_if_unused(InodeId inode) {
+  const File& file = files_.at(inode);
+  if (std::ranges::all_of(file.pages, &RangeSet::is_empty) && file.reads.empty() && file.invalidations.empty()) {
+    files_.erase(inode);
+  }
+}
+
+}  // namespace dcfs::client

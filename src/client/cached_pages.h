@@ -1,0 +1,107 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "client/kernel_cache.h"
+#include "client/range_set.h"
+#include "client/shard_session.h"
+
+namespace dcfs::client {
+
+enum class LeaseKind : uint8_t { kRead, kWrite };
+
+// Which pages the kernel may have cached, and under which kind of lease. The kernel does not report evictions, so these
+// are supersets.
+//
+// An invalidation blocks at a page that is being read, and that read may wait for the lease whose recall waits for the
+// invalidation. But a read proves that its pages are not cached. So no invalidation covers a read: when a read arrives,
+// each one that overlaps it is replaced by new ones on both sides, and nobody waits for the old one.
+class CachedPages {
+  struct File;
+
+ public:
+  // Spans a read into the page cache, from the arrival of its request.
+  class Read {
+   public:
+    Read(CachedPages& pages, InodeId inode, Range range);
+    Read(const Read&) = delete;
+    Read& operator=(const Read&) = delete;
+    ~Read();
+
+    // Call it while the lease is valid, before reading the data.
+    void begin_attempt(LeaseKind lease);
+    // Records the pages as cached. Returns false, for another attempt, if the data may be outdated.
+    bool try_finish();
+
+   private:
+    friend CachedPages;
+
+    CachedPages& pages_;
+    const InodeId inode_;
+    File& file_;
+    const Range range_;
+    std::optional<LeaseKind> lease_;  // Unset once the attempt is outdated.
+  };
+
+  explicit CachedPages(SessionTable& sessions) : sessions_(sessions) {}
+
+  KernelCache* get_kernel() const { return kernel_; }
+  // Null ends all calls to the previous one. No Read may exist then.
+  void set_kernel(KernelCache* kernel);
+
+  // Both include the attempts of reads. The first also includes pages whose invalidation is in progress.
+  bool overlaps(InodeId inode, Range range) const;
+  bool overlaps(InodeId inode, Range range, LeaseKind lease) const;
+  // The pages that may be written back: the write lease that they were read under has not ended.
+  const RangeSet& get_writable_pages(InodeId inode) const;
+
+  // Starts to drop the pages in `range` that were read under `lease`, and perhaps others.
+  void start_invalidation(InodeId inode, Range range, LeaseKind lease);
+  // Waits for the invalidations that have started so far, with their write-backs.
+  Task<> wait_for_invalidations(InodeId inode);
+  // Drops all pages in `range`.
+  Task<> invalidate(InodeId inode, Range range);
+  // Starts to drop the pages of all files of the shard that were read under `lease`.
+  void invalidate_shard(ShardId shard, LeaseKind lease);
+  // The write leases are lost: starts to drop their pages, which are no longer writable.
+  void discard_writable_pages(InodeId inode);
+  // The kernel has evicted the inode.
+  void forget_inode(InodeId inode);
+
+ private:
+  struct Invalidation {
+    Range range;
+    uint64_t sequence = 0;  // Its replacements inherit it.
+    bool may_be_dirty = false;
+  };
+
+  struct File {
+    RangeSet& get_pages(LeaseKind lease) { return pages[static_cast<size_t>(lease)]; }
+    const RangeSet& get_pages(LeaseKind lease) const { return pages[static_cast<size_t>(lease)]; }
+
+    std::array<RangeSet, 2> pages;  // By lease. Without those in `invalidations`.
+    RangeSet writable_pages;
+    std::list<Read*> reads;
+    std::map<uint64_t, Invalidation> invalidations;  // By id.
+  };
+
+  const File* find_file(InodeId inode) const;
+  // Starts `invalidation` on the parts of its range that no read overlaps.
+  void add_invalidation(InodeId inode, File& file, Invalidation invalidation);
+  Task<> run_invalidation(InodeId inode, uint64_t id, Invalidation invalidation);
+  Task<> invalidate_at_expiry(ShardSession& session, ShardId shard);
+  void erase_if_unused(InodeId inode);
+
+  SessionTable& sessions_;
+  KernelCache* kernel_ = nullptr;
+  std::map<InodeId, File> files_;
+  std::set<ShardId> shards_with_expiry_timer_;
+  uint64_t last_invalidation_id_ = 0;
+  Condition invalidation_ended_;
+  TaskScope tasks_;
+};
+
+}  // namespace dcfs::client

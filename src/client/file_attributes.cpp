@@ -1,0 +1,69 @@
+#include "client/file_attributes.h"
+
+#include <algorithm>
+
+#include "cluster/attribute_changes.h"
+#include "common/file_mode.h"
+
+namespace dcfs::client {
+namespace {
+
+// Attribute changes take no memory reservation, so they are buffered only behind fewer batches than this.
+constexpr size_t kMaxBatchCountForAttributeChanges = 16;
+
+// Other clients must recall the lease to see the attributes, and a loss is reported by the handles that are open now.
+bool try_buffer_attribute_changes(OpenFile& file, const proto::SetAttributes::Request& changes) {
+  const bool involves_set_id_bits = changes.clear_set_id_bits() || get_set_id_bits(changes.permissions()) != 0;
+  if (changes_contents(changes) || involves_set_id_bits || !file.session.is_valid() ||
+      !file.leases.covers(kWholeFile) || file.pipeline.is_releasing() || file.holds.contains(is_write_hold) ||
+      file.pipeline.get_batch_count() >= kMaxBatchCountForAttributeChanges ||
+      !file.handles.has_open_handle_with(&OpenFlags::is_writable)) {
+    return false;
+  }
+  file.pipeline.insert_attribute_changes(changes, file.handles.record_shared_write(&OpenFlags::is_writable));
+  return true;
+}
+
+Task<Result<std::optional<proto::Attributes>>> change_attributes(OpenFile& file,
+                                                                 const proto::SetAttributes::Request& request) {
+  const Semaphore::Permit lock = co_await file.lock_exclusively();
+  if (try_buffer_attribute_changes(file, request)) co_return std::optional<proto::Attributes>();
+  if (const Range hole = Range::from_proto(request.punch_hole()).intersect({0, kMaxFileSize}); !hole.is_empty()) {
+    co_await file.pages.invalidate(file.inode, hole.expand_to_blocks());
+  }
+  DCFS_CO_RETURN_IF_ERROR(co_await file.sync());
+  while (file.holds.contains(is_any_hold)) co_await file.holds.wait_for_existing(is_any_hold);
+  // Appends rely on the size that came with the lease. The next grant brings the new one, whatever happens here.
+  if (request.has_size() || request.has_minimum_size()) file.leases.clear();
+  file.may_have_set_id_bits |= get_set_id_bits(request.permissions()) != 0;
+  DCFS_CO_ASSIGN_OR_RETURN(auto changed, co_await file.context.metadata.set_attributes(request));
+  if (changes_contents(request)) file.size_watch.record_change(FileSize::from_proto(changed.attributes));
+  if (changed.is_size_watched) file.size_watch.record_other_watcher();
+  co_return std::optional(std::move(changed.attributes));
+}
+
+}  // namespace
+
+// The announcement waits for other mounts, so it runs without the mutex.
+Task<Result<std::optional<proto::Attributes>>> set_file_attributes(OpenFile& file,
+                                                                   const proto::SetAttributes::Request& request) {
+  DCFS_CO_ASSIGN_OR_RETURN(std::optional<proto::Attributes> attributes, co_await change_attributes(file, request));
+  if (attributes && changes_contents(request) &&
+      file.size_watch.needs_announcement(FileSize::from_proto(*attributes))) {
+    DCFS_CO_RETURN_IF_ERROR(co_await file.size_watch.announce());
+  }
+  co_return attributes;
+}
+
+void overlay_buffered_changes(OpenFile& file, proto::Attributes& attributes) {
+  attributes.set_size(std::max({attributes.size(), file.pipeline.get_buffered_end(), file.holds.get_written_end()}));
+  file.size_watch.observe_size(FileSize::from_proto(attributes));
+  // An overwrite counts twice until its commit. Too few bytes would make programs skip data as if it were a hole.
+  const uint64_t uncommitted_bytes = file.pipeline.get_buffered_byte_count() +
+                                     file.get_possibly_dirty_pages().get_byte_count() +
+                                     (file.holds.contains(is_write_hold) ? kBlockSize : 0);
+  attributes.set_allocated_bytes(std::min(attributes.allocated_bytes() + uncommitted_bytes, attributes.size()));
+  file.pipeline.overlay_attributes(attributes);
+}
+
+}  // namespace dcfs::client

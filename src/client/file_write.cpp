@@ -1,0 +1,150 @@
+#include "client/file_write.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "client/file_leases.h"
+#include "common/timeouts.h"
+
+namespace dcfs::client {
+namespace {
+
+Status check_file_size(uint64_t offset, uint64_t length) {
+  if (offset <= kMaxFileSize && length <= kMaxFileSize - offset) return {};
+  return make_error(ErrorCode::kFileTooLarge, "{} bytes at offset {} exceed the maximum file size", length, offset);
+}
+
+// The size, if no other client has extended the file since the last grant.
+uint64_t get_local_size(const OpenFile& file) {
+  return std::max({file.pipeline.get_committed_size(), file.pipeline.get_buffered_end(), file.holds.get_written_end()});
+}
+
+Task<Status> clear_set_id_bits(OpenFile& file) {
+  proto::SetAttributes::Request request;
+  request.set_inode_id(file.inode);
+  request.set_clear_set_id_bits(true);
+  DCFS_CO_RETURN_IF_ERROR(co_await file.context.metadata.set_attributes(request));
+  file.may_have_set_id_bits = false;
+  co_return Status();
+}
+
+}  // namespace
+
+FileWrite::FileWrite(std::shared_ptr<Handle> handle, RangeHold& hold)
+    : handle_(std::move(handle)), file_(*handle_->file), hold_(hold) {}
+
+bool FileWrite::is_append() const { return handle_->flags.is_append; }
+
+bool FileWrite::is_synchronous(FileWriteOptions options) const {
+  return options.is_synchronous || handle_->flags.is_synchronous;
+}
+
+Status FileWrite::check_writable() const {
+  if (handle_->is_closed || !handle_->flags.is_writable)
+    return {ErrorCode::kBadHandle, "handle is not open for writing"};
+  return handle_->write_error;
+}
+
+Task<Result<uint64_t>> FileWrite::run(uint64_t offset, Buffer data, FileWriteOptions options) {
+  const uint64_t length = data.size();
+  DCFS_CO_RETURN_IF_ERROR(check_writable());
+  if (length == 0) co_return offset;
+  DCFS_CO_RETURN_IF_ERROR(co_await reserve(length));
+  DCFS_CO_ASSIGN_OR_RETURN(offset, co_await acquire_range(offset, length, options, /*may_keep_hold=*/false));
+  insert(offset, std::exchange(data, {}));  // The payload must not stay in memory after its commit.
+  hold_.release();
+  DCFS_CO_RETURN_IF_ERROR(co_await announce_size(offset + length));
+  DCFS_CO_RETURN_IF_ERROR(co_await finish(options));
+  co_return offset;
+}
+
+Task<Status> FileWrite::reserve(uint64_t length) {
+  DCFS_CO_RETURN_IF_ERROR(check_writable());
+  // A hold delays recalls, so waiting for compaction to free space would cost the lease and the buffered writes.
+  const TimePoint space_deadline =
+      hold_.is_active() ? get_time() + timeouts::kRecallProgressTimeout / 2 : TimePoint::max();
+  DCFS_CO_ASSIGN_OR_RETURN(WriteReservation added, co_await file_.context.scheduler.reserve(length, space_deadline));
+  added.transfer(reservation_, length);
+  DCFS_CO_RETURN_IF_ERROR(co_await file_.session.wait_until_valid(get_time() + kOperationTimeout));
+  co_return check_writable();
+}
+
+Task<Result<uint64_t>> FileWrite::acquire_range(uint64_t offset, uint64_t length, FileWriteOptions options,
+                                                bool may_keep_hold) {
+  DCFS_CO_RETURN_IF_ERROR(check_file_size(is_append() && !hold_.is_active() ? 0 : offset, length));
+  if (hold_.is_active()) co_return offset;
+  const Semaphore::Permit lock =
+      co_await (is_append() || may_keep_hold ? file_.lock_exclusively() : file_.lock_shared());
+  const Range range = is_append() ? kWholeFile : Range{offset, offset + length}.expand_to_blocks();
+  DCFS_CO_RETURN_IF_ERROR(co_await prepare_range(range));
+  while (options.must_clear_set_id && file_.may_have_set_id_bits) {
+    DCFS_CO_RETURN_IF_ERROR(co_await clear_set_id_bits(file_));
+    DCFS_CO_RETURN_IF_ERROR(co_await prepare_range(range));
+  }
+  DCFS_CO_RETURN_IF_ERROR(check_writable());
+  if (is_append()) offset = get_local_size(file_);
+  DCFS_CO_RETURN_IF_ERROR(check_file_size(offset, length));
+  file_.holds.add(hold_, {.range = range, .is_write = true});
+  co_return offset;
+}
+
+// Like wait_until_writable(), and the kernel then has no page of `range`, whose write-back could undo the write.
+Task<Status> FileWrite::prepare_range(Range range) {
+  while (true) {
+    DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(file_, range));
+    const uint64_t size = get_local_size(file_);
+    const Range tail{align_down(size, kBlockSize), kWholeFile.end};
+    SizeWatch& size_watch = file_.size_watch;
+    if (file_.leases.covers(tail)) size_watch.set_exact_size({size_watch.get_known_size().truncation_count, size});
+    const Range written = is_append() ? tail : range;
+    if (!file_.pages.overlaps(file_.inode, written)) co_return Status();
+    RangeHold hold;
+    file_.holds.add(hold, {.range = written});
+    co_await file_.pages.invalidate(file_.inode, written);
+  }
+}
+
+void FileWrite::insert(uint64_t offset, const Buffer& data) {
+  if (data.empty()) return;
+  DCFS_CHECK(hold_.is_active());
+  WriteReservation reservation;
+  reservation_.transfer(reservation, data.size());
+  file_.pipeline.insert(offset, data, std::move(reservation), file_.handles.record_write(*handle_));
+  hold_.has_partial_block = (offset + data.size()) % kBlockSize != 0;
+  unpaced_bytes_ += data.size();
+  record_written_end(offset + data.size());
+}
+
+void FileWrite::keep_hold(uint64_t end, bool has_pending_data) {
+  hold_.range.begin = align_down(end, kBlockSize);
+  hold_.written_end = end;
+  hold_.pending_writer = has_pending_data ? handle_.get() : nullptr;
+  record_written_end(end);
+}
+
+// A write lease excludes truncations by others, so the known truncation count is the current one.
+void FileWrite::record_written_end(uint64_t end) {
+  file_.size_watch.record_change({file_.size_watch.get_known_size().truncation_count, end});
+}
+
+Task<Status> FileWrite::announce_size(uint64_t end) {
+  const FileSize known_size = file_.size_watch.get_known_size();
+  if (!file_.size_watch.needs_announcement(std::min(known_size, {known_size.truncation_count, end})))
+    co_return Status();
+  co_return co_await file_.size_watch.announce();
+}
+
+void FileWrite::start_announcement() { file_.size_watch.start_announcement(); }
+
+Task<Status> FileWrite::finish(FileWriteOptions options) {
+  const uint64_t length = std::exchange(unpaced_bytes_, 0);
+  if (is_synchronous(options)) co_return co_await file_.pipeline.flush(/*may_time_out=*/true);
+  if (!hold_.is_active()) co_await file_.pipeline.pace_writer(length);
+  co_return handle_->write_error;
+}
+
+void FileWrite::fail_handle(const Status& cause) {
+  if (handle_->write_error.is_ok()) handle_->write_error = cause;
+}
+
+}  // namespace dcfs::client

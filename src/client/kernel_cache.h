@@ -1,0 +1,22 @@
+#pragma once
+
+#include "cluster/file_range.h"
+#include "common/ids.h"
+#include "runtime/task.h"
+
+namespace dcfs {
+
+// The pages and sizes that the kernel caches for a mount, and uses without a request. A FileSystem keeps them within
+// its leases. Neither call may wait for a lease, except as stated.
+class KernelCache {
+ public:
+  virtual ~KernelCache() = default;
+
+  // Drops the pages that overlap `range`. If they `may_be_dirty`, it returns only after their FileSystem::write_back().
+  // It also waits for any FileSystem::read_pages() in `range`, whose pages are locked.
+  virtual Task<> invalidate_pages(InodeId inode, Range range, bool may_be_dirty) = 0;
+  // Makes the cached size equal to FileSystem::get_known_size().
+  virtual Task<> update_size(InodeId inode) = 0;
+};
+
+}  // namespace dcfs

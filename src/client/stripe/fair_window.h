@@ -1,0 +1,37 @@
+#pragma once
+
+#include "common/ids.h"
+#include "runtime/adaptive_window.h"
+#include "runtime/fair_queue.h"
+#include "runtime/synchronization.h"
+
+namespace dcfs {
+
+// Limits a client's bulk transfers in one direction, so that they wait here, where files get equal shares, and not in
+// the queues of the cluster. The limit settles where a transfer takes a few times its unloaded latency.
+class FairWindow {
+ public:
+  // It starts at `min_size`.
+  FairWindow(uint64_t min_size, uint64_t max_size);
+
+  uint64_t get_size() const { return size_.get_size(); }
+  // Admits the requests of one file in order. A request above the limit is admitted once the window is empty.
+  Task<Semaphore::Permit> acquire(InodeId inode, uint64_t bytes);
+  // Call it before releasing the permit of a transfer that met no fault. `latency` counts from its admission.
+  void record_completion(uint64_t bytes, Duration latency);
+
+ private:
+  struct Request : FairQueue::Request {
+    Condition selected;
+  };
+
+  void select_next_request();
+
+  AdaptiveWindow size_;
+  Semaphore window_;
+  FairQueue queue_;
+  Request* selected_request_ = nullptr;  // It has left `queue_`, and waits for `window_`.
+  TimePoint last_wait_time_ = TimePoint::min();
+};
+
+}  // namespace dcfs

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "client/stripe/writable_groups.h"
+#include "cluster/cluster_client.h"
+#include "proto/manager.pb.h"
+
+namespace dcfs {
+
+// A client's reservation of cluster space, which keeps buffered data from meeting kNoSpace.
+class SpaceCredit {
+ public:
+  explicit SpaceCredit(ClusterClient& cluster);
+
+  // Reserves the raw space for `file_bytes` of data. Usually completes without a call. Waits while the space is
+  // held as credit or is being freed, and returns kNoSpace once the manager finds the cluster full, or still withholds
+  // credit at `deadline`.
+  Task<Status> reserve(uint64_t file_bytes, TimePoint deadline = TimePoint::max());
+  // Ends a reservation, after the data was discarded, or stored in stripes of `stored_raw_bytes`.
+  void release(uint64_t file_bytes, uint64_t stored_raw_bytes);
+  // Returns the spare credit, for a client that is about to exit. If the manager does not answer soon, it lapses.
+  Task<> return_spare_credit();
+
+ private:
+  // Returns the raw bytes that stripes occupy if they hold `file_bytes`, only the last one is short, and the tolerated
+  // faults have each taken one data piece from them.
+  int64_t estimate_raw_bytes(uint64_t file_bytes) const;
+  int64_t get_unreserved_bytes() const;
+  int64_t get_demanded_bytes() const;
+  int64_t get_max_target_bytes() const;
+  int64_t get_spare_target_bytes() const;
+  bool needs_refill() const;
+  bool is_idle() const;
+  TimePoint get_next_call_time() const;
+  Task<> maintain_credit();
+  void adapt_target();
+  // Gives up the credit that the request does not declare as held.
+  proto::AcquireSpaceCredit::Request prepare_request();
+  Task<> exchange_credit();
+
+  ClusterClient& cluster_;
+  WritableGroups groups_;
+  uint64_t client_id_;
+  int64_t held_bytes_ = 0;  // Raw, granted and not yet stored. Negative if short stripes took more than was reserved.
+  uint64_t counted_bytes_ = 0;  // Raw, what the manager counts as held until the next call.
+  uint64_t reserved_file_bytes_ = 0;
+  int64_t unreported_bytes_ = 0;    // Raw, stored since the last call.
+  std::multiset<int64_t> demands_;  // The raw bytes of each waiting reservation.
+  int64_t target_bytes_;            // The unreserved credit that a refill aims for.
+  int64_t max_spare_bytes_;         // The limit on it that the manager last set.
+  TimePoint last_use_time_;
+  TimePoint last_call_time_;
+  TimePoint last_response_time_ = TimePoint::min();
+  TimePoint last_refill_time_;
+  std::optional<TimePoint> blocked_time_;  // Since when the credit has sufficed for no waiting write.
+  bool was_grant_partial_ = false;
+  uint64_t call_count_ = 0;
+  uint64_t refused_call_number_ = 0;  // Of the last call that the manager refused.
+  Status last_refusal_;
+  Condition demand_changed_;
+  Condition credit_changed_;
+  TaskScope scope_;
+};
+
+}  // namespace dcfs

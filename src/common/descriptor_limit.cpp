@@ -1,0 +1,29 @@
+#include "common/descriptor_limit.h"
+
+#include <fmt/core.h>
+#include <sys/resource.h>
+
+namespace dcfs {
+namespace {
+
+rlimit get_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit;
+}
+
+}  // namespace
+
+uint64_t raise_descriptor_limit() {
+  rlimit limit = get_limit();
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  return get_limit().rlim_cur;
+}
+
+std::string describe_descriptor_limit() {
+  return fmt::format("the process has reached its limit of {} open files: raise `ulimit -n` or LimitNOFILE",
+                     get_limit().rlim_cur);
+}
+
+}  // namespace dcfs

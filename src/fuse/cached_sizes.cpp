@@ -1,0 +1,122 @@
+#include "fuse/cached_sizes.h"
+
+#include <sys/stat.h>
+
+namespace dcfs::fuse {
+namespace {
+
+// The kernel discards the replies that would lower a size during a write or truncation through this mount. Those may
+// wait for the client that waits for the lowering, so further attempts run in the background.
+constexpr int kAwaitedLoweringAttemptCount = 8;
+constexpr Duration kLoweringRetryDelay = 5ms;
+
+}  // namespace
+
+void CachedSizes::File::add_possible_size(uint64_t size) {
+  min_size = std::min(min_size, size);
+  max_size = std::max(max_size, size);
+  min_append_offset = std::min(min_append_offset, size);
+  max_append_offset = std::max(max_append_offset, size);
+}
+
+std::optional<uint64_t> CachedSizes::get_size(InodeId inode) const {
+  const auto overridden = overridden_sizes_.find(inode);
+  return overridden == overridden_sizes_.end() ? file_system_.get_known_size(inode) : overridden->second;
+}
+
+void CachedSizes::override_size(InodeId inode, std::optional<uint64_t> size) {
+  overridden_sizes_.erase(inode);
+  if (size) overridden_sizes_[inode] = *size;
+}
+
+Task<> CachedSizes::update(InodeId inode) {
+  const std::shared_ptr<File> file = find_file(inode);
+  if (!file) co_return;
+  const Semaphore::Permit lock = co_await file->update_mutex.acquire();
+  co_await raise(inode);
+  if (const auto size = get_size(inode); size && file->max_size > *size) {
+    file->max_size = *size;
+    file->add_possible_size(*size);
+    const Future<bool> may_proceed;
+    lowering_tasks_.spawn(lower_size(inode, file, may_proceed));
+    co_await may_proceed.wait();
+  }
+}
+
+Task<> CachedSizes::raise(InodeId inode) {
+  const std::shared_ptr<File> file = find_file(inode);
+  if (!file) co_return;
+  const Semaphore::Permit lock = co_await file->notification_mutex.acquire();
+  if (const auto size = get_size(inode); size && file->min_size < *size) {
+    // The bounds change first, so that the replies during the notification widen them again.
+    file->min_size = *size;
+    file->add_possible_size(*size);
+    co_await notifier_.raise_size(inode, *size);
+  }
+}
+
+Task<> CachedSizes::lower_size(InodeId inode, std::shared_ptr<File> file, Future<bool> may_proceed) {
+  const uint64_t lowering_count = ++file->lowering_count;
+  for (int attempt = 1; lowering_count == file->lowering_count; ++attempt) {
+    if (co_await notifier_.try_lower_size(inode, file->max_size)) break;
+    if (attempt < kAwaitedLoweringAttemptCount) continue;
+    may_proceed.set(true);
+    co_await sleep_for(kLoweringRetryDelay);
+  }
+  may_proceed.set(true);
+}
+
+Task<> CachedSizes::wait_for_notifications(InodeId inode) {
+  if (const std::shared_ptr<File> file = find_file(inode)) co_await file->notification_mutex.acquire();
+}
+
+void CachedSizes::prepare_reply(proto::Attributes& attributes) {
+  if (!S_ISREG(attributes.mode())) return;
+  attributes.set_size(get_size(attributes.inode_id()).value_or(attributes.size()));
+  std::shared_ptr<File>& file = files_[attributes.inode_id()];
+  if (!file) file = std::make_shared<File>(attributes.size());
+  file->add_possible_size(attributes.size());
+}
+
+void CachedSizes::prepare_unconditional_reply(proto::Attributes& attributes) {
+  prepare_reply(attributes);
+  if (const std::shared_ptr<File> file = find_file(attributes.inode_id()))
+    file->min_size = file->max_size = attributes.size();
+}
+
+void CachedSizes::record_possible_size(InodeId inode, uint64_t size) {
+  if (const std::shared_ptr<File> file = find_file(inode)) file->add_possible_size(size);
+}
+
+void CachedSizes::record_write(InodeId inode, uint64_t end) {
+  const std::shared_ptr<File> file = find_file(inode);
+  if (!file) return;
+  file->max_size = std::max(file->max_size, end);
+  file->min_append_offset = std::max(file->min_append_offset, end);
+  file->max_append_offset = std::max(file->max_append_offset, end);
+}
+
+void CachedSizes::record_failed_write(InodeId inode) { record_possible_size(inode, 0); }
+
+bool CachedSizes::may_be_append_offset(InodeId inode, uint64_t offset) const {
+  const std::shared_ptr<File> file = find_file(inode);
+  return !file || (file->min_append_offset <= offset && offset <= file->max_append_offset);
+}
+
+void CachedSizes::add_reference(InodeId inode) {
+  if (const std::shared_ptr<File> file = find_file(inode)) ++file->reference_count;
+}
+
+bool CachedSizes::remove_references(InodeId inode, uint64_t count) {
+  const std::shared_ptr<File> file = find_file(inode);
+  if (!file) return false;
+  file->reference_count -= std::min(count, file->reference_count);
+  return file->reference_count == 0 && files_.erase(inode) > 0;
+}
+
+std::shared_ptr<CachedSizes::File> CachedSizes::find_file(InodeId inode) const {
+  const auto entry = files_.find(inode);
+  return entry == files_.end() ? nullptr : entry->second;
+}
+
+}  // namespace dcfs::fuse

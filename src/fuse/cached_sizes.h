@@ -1,0 +1,75 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "client/file_system.h"
+#include "fuse/kernel_notifier.h"
+
+namespace dcfs::fuse {
+
+// Keeps the kernel's cached size of each open file equal to the client's.
+//
+// The kernel uses that size, without a request, for page faults, appends, asynchronous reads, splice(2) and FIONREAD.
+// It may apply or discard any reply, so this tracks bounds, and notifies the kernel only if they allow a wrong size.
+class CachedSizes {
+ public:
+  CachedSizes(FileSystem& file_system, KernelNotifier& notifier) : file_system_(file_system), notifier_(notifier) {}
+
+  // Returns the size that the kernel should have, if the file is open.
+  std::optional<uint64_t> get_size(InodeId inode) const;
+  // Makes get_size() return `size`, until it is called with nothing.
+  void override_size(InodeId inode, std::optional<uint64_t> size);
+
+  // Makes the kernel's size equal to get_size(). It can stay larger until this mount's own changes of the file pause.
+  Task<> update(InodeId inode);
+  // Makes it at least get_size().
+  Task<> raise(InodeId inode);
+  // Waits until no notification is in flight that could undo the next reply.
+  Task<> wait_for_notifications(InodeId inode);
+
+  // Call it just before each reply with `attributes`. Sets their size to get_size(): a smaller one would make the
+  // kernel drop dirty pages.
+  void prepare_reply(proto::Attributes& attributes);
+  // The same for SETATTR, whose reply the kernel never discards.
+  void prepare_unconditional_reply(proto::Attributes& attributes);
+  // The kernel may set its size to `size`, as after a short read of pages.
+  void record_possible_size(InodeId inode, uint64_t size);
+  // A write has succeeded, and the kernel believes that it ended at `end`.
+  void record_write(InodeId inode, uint64_t end);
+  // The kernel may not count the earlier parts of a call that has failed.
+  void record_failed_write(InodeId inode);
+  // False if the kernel cannot have had the size `offset` when it began the current write call.
+  bool may_be_append_offset(InodeId inode, uint64_t offset) const;
+  // Count the kernel's references: one for each reply with an entry, after prepare_reply(). The second returns true if
+  // none is left, so that the kernel has evicted the inode.
+  void add_reference(InodeId inode);
+  bool remove_references(InodeId inode, uint64_t count);
+
+ private:
+  struct File {
+    explicit File(uint64_t size) : min_size(size), max_size(size), min_append_offset(size), max_append_offset(size) {}
+    void add_possible_size(uint64_t size);
+
+    uint64_t min_size;
+    uint64_t max_size;
+    // No notification narrows these, because it may have followed the start of a call.
+    uint64_t min_append_offset;
+    uint64_t max_append_offset;
+    uint64_t reference_count = 0;
+    uint64_t lowering_count = 0;
+    Semaphore update_mutex{1};
+    Semaphore notification_mutex{1};
+  };
+
+  std::shared_ptr<File> find_file(InodeId inode) const;
+  // Sets `may_proceed` once it has succeeded or continues in the background.
+  Task<> lower_size(InodeId inode, std::shared_ptr<File> file, Future<bool> may_proceed);
+
+  FileSystem& file_system_;
+  KernelNotifier& notifier_;
+  std::unordered_map<InodeId, std::shared_ptr<File>> files_;  // The regular files that the kernel has cached.
+  std::map<InodeId, uint64_t> overridden_sizes_;
+  TaskScope lowering_tasks_;
+};
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "fuse/thread_inspection.h"
+
+namespace dcfs::fuse {
+
+// Describes a request that may be one part of a larger system call.
+struct CallContinuation {
+  uint64_t thread_id = 0;
+  bool may_continue = false;    // The thread's next request may start where this one ends. Requires `thread_id`.
+  bool will_continue = false;   // It does so unless the call is aborted. Requires `may_continue`.
+  bool has_max_length = false;  // The kernel sends no longer requests, so the call probably continues.
+  ThreadStatus (*get_thread_status)(uint64_t thread_id) = [](uint64_t) { return ThreadStatus(); };
+};
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "fuse/call_continuation.h"
+#include "runtime/executor.h"
+
+namespace dcfs::fuse {
+
+// Decides, from the state of its thread, when a call that has had a reply will evidently send no further request.
+class CallEndDetector {
+ public:
+  // `length` is that of the request that has just had its reply.
+  CallEndDetector(const CallContinuation& call, uint64_t length) : call_(call), length_(length) {}
+
+  // Sleeps until the next check is due.
+  Task<> wait_for_check();
+  // `are_requests_delayed` tells that the mount itself may be delaying the last reply or the next request.
+  bool check_call_ended(bool are_requests_delayed);
+
+ private:
+  const CallContinuation call_;
+  const uint64_t length_;
+  const TimePoint reply_time_ = get_time();
+  std::optional<Duration> initial_cpu_time_;  // Of the thread, when it was first seen runnable.
+  std::optional<bool> was_in_call_;           // At the last check.
+};
+
+// Back-to-back appends that cannot be inspected look like one endless call. Returns whether the request of `length`
+// bytes, after one of `previous_length`, counts as its last, given that others have waited for `contended_duration`.
+bool should_end_append(uint64_t length, uint64_t previous_length, Duration contended_duration);
+
+}  // namespace dcfs::fuse

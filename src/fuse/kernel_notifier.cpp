@@ -1,0 +1,110 @@
+#include "fuse/kernel_notifier.h"
+
+#include <fcntl.h>
+#include <linux/fuse.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <atomic>
+
+#include "fuse/thread_inspection.h"
+
+namespace dcfs::fuse {
+namespace {
+
+// The kernel changes a size first and then locks pages, so a call that has not returned may have had its effect.
+constexpr Duration kSizeCheckInterval = 200us;
+constexpr int kNodeHandleType = 0x81;  // FILEID_INO64_GEN
+
+template <typename Arguments>
+void send_notification(int device, fuse_notify_code code, Arguments arguments, iovec payload = {}) {
+  fuse_out_header header{
+      .len = static_cast<uint32_t>(sizeof(header) + sizeof(arguments) + payload.iov_len), .error = code, .unique = 0};
+  const std::array<iovec, 3> segments{{{&header, sizeof(header)}, {&arguments, sizeof(arguments)}, payload}};
+  std::ignore = ::writev(device, segments.data(), segments.size());
+}
+
+// Makes the kernel discard the replies to the LOOKUP and GETATTR requests in progress.
+void invalidate_attributes(int device, InodeId inode) {
+  send_notification(device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = inode, .off = -1});
+}
+
+// Calls statx(2) with `sync_flag` on the inode. Returns 0 on failure.
+uint64_t read_size(const std::filesystem::path& mount_point, InodeId inode, int sync_flag) {
+  // A file_handle with the node id and the generation.
+  std::array<uint32_t, 5> handle{3 * sizeof(uint32_t), kNodeHandleType, static_cast<uint32_t>(inode >> 32),
+                                 static_cast<uint32_t>(inode), 0};
+  const UniqueDescriptor root(::open(mount_point.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const UniqueDescriptor file(
+      ::open_by_handle_at(root.get(), reinterpret_cast<file_handle*>(handle.data()), O_PATH | O_CLOEXEC));
+  struct statx status{};
+  return ::statx(file.get(), "", AT_EMPTY_PATH | sync_flag, STATX_SIZE, &status) == 0 ? status.stx_size : 0;
+}
+
+struct JobProgress {
+  std::atomic<pid_t> thread_id = 0;
+  bool is_running = false;
+  Condition finished;
+};
+
+void start_job(NotifierThreads& threads, const std::shared_ptr<JobProgress>& progress, NotifierThreads::Job job) {
+  progress->is_running = true;
+  threads.start(std::move(job), [progress] {
+    progress->is_running = false;
+    progress->finished.notify_all();
+  });
+}
+
+}  // namespace
+
+Task<> KernelNotifier::invalidate_pages(InodeId inode, Range range) {
+  const fuse_notify_inval_inode_out arguments{
+      .ino = inode,
+      .off = static_cast<int64_t>(std::min(range.begin, kMaxFileSize)),
+      .len = range.end > kMaxFileSize ? 0 : static_cast<int64_t>(range.get_length())};
+  return threads_->run([arguments](int device) { send_notification(device, FUSE_NOTIFY_INVAL_INODE, arguments); });
+}
+
+// The kernel locks the parent of an entry before it finds that it is no directory.
+void KernelNotifier::probe_inode_lock(InodeId inode, std::function<void()> on_completion) {
+  const auto probe = [inode](int device) {
+    char empty_name = 0;
+    send_notification(device, FUSE_NOTIFY_INVAL_ENTRY, fuse_notify_inval_entry_out{.parent = inode}, {&empty_name, 1});
+  };
+  threads_->start(probe, std::move(on_completion));
+}
+
+Task<> KernelNotifier::raise_size(InodeId inode, uint64_t size) {
+  const auto progress = std::make_shared<JobProgress>();
+  start_job(*threads_, progress, [progress, inode, size](int device) {
+    invalidate_attributes(device, inode);
+    progress->thread_id = ::gettid();
+    // Only a STORE of at least one byte raises the size, and it does so before it copies. That byte must not replace
+    // one in a mapped page, so its source address is null and the copy fails.
+    send_notification(device, FUSE_NOTIFY_STORE, fuse_notify_store_out{.nodeid = inode, .offset = size - 1, .size = 1},
+                      {nullptr, 1});
+  });
+  while (progress->is_running && !co_await progress->finished.wait_until(get_time() + kSizeCheckInterval)) {
+    const pid_t thread_id = progress->thread_id;
+    if (thread_id != 0 && is_waiting_for_page(thread_id)) break;
+  }
+}
+
+// No notification lowers the size.
+Task<bool> KernelNotifier::try_lower_size(InodeId inode, const uint64_t& max_size) {
+  const auto progress = std::make_shared<JobProgress>();
+  start_job(*threads_, progress, [path = mount_point_, inode](int device) {
+    invalidate_attributes(device, inode);
+    read_size(path, inode, AT_STATX_FORCE_SYNC);
+  });
+  const auto cached_size = std::make_shared<uint64_t>();
+  for (bool is_running = true; is_running;) {
+    is_running = progress->is_running && !co_await progress->finished.wait_until(get_time() + kSizeCheckInterval);
+    co_await threads_->run(
+        [path = mount_point_, inode, cached_size](int) { *cached_size = read_size(path, inode, AT_STATX_DONT_SYNC); });
+    if (*cached_size <= max_size) co_return true;
+  }
+  co_return false;
+}
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "client/kernel_cache.h"
+#include "fuse/channel.h"
+#include "fuse/truncations.h"
+
+namespace dcfs::fuse {
+
+// Connects the kernel's page cache to the file system's leases, for its own lifetime.
+class PageCache : public KernelCache {
+ public:
+  PageCache(FileSystem& file_system, Channel& channel, KernelNotifier& notifier, CachedSizes& sizes,
+            Truncations& truncations);
+  PageCache(const PageCache&) = delete;
+  PageCache& operator=(const PageCache&) = delete;
+  ~PageCache() override { file_system_.set_kernel_cache(nullptr); }
+
+  Task<Result<BufferChain>> read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length);
+  Task<Status> write_back(InodeId inode, FileHandle handle, uint64_t offset, Buffer data);
+
+  // Spans a request for which the kernel has locked the inode without blocking its write-backs.
+  auto record_locking_request(InodeId inode) {
+    changed_.notify_all();
+    return client::ScopeExit([this, entry = locked_inodes_.insert(inode)] { locked_inodes_.erase(entry); });
+  }
+
+  Task<> invalidate_pages(InodeId inode, Range range, bool may_be_dirty) override;
+  Task<> update_size(InodeId inode) override { return sizes_.update(inode); }
+
+ private:
+  Task<> wait_for_write_backs(InodeId inode);
+  Task<> wait_until_write_backs_unblocked(InodeId inode);
+
+  FileSystem& file_system_;
+  Channel& channel_;
+  KernelNotifier& notifier_;
+  CachedSizes& sizes_;
+  Truncations& truncations_;
+  std::multiset<InodeId> write_backs_;  // In progress.
+  // One for each barrier in flight: whether a write-back of the inode has been in progress since it was sent.
+  std::multimap<InodeId, bool> barriers_;
+  std::multiset<InodeId> locked_inodes_;
+  Condition changed_;
+};
+
+}  // namespace dcfs::fuse

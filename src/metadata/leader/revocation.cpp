@@ -1,0 +1,132 @@
+#include "metadata/leader/revocation.h"
+
+#include "common/log.h"
+#include "common/timeouts.h"
+#include "metadata/leader/namespace_plan.h"
+#include "proto/manager.pb.h"
+
+namespace dcfs::metadata {
+namespace {
+
+constexpr Duration kMaxWriterAbsence = 24h;
+constexpr size_t kMaxFilesPerEvent = 4;
+constexpr size_t kMaxPathComponentCount = 32;
+
+std::string_view describe_kind(proto::Revocation::Kind kind) {
+  return kind == proto::Revocation::LOCKS ? "locks" : "write lease";
+}
+
+Task<> propose_until_applied(Leadership& leadership, proto::ShardCommand command) {
+  while (!(co_await leadership.propose(command)).is_ok()) co_await sleep_for(timeouts::kRaftHeartbeatInterval);
+}
+
+Task<> run_revocation(Leadership& leadership, SessionId session_id, std::shared_ptr<Session> session,
+                      RevocationKey key) {
+  const auto [inode_id, kind] = key;
+  proto::ShardCommand command;
+  command.mutable_revoke()->set_session_id(session_id);
+  command.mutable_revoke()->mutable_revocation()->set_inode_id(inode_id);
+  command.mutable_revoke()->mutable_revocation()->set_kind(kind);
+  co_await propose_until_applied(leadership, std::move(command));
+  DCFS_LOG_WARNING("shard {} revoked the {} on inode {} from session {} of host {:?}", leadership.shard_id,
+                   describe_kind(kind), inode_id, session_id, session->host_name);
+  leadership.unreported_revocations[session->host_name].push_back(key);
+  // A crashed writer must not keep the space of a deleted file. A live one lists the inode again.
+  if (leadership.sessions.is_silent(*session)) {
+    std::erase(session->open_inode_ids, inode_id);
+    session->unlisted_open_inodes.erase(inode_id);
+  }
+  session->proposed_revocations.erase(key);
+  session->changed.notify_all();
+}
+
+void start_revocation(Leadership& leadership, SessionId session_id, RevocationKey key) {
+  const std::shared_ptr<Session> session = leadership.sessions.find(session_id);
+  DCFS_CHECK(session->is_expired());
+  if (session->proposed_revocations.insert(key).second) {
+    leadership.scope.spawn(run_revocation(leadership, session_id, session, key));
+  }
+}
+
+// Returns the inode id, and as much of the path as the inodes record.
+Task<std::string> describe_file(Leadership& leadership, InodeId file_id) {
+  std::string path;
+  InodeId inode_id = file_id;
+  for (size_t count = 0; inode_id != kRootInode && count < kMaxPathComponentCount; ++count) {
+    const auto found = co_await inspect_inode(leadership, inode_id, "");
+    if (!found.is_ok() || !found->inode().has_link()) break;
+    path.insert(0, '/' + found->inode().link().name());
+    inode_id = found->inode().link().directory_id();
+  }
+  if (path.empty()) co_return fmt::format("inode {}", file_id);
+  co_return fmt::format("{:?} (inode {})", inode_id == kRootInode ? path : "..." + path, file_id);
+}
+
+Task<> record_event(Leadership& leadership, std::string host_name, std::vector<RevocationKey> keys) {
+  std::string losses;
+  for (size_t index = 0; index < std::min(keys.size(), kMaxFilesPerEvent); ++index) {
+    const std::string file = co_await describe_file(leadership, keys[index].first);
+    losses += fmt::format("{}its {} on {}", index == 0 ? "" : ", ", describe_kind(keys[index].second), file);
+  }
+  if (keys.size() > kMaxFilesPerEvent) losses += fmt::format(" and {} more", keys.size() - kMaxFilesPerEvent);
+  proto::RecordEvents::Request request;
+  request.add_descriptions(
+      fmt::format("a client on host {:?} was fenced because it stalled while another client "
+                  "waited: it lost {}",
+                  host_name, losses));
+  // The log has each revocation as well.
+  std::ignore = co_await leadership.cluster.call_leader<proto::RecordEvents>(kManagerRaftGroup, std::move(request),
+                                                                             timeouts::kNoProgressTimeout);
+}
+
+}  // namespace
+
+TimePoint revoke_if_silent(Leadership& leadership, SessionId session_id, RevocationKey key) {
+  if (const std::shared_ptr<Session> session = leadership.sessions.find(session_id)) {
+    const Duration remaining_time = timeouts::kSessionTerm - leadership.sessions.get_silence(*session);
+    if (remaining_time > 0s) return get_time() + remaining_time;
+    start_revocation(leadership, session_id, key);
+  }
+  return get_time() + timeouts::kSessionTerm;
+}
+
+void revoke_overdue_leases(Leadership& leadership) {
+  for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
+    if (!session->is_expired()) continue;
+    for (const proto::Recall& recall : leadership.sessions.list_overdue_recalls(*session)) {
+      if (recall.has_write_range()) {
+        start_revocation(leadership, session_id, {recall.inode_id(), proto::Revocation::WRITE_LEASES});
+      } else {
+        leadership.read_leases.revoke_all(session_id);
+      }
+    }
+  }
+}
+
+void close_absent_sessions(Leadership& leadership) {
+  for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
+    const Duration silence = leadership.sessions.get_silence(*session);
+    if (!leadership.sessions.is_absent(*session) || session->is_closing) continue;
+    session->open_inode_ids.clear();
+    session->unlisted_open_inodes.clear();
+    if (session->write_leased_file_count > 0 && silence < kMaxWriterAbsence) continue;
+    DCFS_LOG_INFO("shard {} closes session {} of host {:?} after {} of silence", leadership.shard_id, session_id,
+                  session->host_name, format_duration(silence));
+    session->is_closing = true;
+    proto::ShardCommand command;
+    command.set_close_session_id(session_id);
+    leadership.scope.spawn(propose_until_applied(leadership, std::move(command)));
+  }
+}
+
+// One event for each host and interval, so that a crashed client with many files does not displace all other events.
+Task<> report_revocations(Leadership& leadership) {
+  while (true) {
+    co_await sleep_for(timeouts::kProgressCheckInterval);
+    for (auto& [host_name, keys] : std::exchange(leadership.unreported_revocations, {})) {
+      co_await record_event(leadership, host_name, std::move(keys));
+    }
+  }
+}
+
+}  // namespace dcfs::metadata

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "metadata/leader/leadership.h"
+
+// Taking write leases and locks from a client without its answer, one file at a time.
+namespace dcfs::metadata {
+
+// Starts the revocation if the session is silent. Returns when to call again, if what it holds is still needed then.
+TimePoint revoke_if_silent(Leadership& leadership, SessionId session_id, RevocationKey key);
+// Revokes the leases whose recalls are overdue. Such a session is not renewed, and this acts once it has expired.
+void revoke_overdue_leases(Leadership& leadership);
+// Closes the sessions that have been silent for minutes. One with write leases may have buffered writes, and lasts
+// longer.
+void close_absent_sessions(Leadership& leadership);
+// Records the revocations as events of the cluster. Never returns.
+Task<> report_revocations(Leadership& leadership);
+
+}  // namespace dcfs::metadata

@@ -1,0 +1,156 @@
+"""Calls that the kernel answers from its cached size of a file, appends, and holes."""
+
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import struct
+import termios
+
+from harness import MIB, make_data, wait_until
+from system_calls import (
+    BLOCK_SIZE,
+    expect_errno,
+    open_descriptor,
+    requires_root,
+    run_in_children,
+    transfer_asynchronously,
+)
+
+RWF_NOAPPEND = 0x20
+
+
+def get_cached_size(descriptor):
+    """FIONREAD sends no request to the mount."""
+    return struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)))[0]
+
+
+@requires_root
+def test_the_cached_size_follows_every_change_of_another_mount(mounts):
+    first, second = mounts
+    buffer = mmap.mmap(-1, MIB)
+    with (
+        open_descriptor(first / "file", os.O_CREAT | os.O_RDWR | os.O_APPEND) as writer,
+        open_descriptor(second / "file", os.O_RDONLY) as reader,
+        open_descriptor(second / "copy", os.O_CREAT | os.O_RDWR) as copy,
+    ):
+        changes = [
+            lambda seed: os.write(writer, make_data(5000, seed)),
+            lambda seed: os.ftruncate(writer, 100 + seed),
+            lambda seed: os.posix_fallocate(writer, 0, 3000 + seed),
+        ]
+        for seed in range(30):
+            changes[seed % len(changes)](seed)
+            expected = os.pread(writer, MIB, 0)
+            assert get_cached_size(reader) == len(expected)
+            assert buffer[: transfer_asynchronously(reader, False, buffer, 0)] == expected
+            assert os.pread(copy, os.copy_file_range(reader, copy, MIB, 0, 0), 0) == expected
+
+
+@requires_root
+def test_large_writes_and_copies_reach_the_sizes_and_mappings_of_both_mounts(mounts):
+    first, second = mounts
+    data = make_data(5 * MIB + 100, 1)
+    (second / "source").write_bytes(data)
+    expected = bytearray(make_data(3 * MIB, 2))
+    with (
+        open_descriptor(first / "source", os.O_RDONLY) as source,
+        open_descriptor(first / "target", os.O_CREAT | os.O_RDWR) as target,
+        open_descriptor(second / "target", os.O_RDONLY) as reader,
+    ):
+        os.pwrite(target, expected, 0)
+        assert get_cached_size(reader) == len(expected)
+        with mmap.mmap(target, 0) as own_mapping, mmap.mmap(reader, 0, prot=mmap.PROT_READ) as other_mapping:
+            for source_offset, target_offset in [(0, BLOCK_SIZE), (BLOCK_SIZE, 0), (100, 2 * MIB), (MIB, 9 * MIB)]:
+                own_mapping[0] = own_mapping[2 * MIB] = expected[0] = expected[2 * MIB] = 7
+                copied = data[source_offset:]
+                assert os.copy_file_range(source, target, 8 * MIB, source_offset, target_offset) == len(copied)
+                expected = expected.ljust(target_offset, b"\0")
+                expected[target_offset : target_offset + len(copied)] = copied
+                assert get_cached_size(reader) == get_cached_size(target) == len(expected)
+                assert own_mapping[:] == other_mapping[:] == expected[: 3 * MIB]
+                assert os.pread(reader, 16 * MIB, 0) == expected
+
+
+def test_sizes_and_mappings_stay_coherent_after_a_failover_and_a_pause(cluster, mounts):
+    first, second = mounts
+    (first / "file").write_bytes(b"a")
+    leader_ids = cluster.list_leaders_first()
+    with (
+        open_descriptor(first / "file", os.O_WRONLY) as writer,
+        open_descriptor(second / "file", os.O_RDONLY) as reader,
+        mmap.mmap(reader, 0, prot=mmap.PROT_READ) as mapping,
+    ):
+        assert mapping[:] == b"a"
+        cluster.kill_servers(*leader_ids[:2])
+        for size in range(2, 10):
+            os.pwrite(writer, bytes([size]) * size, 0)
+            assert get_cached_size(reader) == mapping[0] == size
+
+        cluster.mount_processes[second].send_signal(signal.SIGSTOP)
+        try:
+            os.pwrite(writer, bytes([20]) * 20, 0)
+        finally:
+            cluster.mount_processes[second].send_signal(signal.SIGCONT)
+        wait_until(lambda: get_cached_size(reader) == 20 and mapping[0] == 20)
+        os.pwrite(writer, b"x", 20)
+        assert get_cached_size(reader) == 21
+
+
+def test_the_parts_of_an_asynchronous_append_stay_in_order(mounts):
+    first, second = mounts
+    expected = b""
+    for seed, (length, flags) in enumerate([(8 * MIB, 0), (3 * MIB + 1, 0), (8 * MIB, os.O_DIRECT)] * 2):
+        buffer = bytearray(make_data(length, seed))
+        with open_descriptor(first / "file", os.O_CREAT | os.O_WRONLY | os.O_APPEND | flags) as descriptor:
+            assert transfer_asynchronously(descriptor, True, buffer, 0) == length
+        expected += buffer
+    assert (second / "file").read_bytes() == expected
+
+
+def test_the_append_flag_of_a_call_overrides_that_of_its_descriptor(mounts):
+    first, second = mounts
+    lengths = [10, 10, 5000, 2 * MIB + 1]
+
+    def append_records(index):
+        with open_descriptor(mounts[index % 2] / "file", os.O_CREAT | os.O_WRONLY) as descriptor:
+            for _ in range(20):
+                os.pwritev(descriptor, [bytes([index]) * lengths[index]], 0, os.RWF_APPEND)
+
+    run_in_children(append_records, [[index] for index in range(len(lengths))])
+    data, offset = (first / "file").read_bytes(), 0
+    assert len(data) == 20 * sum(lengths)
+    while offset < len(data):
+        length = lengths[data[offset]]
+        assert data.count(data[offset], offset, offset + length) == length
+        offset += length
+
+    with open_descriptor(first / "other", os.O_CREAT | os.O_WRONLY | os.O_APPEND) as descriptor:
+        os.write(descriptor, b"aaaa")
+        if transfer_asynchronously(descriptor, True, bytearray(b"b"), 1, RWF_NOAPPEND) != -errno.EOPNOTSUPP:
+            os.pwritev(descriptor, [b"c"], 2, RWF_NOAPPEND)
+            assert (second / "other").read_bytes() == b"abca"
+
+
+def test_uncommitted_data_is_never_reported_as_a_hole(mounts):
+    first, second = mounts
+    with open_descriptor(first / "file", os.O_CREAT | os.O_RDWR) as writer:
+        os.ftruncate(writer, 100 * MIB)
+        assert os.fstat(writer).st_blocks == 0
+        os.pwrite(writer, bytes(BLOCK_SIZE), 50 * MIB)
+        assert os.fstat(writer).st_blocks * 512 == BLOCK_SIZE
+        for mount in mounts:
+            with open_descriptor(mount / "file", os.O_RDONLY) as reader:
+                assert os.lseek(reader, 0, os.SEEK_HOLE) == 0
+                assert os.lseek(reader, 0, os.SEEK_DATA) == 50 * MIB
+                assert os.lseek(reader, 50 * MIB + 1, os.SEEK_DATA) == 50 * MIB + 1
+                assert os.lseek(reader, 50 * MIB, os.SEEK_HOLE) == 50 * MIB + BLOCK_SIZE
+                for offset, whence in [(51 * MIB, os.SEEK_DATA), (100 * MIB, os.SEEK_HOLE), (-1, os.SEEK_DATA)]:
+                    with expect_errno(errno.ENXIO):
+                        os.lseek(reader, offset, whence)
+
+        with mmap.mmap(writer, 0) as mapping, open_descriptor(second / "file", os.O_RDONLY) as reader:
+            mapping[-1] = 1
+            for descriptor in (writer, reader):
+                assert os.lseek(descriptor, 100 * MIB - 1, os.SEEK_HOLE) == 100 * MIB

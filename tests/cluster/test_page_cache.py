@@ -1,0 +1,78 @@
+"""Read-only descriptors of a file that has been mapped, which read through the kernel's page cache."""
+
+import concurrent.futures
+import contextlib
+import mmap
+import os
+import resource
+import signal
+import time
+
+from harness import MIB, make_data
+from system_calls import BLOCK_SIZE, find_torn_block, open_descriptor
+
+
+def count_major_faults(descriptor):
+    """Reads the file through a new mapping."""
+    initial_count = resource.getrusage(resource.RUSAGE_THREAD).ru_majflt
+    with mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) as mapping:
+        mapping.read()
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_majflt - initial_count
+
+
+@contextlib.contextmanager
+def open_cached(path):
+    # Compaction, or the writer's delayed release, can cost the first pages their lease.
+    for _ in range(5):
+        with open_descriptor(path, os.O_RDONLY) as descriptor:
+            if count_major_faults(descriptor) == 0:
+                yield descriptor
+                return
+    raise AssertionError(f"every new mapping of {path} has read its pages again")
+
+
+def test_pages_outlive_their_descriptors_but_no_change_of_the_file(mounts):
+    first, second = mounts
+    for seed in range(3):
+        data = make_data(MIB, seed)
+        (first / "file").write_bytes(data)
+        os.utime(first / "file", ns=(0, 0))
+        with open_cached(second / "file") as reader:
+            assert os.pread(reader, 2 * MIB, 0) == data
+
+
+def test_cached_reads_of_a_changing_file_are_current_and_tear_no_block(mounts):
+    first, second = mounts
+    initial_size = 3 * BLOCK_SIZE
+    (first / "file").write_bytes(bytes(initial_size))
+    written_values = [0]
+
+    def overwrite_and_extend():
+        for value in range(1, 256):
+            with open_descriptor(mounts[value // 8 % 2] / "file", os.O_WRONLY) as writer:
+                os.pwrite(writer, bytes([value]) * (initial_size + 100 * value), 0)
+                written_values.append(value)
+
+    with open_cached(second / "file") as reader, concurrent.futures.ThreadPoolExecutor() as pool:
+        writing = pool.submit(overwrite_and_extend)
+        while not writing.done():
+            value = written_values[-1]
+            data = os.pread(reader, MIB, 0)
+            assert find_torn_block(data) is None
+            assert min(data[::BLOCK_SIZE]) >= value
+            assert len(data) >= initial_size + 100 * value
+        writing.result()
+
+
+def test_a_paused_mount_serves_no_cached_read(cluster, mounts):
+    first, second = mounts
+    (first / "file").write_bytes(b"old")
+    with open_cached(second / "file") as reader, concurrent.futures.ThreadPoolExecutor() as pool:
+        cluster.mount_processes[second].send_signal(signal.SIGSTOP)
+        try:
+            (first / "file").write_bytes(b"newer")
+            reads = [pool.submit(os.pread, reader, 100, 0) for _ in range(4)]
+            time.sleep(0.2)
+        finally:
+            cluster.mount_processes[second].send_signal(signal.SIGCONT)
+        assert [read.result() for read in reads] == [b"newer"] * 4

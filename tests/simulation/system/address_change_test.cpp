@@ -1,0 +1,92 @@
+#include "simulation/system/fault_fixture.h"
+
+namespace dcfs {
+namespace {
+
+std::set<ReplicaId> list_replica_ids(ClusterWithFiles& cluster) {
+  std::set<ReplicaId> replica_ids;
+  for (const auto& [id, record] : cluster.get_administrator().cluster->get_map().get_raft_groups().get_records()) {
+    for (const proto::RaftMember& member : record.members()) {
+      EXPECT_EQ(member.address(), cluster.get_server(member.server_id()).record.address());
+      replica_ids.insert(member.replica_id());
+    }
+  }
+  return replica_ids;
+}
+
+void move_servers(ClusterWithFiles& cluster, ServerId first_id, uint32_t count) {
+  std::vector<ServerId> ids(count);
+  std::ranges::generate(ids, [&] { return first_id++ % cluster.get_server_count(); });
+  for (const ServerId id : ids) cluster.crash_server(id);
+  for (const ServerId id : ids) cluster.change_address(id);
+  for (const ServerId id : ids) cluster.begin_server_start(id);
+}
+
+// The parameters are the seed, and how many servers move, starting with the manager's leader.
+class AddressChangeTest : public testing::TestWithParam<std::tuple<uint64_t, uint32_t>> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AddressChangeTest,
+                         testing::Combine(testing::Range<uint64_t>(1, 5), testing::Values(1, 3, 11)));
+
+TEST_P(AddressChangeTest, ReplicasKeepTheirStateAndConnectedClientsFollow) {
+  ClusterWithFiles cluster(make_small_stripe_options(std::get<0>(GetParam())));
+  cluster.write_files(2, 300 * kKiB);
+  TestClient client(cluster);
+  const std::set<ReplicaId> replica_ids = list_replica_ids(cluster);
+  move_servers(cluster, cluster.find_leader(kManagerRaftGroup), std::get<1>(GetParam()));
+  EXPECT_TRUE(client.run([&](FileSystem& files) { return cluster.verify_file(files, 0); }).is_ok());
+  cluster.run_for(15s);
+  EXPECT_EQ(list_replica_ids(cluster), replica_ids);
+  cluster.write_files(1, 300 * kKiB);
+  cluster.expect_full_redundancy();
+  // A server counts as down before its new address is accepted, and two that are down start a rebuild.
+  if (std::get<1>(GetParam()) == 1) EXPECT_EQ(cluster.get_status()->rebuilt_bytes(), 0);
+}
+
+TEST(MovedServersTest, AReadThatWaitsForTheOldAddressesFollows) {
+  ClusterWithFiles cluster(make_small_stripe_options(1));
+  cluster.write_files(1, 300 * kKiB);
+  TestClient client(cluster);
+  ASSERT_TRUE(client.lookup("0").is_ok());
+  cluster.set_drives_reachable(client.get_client(), false);
+  client.spawn([&](FileSystem& files) -> Task<> { EXPECT_TRUE((co_await cluster.verify_file(files, 0)).is_ok()); });
+  cluster.run_for(100ms);
+  move_servers(cluster, 1, 6);
+  cluster.run_for(5s);
+  cluster.set_drives_reachable(client.get_client(), true);
+  EXPECT_TRUE(cluster.get_simulator().run_until([&] { return client.is_idle(); }, 10s));
+}
+
+TEST(MovedLeaderTest, IsReachedBeforeTheMapHasItsAddress) {
+  size_t moved_leader_count = 0;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    ClusterWithFiles cluster({.seed = seed, .server_count = 5});
+    cluster.run_for(2s);
+    const ServerId leader = cluster.find_leader(kManagerRaftGroup);
+    const ServerId follower = (leader + 1) % 5;
+    cluster.set_isolated(leader, true);
+    move_servers(cluster, follower, 1);
+    const TimePoint start_time = cluster.get_now();
+    moved_leader_count += cluster.find_leader(kManagerRaftGroup) == follower;
+    EXPECT_LT(cluster.get_now() - start_time, 3s) << "seed " << seed;
+  }
+  EXPECT_GT(moved_leader_count, 0);
+}
+
+TEST(AllAddressesTest, EveryServerCanMoveAgainBeforeTheFirstMoveIsRecorded) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(seed);
+    ClusterWithFiles cluster(make_small_stripe_options(seed));
+    cluster.write_files(2, 300 * kKiB);
+    move_servers(cluster, 0, cluster.get_server_count());
+    cluster.run_for(seed * 700ms);
+    move_servers(cluster, 0, cluster.get_server_count());
+    cluster.run_for(15s);
+    cluster.write_files(1, 300 * kKiB);
+    cluster.expect_readable_files();
+    EXPECT_TRUE(cluster.check_pieces().is_clean());
+  }
+}
+
+}  // namespace
+}  // namespace dcfs
