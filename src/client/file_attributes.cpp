@@ -14,9 +14,9 @@ constexpr size_t kMaxBatchCountForAttributeChanges = 16;
 // Other clients must recall the lease to see the attributes, and a loss is reported by the handles that are open now.
 bool try_buffer_attribute_changes(OpenFile& file, const proto::SetAttributes::Request& changes) {
   const bool involves_set_id_bits = changes.clear_set_id_bits() || get_set_id_bits(changes.permissions()) != 0;
-  if (changes_contents(changes) || involves_set_id_bits || !file.session.is_valid() ||
-      !file.leases.covers(kWholeFile) || file.pipeline.is_releasing() || file.holds.contains(is_write_hold) ||
-      file.pipeline.get_batch_count() >= kMaxBatchCountForAttributeChanges ||
+  if (changes_contents(changes) || involves_set_id_bits || changes.preconditions().ownerships_size() > 0 ||
+      !file.session.is_valid() || !file.leases.covers(kWholeFile) || file.pipeline.is_releasing() ||
+      file.holds.contains(is_write_hold) || file.pipeline.get_batch_count() >= kMaxBatchCountForAttributeChanges ||
       !file.handles.has_open_handle_with(&OpenFlags::is_writable)) {
     return false;
   }
@@ -53,6 +53,14 @@ Task<Result<std::optional<proto::Attributes>>> set_file_attributes(OpenFile& fil
     DCFS_CO_RETURN_IF_ERROR(co_await file.size_watch.announce());
   }
   co_return attributes;
+}
+
+Task<Status> set_file_capabilities(OpenFile& file, const proto::SetExtendedAttribute::Request& request) {
+  const Semaphore::Permit lock = co_await file.lock_exclusively();
+  // A buffered write that is lost later must not leave the capabilities on other contents.
+  DCFS_CO_RETURN_IF_ERROR(co_await file.sync());
+  file.may_have_capabilities |= request.has_value();
+  co_return co_await file.context.metadata.set_extended_attribute(request);
 }
 
 void overlay_buffered_changes(OpenFile& file, proto::Attributes& attributes) {

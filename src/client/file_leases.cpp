@@ -25,6 +25,7 @@ Task<Status> acquire_lease(OpenFile& file, Range range, TimePoint start_time) {
   file.size_watch.observe_size(FileSize::from_proto(attributes));
   if (grant.is_size_watched()) file.size_watch.record_other_watcher();
   file.may_have_set_id_bits = get_set_id_bits(attributes.mode()) != 0;
+  file.may_have_capabilities |= grant.has_capabilities();
   co_return Status();
 }
 

@@ -119,12 +119,15 @@ Task<Result<proto::Attributes>> FileSystem::create_inode(InodeId directory, std:
   co_return std::move(created.attributes);
 }
 
-Task<Result<proto::Attributes>> FileSystem::link(InodeId inode, InodeId directory, std::string name) {
-  co_return co_await components_->files.overlay_attributes(co_await components_->metadata.link(inode, directory, name));
+Task<Result<proto::Attributes>> FileSystem::link(InodeId inode, InodeId directory, std::string name,
+                                                 proto::Preconditions preconditions) {
+  co_return co_await components_->files.overlay_attributes(
+      co_await components_->metadata.link(inode, directory, name, preconditions));
 }
 
-Task<Status> FileSystem::remove(InodeId directory, std::string name, bool is_directory) {
-  co_return co_await components_->metadata.remove(directory, name, is_directory);
+Task<Status> FileSystem::remove(InodeId directory, std::string name, bool is_directory,
+                                proto::Preconditions preconditions) {
+  co_return co_await components_->metadata.remove(directory, name, is_directory, preconditions);
 }
 
 Task<Status> FileSystem::rename(proto::Rename::Request request) {
@@ -136,8 +139,8 @@ Task<Result<CreatedFile>> FileSystem::create_file(InodeId directory, std::string
   co_return co_await components_->files.create(directory, name, std::move(inode), flags);
 }
 
-Task<Result<FileHandle>> FileSystem::open(InodeId inode, OpenFlags flags) {
-  return components_->files.open(inode, flags);
+Task<Result<FileHandle>> FileSystem::open(InodeId inode, OpenFlags flags, proto::Preconditions preconditions) {
+  return components_->files.open(inode, flags, std::move(preconditions));
 }
 
 Task<Result<BufferChain>> FileSystem::read(FileHandle handle, uint64_t offset, uint64_t length,
@@ -251,7 +254,7 @@ Task<Result<std::vector<std::string>>> FileSystem::list_extended_attributes(Inod
 }
 
 Task<Status> FileSystem::set_extended_attribute(proto::SetExtendedAttribute::Request request) {
-  co_return co_await components_->metadata.set_extended_attribute(request);
+  co_return co_await components_->files.set_extended_attribute(request);
 }
 
 Task<Result<std::optional<proto::FileLock>>> FileSystem::set_lock(proto::SetLock::Request request) {

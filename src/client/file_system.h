@@ -52,15 +52,17 @@ class FileSystem {
   Task<Result<DirectoryPage>> read_directory(InodeId directory, std::string after_name);
 
   Task<Result<proto::Attributes>> create_inode(InodeId directory, std::string name, NewInode inode);
-  Task<Result<proto::Attributes>> link(InodeId inode, InodeId directory, std::string name);
-  Task<Status> remove(InodeId directory, std::string name, bool is_directory);
+  Task<Result<proto::Attributes>> link(InodeId inode, InodeId directory, std::string name,
+                                       proto::Preconditions preconditions = {});
+  Task<Status> remove(InodeId directory, std::string name, bool is_directory, proto::Preconditions preconditions = {});
   // `request.header` is ignored.
   Task<Status> rename(proto::Rename::Request request);
 
   // Creates and opens a regular file. Returns kAlreadyExists if the name exists.
   Task<Result<CreatedFile>> create_file(InodeId directory, std::string name, NewInode inode, OpenFlags flags);
-  // Returns kStaleInode if the file was unlinked and this client does not have it open.
-  Task<Result<FileHandle>> open(InodeId inode, OpenFlags flags);
+  // Returns kStaleInode if the file was unlinked and this client does not have it open. `preconditions` apply to the
+  // truncation.
+  Task<Result<FileHandle>> open(InodeId inode, OpenFlags flags, proto::Preconditions preconditions = {});
   // Returns fewer than `length` bytes only at the end of the file.
   Task<Result<BufferChain>> read(FileHandle handle, uint64_t offset, uint64_t length, FileReadOptions options = {});
   // Keeps a reference to `data`, which the caller must not modify afterwards. Returns the offset that it wrote at.

@@ -21,6 +21,7 @@ struct NewInode {
   uint32_t group_id = 0;
   std::string symlink_target;
   uint64_t device_number = 0;
+  proto::Preconditions preconditions;  // On the directory.
 };
 
 struct OpenFlags {

@@ -19,12 +19,14 @@ uint64_t get_local_size(const OpenFile& file) {
   return std::max({file.pipeline.get_committed_size(), file.pipeline.get_buffered_end(), file.holds.get_written_end()});
 }
 
-Task<Status> clear_set_id_bits(OpenFile& file) {
+Task<Status> clear_privileges(OpenFile& file, bool must_clear_set_id) {
   proto::SetAttributes::Request request;
   request.set_inode_id(file.inode);
-  request.set_clear_set_id_bits(true);
+  request.set_clear_set_id_bits(must_clear_set_id);
+  request.set_clear_capabilities(true);
   DCFS_CO_RETURN_IF_ERROR(co_await file.context.metadata.set_attributes(request));
-  file.may_have_set_id_bits = false;
+  if (must_clear_set_id) file.may_have_set_id_bits = false;
+  file.may_have_capabilities = false;
   co_return Status();
 }
 
@@ -77,8 +79,8 @@ Task<Result<uint64_t>> FileWrite::acquire_range(uint64_t offset, uint64_t length
       co_await (is_append() || may_keep_hold ? file_.lock_exclusively() : file_.lock_shared());
   const Range range = is_append() ? kWholeFile : Range{offset, offset + length}.expand_to_blocks();
   DCFS_CO_RETURN_IF_ERROR(co_await prepare_range(range));
-  while (options.must_clear_set_id && file_.may_have_set_id_bits) {
-    DCFS_CO_RETURN_IF_ERROR(co_await clear_set_id_bits(file_));
+  while (file_.may_have_capabilities || (options.must_clear_set_id && file_.may_have_set_id_bits)) {
+    DCFS_CO_RETURN_IF_ERROR(co_await clear_privileges(file_, options.must_clear_set_id));
     DCFS_CO_RETURN_IF_ERROR(co_await prepare_range(range));
   }
   DCFS_CO_RETURN_IF_ERROR(check_writable());

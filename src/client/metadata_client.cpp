@@ -216,6 +216,7 @@ Task<Result<MetadataClient::CreatedInode>> MetadataClient::create_inode(InodeId 
   request.set_symlink_target(inode.symlink_target);
   request.set_device_number(inode.device_number);
   request.set_acquire_write_lease(acquire_write_lease);
+  *request.mutable_preconditions() = inode.preconditions;
 
   const MetadataCache::Bypass bypass(cache_, directory, name);
   const MetadataCache::Request pending(cache_, directory);
@@ -238,11 +239,13 @@ Task<Result<MetadataClient::CreatedInode>> MetadataClient::create_inode(InodeId 
   co_return created;
 }
 
-Task<Result<proto::Attributes>> MetadataClient::link(InodeId inode, InodeId directory, const std::string& name) {
+Task<Result<proto::Attributes>> MetadataClient::link(InodeId inode, InodeId directory, const std::string& name,
+                                                     const proto::Preconditions& preconditions) {
   proto::Link::Request request;
   request.set_directory_id(directory);
   request.set_name(name);
   request.set_inode_id(inode);
+  *request.mutable_preconditions() = preconditions;
   const MetadataCache::Bypass bypass(cache_, directory, name);
   DCFS_CO_ASSIGN_OR_RETURN(const auto response,
                            co_await sessions_.get_session(directory).mutate<proto::Link>(std::move(request)));
@@ -253,11 +256,13 @@ Task<Result<proto::Attributes>> MetadataClient::link(InodeId inode, InodeId dire
   co_return current.is_ok() ? *current : response.inode();
 }
 
-Task<Status> MetadataClient::remove(InodeId directory, const std::string& name, bool is_directory) {
+Task<Status> MetadataClient::remove(InodeId directory, const std::string& name, bool is_directory,
+                                    const proto::Preconditions& preconditions) {
   proto::Remove::Request request;
   request.set_directory_id(directory);
   request.set_name(name);
   request.set_is_directory(is_directory);
+  *request.mutable_preconditions() = preconditions;
   const MetadataCache::Bypass bypass(cache_, directory, name);
   DCFS_CO_ASSIGN_OR_RETURN(const auto response,
                            co_await sessions_.get_session(directory).mutate<proto::Remove>(std::move(request)));

@@ -44,8 +44,10 @@ class MetadataClient {
 
   Task<Result<CreatedInode>> create_inode(InodeId directory, const std::string& name, const NewInode& inode,
                                           bool acquire_write_lease);
-  Task<Result<proto::Attributes>> link(InodeId inode, InodeId directory, const std::string& name);
-  Task<Status> remove(InodeId directory, const std::string& name, bool is_directory);
+  Task<Result<proto::Attributes>> link(InodeId inode, InodeId directory, const std::string& name,
+                                       const proto::Preconditions& preconditions);
+  Task<Status> remove(InodeId directory, const std::string& name, bool is_directory,
+                      const proto::Preconditions& preconditions);
   Task<Status> rename(const proto::Rename::Request& request);
   Task<Result<ChangedInode>> set_attributes(const proto::SetAttributes::Request& request);
 

@@ -41,6 +41,7 @@ struct OpenFile {
   Semaphore mutex{kMaxParallelWriteCount};
   // Known while a write lease is held, because a chmod by another client recalls every write lease.
   bool may_have_set_id_bits = true;
+  bool may_have_capabilities = false;  // Likewise.
   SizeWatch size_watch;
   WriteLeases leases;
   WritePipeline pipeline;

@@ -4,6 +4,7 @@
 
 #include "client/file_attributes.h"
 #include "client/file_leases.h"
+#include "cluster/ownership.h"
 
 namespace dcfs::client {
 namespace {
@@ -55,7 +56,7 @@ Task<Result<CreatedFile>> OpenFileTable::create(InodeId directory, const std::st
   co_return CreatedFile{std::move(created.attributes), handle};
 }
 
-Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags) {
+Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags, proto::Preconditions preconditions) {
   // From here on renewals list the inode, so it is not purged if it still has a link below, or has only just lost it.
   const std::shared_ptr<OpenFile> file = get_file(inode);
   const bool is_retained = std::ranges::any_of(recent_lookups_, [&](const auto& lookup) {
@@ -76,6 +77,7 @@ Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags) {
     request.set_inode_id(inode);
     request.set_size(0);
     request.set_clear_set_id_bits(flags.must_clear_set_id);
+    *request.mutable_preconditions() = std::move(preconditions);
     DCFS_CO_RETURN_IF_ERROR(co_await set_file_attributes(*file, request));
   }
   co_return co_await open_handle(file, flags);
@@ -147,6 +149,12 @@ Task<Result<proto::Attributes>> OpenFileTable::set_attributes(const proto::SetAt
   DCFS_CO_ASSIGN_OR_RETURN(std::optional<proto::Attributes> attributes, co_await set_file_attributes(*file, request));
   if (attributes) co_return *std::move(attributes);
   co_return co_await overlay_attributes(co_await context_.metadata.get_attributes(request.inode_id()));
+}
+
+Task<Status> OpenFileTable::set_extended_attribute(const proto::SetExtendedAttribute::Request& request) {
+  if (request.name() != kCapabilitiesAttribute) co_return co_await context_.metadata.set_extended_attribute(request);
+  const std::shared_ptr<OpenFile> file = get_file(request.inode_id());
+  co_return co_await set_file_capabilities(*file, request);
 }
 
 bool OpenFileTable::try_overlay_attributes(proto::Attributes& attributes) const {

@@ -22,7 +22,7 @@ class OpenFileTable {
   // Like that of MetadataClient, with buffered writes. An open() that follows at once succeeds despite an unlink.
   Task<Result<proto::Attributes>> lookup(InodeId directory, std::string name, RemoteWrites remote_writes);
   Task<Result<CreatedFile>> create(InodeId directory, const std::string& name, NewInode inode, OpenFlags flags);
-  Task<Result<FileHandle>> open(InodeId inode, OpenFlags flags);
+  Task<Result<FileHandle>> open(InodeId inode, OpenFlags flags, proto::Preconditions preconditions);
   Result<std::shared_ptr<Handle>> get_handle(FileHandle id) const;
   Task<Status> sync(FileHandle id);
   Task<Status> close(FileHandle id);
@@ -30,6 +30,7 @@ class OpenFileTable {
 
   Task<Result<proto::Attributes>> get_attributes(InodeId inode, RemoteWrites remote_writes);
   Task<Result<proto::Attributes>> set_attributes(const proto::SetAttributes::Request& request);
+  Task<Status> set_extended_attribute(const proto::SetExtendedAttribute::Request& request);
   // Adds the effect of buffered writes to attributes that have only just been read. Returns false if it cannot now.
   bool try_overlay_attributes(proto::Attributes& attributes) const;
   // The same, but reads the attributes again when it has to wait.

@@ -52,6 +52,7 @@ constexpr auto kDescriptions = std::to_array<ErrorDescription>({
     {ErrorCode::kForked, "forked", ECHILD},
     {ErrorCode::kShutDown, "shut down", ESHUTDOWN},
     {ErrorCode::kOverloaded, "overloaded", EIO},
+    {ErrorCode::kPreconditionFailed, "precondition failed", ESTALE},
 });
 
 // A code from a newer peer is described as kInternal.

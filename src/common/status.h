@@ -49,7 +49,8 @@ enum class ErrorCode : uint8_t {
   kOutOfRange,
   kForked,  // The object belongs to the parent process.
   kShutDown,
-  kOverloaded,  // A queue is full, and the request was not executed. Retry it when there has been progress.
+  kOverloaded,          // A queue is full, and the request was not executed. Retry it when there has been progress.
+  kPreconditionFailed,  // What authorized the request has changed, and it was not executed. Authorize it again.
 };
 
 // Success, or an error code with a message that names the cause.

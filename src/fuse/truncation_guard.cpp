@@ -1,5 +1,7 @@
 #include "fuse/truncation_guard.h"
 
+#include "cluster/ownership.h"
+
 namespace dcfs::fuse {
 
 void TruncationGuard::remove_writable_handle(InodeId inode) {
@@ -8,7 +10,7 @@ void TruncationGuard::remove_writable_handle(InodeId inode) {
 
 void TruncationGuard::record_attribute_read(InodeId inode, pid_t thread, std::string_view name) {
   const auto file = files_.find(inode);
-  if (file != files_.end() && name == "security.capability") file->second.announced_threads.insert(thread);
+  if (file != files_.end() && name == kCapabilitiesAttribute) file->second.announced_threads.insert(thread);
 }
 
 Status TruncationGuard::check_attribute_change(InodeId inode, pid_t thread, bool truncates_through_handle) {

@@ -31,7 +31,8 @@ class Connection {
     PathOperations operations = get_path_operations();
     for (int attempt = 1;; ++attempt) {
       auto result = get_loop().run_task([&] { return function(operations); });
-      if (result.get_code() != ErrorCode::kStaleInode || attempt == kMaxPathAttemptCount) return result;
+      if (result.get_code() == ErrorCode::kPreconditionFailed) continue;  // Another client's change has succeeded.
+      if (result.get_code() != ErrorCode::kStaleInode || attempt >= kMaxPathAttemptCount) return result;
     }
   }
 

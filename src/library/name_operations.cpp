@@ -22,6 +22,8 @@ OpenFlags make_open_flags(int flags, const Identity& identity) {
   return open_flags;
 }
 
+InodeId get_inode_id(const ResolvedPath& entry) { return entry.inode ? entry.inode->inode_id() : 0; }
+
 Status make_exists_error(const ResolvedPath& entry) {
   return make_error(ErrorCode::kAlreadyExists, "'{}' already exists", entry.name);
 }
@@ -95,8 +97,11 @@ Task<Result<OpenedFile>> PathOperations::open_existing_file(const ResolvedPath& 
   if (S_ISLNK(inode.mode())) co_return make_error(ErrorCode::kSymlinkLoop, "'{}' is a symbolic link", entry.name);
   if (S_ISDIR(inode.mode())) co_return make_directory_error(entry);
   DCFS_CO_RETURN_IF_ERROR(identity_.check_access(inode, get_required_access(flags)));
-  DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle,
-                           co_await file_system_.open(inode.inode_id(), make_open_flags(flags, identity_)));
+  proto::Preconditions preconditions;
+  identity_.require_ownership(inode, preconditions);
+  DCFS_CO_ASSIGN_OR_RETURN(
+      const FileHandle handle,
+      co_await file_system_.open(inode.inode_id(), make_open_flags(flags, identity_), preconditions));
   co_return OpenedFile{inode.inode_id(), handle};
 }
 
@@ -134,7 +139,11 @@ Task<Status> PathOperations::create_link(std::string_view existing_path, std::st
   DCFS_CO_RETURN_IF_ERROR(identity_.check_link_source(inode));
   DCFS_CO_RETURN_IF_ERROR(identity_.check_access(entry.directory, W_OK | X_OK));
   if (S_ISDIR(inode.mode())) co_return {ErrorCode::kNotPermitted, "a directory cannot have hard links"};
-  co_return (co_await file_system_.link(inode.inode_id(), entry.directory.inode_id(), entry.name)).get_status();
+  proto::Preconditions preconditions;
+  identity_.require_ownership(inode, preconditions);
+  identity_.require_ownership(entry.directory, preconditions);
+  co_return (co_await file_system_.link(inode.inode_id(), entry.directory.inode_id(), entry.name, preconditions))
+      .get_status();
 }
 
 Task<Status> PathOperations::remove(std::string_view path, bool is_directory) {
@@ -142,8 +151,20 @@ Task<Status> PathOperations::remove(std::string_view path, bool is_directory) {
   DCFS_CO_RETURN_IF_ERROR(check_removable_name(entry, is_directory));
   if (!is_directory || !entry.inode) DCFS_CO_RETURN_IF_ERROR(entry.check_inode());
   if (!is_directory && entry.has_trailing_slash) co_return make_directory_error(entry);
-  DCFS_CO_RETURN_IF_ERROR(identity_.check_removal(entry.directory, *entry.inode));
-  co_return co_await file_system_.remove(entry.directory.inode_id(), entry.name, is_directory);
+  proto::Preconditions preconditions;
+  DCFS_CO_ASSIGN_OR_RETURN(const bool depends_on_inode, authorize_removal(entry, preconditions));
+  if (depends_on_inode) preconditions.set_source_inode_id(get_inode_id(entry));
+  co_return co_await file_system_.remove(entry.directory.inode_id(), entry.name, is_directory, preconditions);
+}
+
+Result<bool> PathOperations::authorize_removal(const ResolvedPath& entry, proto::Preconditions& preconditions) const {
+  DCFS_RETURN_IF_ERROR(identity_.check_access(entry.directory, W_OK | X_OK));
+  identity_.require_ownership(entry.directory, preconditions);
+  if (!identity_.is_restricted_by_sticky_bit(entry.directory)) return false;
+  if (!entry.inode) return true;
+  DCFS_RETURN_IF_ERROR(identity_.check_owner(*entry.inode).add_context("the directory is sticky"));
+  identity_.require_ownership(*entry.inode, preconditions);
+  return true;
 }
 
 Task<Status> PathOperations::rename(std::string_view source_path, std::string_view target_path, unsigned flags) {
@@ -152,10 +173,14 @@ Task<Status> PathOperations::rename(std::string_view source_path, std::string_vi
   }
   DCFS_CO_ASSIGN_OR_RETURN(const ResolvedPath source, co_await resolve(source_path, LastSymlink::kKeep));
   DCFS_CO_ASSIGN_OR_RETURN(const ResolvedPath target, co_await resolve(target_path, LastSymlink::kKeep));
-  DCFS_CO_RETURN_IF_ERROR(check_rename_names(source, target, flags));
-  if (target.inode && target.inode->inode_id() == source.inode->inode_id()) co_return {};
-  DCFS_CO_RETURN_IF_ERROR(co_await check_rename_ancestry(source, target, flags == RENAME_EXCHANGE));
-  DCFS_CO_RETURN_IF_ERROR(check_rename_permissions(source, target, flags == RENAME_EXCHANGE));
+  Result<proto::Preconditions> preconditions = co_await authorize_rename(source, target, flags);
+  if (!preconditions.is_ok() && source.inode) {
+    // The error holds only if the source was still in place when the target was resolved.
+    DCFS_CO_ASSIGN_OR_RETURN(const ResolvedPath current, co_await resolve(source_path, LastSymlink::kKeep));
+    if (get_inode_id(current) != get_inode_id(source))
+      co_return {ErrorCode::kPreconditionFailed, "the source has changed"};
+  }
+  DCFS_CO_RETURN_IF_ERROR(preconditions);
 
   proto::Rename::Request request;
   request.set_source_directory_id(source.directory.inode_id());
@@ -164,6 +189,7 @@ Task<Status> PathOperations::rename(std::string_view source_path, std::string_vi
   request.set_target_name(target.name);
   request.set_no_replace(flags == RENAME_NOREPLACE);
   request.set_exchange(flags == RENAME_EXCHANGE);
+  *request.mutable_preconditions() = *std::move(preconditions);
   co_return co_await file_system_.rename(std::move(request));
 }
 
@@ -186,20 +212,35 @@ Task<Status> PathOperations::check_rename_ancestry(const ResolvedPath& source, c
   co_return {};
 }
 
-Status PathOperations::check_rename_permissions(const ResolvedPath& source, const ResolvedPath& target,
-                                                bool is_exchange) const {
-  DCFS_RETURN_IF_ERROR(identity_.check_removal(source.directory, *source.inode));
-  DCFS_RETURN_IF_ERROR(target.inode ? identity_.check_removal(target.directory, *target.inode)
-                                    : identity_.check_access(target.directory, W_OK | X_OK));
+Task<Result<proto::Preconditions>> PathOperations::authorize_rename(const ResolvedPath& source,
+                                                                    const ResolvedPath& target, unsigned flags) {
+  DCFS_CO_RETURN_IF_ERROR(check_rename_names(source, target, flags));
+  const bool is_exchange = flags == RENAME_EXCHANGE;
+  proto::Preconditions preconditions;
+  // Two links of one inode need no permission. Only the shard can tell that no rename came between the two lookups.
+  if (get_inode_id(source) == get_inode_id(target)) {
+    preconditions.set_source_inode_id(get_inode_id(source));
+    preconditions.set_target_inode_id(get_inode_id(target));
+    co_return preconditions;
+  }
+  DCFS_CO_RETURN_IF_ERROR(co_await check_rename_ancestry(source, target, is_exchange));
+  DCFS_CO_ASSIGN_OR_RETURN(const bool depends_on_source, authorize_removal(source, preconditions));
+  DCFS_CO_ASSIGN_OR_RETURN(const bool depends_on_target, authorize_removal(target, preconditions));
   const bool is_directory = S_ISDIR(source.inode->mode());
   if (target.inode && !is_exchange && is_directory != S_ISDIR(target.inode->mode())) {
-    return is_directory ? make_error(ErrorCode::kNotDirectory, "'{}' is not a directory", target.name)
-                        : make_directory_error(target);
+    co_return is_directory ? make_error(ErrorCode::kNotDirectory, "'{}' is not a directory", target.name)
+                           : make_directory_error(target);
   }
-  if (source.directory.inode_id() == target.directory.inode_id()) return {};
   // A directory that moves has its ".." changed.
-  if (is_directory) DCFS_RETURN_IF_ERROR(identity_.check_access(*source.inode, W_OK));
-  return is_exchange && S_ISDIR(target.inode->mode()) ? identity_.check_access(*target.inode, W_OK) : Status();
+  const bool checks_moves = source.directory.inode_id() != target.directory.inode_id() && !identity_.is_root();
+  for (const ResolvedPath* moved : {&source, is_exchange ? &target : nullptr}) {
+    if (!checks_moves || moved == nullptr || !S_ISDIR(moved->inode->mode())) continue;
+    DCFS_CO_RETURN_IF_ERROR(identity_.check_access(*moved->inode, W_OK));
+    identity_.require_ownership(*moved->inode, preconditions);
+  }
+  if (depends_on_source || checks_moves) preconditions.set_source_inode_id(get_inode_id(source));
+  if (depends_on_target || (checks_moves && is_exchange)) preconditions.set_target_inode_id(get_inode_id(target));
+  co_return preconditions;
 }
 
 }  // namespace dcfs::library

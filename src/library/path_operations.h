@@ -12,7 +12,8 @@ struct OpenedFile {
 };
 
 // The system calls that take paths, with the kernel's checks in the kernel's order, so that the errno is the same.
-// They return kStaleInode if an inode was removed after the path was resolved: repeat the call then.
+// They return kStaleInode or kPreconditionFailed if an inode was removed or changed after the path was resolved: repeat
+// the call then.
 // The views must outlive the tasks.
 class PathOperations {
  public:
@@ -33,7 +34,7 @@ class PathOperations {
   Task<Status> set_owner(std::string_view path, uid_t user_id, gid_t group_id);
   Task<Status> set_times(std::string_view path, std::array<timespec, 2> times);
   Task<Status> set_size(std::string_view path, uint64_t size);
-  Task<Status> set_size(InodeId inode, uint64_t size);
+  Task<Status> set_size(InodeId inode, uint64_t size, proto::Preconditions preconditions = {});
 
   Task<Result<std::string>> get_extended_attribute(std::string_view path, std::string_view name);
   // Each name ends with a null byte.
@@ -49,10 +50,14 @@ class PathOperations {
   Task<Result<ResolvedPath>> resolve_new_entry(std::string_view path, bool is_directory);
   Task<Result<OpenedFile>> create_file(const ResolvedPath& entry, int flags, uint32_t mode);
   Task<Result<OpenedFile>> open_existing_file(const ResolvedPath& entry, int flags);
-  Status check_rename_permissions(const ResolvedPath& source, const ResolvedPath& target, bool is_exchange) const;
+  // Checks that `entry` may be removed or replaced. Returns true if that depends on the inode that it names.
+  Result<bool> authorize_removal(const ResolvedPath& entry, proto::Preconditions& preconditions) const;
+  Task<Result<proto::Preconditions>> authorize_rename(const ResolvedPath& source, const ResolvedPath& target,
+                                                      unsigned flags);
   Task<Status> check_rename_ancestry(const ResolvedPath& source, const ResolvedPath& target, bool is_exchange);
-  Task<Status> apply_changes(InodeId inode, proto::SetAttributes::Request changes);
-  Task<Result<InodeId>> resolve_attribute_owner(std::string_view path, std::string_view name, int access);
+  Task<Status> apply_changes(const proto::Attributes& inode, proto::SetAttributes::Request changes,
+                             bool is_touch = false);
+  Task<Result<proto::Attributes>> resolve_attribute_owner(std::string_view path, std::string_view name, int access);
 
   FileSystem& file_system_;
   const Identity& identity_;

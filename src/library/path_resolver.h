@@ -2,7 +2,8 @@
 
 #include <string_view>
 
-#include "library/identity.h"
+#include "client/file_system.h"
+#include "client/identity.h"
 
 namespace dcfs::library {
 

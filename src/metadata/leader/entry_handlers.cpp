@@ -69,6 +69,7 @@ Task<Result<proto::Outcome>> create_inode(Leadership& leadership, const proto::C
   if (S_ISDIR(request.mode())) shard_id = placer.place_directory(parent.attributes());
   if (plan.grants_write_lease) shard_id = placer.place_file(request.directory_id(), request.header().session_id());
   plan.add_set_entry(request.directory_id(), request.name(), 0, make_entry(0, request.mode()));
+  plan.add_ownership_checks(request.preconditions());
   *plan.changes[shard_id].mutable_new_inode() = make_inode(request, parent);
   DCFS_CO_ASSIGN_OR_RETURN(proto::Outcome outcome,
                            co_await execute_plan(leadership, request.header(), std::move(plan)));
@@ -90,6 +91,7 @@ Task<Result<proto::Outcome>> link_inode(Leadership& leadership, const proto::Lin
   NamespacePlan plan;
   plan.add_set_entry(request.directory_id(), request.name(), 0, make_entry(request.inode_id(), target.mode()));
   plan.add_change_links(request.inode_id(), 1);
+  plan.add_ownership_checks(request.preconditions());
   target.set_link_count(target.link_count() + 1);
   if (get_owner_shard(request.inode_id()) != leadership.shard_id) *plan.outcome.mutable_inode() = std::move(target);
   co_return co_await execute_plan(leadership, request.header(), std::move(plan));
@@ -98,10 +100,12 @@ Task<Result<proto::Outcome>> link_inode(Leadership& leadership, const proto::Lin
 Task<Result<proto::Outcome>> remove_entry(Leadership& leadership, const proto::Remove::Request& request) {
   DCFS_CO_ASSIGN_OR_RETURN(const proto::EntryRecord entry,
                            co_await inspect_existing_entry(leadership, request.directory_id(), request.name()));
+  DCFS_CO_RETURN_IF_ERROR(check_expected_entries(request.preconditions(), entry.inode_id(), /*target_id=*/0));
   DCFS_CO_RETURN_IF_ERROR(check_entry_type(entry, request.is_directory()));
   NamespacePlan plan;
   plan.add_set_entry(request.directory_id(), request.name(), entry.inode_id(), std::nullopt);
   plan.add_change_links(entry.inode_id(), -1);
+  plan.add_ownership_checks(request.preconditions());
   co_return co_await execute_plan(leadership, request.header(), std::move(plan));
 }
 

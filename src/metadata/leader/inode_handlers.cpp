@@ -1,9 +1,12 @@
+#include "cluster/attribute_changes.h"
+#include "cluster/ownership.h"
 #include "common/timeouts.h"
 #include "metadata/leader/handlers.h"
 #include "metadata/leader/mutation.h"
 #include "metadata/leader/participant.h"
 #include "metadata/leader/recall.h"
 #include "metadata/leader/revocation.h"
+#include "metadata/state/attributes.h"
 #include "metadata/state/locks.h"
 
 namespace dcfs::metadata {
@@ -17,6 +20,17 @@ Task<Claim> claim_for_writing(Leadership& leadership, InodeId inode_id, Range ra
   Claim claim = co_await leadership.claims.acquire(inode_id, ClaimMode::kWrite, range);
   co_await recall_write_leases(leadership, inode_id, range, session_id);
   co_await recall_read_leases(leadership, inode_id, session_id);
+  co_return std::move(claim);
+}
+
+// A writer learns of a file's capabilities with its write lease.
+Task<Claim> claim_for_extended_attribute(Leadership& leadership, const proto::SetExtendedAttribute::Request& request) {
+  const SessionId session_id = request.header().session_id();
+  if (request.name() == kCapabilitiesAttribute) {
+    co_return co_await claim_for_writing(leadership, request.inode_id(), kWholeFile, session_id);
+  }
+  Claim claim = co_await leadership.claims.acquire(request.inode_id(), ClaimMode::kUpdate);
+  co_await recall_read_leases(leadership, request.inode_id(), session_id);
   co_return std::move(claim);
 }
 
@@ -75,6 +89,7 @@ Response<proto::SetAttributes> handle_request(Leadership& leadership, const prot
             co_await claim_for_writing(leadership, request.inode_id(), kWholeFile, request.header().session_id());
         proto::ShardCommand command = make_command(request.header());
         *command.mutable_set_attributes() = request;
+        if (changes_contents(request)) command.mutable_set_attributes()->set_clear_capabilities(true);
         co_return co_await leadership.propose(std::move(command));
       }));
   if (response.is_ok()) response->set_is_size_watched(co_await is_size_watched(leadership, request));
@@ -85,8 +100,7 @@ Response<proto::SetExtendedAttribute> handle_request(Leadership& leadership,
                                                      const proto::SetExtendedAttribute::Request& request) {
   co_return make_changes_response<proto::SetExtendedAttribute>(
       co_await run_mutation(leadership, request.header(), [&]() -> Task<Result<proto::Outcome>> {
-        const Claim claim = co_await leadership.claims.acquire(request.inode_id(), ClaimMode::kUpdate);
-        co_await recall_read_leases(leadership, request.inode_id(), request.header().session_id());
+        const Claim claim = co_await claim_for_extended_attribute(leadership, request);
         proto::ShardCommand command = make_command(request.header());
         *command.mutable_set_extended_attribute() = request;
         co_return co_await leadership.propose(std::move(command));
@@ -100,6 +114,7 @@ Response<proto::AcquireWriteLease> handle_request(Leadership& leadership,
                            }));
   proto::AcquireWriteLease::Response response;
   response.set_is_size_watched(co_await is_size_watched(leadership, request));
+  response.set_has_capabilities(has_capabilities(leadership.get_state(), outcome.inode()));
   *response.mutable_granted() = outcome.write_lease().range();
   *response.mutable_write_lease() = outcome.write_lease().order();
   *response.mutable_inode() = lease_outcome_attributes(leadership, outcome.inode(), request.header().session_id());

@@ -46,6 +46,16 @@ proto::NamespaceStep& NamespacePlan::add_step(InodeId inode_id) {
   return step;
 }
 
+void NamespacePlan::add_ownership_checks(const proto::Preconditions& preconditions) {
+  for (const proto::Ownership& ownership : preconditions.ownerships()) {
+    const auto change = changes.find(get_owner_shard(ownership.inode_id()));
+    if (change == changes.end()) continue;
+    for (proto::NamespaceStep& step : *change->second.mutable_steps()) {
+      if (step.inode_id() == ownership.inode_id()) *step.mutable_expected_ownership() = ownership;
+    }
+  }
+}
+
 proto::LinkRecord make_link_record(InodeId directory_id, const std::string& name) {
   proto::LinkRecord link;
   link.set_directory_id(directory_id);
@@ -74,6 +84,14 @@ Status check_entry_type(const proto::EntryRecord& entry, bool expects_directory)
   if (S_ISDIR(entry.file_type()) == expects_directory) return {};
   if (expects_directory) return make_error(ErrorCode::kNotDirectory, "inode {} is not a directory", entry.inode_id());
   return make_error(ErrorCode::kIsDirectory, "inode {} is a directory", entry.inode_id());
+}
+
+Status check_expected_entries(const proto::Preconditions& preconditions, InodeId source_id, InodeId target_id) {
+  if ((preconditions.has_source_inode_id() && preconditions.source_inode_id() != source_id) ||
+      (preconditions.has_target_inode_id() && preconditions.target_inode_id() != target_id)) {
+    return {ErrorCode::kPreconditionFailed, "a name refers to another inode than the expected one"};
+  }
+  return {};
 }
 
 Response<InspectInode> inspect_inode(Leadership& leadership, InodeId inode_id, std::string name) {

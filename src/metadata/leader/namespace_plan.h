@@ -16,6 +16,8 @@ struct NamespacePlan {
   proto::NamespaceStep::ChangeLinks& add_change_links(InodeId inode_id, int link_delta);
   void add_parent_check(InodeId directory_id, InodeId expected_parent_id);
   proto::NamespaceStep& add_step(InodeId inode_id);
+  // Adds each ownership of `preconditions` to the steps so far on its inode.
+  void add_ownership_checks(const proto::Preconditions& preconditions);
 
   std::map<ShardId, proto::NamespaceChange> changes;
   bool grants_write_lease = false;  // On the new inode, if it is on the coordinator's shard.
@@ -27,6 +29,7 @@ proto::LinkRecord make_link_record(InodeId directory_id, const std::string& name
 Status check_name(const std::string& name);
 Status check_local_directory(const Leadership& leadership, InodeId directory_id);
 Status check_entry_type(const proto::EntryRecord& entry, bool expects_directory);
+Status check_expected_entries(const proto::Preconditions& preconditions, InodeId source_id, InodeId target_id);
 
 // Reads an inode of any shard and its entry `name`, once no transaction is prepared on it. Recalls nothing.
 Task<Result<proto::InspectInode::Response>> inspect_inode(Leadership& leadership, InodeId inode_id, std::string name);

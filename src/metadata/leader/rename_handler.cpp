@@ -59,6 +59,7 @@ Task<Result<NamespacePlan>> plan_rename(Leadership& leadership, const proto::Ren
                            co_await inspect_name(leadership, target_parent_id, request.target_name()));
   const proto::EntryRecord& target = found.entry();
   DCFS_CO_RETURN_IF_ERROR(check_target(request, target));
+  DCFS_CO_RETURN_IF_ERROR(check_expected_entries(request.preconditions(), source.inode_id(), target.inode_id()));
 
   NamespacePlan plan;
   const bool is_same_inode = source.inode_id() == target.inode_id();
@@ -78,6 +79,7 @@ Task<Result<NamespacePlan>> plan_rename(Leadership& leadership, const proto::Ren
     DCFS_CO_RETURN_IF_ERROR(check_entry_type(target, S_ISDIR(source.file_type())));
     plan.add_change_links(target.inode_id(), -1);
   }
+  plan.add_ownership_checks(request.preconditions());
   co_return plan;
 }
 

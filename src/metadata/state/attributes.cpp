@@ -1,6 +1,7 @@
 #include "metadata/state/attributes.h"
 
 #include "cluster/attribute_changes.h"
+#include "cluster/ownership.h"
 #include "common/file_mode.h"
 #include "metadata/state/extents.h"
 
@@ -51,23 +52,44 @@ Status check_extended_attribute(const proto::SetExtendedAttribute::Request& requ
   return {};
 }
 
+Status check_preconditions(const proto::Preconditions& preconditions, const proto::InodeRecord& inode) {
+  for (const proto::Ownership& ownership : preconditions.ownerships()) {
+    DCFS_RETURN_IF_ERROR(check_ownership(ownership, inode.attributes()));
+  }
+  return {};
+}
+
+std::string make_capabilities_key(InodeId inode_id) {
+  return make_name_key(Table::kExtendedAttributes, inode_id, kCapabilitiesAttribute);
+}
+
 }  // namespace
+
+bool has_capabilities(const KeyValueReader& state, const proto::Attributes& attributes) {
+  return attributes.extended_attribute_count() > 0 && state.get(make_capabilities_key(attributes.inode_id()));
+}
 
 Status set_attributes(Update& update, const proto::SetAttributes::Request& request) {
   const auto read_target = changes_contents(request) ? read_regular_file : read_inode;
   DCFS_ASSIGN_OR_RETURN(proto::InodeRecord inode, read_target(update.get_state(), request.inode_id()));
+  DCFS_RETURN_IF_ERROR(check_preconditions(request.preconditions(), inode));
   if (changes_contents(request)) {
     DCFS_RETURN_IF_ERROR(change_contents(update, inode, request));
   }
   proto::Attributes& attributes = *inode.mutable_attributes();
   apply_attribute_changes(request, attributes);
   if (request.clear_set_id_bits()) attributes.set_mode(attributes.mode() & ~get_set_id_bits(attributes.mode()));
+  if (request.clear_capabilities() && has_capabilities(update.get_state(), attributes)) {
+    update.erase(make_capabilities_key(request.inode_id()));
+    attributes.set_extended_attribute_count(attributes.extended_attribute_count() - 1);
+  }
   update.publish_inode(inode);
   return {};
 }
 
 Status set_extended_attribute(Update& update, const proto::SetExtendedAttribute::Request& request) {
   DCFS_ASSIGN_OR_RETURN(proto::InodeRecord inode, read_inode(update.get_state(), request.inode_id()));
+  DCFS_RETURN_IF_ERROR(check_preconditions(request.preconditions(), inode));
   const std::string key = make_name_key(Table::kExtendedAttributes, request.inode_id(), request.name());
   const bool exists = update.get_state().get(key).has_value();
   const uint32_t count = inode.attributes().extended_attribute_count();

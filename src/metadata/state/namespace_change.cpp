@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "cluster/ownership.h"
 #include "metadata/state/write_leases.h"
 
 namespace dcfs::metadata {
@@ -44,6 +45,11 @@ Status check_change_links(const KeyValueReader& state, InodeId inode_id, const N
 }
 
 Status check_step(const KeyValueReader& state, const NamespaceStep& step) {
+  if (step.has_expected_ownership()) {
+    // The action's own check reports an inode that was purged.
+    const auto inode = read_inode(state, step.inode_id());
+    if (inode.is_ok()) DCFS_RETURN_IF_ERROR(check_ownership(step.expected_ownership(), inode->attributes()));
+  }
   if (step.has_set_entry()) return check_set_entry(state, step.inode_id(), step.set_entry());
   if (step.has_change_links()) return check_change_links(state, step.inode_id(), step.change_links());
   const auto inode = read_inode(state, step.inode_id());
