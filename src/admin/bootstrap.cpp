@@ -4,6 +4,7 @@
 #include <set>
 
 #include "admin/recovery/cluster_survey.h"
+#include "cluster/generation.h"
 #include "common/timeouts.h"
 #include "proto/metadata.pb.h"
 
@@ -81,17 +82,31 @@ Task<bool> has_manager_history(RpcEndpoint& endpoint, const std::vector<Descript
   co_return false;
 }
 
-// A new manager would know none of the pieces, and have them deleted.
-Task<Status> check_drives_are_empty(RpcEndpoint& endpoint, const std::vector<Description>& descriptions) {
+// A new manager would know none of the pieces and replicas. Servers that the caller does not list may have them too.
+Task<Status> check_servers_are_empty(RpcEndpoint& endpoint, const std::vector<Address>& addresses,
+                                     const std::vector<Description>& descriptions) {
+  constexpr std::string_view kAdvice = "run `dcfs metadata recover-quorum`, or `dcfs metadata restore`";
+  recovery::ClusterSurvey cluster_survey(endpoint, addresses);
+  DCFS_CO_RETURN_IF_ERROR(co_await cluster_survey.refresh());
   std::vector<proto::ServerRecord> servers;
   servers.reserve(descriptions.size());
   for (const Description& description : descriptions) servers.push_back(description.server());
+  for (const recovery::ClusterSurvey::Server& server : cluster_survey.get_servers()) {
+    if (std::ranges::count(servers, server.server().id(), &proto::ServerRecord::id) == 0)
+      servers.push_back(server.server());
+  }
   DCFS_CO_ASSIGN_OR_RETURN(const auto surveys, co_await recovery::survey_drives(endpoint, std::move(servers)));
   for (const auto& [id, survey] : surveys) {
     if (survey.last_stripe_ids().empty()) continue;
-    co_return make_error(ErrorCode::kAlreadyExists,
-                         "the drives of server {} hold pieces, but the metadata is gone: run `dcfs metadata restore`",
-                         id);
+    co_return make_error(ErrorCode::kAlreadyExists, "the drives of server {} hold pieces, but the manager is gone: {}",
+                         id, kAdvice);
+  }
+  for (const recovery::ClusterSurvey::Server& server : cluster_survey.get_servers()) {
+    for (const auto& replica : server.replicas()) {
+      if (replica.raft_group_id() == kManagerRaftGroup && replica.status().term() <= 1) continue;
+      co_return make_error(ErrorCode::kAlreadyExists, "server {} has a replica of {} from an earlier `dcfs init`: {}",
+                           server.server().id(), describe_raft_group(replica.raft_group_id()), kAdvice);
+    }
   }
   co_return Status();
 }
@@ -158,7 +173,7 @@ Task<Status> initialize_cluster(ClusterClient& cluster, std::vector<Address> add
   DCFS_CO_ASSIGN_OR_RETURN(const auto descriptions, co_await describe_servers(endpoint, addresses));
   DCFS_CO_ASSIGN_OR_RETURN(const auto founders, choose_founders(descriptions, parsed_settings));
   if (!co_await has_manager_history(endpoint, descriptions)) {
-    DCFS_CO_RETURN_IF_ERROR(co_await check_drives_are_empty(endpoint, descriptions));
+    DCFS_CO_RETURN_IF_ERROR(co_await check_servers_are_empty(endpoint, addresses, descriptions));
     DCFS_CO_RETURN_IF_ERROR(co_await found_manager(endpoint, founders));
   }
 

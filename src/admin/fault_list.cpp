@@ -99,6 +99,11 @@ void add_drive_faults(ServerId server_id, const proto::GetClusterStatus::Drive& 
                format_state(drive.state()), drive.failure());
     return;
   }
+  if (drive.awaits_survey()) {
+    faults.add(Severity::kWarning,
+               "{} may have pieces that the recovered group table does not list yet; if that lasts, start every server",
+               name);
+  }
   if (drive.corrupt_piece_count() > 0) {
     faults.add(drive.needs_scrub() ? Severity::kWarning : Severity::kNotice, "{} has had {} corrupt pieces; {}", name,
                drive.corrupt_piece_count(),

@@ -8,7 +8,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <climits>
 
 #include "common/files.h"
@@ -70,19 +69,6 @@ class FileDevice final : public BlockDevice {
     return transfer(FileOperation::Kind::kWrite, offset, std::move(source));
   }
 
-  // A file keeps its blocks, which its file system might not have again.
-  Task<Status> discard(uint64_t offset, uint64_t length) override {
-    if (!is_block_device_) co_return co_await BlockDevice::discard(offset, length);
-    // The duplicate keeps the device claimed, so that nobody writes to it before a cancelled discard has ended.
-    const auto duplicate = std::make_shared<UniqueDescriptor>(fcntl(descriptor_, F_DUPFD_CLOEXEC, 0));
-    const auto error_number = std::make_shared<int>(0);
-    co_await run_blocking([duplicate, error_number, range = std::array{offset, length}] {
-      if (ioctl(duplicate->get(), BLKDISCARD, range.data()) != 0) *error_number = errno;
-    });
-    co_return *error_number == 0 ? Status()
-                                 : make_system_error(*error_number, "cannot discard free space of " + path_.native());
-  }
-
   Task<Status> sync() override {
     const auto cancelled_operations = cancelled_operations_;
     for (const auto& operation : cancelled_operations) co_await operation->result.wait();
@@ -92,7 +78,7 @@ class FileDevice final : public BlockDevice {
 
   Status check_identity() override {
     DCFS_ASSIGN_OR_RETURN(const uint64_t size, read_size());
-    if (size == size_) return {};
+    if (size >= size_) return {};
     return make_error(ErrorCode::kIoError, "the size of the drive {} changed from {} to {} bytes", path_.native(),
                       size_, size);
   }
@@ -128,7 +114,7 @@ class FileDevice final : public BlockDevice {
     struct stat named{};
     if (fstat(descriptor_, &opened) != 0 || stat(path_.c_str(), &named) != 0) return make_file_error(errno, "find");
     if (opened.st_dev != named.st_dev || opened.st_ino != named.st_ino) {
-      return make_error(ErrorCode::kIoError, "the drive {} was replaced by another file", path_.native());
+      return make_error(ErrorCode::kAlreadyExists, "the drive {} was replaced by another file", path_.native());
     }
     if (S_ISREG(opened.st_mode)) return static_cast<uint64_t>(opened.st_size);
     return make_error(ErrorCode::kInvalidArgument, "the drive {} is neither a regular file nor a block device",

@@ -19,13 +19,10 @@ class BlockDevice {
   virtual uint64_t get_size() const = 0;
   virtual Task<Status> read(uint64_t offset, Buffer destination) = 0;
   virtual Task<Status> write(uint64_t offset, BufferChain source) = 0;
-  // Tells flash that a range is unused. Its contents are then unspecified. Not every device supports it.
-  virtual Task<Status> discard(uint64_t /*offset*/, uint64_t /*length*/) {
-    co_return Status(ErrorCode::kUnsupported, "the drive is not a block device");
-  }
   // Makes every write that has completed durable. Also waits for cancelled writes to take effect.
   virtual Task<Status> sync() = 0;
-  // Fails if the size changed, or if the path no longer names the file that was opened.
+  // Fails if the device has shrunk, or if the path no longer names the file that was opened: with kAlreadyExists if it
+  // names another one.
   virtual Status check_identity() = 0;
   // True for a file as open_block_device() creates it, in which unknown contents are damage. In anything else they may
   // be another program's data: device names change, and replacement drives are not always new.

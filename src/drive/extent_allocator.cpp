@@ -6,15 +6,6 @@
 
 namespace dcfs::drive {
 
-namespace {
-
-constexpr uint64_t kChunkBlockCount = kMiB / kBlockSize;
-constexpr uint64_t kMaxChunksPerDiscard = 32;
-// A discard must not take the space that a write needs.
-constexpr uint64_t kMinFreeChunksPerDiscardedChunk = 16;
-
-}  // namespace
-
 ExtentAllocator::Pin::~Pin() {
   allocator.pins_.erase(first_block);
   allocator.release(std::move(deferred_extents));
@@ -22,7 +13,6 @@ ExtentAllocator::Pin::~Pin() {
 
 Status ExtentAllocator::initialize(Extent area, ExtentList used_extents) {
   std::ranges::sort(used_extents, {}, &Extent::first_block);
-  discardable_chunks_.resize(divide_round_up(area.get_end_block(), kChunkBlockCount));
   uint64_t next_block = area.first_block;
   for (const Extent& extent : used_extents) {
     if (extent.first_block < next_block || extent.get_end_block() > area.get_end_block()) {
@@ -52,9 +42,6 @@ Result<ExtentList> ExtentAllocator::allocate(uint64_t block_count) {
     insert_extent({source.first_block + taken_count, source.block_count - taken_count});
     extents.push_back({source.first_block, taken_count});
     block_count -= taken_count;
-    const uint64_t first_chunk = source.first_block / kChunkBlockCount;
-    discardable_chunks_.reset(first_chunk,
-                              divide_round_up(extents.back().get_end_block(), kChunkBlockCount) - first_chunk);
   }
   return extents;
 }
@@ -65,38 +52,8 @@ void ExtentAllocator::release(ExtentList extents) {
     pin->second.lock()->deferred_extents = std::move(extents);
     return;
   }
-  for (const Extent& extent : extents) {
-    const Extent free_space = free_extent(extent);
-    for (uint64_t block = align_down(extent.first_block, kChunkBlockCount); block < extent.get_end_block();
-         block += kChunkBlockCount) {
-      discardable_chunks_[block / kChunkBlockCount] =
-          block >= free_space.first_block && block + kChunkBlockCount <= free_space.get_end_block();
-    }
-  }
+  for (const Extent& extent : extents) free_extent(extent);
 }
-
-std::optional<Extent> ExtentAllocator::begin_discard() {
-  const uint64_t max_count =
-      std::min(kMaxChunksPerDiscard, free_block_count_ / kChunkBlockCount / kMinFreeChunksPerDiscardedChunk);
-  const uint64_t first_chunk = discardable_chunks_.find_first();
-  uint64_t end_chunk = first_chunk;
-  while (end_chunk < discardable_chunks_.size() && end_chunk - first_chunk < max_count &&
-         discardable_chunks_[end_chunk]) {
-    discardable_chunks_.reset(end_chunk++);
-  }
-  if (end_chunk == first_chunk) return std::nullopt;
-
-  discarded_extent_ = {first_chunk * kChunkBlockCount, (end_chunk - first_chunk) * kChunkBlockCount};
-  const auto position = std::prev(free_by_position_.upper_bound(discarded_extent_.first_block));
-  const Extent source{position->first, position->second};
-  DCFS_CHECK(source.get_end_block() >= discarded_extent_.get_end_block());
-  erase_extent(source);
-  insert_extent({source.first_block, discarded_extent_.first_block - source.first_block});
-  insert_extent({discarded_extent_.get_end_block(), source.get_end_block() - discarded_extent_.get_end_block()});
-  return discarded_extent_;
-}
-
-void ExtentAllocator::end_discard() { free_extent(std::exchange(discarded_extent_, {})); }
 
 std::shared_ptr<ExtentAllocator::Pin> ExtentAllocator::pin_allocation(const ExtentList& extents) {
   const uint64_t first_block = extents.front().first_block;
@@ -106,7 +63,7 @@ std::shared_ptr<ExtentAllocator::Pin> ExtentAllocator::pin_allocation(const Exte
   return pin;
 }
 
-Extent ExtentAllocator::free_extent(Extent extent) {
+void ExtentAllocator::free_extent(Extent extent) {
   if (const auto next = free_by_position_.find(extent.get_end_block()); next != free_by_position_.end()) {
     extent.block_count += next->second;
     erase_extent({next->first, next->second});
@@ -120,7 +77,6 @@ Extent ExtentAllocator::free_extent(Extent extent) {
     }
   }
   insert_extent(extent);
-  return extent;
 }
 
 void ExtentAllocator::insert_extent(Extent extent) {

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <boost/dynamic_bitset.hpp>
 #include <map>
 #include <memory>
-#include <optional>
 #include <set>
 #include <utility>
 
@@ -33,24 +31,16 @@ class ExtentAllocator {
   void release(ExtentList extents);
   std::shared_ptr<Pin> pin_allocation(const ExtentList& extents);
 
-  // Returns aligned chunks that have become wholly free and were not returned since. They cannot be allocated until
-  // end_discard(), but count as free.
-  std::optional<Extent> begin_discard();
-  void end_discard();
-
-  uint64_t get_free_block_count() const { return free_block_count_ + discarded_extent_.block_count; }
+  uint64_t get_free_block_count() const { return free_block_count_; }
 
  private:
-  // Returns the free extent that contains it.
-  Extent free_extent(Extent extent);
+  void free_extent(Extent extent);
   void insert_extent(Extent extent);
   void erase_extent(Extent extent);
 
   std::map<uint64_t, uint64_t> free_by_position_;         // First block to block count.
   std::set<std::pair<uint64_t, uint64_t>> free_by_size_;  // (Block count, first block).
   uint64_t free_block_count_ = 0;
-  boost::dynamic_bitset<> discardable_chunks_;
-  Extent discarded_extent_;
   std::map<uint64_t, std::weak_ptr<Pin>> pins_;  // By the first block of the allocation.
 };
 

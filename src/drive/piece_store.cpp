@@ -4,7 +4,6 @@
 #include <cstring>
 #include <map>
 
-#include "common/log.h"
 #include "drive/checksum_cache.h"
 #include "drive/journal.h"
 
@@ -17,8 +16,6 @@ namespace {
 // Holds the checksums of about 3,600 data pieces of 1 MiB.
 constexpr uint64_t kChecksumCacheBytes = 4 * kMiB;
 constexpr size_t kMaxQueuedDeletionsPerCall = 4096;
-// Some flash serves no read during a discard, so discards are short and far apart.
-constexpr Duration kDiscardInterval = 1s;
 
 std::string describe_key(const PieceKey& key) {
   return fmt::format("the piece of stripe {} in group {}, slot {}", key.stripe, key.slot.group, key.slot.slot);
@@ -76,9 +73,7 @@ class JournaledPieceStore final : public PieceStore {
     DCFS_CO_ASSIGN_OR_RETURN(const Superblock superblock, co_await load_superblock(device_));
     identity_ = superblock.identity;
     capacity_bytes_ = superblock.geometry.get_data_area().block_count * kBlockSize;
-    DCFS_CO_RETURN_IF_ERROR(co_await journal_.emplace(device_, superblock, index_, allocator_).recover());
-    discard_loop_.spawn(discard_free_space());
-    co_return Status();
+    co_return co_await journal_.emplace(device_, superblock, index_, allocator_).recover();
   }
 
   Task<Status> stage_piece(PieceKey key, StripeLayout layout, StoredRange piece, IoOrigin origin) override {
@@ -176,17 +171,6 @@ class JournaledPieceStore final : public PieceStore {
   Task<Status> check_device() override { return journal_->verify_device(); }
 
  private:
-  Task<> discard_free_space() {
-    for (Status status; status.get_code() != ErrorCode::kUnsupported;) {
-      co_await sleep_for(kDiscardInterval);
-      const std::optional<Extent> extent = allocator_.begin_discard();
-      if (!extent) continue;
-      status = co_await device_.discard(*extent);
-      allocator_.end_discard();
-      if (!status.is_ok()) DCFS_LOG_DEBUG("{}", status.to_string());
-    }
-  }
-
   // Reads the logical blocks `range` of a piece. Returns nothing if `location` became outdated.
   Task<Result<std::optional<StoredBlocks>>> read_range(const PieceLocation& location, PieceShape shape, Extent range,
                                                        const BlockSet& omitted, IoOrigin origin) {
@@ -241,7 +225,6 @@ class JournaledPieceStore final : public PieceStore {
   ExtentAllocator allocator_;  // Declared before the device, whose writes hold pins.
   ScheduledDevice device_;
   std::optional<Journal> journal_;
-  TaskScope discard_loop_;
 };
 
 }  // namespace
@@ -257,6 +240,11 @@ Task<Result<DriveIdentity>> PieceStore::read_identity(BlockDevice& device) {
   drive::ScheduledDevice scheduled_device(device, 0);
   DCFS_CO_ASSIGN_OR_RETURN(drive::Superblock superblock, co_await drive::load_superblock(scheduled_device));
   co_return std::move(superblock.identity);
+}
+
+Task<Status> PieceStore::check_for_foreign_data(BlockDevice& device, uint64_t format_id) {
+  drive::ScheduledDevice scheduled_device(device, 0);
+  co_return co_await drive::check_for_foreign_data(scheduled_device, format_id);
 }
 
 Task<Status> PieceStore::format(BlockDevice& device, DriveIdentity identity) {

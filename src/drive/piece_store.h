@@ -19,6 +19,8 @@ class PieceStore {
   // Returns the identity on `device`, kNotFound if the device is blank, kUnsupported for a newer format version,
   // kCorruption for a damaged dcfs drive, and kAlreadyExists if it holds data that is not from dcfs. Writes nothing.
   static Task<Result<DriveIdentity>> read_identity(BlockDevice& device);
+  // Returns kAlreadyExists if another program has written to a drive that had `format_id`, or an unknown one if 0.
+  static Task<Status> check_for_foreign_data(BlockDevice& device, uint64_t format_id);
   // Overwrites `device` with an empty store.
   static Task<Status> format(BlockDevice& device, DriveIdentity identity);
   // Loads the index. `bandwidth` is the throttle in bytes per second, or 0. `device` must outlive the store.
@@ -69,7 +71,7 @@ class PieceStore {
   // Changes the throttle that open() was given.
   virtual void set_bandwidth(uint64_t bandwidth) = 0;
   virtual Status get_failure() const = 0;
-  // Sets the failure if the device was removed, resized, overwritten or rolled back. Call it every second.
+  // Sets the failure if the device was removed, truncated, overwritten or rolled back. Call it every second.
   virtual Task<Status> check_device() = 0;
 };
 

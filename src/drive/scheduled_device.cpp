@@ -62,12 +62,6 @@ Task<Status> ScheduledDevice::write(ExtentList extents, BufferChain source, IoOr
                   });
 }
 
-Task<Status> ScheduledDevice::discard(Extent extent) {
-  DCFS_CO_RETURN_IF_ERROR(failure_);
-  co_return co_await run_with_timeout(
-      device_.discard(extent.first_block * kBlockSize, extent.block_count * kBlockSize));
-}
-
 Task<Status> ScheduledDevice::sync() {
   DCFS_CO_RETURN_IF_ERROR(failure_);
   co_return record_status(co_await run_with_timeout(device_.sync()));

@@ -23,8 +23,6 @@ class ScheduledDevice {
   Task<Result<BufferChain>> read_scattered(ExtentList extents, IoOrigin origin);
   // If the task is cancelled, `pin` is held until the slices that had reached the device have completed.
   Task<Status> write(ExtentList extents, BufferChain source, IoOrigin origin, std::shared_ptr<void> pin = nullptr);
-  // Only a timeout sets the failure.
-  Task<Status> discard(Extent extent);
   Task<Status> sync();
   Status check_identity() { return record_status(device_.check_identity()); }
 
@@ -33,6 +31,7 @@ class ScheduledDevice {
   const Status& get_failure() const { return failure_; }
 
   uint64_t get_block_count() const { return device_.get_size() / kBlockSize; }
+  bool is_dedicated() const { return device_.is_dedicated(); }
   // Only the byte counters are set.
   const DriveStatistics& get_statistics() const { return statistics_; }
   Duration estimate_queue_delay(TrafficClass traffic_class) const {

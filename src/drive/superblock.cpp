@@ -20,6 +20,15 @@ constexpr uint64_t kMaxJournalBlockCount = 64 * kGiB / kBlockSize;
 constexpr uint64_t kMaxCounter = uint64_t{1} << 62;
 // Partition tables and the common file systems have a signature in this many leading blocks.
 constexpr uint64_t kBlankCheckBlockCount = 64;
+// The first partition starts within this many. They were zero before the first format.
+constexpr uint64_t kForeignCheckBlockCount = 4 * kMiB / kBlockSize;
+constexpr size_t kPartitionSignatureOffset = 510;
+constexpr std::string_view kPartitionSignature = "\x55\xaa";
+constexpr size_t kJournalFormatIdOffset = 8;
+
+uint64_t get_journal_block_count(uint64_t block_count) {
+  return std::clamp(block_count / kBlocksPerJournalBlock, kMinJournalBlockCount, kMaxJournalBlockCount);
+}
 
 Buffer encode_superblock(const Superblock& superblock) {
   Buffer block = Buffer::allocate_zeroed(kBlockSize);
@@ -134,7 +143,29 @@ Task<Result<Superblock>> load_superblock(ScheduledDevice& device) {
   }
   if (!second.is_ok()) co_return co_await classify_device(device, first.get_status(), second.get_status());
   DCFS_CO_RETURN_IF_ERROR(check_device_size(block_count, second->geometry.block_count));
+  DCFS_CO_RETURN_IF_ERROR(co_await check_for_foreign_data(device, second->identity.format_id));
   co_return second;
+}
+
+Task<Status> check_for_foreign_data(ScheduledDevice& device, uint64_t format_id) {
+  if (device.is_dedicated()) co_return Status();
+  const uint64_t block_count = std::min(
+      {device.get_block_count(), 1 + get_journal_block_count(device.get_block_count()), kForeignCheckBlockCount});
+  for (uint64_t index = 0; index < block_count; ++index) {
+    const Result<Buffer> block = co_await read_blocks(device, {index, 1});
+    if (block.get_code() == ErrorCode::kIoError) continue;
+    DCFS_CO_RETURN_IF_ERROR(block);
+    if (index == 0 && block->get_string_view().substr(kPartitionSignatureOffset).starts_with(kPartitionSignature)) {
+      co_return make_foreign_data_error();
+    }
+    // A journal block with a few flipped bits still has the format id.
+    const bool has_format_id =
+        format_id != 0 && ByteReader(block->get_span().subspan(kJournalFormatIdOffset)).read_integer(8) == format_id;
+    if (index > 0 && !is_zero(*block) && !has_valid_block_checksum(block->get_span()) && !has_format_id) {
+      co_return make_foreign_data_error();
+    }
+  }
+  co_return Status();
 }
 
 Result<Superblock> create_superblock(DriveIdentity identity, uint64_t block_count) {
@@ -147,10 +178,8 @@ Result<Superblock> create_superblock(DriveIdentity identity, uint64_t block_coun
     return make_error(ErrorCode::kInvalidArgument, "invalid drive identity: format_id {}, cluster_id '{}'",
                       identity.format_id, identity.cluster_id);
   }
-  const uint64_t journal_block_count =
-      std::clamp(block_count / kBlocksPerJournalBlock, kMinJournalBlockCount, kMaxJournalBlockCount);
   // The first write has generation 2, and so goes to the first copy.
-  return Superblock{std::move(identity), {block_count, journal_block_count}, 1};
+  return Superblock{std::move(identity), {block_count, get_journal_block_count(block_count)}, 1};
 }
 
 Task<Status> SuperblockWriter::initialize_copies(JournalBounds bounds) {

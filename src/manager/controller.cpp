@@ -238,8 +238,9 @@ proto::GetClusterStatus::Response Controller::describe_cluster() {
     }
   }
   for (const placement::DriveProperties& drive : topology_.drives) {
-    // Any of its pieces may be corrupt.
-    if (state_.get_drive(drive.id).record->needs_scrub() && state_.get_drive(drive.id).is_up()) {
+    // Any of its pieces may be corrupt, or belong to a stripe that no task has seen.
+    const proto::DriveRecord& record = *state_.get_drive(drive.id).record;
+    if ((record.needs_scrub() || record.awaits_survey()) && record.state() == proto::UP) {
       status.set_health(std::max(status.health(), proto::GetClusterStatus::DEGRADED));
     }
     if (drive.capacity_bytes == 0) continue;
@@ -261,6 +262,7 @@ proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::
     entry.set_path(drive.record->path());
     entry.set_corrupt_piece_count(drive.state.corrupt_piece_count());
     entry.set_needs_scrub(drive.record->needs_scrub());
+    entry.set_awaits_survey(drive.record->awaits_survey());
     entry.set_is_on_probation(drive.state.is_on_probation());
     entry.set_is_slow(drive.is_up() && is_drive_slow(id));
     entry.set_mode(drive.record->mode());

@@ -30,6 +30,7 @@ class Controller {
   // For the status only.
   void observe_slow_drive(DriveId drive);
   void observe_audit(const GroupAudit& audit);
+  void end_survey(DriveId drive) { membership_.end_survey(drive); }
   // Refuses `request`, or leaves it to the next plan_membership(), which must be applied before the next request.
   Status request_mode(const proto::SetServiceMode::Request& request, bool is_metadata_redundant);
 

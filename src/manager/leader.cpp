@@ -63,6 +63,17 @@ Leader::Leader(ClusterClient& cluster, Replica& replica, ManagerState& state)
                  controller_.observe_audit(audit);
                  wake_control_loop();
                }),
+      surveyor_(cluster, state,
+                {.commit_edit =
+                     [this](Edit edit) {
+                       queue_edit(std::move(edit));
+                       return wait_for_next_round();
+                     },
+                 .end_survey =
+                     [this](DriveId drive) {
+                       controller_.end_survey(drive);
+                       wake_control_loop();
+                     }}),
       replica_placer_(cluster, state.get_map(),
                       {.publish_raft_group = std::bind_front(&Leader::publish_raft_group, this),
                        .record_event = [this](std::string description) {

@@ -6,6 +6,7 @@
 
 #include "cluster/cluster_client.h"
 #include "manager/controller.h"
+#include "manager/drive_surveyor.h"
 #include "manager/replica_placer.h"
 #include "manager/shard_statistics.h"
 #include "manager/stripe_auditor.h"
@@ -44,7 +45,6 @@ class Leader {
   Answer<proto::GetClientStatistics> handle(proto::GetClientStatistics::Request request);
   // In recovery_handlers.cpp.
   Answer<proto::RecordRecovery> handle(proto::RecordRecovery::Request request);
-  Answer<proto::AdoptSlots> handle(proto::AdoptSlots::Request request);
   Answer<proto::RecordCheck> handle(proto::RecordCheck::Request request);
 
  private:
@@ -93,6 +93,7 @@ class Leader {
   Controller controller_;
   ShardStatistics statistics_;
   StripeAuditor auditor_;
+  DriveSurveyor surveyor_;
   ReplicaPlacer replica_placer_;
   TaskScope scope_;
 };

@@ -64,7 +64,6 @@ ManagerService::ManagerService(ClusterClient& cluster) : cluster_(cluster), serv
   add_leader_method<proto::SetSetting>(Role::kAdministrator);
   add_leader_method<proto::SetServiceMode>(Role::kAdministrator);
   add_leader_method<proto::RecordRecovery>(Role::kAdministrator);
-  add_leader_method<proto::AdoptSlots>(Role::kAdministrator);
   add_leader_method<proto::RecordCheck>(Role::kAdministrator);
 }
 

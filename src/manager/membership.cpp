@@ -137,9 +137,10 @@ std::vector<DriveId> select_stable_drives(const ManagerState& state, const std::
 Membership::Membership(const ManagerState& state, const Topology& topology, SpaceAllocator& space)
     : state_(state), topology_(topology), space_(space), detector_(state) {}
 
-Result<bool> Membership::observe_heartbeat(const proto::Heartbeat::Request& heartbeat) {
+Result<bool> Membership::observe_heartbeat(proto::Heartbeat::Request heartbeat) {
   DCFS_RETURN_IF_ERROR(validate_heartbeat(heartbeat));
   DCFS_RETURN_IF_ERROR(check_identity(heartbeat));
+  DCFS_RETURN_IF_ERROR(check_provenance(heartbeat));
   const ServerId id = heartbeat.server().id();
   const proto::Heartbeat::Request* previous = find_heartbeat(id);
   if (previous != nullptr && previous->incarnation() == heartbeat.incarnation() &&
@@ -153,7 +154,7 @@ Result<bool> Membership::observe_heartbeat(const proto::Heartbeat::Request& hear
     space_.observe_server_return();
   }
   detector_.record_heartbeat(heartbeat);
-  heartbeats_[id] = heartbeat;
+  heartbeats_[id] = std::move(heartbeat);
   StateUpdate trial(state_);
   plan_server(id, trial);
   if (!trial.is_empty()) changed_servers_.insert(id);
@@ -197,6 +198,37 @@ Status Membership::check_identity(const proto::Heartbeat::Request& heartbeat) co
   return {};
 }
 
+// A manager that was never recovered has registered every server and drive before it gave them anything.
+Status Membership::check_provenance(proto::Heartbeat::Request& heartbeat) const {
+  const proto::RaftGroupRecord* manager = state_.get_map().get_raft_groups().find(kManagerRaftGroup);
+  if (manager != nullptr && manager->generation().first_term() != 0) return {};
+  constexpr std::string_view kAdvice =
+      "from before `dcfs init`; to keep that data, stop all servers, delete the directories that `init` created "
+      "replicas "
+      "in, and run `dcfs metadata restore`";
+  const ServerId id = heartbeat.server().id();
+  const bool is_registered = state_.find_server(id) != nullptr;
+  for (proto::DriveReport& report : *heartbeat.mutable_drives()) {
+    if (report.piece_count() == 0 || find_drive(id, report.format_id())) continue;
+    if (!is_registered) {
+      return make_error(ErrorCode::kInvalidArgument, "{} has pieces {}",
+                        describe_drive(id, report.index(), report.path()), kAdvice);
+    }
+    report.set_failure(fmt::format("it has pieces {}", kAdvice));
+  }
+  for (const proto::ReplicaReport& replica : heartbeat.replicas()) {
+    if (is_registered || replica.raft_group_id() == kManagerRaftGroup) continue;
+    return make_error(ErrorCode::kInvalidArgument, "server {} has a replica of Raft group {} {}", id,
+                      replica.raft_group_id(), kAdvice);
+  }
+  return {};
+}
+
+void Membership::end_survey(DriveId drive) {
+  surveyed_drives_.insert(drive);
+  changed_servers_.insert(state_.get_drive(drive).record->server_id());
+}
+
 void Membership::request_mode(const ModeChange& change) {
   mode_change_ = change;
   changed_servers_.insert(change.server);
@@ -215,6 +247,7 @@ void Membership::plan_changes(StateUpdate& update) {
   }
   for (const ServerId id : std::exchange(changed_servers_, {})) plan_server(id, update);
   mode_change_.reset();
+  surveyed_drives_.clear();
 }
 
 void Membership::plan_server(ServerId id, StateUpdate& update) const {
@@ -353,6 +386,7 @@ void Membership::plan_existing_drive(const ServerPlan& server, const ManagerStat
   proto::DriveState state = drive.state;
   const bool had_failed = !state.failure().empty();
   plan_drive_mode(server, record, state, update);
+  if (surveyed_drives_.contains(record.id())) record.set_awaits_survey(false);
   const proto::Heartbeat::Request* heartbeat =
       record.mode() == proto::REMOVED ? nullptr : find_heartbeat(record.server_id());
   if (const proto::DriveReport* report = heartbeat ? find_working_report(*heartbeat, record.format_id()) : nullptr) {
@@ -406,6 +440,10 @@ void Membership::plan_new_drive(const ServerPlan& server, const proto::DriveRepo
   record.set_capacity_bytes(report.capacity_bytes());
   record.set_state(server.record.state());
   record.set_accepts_writes(accepts_writes(server, state));
+  record.set_awaits_survey(report.piece_count() > 0);
+  if (state_.find_server(server.record.id()) != nullptr) {
+    update.add_event(fmt::format("{} is new, and in service", describe_drive(record)));
+  }
   update.put_drive(std::move(record), state);
 }
 
@@ -451,7 +489,8 @@ void Membership::request_reformats(const proto::Heartbeat::Request& heartbeat,
     const bool must_wait = drive != nullptr && drive->state.is_on_probation() && drive->groups.empty() &&
                            !drive->is_leaving() && topology_.is_probation_enforced() &&
                            get_downtime_score(*drive, state_.get_settings()) > kMaxReformatScore;
-    if (is_needed || must_wait) continue;
+    const std::optional<DriveId> id = find_drive(server.record->id(), report.format_id());
+    if (is_needed || must_wait || (id && state_.get_drive(*id).is_leaving())) continue;
     if (report.format_id() == 0) {
       response.add_reformat_unreadable_indexes(report.index());
     } else {

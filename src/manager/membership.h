@@ -26,16 +26,18 @@ class Membership {
 
   // Takes note of a heartbeat, or refuses it. Returns true if it calls for a change of state,
   // which the next plan_changes() makes.
-  Result<bool> observe_heartbeat(const proto::Heartbeat::Request& heartbeat);
+  Result<bool> observe_heartbeat(proto::Heartbeat::Request heartbeat);
   // The next plan_changes() makes `change`.
   void request_mode(const ModeChange& change);
+  // The next plan_changes() clears the drive's `awaits_survey`.
+  void end_survey(DriveId drive);
   void plan_changes(StateUpdate& update);
 
   // Returns null unless this leader has had a heartbeat from `server`.
   const proto::Heartbeat::Request* find_heartbeat(ServerId server) const;
   std::optional<DriveId> find_drive(ServerId server, uint64_t format_id) const;
-  // Asks for the reformat of the failed drives in `heartbeat` whose groups, if they have any, all satisfy `can_spare`.
-  // A drive that keeps failing waits for it.
+  // Permits the reformat of the failed drives in `heartbeat` whose groups, if they have any, all satisfy `can_spare`.
+  // A drive that keeps failing waits for it, and one that is draining or removed never gets it.
   void request_reformats(const proto::Heartbeat::Request& heartbeat, const std::function<bool(GroupId)>& can_spare,
                          proto::Heartbeat::Response& response) const;
 
@@ -48,6 +50,9 @@ class Membership {
   };
 
   Status check_identity(const proto::Heartbeat::Request& heartbeat) const;
+  // Refuses a new server with pieces or replicas of an earlier cluster. Of a registered server, it marks such drives
+  // in `heartbeat` as failed.
+  Status check_provenance(proto::Heartbeat::Request& heartbeat) const;
   void plan_server(ServerId id, StateUpdate& update) const;
   ServerPlan plan_registration(const proto::Heartbeat::Request& heartbeat, StateUpdate& update) const;
   ServerPlan plan_transition(const ManagerState::Server& server, StateUpdate& update) const;
@@ -72,6 +77,7 @@ class Membership {
   std::map<ServerId, proto::Heartbeat::Request> heartbeats_;  // The latest of each server.
   std::set<ServerId> changed_servers_;
   std::optional<ModeChange> mode_change_;
+  std::set<DriveId> surveyed_drives_;
 };
 
 }  // namespace dcfs::manager

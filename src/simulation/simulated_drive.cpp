@@ -61,7 +61,7 @@ class SimulatedDrive::Device final : public BlockDevice {
   }
 
   Status check_identity() override {
-    if (drive_.size_ == size_) return {};
+    if (drive_.size_ >= size_) return {};
     return make_error(ErrorCode::kIoError, "the simulated drive's size changed from {} to {}", size_, drive_.size_);
   }
 

@@ -20,6 +20,13 @@ size_t DriveDirectory::find_thread_index(const ClusterMap& map, DriveId drive) c
   return get_thread_index(find_drive_index(record->format_id()).value_or(0), thread_count_);
 }
 
+std::optional<uint32_t> DriveDirectory::claim_format_id(uint32_t drive_index, uint64_t format_id) {
+  const std::scoped_lock lock(claim_mutex_);
+  const std::optional<uint32_t> other_index = find_drive_index(format_id);
+  if (!other_index) format_ids_[drive_index] = format_id;
+  return other_index;
+}
+
 std::optional<uint32_t> DriveDirectory::find_drive_index(uint64_t format_id) const {
   for (uint32_t index = 0; format_id != 0 && index < format_ids_.size(); ++index) {
     if (format_ids_[index] == format_id) return index;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cmath>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -27,14 +28,18 @@ class DriveDirectory {
   // Returns the thread that owns `drive`. For any other id it returns 0, a thread that then reports the error.
   size_t find_thread_index(const ClusterMap& map, DriveId drive) const;
 
-  // Returns the index of the drive that has `format_id`, which no drive has if it is 0.
-  std::optional<uint32_t> find_drive_index(uint64_t format_id) const;
-  void set_format_id(uint32_t drive_index, uint64_t format_id) { format_ids_[drive_index] = format_id; }
+  // Records that the drive at `drive_index` is open with `format_id`. If another one is, returns its index instead.
+  std::optional<uint32_t> claim_format_id(uint32_t drive_index, uint64_t format_id);
+  void release_format_id(uint32_t drive_index) { format_ids_[drive_index] = 0; }
 
  private:
+  // Returns the index of the drive that has `format_id`, which no drive has if it is 0.
+  std::optional<uint32_t> find_drive_index(uint64_t format_id) const;
+
   const ServerId server_;
   const size_t thread_count_;
   const uint64_t incarnation_;
+  std::mutex claim_mutex_;
   std::vector<std::atomic<uint64_t>> format_ids_;  // By drive index.
 };
 

@@ -18,6 +18,12 @@ struct Probe : ProbeResult {
   std::unique_ptr<BlockDevice> device;  // Null if it could not be opened.
 };
 
+Status add_erase_advice(const Status& status, const DriveSource& source) {
+  if (status.get_code() != ErrorCode::kAlreadyExists) return status;
+  return make_error(ErrorCode::kAlreadyExists, "{}; to destroy it, run `dcfs erase-drive --yes {}`",
+                    status.get_message(), source.name);
+}
+
 Task<Probe> probe_drive(const DriveSource& source) {
   auto device = source.open_device();
   if (!device.is_ok()) co_return Probe{{.is_open = false, .identity = device.get_status()}, nullptr};
@@ -25,10 +31,7 @@ Task<Probe> probe_drive(const DriveSource& source) {
   if (identity.get_code() == ErrorCode::kNotFound && !(*device)->is_dedicated()) {
     if (Status status = co_await check_device_is_blank(**device); !status.is_ok()) identity = std::move(status);
   }
-  if (identity.get_code() == ErrorCode::kAlreadyExists) {
-    identity = make_error(ErrorCode::kAlreadyExists, "{}; to destroy it, run `dcfs erase-drive --yes {}`",
-                          identity.get_status().get_message(), source.name);
-  }
+  if (!identity.is_ok()) identity = add_erase_advice(identity.get_status(), source);
   co_return Probe{{.is_open = true, .identity = std::move(identity)}, *std::move(device)};
 }
 
@@ -56,11 +59,21 @@ Status check_ownership(const ProbeResult& probe, const StorageOptions& options) 
   return {};
 }
 
-bool was_used_by_cluster(const ClusterMap& map, ServerId server, uint32_t index) {
-  return std::ranges::any_of(map.get_drives().get_records(), [&](const auto& entry) {
-    const proto::DriveRecord& drive = entry.second;
-    return drive.server_id() == server && drive.index() == index && drive.format_id() != 0;
-  });
+bool is_unusable(const ProbeResult& probe) { return !probe.is_open || probe.has_foreign_data(); }
+
+// Device names shift when a drive is gone, so an unusable name may stand for any registered drive that was not found.
+bool is_lost_drive_plausible(const ClusterMap& map, ServerId server, uint32_t index,
+                             const std::vector<ProbeResult>& probes) {
+  ptrdiff_t lost_count = 0;
+  for (const auto& [id, drive] : map.get_drives().get_records()) {
+    if (drive.server_id() != server) continue;
+    if (drive.index() == index) return true;
+    const bool is_found = std::ranges::any_of(probes, [&](const ProbeResult& probe) {
+      return probe.identity.is_ok() && probe.identity->format_id == drive.format_id();
+    });
+    if (!is_found) ++lost_count;
+  }
+  return lost_count >= std::ranges::count_if(probes, is_unusable);
 }
 
 // Only the map can tell a drive that was lost or overwritten from a mistake in the configuration.
@@ -71,19 +84,20 @@ Task<Status> check_unusable_drives(ClusterClient& cluster, const StorageOptions&
       std::ranges::any_of(probes, [](const ProbeResult& probe) { return probe.identity.is_ok(); });
   const TimePoint deadline = get_time() + timeouts::kLongCallTimeout;
   for (uint32_t index = 0; index < probes.size(); ++index) {
-    if (probes[index].is_open && !probes[index].has_foreign_data()) continue;
+    if (!is_unusable(probes[index])) continue;
     if (co_await wait_for_map(cluster, deadline,
-                              [&] { return was_used_by_cluster(map, options.server.id(), index); })) {
+                              [&] { return is_lost_drive_plausible(map, options.server.id(), index, probes); })) {
       continue;
     }
-    // The manager may need this server to come back. The drive stays failed, and reformat_drive() checks it again.
+    // The manager may need this server to come back. The drive stays failed, and reopen_drive() checks it again.
     if (map.get_epoch() == 0 && has_own_drive) continue;
     co_return probes[index].identity.get_status().add_context("drive " + options.drives[index].name);
   }
   co_return Status();
 }
 
-Task<DriveState> load_drive(std::unique_ptr<BlockDevice> device, uint64_t format_id, const StorageOptions& options) {
+// Takes `device` only if it succeeds.
+Task<DriveState> load_drive(std::unique_ptr<BlockDevice>& device, uint64_t format_id, const StorageOptions& options) {
   auto store = co_await PieceStore::open(*device, options.drive_bandwidth);
   if (!store.is_ok()) co_return DriveState{nullptr, format_id, store.get_status()};
   co_return DriveState{std::make_shared<LocalDrive>(std::move(device), *std::move(store)), format_id, {}};
@@ -94,31 +108,33 @@ Task<DriveState> format_drive(std::unique_ptr<BlockDevice> device, const Storage
   Status status = device->restore_size();
   if (status.is_ok()) status = co_await PieceStore::format(*device, identity);
   if (!status.is_ok()) co_return DriveState{nullptr, 0, std::move(status)};
-  co_return co_await load_drive(std::move(device), identity.format_id, options);
+  co_return co_await load_drive(device, identity.format_id, options);
 }
 
 Task<DriveState> open_drive(Probe probe, const StorageOptions& options) {
   if (probe.is_blank()) co_return co_await format_drive(std::move(probe.device), options);
   if (!probe.identity.is_ok()) co_return DriveState{nullptr, 0, probe.identity.get_status()};
-  co_return co_await load_drive(std::move(probe.device), probe.identity->format_id, options);
+  co_return co_await load_drive(probe.device, probe.identity->format_id, options);
 }
 
-// Loads a drive that was not there at the start, unless it is another name for, or a copy of, one in `directory`.
-Task<Result<DriveState>> adopt_drive(Probe probe, const StorageOptions& options, const DriveDirectory& directory) {
+// Loads a drive unless it is another name for, or a copy of, one in `directory`.
+Task<DriveState> claim_and_load_drive(Probe& probe, const StorageOptions& options, DriveDirectory& directory,
+                                      uint32_t index) {
   const uint64_t format_id = probe.identity->format_id;
-  if (const std::optional<uint32_t> other_index = directory.find_drive_index(format_id)) {
-    co_return make_error(ErrorCode::kAlreadyExists, "it has the format id of drive {}",
-                         options.drives[*other_index].name);
+  if (const std::optional<uint32_t> other_index = directory.claim_format_id(index, format_id)) {
+    co_return DriveState{
+        nullptr, 0,
+        make_error(ErrorCode::kAlreadyExists, "it has the format id of drive {}", options.drives[*other_index].name)};
   }
-  co_return co_await load_drive(std::move(probe.device), format_id, options);
+  DriveState state = co_await load_drive(probe.device, format_id, options);
+  if (!state.drive) directory.release_format_id(index);
+  co_return state;
 }
 
-// For a device without a readable identity.
-bool may_overwrite(const Probe& probe, bool was_used) {
-  if (!probe.device) return false;
-  if (probe.is_blank()) return true;
-  if (probe.device->is_dedicated()) return was_used || !probe.has_foreign_data();
-  return was_used && probe.identity.get_code() == ErrorCode::kCorruption;
+// An I/O error or a timeout says nothing about the contents.
+bool has_unusable_contents(const Probe& probe, const Status& failure) {
+  return probe.is_blank() || failure.get_code() == ErrorCode::kCorruption ||
+         (probe.has_foreign_data() && probe.device->is_dedicated());
 }
 
 }  // namespace
@@ -159,34 +175,28 @@ Task<Status> open_drives(ClusterClient& cluster, const StorageOptions& options, 
   co_return Status();
 }
 
-Task<Result<DriveState>> reopen_drive(const StorageOptions& options, const DriveDirectory& directory, uint32_t index,
-                                      uint64_t format_id) {
+Task<DriveState> reopen_drive(const StorageOptions& options, DriveDirectory& directory, uint32_t index,
+                              uint64_t format_id, FormatCheck may_format) {
   Probe probe = co_await probe_drive(options.drives[index]);
-  DCFS_CO_RETURN_IF_ERROR(check_ownership(probe, options));
-  DCFS_CO_RETURN_IF_ERROR(probe.identity);
-  if (format_id == 0) co_return co_await adopt_drive(std::move(probe), options, directory);
-  if (probe.identity->format_id != format_id) {
-    co_return make_error(ErrorCode::kIoError, "the format id is {}, expected {}", probe.identity->format_id, format_id);
+  if (Status status = check_ownership(probe, options); !status.is_ok()) {
+    co_return DriveState{nullptr, format_id, std::move(status)};
   }
-  DriveState state = co_await load_drive(std::move(probe.device), format_id, options);
-  DCFS_CO_RETURN_IF_ERROR(state.failure);
-  co_return state;
-}
-
-Task<Result<DriveState>> reformat_drive(const ClusterMap& map, const StorageOptions& options,
-                                        const DriveDirectory& directory, uint32_t index, uint64_t format_id) {
-  Probe probe = co_await probe_drive(options.drives[index]);
-  DCFS_CO_RETURN_IF_ERROR(check_ownership(probe, options));
-  if (!probe.identity.is_ok()) {
-    if (!may_overwrite(probe, was_used_by_cluster(map, options.server.id(), index))) {
-      co_return probe.identity.get_status();
-    }
-  } else if (!probe.device->is_dedicated() && probe.identity->format_id != format_id) {
-    // The manager has given up the drive that failed, not the one that has its name now.
-    co_return co_await adopt_drive(std::move(probe), options, directory);
+  if (!probe.is_open) {
+    const bool is_gone = probe.identity.get_code() == ErrorCode::kNotFound;
+    co_return DriveState{nullptr, is_gone ? 0 : format_id, probe.identity.get_status()};
   }
-  DriveState state = co_await format_drive(std::move(probe.device), options);
-  DCFS_CO_RETURN_IF_ERROR(state.failure);
+  DriveState state{nullptr, format_id, probe.identity.get_status()};
+  if (probe.identity.is_ok()) state = co_await claim_and_load_drive(probe, options, directory, index);
+  if (state.drive || state.format_id != format_id || !has_unusable_contents(probe, state.failure) ||
+      !may_format(probe)) {
+    co_return state;
+  }
+  if (Status status = co_await PieceStore::check_for_foreign_data(*probe.device, format_id); !status.is_ok()) {
+    co_return DriveState{nullptr, format_id, add_erase_advice(status, options.drives[index])};
+  }
+  if (!may_format(probe)) co_return state;
+  state = co_await format_drive(std::move(probe.device), options);
+  if (state.drive) directory.claim_format_id(index, state.format_id);
   co_return state;
 }
 

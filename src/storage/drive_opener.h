@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -15,7 +16,7 @@ namespace dcfs::storage {
 // The state of one entry of StorageOptions::drives.
 struct DriveState {
   std::shared_ptr<LocalDrive> drive;  // Null if it could not be opened.
-  uint64_t format_id = 0;             // 0 if the identity could not be read.
+  uint64_t format_id = 0;             // 0 if the identity could not be read, or the device is gone.
   Status failure;
 };
 
@@ -52,14 +53,13 @@ using DriveOpeners = std::deque<ThreadBound<DriveOpener>>;  // By thread index.
 // Opens every drive and formats the blank ones, after all have passed the checks of StorageService::start.
 Task<Status> open_drives(ClusterClient& cluster, const StorageOptions& options, DriveOpeners& openers);
 
-// Opens the drive at `index` again with its contents, if it has `format_id`, or if that is 0.
-Task<Result<DriveState>> reopen_drive(const StorageOptions& options, const DriveDirectory& directory, uint32_t index,
-                                      uint64_t format_id);
+// Says whether the device that was probed may be formatted now.
+using FormatCheck = std::function<bool(const ProbeResult& probe)>;
 
-// Opens the drive at `index`, which had `format_id`, again and formats it, unless it now fails the checks of
-// StorageService::start. A device that is not dedicated keeps foreign data, and is loaded instead if it is another
-// drive of this server.
-Task<Result<DriveState>> reformat_drive(const ClusterMap& map, const StorageOptions& options,
-                                        const DriveDirectory& directory, uint32_t index, uint64_t format_id);
+// Opens the device at `index` again, which had `format_id` and is closed. Loads whichever drive of this server it
+// holds, and claims that in `directory`. Formats it only if it is blank or corrupt, holds no foreign data, and
+// `may_format` agrees just before the write.
+Task<DriveState> reopen_drive(const StorageOptions& options, DriveDirectory& directory, uint32_t index,
+                              uint64_t format_id, FormatCheck may_format);
 
 }  // namespace dcfs::storage

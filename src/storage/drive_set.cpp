@@ -1,5 +1,6 @@
 #include "storage/drive_set.h"
 
+#include "cluster/generation.h"
 #include "common/log.h"
 #include "storage/map_queries.h"
 
@@ -10,12 +11,6 @@ constexpr Duration kCheckInterval = 1s;
 constexpr Duration kReleasePollInterval = 50ms;
 constexpr Duration kRestoreRetryDelay = 5s;
 
-// A timeout damages nothing, and one stalled controller can cause it on many drives at once. A device that is missing
-// at the start may be attached later.
-bool can_return_intact(const DriveState& state) {
-  return state.failure.get_code() == (state.format_id == 0 ? ErrorCode::kNotFound : ErrorCode::kUnavailable);
-}
-
 }  // namespace
 
 DriveSet::DriveSet(ClusterClient& cluster, const StorageOptions& options, DriveDirectory& directory, DriveStates states,
@@ -24,10 +19,9 @@ DriveSet::DriveSet(ClusterClient& cluster, const StorageOptions& options, DriveD
       options_(options),
       directory_(directory),
       states_(std::move(states)),
-      on_state_change_(std::move(on_state_change)),
-      is_reformat_requested_(options.drives.size()) {
+      on_state_change_(std::move(on_state_change)) {
   for (const auto& [index, state] : states_) {
-    directory_.set_format_id(index, state.format_id);
+    if (state.drive) directory_.claim_format_id(index, state.format_id);
     if (!state.failure.is_ok()) {
       DCFS_LOG_WARNING("{} cannot be opened: {}", options_.describe_drive(index), state.failure.to_string());
     }
@@ -94,19 +88,59 @@ Task<bool> DriveSet::wait_for_current_map(TimePoint deadline, std::function<bool
   co_return co_await wait_for_map(cluster_, deadline, [&] { return is_map_current() && predicate(); });
 }
 
-void DriveSet::request_reformat(uint32_t index) {
-  if (!states_.at(index).failure.is_ok()) is_reformat_requested_[index] = true;
+bool DriveSet::is_table_complete_for(DriveId id) const {
+  const ClusterMap& map = cluster_.get_map();
+  const proto::DriveRecord* record = map.get_drives().find(id);
+  return is_map_current() && record != nullptr && !record->awaits_survey() && !is_garbage_collection_off(map);
+}
+
+const FailureReply* DriveSet::find_failure_reply(uint32_t index) const {
+  const auto position = failure_replies_.find(index);
+  if (position == failure_replies_.end()) return nullptr;
+  const FailureReply& reply = position->second;
+  const auto failure_time = failure_times_.find(index);
+  const bool is_current = reply.format_id == states_.at(index).format_id &&
+                          (failure_time == failure_times_.end() || reply.request_time >= failure_time->second) &&
+                          cluster_.get_map().get_epoch() >= reply.map_epoch;
+  return is_current ? &reply : nullptr;
+}
+
+// The next reply replaces the permission. If none comes, it lapses when the server counts as down.
+bool DriveSet::has_format_permission(uint32_t index) const {
+  const FailureReply* reply = find_failure_reply(index);
+  return reply != nullptr && reply->permits_format &&
+         get_time() < reply->request_time + cluster_.get_map().get_settings().down_timeout;
+}
+
+bool DriveSet::is_expendable(uint32_t index) {
+  if (!has_format_permission(index)) return false;
+  const ClusterMap& map = cluster_.get_map();
+  std::optional<DriveId> id = find_drive_id(index);
+  if (states_.at(index).format_id == 0) {
+    // A device without an identity is taken for the last drive that had its index.
+    for (const auto& [format_id, candidate] : ids_by_format_) {
+      if (map.get_drives().find(candidate)->index() == index) id = std::max(id.value_or(0), candidate);
+    }
+  }
+  return id && is_table_complete_for(*id) && map.get_drives().find(*id)->mode() == proto::IN_SERVICE;
 }
 
 Task<> DriveSet::monitor_drive(uint32_t index) {
   while (true) {
     co_await sleep_for(kCheckInterval);
-    if (states_.at(index).failure.is_ok()) {
+    const DriveState& state = states_.at(index);
+    if (state.failure.is_ok()) {
       co_await check_drive(index);
-    } else if (is_reformat_requested_[index]) {
-      co_await restore_drive(index, /*should_reformat=*/true);
-    } else if (can_return_intact(states_.at(index))) {
-      co_await restore_drive(index, /*should_reformat=*/false);
+      continue;
+    }
+    // The drive may return with older contents. The manager reconciles it only if it has seen the failure.
+    if (state.drive && find_failure_reply(index) == nullptr) continue;
+    const bool had_permission = has_format_permission(index);
+    if (!state.drive || co_await close_drive(index)) co_await restore_drive(index);
+    // A permission that is new ends the delay.
+    for (const TimePoint retry_time = get_time() + kRestoreRetryDelay;
+         !state.failure.is_ok() && get_time() < retry_time && (had_permission || !has_format_permission(index));) {
+      co_await sleep_for(kCheckInterval);
     }
   }
 }
@@ -120,31 +154,43 @@ Task<> DriveSet::check_drive(uint32_t index) {
     DCFS_LOG_WARNING("{} failed its check: {}", options_.describe_drive(index),
                      (state.failure.is_ok() ? check_status : state.failure).to_string());
   }
-  if (!state.failure.is_ok()) on_state_change_();
+  if (state.failure.is_ok()) co_return;
+  failure_times_[index] = get_time();
+  on_state_change_();
 }
 
-Task<> DriveSet::restore_drive(uint32_t index, bool should_reformat) {
+Task<bool> DriveSet::close_drive(uint32_t index) {
+  DriveState& state = states_.at(index);
+  if (!is_expendable(index) && co_await state.drive->is_only_readable()) co_return false;
+  if (state.drive->is_replaced()) state.format_id = 0;
   // The device is opened exclusively, so the old handle has to be closed first.
-  const std::weak_ptr<LocalDrive> old_drive = std::exchange(states_.at(index).drive, nullptr);
+  const std::weak_ptr<LocalDrive> old_drive = std::exchange(state.drive, nullptr);
   while (!old_drive.expired()) co_await sleep_for(kReleasePollInterval);
+  directory_.release_format_id(index);
+  co_return true;
+}
 
-  const char* action = should_reformat ? "reformatted" : "reopened";
-  const uint64_t format_id = states_.at(index).format_id;
-  auto state = co_await (should_reformat ? reformat_drive(cluster_.get_map(), options_, directory_, index, format_id)
-                                         : reopen_drive(options_, directory_, index, format_id));
-  if (should_reformat || state.is_ok()) is_reformat_requested_[index] = false;
-  if (!state.is_ok()) {
-    const std::string error = state.get_status().to_string();
+Task<> DriveSet::restore_drive(uint32_t index) {
+  DriveState& state = states_.at(index);
+  bool is_formatted = false;
+  const auto may_format = [&](const ProbeResult& probe) {
+    const bool is_replacement = state.format_id == 0 && probe.is_blank();
+    is_formatted = is_replacement ? has_format_permission(index) : is_expendable(index);
+    return is_formatted;
+  };
+  DriveState new_state = co_await reopen_drive(options_, directory_, index, state.format_id, may_format);
+  if (!new_state.drive) {
+    state.format_id = new_state.format_id;
+    const std::string error = fmt::format("cannot be {}: {}", has_format_permission(index) ? "reformatted" : "reopened",
+                                          new_state.failure.to_string());
     if (std::exchange(restore_errors_[index], error) != error) {
-      DCFS_LOG_WARNING("{} cannot be {}: {}", options_.describe_drive(index), action, error);
+      DCFS_LOG_WARNING("{} {}", options_.describe_drive(index), error);
     }
-    co_await sleep_for(kRestoreRetryDelay);
     co_return;
   }
-  DCFS_LOG_INFO("{} was {}", options_.describe_drive(index), action);
+  DCFS_LOG_INFO("{} was {}", options_.describe_drive(index), is_formatted ? "reformatted" : "reopened");
   restore_errors_.erase(index);
-  directory_.set_format_id(index, state->format_id);
-  states_.at(index) = *std::move(state);
+  state = std::move(new_state);
   on_state_change_();
 }
 

@@ -8,9 +8,19 @@
 
 namespace dcfs::storage {
 
+// The manager's reply to a heartbeat that reported a drive as failed.
+struct FailureReply {
+  uint64_t format_id = 0;  // As reported.
+  bool permits_format = false;
+  uint64_t map_epoch = 0;  // The map shows the failure from this epoch on.
+  TimePoint request_time;
+};
+
+using FailureReplies = std::map<uint32_t, FailureReply>;  // By drive index.
+
 // The drives of one data thread: their health, their ids in the map, and their return after a failure.
 //
-// A reformat waits until the old LocalDrive is released. Hold its pointer only across operations on that drive, and
+// Reopening waits until the old LocalDrive is released. Hold its pointer only across operations on that drive, and
 // refer to it by DriveId while waiting for anything else.
 class DriveSet {
  public:
@@ -40,20 +50,31 @@ class DriveSet {
   // Like wait_for_map(), but also waits until the map is current.
   Task<bool> wait_for_current_map(TimePoint deadline, std::function<bool()> predicate);
 
-  // Has the drive at `index` reformatted in the background if it has failed.
-  void request_reformat(uint32_t index);
+  // True if the group table lists every slot that the drive `id` must keep. Nothing else permits deleting a slot or
+  // formatting a drive because the table does not list it.
+  bool is_table_complete_for(DriveId id) const;
+  // Replaces those of the previous heartbeat.
+  void set_failure_replies(FailureReplies replies) { failure_replies_ = std::move(replies); }
 
  private:
   Task<> monitor_drive(uint32_t index);
   Task<> check_drive(uint32_t index);
-  Task<> restore_drive(uint32_t index, bool should_reformat);
+  // Returns false if the failed drive stays open.
+  Task<bool> close_drive(uint32_t index);
+  Task<> restore_drive(uint32_t index);
+  // Returns null unless the manager knows of the drive's current failure, and this thread's map shows it.
+  const FailureReply* find_failure_reply(uint32_t index) const;
+  bool has_format_permission(uint32_t index) const;
+  // True if the drive at `index` may lose whatever it holds.
+  bool is_expendable(uint32_t index);
 
   ClusterClient& cluster_;
   const StorageOptions& options_;
   DriveDirectory& directory_;
   DriveStates states_;
   const std::function<void()> on_state_change_;
-  std::vector<bool> is_reformat_requested_;         // By index.
+  FailureReplies failure_replies_;
+  std::map<uint32_t, TimePoint> failure_times_;     // By index, of drives that failed while they were open.
   std::map<uint32_t, std::string> restore_errors_;  // By index: the last one that was logged.
   std::map<uint64_t, DriveId> ids_by_format_;
   uint64_t scanned_epoch_ = 0;  // Up to which `ids_by_format_` reflects the map.

@@ -22,6 +22,7 @@ proto::DriveReport build_drive_report(uint32_t index, const std::string& path, c
     const DriveStatistics statistics = store.get_statistics();
     report.set_capacity_bytes(statistics.capacity_bytes);
     report.set_used_bytes(statistics.used_bytes);
+    report.set_piece_count(statistics.piece_count);
     for (const uint64_t bytes : statistics.read_bytes) report.add_read_bytes(bytes);
     for (const uint64_t bytes : statistics.written_bytes) report.add_written_bytes(bytes);
     report.set_rebuild_queue_delay_us(store.estimate_queue_delay(TrafficClass::kGentleRebuild) / 1us);
@@ -55,14 +56,17 @@ Task<DriveSamples> sample_drives(DriveThread& thread) {
   co_return samples;
 }
 
-void apply_to_drives(const proto::Heartbeat::Response& response, DriveSet& drives) {
-  drives.set_registration_epoch(response.map_epoch());
-  for (const auto& [index, state] : drives.get_states()) {
-    const bool is_reformat_requested = state.format_id == 0
-                                           ? std::ranges::count(response.reformat_unreadable_indexes(), index) > 0
-                                           : std::ranges::count(response.reformat_format_ids(), state.format_id) > 0;
-    if (is_reformat_requested) drives.request_reformat(index);
+FailureReplies list_failure_replies(const proto::Heartbeat::Request& request, TimePoint request_time,
+                                    const proto::Heartbeat::Response& response) {
+  FailureReplies replies;
+  for (const proto::DriveReport& report : request.drives()) {
+    if (report.failure().empty()) continue;
+    const bool permits_format = report.format_id() == 0
+                                    ? std::ranges::count(response.reformat_unreadable_indexes(), report.index()) > 0
+                                    : std::ranges::count(response.reformat_format_ids(), report.format_id()) > 0;
+    replies[report.index()] = {report.format_id(), permits_format, response.map_epoch(), request_time};
   }
+  return replies;
 }
 
 }  // namespace
@@ -81,19 +85,18 @@ HeartbeatSender::HeartbeatSender(ClusterClient& cluster, const StorageOptions& o
 Task<> HeartbeatSender::send_heartbeats() {
   while (true) {
     const Duration interval = get_heartbeat_interval(cluster_.get_map().get_settings());
-    const TimePoint next_time = get_time() + interval;
-    proto::Heartbeat::Request request = co_await build_request();
-    const auto response =
-        co_await cluster_.call_leader<proto::Heartbeat>(kManagerRaftGroup, std::move(request), 2 * interval);
+    const TimePoint request_time = get_time();
+    const proto::Heartbeat::Request request = co_await build_request();
+    const auto response = co_await cluster_.call_leader<proto::Heartbeat>(kManagerRaftGroup, request, 2 * interval);
     if (response.is_ok()) {
       unanswered_count_ = 0;
       if (!std::exchange(logged_failures_, {}).empty()) DCFS_LOG_INFO("the manager has accepted this server");
-      apply_response(*response);
+      apply_response(*response, list_failure_replies(request, request_time, *response));
     } else {
       ++unanswered_count_;
       co_await log_failure(response.get_status());
     }
-    co_await drive_state_change_.wait_until(next_time);
+    co_await drive_state_change_.wait_until(request_time + interval);
   }
 }
 
@@ -136,9 +139,12 @@ Task<proto::Heartbeat::Request> HeartbeatSender::build_request() {
   co_return request;
 }
 
-void HeartbeatSender::apply_response(const proto::Heartbeat::Response& response) {
+void HeartbeatSender::apply_response(const proto::Heartbeat::Response& response, const FailureReplies& replies) {
   for (ThreadBound<DriveThread>& member : threads_.members) {
-    member.send([response](DriveThread& thread) { apply_to_drives(response, thread.drives); });
+    member.send([epoch = response.map_epoch(), replies](DriveThread& thread) {
+      thread.drives.set_registration_epoch(epoch);
+      thread.drives.set_failure_replies(replies);
+    });
   }
   report_id_ = response.report_id();
   slot_reporter_.observe_heartbeat(response);

@@ -43,6 +43,15 @@ LocalDrive::LocalDrive(std::unique_ptr<BlockDevice> device, std::unique_ptr<Piec
   }
 }
 
+// A failed store writes nothing, so a second one can try the same device.
+Task<bool> LocalDrive::is_only_readable() {
+  if (store_->get_failure().get_code() == ErrorCode::kUnavailable || is_replaced()) co_return false;
+  const Result<DriveIdentity> identity = co_await PieceStore::read_identity(*device_);
+  if (!identity.is_ok()) co_return identity.get_code() != ErrorCode::kIoError;
+  if (identity->format_id != store_->get_identity().format_id) co_return false;
+  co_return !device_->check_identity().is_ok() || !(co_await PieceStore::open(*device_, 0)).is_ok();
+}
+
 Task<> LocalDrive::wait_for_piece(PieceKey key) {
   while (mutation_numbers_.contains(key)) co_await mutation_ended_.wait();
 }

@@ -24,6 +24,11 @@ class LocalDrive {
   // For another thread, which must not own the drive itself.
   const std::shared_ptr<SlotUsageTable>& share_usage() const { return usage_; }
 
+  // For a failed drive. True if its path names another file now.
+  bool is_replaced() { return device_->check_identity().get_code() == ErrorCode::kAlreadyExists; }
+  // For a failed drive. True if it still serves reads, and could not be opened again once it is closed.
+  Task<bool> is_only_readable();
+
   bool has_mutation(const PieceKey& key) const { return mutation_numbers_.contains(key); }
   // Returns when `key` has no mutation.
   Task<> wait_for_piece(PieceKey key);

@@ -1,6 +1,5 @@
 #include "storage/slot_cleaner.h"
 
-#include "cluster/generation.h"
 #include "common/log.h"
 
 namespace dcfs::storage {
@@ -34,7 +33,7 @@ Task<> SlotCleaner::clean_slots() {
 bool SlotCleaner::is_obsolete(const DriveSlot& location) const {
   const ClusterMap& map = cluster_.get_map();
   return map.get_groups().find(location.slot.group) != nullptr && !is_assigned(map, location) &&
-         !is_garbage_collection_off(map);
+         drives_.is_table_complete_for(location.drive);
 }
 
 void SlotCleaner::find_obsolete_slots(DriveId id) {

@@ -89,26 +89,6 @@ def test_data_survives_on_devices_of_both_sector_sizes_whose_names_change(cluste
     assert "reformatted" not in "".join(get_log(cluster, server_id) for server_id in range(6))
 
 
-def test_deleted_data_is_discarded_and_other_data_is_not(cluster, create_device, tmp_path):
-    restart_server(cluster, 0, [create_device()])
-    cluster.wait_until_healthy()
-    mount = cluster.mount()
-    (mount / "kept").write_bytes(DATA)
-
-    def get_allocated_bytes():
-        return (tmp_path / "image-0").stat().st_blocks * 512
-
-    # Placement and rebalancing decide the device's share of each file.
-    with open(mount / "deleted", "wb", buffering=0) as file:
-        while get_allocated_bytes() < 30 * MIB:
-            file.write(DATA)
-            os.fsync(file)
-    (mount / "deleted").unlink()
-    wait_until(lambda: get_allocated_bytes() < len(DATA))
-    cluster.run_client_command("fsck")
-    assert (cluster.mount() / "kept").read_bytes() == DATA
-
-
 def test_new_device_with_data_is_refused_until_it_is_erased(cluster, create_device, tmp_path):
     file_system, partitioned, unknown, mounted = (create_device() for _ in range(4))
     for device in (file_system, mounted):

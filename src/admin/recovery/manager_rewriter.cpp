@@ -76,6 +76,7 @@ class ManagerRewriter {
     }
     drive_ids_[{record.server_id(), record.format_id()}] = record.id();
     record.set_epoch(first_epoch_);
+    record.set_awaits_survey(true);
     *get_delta().add_drives() = std::move(record);
   }
 

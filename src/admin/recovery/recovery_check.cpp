@@ -2,50 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "admin/recovery/cluster_survey.h"
 #include "common/timeouts.h"
-#include "manager/task_rules.h"
-#include "storage/map_queries.h"
+#include "proto/recovery.pb.h"
 
 namespace dcfs::recovery {
-namespace {
-
-std::map<GroupId, proto::AdoptSlots::Group> find_unlisted_slots(const ClusterMap& map, const DriveSurveys& surveys) {
-  std::map<GroupId, proto::AdoptSlots::Group> groups;
-  for (const auto& [id, record] : map.get_drives().get_records()) {
-    const auto survey = surveys.find(record.server_id());
-    if (survey == surveys.end() || record.mode() == proto::REMOVED) continue;
-    const auto& drives = survey->second.drives();
-    const auto drive = std::ranges::find(drives, record.format_id(), &proto::SurveyDrives::Drive::format_id);
-    if (drive == drives.end()) continue;
-    for (const proto::SurveyDrives::Slot& slot : drive->slots()) {
-      if (storage::is_assigned(map, {id, {slot.group_id(), slot.slot()}})) continue;
-      proto::AdoptSlots::Group& group = groups[slot.group_id()];
-      group.set_id(slot.group_id());
-      group.set_width(slot.group_width());
-      group.set_parity_count(slot.parity_count());
-      *group.add_holders() = manager::make_assignment(slot.slot(), id);
-    }
-  }
-  return groups;
-}
-
-// A drive that was unreachable when the group table was recovered may hold slots that the table does not give it. As a
-// former member it keeps them until a task has collected their pieces.
-Task<Result<proto::AdoptSlots::Response>> adopt_unlisted_slots(ClusterClient& cluster) {
-  std::vector<proto::ServerRecord> servers;
-  for (const auto& [id, server] : cluster.get_map().get_servers().get_records()) {
-    if (server.state() == proto::UP) servers.push_back(server);
-  }
-  DCFS_CO_ASSIGN_OR_RETURN(const DriveSurveys surveys,
-                           co_await survey_drives(cluster.get_endpoint(), std::move(servers)));
-  proto::AdoptSlots::Request request;
-  for (auto& [id, group] : find_unlisted_slots(cluster.get_map(), surveys)) *request.add_groups() = std::move(group);
-  if (request.groups().empty()) co_return proto::AdoptSlots::Response();
-  co_return co_await cluster.call_leader<proto::AdoptSlots>(kManagerRaftGroup, request, timeouts::kLongCallTimeout);
-}
-
-}  // namespace
 
 uint64_t find_unchecked_recovery(const ClusterMap& map) {
   uint64_t first_term = 0;
@@ -57,14 +17,6 @@ uint64_t find_unchecked_recovery(const ClusterMap& map) {
 
 Task<Status> end_recovery(ClusterClient& cluster, uint64_t first_term, const CheckReport& report) {
   if (!report.errors.empty()) co_return Status(ErrorCode::kUnavailable, "the check is incomplete");
-  DCFS_CO_ASSIGN_OR_RETURN(const auto adoption, co_await adopt_unlisted_slots(cluster));
-  if (report.unavailable_stripe_count > 0 && !adoption.refused_group_ids().empty()) {
-    co_return make_error(
-        ErrorCode::kUnavailable,
-        "the drives have pieces of {} groups that the group table cannot list now. Start every server, "
-        "or delete the unavailable files, and run fsck again",
-        adoption.refused_group_ids_size());
-  }
   std::vector<ServerId> absent_servers;
   for (const auto& [id, server] : cluster.get_map().get_servers().get_records()) {
     if (server.state() != proto::UP && server.mode() != proto::REMOVED) absent_servers.push_back(id);

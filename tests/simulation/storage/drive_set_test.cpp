@@ -30,6 +30,13 @@ class DriveSetTest : public StorageTest {
     ASSERT_TRUE(use_device(drive, [&](BlockDevice& device) { return device.write(0, {data}); }).is_ok());
   }
 
+  // Takes no time, whatever the delay of `drive`.
+  void overwrite_contents(SimulatedDrive& drive) {
+    SimulatedDrive contents(kDriveSize);
+    overwrite_drive(contents);
+    drive.restore(contents);
+  }
+
   ErrorCode read_identity(SimulatedDrive& drive) {
     const auto read = [](BlockDevice& device) -> Task<Status> {
       co_return (co_await PieceStore::read_identity(device)).get_status();
@@ -94,6 +101,108 @@ TEST_F(DriveSetTest, ADriveThatIsEmptiedInUseIsReportedAndReformattedOnlyOnReque
   EXPECT_NE(cluster.get_drive_report(0).format_id(), format_id);
   EXPECT_EQ(cluster.get_piece_count(group, {1, 1}), 3) << "a healthy drive is never reformatted";
   cluster.commit_stripe(cluster.create_group());
+}
+
+TEST_F(DriveSetTest, AHungDriveIsReopenedAlthoughItMayBeFormatted) {
+  const std::vector<TestStripe> stripes = commit_stripes(3);
+  const uint64_t format_id = cluster.get_drive_report(0).format_id();
+  control.reformat_format_ids = {format_id};
+  get_drive(0).set_extra_delay(50s);
+  cluster.run_for(40s);
+  ASSERT_NE(cluster.get_drive_report(0).failure(), "");
+  get_drive(0).set_extra_delay(0s);
+  cluster.run_for(1min);
+  EXPECT_EQ(cluster.get_drive_report(0).failure(), "");
+  EXPECT_EQ(cluster.get_drive_report(0).format_id(), format_id);
+  expect_pieces(stripes, {0, 0});
+}
+
+TEST_F(DriveSetTest, ADriveReturnsWithItsContentsAfterAnIoError) {
+  const std::vector<TestStripe> stripes = commit_stripes(3);
+  get_drive(0).set_failing(true);
+  cluster.run_for(10s);
+  ASSERT_NE(cluster.get_drive_report(0).failure(), "");
+  get_drive(0).set_failing(false);
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_drive_report(0).failure(), "");
+  expect_pieces(stripes, {0, 0});
+}
+
+TEST_F(DriveSetTest, ADriveReturnsOnlyAfterTheManagerHasSeenItsFailure) {
+  const SimulatedDrive snapshot = get_drive(0);
+  commit_stripes(3);
+  control.answers_heartbeats = false;
+  get_drive(0).restore(snapshot);
+  cluster.run_for(20s);
+  control.answers_heartbeats = true;
+  const auto has_failed = [&] { return !cluster.get_drive_report(0).failure().empty(); };
+  EXPECT_TRUE(cluster.get_simulator().run_until(has_failed, 5s));
+  EXPECT_TRUE(cluster.get_simulator().run_until(std::not_fn(has_failed), 10s));
+}
+
+TEST_F(DriveSetTest, ADriveThatIsPutBackIsNotFormattedInPlaceOfItsSubstitute) {
+  const std::vector<TestStripe> stripes = commit_stripes(3);
+  const uint64_t format_id = cluster.get_drive_report(0).format_id();
+  cluster.crash_server(0);
+  const SimulatedDrive original = get_drive(0);
+  get_drive(0).restore(SimulatedDrive(kDriveSize));
+  restart_server(0);
+  control.reformat_format_ids = {cluster.get_drive_report(0).format_id()};
+  get_drive(0).restore(original);
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_drive_report(0).failure(), "");
+  EXPECT_EQ(cluster.get_drive_report(0).format_id(), format_id);
+  EXPECT_EQ(cluster.get_drive_report(0).piece_count(), stripes.size());
+}
+
+TEST_F(DriveSetTest, PermissionToFormatEndsWhenItIsNotRenewed) {
+  for (const ServerId server : {0, 1}) {
+    control.reformat_format_ids = {cluster.get_drive_report(server).format_id()};
+    get_drive(server).set_extra_delay(50s);
+    cluster.run_for(40s);
+    overwrite_contents(get_drive(server));
+    if (server == 0) control.reformat_format_ids.clear();
+    if (server == 1) control.answers_heartbeats = false;
+    cluster.run_for(3s);
+    get_drive(server).set_extra_delay(0s);
+    cluster.run_for(2min);
+    EXPECT_EQ(read_identity(get_drive(server)), ErrorCode::kAlreadyExists) << "server " << server;
+  }
+}
+
+TEST_F(DriveSetTest, ADriveThatAwaitsItsSurveyKeepsUnlistedSlotsAndIsNotFormatted) {
+  const TestStripe stripe = cluster.commit_stripe(group);
+  const auto set_awaits_survey = [&](bool awaits_survey) {
+    proto::MapDelta delta;
+    for (const ServerId server : {0, 1}) {
+      *delta.add_drives() = *control.get_map().get_drives().find(cluster.get_drive_id(server));
+      delta.mutable_drives()->rbegin()->set_awaits_survey(awaits_survey);
+    }
+    cluster.publish(std::move(delta));
+  };
+  set_awaits_survey(true);
+  cluster.update_group(group, [&](proto::GroupRecord& record) { record.set_drive_ids(0, cluster.get_drive_id(10)); });
+  control.reformat_format_ids = {cluster.get_drive_report(1).format_id()};
+  overwrite_contents(get_drive(1));
+  cluster.run_for(1min);
+  EXPECT_TRUE(has_piece(stripe, {0, 0}));
+  EXPECT_EQ(read_identity(get_drive(1)), ErrorCode::kAlreadyExists);
+
+  set_awaits_survey(false);
+  cluster.run_for(20s);
+  EXPECT_FALSE(has_piece(stripe, {0, 0}));
+  EXPECT_EQ(cluster.get_drive_report(1).failure(), "");
+}
+
+TEST_F(DriveSetTest, StartsAfterTheNamesHaveShiftedOverALostDrive) {
+  cluster.crash_server(0);
+  proto::MapDelta delta;
+  (*delta.add_drives() = *control.get_map().get_drives().find(cluster.get_drive_id(0, 1))).set_index(0);
+  cluster.publish(std::move(delta));
+  get_drive(0, 0).restore(get_drive(0, 1));
+  overwrite_drive(get_drive(0, 1));
+  restart_server(0);
+  EXPECT_EQ(cluster.get_drive_report(0, 0).failure(), "");
 }
 
 TEST_F(DriveSetTest, UsageIsReportedWithinASecondAndRepeatedIfItWasLost) {

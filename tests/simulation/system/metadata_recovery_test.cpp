@@ -395,7 +395,7 @@ TEST(MetadataRecoveryTest, FsckKeepsThePiecesOfServersThatMissedTheRestore) {
   EXPECT_TRUE(fixture.run_fsck().is_clean());
 }
 
-TEST_P(SeededRecoveryTest, FsckRestoresAGroupThatOnlyServersThatMissedTheRestoreKnow) {
+TEST_P(SeededRecoveryTest, TheManagerRestoresAGroupThatOnlyServersThatMissedTheRestoreKnow) {
   RecoveryFixture fixture(GetParam());
   ASSERT_OK(fixture.back_up());
   const ClusterMap& map = fixture.writer.get_client().cluster->get_map();
@@ -418,10 +418,9 @@ TEST_P(SeededRecoveryTest, FsckRestoresAGroupThatOnlyServersThatMissedTheRestore
   fixture.erase_stores(fixture.list_running_servers(), "0-");
   ASSERT_OK(fixture.restore());
 
-  fixture.start_servers(holders);
   fixture.run_for(30s);
   ASSERT_TRUE(map.get_groups().find(stripe.group_id())->is_retired());
-  fixture.run_fsck();
+  fixture.start_servers(holders);
   fixture.run_for(1min);
   EXPECT_TREE(fixture.expected);
   EXPECT_TRUE(fixture.run_fsck().is_clean());

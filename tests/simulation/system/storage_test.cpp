@@ -133,7 +133,7 @@ TEST_F(StorageSystemTest, ThePiecesOfACrashedWriterAreCollected) {
     });
   });
   // The first pieces are stored and the others are still queued.
-  while (cluster.get_status()->used_raw_bytes() == 0) cluster.get_simulator().run_for(1ms);
+  while (cluster.get_status()->stripe_count() == 0) cluster.get_simulator().run_for(1ms);
   ASSERT_EQ(client.scope->get_task_count(), 1);
   cluster.crash_client(client);
   ASSERT_GT(get_used_bytes(), 0);

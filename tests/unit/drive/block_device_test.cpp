@@ -131,6 +131,24 @@ TEST_P(FileDrive, RestoresTheSizeOfATruncatedFileOnlyOnRequest) {
   EXPECT_TRUE(is_success(device_->check_identity()));
 }
 
+TEST_P(FileDrive, KeepsWorkingWhenItGrows) {
+  EXPECT_TRUE(is_success(check_after([&] { fs::resize_file(path_, 2 * kDriveSize); })));
+}
+
+TEST_P(FileDrive, TheLastSuperblockDoesNotClaimAnotherProgramsData) {
+  ASSERT_TRUE(is_success(run(open_store(kDriveSize))));
+  ASSERT_TRUE(is_success(run(write_test_piece(*store_, make_test_piece(1, 1)))));
+  const auto read_identity_after = [&](uint64_t offset, std::string_view bytes) {
+    close_drive();
+    std::fstream(path_).seekp(static_cast<std::streamoff>(offset)) << bytes;
+    EXPECT_TRUE(is_success(run(open_device(0))));
+    return run(PieceStore::read_identity(*device_)).get_code();
+  };
+  EXPECT_EQ(read_identity_after(0, "damage to the first copy"), ErrorCode::kOk);
+  EXPECT_EQ(read_identity_after(kBlockSize + 100, "damage to the journal"), ErrorCode::kOk);
+  EXPECT_EQ(read_identity_after(kMiB + kKiB, "the first partition"), ErrorCode::kAlreadyExists);
+}
+
 TEST_P(FileDrive, DetectsRemoval) {
   EXPECT_FALSE(check_after([&] { fs::remove(path_); }).is_ok());
 }

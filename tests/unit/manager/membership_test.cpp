@@ -128,6 +128,20 @@ TEST_F(MembershipTest, FailedDriveIsReformattedOnlyOnceNoGroupListsIt) {
   EXPECT_EQ(unreadable.response.reformat_unreadable_indexes_size(), 1);
 }
 
+TEST_F(MembershipTest, ADriveWithPiecesOfAnEarlierClusterIsRefusedWithoutItsServer) {
+  const DriveId drive_count = cluster.get_state().get_drive_count();
+  proto::Heartbeat::Request& heartbeat = cluster.get_server(3).heartbeat;
+  proto::DriveReport& report = *heartbeat.add_drives() = heartbeat.drives(0);
+  report.set_index(1);
+  report.set_format_id(UINT64_MAX);
+  report.set_piece_count(1);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_state().get_drive_count(), drive_count);
+  EXPECT_EQ(cluster.get_server_state(3), proto::UP);
+  EXPECT_NE(cluster.get_status().servers(3).drives(1).failure().find("dcfs metadata restore"), std::string::npos);
+  EXPECT_TRUE(cluster.get_server(3).response.reformat_format_ids().empty());
+}
+
 TEST_F(MembershipTest, MassFailureExtendsTheGracePeriodToTenMinutes) {
   for (ServerId id = 0; id < 4; ++id) cluster.get_server(id).is_silent = true;
   cluster.run_for(599s);

@@ -1,0 +1,106 @@
+// No drive loses pieces because a group table that has never seen it does not list them.
+#include <gmock/gmock.h>
+
+#include "admin/bootstrap.h"
+#include "admin/service_modes.h"
+#include "simulation/system/recovery_fixture.h"
+
+namespace dcfs {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class DriveSurveyTest : public testing::Test, public RecoveryFixture {
+ protected:
+  Status initialize_servers(const std::vector<ServerId>& servers) {
+    std::vector<Address> addresses;
+    addresses.reserve(servers.size());
+    for (const ServerId id : servers) addresses.push_back(cluster.get_server(id).record.address());
+    SimulatedClient& client = cluster.add_unconnected_client(Role::kAdministrator);
+    Status status = cluster.run(client, [&] { return initialize_cluster(*client.cluster, addresses, {}, 1min); });
+    cluster.crash_client(client);
+    return status;
+  }
+
+  std::vector<ServerId> add_servers(size_t count) {
+    std::vector<ServerId> servers(count);
+    for (ServerId& id : servers) id = cluster.add_server();
+    return servers;
+  }
+
+  void crash_servers(const std::vector<ServerId>& servers) {
+    for (const ServerId id : servers) cluster.crash_server(id);
+  }
+};
+
+TEST_F(DriveSurveyTest, TheManagerAdoptsTheSlotsOfServersThatMissedTheRestore) {
+  write_directories("/d", 6);
+  ASSERT_TRUE(back_up().is_ok());
+  const std::vector<ServerId> new_servers = add_servers(8);
+  run_for(2min);
+  crash_servers(new_servers);
+  erase_stores(list_running_servers(), "");
+  ASSERT_TRUE(restore().is_ok()) << output;
+  run_for(30s);
+  ASSERT_THAT(read_tree(), testing::Contains(testing::Pair(testing::_, kUnreadable)));
+  run_fsck();
+
+  start_servers(new_servers);
+  run_for(2min);
+  EXPECT_THAT(list_differences(read_tree(), expected), IsEmpty());
+  EXPECT_TRUE(cluster.wait_until_healthy());
+  EXPECT_TRUE(run_fsck().is_clean());
+}
+
+TEST_F(DriveSurveyTest, InitIsRefusedIfAServerThatItDoesNotListHasPieces) {
+  write_directories("/d", 3);
+  const std::vector<ServerId> servers = list_running_servers();
+  const std::vector<ServerId> replaced_servers{0, 1, 2, 3, 4};
+  crash_servers(servers);
+  for (const ServerId id : replaced_servers) cluster.wipe_server(id);
+  erase_stores(servers, "0-");
+  run_for(10s);
+  EXPECT_THAT(initialize_servers(replaced_servers).get_message(), HasSubstr("dcfs metadata restore"));
+}
+
+TEST_F(DriveSurveyTest, ServersThatWereOffDuringAnInitKeepTheirPieces) {
+  write_directories("/d", 3);
+  ASSERT_TRUE(back_up().is_ok());
+  const std::vector<ServerId> old_servers = list_running_servers();
+  erase_stores(old_servers, "");
+  crash_servers(old_servers);
+  const std::vector<ServerId> new_servers = add_servers(5);
+  ASSERT_EQ(initialize_servers(new_servers).get_message(), "");
+  start_servers(old_servers);
+  run_for(2min);
+
+  crash_servers(old_servers);
+  crash_servers(new_servers);
+  erase_stores(old_servers, "");
+  ASSERT_TRUE(restore().is_ok()) << output;
+  EXPECT_THAT(list_differences(read_tree(), expected), IsEmpty());
+}
+
+TEST_F(DriveSurveyTest, ADrainedOrRemovedDriveThatIsWipedDoesNotReturnToService) {
+  write_directories("/d", 3);
+  add_servers(2);
+  run_for(10s);
+  SimulatedClient& client = cluster.add_rpc_client(Role::kAdministrator);
+  const auto set_mode = [&](ServerId server, proto::ServiceMode mode) {
+    return cluster.run(client, [&]() -> Task<Status> {
+      DCFS_CO_RETURN_IF_ERROR(co_await set_service_mode(*client.cluster, {server, 0}, mode));
+      co_return co_await wait_until_drained(*client.cluster, {server, 0}, 5min);
+    });
+  };
+  for (const ServerId id : {3, 4}) ASSERT_EQ(set_mode(id, proto::DRAINING).get_message(), "");
+  ASSERT_EQ(set_mode(4, proto::REMOVED).get_message(), "");
+  for (const ServerId id : {3, 4})
+    cluster.get_server(id).drives[0]->restore(SimulatedDrive(SimulatedClusterOptions().drive_size));
+  run_for(1min);
+  EXPECT_EQ(get_status().servers(3).drives(0).mode(), proto::DRAINING);
+  EXPECT_EQ(get_status().servers(4).drives(0).mode(), proto::REMOVED);
+}
+
+}  // namespace
+}  // namespace dcfs
