@@ -15,7 +15,7 @@ inline constexpr size_t kMaxExtendedAttributeValueSize = 64 * kKiB;
 inline constexpr uint32_t kMaxExtendedAttributeCount = 256;  // Per inode, so that the names fit listxattr's 64 KiB.
 inline constexpr int kMaxLockCount = 16384;                  // Per inode.
 inline constexpr uint32_t kMaxStripeRangeSize = 65536;
-// The number of extents that one log entry erases for a truncation, a punched hole or a purge.
+// The number of extents that one log entry erases for a truncation, a punched hole, a purge or an overwrite.
 inline constexpr size_t kMaxDiscardedExtentCount = 1024;
 
 }  // namespace dcfs::metadata

@@ -11,6 +11,9 @@ constexpr uint64_t kMaxCommandBytes = 8 * kMiB;
 constexpr uint64_t kMaxUnappliedBytes = 256 * kMiB;
 // Keeps a long backlog from delaying heartbeats.
 constexpr int kMaxAppliedEntriesPerStep = 256;
+constexpr Duration kMaxApplyDuration = timeouts::kRaftHeartbeatInterval / 10;
+// After that, a yield would let each other call advance by only one of its several turns.
+constexpr Duration kApplyPause = kMaxApplyDuration / 10;
 
 Future<Status> make_ready_future() {
   Future<Status> future;
@@ -75,7 +78,8 @@ Task<> ReplicaDriver::run() {
     if (is_step_requested_) {
       co_await yield_now();
     } else {
-      co_await step_requested_.wait_until(core_.get_deadline());
+      co_await step_requested_.wait_until(
+          std::min(core_.get_deadline(), apply_resume_time_.value_or(TimePoint::max())));
     }
   }
   DCFS_LOG_ERROR("{}", check_store().get_message());
@@ -326,9 +330,16 @@ Result<proto::OpenStateExport::Response> ReplicaDriver::open_export(proto::OpenS
 }
 
 void ReplicaDriver::apply_entries() {
+  const TimePoint start_time = get_time();
+  if (apply_resume_time_ > start_time) return;
+  apply_resume_time_.reset();
   if (exporter_.is_paused()) return;
   for (int count = 0; get_applied_index() < core_.get_commit_index(); ++count) {
     if (count == kMaxAppliedEntriesPerStep) return request_step();
+    if (count > 0 && get_time() >= start_time + kMaxApplyDuration) {
+      apply_resume_time_ = get_time() + kApplyPause;
+      return;
+    }
     const uint64_t index = get_applied_index() + 1;
     const auto entry = storage_->read_entry(index);
     if (!entry) return;

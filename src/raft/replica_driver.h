@@ -102,6 +102,7 @@ class ReplicaDriver final : public Replica {
   MemberAddresses addresses_;
 
   bool is_step_requested_ = false;
+  std::optional<TimePoint> apply_resume_time_;  // Set while a backlog of entries gives way to the thread's other work.
   Condition step_requested_;
   Condition sync_requested_;
   Future<Status> current_sync_;  // Set while no sync runs.

@@ -1,7 +1,9 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
+#include <rocksdb/perf_context.h>
 #include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
 
 #include <algorithm>
 #include <charconv>
@@ -11,6 +13,7 @@
 
 #include "common/files.h"
 #include "common/units.h"
+#include "raft/empty_range_cache.h"
 #include "raft/key_value_store.h"
 #include "raft/rocksdb_file_system.h"
 #include "runtime/executor.h"
@@ -33,6 +36,10 @@ constexpr size_t kMaxManifestSize = 16 * kMiB;
 constexpr uint64_t kMaxUnflushedMemtableCount = 5;
 constexpr uint64_t kMaxLevel0FileCount = 36;
 constexpr Duration kBacklogPollInterval = 10ms;
+// A run of this many tombstones costs more than the seek that skips it.
+constexpr uint64_t kMinCachedTombstoneCount = 32;
+// A table in which nearly all of this many consecutive keys are tombstones is compacted at once.
+constexpr size_t kTombstoneWindowSize = 65536;
 // A store is renamed to this before its files are removed.
 constexpr std::string_view kDeletedName = "deleted";
 // A file that is written and removed after an error, to learn whether the disk works again.
@@ -103,6 +110,8 @@ rocksdb::Options make_options() {
   // Most reads of a create are for absent keys, which this answers without a search.
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = kMemtableFilterFraction;
+  options.table_properties_collector_factories.push_back(
+      rocksdb::NewCompactOnDeletionCollectorFactory(kTombstoneWindowSize, kTombstoneWindowSize / 8 * 7));
   options.arena_block_size = kArenaBlockSize;
   // A write stall would block the event loop. RocksDbStore::sync applies the back-pressure instead.
   constexpr int kUnreachableCount = 1 << 20;
@@ -278,11 +287,37 @@ class RocksDbStore : public KeyValueStore {
 
   Status get_status() const override { return database_->get_status(); }
   std::optional<std::string> get(std::string_view key) const override { return reader_.get(key); }
+
+  // Skips the ranges that are known to be empty, and learns those in which it steps over many tombstones.
   void scan(std::string_view begin, std::string_view end, const Visitor& visitor) const override {
-    reader_.scan(begin, end, visitor);
+    const uint64_t& tombstone_count = rocksdb::get_perf_context()->internal_delete_skipped_count;
+    uint64_t earlier_tombstone_count = tombstone_count;
+    std::string empty_begin(begin);  // The scan has found no key from here on.
+    bool has_skipped_range = false;
+    const auto finish_empty_range = [&](std::string_view empty_end) {
+      if (std::exchange(has_skipped_range, false) ||
+          tombstone_count - earlier_tombstone_count >= kMinCachedTombstoneCount) {
+        empty_ranges_.add_range({empty_begin, std::string(empty_end)});
+      }
+    };
+    bool should_continue = true;
+    for (std::string position(begin); should_continue && position < end;) {
+      raft::EmptyRangeCache::KeyRange range = empty_ranges_.find_unknown_range(position, end);
+      has_skipped_range |= range.begin != position;
+      reader_.scan(range.begin, range.end, [&](std::string_view key, std::string_view value) {
+        finish_empty_range(key);
+        empty_begin.assign(key).push_back('\0');
+        should_continue = visitor(key, value);
+        earlier_tombstone_count = tombstone_count;
+        return should_continue;
+      });
+      position = std::move(range.end);
+    }
+    if (should_continue) finish_empty_range(end);
   }
 
   void write(const WriteBatch& batch) override {
+    empty_ranges_.observe_batch(batch);
     rocksdb::WriteBatch updates;
     FailStopFileSystem& file_system = *database_->file_system;
     for (const auto& operation : batch.operations) file_system.record_error(add_operation(operation, updates));
@@ -319,6 +354,7 @@ class RocksDbStore : public KeyValueStore {
   std::shared_ptr<Database> database_;
   std::function<void()> start_close_;
   Reader reader_;
+  mutable raft::EmptyRangeCache empty_ranges_;
 };
 
 class RocksDbEngine : public KeyValueEngine {

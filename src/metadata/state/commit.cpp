@@ -78,18 +78,22 @@ Result<StripeRecords> collect_stripes(const Update& update, InodeId inode_id, co
 void write_extents(Update& update, proto::InodeRecord& inode, const StripeRecords& stripes, const Extents& extents) {
   // All references first: an extent may overwrite an earlier one of a stripe that a later one still uses.
   for (const auto& [stripe_id, record] : stripes) add_stripe(update, record);
-  for (const proto::Extent& extent : extents) write_extent(update, inode, extent);
+  size_t budget = get_overwrite_budget(update, extents.size());
+  for (const proto::Extent& extent : extents) write_extent(update, inode, extent, budget);
 }
 
 // A stripe is committed once and its extents only ever shrink, so bytes that are still in a source stripe are
-// unchanged.
-Extents clip_to_unchanged_bytes(const KeyValueReader& state, const proto::InodeRecord& inode,
+// unchanged. If a writer has fragmented the range meanwhile, the bytes beyond the budget stay in their sources.
+Extents clip_to_unchanged_bytes(const Update& update, const proto::InodeRecord& inode,
                                 const proto::ShardCommand::ReplaceExtents& command) {
   const std::set<StripeId> source_ids(command.source_stripe_ids().begin(), command.source_stripe_ids().end());
+  size_t budget = get_overwrite_budget(update, command.source_stripe_ids_size() + command.copies_size());
   Extents clipped;
   for (const proto::Extent& copy : command.copies()) {
     std::vector<Range> runs;
-    visit_extents(state, inode, Range::from_proto(copy), [&](const proto::Extent& current) {
+    visit_extents(update.get_state(), inode, Range::from_proto(copy), [&](const proto::Extent& current) {
+      if (budget == 0) return false;
+      --budget;
       if (!source_ids.contains(current.stripe().id())) return true;
       if (runs.empty() || runs.back().end != current.file_offset()) runs.push_back(Range::from_proto(current));
       runs.back().end = Range::from_proto(current).end;
@@ -135,7 +139,7 @@ Status commit_extents(Update& update, const proto::Commit::Request& request) {
 Status replace_extents(Update& update, const proto::ShardCommand::ReplaceExtents& command) {
   DCFS_ASSIGN_OR_RETURN(proto::InodeRecord inode, read_regular_file(update.get_state(), command.inode_id()));
   // These lie outside the inode's discarded ranges, so unfinished discards do not matter.
-  const Extents extents = clip_to_unchanged_bytes(update.get_state(), inode, command);
+  const Extents extents = clip_to_unchanged_bytes(update, inode, command);
   DCFS_ASSIGN_OR_RETURN(const StripeRecords stripes, collect_stripes(update, command.inode_id(), extents));
   write_extents(update, inode, stripes, extents);
   return {};

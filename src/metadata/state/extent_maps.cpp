@@ -59,9 +59,17 @@ std::vector<MappedRange> get_discarded_ranges(const proto::InodeRecord& inode) {
 }
 
 void set_discarded_ranges(Update& update, proto::InodeRecord& inode, const std::vector<MappedRange>& ranges) {
-  const bool was_queued = !inode.discarded_ranges().empty();
+  const bool was_queued = has_unerased_extents(inode);
   *inode.mutable_discarded_ranges() = serialize_ranges(ranges);
-  if (was_queued == !ranges.empty()) return;
+  update_discard_queue(update, inode, was_queued);
+}
+
+bool has_unerased_extents(const proto::InodeRecord& inode) {
+  return !inode.discarded_ranges().empty() || !inode.pending_extents().empty();
+}
+
+void update_discard_queue(Update& update, const proto::InodeRecord& inode, bool was_queued) {
+  if (was_queued == has_unerased_extents(inode)) return;
 
   proto::ShardRecord& shard = update.get_shard_record();
   const std::string key = make_key(Table::kDiscards, inode.attributes().inode_id());

@@ -16,6 +16,9 @@ struct MappedRange {
 
 std::vector<MappedRange> get_discarded_ranges(const proto::InodeRecord& inode);
 void set_discarded_ranges(Update& update, proto::InodeRecord& inode, const std::vector<MappedRange>& ranges);
+bool has_unerased_extents(const proto::InodeRecord& inode);
+// Adds the inode to Table::kDiscards, or removes it, if has_unerased_extents() no longer equals `was_queued`.
+void update_discard_queue(Update& update, const proto::InodeRecord& inode, bool was_queued);
 
 // Returns the parts of `range` that are not discarded, with their current maps, in ascending order.
 std::vector<MappedRange> list_live_ranges(const proto::InodeRecord& inode, Range range);

@@ -13,8 +13,11 @@ proto::Extent clip_extent(proto::Extent extent, Range range);
 void visit_extents(const KeyValueReader& state, const proto::InodeRecord& inode, Range range,
                    const std::function<bool(proto::Extent)>& visitor);
 
-// Replaces whatever `extent` overlaps. Its bytes must already be counted in its stripe's record.
-void write_extent(Update& update, proto::InodeRecord& inode, const proto::Extent& extent);
+// Returns how many extents a command may erase while it writes `extent_count` new ones.
+size_t get_overwrite_budget(const Update& update, size_t extent_count);
+// Replaces whatever `extent` overlaps. Its bytes must already be counted in its stripe's record. It reduces `budget`,
+// and the overlapped extents beyond that are hidden and left to continue_discard().
+void write_extent(Update& update, proto::InodeRecord& inode, const proto::Extent& extent, size_t& budget);
 // Makes `range` a hole. Extents beyond the budget of one command are left to continue_discard().
 void discard_range(Update& update, proto::InodeRecord& inode, Range range);
 void continue_discard(Update& update, InodeId inode_id);

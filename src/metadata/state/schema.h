@@ -23,7 +23,7 @@ enum class Table : char {
   kExtents = 'X',             // (extent map, end offset) -> Extent. A forward scan from an offset finds its extent.
   kExtendedAttributes = 'A',  // (inode, name) -> the value
   kOrphans = 'O',             // (inode) -> OrphanRecord
-  kDiscards = 'T',            // (inode) -> nothing. The inodes with discarded ranges.
+  kDiscards = 'T',            // (inode) -> nothing. The inodes with discarded ranges or pending extents.
   kStripes = 'S',             // (stripe) -> StripeRecord
   kStripeRanges = 'R',        // (last stripe id) -> StripeRangeRecord
   kDeletions = 'Q',           // (queue index) -> Stripe

@@ -40,6 +40,7 @@ class RaftCluster::CheckedStateMachine : public StateMachine {
   }
 
   std::string apply(uint64_t log_index, std::string_view command, KeyValueTransaction& transaction) override {
+    if (server_.apply_cost > 0s) server_.process->consume_cpu(server_.apply_cost);
     const uint64_t count = get_command_count(transaction) + 1;
     transaction.put("count", std::to_string(count));
     transaction.put(fmt::format("key{}", count % kKeyCount), fmt::format("{}@{}", command, log_index));

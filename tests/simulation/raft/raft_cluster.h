@@ -49,6 +49,8 @@ class RaftCluster {
 
   // Makes every leader write and read continuously.
   void set_workload_enabled(bool is_enabled) { is_workload_enabled_ = is_enabled; }
+  // The processor time that the server spends on applying each command.
+  void set_apply_cost(ServerId server_id, Duration cost) { servers_[server_id].apply_cost = cost; }
   // Returns the server whose state machine leads in the highest term.
   std::optional<ServerId> find_leader() const;
   // Waits for a leader of a term above `term`.
@@ -89,6 +91,7 @@ class RaftCluster {
     std::unique_ptr<TaskScope> tasks;
     Replica* replica = nullptr;
     bool is_leading = false;
+    Duration apply_cost{};
   };
 
   static std::string get_host(ServerId server_id) { return fmt::format("server{}", server_id); }

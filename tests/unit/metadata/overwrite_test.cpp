@@ -1,0 +1,157 @@
+#include <random>
+
+#include "unit/metadata/test_shard.h"
+
+namespace dcfs::metadata {
+namespace {
+
+// A file of one-byte extents, and for each of its bytes the expected stripe and offset there.
+class FragmentedFileTest : public ShardStateTest, public testing::WithParamInterface<int> {
+ protected:
+  using ByteMap = std::vector<std::pair<StripeId, uint32_t>>;
+  static constexpr uint32_t kFileSize = 12 * kMaxDiscardedExtentCount;
+
+  static void overlay_extent(ByteMap& bytes, const proto::Extent& extent) {
+    bytes.resize(std::max<size_t>(bytes.size(), Range::from_proto(extent).end));
+    for (uint32_t index = 0; index < extent.length(); ++index) {
+      bytes[extent.file_offset() + index] = {extent.stripe().id(), extent.stripe_offset() + index};
+    }
+  }
+
+  // Repeats `command` as the leader does. Every attempt must leave the file entirely old or entirely new.
+  void apply_until_done(const proto::ShardCommand& command, const ByteMap& new_model) {
+    while (true) {
+      store.write_count = 0;
+      const Status status = apply(command).get_status();
+      if (status.get_code() != ErrorCode::kStaleVersion) {
+        ASSERT_TRUE(status.is_ok()) << status.to_string();
+        model = new_model;
+      }
+      ASSERT_NO_FATAL_FAILURE(check_contents());
+      if (status.is_ok()) return;
+    }
+  }
+
+  // Writes `length` bytes at every multiple of `stride` in `range`.
+  void commit_extents(Range range, uint32_t length, uint32_t stride) {
+    const StripeId stripe_id = allocate_stripe_ids(1);
+    std::vector<proto::Extent> extents;
+    ByteMap new_model = model;
+    for (uint64_t offset = range.begin; offset < range.end; offset += stride) {
+      overlay_extent(new_model, extents.emplace_back(make_extent(offset, length, stripe_id, random() % 90)));
+    }
+    apply_until_done(make_commit(file_id, extents), new_model);
+  }
+
+  void discard_random_range() {
+    proto::ShardCommand command = make_request();
+    proto::SetAttributes::Request& request = *command.mutable_set_attributes();
+    request.set_inode_id(file_id);
+    const uint64_t offset = random() % kFileSize;
+    ByteMap new_model = model;
+    if (random() % 3 == 0) {
+      request.set_size(offset);
+      new_model.resize(offset);
+    } else {
+      const Range hole{offset, offset + 1 + random() % (kFileSize / 4)};
+      *request.mutable_punch_hole() = hole.to_proto();
+      for (uint64_t index = offset; index < std::min<uint64_t>(hole.end, model.size()); ++index) new_model[index] = {};
+    }
+    apply_until_done(command, new_model);
+  }
+
+  void continue_discard() {
+    proto::ShardCommand command;
+    command.set_continue_discard_inode_id(file_id);
+    apply_until_done(command, model);
+  }
+
+  void check_contents() {
+    ByteMap actual(read_inode(store, file_id)->attributes().size());
+    uint64_t previous_end = 0;
+    for (const proto::Extent& extent : list_extents(file_id)) {
+      ASSERT_GE(extent.file_offset(), std::exchange(previous_end, Range::from_proto(extent).end));
+      overlay_extent(actual, extent);
+    }
+    ASSERT_EQ(actual, model);
+  }
+
+  void check_live_bytes() {
+    std::map<StripeId, uint64_t> expected;
+    for (const auto& [stripe_id, offset] : model) {
+      if (stripe_id != 0) ++expected[stripe_id];
+    }
+    std::map<StripeId, uint64_t> actual;
+    scan_prefix(store, make_key(Table::kStripes), [&](std::string_view key, std::string_view value) {
+      actual[get_key_id(key, 0)] = parse_record<proto::StripeRecord>(value).live_bytes();
+    });
+    EXPECT_EQ(actual, expected);
+    EXPECT_EQ(read_shard_record(store).discard_count(), 0);
+  }
+
+  std::mt19937_64 random{static_cast<uint64_t>(GetParam())};
+  InodeId file_id = create_file("file");
+  ByteMap model;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FragmentedFileTest, testing::Range(0, 8));
+
+TEST_P(FragmentedFileTest, AnOverwriteIsVisibleAtOnceAndErasesInBoundedSteps) {
+  constexpr size_t kMaxWriteCount = 4 * kMaxDiscardedExtentCount;
+  commit_extents({0, kFileSize}, 1, 1);
+  const uint32_t length = 4000 >> (GetParam() % 6);
+  commit_extents({0, kFileSize}, length, length + GetParam() % 2);
+  EXPECT_LE(store.write_count, kMaxWriteCount);
+  while (count_records(Table::kDiscards) > 0) {
+    ASSERT_NO_FATAL_FAILURE(continue_discard());
+    ASSERT_LE(store.write_count, kMaxWriteCount);
+  }
+  check_live_bytes();
+  EXPECT_EQ(count_records(Table::kExtents), list_extents(file_id).size());
+}
+
+TEST_P(FragmentedFileTest, ChangesDuringUnfinishedOverwritesMatchAByteMap) {
+  int pending_step_count = 0;
+  for (int step = 0; step < 120 && !HasFatalFailure(); ++step) {
+    const uint64_t offset = random() % kFileSize;
+    const uint32_t length = 1 + random() % (4000 >> random() % 10);
+    const uint64_t choice = random() % 8;
+    if (step % 8 == 0) {
+      commit_extents({0, kFileSize}, 1, 1 + step % 3);
+    } else if (choice < 5) {
+      commit_extents({offset / 2, offset + 1 + random() % (kFileSize / 2)}, length, length + random() % 3);
+    } else if (choice < 7) {
+      discard_random_range();
+    } else {
+      continue_discard();
+    }
+    pending_step_count += !read_inode(store, file_id)->pending_extents().empty();
+  }
+  EXPECT_GT(pending_step_count, 0);
+  while (count_records(Table::kDiscards) > 0) ASSERT_NO_FATAL_FAILURE(continue_discard());
+  check_live_bytes();
+}
+
+TEST_P(FragmentedFileTest, APurgeReleasesAnUnfinishedOverwrite) {
+  commit_extents({0, kFileSize}, 1, 1);
+  commit_extents({0, kFileSize}, 4000 >> GetParam(), 4000 >> GetParam());
+  unlink_and_purge("file", file_id);
+  proto::ShardCommand command;
+  command.set_continue_discard_inode_id(file_id);
+  while (count_records(Table::kDiscards) > 0) ASSERT_TRUE(apply(command).is_ok());
+  model.clear();
+  check_live_bytes();
+  EXPECT_EQ(count_records(Table::kExtents), 0);
+  EXPECT_EQ(count_records(Table::kInodes), 1);
+  EXPECT_EQ(read_shard_record(store).file_bytes(), 0);
+}
+
+TEST_P(FragmentedFileTest, AVersion1OverwriteStillErasesEverythingAtOnce) {
+  format_version = 1;
+  commit_extents({0, kFileSize}, 1, 1);
+  commit_extents({0, kFileSize}, 4000, 4000);
+  check_live_bytes();
+}
+
+}  // namespace
+}  // namespace dcfs::metadata
