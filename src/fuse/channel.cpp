@@ -1,6 +1,7 @@
 #include "fuse/channel.h"
 
 #include <linux/fuse.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -42,7 +43,9 @@ Channel::Channel(void* context)
 Channel::~Channel() {
   if (session_ == nullptr) return;
   worker_descriptor_.reset();
-  fuse_session_unmount(session_);
+  // libfuse unmounts by path. Once the connection has ended, it only frees memory.
+  pollfd connection{.fd = get_descriptor()};
+  if (::poll(&connection, 1, 0) != 0 || mount_point_.leads_to_mount()) fuse_session_unmount(session_);
   fuse_session_destroy(session_);
 }
 
@@ -77,6 +80,8 @@ Status Channel::start_session(const std::filesystem::path& mount_point, const st
         "write access to the directory, and for allow_other the line user_allow_other in /etc/fuse.conf",
         mount_point.string());
   }
+
+  mount_point_ = MountPoint(mount_point);
 
   fuse_custom_io io{};
   io.read = [](int descriptor, void* buffer, size_t size, void*) { return ::read(descriptor, buffer, size); };

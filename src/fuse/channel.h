@@ -5,6 +5,7 @@
 
 #include "common/files.h"
 #include "common/units.h"
+#include "fuse/mount_point.h"
 #include "fuse/request.h"
 #include "runtime/synchronization.h"
 
@@ -28,10 +29,11 @@ class Channel {
                                                 void* context);
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
-  // Unmounts. No Request may be left.
+  // Unmounts, unless the path now leads to another file system. No Request may be left.
   ~Channel();
 
   static void* get_context(fuse_req_t request) { return static_cast<Channel*>(fuse_req_userdata(request))->context_; }
+  const MountPoint& get_mount_point() const { return mount_point_; }
   uint32_t get_max_io_size() const { return max_io_size_; }
   // False before Linux 6.6.
   bool can_map_direct_io_files() const { return can_map_direct_io_files_; }
@@ -67,6 +69,7 @@ class Channel {
   uint32_t max_page_count_;
   uint32_t max_io_size_;  // The kernel cuts larger read and write calls into requests of this size.
   fuse_session* session_ = nullptr;
+  MountPoint mount_point_;
   Buffer receive_buffer_;
   ReplyKind next_reply_kind_ = ReplyKind::kOther;
   uint64_t deferred_request_id_ = 0;

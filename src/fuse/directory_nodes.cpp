@@ -36,6 +36,12 @@ NodeId DirectoryNodes::add_reference(InodeId directory, const Location& location
   return id;
 }
 
+NodeId DirectoryNodes::add_private_alias(InodeId inode) {
+  const NodeId id = kAliasFlag | ++alias_count_;
+  nodes_[id] = {.inode = inode, .reference_count = 1};
+  return id;
+}
+
 void DirectoryNodes::remove_references(NodeId node, uint64_t count) {
   const auto entry = nodes_.find(node);
   if (entry == nodes_.end()) return;

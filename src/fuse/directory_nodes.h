@@ -34,6 +34,8 @@ class DirectoryNodes {
   // Returns the node for a reply to `thread` that names `directory`, and counts the kernel's reference to it.
   NodeId add_reference(InodeId directory, const Location& location, pid_t thread);
   void remove_references(NodeId node, uint64_t count);
+  // Returns a node for an inode of any type that no other reply names, and counts the kernel's reference to it.
+  NodeId add_private_alias(InodeId inode);
 
   // A request for the node itself shows that the thread's lookup of it has succeeded.
   void record_use(NodeId node, pid_t thread);

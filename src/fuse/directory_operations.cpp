@@ -1,50 +1,38 @@
 #include "fuse/directory_operations.h"
 
-namespace dcfs::fuse {
+#include <unistd.h>
 
+#include "fuse/authorizer.h"
+
+namespace dcfs::fuse {
 namespace {
 
-proto::ReadDirectory::Entry make_directory_entry(std::string name, InodeId inode) {
-  proto::ReadDirectory::Entry entry;
-  entry.set_name(std::move(name));
-  entry.set_inode_id(inode);
-  entry.set_file_type(S_IFDIR);
-  return entry;
-}
+// rewinddir() looks like a seek to the start, after which positions stay valid. A stream that polls a changing
+// directory forgets them once this many more names have one than its last pass has seen.
+constexpr size_t kMaxUnseenNameCount = 65536;
 
 }  // namespace
 
-Task<Status> DirectoryOperations::open(Request& request, InodeId, fuse_file_info file) {
+Task<Status> DirectoryOperations::open(Request& request, NodeId node, fuse_file_info file) {
+  DCFS_CO_RETURN_IF_ERROR(co_await Authorizer(file_system_, state_, request).check_access(node, R_OK));
   file.fh = next_handle_++;
   if (fuse_reply_open(request.release(), &file) == 0) listings_[file.fh] = std::make_shared<Listing>();
   co_return {};
 }
 
-Task<Status> DirectoryOperations::read(Request& request, InodeId inode, size_t capacity, off_t offset,
+Task<Status> DirectoryOperations::read(Request& request, NodeId node, size_t capacity, off_t offset,
                                        fuse_file_info file) {
   const std::shared_ptr<Listing> listing = listings_.at(file.fh);
-  size_t position = offset;
-  if (position == 0) *listing = {};
-  // An offset that this handle has not returned is beyond the end.
-  if (position >= listing->name_ends.size()) co_return {};
-
-  const DirectoryPage& page = listing->page;
-  // `page_offset` belongs to the last entry of the previous page, which after a seek does not precede this one.
-  const size_t page_end = listing->page_offset + page.entries.size();
-  if (position <= listing->page_offset || (position == page_end && !page.is_last)) {
-    DCFS_CO_RETURN_IF_ERROR(co_await load_page(*listing, inode, position));
-    position = listing->page_offset;
-  }
-
+  DCFS_CO_ASSIGN_OR_RETURN(const size_t first_index, co_await seek(*listing, state_.nodes.get_inode(node), offset));
   std::string reply(capacity, '\0');
   size_t size = 0;
-  for (; position < listing->page_offset + page.entries.size(); ++position) {
-    const proto::ReadDirectory::Entry& entry = page.entries[position - listing->page_offset];
+  for (const Entry& entry : std::span(listing->page).subspan(first_index)) {
     struct stat status{};
-    status.st_ino = entry.inode_id();
-    status.st_mode = entry.file_type();
+    status.st_ino = entry.inode;
+    status.st_mode = entry.file_type;
+    const std::string name(listing->positions.find_name(entry.position).value_or(""));
     const size_t entry_size = fuse_add_direntry(request.get_native(), reply.data() + size, capacity - size,
-                                                entry.name().c_str(), &status, position + 1);
+                                                name.c_str(), &status, entry.position);
     if (entry_size > capacity - size) break;
     size += entry_size;
   }
@@ -52,31 +40,48 @@ Task<Status> DirectoryOperations::read(Request& request, InodeId inode, size_t c
   co_return {};
 }
 
-Task<Status> DirectoryOperations::load_page(Listing& listing, InodeId inode, size_t offset) {
-  const size_t name_begin = listing.name_ends[std::max<size_t>(offset, 1) - 1];
-  std::string after_name = listing.names.substr(name_begin, listing.name_ends[offset] - name_begin);
-  std::vector<proto::ReadDirectory::Entry> dot_entries;
-  if (offset == 0) dot_entries.push_back(make_directory_entry(".", inode));
-  if (offset == 0 || after_name == ".") {
-    DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await file_system_.get_attributes(inode));
-    dot_entries.push_back(make_directory_entry("..", inode == kRootInode ? inode : attributes.parent_id()));
+Task<Result<size_t>> DirectoryOperations::seek(Listing& listing, InodeId inode, uint64_t position) {
+  if (position == 0) {
+    const size_t seen_count = std::exchange(listing.loaded_entry_count, 0);
+    if (listing.positions.get_count() > seen_count + kMaxUnseenNameCount) listing = {};
   }
-  if (after_name == "." || after_name == "..") after_name.clear();
+  // A position from another stream counts the entries before it.
+  while (position != 0 && !listing.positions.find_name(position)) {
+    DCFS_CO_RETURN_IF_ERROR(co_await load_page(listing, inode, listing.positions.get_last_position()));
+    if (listing.is_last_page && !listing.positions.find_name(position)) co_return listing.page.size();
+  }
+  if (const auto entry = std::ranges::find(listing.page, position, &Entry::position); entry != listing.page.end()) {
+    const size_t next_index = entry - listing.page.begin() + 1;
+    if (next_index < listing.page.size() || listing.is_last_page) co_return next_index;
+  }
+  DCFS_CO_RETURN_IF_ERROR(co_await load_page(listing, inode, position));
+  co_return 0;
+}
 
-  DCFS_CO_ASSIGN_OR_RETURN(listing.page, co_await file_system_.read_directory(inode, std::move(after_name)));
-  listing.page.entries.insert(listing.page.entries.begin(), dot_entries.begin(), dot_entries.end());
-  listing.page_offset = listing.name_ends.size() - 1;
-  for (const proto::ReadDirectory::Entry& entry : listing.page.entries) {
-    listing.names += entry.name();
-    listing.name_ends.push_back(listing.names.size());
+Task<Status> DirectoryOperations::load_page(Listing& listing, InodeId inode, uint64_t position) {
+  std::vector<Entry> page;
+  if (position == 0) page.push_back({1, inode, S_IFDIR});
+  if (position <= 1) {
+    DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await file_system_.get_attributes(inode));
+    page.push_back({2, inode == kRootInode ? inode : attributes.parent_id(), S_IFDIR});
   }
+  const std::string after_name(
+      position < DirectoryPositions::kFirstPosition ? "" : listing.positions.find_name(position).value_or(""));
+  DCFS_CO_ASSIGN_OR_RETURN(const DirectoryPage loaded, co_await file_system_.read_directory(inode, after_name));
+  page.reserve(page.size() + loaded.entries.size());
+  for (const proto::ReadDirectory::Entry& entry : loaded.entries) {
+    page.push_back({listing.positions.add_name(entry.name()), entry.inode_id(), entry.file_type()});
+  }
+  listing.page = std::move(page);
+  listing.is_last_page = loaded.is_last;
+  listing.loaded_entry_count += loaded.entries.size();
   co_return {};
 }
 
 // Every change of a directory is durable when it returns.
-Task<Status> DirectoryOperations::sync(Request&, InodeId, int, fuse_file_info) { co_return {}; }
+Task<Status> DirectoryOperations::sync(Request&, NodeId, int, fuse_file_info) { co_return {}; }
 
-Task<Status> DirectoryOperations::release(Request&, InodeId, fuse_file_info file) {
+Task<Status> DirectoryOperations::release(Request&, NodeId, fuse_file_info file) {
   listings_.erase(file.fh);
   co_return {};
 }

@@ -4,35 +4,41 @@
 #include <memory>
 
 #include "client/file_system.h"
-#include "fuse/request.h"
+#include "fuse/directory_positions.h"
+#include "fuse/mount_state.h"
 
 namespace dcfs::fuse {
 
 // The requests on open directories.
 class DirectoryOperations {
  public:
-  explicit DirectoryOperations(FileSystem& file_system) : file_system_(file_system) {}
+  DirectoryOperations(FileSystem& file_system, MountState& state) : file_system_(file_system), state_(state) {}
 
-  Task<Status> open(Request& request, InodeId inode, fuse_file_info file);
-  Task<Status> read(Request& request, InodeId inode, size_t capacity, off_t offset, fuse_file_info file);
-  Task<Status> sync(Request& request, InodeId inode, int is_data_only, fuse_file_info file);
-  Task<Status> release(Request& request, InodeId inode, fuse_file_info file);
+  Task<Status> open(Request& request, NodeId node, fuse_file_info file);
+  Task<Status> read(Request& request, NodeId node, size_t capacity, off_t offset, fuse_file_info file);
+  Task<Status> sync(Request& request, NodeId node, int is_data_only, fuse_file_info file);
+  Task<Status> release(Request& request, NodeId node, fuse_file_info file);
 
  private:
-  // An offset stands for the position after one name, so it stays valid for seekdir() whatever else is added or
-  // removed. That takes remembering the names that were returned since the last rewind.
+  struct Entry {
+    uint64_t position = 0;
+    InodeId inode = 0;
+    uint32_t file_type = 0;
+  };
   struct Listing {
-    std::string names;
-    std::vector<size_t> name_ends{0};  // By offset. Offset 0 is the start of the directory.
-    // The entries last read, "." and ".." included. Their offsets count from `page_offset` + 1.
-    DirectoryPage page;
-    size_t page_offset = 0;
+    DirectoryPositions positions;
+    std::vector<Entry> page;  // The entries last read, "." and ".." included.
+    bool is_last_page = false;
+    size_t loaded_entry_count = 0;  // Since the last read from the start.
   };
 
-  // Replaces the page with the entries after `offset`.
-  Task<Status> load_page(Listing& listing, InodeId inode, size_t offset);
+  // Returns the index in the page of the entry that follows `position`. It is the page's size only at the end.
+  Task<Result<size_t>> seek(Listing& listing, InodeId inode, uint64_t position);
+  // Replaces the page with the entries after `position`, which is 0 or has a name.
+  Task<Status> load_page(Listing& listing, InodeId inode, uint64_t position);
 
   FileSystem& file_system_;
+  MountState& state_;
   std::map<uint64_t, std::shared_ptr<Listing>> listings_;
   uint64_t next_handle_ = 1;
 };

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "client/scope_exit.h"
+#include "fuse/authorizer.h"
 #include "fuse/range_copy.h"
 
 namespace dcfs::fuse {
@@ -13,16 +14,7 @@ namespace {
 // Bounds the race with other mounts that keep creating and removing one name.
 constexpr int kMaxCreateAttemptCount = 16;
 constexpr size_t kMinOffloadedReplySize = 256 * kKiB;
-
-// The kernel checks the permissions of every file that it has looked up. This is for one that it expected to create.
-Status check_open_permission(const Request& request, const proto::Attributes& attributes, int flags) {
-  const uid_t user = request.get_caller().uid;
-  if (user == 0) return {};
-  const uint32_t required = get_required_access(flags);
-  const int shift = user == attributes.user_id() ? 6 : request.is_caller_in_group(attributes.group_id()) ? 3 : 0;
-  if ((attributes.mode() >> shift & required) == required) return {};
-  return make_error(ErrorCode::kPermissionDenied, "user {} may not open inode {:#x}", user, attributes.inode_id());
-}
+constexpr int kExecuteFlag = 040;  // The kernel's __FMODE_EXEC.
 
 OpenFlags convert_kernel_flags(int flags) {
   OpenFlags result = convert_open_flags(flags);
@@ -45,20 +37,35 @@ Transfer describe_transfer(const Request& request, InodeId inode, off_t offset, 
 
 }  // namespace
 
-Task<Status> FileOperations::open(Request& request, InodeId inode, fuse_file_info file) {
+Task<Status> FileOperations::open(Request& request, NodeId node, fuse_file_info file) {
+  // An alias of a file is only for a rename. The kernel resolves the path again.
+  const InodeId inode = state_.nodes.get_inode(node);
+  if (node != inode) co_return make_error(ErrorCode::kStaleInode, "node {:#x} is an alias", node);
+  const int access = file.flags & kExecuteFlag ? X_OK : get_required_access(file.flags);
+  DCFS_CO_RETURN_IF_ERROR(co_await Authorizer(file_system_, state_, request).check_access(node, access));
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await open_inode(request, inode, file.flags));
   co_return co_await finish_open(request, inode, handle, file, nullptr);
 }
 
-Task<Status> FileOperations::create(Request& request, InodeId directory, std::string name, mode_t mode,
+Task<Status> FileOperations::create(Request& request, NodeId directory, std::string name, mode_t mode,
                                     fuse_file_info file) {
+  const InodeId parent = state_.nodes.get_inode(directory);
+  Authorizer authorizer(file_system_, state_, request);
   for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
-    Result<CreatedFile> created = co_await file_system_.create_file(directory, name, make_new_inode(request, mode),
-                                                                    convert_kernel_flags(file.flags));
+    Result<CreatedFile> created = CreatedFile();
+    do {
+      DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_access(directory, W_OK | X_OK));
+      NewInode inode = make_new_inode(request, mode);
+      inode.preconditions = authorizer.get_preconditions();
+      created = co_await file_system_.create_file(parent, name, std::move(inode), convert_kernel_flags(file.flags));
+    } while (authorizer.should_repeat(created.get_status()));
     // Another mount has created the name since the kernel looked it up.
     if (created.get_code() == ErrorCode::kAlreadyExists && !(file.flags & O_EXCL)) {
-      created = co_await open_existing_entry(request, directory, name, file.flags);
-      if (created.get_code() == ErrorCode::kNotFound || created.get_code() == ErrorCode::kStaleInode) continue;
+      created = co_await open_existing_entry(request, parent, name, file.flags);
+      if (created.get_code() == ErrorCode::kNotFound || created.get_code() == ErrorCode::kStaleInode ||
+          created.get_code() == ErrorCode::kPreconditionFailed) {
+        continue;
+      }
     }
     DCFS_CO_RETURN_IF_ERROR(created);
     co_return co_await finish_open(request, created->attributes.inode_id(), created->handle, file,
@@ -67,10 +74,11 @@ Task<Status> FileOperations::create(Request& request, InodeId directory, std::st
   co_return make_error(ErrorCode::kStaleInode, "entry {} is not a regular file or keeps changing", name);
 }
 
-Task<Result<FileHandle>> FileOperations::open_inode(const Request& request, InodeId inode, int flags) {
+Task<Result<FileHandle>> FileOperations::open_inode(const Request& request, InodeId inode, int flags,
+                                                    proto::Preconditions preconditions) {
   OpenFlags open_flags = convert_kernel_flags(flags);
   open_flags.must_clear_set_id = request.get_caller().uid != 0;
-  return file_system_.open(inode, open_flags);
+  return file_system_.open(inode, open_flags, std::move(preconditions));
 }
 
 Task<Result<CreatedFile>> FileOperations::open_existing_entry(const Request& request, InodeId directory,
@@ -78,8 +86,10 @@ Task<Result<CreatedFile>> FileOperations::open_existing_entry(const Request& req
   DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, co_await file_system_.lookup(directory, name));
   // Only the kernel can follow a symlink or open a special file.
   if (!S_ISREG(attributes.mode())) co_return make_error(ErrorCode::kStaleInode, "entry {} is not a regular file", name);
-  DCFS_CO_RETURN_IF_ERROR(check_open_permission(request, attributes, flags));
-  DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await open_inode(request, attributes.inode_id(), flags));
+  Authorizer authorizer(file_system_, state_, request);
+  DCFS_CO_RETURN_IF_ERROR(authorizer.check_access(attributes, get_required_access(flags)));
+  DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle,
+                           co_await open_inode(request, attributes.inode_id(), flags, authorizer.get_preconditions()));
   if (flags & O_TRUNC) attributes.set_size(0);
   co_return CreatedFile{std::move(attributes), handle};
 }
@@ -99,16 +109,13 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
       closes_.spawn([this, handle]() -> Task<> { std::ignore = co_await file_system_.close(handle); });
   });
   co_await state_.sizes.update(inode);
-  if (attributes != nullptr) {
-    state_.sizes.prepare_reply(*attributes);
-    state_.sizes.add_reference(inode);
-  }
+  if (attributes != nullptr) state_.add_reference(inode, *attributes);
   if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {
     open_files_[handle].flags = flags;
     if (flags.is_writable) state_.truncation_guard.add_writable_handle(inode);
     co_return {};
   }
-  if (attributes != nullptr) state_.sizes.remove_references(inode, 1);
+  if (attributes != nullptr) state_.remove_references(inode, 1);
   co_return {};
 }
 
@@ -169,6 +176,10 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   const auto inode_lock = state_.pages.record_locking_request(inode);
   state_.truncation_guard.record_write(inode, request.get_caller().pid);
   const auto registration = register_end(transfer);
+  if (state_.ownerships.is_updating(inode)) {
+    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+    co_await state_.ownerships.wait_for_update(inode);
+  }
   OpenFile& open_file = open_files_.at(file.fh);
   Semaphore::Permit append_lock;
   if (file.flags & O_APPEND) {

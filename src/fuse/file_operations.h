@@ -16,8 +16,8 @@ class FileOperations {
   FileOperations(FileSystem& file_system, Channel& channel, LockOperations& locks, MountState& state)
       : file_system_(file_system), channel_(channel), locks_(locks), state_(state) {}
 
-  Task<Status> open(Request& request, InodeId inode, fuse_file_info file);
-  Task<Status> create(Request& request, InodeId directory, std::string name, mode_t mode, fuse_file_info file);
+  Task<Status> open(Request& request, NodeId node, fuse_file_info file);
+  Task<Status> create(Request& request, NodeId directory, std::string name, mode_t mode, fuse_file_info file);
   Task<Status> read(Request& request, InodeId inode, size_t length, off_t offset, fuse_file_info file);
   Task<Status> write(Request& request, InodeId inode, Channel::WritePayload payload, off_t offset, fuse_file_info file);
   Task<Status> copy_range(Request& request, InodeId source_inode, off_t source_offset, fuse_file_info source,
@@ -46,7 +46,8 @@ class FileOperations {
     TaskScope flushes;
   };
 
-  Task<Result<FileHandle>> open_inode(const Request& request, InodeId inode, int flags);
+  Task<Result<FileHandle>> open_inode(const Request& request, InodeId inode, int flags,
+                                      proto::Preconditions preconditions = {});
   Task<Result<CreatedFile>> open_existing_entry(const Request& request, InodeId directory, std::string name, int flags);
   // Sends the reply to OPEN, or to CREATE if `attributes` is set.
   Task<Status> finish_open(Request& request, InodeId inode, FileHandle handle, fuse_file_info file,

@@ -29,7 +29,8 @@ void raise_kernel_read_ahead(const std::filesystem::path& mount_point) {
       << kPageCacheReadAheadSize / kKiB;
 }
 
-// Blocks a thread until SIGINT, SIGTERM or a call of notify(). At most one exists at a time.
+// Blocks a thread until SIGINT, SIGTERM or a call of notify(). A process creates at most one. Its handlers stay, so that
+// a later signal cannot end the process during its final commit.
 class StopEvent {
  public:
   StopEvent() {
@@ -40,16 +41,7 @@ class StopEvent {
       notify();
     };
     action.sa_flags = SA_RESTART;
-    for (size_t index = 0; index < kStopSignals.size(); ++index) {
-      sigaction(kStopSignals[index], &action, &previous_actions_[index]);
-    }
-  }
-  StopEvent(const StopEvent&) = delete;
-  StopEvent& operator=(const StopEvent&) = delete;
-  ~StopEvent() {
-    for (size_t index = 0; index < kStopSignals.size(); ++index) {
-      sigaction(kStopSignals[index], &previous_actions_[index], nullptr);
-    }
+    for (const int signal_number : kStopSignals) sigaction(signal_number, &action, nullptr);
   }
 
   // Async-signal-safe.
@@ -63,7 +55,6 @@ class StopEvent {
  private:
   static inline sem_t semaphore_;
   static inline std::atomic<int> signal_number_ = 0;
-  std::array<struct sigaction, kStopSignals.size()> previous_actions_{};
 };
 
 // The part of a mount that lives on the event loop.

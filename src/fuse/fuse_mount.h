@@ -16,7 +16,8 @@ struct MountOptions {
 };
 
 // Serves `file_system`, which is connected and belongs to `loop`, at the mount point. Blocks until it is unmounted or
-// the process receives SIGINT or SIGTERM. The caller then disconnects the file system. Call it from outside the loop.
+// the process receives SIGINT or SIGTERM. The caller then disconnects the file system, and those signals have no effect
+// any more. Call it once, from outside the loop.
 Status run_fuse_mount(EventLoop& loop, FileSystem& file_system, const MountOptions& options);
 
 }  // namespace dcfs

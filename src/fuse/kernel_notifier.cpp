@@ -29,16 +29,18 @@ void invalidate_attributes(int device, InodeId inode) {
   send_notification(device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = inode, .off = -1});
 }
 
-// Calls statx(2) with `sync_flag` on the inode. Returns 0 on failure.
-uint64_t read_size(const std::filesystem::path& mount_point, InodeId inode, int sync_flag) {
+// Calls statx(2) with `sync_flag` on the inode. Returns zeros on failure.
+struct statx read_attributes(const MountPoint& mount_point, InodeId inode, int sync_flag) {
+  if (!mount_point.leads_to_mount()) return {};
   // A file_handle with the node id and the generation.
   std::array<uint32_t, 5> handle{3 * sizeof(uint32_t), kNodeHandleType, static_cast<uint32_t>(inode >> 32),
                                  static_cast<uint32_t>(inode), 0};
-  const UniqueDescriptor root(::open(mount_point.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const UniqueDescriptor root(::open(mount_point.get_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   const UniqueDescriptor file(
       ::open_by_handle_at(root.get(), reinterpret_cast<file_handle*>(handle.data()), O_PATH | O_CLOEXEC));
   struct statx status{};
-  return ::statx(file.get(), "", AT_EMPTY_PATH | sync_flag, STATX_SIZE, &status) == 0 ? status.stx_size : 0;
+  std::ignore = ::statx(file.get(), "", AT_EMPTY_PATH | sync_flag, STATX_BASIC_STATS, &status);
+  return status;
 }
 
 struct JobProgress {
@@ -92,17 +94,21 @@ Task<> KernelNotifier::raise_size(InodeId inode, uint64_t size) {
 
 // No notification lowers the size.
 Task<bool> KernelNotifier::try_lower_size(InodeId inode, const uint64_t& max_size) {
+  return try_refresh_attributes(inode, [&max_size](const struct statx& cached) { return cached.stx_size <= max_size; });
+}
+
+Task<bool> KernelNotifier::try_refresh_attributes(InodeId inode, std::function<bool(const struct statx&)> is_expected) {
   const auto progress = std::make_shared<JobProgress>();
   start_job(*threads_, progress, [path = mount_point_, inode](int device) {
     invalidate_attributes(device, inode);
-    read_size(path, inode, AT_STATX_FORCE_SYNC);
+    read_attributes(path, inode, AT_STATX_FORCE_SYNC);
   });
-  const auto cached_size = std::make_shared<uint64_t>();
+  const auto cached = std::make_shared<struct statx>();
   for (bool is_running = true; is_running;) {
     is_running = progress->is_running && !co_await progress->finished.wait_until(get_time() + kSizeCheckInterval);
     co_await threads_->run(
-        [path = mount_point_, inode, cached_size](int) { *cached_size = read_size(path, inode, AT_STATX_DONT_SYNC); });
-    if (*cached_size <= max_size) co_return true;
+        [path = mount_point_, inode, cached](int) { *cached = read_attributes(path, inode, AT_STATX_DONT_SYNC); });
+    if (is_expected(*cached)) co_return true;
   }
   co_return false;
 }

@@ -1,9 +1,10 @@
 #pragma once
 
-#include <filesystem>
+#include <sys/stat.h>
 
 #include "cluster/file_range.h"
 #include "common/ids.h"
+#include "fuse/mount_point.h"
 #include "fuse/notifier_threads.h"
 
 namespace dcfs::fuse {
@@ -11,7 +12,7 @@ namespace dcfs::fuse {
 // The ways to change what the kernel has cached of a file. Each does nothing if the kernel has evicted the inode.
 class KernelNotifier {
  public:
-  KernelNotifier(std::unique_ptr<NotifierThreads> threads, std::filesystem::path mount_point)
+  KernelNotifier(std::unique_ptr<NotifierThreads> threads, MountPoint mount_point)
       : threads_(std::move(threads)), mount_point_(std::move(mount_point)) {}
 
   // Unmaps the pages that overlap `range`, writes back the dirty ones, and drops them. Waits for each page's lock.
@@ -20,16 +21,18 @@ class KernelNotifier {
   // Takes and releases the inode's lock, and then calls `on_completion`. Recent kernels skip the lock.
   void probe_inode_lock(InodeId inode, std::function<void()> on_completion);
 
-  // These two wait for no page. The kernel discards the replies to the LOOKUP and GETATTR requests in progress.
+  // These three wait for no page. The kernel discards the replies to the LOOKUP and GETATTR requests in progress.
   // Makes the cached size at least `size`.
   Task<> raise_size(InodeId inode, uint64_t size);
-  // Makes the kernel send GETATTR, from a thread of this process. Returns false if its cached size is then still above
-  // `max_size`, which may change meanwhile. Without CAP_DAC_READ_SEARCH, it does nothing and returns true.
+  // Makes the kernel send GETATTR, from a thread of this process. Returns whether its cached attributes then satisfy
+  // `is_expected`. Without CAP_DAC_READ_SEARCH it does nothing, and they appear to be all zeros.
+  Task<bool> try_refresh_attributes(InodeId inode, std::function<bool(const struct statx&)> is_expected);
+  // The same for a cached size of at most `max_size`, which may change meanwhile.
   Task<bool> try_lower_size(InodeId inode, const uint64_t& max_size);
 
  private:
   const std::unique_ptr<NotifierThreads> threads_;
-  const std::filesystem::path mount_point_;
+  const MountPoint mount_point_;
 };
 
 }  // namespace dcfs::fuse

@@ -1,23 +1,42 @@
 #pragma once
 
 #include "fuse/cut_calls.h"
+#include "fuse/kernel_ownerships.h"
 #include "fuse/page_cache.h"
+#include "fuse/rename_detector.h"
 #include "fuse/truncation_guard.h"
 
 namespace dcfs::fuse {
 
-// What the operations of one mount share to keep the kernel's view of regular files coherent.
+// What the operations of one mount share to keep the kernel's view of the inodes coherent.
 struct MountState {
-  MountState(FileSystem& file_system, Channel& channel, std::unique_ptr<NotifierThreads> threads,
-             const std::filesystem::path& mount_point)
-      : notifier(std::move(threads), mount_point),
+  MountState(FileSystem& file_system, Channel& channel, std::unique_ptr<NotifierThreads> threads)
+      : notifier(std::move(threads), channel.get_mount_point()),
         sizes(file_system, notifier),
+        ownerships(notifier),
         truncations(file_system, sizes),
         pages(file_system, channel, notifier, sizes, truncations),
         cut_calls(file_system) {}
 
+  // Count the kernel's references to a node: one for each reply with an entry. The second returns true if the kernel
+  // has evicted a regular file.
+  void add_reference(NodeId node, proto::Attributes& attributes) {
+    ownerships.add_reference(node, attributes);
+    if (node != attributes.inode_id()) return;
+    sizes.prepare_reply(attributes);
+    sizes.add_reference(node);
+  }
+  bool remove_references(NodeId node, uint64_t count) {
+    nodes.remove_references(node, count);
+    ownerships.remove_references(node, count);
+    return sizes.remove_references(node, count);
+  }
+
+  DirectoryNodes nodes;
+  RenameDetector renames;
   KernelNotifier notifier;
   CachedSizes sizes;
+  KernelOwnerships ownerships;
   Truncations truncations;
   TruncationGuard truncation_guard;
   PageCache pages;

@@ -1,9 +1,11 @@
 #include "fuse/namespace_operations.h"
 
 #include <sys/xattr.h>
+#include <unistd.h>
 
 #include <cstdio>
 
+#include "fuse/authorizer.h"
 #include "fuse/thread_inspection.h"
 
 namespace dcfs::fuse {
@@ -21,9 +23,14 @@ void reply_with_attribute_value(Request& request, std::string_view value, size_t
   }
 }
 
-// The "system" namespace holds access control lists, which nothing would enforce.
-Status check_attribute_name(std::string_view name) {
-  if (!name.starts_with("system.")) return {};
+// The "system" namespace holds access control lists, which nothing would enforce. Version 0.1.0 stored any other name,
+// so those can be read and removed.
+Status check_attribute_name(std::string_view name, bool is_stored) {
+  if (!is_stored && !name.starts_with("system.")) return {};
+  for (const std::string_view prefix : {kUserNamespace, std::string_view("trusted."), std::string_view("security.")}) {
+    if (name == prefix) return make_error(ErrorCode::kInvalidArgument, "name '{}' has only a namespace", name);
+    if (name.starts_with(prefix)) return {};
+  }
   return make_error(ErrorCode::kUnsupported, "extended attribute {} is not supported", name);
 }
 
@@ -37,37 +44,62 @@ NewInode make_new_inode(const Request& request, mode_t mode) {
   return inode;
 }
 
-Task<Status> NamespaceOperations::reply_with_entry(Request& request, DirectoryNodes::Location location,
-                                                   Task<Result<proto::Attributes>> operation) {
-  DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, co_await operation);
+Task<> NamespaceOperations::reply_with_entry(Request& request, DirectoryNodes::Location location,
+                                             proto::Attributes attributes) {
   NodeId node = attributes.inode_id();
+  if (!is_own_thread(request.get_caller().pid)) co_await state_.ownerships.update(node, attributes);
   if (S_ISDIR(attributes.mode())) node = nodes_.add_reference(node, location, request.get_caller().pid);
-  state_.sizes.prepare_reply(attributes);
-  state_.sizes.add_reference(node);
-  if (!request.reply_entry(attributes, node)) {
-    nodes_.remove_references(node, 1);
-    state_.sizes.remove_references(node, 1);
-  }
-  co_return {};
+  reply_with_node(request, node, std::move(attributes));
+}
+
+void NamespaceOperations::reply_with_node(Request& request, NodeId node, proto::Attributes attributes) {
+  state_.add_reference(node, attributes);
+  if (!request.reply_entry(attributes, node)) state_.remove_references(node, 1);
 }
 
 Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std::string name) {
-  // The kernel asks again before it checks or reports any attribute.
-  return reply_with_entry(request, {directory, name},
-                          file_system_.lookup(nodes_.get_inode(directory), name, RemoteWrites::kIgnored));
+  DCFS_CO_RETURN_IF_ERROR(co_await Authorizer(file_system_, state_, request).check_access(directory, X_OK));
+  // The kernel asks again before it reports any attribute, and other clients buffer no change of the ownership.
+  const auto attributes = co_await file_system_.lookup(nodes_.get_inode(directory), name, RemoteWrites::kIgnored);
+  const DirectoryNodes::Location location{directory, std::move(name)};
+  const auto source =
+      state_.renames.record_lookup(request.get_caller().pid, location, attributes.is_ok() ? attributes->inode_id() : 0);
+  DCFS_CO_RETURN_IF_ERROR(attributes);
+  if (source && source->inode == attributes->inode_id()) {
+    co_return co_await reply_with_rename_target(request, source->location, *attributes);
+  }
+  co_await reply_with_entry(request, location, *attributes);
+  co_return {};
+}
+
+// Either reply makes the kernel send the rename, which the shard decides atomically.
+Task<Status> NamespaceOperations::reply_with_rename_target(Request& request, DirectoryNodes::Location source,
+                                                           proto::Attributes attributes) {
+  // If the source is gone, a target would turn ENOENT into EEXIST. Callers without an id may be two different threads.
+  if (request.get_caller().pid != 0) {
+    DCFS_CO_RETURN_IF_ERROR(
+        co_await file_system_.lookup(nodes_.get_inode(source.parent), source.name, RemoteWrites::kIgnored));
+  }
+  const NodeId alias = nodes_.add_private_alias(attributes.inode_id());
+  reply_with_node(request, alias, std::move(attributes));
+  co_return {};
 }
 
 Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, fuse_file_info) {
   nodes_.record_use(node, request.get_caller().pid);
   const InodeId inode = nodes_.get_inode(node);
-  // KernelNotifier::lower_size() asks only for the known size, and other clients wait for it.
-  const bool is_notifier = state_.sizes.get_size(inode) && is_own_thread(request.get_caller().pid);
+  state_.renames.record_attribute_request(request.get_caller().pid);
+  // KernelNotifier asks only for the known size or the ownership, and other clients wait for it.
+  const bool is_notifier =
+      (state_.sizes.get_size(inode) || state_.ownerships.is_updating(node)) && is_own_thread(request.get_caller().pid);
   if (!is_notifier) co_await state_.truncations.wait_for_background(inode);
   DCFS_CO_ASSIGN_OR_RETURN(auto attributes, co_await file_system_.get_attributes(
                                                 inode, is_notifier ? RemoteWrites::kIgnored : RemoteWrites::kIncluded));
+  if (!is_notifier) co_await state_.ownerships.update(node, attributes);
   // The caller gets the size even if the kernel discards the reply, and may then touch a mapping up to it.
   if (!is_notifier) co_await state_.sizes.raise(inode);
-  state_.sizes.prepare_reply(attributes);
+  if (node == inode) state_.sizes.prepare_reply(attributes);
+  state_.ownerships.record_reply(node, attributes);
   request.reply_attributes(attributes);
   co_return {};
 }
@@ -95,12 +127,19 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
   if (field_mask & FUSE_SET_ATTR_MTIME)
     changes.set_modification_time_ns(get_time_value(values.st_mtim, FUSE_SET_ATTR_MTIME_NOW));
   state_.cut_calls.end_call(inode, request.get_caller().pid);
-  // The kernel asks for this itself only if the mode that it saw last has the bits.
-  changes.set_clear_set_id_bits(changes.has_size() && request.get_caller().uid != 0);
-  DCFS_CO_ASSIGN_OR_RETURN(auto attributes, co_await (changes.has_size() ? state_.truncations.truncate(changes)
-                                                                         : file_system_.set_attributes(changes)));
+  if (changes.has_size() && node != inode) co_return make_error(ErrorCode::kStaleInode, "node {:#x} is an alias", node);
+  Authorizer authorizer(file_system_, state_, request);
+  Result<proto::Attributes> result = proto::Attributes();
+  do {
+    proto::SetAttributes::Request authorized = changes;
+    DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_changes(node, authorized, field_mask, file.fh != 0));
+    result = co_await (changes.has_size() ? state_.truncations.truncate(authorized)
+                                          : file_system_.set_attributes(authorized));
+  } while (authorizer.should_repeat(result.get_status()));
+  DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, std::move(result));
   co_await state_.sizes.wait_for_notifications(inode);
-  state_.sizes.prepare_unconditional_reply(attributes);
+  if (node == inode) state_.sizes.prepare_unconditional_reply(attributes);
+  state_.ownerships.record_unconditional_reply(node, attributes);
   request.reply_attributes(attributes);
   co_return {};
 }
@@ -123,8 +162,7 @@ Task<Status> NamespaceOperations::create_node(Request& request, NodeId directory
                                               dev_t device) {
   NewInode inode = make_new_inode(request, mode);
   inode.device_number = device;
-  return reply_with_entry(request, {directory, name},
-                          file_system_.create_inode(nodes_.get_inode(directory), name, std::move(inode)));
+  return create_inode(request, directory, std::move(name), std::move(inode));
 }
 
 Task<Status> NamespaceOperations::create_directory(Request& request, NodeId directory, std::string name, mode_t mode) {
@@ -135,21 +173,47 @@ Task<Status> NamespaceOperations::create_symlink(Request& request, std::string t
                                                  std::string name) {
   NewInode inode = make_new_inode(request, S_IFLNK | ACCESSPERMS);
   inode.symlink_target = std::move(target);
-  return reply_with_entry(request, {directory, name},
-                          file_system_.create_inode(nodes_.get_inode(directory), name, std::move(inode)));
+  return create_inode(request, directory, std::move(name), std::move(inode));
+}
+
+Task<Status> NamespaceOperations::create_inode(Request& request, NodeId directory, std::string name, NewInode inode) {
+  for (Authorizer authorizer(file_system_, state_, request);;) {
+    DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_access(directory, W_OK | X_OK));
+    inode.preconditions = authorizer.get_preconditions();
+    const auto attributes = co_await file_system_.create_inode(nodes_.get_inode(directory), name, inode);
+    if (authorizer.should_repeat(attributes.get_status())) continue;
+    if (attributes.is_ok()) co_await reply_with_entry(request, {directory, name}, *attributes);
+    co_return attributes.get_status();
+  }
 }
 
 Task<Status> NamespaceOperations::create_link(Request& request, NodeId node, NodeId directory, std::string name) {
-  return reply_with_entry(request, {directory, name},
-                          file_system_.link(nodes_.get_inode(node), nodes_.get_inode(directory), name));
+  for (Authorizer authorizer(file_system_, state_, request);;) {
+    DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_access(directory, W_OK | X_OK));
+    const auto attributes = co_await file_system_.link(nodes_.get_inode(node), nodes_.get_inode(directory), name,
+                                                       authorizer.get_preconditions());
+    if (authorizer.should_repeat(attributes.get_status())) continue;
+    if (attributes.is_ok()) co_await reply_with_entry(request, {directory, name}, *attributes);
+    co_return attributes.get_status();
+  }
 }
 
-Task<Status> NamespaceOperations::remove_file(Request&, NodeId directory, std::string name) {
-  return file_system_.remove(nodes_.get_inode(directory), std::move(name), /*is_directory=*/false);
+Task<Status> NamespaceOperations::remove_file(Request& request, NodeId directory, std::string name) {
+  return remove_entry(request, directory, std::move(name), /*is_directory=*/false);
 }
 
-Task<Status> NamespaceOperations::remove_directory(Request&, NodeId directory, std::string name) {
-  return file_system_.remove(nodes_.get_inode(directory), std::move(name), /*is_directory=*/true);
+Task<Status> NamespaceOperations::remove_directory(Request& request, NodeId directory, std::string name) {
+  return remove_entry(request, directory, std::move(name), /*is_directory=*/true);
+}
+
+Task<Status> NamespaceOperations::remove_entry(Request& request, NodeId directory, std::string name,
+                                               bool is_directory) {
+  for (Authorizer authorizer(file_system_, state_, request);;) {
+    DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_removal(directory, name));
+    const Status status =
+        co_await file_system_.remove(nodes_.get_inode(directory), name, is_directory, authorizer.get_preconditions());
+    if (!authorizer.should_repeat(status)) co_return status;
+  }
 }
 
 Task<Status> NamespaceOperations::rename(Request& request, NodeId source_directory, std::string source_name,
@@ -164,15 +228,22 @@ Task<Status> NamespaceOperations::rename(Request& request, NodeId source_directo
   rename.set_target_name(target_name);
   rename.set_no_replace(flags & RENAME_NOREPLACE);
   rename.set_exchange(flags & RENAME_EXCHANGE);
-  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.rename(std::move(rename)));
-  nodes_.record_rename({source_directory, source_name}, {target_directory, target_name}, flags & RENAME_EXCHANGE,
-                       request.get_caller().pid);
-  co_return {};
+  const DirectoryNodes::Location source{source_directory, source_name};
+  const DirectoryNodes::Location target{target_directory, target_name};
+  for (Authorizer authorizer(file_system_, state_, request);;) {
+    DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_rename(source, target, rename.exchange()));
+    *rename.mutable_preconditions() = authorizer.get_preconditions();
+    const Status status = co_await file_system_.rename(rename);
+    if (status.is_ok()) nodes_.record_rename(source, target, rename.exchange(), request.get_caller().pid);
+    if (!authorizer.should_repeat(status)) co_return status;
+  }
 }
 
 Task<Status> NamespaceOperations::get_extended_attribute(Request& request, NodeId node, std::string name,
                                                          size_t capacity) {
-  DCFS_CO_RETURN_IF_ERROR(check_attribute_name(name));
+  DCFS_CO_RETURN_IF_ERROR(check_attribute_name(name, /*is_stored=*/false));
+  DCFS_CO_RETURN_IF_ERROR(
+      co_await Authorizer(file_system_, state_, request).check_extended_attribute(node, name, R_OK));
   state_.truncation_guard.record_attribute_read(nodes_.get_inode(node), request.get_caller().pid, name);
   DCFS_CO_ASSIGN_OR_RETURN(const std::string value,
                            co_await file_system_.get_extended_attribute(nodes_.get_inode(node), std::move(name)));
@@ -190,16 +261,21 @@ Task<Status> NamespaceOperations::list_extended_attributes(Request& request, Nod
   co_return {};
 }
 
-Task<Status> NamespaceOperations::set_extended_attribute(Request&, NodeId node, std::string name,
+Task<Status> NamespaceOperations::set_extended_attribute(Request& request, NodeId node, std::string name,
                                                          std::optional<std::string> value, int flags) {
-  DCFS_CO_RETURN_IF_ERROR(check_attribute_name(name));
+  DCFS_CO_RETURN_IF_ERROR(check_attribute_name(name, /*is_stored=*/value.has_value()));
   proto::SetExtendedAttribute::Request change;
   change.set_inode_id(nodes_.get_inode(node));
   change.set_name(std::move(name));
   if (value) change.set_value(*std::move(value));
   change.set_must_create(flags & XATTR_CREATE);
   change.set_must_replace(flags & XATTR_REPLACE);
-  co_return co_await file_system_.set_extended_attribute(std::move(change));
+  for (Authorizer authorizer(file_system_, state_, request);;) {
+    DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_extended_attribute(node, change.name(), W_OK));
+    *change.mutable_preconditions() = authorizer.get_preconditions();
+    const Status status = co_await file_system_.set_extended_attribute(change);
+    if (!authorizer.should_repeat(status)) co_return status;
+  }
 }
 
 Task<Status> NamespaceOperations::remove_extended_attribute(Request& request, NodeId node, std::string name) {

@@ -12,8 +12,8 @@ namespace dcfs::fuse {
 // the reply unless the function has replied. kStaleInode becomes ESTALE, on which the kernel resolves the path again.
 class NamespaceOperations {
  public:
-  NamespaceOperations(FileSystem& file_system, MountState& state, DirectoryNodes& nodes)
-      : file_system_(file_system), state_(state), nodes_(nodes) {}
+  NamespaceOperations(FileSystem& file_system, MountState& state)
+      : file_system_(file_system), state_(state), nodes_(state.nodes) {}
 
   Task<Status> lookup(Request& request, NodeId directory, std::string name);
   Task<Status> get_attributes(Request& request, NodeId node, fuse_file_info file);
@@ -37,8 +37,13 @@ class NamespaceOperations {
   Task<Status> remove_extended_attribute(Request& request, NodeId node, std::string name);
 
  private:
-  Task<Status> reply_with_entry(Request& request, DirectoryNodes::Location location,
-                                Task<Result<proto::Attributes>> operation);
+  Task<> reply_with_entry(Request& request, DirectoryNodes::Location location, proto::Attributes attributes);
+  void reply_with_node(Request& request, NodeId node, proto::Attributes attributes);
+  // For a rename whose target has been found to be the inode of its source.
+  Task<Status> reply_with_rename_target(Request& request, DirectoryNodes::Location source,
+                                        proto::Attributes attributes);
+  Task<Status> create_inode(Request& request, NodeId directory, std::string name, NewInode inode);
+  Task<Status> remove_entry(Request& request, NodeId directory, std::string name, bool is_directory);
 
   FileSystem& file_system_;
   MountState& state_;

@@ -16,11 +16,11 @@ Request::~Request() {
   if (!has_reply()) reply_errno(ENOTCONN);
 }
 
-bool Request::is_caller_in_group(gid_t group) const {
-  if (get_caller().gid == group) return true;
-  std::vector<gid_t> groups(NGROUPS_MAX);
-  groups.resize(std::clamp(fuse_req_getgroups(request_, groups.size(), groups.data()), 0, NGROUPS_MAX));
-  return std::ranges::find(groups, group) != groups.end();
+std::vector<gid_t> Request::list_caller_groups() const {
+  const int count = std::max(fuse_req_getgroups(request_, 0, nullptr), 0);
+  std::vector<gid_t> groups(1 + count, get_caller().gid);
+  fuse_req_getgroups(request_, count, groups.data() + 1);
+  return groups;
 }
 
 bool Request::reply_entry(const proto::Attributes& attributes, fuse_ino_t node) {

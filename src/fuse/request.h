@@ -6,6 +6,7 @@
 #include <fuse_lowlevel.h>
 
 #include <string_view>
+#include <vector>
 
 #include "client/posix_types.h"
 #include "common/buffer.h"
@@ -26,7 +27,8 @@ class Request {
 
   fuse_req_t get_native() const { return request_; }
   const fuse_ctx& get_caller() const { return *fuse_req_ctx(request_); }
-  bool is_caller_in_group(gid_t group) const;
+  // The effective group is first.
+  std::vector<gid_t> list_caller_groups() const;
   bool is_interrupted() const { return fuse_req_interrupted(request_) != 0; }
   bool has_reply() const { return request_ == nullptr; }
 

@@ -45,8 +45,9 @@ Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_sys
   std::unique_ptr<RequestServer> server(new RequestServer(file_system));
   DCFS_ASSIGN_OR_RETURN(server->channel_, Channel::mount(mount_point, fuse_options, make_callbacks(), server.get()));
   DCFS_ASSIGN_OR_RETURN(auto threads, NotifierThreads::create(server->channel_->get_descriptor()));
-  MountState& state = server->state_.emplace(file_system, *server->channel_, std::move(threads), mount_point);
-  server->names_.emplace(file_system, state, server->nodes_);
+  MountState& state = server->state_.emplace(file_system, *server->channel_, std::move(threads));
+  server->names_.emplace(file_system, state);
+  server->directories_.emplace(file_system, state);
   server->files_.emplace(file_system, *server->channel_, server->locks_, state);
   return server;
 }
@@ -90,11 +91,6 @@ void RequestServer::start_operation(fuse_req_t request, Arguments... arguments) 
   });
 }
 
-template <auto kGroup, auto kOperation, typename... Arguments>
-void RequestServer::start_directory_operation(fuse_req_t request, NodeId directory, Arguments... arguments) {
-  start_operation<kGroup, kOperation>(request, get_server(request).nodes_.get_inode(directory), arguments...);
-}
-
 fuse_lowlevel_ops RequestServer::make_callbacks() {
   constexpr auto kNames = &RequestServer::names_;
   constexpr auto kDirectories = &RequestServer::directories_;
@@ -104,8 +100,7 @@ fuse_lowlevel_ops RequestServer::make_callbacks() {
   callbacks.lookup = start_operation<kNames, &NamespaceOperations::lookup>;
   callbacks.forget = [](fuse_req_t request, NodeId node, uint64_t count) {
     RequestServer& server = get_server(request);
-    server.nodes_.remove_references(node, count);
-    if (server.state_->sizes.remove_references(node, count)) server.file_system_.forget_pages(node);
+    if (server.state_->remove_references(node, count)) server.file_system_.forget_pages(node);
     fuse_reply_none(request);
   };
   callbacks.getattr = start_operation<kNames, &NamespaceOperations::get_attributes>;
@@ -129,7 +124,7 @@ fuse_lowlevel_ops RequestServer::make_callbacks() {
   };
 
   callbacks.opendir = start_operation<kDirectories, &DirectoryOperations::open>;
-  callbacks.readdir = start_directory_operation<kDirectories, &DirectoryOperations::read>;
+  callbacks.readdir = start_operation<kDirectories, &DirectoryOperations::read>;
   callbacks.fsyncdir = start_operation<kDirectories, &DirectoryOperations::sync>;
   callbacks.releasedir = start_operation<kDirectories, &DirectoryOperations::release>;
 
@@ -138,7 +133,7 @@ fuse_lowlevel_ops RequestServer::make_callbacks() {
   callbacks.flock = start_operation<kLocks, &LockOperations::set_file_lock>;
 
   callbacks.open = start_operation<kFiles, &FileOperations::open>;
-  callbacks.create = start_directory_operation<kFiles, &FileOperations::create>;
+  callbacks.create = start_operation<kFiles, &FileOperations::create>;
   callbacks.read = start_operation<kFiles, &FileOperations::read>;
   callbacks.copy_file_range = start_operation<kFiles, &FileOperations::copy_range>;
   callbacks.fallocate = start_operation<kFiles, &FileOperations::allocate>;

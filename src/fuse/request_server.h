@@ -19,24 +19,19 @@ class RequestServer {
   void stop();
 
  private:
-  explicit RequestServer(FileSystem& file_system)
-      : file_system_(file_system), directories_(file_system), locks_(file_system) {}
+  explicit RequestServer(FileSystem& file_system) : file_system_(file_system), locks_(file_system) {}
 
   static fuse_lowlevel_ops make_callbacks();
   // Starts `kOperation`, a function of the member `kGroup`, with copies of a callback's arguments.
   template <auto kGroup, auto kOperation, typename... Arguments>
   static void start_operation(fuse_req_t request, Arguments... arguments);
-  // The same for an operation that takes the inode id of a directory, which may differ from its node id.
-  template <auto kGroup, auto kOperation, typename... Arguments>
-  static void start_directory_operation(fuse_req_t request, NodeId directory, Arguments... arguments);
   Task<Status> receive_requests();
 
   FileSystem& file_system_;
   std::unique_ptr<Channel> channel_;
   std::optional<MountState> state_;
-  DirectoryNodes nodes_;
   std::optional<NamespaceOperations> names_;
-  DirectoryOperations directories_;
+  std::optional<DirectoryOperations> directories_;
   LockOperations locks_;
   std::optional<FileOperations> files_;
   Future<Status> outcome_;

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <fstream>
+#include <sstream>
 
 #include "common/files.h"
 
@@ -56,6 +57,17 @@ const char* find_field(const std::string& text, std::string_view label) {
 
 uint64_t parse_decimal(const char* text) { return std::strtoull(text, nullptr, 10); }
 
+// `name` is "uid_map" or "gid_map".
+bool is_id_mapped(uint64_t thread_id, std::string_view name, uint64_t id) {
+  const std::string text = read_thread_file(thread_id, name);
+  if (text == read_thread_file(::getpid(), name)) return true;
+  std::istringstream lines(text);
+  for (uint64_t inner_id = 0, first_id = 0, count = 0; lines >> inner_id >> first_id >> count;) {
+    if (id >= first_id && id - first_id < count) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 ThreadStatus get_thread_status(uint64_t thread_id) {
@@ -90,6 +102,18 @@ bool is_waiting_for_page(uint64_t thread_id) {
 }
 
 bool is_own_thread(uint64_t thread_id) { return ::tgkill(::getpid(), static_cast<pid_t>(thread_id), 0) == 0; }
+
+uint64_t get_capabilities(uint64_t thread_id, uint32_t user_id, uint32_t group_id) {
+  // The field follows the list of groups, which can exceed kMaxTextSize.
+  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
+  uint64_t capabilities = 0;
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("CapEff:")) capabilities = std::strtoull(find_field(line, ":"), nullptr, 16);
+  }
+  const bool applies =
+      capabilities != 0 && is_id_mapped(thread_id, "uid_map", user_id) && is_id_mapped(thread_id, "gid_map", group_id);
+  return applies ? capabilities : 0;
+}
 
 std::optional<uint64_t> get_file_size_limit(uint64_t thread_id) {
   const std::string limits = read_thread_file(thread_id, "limits");

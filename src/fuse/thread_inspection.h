@@ -29,6 +29,10 @@ bool is_own_thread(uint64_t thread_id);
 // For a thread of this process. On a kernel without symbols, every uninterruptible sleep counts.
 bool is_waiting_for_page(uint64_t thread_id);
 
+// Returns a bit for each capability that the thread has over an inode of these owners. In another user namespace, it
+// has none unless both are mapped there.
+uint64_t get_capabilities(uint64_t thread_id, uint32_t user_id, uint32_t group_id);
+
 // Returns RLIMIT_FSIZE, if there is one.
 std::optional<uint64_t> get_file_size_limit(uint64_t thread_id);
 

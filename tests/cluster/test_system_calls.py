@@ -193,9 +193,19 @@ def test_directory_positions_survive_removals(mounts):
     entries = list(read_entries())
     listed = [name for name, _ in entries]
     assert sorted(listed) == [".", "..", *names]
+    first_stream, directory = directory, ctypes.c_void_p(LIBC.opendir(bytes(second)))
+    LIBC.seekdir(directory, entries[1200][1])
+    assert [name for name, _ in read_entries()] == listed[1201:]
+    LIBC.closedir(directory)
+    directory = first_stream
     for name in listed[2:20]:
         (first / name).unlink()
     for index in (1200, 19, 700, len(entries) - 1):
+        LIBC.seekdir(directory, entries[index][1])
+        assert [name for name, _ in read_entries()] == listed[index + 1 :]
+    for index in (1200, 19):
+        LIBC.seekdir(directory, ctypes.c_long(0))
+        assert next(read_entries())[0] == "."
         LIBC.seekdir(directory, entries[index][1])
         assert [name for name, _ in read_entries()] == listed[index + 1 :]
     LIBC.rewinddir(directory)

@@ -1,0 +1,84 @@
+"""Renames of the same names by several clients, which must each take effect exactly once."""
+
+import errno
+import os
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from harness import import_package
+from system_calls import RENAME_EXCHANGE, RENAME_NOREPLACE, rename_with_flags
+
+CLIENT_COUNT = 3
+ROUND_COUNT = 100
+
+
+@pytest.fixture(params=["mount", "library"])
+def rename_functions(request, cluster):
+    def bind_mount(mount):
+        return lambda source, target, flags: rename_with_flags(mount / source, mount / target, flags)
+
+    if request.param == "mount":
+        yield [bind_mount(cluster.mount()) for _ in range(CLIENT_COUNT)]
+        return
+    clients = [import_package().Client(cluster.config) for _ in range(CLIENT_COUNT)]
+    yield [client.rename for client in clients]
+    for client in clients:
+        client.close()
+
+
+def race_renames(rename_functions, source, target, flags=0):
+    """Returns the sorted errno values of each round."""
+    barrier = threading.Barrier(CLIENT_COUNT, timeout=120)
+
+    def try_rename(rename, index):
+        barrier.wait()
+        time.sleep(random.uniform(0, 0.002))
+        try:
+            rename(f"{source}-{index}", f"{target}-{index}", flags)
+        except OSError as error:
+            return error.errno
+        return 0
+
+    with ThreadPoolExecutor(CLIENT_COUNT) as executor:
+        results = executor.map(lambda rename: [try_rename(rename, i) for i in range(ROUND_COUNT)], rename_functions)
+        return [sorted(outcomes) for outcomes in zip(*results, strict=True)]
+
+
+def test_exactly_one_client_moves_each_name(cluster, rename_functions):
+    root = cluster.mount()
+    for name in ("new", "claimed"):
+        (root / name).mkdir()
+    for index in range(ROUND_COUNT):
+        for name in ("new/plain", "new/linked", "new/replacing", "claimed/replacing", "new/exclusive"):
+            os.mknod(root / f"{name}-{index}")
+        os.link(root / f"new/linked-{index}", root / f"link-{index}")
+        (root / f"new/directory-{index}").mkdir()
+    expected = [[0, errno.ENOENT, errno.ENOENT]] * ROUND_COUNT
+    for name in ("plain", "linked", "replacing"):
+        assert race_renames(rename_functions, f"new/{name}", f"claimed/{name}") == expected
+    assert race_renames(rename_functions, "new/directory", "new/moved") == expected
+    assert race_renames(rename_functions, "new/exclusive", "claimed/exclusive", RENAME_NOREPLACE) == expected
+
+
+def test_every_exchange_takes_effect(cluster, rename_functions):
+    root = cluster.mount()
+    for index in range(ROUND_COUNT):
+        (root / f"left-{index}").symlink_to("left")
+        (root / f"right-{index}").symlink_to("right")
+    assert race_renames(rename_functions, "left", "right", RENAME_EXCHANGE) == [[0] * CLIENT_COUNT] * ROUND_COUNT
+    assert [os.readlink(root / f"left-{index}") for index in range(ROUND_COUNT)] == ["right"] * ROUND_COUNT
+
+
+def test_a_rename_between_two_links_of_one_file_changes_nothing(cluster, rename_functions):
+    root = cluster.mount()
+    (root / "first").write_bytes(b"data")
+    os.link(root / "first", root / "second")
+    for flags in (0, RENAME_EXCHANGE):
+        rename_functions[0]("first", "second", flags)
+        rename_with_flags(root / "first", root / "second", flags)
+        assert [(root / name).read_bytes() for name in ("first", "second")] == [b"data"] * 2
+    with pytest.raises(FileExistsError):
+        rename_functions[0]("first", "second", RENAME_NOREPLACE)

@@ -1,0 +1,71 @@
+"""A mount that is told to stop commits its writes, and unmounts only itself."""
+
+import contextlib
+import os
+import signal
+import subprocess
+
+import pytest
+from harness import MIB, make_data, run_command, wait_until
+
+
+def get_device(path):
+    with contextlib.suppress(OSError):
+        return path.stat().st_dev
+
+
+@pytest.mark.parametrize("is_detached", [True, False])
+def test_a_stopped_mount_leaves_its_successor_in_place(cluster, is_detached):
+    mount = cluster.mount()
+    (mount / "file").write_bytes(b"data")
+    old_process = cluster.mount_processes[mount]
+    descriptor = os.open(mount, os.O_RDONLY)
+    if is_detached:
+        run_command("fusermount3", "-uz", mount)
+    old_device = get_device(mount)
+    new_process = subprocess.Popen([*cluster.client_command, "mount", "--foreground", "--config", cluster.config, mount])
+    try:
+        wait_until(lambda: get_device(mount) != old_device)
+        old_process.terminate()
+        assert old_process.wait(60) == 0
+        assert (mount / "file").read_bytes() == b"data"
+    finally:
+        os.close(descriptor)
+        new_process.terminate()
+        assert new_process.wait(60) == 0
+    assert is_detached == (get_device(mount) == old_device)
+
+
+def start_buffered_write(mount, data):
+    """Returns a process that has written `data` and keeps the file open."""
+    process = subprocess.Popen(
+        ["sh", "-c", 'exec 3>"$0"; exec dd bs=1M iflag=fullblock status=none >&3', mount / "file"], stdin=subprocess.PIPE
+    )
+    process.stdin.write(data)
+    process.stdin.flush()
+    wait_until(lambda: (mount / "file").stat().st_size == len(data))
+    return process
+
+
+def test_further_signals_do_not_interrupt_the_final_commit(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "4MiB")
+    mount = cluster.mount()
+    data = make_data(32 * MIB, seed=1)
+    process = cluster.mount_processes[mount]
+    with contextlib.closing(start_buffered_write(mount, data).stdin):
+        wait_until(lambda: process.terminate() or process.poll() is not None)
+    assert process.returncode == 0
+    assert (cluster.mount() / "file").read_bytes() == data
+
+
+def test_a_mount_that_cannot_commit_exits_with_an_error(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "1MiB")
+    mount = cluster.mount()
+    process = cluster.mount_processes[mount]
+    with contextlib.closing(start_buffered_write(mount, bytes(128 * MIB)).stdin):
+        cluster.kill_servers(*range(len(cluster.get_servers())))
+        process.send_signal(signal.SIGINT)
+        assert process.wait(120) == 1
+    assert "uncommitted writes are lost" in (cluster.directory / "logs/mount-0.log").read_text()
