@@ -6,10 +6,10 @@
 #include <deque>
 #include <functional>
 
-#include "dcfs/dcfs.hpp"
+#include "library/internal_api.h"
+#include "native_file.h"
 
-namespace py = pybind11;
-
+namespace dcfs::python {
 namespace {
 
 constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
@@ -17,56 +17,11 @@ constexpr size_t kBatchQueueDepth = 256;
 constexpr size_t kMaxBatchPartSize = size_t{1} << 20;
 constexpr size_t kMaxBatchBytesInFlight = size_t{64} << 20;
 
-template <typename Function>
-auto run_without_gil(Function function) {
-  const py::gil_scoped_release release;
-  return function();
-}
-
-// Pins the memory of a C-contiguous Python buffer. Construction and destruction need the GIL.
-class PinnedBuffer {
- public:
-  PinnedBuffer(py::handle object, int flags) {
-    if (PyObject_GetBuffer(object.ptr(), &view_, flags) != 0) throw py::error_already_set();
-  }
-  PinnedBuffer(const PinnedBuffer&) = delete;
-  PinnedBuffer& operator=(const PinnedBuffer&) = delete;
-  ~PinnedBuffer() { PyBuffer_Release(&view_); }
-
-  std::span<std::byte> get_span() const { return {static_cast<std::byte*>(view_.buf), static_cast<size_t>(view_.len)}; }
-
- private:
-  Py_buffer view_{};
-};
-
-// Lets one thread close an object while others use it. The last call in progress then destroys it.
-template <typename Object>
-class Closable {
- public:
-  explicit Closable(Object object) : object_(std::make_shared<Object>(std::move(object))) {}
-
-  std::shared_ptr<Object> share() const {
-    if (!object_) throw py::value_error("the file or client is closed");
-    return object_;
-  }
-  template <typename Function>
-  auto run(Function function) const {
-    std::shared_ptr<Object> object = share();
-    return run_without_gil([&] { return function(*std::exchange(object, nullptr)); });
-  }
-  std::shared_ptr<Object> release() { return std::exchange(object_, nullptr); }
-
- private:
-  std::shared_ptr<Object> object_;  // Guarded by the GIL.
-};
-
-using Client = Closable<dcfs::Client>;
-using File = Closable<dcfs::File>;
-
-// Returns a method of Closable that runs `method` without the GIL.
+// Returns a method of Client or File that runs `method` without the GIL.
 template <typename Object, typename Value, typename... Arguments>
 auto wrap_method(Value (Object::*method)(Arguments...) const) {
-  return [method](const Closable<Object>& self, Arguments... arguments) {
+  using Self = std::conditional_t<std::is_same_v<Object, dcfs::File>, File, Client>;
+  return [method](Self& self, Arguments... arguments) {
     return self.run([&](const Object& object) { return (object.*method)(arguments...); });
   };
 }
@@ -135,84 +90,65 @@ std::vector<size_t> run_reads(const dcfs::Client& client, const std::vector<dcfs
   return counts;
 }
 
-std::vector<size_t> read_batch(const Client& self,
-                               const std::vector<std::tuple<const File*, py::object, int64_t>>& batch) {
+std::vector<size_t> read_batch(Client& self, const std::vector<std::tuple<File*, py::object, int64_t>>& batch) {
   std::deque<PinnedBuffer> buffers;
-  std::vector<std::shared_ptr<dcfs::File>> files;
+  std::deque<SharedObject<dcfs::File>> files;
   std::vector<dcfs_read_request> requests;
   for (const auto& [file, object, offset] : batch) {
     if (file == nullptr || offset < 0) throw py::value_error("a request has no file or a negative offset");
     const std::span<std::byte> buffer = buffers.emplace_back(object, PyBUF_WRITABLE).get_span();
-    requests.push_back({files.emplace_back(file->share())->get(), buffer.data(), buffer.size(), offset, 0});
+    requests.push_back({files.emplace_back(file->share()).get()->get(), buffer.data(), buffer.size(), offset, 0});
   }
   return self.run([&](const dcfs::Client& client) { return run_reads(client, requests); });
 }
 
-void close_file(File& self) {
-  std::shared_ptr<dcfs::File> released = self.release();
-  run_without_gil([&] {
-    const std::shared_ptr<dcfs::File> file = std::move(released);
-    if (file) file.use_count() == 1 ? file->close() : file->sync();
-  });
-}
-
 void define_file(py::module_& module) {
   py::class_<File>(module, "File")
-      .def("read_into",
-           [](const File& self, py::handle object, std::optional<int64_t> offset) {
-             const PinnedBuffer buffer(object, PyBUF_WRITABLE);
-             return self.run([&](const dcfs::File& file) {
-               return offset ? file.pread(buffer.get_span(), *offset) : file.read(buffer.get_span());
-             });
-           })
-      .def("read_bytes",
-           [](const File& self, size_t length, std::optional<int64_t> offset) {
-             const py::bytes data(nullptr, length);
-             char* address = PyBytes_AS_STRING(data.ptr());
-             const auto buffer = std::as_writable_bytes(std::span(address, length));
-             const size_t size = self.run(
-                 [&](const dcfs::File& file) { return offset ? file.pread(buffer, *offset) : file.read(buffer); });
-             return size == length ? data : py::bytes(address, size);
-           })
-      .def("write",
-           [](const File& self, py::handle object, std::optional<int64_t> offset) {
-             const PinnedBuffer data(object, PyBUF_SIMPLE);
-             return self.run([&](const dcfs::File& file) {
-               return offset ? file.pwrite(data.get_span(), *offset) : file.write(data.get_span());
-             });
-           })
-      .def("stat", [](const File& self) { return convert_status(self.run(std::mem_fn(&dcfs::File::stat))); })
-      .def("seek", wrap_method(&dcfs::File::seek))
-      .def("sync", wrap_method(&dcfs::File::sync))
+      .def(
+          "read",
+          [](File& self, std::optional<int64_t> size) {
+            return size && *size >= 0 ? self.read(*size, {}) : self.read_all();
+          },
+          py::arg("size") = -1)
+      .def("readall", &File::read_all)
+      .def("readinto", &File::read_into, py::arg("buffer"), py::arg("offset") = py::none())
+      .def("pread", &File::read)
+      .def("write", &File::write, py::arg("data"), py::arg("offset") = py::none())
+      .def("seek", wrap_method(&dcfs::File::seek), py::arg("offset"), py::arg("whence") = SEEK_SET)
+      .def("tell", [](File& self) { return wrap_method(&dcfs::File::seek)(self, 0, SEEK_CUR); })
+      .def("stat", [](File& self) { return convert_status(self.run(std::mem_fn(&dcfs::File::stat))); })
+      .def("sync", &File::sync)
       .def("truncate", wrap_method(&dcfs::File::truncate))
       .def("flock", wrap_method(&dcfs::File::flock))
-      .def("close", close_file);
+      .def("close", &File::close)
+      .def("enable_error_output", &File::enable_error_output)
+      .def_property_readonly("is_closed", &File::is_closed)
+      .def_property_readonly("has_failed_write", &File::has_failed_write);
 }
 
 void define_client(py::module_& module) {
   using Path = const std::string&;
   py::class_<Client>(module, "Client")
-      .def(
-          py::init([](Path config_path) { return run_without_gil([&] { return Client(dcfs::Client(config_path)); }); }))
-      .def("close",
-           [](Client& self) {
-             std::shared_ptr<dcfs::Client> client = self.release();
-             run_without_gil([&] { client.reset(); });
+      .def(py::init([](Path config_path) {
+        return Client(run_without_gil([&] { return std::make_shared<dcfs::Client>(config_path); }));
+      }))
+      .def("open",
+           [](Client& self, Path path, int flags, mode_t mode, py::object get_client) {
+             return std::make_unique<File>(wrap_method(&dcfs::Client::open)(self, path, flags, mode), path, flags,
+                                           std::move(get_client));
            })
-      .def("open", [](const Client& self, Path path, int flags,
-                      mode_t mode) { return File(wrap_method(&dcfs::Client::open)(self, path, flags, mode)); })
       .def("stat",
-           [](const Client& self, Path path, bool follow_symlinks) {
+           [](Client& self, Path path, bool follow_symlinks) {
              return convert_status(wrap_method(&dcfs::Client::stat)(self, path, follow_symlinks));
            })
       .def("statvfs",
-           [](const Client& self) {
+           [](Client& self) {
              const struct statvfs result = wrap_method(&dcfs::Client::statvfs)(self);
              return py::make_tuple(result.f_bsize, result.f_frsize, result.f_blocks, result.f_bfree, result.f_bavail,
                                    result.f_files, result.f_ffree, result.f_favail, result.f_flag, result.f_namemax);
            })
       .def("list_directory",
-           [](const Client& self, Path path) {
+           [](Client& self, Path path) {
              py::list entries;
              for (const dcfs::DirectoryEntry& entry : wrap_method (&dcfs::Client::list_directory)(self, path)) {
                entries.append(py::make_tuple(decode_name(entry.name), entry.inode_id, entry.file_type));
@@ -220,17 +156,17 @@ void define_client(py::module_& module) {
              return entries;
            })
       .def("readlink",
-           [](const Client& self, Path path) { return decode_name(wrap_method(&dcfs::Client::readlink)(self, path)); })
+           [](Client& self, Path path) { return decode_name(wrap_method(&dcfs::Client::readlink)(self, path)); })
       .def("utime",
-           [](const Client& self, Path path, std::optional<std::pair<int64_t, int64_t>> times) {
+           [](Client& self, Path path, std::optional<std::pair<int64_t, int64_t>> times) {
              constexpr timespec kNow{.tv_sec = 0, .tv_nsec = UTIME_NOW};
              wrap_method (&dcfs::Client::utimens)(self, path, times ? make_timespec(times->first) : kNow,
                                                   times ? make_timespec(times->second) : kNow);
            })
-      .def("getxattr", [](const Client& self, Path path,
+      .def("getxattr", [](Client& self, Path path,
                           Path name) { return py::bytes(wrap_method(&dcfs::Client::getxattr)(self, path, name)); })
       .def("listxattr",
-           [](const Client& self, Path path) {
+           [](Client& self, Path path) {
              py::list names;
              for (Path name : wrap_method (&dcfs::Client::listxattr)(self, path)) names.append(decode_name(name));
              return names;
@@ -259,9 +195,12 @@ void translate_error(std::exception_ptr exception) {
 }
 
 }  // namespace
+}  // namespace dcfs::python
 
 PYBIND11_MODULE(_native, module) {
-  py::register_local_exception_translator(translate_error);
-  define_file(module);
-  define_client(module);
+  pybind11::register_local_exception_translator(dcfs::python::translate_error);
+  dcfs::python::define_file(module);
+  dcfs::python::define_client(module);
+  // Keeps the GIL, so that daemon threads do not run into ESHUTDOWN meanwhile.
+  module.def("disconnect_all", dcfs_internal_disconnect_all);
 }

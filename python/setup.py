@@ -38,11 +38,11 @@ setup(
     ext_modules=[
         Extension(
             "dcfs._native",
-            [str(SOURCE_DIRECTORY / "native.cpp")],
-            include_dirs=[str(REPOSITORY / "include"), pybind11.get_include()],
+            [str(SOURCE_DIRECTORY / name) for name in ("native.cpp", "native_file.cpp")],
+            include_dirs=[str(REPOSITORY / "include"), str(REPOSITORY / "src"), pybind11.get_include()],
             extra_compile_args=["-std=c++20", "-fvisibility=hidden", "-g0"],
             extra_link_args=[str(LIBRARY), "-Wl,-rpath,$ORIGIN"],
-            depends=[str(LIBRARY)],
+            depends=[str(LIBRARY), *map(str, SOURCE_DIRECTORY.glob("*.h"))],
         )
     ],
 )

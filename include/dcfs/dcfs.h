@@ -12,8 +12,8 @@
 // fork. A child can create its own clients. Each call on an object that it inherited returns -ECHILD, and leaves the
 // parent's object intact.
 //
-// exit. exit() commits the buffered writes of all clients; later calls return -ESHUTDOWN. After _exit() or a fatal
-// signal, writes that were neither synced nor closed may be lost.
+// exit. exit() commits the buffered writes of all clients. Calls that are in progress or begin later return -ESHUTDOWN.
+// After _exit() or a fatal signal, writes that were neither synced nor closed may be lost.
 #ifndef DCFS_DCFS_H
 #define DCFS_DCFS_H
 
@@ -95,7 +95,8 @@ int dcfs_open(dcfs_client* client, const char* path, int flags, mode_t mode, dcf
 // Makes the writes durable and releases the lock. Frees `file` whatever the result.
 int dcfs_close(dcfs_file* file);
 // Reads return fewer than `length` bytes only at the end of the file. Writes return `length` or an error, after which
-// any part may have been written. Each aligned block of 4 KiB is read and written atomically.
+// any part may have been written. Each aligned block of 4 KiB is read and written atomically. An append is contiguous,
+// and takes memory of its length beyond the client's memory_limit.
 ssize_t dcfs_pread(dcfs_file* file, void* buffer, size_t length, int64_t offset);
 ssize_t dcfs_pwrite(dcfs_file* file, const void* data, size_t length, int64_t offset);
 // These three share the file's position, and run one at a time on each file.

@@ -2,15 +2,16 @@
 
 from __future__ import annotations
 
-import io
+import contextlib
+import errno
 import os
 import posixpath
 import stat
-from collections.abc import Iterable
-from typing import IO, TYPE_CHECKING, Any, BinaryIO, Literal, NamedTuple, TextIO, TypeAlias, overload
+from collections.abc import Callable, Iterable
+from typing import IO, TYPE_CHECKING, Any, BinaryIO, Literal, NamedTuple, TextIO, TypeAlias, TypeVar, overload
 
-from dcfs._connection import Connection
-from dcfs._file import File
+from dcfs._connection import Connection, get_shared_connection
+from dcfs._file import File, open_file
 from dcfs._native import Client as NativeClient
 
 if TYPE_CHECKING:
@@ -23,9 +24,8 @@ TextMode = Literal["r", "w", "a", "x", "r+", "w+", "a+", "x+"]
 RENAME_NOREPLACE = 1
 RENAME_EXCHANGE = 2
 
-_BUFFER_SIZE = 256 * 1024
-_CREATION_FLAGS = {"r": 0, "w": os.O_CREAT | os.O_TRUNC, "a": os.O_CREAT | os.O_APPEND, "x": os.O_CREAT | os.O_EXCL}
 _ID_MASK = 0xFFFFFFFF
+_Result = TypeVar("_Result")
 
 
 class DirectoryEntry(NamedTuple):
@@ -34,12 +34,44 @@ class DirectoryEntry(NamedTuple):
     file_type: int  # stat.S_IFREG, stat.S_IFDIR and so on.
 
 
-def _parse_mode(mode: str) -> int:
-    """Returns the flags of open(2)."""
-    kind = mode.replace("+", "", 1).replace("b" if "b" in mode else "t", "", 1)
-    if kind not in _CREATION_FLAGS:
-        raise ValueError(f"mode {mode!r} is invalid")
-    return _CREATION_FLAGS[kind] | (os.O_RDWR if "+" in mode else os.O_RDONLY if kind == "r" else os.O_WRONLY)
+class _NullByteError(OSError, ValueError):
+    """The os module raises ValueError for it, and libdcfs gives EINVAL."""
+
+
+def _check_path(path: AnyPath) -> str | bytes:
+    if b"\0" in os.fsencode(path):
+        raise _NullByteError(errno.EINVAL, "the path contains a null byte", os.fspath(path))
+    return os.fspath(path)
+
+
+def _call_on_paths(function: Callable[..., _Result], paths: list[AnyPath], *arguments: object) -> _Result:
+    """Calls `function` with the encoded `paths` and `arguments`. An OSError gets the paths as its file names."""
+    names = [_check_path(path) for path in paths]
+    try:
+        return function(*map(os.fsencode, names), *arguments)
+    except OSError as error:
+        for attribute, name in zip(("filename", "filename2"), names, strict=False):
+            setattr(error, attribute, name)
+        raise
+
+
+def _convert_name(name: str, path: AnyPath) -> Any:
+    """Returns `name` as bytes if `path` is bytes."""
+    return os.fsencode(name) if isinstance(os.fspath(path), bytes) else name
+
+
+def resolve_config_path(config: AnyPath | None) -> str:
+    config = os.environ.get("DCFS_CONFIG") if config is None else config
+    if not config:
+        raise ValueError("neither config nor DCFS_CONFIG is set")
+    return os.path.abspath(os.fsdecode(config))
+
+
+def create_shared_client(config_path: AnyPath) -> Client:
+    """Returns a client that shares its connection with the others from this function. Each is closed by itself."""
+    client = Client.__new__(Client)
+    client._connect(get_shared_connection(os.fsencode(config_path)))
+    return client
 
 
 class Client:
@@ -51,15 +83,16 @@ class Client:
 
     def __init__(self, config: AnyPath | None = None) -> None:
         """Connects with the client configuration file `config`, or with $DCFS_CONFIG."""
-        config = os.environ.get("DCFS_CONFIG") if config is None else config
-        if not config:
-            raise ValueError("neither config nor DCFS_CONFIG is set")
-        self._connection = Connection(os.path.abspath(os.fsencode(config)))
-        self._connection.get_client()
+        self._connect(Connection(os.fsencode(resolve_config_path(config))))
+
+    def _connect(self, connection: Connection) -> None:
+        connection.get_client()
+        self._config_path = connection.config_path
+        self._connection: Connection | None = connection
 
     def close(self) -> None:
         """Disconnects once the open files are closed too."""
-        self._connection.close()
+        self._connection = None
 
     def __enter__(self) -> Client:
         return self
@@ -67,42 +100,62 @@ class Client:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def __reduce__(self) -> tuple[type[Client], tuple[bytes]]:
-        return Client, (self._connection.config_path,)
+    def __reduce__(self) -> tuple[Callable[[bytes], Client], tuple[bytes]]:
+        return create_shared_client, (self._config_path,)
+
+    def _get_connection(self) -> Connection:
+        if (connection := self._connection) is None:
+            raise ValueError("the client is closed")
+        return connection
 
     @property
     def _native(self) -> NativeClient:
-        return self._connection.get_client()
+        return self._get_connection().get_client()
 
     @overload
     def open(self, path: AnyPath, mode: BinaryMode = ..., buffering: int = ...) -> BinaryIO: ...
     @overload
-    def open(self, path: AnyPath, mode: TextMode, buffering: int = ..., encoding: str = ...) -> TextIO: ...
+    def open(
+        self,
+        path: AnyPath,
+        mode: TextMode,
+        buffering: int = ...,
+        encoding: str | None = ...,
+        errors: str | None = ...,
+        newline: str | None = ...,
+    ) -> TextIO: ...
     @overload
-    def open(self, path: AnyPath, mode: str, buffering: int = ..., encoding: str = ...) -> IO[Any]: ...
-    def open(self, path: AnyPath, mode: str = "rb", buffering: int = _BUFFER_SIZE, encoding: str = "utf-8") -> IO[Any]:
-        """Returns a buffered file, as the built-in open() does. The default mode is binary."""
-        if buffering <= 0:
-            raise ValueError(f"buffering is {buffering}, expected a size in bytes; open_raw() is unbuffered")
-        raw = self.open_raw(path, _parse_mode(mode))
-        if "a" in mode:
-            raw.seek(0, os.SEEK_END)
-        buffer_type = io.BufferedRandom if "+" in mode else io.BufferedWriter if raw.writable() else io.BufferedReader
-        buffered: BinaryIO = buffer_type(raw, buffering)
-        if "b" in mode:
-            return buffered
-        return io.TextIOWrapper(buffered, encoding)
+    def open(
+        self,
+        path: AnyPath,
+        mode: str,
+        buffering: int = ...,
+        encoding: str | None = ...,
+        errors: str | None = ...,
+        newline: str | None = ...,
+    ) -> IO[Any]: ...
+    def open(
+        self,
+        path: AnyPath,
+        mode: str = "rb",
+        buffering: int = -1,
+        encoding: str | None = None,
+        errors: str | None = None,
+        newline: str | None = None,
+    ) -> IO[Any]:
+        """Like the built-in open(), but the default mode is binary, and the default encoding is UTF-8."""
+        return open_file(self._get_connection(), _check_path(path), mode, buffering, encoding, errors, newline)
 
     def open_raw(self, path: AnyPath, flags: int = os.O_RDONLY, mode: int = 0o666) -> File:
         """Returns an unbuffered file, for the flags of os.open(). O_DIRECT bypasses the cache and read-ahead."""
-        return File(self._connection, os.fsencode(path), flags, mode)
+        return File(self._get_connection(), _check_path(path), flags, mode)
 
     def read_batch(self, requests: Iterable[tuple[File, WriteableBuffer, int]]) -> list[int]:
         """Fills the buffer of each (file, buffer, offset), concurrently. Returns the byte counts in the same order."""
-        return self._native.read_batch([(file._get_native(), buffer, offset) for file, buffer, offset in requests])
+        return self._native.read_batch([(file._native, buffer, offset) for file, buffer, offset in requests])
 
     def stat(self, path: AnyPath, *, follow_symlinks: bool = True) -> os.stat_result:
-        return os.stat_result(self._native.stat(os.fsencode(path), follow_symlinks))
+        return os.stat_result(_call_on_paths(self._native.stat, [path], follow_symlinks))
 
     def lstat(self, path: AnyPath) -> os.stat_result:
         return self.stat(path, follow_symlinks=False)
@@ -119,63 +172,81 @@ class Client:
         return True
 
     def scandir(self, path: AnyPath = "/") -> list[DirectoryEntry]:
-        return list(map(DirectoryEntry._make, self._native.list_directory(os.fsencode(path))))
+        return list(map(DirectoryEntry._make, _call_on_paths(self._native.list_directory, [path])))
 
-    def listdir(self, path: AnyPath = "/") -> list[str]:
-        return [name for name, _, _ in self._native.list_directory(os.fsencode(path))]
+    @overload
+    def listdir(self, path: str | os.PathLike[str] = ...) -> list[str]: ...
+    @overload
+    def listdir(self, path: bytes | os.PathLike[bytes]) -> list[bytes]: ...
+    def listdir(self, path: AnyPath = "/") -> list[Any]:
+        return [_convert_name(name, path) for name, _, _ in _call_on_paths(self._native.list_directory, [path])]
 
     def mkdir(self, path: AnyPath, mode: int = 0o777) -> None:
-        self._native.mkdir(os.fsencode(path), mode)
+        _call_on_paths(self._native.mkdir, [path], mode)
 
     def makedirs(self, path: AnyPath, mode: int = 0o777, exist_ok: bool = False) -> None:
-        parent = posixpath.dirname(os.fsencode(path).rstrip(b"/"))
+        parent, name = posixpath.split(os.fsdecode(path).rstrip("/"))
         if parent and not self.exists(parent):
-            self.makedirs(parent, exist_ok=True)
+            with contextlib.suppress(FileExistsError):
+                self.makedirs(parent, exist_ok=True)
+            if name == ".":
+                return
         try:
             self.mkdir(path, mode)
         except FileExistsError:
-            if not exist_ok or not stat.S_ISDIR(self.stat(path).st_mode):
+            if not exist_ok or not self.exists(path) or not stat.S_ISDIR(self.stat(path).st_mode):
                 raise
 
     def rmdir(self, path: AnyPath) -> None:
-        self._native.rmdir(os.fsencode(path))
+        _call_on_paths(self._native.rmdir, [path])
 
     def unlink(self, path: AnyPath) -> None:
-        self._native.unlink(os.fsencode(path))
+        _call_on_paths(self._native.unlink, [path])
 
     def rename(self, source: AnyPath, target: AnyPath, flags: int = 0) -> None:
         """Atomically replaces `target`, unless `flags` is RENAME_NOREPLACE or RENAME_EXCHANGE."""
-        self._native.rename(os.fsencode(source), os.fsencode(target), flags)
+        _call_on_paths(self._native.rename, [source, target], flags)
 
     def link(self, existing_path: AnyPath, new_path: AnyPath) -> None:
-        self._native.link(os.fsencode(existing_path), os.fsencode(new_path))
+        _call_on_paths(self._native.link, [existing_path, new_path])
 
     def symlink(self, target: AnyPath, path: AnyPath) -> None:
-        self._native.symlink(os.fsencode(target), os.fsencode(path))
+        _call_on_paths(self._native.symlink, [target, path])
 
-    def readlink(self, path: AnyPath) -> str:
-        return self._native.readlink(os.fsencode(path))
+    @overload
+    def readlink(self, path: str | os.PathLike[str]) -> str: ...
+    @overload
+    def readlink(self, path: bytes | os.PathLike[bytes]) -> bytes: ...
+    def readlink(self, path: AnyPath) -> Any:
+        return _convert_name(_call_on_paths(self._native.readlink, [path]), path)
 
     def chmod(self, path: AnyPath, mode: int) -> None:
-        self._native.chmod(os.fsencode(path), mode)
+        _call_on_paths(self._native.chmod, [path], mode)
 
     def chown(self, path: AnyPath, user_id: int, group_id: int) -> None:
-        self._native.chown(os.fsencode(path), user_id & _ID_MASK, group_id & _ID_MASK)
+        _call_on_paths(self._native.chown, [path], user_id & _ID_MASK, group_id & _ID_MASK)
 
-    def utime(self, path: AnyPath, *, ns: tuple[int, int] | None = None) -> None:
-        self._native.utime(os.fsencode(path), ns)
+    def utime(
+        self, path: AnyPath, times: tuple[float, float] | None = None, *, ns: tuple[int, int] | None = None
+    ) -> None:
+        if times is not None:
+            if ns is not None:
+                raise ValueError("times and ns are both set")
+            access_time, modification_time = (int(time // 1) * 10**9 + int(time % 1 * 1e9) for time in times)
+            ns = (access_time, modification_time)
+        _call_on_paths(self._native.utime, [path], ns)
 
     def truncate(self, path: AnyPath, size: int) -> None:
-        self._native.truncate(os.fsencode(path), size)
+        _call_on_paths(self._native.truncate, [path], size)
 
     def getxattr(self, path: AnyPath, name: str) -> bytes:
-        return self._native.getxattr(os.fsencode(path), os.fsencode(name))
+        return _call_on_paths(self._native.getxattr, [path], os.fsencode(name))
 
     def listxattr(self, path: AnyPath) -> list[str]:
-        return self._native.listxattr(os.fsencode(path))
+        return _call_on_paths(self._native.listxattr, [path])
 
     def setxattr(self, path: AnyPath, name: str, value: bytes, flags: int = 0) -> None:
-        self._native.setxattr(os.fsencode(path), os.fsencode(name), value, flags)
+        _call_on_paths(self._native.setxattr, [path], os.fsencode(name), value, flags)
 
     def removexattr(self, path: AnyPath, name: str) -> None:
-        self._native.removexattr(os.fsencode(path), os.fsencode(name))
+        _call_on_paths(self._native.removexattr, [path], os.fsencode(name))

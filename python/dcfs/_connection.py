@@ -1,21 +1,25 @@
 """One native client per process, so that objects survive fork()."""
 
-import multiprocessing.util
 import os
 import threading
 import weakref
 
 from dcfs import _native
 
+_IDENTITY_FIELDS = (b"Umask:", b"Uid:", b"Gid:", b"Groups:")
+
 _connections: "weakref.WeakSet[Connection]" = weakref.WeakSet()
+_shared_connections: "weakref.WeakValueDictionary[object, Connection]" = weakref.WeakValueDictionary()
+_sharing_lock = threading.RLock()
 
 
 class Connection:
+    """Disconnects when the last Client or File that refers to it is closed."""
+
     def __init__(self, config_path: bytes) -> None:
         self.config_path = config_path
         self._client: _native.Client | None = None
-        self._is_closed = False
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()  # Reentrant for signal handlers.
         _connections.add(self)
 
     def get_client(self) -> _native.Client:
@@ -23,28 +27,27 @@ class Connection:
         if (client := self._client) is not None:
             return client
         with self._lock:
-            if self._is_closed:
-                raise ValueError("the client is closed")
             if self._client is None:
                 self._client = _native.Client(self.config_path)
-                # Workers of multiprocessing end with _exit(). Other clients would wait for their leases to expire.
-                if multiprocessing.parent_process() is not None:
-                    multiprocessing.util.Finalize(self, self._client.close, exitpriority=-100)
             return self._client
-
-    def close(self) -> None:
-        with self._lock:
-            self._is_closed = True
-            client, self._client = self._client, None
-        if client is not None:
-            client.close()
 
     def reset_after_fork(self) -> None:
         self._client = None
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
+
+
+def get_shared_connection(config_path: bytes) -> Connection:
+    """Returns one connection for all callers with the same configuration, user, groups and umask."""
+    with open(config_path, "rb") as config, open("/proc/thread-self/status", "rb") as status:
+        key = (config_path, config.read(), *(line for line in status if line.startswith(_IDENTITY_FIELDS)))
+    with _sharing_lock:
+        return _shared_connections.setdefault(key, Connection(config_path))
 
 
 def _reset_connections() -> None:
+    global _sharing_lock
+    _sharing_lock = threading.RLock()
+    _shared_connections.clear()
     for connection in _connections:
         connection.reset_after_fork()
 

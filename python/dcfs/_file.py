@@ -1,120 +1,182 @@
-"""Unbuffered files."""
+"""Unbuffered and buffered files."""
 
 from __future__ import annotations
 
-import errno
 import io
+import multiprocessing
+import operator
 import os
-from typing import TYPE_CHECKING
+import warnings
+from typing import IO, TYPE_CHECKING, Any
 
-from dcfs import _native
 from dcfs._connection import Connection
+from dcfs._process_exit import flush_at_exit
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
 
-_MIN_READ_ALL_SIZE = 64 * 1024
+_BUFFER_SIZE = 256 * 1024
+_CREATION_FLAGS = {"r": 0, "w": os.O_CREAT | os.O_TRUNC, "a": os.O_CREAT | os.O_APPEND, "x": os.O_CREAT | os.O_EXCL}
+
+
+def _format_mode(flags: int) -> str:
+    """Returns the `mode` of an io.FileIO with these flags."""
+    access = flags & os.O_ACCMODE
+    if access == os.O_RDONLY:
+        return "rb"
+    kind = "x" if flags & os.O_EXCL else "a" if flags & os.O_APPEND else "w" if access == os.O_WRONLY else "r"
+    return kind + ("b+" if access == os.O_RDWR else "b")
 
 
 class File(io.RawIOBase):
-    """An unbuffered binary file. Reads are short only at the end of the file, and writes never.
+    """An unbuffered binary file. Reads are short only at the end of the file, and writes never. Thread-safe.
 
-    pread() and pwrite() may be called from several threads at once. A forked child reopens a read-only file by its
-    path, with a position of its own. On any other file that it inherited, calls raise ChildProcessError.
+    A forked child reopens a read-only file, with a position of its own. On any other file that it inherited, calls
+    raise ChildProcessError.
     """
 
-    def __init__(self, connection: Connection, path: bytes, flags: int, mode: int) -> None:
-        self._file: _native.File | None = None
-        self._connection = connection
-        self._flags = flags
-        self._position = 0
-        self._process_id = os.getpid()
+    def __init__(self, connection: Connection, path: str | bytes, flags: int, mode: int) -> None:
+        self._is_readable = flags & os.O_ACCMODE != os.O_WRONLY
+        self._is_writable = flags & os.O_ACCMODE != os.O_RDONLY
+        # The parent of a daemonic process ends it with SIGTERM, as `with multiprocessing.Pool()` does.
+        self._syncs_on_flush = self._is_writable and multiprocessing.current_process().daemon
         self.name = os.fsdecode(path)
-        self._file = connection.get_client().open(path, flags, mode)
-        self._inode_id = None if self.writable() else self._file.stat()[1]
+        self.mode = _format_mode(flags)
+        try:
+            self._native = connection.get_client().open(os.fsencode(path), flags, mode, connection.get_client)
+        except OSError as error:
+            error.filename = path
+            raise
+
+    # No bytecode may run between a transfer and its return. An exception from a signal handler would make the buffered
+    # file repeat a write that has succeeded, or skip the data of a read.
+    if TYPE_CHECKING:
+
+        def read(self, size: int | None = -1, /) -> bytes: ...
+        def readinto(self, buffer: WriteableBuffer, /) -> int: ...
+        def write(self, data: ReadableBuffer, /) -> int: ...
+    else:
+        read = property(operator.attrgetter("_native.read"))
+        readall = property(operator.attrgetter("_native.readall"))
+        readinto = property(operator.attrgetter("_native.readinto"))
+        write = property(operator.attrgetter("_native.write"))
+        seek = property(operator.attrgetter("_native.seek"))
+        tell = property(operator.attrgetter("_native.tell"))
 
     def readable(self) -> bool:
-        return self._flags & os.O_ACCMODE != os.O_WRONLY
+        return self._is_readable
 
     def writable(self) -> bool:
-        return self._flags & os.O_ACCMODE != os.O_RDONLY
+        return self._is_writable
 
     def seekable(self) -> bool:
         return True
 
     def pread(self, length: int, offset: int) -> bytes:
-        return self._get_native().read_bytes(length, offset)
+        return self._native.pread(length, offset)
 
     def pread_into(self, buffer: WriteableBuffer, offset: int) -> int:
-        return self._get_native().read_into(buffer, offset)
+        return self._native.readinto(buffer, offset)
 
     def pwrite(self, data: ReadableBuffer, offset: int) -> int:
-        return self._get_native().write(data, offset)
-
-    def read(self, size: int | None = -1) -> bytes:
-        if size is None or size < 0:
-            return self.readall()
-        data = self.pread(size, self._position)
-        self._position += len(data)
-        return data
-
-    def readall(self) -> bytes:
-        parts = [self.read(max(self.stat().st_size - self._position, 0))]
-        while part := self.read(_MIN_READ_ALL_SIZE):
-            parts.append(part)
-        return b"".join(parts)
-
-    def readinto(self, buffer: WriteableBuffer) -> int:
-        count = self.pread_into(buffer, self._position)
-        self._position += count
-        return count
-
-    def write(self, data: ReadableBuffer) -> int:
-        if not self._flags & os.O_APPEND:
-            count = self.pwrite(data, self._position)
-            self._position += count
-        elif count := self._get_native().write(data, None):
-            self._position = self._get_native().seek(0, os.SEEK_CUR)
-        return count
-
-    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
-        if whence == os.SEEK_CUR:
-            offset, whence = self._position + offset, os.SEEK_SET
-        self._position = self._get_native().seek(offset, whence)
-        return self._position
-
-    def tell(self) -> int:
-        return self._position
+        return self._native.write(data, offset)
 
     def truncate(self, size: int | None = None) -> int:
-        size = self._position if size is None else size
-        self._get_native().truncate(size)
+        size = self.tell() if size is None else size
+        self._native.truncate(size)
         return size
 
     def stat(self) -> os.stat_result:
-        return os.stat_result(self._get_native().stat())
+        return os.stat_result(self._native.stat())
+
+    def flush(self) -> None:
+        if self._native.is_closed:
+            raise ValueError("I/O operation on closed file")
+        if self._syncs_on_flush:
+            self._native.sync()
 
     def fsync(self) -> None:
         """Makes the writes so far durable. close() does so too."""
-        self._get_native().sync()
+        self._native.sync()
 
     def flock(self, operation: int) -> None:
         """Takes or releases a lock as fcntl.flock() does. It excludes mounts too."""
-        self._get_native().flock(operation)
+        self._native.flock(operation)
 
     def close(self) -> None:
-        file, self._file = self._file, None
-        super().close()
-        if file is not None and self._process_id == os.getpid():
-            file.close()
+        self._native.close()
 
-    def _get_native(self) -> _native.File:
-        if (file := self._file) is None:
-            raise ValueError(f"the file {self.name} is closed")
-        if self._inode_id is None or self._process_id == os.getpid():
-            return file
-        file = self._connection.get_client().open(os.fsencode(self.name), self._flags & os.O_DIRECT, 0)
-        if file.stat()[1] != self._inode_id:
-            raise OSError(errno.ESTALE, "the file was replaced after the parent process opened it", self.name)
-        self._file, self._process_id = file, os.getpid()
-        return file
+    @property
+    def closed(self) -> bool:
+        return self._native.is_closed
+
+    def _dealloc_warn(self, source: object) -> None:
+        """The finalizer of a buffered or text file calls this, and then ignores the errors of write() and close()."""
+        self._native.enable_error_output()
+
+    def __del__(self) -> None:
+        """Leaves the close to the native file, so that a buffered file in the same reference cycle can still flush."""
+
+
+class _SyncingWriter(io.BufferedWriter):
+    def flush(self) -> None:
+        super().flush()
+        self.raw.flush()
+
+
+class _SyncingRandom(io.BufferedRandom):
+    def flush(self) -> None:
+        super().flush()
+        self.raw.flush()
+
+
+def _parse_mode(mode: str) -> int:
+    """Returns the flags of open(2)."""
+    kind = mode.replace("+", "", 1).replace("b" if "b" in mode else "t", "", 1)
+    if kind not in _CREATION_FLAGS:
+        raise ValueError(f"mode {mode!r} is invalid")
+    return _CREATION_FLAGS[kind] | (os.O_RDWR if "+" in mode else os.O_RDONLY if kind == "r" else os.O_WRONLY)
+
+
+def _add_buffer(raw: File, size: int) -> Any:
+    if not raw.writable():
+        return io.BufferedReader(raw, size)
+    if raw.readable():
+        return (_SyncingRandom if raw._syncs_on_flush else io.BufferedRandom)(raw, size)
+    return (_SyncingWriter if raw._syncs_on_flush else io.BufferedWriter)(raw, size)
+
+
+def open_file(
+    connection: Connection,
+    path: str | bytes,
+    mode: str,
+    buffering: int,
+    encoding: str | None,
+    errors: str | None,
+    newline: str | None,
+) -> IO[Any]:
+    """Implements Client.open(). It checks every argument before it creates or truncates the file."""
+    flags, buffering = _parse_mode(mode), operator.index(buffering)
+    if "b" in mode:
+        if (encoding, errors, newline) != (None, None, None):
+            raise ValueError(f"mode {mode!r} is binary, and takes no encoding, errors or newline")
+        if buffering == 1:
+            warnings.warn("line buffering (buffering=1) is not supported in binary mode", RuntimeWarning, stacklevel=3)
+    elif buffering == 0:
+        raise ValueError(f"buffering is 0, but mode {mode!r} is not binary")
+    else:
+        encoding = "utf-8" if encoding is None else encoding
+        io.TextIOWrapper(io.BytesIO(), encoding, errors, newline)
+
+    file: Any = File(connection, path, flags, 0o666)
+    if "a" in mode:
+        file.seek(0, os.SEEK_END)
+    if buffering != 0:
+        file = _add_buffer(file, buffering if buffering > 1 else _BUFFER_SIZE)
+    if "b" not in mode:
+        file = io.TextIOWrapper(file, encoding, errors, newline, line_buffering=buffering == 1)
+        file.mode = mode
+    if file.writable():
+        flush_at_exit(file)
+    result: IO[Any] = file
+    return result

@@ -5,71 +5,101 @@ from __future__ import annotations
 import contextlib
 import datetime
 import errno
-import io
 import os
 import posixpath
+import re
 import shutil
 import stat
-import uuid
 from collections.abc import Callable, Iterator
+from glob import has_magic
 from pathlib import PurePosixPath
 from typing import IO, Any
 
 import fsspec
+from fsspec.compression import compr
+from fsspec.config import apply_config
+from fsspec.core import get_compression
+from fsspec.implementations.local import LocalFileSystem
 
-from dcfs._client import AnyPath, Client
+from dcfs._client import AnyPath, Client, create_shared_client, resolve_config_path
+from dcfs._fsspec_files import CompressedWriter, FileTransaction, TransactionFile, is_temporary_name
+from dcfs._fsspec_mapper import register_mapper
+from dcfs._process_exit import flush_at_exit
 
 _COPY_BUFFER_SIZE = 4 * 1024 * 1024
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory"}
-# Errors that describe the path. fsspec's base classes take any error for a missing path, also the EIO of an outage.
-_PATH_ERRORS = {errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.ELOOP, errno.ENAMETOOLONG, errno.EACCES}
+# fsspec's base classes take any error for a missing path, also the EIO of an outage.
+_ABSENCE_ERRORS = {errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.ENAMETOOLONG}
+_PATH_ERRORS = _ABSENCE_ERRORS | {errno.EISDIR, errno.EACCES}
 
 
 def _is_path_error(error: BaseException) -> bool:
     return isinstance(error, OSError) and error.errno in _PATH_ERRORS
 
 
-class _Mapper(fsspec.FSMap):  # type: ignore[misc]
-    """Reports the deletions that fail."""
-
-    def __delitem__(self, key: str) -> None:
-        try:
-            self.fs.rm_file(self._key_to_str(key))
-        except self.missing_exceptions as error:
-            raise KeyError(key) from error
-
-    def clear(self) -> None:
-        if self.fs.isdir(self.root):
-            self.fs.rm(self.fs.ls(self.root), recursive=True)
+def _raise_unless_absent(error: OSError) -> None:
+    if error.errno not in _ABSENCE_ERRORS:
+        raise error
 
 
-class _TransactionFile(io.BufferedWriter):
-    """Is written under a temporary name, and renamed when its transaction commits."""
-
-    def __init__(self, client: Client, path: str) -> None:
-        self._client = client
-        self._path = path
-        self._temporary_path = posixpath.join(posixpath.dirname(path), f".{uuid.uuid4().hex}.tmp")
-        super().__init__(client.open_raw(self._temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL))
-
-    def commit(self) -> None:
-        self.close()
-        self._client.rename(self._temporary_path, self._path)
-
-    def discard(self) -> None:
-        self.close()
-        self._client.unlink(self._temporary_path)
+def _list_paths(paths: Any) -> list[str]:
+    return [os.fspath(path) for path in ([paths] if isinstance(paths, str | os.PathLike) else paths)]
 
 
-class DcfsFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
-    """The storage option `config` is the client configuration file. It defaults to $DCFS_CONFIG."""
+def _check_not_empty(paths: list[str]) -> None:
+    """fsspec takes "" for the root, but it is more likely an unset variable."""
+    if "" in paths:
+        raise FileNotFoundError(errno.ENOENT, "the path is empty", "")
+
+
+def _resolve_target(source: str, target: str, is_directory: Callable[[str], bool]) -> str:
+    """Returns the path that cp(1) would give to the file `source`."""
+    is_entry = target.endswith("/") or is_directory(target)
+    return posixpath.join(target, posixpath.basename(source)) if is_entry else target
+
+
+class _InstanceCache(type(fsspec.AbstractFileSystem)):  # type: ignore[misc]
+    """fsspec caches and pickles instances by their arguments, which must therefore identify the cluster."""
+
+    def __call__(cls, config: AnyPath | None = None, **options: Any) -> Any:
+        options = apply_config(cls, options)
+        default_config = options.pop("config", None)
+        config = resolve_config_path(default_config if config is None else config)
+        if options.get("skip_instance_cache"):
+            options.setdefault("share_connection", False)
+        return super().__call__(config=config, **options)
+
+
+class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # type: ignore[misc]
+    """The storage option `config` is the client configuration file. It defaults to $DCFS_CONFIG.
+
+    With `auto_mkdir`, opening a file for writing creates its directory. fsspec caches one instance for each thread.
+    They have one connection, unless `share_connection` is false or `skip_instance_cache` is true.
+    """
 
     protocol = "dcfs"
     root_marker = "/"
+    transaction_type = FileTransaction
 
-    def __init__(self, config: AnyPath | None = None, **options: Any) -> None:
+    def __init__(
+        self, config: AnyPath | None = None, *, auto_mkdir: bool = False, share_connection: bool = True, **options: Any
+    ) -> None:
         super().__init__(**options)
-        self.client = Client(config)
+        self.auto_mkdir = auto_mkdir
+        self.client = create_shared_client(resolve_config_path(config)) if share_connection else Client(config)
+        self._transaction: FileTransaction | None = None
+
+    # fsspec 2022 has no transaction_type.
+    @property
+    def transaction(self) -> FileTransaction:
+        if self._transaction is None:
+            self._transaction = FileTransaction(self)
+        return self._transaction
+
+    def start_transaction(self) -> FileTransaction:
+        self._transaction = None
+        self.transaction.start()
+        return self.transaction
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -78,15 +108,20 @@ class DcfsFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         return "/" + os.fspath(path).removeprefix("dcfs://").strip("/")
 
     def info(self, path: str, **options: Any) -> dict[str, Any]:
-        path = self._strip_protocol(path)
-        status = self.client.lstat(path)
+        return self._describe_path(self._strip_protocol(path), follow_symlinks=True)
+
+    def _describe_path(self, path: str, follow_symlinks: bool) -> dict[str, Any]:
+        """The size of a symbolic link is that of its target in any case, as with LocalFileSystem."""
+        status = target_status = self.client.lstat(path)
         link: dict[str, Any] = {"islink": stat.S_ISLNK(status.st_mode)}
         if link["islink"]:
             link["destination"] = self.client.readlink(path)
-            status = self._find_status(path) or status
+            with contextlib.suppress(PermissionError):
+                target_status = self._find_status(path) or status
+            status = target_status if follow_symlinks else status
         return link | {
             "name": path,
-            "size": status.st_size,
+            "size": target_status.st_size,
             "type": _TYPE_NAMES.get(stat.S_IFMT(status.st_mode), "other"),
             "mode": status.st_mode,
             "uid": status.st_uid,
@@ -99,12 +134,11 @@ class DcfsFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         try:
             return self.client.stat(self._strip_protocol(path), follow_symlinks=follow_symlinks)
         except OSError as error:
-            if not _is_path_error(error):
-                raise
+            _raise_unless_absent(error)
             return None
 
     def exists(self, path: str, **options: Any) -> bool:
-        return self.client.exists(self._strip_protocol(path))
+        return self._find_status(path) is not None
 
     def lexists(self, path: str, **options: Any) -> bool:
         return self._find_status(path, follow_symlinks=False) is not None
@@ -118,15 +152,19 @@ class DcfsFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         return status is not None and stat.S_ISREG(status.st_mode)
 
     def ls(self, path: str, detail: bool = False, **options: Any) -> list[Any]:
+        """An entry that is a symbolic link has the type "other", so walk(), find() and glob() do not enter it."""
         path = self._strip_protocol(path)
-        is_directory = stat.S_ISDIR(self.client.stat(path).st_mode)
-        paths = [posixpath.join(path, name) for name in self.client.listdir(path)] if is_directory else [path]
+        if not stat.S_ISDIR(self.client.stat(path).st_mode):
+            return [self.info(path) if detail else path]
+        paths = [posixpath.join(path, name) for name in self.client.listdir(path) if not is_temporary_name(name)]
         if not detail:
             return paths
         details = []
         for entry_path in paths:
-            with contextlib.suppress(FileNotFoundError):
-                details.append(self.info(entry_path))
+            try:
+                details.append(self._describe_path(entry_path, follow_symlinks=False))
+            except FileNotFoundError:
+                continue
         return details
 
     def walk(
@@ -165,6 +203,12 @@ class DcfsFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
     def modified(self, path: str) -> datetime.datetime:
         return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.UTC)
 
+    def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
+        if truncate or not self.exists(path):
+            self.open(path, "wb" if truncate or self._intrans else "ab", **options).close()
+        else:
+            self.client.utime(self._strip_protocol(path))
+
     def mkdir(self, path: str, create_parents: bool = True, **options: Any) -> None:
         if create_parents:
             self.makedirs(path)
@@ -181,20 +225,66 @@ class DcfsFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         self.client.unlink(self._strip_protocol(path))
 
     def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
-        """Never follows symbolic links."""
+        """Follows no symbolic link that is named, matched or inside a removed directory."""
         if maxdepth is not None:
             raise ValueError(f"maxdepth is {maxdepth}, but only None is supported")
-        for pattern in path if isinstance(path, list) else [path]:
-            for match in self._expand_pattern(self._strip_protocol(pattern)):
-                self._remove_tree(match) if recursive else self.client.unlink(match)
+        patterns = _list_paths(path)
+        _check_not_empty(patterns)
+        for pattern in patterns:
+            # rmdir() refuses these too, but only after the directory has been emptied.
+            if (name := posixpath.basename(self._strip_protocol(pattern))) in ("", ".", ".."):
+                error_number = errno.EINVAL if name else errno.EBUSY
+                raise OSError(error_number, "the root, '.' and '..' cannot be removed", pattern)
+        for match in dict.fromkeys(match for pattern in patterns for match in self._expand_pattern(pattern)):
+            self._remove_tree(match) if recursive else self.client.unlink(match)
+
+    def _match_pattern(self, pattern: str, **options: Any) -> list[str]:
+        """Like glob(), but a name that exists is taken literally, in any component of `pattern`."""
+        path = self._strip_protocol(pattern)
+        if not has_magic(path) or self.lexists(path):
+            return [path]
+        literal_parents = (str(parent) for parent in PurePosixPath(path).parents if has_magic(parent.name))
+        prefix = next(filter(self.lexists, literal_parents), "")
+        # Older versions of glob() cannot escape a character.
+        wildcard_path = re.sub(r"[*\[]", "?", prefix) + str(PurePosixPath(path)).removeprefix(prefix)
+        matches = self.glob(wildcard_path, detail=True, **options)
+        return [
+            match
+            for match, details in matches.items()
+            if match.startswith(prefix + "/") and (details.get("type") == "directory" or not pattern.endswith("/"))
+        ]
 
     def _expand_pattern(self, pattern: str) -> list[str]:
-        """A name that exists is taken literally. Children come before their parents."""
-        if not any(character in pattern for character in "*?[") or self.exists(pattern):
-            return [pattern]
-        if matches := self.glob(pattern):
+        """Children come before their parents."""
+        if matches := set(self._match_pattern(pattern)) - {"/"}:
             return sorted(matches, reverse=True)
-        raise FileNotFoundError(errno.ENOENT, "no path matches", pattern)
+        raise FileNotFoundError(errno.ENOENT, "no path below the root matches", pattern)
+
+    def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> list[str]:
+        """Selects the sources of cat(), copy() and get(). A name that exists is taken literally.
+
+        With `recursive`, it omits the symbolic links that have no target, and raises if it cannot list a directory.
+        """
+        paths: set[str] = set()
+        for pattern in _list_paths(path):
+            matches = self._match_pattern(pattern, **({} if maxdepth is None else {"maxdepth": maxdepth}))
+            if not recursive:
+                paths.update(matches)
+                continue
+            depth = maxdepth if maxdepth is None or matches == [self._strip_protocol(pattern)] else maxdepth - 1
+            for match in matches:
+                if match in paths or not self.exists(match):
+                    continue
+                paths.add(match)
+                is_matched_link = match != self._strip_protocol(pattern) and self.info(match)["islink"]
+                if depth != 0 and not is_matched_link:
+                    entries = self.find(match, depth, withdirs=True, detail=True, on_error=_raise_unless_absent)
+                    paths.update(
+                        name for name, entry in entries.items() if not entry.get("islink") or self.exists(name)
+                    )
+        if not paths:
+            raise FileNotFoundError(errno.ENOENT, "no path matches", path)
+        return sorted(paths)
 
     def _remove_tree(self, path: str) -> None:
         if not stat.S_ISDIR(self.client.lstat(path).st_mode):
@@ -204,26 +294,46 @@ class DcfsFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             self._remove_tree(posixpath.join(path, name))
         self.client.rmdir(path)
 
-    def mv(self, path1: str | list[str], path2: str | list[str], *arguments: Any, **options: Any) -> None:
+    def mv(
+        self,
+        path1: str | list[str],
+        path2: str | list[str],
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
         """Renames each source atomically, with its subtree. Two lists are paired.
 
-        `path2` receives the sources as entries if it is a directory or if `path1` is a list or a pattern.
+        `path2` receives the sources as entries if it is a directory, if `path1` is a list or a pattern, or if it ends
+        with a slash and `path1` is not a directory.
         """
-        sources, targets = self._strip_protocol(path1), self._strip_protocol(path2)
-        patterns = sources if isinstance(sources, list) else [sources]
-        if isinstance(targets, list):
+        if maxdepth is not None:
+            raise ValueError(f"maxdepth is {maxdepth}, but only None is supported")
+        patterns, targets = _list_paths(path1), _list_paths(path2)
+        _check_not_empty(patterns + targets)
+        if not isinstance(path2, str | os.PathLike):
             if len(patterns) != len(targets):
                 raise ValueError(f"path1 has {len(patterns)} paths, but path2 has {len(targets)}")
-            self._rename_all(dict(zip(patterns, targets, strict=True)))
+            pairs = zip(self._strip_protocol(patterns), targets, strict=True)
+            self._rename_all({source: self._resolve_new_name(source, target) for source, target in pairs})
             return
+        target = self._strip_protocol(path2)
         matches = [match for pattern in patterns for match in self._expand_pattern(pattern)]
-        if matches == [sources] and (sources == targets or not self.isdir(targets)):
-            self.client.rename(sources, targets)
-            return
+        if isinstance(path1, str | os.PathLike) and matches == [source := self._strip_protocol(path1)]:
+            is_new_name = not self.isdir(target) and self._resolve_new_name(source, targets[0]) == target
+            if source == target or is_new_name:
+                self.client.rename(source, target)
+                return
         # A match inside another one moves with it.
         matched_paths = set(map(PurePosixPath, matches))
         roots = [match for match in matches if matched_paths.isdisjoint(PurePosixPath(match).parents)]
-        self._rename_all({root: posixpath.join(targets, posixpath.basename(root)) for root in roots})
+        self._rename_all({root: posixpath.join(target, posixpath.basename(root)) for root in roots})
+
+    def _resolve_new_name(self, source: str, target: str) -> str:
+        """A trailing slash makes `target` the directory of `source`, unless that is a directory itself."""
+        if target.endswith("/") and not stat.S_ISDIR(self.client.lstat(source).st_mode):
+            target += posixpath.basename(source)
+        return str(self._strip_protocol(target))
 
     def _rename_all(self, target_by_source: dict[str, str]) -> None:
         """Renames nothing if one source would replace another."""
@@ -236,6 +346,34 @@ class DcfsFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             self.client.makedirs(posixpath.dirname(target), exist_ok=True)
             self.client.rename(source, target)
 
+    # Some versions of fsspec ignore the trailing slash of a target, or take a source with brackets for a pattern.
+    def copy(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
+        if isinstance(path1, str) and isinstance(path2, str) and self.isfile(path1):
+            path1, path2 = [path1], [_resolve_target(path1, path2, self.isdir)]
+        super().copy(path1, path2, *arguments, **options)
+
+    def get(self, rpath: Any, lpath: Any, *arguments: Any, **options: Any) -> None:
+        if isinstance(rpath, str) and isinstance(lpath, str) and self.isfile(rpath):
+            target = LocalFileSystem._strip_protocol(lpath).rstrip("/") + "/" * lpath.endswith("/")
+            rpath, lpath = [rpath], [_resolve_target(rpath, target, os.path.isdir)]
+        super().get(rpath, lpath, *arguments, **options)
+
+    def put(self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = None, **options: Any) -> None:
+        options |= {} if callback is None else {"callback": callback}
+        if isinstance(lpath, str | os.PathLike) and isinstance(rpath, str):
+            if os.path.isfile(source := LocalFileSystem._strip_protocol(lpath)):
+                options.pop("maxdepth", None)
+                self.put_file(source, _resolve_target(source, rpath, self.isdir), **options)
+                return
+            if rpath.endswith("/") and has_magic(source):
+                self.makedirs(rpath, exist_ok=True)  # A single match must not take the name of the directory.
+        super().put(lpath, rpath, recursive, **options)
+
+    def get_file(self, rpath: str, *arguments: Any, **options: Any) -> None:
+        if not self.isdir(rpath):
+            self._open(rpath).close()  # fsspec 2022 truncates the local file before it opens the source.
+        super().get_file(rpath, *arguments, **options)
+
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         if self.isdir(path1):
             self.makedirs(path2, exist_ok=True)
@@ -244,11 +382,11 @@ class DcfsFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             raise shutil.SameFileError(f"{path1} and {path2} are the same file")
         with self._open(path1) as source:
             self.makedirs(self._parent(path2), exist_ok=True)
-            with self._open(path2, "wb") as target:
+            with self.open(path2, "wb") as target:
                 shutil.copyfileobj(source, target, _COPY_BUFFER_SIZE)
 
     def cat(self, path: str | list[str], recursive: bool = False, on_error: str = "raise", **options: Any) -> Any:
-        """`on_error` applies only to errors about a path, because the mapper takes the others for missing keys too."""
+        """`on_error` applies only to errors about a path, so that an outage does not look like missing files."""
         results = super().cat(path, recursive, "raise" if on_error == "raise" else "return", **options)
         if not isinstance(results, dict):
             return results
@@ -260,16 +398,48 @@ class DcfsFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
                     del results[name]
         return results
 
-    def get_mapper(self, root: str = "", *arguments: Any, **options: Any) -> _Mapper:
-        return _Mapper(root, self, *arguments, **options)
-
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **options: Any) -> bytes:
         with self.client.open_raw(self._strip_protocol(path)) as file:
-            start, end, _ = slice(start, end).indices(file.stat().st_size)
-            return file.pread(max(end - start, 0), start)
+            while True:
+                size = file.stat().st_size
+                offset = slice(start, None).indices(size)[0]
+                if (start or 0) >= 0 and end is not None and 0 <= end <= size:
+                    return file.pread(max(end - offset, 0), offset)
+                # The range depends on the size, which may change before the read.
+                file.seek(offset)
+                data = file.readall()
+                first, last, _ = slice(start, end).indices(offset + len(data))
+                if first >= offset:
+                    return data[first - offset : max(last - offset, 0)]
+
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: Any = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        compression = get_compression(path, compression)
+        is_writable = mode[0] != "r" or "+" in mode
+        if compression is not None and is_writable and "b" in mode:
+            inner_file = super().open(path, mode, block_size, cache_options, **options)
+            file: Any = CompressedWriter(compr[compression](inner_file, mode=mode[0]), inner_file)
+        else:
+            file = super().open(path, mode, block_size, cache_options, compression, **options)
+            inner_file = getattr(file, "buffer", file)
+        inner_file = inner_file._file if isinstance(inner_file, CompressedWriter) else inner_file
+        if isinstance(inner_file, TransactionFile):
+            inner_file.outermost_file = None if file is inner_file else file
+        elif is_writable:
+            flush_at_exit(file)
+        return file
 
     def _open(self, path: str, mode: str = "rb", autocommit: bool = True, **options: Any) -> IO[bytes]:
         path = self._strip_protocol(path)
+        if self.auto_mkdir and mode[0] != "r":
+            self.makedirs(self._parent(path), exist_ok=True)
         if autocommit or mode == "rb":
             file = self.client.open(path, mode)
             if mode == "rb":
@@ -279,7 +449,8 @@ class DcfsFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             return file
         if mode != "wb":
             raise ValueError(f"mode is {mode!r}, but a transaction supports only 'rb' and 'wb'")
-        return _TransactionFile(self.client, path)
+        return TransactionFile(self.client, path)
 
 
 fsspec.register_implementation("dcfs", DcfsFileSystem, clobber=True)
+register_mapper(DcfsFileSystem)

@@ -81,23 +81,30 @@ Status ClientRuntime::connect_cluster() {
 }
 
 Status ClientRuntime::connect_file_system() {
-  DCFS_RETURN_IF_ERROR(connect_cluster());
-  FileSystemOptions options = config_.file_system;
-  options.transfer_threads = transfer_threads_.get();
-  return loop_.run_task([&] {
-    file_system_ = std::make_unique<FileSystem>(*cluster_, options);
-    scope_ = std::make_unique<TaskScope>();
-    scope_->spawn(report_statistics());
-    scope_->spawn(keep_servers_connected(
-        *cluster_, {{TrafficClass::kClientRead}, {TrafficClass::kReadAhead, transfer_threads_.get()}}));
-    return file_system_->connect(kRootTimeout);
-  });
+  return loop_.run_task([&] { return start_file_system(); });
 }
 
 Status ClientRuntime::disconnect_file_system() {
-  if (!file_system_ || std::exchange(is_disconnected_, true)) return {};
-  const Status status = loop_.run_task([&] { return file_system_->disconnect(); });
-  return status.is_ok() ? status : status.add_context("cannot disconnect cleanly, and any uncommitted writes are lost");
+  return loop_.run_task([&] { return stop_file_system(); });
+}
+
+Task<Status> ClientRuntime::start_file_system() {
+  DCFS_CO_RETURN_IF_ERROR(co_await cluster_->wait_for_map(kMapTimeout));
+  FileSystemOptions options = config_.file_system;
+  options.transfer_threads = transfer_threads_.get();
+  file_system_ = std::make_unique<FileSystem>(*cluster_, options);
+  scope_ = std::make_unique<TaskScope>();
+  scope_->spawn(report_statistics());
+  scope_->spawn(keep_servers_connected(
+      *cluster_, {{TrafficClass::kClientRead}, {TrafficClass::kReadAhead, transfer_threads_.get()}}));
+  co_return co_await file_system_->connect(kRootTimeout);
+}
+
+Task<Status> ClientRuntime::stop_file_system() {
+  if (!file_system_ || is_disconnected_) co_return {};
+  const Status status = co_await file_system_->disconnect();
+  is_disconnected_ = true;
+  co_return status.add_context("cannot disconnect cleanly, and any uncommitted writes are lost");
 }
 
 void ClientRuntime::open_write_connections() {

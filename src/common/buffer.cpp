@@ -86,6 +86,10 @@ void Buffer::prevent_page_reuse() const {
   if (deleter != nullptr) std::atomic_ref(deleter->are_pages_reusable).store(false);
 }
 
+void reserve_buffer_memory(size_t size) {
+  if constexpr (kUsePool) get_pool().reserve(size);
+}
+
 void protect_buffer_pool_from_fork() {
   const auto unlock = [] { get_pool().get_mutex().unlock(); };
   DCFS_CHECK(pthread_atfork([] { get_pool().get_mutex().lock(); }, unlock, unlock) == 0);

@@ -1,16 +1,23 @@
 #include "common/buffer_pool.h"
 
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <algorithm>
-
-#include "common/check.h"
+#include <new>
 
 namespace dcfs {
 namespace {
 
 // Only address space: a page becomes resident when it is first written.
 constexpr size_t kMinRegionSize = kGiB;
+constexpr size_t kMinLimitedRegionSize = 16 * kMiB;
+
+size_t get_min_region_size() {
+  rlimit limit{};
+  getrlimit(RLIMIT_AS, &limit);
+  return limit.rlim_cur == RLIM_INFINITY ? kMinRegionSize : kMinLimitedRegionSize;
+}
 
 size_t get_offset_in_page(const void* address) {
   return reinterpret_cast<uintptr_t>(address) % BufferPool::kHugePageSize;
@@ -74,16 +81,22 @@ void BufferPool::release(uint8_t* allocation, size_t size) {
   insert_free_range(allocation, size);
 }
 
+void BufferPool::reserve(size_t size) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [address, region_size] : regions_) size -= std::min(size, region_size);
+  if (size > 0) add_region(size);
+}
+
 size_t BufferPool::get_cached_bytes() const {
   const std::lock_guard lock(mutex_);
   return cached_pages_.size() * kHugePageSize;
 }
 
 void BufferPool::add_region(size_t min_size) {
-  const size_t size = std::max<size_t>(kMinRegionSize, align_up(min_size, kHugePageSize));
+  const size_t size = std::max<size_t>(get_min_region_size(), align_up(min_size, kHugePageSize));
   void* mapping =
       mmap(nullptr, size + kHugePageSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  DCFS_CHECK(mapping != MAP_FAILED);
+  if (mapping == MAP_FAILED) throw std::bad_alloc();
   regions_.emplace_back(mapping, size + kHugePageSize);
   uint8_t* begin = static_cast<uint8_t*>(mapping) + (kHugePageSize - get_offset_in_page(mapping));
   // Huge pages make the kernel's copies and direct I/O cheaper. The first page stays small, because it is all that a

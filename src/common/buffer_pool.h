@@ -23,9 +23,11 @@ class BufferPool {
   explicit BufferPool(size_t max_cached_bytes) : max_cached_bytes_(max_cached_bytes) {}
   ~BufferPool();
 
-  // `size` is a positive multiple of kBlockSize, and the result is aligned to it.
+  // `size` is a positive multiple of kBlockSize, and the result is aligned to it. Throws std::bad_alloc.
   uint8_t* allocate(size_t size);
   void release(uint8_t* allocation, size_t size);
+  // Maps address space until the pool has `size` bytes of it, used or not. Throws std::bad_alloc.
+  void reserve(size_t size);
   // Returns the size of the huge pages that were used, and now are not.
   size_t get_cached_bytes() const;
   std::mutex& get_mutex() const { return mutex_; }
@@ -45,5 +47,8 @@ class BufferPool {
   std::unordered_map<uint8_t*, size_t> used_bytes_by_page_;
   std::set<uint8_t*> cached_pages_;
 };
+
+// BufferPool::reserve() for the pool behind Buffer.
+void reserve_buffer_memory(size_t size);
 
 }  // namespace dcfs

@@ -26,6 +26,9 @@ namespace dcfs::library {
 // Returns 0 or the negative errno value, and records the thread's error message.
 int convert_result(const Status& status);
 
+// The same for the exception that is being handled, such as std::bad_alloc or a failure to start a thread.
+int convert_exception();
+
 template <std::integral Count>
 int64_t convert_result(const Result<Count>& result) {
   return result.is_ok() ? static_cast<int64_t>(*result) : convert_result(result.get_status());
@@ -46,10 +49,12 @@ inline Status check_size(int64_t size) {
 
 // Calls `function`, which returns a Status or a Result of a count, if `object` can be used in this process.
 template <typename Object, typename Function>
-auto call_on_object(const Object* object, Function function) -> decltype(convert_result(function())) {
+auto call_on_object(const Object* object, Function function) -> decltype(convert_result(function())) try {
   if (object == nullptr) return convert_result(Status(ErrorCode::kBadHandle, "the handle is NULL"));
   if (const Status status = object->get_connection().check_usable(); !status.is_ok()) return convert_result(status);
   return convert_result(function());
+} catch (const std::exception&) {
+  return convert_exception();
 }
 
 template <typename Object>

@@ -1,9 +1,11 @@
 // The C functions that take a client.
 #include <algorithm>
 #include <cstdlib>
+#include <system_error>
 
 #include "client/posix_types.h"
 #include "library/c_api.h"
+#include "library/internal_api.h"
 
 using namespace dcfs;
 using namespace dcfs::library;
@@ -63,11 +65,31 @@ int dcfs::library::convert_result(const Status& status) {
   return -status.to_errno();
 }
 
+int dcfs::library::convert_exception() {
+  const auto record_error = [](int error_number, std::string_view message) {
+    error_message.assign(message.substr(0, error_number == ENOMEM ? error_message.capacity() : message.size()));
+    return -error_number;
+  };
+  try {
+    throw;
+  } catch (const std::bad_alloc&) {
+    return record_error(ENOMEM, "out of memory");
+  } catch (const std::system_error& error) {
+    return record_error(error.code().value(), error.what());
+  } catch (const std::exception& error) {
+    return record_error(EIO, error.what());
+  }
+}
+
 const char* dcfs_get_error_message(void) { return error_message.c_str(); }
 
-int dcfs_connect(const char* config_path, dcfs_client** client) {
+int dcfs_connect(const char* config_path, dcfs_client** client) try {
   return convert_result(connect_client(config_path, client));
+} catch (const std::exception&) {
+  return convert_exception();
 }
+
+void dcfs_internal_disconnect_all(void) { library::Connection::disconnect_all(); }
 
 int dcfs_disconnect(dcfs_client* client) { return delete_object(client); }
 
@@ -192,6 +214,14 @@ int dcfs_open(dcfs_client* client, const char* path, int flags, mode_t mode, dcf
     const auto open_file = [&](PathOperations& paths) { return paths.open_file(path, flags, mode); };
     DCFS_ASSIGN_OR_RETURN(const OpenedFile opened, run_on_path(client, path, open_file));
     *file = new dcfs_file(client->connection, opened, flags);
+    return {};
+  });
+}
+
+int dcfs_internal_reopen(dcfs_client* client, const dcfs_file* inherited_file, dcfs_file** file) {
+  return call_on_object(client, [&]() -> Status {
+    DCFS_ASSIGN_OR_RETURN(const OpenedFile opened, inherited_file->reopen(*client->connection));
+    *file = new dcfs_file(client->connection, opened, *inherited_file);
     return {};
   });
 }

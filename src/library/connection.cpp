@@ -1,6 +1,9 @@
 #include "library/connection.h"
 
 #include <pthread.h>
+#include <sys/eventfd.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <csignal>
@@ -8,8 +11,10 @@
 #include <latch>
 #include <mutex>
 #include <set>
+#include <system_error>
 
 #include "client/scope_exit.h"
+#include "common/buffer_pool.h"
 #include "common/log.h"
 
 namespace dcfs::library {
@@ -50,7 +55,7 @@ struct ProcessState {
   // Also held while a runtime is created or destroyed, which takes locks in OpenSSL and Protobuf.
   std::mutex mutex;
   std::set<ClientRuntime*> runtimes;
-  std::set<ClientRuntime*> connected_runtimes;
+  std::set<Connection*> connections;
   std::optional<LoopPause> pause;
 };
 
@@ -76,21 +81,14 @@ void resume_after_fork() {
 void reset_forked_child() {
   ProcessState& state = get_process_state();
   ++state.generation;
-  state.runtimes.clear();
-  state.connected_runtimes.clear();
-  resume_after_fork();
-}
-
-// Leaves the loops paused, because the libraries that they use are about to be torn down.
-void disconnect_at_exit() {
-  ProcessState& state = get_process_state();
-  const std::lock_guard lock(state.mutex);
-  state.is_exiting = true;
-  for (ClientRuntime* runtime : state.connected_runtimes) {
-    const Status status = runtime->get_loop().run_task([&] { return runtime->get_file_system().disconnect(); });
-    if (!status.is_ok()) DCFS_LOG_ERROR("cannot disconnect at exit: {}", status.get_message());
+  // Otherwise the servers would see the parent's connections as open for as long as the child lives.
+  for (ClientRuntime* runtime : state.runtimes) {
+    for (Executor* executor : runtime->list_executors())
+      static_cast<EventLoop*>(executor)->close_inherited_descriptors();
   }
-  state.pause.emplace(state.runtimes);
+  state.runtimes.clear();
+  state.connections.clear();
+  resume_after_fork();
 }
 
 void install_fork_handlers() {
@@ -99,6 +97,23 @@ void install_fork_handlers() {
   DCFS_CHECK(pthread_atfork(prepare_fork, resume_after_fork, reset_forked_child) == 0);
 }
 
+// Status has no code for EMFILE, and the transport retries after it. The C API converts the exception.
+void check_free_descriptor() {
+  const int descriptor = eventfd(0, EFD_CLOEXEC);
+  if (descriptor < 0) throw std::system_error(errno, std::generic_category(), "cannot open a descriptor");
+  close(descriptor);
+}
+
+// A failed allocation on a loop would abort the process, so a client takes the address space for its buffers at once.
+void reserve_memory(FileSystemOptions& options) {
+  constexpr uint64_t kMinMemoryLimit = 64 * kMiB;
+  rlimit limit{};
+  getrlimit(RLIMIT_AS, &limit);
+  options.memory_limit = std::max(std::min<uint64_t>(options.memory_limit, limit.rlim_cur / 8), kMinMemoryLimit);
+  reserve_buffer_memory(limit.rlim_cur == RLIM_INFINITY ? kMinMemoryLimit : 2 * options.memory_limit);
+}
+
+// The caller holds the mutex of the ProcessState.
 Result<std::unique_ptr<ClientRuntime>> start_runtime(const std::filesystem::path& config_path) {
   // The new threads inherit the mask. The application's signals belong to its own threads.
   sigset_t all_signals;
@@ -107,14 +122,12 @@ Result<std::unique_ptr<ClientRuntime>> start_runtime(const std::filesystem::path
   pthread_sigmask(SIG_BLOCK, &all_signals, &previous_signals);
   const client::ScopeExit restore_mask([&] { pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr); });
 
-  ProcessState& state = get_process_state();
-  const std::lock_guard lock(state.mutex);
-  if (state.is_exiting) return Status(ErrorCode::kShutDown, "the process is exiting");
-  DCFS_ASSIGN_OR_RETURN(auto runtime, ClientRuntime::create(config_path, Role::kClient));
+  DCFS_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(config_path));
+  reserve_memory(config.file_system);
+  DCFS_ASSIGN_OR_RETURN(auto runtime, ClientRuntime::create(config, Role::kClient));
   runtime->start_transfer_threads();
-  state.runtimes.insert(runtime.get());
   // After OpenSSL has registered its own handler, so that this one runs first.
-  static const int exit_handler_result = std::atexit(disconnect_at_exit);
+  static const int exit_handler_result = std::atexit(Connection::disconnect_all);
   DCFS_CHECK(exit_handler_result == 0);
   return runtime;
 }
@@ -129,23 +142,93 @@ Connection::Connection(Identity identity, std::unique_ptr<ClientRuntime> runtime
 Result<std::shared_ptr<Connection>> Connection::create(const std::filesystem::path& config_path) {
   static std::once_flag fork_handlers_installed;
   std::call_once(fork_handlers_installed, install_fork_handlers);
+  check_free_descriptor();
   DCFS_ASSIGN_OR_RETURN(Identity identity, Identity::read_from_process());
-  DCFS_ASSIGN_OR_RETURN(auto runtime, start_runtime(config_path));
-  std::shared_ptr<Connection> connection(new Connection(std::move(identity), std::move(runtime)), destroy);
-  DCFS_RETURN_IF_ERROR(connection->runtime_->connect_file_system());
   ProcessState& state = get_process_state();
-  const std::lock_guard lock(state.mutex);
-  state.connected_runtimes.insert(connection->runtime_.get());
-  return connection;
+  std::unique_lock lock(state.mutex);
+  if (state.is_exiting) return make_shutdown_error();
+  DCFS_ASSIGN_OR_RETURN(auto runtime, start_runtime(config_path));
+  auto* const registered = new Connection(std::move(identity), std::move(runtime));
+  state.runtimes.insert(registered->runtime_.get());
+  state.connections.insert(registered);
+  lock.unlock();
+
+  std::shared_ptr<Connection> connection(registered, destroy);
+  const Status status = connection->run_call([&] { return connection->runtime_->start_file_system(); });
+  if (status.is_ok()) return connection;
+  check_free_descriptor();
+  return status;
 }
 
 void Connection::destroy(Connection* connection) {
+  if (!connection->check_usable().is_ok()) return;
+  // Without the mutex, because it takes seconds in an outage.
+  const Status status = connection->run_call([&] { return connection->runtime_->stop_file_system(); });
   ProcessState& state = get_process_state();
   const std::lock_guard lock(state.mutex);
-  if (!connection->check_usable().is_ok()) return;
+  if (state.is_exiting) return;
+  if (!status.is_ok()) DCFS_LOG_WARNING("{}", status.get_message());
   state.runtimes.erase(connection->runtime_.get());
-  state.connected_runtimes.erase(connection->runtime_.get());
+  state.connections.erase(connection);
   delete connection;
+}
+
+// Leaves the loops paused, because the libraries that they use are about to be torn down.
+void Connection::disconnect_all() {
+  ProcessState& state = get_process_state();
+  const std::lock_guard lock(state.mutex);
+  if (state.is_exiting.exchange(true)) return;
+  // First, so that no write is acknowledged after the last commit has begun.
+  for (Connection* connection : state.connections) {
+    connection->runtime_->get_loop().run_function([&] { connection->cancel_calls(); });
+  }
+  for (ClientRuntime* runtime : state.runtimes) {
+    const Status status = runtime->disconnect_file_system();
+    if (!status.is_ok()) DCFS_LOG_ERROR("at exit: {}", status.get_message());
+  }
+  state.pause.emplace(state.runtimes);
+}
+
+void Connection::cancel_calls() {
+  const std::lock_guard lock(mutex_);
+  is_shut_down_ = true;
+  calls_.cancel();
+  for (const auto& [owner, handler] : shutdown_handlers_) handler();
+}
+
+void Connection::post(std::function<void()> function) {
+  const std::lock_guard lock(mutex_);
+  if (is_shut_down_) return;
+  runtime_->get_loop().post([this, function = std::move(function)] {
+    if (!is_shut_down_) function();
+  });
+}
+
+void Connection::add_shutdown_handler(const void* owner, std::function<void()> handler) {
+  const std::lock_guard lock(mutex_);
+  if (is_shut_down_) return handler();
+  shutdown_handlers_.emplace(owner, std::move(handler));
+}
+
+void Connection::remove_shutdown_handler(const void* owner) {
+  const std::lock_guard lock(mutex_);
+  shutdown_handlers_.erase(owner);
+}
+
+bool Connection::try_complete_task(Task<> task) {
+  // The future also becomes ready if the promise is destroyed, with the posted function or with the cancelled task.
+  using Promise = std::shared_ptr<std::promise<void>>;
+  const auto run = [](Task<> inner, bool* is_complete, Promise finished) -> Task<> {
+    co_await Task<>(std::move(inner));
+    *is_complete = true;
+    finished->set_value();
+  };
+  bool is_complete = false;
+  auto promise = std::make_shared<std::promise<void>>();
+  const std::future<void> future = promise->get_future();
+  post([&, promise = std::move(promise)] { calls_.spawn(run(std::move(task), &is_complete, promise)); });
+  future.wait();
+  return is_complete;
 }
 
 Status Connection::check_usable() const {
@@ -153,7 +236,7 @@ Status Connection::check_usable() const {
   if (process_generation_ != state.generation) {
     return {ErrorCode::kForked, "the client was created before fork(): call dcfs_connect in the child process"};
   }
-  return state.is_exiting ? Status(ErrorCode::kShutDown, "the process is exiting") : Status();
+  return state.is_exiting ? make_shutdown_error() : Status();
 }
 
 }  // namespace dcfs::library

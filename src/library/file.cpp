@@ -11,8 +11,6 @@ namespace {
 // Longer calls are cut at multiples of this in the file, which bounds their memory and keeps every block whole.
 constexpr size_t kPartSize = 4 * kMiB;
 constexpr size_t kMaxPartsInFlight = 8;
-// An append is atomic only if it is one request.
-constexpr size_t kMaxAppendPartSize = 64 * kMiB;
 constexpr uint32_t kLockWaitMilliseconds = 10'000;
 
 size_t get_part_size(uint64_t offset, size_t length) {
@@ -37,6 +35,15 @@ Task<Status> acquire_lock(FileSystem& file_system, proto::SetLock::Request reque
 }
 
 }  // namespace
+
+Result<OpenedFile> File::reopen(Connection& connection) const {
+  if (is_writable()) return Status(ErrorCode::kForked, "a writable file cannot be used after fork()");
+  const OpenFlags flags{.is_direct = (flags_ & O_DIRECT) != 0};
+  DCFS_ASSIGN_OR_RETURN(const FileHandle handle, connection.run_task([&](FileSystem& file_system) {
+    return file_system.open(opened_.inode, flags);
+  }));
+  return OpenedFile{opened_.inode, handle};
+}
 
 bool File::is_writable() const { return (flags_ & O_ACCMODE) != O_RDONLY; }
 
@@ -83,8 +90,8 @@ Result<uint64_t> File::write_at(std::span<const uint8_t> data, int64_t offset) {
   const FileWriteOptions options{.must_clear_set_id = !connection_->get_identity().is_root()};
   uint64_t position = offset;
   while (!data.empty()) {
-    const size_t length =
-        flags_ & O_APPEND ? std::min(data.size(), kMaxAppendPartSize) : get_part_size(position, data.size());
+    // An append is atomic only if it is one request.
+    const size_t length = flags_ & O_APPEND ? data.size() : get_part_size(position, data.size());
     Buffer part = Buffer::copy_from(data.first(length));
     DCFS_ASSIGN_OR_RETURN(const uint64_t written_offset, connection_->run_task([&](FileSystem& file_system) {
       return file_system.write(opened_.handle, position, std::move(part), options);

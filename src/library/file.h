@@ -12,10 +12,15 @@ class File {
  public:
   File(std::shared_ptr<Connection> connection, OpenedFile opened, int flags)
       : connection_(std::move(connection)), opened_(opened), flags_(flags) {}
+  // Continues a file that was inherited through fork(). `opened` is the result of its reopen().
+  File(std::shared_ptr<Connection> connection, OpenedFile opened, const File& inherited)
+      : connection_(std::move(connection)), opened_(opened), flags_(inherited.flags_), position_(inherited.position_) {}
 
   Connection& get_connection() const { return *connection_; }
   FileHandle get_handle() const { return opened_.handle; }
   Status check_readable(int64_t offset, size_t length) const;
+  // Opens the inode of this read-only file on `connection`, whatever its name and permissions are now.
+  Result<OpenedFile> reopen(Connection& connection) const;
 
   Result<size_t> read_at(std::span<uint8_t> buffer, int64_t offset);
   // Returns the offset after the data.

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <list>
 #include <mutex>
 
 #include "library/connection.h"
@@ -9,6 +10,7 @@
 namespace dcfs::library {
 
 // Runs batches of reads on the event loop, with one wake-up per batch in each direction. Thread-safe.
+// Only a bounded number run at a time, because the timeout of a read begins when it starts.
 class ReadQueue {
  public:
   struct Read {
@@ -25,7 +27,7 @@ class ReadQueue {
     Result<BufferChain> data;
   };
 
-  ReadQueue(std::shared_ptr<Connection> connection, size_t depth) : connection_(std::move(connection)), depth_(depth) {}
+  ReadQueue(std::shared_ptr<Connection> connection, size_t depth);
   // Cancels the reads.
   ~ReadQueue();
 
@@ -36,16 +38,22 @@ class ReadQueue {
   std::vector<FinishedRead> take_finished(size_t min_count, size_t max_count, std::optional<Duration> timeout);
 
  private:
-  Task<> run_read(Read read);
+  Task<> run_reads();
+  void fail_reads();
 
   const std::shared_ptr<Connection> connection_;
   const size_t depth_;
   std::mutex mutex_;
   std::condition_variable finished_changed_;
-  size_t running_count_ = 0;
+  std::deque<Read> waiting_;  // Not started yet.
+  std::list<Read> started_;
+  bool is_shut_down_ = false;
   std::deque<FinishedRead> finished_;
   size_t wake_count_ = SIZE_MAX;  // The smallest `min_count` since the waiters were last woken.
-  TaskScope tasks_;               // Belongs to the loop.
+  // The next three belong to the loop.
+  Semaphore running_bytes_;
+  size_t reader_count_ = 0;
+  TaskScope tasks_;
 };
 
 }  // namespace dcfs::library

@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
+#include <unistd.h>
 
 #include <array>
 #include <atomic>
@@ -14,7 +15,9 @@
 #include <csignal>
 #include <ctime>
 #include <mutex>
+#include <set>
 #include <span>
+#include <system_error>
 #include <thread>
 
 #include "common/files.h"
@@ -34,17 +37,24 @@ class WorkerPool {
   ~WorkerPool() { work_guard_.reset(); }
 
   void submit(Executor& executor, std::function<void()> work, std::function<void()> on_completion) {
-    if (++pending_count_ > threads_.size() && threads_.size() < kMaxWorkerCount) {
-      threads_.emplace_back([this] { context_.run(); });
-    }
+    if (++pending_count_ > threads_.size() && threads_.size() < kMaxWorkerCount) start_thread();
     asio::post(context_, [this, &executor, work = std::move(work), on_completion = std::move(on_completion)]() mutable {
       std::exchange(work, nullptr)();
       --pending_count_;
       executor.post(std::move(on_completion));
     });
+    if (threads_.empty()) context_.poll();
   }
 
  private:
+  // At the limit of threads, the existing ones do the work, or else the caller does.
+  void start_thread() {
+    try {
+      threads_.emplace_back([this] { context_.run(); });
+    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+    }
+  }
+
   asio::io_context context_;
   asio::executor_work_guard<asio::io_context::executor_type> work_guard_{context_.get_executor()};
   std::atomic<size_t> pending_count_ = 0;
@@ -70,6 +80,11 @@ int check_system_call(int result, std::string_view name) {
   return result;
 }
 
+int check_resource(int result, const char* name) {
+  if (result < 0) throw std::system_error(errno, std::generic_category(), name);
+  return result;
+}
+
 }  // namespace
 
 struct EventLoop::State {
@@ -77,7 +92,7 @@ struct EventLoop::State {
     // They are edge-triggered, so they never have to be read.
     for (const int descriptor : {timer.get(), wake_up.get()}) {
       epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
-      check_system_call(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
+      check_resource(epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
     }
   }
 
@@ -103,11 +118,12 @@ struct EventLoop::State {
     return std::exchange(posted_functions, {});
   }
 
-  const UniqueDescriptor epoll{check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
-  const UniqueDescriptor timer{check_system_call(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC), "timerfd_create")};
-  const UniqueDescriptor wake_up{check_system_call(eventfd(0, EFD_CLOEXEC), "eventfd")};
+  const UniqueDescriptor epoll{check_resource(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
+  const UniqueDescriptor timer{check_resource(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC), "timerfd_create")};
+  const UniqueDescriptor wake_up{check_resource(eventfd(0, EFD_CLOEXEC), "eventfd")};
   TimePoint timer_deadline = TimePoint::max();
   bool is_stopped = false;
+  std::set<int> watched_descriptors;
 
   std::mutex mutex;  // Guards the next two.
   std::vector<std::function<void()>> posted_functions;
@@ -188,6 +204,11 @@ void EventLoop::submit_blocking(std::function<void()> work, std::function<void()
   state_->workers->submit(*this, std::move(work), std::move(on_completion));
 }
 
+void EventLoop::close_inherited_descriptors() {
+  for (const int descriptor : state_->watched_descriptors) close(descriptor);
+  for (const int descriptor : {state_->epoll.get(), state_->timer.get(), state_->wake_up.get()}) close(descriptor);
+}
+
 void EventLoop::handle_events(TimePoint deadline) {
   const TimePoint now = get_time();
   const bool is_sleeping = deadline > now && state_->try_begin_sleep();
@@ -205,12 +226,14 @@ void EventLoop::handle_events(TimePoint deadline) {
 DescriptorWatcher::DescriptorWatcher(int descriptor) : descriptor_(descriptor) {
   auto* loop = dynamic_cast<EventLoop*>(&Executor::get_current());
   DCFS_CHECK(loop != nullptr);
-  epoll_descriptor_ = loop->state_->epoll.get();
+  loop_state_ = loop->state_.get();
+  loop_state_->watched_descriptors.insert(descriptor_);
   register_events(EPOLL_CTL_ADD);
 }
 
 DescriptorWatcher::~DescriptorWatcher() {
-  check_system_call(epoll_ctl(epoll_descriptor_, EPOLL_CTL_DEL, descriptor_, nullptr), "epoll_ctl");
+  loop_state_->watched_descriptors.erase(descriptor_);
+  check_system_call(epoll_ctl(loop_state_->epoll.get(), EPOLL_CTL_DEL, descriptor_, nullptr), "epoll_ctl");
 }
 
 Task<> DescriptorWatcher::wait_readable() {
@@ -233,7 +256,7 @@ Task<> DescriptorWatcher::wait_for_new_input() {
 void DescriptorWatcher::register_events(int operation) {
   epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET, .data = {.ptr = this}};
   if (has_waiting_writer_) event.events |= EPOLLOUT;
-  check_system_call(epoll_ctl(epoll_descriptor_, operation, descriptor_, &event), "epoll_ctl");
+  check_system_call(epoll_ctl(loop_state_->epoll.get(), operation, descriptor_, &event), "epoll_ctl");
 }
 
 void DescriptorWatcher::handle_events(uint32_t events) {

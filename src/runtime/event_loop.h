@@ -13,6 +13,7 @@ namespace dcfs {
 // destructor. Objects that belong to the loop must be destroyed on it before then.
 class EventLoop : public Executor {
  public:
+  // Throws std::system_error at the limit of descriptors or threads.
   explicit EventLoop(std::string thread_name);
   ~EventLoop() override;
 
@@ -31,6 +32,8 @@ class EventLoop : public Executor {
   void post(std::function<void()> function) override;
   void run_function(const std::function<void()>& function) override;
   void submit_blocking(std::function<void()> work, std::function<void()> on_completion) override;
+  // For a child that was forked while the loop was between two turns. The child must neither use nor destroy the loop.
+  void close_inherited_descriptors();
 
  private:
   friend class DescriptorWatcher;
@@ -68,7 +71,7 @@ class DescriptorWatcher {
   void register_events(int operation);
   void handle_events(uint32_t events);
 
-  int epoll_descriptor_;
+  EventLoop::State* loop_state_;
   const int descriptor_;
   bool has_new_input_ = false;
   bool has_input_ended_ = false;

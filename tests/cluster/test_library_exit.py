@@ -1,0 +1,147 @@
+"""Every normal end of a process commits what it has written through the library, or reports the loss."""
+
+import pytest
+from harness import MIB, import_package, run_command
+from library_programs import compile_program, read_file, run_python, write_file
+
+WORKER_PROGRAM = """
+import dcfs, multiprocessing, sys, threading
+
+def open_output(client):
+    global output
+    output = client.open("/output", "w")
+
+def write_record(text):
+    output.write(text)
+    output.flush()
+
+def write_after_main_thread():
+    threading.main_thread().join()
+    output.write("from a thread")
+
+def run_worker(client):
+    open_output(client)
+    write_record("flushed, ")
+    output.write("buffered, ")
+    threading.Thread(target=write_after_main_thread).start()
+
+if __name__ == "__main__":
+    context, client = multiprocessing.get_context(sys.argv[1]), dcfs.Client()
+    worker = context.Process(target=run_worker, args=[client])
+    worker.start()
+    worker.join()
+    print(worker.exitcode, client.open("/output", "r").read())
+    with context.Pool(1, open_output, [client]) as pool:
+        pool.map(write_record, "pool")
+    print(client.open("/output", "r").read())
+"""
+
+# The threads are joined by a destructor that runs after the exit handler of libdcfs.
+CALLS_IN_PROGRESS_PROGRAM = r"""
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cstdio>
+#include <cstdlib>
+#include <thread>
+
+#include "dcfs/dcfs.hpp"
+
+std::atomic<size_t> written_size;
+struct Threads {
+  ~Threads() {
+    for (std::thread& thread : threads) thread.join();
+    std::printf("%zu\n", written_size.load());
+  }
+  void start(auto function) {
+    threads.emplace_back([function] {
+      try {
+        while (true) function();
+      } catch (const dcfs::Error& error) {
+        if (error.code().value() != ESHUTDOWN) std::abort();
+      }
+    });
+  }
+  std::vector<std::thread> threads;
+} threads;
+
+int main(int, char** arguments) {
+  const auto* client = new dcfs::Client(arguments[1]);
+  const auto* input = new dcfs::File(client->open("/input", O_RDONLY | O_DIRECT));
+  const auto* output = new dcfs::File(client->open("/output", O_WRONLY | O_CREAT));
+  input->flock(LOCK_EX);
+  threads.start([=] { client->open("/input").flock(LOCK_EX); });
+  threads.start([=] { dcfs::Client(arguments[1]).stat("/"); });
+  threads.start([=] {
+    std::vector<std::byte> buffer(16 << 20);
+    input->pread(buffer, 0);
+  });
+  threads.start([=] { written_size += output->write(std::vector<std::byte>(1 << 20)); });
+  while (written_size < (32 << 20)) usleep(1000);
+}
+"""
+
+
+@pytest.fixture
+def client(cluster):
+    with import_package().Client(cluster.config) as client:
+        yield client
+
+
+@pytest.mark.parametrize("start_method", ["fork", "forkserver", "spawn"])
+def test_workers_commit_their_open_files(cluster, start_method):
+    result = run_python(cluster, WORKER_PROGRAM, start_method)
+    assert result.stdout.splitlines() == ["0 flushed, buffered, from a thread", "pool"], result.stderr
+
+
+def test_exit_with_daemon_threads_in_calls_commits_open_files(cluster, client):
+    source = """
+import dcfs, threading
+client = dcfs.Client()
+log = client.open("/log", "w")
+started = threading.Semaphore(0)
+def call_repeatedly(path, log):
+    while True:
+        client.exists(path)
+        started.release()
+for path in "/log", "/absent":
+    threading.Thread(target=call_repeatedly, args=[path, log], daemon=True).start()
+for _ in range(100):
+    started.acquire()
+log.write("contents")
+"""
+    for _ in range(3):
+        run_python(cluster, source)
+        assert read_file(client, "/log") == b"contents"
+
+
+def test_files_are_flushed_late_in_finalization(cluster, client):
+    source = """
+import atexit
+atexit.register(lambda: log.write("second"))
+import dcfs, sys
+sys.excepthook = lambda *_: None
+log = dcfs.Client().open("/log", "w")
+log.write("first, ")
+"""
+    run_python(cluster, source)
+    assert read_file(client, "/log") == b"first, second"
+
+
+@pytest.mark.parametrize("ending", ["", "del log"], ids=["exit", "finalizer"])
+def test_a_failed_write_of_an_unclosed_file_is_reported(cluster, client, ending):
+    write_file(client, "/log", b"")
+    client.truncate("/log", 1 << 62)
+    result = run_python(cluster, f"import dcfs\nlog = dcfs.Client().open('/log', 'a')\nlog.write('x')\n{ending}")
+    assert "/log" in result.stderr and "File too large" in result.stderr
+
+
+def test_exit_ends_calls_in_progress_and_commits_acknowledged_writes(prepare_cluster, tmp_path):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "10MiB")
+    program = compile_program(CALLS_IN_PROGRESS_PROGRAM, tmp_path)
+    with import_package().Client(cluster.config) as client:
+        write_file(client, "/input", bytes(16 * MIB))
+        written_size = int(run_command(program, cluster.config, timeout=60).stdout)
+        assert client.stat("/output").st_size >= written_size >= 32 * MIB

@@ -1,0 +1,135 @@
+"""libdcfs at the limits of its process, and with a full read queue."""
+
+import collections
+import ctypes
+import os
+import random
+import signal
+import threading
+from pathlib import Path
+
+import pytest
+from c_library import Completion, ReadRequest, connect_client, load_library, open_file
+from harness import KIB, MIB, import_package, make_data, wait_until
+from library_programs import run_python, write_file
+from system_calls import NOBODY, requires_root
+
+MAX_QUEUE_DEPTH = 65536
+
+
+@pytest.fixture
+def client(cluster):
+    with import_package().Client(cluster.config) as client:
+        yield client
+
+
+def test_connect_returns_emfile_at_the_descriptor_limit(cluster):
+    source = """
+import dcfs, errno, os, resource
+resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128))
+used_count = len(os.listdir("/proc/self/fd")) - 1
+descriptors = [os.dup(2) for _ in range(128 - used_count)]
+for free_count in range(13):
+    try:
+        dcfs.Client()
+        raise SystemExit(f"connected with {free_count} descriptors")
+    except OSError as error:
+        assert error.errno == errno.EMFILE, (free_count, error)
+    os.close(descriptors.pop())
+for descriptor in descriptors:
+    os.close(descriptor)
+dcfs.Client().mkdir("/directory")
+"""
+    run_python(cluster, source)
+
+
+@requires_root
+def test_a_connected_client_needs_no_further_thread(cluster, client):
+    source = f"""
+import dcfs, os, resource, sys
+os.setuid({NOBODY})
+file = dcfs.Client(sys.argv[1]).open("/file", "wb")
+resource.setrlimit(resource.RLIMIT_NPROC, (1, 1))
+try:
+    dcfs.Client(sys.argv[1])
+    raise SystemExit("connected without a thread")
+except BlockingIOError:
+    pass
+file.write(bytes(64 << 20))
+file.close()
+"""
+    client.chmod("/", 0o777)
+    run_python(cluster, source, cluster.copy_client_config(NOBODY))
+    assert client.stat("/file").st_size == 64 * MIB
+
+
+def test_a_client_stays_within_the_address_space_limit(cluster, client):
+    source = """
+import dcfs, errno, mmap, os, resource
+resource.setrlimit(resource.RLIMIT_AS, (10**9, 10**9))
+huge_record = mmap.mmap(-1, 400 << 20)
+with dcfs.Client().open_raw("/file", os.O_CREAT | os.O_RDWR | os.O_APPEND) as file:
+    try:
+        file.write(huge_record)
+        raise SystemExit("a second copy of the record was allocated")
+    except OSError as error:
+        assert error.errno == errno.ENOMEM, error
+    huge_record.close()
+    for _ in range(256):
+        file.write(bytes(1 << 20))
+    file.fsync()
+    file.seek(0)
+    while file.read(1 << 20):
+        pass
+"""
+    run_python(cluster, source)
+    assert client.stat("/file").st_size == 256 * MIB
+
+
+def test_a_dropped_client_releases_the_gil_while_it_disconnects(cluster):
+    clients = [import_package().Client(cluster.config)]
+    clients[0].mkdir("/directory")
+    process_ids = [server["pids"][0] for server in cluster.get_servers()]
+    for process_id in process_ids:
+        os.kill(process_id, signal.SIGSTOP)
+    try:
+        thread = threading.Thread(target=clients.clear)
+        thread.start()
+        wait_until(lambda: not clients)
+        thread.join(0.2)
+        assert thread.is_alive()
+    finally:
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGCONT)
+    thread.join()
+
+
+def read_peak_resident_size():
+    return int(Path("/proc/self/status").read_text().split("VmHWM:")[1].split()[0]) * KIB
+
+
+def test_a_queue_of_the_maximum_depth_completes_every_read(cluster, client):
+    data, size, count = make_data(64 * MIB, 0), 4 * KIB, MAX_QUEUE_DEPTH
+    write_file(client, "/file", data)
+    library, queue = load_library(), ctypes.c_void_p()
+    native_client = connect_client(library, cluster.config)
+    file = open_file(library, native_client, b"/file", os.O_RDONLY | os.O_DIRECT)
+    assert library.dcfs_create_read_queue(native_client, count, ctypes.byref(queue)) == 0
+    buffer, completions = ctypes.create_string_buffer(count * size), (Completion * count)()
+    offsets = random.Random(0).choices(range(0, len(data), size), k=count)
+    requests = (ReadRequest * count)(
+        *(ReadRequest(file, ctypes.addressof(buffer) + index * size, size, offsets[index]) for index in range(count))
+    )
+    Path("/proc/self/clear_refs").write_text("5")  # Resets the peak.
+    initial_size = read_peak_resident_size()
+    assert library.dcfs_submit_reads(queue, requests, count) == 0
+    assert library.dcfs_wait_for_reads(queue, completions, count, count, -1) == count
+    # The buffers, the completed reads, and half as much again.
+    assert read_peak_resident_size() - initial_size < 3 * count * size
+    assert library.dcfs_destroy_read_queue(queue) == library.dcfs_close(file) == 0
+    assert library.dcfs_disconnect(native_client) == 0
+    assert collections.Counter(completion.result for completion in completions) == {size: count}
+    assert all(
+        buffer[index * size : (index + 1) * size] == data[offset : offset + size]
+        for index, offset in enumerate(offsets)
+    )
