@@ -75,7 +75,14 @@ Task<Status> ClusterClient::wait_for_map(Duration timeout) {
 
 bool ClusterClient::is_map_current() const {
   DCFS_CHECK(&primary_ == this);
-  return get_time() < map_current_until_;
+  return get_time() < map_current_until_ && !map_.is_superseded();
+}
+
+void ClusterClient::add_generation(const proto::RaftGeneration& generation) {
+  DCFS_CHECK(&primary_ == this);
+  if (!map_.add_generation(generation.raft_group_id(), generation.first_term())) return;
+  locator_.update_first_term(generation.raft_group_id());
+  map_changed_.notify_all();
 }
 
 void ClusterClient::verify_map_source() {
@@ -156,10 +163,13 @@ Task<> ClusterClient::follow_map() {
 
 Task<> ClusterClient::follow_primary() {
   while (true) {
-    map_.apply(co_await call_on_primary([epoch = map_.get_epoch()](ClusterClient& primary) -> Task<ReplicaUpdate> {
-      co_await primary.wait_for_epoch(epoch + 1, TimePoint::max());
+    const auto fetch_update = [epoch = map_.get_epoch(), first_terms = map_.get_unpublished_first_terms()](
+                                  ClusterClient& primary) -> Task<ReplicaUpdate> {
+      while (primary.map_.get_epoch() <= epoch && primary.map_.get_unpublished_first_terms() == first_terms)
+        co_await primary.map_changed_.wait();
       co_return primary.map_.make_replica_update(epoch);
-    }));
+    };
+    map_.apply(co_await call_on_primary(fetch_update));
     map_changed_.notify_all();
   }
 }
@@ -174,6 +184,10 @@ Task<Status> ClusterClient::update_map(std::optional<Address> server, Duration w
     if (source_epoch < latest_epoch_ || page.epoch() < epoch) {
       co_return make_error(ErrorCode::kStaleVersion, "received map epoch {} after epoch {}", source_epoch,
                            latest_epoch_);
+    }
+    if (source_epoch < map_.get_latest_first_term(kManagerRaftGroup)) {
+      co_return make_error(ErrorCode::kStaleVersion, "received map epoch {}, which precedes the manager's recovery",
+                           source_epoch);
     }
     DCFS_CO_RETURN_IF_ERROR(GroupMirror::validate(page.packed_groups()));
     latest_epoch_ = source_epoch;
@@ -196,6 +210,9 @@ Task<Result<proto::MapDelta>> ClusterClient::fetch_delta(const std::optional<Add
     const Duration timeout = wait + kMapReplyTimeout;
     DCFS_CO_ASSIGN_OR_RETURN(auto response,
                              co_await watch_map(*server, fill_request(proto::WatchMap::Request()), timeout));
+    for (const proto::RaftGeneration& generation : response.generations()) add_generation(generation);
+    if (!response.has_delta())
+      co_return make_error(ErrorCode::kUnavailable, "the server at {} has no contact with the manager", *server);
     co_return std::move(*response.mutable_delta());
   }
   DCFS_CO_ASSIGN_OR_RETURN(auto response,

@@ -33,13 +33,15 @@ class ClusterClient {
   Task<bool> wait_for_epoch(uint64_t epoch, TimePoint deadline);
   // Waits for the first map. The error names the last failure to fetch one.
   Task<Status> wait_for_map(Duration timeout);
-  // False if the map's source has not answered for a few seconds. Not for a replica.
+  // False if the map's source has not answered for a few seconds, or is superseded. Not for a replica.
   bool is_map_current() const;
   // Call it when an outdated map could explain a failure or a delay. Asks another server whether the map's source is
   // behind, long before a timeout would show that, and switches to it if so. Frequent calls cost little.
   void verify_map_source();
   // Adds a server to ask while the map does not lead to the manager.
   void suggest_manager_replica(const Address& address) { locator_.suggest_manager_replica(address); }
+  // From now on, refuses the leaders and maps of the group's earlier generations. Not for a replica.
+  void add_generation(const proto::RaftGeneration& generation);
 
   // Awaits `function(primary)` on the primary's thread, by the rules of Mailbox::call. A client that is no replica is
   // its own primary. Control calls go this way, so that a process has one connection to a peer and one search for a

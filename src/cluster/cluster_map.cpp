@@ -31,6 +31,7 @@ bool ClusterMap::is_drive_up(DriveId drive) const {
 
 bool ClusterMap::is_group_writable(const proto::GroupRecord& group) const {
   if (group.is_closed() || group.is_retired() || !group.task_destinations().empty()) return false;
+  if (is_superseded() || group.epoch() < first_epoch_) return false;
   // A raised parity count applies at once, before the manager has closed the older groups.
   if (group.parity_count() < settings_.parity_piece_count) return false;
   return std::ranges::all_of(group.drive_ids(), [&](DriveId drive) {
@@ -39,18 +40,62 @@ bool ClusterMap::is_group_writable(const proto::GroupRecord& group) const {
   });
 }
 
+bool ClusterMap::add_generation(RaftGroupId raft_group, uint64_t first_term) {
+  if (first_term <= get_latest_first_term(raft_group)) return false;
+  unpublished_first_terms_[raft_group] = first_term;
+  return true;
+}
+
+uint64_t ClusterMap::get_latest_first_term(RaftGroupId raft_group) const {
+  const auto position = unpublished_first_terms_.find(raft_group);
+  return position != unpublished_first_terms_.end() ? position->second : get_published_first_term(raft_group);
+}
+
+uint64_t ClusterMap::get_published_first_term(RaftGroupId raft_group) const {
+  const proto::RaftGroupRecord* record = raft_groups_.find(raft_group);
+  return record == nullptr ? 0 : record->generation().first_term();
+}
+
+// A recovered manager gives each of its records a new epoch. The others cannot be erased, because callers keep their
+// ids.
+void ClusterMap::retire_older_records() {
+  servers_.edit_older_records(first_epoch_, [](proto::ServerRecord& server) { server.set_state(proto::OUT); });
+  drives_.edit_older_records(first_epoch_, [](proto::DriveRecord& drive) {
+    drive.set_state(proto::OUT);
+    drive.clear_accepts_writes();
+    drive.clear_format_id();
+  });
+  raft_groups_.edit_older_records(first_epoch_, [](proto::RaftGroupRecord& raft_group) {
+    raft_group.clear_leader_address();
+    raft_group.clear_awaits_check();
+  });
+  settings_ = {};
+  const auto old_records = std::exchange(setting_records_, {});
+  for (const auto& [key, record] : old_records.get_records()) {
+    if (record.epoch() >= first_epoch_) put_setting(record);
+  }
+}
+
+void ClusterMap::put_setting(const proto::SettingRecord& record) {
+  setting_records_.put(record.key(), record);
+  // A newer release may have stored a setting that this one lacks.
+  const Status status = apply_setting(settings_, record.key(), record.value());
+  if (!status.is_ok()) DCFS_LOG_WARNING("ignoring a setting of the cluster map: {}", status.get_message());
+}
+
 void ClusterMap::apply(const proto::MapDelta& delta) {
   for (const auto& record : delta.servers()) servers_.put(record.id(), record);
   for (const auto& record : delta.drives()) drives_.put(record.id(), record);
   groups_.apply(delta);
   for (const auto& record : delta.raft_groups()) raft_groups_.put(record.id(), record);
-  for (const auto& record : delta.settings()) {
-    setting_records_.put(record.key(), record);
-    // A newer release may have stored a setting that this one lacks.
-    const Status status = apply_setting(settings_, record.key(), record.value());
-    if (!status.is_ok()) DCFS_LOG_WARNING("ignoring a setting of the cluster map: {}", status.get_message());
-  }
+  for (const auto& record : delta.settings()) put_setting(record);
   epoch_ = std::max(epoch_, delta.epoch());
+  if (const uint64_t first_epoch = get_published_first_term(kManagerRaftGroup); first_epoch > first_epoch_) {
+    first_epoch_ = first_epoch;
+    retire_older_records();
+  }
+  std::erase_if(unpublished_first_terms_,
+                [&](const auto& entry) { return entry.second <= get_published_first_term(entry.first); });
 }
 
 proto::MapDelta ClusterMap::make_delta(uint64_t since_epoch) const {
@@ -58,7 +103,8 @@ proto::MapDelta ClusterMap::make_delta(uint64_t since_epoch) const {
   delta.set_since_epoch(since_epoch);
   delta.set_latest_epoch(epoch_);
   // Only the group table is large enough to need cutting.
-  const uint64_t cut_epoch = groups_.pack_changes(since_epoch, kMaxGroupsPerDelta, *delta.mutable_packed_groups());
+  const uint64_t cut_epoch =
+      groups_.pack_changes(skip_older_generations(since_epoch), kMaxGroupsPerDelta, *delta.mutable_packed_groups());
   delta.set_epoch(cut_epoch != 0 ? cut_epoch : epoch_);
   add_small_tables(delta);
   return delta;
@@ -67,10 +113,11 @@ proto::MapDelta ClusterMap::make_delta(uint64_t since_epoch) const {
 void ClusterMap::apply(ReplicaUpdate update) {
   apply(update.delta);
   groups_.adopt_snapshot(std::move(update.groups));
+  unpublished_first_terms_ = std::move(update.unpublished_first_terms);
 }
 
 ReplicaUpdate ClusterMap::make_replica_update(uint64_t since_epoch) const {
-  ReplicaUpdate update{.groups = groups_.get_snapshot()};
+  ReplicaUpdate update{.groups = groups_.get_snapshot(), .unpublished_first_terms = unpublished_first_terms_};
   update.delta.set_since_epoch(since_epoch);
   update.delta.set_epoch(epoch_);
   add_small_tables(update.delta);
@@ -79,7 +126,7 @@ ReplicaUpdate ClusterMap::make_replica_update(uint64_t since_epoch) const {
 
 void ClusterMap::add_small_tables(proto::MapDelta& delta) const {
   const auto copy_changes = [&](const auto& table, auto* records) {
-    table.visit_changes(delta.since_epoch(), [&](const auto& record) {
+    table.visit_changes(skip_older_generations(delta.since_epoch()), [&](const auto& record) {
       if (record.epoch() > delta.epoch()) return false;
       *records->Add() = record;
       return true;

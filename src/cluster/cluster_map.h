@@ -28,6 +28,13 @@ class RecordTable {
     by_epoch_[{record.epoch(), id}] = &stored;
   }
 
+  // Applies `edit`, which must keep the epoch, to each record whose epoch is below `epoch`.
+  void edit_older_records(uint64_t epoch, const auto& edit) {
+    for (auto& [id, record] : records_) {
+      if (record.epoch() < epoch) edit(record);
+    }
+  }
+
   // Visits the records whose epoch is above `epoch`, oldest first, until `visitor` returns false.
   void visit_changes(uint64_t epoch, const auto& visitor) const {
     for (auto position = by_epoch_.lower_bound({epoch + 1, Id{}}); position != by_epoch_.end(); ++position) {
@@ -40,13 +47,17 @@ class RecordTable {
   std::map<std::pair<uint64_t, Id>, const Record*> by_epoch_;
 };
 
+using FirstTerms = std::map<RaftGroupId, uint64_t>;
+
 // Brings a replica of a map up to date. The replica may belong to another thread, and shares the group table's memory.
 struct ReplicaUpdate {
   proto::MapDelta delta;  // Without the groups.
   GroupMirror::Snapshot groups;
+  FirstTerms unpublished_first_terms;
 };
 
 // One copy of the cluster map. Pointers to records stay valid, but their contents change with each apply().
+// Records that a recovered manager does not have remain too, but are out of use, and no delta includes them.
 class ClusterMap {
  public:
   ClusterMap() = default;
@@ -71,6 +82,15 @@ class ClusterMap {
   // True if clients may put new stripes in `group`.
   bool is_group_writable(const proto::GroupRecord& group) const;
 
+  // Records that `raft_group` has a generation which begins at `first_term`. Returns false if that is no news.
+  bool add_generation(RaftGroupId raft_group, uint64_t first_term);
+  // Returns the first term of the latest generation that is in the map or was added.
+  uint64_t get_latest_first_term(RaftGroupId raft_group) const;
+  // The added generations that the map does not show yet.
+  const FirstTerms& get_unpublished_first_terms() const { return unpublished_first_terms_; }
+  // True if the map comes from a generation of the manager that has been replaced.
+  bool is_superseded() const { return unpublished_first_terms_.contains(kManagerRaftGroup); }
+
   // Stores the records of `delta` and advances to its epoch. Each record must carry its own epoch, and
   // `packed_groups` must have passed GroupMirror::validate().
   void apply(const proto::MapDelta& delta);
@@ -82,10 +102,16 @@ class ClusterMap {
   ReplicaUpdate make_replica_update(uint64_t since_epoch) const;
 
  private:
+  uint64_t get_published_first_term(RaftGroupId raft_group) const;
+  uint64_t skip_older_generations(uint64_t since_epoch) const { return std::max(since_epoch + 1, first_epoch_) - 1; }
+  void retire_older_records();
+  void put_setting(const proto::SettingRecord& record);
   // Adds the records between the two epochs of `delta`, except for the groups.
   void add_small_tables(proto::MapDelta& delta) const;
 
   uint64_t epoch_ = 0;
+  uint64_t first_epoch_ = 0;  // Of the manager's generation. Older records are left from an earlier one.
+  FirstTerms unpublished_first_terms_;
   ClusterSettings settings_;
   RecordTable<ServerId, proto::ServerRecord> servers_;
   RecordTable<DriveId, proto::DriveRecord> drives_;

@@ -5,12 +5,12 @@
 namespace dcfs {
 
 bool is_current_generation(const ClusterMap& map, ShardId shard, uint64_t term) {
-  const proto::RaftGroupRecord* record = map.get_raft_groups().find(get_raft_group_of_shard(shard));
-  return get_first_term(term) == (record == nullptr ? 0 : record->generation().first_term());
+  return get_first_term(term) == map.get_latest_first_term(get_raft_group_of_shard(shard));
 }
 
 bool is_garbage_collection_off(const ClusterMap& map) {
-  return std::ranges::any_of(map.get_raft_groups().get_records(),
+  return !map.get_unpublished_first_terms().empty() ||
+         std::ranges::any_of(map.get_raft_groups().get_records(),
                              [](const auto& entry) { return entry.second.awaits_check(); });
 }
 

@@ -10,7 +10,7 @@ inline constexpr uint64_t kTermsPerGeneration = uint64_t{1} << 30;
 
 constexpr uint64_t get_first_term(uint64_t term) { return term - term % kTermsPerGeneration; }
 
-// True if a leader of `shard` in `term` belongs to the generation that `map` shows.
+// True if a leader of `shard` in `term` belongs to the latest generation that `map` knows of.
 bool is_current_generation(const ClusterMap& map, ShardId shard, uint64_t term);
 // True from a recovery until fsck has run. No server deletes a piece meanwhile.
 bool is_garbage_collection_off(const ClusterMap& map);

@@ -43,15 +43,23 @@ void LeaderLocator::suggest_manager_replica(const Address& address) {
   suggestion_times_[address] = get_time();
 }
 
+void LeaderLocator::update_first_term(RaftGroupId raft_group) {
+  Group& group = groups_[raft_group];
+  const uint64_t first_term = map_.get_latest_first_term(raft_group);
+  if (std::exchange(group.first_term, first_term) == first_term || group.leader_term >= first_term) return;
+  // A leader of the previous generation may still answer.
+  group.leader = {};
+  group.leader_term = 0;
+  group.reported_members.clear();
+  group.changed.notify_all();
+}
+
 Route LeaderLocator::get_leader(RaftGroupId raft_group) {
   Group& group = groups_[raft_group];
   const auto* record = map_.get_raft_groups().find(raft_group);
-  if (record != nullptr && group.first_term < record->generation().first_term()) {
-    // A leader of the previous generation may still answer.
-    group.first_term = record->generation().first_term();
-    if (group.leader_term < group.first_term) group.leader = {};
-  }
-  if (record != nullptr && group.leader.destination.empty()) group.leader.destination = record->leader_address();
+  update_first_term(raft_group);
+  if (record != nullptr && group.leader.destination.empty() && record->generation().first_term() == group.first_term)
+    group.leader.destination = record->leader_address();
   if (!group.leader.relay.empty() && get_time() >= group.next_direct_query_time) {
     group.next_direct_query_time = get_time() + kDirectQueryInterval;
     start_query(raft_group, {group.leader.destination});

@@ -23,6 +23,8 @@ class LeaderLocator {
   // An empty `address` means that no server is known to supply the map.
   void set_map_server(Address address) { map_server_ = std::move(address); }
   void suggest_manager_replica(const Address& address);
+  // Forgets a leader of an earlier generation than the map knows of.
+  void update_first_term(RaftGroupId raft_group);
   // Returns the route to the presumed leader. Its destination is empty if none is known.
   Route get_leader(RaftGroupId raft_group);
   // Records that the destination of `route` answered as the leader.
@@ -39,7 +41,7 @@ class LeaderLocator {
     Route leader;
     TimePoint next_direct_query_time;  // While the route has a relay.
     uint64_t leader_term = 0;
-    uint64_t first_term = 0;  // Of the generation in the map.
+    uint64_t first_term = 0;  // Of the latest generation that the map knows of.
     TimePoint last_response_time;
     std::vector<Address> reported_members;  // Can be newer than the map.
     TimePoint last_replica_response_time;

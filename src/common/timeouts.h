@@ -107,6 +107,8 @@ inline constexpr Duration kExportLifetime = 2 * kRecoveryStepTimeout;
 inline constexpr Duration kExportRenewalInterval = kExportLifetime / 4;
 // A Raft group counts as lost once it has had no leader for this long.
 inline constexpr Duration kMinLeaderAbsence = kSessionTerm * 4 / 3;
+// A recovery may take a server's lock from another that has not renewed it for this long. Safety does not depend on it.
+inline constexpr Duration kRecoveryLockLifetime = kSessionTerm;
 
 static_assert(kMaxExportPause + 2 * kSessionRenewalInterval < kClientLeaseDuration,
               "a backup must not expire a session");

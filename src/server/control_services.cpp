@@ -30,6 +30,7 @@ ControlServices::ControlServices(RpcEndpoint& endpoint, KeyValueEngine& engine, 
           },
           add_address(std::move(raft_options), server_.address())),
       generations_(cluster_, engine, raft_, server_, seeds),
+      recovery_(cluster_, raft_, generations_, server_),
       directory_(cluster_, raft_, server_, std::move(seeds)),
       disk_monitor_(cluster_, engine, raft_, generations_),
       service_(endpoint) {}
@@ -38,6 +39,7 @@ Task<Status> ControlServices::start() {
   DCFS_CO_RETURN_IF_ERROR(co_await generations_.load_generations());
   DCFS_CO_RETURN_IF_ERROR(co_await raft_.start());
   generations_.start();
+  recovery_.start();
   directory_.start();
   scope_.spawn(disk_monitor_.run());
   update_replica_reports();
@@ -85,13 +87,20 @@ void ControlServices::update_replica_reports() {
 Task<Result<proto::WatchMap::Response>> ControlServices::watch_map(proto::WatchMap::Request request) {
   const Duration wait = std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), timeouts::kLongCallTimeout);
   const bool has_changes = co_await cluster_.wait_for_epoch(request.since_epoch() + 1, get_time() + wait);
-  if (!has_changes && !cluster_.is_map_current()) {
+  const ClusterMap& map = cluster_.get_map();
+  proto::WatchMap::Response response;
+  for (const auto& [raft_group, first_term] : map.get_unpublished_first_terms()) {
+    proto::RaftGeneration& generation = *response.add_generations();
+    generation.set_raft_group_id(raft_group);
+    generation.set_first_term(first_term);
+  }
+  if (cluster_.is_map_current() || (has_changes && !map.is_superseded())) {
+    *response.mutable_delta() = map.make_delta(request.since_epoch());
+  } else if (response.generations().empty()) {
     const Status cause = co_await cluster_.wait_for_map(0s);
     co_return make_error(ErrorCode::kUnavailable, "server {} has no contact with the manager{}{}", server_.id(),
                          cause.is_ok() ? "" : ": ", cause.get_message());
   }
-  proto::WatchMap::Response response;
-  *response.mutable_delta() = cluster_.get_map().make_delta(request.since_epoch());
   co_return response;
 }
 

@@ -11,6 +11,7 @@
 #include "raft/raft_host.h"
 #include "server/generation_service.h"
 #include "server/metadata_disk_monitor.h"
+#include "server/recovery_service.h"
 #include "server/replica_directory.h"
 
 namespace dcfs {
@@ -38,6 +39,7 @@ class ControlServices {
   MetadataService metadata_;
   RaftHost raft_;
   GenerationService generations_;
+  RecoveryService recovery_;
   ReplicaDirectory directory_;
   MetadataDiskMonitor disk_monitor_;
   mutable std::mutex replica_reports_mutex_;

@@ -2,15 +2,18 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
 #include "cluster/generation.h"
+#include "common/hash.h"
 #include "common/log.h"
 
 namespace dcfs {
 namespace {
 
-// Exists only after a recovery. Its values are RaftGeneration records, and its keys their decimal Raft group ids.
+// Has a RaftGeneration under the decimal id of each recovered Raft group.
 constexpr char kStoreName[] = "generations";
+constexpr char kKnownServersKey[] = "k";
 // Its value is decimal. A store without it has version 1.
 constexpr char kVersionKey[] = "v";
 constexpr char kFormatVersion[] = "1";
@@ -18,7 +21,23 @@ constexpr size_t kMaxSeedsAtStart = 16;
 // A starting server waits this long for silent seeds, unless another one is in contact with the manager.
 constexpr Duration kQueryTimeout = 500ms;
 constexpr Duration kPollInterval = 1s;
-constexpr size_t kMaxPeerCount = 4096;
+constexpr size_t kMaxCallerCount = 4096;
+constexpr size_t kStoredPeerCount = 8;
+constexpr size_t kMaxContactsPerPoll = 32;
+constexpr Duration kMaxContactInterval = 8 * kPollInterval;
+
+// Each server has its own sample, which changes little as the cluster grows.
+GenerationService::Addresses sample_peers(const ClusterMap& map, ServerId own_id) {
+  std::map<uint64_t, const Address*> sample;
+  for (const auto& [id, server] : map.get_servers().get_records()) {
+    if (id == own_id || server.mode() == proto::REMOVED) continue;
+    sample[mix_bits(uint64_t{own_id} << 32 | id)] = &server.address();
+    if (sample.size() > kStoredPeerCount) sample.erase(sample.begin());
+  }
+  GenerationService::Addresses addresses;
+  for (const auto& [hash, address] : sample) *addresses.Add() = *address;
+  return addresses;
+}
 
 }  // namespace
 
@@ -42,7 +61,14 @@ Task<Status> GenerationService::load_generations() {
   }
   service_.add_method<proto::ListGenerations>(
       Role::kServer, [this](auto request, CallContext&) { return answer_peer(std::move(request)); });
-  if (!store_names.empty()) co_await query_seeds_at_start();
+  for (const Address& address : known_servers_.manager_addresses()) cluster_.suggest_manager_replica(address);
+  if (std::ranges::count(store_names, kStoreName) == std::ssize(store_names)) co_return Status();
+  std::set<Address> addresses(seeds_.begin(), seeds_.begin() + std::min(seeds_.size(), kMaxSeedsAtStart));
+  // The seeds may be the manager's other replicas, and have missed its recovery too.
+  const std::string manager_prefix = fmt::format("{}-", kManagerRaftGroup);
+  if (std::ranges::any_of(store_names, [&](const std::string& name) { return name.starts_with(manager_prefix); }))
+    addresses.insert(known_servers_.peer_addresses().begin(), known_servers_.peer_addresses().end());
+  co_await query_servers_at_start(std::move(addresses));
   co_return Status();
 }
 
@@ -72,23 +98,31 @@ Task<Status> GenerationService::merge_with_store() {
     if (generation.ParseFromArray(value.data(), static_cast<int>(value.size()))) add_generation(generation);
     return true;
   });
+  if (known_servers_.manager_addresses().empty())
+    known_servers_.ParseFromString(store->get(kKnownServersKey).value_or(""));
   WriteBatch batch;
   batch.put(kVersionKey, kFormatVersion);
+  batch.put(kKnownServersKey, known_servers_.SerializeAsString());
   for (const auto& [raft_group, generation] : generations_)
     batch.put(std::to_string(raft_group), generation.SerializeAsString());
   store->write(batch);
   co_return co_await store->sync();
 }
 
+Task<> GenerationService::write_store() {
+  is_store_synchronized_ = false;
+  if (const Status status = co_await synchronize_store(); !status.is_ok())
+    DCFS_LOG_ERROR("cannot write the store '{}': {}", kStoreName, status.to_string());
+}
+
 // Lost replicas that return together could elect a leader before any map reaches them.
-Task<> GenerationService::query_seeds_at_start() {
-  const size_t query_count = std::min(seeds_.size(), kMaxSeedsAtStart);
-  if (query_count == 0) co_return;
+Task<> GenerationService::query_servers_at_start(std::set<Address> addresses) {
+  if (addresses.empty()) co_return;
   const Future<bool> finished;
-  const auto pending_count = std::make_shared<size_t>(query_count);
-  for (size_t index = 0; index < query_count; ++index) {
-    scope_.spawn([this, index, finished, pending_count]() -> Task<> {
-      const bool has_current_map = co_await query_server(seeds_[index]);
+  const auto pending_count = std::make_shared<size_t>(addresses.size());
+  for (const Address& address : addresses) {
+    scope_.spawn([this, address, finished, pending_count]() -> Task<> {
+      const bool has_current_map = co_await query_server(address);
       if (--*pending_count == 0 || has_current_map) finished.set(true);
     });
   }
@@ -98,20 +132,19 @@ Task<> GenerationService::query_seeds_at_start() {
 Task<bool> GenerationService::query_server(Address address) {
   proto::ListGenerations::Request request;
   request.set_caller_address(server_.address());
+  *request.mutable_generations() = list_generations();
+  *request.mutable_manager_addresses() = list_manager_addresses();
   const auto response =
       co_await cluster_.get_endpoint().call<proto::ListGenerations>(std::move(address), request, {kQueryTimeout});
   if (!response.is_ok()) co_return false;
-  for (const proto::RaftGeneration& generation : response->generations()) co_await learn_generation(generation);
+  co_await learn_generations(response->generations(), response->manager_addresses());
   co_return response->is_map_current();
 }
 
 void GenerationService::start() {
-  service_.add_method<proto::SurveyServer>(Role::kAdministrator,
-                                           [this](auto, CallContext&) { return survey_server(); });
-  service_.add_method<proto::ActivateImport>(
-      Role::kAdministrator, [this](auto request, CallContext&) { return activate_import(std::move(request)); });
   scope_.spawn(follow_map());
-  if (!seeds_.empty()) scope_.spawn(poll_seeds());
+  scope_.spawn(poll_servers());
+  scope_.spawn(store_known_servers());
 }
 
 Task<> GenerationService::follow_map() {
@@ -127,38 +160,82 @@ Task<> GenerationService::follow_map() {
 }
 
 // A superseded manager would supply its own map, so its replicas cannot rely on that.
-Task<> GenerationService::poll_seeds() {
+Task<> GenerationService::poll_servers() {
   for (size_t round = 0;;) {
     co_await sleep_for(kPollInterval);
     const auto replicas = raft_.list_replicas();
-    const bool hosts_manager =
-        std::ranges::count(replicas, kManagerRaftGroup, &RaftHost::HostedReplica::raft_group_id) > 0;
-    if (!hosts_manager && cluster_.is_map_current()) continue;
-    // Each seed costs a connection, and a server without replicas has none to retire.
-    const size_t seed_count =
-        replicas.empty() ? std::min<size_t>(std::bit_width(round + 1), seeds_.size()) : seeds_.size();
-    co_await query_server(seeds_[round++ % seed_count]);
+    const auto manager = std::ranges::find(replicas, kManagerRaftGroup, &RaftHost::HostedReplica::raft_group_id);
+    if (manager != replicas.end() && manager->is_leader) {
+      contact_absent_servers();
+    } else {
+      contact_schedules_.clear();
+    }
+    if (manager == replicas.end() && cluster_.is_map_current()) continue;
+    for (const Address& address : known_servers_.manager_addresses()) cluster_.suggest_manager_replica(address);
+    const auto query_next_server = [&](const auto& addresses) {
+      if (addresses.empty()) return;
+      // Each server costs a connection, and a server without replicas has none to retire.
+      const size_t count = std::min<size_t>(replicas.empty() ? std::bit_width(round + 1) : SIZE_MAX, addresses.size());
+      scope_.spawn([this, address = addresses[round % count]]() -> Task<> { co_await query_server(address); });
+    };
+    query_next_server(seeds_);
+    query_next_server(known_servers_.peer_addresses());
+    ++round;
+  }
+}
+
+// A server that is not up may follow another generation of the manager, or know no way to this one.
+void GenerationService::contact_absent_servers() {
+  std::multimap<TimePoint, const proto::ServerRecord*> due_servers;
+  for (const auto& [id, server] : cluster_.get_map().get_servers().get_records()) {
+    if (server.state() == proto::UP || id == server_.id()) {
+      contact_schedules_.erase(id);
+    } else if (const TimePoint time = contact_schedules_[id].next_time; time <= get_time()) {
+      due_servers.emplace(time, &server);
+    }
+  }
+  for (const auto& [time, server] : due_servers | std::views::take(kMaxContactsPerPoll)) {
+    auto& [next_time, interval] = contact_schedules_[server->id()];
+    interval = std::clamp(2 * interval, kPollInterval, kMaxContactInterval);
+    next_time = get_time() + interval;
+    scope_.spawn([this, address = server->address()]() -> Task<> { co_await query_server(address); });
+  }
+}
+
+// It waits for the first shard, because the servers of a new cluster register one by one.
+Task<> GenerationService::store_known_servers() {
+  for (;; co_await sleep_for(kPollInterval)) {
+    proto::KnownServers servers;
+    *servers.mutable_manager_addresses() = list_manager_addresses();
+    if (servers.manager_addresses().empty() || cluster_.get_map().get_shard_count() == 0) continue;
+    *servers.mutable_peer_addresses() = sample_peers(cluster_.get_map(), server_.id());
+    if (servers.SerializeAsString() == known_servers_.SerializeAsString()) continue;
+    known_servers_ = std::move(servers);
+    co_await write_store();
   }
 }
 
 bool GenerationService::add_generation(const proto::RaftGeneration& generation) {
-  if (generation.first_term() <= get_known_first_term(generation.raft_group_id())) return false;
+  const auto known = generations_.find(generation.raft_group_id());
+  if (generation.first_term() <= (known == generations_.end() ? 0 : known->second.first_term())) return false;
   generations_[generation.raft_group_id()] = generation;
+  cluster_.add_generation(generation);
   raft_.retire_generations(generation.raft_group_id(), generation.first_term());
   return true;
 }
 
 Task<> GenerationService::learn_generation(proto::RaftGeneration generation) {
-  if (!add_generation(generation)) co_return;
-  is_store_synchronized_ = false;
-  if (const Status status = co_await synchronize_store(); !status.is_ok()) {
-    DCFS_LOG_ERROR("cannot store the generation of Raft group {}: {}", generation.raft_group_id(), status.to_string());
-  }
+  if (add_generation(generation)) co_await write_store();
 }
 
-uint64_t GenerationService::get_known_first_term(RaftGroupId raft_group) const {
-  const auto position = generations_.find(raft_group);
-  return position == generations_.end() ? 0 : position->second.first_term();
+Task<> GenerationService::learn_generations(Generations generations, Addresses manager_addresses) {
+  bool has_news = false;
+  for (const proto::RaftGeneration& generation : generations) has_news |= add_generation(generation);
+  for (const Address& address : manager_addresses) cluster_.suggest_manager_replica(address);
+  if (!has_news) co_return;
+  if (cluster_.get_map().is_superseded() && !manager_addresses.empty())
+    *known_servers_.mutable_manager_addresses() = std::move(manager_addresses);
+  co_await write_store();
 }
 
 GenerationService::Generations GenerationService::list_generations() const {
@@ -167,44 +244,31 @@ GenerationService::Generations GenerationService::list_generations() const {
   return generations;
 }
 
+std::set<Address> GenerationService::list_known_addresses() const {
+  std::set<Address> addresses = caller_addresses_;
+  addresses.insert(seeds_.begin(), seeds_.end());
+  addresses.insert(known_servers_.manager_addresses().begin(), known_servers_.manager_addresses().end());
+  addresses.insert(known_servers_.peer_addresses().begin(), known_servers_.peer_addresses().end());
+  return addresses;
+}
+
+GenerationService::Addresses GenerationService::list_manager_addresses() const {
+  Addresses addresses;
+  const proto::RaftGroupRecord* record = cluster_.get_map().get_raft_groups().find(kManagerRaftGroup);
+  if (record == nullptr || !cluster_.is_map_current()) return addresses;
+  for (const proto::RaftMember& member : record->members()) *addresses.Add() = member.address();
+  return addresses;
+}
+
 Task<Result<proto::ListGenerations::Response>> GenerationService::answer_peer(proto::ListGenerations::Request request) {
-  if (peer_addresses_.size() < kMaxPeerCount) peer_addresses_.insert(request.caller_address());
+  if (caller_addresses_.size() < kMaxCallerCount) caller_addresses_.insert(request.caller_address());
+  // The caller does not wait for the disk.
+  scope_.spawn(learn_generations(request.generations(), request.manager_addresses()));
   proto::ListGenerations::Response response;
   *response.mutable_generations() = list_generations();
   response.set_is_map_current(cluster_.is_map_current());
+  *response.mutable_manager_addresses() = list_manager_addresses();
   co_return response;
-}
-
-Task<Result<proto::SurveyServer::Response>> GenerationService::survey_server() {
-  proto::SurveyServer::Response response;
-  *response.mutable_server() = server_;
-  for (proto::SurveyServer::Replica& replica : raft_.survey_replicas()) *response.add_replicas() = std::move(replica);
-  *response.mutable_generations() = list_generations();
-  response.set_map_epoch(cluster_.get_map().get_epoch());
-  response.set_is_map_current(cluster_.is_map_current());
-  response.mutable_peer_addresses()->Assign(peer_addresses_.begin(), peer_addresses_.end());
-  co_return response;
-}
-
-// The generation becomes known only once a complete replica of it exists, so an interrupted recovery never has the
-// last copy of a state deleted.
-Task<Result<proto::ActivateImport::Response>> GenerationService::activate_import(
-    proto::ActivateImport::Request request) {
-  const proto::RaftGeneration generation = request.generation();
-  const RaftGroupId raft_group = generation.raft_group_id();
-  const uint64_t first_term = generation.first_term();
-  if (first_term == 0 || first_term != get_first_term(first_term)) {
-    co_return make_error(ErrorCode::kInvalidArgument, "first_term {} is not a positive multiple of {}", first_term,
-                         kTermsPerGeneration);
-  }
-  // It may have learned of this generation from a member that was activated first.
-  if (first_term < get_known_first_term(raft_group)) {
-    co_return make_error(ErrorCode::kStaleVersion, "first_term is {}, but {} was already recovered at term {}",
-                         first_term, describe_raft_group(raft_group), get_known_first_term(raft_group));
-  }
-  DCFS_CO_RETURN_IF_ERROR(co_await raft_.activate_import(std::move(request)));
-  co_await learn_generation(generation);
-  co_return proto::ActivateImport::Response();
 }
 
 }  // namespace dcfs

@@ -8,38 +8,49 @@
 
 namespace dcfs {
 
-// Keeps the replicas that a recovery has replaced from forming a second group. It stores the latest generation of each
-// recovered Raft group, learns of new ones from the map and from the seeds, and has `raft` delete older replicas.
+// Keeps a server from acting for a generation that a recovery has replaced, and lets it find the manager without its
+// seeds. It stores the latest generation of each recovered Raft group and the addresses of some servers, exchanges them
+// with other servers, has `raft` delete older replicas, and has `cluster` refuse older leaders and maps.
 class GenerationService {
  public:
+  using Generations = google::protobuf::RepeatedPtrField<proto::RaftGeneration>;
+  using Addresses = google::protobuf::RepeatedPtrField<std::string>;
+
   GenerationService(ClusterClient& cluster, KeyValueEngine& engine, RaftHost& raft, proto::ServerRecord server,
                     std::vector<Address> seeds);
 
-  // Reads the stored generations, and asks the seeds for theirs. Call it before `raft` starts.
+  // Reads the stored generations, and asks other servers for theirs. Call it before `raft` starts.
   Task<Status> load_generations();
   // Call it after `raft` has started.
   void start();
   // Completes the reading and writing of the store that a disk error has prevented.
   Task<Status> synchronize_store();
 
+  Task<> learn_generation(proto::RaftGeneration generation);
+  Task<> learn_generations(Generations generations, Addresses manager_addresses);
+  Generations list_generations() const;
+  std::set<Address> list_known_addresses() const;
+
  private:
-  using Generations = google::protobuf::RepeatedPtrField<proto::RaftGeneration>;
+  struct ContactSchedule {
+    TimePoint next_time = TimePoint::min();
+    Duration interval{};
+  };
 
   Task<Status> merge_with_store();
-  Task<> query_seeds_at_start();
+  Task<> write_store();
+  Task<> query_servers_at_start(std::set<Address> addresses);
   // Returns true if the server answered, and is in contact with the manager.
   Task<bool> query_server(Address address);
   Task<> follow_map();
-  Task<> poll_seeds();
-  Task<> learn_generation(proto::RaftGeneration generation);
+  Task<> poll_servers();
+  Task<> store_known_servers();
+  void contact_absent_servers();
   // Returns false if it is already known.
   bool add_generation(const proto::RaftGeneration& generation);
-  uint64_t get_known_first_term(RaftGroupId raft_group) const;
-  Generations list_generations() const;
-
+  // Returns nothing unless the map is current.
+  Addresses list_manager_addresses() const;
   Task<Result<proto::ListGenerations::Response>> answer_peer(proto::ListGenerations::Request request);
-  Task<Result<proto::SurveyServer::Response>> survey_server();
-  Task<Result<proto::ActivateImport::Response>> activate_import(proto::ActivateImport::Request request);
 
   ClusterClient& cluster_;
   KeyValueEngine& engine_;
@@ -47,7 +58,9 @@ class GenerationService {
   const proto::ServerRecord server_;
   std::vector<Address> seeds_;  // Without this server.
   std::map<RaftGroupId, proto::RaftGeneration> generations_;
-  std::set<Address> peer_addresses_;
+  proto::KnownServers known_servers_;
+  std::set<Address> caller_addresses_;
+  std::map<ServerId, ContactSchedule> contact_schedules_;  // While this server leads the manager.
   Semaphore store_mutex_{1};
   bool is_store_synchronized_ = true;
   RpcService service_;

@@ -13,6 +13,12 @@ constexpr Duration kDriveSurveyTimeout = 10min;
 constexpr Duration kDriveOpenTimeout = 1min;
 // A leader without a quorum resigns sooner, and its followers give up on it.
 constexpr Duration kMinLeaderPresence = 2500ms;
+constexpr size_t kMaxRelayCount = 16;
+
+Status make_starting_error(const Address& address, RaftGroupId raft_group) {
+  return make_error(ErrorCode::kUnavailable, "the server at {} is still starting, and may have replicas of {}", address,
+                    describe_raft_group(raft_group));
+}
 
 Task<Result<proto::SurveyDrives::Response>> survey_server_drives(RpcEndpoint& endpoint, proto::ServerRecord server) {
   const TimePoint deadline = get_time() + kDriveOpenTimeout;
@@ -65,14 +71,21 @@ bool ClusterSurvey::add_addresses(const ClusterMap& map) {
   return has_new_address;
 }
 
-// A server can answer under several addresses.
-void ClusterSurvey::add_server(Server server) {
-  const auto get_id = [](const Server& other) { return other.server().id(); };
-  if (std::ranges::count(servers_, get_id(server), get_id) > 0) return;
+void ClusterSurvey::add_addresses(const Server& server) {
   for (const Address& address : server.peer_addresses()) add_address(address);
   for (const auto& replica : server.replicas()) {
     for (const proto::RaftMember& member : replica.status().members()) add_address(member.address());
   }
+}
+
+bool ClusterSurvey::has_server(ServerId id) const {
+  return std::ranges::any_of(servers_, [id](const Server& server) { return server.server().id() == id; });
+}
+
+// A server can answer under several addresses.
+void ClusterSurvey::add_server(Server server) {
+  if (has_server(server.server().id())) return;
+  add_addresses(server);
   servers_.push_back(std::move(server));
 }
 
@@ -144,10 +157,7 @@ Task<Result<std::set<RaftGroupId>>> ClusterSurvey::find_lost_groups(uint32_t min
     }
     if (!undecided_group && (lost_groups.empty() || !starting_address_)) co_return lost_groups;
     if (get_time() < deadline) continue;
-    if (!undecided_group) {
-      co_return make_error(ErrorCode::kUnavailable, "the server at {} is still starting, and may have replicas of {}",
-                           *starting_address_, describe_raft_group(*lost_groups.begin()));
-    }
+    if (!undecided_group) co_return make_starting_error(*starting_address_, *lost_groups.begin());
     co_return make_error(ErrorCode::kUnavailable,
                          "{} has not lost its quorum, but its leader keeps changing or cannot be reached from here",
                          describe_raft_group(*undecided_group));
@@ -159,6 +169,39 @@ Task<Result<DriveSurveys>> ClusterSurvey::survey_drives() const {
   records.reserve(servers_.size());
   for (const Server& server : servers_) records.push_back(server.server());
   return recovery::survey_drives(endpoint_, std::move(records));
+}
+
+// A server that only the relays reach can name further ones.
+Task<Status> ClusterSurvey::check_silent_servers(std::set<RaftGroupId> raft_groups) {
+  const size_t relay_count = std::min(servers_.size(), kMaxRelayCount);
+  proto::SurveyPeers::Request request;
+  request.mutable_addresses()->Assign(silent_addresses_.begin(), silent_addresses_.end());
+  while (!request.addresses().empty()) {
+    const size_t known_count = addresses_.size();
+    std::vector<Task<Result<proto::SurveyPeers::Response>>> calls;
+    for (size_t index = 0; index < relay_count; ++index) {
+      const Address& relay = servers_[index * servers_.size() / relay_count].server().address();
+      calls.push_back(endpoint_.call<proto::SurveyPeers>(relay, request, {timeouts::kLongCallTimeout}));
+    }
+    for (const auto& response : co_await when_all(std::move(calls))) {
+      DCFS_CO_RETURN_IF_ERROR(response.get_status().add_context("cannot ask for the silent servers"));
+      if (!response->starting_addresses().empty())
+        co_return make_starting_error(response->starting_addresses(0), *raft_groups.begin());
+      for (const Server& server : response->servers()) {
+        if (has_server(server.server().id())) continue;
+        add_addresses(server);
+        for (const auto& replica : server.replicas()) {
+          if (!raft_groups.contains(replica.raft_group_id())) continue;
+          co_return make_error(ErrorCode::kUnavailable,
+                               "server {} ({}) is running and has a replica of {}, but cannot be reached from here",
+                               server.server().id(), server.server().address(),
+                               describe_raft_group(replica.raft_group_id()));
+        }
+      }
+    }
+    request.mutable_addresses()->Assign(addresses_.begin() + known_count, addresses_.end());
+  }
+  co_return Status();
 }
 
 uint32_t ClusterSurvey::get_group_count() const {

@@ -31,6 +31,8 @@ class ClusterSurvey {
   // for longer than an election and a lease last. Returns the latter.
   Task<Result<std::set<RaftGroupId>>> find_lost_groups(uint32_t min_group_count);
   Task<Result<DriveSurveys>> survey_drives() const;
+  // Has some servers ask the silent ones. Returns an error if one of those may have a replica of one of `raft_groups`.
+  Task<Status> check_silent_servers(std::set<RaftGroupId> raft_groups);
 
   // In the order of the constructor's addresses, and then of discovery.
   const std::vector<Server>& get_servers() const { return servers_; }
@@ -52,6 +54,8 @@ class ClusterSurvey {
 
  private:
   bool add_address(const Address& address);
+  void add_addresses(const Server& server);
+  bool has_server(ServerId id) const;
   void add_server(Server server);
   Task<Status> update_map();
 

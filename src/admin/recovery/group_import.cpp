@@ -34,8 +34,9 @@ Task<Status> GroupImport::add_page(proto::StatePage page) {
   return call_members<proto::ImportState>(std::move(request));
 }
 
-Task<Status> GroupImport::activate(proto::RaftGeneration generation, uint64_t last_index) const {
+Task<Status> GroupImport::activate(proto::RaftGeneration generation, uint64_t last_index, uint64_t recovery_id) const {
   proto::ActivateImport::Request request;
+  request.set_recovery_id(recovery_id);
   request.set_page_count(page_count_);
   // Prepared transactions and orphans are named by log indexes, so those are not reused either.
   request.set_log_index(std::max(generation.first_term(), last_index + 1));

@@ -13,7 +13,7 @@ class GroupImport {
 
   Task<Status> add_page(proto::StatePage page);
   // `last_index` is that of the last log entry that the state includes.
-  Task<Status> activate(proto::RaftGeneration generation, uint64_t last_index) const;
+  Task<Status> activate(proto::RaftGeneration generation, uint64_t last_index, uint64_t recovery_id) const;
 
  private:
   template <typename Method>

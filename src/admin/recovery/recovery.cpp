@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "admin/bootstrap.h"
 #include "admin/recovery/group_import.h"
 #include "admin/recovery/manager_rewriter.h"
+#include "admin/recovery/recovery_lock.h"
 #include "admin/recovery/recovery_plan.h"
 #include "admin/recovery/remote_export.h"
 #include "admin/recovery/shard_rewriter.h"
@@ -35,9 +37,17 @@ proto::RaftGroupRecord make_record(RaftGroupId id, const auto& members, const Ad
 class Recovery {
  public:
   Recovery(ClusterClient& cluster, const RecoveryOptions& options, const BackupReader* backup)
-      : cluster_(cluster), options_(options), backup_(backup), survey_(cluster.get_endpoint(), options.servers) {}
+      : cluster_(cluster),
+        options_(options),
+        backup_(backup),
+        survey_(cluster.get_endpoint(), options.servers),
+        lock_(cluster.get_endpoint()) {}
 
   Task<Status> run() {
+    if (!options_.is_dry_run) {
+      DCFS_CO_RETURN_IF_ERROR(co_await survey_.refresh());
+      DCFS_CO_RETURN_IF_ERROR(co_await lock_.acquire(survey_));
+    }
     DCFS_CO_RETURN_IF_ERROR(co_await plan_recovery());
     if (!lost_groups_.empty() && !survey_.get_silent_addresses().empty()) {
       options_.report(fmt::format("No answer from {}.", fmt::join(survey_.get_silent_addresses(), ", ")));
@@ -78,8 +88,12 @@ class Recovery {
       group_count_ = std::max(group_count_, implied_count);
     }
     for (auto& [id, group] : lost_groups_) group.members = choose_members(survey_, get_map(), id);
-    first_term_ = choose_first_term(survey_, backup_);
-    co_return Status();
+    co_return co_await survey_.check_silent_servers(list_lost_ids());
+  }
+
+  std::set<RaftGroupId> list_lost_ids() const {
+    const auto ids = std::views::keys(lost_groups_);
+    return {ids.begin(), ids.end()};
   }
 
   bool is_manager_lost() const { return lost_groups_.contains(kManagerRaftGroup); }
@@ -135,6 +149,9 @@ class Recovery {
 
   // Every state is complete on its new servers before the first one replaces anything.
   Task<Status> found_groups() {
+    const uint64_t first_term = choose_first_term(survey_, backup_);
+    DCFS_CO_RETURN_IF_ERROR(co_await lock_.acquire(survey_));
+    first_term_ = lock_.reserve_first_term(first_term);
     std::vector<Task<Status>> imports;
     for (auto& [id, group] : lost_groups_) {
       group.import.emplace(cluster_.get_endpoint(), id, group.members);
@@ -142,12 +159,37 @@ class Recovery {
     }
     const std::vector<Status> import_statuses = co_await when_all(std::move(imports));
 
-    // This comes first, because the repair of a group that has returned can cancel an import.
+    // These come first, because another recovery, or the repair of a group that has returned, can cancel an import.
+    DCFS_CO_RETURN_IF_ERROR(co_await lock_.confirm());
     DCFS_CO_RETURN_IF_ERROR(co_await survey_.refresh());
     for (const auto& [id, group] : lost_groups_) DCFS_CO_RETURN_IF_ERROR(check_source_is_current(id, group.source));
+    DCFS_CO_RETURN_IF_ERROR(co_await survey_.check_silent_servers(list_lost_ids()));
     for (const Status& status : import_statuses) DCFS_CO_RETURN_IF_ERROR(status);
+    // The manager is last, because its map lists the new replicas of the shards.
+    for (const auto& [id, group] : lost_groups_ | std::views::reverse) {
+      DCFS_CO_RETURN_IF_ERROR(
+          co_await group.import->activate(group.generation, group.source.position.index(), lock_.get_recovery_id()));
+    }
+    co_return co_await announce_generations();
+  }
+
+  // A server that misses this learns of the generations from another one.
+  Task<Status> announce_generations() {
+    proto::AnnounceGenerations::Request request;
+    request.set_recovery_id(lock_.get_recovery_id());
     for (const auto& [id, group] : lost_groups_) {
-      DCFS_CO_RETURN_IF_ERROR(co_await group.import->activate(group.generation, group.source.position.index()));
+      *request.add_generations() = group.generation;
+      cluster_.add_generation(group.generation);
+      if (id != kManagerRaftGroup) continue;
+      for (const proto::RaftMember& member : group.members) request.add_manager_addresses(member.address());
+    }
+    std::vector<Task<Result<proto::AnnounceGenerations::Response>>> calls;
+    for (const ClusterSurvey::Server& server : survey_.get_servers()) {
+      calls.push_back(cluster_.get_endpoint().call<proto::AnnounceGenerations>(server.server().address(), request,
+                                                                               {timeouts::kLongCallTimeout}));
+    }
+    for (const auto& response : co_await when_all(std::move(calls))) {
+      if (response.get_code() == ErrorCode::kStaleVersion) co_return response.get_status();
     }
     co_return Status();
   }
@@ -257,6 +299,7 @@ class Recovery {
   const RecoveryOptions& options_;
   const BackupReader* backup_;  // May be null.
   ClusterSurvey survey_;
+  RecoveryLock lock_;
   uint32_t group_count_ = 0;
   std::map<RaftGroupId, LostGroup> lost_groups_;
   std::optional<manager::ManagerState> manager_state_;  // Set if the manager is lost.

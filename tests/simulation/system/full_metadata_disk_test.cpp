@@ -14,7 +14,7 @@ TEST(FullMetadataDiskTest, TheServerLosesItsReplicasButKeepsItsPieces) {
   cluster.expect_full_redundancy();
   EXPECT_EQ(cluster.get_status()->rebuilt_bytes(), 0);
   EXPECT_NE(cluster.get_status()->servers(id).metadata_disk_fault(), "");
-  EXPECT_EQ(*engine.list_stores(), std::vector<std::string>());
+  EXPECT_EQ(*engine.list_stores(), std::vector<std::string>{"generations"});
 
   engine.set_full(false);
   cluster.run_for(3s);

@@ -7,12 +7,6 @@ namespace {
 
 constexpr char kClusterId[] = "simulated";
 
-SimulatedClusterOptions make_cluster_options(uint64_t seed) {
-  SimulatedClusterOptions options = make_small_stripe_options(seed);
-  options.settings["rebuild.grace_period"] = "10s";
-  return options;
-}
-
 class TreeReader {
  public:
   explicit TreeReader(FileSystem& files) : files_(files) {}
@@ -62,7 +56,18 @@ class TreeReader {
 
 }  // namespace
 
-RecoveryFixture::RecoveryFixture(uint64_t seed) : cluster(make_cluster_options(seed)) {}
+SimulatedClusterOptions RecoveryFixture::make_cluster_options(uint64_t seed) {
+  SimulatedClusterOptions options = make_small_stripe_options(seed);
+  options.settings["rebuild.grace_period"] = "10s";
+  return options;
+}
+
+SimulatedClusterOptions RecoveryFixture::make_deployment_options(uint64_t seed, uint32_t server_count) {
+  SimulatedClusterOptions options = make_cluster_options(seed);
+  options.server_count = server_count;
+  options.seed_server_count = 5;
+  return options;
+}
 
 std::pair<InodeId, std::string> RecoveryFixture::resolve_parent(const std::string& path) {
   const size_t separator = path.rfind('/');
@@ -80,6 +85,13 @@ InodeId RecoveryFixture::make_directory(const std::string& path) {
   expected[path] = kDirectory;
   return writer.run([&](FileSystem& files) { return files.create_inode(parent, name, {.mode = S_IFDIR | 0755}); })
       ->inode_id();
+}
+
+std::string RecoveryFixture::make_directory_on(const std::string& parent, ShardId shard) {
+  while (true) {
+    std::string path = fmt::format("{}/d{}", parent, expected.size());
+    if (get_owner_shard(make_directory(path)) == shard) return path;
+  }
 }
 
 InodeId RecoveryFixture::write_file(const std::string& path, size_t size) {
@@ -137,11 +149,15 @@ Status RecoveryFixture::back_up(SimulatedClient& client) {
 }
 
 recovery::RecoveryOptions RecoveryFixture::make_options(bool uses_backup) {
+  // As in a deployment, the configuration lists only the first servers.
+  return make_options(uses_backup, {0, 1, 2, 3, 4, 5, 6, 7});
+}
+
+recovery::RecoveryOptions RecoveryFixture::make_options(bool uses_backup, const std::vector<ServerId>& listed_servers) {
   recovery::RecoveryOptions options{.cluster_id = kClusterId,
                                     .report = [this](const auto& line) { output += line + "\n"; }};
   if (uses_backup) options.backup_path = backup_path;
-  // As in a deployment, the configuration lists only the first servers.
-  for (ServerId id = 0; id < 8; ++id) options.servers.push_back(cluster.get_server(id).record.address());
+  for (const ServerId id : listed_servers) options.servers.push_back(cluster.get_server(id).record.address());
   return options;
 }
 
@@ -170,7 +186,7 @@ std::vector<ServerId> RecoveryFixture::list_voters(RaftGroupId raft_group) {
 }
 
 void RecoveryFixture::erase_stores(const std::vector<ServerId>& servers, const std::string& prefix) {
-  for (const ServerId id : servers) cluster.crash_server(id);
+  crash_servers(servers);
   for (const ServerId id : servers) {
     SimulatedKeyValueEngine& engine = cluster.get_server(id).engine;
     const std::vector<std::string> names = *engine.list_stores();
@@ -188,6 +204,10 @@ std::vector<ServerId> RecoveryFixture::list_running_servers() {
     if (cluster.get_server(id).is_running()) servers.push_back(id);
   }
   return servers;
+}
+
+void RecoveryFixture::crash_servers(const std::vector<ServerId>& servers) {
+  for (const ServerId id : servers) cluster.crash_server(id);
 }
 
 void RecoveryFixture::start_servers(const std::vector<ServerId>& servers) {

@@ -20,11 +20,18 @@ class RecoveryFixture {
  public:
   static constexpr RaftGroupId kGroupCount = 4;
 
-  explicit RecoveryFixture(uint64_t seed = 1);
+  explicit RecoveryFixture(uint64_t seed = 1) : RecoveryFixture(make_cluster_options(seed)) {}
+  explicit RecoveryFixture(SimulatedClusterOptions options) : cluster(std::move(options)) {}
+
+  static SimulatedClusterOptions make_cluster_options(uint64_t seed);
+  // As in docs/deploy.md, the configurations list only the first five servers.
+  static SimulatedClusterOptions make_deployment_options(uint64_t seed = 1, uint32_t server_count = 12);
 
   // Each returns the inode, and enters the path in `expected`.
   InodeId make_directory(const std::string& path);
   InodeId write_file(const std::string& path, size_t size);
+  // Returns the path of a new directory in `parent` whose inode is on `shard`.
+  std::string make_directory_on(const std::string& parent, ShardId shard);
   // Creates `count` directories, which go to the shards in turn, with short and long files in each.
   void write_directories(const std::string& prefix, size_t count);
   void remove_file(const std::string& path);
@@ -41,6 +48,7 @@ class RecoveryFixture {
   Status run_recovery(const recovery::RecoveryOptions& options);
   // What the recovery reports goes to `output`.
   recovery::RecoveryOptions make_options(bool uses_backup);
+  recovery::RecoveryOptions make_options(bool uses_backup, const std::vector<ServerId>& listed_servers);
   CheckReport run_fsck();
 
   std::vector<ServerId> list_voters(RaftGroupId raft_group);
@@ -48,6 +56,7 @@ class RecoveryFixture {
   void erase_stores(const std::vector<ServerId>& servers, const std::string& prefix);
   void erase_replicas(RaftGroupId raft_group) { erase_stores(list_voters(raft_group), fmt::format("{}-", raft_group)); }
   std::vector<ServerId> list_running_servers();
+  void crash_servers(const std::vector<ServerId>& servers);
   void start_servers(const std::vector<ServerId>& servers);
   proto::GetClusterStatus::Response get_status() { return *cluster.get_status(); }
   void run_for(Duration duration) { cluster.get_simulator().run_for(duration); }

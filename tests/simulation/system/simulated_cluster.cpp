@@ -67,8 +67,8 @@ SimulatedClient& SimulatedCluster::create_client(Role role) {
   client.process->run_function([&] {
     client.transport = client.process->create_transport(role);
     client.endpoint = std::make_unique<RpcEndpoint>(*client.transport);
-    client.cluster =
-        std::make_unique<ClusterClient>(*client.endpoint, list_addresses(), ClusterClient::MapSource::kAnyServer);
+    const std::vector<Address> seeds = role == Role::kAdministrator ? list_addresses() : list_seeds();
+    client.cluster = std::make_unique<ClusterClient>(*client.endpoint, seeds, ClusterClient::MapSource::kAnyServer);
     client.scope = std::make_unique<TaskScope>();
   });
   return client;
@@ -200,7 +200,7 @@ Task<Status> SimulatedCluster::start_services(SimulatedServer& server) {
   DCFS_CO_RETURN_IF_ERROR(server.control_endpoint->listen(server.record.address()));
   DCFS_CO_RETURN_IF_ERROR(server.data_endpoint->listen(server.record.data_address()));
   server.control = std::make_unique<ControlServices>(*server.control_endpoint, server.engine, server.record,
-                                                     list_addresses(), options_.raft);
+                                                     list_seeds(), options_.raft);
   DCFS_CO_RETURN_IF_ERROR(co_await server.control->start());
 
   StorageOptions storage{.cluster_id = std::string(32, 'a'),
@@ -260,6 +260,12 @@ std::vector<Address> SimulatedCluster::list_addresses() const {
   std::vector<Address> addresses;
   addresses.reserve(servers_.size());
   for (const auto& server : servers_) addresses.push_back(server->record.address());
+  return addresses;
+}
+
+std::vector<Address> SimulatedCluster::list_seeds() const {
+  std::vector<Address> addresses = list_addresses();
+  if (options_.seed_server_count != 0) addresses.resize(options_.seed_server_count);
   return addresses;
 }
 

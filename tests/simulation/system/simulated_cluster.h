@@ -30,6 +30,7 @@ std::string describe_limits(const MachineLimits& limits);
 struct SimulatedClusterOptions {
   uint64_t seed = 1;
   uint32_t server_count = 12;
+  uint32_t seed_server_count = 0;  // Servers and clients list only this many. Administrators, and 0, list all.
   uint32_t drives_per_server = 1;
   uint32_t max_data_thread_count = 3;  // A server has at most one for each drive.
   uint32_t rack_count = 0;
@@ -131,6 +132,7 @@ class SimulatedCluster {
   void create_server();
   Task<Status> start_services(SimulatedServer& server);
   std::vector<Address> list_addresses() const;
+  std::vector<Address> list_seeds() const;
 
   const SimulatedClusterOptions options_;
   Simulator simulator_;

@@ -1,0 +1,11 @@
+# Two recoveries founded a shard twice
+
+- **Found by** the tester of the core's leads (a model).
+- **Symptom.** Two `recover-quorum` commands in one second founded two groups. Clients synced files on the one that the manager then deleted.
+- **Cause.** Nothing excluded a second command. Distinct generations would not have been enough: the later one replaces the earlier,
+  which may be in use by then.
+- **Fix.** A recovery locks every server that answers. Before the activation it confirms the locks and then surveys again, and a server
+  activates only for its lock's holder. So of two commands, either the first is refused or the second sees its replicas. The lock's
+  expiry only lets a rerun take over. The manager cannot grant the lock, because it may be what is lost.
+- **Cost.** A rerun after an interruption waits up to 3 s. A server that restarts during a recovery fails it.
+- **Tests.** `ConcurrentRecoveryTest.TwoCommandsFoundAGroupOnce` and `ACommandThatWasSuspendedReplacesNothingThatAnotherHasFounded`.

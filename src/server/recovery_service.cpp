@@ -1,0 +1,117 @@
+#include "server/recovery_service.h"
+
+#include "cluster/generation.h"
+#include "common/timeouts.h"
+
+namespace dcfs {
+namespace {
+
+Status check_generation(const proto::RaftGeneration& generation) {
+  if (generation.first_term() != 0 && generation.first_term() == get_first_term(generation.first_term())) return {};
+  return make_error(ErrorCode::kInvalidArgument, "first_term {} is not a positive multiple of {}",
+                    generation.first_term(), kTermsPerGeneration);
+}
+
+}  // namespace
+
+RecoveryService::RecoveryService(ClusterClient& cluster, RaftHost& raft, GenerationService& generations,
+                                 proto::ServerRecord server)
+    : cluster_(cluster),
+      raft_(raft),
+      generations_(generations),
+      server_(std::move(server)),
+      service_(cluster.get_endpoint()) {}
+
+template <typename... Methods>
+void RecoveryService::add_methods() {
+  (service_.add_method<Methods>(Role::kAdministrator,
+                                [this](Methods::Request request, CallContext&) { return handle(std::move(request)); }),
+   ...);
+}
+
+void RecoveryService::start() {
+  add_methods<proto::SurveyServer, proto::SurveyPeers, proto::LockRecovery, proto::ActivateImport,
+              proto::AnnounceGenerations>();
+}
+
+RecoveryService::Answer<proto::SurveyServer> RecoveryService::handle(proto::SurveyServer::Request /*request*/) {
+  proto::SurveyServer::Response response;
+  *response.mutable_server() = server_;
+  for (proto::SurveyServer::Replica& replica : raft_.survey_replicas()) *response.add_replicas() = std::move(replica);
+  *response.mutable_generations() = generations_.list_generations();
+  if (!cluster_.get_map().is_superseded()) response.set_map_epoch(cluster_.get_map().get_epoch());
+  response.set_is_map_current(cluster_.is_map_current());
+  for (const Address& address : generations_.list_known_addresses()) response.add_peer_addresses(address);
+  co_return response;
+}
+
+RecoveryService::Answer<proto::SurveyPeers> RecoveryService::handle(proto::SurveyPeers::Request request) {
+  std::vector<Answer<proto::SurveyServer>> calls;
+  for (const Address& address : request.addresses())
+    calls.push_back(cluster_.get_endpoint().call<proto::SurveyServer>(address, {}, {timeouts::kPeerCallTimeout}));
+  auto servers = co_await when_all(std::move(calls));
+  proto::SurveyPeers::Response response;
+  for (int index = 0; index < request.addresses_size(); ++index) {
+    if (servers[index].is_ok())
+      *response.add_servers() = *std::move(servers[index]);
+    else if (servers[index].get_code() == ErrorCode::kUnavailable)
+      response.add_starting_addresses(request.addresses(index));
+  }
+  co_return response;
+}
+
+Status RecoveryService::check_lock(uint64_t recovery_id) const {
+  if (recovery_id != 0 && recovery_id == recovery_id_) return {};
+  return make_error(ErrorCode::kStaleVersion, "server {} has restarted, or another recovery has taken its lock",
+                    server_.id());
+}
+
+RecoveryService::Answer<proto::LockRecovery> RecoveryService::handle(proto::LockRecovery::Request request) {
+  if (request.is_renewal()) DCFS_CO_RETURN_IF_ERROR(check_lock(request.recovery_id()));
+  if (request.recovery_id() != recovery_id_) {
+    if (get_time() < lock_expiry_ || activation_count_ > 0)
+      co_return make_error(ErrorCode::kAlreadyExists, "another recovery is running on server {}", server_.id());
+    recovery_id_ = request.recovery_id();
+    previous_first_term_ = std::max(previous_first_term_, std::exchange(first_term_, 0));
+  }
+  first_term_ = std::max(first_term_, request.first_term());
+  lock_expiry_ = get_time() + timeouts::kRecoveryLockLifetime;
+  proto::LockRecovery::Response response;
+  response.set_previous_first_term(previous_first_term_);
+  co_return response;
+}
+
+// The generation becomes known only once a complete replica of it exists, so an interrupted recovery never has the
+// last copy of a state deleted. An activation outlives its call, so the lock's next holder sees its whole effect.
+RecoveryService::Answer<proto::ActivateImport> RecoveryService::handle(proto::ActivateImport::Request request) {
+  const proto::RaftGeneration generation = request.generation();
+  DCFS_CO_RETURN_IF_ERROR(check_generation(generation));
+  DCFS_CO_RETURN_IF_ERROR(check_lock(request.recovery_id()));
+  // It may have learned of this generation from a member that was activated first.
+  const uint64_t known_first_term = cluster_.get_map().get_latest_first_term(generation.raft_group_id());
+  if (generation.first_term() < known_first_term) {
+    co_return make_error(ErrorCode::kStaleVersion, "first_term is {}, but {} was already recovered at term {}",
+                         generation.first_term(), describe_raft_group(generation.raft_group_id()), known_first_term);
+  }
+  const Future<Status> outcome;
+  ++activation_count_;
+  scope_.spawn([this, request = std::move(request), generation, outcome]() -> Task<> {
+    const Status status = co_await raft_.activate_import(request);
+    if (status.is_ok()) co_await generations_.learn_generation(generation);
+    --activation_count_;
+    outcome.set(status);
+  });
+  DCFS_CO_RETURN_IF_ERROR(co_await outcome.wait());
+  co_return proto::ActivateImport::Response();
+}
+
+RecoveryService::Answer<proto::AnnounceGenerations> RecoveryService::handle(
+    proto::AnnounceGenerations::Request request) {
+  if (recovery_id_ != 0) DCFS_CO_RETURN_IF_ERROR(check_lock(request.recovery_id()));
+  for (const proto::RaftGeneration& generation : request.generations())
+    DCFS_CO_RETURN_IF_ERROR(check_generation(generation));
+  co_await generations_.learn_generations(request.generations(), request.manager_addresses());
+  co_return proto::AnnounceGenerations::Response();
+}
+
+}  // namespace dcfs

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "server/generation_service.h"
+
+namespace dcfs {
+
+// Serves the recovery commands. Its lock lets only one of them found Raft groups at a time. See docs/recovery.md.
+class RecoveryService {
+ public:
+  RecoveryService(ClusterClient& cluster, RaftHost& raft, GenerationService& generations, proto::ServerRecord server);
+
+  // Call it after `raft` has started.
+  void start();
+
+ private:
+  template <typename Method>
+  using Answer = Task<Result<typename Method::Response>>;
+
+  Answer<proto::SurveyServer> handle(proto::SurveyServer::Request request);
+  Answer<proto::SurveyPeers> handle(proto::SurveyPeers::Request request);
+  Answer<proto::LockRecovery> handle(proto::LockRecovery::Request request);
+  Answer<proto::ActivateImport> handle(proto::ActivateImport::Request request);
+  Answer<proto::AnnounceGenerations> handle(proto::AnnounceGenerations::Request request);
+  template <typename... Methods>
+  void add_methods();
+  Status check_lock(uint64_t recovery_id) const;
+
+  ClusterClient& cluster_;
+  RaftHost& raft_;
+  GenerationService& generations_;
+  const proto::ServerRecord server_;
+  uint64_t recovery_id_ = 0;  // Of the lock's last holder. It keeps the lock after the expiry, until another takes it.
+  uint64_t first_term_ = 0;
+  uint64_t previous_first_term_ = 0;
+  TimePoint lock_expiry_ = TimePoint::min();
+  size_t activation_count_ = 0;  // In progress. The lock does not expire meanwhile.
+  RpcService service_;
+  TaskScope scope_;
+};
+
+}  // namespace dcfs
