@@ -6,9 +6,10 @@
 #include <map>
 
 #include "admin/bootstrap.h"
+#include "admin/journal_check.h"
 #include "admin/recovery/recovery_check.h"
 #include "cluster/drive_call.h"
-#include "codec/stripe_layout.h"
+#include "codec/partial_stripe.h"
 #include "common/timeouts.h"
 #include "proto/storage.pb.h"
 
@@ -26,13 +27,26 @@ enum class PieceState { kIntact, kMissing, kCorrupt, kUnreachable };
 struct CheckedStripe {
   proto::ListStripes::Entry entry;
   std::vector<PieceState> states;
-  std::vector<DriveId> drives;  // Where each piece was last looked for.
+  std::vector<DriveId> drives;                 // Where each piece was last looked for.
+  std::map<uint32_t, BlockSet> intact_blocks;  // Of the corrupt pieces, by piece index.
 };
 
 struct PieceReference {
   CheckedStripe* stripe;
   uint32_t piece_index;
 };
+
+// Damage in different rows of more pieces than parity covers loses nothing.
+bool has_enough_intact_blocks(const CheckedStripe& stripe) {
+  if (stripe.intact_blocks.empty()) return false;
+  const StripeLayout layout = *parse_layout(stripe.entry.stripe().layout());
+  StripeBlocks blocks(stripe.states.size());
+  for (const auto& [index, intact_blocks] : stripe.intact_blocks) blocks[index] = intact_blocks;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (stripe.states[index] == PieceState::kIntact) blocks[index] = make_block_set(0, layout.piece_size);
+  }
+  return can_restore_data(layout, std::move(blocks));
+}
 
 class Checker {
  public:
@@ -41,6 +55,7 @@ class Checker {
   Task<CheckReport> run() {
     co_await wait_for_current_map();
     const uint64_t recovery_term = recovery::find_unchecked_recovery(cluster_.get_map());
+    for (const Status& error : co_await verify_journals(cluster_)) record_error(error);
     for (ShardId shard = 0; shard < cluster_.get_map().get_shard_count(); ++shard) {
       record_error(co_await check_shard(shard));
     }
@@ -131,6 +146,10 @@ class Checker {
             : outcome == proto::VerifyPieces::MISSING ? PieceState::kMissing
                                                       : PieceState::kCorrupt;
       }
+      for (const auto& [index, bitmap] : reply->response.intact_blocks()) {
+        if (index >= batch.size()) continue;
+        batch[index].stripe->intact_blocks[batch[index].piece_index] = parse_block_set(bitmap).value_or(BlockSet());
+      }
     }
   }
 
@@ -154,7 +173,7 @@ class Checker {
 
     AffectedFile& file = affected_files_[checked.entry.inode_id()];
     file.inode = checked.entry.inode_id();
-    const bool is_readable = intact_count >= stripe.layout().data_count();
+    const bool is_readable = intact_count >= stripe.layout().data_count() || has_enough_intact_blocks(checked);
     ++(is_readable ? file.degraded_stripe_count : file.unavailable_stripe_count);
     ++(is_readable ? report_.degraded_stripe_count : report_.unavailable_stripe_count);
     co_return Status();

@@ -5,6 +5,7 @@
 #include <span>
 #include <string_view>
 
+#include "common/buffer.h"
 #include "common/check.h"
 #include "common/crc32c.h"
 
@@ -56,6 +57,10 @@ class ByteReader {
   std::span<const uint8_t> remaining_;
   bool has_overrun_ = false;
 };
+
+inline bool is_zero(const Buffer& buffer) {
+  return buffer.get_string_view().find_first_not_of('\0') == std::string::npos;
+}
 
 // Returns the checksum that it stored.
 inline uint32_t store_block_checksum(std::span<uint8_t> block) {

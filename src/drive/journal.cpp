@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "common/log.h"
+#include "drive/block_encoding.h"
+
 namespace dcfs::drive {
 
 namespace {
@@ -61,7 +64,7 @@ Status Journal::append_record(JournalRecord record) {
   ++appended_count_;
   uncommitted_weight_ += get_record_weight(record);
   queue_.push_back(std::move(record));
-  record_appended_.notify_all();
+  work_added_.notify_all();
   return {};
 }
 
@@ -71,12 +74,20 @@ Task<Status> Journal::wait_for_commit() {
   co_return device_.get_failure();
 }
 
-Task<Result<std::optional<std::string>>> Journal::read_inline_checksums(const PieceLocation& location,
+Task<Result<std::optional<std::string>>> Journal::read_inline_checksums(PieceKey key, const PieceLocation& location,
                                                                         TrafficClass traffic_class) {
   const uint64_t sequence = ring_.get_sequence(location.journal_position);
-  DCFS_CO_ASSIGN_OR_RETURN(std::optional<JournalRing::Block> block, co_await read_block(sequence, traffic_class));
-  if (!block) co_return std::optional<std::string>();
-  for (JournalRecord& record : block->records) {
+  DCFS_CO_ASSIGN_OR_RETURN(std::vector<JournalRing::Block> blocks, co_await read_blocks(sequence, 1, traffic_class));
+  if (sequence < ring_.get_bounds().tail.sequence) co_return std::optional<std::string>();
+  JournalRing::Block& block = blocks.front();
+  DCFS_CO_RETURN_IF_ERROR(block.contents);
+  if (!block.records) {
+    std::optional<std::string> checksums =
+        salvage_inline_checksums({key, location.layout, location.extents}, block.contents->get_string_view());
+    if (!checksums) co_return make_error(ErrorCode::kIoError, "journal block {} is damaged", sequence);
+    co_return checksums;
+  }
+  for (JournalRecord& record : *block.records) {
     auto* put = std::get_if<PutRecord>(&record);
     if (put != nullptr && put->extents == location.extents) co_return std::optional(std::move(put->inline_checksums));
   }
@@ -86,13 +97,43 @@ Task<Result<std::optional<std::string>>> Journal::read_inline_checksums(const Pi
 Task<Status> Journal::verify_device() {
   DCFS_CO_RETURN_IF_ERROR(co_await superblock_writer_.verify_copies());
   if (ring_.get_used_block_count() == 0) co_return Status();
-  const auto block = co_await read_block(ring_.get_bounds().head_sequence - 1, TrafficClass::kControl);
-  co_return device_.record_status(block.get_status());
+  const uint64_t sequence = ring_.get_bounds().head_sequence - 1;
+  const bool is_new = std::exchange(checked_sequence_, sequence) != sequence;
+  const auto blocks = co_await read_blocks(sequence, 1, TrafficClass::kControl);
+  if (!blocks.is_ok()) co_return device_.record_status(blocks.get_status());
+  // A superblock shows a rollback only once it has been written.
+  const JournalRing::Block& block = blocks->front();
+  if (is_new && !block.records && sequence >= ring_.get_bounds().tail.sequence && block.contents.is_ok() &&
+      (is_zero(*block.contents) || has_valid_block_checksum(block.contents->get_span()))) {
+    co_return device_.record_status(make_error(ErrorCode::kCorruption, "journal block {} was rolled back", sequence));
+  }
+  co_return Status();
+}
+
+Task<Status> Journal::verify_blocks() {
+  const uint64_t end_sequence = ring_.get_bounds().head_sequence;
+  for (uint64_t sequence = 0; (sequence = std::max(sequence, ring_.get_bounds().tail.sequence)) < end_sequence;) {
+    const uint64_t block_count = std::min(ring_.get_max_batch_size(), end_sequence - sequence);
+    DCFS_CO_RETURN_IF_ERROR(co_await read_blocks(sequence, block_count, TrafficClass::kControl));
+    DCFS_CO_RETURN_IF_ERROR(device_.get_failure());
+    sequence += block_count;
+  }
+  while (!damaged_sequences_.empty() && device_.get_failure().is_ok()) co_await batch_committed_.wait();
+  co_return device_.get_failure();
+}
+
+void Journal::set_scrub_progress(const ScrubProgress& progress) {
+  superblock_writer_.set_scrub_progress(progress);
+  batch_committed_.notify_all();
 }
 
 Task<> Journal::run_commit_loop() {
   while (device_.get_failure().is_ok()) {
-    while (queue_.empty()) co_await record_appended_.wait();
+    while (queue_.empty() && damaged_sequences_.empty()) co_await work_added_.wait();
+    if (!damaged_sequences_.empty()) {
+      const Status status = device_.record_status(co_await advance_past_damage());
+      if (!status.is_ok() || queue_.empty()) continue;
+    }
     const uint64_t head_sequence = ring_.get_bounds().head_sequence;
     const Status status = device_.record_status(co_await commit_batch());
     batch_committed_.notify_all();
@@ -108,7 +149,7 @@ Task<> Journal::run_commit_loop() {
 // Records the head in the superblock, without which damage to the last batch would look like a torn write.
 Task<> Journal::run_superblock_loop() {
   while (true) {
-    while (superblock_writer_.get_superblock().journal_bounds == ring_.get_bounds()) co_await batch_committed_.wait();
+    while (superblock_writer_.is_current(ring_.get_bounds())) co_await batch_committed_.wait();
     if (!(co_await superblock_writer_.update_bounds(ring_.get_bounds())).is_ok()) co_return;
     co_await sleep_for(kSuperblockUpdateInterval);
   }
@@ -146,16 +187,15 @@ Task<Status> Journal::persist_tail(uint64_t block_count) {
 
 Task<Status> Journal::compact_tail(uint64_t block_count) {
   block_count = std::min({block_count, ring_.get_max_batch_size(), ring_.get_used_block_count()});
-  DCFS_CO_ASSIGN_OR_RETURN(
-      std::vector<JournalRing::Block> old_blocks,
-      co_await ring_.read_blocks(ring_.get_bounds().tail.sequence, block_count, TrafficClass::kControl));
-  std::deque<JournalRecord> live_records;
-  for (JournalRing::Block& block : old_blocks) {
-    const uint32_t position = ring_.get_position(block.header.sequence);
-    for (JournalRecord& record : block.records) {
-      if (index_.is_live(record, position)) live_records.push_back(std::move(record));
-    }
+  const uint64_t first_sequence = ring_.get_bounds().tail.sequence;
+  DCFS_CO_ASSIGN_OR_RETURN(std::vector<JournalRing::Block> old_blocks,
+                           co_await read_blocks(first_sequence, block_count, TrafficClass::kControl));
+  if (std::ranges::any_of(old_blocks, [](const JournalRing::Block& block) { return !block.records; })) {
+    // Inline checksums are given up only on a device that works, and that still is this drive.
+    DCFS_CO_RETURN_IF_ERROR(co_await superblock_writer_.verify_copies());
+    DCFS_CO_ASSIGN_OR_RETURN(old_blocks, co_await read_blocks(first_sequence, block_count, TrafficClass::kControl));
   }
+  std::deque<JournalRecord> live_records = collect_live_records(std::move(old_blocks));
   auto new_blocks = pack_records(live_records, block_count);
   DCFS_CHECK(live_records.empty());
   DCFS_CO_RETURN_IF_ERROR(co_await persist_tail(new_blocks.size()));
@@ -163,17 +203,58 @@ Task<Status> Journal::compact_tail(uint64_t block_count) {
   DCFS_CO_RETURN_IF_ERROR(co_await ring_.append_batch(
       std::move(new_blocks),
       [this](const JournalRecord& record, uint32_t position) { index_.apply_record(record, position); }));
-  ring_.advance_tail(old_blocks.back().header);
+  ring_.advance_tail(block_count);
   batch_committed_.notify_all();
   co_return Status();
 }
 
-Task<Result<std::optional<JournalRing::Block>>> Journal::read_block(uint64_t sequence, TrafficClass traffic_class) {
-  auto blocks = co_await ring_.read_blocks(sequence, 1, traffic_class);
-  if (blocks.is_ok()) co_return std::optional(std::move(blocks->front()));
-  if (sequence < ring_.get_bounds().tail.sequence) co_return std::optional<JournalRing::Block>();
-  co_return blocks.get_code() == ErrorCode::kCorruption ? device_.record_status(blocks.get_status())
-                                                        : blocks.get_status();
+std::deque<JournalRecord> Journal::collect_live_records(std::vector<JournalRing::Block> blocks) const {
+  std::set<uint32_t> damaged_positions;
+  for (const JournalRing::Block& block : blocks) {
+    if (!block.records) damaged_positions.insert(ring_.get_position(block.sequence));
+  }
+  auto indexed_records = index_.list_live_records(damaged_positions);
+  std::deque<JournalRecord> live_records;
+  for (JournalRing::Block& block : blocks) {
+    const uint32_t position = ring_.get_position(block.sequence);
+    for (JournalRecord& record : block.records ? *block.records : indexed_records[position]) {
+      if (auto* put = std::get_if<PutRecord>(&record); put != nullptr && !block.records) {
+        // With zeros the piece is corrupt, and is repaired like any other.
+        const std::string zeros(get_piece_shape(put->key, put->layout).get_inline_checksum_size(), '\0');
+        const std::string_view contents = block.contents.is_ok() ? block.contents->get_string_view() : "";
+        put->inline_checksums = salvage_inline_checksums(*put, contents).value_or(zeros);
+      }
+      if (index_.is_live(record, position)) live_records.push_back(std::move(record));
+    }
+  }
+  return live_records;
+}
+
+Task<Result<std::vector<JournalRing::Block>>> Journal::read_blocks(uint64_t first_sequence, uint64_t block_count,
+                                                                   TrafficClass traffic_class) {
+  DCFS_CO_ASSIGN_OR_RETURN(std::vector<JournalRing::Block> blocks,
+                           co_await ring_.read_blocks(first_sequence, block_count, traffic_class));
+  for (const JournalRing::Block& block : blocks) {
+    if (block.records || block.sequence < ring_.get_bounds().tail.sequence) continue;
+    if (!damaged_sequences_.insert(block.sequence).second) continue;
+    DCFS_LOG_WARNING("journal block {} of a drive is {}, and will be replaced", block.sequence,
+                     block.contents.is_ok() ? "corrupt" : "unreadable");
+    ++damaged_block_count_;
+    work_added_.notify_all();
+  }
+  co_return blocks;
+}
+
+// One step, so that commits go on meanwhile.
+Task<Status> Journal::advance_past_damage() {
+  const uint64_t end_sequence = *damaged_sequences_.rbegin() + 1;
+  const uint64_t tail_sequence = ring_.get_bounds().tail.sequence;
+  if (tail_sequence < end_sequence) co_return co_await compact_tail(end_sequence - tail_sequence);
+  DCFS_CO_RETURN_IF_ERROR(co_await superblock_writer_.update_bounds(ring_.get_bounds()));
+  damaged_sequences_.erase(damaged_sequences_.begin(),
+                           damaged_sequences_.lower_bound(superblock_writer_.get_oldest_tail_sequence()));
+  batch_committed_.notify_all();
+  co_return Status();
 }
 
 bool Journal::has_space_for(const JournalRecord& record) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "drive/extent_allocator.h"
 #include "drive/journal_ring.h"
@@ -10,6 +11,8 @@ namespace dcfs::drive {
 
 // Commits records in batches, applies them to the index once they are durable, and then releases the space that they
 // free. Compacts the ring incrementally, by copying the live records of its oldest blocks to the head.
+//
+// A damaged block would fail the next replay. The index still has its live records, so compaction moves past it.
 class Journal {
  public:
   Journal(ScheduledDevice& device, const Superblock& superblock, PieceIndex& index, ExtentAllocator& allocator)
@@ -28,11 +31,18 @@ class Journal {
   // Waits until every record appended so far is durable and applied.
   Task<Status> wait_for_commit();
 
-  // Returns the inline checksums of the piece at `location`, or nothing if compaction has moved its record.
-  Task<Result<std::optional<std::string>>> read_inline_checksums(const PieceLocation& location,
+  // Returns the inline checksums of the piece at `location`, or nothing if compaction has moved its record. Returns
+  // kIoError if they are lost.
+  Task<Result<std::optional<std::string>>> read_inline_checksums(PieceKey key, const PieceLocation& location,
                                                                  TrafficClass traffic_class);
-  // Sets the device's failure unless the superblocks and the newest journal block are as they were written.
+  // Sets the device's failure unless the superblocks are as they were written, and it has not lost the newest commit.
   Task<Status> verify_device();
+  // Reads every block that a replay needs, and returns once it needs no damaged one.
+  Task<Status> verify_blocks();
+  uint64_t get_damaged_block_count() const { return damaged_block_count_; }
+
+  const ScrubProgress& get_scrub_progress() const { return superblock_writer_.get_scrub_progress(); }
+  void set_scrub_progress(const ScrubProgress& progress);
 
  private:
   Task<> run_commit_loop();
@@ -41,8 +51,12 @@ class Journal {
   Task<Status> reclaim_space(uint64_t block_count);
   Task<Status> persist_tail(uint64_t block_count);
   Task<Status> compact_tail(uint64_t block_count);
-  // Returns nothing if the tail passed the block during the read.
-  Task<Result<std::optional<JournalRing::Block>>> read_block(uint64_t sequence, TrafficClass traffic_class);
+  // Returns the records of `blocks` that the index needs, in their order.
+  std::deque<JournalRecord> collect_live_records(std::vector<JournalRing::Block> blocks) const;
+  // Like JournalRing::read_blocks(), and has the damaged ones replaced in the background.
+  Task<Result<std::vector<JournalRing::Block>>> read_blocks(uint64_t first_sequence, uint64_t block_count,
+                                                            TrafficClass traffic_class);
+  Task<Status> advance_past_damage();
   bool has_space_for(const JournalRecord& record) const;
   bool is_compaction_due() const;
 
@@ -56,7 +70,10 @@ class Journal {
   uint64_t uncommitted_weight_ = 0;
   uint64_t appended_count_ = 0;
   uint64_t committed_count_ = 0;
-  Condition record_appended_;
+  std::set<uint64_t> damaged_sequences_;  // Of blocks that a superblock copy still needs.
+  uint64_t damaged_block_count_ = 0;
+  std::optional<uint64_t> checked_sequence_;  // Of the block that verify_device() read last.
+  Condition work_added_;
   Condition batch_committed_;
   TaskScope loops_;
 };

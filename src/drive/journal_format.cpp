@@ -191,4 +191,14 @@ Result<std::vector<JournalRecord>> decode_journal_records(const JournalBlockHead
   return records;
 }
 
+std::optional<std::string> salvage_inline_checksums(const PutRecord& record, std::string_view block) {
+  std::string prefix(get_put_record_size(record.extents.size(), 0), '\0');
+  ByteWriter writer({reinterpret_cast<uint8_t*>(prefix.data()), prefix.size()});
+  encode_record(writer, PutRecord{record.key, record.layout, record.extents});
+  const size_t size = get_piece_shape(record.key, record.layout).get_inline_checksum_size();
+  const size_t offset = block.rfind(prefix);
+  if (offset == std::string_view::npos || offset + prefix.size() + size > block.size()) return std::nullopt;
+  return std::string(block.substr(offset + prefix.size(), size));
+}
+
 }  // namespace dcfs::drive

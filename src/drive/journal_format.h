@@ -77,5 +77,8 @@ std::optional<JournalBlockHeader> decode_journal_header(std::span<const uint8_t>
                                                         uint64_t sequence);
 Result<std::vector<JournalRecord>> decode_journal_records(const JournalBlockHeader& header,
                                                           std::span<const uint8_t> block);
+// Searches a damaged `block` for the other fields of `record`, and returns the inline checksums that follow them. They
+// may be wrong, like any stored checksum.
+std::optional<std::string> salvage_inline_checksums(const PutRecord& record, std::string_view block);
 
 }  // namespace dcfs::drive

@@ -30,12 +30,15 @@ JournalRing::JournalRing(ScheduledDevice& device, const Superblock& superblock)
 
 Task<Status> JournalRing::replay(uint64_t durable_sequence, RecordVisitor visit_record) {
   const uint64_t chunk_size = kBatchesPerReplayRead * get_max_batch_size();
-  const Buffer chunk = Buffer::allocate(chunk_size * kBlockSize);
   // The scan goes one batch beyond the end of the chain, to find the first block of any later batch.
   for (uint64_t sequence = tail_.sequence; sequence <= head_.sequence + get_max_batch_size(); sequence += chunk_size) {
-    DCFS_CO_RETURN_IF_ERROR(co_await device_.read(get_extents(sequence, chunk_size), chunk, TrafficClass::kControl));
-    for (uint64_t index = 0; index < chunk_size; ++index) {
-      DCFS_CO_RETURN_IF_ERROR(replay_block(sequence + index, get_block(chunk, index), durable_sequence, visit_record));
+    DCFS_CO_ASSIGN_OR_RETURN(const std::vector<Block> blocks,
+                             co_await read_contents(sequence, chunk_size, TrafficClass::kControl));
+    for (const Block& block : blocks) {
+      // Nothing verifies the unused blocks, so a bad sector among them must not fail the drive.
+      if (!block.contents.is_ok() && block.sequence > head_.sequence) continue;
+      DCFS_CO_RETURN_IF_ERROR(block.contents);
+      DCFS_CO_RETURN_IF_ERROR(replay_block(block.sequence, block.contents->get_span(), durable_sequence, visit_record));
     }
     co_await yield_now();
   }
@@ -51,6 +54,7 @@ Status JournalRing::replay_block(uint64_t sequence, std::span<const uint8_t> blo
   DCFS_ASSIGN_OR_RETURN(const std::vector<JournalRecord> records, decode_journal_records(*header, block));
   for (const JournalRecord& record : records) visit_record(record, get_position(sequence));
   head_ = {sequence + 1, header->checksum};
+  checksums_.push_back(header->checksum);
   return {};
 }
 
@@ -60,6 +64,7 @@ Task<Status> JournalRing::append_batch(std::vector<std::vector<JournalRecord>> b
   const uint64_t first_sequence = head_.sequence;
   const Buffer batch = Buffer::allocate(blocks.size() * kBlockSize);
   uint32_t checksum = head_.previous_checksum;
+  std::vector<uint32_t> checksums;
   for (size_t index = 0; index < blocks.size(); ++index) {
     const JournalBlockHeader header{.previous_checksum = checksum,
                                     .format_id = format_id_,
@@ -67,30 +72,54 @@ Task<Status> JournalRing::append_batch(std::vector<std::vector<JournalRecord>> b
                                     .epoch = epoch_,
                                     .index_in_batch = static_cast<uint16_t>(index)};
     checksum = encode_journal_block(header, blocks[index], get_block(batch, index));
+    checksums.push_back(checksum);
   }
   const ExtentList extents = get_extents(first_sequence, blocks.size());
   DCFS_CO_RETURN_IF_ERROR(co_await device_.write(extents, {batch}, TrafficClass::kControl));
   DCFS_CO_RETURN_IF_ERROR(co_await device_.sync());
 
   head_ = {first_sequence + blocks.size(), checksum};
+  checksums_.insert(checksums_.end(), checksums.begin(), checksums.end());
   for (size_t index = 0; index < blocks.size(); ++index) {
     for (const JournalRecord& record : blocks[index]) visit_record(record, get_position(first_sequence + index));
   }
   co_return Status();
 }
 
-Task<Result<std::vector<JournalRing::Block>>> JournalRing::read_blocks(uint64_t first_sequence, uint64_t block_count,
-                                                                       TrafficClass traffic_class) {
+Task<Result<std::vector<JournalRing::Block>>> JournalRing::read_contents(uint64_t first_sequence, uint64_t block_count,
+                                                                         TrafficClass traffic_class) {
   const Buffer buffer = Buffer::allocate(block_count * kBlockSize);
-  DCFS_CO_RETURN_IF_ERROR(co_await device_.read(get_extents(first_sequence, block_count), buffer, traffic_class));
-  std::vector<Block> blocks(block_count);
+  const Status batch_status = co_await device_.read(get_extents(first_sequence, block_count), buffer, traffic_class);
+  std::vector<Block> blocks;
+  blocks.reserve(block_count);
   for (uint64_t index = 0; index < block_count; ++index) {
-    const auto header = decode_journal_header(get_block(buffer, index), format_id_, first_sequence + index);
-    if (!header) co_return make_invalid_block_error(first_sequence + index);
-    blocks[index].header = *header;
-    DCFS_CO_ASSIGN_OR_RETURN(blocks[index].records, decode_journal_records(*header, get_block(buffer, index)));
+    const Buffer contents = buffer.slice(index * kBlockSize, kBlockSize);
+    Status status = batch_status;
+    if (status.get_code() == ErrorCode::kIoError && block_count > 1) {
+      status = co_await device_.read(get_extents(first_sequence + index, 1), contents, traffic_class);
+    }
+    if (status.get_code() != ErrorCode::kIoError) DCFS_CO_RETURN_IF_ERROR(status);
+    blocks.push_back({first_sequence + index, status.is_ok() ? Result<Buffer>(contents) : Result<Buffer>(status)});
   }
   co_return blocks;
+}
+
+Task<Result<std::vector<JournalRing::Block>>> JournalRing::read_blocks(uint64_t first_sequence, uint64_t block_count,
+                                                                       TrafficClass traffic_class) {
+  DCFS_CO_ASSIGN_OR_RETURN(std::vector<Block> blocks,
+                           co_await read_contents(first_sequence, block_count, traffic_class));
+  for (Block& block : blocks) {
+    if (!block.contents.is_ok() || block.sequence < tail_.sequence || block.sequence >= head_.sequence) continue;
+    const auto header = decode_journal_header(block.contents->get_span(), format_id_, block.sequence);
+    if (!header || header->checksum != checksums_[block.sequence - tail_.sequence]) continue;
+    DCFS_CO_ASSIGN_OR_RETURN(block.records, decode_journal_records(*header, block.contents->get_span()));
+  }
+  co_return blocks;
+}
+
+void JournalRing::advance_tail(uint64_t block_count) {
+  tail_ = {tail_.sequence + block_count, checksums_.at(block_count - 1)};
+  checksums_.erase(checksums_.begin(), checksums_.begin() + static_cast<ptrdiff_t>(block_count));
 }
 
 uint64_t JournalRing::get_max_batch_size() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 
 #include "drive/journal_format.h"
@@ -14,8 +15,10 @@ class JournalRing {
   using RecordVisitor = std::function<void(const JournalRecord& record, uint32_t position)>;
 
   struct Block {
-    JournalBlockHeader header;
-    std::vector<JournalRecord> records;
+    uint64_t sequence = 0;
+    Result<Buffer> contents;
+    // Nothing unless the block is in use, and is as it was written.
+    std::optional<std::vector<JournalRecord>> records;
   };
 
   JournalRing(ScheduledDevice& device, const Superblock& superblock);
@@ -25,11 +28,11 @@ class JournalRing {
   Task<Status> replay(uint64_t durable_sequence, RecordVisitor visit_record);
   // Writes and syncs one batch: at most get_max_batch_size() blocks of records. Then advances the head and visits them.
   Task<Status> append_batch(std::vector<std::vector<JournalRecord>> blocks, RecordVisitor visit_record);
-  // Returns kCorruption if a block is invalid, which is expected once the tail has passed it.
+  // An I/O error affects only the blocks that cause it.
   Task<Result<std::vector<Block>>> read_blocks(uint64_t first_sequence, uint64_t block_count,
                                                TrafficClass traffic_class);
-  // Discards the blocks up to and including `last_block`.
-  void advance_tail(const JournalBlockHeader& last_block) { tail_ = {last_block.sequence + 1, last_block.checksum}; }
+  // Discards the oldest blocks.
+  void advance_tail(uint64_t block_count);
 
   JournalBounds get_bounds() const { return {tail_, head_.sequence}; }
   uint64_t get_capacity() const { return area_.block_count; }
@@ -41,6 +44,8 @@ class JournalRing {
 
  private:
   ExtentList get_extents(uint64_t first_sequence, uint64_t block_count) const;
+  Task<Result<std::vector<Block>>> read_contents(uint64_t first_sequence, uint64_t block_count,
+                                                 TrafficClass traffic_class);
   Status replay_block(uint64_t sequence, std::span<const uint8_t> block, uint64_t& durable_sequence,
                       const RecordVisitor& visit_record);
 
@@ -50,6 +55,7 @@ class JournalRing {
   uint32_t epoch_;
   JournalCursor tail_;
   JournalCursor head_;
+  std::deque<uint32_t> checksums_;  // Of the blocks from the tail to the head.
 };
 
 }  // namespace dcfs::drive

@@ -45,6 +45,25 @@ bool PieceIndex::is_live(const JournalRecord& record, uint32_t journal_position)
   return false;
 }
 
+std::map<uint32_t, std::vector<JournalRecord>> PieceIndex::list_live_records(
+    const std::set<uint32_t>& journal_positions) const {
+  std::map<uint32_t, std::vector<JournalRecord>> records;
+  if (journal_positions.empty()) return records;
+  for (const auto& [slot, entries] : slots_) {
+    for (const auto& [stripe, entry] : entries) {
+      if (!journal_positions.contains(entry.journal_position)) continue;
+      const PieceKey key{slot, stripe};
+      records[entry.journal_position].emplace_back(PutRecord{key, entry.get_layout(), get_extents(key, entry)});
+    }
+  }
+  for (const auto& [group, seal] : seals_) {
+    if (journal_positions.contains(seal.journal_position)) {
+      records[seal.journal_position].emplace_back(SealRecord{group, seal.version});
+    }
+  }
+  return records;
+}
+
 std::optional<PieceLocation> PieceIndex::find_location(const PieceKey& key) const {
   const Entry* entry = find_entry(key);
   if (entry == nullptr) return std::nullopt;

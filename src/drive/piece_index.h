@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <set>
 
 #include "drive/journal_format.h"
 
@@ -20,6 +21,8 @@ class PieceIndex {
   ExtentList apply_record(const JournalRecord& record, uint32_t journal_position);
   // Returns whether the index would be different without `record`, were it the oldest in the journal.
   bool is_live(const JournalRecord& record, uint32_t journal_position) const;
+  // Returns the live records at each of `journal_positions`, without inline checksums. It scans the whole index.
+  std::map<uint32_t, std::vector<JournalRecord>> list_live_records(const std::set<uint32_t>& journal_positions) const;
   // The total weight of the live records.
   uint64_t get_live_weight() const { return live_weight_; }
 

@@ -106,9 +106,8 @@ class JournaledPieceStore final : public PieceStore {
       if (!location) co_return make_error(ErrorCode::kNotFound, "{} is not on the drive", describe_key(key));
       DCFS_CO_RETURN_IF_ERROR(validate_range(location->layout, offset, length));
       const Extent range{offset / kBlockSize, length / kBlockSize};
-      DCFS_CO_ASSIGN_OR_RETURN(
-          std::optional<StoredBlocks> result,
-          co_await read_range(*location, get_piece_shape(key, location->layout), range, omitted, origin));
+      DCFS_CO_ASSIGN_OR_RETURN(std::optional<StoredBlocks> result,
+                               co_await read_range(key, *location, range, omitted, origin));
       if (result) co_return *std::move(result);
     }
   }
@@ -157,6 +156,7 @@ class JournaledPieceStore final : public PieceStore {
     statistics.capacity_bytes = capacity_bytes_;
     statistics.used_bytes = capacity_bytes_ - allocator_.get_free_block_count() * kBlockSize;
     statistics.piece_count = index_.get_piece_count();
+    statistics.damaged_journal_block_count = journal_->get_damaged_block_count();
     return statistics;
   }
 
@@ -169,11 +169,15 @@ class JournaledPieceStore final : public PieceStore {
   double get_measured_bandwidth() const override { return device_.get_measured_bandwidth(); }
   Status get_failure() const override { return device_.get_failure(); }
   Task<Status> check_device() override { return journal_->verify_device(); }
+  Task<Status> verify_journal() override { return journal_->verify_blocks(); }
+  ScrubProgress get_scrub_progress() const override { return journal_->get_scrub_progress(); }
+  void set_scrub_progress(const ScrubProgress& progress) override { journal_->set_scrub_progress(progress); }
 
  private:
   // Reads the logical blocks `range` of a piece. Returns nothing if `location` became outdated.
-  Task<Result<std::optional<StoredBlocks>>> read_range(const PieceLocation& location, PieceShape shape, Extent range,
+  Task<Result<std::optional<StoredBlocks>>> read_range(PieceKey key, const PieceLocation& location, Extent range,
                                                        const BlockSet& omitted, IoOrigin origin) {
+    const PieceShape shape = get_piece_shape(key, location.layout);
     const auto pin = allocator_.pin_allocation(location.extents);
     const bool is_cacheable = origin.traffic_class != TrafficClass::kMaintenance;
     ExtentList extents = select_extents(location.extents, range, omitted);
@@ -186,7 +190,8 @@ class JournaledPieceStore final : public PieceStore {
 
     std::optional<std::string> checksums;
     if (shape.checksum_block_count == 0) {
-      DCFS_CO_ASSIGN_OR_RETURN(checksums, co_await journal_->read_inline_checksums(location, origin.traffic_class));
+      DCFS_CO_ASSIGN_OR_RETURN(checksums,
+                               co_await journal_->read_inline_checksums(key, location, origin.traffic_class));
       if (!checksums) co_return std::optional<StoredBlocks>();
     }
     append_extents(extents, slice_extents(location.extents, shape.data_block_count, shape.checksum_block_count));

@@ -12,8 +12,8 @@
 namespace dcfs {
 
 // The pieces and the seals of one drive, with the drive's scheduler and throttle. It stores checksums without
-// interpreting them. Every operation is safe to cancel. After a failed write or sync, or damage to the store's own
-// structures, get_failure() is set and mutations return it.
+// interpreting them. Every operation is safe to cancel. After a failed write or sync, or damage to a superblock,
+// get_failure() is set and mutations return it.
 class PieceStore {
  public:
   // Returns the identity on `device`, kNotFound if the device is blank, kUnsupported for a newer format version,
@@ -73,6 +73,12 @@ class PieceStore {
   virtual Status get_failure() const = 0;
   // Sets the failure if the device was removed, truncated, overwritten or rolled back. Call it every second.
   virtual Task<Status> check_device() = 0;
+  // Reads all that open() would, and returns once its damaged parts are replaced. That can leave small pieces corrupt.
+  virtual Task<Status> verify_journal() = 0;
+
+  virtual ScrubProgress get_scrub_progress() const = 0;
+  // Stores `progress` in the background.
+  virtual void set_scrub_progress(const ScrubProgress& progress) = 0;
 };
 
 }  // namespace dcfs

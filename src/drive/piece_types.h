@@ -55,10 +55,18 @@ struct DriveIdentity {
   uint64_t format_id = 0;  // Random and never 0. Each format draws a new one.
 };
 
+// How far the periodic scrub has come.
+struct ScrubProgress {
+  PieceKey last_key;         // It goes on after this one.
+  int64_t wall_time_ns = 0;  // When that piece was due, or 0 on a new drive.
+  bool operator==(const ScrubProgress&) const = default;
+};
+
 struct DriveStatistics {
   uint64_t capacity_bytes = 0;  // Available to pieces when the drive is empty.
   uint64_t used_bytes = 0;
   uint64_t piece_count = 0;
+  uint64_t damaged_journal_block_count = 0;  // Found since the store was opened.
   // Bytes that passed the device since the store was opened, indexed by TrafficClass. The journal and the
   // superblocks count as kControl.
   uint64_t read_bytes[kTrafficClassCount] = {};

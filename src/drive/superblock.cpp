@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::string_view kMagic = "dcfs drive\r\n";
 constexpr size_t kMaxClusterIdSize = 255;
+constexpr size_t kScrubProgressOffset = 336;  // Beyond the longest cluster id.
 constexpr uint64_t kMinBlockCount = 2 * kMiB / kBlockSize;
 constexpr uint64_t kMaxBlockCount = uint64_t{1} << 40;
 // 102 bytes of journal per block index a drive that is full of 4 KiB pieces, and leave room for compaction.
@@ -45,6 +46,11 @@ Buffer encode_superblock(const Superblock& superblock) {
   writer.write_integer(superblock.journal_bounds.tail.previous_checksum, 4);
   writer.write_integer(superblock.identity.cluster_id.size(), 1);
   writer.write_bytes(superblock.identity.cluster_id);
+  ByteWriter scrub_writer(block.get_span().subspan(kScrubProgressOffset));
+  scrub_writer.write_integer(superblock.scrub_progress.last_key.slot.group, 4);
+  scrub_writer.write_integer(superblock.scrub_progress.last_key.slot.slot, 4);
+  scrub_writer.write_integer(superblock.scrub_progress.last_key.stripe, 8);
+  scrub_writer.write_integer(superblock.scrub_progress.wall_time_ns, 8);
   store_block_checksum(block.get_span());
   return block;
 }
@@ -53,8 +59,6 @@ bool is_valid_geometry(const Geometry& geometry) {
   return geometry.block_count <= kMaxBlockCount && geometry.journal_block_count >= kMinJournalBlockCount &&
          geometry.journal_block_count <= std::min(kMaxJournalBlockCount, geometry.block_count / 2);
 }
-
-bool is_zero(const Buffer& buffer) { return buffer.get_string_view().find_first_not_of('\0') == std::string::npos; }
 
 Status make_foreign_data_error() {
   return make_error(ErrorCode::kAlreadyExists, "the device holds data that is not from dcfs");
@@ -81,6 +85,11 @@ Result<Superblock> decode_superblock(const Buffer& block) {
   superblock.journal_bounds.tail.sequence = reader.read_integer(8);
   superblock.journal_bounds.tail.previous_checksum = reader.read_integer(4);
   superblock.identity.cluster_id = reader.read_bytes(reader.read_integer(1));
+  ByteReader scrub_reader(block.get_span().subspan(kScrubProgressOffset));
+  superblock.scrub_progress.last_key.slot.group = scrub_reader.read_integer(4);
+  superblock.scrub_progress.last_key.slot.slot = scrub_reader.read_integer(4);
+  superblock.scrub_progress.last_key.stripe = scrub_reader.read_integer(8);
+  superblock.scrub_progress.wall_time_ns = std::max<int64_t>(static_cast<int64_t>(scrub_reader.read_integer(8)), 0);
   if (!is_valid_geometry(superblock.geometry)) {
     return make_error(ErrorCode::kCorruption, "the superblock has an invalid geometry: {} blocks, {} of them journal",
                       superblock.geometry.block_count, superblock.geometry.journal_block_count);
@@ -200,6 +209,7 @@ Task<Status> SuperblockWriter::verify_copies() {
 
 Task<Status> SuperblockWriter::write_next_copy(JournalBounds bounds) {
   superblock_.journal_bounds = bounds;
+  superblock_.scrub_progress = scrub_progress_;
   const size_t copy_index = ++superblock_.generation % kSuperblockCopyCount;
   const Buffer block = encode_superblock(superblock_);
   const Extent extent{superblock_.geometry.get_superblock_index(copy_index), 1};

@@ -37,6 +37,7 @@ struct Superblock {
   Geometry geometry;
   uint64_t generation = 0;  // Grows with each write. Generation g is stored in copy g % 2.
   JournalBounds journal_bounds;
+  ScrubProgress scrub_progress;
 };
 
 // Returns the newest valid copy, or an error of PieceStore::read_identity.
@@ -61,6 +62,14 @@ class SuperblockWriter {
   // Fails unless both copies are as last written.
   Task<Status> verify_copies();
 
+  // The next write stores it.
+  void set_scrub_progress(const ScrubProgress& progress) { scrub_progress_ = progress; }
+  const ScrubProgress& get_scrub_progress() const { return scrub_progress_; }
+  // True if the newer copy has `bounds` and the scrub's progress.
+  bool is_current(const JournalBounds& bounds) const {
+    return superblock_.journal_bounds == bounds && superblock_.scrub_progress == scrub_progress_;
+  }
+
   const Superblock& get_superblock() const { return superblock_; }
   // No copy needs the journal blocks before this sequence.
   uint64_t get_oldest_tail_sequence() const { return std::min(copies_[0].tail_sequence, copies_[1].tail_sequence); }
@@ -76,6 +85,7 @@ class SuperblockWriter {
 
   ScheduledDevice& device_;
   Superblock superblock_;
+  ScrubProgress scrub_progress_ = superblock_.scrub_progress;
   std::array<Copy, kSuperblockCopyCount> copies_;
   Semaphore mutex_{1};
 };

@@ -96,6 +96,8 @@ void plan_corruption(const proto::DriveReport& report, bool was_reopened, proto:
     record.set_needs_scrub(true);
     update.add_event(fmt::format("{} has corrupt pieces: a scrub of the drive has started", describe_drive(record)));
   }
+  if (was_reopened && state.has_corrupt_pieces()) record.set_needs_scrub(true);
+  state.set_has_corrupt_pieces(report.has_corrupt_pieces());
   if (record.needs_scrub() && report.scrub_state() == proto::DriveReport::COMPLETED) {
     record.set_needs_scrub(false);
     update.add_event(fmt::format("the scrub of {} has ended; the drive has had {} corrupt pieces",

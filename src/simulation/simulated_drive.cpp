@@ -35,6 +35,9 @@ class SimulatedDrive::Device final : public BlockDevice {
     DCFS_CO_RETURN_IF_ERROR(
         co_await complete_at(draw_completion_time(destination.size()), offset + destination.size()));
     for (uint64_t position = 0; position < destination.size(); position += kBlockSize) {
+      if (drive_.unreadable_blocks_.contains((offset + position) / kBlockSize)) {
+        co_return make_error(ErrorCode::kIoError, "the simulated drive cannot read offset {}", offset + position);
+      }
       std::memcpy(destination.data() + position, drive_.get_block((offset + position) / kBlockSize).data(), kBlockSize);
     }
     co_return Status();
@@ -125,6 +128,7 @@ void SimulatedDrive::lose_power(uint64_t seed) {
 void SimulatedDrive::restore(const SimulatedDrive& snapshot) {
   size_ = snapshot.size_;
   blocks_ = snapshot.blocks_;
+  unreadable_blocks_ = snapshot.unreadable_blocks_;
   unsynced_writes_.clear();
 }
 
@@ -162,6 +166,7 @@ void SimulatedDrive::write_blocks(uint64_t offset, const BufferChain& source) {
   for (const Buffer& buffer : source) {
     for (uint64_t position = 0; position < buffer.size(); position += kBlockSize, ++block_index) {
       unsynced_writes_.emplace(next_write_number_++, UnsyncedWrite{block_index, get_block(block_index)});
+      unreadable_blocks_.erase(block_index);
       // The copy is unaligned, because an aligned allocation of one block can take the memory of two.
       const auto bytes = std::make_shared<std::array<uint8_t, kBlockSize>>();
       std::memcpy(bytes->data(), buffer.data() + position, kBlockSize);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "common/units.h"
 #include "drive/block_device.h"
@@ -38,6 +39,8 @@ class SimulatedDrive {
   void corrupt_random_block(uint64_t seed);
   // Inverts the lowest bit of the byte at `offset`.
   void flip_bit(uint64_t offset);
+  // Makes reads of the block at `offset` fail with kIoError until it is written again.
+  void make_block_unreadable(uint64_t offset) { unreadable_blocks_.insert(offset / kBlockSize); }
 
  private:
   class Device;
@@ -53,6 +56,7 @@ class SimulatedDrive {
   uint64_t size_;
   std::map<uint64_t, Buffer> blocks_;                  // By block index. The buffers are immutable.
   std::map<uint64_t, UnsyncedWrite> unsynced_writes_;  // By write number.
+  std::set<uint64_t> unreadable_blocks_;
   uint64_t next_write_number_ = 0;
   bool is_failing_ = false;
   Duration extra_delay_{};

@@ -18,6 +18,7 @@ uint64_t get_piece_charge(const StripeLayout& layout) { return std::max<uint64_t
 bool has_enough_sources(const FetchRequest& request) {
   std::set<uint32_t> indexes;
   for (const PieceSource& source : request.sources) indexes.insert(source.piece_index);
+  for (const PieceSource& source : request.damaged_sources) indexes.insert(source.piece_index);
   return indexes.size() >= request.layout.data_count ||
          std::ranges::all_of(request.target_indexes, [&](uint32_t index) { return indexes.contains(index); });
 }
@@ -110,7 +111,7 @@ double GroupTaskRun::estimate_wait_seconds() const {
   const std::vector<PieceSource> sources = select_sources(request, environment_.loads);
   double total_seconds = 0;
   for (const PieceSource& source : sources) total_seconds += environment_.loads.estimate_wait_seconds(source.drive);
-  return total_seconds / static_cast<double>(sources.size());
+  return total_seconds / static_cast<double>(std::max<size_t>(sources.size(), 1));
 }
 
 void GroupTaskRun::start_next_transfer() {

@@ -27,8 +27,10 @@ proto::DriveReport build_drive_report(uint32_t index, const std::string& path, c
     for (const uint64_t bytes : statistics.written_bytes) report.add_written_bytes(bytes);
     report.set_rebuild_queue_delay_us(store.estimate_queue_delay(TrafficClass::kGentleRebuild) / 1us);
     report.set_bandwidth(static_cast<uint64_t>(store.get_measured_bandwidth()));
+    state.drive->count_journal_damage();
     const CorruptionState& corruption = state.drive->get_usage().get_corruption();
     report.set_corrupt_piece_count(corruption.corrupt_piece_count);
+    report.set_has_corrupt_pieces(corruption.corrupt_piece_count > 0 && state.drive->get_usage().has_damage());
     report.set_repaired_bytes(corruption.repaired_bytes);
     // The manager must first learn of the pieces that the scrub could not repair.
     const bool has_unreported_damage =

@@ -43,6 +43,15 @@ LocalDrive::LocalDrive(std::unique_ptr<BlockDevice> device, std::unique_ptr<Piec
   }
 }
 
+void LocalDrive::count_journal_damage() {
+  CorruptionState& corruption = usage_->get_corruption();
+  const uint64_t block_count = store_->get_statistics().damaged_journal_block_count;
+  if (block_count == corruption.damaged_journal_block_count) return;
+  corruption.corrupt_piece_count += block_count - std::exchange(corruption.damaged_journal_block_count, block_count);
+  corruption.scrub_state = proto::DriveReport::REQUESTED;
+  corruption.needs_another_pass = true;
+}
+
 // A failed store writes nothing, so a second one can try the same device.
 Task<bool> LocalDrive::is_only_readable() {
   if (store_->get_failure().get_code() == ErrorCode::kUnavailable || is_replaced()) co_return false;

@@ -24,6 +24,9 @@ class LocalDrive {
   // For another thread, which must not own the drive itself.
   const std::shared_ptr<SlotUsageTable>& share_usage() const { return usage_; }
 
+  // Counts each journal block that the store has since found damaged as a corrupt piece, which requests a scrub.
+  void count_journal_damage();
+
   // For a failed drive. True if its path names another file now.
   bool is_replaced() { return device_->check_identity().get_code() == ErrorCode::kAlreadyExists; }
   // For a failed drive. True if it still serves reads, and could not be opened again once it is closed.

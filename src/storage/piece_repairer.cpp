@@ -1,8 +1,10 @@
 #include "storage/piece_repairer.h"
 
 #include "cluster/generation.h"
+#include "codec/partial_stripe.h"
 #include "common/log.h"
 #include "storage/map_queries.h"
+#include "storage/readable_ranges.h"
 #include "storage/stripe_fetch.h"
 #include "storage/stripe_resolver.h"
 
@@ -16,11 +18,17 @@ Task<StripeState> resolve_stripe(ClusterClient& cluster, StripeId stripe) {
   co_return (co_await resolve_stripes(cluster, {stripe}, OpenRanges::kKeep)).front();
 }
 
+Task<Result<PieceRange>> read_range(PieceStore& store, PieceKey key, StripeLayout layout, BlockSpan span,
+                                    TrafficClass traffic_class) {
+  DCFS_CO_ASSIGN_OR_RETURN(StoredRange stored, co_await store.read_piece(key, span.offset, span.length, traffic_class));
+  co_return PieceRange{layout.get_piece_index(key.stripe, key.slot.slot), span.offset, std::move(stored.data),
+                       std::move(stored.checksums)};
+}
+
 Task<Status> read_and_verify(PieceStore& store, PieceKey key, StripeLayout layout, TrafficClass traffic_class) {
-  DCFS_CO_ASSIGN_OR_RETURN(StoredRange stored, co_await store.read_piece(key, 0, layout.piece_size, traffic_class));
-  const uint32_t piece_index = layout.get_piece_index(key.stripe, key.slot.slot);
-  co_return verify_piece_range(key.stripe, layout,
-                               {piece_index, 0, std::move(stored.data), std::move(stored.checksums)});
+  DCFS_CO_ASSIGN_OR_RETURN(const PieceRange piece,
+                           co_await read_range(store, key, layout, {0, layout.piece_size}, traffic_class));
+  co_return verify_piece_range(key.stripe, layout, piece);
 }
 
 }  // namespace
@@ -42,18 +50,42 @@ Task<Result<proto::VerifyPieces::Outcome>> PieceRepairer::verify_piece(DriveId i
   DCFS_CO_RETURN_IF_ERROR(store.get_failure());
 
   const auto layout = store.find_piece(key);
-  queue_repair(id, key, layout.value_or(expected_layout));
-  if (!layout || status.get_code() == ErrorCode::kNotFound) co_return proto::VerifyPieces::MISSING;
-  if (!drive->get_usage().is_damaged(key)) {
-    DCFS_LOG_WARNING("{} has a corrupt piece of stripe {}: {}", describe_drive(cluster_.get_map(), id), key.stripe,
-                     status.to_string());
-    drive->get_usage().set_damaged(key, true);
-    CorruptionState& corruption = drive->get_usage().get_corruption();
-    ++corruption.corrupt_piece_count;
-    corruption.scrub_state = proto::DriveReport::REQUESTED;
-    corruption.needs_another_pass |= origin == Origin::kReader;
+  if (!layout || status.get_code() == ErrorCode::kNotFound) {
+    queue_repair(id, key, layout.value_or(expected_layout));
+    co_return proto::VerifyPieces::MISSING;
   }
+  record_damage(id, *drive, key, status, origin);
   co_return proto::VerifyPieces::CORRUPT;
+}
+
+void PieceRepairer::record_damage(DriveId id, LocalDrive& drive, const PieceKey& key, const Status& error,
+                                  Origin origin) {
+  const std::optional<StripeLayout> layout = drive.get_store().find_piece(key);
+  if (!layout || !drive.get_store().get_failure().is_ok()) return;
+  queue_repair(id, key, *layout);
+  if (drive.get_usage().is_damaged(key)) return;
+  DCFS_LOG_WARNING("{} has a corrupt piece of stripe {}: {}", describe_drive(cluster_.get_map(), id), key.stripe,
+                   error.to_string());
+  drive.get_usage().set_damaged(key, true);
+  CorruptionState& corruption = drive.get_usage().get_corruption();
+  ++corruption.corrupt_piece_count;
+  corruption.scrub_state = proto::DriveReport::REQUESTED;
+  corruption.needs_another_pass |= origin == Origin::kReader;
+}
+
+Task<Result<BlockSet>> PieceRepairer::read_intact_blocks(DriveId id, PieceKey key, TrafficClass traffic_class) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto drive, drives_.find_readable_drive(id));
+  const std::optional<StripeLayout> layout = drive->get_store().find_piece(key);
+  BlockSet blocks;
+  if (!layout) co_return blocks;
+  const RangeReader read = [&](BlockSpan span) {
+    return read_range(drive->get_store(), key, *layout, span, traffic_class);
+  };
+  const auto ranges = co_await read_readable_ranges(read, {0, layout->piece_size});
+  if (ranges.get_code() == ErrorCode::kNotFound) co_return blocks;
+  DCFS_CO_RETURN_IF_ERROR(ranges);
+  for (const PieceRange& range : *ranges) blocks |= find_intact_blocks(key.stripe, *layout, range);
+  co_return blocks;
 }
 
 void PieceRepairer::queue_repair(DriveId id, const PieceKey& key, const StripeLayout& layout) {
@@ -100,6 +132,7 @@ Task<Status> PieceRepairer::rebuild_piece(DriveId id, PieceKey key, StripeLayout
       request.sources.push_back({group.drive_ids(slot), index});
     }
   }
+  request.damaged_sources.push_back({id, target_index});
   StripeFetch fetch(cluster_, loads_, std::move(request));
   DCFS_CO_ASSIGN_OR_RETURN(std::vector<PieceRange> pieces, co_await fetch.wait_for_pieces());
 

@@ -22,6 +22,10 @@ class PieceRepairer {
   // `expected_layout` is used only if the piece is missing.
   Task<Result<proto::VerifyPieces::Outcome>> verify_piece(DriveId id, PieceKey key, StripeLayout expected_layout,
                                                           TrafficClass traffic_class, Origin origin = Origin::kReader);
+  // Treats a stored piece as corrupt because of `error`, and queues its repair.
+  void record_damage(DriveId id, LocalDrive& drive, const PieceKey& key, const Status& error, Origin origin);
+  // Returns the blocks of a stored piece that can be read and match their checksums.
+  Task<Result<BlockSet>> read_intact_blocks(DriveId id, PieceKey key, TrafficClass traffic_class);
   // Returns once the repairs that are queued now have started.
   Task<> wait_for_queued_repairs() { co_await repair_permits_.acquire(); }
 

@@ -84,10 +84,14 @@ Task<Result<ReadResult>> read_from_drive(DriveThread& thread, const proto::ReadP
     if (hot_piece) return read_hot_piece(*hot_piece, request.offset(), request.length());
     return store.read_blocks(key, request.offset(), request.length(), origin, *omitted);
   };
-  DCFS_CO_ASSIGN_OR_RETURN(StoredBlocks range, co_await read());
+  Result<StoredBlocks> range = co_await read();
+  if (range.get_code() == ErrorCode::kIoError) {
+    thread.repairer.record_damage(request.drive_id(), *drive, key, range.get_status(), PieceRepairer::Origin::kReader);
+  }
+  DCFS_CO_RETURN_IF_ERROR(range);
 
-  ReadResult result{.payload = std::move(range.data)};
-  result.response.set_checksums(std::move(range.checksums));
+  ReadResult result{.payload = std::move(range->data)};
+  result.response.set_checksums(std::move(range->checksums));
   report_drive_load(store, traffic_class, result.response);
   co_return result;
 }
@@ -119,9 +123,10 @@ Task<proto::ProbeDrives::Response> probe_own_drives(DriveThread& thread) {
   co_return response;
 }
 
-Task<Result<proto::VerifyPieces::Outcome>> verify_piece(PieceRepairer& repairer, DriveId drive,
-                                                        const proto::VerifyPieces::Piece& piece,
-                                                        TrafficClass traffic_class) {
+// Verifies the piece at `index` of `request`, and sets its entries in `response`.
+Task<Status> verify_piece(PieceRepairer& repairer, const proto::VerifyPieces::Request& request, int index,
+                          TrafficClass traffic_class, proto::VerifyPieces::Response& response) {
+  const proto::VerifyPieces::Piece& piece = request.pieces(index);
   const proto::Stripe& stripe = piece.stripe();
   DCFS_CO_ASSIGN_OR_RETURN(const StripeLayout layout, parse_layout(stripe.layout()));
   if (piece.piece_index() >= layout.get_piece_count()) {
@@ -129,24 +134,35 @@ Task<Result<proto::VerifyPieces::Outcome>> verify_piece(PieceRepairer& repairer,
                          piece.piece_index(), layout.get_piece_count());
   }
   const PieceKey key{{stripe.group_id(), layout.get_slot(stripe.id(), piece.piece_index())}, stripe.id()};
-  co_return co_await repairer.verify_piece(drive, key, layout, traffic_class);
+  DCFS_CO_ASSIGN_OR_RETURN(const auto outcome,
+                           co_await repairer.verify_piece(request.drive_id(), key, layout, traffic_class));
+  response.set_outcomes(index, outcome);
+  if (outcome != proto::VerifyPieces::CORRUPT) co_return Status();
+  DCFS_CO_ASSIGN_OR_RETURN(const BlockSet blocks,
+                           co_await repairer.read_intact_blocks(request.drive_id(), key, traffic_class));
+  (*response.mutable_intact_blocks())[index] = serialize_block_set(blocks);
+  co_return Status();
 }
 
 Task<Result<proto::VerifyPieces::Response>> verify_on_drive(DriveThread& thread,
                                                             const proto::VerifyPieces::Request& request,
                                                             TrafficClass traffic_class) {
   proto::VerifyPieces::Response response;
+  response.mutable_outcomes()->Resize(request.pieces_size(), proto::VerifyPieces::MISSING);
   for (int first = 0; first < request.pieces_size(); first += kConcurrentVerificationCount) {
-    std::vector<Task<Result<proto::VerifyPieces::Outcome>>> verifications;
+    std::vector<Task<Status>> verifications;
     for (int index = first; index < std::min(first + kConcurrentVerificationCount, request.pieces_size()); ++index) {
-      verifications.push_back(verify_piece(thread.repairer, request.drive_id(), request.pieces(index), traffic_class));
+      verifications.push_back(verify_piece(thread.repairer, request, index, traffic_class, response));
     }
-    for (const auto& outcome : co_await when_all(std::move(verifications))) {
-      DCFS_CO_RETURN_IF_ERROR(outcome);
-      response.add_outcomes(*outcome);
-    }
+    for (const Status& status : co_await when_all(std::move(verifications))) DCFS_CO_RETURN_IF_ERROR(status);
   }
   co_return response;
+}
+
+Task<Result<proto::VerifyJournal::Response>> verify_journal_on_drive(DriveThread& thread, DriveId id) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto drive, thread.drives.find_readable_drive(id));
+  DCFS_CO_RETURN_IF_ERROR(co_await drive->get_store().verify_journal());
+  co_return proto::VerifyJournal::Response();
 }
 
 // It looks in every slot that the map assigns to a drive of this thread. Slots that it does not are being cleaned up.
@@ -191,6 +207,10 @@ PieceService::PieceService(DriveThreads& threads, size_t thread_index, DriveBudg
                                          OnCancellation::kStop);
   service_.add_method<proto::ProbeDrives>(Role::kClient, std::bind_front(&PieceService::probe_drives, this));
   service_.add_method<proto::VerifyPieces>(Role::kClient, std::bind_front(&PieceService::verify_pieces, this));
+  service_.add_method<proto::VerifyJournal>(Role::kAdministrator, [this](auto request, CallContext&) {
+    const DriveId id = request.drive_id();
+    return find_owner(id).call([id](DriveThread& thread) { return verify_journal_on_drive(thread, id); });
+  });
   service_.add_method<proto::DeleteStripes>(Role::kServer, std::bind_front(&PieceService::delete_stripes, this));
   service_.add_method<proto::StoreRebuiltPiece>(
       Role::kServer, std::bind_front(&PieceService::store_rebuilt_piece, this), OnCancellation::kStop);

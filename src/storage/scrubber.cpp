@@ -7,25 +7,66 @@ namespace {
 
 // The pace is recomputed this often, so that it follows the setting and the drive's contents.
 constexpr Duration kPacingInterval = 2s;
+// A journal is small, and one damaged block of it costs the whole drive at its next start.
+constexpr Duration kMaxJournalInterval = 1h;
 
 }  // namespace
 
 Scrubber::Scrubber(ClusterClient& cluster, DriveSet& drives, PieceRepairer& repairer,
                    GarbageCollector& garbage_collector)
     : cluster_(cluster), drives_(drives), repairer_(repairer), garbage_collector_(garbage_collector) {
-  for (const auto& [index, state] : drives_.get_states()) scope_.spawn(scrub_drive(index));
+  for (const auto& [index, state] : drives_.get_states()) {
+    scope_.spawn(scrub_drive(index));
+    scope_.spawn(scrub_journal(index));
+  }
 }
 
 Task<> Scrubber::scrub_drive(uint32_t index) {
-  // The position is not stored. A random start gives each slot its turn on a server that restarts often.
-  const uint64_t start_position = get_random()();
-  Pace pace{0, get_time()};
+  Pace pace;
   while (true) {
-    const std::optional<DriveId> id = drives_.find_drive_id(index);
-    if (id && !is_scrub_requested(*id)) co_await scrub_slots(*id, start_position, &pace);
-    if (id && is_scrub_requested(*id)) co_await run_requested_scrub(*id);
+    const DriveId id = drives_.find_drive_id(index).value_or(0);
+    if (const auto drive = drives_.find_writable_drive(id); drive.is_ok() && pace.drive != id) {
+      pace = load_pace(id, (*drive)->get_store());
+    }
+    if (id != 0 && pace.drive == id && !is_scrub_requested(id) && co_await scrub_slots(id, &pace)) pace.last_key = {};
+    if (is_scrub_requested(id)) co_await run_requested_scrub(id);
     co_await sleep_for(kPacingInterval);
   }
+}
+
+// Opening the drive has read its journal.
+Task<> Scrubber::scrub_journal(uint32_t index) {
+  for (TimePoint last_time = get_time();; co_await sleep_for(kPacingInterval)) {
+    if (get_time() < last_time + std::min(get_interval(), kMaxJournalInterval)) continue;
+    last_time = get_time();
+    // A failure shows as the failure of the drive.
+    if (const auto drive = drives_.get_states().at(index).drive)
+      std::ignore = co_await drive->get_store().verify_journal();
+  }
+}
+
+Duration Scrubber::get_interval() const {
+  return std::max(cluster_.get_map().get_settings().scrub_interval, kPacingInterval);
+}
+
+Scrubber::Pace Scrubber::load_pace(DriveId id, PieceStore& store) const {
+  const ScrubProgress progress = store.get_scrub_progress();
+  const int64_t wall_time_ns = Executor::get_current().get_wall_time();
+  Pace pace{id, progress.last_key, 0, get_time(), get_time()};
+  if (progress.wall_time_ns == 0 || progress.wall_time_ns > wall_time_ns) {
+    store.set_scrub_progress({progress.last_key, wall_time_ns});
+  } else {
+    pace.update_time -= std::min(Duration(wall_time_ns - progress.wall_time_ns), get_interval());
+  }
+  return pace;
+}
+
+void Scrubber::store_pace(Pace& pace, PieceStore& store) const {
+  if (store.get_scrub_progress().last_key == pace.last_key) return;
+  const double credit_fraction = pace.piece_credit / static_cast<double>(store.get_statistics().piece_count);
+  const auto credit_time = std::chrono::round<Duration>(credit_fraction * get_interval());
+  store.set_scrub_progress({pace.last_key, Executor::get_current().get_wall_time() - credit_time.count()});
+  pace.store_time = get_time();
 }
 
 // The map keeps the request across a restart of the server.
@@ -41,16 +82,17 @@ Task<> Scrubber::run_requested_scrub(DriveId id) {
   // A drive that is reopened meanwhile starts again.
   const std::weak_ptr<LocalDrive> scrubbed_drive = *drives_.find_writable_drive(id);
   scrubbed_drive.lock()->get_usage().get_corruption().needs_another_pass = false;
-  if (!co_await scrub_slots(id, 0, nullptr) || scrubbed_drive.expired()) co_return;
+  if (!co_await scrub_slots(id, nullptr) || scrubbed_drive.expired()) co_return;
   CorruptionState& corruption = scrubbed_drive.lock()->get_usage().get_corruption();
   if (!corruption.needs_another_pass) corruption.scrub_state = proto::DriveReport::COMPLETED;
 }
 
-Task<bool> Scrubber::scrub_slots(DriveId id, uint64_t start_position, Pace* pace) {
+Task<bool> Scrubber::scrub_slots(DriveId id, Pace* pace) {
   std::vector<SlotKey> slots;
   if (const auto drive = drives_.find_writable_drive(id); drive.is_ok()) slots = (*drive)->get_store().list_slots();
-  for (size_t step = 0; step < slots.size(); ++step) {
-    if (!co_await scrub_slot({id, slots[(start_position % slots.size() + step) % slots.size()]}, pace)) co_return false;
+  for (const SlotKey slot : slots) {
+    if (pace != nullptr && slot < pace->last_key.slot) continue;
+    if (!co_await scrub_slot({id, slot}, pace)) co_return false;
   }
   co_return drives_.find_writable_drive(id).is_ok();
 }
@@ -61,10 +103,13 @@ Task<bool> Scrubber::scrub_slot(DriveSlot location, Pace* pace) {
     pieces = (*drive)->get_store().list_pieces(location.slot);
   }
   for (const PieceEntry& piece : pieces) {
+    const PieceKey key{location.slot, piece.stripe};
+    if (pace != nullptr && key <= pace->last_key) continue;
     if (pace != nullptr && !co_await wait_for_credit(location.drive, *pace)) co_return false;
-    const auto outcome = co_await repairer_.verify_piece(location.drive, {location.slot, piece.stripe}, piece.layout,
-                                                         TrafficClass::kMaintenance, PieceRepairer::Origin::kScrub);
+    const auto outcome = co_await repairer_.verify_piece(location.drive, key, piece.layout, TrafficClass::kMaintenance,
+                                                         PieceRepairer::Origin::kScrub);
     if (!outcome.is_ok()) co_return false;
+    if (pace != nullptr) pace->last_key = key;
     if (*outcome == proto::VerifyPieces::CORRUPT) co_await repairer_.wait_for_queued_repairs();
   }
   if (!pieces.empty()) garbage_collector_.schedule_slot(location);
@@ -78,10 +123,12 @@ Task<bool> Scrubber::wait_for_credit(DriveId id, Pace& pace) {
       piece_count = static_cast<double>((*drive)->get_store().get_statistics().piece_count);
     }
     if (piece_count == 0 || is_scrub_requested(id)) co_return false;
-    const Duration interval = std::max(cluster_.get_map().get_settings().scrub_interval, kPacingInterval);
     const Duration elapsed = get_time() - std::exchange(pace.update_time, get_time());
     pace.piece_credit =
-        std::min(pace.piece_credit + piece_count * to_seconds(elapsed) / to_seconds(interval), piece_count);
+        std::min(pace.piece_credit + piece_count * to_seconds(elapsed) / to_seconds(get_interval()), piece_count);
+    if (pace.piece_credit < 1 || get_time() >= pace.store_time + kPacingInterval) {
+      store_pace(pace, (*drives_.find_writable_drive(id))->get_store());
+    }
     if (pace.piece_credit >= 1) break;
     co_await sleep_for(kPacingInterval);
   }

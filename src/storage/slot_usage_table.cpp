@@ -65,6 +65,11 @@ std::vector<StripeId> SlotUsageTable::list_damaged_stripes(SlotKey slot) const {
   return {position->second.damaged_stripes.begin(), position->second.damaged_stripes.end()};
 }
 
+bool SlotUsageTable::has_damage() const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(slots_, [](const auto& entry) { return !entry.second.damaged_stripes.empty(); });
+}
+
 bool SlotUsageTable::has_unreported_damage() const {
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(pending_slots_[static_cast<size_t>(ReportPriority::kUrgent)], [&](SlotKey slot) {

@@ -19,6 +19,7 @@ struct CorruptionState {
   proto::DriveReport::ScrubState scrub_state = proto::DriveReport::NOT_REQUESTED;
   // A reader has found a corrupt piece since the scrub began, perhaps where the scrub had already been.
   bool needs_another_pass = false;
+  uint64_t damaged_journal_block_count = 0;  // As far as `corrupt_piece_count` includes them.
 };
 
 enum class ReportPriority {
@@ -43,6 +44,7 @@ class SlotUsageTable {
   bool is_damaged(const PieceKey& key) const;
   std::vector<StripeId> list_damaged_stripes(SlotKey slot) const;
 
+  bool has_damage() const;
   bool has_unreported_damage() const;
   // Only for the drive's thread.
   CorruptionState& get_corruption() { return corruption_; }

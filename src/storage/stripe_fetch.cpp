@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "cluster/drive_call.h"
+#include "codec/partial_stripe.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "proto/storage.pb.h"
 #include "runtime/peer_health.h"
 #include "storage/map_queries.h"
+#include "storage/readable_ranges.h"
 
 namespace dcfs::storage {
 namespace {
@@ -159,9 +161,9 @@ Task<Result<std::vector<PieceRange>>> StripeFetch::wait_for_pieces() {
     start_missing_reads(bypassed_count);
     if (pending_drives_.empty()) {
       co_await scope_.join();
-      if (!transient_error_.is_ok()) co_return Status(ErrorCode::kUnavailable, transient_error_.get_message());
-      co_return make_error(ErrorCode::kCorruption, "stripe {} has {} intact pieces and needs {}", request_.stripe,
-                           pieces_.size(), request_.layout.data_count);
+      Result<std::vector<PieceRange>> targets = co_await salvage_targets();
+      if (targets.is_ok() || transient_error_.is_ok()) co_return targets;
+      co_return Status(ErrorCode::kUnavailable, transient_error_.get_message());
     }
     if (!co_await read_ended_.wait_until(get_deadline(kSourceCheckInterval))) bypassed_count = count_bypassed_sources();
   }
@@ -202,6 +204,7 @@ Task<> StripeFetch::read_source(PieceSource source, BlockSet blocks,
     cluster_.get_endpoint().get_peer_health()->get_budget().record_prompt_transfer(blocks.count() * kBlockSize);
     read_times_.push_back(get_time() - start_time_);
   } else if (is_piece_damaged(piece.get_code())) {
+    if (std::ranges::count(request_.damaged_sources, source) == 0) request_.damaged_sources.push_back(source);
     co_await report_corruption(source, piece.get_status());
   } else if (piece.get_code() != ErrorCode::kNotFound) {
     transient_error_ =
@@ -211,33 +214,74 @@ Task<> StripeFetch::read_source(PieceSource source, BlockSet blocks,
   read_ended_.notify_all();
 }
 
-Task<Result<PieceRange>> StripeFetch::read_piece(PieceSource source, BlockSet blocks,
-                                                 SourceLoadTracker::PendingRead& pending_read) {
+Task<Result<PieceRange>> StripeFetch::read_range(PieceSource source, BlockSpan span, BlockSet omitted,
+                                                 SourceLoadTracker::PendingRead* pending_read) {
   const StripeLayout& layout = request_.layout;
   proto::ReadPiece::Request request;
   request.set_drive_id(source.drive);
   request.set_group_id(request_.group);
   request.set_slot(layout.get_slot(request_.stripe, source.piece_index));
   request.set_stripe_id(request_.stripe);
-  request.set_length(layout.piece_size);
-  const BlockSet omitted = make_block_set(0, layout.piece_size) & ~blocks;
+  request.set_offset(span.offset);
+  request.set_length(span.length);
   request.set_omitted_blocks(serialize_block_set(omitted));
   *request.mutable_expected_layout() = serialize_layout(layout);
   DCFS_CO_ASSIGN_OR_RETURN(auto reply,
                            co_await call_drive<proto::ReadPiece>(cluster_, source.drive, std::move(request), {},
                                                                  {kBackgroundTimeout, request_.traffic_class}));
-  pending_read.record_reply(std::chrono::microseconds(reply.response.queue_delay_us()), reply.response.bandwidth());
-  if (reply.payload.size() != blocks.count() * kBlockSize) {
-    co_return make_error(ErrorCode::kCorruption, "the reply has {} bytes, expected {}", reply.payload.size(),
-                         blocks.count() * kBlockSize);
+  if (pending_read != nullptr) {
+    pending_read->record_reply(std::chrono::microseconds(reply.response.queue_delay_us()), reply.response.bandwidth());
   }
-  PieceRange piece{source.piece_index, 0, std::move(reply.payload), std::move(*reply.response.mutable_checksums()),
-                   omitted};
+  if (const uint64_t size = span.length - omitted.count() * kBlockSize; reply.payload.size() != size) {
+    co_return make_error(ErrorCode::kCorruption, "the reply has {} bytes, expected {}", reply.payload.size(), size);
+  }
+  PieceRange range{source.piece_index, span.offset, std::move(reply.payload),
+                   std::move(*reply.response.mutable_checksums()), omitted};
+  DCFS_CO_RETURN_IF_ERROR(check_range_shape(layout, range));
+  co_return range;
+}
+
+Task<Result<PieceRange>> StripeFetch::read_piece(PieceSource source, BlockSet blocks,
+                                                 SourceLoadTracker::PendingRead& pending_read) {
+  const StripeLayout& layout = request_.layout;
+  const BlockSpan span{0, layout.piece_size};
+  DCFS_CO_ASSIGN_OR_RETURN(PieceRange piece,
+                           co_await read_range(source, span, make_block_set(span) & ~blocks, &pending_read));
   // A repaired data piece must match the checksums that the parity carries, which also verifies its sources.
   const bool is_verified_by_result = !repair_sources_.empty() && !layout.is_parity(request_.target_indexes.front());
-  DCFS_CO_RETURN_IF_ERROR(is_verified_by_result ? check_range_shape(layout, piece)
-                                                : verify_piece_range(request_.stripe, layout, piece));
+  if (!is_verified_by_result) DCFS_CO_RETURN_IF_ERROR(verify_piece_range(request_.stripe, layout, piece));
   co_return piece;
+}
+
+Task<Result<std::vector<PieceRange>>> StripeFetch::salvage_targets() {
+  const StripeLayout& layout = request_.layout;
+  const Status shortage = make_error(ErrorCode::kCorruption, "stripe {} has {} intact pieces and needs {}",
+                                     request_.stripe, pieces_.size(), layout.data_count);
+  if (request_.damaged_sources.empty()) co_return shortage;
+  PartialStripe stripe(request_.stripe, layout);
+  for (const PieceRange& piece : pieces_) stripe.add_range(piece);
+  for (const PieceSource& source : request_.damaged_sources) {
+    const RangeReader read = [&](BlockSpan span) { return read_range(source, span, {}, nullptr); };
+    const auto ranges = co_await read_readable_ranges(read, {0, layout.piece_size});
+    if (ranges.is_ok()) {
+      for (const PieceRange& range : *ranges) stripe.add_range(range);
+    } else if (ranges.get_code() != ErrorCode::kNotFound && !is_piece_damaged(ranges.get_code())) {
+      transient_error_ =
+          ranges.get_status().add_context("reading from " + describe_drive(cluster_.get_map(), source.drive));
+    }
+  }
+  read_times_.push_back(get_time() - start_time_);
+  for (uint32_t block = 0; block < layout.piece_size / kBlockSize; block += layout.get_codeword_depth()) {
+    co_await yield_if_due();
+    DCFS_CO_RETURN_IF_ERROR(stripe.restore_codeword(block));
+  }
+  std::vector<PieceRange> targets;
+  for (const uint32_t index : request_.target_indexes) {
+    std::optional<PieceRange> piece = stripe.find_piece(index);
+    if (!piece) co_return shortage;
+    targets.push_back(*std::move(piece));
+  }
+  co_return targets;
 }
 
 // The handler outlives a call that times out, so the report takes effect without this fetch waiting for it.

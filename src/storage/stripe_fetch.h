@@ -15,6 +15,7 @@ struct PieceSource {
   uint32_t piece_index = 0;
   bool is_spare = false;
   bool is_slow = false;
+  bool operator==(const PieceSource&) const = default;
 };
 
 struct FetchRequest {
@@ -24,6 +25,7 @@ struct FetchRequest {
   std::vector<PieceSource> sources;
   std::vector<uint32_t> target_indexes;  // The pieces to produce. Distinct.
   TrafficClass traffic_class = TrafficClass::kGentleRebuild;
+  std::vector<PieceSource> damaged_sources;  // Their intact blocks are used if `sources` do not suffice.
 };
 
 // Returns the sources that a fetch would read first, or fewer if `request` has too few.
@@ -37,7 +39,7 @@ class StripeFetch {
   // The first reads count as load at once, so that the choice for the next stripe already sees them.
   StripeFetch(ClusterClient& cluster, SourceLoadTracker& loads, FetchRequest request);
 
-  // Returns the pieces in the order of `target_indexes`. The error is kCorruption if too few intact pieces exist on
+  // Returns the pieces in the order of `target_indexes`. The error is kCorruption if too few intact blocks exist on
   // the sources, and kUnavailable if a source that did not answer might have made the difference.
   Task<Result<std::vector<PieceRange>>> wait_for_pieces();
   // Cancels the pending reads of a fetch that is not urgent. wait_for_pieces() then returns kInterrupted.
@@ -53,6 +55,11 @@ class StripeFetch {
   Task<> read_source(PieceSource source, BlockSet blocks, std::unique_ptr<SourceLoadTracker::PendingRead> pending_read);
   Task<Result<PieceRange>> read_piece(PieceSource source, BlockSet blocks,
                                       SourceLoadTracker::PendingRead& pending_read);
+  // Reads `span` of a piece without the blocks in `omitted`. Checks only the shape of the reply.
+  Task<Result<PieceRange>> read_range(PieceSource source, BlockSpan span, BlockSet omitted,
+                                      SourceLoadTracker::PendingRead* pending_read);
+  // Computes the targets row by row, from the intact pieces and the intact blocks of the damaged ones.
+  Task<Result<std::vector<PieceRange>>> salvage_targets();
   Task<> report_corruption(PieceSource source, Status error);
   // Probes the pending sources when that is due, and returns how many of them another source should stand in for.
   size_t count_bypassed_sources();

@@ -14,8 +14,11 @@ constexpr Duration kStragglerTimeout = 3s;
 
 // A set of stripes, by its slot mask and its digest.
 using ClassKey = std::pair<uint32_t, uint64_t>;
-// The holders of an intact piece of each stripe.
-using StripeUnion = std::map<std::pair<StripeId, StripeLayout>, HolderMask>;
+struct StripeHolders {
+  HolderMask intact = 0;
+  HolderMask damaged = 0;
+};
+using StripeUnion = std::map<std::pair<StripeId, StripeLayout>, StripeHolders>;
 
 HolderMask get_holder_bit(size_t index) { return HolderMask{1} << index; }
 
@@ -146,8 +149,9 @@ class TaskPlanner {
       }
       for (const auto& piece : page.pieces()) {
         DCFS_CO_ASSIGN_OR_RETURN(const StripeLayout layout, parse_layout(piece.layout()));
-        stripes_[{piece.stripe_id(), layout}] |= peers_by_slot_mask[get_slot_mask(piece.stripe_id(), layout)] |
-                                                 (piece.is_damaged() ? 0 : get_holder_bit(index));
+        StripeHolders& holders = stripes_[{piece.stripe_id(), layout}];
+        holders.intact |= peers_by_slot_mask[get_slot_mask(piece.stripe_id(), layout)];
+        (piece.is_damaged() ? holders.damaged : holders.intact) |= get_holder_bit(index);
         query.set_first_stripe_id(piece.stripe_id() + 1);
       }
       if (!page.has_more_pieces()) co_return Status();
@@ -156,9 +160,11 @@ class TaskPlanner {
 
   std::vector<StripeJob> list_jobs() const {
     std::vector<StripeJob> jobs;
-    for (const auto& [key, sources] : stripes_) {
+    for (const auto& [key, holders] : stripes_) {
+      const HolderMask sources = holders.intact;
       const auto& [stripe, layout] = key;
-      const StripeJob job{stripe, layout, sources, select_destinations(get_slot_mask(stripe, layout)) & ~sources};
+      const StripeJob job{stripe, layout, sources, select_destinations(get_slot_mask(stripe, layout)) & ~sources,
+                          holders.damaged};
       // A faulty client can reuse a stripe id with another layout in slots that the stripe leaves free. The layout
       // with more holders is rebuilt, so that the two never compete for one key.
       if (jobs.empty() || jobs.back().stripe != stripe) {
@@ -226,6 +232,8 @@ FetchRequest make_fetch_request(const proto::GroupTask& task, const TaskPlan& pl
     const uint32_t piece_index = job.layout.get_piece_index(job.stripe, holder.slot);
     if ((job.sources & get_holder_bit(index)) != 0)
       request.sources.push_back({holder.drive, piece_index, holder.is_spare, holder.is_slow});
+    if ((job.damaged_sources & get_holder_bit(index)) != 0)
+      request.damaged_sources.push_back({holder.drive, piece_index, holder.is_spare, holder.is_slow});
     if ((job.destinations & get_holder_bit(index)) != 0) request.target_indexes.push_back(piece_index);
   }
   return request;

@@ -26,6 +26,7 @@ struct StripeJob {
   StripeLayout layout;
   HolderMask sources = 0;
   HolderMask destinations = 0;
+  HolderMask damaged_sources = 0;  // They have a piece that is known to be corrupt.
 };
 
 struct TaskPlan {

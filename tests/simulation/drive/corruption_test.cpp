@@ -95,12 +95,61 @@ TEST(DriveCorruption, SuperblockProvesThatTheLastBatchWasDurable) {
   EXPECT_EQ(store.reopen().get_code(), ErrorCode::kCorruption);
 }
 
-TEST(DriveCorruption, DamagedJournalFailsTheOpenStore) {
+void expect_pieces(SimulatedStore& store, uint64_t count) {
+  for (StripeId stripe = 0; stripe < count; ++stripe) EXPECT_TRUE(is_success(store.verify(make_test_piece(stripe, 1))));
+}
+
+TEST(DriveCorruption, AReadThatMeetsADamagedJournalBlockHasItReplaced) {
   SimulatedStore store(kDriveSize);
   write_pieces(store, 5);
   damage_journal_block(store, 2);
-  EXPECT_EQ(store.verify(make_test_piece(2, 1)).get_code(), ErrorCode::kCorruption);
-  EXPECT_EQ(store.write(make_test_piece(9, 1)).get_code(), ErrorCode::kCorruption);
+  expect_pieces(store, 5);
+  EXPECT_EQ(store->get_statistics().damaged_journal_block_count, 1);
+  ASSERT_TRUE(is_success(store.write(make_test_piece(5, 1))));
+  store.simulator.run_for(1s);
+  ASSERT_TRUE(is_success(store.reopen()));
+  expect_pieces(store, 6);
+}
+
+TEST(DriveCorruption, VerifyingTheJournalRepairsEveryBlockForBothSuperblocks) {
+  constexpr uint64_t kPieceCount = 20;
+  for (uint64_t position = 0; position < kPieceCount + 2; ++position) {
+    SimulatedStore store(kDriveSize);
+    for (StripeId stripe = 0; stripe < kPieceCount; ++stripe) {
+      ASSERT_TRUE(is_success(store.write(make_test_piece(stripe, 32))));
+    }
+    ASSERT_TRUE(is_success(store.run(store->seal_group(7, 3))));
+    ASSERT_TRUE(is_success(store.run(store->delete_pieces({make_test_piece(0, 32).key}))));
+    store.drive.make_block_unreadable((1 + position) * kBlockSize);
+    if (position > 0) damage_journal_block(store, position - 1);
+    ASSERT_TRUE(is_success(store.run(store->verify_journal())));
+    EXPECT_EQ(store->get_statistics().damaged_journal_block_count, position > 0 ? 2 : 1);
+    store.drive.flip_bit(kSuperblockOffsets[position % 2] + 100);
+    ASSERT_TRUE(is_success(store.reopen())) << position;
+    EXPECT_EQ(store->get_sealed_version(7), 3);
+    EXPECT_EQ(store->get_statistics().piece_count, kPieceCount - 1);
+    for (StripeId stripe = 1; stripe < kPieceCount; ++stripe) {
+      EXPECT_TRUE(is_success(store.verify(make_test_piece(stripe, 32))));
+    }
+  }
+}
+
+TEST(DriveCorruption, CompactionPassesDamagedJournalBlocks) {
+  SimulatedStore store(kDriveSize);
+  write_pieces(store, 5);
+  damage_journal_block(store, 1);
+  for (StripeId stripe = 5; stripe < 300; ++stripe) ASSERT_TRUE(is_success(store.write(make_test_piece(stripe, 1))));
+  EXPECT_EQ(store->get_statistics().damaged_journal_block_count, 1);
+  ASSERT_TRUE(is_success(store.reopen()));
+  expect_pieces(store, 300);
+}
+
+TEST(DriveCorruption, ABadSectorBeyondTheHeadOfTheJournalDoesNotFailTheReplay) {
+  SimulatedStore store(kDriveSize);
+  write_pieces(store, 5);
+  store.drive.make_block_unreadable(10 * kBlockSize);
+  ASSERT_TRUE(is_success(store.reopen()));
+  expect_pieces(store, 5);
 }
 
 TEST(DriveCorruption, CheckDetectsEveryRollback) {

@@ -172,6 +172,22 @@ TEST_F(RepairTest, ACorruptPieceStaysAndIsReportedUntilATaskCanRepairIt) {
   expect_pieces({stripe}, {4, 4});
 }
 
+// Each piece gets its turn, whether the server runs for many pieces at a time or for less than one.
+TEST_F(RepairTest, TheScrubContinuesAcrossRestarts) {
+  const std::vector<TestStripe> stripes = commit_stripes(20);
+  cluster.set_setting("scrub.interval", "200s");
+  for (const Duration uptime : {Duration(50s), Duration(5s)}) {
+    for (const TestStripe& stripe : {stripes.front(), stripes.back()}) {
+      cluster.corrupt_piece(stripe, {4, 4});
+      for (Duration elapsed = 0s; elapsed < 250s; elapsed += uptime) {
+        restart_server(4);
+        cluster.run_for(uptime - 2s);
+      }
+      expect_pieces({stripe}, {4, 4});
+    }
+  }
+}
+
 TEST_F(RepairTest, TheScrubIsPacedAndFindsCorruptionAndGarbage) {
   const std::vector<TestStripe> stripes = commit_stripes(20);
   cluster.run_for(1min);
