@@ -1,5 +1,7 @@
 // The C functions that take a client.
 #include <algorithm>
+#include <array>
+#include <climits>
 #include <cstdlib>
 #include <system_error>
 
@@ -12,7 +14,13 @@ using namespace dcfs::library;
 
 namespace {
 
-thread_local std::string error_message;
+// It has no destructor, because exit handlers make calls after those of the thread have run.
+thread_local std::array<char, size_t{2} * PATH_MAX> error_message;
+
+int record_error(int error_number, std::string_view message) {
+  error_message[message.copy(error_message.data(), error_message.size() - 1)] = '\0';
+  return -error_number;
+}
 
 // Runs the Task that `function` returns for the client's PathOperations. An error names `path`.
 template <typename Function>
@@ -61,15 +69,10 @@ Status connect_client(const char* config_path, dcfs_client** client) {
 }  // namespace
 
 int dcfs::library::convert_result(const Status& status) {
-  if (!status.is_ok()) error_message = status.get_message();
-  return -status.to_errno();
+  return status.is_ok() ? 0 : record_error(status.to_errno(), status.get_message());
 }
 
 int dcfs::library::convert_exception() {
-  const auto record_error = [](int error_number, std::string_view message) {
-    error_message.assign(message.substr(0, error_number == ENOMEM ? error_message.capacity() : message.size()));
-    return -error_number;
-  };
   try {
     throw;
   } catch (const std::bad_alloc&) {
@@ -81,7 +84,7 @@ int dcfs::library::convert_exception() {
   }
 }
 
-const char* dcfs_get_error_message(void) { return error_message.c_str(); }
+const char* dcfs_get_error_message(void) { return error_message.data(); }
 
 int dcfs_connect(const char* config_path, dcfs_client** client) try {
   return convert_result(connect_client(config_path, client));

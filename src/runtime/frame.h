@@ -71,7 +71,8 @@ struct MethodDescriptor {
 
 template <typename Method>
 const MethodDescriptor& get_method_descriptor() {
-  static const MethodDescriptor descriptor{Method::default_instance().GetTypeName()};
+  // libdcfs makes calls while the process exits.
+  [[clang::no_destroy]] static const MethodDescriptor descriptor{Method::default_instance().GetTypeName()};
   return descriptor;
 }
 

@@ -1,7 +1,7 @@
 """Every normal end of a process commits what it has written through the library, or reports the loss."""
 
 import pytest
-from harness import MIB, import_package, run_command
+from harness import DCFS, MIB, import_package, run_command
 from library_programs import compile_program, read_file, run_python, write_file
 
 WORKER_PROGRAM = """
@@ -82,6 +82,32 @@ int main(int, char** arguments) {
 }
 """
 
+# The blocks take the memory that the destructors of the main thread's variables have freed.
+LATE_CALL_PROGRAM = r"""
+#include <cstdlib>
+
+#include "dcfs/dcfs.hpp"
+
+dcfs_client* client;
+struct LateCaller {
+  ~LateCaller() {
+    std::vector<std::string> blocks;
+    for (size_t size = 16; size < 1000; ++size) blocks.emplace_back(size, 'x');
+    if (dcfs_mkdir(client, "/directory", 0777) != -ESHUTDOWN) std::abort();
+    for (const std::string& block : blocks) {
+      if (block.find_first_not_of('x') != std::string::npos) std::abort();
+    }
+  }
+} late_caller;
+
+int main(int, char** arguments) {
+  dcfs::Client(arguments[1]).stat("/");
+  if (dcfs_connect(arguments[1], &client) != 0) return 1;
+  if (dcfs_rmdir(client, std::string(200, 'n').c_str()) != -ENOENT) return 1;
+  return std::system(arguments[2]);
+}
+"""
+
 
 @pytest.fixture
 def client(cluster):
@@ -145,3 +171,9 @@ def test_exit_ends_calls_in_progress_and_commits_acknowledged_writes(prepare_clu
         write_file(client, "/input", bytes(16 * MIB))
         written_size = int(run_command(program, cluster.config, timeout=60).stdout)
         assert client.stat("/output").st_size >= written_size >= 32 * MIB
+
+
+def test_exit_uses_no_destroyed_variable(cluster, tmp_path):
+    program = compile_program(LATE_CALL_PROGRAM, tmp_path)
+    result = run_command(program, cluster.config, f"{DCFS} cluster down --dir {cluster.directory}", errors="replace")
+    assert "dcfs.proto.CloseSession" in result.stderr

@@ -30,6 +30,7 @@ def get_outcome(function, *arguments, **options):
         return type(error)
 
 
+@pytest.mark.filterwarnings("ignore:GzipFile was opened for writing")
 def test_open_agrees_with_the_built_in(client, tmp_path):
     def use_file(open_file, path, mode, options):
         with open_file(path, mode, **options) as file:
