@@ -29,8 +29,8 @@ void raise_kernel_read_ahead(const std::filesystem::path& mount_point) {
       << kPageCacheReadAheadSize / kKiB;
 }
 
-// Blocks a thread until SIGINT, SIGTERM or a call of notify(). A process creates at most one. Its handlers stay, so that
-// a later signal cannot end the process during its final commit.
+// Blocks a thread until SIGINT, SIGTERM or a call of notify(). A process creates at most one. Its handlers stay, so
+// that a later signal cannot end the process during its final commit.
 class StopEvent {
  public:
   StopEvent() {

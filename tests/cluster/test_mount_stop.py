@@ -23,7 +23,9 @@ def test_a_stopped_mount_leaves_its_successor_in_place(cluster, is_detached):
     if is_detached:
         run_command("fusermount3", "-uz", mount)
     old_device = get_device(mount)
-    new_process = subprocess.Popen([*cluster.client_command, "mount", "--foreground", "--config", cluster.config, mount])
+    new_process = subprocess.Popen(
+        [*cluster.client_command, "mount", "--foreground", "--config", cluster.config, mount]
+    )
     try:
         wait_until(lambda: get_device(mount) != old_device)
         old_process.terminate()
@@ -39,7 +41,8 @@ def test_a_stopped_mount_leaves_its_successor_in_place(cluster, is_detached):
 def start_buffered_write(mount, data):
     """Returns a process that has written `data` and keeps the file open."""
     process = subprocess.Popen(
-        ["sh", "-c", 'exec 3>"$0"; exec dd bs=1M iflag=fullblock status=none >&3', mount / "file"], stdin=subprocess.PIPE
+        ["sh", "-c", 'exec 3>"$0"; exec dd bs=1M iflag=fullblock status=none >&3', mount / "file"],
+        stdin=subprocess.PIPE,
     )
     process.stdin.write(data)
     process.stdin.flush()

@@ -70,7 +70,8 @@ TEST_F(PreconditionTest, ANameThatRefersToAnotherInodeIsNeitherRemovedNorReplace
   const auto rename = make_rename(directory, "source", directory, "target");
   proto::Preconditions preconditions;
   preconditions.set_source_inode_id(target);
-  EXPECT_EQ(call<proto::Remove>(directory, make_remove(directory, "source", false), preconditions), kPreconditionFailed);
+  EXPECT_EQ(call<proto::Remove>(directory, make_remove(directory, "source", false), preconditions),
+            kPreconditionFailed);
   EXPECT_EQ(call<proto::Rename>(directory, rename, preconditions), kPreconditionFailed);
   preconditions.set_source_inode_id(source);
   preconditions.set_target_inode_id(0);
