@@ -10,8 +10,15 @@ import struct
 
 import pytest
 from harness import import_package, run_command
-from system_calls import allocate_range, expect_errno, open_descriptor, requires_root, run_in_child, run_in_children
-from system_calls import switch_user
+from system_calls import (
+    allocate_range,
+    expect_errno,
+    open_descriptor,
+    requires_root,
+    run_in_child,
+    run_in_children,
+    switch_user,
+)
 
 pytestmark = requires_root
 
