@@ -11,8 +11,6 @@
 namespace dcfs::fuse {
 namespace {
 
-// An append that cannot be inspected and ends on a block boundary is held only from this length.
-constexpr uint64_t kMinCutAppendLength = 128 * kKiB;
 // A thread queues its request and then sleeps, but can be descheduled in between. One that has issued an asynchronous
 // request, which needs O_DIRECT, may never sleep.
 constexpr Duration kSleepTimeout = 10s;
@@ -130,7 +128,7 @@ Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length, 
   if (transfer.thread_id == 0 || !may_be_cut || !needs_inspection) co_return call;
   const std::optional<bool> continues = co_await inspect_call(transfer, max_length, workers);
   call.will_continue = continues.value_or(false);
-  call.may_continue = continues.value_or(ends_inside_block || (is_append && transfer.length >= kMinCutAppendLength));
+  call.may_continue = continues.value_or(ends_inside_block || is_append);
   co_return call;
 }
 

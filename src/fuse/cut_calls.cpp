@@ -17,9 +17,14 @@ struct CutCalls::Cut {
   // of `part`. Unless it is an append, `part` must not extend beyond a held block.
   Task<Result<uint64_t>> write_part(Buffer part, FileWriteOptions options, bool ends_request);
   Task<Status> finish_request(FileWriteOptions options);
+  // The call ends with a short count that includes `data`. Keeps those bytes, if that is possible without the shard.
+  void keep_acknowledged_data();
 
-  uint64_t offset = 0;    // Where the next request starts.
-  Buffer data;            // Of a write: its unbuffered bytes before `offset`. Of a read: the bytes from `offset`.
+  uint64_t offset = 0;      // Where the next request starts.
+  Buffer data;              // Of a write: its unbuffered bytes before `offset`. Of a read: the bytes from `offset`.
+  Buffer head;              // Of a read: the bytes of the cut block before `offset`.
+  bool is_current = false;  // Of a read: `data` was current when the next request had arrived.
+  FileHandle handle = 0;
   CallContinuation call;  // These three are of the last request.
   uint64_t request_id = 0;
   uint64_t request_length = 0;
@@ -46,6 +51,7 @@ BufferChain CutCalls::Cut::take_read_data(uint64_t length) {
   length = std::min<uint64_t>(length, data.size());
   if (length == 0) return {};
   offset += length;
+  head = flatten_chain({head, data.slice(0, length)});
   return {std::exchange(data, data.slice(length, data.size() - length)).slice(0, length)};
 }
 
@@ -76,63 +82,143 @@ Task<Status> CutCalls::Cut::finish_request(FileWriteOptions options) {
   co_return co_await write->finish(options);
 }
 
-CutCalls::CutCalls(FileSystem& file_system) : file_system_(file_system) {}
+void CutCalls::Cut::keep_acknowledged_data() {
+  if (data.empty() || !(hold.is_active() || write->try_hold_leased_range({offset - data.size(), offset}))) return;
+  call.will_continue = false;
+}
+
+CutCalls::Arrival::Arrival(CutCalls& calls, InodeId inode, uint64_t thread_id, Range range, bool is_write)
+    : calls_(calls), caller_(inode, thread_id), id_(++calls.last_request_id_), range_(range), is_write_(is_write) {
+  Arrival* const latest = std::exchange(calls.latest_arrivals_[caller_], this);
+  if (range.begin % kBlockSize == 0) return;
+  if (latest != nullptr && latest->is_write_ == is_write && latest->range_.end == range.begin) {
+    previous_ = latest;
+    latest->next_ = this;
+    return;
+  }
+  // A later request of the thread must not end the cut before this one has used it. Appends run in order anyway.
+  const auto entry = std::find_if(calls.cuts_.lower_bound({inode, thread_id}),
+                                  calls.cuts_.lower_bound({inode, thread_id + 1}), [&](const auto& stored) {
+                                    const auto& [key, cut] = stored;
+                                    return key.is_write == is_write && cut->offset == range.begin &&
+                                           !(is_write && cut->write->is_append());
+                                  });
+  if (entry != calls.cuts_.lower_bound({inode, thread_id + 1}))
+    inherit_cut(std::move(calls.cuts_.extract(entry).mapped()));
+}
+
+CutCalls::Arrival::~Arrival() {
+  if (const auto entry = calls_.latest_arrivals_.find(caller_);
+      entry != calls_.latest_arrivals_.end() && entry->second == this) {
+    calls_.latest_arrivals_.erase(entry);
+  }
+  if (previous_ != nullptr) previous_->next_ = nullptr;
+  if (next_ == nullptr) return;
+  next_->previous_ = nullptr;
+  next_->previous_finished_.notify_all();
+}
+
+void CutCalls::Arrival::inherit_cut(std::unique_ptr<Cut> cut) {
+  cut_ = std::move(cut);
+  cut_->is_current = !is_write_ && cut_->hold.is_valid();
+  if (cut_->is_current && range_.end >= align_up(range_.begin, kBlockSize)) cut_->hold.release();
+}
+
+CutCalls::CutCalls(FileSystem& file_system, KernelSizeReader read_kernel_size)
+    : file_system_(file_system), read_kernel_size_(std::move(read_kernel_size)) {}
 
 CutCalls::~CutCalls() = default;
 
-Task<Result<BufferChain>> CutCalls::read(FileHandle handle, uint64_t offset, uint64_t length, CallContinuation call) {
+Task<Result<BufferChain>> CutCalls::read(FileHandle handle, uint64_t offset, uint64_t length, CallContinuation call,
+                                         Arrival* arrival) {
   DCFS_CO_ASSIGN_OR_RETURN(const InodeId inode, file_system_.get_inode(handle));
   const Key key{inode, call.thread_id, handle, /*is_write=*/false};
-  std::unique_ptr<Cut> cut = take_cut(key, offset);
-  const bool is_continued = cut->call.will_continue || cut->hold.is_valid();
-  BufferChain data = cut->take_read_data(is_continued ? length : 0);
   const uint64_t end = offset + length;
+  std::optional<Arrival> own_arrival;
+  if (arrival == nullptr)
+    arrival = &own_arrival.emplace(*this, inode, call.thread_id, Range{offset, end}, key.is_write);
+  std::unique_ptr<Cut> cut = co_await take_cut(key, *arrival);
+  const bool is_continued = cut->call.will_continue || std::exchange(cut->is_current, false);
+  BufferChain data = cut->take_read_data(is_continued ? length : 0);
   const bool is_cut = call.may_continue && end % kBlockSize != 0;
   if (cut->offset < end) {
     // The file ended inside the cut block. Reading on would mix two versions of it.
     if (is_continued && cut->offset % kBlockSize != 0) co_return data;
     cut->hold.release();
-    const uint64_t rest_length = end - cut->offset;
-    const uint64_t padded_length = is_cut ? align_up(end, kBlockSize) - cut->offset : rest_length;
+    const Buffer old_head = is_continued ? Buffer() : cut->head;
+    const uint64_t begin = cut->offset - old_head.size();
+    const uint64_t padded_end = is_cut ? align_up(end, kBlockSize) : end;
     const FileReadOptions options{.thread_id = call.thread_id,
                                   .has_max_length = call.has_max_length,
                                   .last_block_hold = is_cut && !call.will_continue ? &cut->hold : nullptr};
-    DCFS_CO_ASSIGN_OR_RETURN(BufferChain rest, co_await file_system_.read(handle, cut->offset, padded_length, options));
+    DCFS_CO_ASSIGN_OR_RETURN(BufferChain rest, co_await file_system_.read(handle, begin, padded_end - begin, options));
+    // The hold has lapsed with the lease. The old rest would be stale for a new call, and the new one torn for the
+    // same.
+    if (get_total_size(rest) < old_head.size() ||
+        flatten_chain(slice_chain(rest, 0, old_head.size())).get_string_view() != old_head.get_string_view()) {
+      co_return make_error(ErrorCode::kIoError,
+                           "the block at offset {} of inode {} has changed between two parts of a read", begin, inode);
+    }
     rest.insert(rest.begin(), data.begin(), data.end());
+    const uint64_t request_end = old_head.size() + length;
     const uint64_t size = get_total_size(rest);
-    if (!is_cut || size < length) co_return rest;
+    data = slice_chain(rest, old_head.size(), std::min(size, request_end) - old_head.size());
+    if (!is_cut || size < request_end) co_return data;
     cut->offset = end;
-    // A copy, because a slice would keep the whole fetch in memory.
-    cut->data = Buffer::copy_from(flatten_chain(slice_chain(rest, length, size - length)).get_span());
-    data = slice_chain(rest, 0, length);
+    // Copies, because a slice would keep the whole fetch in memory.
+    const uint64_t head_length = std::min(end % kBlockSize, request_end);
+    cut->head = Buffer::copy_from(flatten_chain(slice_chain(rest, request_end - head_length, head_length)).get_span());
+    cut->data = Buffer::copy_from(flatten_chain(slice_chain(rest, request_end, size - request_end)).get_span());
   }
   if (call.will_continue) cut->hold.release();
   cut->call = call;
-  if (is_cut && length > 0 && (call.will_continue || cut->hold.is_active())) store_cut(key, std::move(cut), length);
+  if (is_cut && length > 0 && (call.will_continue || cut->hold.is_active())) store_cut(key, std::move(cut), *arrival);
   co_return data;
 }
 
 Task<Result<uint64_t>> CutCalls::write(FileHandle handle, uint64_t offset, Buffer data, CallContinuation call,
-                                       FileWriteOptions options) {
+                                       FileWriteOptions options, Arrival* arrival) {
   DCFS_CO_ASSIGN_OR_RETURN(const InodeId inode, file_system_.get_inode(handle));
   const TimePoint start_time = get_time();
   const uint64_t length = data.size();
   const Key key{inode, call.thread_id, handle, /*is_write=*/true};
-  const Result<uint64_t> result = co_await write_request(key, offset, std::move(data), call, options);
+  std::optional<Arrival> own_arrival;
+  if (arrival == nullptr) {
+    arrival = &own_arrival.emplace(*this, inode, call.thread_id, Range{offset, offset + length}, key.is_write);
+  }
+  const Result<uint64_t> result = co_await write_request(key, *arrival, std::move(data), call, options);
   file_system_.record_write(start_time, length, result.get_status());
   co_return result;
 }
 
-Task<Result<uint64_t>> CutCalls::write_request(Key key, uint64_t offset, Buffer data, CallContinuation call,
+Task<bool> CutCalls::limit_contended_append(std::unique_ptr<Cut>& cut, Arrival& arrival) {
+  const Duration contended_duration = cut->hold.get_contended_duration();
+  if (!cut->write || !cut->write->is_append() || !should_end_append(0, 0, contended_duration)) co_return false;
+  // The kernel starts a call at its cached size, and raises that only when the call ends.
+  const std::optional<uint64_t> kernel_size =
+      read_kernel_size_ && !cut->call.will_continue ? co_await read_kernel_size_(arrival.caller_.first) : std::nullopt;
+  if (!kernel_size) co_return should_end_append(arrival.range_.get_length(), cut->request_length, contended_duration);
+  if (*kernel_size == arrival.range_.begin) {
+    cut = std::make_unique<Cut>();
+    cut->offset = arrival.range_.begin;
+  }
+  co_return false;
+}
+
+Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer data, CallContinuation call,
                                                FileWriteOptions options) {
-  std::unique_ptr<Cut> cut = take_cut(key, offset);
+  std::unique_ptr<Cut> cut = co_await take_cut(key, arrival);
+  if (co_await limit_contended_append(cut, arrival)) call.may_continue = call.will_continue;
   const bool is_continued = cut->write != nullptr;
   if (!is_continued) {
     DCFS_CO_ASSIGN_OR_RETURN(cut->write, file_system_.start_write(key.handle, cut->hold));
   }
   const Status reservation_status = co_await cut->write->reserve(data.size());
   if (!reservation_status.is_ok()) {
-    if (!is_continued || reservation_status.get_code() != ErrorCode::kNoSpace) co_return reservation_status;
+    if (!is_continued || reservation_status.get_code() != ErrorCode::kNoSpace) {
+      cut->keep_acknowledged_data();
+      co_return reservation_status;
+    }
     // The call returns the length of its earlier requests, and their bytes do have space.
     call.may_continue = call.will_continue = false;
     data = {};
@@ -140,20 +226,22 @@ Task<Result<uint64_t>> CutCalls::write_request(Key key, uint64_t offset, Buffer 
 
   const uint64_t length = data.size();
   const uint64_t block_rest = is_continued ? align_up(cut->offset, kBlockSize) - cut->offset : 0;
-  if (cut->write->is_append()) {
-    call.may_continue &=
-        call.will_continue || !should_end_append(length, cut->request_length, cut->hold.get_contended_duration());
-  } else if (cut->hold.is_active() && length < block_rest) {
+  if (!cut->write->is_append() && cut->hold.is_active() && length < block_rest) {
     call.will_continue = false;  // The block stays held, because it may have bytes of a call that has returned.
   }
   cut->call = call;
   // The cut block is completed first, so that it is not held while the rest waits for a lease.
   const uint64_t head_length = block_rest > 0 ? std::min(block_rest, length) : length;
-  DCFS_CO_ASSIGN_OR_RETURN(offset,
-                           co_await cut->write_part(data.slice(0, head_length), options, head_length == length));
+  const Result<uint64_t> offset = co_await cut->write_part(data.slice(0, head_length), options, head_length == length);
+  if (!offset.is_ok()) {
+    cut->keep_acknowledged_data();
+    co_return offset;
+  }
   if (head_length < length) {
-    DCFS_CO_RETURN_IF_ERROR(
-        co_await cut->write_part(data.slice(head_length, length - head_length), options, /*ends_request=*/true));
+    const auto rest =
+        co_await cut->write_part(data.slice(head_length, length - head_length), options, /*ends_request=*/true);
+    if (!rest.is_ok() && !cut->write->is_synchronous(options)) arrival.written_length_ = head_length;
+    DCFS_CO_RETURN_IF_ERROR(rest);
   }
   data = {};  // The payload must not stay in memory after its commit.
   if (const Status status = co_await cut->finish_request(options); !status.is_ok()) {
@@ -162,34 +250,45 @@ Task<Result<uint64_t>> CutCalls::write_request(Key key, uint64_t offset, Buffer 
     co_return status;
   }
   DCFS_CO_RETURN_IF_ERROR(reservation_status);
-  if (call.will_continue || cut->hold.is_active()) store_cut(key, std::move(cut), length);
+  if (call.will_continue || cut->hold.is_active()) store_cut(key, std::move(cut), arrival);
   co_return offset;
 }
 
-std::unique_ptr<CutCalls::Cut> CutCalls::take_cut(const Key& key, uint64_t offset) {
-  std::unique_ptr<Cut> taken;
+Task<std::unique_ptr<CutCalls::Cut>> CutCalls::take_cut(const Key& key, Arrival& arrival) {
+  while (arrival.previous_ != nullptr) co_await arrival.previous_finished_.wait();
+  std::unique_ptr<Cut> taken = std::move(arrival.cut_);
+  if (taken && taken->handle != key.handle) taken.reset();
   for (auto entry = cuts_.lower_bound({key.inode, key.thread_id}),
             end = cuts_.lower_bound({key.inode, key.thread_id + 1});
        entry != end;) {
     auto& [cut_key, cut] = *entry;
     // An asynchronous request can arrive between two parts of its thread's next call, whose cut must then stay.
-    const bool is_ended = cut->hold.is_active() || (cut_key == key && key.is_write);
-    if (cut_key == key && (cut->offset == offset || (cut->write && cut->write->is_append()))) taken = std::move(cut);
+    const bool is_ended = cut->request_id < arrival.id_ && (cut->hold.is_active() || (cut_key == key && key.is_write));
+    const bool is_adjacent =
+        key.is_write && (cut->offset == arrival.range_.begin || (cut->write && cut->write->is_append()));
+    if (!taken && cut_key == key && is_adjacent) taken = std::move(cut);
     entry = is_ended || !entry->second ? cuts_.erase(entry) : std::next(entry);
   }
   if (!taken) {
     taken = std::make_unique<Cut>();
-    taken->offset = offset;
+    taken->offset = arrival.range_.begin;
   }
-  return taken;
+  co_return taken;
 }
 
-void CutCalls::store_cut(const Key& key, std::unique_ptr<Cut> cut, uint64_t length) {
+void CutCalls::store_cut(const Key& key, std::unique_ptr<Cut> cut, Arrival& arrival) {
+  cut->handle = key.handle;
+  cut->request_id = arrival.id_;
+  cut->request_length = arrival.range_.get_length();
+  const bool is_append = cut->write && cut->write->is_append();
+  if (arrival.next_ != nullptr && !is_append) return arrival.next_->inherit_cut(std::move(cut));
+  // The parts of a call arrive in a row, so another request of the thread has shown that this one was the last.
+  const auto latest = latest_arrivals_.find(arrival.caller_);
+  const bool is_latest = latest != latest_arrivals_.end() && latest->second == &arrival;
+  if (!is_latest && !is_append && !cut->call.will_continue) return;
   std::unique_ptr<Cut>& stored = cuts_[key];
   if (stored && stored->call.will_continue && !cut->call.will_continue) return;
-  cut->request_id = ++last_request_id_;
-  cut->request_length = length;
-  if (cut->hold.is_active()) timers_.spawn(erase_cut_after_call(key, cut->request_id, cut->call, length));
+  if (cut->hold.is_active()) timers_.spawn(erase_cut_after_call(key, cut->request_id, cut->call, cut->request_length));
   stored = std::move(cut);
 }
 
@@ -210,6 +309,16 @@ Task<Status> CutCalls::close(FileHandle handle) {
 
 void CutCalls::end_call(InodeId inode, uint64_t thread_id) {
   cuts_.erase(cuts_.lower_bound({inode, thread_id}), cuts_.lower_bound({inode, thread_id + 1}));
+}
+
+Task<> CutCalls::complete_all_writes() {
+  for (const auto& [key, cut] : std::exchange(cuts_, {})) {
+    if (!key.is_write || !cut->call.will_continue) continue;
+    cut->keep_acknowledged_data();
+    if (!cut->call.will_continue || cut->data.empty()) continue;
+    cut->call.may_continue = cut->call.will_continue = false;
+    std::ignore = co_await cut->write_part({}, {}, /*ends_request=*/true);  // Otherwise the cut fails the handle.
+  }
 }
 
 void CutCalls::end_other_appends(InodeId inode, uint64_t thread_id) {

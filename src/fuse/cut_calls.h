@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
 
 #include "client/file_system.h"
 #include "client/scope_exit.h"
+#include "cluster/file_range.h"
 #include "fuse/call_continuation.h"
 
 namespace dcfs::fuse {
@@ -17,15 +19,51 @@ namespace dcfs::fuse {
 // may stay invisible and its read may be old. If the call may have returned, or is an append, the cut also holds its
 // range (client/range_holds.h), until the thread has evidently left the call.
 class CutCalls {
+  struct Cut;
+
  public:
-  explicit CutCalls(FileSystem& file_system);
+  // A request from its arrival until its reply. The parts of an asynchronous call are in the mount together, among
+  // those of the thread's other calls, and only the order of arrival tells which one continues which.
+  class Arrival {
+   public:
+    Arrival(CutCalls& calls, InodeId inode, uint64_t thread_id, Range range, bool is_write);
+    Arrival(const Arrival&) = delete;
+    Arrival& operator=(const Arrival&) = delete;
+    ~Arrival();
+
+    // Of a write that has failed: the bytes at its start that were written all the same.
+    uint64_t get_written_length() const { return written_length_; }
+
+   private:
+    friend CutCalls;
+
+    void inherit_cut(std::unique_ptr<Cut> cut);
+
+    CutCalls& calls_;
+    const std::pair<InodeId, uint64_t> caller_;  // With the thread id.
+    const uint64_t id_;
+    const Range range_;
+    const bool is_write_;
+    // Requests in progress that meet this one inside a block.
+    Arrival* previous_ = nullptr;
+    Arrival* next_ = nullptr;
+    Condition previous_finished_;
+    std::unique_ptr<Cut> cut_;
+    uint64_t written_length_ = 0;
+  };
+
+  // Returns the size of a file that the kernel has cached, if that can be read.
+  using KernelSizeReader = std::function<Task<std::optional<uint64_t>>(InodeId)>;
+
+  explicit CutCalls(FileSystem& file_system, KernelSizeReader read_kernel_size = nullptr);
   // Ends all calls. Destroy it before FileSystem::disconnect(), which then commits their last bytes.
   ~CutCalls();
 
-  // Like those of FileSystem, for one request of `call`.
-  Task<Result<BufferChain>> read(FileHandle handle, uint64_t offset, uint64_t length, CallContinuation call);
+  // Like those of FileSystem, for one request of `call`. Without `arrival`, the request arrives now.
+  Task<Result<BufferChain>> read(FileHandle handle, uint64_t offset, uint64_t length, CallContinuation call,
+                                 Arrival* arrival = nullptr);
   Task<Result<uint64_t>> write(FileHandle handle, uint64_t offset, Buffer data, CallContinuation call,
-                               FileWriteOptions options = {});
+                               FileWriteOptions options = {}, Arrival* arrival = nullptr);
   Task<Status> close(FileHandle handle);
   // The thread's call on `inode` does not count as ended while the result exists. Keep it while one of its requests is
   // in the mount but outside read() and write(), because the thread then sleeps as it would in another call.
@@ -35,6 +73,8 @@ class CutCalls {
   }
   // Tells that the thread's last read or write of `inode` does not continue.
   void end_call(InodeId inode, uint64_t thread_id);
+  // For a mount that reads no further request: writes the last bytes of the calls that now return a short count.
+  Task<> complete_all_writes();
   // Tells that no append of another thread to `inode` continues.
   void end_other_appends(InodeId inode, uint64_t thread_id);
 
@@ -47,19 +87,23 @@ class CutCalls {
 
     auto operator<=>(const Key&) const = default;
   };
-  struct Cut;
 
-  // Removes and returns the cut that a request at `offset` continues, or else returns a new one.
-  std::unique_ptr<Cut> take_cut(const Key& key, uint64_t offset);
-  // Leaves `cut` for the next request, after one of `length` bytes.
-  void store_cut(const Key& key, std::unique_ptr<Cut> cut, uint64_t length);
+  // Removes and returns the cut that the request continues, or else returns a new one.
+  Task<std::unique_ptr<Cut>> take_cut(const Key& key, Arrival& arrival);
+  // Leaves `cut` for the next request.
+  void store_cut(const Key& key, std::unique_ptr<Cut> cut, Arrival& arrival);
   Task<> erase_cut_after_call(Key key, uint64_t request_id, CallContinuation call, uint64_t length);
-  Task<Result<uint64_t>> write_request(Key key, uint64_t offset, Buffer data, CallContinuation call,
+  Task<Result<uint64_t>> write_request(Key key, Arrival& arrival, Buffer data, CallContinuation call,
                                        FileWriteOptions options);
+  // Lets those who wait for an append that cannot be inspected go first. Replaces `cut` if the request starts another
+  // call. Returns true if that is unknown, and the request counts as the last of its call.
+  Task<bool> limit_contended_append(std::unique_ptr<Cut>& cut, Arrival& arrival);
 
   FileSystem& file_system_;
-  std::map<Key, std::unique_ptr<Cut>> cuts_;                      // Those between two requests.
-  std::multiset<std::pair<InodeId, uint64_t>> pending_requests_;  // With their thread ids.
+  const KernelSizeReader read_kernel_size_;
+  std::map<std::pair<InodeId, uint64_t>, Arrival*> latest_arrivals_;  // By thread id, while in progress.
+  std::map<Key, std::unique_ptr<Cut>> cuts_;                          // Those between two requests.
+  std::multiset<std::pair<InodeId, uint64_t>> pending_requests_;      // With their thread ids.
   uint64_t last_request_id_ = 0;
   TaskScope timers_;
 };

@@ -119,40 +119,28 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
   co_return {};
 }
 
-auto FileOperations::register_end(const Transfer& transfer) {
-  const auto entry = transfer.get_end() % kBlockSize == 0 || transfer.length == 0
-                         ? unaligned_ends_.end()
-                         : unaligned_ends_.emplace(transfer.thread_id, transfer.inode, transfer.get_end());
-  return client::ScopeExit([this, entry] {
-    if (entry == unaligned_ends_.end()) return;
-    unaligned_ends_.erase(entry);
-    unaligned_request_finished_.notify_all();
-  });
-}
-
 Task<CallContinuation> FileOperations::begin_transfer(Transfer transfer) {
   const auto pending_request = state_.cut_calls.record_pending_request(transfer.inode, transfer.thread_id);
-  const CallContinuation call = co_await classify_request(transfer, channel_.get_max_io_size(), inspection_workers_);
-  // The parts of an asynchronous call arrive in parallel. One that starts inside a block must find the hold that the
-  // previous part leaves.
-  while (unaligned_ends_.contains({transfer.thread_id, transfer.inode, transfer.offset})) {
-    co_await unaligned_request_finished_.wait();
-  }
-  co_return call;
+  co_return co_await classify_request(transfer, channel_.get_max_io_size(), inspection_workers_);
 }
 
 Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length, off_t offset, fuse_file_info file) {
   ++active_read_count_;
   const client::ScopeExit end_read([this] { --active_read_count_; });
   const Transfer transfer = describe_transfer(request, inode, offset, length, file.flags);
-  const auto registration = register_end(transfer);
   // Only a read into the page cache has no lock owner. It can block an invalidation until PageCache knows of it.
   const bool reads_pages = file.lock_owner == 0;
-  if (!reads_pages) co_await state_.truncations.wait_for_background(inode);
+  std::optional<CutCalls::Arrival> arrival;
+  if (!reads_pages) {
+    co_await state_.truncations.wait_for_background(inode);
+    arrival.emplace(state_.cut_calls, inode, transfer.thread_id, Range{transfer.offset, transfer.get_end()},
+                    transfer.is_write);
+  }
   const CallContinuation call = reads_pages ? CallContinuation() : co_await begin_transfer(transfer);
   DCFS_CO_ASSIGN_OR_RETURN(const BufferChain data,
                            co_await (reads_pages ? state_.pages.read(inode, file.fh, offset, length)
-                                                 : state_.cut_calls.read(file.fh, offset, length, call)));
+                                                 : state_.cut_calls.read(file.fh, offset, length, call, &*arrival)));
+  arrival.reset();
   // A lone reader waits for the copy in any case, and would only lose a wake-up to the worker.
   if (active_read_count_ > 1 && get_total_size(data) >= kMinOffloadedReplySize) {
     const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
@@ -175,7 +163,8 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   transfer.is_write = true;
   const auto inode_lock = state_.pages.record_locking_request(inode);
   state_.truncation_guard.record_write(inode, request.get_caller().pid);
-  const auto registration = register_end(transfer);
+  CutCalls::Arrival arrival(state_.cut_calls, inode, transfer.thread_id, {transfer.offset, transfer.get_end()},
+                            transfer.is_write);
   if (state_.ownerships.is_updating(inode)) {
     const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
     co_await state_.ownerships.wait_for_update(inode);
@@ -188,10 +177,14 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
     // The later parts of a call must not close the gap that a failed one leaves.
     if (open_file.failed_append_count != failed_append_count) co_return open_file.last_append_error;
   }
-  if (const Status status = co_await write_part(file.fh, transfer, std::move(payload)); !status.is_ok()) {
+  if (const Status status = co_await write_part(file.fh, transfer, std::move(payload), arrival); !status.is_ok()) {
     state_.sizes.record_failed_write(inode);
     ++open_file.failed_append_count;
-    co_return open_file.last_append_error = status;
+    open_file.last_append_error = status;
+    if (arrival.get_written_length() == 0) co_return status;
+    state_.sizes.record_write(inode, transfer.offset + arrival.get_written_length());
+    fuse_reply_write(request.release(), arrival.get_written_length());
+    co_return {};
   }
   state_.sizes.record_write(inode, transfer.get_end());
   fuse_reply_write(request.release(), length);
@@ -218,7 +211,8 @@ Task<> FileOperations::resolve_append_flag(OpenFile& open_file, Transfer& transf
   transfer.flags = is_append ? transfer.flags | O_APPEND : transfer.flags & ~O_APPEND;
 }
 
-Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Channel::WritePayload payload) {
+Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Channel::WritePayload payload,
+                                        CutCalls::Arrival& arrival) {
   OpenFile& open_file = open_files_.at(handle);
   co_await resolve_append_flag(open_file, transfer);
   const bool is_append = (transfer.flags & O_APPEND) != 0;
@@ -232,7 +226,7 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
                                  .must_clear_set_id = payload.must_clear_set_id};
   DCFS_CO_ASSIGN_OR_RETURN(
       const uint64_t offset,
-      co_await state_.cut_calls.write(write_handle, transfer.offset, std::move(payload.data), call, options));
+      co_await state_.cut_calls.write(write_handle, transfer.offset, std::move(payload.data), call, options, &arrival));
   if (is_append && call.will_continue) open_file.cut_append = transfer;
   // Another client has appended since the call began, and the kernel counts only the bytes of this one.
   if (offset > transfer.offset && !call.will_continue) co_await state_.sizes.raise(transfer.inode);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "fuse/call_classifier.h"
 #include "fuse/channel.h"
@@ -54,12 +53,11 @@ class FileOperations {
                            proto::Attributes* attributes);
   // Sets or clears O_APPEND in the flags of `transfer`, as its call has.
   Task<> resolve_append_flag(OpenFile& open_file, Transfer& transfer);
-  Task<Status> write_part(FileHandle handle, Transfer transfer, Channel::WritePayload payload);
+  Task<Status> write_part(FileHandle handle, Transfer transfer, Channel::WritePayload payload,
+                          CutCalls::Arrival& arrival);
   Task<Result<FileHandle>> get_write_handle(InodeId inode, FileHandle handle, bool is_append);
   Task<Status> sync_and_unlock(InodeId inode, fuse_file_info file);
   Task<Status> sync_handles(InodeId inode, FileHandle handle);
-  // Registers `transfer` in `unaligned_ends_` until the result is destroyed.
-  auto register_end(const Transfer& transfer);
   Task<CallContinuation> begin_transfer(Transfer transfer);
 
   FileSystem& file_system_;
@@ -70,9 +68,6 @@ class FileOperations {
   std::map<FileHandle, OpenFile> open_files_;
   Semaphore inspection_workers_{kMaxInspectionWorkerCount};
   size_t active_read_count_ = 0;
-  // The requests in progress that end inside a block, by thread id, inode and end offset.
-  std::multiset<std::tuple<uint64_t, InodeId, uint64_t>> unaligned_ends_;
-  Condition unaligned_request_finished_;
   TaskScope closes_;
 };
 

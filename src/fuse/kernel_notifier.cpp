@@ -103,14 +103,23 @@ Task<bool> KernelNotifier::try_refresh_attributes(InodeId inode, std::function<b
     invalidate_attributes(device, inode);
     read_attributes(path, inode, AT_STATX_FORCE_SYNC);
   });
-  const auto cached = std::make_shared<struct statx>();
   for (bool is_running = true; is_running;) {
     is_running = progress->is_running && !co_await progress->finished.wait_until(get_time() + kSizeCheckInterval);
-    co_await threads_->run(
-        [path = mount_point_, inode, cached](int) { *cached = read_attributes(path, inode, AT_STATX_DONT_SYNC); });
-    if (is_expected(*cached)) co_return true;
+    if (is_expected(co_await read_cached_attributes(inode))) co_return true;
   }
   co_return false;
+}
+
+Task<std::optional<uint64_t>> KernelNotifier::read_cached_size(InodeId inode) {
+  const uint64_t size = (co_await read_cached_attributes(inode)).stx_size;
+  co_return size == 0 ? std::nullopt : std::optional(size);
+}
+
+Task<struct statx> KernelNotifier::read_cached_attributes(InodeId inode) {
+  const auto cached = std::make_shared<struct statx>();
+  co_await threads_->run(
+      [path = mount_point_, inode, cached](int) { *cached = read_attributes(path, inode, AT_STATX_DONT_SYNC); });
+  co_return *cached;
 }
 
 }  // namespace dcfs::fuse

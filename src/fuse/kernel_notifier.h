@@ -29,8 +29,12 @@ class KernelNotifier {
   Task<bool> try_refresh_attributes(InodeId inode, std::function<bool(const struct statx&)> is_expected);
   // The same for a cached size of at most `max_size`, which may change meanwhile.
   Task<bool> try_lower_size(InodeId inode, const uint64_t& max_size);
+  // Returns nothing if the size is 0 or cannot be read.
+  Task<std::optional<uint64_t>> read_cached_size(InodeId inode);
 
  private:
+  Task<struct statx> read_cached_attributes(InodeId inode);
+
   const std::unique_ptr<NotifierThreads> threads_;
   const MountPoint mount_point_;
 };

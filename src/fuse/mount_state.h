@@ -16,7 +16,7 @@ struct MountState {
         ownerships(notifier),
         truncations(file_system, sizes),
         pages(file_system, channel, notifier, sizes, truncations),
-        cut_calls(file_system) {}
+        cut_calls(file_system, [this](InodeId inode) { return notifier.read_cached_size(inode); }) {}
 
   // Count the kernel's references to a node: one for each reply with an entry. The second returns true if the kernel
   // has evicted a regular file.

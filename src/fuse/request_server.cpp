@@ -62,6 +62,7 @@ Task<Status> RequestServer::serve() {
     co_return true;
   };
   co_await run_with_deadline(drain(), get_time() + kDrainTimeout);
+  co_await state_->cut_calls.complete_all_writes();
   co_return status;
 }
 

@@ -18,6 +18,7 @@ RENAME_NOREPLACE = 1
 RENAME_EXCHANGE = 2
 FALLOC_FL_KEEP_SIZE = 1
 FALLOC_FL_PUNCH_HOLE = 2
+IOCB_CMD_PREADV = 7
 LOCK_FORMAT = "hhqqi4x"
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="changes the user id")
 
@@ -54,13 +55,20 @@ def allocate_range(descriptor, mode, offset, length):
         raise OSError(ctypes.get_errno(), "fallocate")
 
 
-def transfer_asynchronously(descriptor, is_write, buffer, offset, flags=0):
-    """Submits one request with io_submit(2) and returns its result. x86-64 only."""
+def transfer_asynchronously(descriptor, is_write, buffer, offset, flags=0, repeat_count=1):
+    """Submits one request with io_submit(2) and returns its result. x86-64 only.
+
+    With a `repeat_count`, the request is vectored, and has `buffer` in each of that many vectors.
+    """
     io_setup, io_destroy, io_getevents, io_submit = 206, 207, 208, 209
     context, event = ctypes.c_ulong(), ctypes.create_string_buffer(32)
     address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+    vectors = ctypes.create_string_buffer(struct.pack("QQ", address, len(buffer)) * repeat_count)
+    opcode, size = is_write, len(buffer)
+    if repeat_count > 1:
+        opcode, address, size = IOCB_CMD_PREADV + is_write, ctypes.addressof(vectors), repeat_count
     request = ctypes.create_string_buffer(
-        struct.pack("12xIH2xIQQq16x", flags, is_write, descriptor, address, len(buffer), offset)
+        struct.pack("12xIH2xIQQq16x", flags, opcode, descriptor, address, size, offset)
     )
     one = ctypes.c_long(1)
     assert LIBC.syscall(io_setup, 1, ctypes.byref(context)) == 0

@@ -14,7 +14,16 @@ import time
 
 import pytest
 from harness import MIB
-from system_calls import BLOCK_SIZE, LIBC, find_torn_block, open_descriptor, run_in_child, transfer_asynchronously
+from system_calls import (
+    BLOCK_SIZE,
+    LIBC,
+    find_torn_block,
+    open_descriptor,
+    requires_root,
+    run_in_child,
+    run_in_children,
+    transfer_asynchronously,
+)
 
 MAP_FIXED = 0x10
 OFFSET = 100
@@ -155,6 +164,25 @@ def test_asynchronous_calls_tear_no_block(paths):
     with concurrent.futures.ThreadPoolExecutor() as pool:
         for result in [pool.submit(overwrite), *(pool.submit(read, path) for path in paths)]:
             result.result()
+
+
+@requires_root
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="uses the system call numbers of x86-64")
+def test_asynchronous_appends_of_many_vectors_stay_contiguous(mounts):
+    vector_size, vector_count, record_count = 1500, 1000, 30
+    size = vector_size * vector_count
+    (mounts[0] / "log").touch()
+
+    def append_records(mount, letter):
+        with open_descriptor(mount / "log", os.O_WRONLY | os.O_APPEND) as descriptor:
+            for _ in range(record_count):
+                vector = bytearray(letter * vector_size)
+                assert transfer_asynchronously(descriptor, True, vector, 0, repeat_count=vector_count) == size
+
+    run_in_children(append_records, zip(mounts, (b"a", b"b"), strict=True))
+    data = (mounts[0] / "log").read_bytes()
+    counts = [data.count(b"a", start, start + size) for start in range(0, len(data), size)]
+    assert sorted(counts) == [0] * record_count + [size] * record_count
 
 
 def test_signals_end_no_call_between_its_parts(paths):

@@ -36,6 +36,24 @@ class DelayedCallTest : public testing::Test {
     });
   }
 
+  void set_servers_paused(bool is_paused) {
+    for (ServerId id = 0; id < cluster_.get_server_count(); ++id) {
+      SimulatedProcess& process = *cluster_.get_server(id).process;
+      is_paused ? process.pause() : process.resume();
+    }
+  }
+  // Starts one request of an asynchronous call, which arrives now and is served after `delay`.
+  void start_read_part(Range range, Duration delay, std::string& result) {
+    client_.spawn([this, range, delay, &result](FileSystem&) -> Task<> {
+      fuse::CutCalls& calls = client_.get_cut_calls();
+      fuse::CutCalls::Arrival arrival(calls, file_.attributes.inode_id(), kUncertainPart.thread_id, range, false);
+      co_await sleep_for(delay);
+      const BufferChain data =
+          *co_await calls.read(file_.handle, range.begin, range.get_length(), kUncertainPart, &arrival);
+      result = flatten_chain(data).get_string_view();
+    });
+  }
+
   const std::string old_data_ = std::string(kFileSize, 'o');
   const std::string new_data_ = std::string(kFileSize, 'n');
   const std::string mixed_data_ = new_data_.substr(kBlockSize) + old_data_.substr(kBlockSize);
@@ -121,6 +139,67 @@ TEST_F(DelayedCallTest, AHoldLastsWhileTheMountInspectsTheNextRequest) {
   cluster_.get_simulator().run_for(500ms);
   ASSERT_TRUE(other_client_.write(other_handle_, 0, new_data_).is_ok());
   EXPECT_TRUE(cluster_.get_simulator().run_until([&] { return client_.is_idle(); }, 10s));
+}
+
+TEST_F(DelayedCallTest, AnotherCallOfTheThreadEndsNoCutThatAQueuedPartNeeds) {
+  std::array<std::string, 3> parts;
+  start_read_part({0, kCutOffset}, 1ms, parts[0]);
+  start_read_part({kCutOffset, kFileSize}, 1s, parts[1]);
+  start_read_part({0, 300}, 100ms, parts[2]);
+  cluster_.get_simulator().run_for(200ms);
+  ASSERT_TRUE(other_client_.write(other_handle_, 0, new_data_).is_ok());
+  ASSERT_TRUE(cluster_.get_simulator().run_until([&] { return client_.is_idle(); }, 2s));
+  EXPECT_EQ(parts[0] + parts[1], old_data_);
+}
+
+TEST_F(DelayedCallTest, AQueuedPartGetsTheRestOfItsBlockAlthoughTheLeaseHasLapsed) {
+  std::array<std::string, 2> parts;
+  start_read_part({0, kCutOffset}, 1ms, parts[0]);
+  start_read_part({kCutOffset, kFileSize}, 10s, parts[1]);
+  cluster_.get_simulator().run_for(100ms);
+  set_servers_paused(true);
+  cluster_.get_simulator().run_for(3s);
+  set_servers_paused(false);
+  ASSERT_TRUE(client_.write(file_.handle, 0, new_data_).is_ok());
+  ASSERT_TRUE(cluster_.get_simulator().run_until([&] { return client_.is_idle(); }, 20s));
+  EXPECT_EQ(parts[0] + parts[1], old_data_);
+}
+
+TEST_F(DelayedCallTest, AReadWhoseCutBlockHasChangedAfterTheLossOfItsLeaseFails) {
+  const CallContinuation call = set_thread_state<ThreadStatus::State::kRunnable>(kUncertainPart);
+  ASSERT_EQ(client_.read(file_.handle, 0, kCutOffset, call), old_data_.substr(0, kCutOffset));
+  client_.get_client().process->pause();
+  ASSERT_TRUE(other_client_.write(other_handle_, 0, new_data_).is_ok());
+  client_.get_client().process->resume();
+  const auto read_tail = [&](FileSystem&) {
+    return client_.get_cut_calls().read(file_.handle, kCutOffset, 1, kLastPart);
+  };
+  EXPECT_EQ(client_.run(read_tail).get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(client_.read(file_.handle, kCutOffset, 1, kLastPart), "n");
+}
+
+TEST_F(DelayedCallTest, AnOutageBetweenTwoPartsLosesNoAcknowledgedByte) {
+  ASSERT_TRUE(write_head(kContinuingPart).is_ok());
+  set_servers_paused(true);
+  cluster_.get_simulator().run_for(5s);
+  EXPECT_FALSE(write_tail().is_ok());
+  set_servers_paused(false);
+  cluster_.get_simulator().run_for(5s);
+  EXPECT_TRUE(client_.sync(file_.handle).is_ok());
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize),
+            new_data_.substr(0, kCutOffset) + old_data_.substr(kCutOffset));
+}
+
+TEST_F(DelayedCallTest, AStopBetweenTwoPartsLosesNoAcknowledgedByte) {
+  ASSERT_TRUE(write_head(kContinuingPart).is_ok());
+  ASSERT_EQ(other_client_.read(other_handle_, 0, kFileSize), mixed_data_);
+  const Status status = client_.run([&](FileSystem& files) -> Task<Status> {
+    co_await client_.get_cut_calls().complete_all_writes();
+    co_return co_await files.sync(file_.handle);
+  });
+  EXPECT_TRUE(status.is_ok());
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize),
+            new_data_.substr(0, kCutOffset) + old_data_.substr(kCutOffset));
 }
 
 TEST_F(DelayedCallTest, ASlowReadKeepsAHoldThatNothingWaitsFor) {
