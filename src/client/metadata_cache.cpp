@@ -128,9 +128,13 @@ bool MetadataCache::is_recalled(InodeId inode, const proto::LeaseOrder& grant) c
   return position != invalidations_.end() && !is_ordered_before(position->second.recall, grant);
 }
 
-void MetadataCache::handle_recall(InodeId inode, const proto::LeaseOrder& order) {
+void MetadataCache::record_recall(InodeId inode, const proto::LeaseOrder& order) {
   Invalidation* invalidation = record_invalidation(inode);
   if (invalidation != nullptr && is_ordered_before(invalidation->recall, order)) invalidation->recall = order;
+}
+
+void MetadataCache::handle_recall(InodeId inode, const proto::LeaseOrder& order) {
+  record_recall(inode, order);
   erase(inode);
 }
 

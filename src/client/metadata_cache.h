@@ -104,6 +104,9 @@ class MetadataCache {
   // Makes responses in flight with a lower version than `attributes` outdated.
   void record_version(const proto::Attributes& attributes);
 
+  // Makes the grants in flight that are ordered at or before `order` count as recalled.
+  void record_recall(InodeId inode, const proto::LeaseOrder& order);
+
   // These two judge a response whose Request still exists.
   bool is_outdated(const proto::Attributes& attributes) const;
   bool is_recalled(InodeId inode, const proto::LeaseOrder& grant) const;

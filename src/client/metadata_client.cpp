@@ -228,13 +228,10 @@ Task<Result<MetadataClient::CreatedInode>> MetadataClient::create_inode(InodeId 
   cache_.apply_changes(response.changes(), make_entry_update(directory, name, id));
   cache_.insert(pending, response.inode(),
                 [&](InodeId, InodeContents& contents) { contents.has_all_entries = S_ISDIR(inode.mode); });
-  if (response.has_write_lease() && fencing_count == session.get_fencing_count() &&
-      !cache_.is_recalled(id, response.write_lease())) {
+  // Another call of this client may have changed the file while the response was on its way.
+  if (response.has_write_lease() && !cache_.is_outdated(created.attributes) &&
+      fencing_count == session.get_fencing_count() && !cache_.is_recalled(id, response.write_lease())) {
     created.write_lease = response.write_lease();
-  }
-  // The file is on another shard, which keeps it after an unlink only for a session that lists it as open.
-  if (acquire_write_lease && get_owner_shard(id) != get_owner_shard(directory)) {
-    DCFS_CO_RETURN_IF_ERROR(co_await sessions_.get_session(id).wait_until_valid(get_time() + kOperationTimeout));
   }
   co_return created;
 }
@@ -302,6 +299,8 @@ Task<Result<proto::AcquireWriteLease::Response>> MetadataClient::acquire_write_l
   DCFS_CO_ASSIGN_OR_RETURN(auto response, co_await pending.get_session().mutate<proto::AcquireWriteLease>(request));
   cache_.record_version(response.inode().attributes());
   cache_.insert(pending, response.inode());
+  // The release of this lease ends that of the file's creation too, whose response may still be on its way.
+  cache_.record_recall(inode, response.write_lease());
   co_return response;
 }
 

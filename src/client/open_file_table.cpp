@@ -52,6 +52,10 @@ Task<Result<CreatedFile>> OpenFileTable::create(InodeId directory, const std::st
   const bool is_first_user = !find_file(created.attributes.inode_id());
   const std::shared_ptr<OpenFile> file = get_file(created.attributes.inode_id());
   if (created.write_lease && is_first_user) adopt_lease(*file, *created.write_lease, created.attributes);
+  // Another shard keeps the file after an unlink only for a session that it has told of it.
+  if (get_owner_shard(file->inode) != get_owner_shard(directory)) {
+    DCFS_CO_RETURN_IF_ERROR(co_await context_.metadata.get_attributes(file->inode, RemoteWrites::kIgnored));
+  }
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await open_handle(file, flags));
   co_return CreatedFile{std::move(created.attributes), handle};
 }

@@ -122,14 +122,19 @@ Task<> ShardSession::run() {
 }
 
 Task<> ShardSession::open_session() {
+  proto::OpenSession::Request request;
+  *request.mutable_header() = make_header();
+  request.set_host_name(context_.host_name);
+  while (request.opening_id() == 0) request.set_opening_id(get_random()());
   while (true) {
-    while (id_ == 0) id_ = get_random()();
-    proto::OpenSession::Request request;
-    *request.mutable_header() = make_header();
-    request.set_host_name(context_.host_name);
+    const std::vector<InodeId> open_inodes = observer_.list_open_inodes(shard_);
+    request.mutable_open_inode_ids()->Assign(open_inodes.begin(), open_inodes.end());
     const TimePoint send_time = get_time();
-    const auto response = co_await call<proto::OpenSession>(std::move(request), kRenewalTimeout);
+    const auto response = co_await call<proto::OpenSession>(request, kRenewalTimeout);
     if (response.is_ok()) {
+      id_ = response->session_id();
+      pending_requests_.observe_leader(
+          {response->term(), response->leader_time_ns(), response->orphan_mark(), send_time, get_time()});
       observe_term(response->term());
       last_answer_time_ = get_time();
       extend_validity(send_time);
@@ -171,7 +176,9 @@ Task<> ShardSession::renew_session() {
     apply_revocations(*response);
     deliver_recalls(response->recalls());
     listed_inodes_.assign(request.open_inode_ids().begin(), request.open_inode_ids().end());
-    request.set_orphan_mark(response->orphan_mark());
+    pending_requests_.observe_leader(
+        {response->term(), response->leader_time_ns(), response->orphan_mark(), send_time, get_time()});
+    is_listing_due_ |= pending_requests_.confirm_renewal(request);
     is_other_shard_unreachable_ = response->is_other_shard_unreachable();
     if (!response->is_log_stalled()) last_answer_time_ = get_time();
     extend_validity(send_time);
@@ -187,8 +194,8 @@ void ShardSession::describe_client_state(proto::RenewSession::Request& request) 
   request.mutable_open_inode_ids()->Assign(open_inodes.begin(), open_inodes.end());
   if (observer_.watches_sizes()) request.set_listing_number(++listing_count_);
   std::erase_if(listed_inodes_, [&](InodeId inode) { return !std::ranges::binary_search(open_inodes, inode); });
-  request.set_acknowledged_revocation_index(pending_requests_.empty() ? revocation_index_
-                                                                      : pending_requests_.begin()->second);
+  request.set_renewal_number(request.renewal_number() + 1);
+  pending_requests_.describe(request, revocation_index_);
   request.set_write_progress_count(observer_.get_write_progress_count());
   request.set_first_pinned_stripe_id(write_pins_.empty() ? 0 : std::ranges::min(write_pins_ | std::views::values));
   request.clear_storing_inode_ids();
@@ -262,9 +269,8 @@ Task<Status> ShardSession::end_incarnation() {
   mark_fenced();
   observer_.handle_fencing(shard_);
   incarnation_tasks_.cancel();
-  pending_requests_.clear();
+  pending_requests_ = {};
   revocation_index_ = 0;
-  last_request_id_ = 0;
   unresolved_mutation_count_ = 0;
   queued_releases_.clear();
   release_deadline_ = TimePoint::max();
@@ -304,13 +310,18 @@ proto::RequestHeader ShardSession::make_header() const {
   return header;
 }
 
-proto::RequestHeader ShardSession::begin_request() {
-  proto::RequestHeader header = make_header();
-  pending_requests_.emplace(++last_request_id_, revocation_index_);
-  header.set_request_id(last_request_id_);
-  header.set_lowest_pending_request_id(pending_requests_.begin()->first);
-  header.set_revocation_index(revocation_index_);
-  return header;
+void ShardSession::abandon_request(proto::RequestHeader& header) {
+  if (!header.has_deadline() || header.deadline().is_abandoned()) return;
+  pending_requests_.abandon(header);
+  is_listing_due_ = true;
+  renewal_needed_.notify_all();
+}
+
+Task<> ShardSession::withdraw_request(proto::RequestHeader& header) {
+  if (header.session_id() == id_) abandon_request(header);
+  while (header.session_id() == id_ && get_time() < pending_requests_.get_expiry_time(header.request_id())) {
+    co_await validity_changed_.wait_until(pending_requests_.get_expiry_time(header.request_id()));
+  }
 }
 
 void ShardSession::add_unlisted_open_inodes(proto::RequestHeader& header) const {

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "client/pending_requests.h"
 #include "cluster/cluster_client.h"
 #include "cluster/stall_detector.h"
 #include "proto/metadata.pb.h"
@@ -116,17 +117,23 @@ class ShardSession {
     }
   }
 
-  // Executes a method at most once. After kIoError or kSessionClosed the outcome is unknown.
+  // Executes a method at most once. After kIoError or kSessionClosed the outcome is unknown, but a change of an inode
+  // or a lock with a `timeout` has been logged by then or never will be. A cancelled one is withdrawn at once.
   template <typename Method>
-  Task<Result<typename Method::Response>> mutate(typename Method::Request request,
-                                                 Duration timeout = kOperationTimeout) {
+  Task<Result<typename Method::Response>> mutate(typename Method::Request request, Duration timeout = kOperationTimeout,
+                                                 MutationGuard guard = {}) {
     const Timeout limit{get_time(), timeout};
     const Pin pin = pin_session();
     // A client that was fenced while it was paused finds out here, while the request is still safe to send.
     DCFS_CO_RETURN_IF_ERROR(co_await wait_for_renewal(limit, /*accepts_late_renewal=*/true));
     PendingMutation<Method> pending(*this, std::move(request));
+    proto::RequestHeader& header = *pending.request.mutable_header();
+    if (kChangesState<Method> && timeout != kNoTimeout) pending_requests_.set_deadline(header, std::move(guard));
     auto response = co_await call_with_retries<Method>(pending.request, limit);
-    if (is_outcome_unknown(response.get_code())) co_return record_timeout(response.get_status());
+    if (is_outcome_unknown(response.get_code())) {
+      co_await withdraw_request(header);
+      co_return record_timeout(response.get_status());
+    }
     pending.is_answered = true;
     co_return response;
   }
@@ -137,12 +144,19 @@ class ShardSession {
     Duration duration;
   };
 
+  template <typename Method>
+  static constexpr bool kChangesInodes = requires(typename Method::Response response) { response.changes(); };
+  template <typename Method>
+  static constexpr bool kChangesState = kChangesInodes<Method> || std::same_as<Method, proto::SetLock>;
+
   // Owns a request id. The shard does not recall our leases for our own mutation, so one that timed out or was
   // cancelled could outdate the cache at any later time. The cache is therefore off until a retry is answered.
   template <typename Method>
   struct PendingMutation {
     PendingMutation(ShardSession& owner, typename Method::Request body) : session(owner), request(std::move(body)) {
-      *request.mutable_header() = session.begin_request();
+      *request.mutable_header() = session.make_header();
+      session.pending_requests_.add(*request.mutable_header(), session.revocation_index_,
+                                    std::same_as<Method, proto::CreateInode>);
       if constexpr (std::same_as<Method, proto::Remove> || std::same_as<Method, proto::Rename>) {
         session.add_unlisted_open_inodes(*request.mutable_header());
       }
@@ -151,12 +165,12 @@ class ShardSession {
     PendingMutation& operator=(const PendingMutation&) = delete;
     ~PendingMutation() {
       if (request.header().session_id() != session.id_) return;
-      constexpr bool kChangesInodes = requires(typename Method::Response response) { response.changes(); };
-      if (is_answered || !kChangesInodes) {
+      if (is_answered || !kChangesState<Method>) {
         session.pending_requests_.erase(request.header().request_id());
         return;
       }
-      ++session.unresolved_mutation_count_;
+      session.abandon_request(*request.mutable_header());
+      session.unresolved_mutation_count_ += kChangesInodes<Method>;
       session.incarnation_tasks_.spawn(session.resolve_mutation<Method>(std::move(request)));
     }
 
@@ -189,6 +203,7 @@ class ShardSession {
     const Pin pin = pin_session();
     std::ignore = co_await call_with_retries<Method>(request, {get_time(), kNoTimeout});
     pending_requests_.erase(request.header().request_id());
+    if (!kChangesInodes<Method>) co_return;
     drop_read_leases();
     --unresolved_mutation_count_;
   }
@@ -213,7 +228,9 @@ class ShardSession {
   Duration get_remaining_call_time(Timeout timeout) const;
   void drop_read_leases();
   proto::RequestHeader make_header() const;
-  proto::RequestHeader begin_request();
+  void abandon_request(proto::RequestHeader& header);
+  // Abandons the request, and waits until no leader can log it any more.
+  Task<> withdraw_request(proto::RequestHeader& header);
   void add_unlisted_open_inodes(proto::RequestHeader& header) const;
   Status make_unreachable_error(const Status& cause) const;
   // Returns the error of a call that has timed out.
@@ -246,8 +263,7 @@ class ShardSession {
   const Pin session_pin_ = std::make_shared<bool>();
   std::multimap<InodeId, StripeId> write_pins_;
 
-  uint64_t last_request_id_ = 0;
-  std::map<uint64_t, uint64_t> pending_requests_;  // Their revocation indexes, by request id.
+  PendingRequests pending_requests_;
   size_t unresolved_mutation_count_ = 0;
   std::vector<proto::Recall> queued_releases_;
   TimePoint release_deadline_ = TimePoint::max();

@@ -14,7 +14,6 @@ namespace dcfs {
 namespace {
 
 constexpr uint32_t kServerCount = 5;
-constexpr SessionId kSessionId = 77;
 constexpr size_t kExtensionSize = 16 * kKiB;
 constexpr CallOptions kCallOptions{.timeout = 20ms};
 
@@ -24,10 +23,13 @@ class RequestSender {
     leader_address_ = cluster_.get_server(cluster_.find_leader(get_raft_group_of_shard(0))).record.address();
     create_files();
     proto::OpenSession::Request open;
-    open.mutable_header()->set_session_id(kSessionId);
-    call<proto::OpenSession>(leader_address_, open);
+    open.set_opening_id(1);
+    SimulatedClient& caller = cluster_.get_administrator();
+    session_id_ =
+        cluster_.run(caller, [&] { return caller.endpoint->call<proto::OpenSession>(leader_address_, open); })
+            ->session_id();
     proto::AllocateStripeIds::Request allocate;
-    *allocate.mutable_header() = open.header();
+    allocate.mutable_header()->set_session_id(session_id_);
     allocate.set_count(100);
     call<proto::AllocateStripeIds>(leader_address_, allocate);
   }
@@ -73,7 +75,7 @@ class RequestSender {
     if constexpr (requires { request.header(); }) {
       if (is_well_formed) {
         request.clear_header();
-        request.mutable_header()->set_session_id(kSessionId);
+        request.mutable_header()->set_session_id(session_id_);
       }
       call<Method>(leader_address_, request);
     } else {
@@ -111,6 +113,7 @@ class RequestSender {
                              .drive_size = 8 * kMiB,
                              .settings = {{"layout.piece_size", "16KiB"}, {"compaction.quiet_period", "0s"}}}};
   Address leader_address_;
+  SessionId session_id_ = 0;
 };
 
 }  // namespace

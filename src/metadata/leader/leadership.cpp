@@ -1,5 +1,7 @@
 #include "metadata/leader/leadership.h"
 
+#include <sys/stat.h>
+
 #include "metadata/state/sessions.h"
 
 namespace dcfs::metadata {
@@ -17,10 +19,11 @@ Leadership::Leadership(Replica& replica, ClusterClient& cluster)
     scan_prefix(get_state(), make_key(table),
                 [&](std::string_view key, std::string_view value) { mirror_write(key, value); });
   }
-  for (const auto& [inode_id, orphan] : orphans) {
-    for (const SessionId session_id : orphan.session_ids()) {
-      if (const auto session = sessions.find(session_id)) session->unlisted_open_inodes[inode_id] = orphan.log_index();
-    }
+  // What the earlier leaders knew of open inodes is lost. Their marks are below the first entry of this term.
+  const InodeId last_inode_id = make_sharded_id(shard_id, read_shard_record(get_state()).last_inode_counter());
+  for (const auto& [session_id, session] : sessions.get_sessions()) {
+    session->last_untracked_inode_id = last_inode_id;
+    session->last_sent_mark = session->untracked_mark = std::max<uint64_t>(replica.get_applied_index(), 1) - 1;
   }
 }
 
@@ -32,7 +35,11 @@ void Leadership::mirror_write(std::string_view key, std::optional<std::string_vi
       break;
     case Table::kSessions:
       if (value) {
-        sessions.mirror(id, parse_record<proto::SessionRecord>(*value), false);
+        const auto record = parse_record<proto::SessionRecord>(*value);
+        sessions.mirror(id, record, false);
+        if (record.is_placeholder()) {
+          for (const auto& [inode_id, orphan] : orphans) sessions.get(id).record_exposure(inode_id);
+        }
       } else {
         read_leases.revoke_all(id);
         size_watches.remove_all(id);
@@ -86,6 +93,10 @@ void Leadership::mirror_write(std::string_view key, std::optional<std::string_vi
 }
 
 Task<Result<proto::Outcome>> Leadership::propose(proto::ShardCommand command) {
+  // run_mutation() checks the deadline again before it repeats the attempt.
+  if (const Status status = check_deadline(command.header()); !status.is_ok() && !command.has_record_failure()) {
+    co_return Status(ErrorCode::kStaleVersion, status.get_message());
+  }
   command.set_format_version(kSchemaVersion);
   command.set_time_ns(Executor::get_current().get_wall_time());
   if (pending_proposal_numbers.empty()) last_log_progress_time = get_time();
@@ -96,6 +107,22 @@ Task<Result<proto::Outcome>> Leadership::propose(proto::ShardCommand command) {
   DCFS_CO_RETURN_IF_ERROR(outcome);
   last_log_progress_time = get_time();
   co_return to_result(parse_record<proto::Outcome>(*outcome));
+}
+
+Status Leadership::check_deadline(const proto::RequestHeader& header) const {
+  const std::shared_ptr<Session> session = sessions.find(header.session_id());
+  // The state machine refuses the requests of a closed session.
+  if (!header.has_deadline() || !session) return {};
+  const auto entry = session->request_deadlines.find(header.request_id());
+  const proto::RequestDeadline& renewed = entry == session->request_deadlines.end() ? header.deadline() : entry->second;
+  if (header.deadline().is_abandoned() || renewed.is_abandoned()) {
+    return make_error(ErrorCode::kIoError, "the client has abandoned request {}", header.request_id());
+  }
+  for (const proto::RequestDeadline* deadline : {&header.deadline(), &renewed}) {
+    if (deadline->term() == term && get_time().time_since_epoch() / 1ns < deadline->time_ns()) return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "request {} has no current deadline in term {}", header.request_id(),
+                    term);
 }
 
 Task<> Leadership::wait_for_proposals() {
@@ -116,11 +143,22 @@ Task<Status> Leadership::confirm(const proto::RequestHeader& header) {
 }
 
 proto::LeasedAttributes Leadership::lease_attributes(const proto::Attributes& attributes, SessionId session_id) {
+  const InodeId inode_id = attributes.inode_id();
+  const bool is_changing = claims.has_pending_change(inode_id) || write_leases.has_other_holder(inode_id, session_id);
+  auto order = is_changing ? std::nullopt : read_leases.grant(inode_id, session_id);
+  if (!order) return expose_attributes(attributes, session_id);
   proto::LeasedAttributes result;
   *result.mutable_attributes() = attributes;
-  const InodeId inode_id = attributes.inode_id();
-  if (claims.has_pending_change(inode_id) || write_leases.has_other_holder(inode_id, session_id)) return result;
-  if (auto order = read_leases.grant(inode_id, session_id)) *result.mutable_read_lease() = *std::move(order);
+  *result.mutable_read_lease() = *std::move(order);
+  return result;
+}
+
+proto::LeasedAttributes Leadership::expose_attributes(const proto::Attributes& attributes, SessionId session_id) {
+  if (const auto session = sessions.find(session_id); session && S_ISREG(attributes.mode())) {
+    session->record_exposure(attributes.inode_id());
+  }
+  proto::LeasedAttributes result;
+  *result.mutable_attributes() = attributes;
   return result;
 }
 

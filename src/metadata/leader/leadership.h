@@ -38,6 +38,8 @@ struct Leadership {
   const KeyValueReader& get_state() const { return replica.get_state(); }
   // Returns once the command is applied, with its error if it failed.
   Task<Result<proto::Outcome>> propose(proto::ShardCommand command);
+  // Returns kIoError if the client has abandoned the request, and kUnavailable if it has no deadline in the future.
+  Status check_deadline(const proto::RequestHeader& header) const;
   // Waits until the commands that were proposed so far are applied or have failed.
   Task<> wait_for_proposals();
   // Makes later reads of the state linearizable, and refuses a closed session.
@@ -45,6 +47,9 @@ struct Leadership {
 
   // Returns `attributes`, which must be current, with a read lease if the session may have one.
   proto::LeasedAttributes lease_attributes(const proto::Attributes& attributes, SessionId session_id);
+
+  // Returns `attributes` without a read lease.
+  proto::LeasedAttributes expose_attributes(const proto::Attributes& attributes, SessionId session_id);
 
   // Calls the leader of `target_shard_id`, with a header that it fills in.
   template <typename Method>

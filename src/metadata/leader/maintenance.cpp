@@ -39,41 +39,29 @@ proto::ShardCommand make_range_closure(const Leadership& leadership) {
   return command;
 }
 
-// The lists of open inodes end with this leadership, and a stalled client would not send them to the next leader.
-proto::ShardCommand make_open_orphan_record(const Leadership& leadership) {
-  proto::ShardCommand command;
-  if (leadership.orphans.empty()) return command;
-  const auto add_if_unrecorded = [&](SessionId session_id, InodeId inode_id) {
-    const auto orphan = leadership.orphans.find(inode_id);
-    if (orphan == leadership.orphans.end() || command.record_open_orphans().entries_size() == kMaxIdsPerCommand ||
-        std::ranges::count(orphan->second.session_ids(), session_id) > 0) {
-      return;
-    }
-    auto& entry = *command.mutable_record_open_orphans()->add_entries();
-    entry.set_inode_id(inode_id);
-    entry.set_session_id(session_id);
-  };
-  for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
-    for (const InodeId inode_id : session->open_inode_ids) add_if_unrecorded(session_id, inode_id);
-    for (const auto& [inode_id, log_index] : session->unlisted_open_inodes) add_if_unrecorded(session_id, inode_id);
-  }
-  return command;
-}
-
 proto::ShardCommand make_purge(const Leadership& leadership) {
   proto::ShardCommand command;
-  if (leadership.orphans.empty()) return command;
+  // The clients of a recovered shard cannot list their open inodes yet.
+  if (leadership.orphans.empty() || read_shard_record(leadership.get_state()).awaits_repair()) return command;
   uint64_t lowest_mark = std::numeric_limits<uint64_t>::max();
   std::unordered_set<InodeId> open_inode_ids;
+  std::vector<const Session*> silent_sessions;
   for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
-    if (!leadership.sessions.is_silent(*session)) lowest_mark = std::min(lowest_mark, session->orphan_mark);
+    if (leadership.sessions.is_absent(*session)) continue;
     open_inode_ids.insert(session->open_inode_ids.begin(), session->open_inode_ids.end());
-    for (const auto& [inode_id, applied_index] : session->unlisted_open_inodes) open_inode_ids.insert(inode_id);
+    if (leadership.sessions.is_silent(*session)) {
+      silent_sessions.push_back(session.get());
+    } else {
+      lowest_mark = std::min(lowest_mark, session->orphan_mark);
+    }
   }
   for (const auto& [inode_id, orphan] : leadership.orphans) {
     if (orphan.log_index() > lowest_mark || open_inode_ids.contains(inode_id) ||
-        leadership.write_leases.has_silent_holder(inode_id))
+        leadership.write_leases.has_silent_holder(inode_id) ||
+        std::ranges::any_of(silent_sessions,
+                            [&](const Session* session) { return session->may_have_opened(inode_id); })) {
       continue;
+    }
     command.mutable_purge_orphans()->add_ids(inode_id);
     if (command.purge_orphans().ids_size() == kMaxIdsPerCommand) break;
   }
@@ -146,7 +134,7 @@ Task<> maintain_tables(Leadership& leadership) {
 void start_maintenance(Leadership& leadership) {
   leadership.scope.spawn(maintain_tables(leadership));
   leadership.scope.spawn(report_revocations(leadership));
-  for (const auto make_next_command : {make_range_closure, make_open_orphan_record, make_purge, make_discard}) {
+  for (const auto make_next_command : {make_range_closure, make_purge, make_discard}) {
     leadership.scope.spawn(propose_periodically(leadership, make_next_command));
   }
   leadership.scope.spawn(send_deletions(leadership));

@@ -14,6 +14,16 @@ Task<Result<proto::Outcome>> record_failure(Leadership& leadership, const proto:
   co_return co_await leadership.propose(std::move(command));
 }
 
+Task<Result<proto::Outcome>> run_attempts(Leadership& leadership, const proto::RequestHeader& header,
+                                          const MutationAttempt& attempt) {
+  while (true) {
+    DCFS_CO_RETURN_IF_ERROR(leadership.check_deadline(header));
+    Result<proto::Outcome> result = co_await attempt();
+    if (result.get_code() != ErrorCode::kStaleVersion) co_return result;
+    co_await yield_now();
+  }
+}
+
 }  // namespace
 
 Task<Result<proto::Outcome>> run_mutation(Leadership& leadership, const proto::RequestHeader& header,
@@ -28,15 +38,9 @@ Task<Result<proto::Outcome>> run_mutation(Leadership& leadership, const proto::R
     if (auto outcome = read_outcome(leadership.get_state(), header)) co_return to_result(*std::move(outcome));
   }
   if (const std::shared_ptr<Session> session = leadership.sessions.find(header.session_id())) {
-    for (const InodeId inode_id : header.unlisted_open_inode_ids()) {
-      session->unlisted_open_inodes[inode_id] = leadership.replica.get_applied_index();
-    }
+    for (const InodeId inode_id : header.unlisted_open_inode_ids()) session->record_exposure(inode_id);
   }
-  Result<proto::Outcome> result = co_await attempt();
-  while (result.get_code() == ErrorCode::kStaleVersion) {
-    co_await yield_now();
-    result = co_await attempt();
-  }
+  Result<proto::Outcome> result = co_await run_attempts(leadership, header, attempt);
   if (is_final_error(result.get_code())) co_return co_await record_failure(leadership, header, result.get_status());
   if (result.get_code() == ErrorCode::kTimeout) {  // Of a call to another shard. The client retries kUnavailable.
     co_return Status(ErrorCode::kUnavailable, result.get_status().get_message());
@@ -56,9 +60,7 @@ proto::LeasedAttributes lease_outcome_attributes(Leadership& leadership, const p
   if (inode.is_ok() && inode->attributes().version() == attributes.version()) {
     return leadership.lease_attributes(attributes, session_id);
   }
-  proto::LeasedAttributes result;
-  *result.mutable_attributes() = attributes;
-  return result;
+  return leadership.expose_attributes(attributes, session_id);
 }
 
 }  // namespace dcfs::metadata

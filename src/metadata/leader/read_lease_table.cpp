@@ -112,6 +112,7 @@ void ReadLeaseTable::remove(InodeId inode_id, SessionId session_id) {
   const bool may_be_awaited = leases.begin()->first == session_id || std::next(leases.begin())->first == session_id;
   const Lease lease = leases.extract(session_id).mapped();
   sessions_.get(session_id).recalls.erase(lease.recall_sequence);
+  sessions_.get(session_id).record_exposure(inode_id);
   std::map<Order, InodeId>& inodes = inodes_by_session_.at(session_id);
   inodes.erase(lease.order);
   if (inodes.empty()) inodes_by_session_.erase(session_id);

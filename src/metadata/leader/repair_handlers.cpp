@@ -39,6 +39,9 @@ Response<proto::EndNamespaceRepair> handle_request(Leadership& leadership,
                                                    const proto::EndNamespaceRepair::Request& /*request*/) {
   proto::ShardCommand command;
   command.set_end_repair(true);
+  if (read_shard_record(leadership.get_state()).awaits_repair()) {
+    command.set_placeholder_session_id(leadership.sessions.make_session_id());
+  }
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
   co_return proto::EndNamespaceRepair::Response();
 }

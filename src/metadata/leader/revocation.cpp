@@ -31,11 +31,6 @@ Task<> run_revocation(Leadership& leadership, SessionId session_id, std::shared_
   DCFS_LOG_WARNING("shard {} revoked the {} on inode {} from session {} of host {:?}", leadership.shard_id,
                    describe_kind(kind), inode_id, session_id, session->host_name);
   leadership.unreported_revocations[session->host_name].push_back(key);
-  // A crashed writer must not keep the space of a deleted file. A live one lists the inode again.
-  if (leadership.sessions.is_silent(*session)) {
-    std::erase(session->open_inode_ids, inode_id);
-    session->unlisted_open_inodes.erase(inode_id);
-  }
   session->proposed_revocations.erase(key);
   session->changed.notify_all();
 }
@@ -107,8 +102,6 @@ void close_absent_sessions(Leadership& leadership) {
   for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
     const Duration silence = leadership.sessions.get_silence(*session);
     if (!leadership.sessions.is_absent(*session) || session->is_closing) continue;
-    session->open_inode_ids.clear();
-    session->unlisted_open_inodes.clear();
     if (session->write_leased_file_count > 0 && silence < kMaxWriterAbsence) continue;
     DCFS_LOG_INFO("shard {} closes session {} of host {:?} after {} of silence", leadership.shard_id, session_id,
                   session->host_name, format_duration(silence));

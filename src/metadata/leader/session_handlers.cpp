@@ -55,11 +55,33 @@ void record_client_state(Session& session, const proto::RenewSession::Request& r
       }
     }
   }
+  if (request.renewal_number() < session.renewal_number) return;
+  session.renewal_number = request.renewal_number();
+  session.request_deadlines = request.request_deadlines();
   if (request.orphan_mark() < session.orphan_mark) return;
-  session.orphan_mark = request.orphan_mark();
-  session.open_inode_ids.assign(request.open_inode_ids().begin(), request.open_inode_ids().end());
-  std::erase_if(session.unlisted_open_inodes, [&](const auto& entry) { return entry.second < request.orphan_mark(); });
+  session.record_open_inodes(request.open_inode_ids(), request.orphan_mark());
   session.first_pinned_stripe_id = request.first_pinned_stripe_id();
+}
+
+void describe_leader(const Leadership& leadership, Session& session, auto& response) {
+  session.last_sent_mark = leadership.replica.get_applied_index();
+  response.set_term(leadership.term);
+  response.set_orphan_mark(session.last_sent_mark);
+  response.set_leader_time_ns(get_time().time_since_epoch() / 1ns);
+}
+
+Task<Result<SessionId>> create_session(Leadership& leadership, const proto::OpenSession::Request& request) {
+  const SessionId session_id = leadership.sessions.make_session_id();
+  proto::ShardCommand command;
+  command.set_open_session_id(session_id);
+  command.set_opening_id(request.opening_id());
+  command.set_host_name(request.host_name().substr(0, kMaxHostNameLength));
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
+  // Any other file that the client opens still has a link then.
+  if (const std::shared_ptr<Session> session = leadership.sessions.find(session_id)) {
+    session->record_open_inodes(request.open_inode_ids(), leadership.replica.get_applied_index());
+  }
+  co_return session_id;
 }
 
 Task<> erase_revocations(Leadership& leadership, SessionId session_id, uint64_t last_log_index) {
@@ -87,18 +109,21 @@ bool is_log_stalled(const Leadership& leadership) {
 
 Response<proto::OpenSession> handle_request(Leadership& leadership, const proto::OpenSession::Request& request) {
   const TimePoint receipt_time = get_time();
-  const SessionId session_id = request.header().session_id();
-  if (session_id == 0) co_return make_error(ErrorCode::kInvalidArgument, "session_id is 0");
+  if (request.opening_id() == 0) co_return make_error(ErrorCode::kInvalidArgument, "opening_id is 0");
   if (read_shard_record(leadership.get_state()).awaits_repair()) {
     co_return make_error(ErrorCode::kUnavailable, "the recovery of shard {} has not finished", leadership.shard_id);
   }
-  proto::ShardCommand command;
-  command.set_open_session_id(session_id);
-  command.set_host_name(request.host_name().substr(0, kMaxHostNameLength));
-  DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
+  const KeyedMutex::Guard guard = co_await leadership.key_mutex.lock(make_key(Table::kSessions, request.opening_id()));
+  SessionId session_id = leadership.sessions.find_opened_session(request.opening_id());
+  if (session_id == 0) {
+    DCFS_CO_ASSIGN_OR_RETURN(session_id, co_await create_session(leadership, request));
+  } else {
+    DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm({}));
+  }
   DCFS_CO_RETURN_IF_ERROR(co_await extend_session(leadership, session_id, receipt_time));
   proto::OpenSession::Response response;
-  response.set_term(leadership.term);
+  response.set_session_id(session_id);
+  describe_leader(leadership, leadership.sessions.get(session_id), response);
   co_return response;
 }
 
@@ -114,8 +139,7 @@ Response<proto::RenewSession> handle_request(Leadership& leadership, const proto
   if (request.acknowledged_term() >= leadership.term) leadership.sessions.acknowledge_term(session_id);
 
   proto::RenewSession::Response response;
-  response.set_term(leadership.term);
-  response.set_orphan_mark(leadership.replica.get_applied_index());
+  describe_leader(leadership, *session, response);
   response.set_revocation_count(session->revocation_count);
   for (const auto& [key, revocation] : session->revocations) {
     if (revocation.log_index() > request.acknowledged_revocation_index()) *response.add_revocations() = revocation;

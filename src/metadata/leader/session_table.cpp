@@ -1,6 +1,7 @@
 #include "metadata/leader/session_table.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "common/timeouts.h"
 
@@ -11,8 +12,24 @@ using timeouts::kSessionTerm;
 
 constexpr Duration kMinAbsence = 5min;
 constexpr Duration kMinRenewalBatchInterval = timeouts::kSessionRenewalInterval / 50;
+constexpr size_t kMaxExposureCount = 16384;
 
 }  // namespace
+
+void Session::record_exposure(InodeId inode_id) {
+  exposures[inode_id] = last_sent_mark;
+  if (exposures.size() <= kMaxExposureCount) return;
+  exposures.clear();
+  last_untracked_inode_id = std::numeric_limits<InodeId>::max();
+  untracked_mark = last_sent_mark;
+}
+
+void Session::record_open_inodes(const google::protobuf::RepeatedField<uint64_t>& inode_ids, uint64_t mark) {
+  open_inode_ids.assign(inode_ids.begin(), inode_ids.end());
+  if (std::exchange(orphan_mark, mark) == mark) return;
+  std::erase_if(exposures, [mark](const auto& entry) { return entry.second < mark; });
+  if (untracked_mark < mark) last_untracked_inode_id = 0;
+}
 
 SessionTable::SessionTable(uint64_t term) : term_(term), inherited_lease_expiry_(get_time() + kSessionTerm) {}
 
@@ -21,6 +38,7 @@ void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& reco
   if (!session) {
     session = std::make_shared<Session>();
     session->host_name = record.host_name();
+    session->opening_id = record.opening_id();
     session->expiry = get_time() + kSessionTerm;
     session->last_renewal_time = session->last_write_progress_time = get_time();
   }
@@ -31,6 +49,17 @@ void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& reco
 void SessionTable::remove(SessionId session_id) {
   if (const auto entry = sessions_.extract(session_id)) entry.mapped()->changed.notify_all();
   acknowledge_term(session_id);
+}
+
+SessionId SessionTable::make_session_id() const {
+  SessionId session_id = 0;
+  while (session_id == 0 || sessions_.contains(session_id)) session_id = get_random()();
+  return session_id;
+}
+
+SessionId SessionTable::find_opened_session(uint64_t opening_id) const {
+  const auto entry = std::ranges::find(sessions_, opening_id, [](const auto& item) { return item.second->opening_id; });
+  return entry == sessions_.end() ? 0 : entry->first;
 }
 
 std::shared_ptr<Session> SessionTable::find(SessionId session_id) const {

@@ -26,8 +26,17 @@ using RevocationKey = std::pair<InodeId, proto::Revocation::Kind>;
 struct Session {
   // True once the client has stopped using its leases. That may be the leader's fault, so it justifies no loss.
   bool is_expired() const { return get_time() >= expiry; }
+  // Tells that the client may open the inode without another request.
+  void record_exposure(InodeId inode_id);
+  // `inode_ids` are those that the client had open at some time after it received `mark`.
+  void record_open_inodes(const google::protobuf::RepeatedField<uint64_t>& inode_ids, uint64_t mark);
+  // True if the client may have opened the inode since it made its latest list.
+  bool may_have_opened(InodeId inode_id) const {
+    return inode_id <= last_untracked_inode_id || exposures.contains(inode_id);
+  }
 
   std::string host_name;
+  uint64_t opening_id = 0;
   TimePoint expiry;
   TimePoint last_renewal_time;  // When the leader finished with a renewal.
   uint32_t running_renewal_count = 0;
@@ -47,9 +56,15 @@ struct Session {
   StripeId first_pinned_stripe_id = 0;
   uint64_t write_progress_count = 0;
   TimePoint last_write_progress_time;
-  // From its mutations and from orphan records, each with a log index. A renewal with a higher `orphan_mark` supersedes
-  // it.
-  std::map<InodeId, uint64_t> unlisted_open_inodes;
+  uint64_t renewal_number = 0;
+  google::protobuf::Map<uint64_t, proto::RequestDeadline> request_deadlines;
+
+  uint64_t last_sent_mark = 0;
+  // By inode, `last_sent_mark` at the time. A list with a higher mark supersedes an exposure.
+  std::map<InodeId, uint64_t> exposures;
+  // The inodes up to this id count as exposed at `untracked_mark`.
+  InodeId last_untracked_inode_id = 0;
+  uint64_t untracked_mark = 0;
 
   std::map<uint64_t, PendingRecall> recalls;  // By the sequence of their order.
   Condition changed;                          // A recall was added, a revocation was applied, or the session closed.
@@ -65,6 +80,10 @@ class SessionTable {
   void remove(SessionId session_id);
   // True if a session has missed a renewal, and is not dormant yet.
   bool has_expiring_session() const;
+  // Returns a random id that no open session has.
+  SessionId make_session_id() const;
+  // Returns 0 if no open session has `opening_id`.
+  SessionId find_opened_session(uint64_t opening_id) const;
   // Returns null if the session is closed.
   std::shared_ptr<Session> find(SessionId session_id) const;
   Session& get(SessionId session_id) const { return *sessions_.at(session_id); }

@@ -16,6 +16,15 @@ namespace {
 
 using Command = proto::ShardCommand;
 
+proto::SessionRecord make_session_record(const Command& command) {
+  proto::SessionRecord session;
+  session.set_host_name(command.host_name());
+  session.set_opening_id(command.opening_id());
+  session.set_is_placeholder(command.placeholder_session_id() != 0);
+  session.set_is_dormant(session.is_placeholder());
+  return session;
+}
+
 Status apply_operation(Update& update, const Command& command) {
   switch (command.operation_case()) {
     case Command::kRecordFailure:
@@ -44,7 +53,7 @@ Status apply_operation(Update& update, const Command& command) {
       release_pins(update, command.release_pins());
       break;
     case Command::kOpenSessionId:
-      open_session(update, command.open_session_id(), command.host_name());
+      open_session(update, command.open_session_id(), make_session_record(command));
       break;
     case Command::kRevoke:
       apply_revocation(update, command.revoke().session_id(), command.revoke().revocation());
@@ -70,9 +79,6 @@ Status apply_operation(Update& update, const Command& command) {
     case Command::kCloseStripeRanges:
       for (const StripeId id : command.close_stripe_ranges().ids()) update.erase(make_key(Table::kStripeRanges, id));
       break;
-    case Command::kRecordOpenOrphans:
-      record_open_orphans(update, command.record_open_orphans());
-      break;
     case Command::kPurgeOrphans:
       purge_orphans(update, command.purge_orphans());
       break;
@@ -96,6 +102,9 @@ Status apply_operation(Update& update, const Command& command) {
       break;
     case Command::kEndRepair:
       update.get_shard_record().clear_awaits_repair();
+      if (command.placeholder_session_id() != 0) {
+        open_session(update, command.placeholder_session_id(), make_session_record(command));
+      }
       break;
     case Command::OPERATION_NOT_SET:
       break;

@@ -188,14 +188,4 @@ void finish_transaction(Update& update, const proto::FinishTransaction::Request&
   update.erase(key);
 }
 
-void record_open_orphans(Update& update, const proto::ShardCommand::OpenOrphans& command) {
-  for (const auto& entry : command.entries()) {
-    const std::string key = make_key(Table::kOrphans, entry.inode_id());
-    auto orphan = read_record<proto::OrphanRecord>(update.get_state(), key);
-    if (!orphan) continue;
-    orphan->add_session_ids(entry.session_id());
-    update.put(key, *orphan);
-  }
-}
-
 }  // namespace dcfs::metadata

@@ -16,6 +16,4 @@ Status change_namespace(Update& update, const proto::ShardCommand::ChangeNamespa
 Status prepare_transaction(Update& update, const proto::PrepareTransaction::Request& request);
 void finish_transaction(Update& update, const proto::FinishTransaction::Request& request);
 
-void record_open_orphans(Update& update, const proto::ShardCommand::OpenOrphans& command);
-
 }  // namespace dcfs::metadata

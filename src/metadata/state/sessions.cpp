@@ -19,10 +19,8 @@ void erase_outcomes(Update& update, SessionId session_id, uint64_t begin_id, uin
 
 }  // namespace
 
-void open_session(Update& update, SessionId session_id, const std::string& host_name) {
+void open_session(Update& update, SessionId session_id, const proto::SessionRecord& session) {
   const std::string key = make_key(Table::kSessions, session_id);
-  proto::SessionRecord session;
-  session.set_host_name(host_name);
   if (!update.get_state().get(key)) update.put(key, session);
 }
 

@@ -4,7 +4,7 @@
 
 namespace dcfs::metadata {
 
-void open_session(Update& update, SessionId session_id, const std::string& host_name);
+void open_session(Update& update, SessionId session_id, const proto::SessionRecord& session);
 // Releases the session's write leases and locks. Its stripe id ranges count as closed from now on.
 void close_session(Update& update, SessionId session_id);
 // Does nothing if the session is closed.

@@ -160,14 +160,22 @@ TEST_F(ClientSessionTest, OperationsFailAfterTheTimeoutAndBufferedWritesSurvive)
 }
 
 TEST_F(ClientSessionTest, ACancelledMutationLeavesNoStaleCache) {
-  ASSERT_TRUE(first_.lookup("file").is_ok());
   simulator_.set_network_delay(1ms, 1ms);
-  first_.run([&](FileSystem& files) {
-    return run_with_deadline(files.remove(kRootInode, "file", /*is_directory=*/false), get_time() + 100us);
-  });
-  simulator_.run_for(1s);
-  EXPECT_EQ(second_.lookup("file").get_code(), ErrorCode::kNotFound);
-  EXPECT_EQ(first_.lookup("file").get_code(), ErrorCode::kNotFound);
+  std::set<ErrorCode> codes;
+  for (Duration delay = 100us; delay < 8ms; delay += 500us) {
+    const std::string name = fmt::format("cancelled-{}", delay.count());
+    first_.create(name);
+    ASSERT_TRUE(second_.lookup(name).is_ok());
+    ASSERT_TRUE(first_.lookup(name).is_ok());
+    const auto result = first_.run([&](FileSystem& files) {
+      return run_with_deadline(files.remove(kRootInode, name, /*is_directory=*/false), get_time() + delay);
+    });
+    simulator_.run_for(3s);
+    const ErrorCode code = first_.lookup(name).get_code();
+    EXPECT_EQ(second_.lookup(name).get_code(), code);
+    if (!result) codes.insert(code);
+  }
+  EXPECT_EQ(codes, std::set({ErrorCode::kOk, ErrorCode::kNotFound}));
 }
 
 TEST_F(ClientSessionTest, ALostLockFailsTheHandlesOfItsFile) {

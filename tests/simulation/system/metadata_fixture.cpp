@@ -2,11 +2,11 @@
 
 namespace dcfs::metadata {
 
-ProtocolClient::ProtocolClient(SimulatedCluster& cluster, SessionId session_id, uint32_t shard_count)
-    : cluster_(cluster), client_(cluster.add_rpc_client()), session_id_(session_id) {
+ProtocolClient::ProtocolClient(SimulatedCluster& cluster, uint64_t opening_id, uint32_t shard_count)
+    : cluster_(cluster), client_(cluster.add_rpc_client()), opening_id_(opening_id) {
   for (ShardId shard_id = 0; shard_id < shard_count; ++shard_id) {
     const InodeId shard_inode_id = make_sharded_id(shard_id, 0);
-    DCFS_CHECK(call<proto::OpenSession>(shard_inode_id, {}).is_ok());
+    session_ids_[shard_id] = open_session(shard_id);
     spawn([this, shard_inode_id] { return renew_session(shard_inode_id); });
     spawn([this, shard_inode_id] { return poll_recalls(shard_inode_id); });
   }
@@ -14,6 +14,12 @@ ProtocolClient::ProtocolClient(SimulatedCluster& cluster, SessionId session_id, 
 
 void ProtocolClient::spawn(std::function<Task<>()> function) {
   client_.process->run_function([&] { client_.scope->spawn(std::move(function)); });
+}
+
+SessionId ProtocolClient::open_session(ShardId shard_id) {
+  proto::OpenSession::Request request;
+  request.set_opening_id(opening_id_);
+  return call<proto::OpenSession>(make_sharded_id(shard_id, 0), request)->session_id();
 }
 
 Result<proto::Lookup::Response> ProtocolClient::look_up(InodeId directory_id, const std::string& name) {

@@ -17,14 +17,14 @@ using PendingResponse = Future<Result<typename Method::Response>>;
 class ProtocolClient {
  public:
   // Opens a session with every shard.
-  ProtocolClient(SimulatedCluster& cluster, SessionId session_id, uint32_t shard_count);
+  ProtocolClient(SimulatedCluster& cluster, uint64_t opening_id, uint32_t shard_count);
 
   // Calls the shard that owns `inode_id`.
   template <typename Method>
   Task<Result<typename Method::Response>> send(InodeId inode_id, Method::Request request) {
     proto::RequestHeader& header = *request.mutable_header();
     header.set_shard_id(get_owner_shard(inode_id));
-    header.set_session_id(session_id_);
+    header.set_session_id(session_ids_[header.shard_id()]);
     if (header.request_id() == 0) header.set_request_id(++last_request_id_);
     const RaftGroupId raft_group = get_raft_group_of_shard(header.shard_id());
     return client_.cluster->call_leader<Method>(raft_group, std::move(request), 5min);
@@ -50,6 +50,8 @@ class ProtocolClient {
   void spawn(std::function<Task<>()> function);
   const std::string& get_host() const { return client_.host; }
 
+  // Each call sends the same request.
+  SessionId open_session(ShardId shard_id);
   Result<proto::Lookup::Response> look_up(InodeId directory_id, const std::string& name);
   Result<proto::GetAttributes::Response> get_attributes(InodeId inode_id);
   InodeId create(InodeId directory_id, const std::string& name, uint32_t file_type);
@@ -68,7 +70,8 @@ class ProtocolClient {
 
   SimulatedCluster& cluster_;
   SimulatedClient& client_;
-  SessionId session_id_;
+  uint64_t opening_id_;
+  std::map<ShardId, SessionId> session_ids_;
   uint64_t last_request_id_ = 0;
 };
 

@@ -149,6 +149,15 @@ TEST_F(MetadataLeaseTest, AnAbsentSessionIsClosedUnlessItHasWriteLeases) {
   EXPECT_EQ(second.call<proto::RenewSession>(kRootInode, {}).get_code(), ErrorCode::kSessionClosed);
 }
 
+TEST_F(MetadataLeaseTest, ADelayedOpeningDoesNotReopenAClosedSession) {
+  const SessionId session_id = second.open_session(0);
+  restart_leader(0);
+  EXPECT_EQ(second.open_session(0), session_id);
+  ASSERT_TRUE(second.call<proto::CloseSession>(kRootInode, {}).is_ok());
+  EXPECT_NE(second.open_session(0), session_id);
+  EXPECT_EQ(second.call<proto::RenewSession>(kRootInode, {}).get_code(), ErrorCode::kSessionClosed);
+}
+
 TEST_F(MetadataLeaseTest, AClientThatRenewsButNeverAnswersDoesNotBlockForever) {
   ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
   first.answers_recalls = false;

@@ -1,0 +1,131 @@
+// When an unlinked file is purged, and what keeps it for a client that may have it open.
+#include "simulation/system/recovery_fixture.h"
+
+namespace dcfs {
+namespace {
+
+class OpenOrphanTest : public testing::Test, public RecoveryFixture {
+ protected:
+  bool is_purged(InodeId inode) {
+    return writer.run([&](FileSystem& files) { return files.get_attributes(inode); }).get_code() ==
+           ErrorCode::kStaleInode;
+  }
+
+  void crash_leader() { cluster.crash_server(cluster.find_leader(get_raft_group_of_shard(0))); }
+
+  void expect_readable(FileHandle handle) {
+    const auto data = holder_.run([&](FileSystem& files) { return files.read(handle, 0, kMiB); });
+    ASSERT_EQ(data.get_status().get_message(), "");
+    EXPECT_TRUE(flatten_chain(*data).get_string_view() == contents_);
+  }
+
+  TestClient holder_{cluster};
+  SimulatedProcess& holder_process_ = *holder_.get_client().process;
+  const InodeId inode_ = write_file("/file", 1000);
+  const std::string contents_ = expected.at("/file");
+};
+
+TEST_F(OpenOrphanTest, AFileOutlastsAPauseRightAfterItsOpen) {
+  const FileHandle handle = holder_.open(inode_, kReadOnly);
+  holder_process_.pause();
+  remove_file("/file");
+  run_for(1min);
+  holder_process_.resume();
+  expect_readable(handle);
+  ASSERT_TRUE(holder_.close(handle).is_ok());
+  run_for(2s);
+  EXPECT_TRUE(is_purged(inode_));
+}
+
+TEST_F(OpenOrphanTest, AFileThatGrantsNoReadLeaseOutlastsAPauseRightAfterItsOpen) {
+  const FileHandle writing_handle = writer.open(inode_, kWritable);
+  ASSERT_TRUE(writer.write(writing_handle, 0, contents_).is_ok());
+  const FileHandle handle = holder_.open(inode_, kReadOnly);
+  holder_process_.pause();
+  ASSERT_TRUE(writer.close(writing_handle).is_ok());
+  remove_file("/file");
+  run_for(1min);
+  holder_process_.resume();
+  expect_readable(handle);
+}
+
+TEST_F(OpenOrphanTest, AFileOutlastsAnUnlinkAfterAFailoverDuringAPause) {
+  const FileHandle handle = holder_.open(inode_, kReadOnly);
+  run_for(2s);
+  holder_process_.pause();
+  crash_leader();
+  run_for(10s);
+  remove_file("/file");
+  run_for(1min);
+  holder_process_.resume();
+  expect_readable(handle);
+}
+
+TEST_F(OpenOrphanTest, AFileOutlastsTheRevocationOfItsWriteLease) {
+  const FileHandle handle = holder_.open(inode_, kWritable);
+  ASSERT_TRUE(holder_.write(handle, 0, contents_).is_ok());
+  ASSERT_TRUE(holder_.sync(handle).is_ok());
+  run_for(2s);
+  holder_process_.pause();
+  writer.get_attributes(inode_);
+  remove_file("/file");
+  run_for(1min);
+  holder_process_.resume();
+  expect_readable(handle);
+}
+
+TEST_F(OpenOrphanTest, AFileOutlastsTheRecoveryOfItsShard) {
+  const FileHandle handle = holder_.open(inode_, kReadOnly);
+  remove_file("/file");
+  run_for(2s);
+  holder_process_.pause();
+  std::vector<ServerId> voters = list_voters(get_raft_group_of_shard(0));
+  voters.resize(3);
+  erase_stores(voters, fmt::format("{}-", get_raft_group_of_shard(0)));
+  ASSERT_EQ(recover_quorum().get_message(), "");
+  run_fsck();
+  run_for(1min);
+  holder_process_.resume();
+  expect_readable(handle);
+  ASSERT_TRUE(holder_.close(handle).is_ok());
+  run_for(6min);
+  EXPECT_TRUE(is_purged(inode_));
+}
+
+TEST_F(OpenOrphanTest, ACrashedClientKeepsOnlyTheFilesThatItKnewAndOnlyForFiveMinutes) {
+  run_for(15s);  // Until the manager has spread the leaders. A new one would count the absence anew.
+  const InodeId unknown_inode = write_file("/unknown", 1000);
+  holder_.open(inode_, kReadOnly);
+  cluster.crash_client(holder_.get_client());
+  remove_file("/file");
+  remove_file("/unknown");
+  run_for(4s);
+  EXPECT_TRUE(is_purged(unknown_inode));
+  run_for(290s);
+  EXPECT_FALSE(is_purged(inode_));
+  run_for(10s);
+  EXPECT_TRUE(is_purged(inode_));
+}
+
+TEST_F(OpenOrphanTest, AfterAFailoverACrashedClientKeepsNoLaterFile) {
+  cluster.crash_client(holder_.get_client());
+  crash_leader();
+  run_for(10s);
+  const InodeId later_inode = write_file("/later", 1000);
+  remove_file("/later");
+  run_for(2s);
+  EXPECT_TRUE(is_purged(later_inode));
+}
+
+TEST_F(OpenOrphanTest, ClientsThatKeepConnectingDoNotDelayAPurge) {
+  cluster.add_client();
+  remove_file("/file");
+  for (int index = 0; index < 10; ++index) {
+    cluster.add_client();
+    run_for(200ms);
+  }
+  EXPECT_TRUE(is_purged(inode_));
+}
+
+}  // namespace
+}  // namespace dcfs
