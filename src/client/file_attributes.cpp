@@ -8,26 +8,9 @@
 namespace dcfs::client {
 namespace {
 
-// Attribute changes take no memory reservation, so they are buffered only behind fewer batches than this.
-constexpr size_t kMaxBatchCountForAttributeChanges = 16;
-
-// Other clients must recall the lease to see the attributes, and a loss is reported by the handles that are open now.
-bool try_buffer_attribute_changes(OpenFile& file, const proto::SetAttributes::Request& changes) {
-  const bool involves_set_id_bits = changes.clear_set_id_bits() || get_set_id_bits(changes.permissions()) != 0;
-  if (changes_contents(changes) || involves_set_id_bits || changes.preconditions().ownerships_size() > 0 ||
-      !file.session.is_valid() || !file.leases.covers(kWholeFile) || file.pipeline.is_releasing() ||
-      file.holds.contains(is_write_hold) || file.pipeline.get_batch_count() >= kMaxBatchCountForAttributeChanges ||
-      !file.handles.has_open_handle_with(&OpenFlags::is_writable)) {
-    return false;
-  }
-  file.pipeline.insert_attribute_changes(changes, file.handles.record_shared_write(&OpenFlags::is_writable));
-  return true;
-}
-
-Task<Result<std::optional<proto::Attributes>>> change_attributes(OpenFile& file,
-                                                                 const proto::SetAttributes::Request& request) {
+Task<Result<proto::Attributes>> change_attributes(OpenFile& file, const proto::SetAttributes::Request& request,
+                                                  MutationGuard guard) {
   const Semaphore::Permit lock = co_await file.lock_exclusively();
-  if (try_buffer_attribute_changes(file, request)) co_return std::optional<proto::Attributes>();
   if (const Range hole = Range::from_proto(request.punch_hole()).intersect({0, kMaxFileSize}); !hole.is_empty()) {
     co_await file.pages.invalidate(file.inode, hole.expand_to_blocks());
   }
@@ -36,31 +19,32 @@ Task<Result<std::optional<proto::Attributes>>> change_attributes(OpenFile& file,
   // Appends rely on the size that came with the lease. The next grant brings the new one, whatever happens here.
   if (request.has_size() || request.has_minimum_size()) file.leases.clear();
   file.may_have_set_id_bits |= get_set_id_bits(request.permissions()) != 0;
-  DCFS_CO_ASSIGN_OR_RETURN(auto changed, co_await file.context.metadata.set_attributes(request));
+  DCFS_CO_ASSIGN_OR_RETURN(auto changed, co_await file.context.metadata.set_attributes(request, std::move(guard)));
+  file.pipeline.record_own_change(changed.attributes);
   if (changes_contents(request)) file.size_watch.record_change(FileSize::from_proto(changed.attributes));
   if (changed.is_size_watched) file.size_watch.record_other_watcher();
-  co_return std::optional(std::move(changed.attributes));
+  co_return std::move(changed.attributes);
 }
 
 }  // namespace
 
 // The announcement waits for other mounts, so it runs without the mutex.
-Task<Result<std::optional<proto::Attributes>>> set_file_attributes(OpenFile& file,
-                                                                   const proto::SetAttributes::Request& request) {
-  DCFS_CO_ASSIGN_OR_RETURN(std::optional<proto::Attributes> attributes, co_await change_attributes(file, request));
-  if (attributes && changes_contents(request) &&
-      file.size_watch.needs_announcement(FileSize::from_proto(*attributes))) {
+Task<Result<proto::Attributes>> set_file_attributes(OpenFile& file, const proto::SetAttributes::Request& request,
+                                                    MutationGuard guard) {
+  DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, co_await change_attributes(file, request, std::move(guard)));
+  if (changes_contents(request) && file.size_watch.needs_announcement(FileSize::from_proto(attributes))) {
     DCFS_CO_RETURN_IF_ERROR(co_await file.size_watch.announce());
   }
   co_return attributes;
 }
 
-Task<Status> set_file_capabilities(OpenFile& file, const proto::SetExtendedAttribute::Request& request) {
+Task<Status> set_file_capabilities(OpenFile& file, const proto::SetExtendedAttribute::Request& request,
+                                   MutationGuard guard) {
   const Semaphore::Permit lock = co_await file.lock_exclusively();
   // A buffered write that is lost later must not leave the capabilities on other contents.
   DCFS_CO_RETURN_IF_ERROR(co_await file.sync());
   file.may_have_capabilities |= request.has_value();
-  co_return co_await file.context.metadata.set_extended_attribute(request);
+  co_return co_await file.context.metadata.set_extended_attribute(request, std::move(guard));
 }
 
 void overlay_buffered_changes(OpenFile& file, proto::Attributes& attributes) {

@@ -33,6 +33,7 @@ Task<Status> acquire_lease(OpenFile& file, Range range, TimePoint start_time) {
 
 void adopt_lease(OpenFile& file, const proto::LeaseOrder& order, const proto::Attributes& attributes) {
   file.leases.add_grant(kWholeFile, order);
+  file.pipeline.observe_attributes(attributes);
   file.may_have_set_id_bits = get_set_id_bits(attributes.mode()) != 0;
 }
 
@@ -42,6 +43,8 @@ Task<Status> wait_until_writable(OpenFile& file, Range range) {
   while (true) {
     if (!file.session.is_valid()) {
       DCFS_CO_RETURN_IF_ERROR(co_await file.session.wait_until_valid(get_time() + kOperationTimeout));
+    } else if (file.needs_recovery_check()) {
+      DCFS_CO_RETURN_IF_ERROR(co_await file.check_recovery());
     } else if (file.holds.contains(is_conflicting)) {
       co_await file.holds.wait_for_existing(is_conflicting);
     } else if (!file.leases.covers(range)) {
@@ -125,7 +128,7 @@ Task<> drain_writes(OpenFile& file) {
 
 void discard_revoked_leases(OpenFile& file) {
   const Status cause(ErrorCode::kIoError, "the shard revoked the write leases");
-  file.holds.revoke_all(cause);
+  if (file.holds.revoke_all()) file.record_loss(cause);
   file.leases.release_all();
   file.pages.discard_writable_pages(file.inode);
   file.pipeline.abort(cause);

@@ -62,14 +62,13 @@ Task<Status> write_back_pages(OpenFile& file, uint64_t offset, Buffer data) {
                              data.size(), offset, file.inode);
   }
   if (!reservation.is_ok()) {
-    file.handles.fail_all_writers(reservation.get_status());
+    file.record_loss(reservation.get_status());
     // The kernel marks the pages clean, and would go on showing the lost stores.
     file.pages.start_invalidation(file.inode, Range{offset, offset + data.size()}.expand_to_blocks(),
                                   LeaseKind::kWrite);
     co_return reservation.get_status();
   }
-  file.pipeline.insert(offset, data, *std::move(reservation),
-                       file.handles.record_shared_write(&OpenFlags::may_dirty_pages));
+  file.pipeline.insert(offset, data, *std::move(reservation));
   co_return Status();
 }
 

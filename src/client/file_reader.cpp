@@ -73,6 +73,7 @@ Task<Result<std::optional<uint64_t>>> FileReader::seek(Handle& handle, uint64_t 
   for (uint64_t position = offset; position < kMaxFileSize;) {
     const Range window{position, std::min(align_up(2 * position - offset + kMiB, kBlockSize), kMaxFileSize)};
     DCFS_CO_ASSIGN_OR_RETURN(const Snapshot snapshot, co_await take_snapshot(file, window, /*hold=*/nullptr));
+    DCFS_CO_RETURN_IF_ERROR(handle.read_error);
     if (snapshot.range.is_empty()) break;
     RangeSet data = file.get_possibly_dirty_pages();
     for (const auto& [end, source] : snapshot.sources.get_intervals()) data.add(source.range);

@@ -60,6 +60,16 @@ struct FileSystem::Components : client::SessionObserver {
   std::vector<InodeId> list_open_inodes(ShardId shard) const override { return files.list_inodes(shard); }
   Task<> wait_for_lease_users(ShardId shard, uint64_t term) override { return files.wait_for_read_holds(shard, term); }
 
+  client::MutationGuard make_guard(Caller caller) {
+    const auto handle = files.get_handle(caller.handle);
+    return [this, caller = std::move(caller), start_time = get_time(),
+            weak_handle = std::weak_ptr(handle.is_ok() ? *handle : nullptr)](TimePoint horizon) -> Result<TimePoint> {
+      if (const auto state = weak_handle.lock()) DCFS_RETURN_IF_ERROR(state->write_error);
+      if (caller.is_cancelled && caller.is_cancelled()) return Status(ErrorCode::kIoError, "the call was cancelled");
+      return locks.get_expiry_time(caller, start_time, horizon);
+    };
+  }
+
   ClusterClient& cluster;
   StripeReader stripe_reader;
   StripeWriter stripe_writer;
@@ -99,8 +109,8 @@ Task<Result<proto::Attributes>> FileSystem::get_attributes(InodeId inode, Remote
   return components_->files.get_attributes(inode, remote_writes);
 }
 
-Task<Result<proto::Attributes>> FileSystem::set_attributes(proto::SetAttributes::Request changes) {
-  co_return co_await components_->files.set_attributes(changes);
+Task<Result<proto::Attributes>> FileSystem::set_attributes(proto::SetAttributes::Request changes, Caller caller) {
+  co_return co_await components_->files.set_attributes(changes, components_->make_guard(std::move(caller)));
 }
 
 Task<Result<DirectoryPage>> FileSystem::read_directory(InodeId directory, std::string after_name) {
@@ -113,34 +123,39 @@ Task<Result<DirectoryPage>> FileSystem::read_directory(InodeId directory, std::s
   co_return page;
 }
 
-Task<Result<proto::Attributes>> FileSystem::create_inode(InodeId directory, std::string name, NewInode inode) {
+Task<Result<proto::Attributes>> FileSystem::create_inode(InodeId directory, std::string name, NewInode inode,
+                                                         Caller caller) {
   DCFS_CO_ASSIGN_OR_RETURN(
-      auto created, co_await components_->metadata.create_inode(directory, name, inode, /*acquire_write_lease=*/false));
+      auto created, co_await components_->metadata.create_inode(directory, name, inode, /*acquire_write_lease=*/false,
+                                                                components_->make_guard(std::move(caller))));
   co_return std::move(created.attributes);
 }
 
 Task<Result<proto::Attributes>> FileSystem::link(InodeId inode, InodeId directory, std::string name,
-                                                 proto::Preconditions preconditions) {
-  co_return co_await components_->files.overlay_attributes(
-      co_await components_->metadata.link(inode, directory, name, preconditions));
+                                                 proto::Preconditions preconditions, Caller caller) {
+  co_return co_await components_->files.overlay_attributes(co_await components_->metadata.link(
+      inode, directory, name, preconditions, components_->make_guard(std::move(caller))));
 }
 
 Task<Status> FileSystem::remove(InodeId directory, std::string name, bool is_directory,
-                                proto::Preconditions preconditions) {
-  co_return co_await components_->metadata.remove(directory, name, is_directory, preconditions);
+                                proto::Preconditions preconditions, Caller caller) {
+  co_return co_await components_->metadata.remove(directory, name, is_directory, preconditions,
+                                                  components_->make_guard(std::move(caller)));
 }
 
-Task<Status> FileSystem::rename(proto::Rename::Request request) {
-  co_return co_await components_->metadata.rename(request);
+Task<Status> FileSystem::rename(proto::Rename::Request request, Caller caller) {
+  co_return co_await components_->metadata.rename(request, components_->make_guard(std::move(caller)));
 }
 
-Task<Result<CreatedFile>> FileSystem::create_file(InodeId directory, std::string name, NewInode inode,
-                                                  OpenFlags flags) {
-  co_return co_await components_->files.create(directory, name, std::move(inode), flags);
+Task<Result<CreatedFile>> FileSystem::create_file(InodeId directory, std::string name, NewInode inode, OpenFlags flags,
+                                                  Caller caller) {
+  co_return co_await components_->files.create(directory, name, std::move(inode), flags,
+                                               components_->make_guard(std::move(caller)));
 }
 
-Task<Result<FileHandle>> FileSystem::open(InodeId inode, OpenFlags flags, proto::Preconditions preconditions) {
-  return components_->files.open(inode, flags, std::move(preconditions));
+Task<Result<FileHandle>> FileSystem::open(InodeId inode, OpenFlags flags, proto::Preconditions preconditions,
+                                          Caller caller) {
+  return components_->files.open(inode, flags, std::move(preconditions), components_->make_guard(std::move(caller)));
 }
 
 Task<Result<BufferChain>> FileSystem::read(FileHandle handle, uint64_t offset, uint64_t length,
@@ -153,24 +168,32 @@ Task<Result<BufferChain>> FileSystem::read(FileHandle handle, uint64_t offset, u
   co_return data;
 }
 
-Task<Result<uint64_t>> FileSystem::write(FileHandle handle, uint64_t offset, Buffer data, FileWriteOptions options) {
+Task<Result<uint64_t>> FileSystem::write(FileHandle handle, uint64_t offset, Buffer data, FileWriteOptions options,
+                                         Caller caller) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
   const TimePoint start_time = get_time();
   const uint64_t length = data.size();
   client::RangeHold hold;
-  auto result = co_await client::FileWrite(state, hold).run(offset, std::move(data), options);
+  auto result = co_await client::FileWrite(state, hold, components_->make_guard(std::move(caller)))
+                    .run(offset, std::move(data), options);
   record_write(start_time, length, result.get_status());
   co_return result;
 }
 
-Result<std::unique_ptr<client::FileWrite>> FileSystem::start_write(FileHandle handle, client::RangeHold& hold) {
+Result<std::unique_ptr<client::FileWrite>> FileSystem::start_write(FileHandle handle, client::RangeHold& hold,
+                                                                   Caller caller) {
   DCFS_ASSIGN_OR_RETURN(auto state, components_->files.get_handle(handle));
-  return std::make_unique<client::FileWrite>(std::move(state), hold);
+  return std::make_unique<client::FileWrite>(std::move(state), hold, components_->make_guard(std::move(caller)));
 }
 
 void FileSystem::record_write(TimePoint start_time, uint64_t length, const Status& status) {
   record_operation(*components_->statistics.mutable_writes(), get_time() - start_time, status.is_ok() ? length : 0,
                    !status.is_ok());
+}
+
+Status FileSystem::check_readable(FileHandle handle) const {
+  DCFS_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
+  return state->read_error;
 }
 
 Result<InodeId> FileSystem::get_inode(FileHandle handle) const {
@@ -220,8 +243,8 @@ bool FileSystem::is_size_watched(InodeId inode) const {
   return file && file->size_watch.has_other_watcher();
 }
 
-void FileSystem::fail_writable_handles(InodeId inode, const Status& cause) {
-  if (const auto file = components_->files.find_file(inode)) file->handles.fail_all_writers(cause);
+void FileSystem::record_loss(InodeId inode, const Status& cause) {
+  if (const auto file = components_->files.find_file(inode)) file->record_loss(cause);
 }
 
 bool FileSystem::is_delaying_requests() const { return components_->write_scheduler.is_delaying_requests(); }
@@ -229,13 +252,31 @@ bool FileSystem::is_delaying_requests() const { return components_->write_schedu
 Task<> FileSystem::wait_for_write_admission() { return components_->write_scheduler.wait_for_admission(); }
 
 Task<Status> FileSystem::sync(FileHandle handle) {
+  const Status status = co_await flush(handle);
+  const Status earlier_loss = components_->files.take_earlier_loss(handle);
+  record_seen_loss(handle);
+  co_return status.is_ok() ? earlier_loss : status;
+}
+
+Task<Status> FileSystem::flush(FileHandle handle) {
   const TimePoint start_time = get_time();
   Status status = co_await components_->files.sync(handle);
   record_operation(*components_->statistics.mutable_syncs(), get_time() - start_time, 0, !status.is_ok());
   co_return status;
 }
 
-Task<Status> FileSystem::close(FileHandle handle) { return components_->files.close(handle); }
+void FileSystem::record_seen_loss(FileHandle handle) {
+  if (const auto state = components_->files.get_handle(handle); state.is_ok()) (*state)->record_seen_loss();
+}
+
+Task<Status> FileSystem::close(FileHandle handle) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
+  const Status status = co_await components_->files.close(handle);
+  // No application waits for the close of a kernel's handle.
+  if (!components_->files.has_kernel_cache()) state->record_seen_loss();
+  if (!state->file->handles.has_open_handle()) components_->locks.forget_lost_locks(state->file->inode);
+  co_return status;
+}
 
 Task<Result<std::string>> FileSystem::get_extended_attribute(InodeId inode, std::string name) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await components_->metadata.get_extended_attributes(inode, name));
@@ -253,12 +294,13 @@ Task<Result<std::vector<std::string>>> FileSystem::list_extended_attributes(Inod
   co_return names;
 }
 
-Task<Status> FileSystem::set_extended_attribute(proto::SetExtendedAttribute::Request request) {
-  co_return co_await components_->files.set_extended_attribute(request);
+Task<Status> FileSystem::set_extended_attribute(proto::SetExtendedAttribute::Request request, Caller caller) {
+  co_return co_await components_->files.set_extended_attribute(request, components_->make_guard(std::move(caller)));
 }
 
-Task<Result<std::optional<proto::FileLock>>> FileSystem::set_lock(proto::SetLock::Request request) {
-  auto conflict = co_await components_->locks.set_lock(request);
+Task<Result<std::optional<proto::FileLock>>> FileSystem::set_lock(proto::SetLock::Request request,
+                                                                  uint32_t opener_process_id) {
+  auto conflict = co_await components_->locks.set_lock(request, opener_process_id);
   // The lock may guard mapped pages whose lease has expired.
   if (conflict.is_ok()) co_await components_->files.get_pages().wait_for_invalidations(request.inode_id());
   co_return conflict;

@@ -47,30 +47,36 @@ class FileSystem {
   // Includes the effect of this client's buffered writes.
   Task<Result<proto::Attributes>> get_attributes(InodeId inode, RemoteWrites remote_writes = RemoteWrites::kIncluded);
   // `changes.header` is ignored.
-  Task<Result<proto::Attributes>> set_attributes(proto::SetAttributes::Request changes);
+  Task<Result<proto::Attributes>> set_attributes(proto::SetAttributes::Request changes, Caller caller = {});
   // Returns the next entries after `after_name`. It also caches their attributes, for the lookups that follow.
   Task<Result<DirectoryPage>> read_directory(InodeId directory, std::string after_name);
 
-  Task<Result<proto::Attributes>> create_inode(InodeId directory, std::string name, NewInode inode);
+  Task<Result<proto::Attributes>> create_inode(InodeId directory, std::string name, NewInode inode, Caller caller = {});
   Task<Result<proto::Attributes>> link(InodeId inode, InodeId directory, std::string name,
-                                       proto::Preconditions preconditions = {});
-  Task<Status> remove(InodeId directory, std::string name, bool is_directory, proto::Preconditions preconditions = {});
+                                       proto::Preconditions preconditions = {}, Caller caller = {});
+  Task<Status> remove(InodeId directory, std::string name, bool is_directory, proto::Preconditions preconditions = {},
+                      Caller caller = {});
   // `request.header` is ignored.
-  Task<Status> rename(proto::Rename::Request request);
+  Task<Status> rename(proto::Rename::Request request, Caller caller = {});
 
   // Creates and opens a regular file. Returns kAlreadyExists if the name exists.
-  Task<Result<CreatedFile>> create_file(InodeId directory, std::string name, NewInode inode, OpenFlags flags);
+  Task<Result<CreatedFile>> create_file(InodeId directory, std::string name, NewInode inode, OpenFlags flags,
+                                        Caller caller = {});
   // Returns kStaleInode if the file was unlinked and this client does not have it open. `preconditions` apply to the
   // truncation.
-  Task<Result<FileHandle>> open(InodeId inode, OpenFlags flags, proto::Preconditions preconditions = {});
+  Task<Result<FileHandle>> open(InodeId inode, OpenFlags flags, proto::Preconditions preconditions = {},
+                                Caller caller = {});
   // Returns fewer than `length` bytes only at the end of the file.
   Task<Result<BufferChain>> read(FileHandle handle, uint64_t offset, uint64_t length, FileReadOptions options = {});
   // Keeps a reference to `data`, which the caller must not modify afterwards. Returns the offset that it wrote at.
   // Only `data.size()` counts toward the memory limit: from 64 KiB up, `data` should fill most of its allocation.
-  Task<Result<uint64_t>> write(FileHandle handle, uint64_t offset, Buffer data, FileWriteOptions options = {});
+  Task<Result<uint64_t>> write(FileHandle handle, uint64_t offset, Buffer data, FileWriteOptions options = {},
+                               Caller caller = {});
   // For a caller that runs the steps of write() itself, and then adds each request to the statistics.
-  Result<std::unique_ptr<client::FileWrite>> start_write(FileHandle handle, client::RangeHold& hold);
+  Result<std::unique_ptr<client::FileWrite>> start_write(FileHandle handle, client::RangeHold& hold, Caller caller);
   void record_write(TimePoint start_time, uint64_t length, const Status& status);
+  // Returns the error of reads through `handle`, if it has lost writes or a lock.
+  Status check_readable(FileHandle handle) const;
   Result<InodeId> get_inode(FileHandle handle) const;
   // Returns the first offset from `offset` that is in a hole, or else that has data. The end of the file counts as a
   // hole. Returns nothing if there is none, or if `offset` is not inside the file.
@@ -79,9 +85,13 @@ class FileSystem {
   Task<> wait_for_write_admission();
   // True if requests may be queued behind that wait, and will advance.
   bool is_delaying_requests() const;
-  // Makes the file's writes so far durable: fsync, and each close of a descriptor. Once writes made through `handle`
-  // have been lost, it fails every time.
+  // Makes the file's writes so far durable. Once writes to the file have been lost, it and reads fail for good on the
+  // handles that were open. If nobody has seen that error, it fails once on a later handle too.
   Task<Status> sync(FileHandle handle);
+  // The same for each close of a descriptor. It ignores a loss from before the handle, and does not count as seen.
+  Task<Status> flush(FileHandle handle);
+  // Tells that an application has seen the result of flush().
+  void record_seen_loss(FileHandle handle);
   // Syncs, then frees the handle whatever the result.
   Task<Status> close(FileHandle handle);
 
@@ -101,16 +111,19 @@ class FileSystem {
   std::optional<uint64_t> get_known_size(InodeId inode) const;
   // True if a change of the size of an open file waits for other mounts.
   bool is_size_watched(InodeId inode) const;
-  // Makes write, sync and close fail with `cause` on the file's writable handles.
-  void fail_writable_handles(InodeId inode, const Status& cause);
+  // Reports the loss of a change that was acknowledged, like that of a buffered write.
+  void record_loss(InodeId inode, const Status& cause);
 
   Task<Result<std::string>> get_extended_attribute(InodeId inode, std::string name);
   Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId inode);
   // `request.header` is ignored.
-  Task<Status> set_extended_attribute(proto::SetExtendedAttribute::Request request);
-  // Returns the conflicting lock, or nothing on success. `request.header` is ignored.
-  Task<Result<std::optional<proto::FileLock>>> set_lock(proto::SetLock::Request request);
-  // Releases the locks of `owner` on `inode`. Makes no call if it has none.
+  Task<Status> set_extended_attribute(proto::SetExtendedAttribute::Request request, Caller caller = {});
+  // Returns the conflicting lock, or nothing on success. `request.header` is ignored. Fails, also for an unlock,
+  // if the owner has lost a lock on the inode. See LockHolder for `opener_process_id`.
+  Task<Result<std::optional<proto::FileLock>>> set_lock(proto::SetLock::Request request,
+                                                        uint32_t opener_process_id = 0);
+  // For a close: releases the locks of `owner` on `inode`, and forgets their loss. Makes no call if it has none. After
+  // an error it continues in the background.
   Task<Status> release_locks(InodeId inode, uint64_t owner, bool is_flock);
 
   Task<Result<proto::GetCapacity::Response>> get_capacity();

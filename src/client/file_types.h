@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,20 @@ class RangeHold;
 }
 
 using FileHandle = uint64_t;
+
+// Whose lock one is, for Caller::holds_lock.
+struct LockHolder {
+  InodeId inode = 0;
+  uint32_t process_id = 0;
+  uint32_t opener_process_id = 0;  // It opened the descriptor, which its descendants may have inherited.
+};
+
+// Who asks for a change. The change fails if the caller has lost a lock and has not released it since.
+struct Caller {
+  std::function<bool(const LockHolder&)> holds_lock = {};  // Empty if all locks of the client are the caller's.
+  FileHandle handle = 0;                                   // If set, the change fails once writes through it do.
+  std::function<bool()> is_cancelled = {};  // Optional. Withdraws a change that its shard has not logged.
+};
 
 struct NewInode {
   uint32_t mode = 0;  // With the file type.

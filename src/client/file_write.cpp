@@ -19,12 +19,12 @@ uint64_t get_local_size(const OpenFile& file) {
   return std::max({file.pipeline.get_committed_size(), file.pipeline.get_buffered_end(), file.holds.get_written_end()});
 }
 
-Task<Status> clear_privileges(OpenFile& file, bool must_clear_set_id) {
+Task<Status> clear_privileges(OpenFile& file, bool must_clear_set_id, MutationGuard guard) {
   proto::SetAttributes::Request request;
   request.set_inode_id(file.inode);
   request.set_clear_set_id_bits(must_clear_set_id);
   request.set_clear_capabilities(true);
-  DCFS_CO_RETURN_IF_ERROR(co_await file.context.metadata.set_attributes(request));
+  DCFS_CO_RETURN_IF_ERROR(co_await file.context.metadata.set_attributes(request, std::move(guard)));
   if (must_clear_set_id) file.may_have_set_id_bits = false;
   file.may_have_capabilities = false;
   co_return Status();
@@ -32,8 +32,8 @@ Task<Status> clear_privileges(OpenFile& file, bool must_clear_set_id) {
 
 }  // namespace
 
-FileWrite::FileWrite(std::shared_ptr<Handle> handle, RangeHold& hold)
-    : handle_(std::move(handle)), file_(*handle_->file), hold_(hold) {}
+FileWrite::FileWrite(std::shared_ptr<Handle> handle, RangeHold& hold, MutationGuard guard)
+    : handle_(std::move(handle)), file_(*handle_->file), hold_(hold), guard_(std::move(guard)) {}
 
 bool FileWrite::is_append() const { return handle_->flags.is_append; }
 
@@ -55,8 +55,11 @@ Task<Result<uint64_t>> FileWrite::run(uint64_t offset, Buffer data, FileWriteOpt
   DCFS_CO_ASSIGN_OR_RETURN(offset, co_await acquire_range(offset, length, options, /*may_keep_hold=*/false));
   insert(offset, std::exchange(data, {}));  // The payload must not stay in memory after its commit.
   hold_.release();
-  DCFS_CO_RETURN_IF_ERROR(co_await announce_size(offset + length));
-  DCFS_CO_RETURN_IF_ERROR(co_await finish(options));
+  Status status = co_await announce_size(offset + length);
+  if (status.is_ok()) status = co_await finish(options);
+  // The data stays buffered, so a repetition would append it twice.
+  if (!status.is_ok() && is_append()) handle_->write_error = status;
+  DCFS_CO_RETURN_IF_ERROR(status);
   co_return offset;
 }
 
@@ -78,11 +81,7 @@ Task<Result<uint64_t>> FileWrite::acquire_range(uint64_t offset, uint64_t length
   const Semaphore::Permit lock =
       co_await (is_append() || may_keep_hold ? file_.lock_exclusively() : file_.lock_shared());
   const Range range = is_append() ? kWholeFile : Range{offset, offset + length}.expand_to_blocks();
-  DCFS_CO_RETURN_IF_ERROR(co_await prepare_range(range));
-  while (file_.may_have_capabilities || (options.must_clear_set_id && file_.may_have_set_id_bits)) {
-    DCFS_CO_RETURN_IF_ERROR(co_await clear_privileges(file_, options.must_clear_set_id));
-    DCFS_CO_RETURN_IF_ERROR(co_await prepare_range(range));
-  }
+  DCFS_CO_RETURN_IF_ERROR(co_await authorize_range(range, options));
   DCFS_CO_RETURN_IF_ERROR(check_writable());
   if (is_append()) offset = get_local_size(file_);
   DCFS_CO_RETURN_IF_ERROR(check_file_size(offset, length));
@@ -99,6 +98,21 @@ bool FileWrite::try_hold_leased_range(Range range) {
   }
   file_.holds.add(hold_, {.range = range, .is_write = true});
   return true;
+}
+
+Task<Status> FileWrite::authorize_range(Range range, FileWriteOptions options) {
+  while (true) {
+    DCFS_CO_RETURN_IF_ERROR(co_await prepare_range(range));
+    DCFS_CO_ASSIGN_OR_RETURN(const TimePoint expiry_time, guard_(get_time()));
+    if (get_time() >= expiry_time) {
+      // The next renewal of another session tells whether the caller still has its locks.
+      co_await sleep_for(timeouts::kRetryDelay);
+    } else if (file_.may_have_capabilities || (options.must_clear_set_id && file_.may_have_set_id_bits)) {
+      DCFS_CO_RETURN_IF_ERROR(co_await clear_privileges(file_, options.must_clear_set_id, guard_));
+    } else {
+      co_return Status();
+    }
+  }
 }
 
 // Like wait_until_writable(), and the kernel then has no page of `range`, whose write-back could undo the write.
@@ -122,7 +136,7 @@ void FileWrite::insert(uint64_t offset, const Buffer& data) {
   DCFS_CHECK(hold_.is_active());
   WriteReservation reservation;
   reservation_.transfer(reservation, data.size());
-  file_.pipeline.insert(offset, data, std::move(reservation), file_.handles.record_write(*handle_));
+  file_.pipeline.insert(offset, data, std::move(reservation));
   hold_.has_partial_block = (offset + data.size()) % kBlockSize != 0;
   unpaced_bytes_ += data.size();
   record_written_end(offset + data.size());
@@ -131,7 +145,7 @@ void FileWrite::insert(uint64_t offset, const Buffer& data) {
 void FileWrite::keep_hold(uint64_t end, bool has_pending_data) {
   hold_.range.begin = align_down(end, kBlockSize);
   hold_.written_end = end;
-  hold_.pending_writer = has_pending_data ? handle_.get() : nullptr;
+  hold_.has_pending_data = has_pending_data;
   record_written_end(end);
 }
 
@@ -156,8 +170,6 @@ Task<Status> FileWrite::finish(FileWriteOptions options) {
   co_return handle_->write_error;
 }
 
-void FileWrite::fail_handle(const Status& cause) {
-  if (handle_->write_error.is_ok()) handle_->write_error = cause;
-}
+void FileWrite::record_loss(const Status& cause) { file_.record_loss(cause); }
 
 }  // namespace dcfs::client

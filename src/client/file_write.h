@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "client/file_types.h"
 #include "client/range_holds.h"
 #include "client/write_scheduler.h"
 
@@ -15,7 +16,7 @@ struct OpenFile;
 class FileWrite {
  public:
   // `hold` must outlive the calls.
-  FileWrite(std::shared_ptr<Handle> handle, RangeHold& hold);
+  FileWrite(std::shared_ptr<Handle> handle, RangeHold& hold, MutationGuard guard);
 
   bool is_append() const;
   // True if `options` or the handle's flags ask for it.
@@ -35,7 +36,7 @@ class FileWrite {
   // Buffers `data`, which is reserved and in the held range.
   void insert(uint64_t offset, const Buffer& data);
   // Narrows the hold to begin at the block of `end`, and counts the bytes before `end` in the file's size. If
-  // `has_pending_data`, a revocation of the lease fails the handle.
+  // `has_pending_data`, a revocation of the lease counts as a loss.
   void keep_hold(uint64_t end, bool has_pending_data);
   // Waits until the kernels of the other mounts that have the file open know that it reaches `end`.
   Task<Status> announce_size(uint64_t end);
@@ -43,17 +44,20 @@ class FileWrite {
   void start_announcement();
   // Waits until the inserted bytes may be acknowledged.
   Task<Status> finish(FileWriteOptions options);
-  // Makes write, sync and close fail on the handle.
-  void fail_handle(const Status& cause);
+  // Reports that bytes which were acknowledged will not be inserted.
+  void record_loss(const Status& cause);
 
  private:
   Status check_writable() const;
+  // Returns at a moment at which `range` is prepared, the file has no privileges to clear, and the guard holds.
+  Task<Status> authorize_range(Range range, FileWriteOptions options);
   Task<Status> prepare_range(Range range);
   void record_written_end(uint64_t end);
 
   const std::shared_ptr<Handle> handle_;
   OpenFile& file_;
   RangeHold& hold_;
+  const MutationGuard guard_;
   WriteReservation reservation_;
   uint64_t unpaced_bytes_ = 0;
 };

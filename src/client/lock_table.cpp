@@ -1,44 +1,111 @@
 #include "client/lock_table.h"
 
-namespace dcfs::client {
+#include "common/timeouts.h"
 
-Task<Result<std::optional<proto::FileLock>>> LockTable::set_lock(proto::SetLock::Request request) {
+namespace dcfs::client {
+namespace {
+
+Status make_lock_loss_error(InodeId inode) {
+  return make_error(ErrorCode::kIoError, "the caller has lost a lock on inode {}, and must close that file", inode);
+}
+
+}  // namespace
+
+// The request outlives a cancelled call, so that a release can wait for its outcome.
+Task<LockTable::LockResult> LockTable::set_lock(proto::SetLock::Request request, uint32_t opener_process_id) {
+  ShardSession& session = sessions_.get_session(request.inode_id());
+  const TimePoint start_time = get_time();
+  const OwnerKey key{request.inode_id(), request.lock().owner(), request.lock().is_flock()};
+  DCFS_CO_RETURN_IF_ERROR(co_await session.wait_until_valid(start_time + kOperationTimeout));
+  while (owners_.contains(key) && owners_.at(key).running_release_count > 0) {
+    DCFS_CO_RETURN_IF_ERROR(session.check_reachable(start_time));
+    co_await request_finished_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+  }
+  OwnerLocks& locks = owners_[key];
+  locks.session_pin = session.pin_session();
+  ++locks.running_request_count;
+  const LockHolder holder{request.inode_id(), request.lock().process_id(), opener_process_id};
+  const std::shared_ptr<void> waiter = std::make_shared<bool>();
+  const Future<LockResult> result;
+  tasks_.spawn([this, key, result, task = send_request(std::move(request), holder, waiter)]() mutable -> Task<> {
+    result.set(co_await task);
+    --owners_.at(key).running_request_count;
+    finish_request(key);
+  });
+  co_return co_await result.wait();
+}
+
+Task<LockTable::LockResult> LockTable::send_request(proto::SetLock::Request request, LockHolder holder,
+                                                    std::weak_ptr<void> waiter) {
   ShardSession& session = sessions_.get_session(request.inode_id());
   const Duration timeout = kOperationTimeout + std::chrono::milliseconds(request.wait_ms());
-  DCFS_CO_RETURN_IF_ERROR(co_await session.wait_until_valid(get_time() + timeout));
   const uint64_t incarnation = session.get_incarnation();
   const proto::FileLock& lock = request.lock();
   const OwnerKey key{request.inode_id(), lock.owner(), lock.is_flock()};
-  ++owners_[key].unanswered_count;
+  OwnerLocks& locks = owners_.at(key);
+  // A successful unlock proves that the lock was held until then.
+  const MutationGuard guard = [&](TimePoint /*horizon*/) -> Result<TimePoint> {
+    DCFS_RETURN_IF_ERROR(check_not_lost(key));
+    if (waiter.expired()) return Status(ErrorCode::kIoError, "the call was cancelled");
+    return locks.ranges.is_empty() ? TimePoint::max() : session.get_expiry_time();
+  };
   proto::SetLock::Response response;
   // A revocation may have overtaken the response. Setting the lock again is harmless if it has not.
   for (std::optional<uint64_t> fencing_count; fencing_count != session.get_fencing_count();) {
     fencing_count = session.get_fencing_count();
-    DCFS_CO_ASSIGN_OR_RETURN(response, co_await session.mutate<proto::SetLock>(request, timeout));
+    auto result = co_await session.mutate<proto::SetLock>(request, timeout, guard);
+    locks.may_have_other_locks |= !result.is_ok() || fencing_count != session.get_fencing_count();
+    DCFS_CO_ASSIGN_OR_RETURN(response, std::move(result));
     if (incarnation != session.get_incarnation()) {
       co_return make_error(ErrorCode::kIoError, "the session ended while it locked inode {}", request.inode_id());
     }
   }
 
-  OwnerLocks& locks = owners_[key];
-  locks.session_pin = session.pin_session();
-  locks.unanswered_count -= std::min<size_t>(locks.unanswered_count, 1);
   if (!response.has_conflict() && !request.test_only()) {
     const Range range = lock.is_flock() ? kWholeFile : Range::from_proto(lock.range());
     if (lock.type() == proto::FileLock::UNLOCKED) {
       locks.ranges.remove(range);
     } else {
       locks.ranges.add(range);
+      locks.holder = holder;
     }
   }
-  if (locks.ranges.is_empty() && locks.unanswered_count == 0) owners_.erase(key);
   co_return response.has_conflict() ? std::optional(response.conflict()) : std::nullopt;
 }
 
 Task<Status> LockTable::release_locks(InodeId inode, uint64_t owner, bool is_flock) {
-  const auto position = owners_.find({inode, owner, is_flock});
-  if (position == owners_.end()) co_return Status();
-  position->second.unanswered_count = 0;
+  const OwnerKey key{inode, owner, is_flock};
+  lost_locks_.erase(key);
+  const auto entry = owners_.find(key);
+  const Future<Status> result;
+  if (entry == owners_.end()) {
+    result.set(Status());
+  } else {
+    entry->second.ranges.clear();
+    ++entry->second.running_release_count;
+    tasks_.spawn(run_release(key, result));
+  }
+  return wait_for_release(inode, result);
+}
+
+Task<Status> LockTable::wait_for_release(InodeId inode, Future<Status> result) {
+  if (result.is_ready()) co_return co_await result.wait();
+  ShardSession& session = sessions_.get_session(inode);
+  const TimePoint start_time = get_time();
+  DCFS_CO_RETURN_IF_ERROR(co_await session.wait_until_valid(start_time + kOperationTimeout));
+  while (!result.is_ready()) {
+    DCFS_CO_RETURN_IF_ERROR(session.check_reachable(start_time));
+    co_await request_finished_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+  }
+  co_return co_await result.wait();
+}
+
+Task<> LockTable::run_release(OwnerKey key, Future<Status> result) {
+  const auto [inode, owner, is_flock] = key;
+  OwnerLocks& locks = owners_.at(key);
+  while (locks.running_request_count > 0) co_await request_finished_.wait();
+  locks.ranges.clear();
+  lost_locks_.erase(key);
   proto::SetLock::Request request;
   request.set_inode_id(inode);
   proto::FileLock& lock = *request.mutable_lock();
@@ -46,16 +113,59 @@ Task<Status> LockTable::release_locks(InodeId inode, uint64_t owner, bool is_flo
   *lock.mutable_range() = kWholeFile.to_proto();
   lock.set_owner(owner);
   lock.set_is_flock(is_flock);
-  co_return (co_await set_lock(std::move(request))).get_status();
+  const auto response = co_await sessions_.get_session(inode).mutate<proto::SetLock>(std::move(request), kNoTimeout);
+  result.set(response.get_code() == ErrorCode::kSessionClosed ? Status() : response.get_status());
+  locks.may_have_other_locks = false;
+  --locks.running_release_count;
+  finish_request(key);
+}
+
+void LockTable::finish_request(const OwnerKey& key) {
+  const OwnerLocks& locks = owners_.at(key);
+  if (locks.ranges.is_empty() && !locks.may_have_other_locks &&
+      locks.running_request_count + locks.running_release_count == 0) {
+    owners_.erase(key);
+  }
+  request_finished_.notify_all();
+}
+
+Status LockTable::check_not_lost(const OwnerKey& key) const {
+  return lost_locks_.contains(key) ? make_lock_loss_error(std::get<0>(key)) : Status();
+}
+
+Result<TimePoint> LockTable::get_expiry_time(const Caller& caller, TimePoint start_time, TimePoint horizon) const {
+  const auto is_callers = [&](const LockHolder& holder) { return !caller.holds_lock || caller.holds_lock(holder); };
+  for (const auto& [key, holder] : lost_locks_) {
+    if (is_callers(holder)) return make_lock_loss_error(holder.inode);
+  }
+  const auto has_callers_lock = [&](const auto& entry) {
+    return !entry.second.ranges.is_empty() && is_callers(entry.second.holder);
+  };
+  TimePoint expiry_time = TimePoint::max();
+  for (auto entry = owners_.begin(); entry != owners_.end();) {
+    const InodeId inode = std::get<0>(entry->first);
+    const auto shard_end = owners_.lower_bound({make_sharded_id(get_owner_shard(inode) + 1, 0), 0, false});
+    const ShardSession& session = sessions_.get_session(inode);
+    if (session.get_expiry_time() > horizon || std::any_of(entry, shard_end, has_callers_lock)) {
+      if (!session.is_valid()) DCFS_RETURN_IF_ERROR(session.check_reachable(start_time));
+      expiry_time = std::min(expiry_time, session.get_expiry_time());
+    }
+    entry = shard_end;
+  }
+  return expiry_time;
 }
 
 bool LockTable::drop_inode(InodeId inode) {
   bool had_locks = false;
   for (auto owner = owners_.lower_bound({inode, 0, false});
        owner != owners_.end() && std::get<0>(owner->first) == inode; ++owner) {
-    had_locks |= !std::exchange(owner->second.ranges, {}).is_empty();
+    OwnerLocks& locks = owner->second;
+    if (!std::exchange(locks.ranges, {}).is_empty()) {
+      had_locks = true;
+      lost_locks_[owner->first] = locks.holder;
+    }
     // The shard may have set a lock after the revocation, which release_locks() must still remove.
-    ++owner->second.unanswered_count;
+    locks.may_have_other_locks = true;
   }
   return had_locks;
 }
@@ -64,10 +174,13 @@ std::vector<InodeId> LockTable::drop_shard(ShardId shard) {
   std::vector<InodeId> inodes;
   for (const auto& [key, locks] : owners_) {
     const InodeId inode = std::get<0>(key);
-    if (get_owner_shard(inode) == shard && !locks.ranges.is_empty()) inodes.push_back(inode);
+    if (get_owner_shard(inode) == shard && !locks.ranges.is_empty() && drop_inode(inode)) inodes.push_back(inode);
   }
-  std::erase_if(owners_, [&](const auto& owner) { return get_owner_shard(std::get<0>(owner.first)) == shard; });
   return inodes;
+}
+
+void LockTable::forget_lost_locks(InodeId inode) {
+  lost_locks_.erase(lost_locks_.lower_bound({inode, 0, false}), lost_locks_.lower_bound({inode + 1, 0, false}));
 }
 
 }  // namespace dcfs::client

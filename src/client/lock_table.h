@@ -5,35 +5,57 @@
 #include <tuple>
 #include <vector>
 
+#include "client/file_types.h"
 #include "client/range_set.h"
 #include "client/shard_session.h"
 
 namespace dcfs::client {
 
-// Sets advisory locks, and remembers which ones this client may hold.
+// Sets advisory locks, and remembers which ones this client may hold and which ones it has lost.
 class LockTable {
  public:
   explicit LockTable(SessionTable& sessions) : sessions_(sessions) {}
 
-  // Returns the conflicting lock, or nothing on success.
-  Task<Result<std::optional<proto::FileLock>>> set_lock(proto::SetLock::Request request);
+  // Returns the conflicting lock, or nothing on success. Fails for an owner that has lost a lock on the inode.
+  Task<Result<std::optional<proto::FileLock>>> set_lock(proto::SetLock::Request request, uint32_t opener_process_id);
+  // For a close. It starts with the call, and after an error or a cancellation it continues in the background, before
+  // the owner's next request.
   Task<Status> release_locks(InodeId inode, uint64_t owner, bool is_flock);
-  // Forgets the revoked locks on an inode, and returns whether there were any.
+  // Like a MutationGuard for the locks of `caller`, whose call began at `start_time`.
+  Result<TimePoint> get_expiry_time(const Caller& caller, TimePoint start_time, TimePoint horizon) const;
+
+  // Records the loss of the locks on an inode, and returns whether there were any.
   bool drop_inode(InodeId inode);
-  // Forgets the locks of a fenced session, and returns the inodes that had any.
+  // Records the loss of the locks of a fenced session, and returns the inodes that had any.
   std::vector<InodeId> drop_shard(ShardId shard);
+  // For a file that has no handle any more.
+  void forget_lost_locks(InodeId inode);
 
  private:
   using OwnerKey = std::tuple<InodeId, uint64_t, bool>;  // The inode, the owner and is_flock.
+  using LockResult = Result<std::optional<proto::FileLock>>;
 
   struct OwnerLocks {
     ShardSession::Pin session_pin;
+    LockHolder holder;
     RangeSet ranges;
-    size_t unanswered_count = 0;  // Requests in flight, cancelled or timed out, any of which may have set a lock.
+    bool may_have_other_locks = false;  // The outcome of a request is unknown.
+    size_t running_request_count = 0;
+    size_t running_release_count = 0;
   };
+
+  Task<LockResult> send_request(proto::SetLock::Request request, LockHolder holder, std::weak_ptr<void> waiter);
+  Task<Status> wait_for_release(InodeId inode, Future<Status> result);
+  Task<> run_release(OwnerKey key, Future<Status> result);
+  Status check_not_lost(const OwnerKey& key) const;
+  // Erases the owner's entry if it has become unnecessary.
+  void finish_request(const OwnerKey& key);
 
   SessionTable& sessions_;
   std::map<OwnerKey, OwnerLocks> owners_;
+  std::map<OwnerKey, LockHolder> lost_locks_;
+  Condition request_finished_;
+  TaskScope tasks_;
 };
 
 }  // namespace dcfs::client

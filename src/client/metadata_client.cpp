@@ -205,8 +205,8 @@ Task<Result<std::vector<proto::Extent>>> MetadataClient::list_extents(InodeId in
 }
 
 Task<Result<MetadataClient::CreatedInode>> MetadataClient::create_inode(InodeId directory, const std::string& name,
-                                                                        const NewInode& inode,
-                                                                        bool acquire_write_lease) {
+                                                                        const NewInode& inode, bool acquire_write_lease,
+                                                                        MutationGuard guard) {
   proto::CreateInode::Request request;
   request.set_directory_id(directory);
   request.set_name(name);
@@ -222,7 +222,8 @@ Task<Result<MetadataClient::CreatedInode>> MetadataClient::create_inode(InodeId 
   const MetadataCache::Request pending(cache_, directory);
   ShardSession& session = pending.get_session();
   const uint64_t fencing_count = session.get_fencing_count();
-  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await session.mutate<proto::CreateInode>(std::move(request)));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await session.mutate<proto::CreateInode>(
+                                                    std::move(request), kOperationTimeout, std::move(guard)));
   CreatedInode created{.attributes = response.inode().attributes(), .write_lease = {}};
   const InodeId id = created.attributes.inode_id();
   cache_.apply_changes(response.changes(), make_entry_update(directory, name, id));
@@ -237,15 +238,15 @@ Task<Result<MetadataClient::CreatedInode>> MetadataClient::create_inode(InodeId 
 }
 
 Task<Result<proto::Attributes>> MetadataClient::link(InodeId inode, InodeId directory, const std::string& name,
-                                                     const proto::Preconditions& preconditions) {
+                                                     const proto::Preconditions& preconditions, MutationGuard guard) {
   proto::Link::Request request;
   request.set_directory_id(directory);
   request.set_name(name);
   request.set_inode_id(inode);
   *request.mutable_preconditions() = preconditions;
   const MetadataCache::Bypass bypass(cache_, directory, name);
-  DCFS_CO_ASSIGN_OR_RETURN(const auto response,
-                           co_await sessions_.get_session(directory).mutate<proto::Link>(std::move(request)));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await sessions_.get_session(directory).mutate<proto::Link>(
+                                                    std::move(request), kOperationTimeout, std::move(guard)));
   cache_.apply_changes(response.changes(), make_entry_update(directory, name, inode));
   if (!response.has_inode()) co_return find_changed_attributes(response.changes(), inode);
   // Those in the response may be older than a commit of ours. The link exists even if newer ones cannot be read.
@@ -254,24 +255,25 @@ Task<Result<proto::Attributes>> MetadataClient::link(InodeId inode, InodeId dire
 }
 
 Task<Status> MetadataClient::remove(InodeId directory, const std::string& name, bool is_directory,
-                                    const proto::Preconditions& preconditions) {
+                                    const proto::Preconditions& preconditions, MutationGuard guard) {
   proto::Remove::Request request;
   request.set_directory_id(directory);
   request.set_name(name);
   request.set_is_directory(is_directory);
   *request.mutable_preconditions() = preconditions;
   const MetadataCache::Bypass bypass(cache_, directory, name);
-  DCFS_CO_ASSIGN_OR_RETURN(const auto response,
-                           co_await sessions_.get_session(directory).mutate<proto::Remove>(std::move(request)));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await sessions_.get_session(directory).mutate<proto::Remove>(
+                                                    std::move(request), kOperationTimeout, std::move(guard)));
   cache_.apply_changes(response.changes(), make_entry_update(directory, name, 0));
   co_return Status();
 }
 
-Task<Status> MetadataClient::rename(const proto::Rename::Request& request) {
+Task<Status> MetadataClient::rename(const proto::Rename::Request& request, MutationGuard guard) {
   const MetadataCache::Bypass source_bypass(cache_, request.source_directory_id(), request.source_name());
   const MetadataCache::Bypass target_bypass(cache_, request.target_directory_id(), request.target_name());
   ShardSession& session = sessions_.get_session(request.source_directory_id());
-  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await session.mutate<proto::Rename>(request));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto response,
+                           co_await session.mutate<proto::Rename>(request, kOperationTimeout, std::move(guard)));
   cache_.apply_changes(response.changes(), [&](InodeId inode, InodeContents& contents) {
     if (inode == request.source_directory_id()) contents.set_entry(request.source_name(), response.source_inode_id());
     if (inode == request.target_directory_id()) contents.set_entry(request.target_name(), response.target_inode_id());
@@ -279,11 +281,12 @@ Task<Status> MetadataClient::rename(const proto::Rename::Request& request) {
   co_return Status();
 }
 
-Task<Result<MetadataClient::ChangedInode>> MetadataClient::set_attributes(
-    const proto::SetAttributes::Request& request) {
+Task<Result<MetadataClient::ChangedInode>> MetadataClient::set_attributes(const proto::SetAttributes::Request& request,
+                                                                          MutationGuard guard) {
   const MetadataCache::Bypass bypass(cache_, request.inode_id());
   ShardSession& session = sessions_.get_session(request.inode_id());
-  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await session.mutate<proto::SetAttributes>(request));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto response,
+                           co_await session.mutate<proto::SetAttributes>(request, kOperationTimeout, std::move(guard)));
   cache_.apply_changes(response.changes(), [&](InodeId, InodeContents& contents) {
     if (request.has_size() || request.has_punch_hole()) contents = {};
   });
@@ -336,10 +339,12 @@ Task<Result<proto::GetExtendedAttributes::Response>> MetadataClient::get_extende
   co_return co_await sessions_.get_session(inode).query<proto::GetExtendedAttributes>(std::move(request));
 }
 
-Task<Status> MetadataClient::set_extended_attribute(const proto::SetExtendedAttribute::Request& request) {
+Task<Status> MetadataClient::set_extended_attribute(const proto::SetExtendedAttribute::Request& request,
+                                                    MutationGuard guard) {
   const MetadataCache::Bypass bypass(cache_, request.inode_id());
   ShardSession& session = sessions_.get_session(request.inode_id());
-  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await session.mutate<proto::SetExtendedAttribute>(request));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await session.mutate<proto::SetExtendedAttribute>(
+                                                    request, kOperationTimeout, std::move(guard)));
   cache_.apply_changes(response.changes());
   co_return Status();
 }

@@ -43,13 +43,13 @@ class MetadataClient {
   Task<Result<std::vector<proto::Extent>>> list_extents(InodeId inode);
 
   Task<Result<CreatedInode>> create_inode(InodeId directory, const std::string& name, const NewInode& inode,
-                                          bool acquire_write_lease);
+                                          bool acquire_write_lease, MutationGuard guard);
   Task<Result<proto::Attributes>> link(InodeId inode, InodeId directory, const std::string& name,
-                                       const proto::Preconditions& preconditions);
+                                       const proto::Preconditions& preconditions, MutationGuard guard);
   Task<Status> remove(InodeId directory, const std::string& name, bool is_directory,
-                      const proto::Preconditions& preconditions);
-  Task<Status> rename(const proto::Rename::Request& request);
-  Task<Result<ChangedInode>> set_attributes(const proto::SetAttributes::Request& request);
+                      const proto::Preconditions& preconditions, MutationGuard guard);
+  Task<Status> rename(const proto::Rename::Request& request, MutationGuard guard);
+  Task<Result<ChangedInode>> set_attributes(const proto::SetAttributes::Request& request, MutationGuard guard);
 
   Task<Result<proto::AcquireWriteLease::Response>> acquire_write_lease(InodeId inode, Range range);
   // Releases the write leases up to `order`, which must have no uncommitted writes, soon and together with those of
@@ -61,7 +61,7 @@ class MetadataClient {
   // Returns the attribute `name`, or all names if `name` is unset.
   Task<Result<proto::GetExtendedAttributes::Response>> get_extended_attributes(InodeId inode,
                                                                                std::optional<std::string> name);
-  Task<Status> set_extended_attribute(const proto::SetExtendedAttribute::Request& request);
+  Task<Status> set_extended_attribute(const proto::SetExtendedAttribute::Request& request, MutationGuard guard);
 
  private:
   static constexpr uint32_t kEntriesPerPage = 1024;

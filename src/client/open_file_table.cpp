@@ -21,6 +21,10 @@ Task<Status> sync_file(std::shared_ptr<OpenFile> file) { co_return co_await file
 
 // The current handles may rely on the lock.
 void fail_handles_after_lock_loss(OpenFile& file) {
+  // Their mappings must fault.
+  for (const LeaseKind kind : {LeaseKind::kRead, LeaseKind::kWrite}) {
+    file.pages.start_invalidation(file.inode, kWholeFile, kind);
+  }
   file.handles.fail_reads_and_writes(
       make_error(ErrorCode::kIoError, "a lock on inode {} was lost with the session", file.inode));
 }
@@ -44,10 +48,10 @@ Task<Result<proto::Attributes>> OpenFileTable::lookup(InodeId directory, std::st
 }
 
 Task<Result<CreatedFile>> OpenFileTable::create(InodeId directory, const std::string& name, NewInode inode,
-                                                OpenFlags flags) {
+                                                OpenFlags flags, MutationGuard guard) {
   inode.mode = (inode.mode & ~S_IFMT) | S_IFREG;
-  DCFS_CO_ASSIGN_OR_RETURN(auto created,
-                           co_await context_.metadata.create_inode(directory, name, inode, flags.is_writable));
+  DCFS_CO_ASSIGN_OR_RETURN(auto created, co_await context_.metadata.create_inode(directory, name, inode,
+                                                                                 flags.is_writable, std::move(guard)));
   // If another thread has opened the file already, it may have changed the size or released the lease.
   const bool is_first_user = !find_file(created.attributes.inode_id());
   const std::shared_ptr<OpenFile> file = get_file(created.attributes.inode_id());
@@ -60,7 +64,8 @@ Task<Result<CreatedFile>> OpenFileTable::create(InodeId directory, const std::st
   co_return CreatedFile{std::move(created.attributes), handle};
 }
 
-Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags, proto::Preconditions preconditions) {
+Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags, proto::Preconditions preconditions,
+                                             MutationGuard guard) {
   // From here on renewals list the inode, so it is not purged if it still has a link below, or has only just lost it.
   const std::shared_ptr<OpenFile> file = get_file(inode);
   const bool is_retained = std::ranges::any_of(recent_lookups_, [&](const auto& lookup) {
@@ -82,18 +87,24 @@ Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags, pro
     request.set_size(0);
     request.set_clear_set_id_bits(flags.must_clear_set_id);
     *request.mutable_preconditions() = std::move(preconditions);
-    DCFS_CO_RETURN_IF_ERROR(co_await set_file_attributes(*file, request));
+    DCFS_CO_RETURN_IF_ERROR(co_await set_file_attributes(*file, request, std::move(guard)));
+    unseen_losses_.erase(inode);
   }
   co_return co_await open_handle(file, flags);
 }
 
 Task<Result<FileHandle>> OpenFileTable::open_handle(std::shared_ptr<OpenFile> file, OpenFlags flags) {
   if (has_kernel_cache()) DCFS_CO_RETURN_IF_ERROR(co_await file->size_watch.start(kOperationTimeout));
+  DCFS_CO_RETURN_IF_ERROR(co_await file->check_recovery());
   auto handle = std::make_shared<Handle>(file, flags);
   if (flags.may_dirty_pages) {
     pages_.start_invalidation(file->inode, kWholeFile, LeaseKind::kRead);
     co_await pages_.wait_for_invalidations(file->inode);
-    handle->write_error = {};  // Stores that were discarded meanwhile are older than the handle.
+    // Stores that were discarded meanwhile are older than the handle.
+    handle->write_error = handle->read_error = {};
+  }
+  if (const auto loss = unseen_losses_.find(file->inode); loss != unseen_losses_.end()) {
+    handle->earlier_loss = loss->second;
   }
   handles_[++last_handle_] = std::move(handle);
   co_return last_handle_;
@@ -108,6 +119,12 @@ Result<std::shared_ptr<Handle>> OpenFileTable::get_handle(FileHandle id) const {
 Task<Status> OpenFileTable::sync(FileHandle id) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto handle, get_handle(id));
   co_return co_await sync_handle(handle);
+}
+
+Status OpenFileTable::take_earlier_loss(FileHandle id) {
+  DCFS_ASSIGN_OR_RETURN(const auto handle, get_handle(id));
+  if (!handle->earlier_loss.is_ok()) unseen_losses_.erase(handle->file->inode);
+  return std::exchange(handle->earlier_loss, {});
 }
 
 Task<Status> OpenFileTable::close(FileHandle id) {
@@ -148,17 +165,18 @@ Task<Result<proto::Attributes>> OpenFileTable::get_attributes(InodeId inode, Rem
   co_return attributes;
 }
 
-Task<Result<proto::Attributes>> OpenFileTable::set_attributes(const proto::SetAttributes::Request& request) {
+Task<Result<proto::Attributes>> OpenFileTable::set_attributes(const proto::SetAttributes::Request& request,
+                                                              MutationGuard guard) {
   const std::shared_ptr<OpenFile> file = get_file(request.inode_id());
-  DCFS_CO_ASSIGN_OR_RETURN(std::optional<proto::Attributes> attributes, co_await set_file_attributes(*file, request));
-  if (attributes) co_return *std::move(attributes);
-  co_return co_await overlay_attributes(co_await context_.metadata.get_attributes(request.inode_id()));
+  co_return co_await set_file_attributes(*file, request, std::move(guard));
 }
 
-Task<Status> OpenFileTable::set_extended_attribute(const proto::SetExtendedAttribute::Request& request) {
-  if (request.name() != kCapabilitiesAttribute) co_return co_await context_.metadata.set_extended_attribute(request);
+Task<Status> OpenFileTable::set_extended_attribute(const proto::SetExtendedAttribute::Request& request,
+                                                   MutationGuard guard) {
+  if (request.name() != kCapabilitiesAttribute)
+    co_return co_await context_.metadata.set_extended_attribute(request, std::move(guard));
   const std::shared_ptr<OpenFile> file = get_file(request.inode_id());
-  co_return co_await set_file_capabilities(*file, request);
+  co_return co_await set_file_capabilities(*file, request, std::move(guard));
 }
 
 bool OpenFileTable::try_overlay_attributes(proto::Attributes& attributes) const {
@@ -257,10 +275,11 @@ std::shared_ptr<OpenFile> OpenFileTable::find_file(InodeId inode) const {
 
 std::shared_ptr<OpenFile> OpenFileTable::get_file(InodeId inode) {
   if (std::shared_ptr<OpenFile> file = find_file(inode)) return file;
-  std::shared_ptr<OpenFile> file(new OpenFile(context_, pages_, inode), [this](const OpenFile* unused_file) {
-    files_.erase(unused_file->inode);
-    delete unused_file;
-  });
+  std::shared_ptr<OpenFile> file(new OpenFile(context_, pages_, unseen_losses_, inode),
+                                 [this](const OpenFile* unused_file) {
+                                   files_.erase(unused_file->inode);
+                                   delete unused_file;
+                                 });
   files_[inode] = file;
   return file;
 }

@@ -21,16 +21,20 @@ class OpenFileTable {
 
   // Like that of MetadataClient, with buffered writes. An open() that follows at once succeeds despite an unlink.
   Task<Result<proto::Attributes>> lookup(InodeId directory, std::string name, RemoteWrites remote_writes);
-  Task<Result<CreatedFile>> create(InodeId directory, const std::string& name, NewInode inode, OpenFlags flags);
-  Task<Result<FileHandle>> open(InodeId inode, OpenFlags flags, proto::Preconditions preconditions);
+  Task<Result<CreatedFile>> create(InodeId directory, const std::string& name, NewInode inode, OpenFlags flags,
+                                   MutationGuard guard);
+  Task<Result<FileHandle>> open(InodeId inode, OpenFlags flags, proto::Preconditions preconditions,
+                                MutationGuard guard);
   Result<std::shared_ptr<Handle>> get_handle(FileHandle id) const;
   Task<Status> sync(FileHandle id);
+  // Returns the loss that nobody had seen when the handle was opened, once.
+  Status take_earlier_loss(FileHandle id);
   Task<Status> close(FileHandle id);
   Task<Status> sync_all();
 
   Task<Result<proto::Attributes>> get_attributes(InodeId inode, RemoteWrites remote_writes);
-  Task<Result<proto::Attributes>> set_attributes(const proto::SetAttributes::Request& request);
-  Task<Status> set_extended_attribute(const proto::SetExtendedAttribute::Request& request);
+  Task<Result<proto::Attributes>> set_attributes(const proto::SetAttributes::Request& request, MutationGuard guard);
+  Task<Status> set_extended_attribute(const proto::SetExtendedAttribute::Request& request, MutationGuard guard);
   // Adds the effect of buffered writes to attributes that have only just been read. Returns false if it cannot now.
   bool try_overlay_attributes(proto::Attributes& attributes) const;
   // The same, but reads the attributes again when it has to wait.
@@ -55,6 +59,7 @@ class OpenFileTable {
 
   const WriteContext context_;
   CachedPages pages_;
+  UnseenLosses unseen_losses_;
   std::map<InodeId, std::weak_ptr<OpenFile>> files_;
   std::map<FileHandle, std::shared_ptr<Handle>> handles_;
   std::deque<std::pair<InodeId, TimePoint>> recent_lookups_;  // With their start times.

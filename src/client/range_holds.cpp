@@ -34,12 +34,11 @@ void RangeHolds::add(RangeHold& hold, const HeldRange& held) {
   holds_.push_back(hold);
 }
 
-void RangeHolds::revoke_all(const Status& cause) {
-  for (const RangeHold& hold : holds_) {
-    if (hold.pending_writer != nullptr) hold.pending_writer->write_error = cause;
-  }
+bool RangeHolds::revoke_all() {
+  const bool has_pending_data = std::ranges::any_of(holds_, &RangeHold::has_pending_data);
   holds_.clear();
   released_.notify_all();
+  return has_pending_data;
 }
 
 bool RangeHolds::contains(const Predicate& predicate) const {

@@ -4,7 +4,6 @@
 #include <limits>
 #include <optional>
 
-#include "client/handle_list.h"
 #include "client/range_set.h"
 #include "client/shard_session.h"
 
@@ -19,9 +18,9 @@ struct HeldRange {
   bool needs_read_lease = false;
   uint64_t lease_term = std::numeric_limits<uint64_t>::max();
   // Of a write.
-  uint64_t written_end = 0;               // The file is at least this long, with the bytes that are not buffered yet.
-  bool has_partial_block = false;         // The buffered bytes end inside a block, which readers must not see.
-  HandleState* pending_writer = nullptr;  // Fails if the lease is revoked.
+  uint64_t written_end = 0;        // The file is at least this long, with the bytes that are not buffered yet.
+  bool has_partial_block = false;  // The buffered bytes end inside a block, which readers must not see.
+  bool has_pending_data = false;   // A revocation of the lease loses acknowledged bytes.
 };
 
 // A lock on a leased range of a file. While it is active, the operations of this client that conflict with it wait, and
@@ -62,8 +61,8 @@ class RangeHolds {
   // Activates `hold`. The caller has checked for conflicts. That of a read times out, so that a slow fetch blocks
   // nobody for long, and the read then starts again.
   void add(RangeHold& hold, const HeldRange& held);
-  // Ends all holds, and fails their pending writers with `cause`.
-  void revoke_all(const Status& cause);
+  // Ends all holds, and returns whether one had pending data.
+  bool revoke_all();
 
   bool contains(const Predicate& predicate) const;
   uint64_t get_written_end() const;

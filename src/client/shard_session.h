@@ -84,6 +84,10 @@ class ShardSession {
   uint64_t get_expiry_count() const { return expiry_count_; }
 
   Task<Status> wait_until_valid(TimePoint deadline);
+  // Waits until the session is valid, or a late renewal shows that it was open after this call began.
+  Task<Status> wait_until_open() {
+    return wait_for_renewal({get_time(), kOperationTimeout}, /*accepts_late_renewal=*/true);
+  }
   // Returns an error if the shard has been silent for kOperationTimeout, all of it after `start`.
   Status check_reachable(TimePoint start) const;
   // Drops the read leases if `term` is new.
@@ -126,6 +130,7 @@ class ShardSession {
     const Pin pin = pin_session();
     // A client that was fenced while it was paused finds out here, while the request is still safe to send.
     DCFS_CO_RETURN_IF_ERROR(co_await wait_for_renewal(limit, /*accepts_late_renewal=*/true));
+    if (guard) DCFS_CO_RETURN_IF_ERROR(guard(get_time()));
     PendingMutation<Method> pending(*this, std::move(request));
     proto::RequestHeader& header = *pending.request.mutable_header();
     if (kChangesState<Method> && timeout != kNoTimeout) pending_requests_.set_deadline(header, std::move(guard));

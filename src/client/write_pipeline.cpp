@@ -36,11 +36,12 @@ WritePipeline::WritePipeline(WriteContext context, InodeId inode, LossHandler ha
 
 WritePipeline::~WritePipeline() { unregister_buffer(); }
 
-void WritePipeline::insert(uint64_t offset, const Buffer& data, WriteReservation reservation, uint64_t sequence) {
+void WritePipeline::insert(uint64_t offset, const Buffer& data, WriteReservation reservation) {
   DCFS_CHECK(!is_releasing());
   if (data.empty()) return;
-  first_buffered_sequence_ = unsealed_position_ ? std::min(first_buffered_sequence_, sequence) : sequence;
-  change_time_ns_ = modification_time_ns_ = Executor::get_current().get_wall_time();
+  modification_time_ns_ = Executor::get_current().get_wall_time();
+  // Whatever the clocks show, the write is later than every change that this client knows of.
+  change_time_ns_ = std::max({modification_time_ns_, change_time_ns_, committed_change_time_ns_ + 1});
   const bool replaces_writes = buffer_.get_fragments().overlaps({offset, offset + data.size()});
   buffer_.insert(offset, data, std::move(reservation));
 
@@ -53,7 +54,6 @@ void WritePipeline::insert(uint64_t offset, const Buffer& data, WriteReservation
     const FragmentMap& rest = buffer_.get_fragments();
     if (!replaces_writes && !rest.overlaps({0, offset}) && rest.get_end() <= last_offset + 1) {
       unregister_buffer();
-      first_buffered_sequence_ = sequence;
     }
   }
   if (buffer_.get_fragments().is_empty()) {
@@ -63,17 +63,6 @@ void WritePipeline::insert(uint64_t offset, const Buffer& data, WriteReservation
   } else if (!unsealed_position_) {
     unsealed_position_ = context_.scheduler.add_unsealed_file([this] { seal(); });
   }
-}
-
-void WritePipeline::insert_attribute_changes(const proto::SetAttributes::Request& changes, uint64_t sequence) {
-  DCFS_CHECK(!is_releasing());
-  seal();
-  change_time_ns_ = Executor::get_current().get_wall_time();
-  Batch& batch = batches_.emplace_back();
-  batch.attribute_changes = changes;
-  batch.first_sequence = sequence;
-  batch.extents = std::vector<proto::Extent>();
-  start_commits();
 }
 
 Task<> WritePipeline::pace_writer(uint64_t bytes) {
@@ -138,9 +127,8 @@ void WritePipeline::abort(const Status& cause) {
 }
 
 bool WritePipeline::overlaps(Range range) const {
-  return buffer_.get_fragments().overlaps(range) || std::ranges::any_of(batches_, [&](const Batch& batch) {
-           return batch.attribute_changes ? !range.is_empty() : batch.fragments.overlaps(range);
-         });
+  return buffer_.get_fragments().overlaps(range) ||
+         std::ranges::any_of(batches_, [&](const Batch& batch) { return batch.fragments.overlaps(range); });
 }
 
 FragmentMap WritePipeline::get_fragments(Range range) const {
@@ -163,22 +151,21 @@ uint64_t WritePipeline::get_buffered_byte_count() const {
 }
 
 void WritePipeline::overlay_attributes(proto::Attributes& attributes) const {
-  if (is_empty()) return;
-  for (const Batch& batch : batches_) {
-    if (batch.attribute_changes) {
-      apply_attribute_changes(*batch.attribute_changes, attributes);
-    } else {
-      attributes.set_modification_time_ns(batch.modification_time_ns);
-    }
-  }
-  if (unsealed_position_) attributes.set_modification_time_ns(modification_time_ns_);
-  attributes.set_change_time_ns(std::max(attributes.change_time_ns(), change_time_ns_));
+  if (!is_empty()) apply_write_times(modification_time_ns_, change_time_ns_, attributes);
 }
 
 void WritePipeline::observe_attributes(const proto::Attributes& attributes) {
   if (attributes.inode_id() != inode_ || attributes.version() < committed_version_) return;
   committed_version_ = attributes.version();
   committed_size_ = attributes.size();
+  committed_change_time_ns_ = std::max(attributes.change_time_ns(), attributes.write_change_time_ns());
+}
+
+void WritePipeline::record_own_change(const proto::Attributes& attributes) {
+  if (attributes.inode_id() != inode_) return;
+  observe_attributes(attributes);
+  last_own_change_ = {std::max(last_own_change_.version, attributes.version()),
+                      context_.sessions.get_session(inode_).get_term()};
 }
 
 void WritePipeline::add_batch(FragmentMap fragments) {
@@ -187,7 +174,7 @@ void WritePipeline::add_batch(FragmentMap fragments) {
   for (const auto& [end, fragment] : batch.fragments.get_intervals()) {
     fragment.value.reservation->transfer_space(batch.space, fragment.range.get_length());
   }
-  batch.first_sequence = first_buffered_sequence_;
+  batch.change_time_ns = change_time_ns_;
   batch.modification_time_ns = modification_time_ns_;
   start_store(batch);
 }
@@ -258,13 +245,9 @@ Task<Status> WritePipeline::commit_stored_batches() {
   size_t batch_count = 0;
   for (const Batch& batch : batches_) {
     if (!batch.extents || !batch.extents->is_ok() || request.extents_size() >= kExtentsPerCommit) break;
-    if (batch.attribute_changes) {
-      request.mutable_attributes()->MergeFrom(*batch.attribute_changes);
-    } else {
-      request.mutable_extents()->Add((*batch.extents)->begin(), (*batch.extents)->end());
-      request.set_modification_time_ns(batch.modification_time_ns);
-      if (request.has_attributes()) request.mutable_attributes()->clear_modification_time_ns();
-    }
+    request.mutable_extents()->Add((*batch.extents)->begin(), (*batch.extents)->end());
+    request.set_modification_time_ns(batch.modification_time_ns);
+    request.set_change_time_ns(batch.change_time_ns);
     ++batch_count;
   }
   if (release_ && batch_count == batches_.size()) *request.mutable_release_write_leases() = *release_;
@@ -276,7 +259,7 @@ Task<Status> WritePipeline::commit_stored_batches() {
   }
   if (request.has_release_write_leases()) release_.reset();
   DCFS_CO_RETURN_IF_ERROR(changes);
-  for (const proto::Attributes& attributes : changes->inodes()) observe_attributes(attributes);
+  for (const proto::Attributes& attributes : changes->inodes()) record_own_change(attributes);
   for (size_t index = 0; index < batch_count; ++index) batches_.pop_front();
   finished_batch_count_ += batch_count;
   co_return Status();
@@ -285,7 +268,6 @@ Task<Status> WritePipeline::commit_stored_batches() {
 void WritePipeline::store_again(size_t batch_count) {
   for (size_t index = 0; index < batch_count; ++index) {
     Batch& batch = batches_[index];
-    if (batch.attribute_changes) continue;
     for (const proto::Extent& extent : **batch.extents) context_.stripe_ids.discard_range(extent.stripe().id());
     start_store(batch);
   }
@@ -294,8 +276,6 @@ void WritePipeline::store_again(size_t batch_count) {
 void WritePipeline::discard(const Status& cause) {
   progressed_.notify_all();
   if (is_empty()) return;
-  uint64_t first_sequence = unsealed_position_ ? first_buffered_sequence_ : std::numeric_limits<uint64_t>::max();
-  for (const Batch& batch : batches_) first_sequence = std::min(first_sequence, batch.first_sequence);
   store_tasks_.cancel();
   finished_batch_count_ += batches_.size();
   batches_.clear();
@@ -306,7 +286,7 @@ void WritePipeline::discard(const Status& cause) {
   last_loss_ = make_error(code, "buffered writes to inode {} were lost: {}", inode_, cause.to_string());
   ++loss_count_;
   DCFS_LOG_WARNING("{}", last_loss_.get_message());
-  handle_loss_(first_sequence, last_loss_);
+  handle_loss_(last_loss_);
 }
 
 void WritePipeline::unregister_buffer() {

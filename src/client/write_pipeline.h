@@ -21,16 +21,19 @@ struct WriteContext {
 // the order of sealing, which keeps overlapping writes in order. The caller holds write leases for all of it.
 class WritePipeline {
  public:
-  // Reports that the writes from `first_sequence` on may be lost.
-  using LossHandler = std::function<void(uint64_t first_sequence, const Status& cause)>;
+  // Reports that the uncommitted writes are lost.
+  using LossHandler = std::function<void(const Status& cause)>;
+
+  // A commit or a change of attributes by this client.
+  struct OwnChange {
+    uint64_t version = 0;  // Of the inode. 0 if there was none.
+    uint64_t term = 0;
+  };
 
   WritePipeline(WriteContext context, InodeId inode, LossHandler handle_loss);
   ~WritePipeline();
 
-  // `sequence` identifies the write to the LossHandler.
-  void insert(uint64_t offset, const Buffer& data, WriteReservation reservation, uint64_t sequence);
-  // Queues a change of permissions, owners or times after the writes so far. It needs a lease on the whole file.
-  void insert_attribute_changes(const proto::SetAttributes::Request& changes, uint64_t sequence);
+  void insert(uint64_t offset, const Buffer& data, WriteReservation reservation);
   // Delays the acknowledgement of a write of `bytes` while too much is buffered.
   Task<> pace_writer(uint64_t bytes);
   // Starts to store everything that is buffered.
@@ -55,20 +58,22 @@ class WritePipeline {
   // The end of the uncommitted data, or 0.
   uint64_t get_buffered_end() const;
   uint64_t get_buffered_byte_count() const;
-  size_t get_batch_count() const { return batches_.size(); }
-  // Applies the uncommitted changes other than those of the size.
+  // Applies the times of the uncommitted writes.
   void overlay_attributes(proto::Attributes& attributes) const;
 
   // The size in the newest attributes from a commit or from observe_attributes().
   uint64_t get_committed_size() const { return committed_size_; }
   void observe_attributes(const proto::Attributes& attributes);
+  // Like observe_attributes(), for the result of a change by this client.
+  void record_own_change(const proto::Attributes& attributes);
+  const OwnChange& get_last_own_change() const { return last_own_change_; }
+  void set_last_own_change(OwnChange change) { last_own_change_ = change; }
 
  private:
   struct Batch {
     FragmentMap fragments;
-    std::optional<proto::SetAttributes::Request> attribute_changes;  // Set instead of `fragments`.
-    uint64_t first_sequence = 0;                                     // No write in the batch is older.
     int64_t modification_time_ns = 0;
+    int64_t change_time_ns = 0;
     ByteCharge sealed_charge;
     WriteReservation space;
     ShardSession::Pin stripe_id_pin;
@@ -94,10 +99,9 @@ class WritePipeline {
   const LossHandler handle_loss_;
 
   WriteBuffer buffer_;
-  uint64_t first_buffered_sequence_ = 0;
   std::optional<WriteScheduler::UnsealedPosition> unsealed_position_;  // Set while `buffer_` has data.
   int64_t modification_time_ns_ = 0;
-  int64_t change_time_ns_ = 0;
+  int64_t change_time_ns_ = 0;  // Both are of the latest write.
 
   uint64_t unpaced_bytes_ = 0;
   std::deque<Batch> batches_;
@@ -112,6 +116,8 @@ class WritePipeline {
 
   uint64_t committed_version_ = 0;
   uint64_t committed_size_ = 0;
+  int64_t committed_change_time_ns_ = 0;
+  OwnChange last_own_change_;
 
   Condition progressed_;
   Condition commit_requested_;

@@ -41,7 +41,7 @@ CutCalls::Cut::~Cut() {
   if (!call.will_continue && hold.is_active()) {
     write->insert(offset - data.size(), data);
   } else if (call.get_thread_status(call.thread_id).state != ThreadStatus::State::kExited) {
-    write->fail_handle(
+    write->record_loss(
         make_error(ErrorCode::kIoError, "a write of thread {} was aborted inside a block", call.thread_id));
   }
   hold.release();  // `write` may be the last owner of the file.
@@ -177,7 +177,7 @@ Task<Result<BufferChain>> CutCalls::read(FileHandle handle, uint64_t offset, uin
 }
 
 Task<Result<uint64_t>> CutCalls::write(FileHandle handle, uint64_t offset, Buffer data, CallContinuation call,
-                                       FileWriteOptions options, Arrival* arrival) {
+                                       FileWriteOptions options, Arrival* arrival, Caller caller) {
   DCFS_CO_ASSIGN_OR_RETURN(const InodeId inode, file_system_.get_inode(handle));
   const TimePoint start_time = get_time();
   const uint64_t length = data.size();
@@ -186,7 +186,8 @@ Task<Result<uint64_t>> CutCalls::write(FileHandle handle, uint64_t offset, Buffe
   if (arrival == nullptr) {
     arrival = &own_arrival.emplace(*this, inode, call.thread_id, Range{offset, offset + length}, key.is_write);
   }
-  const Result<uint64_t> result = co_await write_request(key, *arrival, std::move(data), call, options);
+  const Result<uint64_t> result =
+      co_await write_request(key, *arrival, std::move(data), call, options, std::move(caller));
   file_system_.record_write(start_time, length, result.get_status());
   co_return result;
 }
@@ -206,12 +207,12 @@ Task<bool> CutCalls::limit_contended_append(std::unique_ptr<Cut>& cut, Arrival& 
 }
 
 Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer data, CallContinuation call,
-                                               FileWriteOptions options) {
+                                               FileWriteOptions options, Caller caller) {
   std::unique_ptr<Cut> cut = co_await take_cut(key, arrival);
   if (co_await limit_contended_append(cut, arrival)) call.may_continue = call.will_continue;
   const bool is_continued = cut->write != nullptr;
   if (!is_continued) {
-    DCFS_CO_ASSIGN_OR_RETURN(cut->write, file_system_.start_write(key.handle, cut->hold));
+    DCFS_CO_ASSIGN_OR_RETURN(cut->write, file_system_.start_write(key.handle, cut->hold, std::move(caller)));
   }
   const Status reservation_status = co_await cut->write->reserve(data.size());
   if (!reservation_status.is_ok()) {

@@ -63,7 +63,7 @@ class CutCalls {
   Task<Result<BufferChain>> read(FileHandle handle, uint64_t offset, uint64_t length, CallContinuation call,
                                  Arrival* arrival = nullptr);
   Task<Result<uint64_t>> write(FileHandle handle, uint64_t offset, Buffer data, CallContinuation call,
-                               FileWriteOptions options = {}, Arrival* arrival = nullptr);
+                               FileWriteOptions options = {}, Arrival* arrival = nullptr, Caller caller = {});
   Task<Status> close(FileHandle handle);
   // The thread's call on `inode` does not count as ended while the result exists. Keep it while one of its requests is
   // in the mount but outside read() and write(), because the thread then sleeps as it would in another call.
@@ -94,7 +94,7 @@ class CutCalls {
   void store_cut(const Key& key, std::unique_ptr<Cut> cut, Arrival& arrival);
   Task<> erase_cut_after_call(Key key, uint64_t request_id, CallContinuation call, uint64_t length);
   Task<Result<uint64_t>> write_request(Key key, Arrival& arrival, Buffer data, CallContinuation call,
-                                       FileWriteOptions options);
+                                       FileWriteOptions options, Caller caller);
   // Lets those who wait for an append that cannot be inspected go first. Replaces `cut` if the request starts another
   // call. Returns true if that is unknown, and the request counts as the last of its call.
   Task<bool> limit_contended_append(std::unique_ptr<Cut>& cut, Arrival& arrival);

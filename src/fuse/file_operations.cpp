@@ -5,6 +5,7 @@
 
 #include "client/scope_exit.h"
 #include "fuse/authorizer.h"
+#include "fuse/caller.h"
 #include "fuse/range_copy.h"
 
 namespace dcfs::fuse {
@@ -57,7 +58,8 @@ Task<Status> FileOperations::create(Request& request, NodeId directory, std::str
       DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_access(directory, W_OK | X_OK));
       NewInode inode = make_new_inode(request, mode);
       inode.preconditions = authorizer.get_preconditions();
-      created = co_await file_system_.create_file(parent, name, std::move(inode), convert_kernel_flags(file.flags));
+      created = co_await file_system_.create_file(parent, name, std::move(inode), convert_kernel_flags(file.flags),
+                                                  make_caller(request));
     } while (authorizer.should_repeat(created.get_status()));
     // Another mount has created the name since the kernel looked it up.
     if (created.get_code() == ErrorCode::kAlreadyExists && !(file.flags & O_EXCL)) {
@@ -78,7 +80,7 @@ Task<Result<FileHandle>> FileOperations::open_inode(const Request& request, Inod
                                                     proto::Preconditions preconditions) {
   OpenFlags open_flags = convert_kernel_flags(flags);
   open_flags.must_clear_set_id = request.get_caller().uid != 0;
-  return file_system_.open(inode, open_flags, std::move(preconditions));
+  return file_system_.open(inode, open_flags, std::move(preconditions), make_caller(request));
 }
 
 Task<Result<CreatedFile>> FileOperations::open_existing_entry(const Request& request, InodeId directory,
@@ -109,9 +111,11 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
       closes_.spawn([this, handle]() -> Task<> { std::ignore = co_await file_system_.close(handle); });
   });
   co_await state_.sizes.update(inode);
+  const pid_t thread_id = request.get_caller().pid;
   if (attributes != nullptr) state_.add_reference(inode, *attributes);
   if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {
     open_files_[handle].flags = flags;
+    locks_.record_open(handle, thread_id);
     if (flags.is_writable) state_.truncation_guard.add_writable_handle(inode);
     co_return {};
   }
@@ -177,7 +181,9 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
     // The later parts of a call must not close the gap that a failed one leaves.
     if (open_file.failed_append_count != failed_append_count) co_return open_file.last_append_error;
   }
-  if (const Status status = co_await write_part(file.fh, transfer, std::move(payload), arrival); !status.is_ok()) {
+  if (const Status status =
+          co_await write_part(file.fh, transfer, std::move(payload), arrival, make_caller(request, file.fh));
+      !status.is_ok()) {
     state_.sizes.record_failed_write(inode);
     ++open_file.failed_append_count;
     open_file.last_append_error = status;
@@ -212,7 +218,7 @@ Task<> FileOperations::resolve_append_flag(OpenFile& open_file, Transfer& transf
 }
 
 Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Channel::WritePayload payload,
-                                        CutCalls::Arrival& arrival) {
+                                        CutCalls::Arrival& arrival, Caller caller) {
   OpenFile& open_file = open_files_.at(handle);
   co_await resolve_append_flag(open_file, transfer);
   const bool is_append = (transfer.flags & O_APPEND) != 0;
@@ -224,9 +230,9 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
   state_.cut_calls.end_other_appends(transfer.inode, transfer.thread_id);
   const FileWriteOptions options{.is_synchronous = (transfer.flags & O_DSYNC) != 0,
                                  .must_clear_set_id = payload.must_clear_set_id};
-  DCFS_CO_ASSIGN_OR_RETURN(
-      const uint64_t offset,
-      co_await state_.cut_calls.write(write_handle, transfer.offset, std::move(payload.data), call, options, &arrival));
+  DCFS_CO_ASSIGN_OR_RETURN(const uint64_t offset,
+                           co_await state_.cut_calls.write(write_handle, transfer.offset, std::move(payload.data), call,
+                                                           options, &arrival, std::move(caller)));
   if (is_append && call.will_continue) open_file.cut_append = transfer;
   // Another client has appended since the call began, and the kernel counts only the bytes of this one.
   if (offset > transfer.offset && !call.will_continue) co_await state_.sizes.raise(transfer.inode);
@@ -259,8 +265,9 @@ Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, 
   }
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle write_handle,
                            co_await get_write_handle(target_inode, target.fh, /*is_append=*/false));
-  const RangeCopy copy{source.fh, static_cast<uint64_t>(source_offset), write_handle,
-                       static_cast<uint64_t>(target_offset), length};
+  const RangeCopy copy{source.fh,    static_cast<uint64_t>(source_offset),
+                       write_handle, static_cast<uint64_t>(target_offset),
+                       length,       make_caller(request, target.fh)};
   if (!should_copy_in_client(copy, state_.sizes.get_size(target_inode).value_or(0))) {
     co_return Status(ErrorCode::kUnsupported, "the kernel copies this range itself");
   }
@@ -276,7 +283,7 @@ Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, 
 
 // Stripes are written when their data is, so there is no space to set aside: allocation only extends the file.
 Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode, off_t offset, off_t length,
-                                      fuse_file_info) {
+                                      fuse_file_info file) {
   state_.truncation_guard.record_write(inode, request.get_caller().pid);
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if (mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) {
@@ -291,7 +298,7 @@ Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode,
     changes.mutable_punch_hole()->set_begin(offset);
     changes.mutable_punch_hole()->set_end(offset + length);
   }
-  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.set_attributes(changes));
+  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.set_attributes(changes, make_caller(request, file.fh)));
   // Otherwise the kernel would drop the pages beyond its size, even dirty ones.
   co_await state_.sizes.raise(inode);
   state_.sizes.record_write(inode, changes.minimum_size());
@@ -313,14 +320,8 @@ Task<Status> FileOperations::seek(Request& request, InodeId inode, off_t offset,
 Task<Status> FileOperations::sync(Request& request, InodeId inode, int, fuse_file_info file) {
   state_.cut_calls.end_call(inode, request.get_caller().pid);
   const auto inode_lock = state_.pages.record_locking_request(inode);
-  co_return co_await sync_handles(inode, file.fh);
-}
-
-Task<Status> FileOperations::sync_handles(InodeId inode, FileHandle handle) {
   co_await state_.truncations.wait_for_background(inode);
-  const std::optional<FileHandle> second_handle = open_files_.at(handle).second_handle;
-  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.sync(handle));
-  co_return second_handle ? co_await file_system_.sync(*second_handle) : Status();
+  co_return co_await file_system_.sync(file.fh);
 }
 
 Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_info file) {
@@ -329,12 +330,21 @@ Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_in
   const Future<Status> result;
   open_files_.at(file.fh).flushes.spawn(
       [this, inode, file, result]() -> Task<> { result.set(co_await sync_and_unlock(inode, file)); });
-  return result.wait();
+  const Status status = co_await result.wait();
+  if (!status.is_ok() && get_thread_status(request.get_caller().pid).state != ThreadStatus::State::kExited) {
+    file_system_.record_seen_loss(file.fh);
+  }
+  co_return status;
 }
 
 Task<Status> FileOperations::sync_and_unlock(InodeId inode, fuse_file_info file) {
-  const Status sync_status =
-      open_files_.at(file.fh).flags.is_writable ? co_await sync_handles(inode, file.fh) : Status();
+  // The process may be gone before its locks are, and a new one may get its owner id.
+  const auto release = locks_.begin_release(inode, file.lock_owner);
+  Status sync_status;
+  if (open_files_.at(file.fh).flags.is_writable) {
+    co_await state_.truncations.wait_for_background(inode);
+    sync_status = co_await file_system_.flush(file.fh);
+  }
   const Status unlock_status = co_await locks_.release_process_locks(inode, file);
   co_return sync_status.is_ok() ? unlock_status : sync_status;
 }

@@ -54,10 +54,9 @@ class FileOperations {
   // Sets or clears O_APPEND in the flags of `transfer`, as its call has.
   Task<> resolve_append_flag(OpenFile& open_file, Transfer& transfer);
   Task<Status> write_part(FileHandle handle, Transfer transfer, Channel::WritePayload payload,
-                          CutCalls::Arrival& arrival);
+                          CutCalls::Arrival& arrival, Caller caller);
   Task<Result<FileHandle>> get_write_handle(InodeId inode, FileHandle handle, bool is_append);
   Task<Status> sync_and_unlock(InodeId inode, fuse_file_info file);
-  Task<Status> sync_handles(InodeId inode, FileHandle handle);
   Task<CallContinuation> begin_transfer(Transfer transfer);
 
   FileSystem& file_system_;

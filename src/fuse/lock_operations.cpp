@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "client/scope_exit.h"
+#include "fuse/thread_inspection.h"
 
 namespace dcfs::fuse {
 
@@ -48,28 +48,30 @@ Task<Status> LockOperations::test_record_lock(Request& request, InodeId inode, f
 
 Task<Status> LockOperations::set_record_lock(Request& request, InodeId inode, fuse_file_info file, struct flock lock,
                                              int should_wait) {
-  record_lock_owners_[{inode, file.fh}].insert(file.lock_owner);
   while (releasing_owners_.contains({inode, file.lock_owner})) co_await owner_released_.wait();
-  co_return co_await acquire_lock(request, make_lock_request(inode, file.lock_owner, lock), should_wait != 0);
+  record_lock_owners_[{inode, file.fh}].insert(file.lock_owner);
+  co_return co_await acquire_lock(request, file.fh, make_lock_request(inode, file.lock_owner, lock), should_wait != 0);
 }
 
 Task<Status> LockOperations::set_file_lock(Request& request, InodeId inode, fuse_file_info file, int operation) {
   struct flock whole_file{};
   whole_file.l_type = operation & LOCK_UN ? F_UNLCK : operation & LOCK_SH ? F_RDLCK : F_WRLCK;
-  whole_file.l_pid = request.get_caller().pid;
+  whole_file.l_pid = static_cast<pid_t>(get_process_ids(request.get_caller().pid).process_id);
   proto::SetLock::Request change = make_lock_request(inode, /*owner=*/file.fh, whole_file);
   change.mutable_lock()->set_is_flock(true);
-  const Status status = co_await acquire_lock(request, change, /*should_wait=*/false);
+  const Status status = co_await acquire_lock(request, file.fh, change, /*should_wait=*/false);
   if (status.get_code() != ErrorCode::kWouldBlock || (operation & LOCK_NB)) co_return status;
   // As in flock(2), a conversion gives up the old lock while it waits. Otherwise two conversions would deadlock.
   DCFS_CO_RETURN_IF_ERROR(co_await file_system_.release_locks(inode, /*owner=*/file.fh, /*is_flock=*/true));
-  co_return co_await acquire_lock(request, std::move(change), /*should_wait=*/true);
+  co_return co_await acquire_lock(request, file.fh, std::move(change), /*should_wait=*/true);
 }
 
-Task<Status> LockOperations::acquire_lock(Request& request, proto::SetLock::Request change, bool should_wait) {
+Task<Status> LockOperations::acquire_lock(Request& request, FileHandle handle, proto::SetLock::Request change,
+                                          bool should_wait) {
   change.set_wait_ms(should_wait ? kWaitSliceMilliseconds : 0);
+  const uint32_t opener_id = get_process_ids(opener_thread_ids_.at(handle)).process_id;
   while (true) {
-    DCFS_CO_ASSIGN_OR_RETURN(const auto conflict, co_await file_system_.set_lock(change));
+    DCFS_CO_ASSIGN_OR_RETURN(const auto conflict, co_await file_system_.set_lock(change, opener_id));
     if (!conflict) co_return {};
     if (!should_wait) co_return make_error(ErrorCode::kWouldBlock, "process {} holds the lock", conflict->process_id());
     if (request.is_interrupted()) co_return make_error(ErrorCode::kInterrupted, "a signal ended the wait for a lock");
@@ -84,18 +86,18 @@ Task<Status> LockOperations::release_process_locks(InodeId inode, const fuse_fil
 }
 
 Task<Status> LockOperations::release_open_file_locks(InodeId inode, const fuse_file_info& file) {
+  opener_thread_ids_.erase(file.fh);
+  std::vector<Task<Status>> releases;
+  releases.push_back(file_system_.release_locks(inode, /*owner=*/file.fh, /*is_flock=*/true));
   if (const auto owners = record_lock_owners_.extract({inode, file.fh})) {
     for (const uint64_t owner : owners.mapped()) {
       // The later open file has taken these locks over, and its own release ends them.
-      if (is_owner_in_use(inode, owner)) continue;
-      const client::ScopeExit end_release([this, entry = releasing_owners_.emplace(inode, owner)] {
-        releasing_owners_.erase(entry);
-        owner_released_.notify_all();
-      });
-      DCFS_CO_RETURN_IF_ERROR(co_await file_system_.release_locks(inode, owner, /*is_flock=*/false));
+      if (!is_owner_in_use(inode, owner))
+        releases.push_back(file_system_.release_locks(inode, owner, /*is_flock=*/false));
     }
   }
-  co_return co_await file_system_.release_locks(inode, /*owner=*/file.fh, /*is_flock=*/true);
+  for (const Status& status : co_await when_all(std::move(releases))) DCFS_CO_RETURN_IF_ERROR(status);
+  co_return Status();
 }
 
 bool LockOperations::is_owner_in_use(InodeId inode, uint64_t owner) const {

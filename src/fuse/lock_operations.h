@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/file_system.h"
+#include "client/scope_exit.h"
 #include "fuse/request.h"
 #include "runtime/synchronization.h"
 
@@ -22,13 +23,21 @@ class LockOperations {
                                int should_wait);
   Task<Status> set_file_lock(Request& request, InodeId inode, fuse_file_info file, int operation);
 
+  void record_open(FileHandle handle, pid_t thread_id) { opener_thread_ids_[handle] = thread_id; }
+  // Delays the record locks of `owner` until the result is destroyed.
+  auto begin_release(InodeId inode, uint64_t owner) {
+    return client::ScopeExit([this, entry = releasing_owners_.emplace(inode, owner)] {
+      releasing_owners_.erase(entry);
+      owner_released_.notify_all();
+    });
+  }
   // Each close of a descriptor releases its process's record locks.
   Task<Status> release_process_locks(InodeId inode, const fuse_file_info& file);
   // The last close releases the locks that the open file itself owns.
   Task<Status> release_open_file_locks(InodeId inode, const fuse_file_info& file);
 
  private:
-  Task<Status> acquire_lock(Request& request, proto::SetLock::Request change, bool should_wait);
+  Task<Status> acquire_lock(Request& request, FileHandle handle, proto::SetLock::Request change, bool should_wait);
   bool is_owner_in_use(InodeId inode, uint64_t owner) const;
 
   FileSystem& file_system_;
@@ -36,6 +45,7 @@ class LockOperations {
   // not say which locks are open file description locks: their owner is the one that is left at the last close.
   std::map<std::pair<InodeId, FileHandle>, std::set<uint64_t>> record_lock_owners_;
   std::multiset<std::pair<InodeId, uint64_t>> releasing_owners_;
+  std::map<FileHandle, pid_t> opener_thread_ids_;
   Condition owner_released_;
 };
 

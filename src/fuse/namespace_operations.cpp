@@ -6,6 +6,7 @@
 #include <cstdio>
 
 #include "fuse/authorizer.h"
+#include "fuse/caller.h"
 #include "fuse/thread_inspection.h"
 
 namespace dcfs::fuse {
@@ -85,7 +86,7 @@ Task<Status> NamespaceOperations::reply_with_rename_target(Request& request, Dir
   co_return {};
 }
 
-Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, fuse_file_info) {
+Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, fuse_file_info file) {
   nodes_.record_use(node, request.get_caller().pid);
   const InodeId inode = nodes_.get_inode(node);
   state_.renames.record_attribute_request(request.get_caller().pid);
@@ -96,6 +97,8 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   DCFS_CO_ASSIGN_OR_RETURN(auto attributes, co_await file_system_.get_attributes(
                                                 inode, is_notifier ? RemoteWrites::kIgnored : RemoteWrites::kIncluded));
   if (!is_notifier) co_await state_.ownerships.update(node, attributes);
+  // A read from the page cache sends no other request.
+  if (file.fh != 0) DCFS_CO_RETURN_IF_ERROR(file_system_.check_readable(file.fh));
   // The caller gets the size even if the kernel discards the reply, and may then touch a mapping up to it.
   if (!is_notifier) co_await state_.sizes.raise(inode);
   if (node == inode) state_.sizes.prepare_reply(attributes);
@@ -133,8 +136,8 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
   do {
     proto::SetAttributes::Request authorized = changes;
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_changes(node, authorized, field_mask, file.fh != 0));
-    result = co_await (changes.has_size() ? state_.truncations.truncate(authorized)
-                                          : file_system_.set_attributes(authorized));
+    result = co_await (changes.has_size() ? state_.truncations.truncate(authorized, make_caller(request, file.fh))
+                                          : file_system_.set_attributes(authorized, make_caller(request)));
   } while (authorizer.should_repeat(result.get_status()));
   DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, std::move(result));
   co_await state_.sizes.wait_for_notifications(inode);
@@ -180,7 +183,8 @@ Task<Status> NamespaceOperations::create_inode(Request& request, NodeId director
   for (Authorizer authorizer(file_system_, state_, request);;) {
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_access(directory, W_OK | X_OK));
     inode.preconditions = authorizer.get_preconditions();
-    const auto attributes = co_await file_system_.create_inode(nodes_.get_inode(directory), name, inode);
+    const auto attributes =
+        co_await file_system_.create_inode(nodes_.get_inode(directory), name, inode, make_caller(request));
     if (authorizer.should_repeat(attributes.get_status())) continue;
     if (attributes.is_ok()) co_await reply_with_entry(request, {directory, name}, *attributes);
     co_return attributes.get_status();
@@ -191,7 +195,7 @@ Task<Status> NamespaceOperations::create_link(Request& request, NodeId node, Nod
   for (Authorizer authorizer(file_system_, state_, request);;) {
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_access(directory, W_OK | X_OK));
     const auto attributes = co_await file_system_.link(nodes_.get_inode(node), nodes_.get_inode(directory), name,
-                                                       authorizer.get_preconditions());
+                                                       authorizer.get_preconditions(), make_caller(request));
     if (authorizer.should_repeat(attributes.get_status())) continue;
     if (attributes.is_ok()) co_await reply_with_entry(request, {directory, name}, *attributes);
     co_return attributes.get_status();
@@ -210,8 +214,8 @@ Task<Status> NamespaceOperations::remove_entry(Request& request, NodeId director
                                                bool is_directory) {
   for (Authorizer authorizer(file_system_, state_, request);;) {
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_removal(directory, name));
-    const Status status =
-        co_await file_system_.remove(nodes_.get_inode(directory), name, is_directory, authorizer.get_preconditions());
+    const Status status = co_await file_system_.remove(nodes_.get_inode(directory), name, is_directory,
+                                                       authorizer.get_preconditions(), make_caller(request));
     if (!authorizer.should_repeat(status)) co_return status;
   }
 }
@@ -233,7 +237,7 @@ Task<Status> NamespaceOperations::rename(Request& request, NodeId source_directo
   for (Authorizer authorizer(file_system_, state_, request);;) {
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_rename(source, target, rename.exchange()));
     *rename.mutable_preconditions() = authorizer.get_preconditions();
-    const Status status = co_await file_system_.rename(rename);
+    const Status status = co_await file_system_.rename(rename, make_caller(request));
     if (status.is_ok()) nodes_.record_rename(source, target, rename.exchange(), request.get_caller().pid);
     if (!authorizer.should_repeat(status)) co_return status;
   }
@@ -273,7 +277,7 @@ Task<Status> NamespaceOperations::set_extended_attribute(Request& request, NodeI
   for (Authorizer authorizer(file_system_, state_, request);;) {
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_extended_attribute(node, change.name(), W_OK));
     *change.mutable_preconditions() = authorizer.get_preconditions();
-    const Status status = co_await file_system_.set_extended_attribute(change);
+    const Status status = co_await file_system_.set_extended_attribute(change, make_caller(request));
     if (!authorizer.should_repeat(status)) co_return status;
   }
 }

@@ -18,7 +18,7 @@ Task<Result<uint64_t>> copy_part(FileSystem& file_system, RangeCopy copy, uint64
   copy_chain(std::exchange(chain, {}), data.get_span());
   const uint64_t length = data.size();
   DCFS_CO_RETURN_IF_ERROR(
-      co_await file_system.write(copy.target, copy.target_offset + offset, std::move(data), options));
+      co_await file_system.write(copy.target, copy.target_offset + offset, std::move(data), options, copy.caller));
   co_return length;
 }
 
@@ -44,7 +44,7 @@ Task<Result<uint64_t>> copy_in_client(FileSystem& file_system, RangeCopy copy, F
     co_await yield_if_due();
   } while (copied_length < copy.length && !is_interrupted());
   // The request does not tell whether the mount is synchronous.
-  DCFS_CO_RETURN_IF_ERROR(co_await file_system.sync(copy.target));
+  DCFS_CO_RETURN_IF_ERROR(co_await file_system.flush(copy.target));
   co_return copied_length;
 }
 

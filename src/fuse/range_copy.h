@@ -14,6 +14,7 @@ struct RangeCopy {
   FileHandle target = 0;
   uint64_t target_offset = 0;
   uint64_t length = 0;
+  Caller caller;
 };
 
 // False if `copy` is better left to that fallback. `target_size` is the size of its target.

@@ -8,6 +8,7 @@
 #include <climits>
 #include <csignal>
 #include <cstdlib>
+#include <filesystem>
 #include <fstream>
 #include <sstream>
 
@@ -113,6 +114,34 @@ uint64_t get_capabilities(uint64_t thread_id, uint32_t user_id, uint32_t group_i
   const bool applies =
       capabilities != 0 && is_id_mapped(thread_id, "uid_map", user_id) && is_id_mapped(thread_id, "gid_map", group_id);
   return applies ? capabilities : 0;
+}
+
+ProcessIds get_process_ids(uint64_t thread_id) {
+  const std::string status = read_thread_file(thread_id, "status");
+  const char* process_id = find_field(status, "\nTgid:");
+  const char* parent_id = find_field(status, "\nPPid:");
+  if (process_id == nullptr || parent_id == nullptr) return {};
+  return {static_cast<uint32_t>(parse_decimal(process_id)), static_cast<uint32_t>(parse_decimal(parent_id))};
+}
+
+std::set<InodeId> list_open_fuse_inodes(uint64_t thread_id) {
+  std::set<uint64_t> mount_ids;
+  std::ifstream mounts(fmt::format("/proc/{}/mountinfo", thread_id));
+  for (std::string line; std::getline(mounts, line);) {
+    if (find_field(line, " - fuse") != nullptr) mount_ids.insert(parse_decimal(line.c_str()));
+  }
+  std::set<InodeId> inodes;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", thread_id), error), end; entry != end;
+       entry.increment(error)) {
+    const std::string text = read_thread_file(thread_id, "fdinfo/" + entry->path().filename().string());
+    const char* mount_id = find_field(text, "\nmnt_id:");
+    const char* inode = find_field(text, "\nino:");
+    if (mount_id != nullptr && inode != nullptr && mount_ids.contains(parse_decimal(mount_id))) {
+      inodes.insert(parse_decimal(inode));
+    }
+  }
+  return inodes;
 }
 
 std::optional<uint64_t> get_file_size_limit(uint64_t thread_id) {

@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "common/ids.h"
@@ -32,6 +33,16 @@ bool is_waiting_for_page(uint64_t thread_id);
 // Returns a bit for each capability that the thread has over an inode of these owners. In another user namespace, it
 // has none unless both are mapped there.
 uint64_t get_capabilities(uint64_t thread_id, uint32_t user_id, uint32_t group_id);
+
+// Both are 0 for a thread that has exited, or that is outside the mount's PID namespace.
+struct ProcessIds {
+  uint32_t process_id = 0;
+  uint32_t parent_id = 0;
+};
+
+ProcessIds get_process_ids(uint64_t thread_id);
+// Returns the inode numbers of the thread's descriptors on FUSE mounts. Needs the right to read its descriptor table.
+std::set<InodeId> list_open_fuse_inodes(uint64_t thread_id);
 
 // Returns RLIMIT_FSIZE, if there is one.
 std::optional<uint64_t> get_file_size_limit(uint64_t thread_id);

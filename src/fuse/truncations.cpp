@@ -2,7 +2,7 @@
 
 namespace dcfs::fuse {
 
-Task<Result<proto::Attributes>> Truncations::truncate(proto::SetAttributes::Request changes) {
+Task<Result<proto::Attributes>> Truncations::truncate(proto::SetAttributes::Request changes, Caller caller) {
   const InodeId inode = changes.inode_id();
   request_numbers_[inode] = ++request_count_;
   const client::ScopeExit end_request([this, inode] {
@@ -18,7 +18,7 @@ Task<Result<proto::Attributes>> Truncations::truncate(proto::SetAttributes::Requ
     co_await changed_.wait();
   }
   const auto truncation = std::make_shared<Truncation>();
-  tasks_.spawn(run_truncation(changes, truncation));
+  tasks_.spawn(run_truncation(changes, std::move(caller), truncation));
   while (!truncation->result) {
     if (!invalidated_inodes_.contains(inode)) {
       co_await changed_.wait();
@@ -46,17 +46,18 @@ Task<> Truncations::wait_for_background(InodeId inode) {
   while (background_.contains(inode)) co_await changed_.wait();
 }
 
-Task<> Truncations::run_truncation(proto::SetAttributes::Request changes, std::shared_ptr<Truncation> truncation) {
+Task<> Truncations::run_truncation(proto::SetAttributes::Request changes, Caller caller,
+                                   std::shared_ptr<Truncation> truncation) {
   const InodeId inode = changes.inode_id();
+  caller.is_cancelled = [&truncation] { return !truncation->is_answered && truncation.use_count() == 1; };
   const Status status =
-      truncation->result.emplace(co_await file_system_.set_attributes(std::move(changes))).get_status();
+      truncation->result.emplace(co_await file_system_.set_attributes(std::move(changes), caller)).get_status();
   changed_.notify_all();
   if (!truncation->is_answered) {
-    const bool is_cancelled = truncation.use_count() == 1;
-    if (is_cancelled) co_await sizes_.update(inode);
+    if (caller.is_cancelled()) co_await sizes_.update(inode);
     co_return;
   }
-  if (!status.is_ok()) file_system_.fail_writable_handles(inode, status);
+  if (!status.is_ok()) file_system_.record_loss(inode, status);
   if (--background_.at(inode).truncation_count > 0) co_return;
   background_.erase(inode);
   sizes_.override_size(inode, std::nullopt);

@@ -17,7 +17,7 @@ class Truncations {
  public:
   Truncations(FileSystem& file_system, CachedSizes& sizes) : file_system_(file_system), sizes_(sizes) {}
 
-  Task<Result<proto::Attributes>> truncate(proto::SetAttributes::Request changes);
+  Task<Result<proto::Attributes>> truncate(proto::SetAttributes::Request changes, Caller caller);
   // Waits for the truncations of the file that were answered early.
   Task<> wait_for_background(InodeId inode);
   // Waits until the request in progress on the file, if any, has its result.
@@ -38,7 +38,7 @@ class Truncations {
     bool shrinks_file = false;
   };
 
-  Task<> run_truncation(proto::SetAttributes::Request changes, std::shared_ptr<Truncation> truncation);
+  Task<> run_truncation(proto::SetAttributes::Request changes, Caller caller, std::shared_ptr<Truncation> truncation);
 
   FileSystem& file_system_;
   CachedSizes& sizes_;

@@ -72,13 +72,13 @@ Task<Status> PathOperations::set_size(std::string_view path, uint64_t size) {
   co_return co_await set_size(inode.inode_id(), size, std::move(preconditions));
 }
 
-Task<Status> PathOperations::set_size(InodeId inode, uint64_t size, proto::Preconditions preconditions) {
+Task<Status> PathOperations::set_size(InodeId inode, uint64_t size, proto::Preconditions preconditions, Caller caller) {
   proto::SetAttributes::Request changes;
   changes.set_inode_id(inode);
   *changes.mutable_preconditions() = std::move(preconditions);
   changes.set_size(size);
   changes.set_clear_set_id_bits(!identity_.is_root());
-  co_return (co_await file_system_.set_attributes(std::move(changes))).get_status();
+  co_return (co_await file_system_.set_attributes(std::move(changes), std::move(caller))).get_status();
 }
 
 Task<Result<proto::Attributes>> PathOperations::resolve_attribute_owner(std::string_view path, std::string_view name,

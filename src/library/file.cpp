@@ -136,7 +136,8 @@ Result<proto::Attributes> File::get_attributes() {
 
 Status File::set_size(uint64_t size) {
   if (!is_writable()) return {ErrorCode::kInvalidArgument, "the file is not open for writing"};
-  return connection_->run_path_task([&](PathOperations& paths) { return paths.set_size(opened_.inode, size); });
+  return connection_->run_path_task(
+      [&](PathOperations& paths) { return paths.set_size(opened_.inode, size, {}, {.handle = opened_.handle}); });
 }
 
 Status File::set_lock(int operation) {
@@ -147,15 +148,15 @@ Status File::set_lock(int operation) {
   proto::SetLock::Request request;
   request.set_inode_id(opened_.inode);
   proto::FileLock& lock = *request.mutable_lock();
-  lock.set_type(type == LOCK_SH ? proto::FileLock::SHARED : proto::FileLock::EXCLUSIVE);
+  lock.set_type(type == LOCK_UN   ? proto::FileLock::UNLOCKED
+                : type == LOCK_SH ? proto::FileLock::SHARED
+                                  : proto::FileLock::EXCLUSIVE);
   lock.mutable_range()->set_end(UINT64_MAX);
   lock.set_owner(opened_.handle);
   lock.set_process_id(getpid());
   lock.set_is_flock(true);
-  return connection_->run_task([&](FileSystem& file_system) {
-    return type == LOCK_UN ? file_system.release_locks(opened_.inode, opened_.handle, /*is_flock=*/true)
-                           : acquire_lock(file_system, std::move(request), !(operation & LOCK_NB));
-  });
+  return connection_->run_task(
+      [&](FileSystem& file_system) { return acquire_lock(file_system, std::move(request), !(operation & LOCK_NB)); });
 }
 
 Status File::sync() {

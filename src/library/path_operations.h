@@ -34,7 +34,7 @@ class PathOperations {
   Task<Status> set_owner(std::string_view path, uid_t user_id, gid_t group_id);
   Task<Status> set_times(std::string_view path, std::array<timespec, 2> times);
   Task<Status> set_size(std::string_view path, uint64_t size);
-  Task<Status> set_size(InodeId inode, uint64_t size, proto::Preconditions preconditions = {});
+  Task<Status> set_size(InodeId inode, uint64_t size, proto::Preconditions preconditions, Caller caller = {});
 
   Task<Result<std::string>> get_extended_attribute(std::string_view path, std::string_view name);
   // Each name ends with a null byte.

@@ -92,6 +92,7 @@ Status ShardRewriter::rewrite_shard_record(std::string& value) {
 Status ShardRewriter::rewrite_inode(std::string& value) const {
   proto::InodeRecord inode;
   if (!inode.ParseFromString(value)) return make_error(ErrorCode::kCorruption, "shard {} has an invalid inode", shard_);
+  inode.mutable_attributes()->set_recovered_version(inode.attributes().version());
   inode.mutable_attributes()->set_version(std::max(inode.attributes().version(), generation_.first_term()));
   value = inode.SerializeAsString();
   return {};

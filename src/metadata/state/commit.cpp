@@ -111,6 +111,11 @@ Status commit_writes(Update& update, const proto::Commit::Request& request) {
   DCFS_RETURN_IF_ERROR(check_write_leases(update, request));
   DCFS_RETURN_IF_ERROR(limit_discard_backlog(update, inode));
   write_extents(update, inode, stripes, request.extents());
+  if (request.change_time_ns() != 0) {
+    apply_write_times(request.modification_time_ns(), request.change_time_ns(), *inode.mutable_attributes());
+    update.publish_inode(inode, inode.attributes().change_time_ns());
+    return {};
+  }
   if (!request.extents().empty()) {
     inode.mutable_attributes()->set_modification_time_ns(
         request.modification_time_ns() != 0 ? request.modification_time_ns() : update.get_time_ns());

@@ -46,10 +46,10 @@ void Update::put_inode(proto::InodeRecord& inode) {
   put(make_key(Table::kInodes, attributes.inode_id()), inode);
 }
 
-void Update::publish_inode(proto::InodeRecord& inode) {
+void Update::publish_inode(proto::InodeRecord& inode, int64_t change_time_ns) {
   proto::Attributes& attributes = *inode.mutable_attributes();
   attributes.set_version(attributes.version() + 1);
-  attributes.set_change_time_ns(get_time_ns());
+  attributes.set_change_time_ns(change_time_ns);
   put_inode(inode);
   *outcome_.mutable_changes()->add_inodes() = attributes;
 }

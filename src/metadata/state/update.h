@@ -40,7 +40,8 @@ class Update {
   // Stores `inode` without a change that clients can see.
   void put_inode(proto::InodeRecord& inode);
   // Raises the version and the change time of `inode`, stores it and adds it to the outcome. Once per command.
-  void publish_inode(proto::InodeRecord& inode);
+  void publish_inode(proto::InodeRecord& inode) { publish_inode(inode, get_time_ns()); }
+  void publish_inode(proto::InodeRecord& inode, int64_t change_time_ns);
 
   void finish();
 

@@ -37,7 +37,7 @@ class ClientSessionTest : public testing::Test {
   const InodeId inode_ = file_.attributes.inode_id();
 };
 
-TEST_F(ClientSessionTest, FencingFailsExactlyTheHandlesThatLostWrites) {
+TEST_F(ClientSessionTest, FencingFailsTheHandlesThatWereOpenAndNoLaterOne) {
   const FileHandle synced_handle = first_.open(inode_, kWritable);
   ASSERT_TRUE(first_.write(synced_handle, 0, "synced").is_ok());
   ASSERT_TRUE(first_.sync(synced_handle).is_ok());
@@ -47,15 +47,19 @@ TEST_F(ClientSessionTest, FencingFailsExactlyTheHandlesThatLostWrites) {
   ASSERT_TRUE(second_.write(other_handle, 0, "S").is_ok());
   first_.get_client().process->resume();
 
-  EXPECT_EQ(first_.read(file_.handle, 0, 100), "Synced");
+  EXPECT_EQ(first_.run([&](FileSystem& files) { return files.read(file_.handle, 0, 100); }).get_code(),
+            ErrorCode::kIoError);
   EXPECT_EQ(first_.write(file_.handle, 0, "x").get_code(), ErrorCode::kIoError);
   EXPECT_EQ(first_.sync(file_.handle).get_code(), ErrorCode::kIoError);
   EXPECT_EQ(first_.sync(file_.handle).get_code(), ErrorCode::kIoError);
   EXPECT_EQ(first_.close(file_.handle).get_code(), ErrorCode::kIoError);
-  EXPECT_TRUE(first_.close(synced_handle).is_ok());
+  EXPECT_EQ(first_.sync(synced_handle).get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(first_.close(synced_handle).get_code(), ErrorCode::kIoError);
 
   const FileHandle reopened = first_.open(inode_, kAppending);
+  EXPECT_EQ(first_.read(reopened, 0, 100), "Synced");
   ASSERT_TRUE(first_.write(reopened, 0, "!").is_ok());
+  EXPECT_TRUE(first_.sync(reopened).is_ok());
   EXPECT_TRUE(first_.close(reopened).is_ok());
   EXPECT_EQ(second_.read(other_handle, 0, 100), "Synced!");
 }
@@ -72,16 +76,14 @@ TEST_F(ClientSessionTest, FencingFailsAHandleWhoseWriteWasReplacedByOneThatIsLos
   EXPECT_EQ(first_.sync(file_.handle).get_code(), ErrorCode::kIoError);
 }
 
-TEST_F(ClientSessionTest, BufferedAttributeChangesAreCoherentAndKeepTheirOrderAmongWrites) {
+TEST_F(ClientSessionTest, AttributeChangesAreCoherentAndKeepTheirOrderAmongWrites) {
   ASSERT_TRUE(first_.write(file_.handle, 0, "data").is_ok());
-  const TimePoint start = simulator_.get_time();
   EXPECT_EQ(set_mode_and_time(0600, 1).mode(), S_IFREG | 0600);
   EXPECT_EQ(first_.get_attributes(inode_).modification_time_ns(), 1);
   set_mode_and_time(0640, 2);
   ASSERT_TRUE(first_.write(file_.handle, 4, "more").is_ok());
   const int64_t write_time = first_.get_attributes(inode_).modification_time_ns();
   EXPECT_GT(write_time, 2);
-  EXPECT_EQ(simulator_.get_time(), start);
   EXPECT_EQ(second_.get_attributes(inode_).mode(), S_IFREG | 0640);
   EXPECT_EQ(second_.get_attributes(inode_).modification_time_ns(), write_time);
 
@@ -91,14 +93,6 @@ TEST_F(ClientSessionTest, BufferedAttributeChangesAreCoherentAndKeepTheirOrderAm
   EXPECT_EQ(attributes.mode(), S_IFREG | 0400);
   EXPECT_EQ(attributes.modification_time_ns(), 3);
   EXPECT_EQ(attributes.size(), 8);
-}
-
-TEST_F(ClientSessionTest, ALostAttributeChangeFailsClose) {
-  set_isolated(first_, true);
-  set_mode_and_time(0600, 1);
-  EXPECT_EQ(second_.get_attributes(inode_).mode(), S_IFREG | 0644);
-  set_isolated(first_, false);
-  EXPECT_EQ(first_.close(file_.handle).get_code(), ErrorCode::kIoError);
 }
 
 TEST_F(ClientSessionTest, APauseAtAnyMomentLosesOnlyWritesWhoseCloseFails) {

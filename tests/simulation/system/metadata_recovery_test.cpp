@@ -513,7 +513,8 @@ TEST(MetadataRecoveryTest, AClientThatStaysConnectedSeesTheRestoredStateAndLoses
   EXPECT_FALSE(client.sync(appender).is_ok());
   EXPECT_EQ(client.lookup("later").get_code(), ErrorCode::kNotFound);
   EXPECT_EQ(client.get_attributes(inode).size(), 8 * kKiB);
-  EXPECT_TRUE(client.read(reader, 0, kMiB) == fixture.expected.at("/file"));
+  EXPECT_EQ(client.run([&](FileSystem& files) { return files.read(reader, 0, kMiB); }).get_code(), ErrorCode::kIoError);
+  EXPECT_TRUE(client.read(client.open(inode, kReadOnly), 0, kMiB) == fixture.expected.at("/file"));
   EXPECT_FALSE(client.write(later.handle, 0, "data").is_ok() && client.sync(later.handle).is_ok());
   const FileHandle reopened = client.open(inode, kAppending);
   EXPECT_EQ(*client.write(reopened, 0, "end"), 8 * kKiB);

@@ -7,8 +7,15 @@ namespace {
 class OpenOrphanTest : public testing::Test, public RecoveryFixture {
  protected:
   bool is_purged(InodeId inode) {
-    return writer.run([&](FileSystem& files) { return files.get_attributes(inode); }).get_code() ==
-           ErrorCode::kStaleInode;
+    // A client could answer from its cache.
+    proto::GetAttributes::Request request;
+    request.set_inode_id(inode);
+    request.set_ignores_buffered_writes(true);
+    SimulatedClient& caller = cluster.get_administrator();
+    const auto call = [&] {
+      return caller.cluster->call_leader<proto::GetAttributes>(get_raft_group_of_shard(0), request, 5s);
+    };
+    return cluster.run(caller, call).get_code() == ErrorCode::kStaleInode;
   }
 
   void crash_leader() { cluster.crash_server(cluster.find_leader(get_raft_group_of_shard(0))); }

@@ -60,7 +60,9 @@ TEST_F(RevocationTest, AStalledClientLosesOnlyTheFileThatWasNeeded) {
   EXPECT_EQ(read_remotely(log_), "");
   writer_process_.resume();
 
-  EXPECT_EQ(writer_.read(log_.handle, 0, 100), "");
+  EXPECT_EQ(writer_.run([&](FileSystem& files) { return files.read(log_.handle, 0, 100); }).get_code(),
+            ErrorCode::kIoError);
+  EXPECT_EQ(writer_.read(writer_.open(log_.attributes.inode_id(), kReadOnly), 0, 100), "");
   EXPECT_FALSE(try_lock(reader_, log_));
   EXPECT_EQ(writer_.close(log_.handle).get_code(), ErrorCode::kIoError);
   EXPECT_TRUE(writer_.close(model_.handle).is_ok());
@@ -84,6 +86,8 @@ TEST_F(RevocationTest, ARevokedLockCostsNoWritesAndNoOtherLock) {
   EXPECT_EQ(writer_.write(log_.handle, 0, "late").get_code(), ErrorCode::kIoError);
   EXPECT_EQ(read_remotely(log_), "step");
   EXPECT_FALSE(try_lock(reader_, model_));
+  EXPECT_EQ(writer_.write(model_.handle, 0, "weights").get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(writer_.close(log_.handle).get_code(), ErrorCode::kIoError);
   EXPECT_TRUE(writer_.write(model_.handle, 0, "weights").is_ok());
 }
 

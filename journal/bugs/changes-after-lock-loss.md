@@ -1,0 +1,19 @@
+# A client went on changing files after it had lost a lock
+
+**Found by** the mount, library and client testers (models).
+
+**Symptom.** After a pause of 3 s, in which another client took its lock, a process could still truncate the file, unlink or rename other
+files, and unlock. SQLite lost a committed row. A truncation also succeeded on a descriptor that had lost writes, and a read from the
+page cache on one that had lost its lock.
+
+**Cause.** Only reads and writes checked the handle, and nothing checked the process.
+
+**Fix.** Each change names its `Caller`. `LockTable` keeps a lost lock until it is closed, and fails its holder's changes and lock requests.
+The deadline of a holder's request ends with the validity of the lock's session, so a request that is in flight, to any shard, is not
+logged after a revocation. A mount counts the locking process as a holder, and the opener of the descriptor and its descendants while they
+have the file open. The locking process alone would miss shell scripts, where `flock` exits at once. A `GETATTR` with a handle fails like a read.
+
+**Cost.** The changes of a lock holder wait while the lock's shard is unreachable, or a round trip takes over 1.3 s. The mount reads `/proc`
+for each lock, and for each change while a lost lock is open. Loads from a mapping still succeed if another descriptor has cached the page.
+
+**Tests.** `LossTest`, `tests/cluster/test_lock_loss.py`. `ARevokedLockCostsNoWritesAndNoOtherLock` now expects `EIO` for the other file until the close.

@@ -1,0 +1,132 @@
+"""Processes on a mount whose locks are lost, or outlive them."""
+
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+from harness import wait_until
+
+
+def get_errno(function, *arguments):
+    try:
+        function(*arguments)
+    except OSError as error:
+        return error.errno
+    return 0
+
+
+def take_lock_during_pause(cluster, paused_mount, path, lock=fcntl.flock):
+    """Returns a file that holds the exclusive lock on `path`."""
+    daemon = cluster.mount_processes[paused_mount]
+    daemon.send_signal(signal.SIGSTOP)
+    try:
+        file = open(path, "r+b", buffering=0)
+        lock(file, fcntl.LOCK_EX)
+        return file
+    finally:
+        daemon.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
+def test_a_process_that_has_lost_a_lock_changes_nothing_until_it_closes_the_file(cluster, lock):
+    paused_mount, mount = cluster.mount(), cluster.mount()
+    for name in ("lock", "journal"):
+        (mount / name).write_bytes(b"data")
+    descriptor = os.open(paused_mount / "lock", os.O_RDWR)
+    lock(descriptor, fcntl.LOCK_EX)
+    with take_lock_during_pause(cluster, paused_mount, mount / "lock", lock):
+        journal = paused_mount / "journal"
+        for call in [
+            (os.unlink, journal),
+            (os.rename, journal, paused_mount / "renamed"),
+            (os.link, journal, paused_mount / "link"),
+            (os.truncate, journal, 0),
+            (os.chmod, journal, 0o600),
+            (os.setxattr, journal, "user.name", b"value"),
+            (os.open, journal, os.O_WRONLY | os.O_TRUNC),
+            (os.mkdir, paused_mount / "directory"),
+            (os.ftruncate, descriptor, 0),
+            (os.posix_fallocate, descriptor, 0, 100),
+            (lock, descriptor, fcntl.LOCK_UN),
+        ]:
+            assert get_errno(*call) == errno.EIO, call
+        assert {path.name: path.read_bytes() for path in mount.iterdir()} == {"lock": b"data", "journal": b"data"}
+        subprocess.run(["touch", paused_mount / "unrelated"], check=True)
+
+        assert get_errno(os.close, descriptor) == errno.EIO
+        wait_until(lambda: get_errno(os.unlink, journal) == 0)
+
+
+def test_the_commands_of_a_shell_that_has_lost_a_lock_change_nothing(cluster):
+    paused_mount, mount = cluster.mount(), cluster.mount()
+    (mount / "journal").touch()
+    script = "exec 9>lock; flock 9; echo locked; read; rm journal; echo $?"
+    with subprocess.Popen(
+        ["bash", "-c", script], cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+    ) as shell:
+        assert shell.stdout.readline() == "locked\n"
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
+            assert shell.communicate("\n")[0] == "1\n"
+    assert (mount / "journal").exists()
+
+
+def test_a_cached_read_fails_after_the_loss_of_a_lock(cluster):
+    paused_mount, mount = cluster.mount(), cluster.mount()
+    path = paused_mount / "file"
+    path.write_bytes(b"data")
+
+    def fill_page_cache():
+        with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+            assert mapping[:] == b"data"
+
+    fill_page_cache()
+    with open(path, "rb", buffering=0) as reader:
+        fcntl.flock(reader, fcntl.LOCK_SH)
+        with take_lock_during_pause(cluster, paused_mount, mount / "file"):
+            fill_page_cache()
+            assert get_errno(os.pread, reader.fileno(), 4, 0) == errno.EIO
+
+
+# The kernel gives the lock owner id of an exited process to the next one that is forked on the same processor.
+SUCCESSOR_SCRIPT = """
+import fcntl, os, signal, sys
+
+def start_holder(data):
+    read_end, write_end = os.pipe()
+    if (pid := os.fork()) == 0:
+        descriptor = os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY)
+        fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        os.write(descriptor, data)
+        os.write(write_end, b"!")
+        sys.stdin.read()
+        os._exit(0)
+    os.read(read_end, 1)
+    return pid
+
+os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+pid = start_holder(bytes(20 << 20))
+os.kill(pid, signal.SIGKILL)
+os.waitpid(pid, 0)
+pid = start_holder(b"")
+print("locked", flush=True)
+os.waitpid(pid, 0)
+"""
+
+
+def test_the_late_unlock_of_a_killed_process_spares_its_successor(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "1MiB", servers=6)
+    first_mount, second_mount = cluster.mount(), cluster.mount()
+    command = [sys.executable, "-c", SUCCESSOR_SCRIPT, first_mount / "file"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as holder:
+        assert holder.stdout.readline() == "locked\n"
+        with open(second_mount / "file", "r+b", buffering=0) as file:
+            assert os.fstat(file.fileno()).st_size == 20 << 20
+            # This change follows the commit of the killed process, like its unlock.
+            os.utime(first_mount / "file")
+            assert get_errno(fcntl.lockf, file, fcntl.LOCK_EX | fcntl.LOCK_NB) == errno.EAGAIN
