@@ -83,6 +83,7 @@ void add_cluster_faults(const ClusterStatus& status, FaultCollector& faults) {
   if (status.is_garbage_collection_off()) {
     faults.add(Severity::kWarning, "garbage collection is off after a recovery: run `dcfs fsck`");
   }
+  for (const std::string& fault : status.replica_faults()) faults.add(Severity::kFailure, "{}", fault);
   if (status.is_counting_stripes()) {
     faults.add(Severity::kNotice, "some servers have yet to report their slots, so the stripe counts may be too low");
   }
@@ -120,6 +121,12 @@ void add_server_faults(const Server& server, FaultCollector& faults) {
                "{} keeps going down, so it is on probation and gets no data until it is stable; check its power and "
                "its link",
                name);
+  }
+  if (server.is_unreachable()) {
+    faults.add(Severity::kFailure,
+               "{} runs, but other servers cannot reach {} or {}; check its firewall and its addresses", name,
+               record.address(), record.data_address());
+    return;
   }
   if (record.state() != proto::UP) {
     const bool is_expected = record.mode() == proto::MAINTENANCE && record.state() == proto::DOWN;

@@ -8,6 +8,7 @@
 #include "admin/bootstrap.h"
 #include "admin/journal_check.h"
 #include "admin/recovery/recovery_check.h"
+#include "admin/replica_check.h"
 #include "cluster/drive_call.h"
 #include "codec/partial_stripe.h"
 #include "common/timeouts.h"
@@ -59,6 +60,7 @@ class Checker {
     for (ShardId shard = 0; shard < cluster_.get_map().get_shard_count(); ++shard) {
       record_error(co_await check_shard(shard));
     }
+    for (std::string& error : co_await check_replica_stores(cluster_)) report_.errors.push_back(std::move(error));
     co_await find_paths();
     for (auto& [inode, file] : affected_files_) report_.affected_files.push_back(std::move(file));
     const auto status = co_await get_cluster_status(cluster_, timeouts::kLongCallTimeout);

@@ -6,6 +6,7 @@
 #include "cluster/generation.h"
 #include "cluster/seed_search.h"
 #include "common/timeouts.h"
+#include "proto/rpc.pb.h"
 #include "runtime/peer_health.h"
 
 namespace dcfs {
@@ -33,6 +34,13 @@ constexpr Duration kMapIntervalPerServer = 100us;
 bool is_retryable(ErrorCode code) {
   return code == ErrorCode::kNotLeader || code == ErrorCode::kUnreachable || code == ErrorCode::kUnavailable ||
          code == ErrorCode::kTimeout;
+}
+
+// A server of another cluster or version may have taken the leader's address. Its rejection of the connection has the
+// same codes as a handler's answer, but a ping fails with it too.
+Task<bool> is_handshake_error(RpcEndpoint& endpoint, Route route, ErrorCode code) {
+  if (code != ErrorCode::kPermissionDenied && code != ErrorCode::kUnsupported) co_return false;
+  co_return !(co_await call_on_route<proto::Ping>(endpoint, std::move(route), {}, timeouts::kPeerCallTimeout)).is_ok();
 }
 
 // A process that gets the map from any server learns the manager's replicas from it.
@@ -99,7 +107,7 @@ Task<Status> ClusterClient::retry_at_leader(RaftGroupId raft_group, const Attemp
     if (!leader.destination.empty()) {
       const Duration call_timeout = std::min(deadline - get_time(), long_poll_duration + attempt_timeout);
       status = co_await run_attempt(raft_group, leader, attempt(leader, call_timeout), silence);
-      if (!is_retryable(status.get_code())) {
+      if (!is_retryable(status.get_code()) && !co_await is_handshake_error(endpoint_, leader, status.get_code())) {
         locator_.record_response(raft_group, leader);
         co_return status;
       }

@@ -10,8 +10,9 @@ bool is_current_generation(const ClusterMap& map, ShardId shard, uint64_t term) 
 
 bool is_garbage_collection_off(const ClusterMap& map) {
   return !map.get_unpublished_first_terms().empty() ||
-         std::ranges::any_of(map.get_raft_groups().get_records(),
-                             [](const auto& entry) { return entry.second.awaits_check(); });
+         std::ranges::any_of(map.get_raft_groups().get_records(), [](const auto& entry) {
+           return entry.second.awaits_check() || !entry.second.diverged_server_ids().empty();
+         });
 }
 
 std::string describe_raft_group(RaftGroupId raft_group) {

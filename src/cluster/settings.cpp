@@ -124,7 +124,7 @@ std::string normalize_setting_key(std::string_view key) {
 static_assert(ClusterSettings().down_timeout == timeouts::kDefaultDownTimeout);
 
 Duration get_heartbeat_interval(const ClusterSettings& settings) {
-  return settings.down_timeout / timeouts::kHeartbeatsPerDownTimeout;
+  return std::min(settings.down_timeout / timeouts::kHeartbeatsPerDownTimeout, kMaxHeartbeatInterval);
 }
 
 Status apply_setting(ClusterSettings& settings, std::string_view key, std::string_view value) {

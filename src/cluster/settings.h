@@ -28,7 +28,9 @@ struct ClusterSettings {
 // Metadata survives as many losses as data does. This is also the fewest failure domains that a cluster can have.
 inline uint32_t get_raft_replica_count(const ClusterSettings& settings) { return 2 * settings.parity_piece_count + 1; }
 
-// It follows membership.down_timeout, so raising that also relieves the manager of a large cluster.
+// A new leader of the manager grants no space before it has heartbeats, whatever membership.down_timeout is.
+inline constexpr Duration kMaxHeartbeatInterval = 1s;
+// Up to that, it follows membership.down_timeout, so raising that also relieves the manager of a large cluster.
 Duration get_heartbeat_interval(const ClusterSettings& settings);
 // Returns how long the manager's view of a server that is up can lag behind that server.
 inline Duration get_max_report_delay(const ClusterSettings& settings) { return 2 * get_heartbeat_interval(settings); }

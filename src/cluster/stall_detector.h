@@ -12,6 +12,8 @@ class StallDetector {
 
   // Returns the time of construction if there was no stall. It is correct in the first task that runs after one.
   TimePoint get_last_stall_end() const;
+  // Counts the time until now as a stall, although the executor ran.
+  void record_stall() { last_stall_end_ = get_time(); }
 
  private:
   Task<> record_ticks();

@@ -289,6 +289,7 @@ proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::
   *description.mutable_record() = *server.record;
   description.set_is_on_probation(server.state.is_on_probation());
   const FailureDetector& detector = membership_.get_detector();
+  description.set_is_unreachable(server.state.is_unreachable());
   description.set_heartbeat_age_ms(detector.get_silence(server.record->id()) / 1ms);
   if (server.record->state() == proto::DOWN) {
     description.set_remaining_grace_ms(std::max<Duration>(detector.get_out_time(server.record->id()) - get_time(), 0s) /

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/listener_prober.h"
 #include "runtime/executor.h"
 
 namespace dcfs::manager {
@@ -27,7 +28,8 @@ FailureDetector::FailureDetector(const ManagerState& state) : state_(state), tim
       contacts_[id].deadline += kReconnectionTimePerServer * state.get_servers().size();
     } else {
       const TimePoint last_time = server.state_time - std::chrono::milliseconds(server.state.silence_ms());
-      contacts_[id] = {.last_time = last_time, .deadline = TimePoint::min()};
+      contacts_[id] = {
+          .last_time = last_time, .deadline = TimePoint::min(), .is_unreachable = server.state.is_unreachable()};
     }
   }
 }
@@ -51,10 +53,57 @@ void FailureDetector::record_heartbeat(const proto::Heartbeat::Request& heartbea
   const bool is_new_process = server == nullptr || server->state.incarnation() != heartbeat.incarnation();
   const bool is_unanswered = heartbeat.unanswered_count() > 0;
   Contact& contact = contacts_[id];
+  contact.unreachable_peers.assign(heartbeat.unreachable_server_ids().begin(),
+                                   heartbeat.unreachable_server_ids().end());
+  const TimePoint previous_time = std::exchange(contact.heartbeat_time, get_time());
+  if (is_new_process || is_unanswered || previous_time < get_time() - state_.get_settings().down_timeout) {
+    contact.first_heartbeat_time = get_time();
+  }
+  if (contact.is_unreachable) return;
   const bool was_unanswered = std::exchange(contact.was_unanswered, is_unanswered);
   if (!is_new_process && !is_unanswered && is_late(contact)) contact.late_arrival_time = get_time();
   // One missed reply is normal after a change of leader, but it is not enough evidence to bring a server back.
   if (is_new_process || !is_unanswered || (!was_unanswered && server->record->state() == proto::UP)) record_contact(id);
+}
+
+void FailureDetector::record_listener_outage() {
+  const TimePoint deadline = get_time() + state_.get_settings().down_timeout;
+  for (auto& [id, contact] : contacts_) {
+    if (contact.deadline > time_) contact.deadline = std::max(contact.deadline, deadline);
+  }
+}
+
+void FailureDetector::judge_probes() {
+  const TimePoint now = get_time();
+  const Duration down_timeout = state_.get_settings().down_timeout;
+  std::map<ServerId, std::set<uint64_t>> prober_domains;  // By the server that they cannot call.
+  for (const auto& [id, server] : state_.get_servers()) {
+    const Contact& contact = contacts_.at(id);
+    if (contact.heartbeat_time < now - down_timeout) continue;
+    for (const ServerId peer : contact.unreachable_peers)
+      prober_domains[peer].insert(get_failure_domain(*server.record));
+  }
+  std::erase_if(prober_domains,
+                [](const auto& entry) { return entry.second.size() <= ListenerProber::kProberCount / 2; });
+
+  std::vector<ServerId> suspects;
+  std::set<uint64_t> suspect_domains;
+  for (const auto& [id, server] : state_.get_servers()) {
+    Contact& contact = contacts_.at(id);
+    if (!prober_domains.contains(id)) {
+      // A new leader first needs every prober's heartbeat.
+      if (now >= start_time_ + down_timeout) contact.is_unreachable = false;
+      continue;
+    }
+    // The probes of a server that has just returned are outdated.
+    const bool is_suspect = contact.deadline > time_ && contact.heartbeat_time > contact.first_heartbeat_time &&
+                            contact.heartbeat_time - contact.first_heartbeat_time >= ListenerProber::kMaxReportAge;
+    if (is_suspect) suspects.push_back(id);
+    if (is_suspect || contact.is_unreachable) suspect_domains.insert(get_failure_domain(*server.record));
+  }
+  // The cause is then overload, or the probers' own network.
+  if (is_widespread(suspect_domains)) return;
+  for (const ServerId id : suspects) contacts_.at(id).is_unreachable = true;
 }
 
 void FailureDetector::advance() {
@@ -66,6 +115,11 @@ void FailureDetector::advance() {
       contact.deadline = std::clamp(now + down_timeout, contact.deadline, contact.deadline + stall);
     }
   }
+  if (std::exchange(down_timeout_, down_timeout) > down_timeout) {
+    for (auto& [id, contact] : contacts_)
+      contact.deadline = std::min(contact.deadline, now + down_timeout + kMaxHeartbeatInterval);
+  }
+  judge_probes();
   const bool is_overloaded = are_heartbeats_delayed();
   std::set<uint64_t> down_domains;
   for (const auto& [id, server] : state_.get_servers()) {

@@ -382,6 +382,7 @@ Leader::Answer<proto::GetClusterStatus> Leader::handle(proto::GetClusterStatus::
   if (last_client_error_time_) status.set_last_client_error_age_ms((get_time() - *last_client_error_time_) / 1ms);
   status.set_is_garbage_collection_off(is_garbage_collection_off(state_.get_map()));
   status.set_is_metadata_fully_replicated(metadata.is_fully_replicated());
+  status.mutable_replica_faults()->Assign(metadata.faults.begin(), metadata.faults.end());
   status.mutable_leader_servers()->Assign(metadata.leader_servers.begin(), metadata.leader_servers.end());
   status.mutable_replica_servers()->Assign(metadata.replica_servers.begin(), metadata.replica_servers.end());
   co_return status;

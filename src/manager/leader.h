@@ -28,6 +28,7 @@ class Leader {
 
   // For the handlers below, which must not outlive this object.
   TaskScope& get_scope() { return scope_; }
+  void record_listener_outage() { controller_.get_detector().record_listener_outage(); }
 
   Answer<proto::Heartbeat> handle(proto::Heartbeat::Request request);
   Answer<proto::ReportSlots> handle(proto::ReportSlots::Request request);

@@ -29,6 +29,7 @@ class ManagerService::ManagerStateMachine : public StateMachine {
     service_.leader_ = std::make_unique<manager::Leader>(service_.cluster_, replica_, state_);
   }
   void stop_leadership() override { service_.leader_.reset(); }
+  void record_listener_outage() override { service_.leader_->record_listener_outage(); }
   Duration get_handover_cost() const override { return kHandoverCostPerServer * state_.get_servers().size(); }
 
  private:

@@ -56,6 +56,18 @@ Status validate_heartbeat(const proto::Heartbeat::Request& heartbeat) {
   return {};
 }
 
+Status check_unused_addresses(const ManagerState& state, const proto::ServerRecord& claimed) {
+  for (const auto& [id, server] : state.get_servers()) {
+    if (id == claimed.id() || server.record->state() != proto::UP) continue;
+    for (const std::string& address : {claimed.address(), claimed.data_address()}) {
+      if (address != server.record->address() && address != server.record->data_address()) continue;
+      return make_error(ErrorCode::kAlreadyExists, "server {} claims the address {}, which server {} has", claimed.id(),
+                        address, id);
+    }
+  }
+  return {};
+}
+
 const proto::DriveReport* find_working_report(const proto::Heartbeat::Request& heartbeat, uint64_t format_id) {
   const auto position = std::ranges::find_if(heartbeat.drives(), [&](const proto::DriveReport& report) {
     return is_working(report) && report.format_id() == format_id;
@@ -166,6 +178,10 @@ Result<bool> Membership::observe_heartbeat(proto::Heartbeat::Request heartbeat) 
 Status Membership::check_identity(const proto::Heartbeat::Request& heartbeat) const {
   const proto::ServerRecord& claimed = heartbeat.server();
   const ManagerState::Server* server = state_.find_server(claimed.id());
+  if (server == nullptr || server->record->address() != claimed.address() ||
+      server->record->data_address() != claimed.data_address()) {
+    DCFS_RETURN_IF_ERROR(check_unused_addresses(state_, claimed));
+  }
   if (server == nullptr) return {};
   if (server->record->mode() == proto::REMOVED) {
     return make_error(ErrorCode::kInvalidArgument, "server {} was removed; it can rejoin under a new id", claimed.id());
@@ -302,9 +318,10 @@ Membership::ServerPlan Membership::plan_transition(const ManagerState::Server& s
     if (!is_exempt) downtime_score = std::max(kMinOutageScore, downtime_score + std::min(1.0, outage / unit));
     update.add_event(fmt::format("server {} is up after {}", id, format_duration(outage)));
   } else if (has_new_state) {
-    update.add_event(fmt::format("server {} is {}: no heartbeat for {}", id,
-                                 plan.record.state() == proto::DOWN ? "down" : "out",
-                                 format_duration(detector_.get_silence(id))));
+    update.add_event(
+        fmt::format("server {} is {}: {} for {}", id, plan.record.state() == proto::DOWN ? "down" : "out",
+                    detector_.is_unreachable(id) ? "its peers have been unable to reach it" : "no heartbeat",
+                    format_duration(detector_.get_silence(id))));
   }
   if (plan.record.state() == proto::UP) plan_probation(plan, downtime_score, update);
   plan_server_mode(plan, update);
@@ -313,6 +330,7 @@ Membership::ServerPlan Membership::plan_transition(const ManagerState::Server& s
   if (has_new_record) update.put_server(plan.record);
   const bool has_new_disk_state = heartbeat != nullptr && plan_metadata_disk(*heartbeat, plan.state, update);
   if (has_new_record || has_new_disk_state || plan.state.is_on_probation() != server.state.is_on_probation()) {
+    plan.state.set_is_unreachable(plan.record.state() != proto::UP && detector_.is_unreachable(id));
     plan.state.set_silence_ms(to_milliseconds(detector_.get_silence(id)));
     plan.state.set_downtime_ms(to_milliseconds(downtime_score * unit));
     update.put_server_state(plan.state);

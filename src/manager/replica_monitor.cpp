@@ -1,5 +1,6 @@
 #include "manager/replica_monitor.h"
 
+#include "cluster/generation.h"
 #include "manager/replica_selection.h"
 #include "runtime/executor.h"
 
@@ -10,14 +11,30 @@ namespace {
 constexpr Duration kCreationTimeout = 3s;
 // How long a replica counts as redundant after it was last seen to have caught up.
 constexpr Duration kLagTimeout = 3s;
+constexpr Duration kFailureLifetime = 10min;
 
 }  // namespace
+
+std::string describe_divergence(RaftGroupId raft_group, ServerId server) {
+  return fmt::format(
+      "{} has lost committed changes, which only the store raft/diverged-{}-* of server {} still has; no piece is "
+      "deleted until that directory is moved away",
+      describe_raft_group(raft_group), raft_group, server);
+}
 
 void ReplicaMonitor::observe_heartbeat(const proto::Heartbeat::Request& heartbeat) {
   ServerReport& report = reports_[heartbeat.server().id()];
   report.time = get_time();
   report.has_metadata_disk_fault = !heartbeat.metadata_disk_fault().empty();
-  report.replicas.assign(heartbeat.replicas().begin(), heartbeat.replicas().end());
+  report.replicas.clear();
+  report.diverged_groups.clear();
+  for (const proto::ReplicaReport& replica : heartbeat.replicas()) {
+    if (replica.has_diverged()) {
+      report.diverged_groups.insert(replica.raft_group_id());
+    } else {
+      report.replicas.push_back(replica);
+    }
+  }
   if (report.incarnation != 0 && report.incarnation != heartbeat.incarnation()) report.restart_time = report.time;
   report.incarnation = heartbeat.incarnation();
 }
@@ -32,7 +49,59 @@ void ReplicaMonitor::observe_members(RaftGroupId raft_group, const RaftStatus& s
     if (is_new_group || std::ranges::count(status.current_replica_ids(), member.replica_id()) > 0) {
       observation.last_current_time = status_request_time;
     }
+    const auto* server = map_.get_servers().find(member.server_id());
+    const bool is_stalled = server != nullptr && server->state() == proto::UP &&
+                            std::ranges::count(status.stalled_replica_ids(), member.replica_id()) > 0;
+    observation.stall_time = is_stalled ? std::optional(observation.stall_time.value_or(get_time())) : std::nullopt;
   }
+}
+
+void ReplicaMonitor::record_failure(ServerId server) {
+  failures_[server] = {get_failure_count(server) + 1, get_time()};
+}
+
+uint32_t ReplicaMonitor::get_failure_count(ServerId server) const {
+  const auto history = failures_.find(server);
+  return history != failures_.end() && get_time() < history->second.last_time + kFailureLifetime ? history->second.count
+                                                                                                 : 0;
+}
+
+std::set<ServerId> ReplicaMonitor::list_diverged_servers(const proto::RaftGroupRecord& record) const {
+  std::set<ServerId> servers(record.diverged_server_ids().begin(), record.diverged_server_ids().end());
+  for (const auto& [id, report] : reports_) {
+    if (report.diverged_groups.contains(record.id())) {
+      servers.insert(id);
+    } else {
+      servers.erase(id);
+    }
+  }
+  std::erase_if(servers, [&](ServerId id) {
+    const auto* server = map_.get_servers().find(id);
+    return server == nullptr || server->mode() == proto::REMOVED;
+  });
+  return servers;
+}
+
+std::optional<TimePoint> ReplicaMonitor::find_stall_time(RaftGroupId raft_group, ReplicaId replica) const {
+  const auto observations = observations_.find(raft_group);
+  if (observations == observations_.end() || !observations->second.contains(replica)) return std::nullopt;
+  return observations->second.at(replica).stall_time;
+}
+
+std::string_view ReplicaMonitor::find_damage(const proto::RaftMember& member) const {
+  const auto report = reports_.find(member.server_id());
+  if (report == reports_.end()) return {};
+  const auto& replicas = report->second.replicas;
+  const auto replica = std::ranges::find(replicas, member.replica_id(), &proto::ReplicaReport::replica_id);
+  return replica == replicas.end() ? std::string_view() : replica->damage();
+}
+
+std::optional<std::string> ReplicaMonitor::describe_fault(RaftGroupId raft_group,
+                                                          const proto::RaftMember& member) const {
+  const std::string_view damage = find_damage(member);
+  if (damage.empty() && !find_stall_time(raft_group, member.replica_id())) return std::nullopt;
+  return fmt::format("the replica of {} on server {} {}{}", describe_raft_group(raft_group), member.server_id(),
+                     damage.empty() ? "makes no progress" : "is damaged: ", damage);
 }
 
 ReplicaMonitor::MemberState ReplicaMonitor::get_member_state(RaftGroupId raft_group,
@@ -42,7 +111,13 @@ ReplicaMonitor::MemberState ReplicaMonitor::get_member_state(RaftGroupId raft_gr
   if (server->state() == proto::OUT) return MemberState::kLost;
   if (server->state() == proto::DOWN)
     return server->mode() == proto::DRAINING ? MemberState::kLost : MemberState::kDown;
+  if (const auto stall_time = find_stall_time(raft_group, member.replica_id())) {
+    const bool is_lost =
+        server->mode() == proto::DRAINING || get_time() >= *stall_time + map_.get_settings().grace_period;
+    return is_lost ? MemberState::kLost : MemberState::kDown;
+  }
   if (server->mode() == proto::DRAINING) return MemberState::kDraining;
+  if (!find_damage(member).empty()) return MemberState::kDamaged;
 
   const auto report = reports_.find(member.server_id());
   const auto observations = observations_.find(raft_group);
@@ -81,13 +156,15 @@ proto::GetClusterStatus::Health ReplicaMonitor::assess_group(const proto::RaftGr
     ++voter_count;
     if (is_redundant(record.id(), member)) redundant_voters.push_back(member);
   }
+  const size_t working_count = select_one_per_domain(map_, redundant_voters).size();
+  std::erase_if(redundant_voters, [&](const auto& voter) { return !find_damage(voter).empty(); });
   const size_t redundant_count = select_one_per_domain(map_, std::move(redundant_voters)).size();
   // A lost voter that is not yet removed still raises the quorum.
   if (redundant_count >= std::max(voter_count, get_raft_replica_count(map_.get_settings())))
-    return proto::GetClusterStatus::HEALTHY;
+    return record.diverged_server_ids().empty() ? proto::GetClusterStatus::HEALTHY : proto::GetClusterStatus::DEGRADED;
   const uint32_t quorum_size = voter_count / 2 + 1;
   if (redundant_count > quorum_size) return proto::GetClusterStatus::DEGRADED;
-  return redundant_count == quorum_size ? proto::GetClusterStatus::CRITICAL : proto::GetClusterStatus::UNAVAILABLE;
+  return working_count >= quorum_size ? proto::GetClusterStatus::CRITICAL : proto::GetClusterStatus::UNAVAILABLE;
 }
 
 // Unlike assess_group(), this needs evidence of a loss.
@@ -110,7 +187,10 @@ ReplicaMonitor::Summary ReplicaMonitor::get_summary() const {
     if (record.leader_address().empty()) continue;
     summary.health = std::max(summary.health, assess_group(record));
     if (!has_quorum(record)) summary.groups_without_quorum.push_back(raft_group);
+    for (const ServerId id : record.diverged_server_ids())
+      summary.faults.push_back(describe_divergence(raft_group, id));
     for (const auto& member : record.members()) {
+      if (auto fault = describe_fault(raft_group, member)) summary.faults.push_back(*std::move(fault));
       if (member.is_learner()) continue;
       summary.replica_servers.insert(member.server_id());
       if (member.address() == record.leader_address() && get_member_state(raft_group, member) < MemberState::kDown) {

@@ -111,6 +111,12 @@ Task<Status> ReplicaPlacer::publish_status(RaftGroupId raft_group, const RaftSta
     record.set_epoch(published->epoch());
     if (published->has_generation()) *record.mutable_generation() = published->generation();
     record.set_awaits_check(published->awaits_check());
+    for (const ServerId id : monitor_.list_diverged_servers(*published)) {
+      record.add_diverged_server_ids(id);
+      if (std::ranges::count(published->diverged_server_ids(), id) == 0) {
+        callbacks_.record_event(describe_divergence(raft_group, id));
+      }
+    }
     if (record.SerializeAsString() == published->SerializeAsString()) co_return Status();
   }
   co_return co_await callbacks_.publish_raft_group(std::move(record));

@@ -50,7 +50,7 @@ Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const R
   const MemberState worst_kept = healthy_count + 1 >= target_count ? MemberState::kDown : MemberState::kHealthy;
   std::vector<proto::RaftMember> kept;
   std::ranges::copy_if(voters, std::back_inserter(kept), [&](const auto& voter) {
-    return get_state(voter) <= worst_kept && get_state(voter) != MemberState::kDraining;
+    return get_state(voter) == MemberState::kHealthy || get_state(voter) == worst_kept;
   });
   // A voter may have been replaced from its own rack while another one was lost too.
   kept = select_one_per_domain(map_, std::move(kept));
@@ -66,8 +66,14 @@ Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const R
   }
   const auto remove_member = [&](const proto::RaftMember& member) -> Task<Result<bool>> {
     request.set_remove_replica_id(member.replica_id());
+    const std::optional<std::string> fault = monitor_.describe_fault(raft_group, member);
+    if (get_state(member) >= MemberState::kDamaged &&
+        map_.get_servers().find(member.server_id())->state() == proto::UP) {
+      monitor_.record_failure(member.server_id());
+    }
     DCFS_CO_RETURN_IF_ERROR(co_await change_membership(raft_group, status, request));
-    record_event_(fmt::format("Raft group {}: removed the replica on server {}", raft_group, member.server_id()));
+    record_event_(fmt::format("Raft group {}: removed the replica on server {}{}{}", raft_group, member.server_id(),
+                              fault ? ", because " : "", fault.value_or("")));
     co_return true;
   };
   if (voters.size() > target_count) co_return co_await remove_member(choose_surplus_voter(map_, voters));
@@ -79,14 +85,19 @@ Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const R
     kept.push_back(learner);
   }
   if (kept.size() < target_count) {
-    if (const auto learner = choose_member(map_, kept, monitor_)) {
+    if (const auto learner = choose_learner(raft_group, status, kept)) {
       // A server holds one replica of a group, so the one that it lost has to go first.
       const auto predecessor = std::ranges::find(voters, learner->server_id(), &proto::RaftMember::server_id);
       if (predecessor == voters.end()) {
         DCFS_CO_RETURN_IF_ERROR(co_await add_learner(raft_group, status, *learner));
         co_return true;
       }
-      if (voters.size() == target_count || learners.empty()) co_return co_await remove_member(*predecessor);
+      // One that still works goes only from a complete group.
+      const bool is_removable =
+          get_state(*predecessor) >= MemberState::kDown
+              ? voters.size() == target_count || learners.empty()
+              : learners.empty() && std::cmp_equal(status.current_replica_ids_size(), target_count);
+      if (is_removable) co_return co_await remove_member(*predecessor);
     }
   }
   for (const auto& learner : learners) {
@@ -105,6 +116,17 @@ Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const R
   co_return false;
 }
 
+// A damaged or stalled voter is replaced on its own server only if no other can take the replica.
+std::optional<proto::RaftMember> ReplicaRepairer::choose_learner(RaftGroupId raft_group, const RaftStatus& status,
+                                                                 const std::vector<proto::RaftMember>& kept) {
+  std::set<ServerId> faulty_servers;
+  for (const proto::RaftMember& member : status.members()) {
+    if (monitor_.describe_fault(raft_group, member)) faulty_servers.insert(member.server_id());
+  }
+  const std::optional<proto::RaftMember> learner = choose_member(map_, kept, monitor_, faulty_servers);
+  return learner || faulty_servers.empty() ? learner : choose_member(map_, kept, monitor_);
+}
+
 Task<Status> ReplicaRepairer::add_learner(RaftGroupId raft_group, const RaftStatus& status,
                                           const proto::RaftMember& learner) {
   proto::ChangeMembership::Request change;
@@ -114,6 +136,7 @@ Task<Status> ReplicaRepairer::add_learner(RaftGroupId raft_group, const RaftStat
   proto::CreateReplica::Request request;
   request.set_raft_group_id(raft_group);
   request.set_replica_id(learner.replica_id());
+  request.set_server_id(learner.server_id());
   request.set_previous_membership_index(status.membership_index());
   co_return (
       co_await cluster_.get_endpoint().call<proto::CreateReplica>(learner.address(), request, {kReplicaCallTimeout}))

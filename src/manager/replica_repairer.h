@@ -11,7 +11,7 @@ namespace dcfs::manager {
 // Replaces the lost replicas of a Raft group through learners, one membership change at a time.
 class ReplicaRepairer {
  public:
-  ReplicaRepairer(ClusterClient& cluster, const ClusterMap& map, const ReplicaMonitor& monitor,
+  ReplicaRepairer(ClusterClient& cluster, const ClusterMap& map, ReplicaMonitor& monitor,
                   std::function<void(std::string)> record_event)
       : cluster_(cluster), map_(map), monitor_(monitor), record_event_(std::move(record_event)) {}
 
@@ -22,13 +22,16 @@ class ReplicaRepairer {
  private:
   using MemberState = ReplicaMonitor::MemberState;
 
+  // `kept` are the members that need no replacement.
+  std::optional<proto::RaftMember> choose_learner(RaftGroupId raft_group, const RaftStatus& status,
+                                                  const std::vector<proto::RaftMember>& kept);
   Task<Status> add_learner(RaftGroupId raft_group, const RaftStatus& status, const proto::RaftMember& learner);
   Task<Status> change_membership(RaftGroupId raft_group, const RaftStatus& status,
                                  proto::ChangeMembership::Request request);
 
   ClusterClient& cluster_;
   const ClusterMap& map_;
-  const ReplicaMonitor& monitor_;
+  ReplicaMonitor& monitor_;
   const std::function<void(std::string)> record_event_;
 };
 

@@ -18,8 +18,10 @@ bool is_in_service(const ClusterMap& map, ServerId server);
 // Returns `members` without those whose failure domain has an earlier one.
 std::vector<proto::RaftMember> select_one_per_domain(const ClusterMap& map, std::vector<proto::RaftMember> members);
 
-// Returns a new member on the least loaded live server outside the failure domains of `members`.
+// Returns a new member on a live server outside the failure domains of `members`: the least loaded of those on which
+// the fewest replicas have failed.
 std::optional<proto::RaftMember> choose_member(const ClusterMap& map, const std::vector<proto::RaftMember>& members,
-                                               const ReplicaMonitor& monitor);
+                                               const ReplicaMonitor& monitor,
+                                               const std::set<ServerId>& excluded_servers = {});
 
 }  // namespace dcfs::manager

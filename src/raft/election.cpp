@@ -14,6 +14,19 @@ void Election::record_vote(ReplicaId voter_id, const proto::RaftResponseHeader& 
   if (header.is_recovering() && header.boot_id() != ballot.header.boot_id())
     veto_deadline_ = now + timeouts::kVoteRecoveryDelay;
   ballot = {header, decision, send_time};
+  silent_voters_.erase(voter_id);
+}
+
+void Election::record_listener_probe(ReplicaId voter_id, bool is_prompt, TimePoint deadline) {
+  constexpr int kLateProbeWeight = 4;
+  if (ballots_.contains(voter_id)) return;
+  SilentVoter& voter = silent_voters_[voter_id];
+  voter.probe_score += is_prompt ? 1 : -kLateProbeWeight;
+  if (voter.probe_score <= 0) {
+    voter.deadline = TimePoint::min();
+  } else if (is_prompt) {
+    voter.deadline = deadline;
+  }
 }
 
 bool Election::is_supporting(ReplicaId voter_id, const Ballot& ballot) const {
@@ -35,7 +48,9 @@ Election::Outcome Election::get_outcome(TimePoint now) const {
   if (vote_count - recovering_vote_count >= quorum_size) return Outcome::kWon;
   if (has_rejection && ballots_.size() >= quorum_size) return Outcome::kContested;
   if (vote_count < quorum_size) return Outcome::kUndecided;
-  const bool can_be_vetoed = ballots_.size() < count_voters(membership_) && now < veto_deadline_;
+  const bool can_be_vetoed =
+      (ballots_.size() < count_voters(membership_) && now < veto_deadline_) ||
+      std::ranges::any_of(silent_voters_, [&](const auto& entry) { return now < entry.second.deadline; });
   return can_be_vetoed && !is_pre_vote() ? Outcome::kAwaitingVetoes : Outcome::kWonWithRecoveringVoters;
 }
 

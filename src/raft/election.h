@@ -34,6 +34,9 @@ class Election {
   // `send_time` is when the request was sent.
   void record_vote(ReplicaId voter_id, const proto::RaftResponseHeader& header, Vote::Decision decision,
                    TimePoint send_time, TimePoint now);
+  // Records a probe of the server of a voter that has not answered. While nearly all of them are prompt, the process
+  // and not the network is slow, and the election waits for that voter until `deadline`.
+  void record_listener_probe(ReplicaId voter_id, bool is_prompt, TimePoint deadline);
   Outcome get_outcome(TimePoint now) const;
   // The boot ids of the voters whose votes count.
   std::set<BootId> list_supporters() const;
@@ -45,6 +48,11 @@ class Election {
     TimePoint send_time;
   };
 
+  struct SilentVoter {
+    int probe_score = 0;
+    TimePoint deadline;
+  };
+
   bool is_supporting(ReplicaId voter_id, const Ballot& ballot) const;
 
   Kind kind_;
@@ -53,6 +61,7 @@ class Election {
   TimePoint recovery_time_;
   std::map<ReplicaId, Ballot> ballots_;
   TimePoint veto_deadline_ = TimePoint::min();
+  std::map<ReplicaId, SilentVoter> silent_voters_;
 };
 
 }  // namespace dcfs::raft

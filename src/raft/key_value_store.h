@@ -53,6 +53,9 @@ struct WriteBatch {
   std::vector<Operation> operations;
 };
 
+// A step, once a second, checks that no file is missing and continues a paced scrub of their contents.
+enum class Verification : uint8_t { kStep, kComplete };
+
 // The store of one replica. After a crash it holds a prefix of the written batches that includes every synced one.
 // The first error is permanent: get_status() reports it, and later writes are dropped.
 class KeyValueStore : public KeyValueReader {
@@ -63,6 +66,9 @@ class KeyValueStore : public KeyValueReader {
   // Makes durable every batch written before the task started. It takes longer while the disk is behind, which
   // is the only back-pressure on writes.
   virtual Task<Status> sync() = 0;
+  // Returns an error if the files no longer hold what was written, so that the store could not be opened again. That
+  // does not fail the store. kUnavailable means that a file could not be opened now. At most one runs at a time.
+  virtual Task<Status> verify_files(Verification verification) = 0;
   // Returns a view that later writes do not change. It must not outlive the store.
   virtual std::unique_ptr<KeyValueReader> create_snapshot() const = 0;
 };
@@ -86,6 +92,8 @@ class KeyValueEngine {
   virtual Task<Result<std::unique_ptr<KeyValueStore>>> open_store(std::string name) = 0;
   // Atomically deletes the store `name`, which must exist and be closed.
   virtual Task<Status> delete_store(std::string name) = 0;
+  // Durably renames the store `name`, which must exist and be closed.
+  virtual Task<Status> rename_store(std::string name, std::string new_name) = 0;
   // Returns an error if a store has failed and the disk still takes no writes.
   virtual Task<Result<DiskSpace>> check_disk() = 0;
 };

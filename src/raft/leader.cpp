@@ -12,6 +12,8 @@ namespace {
 constexpr int kTimeoutTickCount = timeouts::kMaxElectionTimeout / timeouts::kRaftHeartbeatInterval;
 // A follower that is silent for this long was so before the leader lost its quorum.
 constexpr int kAbsenceTickCount = 2 * kTimeoutTickCount;
+// No request to a follower waits longer for its answer.
+constexpr int kStallTickCount = timeouts::kLongCallTimeout / timeouts::kRaftHeartbeatInterval;
 constexpr int kMaxAppendsInFlight = 8;
 constexpr int kMaxHeartbeatsInFlight = 8;
 constexpr uint64_t kMaxAppendBytes = 512 * kKiB;
@@ -87,13 +89,24 @@ void Leader::update_confirmed_round() {
   }
 }
 
+bool Leader::is_unreachable() const {
+  const Membership& membership = storage_.get_membership();
+  const size_t voter_count = std::ranges::count_if(followers_, [&](const auto& entry) {
+    return entry.second.cannot_call_leader && is_responsive(entry.second) && is_voter(membership, entry.first);
+  });
+  return voter_count >= get_quorum_size(membership);
+}
+
+bool Leader::has_listener_outage() const { return unreachable_tick_count_ > kTimeoutTickCount; }
+
 // A disk is slow if it lacks what a quorum had synced a tick ago, so disks that are all slow do not count.
 void Leader::measure_lag(TimePoint now, Duration cpu_time) {
   const uint64_t commit_index = recent_commit_indexes_.back() > first_index_ ? recent_commit_indexes_.back() : 0;
   const bool has_slow_disk =
       storage_.get_durable_point().last_index < commit_index && get_commit_index() >= last_tick_index_;
   is_quorum_late_ = confirmed_round_ < last_tick_round_;
-  slowness_.record_tick(has_slow_disk || is_quorum_late_, now, cpu_time);
+  unreachable_tick_count_ = is_unreachable() ? std::min(unreachable_tick_count_ + 1, kAbsenceTickCount) : 0;
+  slowness_.record_tick(has_slow_disk || is_quorum_late_ || unreachable_tick_count_ > 0, now, cpu_time);
   for (auto& [follower_id, follower] : followers_) {
     const bool is_late = follower.confirmed_round < last_tick_confirmed_round_ || follower.match_index < commit_index;
     if (follower.recovery != Recovery::kComplete) continue;
@@ -110,6 +123,8 @@ bool Leader::tick(TimePoint now, Duration cpu_time) {
   for (auto& [follower_id, follower] : followers_) {
     follower.is_heartbeat_due = true;
     follower.silent_tick_count = std::min(follower.silent_tick_count + 1, kAbsenceTickCount);
+    follower.stalled_tick_count =
+        is_current(follower_id) ? 0 : std::min(follower.stalled_tick_count + 1, kStallTickCount);
     if (follower.recovery == Recovery::kDelayed && now >= follower.recovery_time) {
       follower.recovery = Recovery::kConfirming;
       follower.recovery_round = round_;
@@ -218,6 +233,7 @@ void Leader::handle_append_result(const AppendTicket& ticket, const Append::Resp
   follower.received_sequence = std::max(follower.received_sequence, ticket.sequence);
   follower.silent_tick_count = 0;
   follower.has_failed = false;
+  follower.cannot_call_leader = response->is_leader_unreachable();
   detector_.remember_counter(ticket.follower_id, header.counter());
   update_position(follower, ticket, *response);
 
@@ -243,8 +259,10 @@ void Leader::handle_new_boot(Follower& follower, BootId boot_id, TimePoint now) 
 }
 
 void Leader::update_position(Follower& follower, const AppendTicket& ticket, const Append::Response& response) const {
-  if (response.is_accepted()) {
-    follower.match_index = std::max(follower.match_index, std::min(response.index(), storage_.get_last_index()));
+  const uint64_t index = std::min(response.index(), storage_.get_last_index());
+  if (response.is_accepted() && index > follower.match_index) {
+    follower.match_index = index;
+    follower.stalled_tick_count = 0;
   }
   if (ticket.sequence <= follower.probe_sequence || follower.mode >= Mode::kSnapshotNeeded) return;
   if (response.is_accepted()) {
@@ -262,6 +280,11 @@ void Leader::start_probing(Follower& follower, uint64_t next_index) {
   follower.next_index = next_index;
   follower.probe_sequence = follower.sent_sequence;
   follower.is_heartbeat_due = true;
+}
+
+void Leader::record_snapshot_progress(ReplicaId follower_id) {
+  const auto position = followers_.find(follower_id);
+  if (position != followers_.end()) position->second.stalled_tick_count = 0;
 }
 
 void Leader::handle_snapshot_result(ReplicaId follower_id, bool is_installed) {
@@ -282,6 +305,11 @@ bool Leader::is_current(ReplicaId replica_id) const {
   const Follower& follower = position->second;
   return is_responsive(follower) && !follower.has_failed && follower.recovery == Recovery::kComplete &&
          follower.match_index >= recent_commit_indexes_.front();
+}
+
+bool Leader::is_stalled(ReplicaId replica_id) const {
+  const auto position = followers_.find(replica_id);
+  return position != followers_.end() && position->second.stalled_tick_count == kStallTickCount;
 }
 
 bool Leader::is_lagging(ReplicaId replica_id) const {

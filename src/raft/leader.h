@@ -36,10 +36,15 @@ class Leader {
 
   // `response` is null if the call failed.
   void handle_append_result(const AppendTicket& ticket, const Append::Response* response, TimePoint now);
+  void record_snapshot_progress(ReplicaId follower_id);
   void handle_snapshot_result(ReplicaId follower_id, bool is_installed);
 
   // Whether the member responds, has recovered and holds everything that was committed a moment ago.
   bool is_current(ReplicaId replica_id) const;
+  // Whether the member has neither been current nor stored anything more for many election timeouts.
+  bool is_stalled(ReplicaId replica_id) const;
+  // Whether a quorum of followers has been unable to call this leader for longer than an election timeout.
+  bool has_listener_outage() const;
   // Whether the follower has lately answered, or synced its log, much later than a quorum.
   bool is_lagging(ReplicaId replica_id) const;
   void set_handover_cost(Duration cost) { slowness_.set_handover_cost(cost); }
@@ -74,6 +79,8 @@ class Leader {
     int appends_in_flight = 0;
     int heartbeats_in_flight = 0;
     int silent_tick_count = 0;
+    int stalled_tick_count = 0;
+    bool cannot_call_leader = false;
     bool is_heartbeat_due = true;
     bool has_failed = false;  // Limits requests to one per tick.
 
@@ -88,6 +95,7 @@ class Leader {
   // Returns the highest value that a quorum of voters has reached.
   uint64_t get_quorum_value(uint64_t own_value, uint64_t (*get_value)(const Follower&)) const;
   void update_confirmed_round();
+  bool is_unreachable() const;
   void measure_lag(TimePoint now, Duration cpu_time);
 
   void collect_follower_requests(const proto::RaftMember& member, uint64_t commit_index, Outbox& outbox);
@@ -109,6 +117,7 @@ class Leader {
   uint64_t round_ = 1;
   uint64_t confirmed_round_ = 0;
   int unconfirmed_tick_count_ = 0;
+  int unreachable_tick_count_ = 0;
   uint64_t last_tick_round_ = 0;
   uint64_t last_tick_confirmed_round_ = 0;
   uint64_t last_tick_index_ = 0;

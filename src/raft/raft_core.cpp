@@ -18,6 +18,16 @@ constexpr Duration kDeferralDuration = 5s;
 constexpr Duration kYieldDuration = timeouts::kFailoverTime;
 // For the entries in a vote response, which each candidate requests at every tick.
 constexpr uint64_t kMaxMissingEntryBytes = 64 * kKiB;
+// How long an election with recovering voters waits for a silent voter whose server accepts connections.
+constexpr Duration kListeningVoterTimeout = 20s;
+// A replica that no quorum answers for this long counts as unreachable, although it hears the candidates.
+constexpr Duration kMaxVetoDuration = 2 * kDeferralDuration;
+// An election with recovering voters skips this many terms. If it passes over committed entries, those then share no
+// term with the new log, and their holder can never win against it.
+constexpr uint64_t kRecoveryTermGap = 1000;
+
+static_assert(kListeningVoterTimeout + timeouts::kFailoverTime + timeouts::kSessionTerm < timeouts::kNoProgressTimeout,
+              "a paused voter must not make calls fail");
 
 }  // namespace
 
@@ -28,6 +38,7 @@ RaftCore::RaftCore(ReplicaIdentity identity, RaftStorage& storage, uint64_t seed
       boot_id_(random_() | 1),
       detector_(storage, identity.replica_id),
       boot_time_(now),
+      commit_index_(storage.get_saved_commit_index()),
       voted_boot_id_(boot_id_) {
   // A pre-vote disturbs no leader, so there is no reason to wait for one.
   reset_election_timer(now);
@@ -98,6 +109,32 @@ bool RaftCore::has_lost_state() const {
                             detector_.is_behind(identity_.replica_id, storage_.get_hard_state().counter()));
 }
 
+// Whether no log can hold both this replica's committed entries and an entry with `index` and `term`.
+bool RaftCore::contradicts_committed_log(uint64_t index, uint64_t term) const {
+  const uint64_t known_index = std::clamp(index, storage_.get_base_index(), get_commit_index());
+  const uint64_t known_term = storage_.get_entry_term(known_index);
+  return (index <= known_index && term > known_term) || (index >= known_index && term < known_term);
+}
+
+// More replicas were lost or rolled back than a group tolerates, and this one may be the only copy of those entries.
+void RaftCore::record_divergence() {
+  has_diverged_ = true;
+  storage_.stop(make_error(ErrorCode::kCorruption, "it has committed entries up to index {} that the leader lacks",
+                           get_commit_index()));
+}
+
+// Call it for each request that this replica would reject for its better log. A replica that can accept connections but
+// make none would otherwise keep recovering replicas from electing a leader, and never win itself.
+bool RaftCore::has_futile_veto(TimePoint now) {
+  if (answering_voter_ids_.size() + 1 >= get_quorum_size(storage_.get_membership()) ||
+      last_veto_time_ < now - kMaxVetoDuration) {
+    first_veto_time_ = now;
+    answering_voter_ids_.clear();
+  }
+  last_veto_time_ = now;
+  return now >= first_veto_time_ + kMaxVetoDuration;
+}
+
 bool RaftCore::can_campaign() const {
   if (has_lost_state()) return false;
   if (is_voter(storage_.get_membership(), identity_.replica_id)) return true;
@@ -114,8 +151,12 @@ Vote::Response RaftCore::handle_vote_request(const Vote::Request& request, TimeP
   detector_.remember_counters(request.remembered_counters());
   Vote::Response response;
   const Vote::Decision decision = decide_vote(request, now);
-  response.set_decision(has_lost_state() ? Vote::ABSTAINED : decision);
-  response.set_has_better_log(can_campaign() && has_better_log(request));
+  const bool is_cut_off = !has_live_leader(now) && has_better_log(request) && has_futile_veto(now);
+  response.set_decision(has_lost_state() || is_cut_off ? Vote::ABSTAINED : decision);
+  response.set_has_better_log(can_campaign() && has_better_log(request) && !is_cut_off);
+  response.set_lacks_committed_entry(leader_ &&
+                                     contradicts_committed_log(request.commit_index(), request.commit_term()) &&
+                                     request.commit_term() < storage_.get_term());
   if (response.has_better_log() && !has_live_leader(now)) add_missing_entries(request, response);
   *response.mutable_header() = make_response_header();
   *response.mutable_remembered_counters() = detector_.list_counters();
@@ -124,13 +165,14 @@ Vote::Response RaftCore::handle_vote_request(const Vote::Request& request, TimeP
 
 void RaftCore::add_missing_entries(const Vote::Request& request, Vote::Response& response) const {
   if (request.last_index() < storage_.get_base_index() ||
-      !storage_.has_entry(request.last_index(), request.last_term()) ||
-      storage_.count_bytes_after(request.last_index()) > kMaxMissingEntryBytes) {
+      !storage_.has_entry(request.last_index(), request.last_term())) {
     return;
   }
   response.set_previous_index(request.last_index());
   response.set_previous_term(request.last_term());
+  const uint64_t missing_bytes = storage_.count_bytes_after(request.last_index());
   for (uint64_t index = request.last_index() + 1; index <= storage_.get_last_index(); ++index) {
+    if (missing_bytes - storage_.count_bytes_after(index - 1) >= kMaxMissingEntryBytes) return;
     const auto entry = storage_.read_entry(index);
     if (!entry) return;
     *response.add_missing_entries() = *entry;
@@ -161,7 +203,9 @@ Vote::Decision RaftCore::decide_vote(const Vote::Request& request, TimePoint now
   if (term < storage_.get_term() || (has_live_leader(now) && !request.is_transfer())) return Vote::REJECTED;
   if (request.is_pre_vote() && request.is_transfer()) return Vote::GRANTED;
   // Two candidates that cannot reach each other would otherwise take turns to end each other's wait for vetoes.
-  if (request.is_pre_vote() && now < candidate_support_deadline_) return Vote::REJECTED;
+  if (request.is_pre_vote() && now < candidate_support_deadline_ && voted_boot_id_ != request.boot_id()) {
+    return Vote::REJECTED;
+  }
   if (!request.is_pre_vote() && term > storage_.get_term()) advance_term(term, now);
 
   const bool is_vote_available =
@@ -183,7 +227,9 @@ Vote::Decision RaftCore::decide_vote(const Vote::Request& request, TimePoint now
 }
 
 void RaftCore::handle_vote_response(const VoteTicket& ticket, const Vote::Response& response, TimePoint now) {
+  if (response.lacks_committed_entry()) return record_divergence();
   detector_.remember_counters(response.remembered_counters());
+  answering_voter_ids_.insert(ticket.voter_id);
   // After a power cut this candidate cannot win against that voter without its entries. If the voter is slow, the
   // candidates with worse logs would also take turns to end its elections.
   if (is_recovering_ && leader_id_ == 0 && response.has_better_log()) {
@@ -205,12 +251,21 @@ void RaftCore::handle_vote_response(const VoteTicket& ticket, const Vote::Respon
   election_->record_vote(ticket.voter_id, response.header(), response.decision(), ticket.send_time, now);
 }
 
-void RaftCore::start_election(Election::Kind kind, TimePoint now) {
+// A paused or starting server may hold the only copy of a committed entry, if two other disks were rolled back.
+void RaftCore::handle_listener_probe(const VoteTicket& ticket, bool is_prompt, TimePoint now) {
+  if (!election_ || ticket.election_id != election_id_) return;
+  if (is_prompt && !listening_voter_deadline_) listening_voter_deadline_ = now + kListeningVoterTimeout;
+  election_->record_listener_probe(
+      ticket.voter_id, is_prompt,
+      std::min(now + timeouts::kVoteRecoveryDelay, listening_voter_deadline_.value_or(now)));
+}
+
+void RaftCore::start_election(Election::Kind kind, TimePoint now, uint64_t min_term) {
   become_follower(now);
   reset_election_timer(now);
   if (!can_campaign() || (is_recovering_ && now < deferral_end_time_)) return;
   if (kind != Election::Kind::kPreVote) {
-    advance_term(storage_.get_term() + 1, now);
+    advance_term(std::max(storage_.get_term() + 1, min_term), now);
     voted_boot_id_ = boot_id_;
   }
   const TimePoint recovery_time = is_recovering_ ? boot_time_ + timeouts::kVoteRecoveryDelay : TimePoint::min();
@@ -249,7 +304,9 @@ void RaftCore::poll_election(TimePoint now, Outbox& outbox) {
       return become_leader(outcome == Election::Outcome::kWon ? std::set<BootId>() : election_->list_supporters(), now);
     }
     if (outcome == Election::Outcome::kWon && now < yield_end_time_) return become_follower(now);
-    start_election(Election::Kind::kVote, now);
+    // A log with only the founding entry belongs to a new group.
+    const bool skips_terms = outcome != Election::Outcome::kWon && storage_.get_last_index() > 1;
+    start_election(Election::Kind::kVote, now, skips_terms ? storage_.get_last_term() + kRecoveryTermGap : 0);
   } else if (outcome == Election::Outcome::kAwaitingVetoes) {
     reset_election_timer(now);
   } else if (now >= election_deadline_) {
@@ -273,6 +330,8 @@ void RaftCore::request_votes(TimePoint now, Outbox& outbox) {
     request.set_boot_id(boot_id_);
     request.set_last_index(storage_.get_last_index());
     request.set_last_term(storage_.get_last_term());
+    request.set_commit_index(get_commit_index());
+    request.set_commit_term(storage_.get_entry_term(get_commit_index()));
     request.set_is_pre_vote(is_pre_vote);
     request.set_is_awaiting_vetoes(election_->get_outcome(now) == Election::Outcome::kAwaitingVetoes);
     request.set_is_transfer(election_->get_kind() == Election::Kind::kTransfer || is_probing());
@@ -283,6 +342,7 @@ void RaftCore::request_votes(TimePoint now, Outbox& outbox) {
 void RaftCore::become_leader(std::set<BootId> confirmed_boot_ids, TimePoint now) {
   election_.reset();
   is_recovering_ = false;
+  listening_voter_deadline_.reset();
   leader_id_ = identity_.replica_id;
   leader_.emplace(identity_, storage_, detector_, std::move(confirmed_boot_ids),
                   SlownessDetector(std::exchange(slow_leader_ids_, {}), now));
@@ -300,6 +360,7 @@ void RaftCore::poll_leader(TimePoint now, Outbox& outbox) {
     detector_.advance_counter(now);
   }
   commit_index_ = std::max(get_commit_index(), leader_->get_commit_index());
+  if (is_tick) storage_.save_commit_index(commit_index_);
   leader_->collect_requests(commit_index_, outbox);
 
   if (now < transfer_deadline_ && leader_->send_transfer(transfer_target_id_, commit_index_, outbox)) {
@@ -324,6 +385,8 @@ bool RaftCore::accept_leader(const proto::RaftRequestHeader& header, TimePoint n
   voted_boot_id_ = boot_id_;
   leader_id_ = header.source_replica_id();
   leader_contact_time_ = now;
+  listening_voter_deadline_.reset();
+  last_veto_time_ = TimePoint::min();
   reset_election_timer(now);
   return true;
 }
@@ -331,6 +394,10 @@ bool RaftCore::accept_leader(const proto::RaftRequestHeader& header, TimePoint n
 Result<Append::Response> RaftCore::handle_append_request(Append::Request request, TimePoint now) {
   Append::Response response;
   if (accept_leader(request.header(), now)) {
+    if (contradicts_committed_log(request.previous_index(), request.previous_term())) {
+      record_divergence();
+      return storage_.get_status();
+    }
     detector_.remember_counters(request.remembered_counters());
     if (request.recovered_boot_id() == boot_id_) is_recovering_ = false;
     if (!is_recovering_) detector_.advance_counter(now);
@@ -339,6 +406,8 @@ Result<Append::Response> RaftCore::handle_append_request(Append::Request request
       const bool is_heartbeat = request.entries().empty();
       DCFS_RETURN_IF_ERROR(append_new_entries(request));
       commit_index_ = std::max(commit_index_, std::min(request.commit_index(), last_index));
+      // Only the leader's ticks carry counters.
+      if (!request.remembered_counters().empty()) storage_.save_commit_index(get_commit_index());
       response.set_is_accepted(true);
       response.set_index(is_heartbeat ? std::min(last_index, storage_.get_durable_point().last_index) : last_index);
     } else {
@@ -361,8 +430,8 @@ Status RaftCore::append_new_entries(Append::Request& request) {
   for (; entry != entries.end() && storage_.has_entry(index, entry->term()); ++entry) ++index;
   if (entry == entries.end()) return {};
   if (index <= get_commit_index()) {
-    return make_error(ErrorCode::kCorruption, "entry {} of term {} conflicts with the log committed up to index {}",
-                      index, entry->term(), get_commit_index());
+    record_divergence();
+    return storage_.get_status();
   }
   storage_.write_entries(index, {std::make_move_iterator(entry), std::make_move_iterator(entries.end())});
   return {};
@@ -428,6 +497,7 @@ proto::GetRaftStatus::Response RaftCore::get_status() const {
   status.set_is_membership_committed(storage_.get_membership_index() <= get_commit_index());
   for (const auto& member : membership.members()) {
     if (leader_ && leader_->is_current(member.replica_id())) status.add_current_replica_ids(member.replica_id());
+    if (leader_ && leader_->is_stalled(member.replica_id())) status.add_stalled_replica_ids(member.replica_id());
   }
   return status;
 }

@@ -21,6 +21,8 @@ class RaftCore {
   // A granted vote may be sent once the term is durable.
   Vote::Response handle_vote_request(const Vote::Request& request, TimePoint now);
   void handle_vote_response(const VoteTicket& ticket, const Vote::Response& response, TimePoint now);
+  // The voter has not answered, but its server has accepted a connection promptly, or else has not responded to it.
+  void handle_listener_probe(const VoteTicket& ticket, bool is_prompt, TimePoint now);
   // The response may be sent once the term and the entries of `request` are durable.
   Result<Append::Response> handle_append_request(Append::Request request, TimePoint now);
   // `response` is null if the call failed.
@@ -32,6 +34,9 @@ class RaftCore {
   Leader* get_leader() { return leader_ ? &*leader_ : nullptr; }
   bool is_leader() const { return leader_.has_value(); }
   uint64_t get_commit_index() const { return std::max(commit_index_, storage_.get_applied_index()); }
+  // True once a leader has turned out to lack an entry that this replica holds as committed. The store has then
+  // stopped.
+  bool has_diverged() const { return has_diverged_; }
   // 0 if it is unknown.
   ReplicaId get_leader_id() const { return leader_id_; }
   // The processor time that the thread has used. Set it before a poll at or after the deadline.
@@ -53,13 +58,16 @@ class RaftCore {
   proto::RaftResponseHeader make_response_header() const;
 
   bool has_lost_state() const;
+  bool contradicts_committed_log(uint64_t index, uint64_t term) const;
+  void record_divergence();
+  bool has_futile_veto(TimePoint now);
   bool can_campaign() const;
   bool has_live_leader(TimePoint now) const;
   bool has_better_log(const Vote::Request& request) const;
   void add_missing_entries(const Vote::Request& request, Vote::Response& response) const;
   bool try_append_missing_entries(const Vote::Response& response, TimePoint now);
   Vote::Decision decide_vote(const Vote::Request& request, TimePoint now);
-  void start_election(Election::Kind kind, TimePoint now);
+  void start_election(Election::Kind kind, TimePoint now, uint64_t min_term = 0);
   bool is_probing() const { return election_ && election_->get_kind() == Election::Kind::kProbe; }
   void start_probe(TimePoint now);
   void poll_probe(TimePoint now, Outbox& outbox);
@@ -79,7 +87,8 @@ class RaftCore {
   RollbackDetector detector_;
   bool is_recovering_ = true;
   TimePoint boot_time_;
-  uint64_t commit_index_ = 0;
+  uint64_t commit_index_;
+  bool has_diverged_ = false;
 
   // The candidate process that has this term's vote. Our own id also stands for a vote that is unknown or pointless.
   std::optional<BootId> voted_boot_id_;
@@ -88,6 +97,12 @@ class RaftCore {
   TimePoint candidate_support_deadline_ = TimePoint::min();
   TimePoint deferral_end_time_ = TimePoint::min();  // A recovering replica does not campaign before then.
   TimePoint yield_end_time_ = TimePoint::min();     // Until then, a former leader stops after the pre-vote.
+  // When the wait for voters that are silent but listening ends. It spans the elections since the last leader.
+  std::optional<TimePoint> listening_voter_deadline_;
+  // The rejections of worse logs since a quorum last answered this replica's own requests.
+  TimePoint first_veto_time_ = TimePoint::min();
+  TimePoint last_veto_time_ = TimePoint::min();
+  std::set<ReplicaId> answering_voter_ids_;
   TimePoint election_deadline_;
   TimePoint probe_deadline_;
   TimePoint next_tick_time_;  // Of a leader's heartbeats, or of a candidate's repeated requests.

@@ -17,6 +17,8 @@ using raft::ReplicaIdentity;
 
 constexpr Duration kFirstReopenDelay = 1s;
 constexpr Duration kMaxReopenDelay = 32 * kFirstReopenDelay;
+// Before the name of a store that only the operator may delete.
+constexpr std::string_view kDivergedPrefix = "diverged-";
 
 bool is_disk_error(const Status& status) {
   return status.get_code() == ErrorCode::kNoSpace || status.get_code() == ErrorCode::kIoError;
@@ -74,6 +76,7 @@ class RaftHost::Implementation {
     add_method<proto::CreateReplica>(Role::kAdministrator, &Implementation::create_replica);
     add_method<proto::DeleteReplica>(Role::kServer, &Implementation::delete_replica);
     add_method<proto::GetRaftStatus>(Role::kClient, &Implementation::get_raft_status);
+    add_method<proto::VerifyReplicas>(Role::kAdministrator, &Implementation::verify_replicas);
     add_method<proto::ChangeMembership>(Role::kAdministrator, &Implementation::change_membership);
     add_method<proto::TransferLeadership>(Role::kAdministrator, &Implementation::transfer_leadership);
     add_method<proto::OpenStateExport>(Role::kAdministrator, &Implementation::open_export);
@@ -91,9 +94,26 @@ class RaftHost::Implementation {
     std::vector<HostedReplica> replicas;
     for (const auto& [raft_group_id, replica] : replicas_) {
       if (!replica->check_store().is_ok()) continue;
-      replicas.push_back({raft_group_id, replica->get_replica_id(), replica->get_term(), replica->is_leader()});
+      replicas.push_back({raft_group_id, replica->get_replica_id(), replica->get_term(), replica->is_leader(),
+                          replica->get_damage().get_message()});
     }
     return replicas;
+  }
+
+  std::set<RaftGroupId> list_diverged_groups() {
+    if (!may_have_diverged_stores_) return {};
+    const auto names = engine_.list_stores();
+    if (!names.is_ok()) return diverged_groups_;
+    diverged_groups_.clear();
+    for (const std::string& name : *names) {
+      const bool is_renamed = name.starts_with(kDivergedPrefix);
+      if (!is_renamed && !diverged_store_names_.contains(name)) continue;
+      if (const auto identity = parse_store_name(name.substr(is_renamed ? kDivergedPrefix.size() : 0))) {
+        diverged_groups_.insert(identity->raft_group_id);
+      }
+    }
+    may_have_diverged_stores_ = !diverged_groups_.empty();
+    return diverged_groups_;
   }
 
   std::vector<HostedReplica> collect_stopped_replicas() {
@@ -129,7 +149,7 @@ class RaftHost::Implementation {
   Task<> delete_stopped_replica(ReplicaIdentity identity) {
     const auto permit = co_await store_mutex_.acquire();
     const Status status = co_await delete_replicas(identity.raft_group_id, identity.replica_id);
-    DCFS_LOG_INFO("deleting the replaced Raft store {}: {}", make_store_name(identity), status.to_string());
+    DCFS_LOG_INFO("retiring Raft store {}: {}", make_store_name(identity), status.to_string());
   }
 
   bool has_other_address(const proto::ReplicaLocation& location) const {
@@ -221,13 +241,24 @@ class RaftHost::Implementation {
     if (retire_if_superseded(identity, storage->get_term())) co_return Status();
     replicas_.erase(identity.raft_group_id);
     auto replica = std::make_unique<ReplicaDriver>(identity, std::move(storage), endpoint_, factory_, options_);
+    replica->set_divergence_handler([this, identity] {
+      diverged_store_names_.insert(make_store_name(identity));
+      may_have_diverged_stores_ = true;
+      deletions_.spawn(delete_stopped_replica(identity));
+    });
     replicas_.emplace(identity.raft_group_id, std::move(replica));
     co_return Status();
   }
 
+  // A store that has diverged is only renamed.
   Task<Status> delete_store(ReplicaIdentity identity) {
-    DCFS_CO_RETURN_IF_ERROR(co_await engine_.delete_store(make_store_name(identity)));
-    stopped_replicas_.erase(make_store_name(identity));
+    const std::string name = make_store_name(identity);
+    if (diverged_store_names_.contains(name)) {
+      DCFS_CO_RETURN_IF_ERROR(co_await engine_.rename_store(name, fmt::format("{}{}", kDivergedPrefix, name)));
+    } else {
+      DCFS_CO_RETURN_IF_ERROR(co_await engine_.delete_store(name));
+    }
+    stopped_replicas_.erase(name);
     co_return Status();
   }
 
@@ -279,6 +310,10 @@ class RaftHost::Implementation {
   Response<proto::CreateReplica> create_replica(proto::CreateReplica::Request request) {
     const ReplicaIdentity identity{request.raft_group_id(), request.replica_id()};
     if (identity.replica_id == 0) co_return make_error(ErrorCode::kInvalidArgument, "replica_id is 0");
+    if (request.has_server_id() && request.server_id() != server_id_) {
+      co_return make_error(ErrorCode::kInvalidArgument, "server_id is {}, but this is server {}", request.server_id(),
+                           server_id_);
+    }
     DCFS_CO_ASSIGN_OR_RETURN(raft::Membership membership, get_founding_membership(request, server_id_));
     const auto permit = co_await store_mutex_.acquire();
     if (const auto existing = find_replica(identity.raft_group_id); existing.is_ok()) {
@@ -312,6 +347,19 @@ class RaftHost::Implementation {
   Response<proto::GetRaftStatus> get_raft_status(proto::GetRaftStatus::Request request) {
     DCFS_CO_ASSIGN_OR_RETURN(const ReplicaDriver* replica, find_replica(request.raft_group_id()));
     co_return replica->get_status();
+  }
+
+  Response<proto::VerifyReplicas> verify_replicas(proto::VerifyReplicas::Request request) {
+    std::vector<Future<Status>> outcomes;
+    for (const auto& [raft_group_id, replica] : replicas_) {
+      if (std::ranges::count(request.replica_ids(), replica->get_replica_id()) == 0) continue;
+      if (replica->check_store().is_ok()) outcomes.push_back(replica->request_verification());
+    }
+    proto::VerifyReplicas::Response response;
+    for (const Future<Status>& outcome : outcomes) {
+      if (const Status status = co_await outcome.wait(); !status.is_ok()) response.add_damages(status.get_message());
+    }
+    co_return response;
   }
 
   Response<proto::ChangeMembership> change_membership(proto::ChangeMembership::Request request) {
@@ -399,6 +447,9 @@ class RaftHost::Implementation {
   std::map<RaftGroupId, uint64_t> first_terms_;            // Of the latest generations.
   std::map<std::string, HostedReplica> stopped_replicas_;  // By store name.
   std::map<RaftGroupId, ReopenSchedule> reopen_schedules_;
+  std::set<std::string> diverged_store_names_;  // Without the prefix. They diverged in this process.
+  std::set<RaftGroupId> diverged_groups_;
+  bool may_have_diverged_stores_ = true;
   TaskScope deletions_;
   RpcService service_;
 };
@@ -413,6 +464,8 @@ RaftHost::~RaftHost() = default;
 Task<Status> RaftHost::start() { return implementation_->start(); }
 
 std::vector<RaftHost::HostedReplica> RaftHost::list_replicas() const { return implementation_->list_replicas(); }
+
+std::set<RaftGroupId> RaftHost::list_diverged_groups() { return implementation_->list_diverged_groups(); }
 
 std::vector<RaftHost::HostedReplica> RaftHost::collect_stopped_replicas() {
   return implementation_->collect_stopped_replicas();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "proto/recovery.pb.h"
@@ -18,6 +19,7 @@ class RaftHost {
     ReplicaId replica_id = 0;
     uint64_t term = 0;
     bool is_leader = false;
+    std::string damage;  // Not empty if it runs, but could not be opened again.
   };
 
   RaftHost(ServerId server_id, RpcEndpoint& endpoint, KeyValueEngine& engine, StateMachineFactory factory,
@@ -27,6 +29,8 @@ class RaftHost {
   // Opens the stored replicas. A damaged one is logged and left out, so that the manager replaces it.
   Task<Status> start();
   std::vector<HostedReplica> list_replicas() const;
+  // The groups for which this server keeps a store with committed entries that the group has lost.
+  std::set<RaftGroupId> list_diverged_groups();
 
   // Closes the replicas that a full disk or an I/O error has stopped, and returns all such replicas.
   std::vector<HostedReplica> collect_stopped_replicas();

@@ -9,6 +9,7 @@ constexpr uint64_t kFormatVersion = 1;
 
 constexpr char kAppliedIndexKey[] = "a";
 constexpr char kBaseKey[] = "b";
+constexpr char kCommitIndexKey[] = "c";
 constexpr char kHardStateKey[] = "h";
 constexpr char kStatePrefixKey[] = "p";
 constexpr char kVersionKey[] = "v";
@@ -96,6 +97,8 @@ Result<std::unique_ptr<RaftStorage>> RaftStorage::load(std::unique_ptr<KeyValueS
   if (storage->status_.is_ok()) storage->status_ = storage->load_log();
   DCFS_RETURN_IF_ERROR(storage->get_status());
   storage->durable_point_ = storage->get_current_point();
+  storage->saved_commit_index_ =
+      std::min(decode_integer(storage->store_->get(kCommitIndexKey)).value_or(0), storage->get_last_index());
   return storage;
 }
 
@@ -140,6 +143,17 @@ Status RaftStorage::load_log() {
 Status RaftStorage::get_status() const {
   DCFS_RETURN_IF_ERROR(store_->get_status());
   return status_;
+}
+
+void RaftStorage::stop(Status reason) {
+  if (status_.is_ok()) status_ = std::move(reason);
+}
+
+void RaftStorage::save_commit_index(uint64_t index) {
+  if (index <= saved_commit_index_) return;
+  saved_commit_index_ = index;
+  pending_entries_.put(kCommitIndexKey, encode_integer(index));
+  needs_sync_ = true;
 }
 
 void RaftStorage::save_hard_state(proto::RaftHardState hard_state) {

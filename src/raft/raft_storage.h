@@ -32,10 +32,17 @@ class RaftStorage {
 
   // After an error, reads return incomplete results and nothing becomes durable.
   Status get_status() const;
+  // Makes `reason` the status, unless there was an error before.
+  void stop(Status reason);
+  Task<Status> verify_files(Verification verification) { return store_->verify_files(verification); }
 
   const proto::RaftHardState& get_hard_state() const { return hard_state_; }
   uint64_t get_term() const { return hard_state_.term(); }
   void save_hard_state(proto::RaftHardState hard_state);
+
+  // A lower bound on the commit index, which lets a restarted replica recognize a leader that lacks committed entries.
+  uint64_t get_saved_commit_index() const { return saved_commit_index_; }
+  void save_commit_index(uint64_t index);
 
   // The log holds the entries in (base index, last index].
   uint64_t get_base_index() const { return base_.index(); }
@@ -103,6 +110,7 @@ class RaftStorage {
   PrefixReader state_;
   StateCache state_cache_{state_};
   uint64_t applied_index_ = 0;
+  uint64_t saved_commit_index_ = 0;
   mutable WriteBatch pending_entries_;  // Changes of the log that the store gets before any other write, read or sync.
   proto::RaftHardState hard_state_;
   proto::RaftLogBase base_;

@@ -50,6 +50,9 @@ class StateMachine {
   // While it leads: false if a change of leader would be unusually costly now. It postpones only requested transfers,
   // and the removal of this replica.
   virtual bool is_ready_for_transfer() const { return true; }
+  // While it leads: called repeatedly while a quorum of followers cannot call this server. The silence of the state
+  // machine's own callers then says nothing about them.
+  virtual void record_listener_outage() {}
   // What a change of leader costs, if that is much. A leader hands over only after being slow for as long.
   virtual Duration get_handover_cost() const { return {}; }
 };

@@ -14,6 +14,7 @@ constexpr int kMaxAppliedEntriesPerStep = 256;
 constexpr Duration kMaxApplyDuration = timeouts::kRaftHeartbeatInterval / 10;
 // After that, a yield would let each other call advance by only one of its several turns.
 constexpr Duration kApplyPause = kMaxApplyDuration / 10;
+constexpr Duration kVerificationInterval = 1s;
 
 Future<Status> make_ready_future() {
   Future<Status> future;
@@ -35,6 +36,7 @@ ReplicaDriver::ReplicaDriver(ReplicaIdentity identity, std::unique_ptr<RaftStora
   state_machine_ = factory_(*this);
   tasks_.spawn(run());
   tasks_.spawn(run_syncs());
+  tasks_.spawn(run_verifications());
 }
 
 ReplicaDriver::~ReplicaDriver() { shut_down(make_not_leader_error()); }
@@ -84,6 +86,7 @@ Task<> ReplicaDriver::run() {
   }
   DCFS_LOG_ERROR("{}", check_store().get_message());
   shut_down(check_store());
+  if (core_.has_diverged() && divergence_handler_) divergence_handler_();
 }
 
 // Everything that arrived since the last step shares one sync and one request per follower.
@@ -98,6 +101,7 @@ void ReplicaDriver::run_step() {
   apply_entries();
   if (is_serving()) {
     complete_reads();
+    if (core_.get_leader()->has_listener_outage()) state_machine_->record_listener_outage();
   } else {
     fail_pending_calls();
     start_serving();
@@ -118,6 +122,31 @@ void ReplicaDriver::shut_down(const Status& reason) {
   fail_pending_calls();
   current_sync_.set(reason);
   next_sync_.set(reason);
+  for (const Future<Status>& outcome : std::exchange(requested_verifications_, {})) outcome.set(damage_);
+}
+
+Future<Status> ReplicaDriver::request_verification() {
+  verification_requested_.notify_all();
+  return requested_verifications_.emplace_back();
+}
+
+Task<> ReplicaDriver::run_verifications() {
+  while (true) {
+    if (requested_verifications_.empty())
+      co_await verification_requested_.wait_until(get_time() + kVerificationInterval);
+    if (!storage_->get_status().is_ok()) co_return;
+    const size_t request_count = requested_verifications_.size();
+    Status status = damage_;
+    if (status.is_ok()) {
+      status = co_await storage_->verify_files(request_count > 0 ? Verification::kComplete : Verification::kStep);
+      if (!status.is_ok()) DCFS_LOG_ERROR("Raft group {}: {}", identity_.raft_group_id, status.get_message());
+      if (status.get_code() != ErrorCode::kUnavailable) damage_ = status;
+    }
+    for (size_t count = 0; count < request_count && !requested_verifications_.empty(); ++count) {
+      requested_verifications_.front().set(status);
+      requested_verifications_.pop_front();
+    }
+  }
 }
 
 Task<> ReplicaDriver::run_syncs() {
@@ -157,12 +186,26 @@ void ReplicaDriver::send_requests(Outbox outbox) {
 
 Task<> ReplicaDriver::send_vote_request(OutgoingRequest<Vote, VoteTicket> outgoing) {
   outgoing.request.mutable_header()->set_source_address(options_.address);
+  const Address address = get_address(outgoing.ticket.voter_id, outgoing.address);
+  const bool is_awaiting_vetoes = outgoing.request.is_awaiting_vetoes();
+  TaskScope probe;
+  if (is_awaiting_vetoes) probe.spawn(probe_silent_voter(outgoing.ticket, address));
   const auto response =
-      co_await endpoint_.call<Vote>(get_address(outgoing.ticket.voter_id, outgoing.address),
-                                    std::move(outgoing.request), {.timeout = timeouts::kPeerCallTimeout});
+      co_await endpoint_.call<Vote>(address, std::move(outgoing.request), {.timeout = timeouts::kPeerCallTimeout});
+  // That server is still opening its stores.
+  if (is_awaiting_vetoes && response.get_code() == ErrorCode::kUnavailable) {
+    core_.handle_listener_probe(outgoing.ticket, /*is_prompt=*/true, get_time());
+  }
   if (!response.is_ok()) co_return;
   core_.handle_vote_response(outgoing.ticket, *response, get_time());
   request_step();
+}
+
+Task<> ReplicaDriver::probe_silent_voter(VoteTicket ticket, Address address) {
+  co_await sleep_for(timeouts::kMinSilenceTimeout);
+  const std::optional<bool> is_listening =
+      co_await run_with_deadline(endpoint_.probe_listener(std::move(address)), get_time() + timeouts::kRetryDelay);
+  if (is_listening != false) core_.handle_listener_probe(ticket, is_listening.has_value(), get_time());
 }
 
 Task<> ReplicaDriver::send_append_request(OutgoingRequest<Append, AppendTicket> outgoing) {
@@ -177,7 +220,9 @@ Task<> ReplicaDriver::send_append_request(OutgoingRequest<Append, AppendTicket> 
 
 Task<> ReplicaDriver::send_snapshot(std::unique_ptr<SnapshotSender> sender, proto::RaftMember destination,
                                     uint64_t term) {
-  const Status status = co_await sender->send(endpoint_, addresses_.get_address(destination));
+  const Status status = co_await sender->send(endpoint_, addresses_.get_address(destination), [&] {
+    if (core_.is_leader()) core_.get_leader()->record_snapshot_progress(destination.replica_id());
+  });
   DCFS_LOG_INFO("Raft group {}: snapshot for replica {} ended: {}", identity_.raft_group_id, destination.replica_id(),
                 status.to_string());
   if (!core_.is_leader() || get_term() != term) co_return;
@@ -201,6 +246,10 @@ Result<ReplicaDriver::DeferredResponse<Append>> ReplicaDriver::handle_request(Ap
   if (!response.is_ok()) {
     DCFS_LOG_ERROR("Raft group {}: {}", identity_.raft_group_id, response.get_status().get_message());
     return response.get_status();
+  }
+  if (const auto* leader = find_member(storage_->get_membership(), core_.get_leader_id()); leader && !is_leader()) {
+    leader_prober_.observe_leader(get_term(), addresses_.get_address(*leader));
+    response->set_is_leader_unreachable(leader_prober_.is_leader_unreachable());
   }
   return DeferredResponse<Append>{*std::move(response), has_entries ? get_sync_future() : get_term_sync_future()};
 }

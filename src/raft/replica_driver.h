@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "raft/leader_prober.h"
 #include "raft/member_addresses.h"
 #include "raft/raft_core.h"
 #include "raft/replica.h"
@@ -41,6 +42,12 @@ class ReplicaDriver final : public Replica {
   bool has_other_address(ServerId server_id, const Address& address) const;
   void record_address(ReplicaId replica_id, const Address& address);
   Status get_store_status() const { return storage_->get_status(); }
+  // `handler` is called when the replica stops because its leader lacks entries that it holds as committed.
+  void set_divergence_handler(std::function<void()> handler) { divergence_handler_ = std::move(handler); }
+  // What a verification has found wrong with the files of the store, which still works.
+  const Status& get_damage() const { return damage_; }
+  // The future is set to the result of a complete verification.
+  Future<Status> request_verification();
 
   Result<DeferredResponse<Vote>> handle_request(const Vote::Request& request);
   Result<DeferredResponse<Append>> handle_request(Append::Request request);
@@ -71,6 +78,7 @@ class ReplicaDriver final : public Replica {
   void request_step();
   void shut_down(const Status& reason);
 
+  Task<> run_verifications();
   Task<> run_syncs();
   Future<Status> get_sync_future();
   Future<Status> get_term_sync_future();
@@ -78,6 +86,7 @@ class ReplicaDriver final : public Replica {
   void send_requests(Outbox outbox);
   Address get_address(ReplicaId replica_id, const Address& recorded_address) const;
   Task<> send_vote_request(OutgoingRequest<Vote, VoteTicket> outgoing);
+  Task<> probe_silent_voter(VoteTicket ticket, Address address);
   Task<> send_append_request(OutgoingRequest<Append, AppendTicket> outgoing);
   Task<> send_snapshot(std::unique_ptr<SnapshotSender> sender, proto::RaftMember destination, uint64_t term);
   void install_snapshot(const proto::RaftLogBase& base);
@@ -100,6 +109,12 @@ class ReplicaDriver final : public Replica {
   RaftOptions options_;
   RaftCore core_;
   MemberAddresses addresses_;
+  LeaderProber leader_prober_{endpoint_};
+
+  std::function<void()> divergence_handler_;
+  Status damage_;
+  Condition verification_requested_;
+  std::deque<Future<Status>> requested_verifications_;
 
   bool is_step_requested_ = false;
   std::optional<TimePoint> apply_resume_time_;  // Set while a backlog of entries gives way to the thread's other work.

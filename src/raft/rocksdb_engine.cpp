@@ -93,6 +93,7 @@ class BackgroundErrorListener final : public rocksdb::EventListener {
 
 rocksdb::Options make_options() {
   rocksdb::BlockBasedTableOptions table;
+  table.format_version = raft::kTableFormatVersion;
   table.block_cache = rocksdb::NewLRUCache(kBlockCacheSize);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBloomBitsPerKey));
   // Indexes and filters grow with the namespace, so they are paged through the block cache too.
@@ -250,6 +251,7 @@ Result<uint64_t> read_batch_number(const Database& database) {
 Status open_database(Database& database, rocksdb::Options options, const fs::path& path) {
   options.env = database.environment.get();
   options.listeners.push_back(std::make_shared<BackgroundErrorListener>(*database.file_system));
+  DCFS_RETURN_IF_ERROR(database.file_system->get_verifier().add_existing_files(path));
   rocksdb::DB* handle = nullptr;
   const rocksdb::Status status = rocksdb::DB::Open(options, path, &handle);
   database.handle.reset(handle);
@@ -333,6 +335,12 @@ class RocksDbStore : public KeyValueStore {
     co_return get_status();
   }
 
+  Task<Status> verify_files(Verification verification) override {
+    return run_blocking_for_status([file_system = database_->file_system, verification] {
+      return file_system->get_verifier().verify_files(verification);
+    });
+  }
+
   std::unique_ptr<KeyValueReader> create_snapshot() const override {
     return std::make_unique<Reader>(*database_, database_->handle->GetSnapshot());
   }
@@ -400,6 +408,15 @@ class RocksDbEngine : public KeyValueEngine {
       DCFS_RETURN_IF_ERROR(sync_directory(directory));
       fs::remove_all(deleted_path, error);
       return convert_error(error, "delete", deleted_path);
+    });
+  }
+
+  Task<Status> rename_store(std::string name, std::string new_name) override {
+    return run_after_close(name, [directory = directory_, name, new_name] {
+      std::error_code error;
+      fs::rename(directory / name, directory / new_name, error);
+      DCFS_RETURN_IF_ERROR(convert_error(error, "rename", directory / name));
+      return sync_directory(directory);
     });
   }
 

@@ -5,7 +5,11 @@
 #include <atomic>
 #include <mutex>
 
+#include "raft/file_verifier.h"
+
 namespace dcfs::raft {
+
+inline constexpr uint32_t kTableFormatVersion = 5;
 
 // The files of one RocksDB database, and its first error. Thread-safe.
 //
@@ -21,6 +25,7 @@ class FailStopFileSystem final : public rocksdb::FileSystemWrapper {
   rocksdb::Status get_error() const { return has_error_ ? error_ : rocksdb::Status(); }
   // Does nothing if `status` is OK or an error is already recorded.
   void record_error(const rocksdb::Status& status);
+  FileVerifier& get_verifier() { return verifier_; }
 
   const char* Name() const override { return "FailStopFileSystem"; }
   rocksdb::IOStatus NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& options,
@@ -35,6 +40,9 @@ class FailStopFileSystem final : public rocksdb::FileSystemWrapper {
                                rocksdb::IODebugContext* context) override;
 
  private:
+  rocksdb::IOStatus check_table_footer(const std::string& path, const rocksdb::FSRandomAccessFile& file);
+
+  FileVerifier verifier_;
   std::once_flag error_flag_;
   rocksdb::Status error_;  // Constant once `has_error_` is set.
   std::atomic<bool> has_error_ = false;

@@ -14,7 +14,7 @@ SnapshotSender::SnapshotSender(RaftStorage& storage, proto::RaftRequestHeader he
   next_chunk_.set_transfer_id(get_random()());
 }
 
-Task<Status> SnapshotSender::send(RpcEndpoint& endpoint, Address address) {
+Task<Status> SnapshotSender::send(RpcEndpoint& endpoint, Address address, std::function<void()> on_chunk_stored) {
   for (bool is_last = false; !is_last;) {
     proto::InstallRaftSnapshot::Request chunk = read_chunk();
     // A failed scan looks like the end of the keys.
@@ -22,6 +22,7 @@ Task<Status> SnapshotSender::send(RpcEndpoint& endpoint, Address address) {
     is_last = chunk.is_last();
     DCFS_CO_RETURN_IF_ERROR(co_await endpoint.call<proto::InstallRaftSnapshot>(
         address, std::move(chunk), {.timeout = timeouts::kLongCallTimeout}));
+    on_chunk_stored();
   }
   co_return Status();
 }

@@ -128,6 +128,8 @@ Task<Result<Buffer>> RpcEndpoint::call_method(const Address& address, const Meth
   co_return flatten_chain(frame->payload);
 }
 
+Task<bool> RpcEndpoint::probe_listener(Address address) { return state_->transport.probe_listener(std::move(address)); }
+
 Task<Result<std::string>> RpcEndpoint::forward_call(Address address, MethodId method_id, std::string message,
                                                     Role caller_role, CallOptions options) {
   DCFS_CO_RETURN_IF_ERROR(state_->server.find_method(method_id, caller_role));

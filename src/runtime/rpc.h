@@ -96,6 +96,9 @@ class RpcEndpoint {
     co_return std::move(reply);
   }
 
+  // See Transport::probe_listener.
+  Task<bool> probe_listener(Address address);
+
   // Makes a call for a peer that has `caller_role`, with serialized messages. The destination sees the role of this
   // endpoint, so the method must be one that this endpoint serves and that the peer may call.
   Task<Result<std::string>> forward_call(Address address, MethodId method_id, std::string message, Role caller_role,

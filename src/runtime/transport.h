@@ -77,6 +77,8 @@ class Transport {
   // Fails with kUnreachable if the connection is refused, and with kPermissionDenied if either side rejects the
   // other's credential. Waits without limit for a slow process. After kTimeout, another attempt may succeed.
   virtual Task<Result<std::unique_ptr<Connection>>> connect(Address address, TrafficClass traffic_class) = 0;
+  // Whether the kernel at `address` accepts a connection, as it does for a process that is paused or starting.
+  virtual Task<bool> probe_listener(Address address) = 0;
   // Calls `on_accept` with each connection that has been authenticated.
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address, Listener::AcceptFunction on_accept) = 0;
 };

@@ -79,6 +79,12 @@ void ControlServices::update_replica_reports() {
     report.set_replica_id(replica.replica_id);
     report.set_term(replica.term);
     report.set_is_leader(replica.is_leader);
+    report.set_damage(replica.damage);
+  }
+  for (const RaftGroupId raft_group : raft_.list_diverged_groups()) {
+    auto& report = reports.emplace_back();
+    report.set_raft_group_id(raft_group);
+    report.set_has_diverged(true);
   }
   const std::lock_guard lock(replica_reports_mutex_);
   replica_reports_ = std::move(reports);

@@ -56,6 +56,7 @@ struct SimulatedKeyValueEngine::Contents {
   std::deque<UndoRecord> unsynced_batches;
   uint64_t synced_batch_count = 0;
   Status status;
+  Status damage;
 };
 
 class SimulatedKeyValueEngine::Store : public KeyValueStore {
@@ -106,6 +107,8 @@ class SimulatedKeyValueEngine::Store : public KeyValueStore {
     co_return get_status();
   }
 
+  Task<Status> verify_files(Verification /*verification*/) override { co_return contents_->damage; }
+
   std::unique_ptr<KeyValueReader> create_snapshot() const override {
     return std::make_unique<Snapshot>(contents_->pairs);
   }
@@ -139,6 +142,7 @@ Task<Result<std::unique_ptr<KeyValueStore>>> SimulatedKeyValueEngine::open_store
   auto& contents = stores_[name];
   if (!contents) contents = std::make_shared<Contents>();
   DCFS_CO_RETURN_IF_ERROR(contents->status);
+  DCFS_CO_RETURN_IF_ERROR(contents->damage);
   co_return std::unique_ptr<KeyValueStore>(std::make_unique<Store>(*this, contents));
 }
 
@@ -146,6 +150,19 @@ Task<Status> SimulatedKeyValueEngine::delete_store(std::string name) {
   co_await sleep_for(kMinimumSyncTime);
   stores_.erase(name);
   co_return Status();
+}
+
+Task<Status> SimulatedKeyValueEngine::rename_store(std::string name, std::string new_name) {
+  co_await sleep_for(kMinimumSyncTime);
+  stores_[new_name] = stores_.at(name);
+  stores_.erase(name);
+  co_return Status();
+}
+
+void SimulatedKeyValueEngine::damage_files() {
+  for (auto& [name, contents] : stores_) {
+    contents->damage = make_error(ErrorCode::kCorruption, "simulated damage to the files of store {}", name);
+  }
 }
 
 void SimulatedKeyValueEngine::lose_power(uint64_t seed) {

@@ -18,6 +18,7 @@ class SimulatedKeyValueEngine : public KeyValueEngine {
   Result<std::vector<std::string>> list_stores() const override;
   Task<Result<std::unique_ptr<KeyValueStore>>> open_store(std::string name) override;
   Task<Status> delete_store(std::string name) override;
+  Task<Status> rename_store(std::string name, std::string new_name) override;
   Task<Result<DiskSpace>> check_disk() override;
 
   // Drops a suffix of each store's unsynced batches, chosen from `seed`. Call it while no store is open.
@@ -26,6 +27,8 @@ class SimulatedKeyValueEngine : public KeyValueEngine {
   void restore(const SimulatedKeyValueEngine& snapshot);
   // Makes every existing store fail with kCorruption, open or not. Stores created later work.
   void corrupt_stores();
+  // Damages the files of every existing store. One that is open keeps working, but cannot be opened again.
+  void damage_files();
   // Adds `delay` to every sync.
   void set_extra_delay(Duration delay) { extra_delay_ = delay; }
   // Makes the syncs of all stores share a FIFO queue with this rate. 0 means unlimited.

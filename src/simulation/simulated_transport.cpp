@@ -204,6 +204,15 @@ class SimulatedTransport : public Transport {
     co_return std::move(connection);
   }
 
+  Task<bool> probe_listener(Address address) override {
+    const NetworkNode local{process_.get_host()};
+    const NetworkNode peer{address.substr(0, address.rfind(':')), address};
+    co_await network_.cross_link(local, peer);
+    const bool is_listening = network_.get_listeners().contains(address);
+    co_await network_.cross_link(peer, local);
+    co_return is_listening;
+  }
+
   Result<std::unique_ptr<Listener>> listen(const Address& address, Listener::AcceptFunction on_accept) override {
     if (network_.get_listeners().contains(address)) return make_system_error(EADDRINUSE, "cannot listen on " + address);
     return {std::make_unique<SimulatedListener>(network_, process_, address, role_, std::move(on_accept))};

@@ -89,7 +89,8 @@ Task<> HeartbeatSender::send_heartbeats() {
     const Duration interval = get_heartbeat_interval(cluster_.get_map().get_settings());
     const TimePoint request_time = get_time();
     const proto::Heartbeat::Request request = co_await build_request();
-    const auto response = co_await cluster_.call_leader<proto::Heartbeat>(kManagerRaftGroup, request, 2 * interval);
+    const auto response = co_await cluster_.call_leader<proto::Heartbeat>(
+        kManagerRaftGroup, request, cluster_.get_map().get_settings().down_timeout / 2);
     if (response.is_ok()) {
       unanswered_count_ = 0;
       if (!std::exchange(logged_failures_, {}).empty()) DCFS_LOG_INFO("the manager has accepted this server");
@@ -125,6 +126,7 @@ Task<proto::Heartbeat::Request> HeartbeatSender::build_request() {
   *request.mutable_server() = options_.server;
   request.set_incarnation(threads_.directory.get_incarnation());
   request.set_unanswered_count(unanswered_count_);
+  for (const ServerId id : prober_.list_unreachable_servers()) request.add_unreachable_server_ids(id);
   request.set_report_id(report_id_);
   request.set_sequence(++last_sequence_);
   if (options_.get_metadata_disk_fault) request.set_metadata_disk_fault(options_.get_metadata_disk_fault());

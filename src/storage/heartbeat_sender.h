@@ -3,6 +3,7 @@
 #include <set>
 #include <string>
 
+#include "cluster/listener_prober.h"
 #include "storage/drive_thread.h"
 #include "storage/slot_reporter.h"
 
@@ -39,6 +40,7 @@ class HeartbeatSender {
   // By format id, as of the last heartbeat.
   std::map<uint64_t, std::shared_ptr<SlotUsageTable>> working_drives_;
   SlotReporter slot_reporter_;
+  ListenerProber prober_{cluster_, options_.server.id()};
   TaskScope scope_;
 };
 

@@ -89,6 +89,8 @@ class SessionTable {
   Session& get(SessionId session_id) const { return *sessions_.at(session_id); }
   const std::map<SessionId, std::shared_ptr<Session>>& get_sessions() const { return sessions_; }
 
+  // No renewal could have arrived until now, which counts like a stall of the leader.
+  void record_listener_outage() { stall_detector_.record_stall(); }
   // These count only the time for which the client is responsible: none from before the leader's own last stall, and
   // none that a renewal spent in the leader.
   Duration get_silence(const Session& session) const;

@@ -1,10 +1,12 @@
 #include "runtime/tcp/socket_address.h"
 
 #include <netdb.h>
+#include <resolv.h>
 
 #include <charconv>
 #include <cstring>
 #include <mutex>
+#include <utility>
 
 namespace dcfs::tcp {
 namespace {
@@ -85,7 +87,17 @@ Result<SocketAddress> query_resolver(const std::string& host, int flags) {
 
 }  // namespace
 
-Result<SocketAddress> look_up_host(const std::string& host) { return query_resolver(host, 0); }
+// glibc waits 5 s for a silent name server before it asks the next, in every lookup, which is longer than any call
+// waits. So the first attempt has the shortest timeout that it supports. `_res` belongs to the calling thread.
+Result<SocketAddress> look_up_host(const std::string& host) {
+  ::res_init();
+  const int configured_timeout = std::exchange(_res.retrans, 1);
+  const int configured_attempt_count = std::exchange(_res.retry, 1);
+  Result<SocketAddress> address = query_resolver(host, 0);
+  _res.retrans = configured_timeout;
+  _res.retry = configured_attempt_count;
+  return address.is_ok() ? address : query_resolver(host, 0);
+}
 
 Result<SocketAddress> resolve_address_blocking(const Address& address) {
   DCFS_ASSIGN_OR_RETURN(const HostAndPort parts, split_address(address));

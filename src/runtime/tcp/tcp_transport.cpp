@@ -160,6 +160,12 @@ class TcpTransport : public Transport {
     co_return create_connection(std::move(stream), Role::kServer, own_hello, *peer_hello);
   }
 
+  Task<bool> probe_listener(Address address) override {
+    const Result<SocketAddress> socket_address = co_await resolver_.resolve_address(address);
+    if (!socket_address.is_ok()) co_return false;
+    co_return (co_await Socket::connect(*socket_address)).is_ok();
+  }
+
   // Resolves a host name on the loop, which is acceptable because a process listens once, at its start.
   Result<std::unique_ptr<Listener>> listen(const Address& address, Listener::AcceptFunction on_accept) override {
     DCFS_ASSIGN_OR_RETURN(const SocketAddress socket_address, resolve_address_blocking(address));

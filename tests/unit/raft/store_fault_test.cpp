@@ -101,6 +101,24 @@ TEST_P(DamagedTableTest, AnExportFailsAndStopsTheReplica) {
   });
 }
 
+// The server reopens a store that has stopped with kIoError.
+TEST_F(StoreFaultTest, ExhaustedDescriptorsStopAStoreWithAnErrorThatIsRetried) {
+  auto store = open_store();
+  rlimit original_limit{};
+  ASSERT_EQ(::getrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  const rlimit limit{0, original_limit.rlim_max};
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &limit), 0);
+  for (int count = 0; count < 64 && sync_store(*store).is_ok(); ++count) {
+    WriteBatch batch;
+    batch.put(std::to_string(count), std::string(kMiB, 'v'));
+    store->write(batch);
+  }
+  ASSERT_EQ(::setrlimit(RLIMIT_NOFILE, &original_limit), 0);
+  EXPECT_EQ(store->get_status().get_code(), ErrorCode::kIoError);
+  store.reset();
+  EXPECT_TRUE(open_store()->get("0"));
+}
+
 // RLIMIT_FSIZE makes writes fail as a full disk does, and needs no privilege.
 TEST_F(StoreFaultTest, AWriteErrorStopsTheStoreAndLosesNoSyncedBatch) {
   rlimit original_limit{};

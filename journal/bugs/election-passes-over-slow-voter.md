@@ -1,0 +1,10 @@
+# An election passed over the only replica with committed entries
+
+- **Found by** the core tester (a model).
+- **Symptom.** Two servers missed a file, two were rolled back in a power cut, and the fifth was paused for 5 s as it started. The cluster became `healthy` without the file.
+- **Cause.** Recovering replicas waited 800 ms for a silent voter. The new leader could reuse a term of the lost entries, and the returning replica did not know that they were committed.
+- **Fix.** The wait lasts up to 20 s while the voter's server accepts TCP connections. Such elections skip 1,000 terms, and replicas store their commit index. A replica whose committed entries contradict a leader's log stops. Its store is renamed and kept, the status reports it, and garbage collection is off.
+- **Cost.** After a power cut, a paused server delays the election by 20 s. A replica syncs once more after each burst of commits.
+- **Failed attempt.** Waiting for any voter that accepts a connection also waited for one behind a lossy link, for many seconds. Now nearly all probes must succeed without a retransmission.
+- **Still open.** A dead voter cannot be told from one that starts late, so three faults can lose entries. The report is missing if they were committed in the last 100 ms, or the leader has compacted its log beyond them.
+- **Test.** `PassedOverVoterTest`.

@@ -1,0 +1,86 @@
+#include "cluster/listener_prober.h"
+
+#include <algorithm>
+
+#include "common/timeouts.h"
+#include "runtime/ping.h"
+
+namespace dcfs {
+namespace {
+
+// Also the timeout of a probe.
+constexpr Duration kProbeInterval = timeouts::kPeerCallTimeout;
+constexpr uint32_t kMaxFailureCount = timeouts::kLongCallTimeout / kProbeInterval;
+
+static_assert(ListenerProber::kMaxReportAge > 3 * kProbeInterval + kMaxHeartbeatInterval,
+              "a stalled connection must be replaced, and the next probe reported, within kMaxReportAge");
+
+}  // namespace
+
+// The failure domains form a ring. The servers of one that are not out share the targets in each of the next ones.
+std::vector<ServerId> list_probe_targets(const ClusterMap& map, ServerId prober_id) {
+  struct Domain {
+    std::vector<ServerId> servers;
+    std::vector<ServerId> probers;
+  };
+  const proto::ServerRecord* prober = map.get_servers().find(prober_id);
+  if (prober == nullptr || prober->state() == proto::OUT) return {};
+  std::map<uint64_t, Domain> domains;
+  for (const auto& [id, server] : map.get_servers().get_records()) {
+    if (server.mode() != proto::REMOVED) domains[get_failure_domain(server)].servers.push_back(id);
+    if (server.state() != proto::OUT) domains[get_failure_domain(server)].probers.push_back(id);
+  }
+  const auto own_domain = domains.find(get_failure_domain(*prober));
+  const std::vector<ServerId>& probers = own_domain->second.probers;
+  const size_t own_index = std::ranges::find(probers, prober_id) - probers.begin();
+  std::vector<ServerId> targets;
+  auto domain = own_domain;
+  for (size_t prober_domain_count = 0; prober_domain_count < ListenerProber::kProberCount;) {
+    if (++domain == domains.end()) domain = domains.begin();
+    if (domain == own_domain) break;
+    const std::vector<ServerId>& servers = domain->second.servers;
+    for (size_t index = own_index; index < servers.size(); index += probers.size()) targets.push_back(servers[index]);
+    prober_domain_count += !domain->second.probers.empty();
+  }
+  return targets;
+}
+
+ListenerProber::ListenerProber(ClusterClient& cluster, ServerId own_id) : cluster_(cluster), own_id_(own_id) {
+  scope_.spawn(run_probes());
+}
+
+std::vector<ServerId> ListenerProber::list_unreachable_servers() const {
+  std::vector<ServerId> servers;
+  for (const auto& [id, count] : failure_counts_) {
+    if (count >= kMaxFailureCount) servers.push_back(id);
+  }
+  return servers;
+}
+
+Task<> ListenerProber::run_probes() {
+  std::vector<ServerId> targets;
+  for (uint64_t epoch = 0;;) {
+    const TimePoint next_time = get_time() + kProbeInterval;
+    const ClusterMap& map = cluster_.get_map();
+    if (std::exchange(epoch, map.get_epoch()) != map.get_epoch()) targets = list_probe_targets(map, own_id_);
+    std::erase_if(failure_counts_, [&](const auto& entry) { return std::ranges::count(targets, entry.first) == 0; });
+    TaskScope probes;
+    for (const ServerId id : targets) probes.spawn(probe_server(id));
+    co_await probes.join();
+    co_await sleep_until(next_time);
+  }
+}
+
+Task<> ListenerProber::probe_server(ServerId id) {
+  const proto::ServerRecord* server = cluster_.get_map().get_servers().find(id);
+  if (server == nullptr) co_return;
+  std::vector<Task<Result<proto::Ping::Response>>> calls;
+  for (const Address& address : {server->address(), server->data_address()}) {
+    calls.push_back(send_padded_ping(cluster_.get_endpoint(), address, kProbeInterval));
+  }
+  const auto responses = co_await when_all(std::move(calls));
+  const bool has_answered = std::ranges::all_of(responses, [](const auto& response) { return response.is_ok(); });
+  failure_counts_[id] = has_answered ? 0 : std::min(failure_counts_[id] + 1, kMaxFailureCount);
+}
+
+}  // namespace dcfs
