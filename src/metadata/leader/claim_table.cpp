@@ -7,6 +7,19 @@ constexpr size_t to_index(ClaimMode mode) { return static_cast<size_t>(mode); }
 
 }  // namespace
 
+DirectoryAccess DirectoryAccess::for_name(std::string_view name) {
+  DirectoryAccess access;
+  if (!name.empty()) access.add_name(name);
+  return access;
+}
+
+void DirectoryAccess::add_name(std::string_view name) { name_hashes.push_back(std::hash<std::string_view>()(name)); }
+
+bool DirectoryAccess::conflicts_with(const DirectoryAccess& prepared) const {
+  return changes_links || (reads_all_entries && !prepared.name_hashes.empty()) ||
+         std::ranges::find_first_of(name_hashes, prepared.name_hashes) != name_hashes.end();
+}
+
 Claim::Claim(ClaimTable& table, InodeId inode_id, std::list<Node>::iterator node)
     : table_(&table), inode_id_(inode_id), node_(node) {}
 
@@ -32,17 +45,45 @@ bool Claim::has_waiters() const {
                      [&](const Node& later) { return has_conflict(*node_, later); });
 }
 
+void Claim::set_in_doubt(bool is_in_doubt) {
+  if (node_->mode != ClaimMode::kPreparedEntries || node_->access.name_hashes.empty()) return;
+  if (std::exchange(node_->is_in_doubt, is_in_doubt) == is_in_doubt) return;
+  Queue& queue = table_->queues_.at(inode_id_);
+  if (!is_in_doubt) {
+    --queue.in_doubt_count;
+  } else if (queue.in_doubt_count++ == 0) {
+    for (Node& node : queue.nodes) node.admitted.notify_all();
+  }
+}
+
+Task<Claim> ClaimTable::acquire(InodeId inode_id, ClaimMode mode, DirectoryAccess access) {
+  Claim claim = enqueue(inode_id, mode, {}, std::move(access));
+  while (claim.node_->blocker_count > 0) co_await claim.node_->admitted.wait();
+  co_return std::move(claim);
+}
+
+// If it stayed in the queue, it would hold back the transactions on every other name.
+Task<std::optional<Claim>> ClaimTable::acquire_all_entries(InodeId inode_id) {
+  Claim claim = enqueue(inode_id, ClaimMode::kRead, {}, {.reads_all_entries = true});
+  while (claim.node_->blocker_count > 0) {
+    if (queues_.at(inode_id).in_doubt_count > 0) co_return std::nullopt;
+    co_await claim.node_->admitted.wait();
+  }
+  co_return std::move(claim);
+}
+
 Task<Claim> ClaimTable::acquire(InodeId inode_id, ClaimMode mode, Range range) {
   Claim claim = enqueue(inode_id, mode, range);
   while (claim.node_->blocker_count > 0) co_await claim.node_->admitted.wait();
   co_return std::move(claim);
 }
 
-Claim ClaimTable::enqueue(InodeId inode_id, ClaimMode mode, Range range) {
+Claim ClaimTable::enqueue(InodeId inode_id, ClaimMode mode, Range range, DirectoryAccess access) {
   Queue& queue = queues_[inode_id];
   const auto node = queue.nodes.emplace(queue.nodes.end());
   node->mode = mode;
   node->range = range;
+  node->access = std::move(access);
   if (may_conflict(queue, mode)) {
     node->blocker_count =
         std::count_if(queue.nodes.begin(), node, [&](const Node& earlier) { return has_conflict(earlier, *node); });
@@ -67,17 +108,23 @@ bool ClaimTable::has_conflict(const Node& left, const Node& right) {
   if (left.mode == ClaimMode::kExclusive || right.mode == ClaimMode::kExclusive) {
     return left.mode != ClaimMode::kReadData && right.mode != ClaimMode::kReadData;
   }
+  if (left.mode == ClaimMode::kPreparedEntries || right.mode == ClaimMode::kPreparedEntries) {
+    const auto [prepared, other] =
+        left.mode == ClaimMode::kPreparedEntries ? std::tie(left, right) : std::tie(right, left);
+    return other.mode == ClaimMode::kWrite || other.access.conflicts_with(prepared.access);
+  }
   return (left.mode == ClaimMode::kWrite || right.mode == ClaimMode::kWrite) && left.range.overlaps(right.range);
 }
 
 bool ClaimTable::may_conflict(const Queue& queue, ClaimMode mode) {
-  return mode == ClaimMode::kWrite || mode == ClaimMode::kExclusive ||
-         queue.mode_counts[to_index(ClaimMode::kWrite)] + queue.mode_counts[to_index(ClaimMode::kExclusive)] > 0;
+  return std::ranges::any_of(std::array{ClaimMode::kWrite, ClaimMode::kExclusive, ClaimMode::kPreparedEntries},
+                             [&](ClaimMode other) { return mode == other || queue.mode_counts[to_index(other)] > 0; });
 }
 
 void ClaimTable::remove(InodeId inode_id, std::list<Node>::iterator node) {
   Queue& queue = queues_.at(inode_id);
   --queue.mode_counts[to_index(node->mode)];
+  queue.in_doubt_count -= node->is_in_doubt;
   if (may_conflict(queue, node->mode)) {
     for (auto later = std::next(node); later != queue.nodes.end(); ++later) {
       if (has_conflict(*node, *later) && --later->blocker_count == 0) later->admitted.notify_all();

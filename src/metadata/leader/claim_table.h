@@ -2,7 +2,10 @@
 
 #include <array>
 #include <list>
+#include <optional>
+#include <string_view>
 #include <unordered_map>
+#include <vector>
 
 #include "common/ids.h"
 #include "metadata/range.h"
@@ -16,6 +19,22 @@ enum class ClaimMode {
   kUpdate,     // A mutation that the log alone orders, so that any number of them share a batch.
   kWrite,      // Leases or changes a range. Excludes overlapping claims that read or write.
   kExclusive,  // Belongs to a prepared transaction. Excludes every other claim but kReadData.
+  // Belongs to one that only changes entries of a directory, or needs it to stay where it is. Excludes kWrite claims,
+  // and those that its DirectoryAccess conflicts with.
+  kPreparedEntries,
+};
+
+// The parts of a directory that a claim uses. They matter only beside a kPreparedEntries claim.
+struct DirectoryAccess {
+  // An empty `name` stands for none.
+  static DirectoryAccess for_name(std::string_view name);
+
+  void add_name(std::string_view name);
+  bool conflicts_with(const DirectoryAccess& prepared) const;
+
+  std::vector<size_t> name_hashes;  // A collision only causes a wait.
+  bool reads_all_entries = false;
+  bool changes_links = false;  // It moves or removes the directory itself.
 };
 
 // The operations in flight on each inode. A claim is admitted once no earlier claim conflicts with it, so nothing
@@ -24,12 +43,15 @@ class ClaimTable {
   struct Node {
     ClaimMode mode;
     Range range;
+    DirectoryAccess access;
+    bool is_in_doubt = false;
     size_t blocker_count = 0;  // Earlier claims that conflict with this one.
     Condition admitted;
   };
   struct Queue {
     std::list<Node> nodes;
-    std::array<size_t, 5> mode_counts{};
+    std::array<size_t, 6> mode_counts{};
+    size_t in_doubt_count = 0;
   };
 
  public:
@@ -42,6 +64,8 @@ class ClaimTable {
     // Moves the end of the range as far as no other claim reaches, and returns the range.
     Range extend_range(uint64_t max_end);
     bool has_waiters() const;
+    // For a prepared transaction: whether its coordinator is silent, so that it may last for any time.
+    void set_in_doubt(bool is_in_doubt);
 
    private:
     friend ClaimTable;
@@ -53,8 +77,11 @@ class ClaimTable {
   };
 
   Task<Claim> acquire(InodeId inode_id, ClaimMode mode, Range range = {});
+  Task<Claim> acquire(InodeId inode_id, ClaimMode mode, DirectoryAccess access);
+  // Returns a kRead claim that covers all entries, or nothing as soon as a prepared change of one is in doubt.
+  Task<std::optional<Claim>> acquire_all_entries(InodeId inode_id);
   // Returns a claim that may not be admitted yet, but already holds back later ones.
-  Claim enqueue(InodeId inode_id, ClaimMode mode, Range range = {});
+  Claim enqueue(InodeId inode_id, ClaimMode mode, Range range = {}, DirectoryAccess access = {});
 
   bool has_pending_change(InodeId inode_id) const;
   bool has_claim(InodeId inode_id, ClaimMode mode) const;

@@ -13,7 +13,8 @@ namespace {
 using proto::InspectInode;
 
 Response<InspectInode> inspect_local_inode(Leadership& leadership, const InspectInode::Request& request) {
-  const Claim claim = co_await leadership.claims.acquire(request.inode_id(), ClaimMode::kRead);
+  const Claim claim = co_await leadership.claims.acquire(request.inode_id(), ClaimMode::kRead,
+                                                         DirectoryAccess::for_name(request.name()));
   InspectInode::Response response;
   DCFS_CO_ASSIGN_OR_RETURN(*response.mutable_inode(), read_inode(leadership.get_state(), request.inode_id()));
   *response.mutable_entry() = read_entry(leadership.get_state(), request.inode_id(), request.name());
@@ -126,20 +127,31 @@ Task<KeyedMutex::Guard> lock_name(Leadership& leadership, InodeId directory_id, 
   return leadership.key_mutex.lock(make_name_key(Table::kEntries, directory_id, name));
 }
 
+std::map<InodeId, PlannedClaim> plan_claims(const proto::NamespaceChange& change, bool is_participant) {
+  std::map<InodeId, PlannedClaim> claims;
+  for (const proto::NamespaceStep& step : change.steps()) {
+    PlannedClaim& claim = claims[step.inode_id()];
+    claim.modifies_inode |= !step.has_expected_parent_id();
+    claim.access.changes_links |= step.has_change_links();
+    if (step.has_set_entry()) claim.access.add_name(step.set_entry().name());
+    if (is_participant) {
+      claim.mode = claim.access.changes_links ? ClaimMode::kExclusive : ClaimMode::kPreparedEntries;
+    } else {
+      claim.mode = claim.modifies_inode ? ClaimMode::kUpdate : ClaimMode::kRead;
+    }
+  }
+  return claims;
+}
+
 Task<std::vector<Claim>> claim_change(Leadership& leadership, const proto::NamespaceChange& change,
                                       SessionId requester_id, bool is_participant) {
-  std::map<InodeId, bool> modifies_inode;
-  for (const proto::NamespaceStep& step : change.steps()) {
-    modifies_inode[step.inode_id()] |= !step.has_expected_parent_id();
-  }
+  const std::map<InodeId, PlannedClaim> planned_claims = plan_claims(change, is_participant);
   std::vector<Claim> claims;
-  for (const auto& [inode_id, is_modified] : modifies_inode) {
-    const ClaimMode shared_mode = is_modified ? ClaimMode::kUpdate : ClaimMode::kRead;
-    claims.push_back(
-        co_await leadership.claims.acquire(inode_id, is_participant ? ClaimMode::kExclusive : shared_mode));
+  for (const auto& [inode_id, planned] : planned_claims) {
+    claims.push_back(co_await leadership.claims.acquire(inode_id, planned.mode, planned.access));
   }
-  for (const auto& [inode_id, is_modified] : modifies_inode) {
-    if (is_modified) co_await recall_read_leases(leadership, inode_id, requester_id);
+  for (const auto& [inode_id, planned] : planned_claims) {
+    if (planned.modifies_inode) co_await recall_read_leases(leadership, inode_id, requester_id);
   }
   // Fences a writer that has crashed, whose session would otherwise keep the space of the deleted file for minutes.
   for (const proto::NamespaceStep& step : change.steps()) {

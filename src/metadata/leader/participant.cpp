@@ -15,17 +15,34 @@ std::optional<proto::PreparedRecord> read_prepared(const Leadership& leadership,
   return read_record<proto::PreparedRecord>(leadership.get_state(), make_transaction_key(Table::kPrepared, id));
 }
 
-// Ends the transaction if its coordinator does not.
-Task<> resolve_transaction(Leadership& leadership, proto::TransactionId id, uint64_t prepare_index) {
+Response<GetTransactionState> ask_coordinator(Leadership& leadership, const proto::TransactionId& id,
+                                              uint64_t prepare_index) {
   GetTransactionState::Request inquiry;
   *inquiry.mutable_id() = id;
   inquiry.mutable_participant()->set_shard_id(leadership.shard_id);
   inquiry.mutable_participant()->set_prepare_index(prepare_index);
+  return leadership.call_shard<GetTransactionState>(id.coordinator_shard_id(), inquiry, timeouts::kCallTimeout);
+}
+
+void set_in_doubt(Leadership& leadership, uint64_t prepare_index, bool is_in_doubt) {
+  const auto claims = leadership.prepared_claims.find(prepare_index);
+  if (claims == leadership.prepared_claims.end()) return;
+  for (Claim& claim : claims->second) claim.set_in_doubt(is_in_doubt);
+}
+
+// Ends the transaction if its coordinator does not.
+Task<> resolve_transaction(Leadership& leadership, proto::TransactionId id, uint64_t prepare_index) {
   while (true) {
     co_await sleep_for(kInquiryInterval);
     if (!leadership.prepared_claims.contains(prepare_index)) co_return;
-    const auto answer =
-        co_await leadership.call_shard<GetTransactionState>(id.coordinator_shard_id(), inquiry, timeouts::kCallTimeout);
+    TaskScope timer;
+    timer.spawn([&]() -> Task<> {
+      co_await sleep_for(timeouts::kStallTimeout);
+      set_in_doubt(leadership, prepare_index, true);
+    });
+    const auto answer = co_await ask_coordinator(leadership, id, prepare_index);
+    timer.cancel();
+    set_in_doubt(leadership, prepare_index, !answer.is_ok());
     if (!answer.is_ok() || answer->state() == GetTransactionState::RUNNING) continue;
     proto::FinishTransaction::Request finish;
     *finish.mutable_id() = id;
@@ -51,11 +68,25 @@ void recover_prepared_transactions(Leadership& leadership) {
   scan_prefix(leadership.get_state(), make_key(Table::kPrepared), [&](std::string_view, std::string_view value) {
     const auto record = parse_record<proto::PreparedRecord>(value);
     std::vector<Claim> claims;
-    for (const proto::NamespaceStep& step : record.change().steps()) {
-      claims.push_back(leadership.claims.enqueue(step.inode_id(), ClaimMode::kExclusive));
+    for (const auto& [inode_id, planned] : plan_claims(record.change(), /*is_participant=*/true)) {
+      claims.push_back(leadership.claims.enqueue(inode_id, planned.mode, {}, planned.access));
     }
     hold_until_finished(leadership, record, std::move(claims));
   });
+}
+
+Task<Claim> claim_for_listing(Leadership& leadership, InodeId directory_id) {
+  while (true) {
+    if (auto claim = co_await leadership.claims.acquire_all_entries(directory_id)) co_return *std::move(claim);
+    co_await sleep_for(timeouts::kMinSilenceTimeout);
+  }
+}
+
+// Every path through a directory needs its attributes. A rename into it returns only once it has finished here, so the
+// attributes from before one that is in doubt are not outdated.
+Task<Claim> claim_for_attributes(Leadership& leadership, InodeId inode_id) {
+  if (auto claim = co_await leadership.claims.acquire_all_entries(inode_id)) co_return *std::move(claim);
+  co_return co_await leadership.claims.acquire(inode_id, ClaimMode::kRead);
 }
 
 Task<> wait_for_creation(Leadership& leadership, InodeId inode_id) {
@@ -70,7 +101,16 @@ Response<proto::PrepareTransaction> handle_request(Leadership& leadership,
   const auto guard = co_await leadership.key_mutex.lock(make_transaction_key(Table::kPrepared, request.id()));
   std::optional<proto::PreparedRecord> record = read_prepared(leadership, request.id());
   if (!record) {
+    const TimePoint start_time = get_time();
     std::vector<Claim> claims = co_await claim_change(leadership, request.change(), 0, true);
+    // Each request that a coordinator has left in the queue would otherwise hold the claims until its first inquiry.
+    if (get_time() >= start_time + kInquiryInterval) {
+      const auto answer = co_await ask_coordinator(leadership, request.id(), /*prepare_index=*/0);
+      if (!answer.is_ok() || answer->state() != GetTransactionState::RUNNING) {
+        co_return make_error(ErrorCode::kUnavailable, "shard {} does not confirm that the transaction still runs",
+                             request.id().coordinator_shard_id());
+      }
+    }
     proto::ShardCommand command;
     *command.mutable_prepare_transaction() = request;
     DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));

@@ -19,6 +19,7 @@ constexpr uint32_t kMaxEntriesPerResponse = 2048;
 std::optional<proto::LeasedAttributes> lease_child(Leadership& leadership, InodeId inode_id, SessionId session_id) {
   if (get_owner_shard(inode_id) != leadership.shard_id ||
       leadership.claims.has_claim(inode_id, ClaimMode::kExclusive) ||
+      leadership.claims.has_claim(inode_id, ClaimMode::kPreparedEntries) ||
       leadership.write_leases.has_other_holder(inode_id, session_id)) {
     return std::nullopt;
   }
@@ -65,7 +66,8 @@ Task<> wait_for_listing_turn(Leadership& leadership) {
 Response<proto::Lookup> read_state(Leadership& leadership, const proto::Lookup::Request& request) {
   const SessionId session_id = request.header().session_id();
   DCFS_CO_RETURN_IF_ERROR(check_name(request.name()));
-  const Claim claim = co_await leadership.claims.acquire(request.directory_id(), ClaimMode::kRead);
+  const Claim claim = co_await leadership.claims.acquire(request.directory_id(), ClaimMode::kRead,
+                                                         DirectoryAccess::for_name(request.name()));
   DCFS_CO_ASSIGN_OR_RETURN(const auto directory, read_directory(leadership.get_state(), request.directory_id()));
   proto::Lookup::Response response;
   *response.mutable_directory() = leadership.lease_attributes(directory.attributes(), session_id);
@@ -83,7 +85,7 @@ Response<proto::GetAttributes> read_state(Leadership& leadership, const proto::G
   if (!request.ignores_buffered_writes() && leadership.write_leases.has_other_holder(request.inode_id(), session_id)) {
     co_await wait_for_buffered_writes(leadership, request.inode_id());
   }
-  const Claim claim = co_await leadership.claims.acquire(request.inode_id(), ClaimMode::kRead);
+  const Claim claim = co_await claim_for_attributes(leadership, request.inode_id());
   DCFS_CO_ASSIGN_OR_RETURN(const auto inode, read_inode(leadership.get_state(), request.inode_id()));
   proto::GetAttributes::Response response;
   *response.mutable_inode() = leadership.lease_attributes(inode.attributes(), session_id);
@@ -139,7 +141,7 @@ Response<proto::ReadDirectory> read_state(Leadership& leadership, const proto::R
   const SessionId session_id = request.header().session_id();
   const InodeId directory_id = request.directory_id();
   co_await wait_for_listing_turn(leadership);
-  const Claim claim = co_await leadership.claims.acquire(directory_id, ClaimMode::kRead);
+  const Claim claim = co_await claim_for_listing(leadership, directory_id);
   DCFS_CO_ASSIGN_OR_RETURN(const auto directory, read_directory(leadership.get_state(), directory_id));
   proto::ReadDirectory::Response response;
   *response.mutable_directory() = leadership.lease_attributes(directory.attributes(), session_id);

@@ -96,6 +96,14 @@ Task<Result<proto::Outcome>> rename_entry(Leadership& leadership, const proto::R
   co_return co_await execute_plan(leadership, request.header(), *std::move(plan));
 }
 
+// Until the target's shard has applied its steps, it may answer with the directory's old times and link count.
+Task<Status> wait_for_target_shard(Leadership& leadership, const proto::Rename::Request& request) {
+  if (get_owner_shard(request.target_directory_id()) == leadership.shard_id) co_return Status();
+  const auto found = co_await inspect_inode(leadership, request.target_directory_id(), request.target_name());
+  if (found.is_ok() || found.get_code() == ErrorCode::kStaleInode) co_return Status();
+  co_return Status(ErrorCode::kUnavailable, found.get_status().get_message());
+}
+
 }  // namespace
 
 Response<proto::Rename> handle_request(Leadership& leadership, const proto::Rename::Request& request) {
@@ -108,6 +116,8 @@ Response<proto::Rename> handle_request(Leadership& leadership, const proto::Rena
   DCFS_CO_ASSIGN_OR_RETURN(const proto::Outcome outcome, co_await run_mutation(leadership, request.header(), [&] {
                              return rename_entry(leadership, request);
                            }));
+  guards.clear();
+  DCFS_CO_RETURN_IF_ERROR(co_await wait_for_target_shard(leadership, request));
   proto::Rename::Response response;
   *response.mutable_changes() = outcome.changes();
   response.set_source_inode_id(outcome.source_inode_id());

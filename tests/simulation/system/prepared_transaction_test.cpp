@@ -1,0 +1,104 @@
+#include "proto/metadata_state.pb.h"
+#include "simulation/system/metadata_fixture.h"
+
+namespace dcfs::metadata {
+namespace {
+
+class PreparedTransactionTest : public MetadataTest {
+ protected:
+  // It never answers, like one without a quorum.
+  static constexpr ShardId kMissingShard = 9;
+
+  // Prepares `step` for a transaction that its coordinator does not run.
+  PendingResponse<proto::PrepareTransaction> start_prepare(const proto::NamespaceStep& step, ShardId coordinator_id) {
+    proto::PrepareTransaction::Request request;
+    request.mutable_header()->set_shard_id(get_owner_shard(step.inode_id()));
+    request.mutable_id()->set_coordinator_shard_id(coordinator_id);
+    request.mutable_id()->mutable_order()->set_sequence(++last_sequence);
+    *request.mutable_change()->add_steps() = step;
+    PendingResponse<proto::PrepareTransaction> response;
+    SimulatedClient& caller = cluster.get_administrator();
+    caller.process->run_function([&] {
+      caller.scope->spawn([&caller, request, response]() -> Task<> {
+        response.set(co_await caller.cluster->call_leader<proto::PrepareTransaction>(
+            get_raft_group_of_shard(request.header().shard_id()), request, 1s));
+      });
+    });
+    return response;
+  }
+
+  static proto::NamespaceStep make_entry_step(const std::string& name) {
+    proto::NamespaceStep step;
+    step.set_inode_id(kRootInode);
+    step.mutable_set_entry()->set_name(name);
+    step.mutable_set_entry()->mutable_entry()->set_inode_id(make_sharded_id(1, 99));
+    step.mutable_set_entry()->mutable_entry()->set_file_type(S_IFREG);
+    return step;
+  }
+
+  uint64_t last_sequence = 0;
+};
+
+TEST_F(PreparedTransactionTest, AnEntryInDoubtBlocksOnlyItsOwnNameAndListings) {
+  const InodeId source_id = create_directory_on(2);
+  first.create(source_id, "moved", S_IFREG);
+  const InodeId file_id = first.create(kRootInode, "other", S_IFREG);
+  ASSERT_TRUE(first.wait(start_prepare(make_entry_step("pending"), kMissingShard)).is_ok());
+  proto::ReadDirectory::Request listing;
+  listing.set_directory_id(kRootInode);
+  const auto listed = second.start<proto::ReadDirectory>(kRootInode, listing);
+  const auto found = second.start<proto::Lookup>(kRootInode, make_lookup(kRootInode, "pending"));
+  const auto created = second.start<proto::CreateInode>(kRootInode, make_create(kRootInode, "pending", S_IFREG));
+
+  const TimePoint start_time = get_simulated_time();
+  const auto lookup = first.look_up(kRootInode, "other");
+  EXPECT_EQ(lookup->inode_id(), file_id);
+  EXPECT_FALSE(lookup->directory().has_read_lease());
+  EXPECT_FALSE(first.get_attributes(kRootInode)->inode().has_read_lease());
+  first.create(kRootInode, "new", S_IFREG);
+  EXPECT_TRUE(first.call<proto::Rename>(source_id, make_rename(source_id, "moved", kRootInode, "moved")).is_ok());
+  EXPECT_LT(get_simulated_time() - start_time, 2s);
+
+  restart_leader(0);
+  get_simulator().run_for(10s);
+  EXPECT_EQ(first.look_up(kRootInode, "other")->inode_id(), file_id);
+  EXPECT_FALSE(listed.is_ready() || found.is_ready() || created.is_ready());
+}
+
+TEST_F(PreparedTransactionTest, AParentCheckInDoubtBlocksOnlyMovesOfThatDirectory) {
+  const InodeId directory_id = first.create(kRootInode, "ancestor", S_IFDIR);
+  const InodeId target_id = create_directory_on(2);
+  proto::NamespaceStep step;
+  step.set_inode_id(directory_id);
+  step.set_expected_parent_id(kRootInode);
+  ASSERT_TRUE(first.wait(start_prepare(step, kMissingShard)).is_ok());
+  proto::ReadDirectory::Request listing;
+  listing.set_directory_id(directory_id);
+  first.create(directory_id, "file", S_IFREG);
+  EXPECT_EQ(first.call<proto::ReadDirectory>(directory_id, listing)->entries_size(), 1);
+  const auto moved = second.start<proto::Rename>(kRootInode, make_rename(kRootInode, "ancestor", target_id, "moved"));
+  get_simulator().run_for(5s);
+  EXPECT_FALSE(moved.is_ready());
+}
+
+// As after a failover of shard 1, whose previous leader had sent them.
+TEST_F(PreparedTransactionTest, ManyAbandonedRequestsDelayADirectoryOrAFileOnlyOnce) {
+  const InodeId file_id = first.create(kRootInode, "file", S_IFREG);
+  proto::NamespaceStep link;
+  link.set_inode_id(file_id);
+  link.mutable_change_links()->set_link_delta(1);
+  for (int index = 0; index < 256; ++index) {
+    start_prepare(make_entry_step(std::to_string(index)), 1);
+    start_prepare(link, 1);
+  }
+  get_simulator().run_for(50ms);
+  const TimePoint start_time = get_simulated_time();
+  proto::ReadDirectory::Request listing;
+  listing.set_directory_id(kRootInode);
+  EXPECT_EQ(first.call<proto::ReadDirectory>(kRootInode, listing)->entries_size(), 1);
+  EXPECT_EQ(first.get_attributes(file_id)->inode().attributes().link_count(), 1);
+  EXPECT_LT(get_simulated_time() - start_time, 2s);
+}
+
+}  // namespace
+}  // namespace dcfs::metadata
