@@ -268,6 +268,7 @@ ConfigValues LocalCluster::make_server_config(ServerId id) const {
   values.set("drive_size", {std::to_string(shape_.drive_size)});
   values.set("drive_bandwidth", {std::to_string(shape_.drive_bandwidth)});
   values.set("network_bandwidth", {std::to_string(shape_.network_bandwidth)});
+  if (shape_.is_network_trusted) values.set("encrypt_piece_traffic", {"false"});
   // The servers share this machine's cores.
   values.set("data_threads", {std::to_string(std::max(get_available_core_count() / shape_.server_count, 1U))});
   return values;

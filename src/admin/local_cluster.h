@@ -20,6 +20,7 @@ struct LocalClusterShape {
   uint64_t drive_size = 0;
   uint64_t drive_bandwidth = 0;
   uint64_t network_bandwidth = 0;
+  bool is_network_trusted = false;  // Turns `encrypt_piece_traffic` off. It is not stored in cluster.json.
 };
 
 // A cluster whose servers are processes on this machine, described by DIRECTORY/cluster.json.

@@ -69,7 +69,10 @@ Result<std::unique_ptr<ScratchCluster>> ScratchCluster::create(const fs::path& p
   DCFS_ASSIGN_OR_RETURN(const fs::path directory, create_scratch_directory(parent_directory));
   std::unique_ptr<ScratchCluster> scratch(new ScratchCluster());
   scratch->directory_ = directory;
-  DCFS_ASSIGN_OR_RETURN(scratch->cluster_, LocalCluster::create(directory, shape, settings));
+  // The published figures are those of a trusted network.
+  LocalClusterShape trusted_shape = shape;
+  trusted_shape.is_network_trusted = true;
+  DCFS_ASSIGN_OR_RETURN(scratch->cluster_, LocalCluster::create(directory, trusted_shape, settings));
   return scratch;
 }
 

@@ -17,7 +17,8 @@ inline constexpr auto kClientConfigKeys = std::to_array<ConfigKey>({
      .is_path = true},
     {.name = "memory_limit", .description = "Memory for buffered and cached data. Default 1GiB, at least 64MiB."},
     {.name = "transfer_threads", .description = "Threads for bulk network transfers. Default 3, at most 64."},
-    {.name = "encrypt_piece_traffic", .description = "Whether file data is encrypted on the network. Default false."},
+    {.name = "encrypt_piece_traffic",
+     .description = "Whether file data is encrypted even if a server does not require it. Default false."},
 });
 
 struct ClientConfig {

@@ -43,7 +43,7 @@ Result<ServerConfig> parse_server_config(ConfigValues values) {
     values.record_error("data_threads", {ErrorCode::kInvalidArgument, "0 is below the minimum of 1"});
   config.data_thread_count = std::min<size_t>(thread_limit, config.drives.size());
   // Off because it doubles or triples the CPU time per byte. Untrusted networks need it: see journal/deployment.md.
-  config.encrypt_piece_traffic = values.get_boolean("encrypt_piece_traffic", false);
+  config.encrypt_piece_traffic = values.get_boolean("encrypt_piece_traffic", true);
   const std::string listen_host = values.contains("listen_host") ? values.get_text("listen_host") : "";
   DCFS_RETURN_IF_ERROR(values.get_status());
 

@@ -29,7 +29,7 @@ inline constexpr auto kServerConfigKeys = std::to_array<ConfigKey>({
     {.name = "data_threads",
      .description = "Threads that move pieces. It uses at most one per drive. Default: one per core, up to 12."},
     {.name = "encrypt_piece_traffic",
-     .description = "Whether all file data to and from it is encrypted. Default false."},
+     .description = "Whether all file data to and from it is encrypted. Default true."},
 });
 
 struct ServerConfig {
@@ -44,7 +44,7 @@ struct ServerConfig {
   uint64_t drive_bandwidth = 0;
   uint64_t network_bandwidth = 0;
   uint32_t data_thread_count = 1;  // At most the number of drives.
-  bool encrypt_piece_traffic = false;
+  bool encrypt_piece_traffic = true;
 };
 
 Result<ServerConfig> parse_server_config(ConfigValues values);

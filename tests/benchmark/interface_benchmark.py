@@ -360,7 +360,10 @@ def main():
         stack.callback(shutil.rmtree, cluster.directory)
         stack.callback(cluster.shut_down)
         cluster.create(servers=24, drive_size="2GiB")
-        cluster.config.write_text(f'{cluster.config.read_text()}encrypt_piece_traffic = "{arguments.encrypt}"\n')
+        cluster.run_cluster_command("down")
+        for config in cluster.directory.glob("config/*.toml"):
+            config.write_text(f'{config.read_text()}encrypt_piece_traffic = "{arguments.encrypt}"\n')
+        cluster.run_cluster_command("up")
         with import_package().Client(cluster.config) as client, concurrent.futures.ThreadPoolExecutor(16) as pool:
             client.mkdir("/listing")
             list(pool.map(lambda index: client.open(f"/listing/{index}", "w").close(), range(DIRECTORY_SIZE)))

@@ -193,12 +193,13 @@ def record_traffic(ports):
 
 
 @pytest.mark.parametrize("encrypts_pieces", [False, True])
-def test_metadata_is_always_encrypted_and_file_data_on_request(cluster, encrypts_pieces):
+def test_metadata_is_always_encrypted_and_file_data_by_default(cluster, encrypts_pieces):
+    setting = "" if encrypts_pieces else "encrypt_piece_traffic = false\n"
     ports = [get_port(server) + offset for server in cluster.get_servers() for offset in (0, 1)]
     cluster.run_cluster_command("down")
     for config in cluster.directory.glob("config/*.toml"):
         text = re.sub(r"(?m)^(address = .)127\.0\.0\.1", r"\g<1>127.0.0.2", config.read_text())
-        config.write_text(f'{text}listen_host = "127.0.0.1"\nencrypt_piece_traffic = "{encrypts_pieces}"\n')
+        config.write_text(f'{text}listen_host = "127.0.0.1"\n{setting}')
     name, data = "confidential-file-name", make_data(MIB, 1)
     with record_traffic(ports) as recordings:
         cluster.run_cluster_command("up")
