@@ -48,8 +48,8 @@ class File(io.RawIOBase):
             error.filename = path
             raise
 
-    # No bytecode may run between a transfer and its return. An exception from a signal handler would make the buffered
-    # file repeat a write that has succeeded, or skip the data of a read.
+    # These must run no bytecode. An exception from a signal handler would make the buffered file repeat a write that
+    # has succeeded, skip the data of a read, or take the file for closed.
     if TYPE_CHECKING:
 
         def read(self, size: int | None = -1, /) -> bytes: ...
@@ -62,6 +62,8 @@ class File(io.RawIOBase):
         write = property(operator.attrgetter("_native.write"))
         seek = property(operator.attrgetter("_native.seek"))
         tell = property(operator.attrgetter("_native.tell"))
+        close = property(operator.attrgetter("_native.close"))
+        closed = property(operator.attrgetter("_native.is_closed"))
 
     def readable(self) -> bool:
         return self._is_readable
@@ -102,13 +104,6 @@ class File(io.RawIOBase):
     def flock(self, operation: int) -> None:
         """Takes or releases a lock as fcntl.flock() does. It excludes mounts too."""
         self._native.flock(operation)
-
-    def close(self) -> None:
-        self._native.close()
-
-    @property
-    def closed(self) -> bool:
-        return self._native.is_closed
 
     def _dealloc_warn(self, source: object) -> None:
         """The finalizer of a buffered or text file calls this, and then ignores the errors of write() and close()."""

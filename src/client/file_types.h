@@ -47,6 +47,7 @@ struct OpenFlags {
   bool may_dirty_pages = false;  // The kernel may map its cached pages shared and writable.
   bool truncate = false;
   bool must_clear_set_id = false;  // When it truncates. The caller lacks CAP_FSETID.
+  bool may_be_unlinked = false;    // Another client has the file open, such as the parent of a forked process.
 };
 
 // For a read that is one part of a larger call.

@@ -78,7 +78,9 @@ Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags, pro
     if (!S_ISREG(attributes.mode())) {
       co_return make_error(ErrorCode::kInvalidArgument, "inode {} is not a regular file", inode);
     }
-    if (attributes.link_count() == 0) co_return make_error(ErrorCode::kStaleInode, "inode {} was unlinked", inode);
+    if (attributes.link_count() == 0 && !flags.may_be_unlinked) {
+      co_return make_error(ErrorCode::kStaleInode, "inode {} was unlinked", inode);
+    }
   }
   if (flags.truncate) {
     co_await pages_.invalidate(inode, kWholeFile);

@@ -38,7 +38,7 @@ Task<Status> acquire_lock(FileSystem& file_system, proto::SetLock::Request reque
 
 Result<OpenedFile> File::reopen(Connection& connection) const {
   if (is_writable()) return Status(ErrorCode::kForked, "a writable file cannot be used after fork()");
-  const OpenFlags flags{.is_direct = (flags_ & O_DIRECT) != 0};
+  const OpenFlags flags{.is_direct = (flags_ & O_DIRECT) != 0, .may_be_unlinked = true};
   DCFS_ASSIGN_OR_RETURN(const FileHandle handle, connection.run_task([&](FileSystem& file_system) {
     return file_system.open(opened_.inode, flags);
   }));

@@ -5,6 +5,7 @@ import gc
 import gzip
 import os
 import re
+import sys
 import threading
 
 import pytest
@@ -118,6 +119,22 @@ for index in range(20):
         assert records == list(range(len(records)))
 
 
+def test_transfers_run_no_bytecode_in_which_a_signal_handler_could_raise(client):
+    file, function_names = client.open("/file", "a+b"), []
+    gc.disable()
+    sys.setprofile(lambda frame, event, _: event == "call" and function_names.append(frame.f_code.co_name))
+    try:
+        file.write(b"contents")
+        file.flush()
+        file.read()
+        file.read(1)
+        file.close()
+    finally:
+        sys.setprofile(None)
+        gc.enable()
+    assert function_names == []
+
+
 def test_a_long_append_is_contiguous(client):
     is_finished = threading.Event()
 
@@ -146,11 +163,13 @@ def test_a_file_in_a_reference_cycle_is_flushed(client):
 
 
 def test_a_forked_child_reads_the_inode_that_the_parent_opened(cluster, client):
-    for name in "closed", "renamed":
+    for name in "closed", "renamed", "replaced":
         write_file(client, name, b"contents")
+    write_file(client, "new", b"other contents")
     with import_package().Client(cluster.config) as other_client:
-        files = [other_client.open_raw("closed"), client.open_raw("renamed")]
+        files = [other_client.open_raw("closed"), client.open_raw("renamed"), client.open_raw("replaced")]
     client.rename("renamed", "archived")
+    client.rename("new", "replaced")
     assert [file.read(3) for file in files] == [b"con"] * len(files)
     assert run_in_child(lambda: [file.read() for file in files]) == [b"tents"] * len(files)
     for file in files:
