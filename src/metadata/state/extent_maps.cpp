@@ -14,13 +14,13 @@ std::vector<MappedRange> parse_ranges(const proto::InodeRecord& inode, const Ran
   return ranges;
 }
 
-RangeRecords serialize_ranges(const std::vector<MappedRange>& ranges) {
+RangeRecords serialize_ranges(const proto::InodeRecord& inode, const std::vector<MappedRange>& ranges) {
   RangeRecords records;
   for (const auto& [range, map_id] : ranges) {
     proto::ExtentMapRange& record = *records.Add();
     record.set_begin(range.begin);
     record.set_end(range.end);
-    record.set_map_id(map_id);
+    if (map_id != inode.attributes().inode_id()) record.set_map_id(map_id);
   }
   return records;
 }
@@ -49,7 +49,7 @@ void assign_new_map(Update& update, proto::InodeRecord& inode, Range hole) {
     for (const Range part : range.subtract(hole)) ranges.push_back({part, map_id});
   }
   std::ranges::sort(ranges, {}, [](const MappedRange& mapped) { return mapped.range.begin; });
-  *inode.mutable_remapped_ranges() = serialize_ranges(ranges);
+  *inode.mutable_remapped_ranges() = serialize_ranges(inode, ranges);
 }
 
 }  // namespace
@@ -60,7 +60,7 @@ std::vector<MappedRange> get_discarded_ranges(const proto::InodeRecord& inode) {
 
 void set_discarded_ranges(Update& update, proto::InodeRecord& inode, const std::vector<MappedRange>& ranges) {
   const bool was_queued = has_unerased_extents(inode);
-  *inode.mutable_discarded_ranges() = serialize_ranges(ranges);
+  *inode.mutable_discarded_ranges() = serialize_ranges(inode, ranges);
   update_discard_queue(update, inode, was_queued);
 }
 
@@ -111,7 +111,7 @@ void erase_empty_remapped_ranges(proto::InodeRecord& inode, Range hole) {
     const Range used = mapped.range.intersect({0, inode.attributes().size()});
     return used.is_empty() || hole.contains(used);
   });
-  *inode.mutable_remapped_ranges() = serialize_ranges(ranges);
+  *inode.mutable_remapped_ranges() = serialize_ranges(inode, ranges);
 }
 
 }  // namespace dcfs::metadata

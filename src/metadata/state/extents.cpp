@@ -144,11 +144,16 @@ void store_pending_extents(Update& update, proto::InodeRecord& inode, size_t& bu
   }
 }
 
-// Works on `new_range` and then on the inode's discarded ranges, within `budget`.
+// Works on `new_range` and then on the inode's discarded ranges, within `budget`. Version 1 had the opposite order.
 void erase_discarded_extents(Update& update, proto::InodeRecord& inode, Range new_range, size_t& budget) {
   erase_pending_extents(update, inode, new_range);
-  std::vector<MappedRange> ranges = list_live_ranges(inode, new_range);
-  std::ranges::copy(get_discarded_ranges(inode), std::back_inserter(ranges));
+  std::vector<MappedRange> ranges = get_discarded_ranges(inode);
+  if (update.get_format_version() == 1) {
+    ranges.push_back({new_range, inode.attributes().inode_id()});
+  } else {
+    const std::vector<MappedRange> new_ranges = list_live_ranges(inode, new_range);
+    ranges.insert(ranges.begin(), new_ranges.begin(), new_ranges.end());
+  }
   for (auto& [range, map_id] : ranges) {
     range = inode.extent_bytes() == 0 ? Range() : erase_extents(update, inode, map_id, range, budget);
   }

@@ -48,25 +48,36 @@ void LockSet::visit(Range range, const std::function<bool(const proto::HeldLock&
   }
 }
 
-void LockSet::replace(Update& update, SessionId session_id, const std::vector<proto::HeldLock>& removed,
-                      const std::vector<proto::HeldLock>& added) {
-  for (const proto::HeldLock& held : removed) {
-    const auto position = std::ranges::find(list_.locks(), get_identity(held), get_identity);
-    if (position != list_.locks().end()) {
-      list_.mutable_locks()->erase(position);
-    } else {
+void LockSet::add_lock(Update& update, const proto::HeldLock& held) {
+  if (list_.locks_size() < kMaxInlineLockCount || update.get_format_version() == 1) {
+    *list_.add_locks() = held;
+  } else {
+    update.put(make_overflow_key(held), held);
+    change_overflow_count(held, 1);
+  }
+}
+
+void LockSet::replace(Update& update, SessionId session_id, const LockChanges& changes) {
+  auto& locks = *list_.mutable_locks();
+  auto remainder = changes.remainders.begin();
+  for (const proto::HeldLock& held : changes.removed) {
+    const auto position = std::ranges::find(locks, get_identity(held), get_identity);
+    if (position == locks.end()) {
       update.erase(make_overflow_key(held));
       change_overflow_count(held, -1);
+      continue;
+    }
+    auto index = position - locks.begin();
+    locks.erase(position);
+    // In version 1 the remainders of a lock take its position in the list.
+    while (update.get_format_version() == 1 && remainder != changes.remainders.end() &&
+           get_range(held).contains(get_range(*remainder))) {
+      *locks.Add() = *remainder++;
+      std::rotate(locks.pointer_begin() + index++, locks.pointer_end() - 1, locks.pointer_end());
     }
   }
-  for (const proto::HeldLock& held : added) {
-    if (list_.locks_size() < kMaxInlineLockCount || update.get_format_version() == 1) {
-      *list_.add_locks() = held;
-    } else {
-      update.put(make_overflow_key(held), held);
-      change_overflow_count(held, 1);
-    }
-  }
+  for (; remainder != changes.remainders.end(); ++remainder) add_lock(update, *remainder);
+  for (const proto::HeldLock& held : changes.added) add_lock(update, held);
 
   if (get_count() == 0) {
     update.erase(make_key(Table::kLocks, inode_id_));

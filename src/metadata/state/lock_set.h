@@ -5,6 +5,12 @@
 
 namespace dcfs::metadata {
 
+struct LockChanges {
+  std::vector<proto::HeldLock> removed;
+  std::vector<proto::HeldLock> remainders;  // What is left of those, in the same order.
+  std::vector<proto::HeldLock> added;
+};
+
 // The stored advisory locks of one inode. The first few are in one record, which needs no scan. Further ones have a
 // record each, ordered by offset within classes of similar length, so that a search reads only the locks near its
 // range.
@@ -16,11 +22,11 @@ class LockSet {
   // Visits the locks that overlap or adjoin `range`, until `visitor` returns false.
   void visit(Range range, const std::function<bool(const proto::HeldLock&)>& visitor) const;
   // Removes and then adds locks, all of which belong to `session_id`.
-  void replace(Update& update, SessionId session_id, const std::vector<proto::HeldLock>& removed,
-               const std::vector<proto::HeldLock>& added);
+  void replace(Update& update, SessionId session_id, const LockChanges& changes);
 
  private:
   std::string make_overflow_key(const proto::HeldLock& held) const;
+  void add_lock(Update& update, const proto::HeldLock& held);
   void change_overflow_count(const proto::HeldLock& held, int difference);
 
   const KeyValueReader& state_;

@@ -23,11 +23,6 @@ void add_lock(std::vector<proto::HeldLock>& locks, SessionId session_id, const F
   *held.mutable_lock()->mutable_range() = range.to_proto();
 }
 
-struct LockChanges {
-  std::vector<proto::HeldLock> removed;
-  std::vector<proto::HeldLock> added;
-};
-
 // Splits the owner's locks of another type around `lock`, and merges it with those of the same type that it touches.
 LockChanges plan_changes(const LockSet& locks, SessionId session_id, const FileLock& lock) {
   const Range range = get_lock_range(lock);
@@ -40,7 +35,7 @@ LockChanges plan_changes(const LockSet& locks, SessionId session_id, const FileL
     if (held.lock().type() == lock.type()) {
       merged = {std::min(merged.begin, held_range.begin), std::max(merged.end, held_range.end)};
     } else {
-      for (const Range part : held_range.subtract(range)) add_lock(changes.added, session_id, held.lock(), part);
+      for (const Range part : held_range.subtract(range)) add_lock(changes.remainders, session_id, held.lock(), part);
     }
     return true;
   });
@@ -83,10 +78,11 @@ Status set_lock(Update& update, const proto::SetLock::Request& request) {
   }
   LockSet locks(update.get_state(), inode_id);
   const LockChanges changes = plan_changes(locks, session_id, lock);
-  if (locks.get_count() + std::ssize(changes.added) - std::ssize(changes.removed) > kMaxLockCount) {
+  if (locks.get_count() + std::ssize(changes.remainders) + std::ssize(changes.added) - std::ssize(changes.removed) >
+      kMaxLockCount) {
     return make_error(ErrorCode::kNoSpace, "inode {} already has {} locks", inode_id, kMaxLockCount);
   }
-  locks.replace(update, session_id, changes.removed, changes.added);
+  locks.replace(update, session_id, changes);
   return {};
 }
 
@@ -97,7 +93,7 @@ void release_inode_locks(Update& update, SessionId session_id, InodeId inode_id)
     if (held.session_id() == session_id) removed.push_back(held);
     return true;
   });
-  locks.replace(update, session_id, removed, {});
+  locks.replace(update, session_id, {.removed = std::move(removed)});
 }
 
 void release_session_locks(Update& update, SessionId session_id) {

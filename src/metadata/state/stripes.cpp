@@ -75,7 +75,7 @@ Range release_stripe_bytes(Update& update, StripeId stripe_id, uint64_t byte_cou
   const std::string key = make_key(Table::kStripes, stripe_id);
   auto record = read_record<proto::StripeRecord>(update.get_state(), key);
   if (!record) return {};  // The store has failed, and this update will not commit.
-  if (update.is_compaction()) record_compaction(update, *record);
+  if (update.is_compaction() && update.get_format_version() > 1) record_compaction(update, *record);
   if (record->live_bytes() > byte_count) {
     record->set_live_bytes(record->live_bytes() - byte_count);
     update.put(key, *record);
