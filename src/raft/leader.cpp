@@ -61,8 +61,12 @@ uint64_t Leader::get_quorum_value(uint64_t own_value, uint64_t (*get_value)(cons
   values.reserve(followers_.size() + 1);
   for (const auto& member : storage_.get_membership().members()) {
     if (member.is_learner()) continue;
-    const bool is_self = member.replica_id() == identity_.replica_id;
-    values.push_back(is_self ? own_value : get_value(followers_.at(member.replica_id())));
+    if (member.replica_id() == identity_.replica_id) {
+      values.push_back(has_unconfirmed_address_ ? 0 : own_value);
+    } else {
+      const Follower& follower = followers_.at(member.replica_id());
+      values.push_back(follower.has_unconfirmed_address ? 0 : get_value(follower));
+    }
   }
   std::ranges::sort(values, std::greater());
   return values[values.size() / 2];
@@ -233,6 +237,7 @@ void Leader::handle_append_result(const AppendTicket& ticket, const Append::Resp
   follower.received_sequence = std::max(follower.received_sequence, ticket.sequence);
   follower.silent_tick_count = 0;
   follower.has_failed = false;
+  follower.has_unconfirmed_address = ticket.is_unconfirmed_address;
   follower.cannot_call_leader = response->is_leader_unreachable();
   detector_.remember_counter(ticket.follower_id, header.counter());
   update_position(follower, ticket, *response);
@@ -303,8 +308,8 @@ bool Leader::is_current(ReplicaId replica_id) const {
   const auto position = followers_.find(replica_id);
   if (position == followers_.end()) return replica_id == identity_.replica_id;
   const Follower& follower = position->second;
-  return is_responsive(follower) && !follower.has_failed && follower.recovery == Recovery::kComplete &&
-         follower.match_index >= recent_commit_indexes_.front();
+  return is_responsive(follower) && !follower.has_failed && !follower.has_unconfirmed_address &&
+         follower.recovery == Recovery::kComplete && follower.match_index >= recent_commit_indexes_.front();
 }
 
 bool Leader::is_stalled(ReplicaId replica_id) const {

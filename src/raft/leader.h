@@ -47,6 +47,7 @@ class Leader {
   bool has_listener_outage() const;
   // Whether the follower has lately answered, or synced its log, much later than a quorum.
   bool is_lagging(ReplicaId replica_id) const;
+  void set_has_unconfirmed_address(bool value) { has_unconfirmed_address_ = value; }
   void set_handover_cost(Duration cost) { slowness_.set_handover_cost(cost); }
   // Returns the voter to hand over to, if this leader is too slow or is no longer a voter.
   std::optional<ReplicaId> choose_successor() const;
@@ -81,6 +82,7 @@ class Leader {
     int silent_tick_count = 0;
     int stalled_tick_count = 0;
     bool cannot_call_leader = false;
+    bool has_unconfirmed_address = false;
     bool is_heartbeat_due = true;
     bool has_failed = false;  // Limits requests to one per tick.
 
@@ -121,6 +123,7 @@ class Leader {
   uint64_t last_tick_round_ = 0;
   uint64_t last_tick_confirmed_round_ = 0;
   uint64_t last_tick_index_ = 0;
+  bool has_unconfirmed_address_ = false;
   bool is_quorum_late_ = false;  // At the last tick.
   SlownessDetector slowness_;
   std::deque<uint64_t> recent_commit_indexes_;  // One per tick, oldest first.

@@ -29,6 +29,7 @@ struct AppendTicket {
   uint64_t round = 0;
   uint64_t previous_index = 0;
   bool has_entries = false;
+  bool is_unconfirmed_address = false;  // See MemberAddresses::is_unconfirmed. The driver sets it.
 };
 
 template <typename Method, typename Ticket>

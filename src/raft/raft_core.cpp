@@ -274,10 +274,15 @@ void RaftCore::start_election(Election::Kind kind, TimePoint now, uint64_t min_t
   next_tick_time_ = now;
 }
 
+void RaftCore::record_own_vote(TimePoint now) {
+  const Vote::Decision decision = has_unconfirmed_address_ ? Vote::ABSTAINED : Vote::GRANTED;
+  election_->record_vote(identity_.replica_id, make_response_header(), decision, now, now);
+}
+
 void RaftCore::start_probe(TimePoint now) {
   if (election_ || is_recovering_) return;
   election_.emplace(Election::Kind::kProbe, storage_.get_membership(), detector_, TimePoint::min());
-  election_->record_vote(identity_.replica_id, make_response_header(), Vote::GRANTED, now, now);
+  record_own_vote(now);
   ++election_id_;
   next_tick_time_ = now;
   probe_deadline_ = now + timeouts::kRaftHeartbeatInterval;
@@ -295,7 +300,7 @@ void RaftCore::poll_election(TimePoint now, Outbox& outbox) {
   // The candidate's own sync runs in parallel with the voters'. Until it ends, the candidate cannot time out, and can
   // win only without its own vote: waiting for a slow disk would leave the group without a leader.
   const bool is_synced = is_pre_vote || storage_.get_durable_point().term == storage_.get_term();
-  if (is_synced) election_->record_vote(identity_.replica_id, make_response_header(), Vote::GRANTED, now, now);
+  if (is_synced) record_own_vote(now);
   Election::Outcome outcome = election_->get_outcome(now);
   if (!is_synced && outcome != Election::Outcome::kWon) outcome = Election::Outcome::kAwaitingVetoes;
 
@@ -350,6 +355,7 @@ void RaftCore::become_leader(std::set<BootId> confirmed_boot_ids, TimePoint now)
 }
 
 void RaftCore::poll_leader(TimePoint now, Outbox& outbox) {
+  leader_->set_has_unconfirmed_address(has_unconfirmed_address_);
   const bool is_tick = now >= next_tick_time_;
   if (is_tick) {
     next_tick_time_ = now + timeouts::kRaftHeartbeatInterval;

@@ -41,6 +41,8 @@ class RaftCore {
   ReplicaId get_leader_id() const { return leader_id_; }
   // The processor time that the thread has used. Set it before a poll at or after the deadline.
   void set_cpu_time(Duration cpu_time) { cpu_time_ = cpu_time; }
+  // While it is set, this replica does not count its own vote or its own log. See MemberAddresses::is_unconfirmed.
+  void set_has_unconfirmed_address(bool value) { has_unconfirmed_address_ = value; }
   // Leaves `leader_address` empty.
   proto::GetRaftStatus::Response get_status() const;
 
@@ -69,6 +71,7 @@ class RaftCore {
   Vote::Decision decide_vote(const Vote::Request& request, TimePoint now);
   void start_election(Election::Kind kind, TimePoint now, uint64_t min_term = 0);
   bool is_probing() const { return election_ && election_->get_kind() == Election::Kind::kProbe; }
+  void record_own_vote(TimePoint now);
   void start_probe(TimePoint now);
   void poll_probe(TimePoint now, Outbox& outbox);
   void poll_election(TimePoint now, Outbox& outbox);
@@ -89,6 +92,7 @@ class RaftCore {
   TimePoint boot_time_;
   uint64_t commit_index_;
   bool has_diverged_ = false;
+  bool has_unconfirmed_address_ = false;
 
   // The candidate process that has this term's vote. Our own id also stands for a vote that is unknown or pointless.
   std::optional<BootId> voted_boot_id_;

@@ -62,6 +62,11 @@ Address ReplicaDriver::get_address(ReplicaId replica_id, const Address& recorded
   return member == nullptr ? recorded_address : addresses_.get_address(*member);
 }
 
+bool ReplicaDriver::has_unconfirmed_address(ReplicaId replica_id) const {
+  const proto::RaftMember* member = find_member(storage_->get_membership(), replica_id);
+  return member != nullptr && addresses_.is_unconfirmed(*member);
+}
+
 bool ReplicaDriver::has_other_address(ServerId server_id, const Address& address) const {
   return std::ranges::any_of(storage_->get_membership().members(), [&](const proto::RaftMember& member) {
     return member.server_id() == server_id && addresses_.get_address(member) != address;
@@ -93,6 +98,9 @@ Task<> ReplicaDriver::run() {
 void ReplicaDriver::run_step() {
   is_read_round_open_ = false;
   if (core_.is_leader() && state_machine_) core_.get_leader()->set_handover_cost(state_machine_->get_handover_cost());
+  record_address(identity_.replica_id, options_.address);
+  addresses_.observe_membership(storage_->get_membership());
+  core_.set_has_unconfirmed_address(has_unconfirmed_address(identity_.replica_id));
   const TimePoint now = get_time();
   if (now >= core_.get_deadline()) core_.set_cpu_time(Executor::get_current().get_cpu_time());
   send_requests(core_.poll(now));
@@ -190,13 +198,15 @@ Task<> ReplicaDriver::send_vote_request(OutgoingRequest<Vote, VoteTicket> outgoi
   const bool is_awaiting_vetoes = outgoing.request.is_awaiting_vetoes();
   TaskScope probe;
   if (is_awaiting_vetoes) probe.spawn(probe_silent_voter(outgoing.ticket, address));
-  const auto response =
+  const bool is_unconfirmed_address = has_unconfirmed_address(outgoing.ticket.voter_id);
+  auto response =
       co_await endpoint_.call<Vote>(address, std::move(outgoing.request), {.timeout = timeouts::kPeerCallTimeout});
   // That server is still opening its stores.
   if (is_awaiting_vetoes && response.get_code() == ErrorCode::kUnavailable) {
     core_.handle_listener_probe(outgoing.ticket, /*is_prompt=*/true, get_time());
   }
   if (!response.is_ok()) co_return;
+  if (is_unconfirmed_address && response->decision() == Vote::GRANTED) response->set_decision(Vote::ABSTAINED);
   core_.handle_vote_response(outgoing.ticket, *response, get_time());
   request_step();
 }
@@ -210,6 +220,7 @@ Task<> ReplicaDriver::probe_silent_voter(VoteTicket ticket, Address address) {
 
 Task<> ReplicaDriver::send_append_request(OutgoingRequest<Append, AppendTicket> outgoing) {
   outgoing.request.mutable_header()->set_source_address(options_.address);
+  outgoing.ticket.is_unconfirmed_address = has_unconfirmed_address(outgoing.ticket.follower_id);
   const CallOptions options{.timeout =
                                 outgoing.ticket.has_entries ? timeouts::kCallTimeout : timeouts::kPeerCallTimeout};
   const auto response = co_await endpoint_.call<Append>(get_address(outgoing.ticket.follower_id, outgoing.address),

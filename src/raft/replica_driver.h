@@ -85,6 +85,7 @@ class ReplicaDriver final : public Replica {
 
   void send_requests(Outbox outbox);
   Address get_address(ReplicaId replica_id, const Address& recorded_address) const;
+  bool has_unconfirmed_address(ReplicaId replica_id) const;
   Task<> send_vote_request(OutgoingRequest<Vote, VoteTicket> outgoing);
   Task<> probe_silent_voter(VoteTicket ticket, Address address);
   Task<> send_append_request(OutgoingRequest<Append, AppendTicket> outgoing);

@@ -73,6 +73,42 @@ TEST(MovedLeaderTest, IsReachedBeforeTheMapHasItsAddress) {
   EXPECT_GT(moved_leader_count, 0);
 }
 
+// The parameters are the seed, and how long the duplicate runs before the partition, in seconds.
+class DuplicateServerTest : public testing::TestWithParam<std::tuple<uint64_t, int>> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DuplicateServerTest,
+                         testing::Combine(testing::Range<uint64_t>(1, 5), testing::Values(0, 3)));
+
+TEST_P(DuplicateServerTest, ADuplicateOfALiveServerGivesAMinorityNoQuorum) {
+  ClusterWithFiles cluster({.seed = std::get<0>(GetParam()), .server_count = 5});
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  const ServerId leader = cluster.find_leader(kManagerRaftGroup);
+  const ServerId original = (leader + 2) % 5;
+  const ServerId duplicate = cluster.add_server();
+  cluster.wipe_server(duplicate);
+  cluster.get_server(duplicate).record.set_id(original);
+  cluster.get_server(duplicate).engine.restore(cluster.get_server(original).engine);
+  cluster.begin_server_start(duplicate);
+  cluster.run_for(std::get<1>(GetParam()) * 1s);
+  const std::set<ServerId> minority{leader, (leader + 1) % 5, duplicate};
+  for (const ServerId inner : minority) {
+    for (ServerId outer = 0; outer < 5; ++outer) {
+      if (minority.contains(outer)) continue;
+      cluster.get_simulator().set_link_blocked(cluster.get_server(inner).host, cluster.get_server(outer).host, true);
+      cluster.get_simulator().set_link_blocked(cluster.get_server(outer).host, cluster.get_server(inner).host, true);
+    }
+  }
+  cluster.run_for(2s);
+  for (int count = 0; count < 100; ++count) {
+    for (const ServerId id : minority) {
+      ASSERT_EQ(
+          std::ranges::count(cluster.get_server(id).control->list_replicas(), true, &proto::ReplicaReport::is_leader),
+          0);
+    }
+    cluster.run_for(100ms);
+  }
+}
+
 TEST(AllAddressesTest, EveryServerCanMoveAgainBeforeTheFirstMoveIsRecorded) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     SCOPED_TRACE(seed);
