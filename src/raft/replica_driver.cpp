@@ -3,6 +3,7 @@
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "raft/membership.h"
+#include "runtime/peer_health.h"
 
 namespace dcfs::raft {
 namespace {
@@ -102,7 +103,7 @@ void ReplicaDriver::run_step() {
   addresses_.observe_membership(storage_->get_membership());
   core_.set_has_unconfirmed_address(has_unconfirmed_address(identity_.replica_id));
   const TimePoint now = get_time();
-  if (now >= core_.get_deadline()) core_.set_cpu_time(Executor::get_current().get_cpu_time());
+  if (now >= core_.get_deadline()) core_.set_cpu_time(measure_load());
   send_requests(core_.poll(now));
   if (storage_->needs_sync()) sync_requested_.notify_all();
   if (!is_serving()) stop_serving();
@@ -117,6 +118,15 @@ void ReplicaDriver::run_step() {
   const Leader* leader = core_.get_leader();
   storage_->compact_log(options_, leader != nullptr ? leader->get_needed_index() : storage_->get_last_index());
   if (!storage_->get_status().is_ok()) request_step();
+}
+
+// A leader stays while it is late because of its load. The time that a slow processor takes would not follow the
+// leadership.
+Duration ReplicaDriver::measure_load() {
+  const Duration cpu_time = Executor::get_current().get_cpu_time();
+  const Duration increase = cpu_time - std::exchange(last_cpu_time_, cpu_time);
+  if (!endpoint_.get_peer_health()->has_slow_processor()) load_cpu_time_ += increase;
+  return load_cpu_time_;
 }
 
 void ReplicaDriver::request_step() {

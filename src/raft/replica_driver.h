@@ -75,6 +75,7 @@ class ReplicaDriver final : public Replica {
 
   Task<> run();
   void run_step();
+  Duration measure_load();
   void request_step();
   void shut_down(const Status& reason);
 
@@ -117,6 +118,8 @@ class ReplicaDriver final : public Replica {
   Condition verification_requested_;
   std::deque<Future<Status>> requested_verifications_;
 
+  Duration last_cpu_time_{};
+  Duration load_cpu_time_{};
   bool is_step_requested_ = false;
   std::optional<TimePoint> apply_resume_time_;  // Set while a backlog of entries gives way to the thread's other work.
   Condition step_requested_;

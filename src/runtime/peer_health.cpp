@@ -13,6 +13,8 @@ constexpr int kAveragedSampleCount = 16;
 constexpr size_t kMaxFaultyPeerCount = 2;
 // Each this many peers that owe an answer add timeouts::kMinSilenceTimeout to the silence timeout.
 constexpr size_t kPeersPerTimeoutStep = 8;
+// Sending a small frame normally takes microseconds.
+constexpr Duration kSlowSendDuration = 500us;
 
 }  // namespace
 
@@ -35,6 +37,11 @@ void PeerHealth::record_answer(const std::string& address) {
     }
   }
   stop_waiting(peer);
+}
+
+void PeerHealth::record_send_duration(Duration duration) {
+  const std::scoped_lock lock(mutex_);
+  has_slow_processor_ = min_send_duration_.add_sample(duration, get_time()) >= kSlowSendDuration;
 }
 
 void PeerHealth::record_probe(const std::string& address) {

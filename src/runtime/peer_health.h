@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "runtime/extra_work_budget.h"
+#include "runtime/windowed_minimum.h"
 
 namespace dcfs {
 
@@ -44,6 +45,11 @@ class PeerHealth {
   // owe an answer, since the likely cause of either is this process or its link.
   Duration get_silence_timeout() const;
 
+  // The time that this process took to send one control request.
+  void record_send_duration(Duration duration);
+  // True if even the cheapest recent request took far longer than any load explains.
+  bool has_slow_processor() const { return has_slow_processor_; }
+
   ExtraWorkBudget& get_budget() { return budget_; }
 
  private:
@@ -61,6 +67,8 @@ class PeerHealth {
   std::unordered_map<std::string, Peer> peers_;
   std::atomic<size_t> probed_peer_count_ = 0;
   LatencyEstimate probe_latency_;
+  WindowedMinimum min_send_duration_{200ms};
+  std::atomic<bool> has_slow_processor_ = false;
   ExtraWorkBudget budget_;
 };
 

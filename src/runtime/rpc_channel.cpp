@@ -54,8 +54,11 @@ Task<> RpcChannel::run(Transport& transport, NetworkInterface& interface, PeerHe
   (*connection)->set_arrival_handler([&] { peer_health.record_answer(address_); });
   *connection = schedule_connection(std::move(*connection), *interface.link_scheduler);
   is_connected_ = true;
+  std::function<void(Duration)> on_sent;
+  if (traffic_class_ == TrafficClass::kControl)
+    on_sent = [&](Duration duration) { peer_health.record_send_duration(duration); };
   TaskScope scope;
-  scope.spawn([&]() -> Task<> { close(co_await send_queue_.run(**connection)); }, traffic_class_);
+  scope.spawn([&]() -> Task<> { close(co_await send_queue_.run(**connection, on_sent)); }, traffic_class_);
   scope.spawn([&]() -> Task<> { close(co_await receive_responses(**connection, interface.inbound)); }, traffic_class_);
   scope.spawn([&]() -> Task<> {
     co_await wait_until_stalled(**connection);

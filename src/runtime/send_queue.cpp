@@ -46,10 +46,14 @@ void SendQueue::clear() {
   while (!entries_.empty()) withdraw(entries_.begin()->first);
 }
 
-Task<Status> SendQueue::run(Connection& connection) {
+Task<Status> SendQueue::run(Connection& connection, std::function<void(Duration)> on_sent) {
   while (true) {
     while (entries_.empty()) co_await grew_.wait();
-    DCFS_CO_RETURN_IF_ERROR(co_await connection.send(take_batch()));
+    std::vector<Frame> batch = take_batch();
+    const auto frame_count = std::ssize(batch);
+    const TimePoint start_time = on_sent ? get_time() : TimePoint();
+    DCFS_CO_RETURN_IF_ERROR(co_await connection.send(std::move(batch)));
+    if (on_sent) on_sent((get_time() - start_time) / frame_count);
     if (!entries_.empty()) co_await yield_if_due();
   }
 }

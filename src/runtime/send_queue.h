@@ -23,8 +23,9 @@ class SendQueue {
   Task<> wait_until_drained_to(size_t bytes);
   void clear();
 
-  // Sends the frames in order until `connection` fails, and returns its error.
-  Task<Status> run(Connection& connection);
+  // Sends the frames in order until `connection` fails, and returns its error. `on_sent` gets the time that
+  // each batch took for one frame.
+  Task<Status> run(Connection& connection, std::function<void(Duration)> on_sent = {});
 
  private:
   struct Entry {

@@ -147,6 +147,7 @@ Task<std::vector<Claim>> claim_change(Leadership& leadership, const proto::Names
                                       SessionId requester_id, bool is_participant) {
   const std::map<InodeId, PlannedClaim> planned_claims = plan_claims(change, is_participant);
   std::vector<Claim> claims;
+  claims.reserve(planned_claims.size());
   for (const auto& [inode_id, planned] : planned_claims) {
     claims.push_back(co_await leadership.claims.acquire(inode_id, planned.mode, planned.access));
   }

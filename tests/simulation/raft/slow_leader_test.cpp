@@ -114,6 +114,17 @@ TEST(SlowGroupTest, ALeaderThatIsLateBecauseOfItsLoadDoesNotHandOver) {
   EXPECT_EQ(cluster.get_leader_term(), term);
 }
 
+TEST(SlowGroupTest, ALeaderThatIsLateBecauseOfItsSlowProcessorHandsOver) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    RaftCluster cluster(seed);
+    cluster.set_workload_enabled(true);
+    const ServerId leader = cluster.find_leader().value();
+    cluster.get_process(leader).set_cpu_costs({.per_message = 8ms});
+    const auto is_replaced = [&] { return cluster.find_leader().value_or(leader) != leader; };
+    EXPECT_TRUE(cluster.get_simulator().run_until(is_replaced, 3s)) << "seed " << seed;
+  }
+}
+
 TEST(SlowGroupTest, APowerCutEndsWithALeaderAlthoughOnlyASlowReplicaHasTheNewestEntry) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     RaftCluster cluster(seed);
