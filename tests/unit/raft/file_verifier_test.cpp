@@ -62,7 +62,10 @@ TEST_F(StoreFileTest, AWrongFormatVersionInAFooterIsCorruption) {
   store.reset();
   engine = *open_rocksdb_engine(directory.get_path());
   std::fstream(path).seekp(-12, std::ios::end).put(1);
-  EXPECT_EQ(open_store().get_code(), ErrorCode::kCorruption);
+  // RocksDB itself returns an error for some contents, and aborts for others.
+  const Status status = open_store().get_status();
+  EXPECT_EQ(status.get_code(), ErrorCode::kCorruption);
+  EXPECT_NE(status.get_message().find("the footer has an unexpected format version"), std::string::npos);
 }
 
 // The parameter is a part of the file's name.
