@@ -9,6 +9,7 @@
 
 namespace dcfs {
 
+// An unavailable file has one for each of its names.
 struct AffectedFile {
   InodeId inode = 0;
   std::string path;  // Empty if no name of the inode was found.
@@ -18,7 +19,8 @@ struct AffectedFile {
 
 struct CheckReport {
   bool is_clean() const {
-    return affected_files.empty() && errors.empty() && is_metadata_fully_replicated && !is_garbage_collection_off();
+    return affected_files.empty() && degraded_stripe_count + unavailable_pinned_stripe_count == 0 && errors.empty() &&
+           is_metadata_fully_replicated && !is_garbage_collection_off();
   }
   bool is_garbage_collection_off() const { return recovery_status && !recovery_status->is_ok(); }
 
@@ -28,8 +30,10 @@ struct CheckReport {
   uint64_t missing_piece_count = 0;
   uint64_t corrupt_piece_count = 0;
   uint64_t unreachable_piece_count = 0;
-  uint64_t degraded_stripe_count = 0;     // Readable, with less than full redundancy.
-  uint64_t unavailable_stripe_count = 0;  // Unreadable.
+  uint64_t degraded_stripe_count = 0;            // Readable, with less than full redundancy.
+  uint64_t unavailable_stripe_count = 0;         // Unreadable.
+  uint64_t unavailable_pinned_stripe_count = 0;  // Only the latest backup refers to them.
+  uint64_t unchecked_stripe_count = 0;           // Drives that gave no answer decide whether they are readable.
   bool is_metadata_fully_replicated = false;
   std::vector<AffectedFile> affected_files;
   std::vector<std::string> errors;  // Parts that could not be checked.

@@ -57,16 +57,33 @@ std::string join_names(std::span<const std::string> names) {
 }
 
 void add_cluster_faults(const ClusterStatus& status, FaultCollector& faults) {
+  std::vector<std::string> servers_with_disk_fault;
+  for (const Server& server : status.servers()) {
+    if (!server.metadata_disk_fault().empty() && std::ranges::count(status.replica_servers(), server.record().id()) > 0)
+      servers_with_disk_fault.push_back(describe_server(server));
+  }
+  const std::string disk_advice =
+      servers_with_disk_fault.empty()
+          ? ""
+          : fmt::format(
+                "First free space for the `directory` of {}, or repair its disk: stopped replicas then start again. ",
+                join_names(servers_with_disk_fault));
   for (const RaftGroupId raft_group : status.raft_groups_without_quorum()) {
-    faults.add(Severity::kOutage, "{} has lost its quorum. {}", describe_raft_group(raft_group),
+    faults.add(Severity::kOutage, "{} has lost its quorum. {}{}", describe_raft_group(raft_group), disk_advice,
                advise_on_lost_quorum(describe_servers(status, status.missing_voter_servers())));
   }
+  for (const ShardId shard : status.shards_awaiting_repair())
+    faults.add(Severity::kOutage, "{}", describe_unfinished_recovery(shard));
   if (status.unavailable_count() > 0) {
     const auto holders = describe_servers(status, status.servers_needed_for_unavailable_stripes());
     faults.add(Severity::kOutage, "{} stripes have too few pieces to be read or rebuilt; {}",
                status.unavailable_count(),
                holders.empty() ? "reattach the failed drives, or delete the files that `dcfs fsck` names"
                                : fmt::format("restart {}, with the same drives", join_names(holders)));
+  }
+  if (status.unavailable_count() > 0 && status.pinned_raw_bytes() > 0) {
+    faults.add(Severity::kWarning,
+               "unavailable stripes that the latest backup pins remain until the next `dcfs metadata backup`");
   }
   if (status.deferred_stripe_count() > 0) {
     faults.add(Severity::kWarning,
@@ -80,7 +97,7 @@ void add_cluster_faults(const ClusterStatus& status, FaultCollector& faults) {
                "clients have reported {} errors, the last {} ago; their logs have the causes",
                status.client_error_count(), format_duration(age));
   }
-  if (status.is_garbage_collection_off()) {
+  if (status.is_garbage_collection_off() && status.shards_awaiting_repair().empty()) {
     faults.add(Severity::kWarning, "garbage collection is off after a recovery: run `dcfs fsck`");
   }
   for (const std::string& fault : status.replica_faults()) faults.add(Severity::kFailure, "{}", fault);

@@ -41,6 +41,8 @@ Task<Status> explain_manager_failure(ClientRuntime& client, Status failure) {
   std::vector<std::string> silent_servers;
   bool is_initialized = cluster.get_map().get_epoch() > 0;
   for (auto answer = answers.begin(); const auto& [address, name] : names) {
+    if (answer->get_code() == ErrorCode::kUnsupported)
+      co_return answer->get_status().add_context(fmt::format("{} runs another release", name));
     if (!answer->is_ok()) silent_servers.push_back(name);
     is_initialized |= answer->is_ok() && (*answer)->is_initialized();
     ++answer;

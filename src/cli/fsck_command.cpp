@@ -1,35 +1,64 @@
 #include <fmt/format.h>
 
 #include "admin/file_system_check.h"
+#include "admin/status_report.h"
 #include "cli/command.h"
 #include "client/client_runtime.h"
 
 namespace dcfs {
 namespace {
 
+bool is_utf8(const std::string& text) {
+  using Handler = nlohmann::json::error_handler_t;
+  const nlohmann::json value = text;
+  return value.dump(-1, ' ', false, Handler::ignore) == value.dump(-1, ' ', false, Handler::replace);
+}
+
+// Writes each byte above 0x7f of a path that is not UTF-8 as a null character, which no path has, and two hex digits.
+std::string mark_raw_bytes(const std::string& path) {
+  if (is_utf8(path)) return path;
+  std::string marked;
+  for (const unsigned char byte : path)
+    marked += byte < 0x80 ? std::string(1, static_cast<char>(byte)) : fmt::format("{}{:02x}", '\0', byte);
+  return marked;
+}
+
+// Turns the marked bytes into the lone surrogates of PEP 383, which the JSON library cannot write.
+std::string escape_raw_bytes(std::string json) {
+  for (size_t index = json.find('\\'); index != std::string::npos; index = json.find('\\', index + 2)) {
+    if (json.compare(index, 6, "\\u0000") == 0) json.replace(index, 6, "\\udc");
+  }
+  return json;
+}
+
 void print_json_report(const CheckReport& report) {
   auto files = nlohmann::ordered_json::array();
   for (const AffectedFile& file : report.affected_files) {
-    files.push_back({{"path", file.path},
-                     {"inode", file.inode},
-                     {"degraded_stripes", file.degraded_stripe_count},
-                     {"unavailable_stripes", file.unavailable_stripe_count}});
+    files.push_back(
+        {{"path", mark_raw_bytes(file.path)},
+         {"path_hex", fmt::format("{:02x}", fmt::join(std::vector<uint8_t>(file.path.begin(), file.path.end()), ""))},
+         {"inode", file.inode},
+         {"degraded_stripes", file.degraded_stripe_count},
+         {"unavailable_stripes", file.unavailable_stripe_count}});
   }
-  print_json({{"clean", report.is_clean()},
-              {"verified_bytes", report.verified_bytes},
-              {"stripes",
-               {{"total", report.stripe_count},
-                {"degraded", report.degraded_stripe_count},
-                {"unavailable", report.unavailable_stripe_count}}},
-              {"pieces",
-               {{"total", report.piece_count},
-                {"missing", report.missing_piece_count},
-                {"corrupt", report.corrupt_piece_count},
-                {"unreachable", report.unreachable_piece_count}}},
-              {"metadata", {{"fully_replicated", report.is_metadata_fully_replicated}}},
-              {"garbage_collection", report.is_garbage_collection_off() ? "off" : "on"},
-              {"affected_files", files},
-              {"errors", report.errors}});
+  const nlohmann::ordered_json json({{"clean", report.is_clean()},
+                                     {"verified_bytes", report.verified_bytes},
+                                     {"stripes",
+                                      {{"total", report.stripe_count},
+                                       {"degraded", report.degraded_stripe_count},
+                                       {"unavailable", report.unavailable_stripe_count},
+                                       {"unavailable_pinned", report.unavailable_pinned_stripe_count},
+                                       {"not_checked", report.unchecked_stripe_count}}},
+                                     {"pieces",
+                                      {{"total", report.piece_count},
+                                       {"missing", report.missing_piece_count},
+                                       {"corrupt", report.corrupt_piece_count},
+                                       {"unreachable", report.unreachable_piece_count}}},
+                                     {"metadata", {{"fully_replicated", report.is_metadata_fully_replicated}}},
+                                     {"garbage_collection", report.is_garbage_collection_off() ? "off" : "on"},
+                                     {"affected_files", files},
+                                     {"errors", report.errors}});
+  fmt::print("{}\n", escape_raw_bytes(dump_json(json, 2)));
 }
 
 void print_text_report(const CheckReport& report) {
@@ -42,6 +71,14 @@ void print_text_report(const CheckReport& report) {
   for (const AffectedFile& file : report.affected_files) {
     fmt::print("{:<12}{}\n", file.unavailable_stripe_count > 0 ? "unavailable" : "degraded",
                file.path.empty() ? fmt::format("inode {}", file.inode) : fmt::format("{:?}", file.path));
+  }
+  if (report.unavailable_stripe_count > 0 && report.unreachable_piece_count > 0) {
+    fmt::print(
+        "Drives that are down may have pieces of the unavailable files. Delete those only if the drives are lost.\n");
+  }
+  if (report.unavailable_pinned_stripe_count > 0) {
+    fmt::print("{} stripes that only the latest backup refers to are unavailable: run `dcfs metadata backup`\n",
+               report.unavailable_pinned_stripe_count);
   }
   for (const std::string& error : report.errors) fmt::print("Not checked: {}\n", error);
   if (report.is_garbage_collection_off()) {
@@ -58,6 +95,8 @@ Status run_fsck(const std::filesystem::path& config_path, bool is_json) {
       client->get_loop().run_task([&] { return check_file_system(client->get_cluster(), client->get_file_system()); });
   (is_json ? print_json_report : print_text_report)(report);
   if (report.is_clean()) return {};
+  if (!report.errors.empty())
+    return {ErrorCode::kUnavailable, "the check is incomplete; what can be repaired is queued"};
   return {ErrorCode::kCorruption, "the file system is not at full redundancy; what can be repaired is queued"};
 }
 

@@ -9,6 +9,7 @@ namespace {
 struct MetadataArguments {
   std::string backup_path;
   bool is_dry_run = false;
+  bool discards_lost_shards = false;
 };
 
 Result<std::unique_ptr<ClientRuntime>> create_administrator(const std::filesystem::path& config_path) {
@@ -43,17 +44,18 @@ void print_line(const std::string& line) {
 }
 
 Status run_recovery(const std::filesystem::path& config_path, std::optional<std::filesystem::path> backup_path,
-                    bool is_dry_run) {
+                    const MetadataArguments& arguments) {
   DCFS_ASSIGN_OR_RETURN(const auto client, create_administrator(config_path));
   const recovery::RecoveryOptions options{.servers = client->get_config().servers,
                                           .cluster_id = client->get_credential().get_cluster_id(),
                                           .backup_path = std::move(backup_path),
-                                          .is_dry_run = is_dry_run,
+                                          .is_dry_run = arguments.is_dry_run,
+                                          .discards_lost_shards = arguments.discards_lost_shards,
                                           .report = print_line};
   DCFS_RETURN_IF_ERROR(
       client->get_loop().run_task([&] { return recovery::recover_metadata(client->get_cluster(), options); }));
-  print_line(is_dry_run ? "Nothing was changed."
-                        : "The metadata is recovered. Garbage collection is off until `dcfs fsck` has run.");
+  print_line(arguments.is_dry_run ? "Nothing was changed."
+                                  : "The metadata is recovered. Garbage collection is off until `dcfs fsck` has run.");
   return {};
 }
 
@@ -66,12 +68,14 @@ void add_metadata_commands(CLI::App& app) {
   CLI::App& backup = add_client_command(parent, "backup", "Write a consistent backup of a running cluster",
                                         [=](const auto& path) { return run_backup(path, arguments->backup_path); });
   add_client_command(parent, "release-backup", "Free the space that the latest backup pins", run_release);
-  CLI::App& restore = add_client_command(
-      parent, "restore", "Recover Raft groups that have lost all of their replicas",
-      [=](const auto& path) { return run_recovery(path, arguments->backup_path, arguments->is_dry_run); });
+  CLI::App& restore =
+      add_client_command(parent, "restore", "Recover Raft groups that have lost all of their replicas",
+                         [=](const auto& path) { return run_recovery(path, arguments->backup_path, *arguments); });
   CLI::App& recover =
       add_client_command(parent, "recover-quorum", "Recover Raft groups from their surviving replicas",
-                         [=](const auto& path) { return run_recovery(path, std::nullopt, arguments->is_dry_run); });
+                         [=](const auto& path) { return run_recovery(path, std::nullopt, *arguments); });
+  recover.add_flag("--discard-lost-shards", arguments->discards_lost_shards,
+                   "Found a shard empty if no replica is left, which loses its files");
   for (CLI::App* command : {&backup, &restore}) {
     command->add_option("file", arguments->backup_path, "The backup file")->required();
   }

@@ -118,6 +118,7 @@ Task<> ClientRuntime::report_statistics() {
   for (Duration delay{};;) {
     co_await sleep_for(std::max(kStatisticsInterval, std::exchange(delay, {})));
     proto::ReportClientStatistics::Request request;
+    request.set_report_id(get_random()() | 1);
     *request.mutable_statistics() = file_system_->take_statistics();
     if (request.statistics().writes().ByteSizeLong() > 0) open_write_connections();
     for (const DriveId drive : file_system_->list_impaired_drives()) request.add_slow_drive_ids(drive);

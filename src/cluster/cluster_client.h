@@ -52,6 +52,8 @@ class ClusterClient {
         [&primary = primary_, function = std::move(function)]() mutable { return function(primary); });
   }
 
+  // Returns the route that call_leader() would try first.
+  Route get_leader_route(RaftGroupId raft_group) { return locator_.get_leader(raft_group); }
   // Calls the leader of `raft_group`. Finds it, and retries after kNotLeader, kUnreachable, kUnavailable and a
   // change of leader, so the request must be idempotent. Returns kTimeout with the last cause after `timeout`.
   // A request that the same leader has left unanswered for `attempt_timeout` is sent again.

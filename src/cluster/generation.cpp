@@ -20,4 +20,11 @@ std::string describe_raft_group(RaftGroupId raft_group) {
   return fmt::format("metadata shard {}", get_shard_of_raft_group(raft_group));
 }
 
+std::string describe_unfinished_recovery(ShardId shard) {
+  return fmt::format(
+      "the recovery of metadata shard {} is unfinished, so it serves no client: unless the command is "
+      "still running, run `dcfs metadata recover-quorum`",
+      shard);
+}
+
 }  // namespace dcfs

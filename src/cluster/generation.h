@@ -16,5 +16,7 @@ bool is_current_generation(const ClusterMap& map, ShardId shard, uint64_t term);
 bool is_garbage_collection_off(const ClusterMap& map);
 // Returns "the manager" or "metadata shard N".
 std::string describe_raft_group(RaftGroupId raft_group);
+// Says that `shard` awaits its repair, and what to do.
+std::string describe_unfinished_recovery(ShardId shard);
 
 }  // namespace dcfs

@@ -20,6 +20,8 @@ constexpr Duration kMaxReportWait = 3s;
 constexpr Duration kMaxStatisticsAge = 200ms;
 // All clients together send at most one report of their statistics in this time.
 constexpr Duration kClientReportSpacing = 4ms;
+// A client sends a report again for less than this time.
+constexpr size_t kRecentReportCount = timeouts::kLongCallTimeout / kClientReportSpacing;
 constexpr size_t kMaxSmallDeltaSize = 16 * kKiB;
 constexpr int kMaxEventsPerCall = 16;
 constexpr size_t kMaxEventLength = kKiB;
@@ -372,6 +374,10 @@ Leader::Answer<proto::GetClusterStatus> Leader::handle(proto::GetClusterStatus::
       std::max({status.health(), metadata.health,
                 metadata.has_all_shards ? proto::GetClusterStatus::HEALTHY : proto::GetClusterStatus::DEGRADED}));
   status.set_accepts_writes(status.accepts_writes() && metadata.has_all_shards);
+  for (const ShardId shard : statistics_.list_shards_awaiting_repair()) {
+    status.add_shards_awaiting_repair(shard);
+    status.set_health(proto::GetClusterStatus::UNAVAILABLE);
+  }
   status.set_file_bytes(statistics.file_bytes());
   status.set_pinned_raw_bytes(statistics.pinned_raw_bytes());
   status.mutable_raft_groups_without_quorum()->Assign(metadata.groups_without_quorum.begin(),
@@ -411,7 +417,11 @@ Leader::Answer<proto::RecordEvents> Leader::handle(proto::RecordEvents::Request 
 }
 
 Leader::Answer<proto::ReportClientStatistics> Leader::handle(proto::ReportClientStatistics::Request request) {
-  add_statistics(client_statistics_, request.statistics());
+  if (request.report_id() == 0 || std::ranges::count(recent_report_ids_, request.report_id()) == 0) {
+    add_statistics(client_statistics_, request.statistics());
+    recent_report_ids_.push_back(request.report_id());
+    if (recent_report_ids_.size() > kRecentReportCount) recent_report_ids_.pop_front();
+  }
   if (count_errors(request.statistics()) > 0) last_client_error_time_ = get_time();
   for (const DriveId drive : request.slow_drive_ids()) controller_.observe_slow_drive(drive);
   const TimePoint now = get_time();

@@ -79,6 +79,7 @@ class Leader {
   bool is_changing_mode_ = false;
   std::set<std::pair<ServerId, Address>> refused_processes_;
   proto::ClientStatistics client_statistics_;
+  std::deque<uint64_t> recent_report_ids_;
   std::optional<TimePoint> last_client_error_time_;
   TimePoint statistics_budget_time_ = TimePoint::min();
   TimePoint planning_deadline_ = TimePoint::max();  // The control loop plans again by then.

@@ -1,5 +1,6 @@
 #include "manager/replica_placer.h"
 
+#include "cluster/generation.h"
 #include "common/log.h"
 #include "manager/replica_selection.h"
 #include "placement/table_shape.h"
@@ -30,14 +31,52 @@ Task<> ReplicaPlacer::manage_groups() {
     if (map_.get_raft_groups().find(raft_group) != nullptr) {
       scope_.spawn(supervise_group(raft_group));
       ++next_shard;
+    } else if (is_manager_recovered() && !list_replica_reports(raft_group).empty()) {
+      co_await adopt_shard(raft_group);
+      co_await sleep_for(kReplicaCheckInterval);
     } else if (!are_shards_enabled_ || next_shard >= get_target_shard_count() || !(co_await add_shard()).is_ok()) {
       co_await sleep_for(kReplicaCheckInterval);
     }
   }
 }
 
+bool ReplicaPlacer::is_manager_recovered() const { return map_.get_latest_first_term(kManagerRaftGroup) != 0; }
+
+std::map<ServerId, proto::ReplicaReport> ReplicaPlacer::list_replica_reports(RaftGroupId raft_group) const {
+  std::map<ServerId, proto::ReplicaReport> replicas;
+  for (const auto& [id, report] : monitor_.get_reports()) {
+    const auto replica = std::ranges::find(report.replicas, raft_group, &proto::ReplicaReport::raft_group_id);
+    const proto::ServerRecord* server = map_.get_servers().find(id);
+    if (replica != report.replicas.end() && server != nullptr && server->mode() != proto::REMOVED)
+      replicas[id] = *replica;
+  }
+  return replicas;
+}
+
+// The shard is newer than the manager's source, and its servers missed the recovery. Without a leader, it stays
+// unlisted until more of them return, or a recovery founds it anew.
+Task<> ReplicaPlacer::adopt_shard(RaftGroupId raft_group) {
+  proto::GetRaftStatus::Request request;
+  request.set_raft_group_id(raft_group);
+  for (const auto& [id, replica] : list_replica_reports(raft_group)) {
+    if (!replica.is_leader()) continue;
+    const auto status = co_await cluster_.get_endpoint().call<proto::GetRaftStatus>(
+        map_.get_servers().find(id)->address(), request, {kReplicaCallTimeout});
+    if (!status.is_ok() || !status->is_leader()) continue;
+    if ((co_await publish_status(raft_group, *status)).is_ok())
+      callbacks_.record_event(fmt::format("{} has returned with its servers", describe_raft_group(raft_group)));
+    co_return;
+  }
+}
+
 // The members are committed before any replica exists, so that every manager leader founds the same group.
 Task<Status> ReplicaPlacer::add_shard() {
+  const proto::RaftGroupRecord* manager = map_.get_raft_groups().find(kManagerRaftGroup);
+  for (const auto& [id, server] : map_.get_servers().get_records()) {
+    if (!is_manager_recovered() || server.mode() == proto::REMOVED) continue;
+    if (server.state() == proto::UP ? !monitor_.get_reports().contains(id) : manager->awaits_check())
+      co_return make_error(ErrorCode::kUnavailable, "server {} may have a shard that the recovery did not find", id);
+  }
   std::vector<proto::RaftMember> members;
   while (members.size() < get_raft_replica_count(map_.get_settings())) {
     auto member = choose_member(map_, members, monitor_);
@@ -48,6 +87,11 @@ Task<Status> ReplicaPlacer::add_shard() {
   record.set_id(get_raft_group_of_shard(0));
   while (map_.get_raft_groups().find(record.id()) != nullptr) record.set_id(record.id() + 1);
   record.mutable_members()->Assign(members.begin(), members.end());
+  // An earlier generation of the manager may have had a shard with this number, whose terms and ids clients still know.
+  if (is_manager_recovered()) {
+    *record.mutable_generation() = manager->generation();
+    record.mutable_generation()->set_raft_group_id(record.id());
+  }
   co_return co_await callbacks_.publish_raft_group(std::move(record));
 }
 
@@ -58,6 +102,7 @@ Task<> ReplicaPlacer::found_group(proto::RaftGroupRecord record) {
     request.set_raft_group_id(record.id());
     request.set_replica_id(member.replica_id());
     *request.mutable_founding_members() = record.members();
+    request.set_first_term(record.generation().first_term());
     calls.push_back(
         cluster_.get_endpoint().call<proto::CreateReplica>(member.address(), request, {kReplicaCallTimeout}));
   }
@@ -118,6 +163,9 @@ Task<Status> ReplicaPlacer::publish_status(RaftGroupId raft_group, const RaftSta
       }
     }
     if (record.SerializeAsString() == published->SerializeAsString()) co_return Status();
+  } else if (get_first_term(status.term()) != 0) {
+    record.mutable_generation()->set_raft_group_id(raft_group);
+    record.mutable_generation()->set_first_term(get_first_term(status.term()));
   }
   co_return co_await callbacks_.publish_raft_group(std::move(record));
 }

@@ -31,6 +31,9 @@ class ReplicaPlacer {
 
  private:
   Task<> manage_groups();
+  bool is_manager_recovered() const;
+  std::map<ServerId, proto::ReplicaReport> list_replica_reports(RaftGroupId raft_group) const;
+  Task<> adopt_shard(RaftGroupId raft_group);
   Task<Status> add_shard();
   Task<> found_group(proto::RaftGroupRecord record);
   Task<> supervise_group(RaftGroupId raft_group);

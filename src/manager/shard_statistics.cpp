@@ -35,6 +35,14 @@ Task<Reclamation> ShardStatistics::request_reclamation(Duration max_age) {
   co_return totals.pending_deletion_count() > 0 ? Reclamation::kDeletion : Reclamation::kNone;
 }
 
+std::vector<ShardId> ShardStatistics::list_shards_awaiting_repair() const {
+  std::vector<ShardId> shards;
+  for (const auto& [shard, statistics] : shards_) {
+    if (statistics.awaits_repair()) shards.push_back(shard);
+  }
+  return shards;
+}
+
 Task<> ShardStatistics::poll_shard(ShardId shard, bool expedites_compaction) {
   proto::GetShardStatistics::Request request;
   request.mutable_header()->set_shard_id(shard);

@@ -17,6 +17,8 @@ class ShardStatistics {
   Task<proto::GetShardStatistics::Response> fetch_totals(Duration max_age);
   // Has the shards compact at once, for a write that waits for space, and returns what they have yet to finish.
   Task<Reclamation> request_reclamation(Duration max_age);
+  // As of the last poll.
+  std::vector<ShardId> list_shards_awaiting_repair() const;
 
  private:
   Task<> poll_shard(ShardId shard, bool expedites_compaction);

@@ -232,9 +232,10 @@ class RaftHost::Implementation {
   }
 
   // With `founding_membership`, which may have no members, the store is new.
-  Task<Status> open_replica(ReplicaIdentity identity, std::optional<raft::Membership> founding_membership) {
+  Task<Status> open_replica(ReplicaIdentity identity, std::optional<raft::Membership> founding_membership,
+                            uint64_t first_term = 0) {
     DCFS_CO_ASSIGN_OR_RETURN(auto store, co_await engine_.open_store(make_store_name(identity)));
-    if (founding_membership) raft::RaftStorage::format_store(*store, *founding_membership);
+    if (founding_membership) raft::RaftStorage::format_store(*store, *founding_membership, first_term);
     // The previous process may have left writes that are visible but not durable.
     DCFS_CO_RETURN_IF_ERROR(co_await store->sync());
     DCFS_CO_ASSIGN_OR_RETURN(auto storage, raft::RaftStorage::load(std::move(store)));
@@ -334,7 +335,7 @@ class RaftHost::Implementation {
       }
     }
     DCFS_CO_RETURN_IF_ERROR(co_await delete_replicas(identity.raft_group_id, std::nullopt));
-    DCFS_CO_RETURN_IF_ERROR(co_await open_replica(identity, std::move(membership)));
+    DCFS_CO_RETURN_IF_ERROR(co_await open_replica(identity, std::move(membership), request.first_term()));
     co_return proto::CreateReplica::Response();
   }
 

@@ -39,9 +39,9 @@ class ControlServices {
   MetadataService metadata_;
   RaftHost raft_;
   GenerationService generations_;
-  RecoveryService recovery_;
   ReplicaDirectory directory_;
   MetadataDiskMonitor disk_monitor_;
+  RecoveryService recovery_;
   mutable std::mutex replica_reports_mutex_;
   std::vector<proto::ReplicaReport> replica_reports_;
   RpcService service_;

@@ -15,10 +15,11 @@ Status check_generation(const proto::RaftGeneration& generation) {
 }  // namespace
 
 RecoveryService::RecoveryService(ClusterClient& cluster, RaftHost& raft, GenerationService& generations,
-                                 proto::ServerRecord server)
+                                 const MetadataDiskMonitor& disk_monitor, proto::ServerRecord server)
     : cluster_(cluster),
       raft_(raft),
       generations_(generations),
+      disk_monitor_(disk_monitor),
       server_(std::move(server)),
       service_(cluster.get_endpoint()) {}
 
@@ -38,6 +39,8 @@ RecoveryService::Answer<proto::SurveyServer> RecoveryService::handle(proto::Surv
   proto::SurveyServer::Response response;
   *response.mutable_server() = server_;
   for (proto::SurveyServer::Replica& replica : raft_.survey_replicas()) *response.add_replicas() = std::move(replica);
+  for (const auto& replica : raft_.collect_stopped_replicas()) response.add_stopped_raft_groups(replica.raft_group_id);
+  response.set_metadata_disk_fault(disk_monitor_.get_fault());
   *response.mutable_generations() = generations_.list_generations();
   if (!cluster_.get_map().is_superseded()) response.set_map_epoch(cluster_.get_map().get_epoch());
   response.set_is_map_current(cluster_.is_map_current());
@@ -52,10 +55,10 @@ RecoveryService::Answer<proto::SurveyPeers> RecoveryService::handle(proto::Surve
   auto servers = co_await when_all(std::move(calls));
   proto::SurveyPeers::Response response;
   for (int index = 0; index < request.addresses_size(); ++index) {
-    if (servers[index].is_ok())
-      *response.add_servers() = *std::move(servers[index]);
-    else if (servers[index].get_code() == ErrorCode::kUnavailable)
-      response.add_starting_addresses(request.addresses(index));
+    const ErrorCode code = servers[index].get_code();
+    if (code == ErrorCode::kOk) *response.add_servers() = *std::move(servers[index]);
+    if (code == ErrorCode::kUnavailable || code == ErrorCode::kUnsupported)
+      response.add_refusing_addresses(request.addresses(index));
   }
   co_return response;
 }

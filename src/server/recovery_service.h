@@ -1,13 +1,15 @@
 #pragma once
 
 #include "server/generation_service.h"
+#include "server/metadata_disk_monitor.h"
 
 namespace dcfs {
 
 // Serves the recovery commands. Its lock lets only one of them found Raft groups at a time. See docs/recovery.md.
 class RecoveryService {
  public:
-  RecoveryService(ClusterClient& cluster, RaftHost& raft, GenerationService& generations, proto::ServerRecord server);
+  RecoveryService(ClusterClient& cluster, RaftHost& raft, GenerationService& generations,
+                  const MetadataDiskMonitor& disk_monitor, proto::ServerRecord server);
 
   // Call it after `raft` has started.
   void start();
@@ -28,6 +30,7 @@ class RecoveryService {
   ClusterClient& cluster_;
   RaftHost& raft_;
   GenerationService& generations_;
+  const MetadataDiskMonitor& disk_monitor_;
   const proto::ServerRecord server_;
   uint64_t recovery_id_ = 0;  // Of the lock's last holder. It keeps the lock after the expiry, until another takes it.
   uint64_t first_term_ = 0;

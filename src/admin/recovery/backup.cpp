@@ -1,15 +1,50 @@
 #include "admin/recovery/backup.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "admin/bootstrap.h"
 #include "admin/recovery/backup_file.h"
+#include "admin/recovery/recovery_check.h"
 #include "admin/recovery/remote_export.h"
+#include "cluster/generation.h"
+#include "common/timeouts.h"
 
 namespace dcfs::recovery {
 namespace {
 
 constexpr Duration kShardTimeout = 1min;
+constexpr Duration kLockTimeout = 1min;
 
-Task<Result<BackupSummary>> write_backup(const std::vector<RemoteExport>& exports, const ClusterId& cluster_id,
-                                         const std::filesystem::path& path) {
+uint64_t get_log_index(const std::vector<RemoteExport>& exports, ShardId shard) {
+  return exports[get_raft_group_of_shard(shard)].position.index();
+}
+
+// Keeps an older snapshot from replacing a newer one.
+Task<Result<UniqueDescriptor>> lock_directory(std::filesystem::path path) {
+  DCFS_CO_ASSIGN_OR_RETURN(UniqueDescriptor directory, open_descriptor(path, O_RDONLY | O_DIRECTORY));
+  for (const TimePoint deadline = get_time() + kLockTimeout; ::flock(directory.get(), LOCK_EX | LOCK_NB) != 0;) {
+    if (errno != EWOULDBLOCK) co_return make_system_error(errno, fmt::format("cannot lock {}", path.string()));
+    if (get_time() >= deadline)
+      co_return make_error(ErrorCode::kUnavailable, "another backup is being written to {}", path.string());
+    co_await sleep_for(timeouts::kRetryDelay);
+  }
+  co_return directory;
+}
+
+Task<Status> check_pins_remain(ClusterClient& cluster, const std::vector<RemoteExport>& exports) {
+  for (ShardId shard = 0; shard + 1 < exports.size(); ++shard) {
+    DCFS_CO_ASSIGN_OR_RETURN(const auto statistics, co_await fetch_shard_statistics(cluster, shard));
+    if (statistics.released_log_index() > get_log_index(exports, shard)) {
+      co_return Status(ErrorCode::kStaleVersion,
+                       "a newer backup or release-backup has freed stripes that this backup refers to: back up again");
+    }
+  }
+  co_return Status();
+}
+
+Task<Result<BackupSummary>> write_backup(ClusterClient& cluster, const std::vector<RemoteExport>& exports,
+                                         const ClusterId& cluster_id, const std::filesystem::path& path) {
   proto::BackupRecord::Header header;
   header.set_cluster_id(cluster_id);
   header.set_wall_time_ns(Executor::get_current().get_wall_time());
@@ -24,6 +59,8 @@ Task<Result<BackupSummary>> write_backup(const std::vector<RemoteExport>& export
       co_return writer->add_page(source.raft_group, std::move(page));
     }));
   }
+  DCFS_CO_RETURN_IF_ERROR(writer->sync());
+  DCFS_CO_RETURN_IF_ERROR(co_await check_pins_remain(cluster, exports));
   DCFS_CO_RETURN_IF_ERROR(writer->finish());
   co_return BackupSummary{static_cast<uint32_t>(exports.size() - 1), writer->get_pair_count(),
                           writer->get_byte_count()};
@@ -44,13 +81,14 @@ Task<Status> call_shards(ClusterClient& cluster, ShardId shard_count,
   co_return Status();
 }
 
-uint64_t get_log_index(const std::vector<RemoteExport>& exports, ShardId shard) {
-  return exports[get_raft_group_of_shard(shard)].position.index();
-}
-
 }  // namespace
 
 Task<Result<BackupSummary>> back_up_metadata(ClusterClient& cluster, ClusterId cluster_id, std::filesystem::path path) {
+  const Result<UniqueDescriptor> lock = co_await lock_directory(std::filesystem::absolute(path).parent_path());
+  DCFS_CO_RETURN_IF_ERROR(lock.get_status().add_context(fmt::format("cannot create {}", path.string())));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster, timeouts::kLongCallTimeout));
+  if (!status.shards_awaiting_repair().empty())
+    co_return Status(ErrorCode::kUnavailable, describe_unfinished_recovery(status.shards_awaiting_repair(0)));
   const auto protect_stripes = [&](const std::vector<RemoteExport>& exports) {
     return call_shards<proto::ProtectBackup>(cluster, exports.size() - 1, [&exports](ShardId shard, auto& request) {
       request.set_backup_log_index(get_log_index(exports, shard));
@@ -59,7 +97,7 @@ Task<Result<BackupSummary>> back_up_metadata(ClusterClient& cluster, ClusterId c
   DCFS_CO_ASSIGN_OR_RETURN(const auto exports, co_await open_consistent_exports(cluster, protect_stripes));
   TaskScope renewals;
   renewals.spawn(keep_exports_open(exports));
-  Result<BackupSummary> summary = co_await write_backup(exports, cluster_id, path);
+  Result<BackupSummary> summary = co_await write_backup(cluster, exports, cluster_id, path);
   co_await close_exports(exports);
   DCFS_CO_RETURN_IF_ERROR(summary);
   // The previous backup was the latest until now.
@@ -68,6 +106,7 @@ Task<Result<BackupSummary>> back_up_metadata(ClusterClient& cluster, ClusterId c
         request.mutable_release()->set_last_log_index(get_log_index(exports, shard));
       });
   DCFS_CO_RETURN_IF_ERROR(released.add_context("the backup is complete, but the previous one still pins stripes"));
+  DCFS_CO_RETURN_IF_ERROR(co_await check_pins_remain(cluster, exports));
   co_return summary;
 }
 

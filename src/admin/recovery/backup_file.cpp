@@ -83,6 +83,11 @@ Status BackupWriter::add_page(RaftGroupId raft_group, proto::StatePage page) {
   return write_record(record);
 }
 
+Status BackupWriter::sync() {
+  return ::fsync(file_.get()) == 0 ? Status()
+                                   : make_system_error(errno, fmt::format("cannot sync {}", temporary_path_));
+}
+
 Status BackupWriter::finish() {
   proto::BackupRecord record;
   record.mutable_trailer()->set_pair_count(pair_count_);

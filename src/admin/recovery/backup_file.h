@@ -18,6 +18,8 @@ class BackupWriter {
   ~BackupWriter();
 
   Status add_page(RaftGroupId raft_group, proto::StatePage page);
+  // Makes the pages durable, so that finish() takes little time.
+  Status sync();
   // Replaces `path`, atomically and durably.
   Status finish();
 

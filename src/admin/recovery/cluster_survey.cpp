@@ -15,11 +15,6 @@ constexpr Duration kDriveOpenTimeout = 1min;
 constexpr Duration kMinLeaderPresence = 2500ms;
 constexpr size_t kMaxRelayCount = 16;
 
-Status make_starting_error(const Address& address, RaftGroupId raft_group) {
-  return make_error(ErrorCode::kUnavailable, "the server at {} is still starting, and may have replicas of {}", address,
-                    describe_raft_group(raft_group));
-}
-
 Task<Result<proto::SurveyDrives::Response>> survey_server_drives(RpcEndpoint& endpoint, proto::ServerRecord server) {
   const TimePoint deadline = get_time() + kDriveOpenTimeout;
   while (true) {
@@ -39,6 +34,17 @@ Task<Result<proto::SurveyDrives::Response>> survey_server_drives(RpcEndpoint& en
 
 bool is_before(const proto::LogPosition& left, const proto::LogPosition& right) {
   return std::pair(left.term(), left.index()) < std::pair(right.term(), right.index());
+}
+
+Status check_stopped_replicas(const ClusterSurvey::Server& server, const std::set<RaftGroupId>& raft_groups) {
+  for (const RaftGroupId raft_group : server.stopped_raft_groups()) {
+    if (!raft_groups.contains(raft_group)) continue;
+    return make_error(ErrorCode::kUnavailable,
+                      "a full or failing disk has stopped the replica of {} on server {} ({}). Free space for its "
+                      "`directory`, which loses nothing, or stop the server to recover without that replica",
+                      describe_raft_group(raft_group), server.server().id(), server.server().address());
+  }
+  return {};
 }
 
 Task<Result<DriveSurveys>> survey_drives(RpcEndpoint& endpoint, std::vector<proto::ServerRecord> servers) {
@@ -93,6 +99,7 @@ Task<Status> ClusterSurvey::refresh() {
   servers_.clear();
   silent_addresses_.clear();
   starting_address_.reset();
+  version_mismatch_ = {};
   Status failure;
   for (size_t index = 0; index < addresses_.size();) {
     std::vector<Task<Result<Server>>> calls;
@@ -107,6 +114,9 @@ Task<Status> ClusterSurvey::refresh() {
       }
       silent_addresses_.push_back(address);
       if (server.get_code() == ErrorCode::kUnavailable) starting_address_ = address;
+      if (server.get_code() == ErrorCode::kUnsupported)
+        version_mismatch_ =
+            server.get_status().add_context(fmt::format("the server at {} is running, and may have replicas", address));
       if (failure.get_code() != ErrorCode::kPermissionDenied) failure = server.get_status();
     }
     if (servers_.empty()) co_return failure.add_context(fmt::format("none of {} servers answered", addresses_.size()));
@@ -141,6 +151,7 @@ Task<Result<std::set<RaftGroupId>>> ClusterSurvey::find_lost_groups(uint32_t min
        co_await sleep_for(timeouts::kRetryDelay)) {
     const TimePoint start_time = get_time();
     DCFS_CO_RETURN_IF_ERROR(co_await refresh());
+    DCFS_CO_RETURN_IF_ERROR(version_mismatch_);
     std::set<RaftGroupId> lost_groups;
     std::optional<RaftGroupId> undecided_group;
     for (RaftGroupId group = 0; group < std::max(min_group_count, get_group_count()); ++group) {
@@ -157,7 +168,10 @@ Task<Result<std::set<RaftGroupId>>> ClusterSurvey::find_lost_groups(uint32_t min
     }
     if (!undecided_group && (lost_groups.empty() || !starting_address_)) co_return lost_groups;
     if (get_time() < deadline) continue;
-    if (!undecided_group) co_return make_starting_error(*starting_address_, *lost_groups.begin());
+    if (!undecided_group) {
+      co_return make_error(ErrorCode::kUnavailable, "the server at {} is still starting, and may have replicas of {}",
+                           *starting_address_, describe_raft_group(*lost_groups.begin()));
+    }
     co_return make_error(ErrorCode::kUnavailable,
                          "{} has not lost its quorum, but its leader keeps changing or cannot be reached from here",
                          describe_raft_group(*undecided_group));
@@ -172,7 +186,9 @@ Task<Result<DriveSurveys>> ClusterSurvey::survey_drives() const {
 }
 
 // A server that only the relays reach can name further ones.
-Task<Status> ClusterSurvey::check_silent_servers(std::set<RaftGroupId> raft_groups) {
+Task<Status> ClusterSurvey::check_hidden_replicas(std::set<RaftGroupId> raft_groups) {
+  DCFS_CO_RETURN_IF_ERROR(version_mismatch_);
+  for (const Server& server : servers_) DCFS_CO_RETURN_IF_ERROR(check_stopped_replicas(server, raft_groups));
   const size_t relay_count = std::min(servers_.size(), kMaxRelayCount);
   proto::SurveyPeers::Request request;
   request.mutable_addresses()->Assign(silent_addresses_.begin(), silent_addresses_.end());
@@ -185,11 +201,16 @@ Task<Status> ClusterSurvey::check_silent_servers(std::set<RaftGroupId> raft_grou
     }
     for (const auto& response : co_await when_all(std::move(calls))) {
       DCFS_CO_RETURN_IF_ERROR(response.get_status().add_context("cannot ask for the silent servers"));
-      if (!response->starting_addresses().empty())
-        co_return make_starting_error(response->starting_addresses(0), *raft_groups.begin());
+      if (!response->refusing_addresses().empty()) {
+        co_return make_error(
+            ErrorCode::kUnavailable,
+            "the server at {} is still starting or runs another release, and cannot be reached from here",
+            response->refusing_addresses(0));
+      }
       for (const Server& server : response->servers()) {
         if (has_server(server.server().id())) continue;
         add_addresses(server);
+        DCFS_CO_RETURN_IF_ERROR(check_stopped_replicas(server, raft_groups));
         for (const auto& replica : server.replicas()) {
           if (!raft_groups.contains(replica.raft_group_id())) continue;
           co_return make_error(ErrorCode::kUnavailable,

@@ -31,8 +31,9 @@ class ClusterSurvey {
   // for longer than an election and a lease last. Returns the latter.
   Task<Result<std::set<RaftGroupId>>> find_lost_groups(uint32_t min_group_count);
   Task<Result<DriveSurveys>> survey_drives() const;
-  // Has some servers ask the silent ones. Returns an error if one of those may have a replica of one of `raft_groups`.
-  Task<Status> check_silent_servers(std::set<RaftGroupId> raft_groups);
+  // Returns an error if a running server may have a replica of one of `raft_groups` that the survey does not list. Some
+  // servers ask the silent ones for this.
+  Task<Status> check_hidden_replicas(std::set<RaftGroupId> raft_groups);
 
   // In the order of the constructor's addresses, and then of discovery.
   const std::vector<Server>& get_servers() const { return servers_; }
@@ -65,10 +66,13 @@ class ClusterSurvey {
   std::vector<Server> servers_;
   std::vector<Address> silent_addresses_;
   std::optional<Address> starting_address_;  // Of a server that is still opening its replicas.
+  Status version_mismatch_;                  // With a server that runs another release.
   ClusterMap map_;
 };
 
 bool is_before(const proto::LogPosition& left, const proto::LogPosition& right);
+// Returns an error if a disk error has stopped the server's replica of one of `raft_groups`, which may be intact.
+Status check_stopped_replicas(const ClusterSurvey::Server& server, const std::set<RaftGroupId>& raft_groups);
 // Asks the data endpoint of each server what its drives hold.
 Task<Result<DriveSurveys>> survey_drives(RpcEndpoint& endpoint, std::vector<proto::ServerRecord> servers);
 

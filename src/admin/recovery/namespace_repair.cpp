@@ -85,29 +85,45 @@ Task<Result<LostAndFound>> find_lost_and_found(ClusterClient& cluster) {
   }
 }
 
-void link_to_lost_and_found(const LostAndFound& directory, Repair& repair) {
+// Appends underscores to the name while it is taken.
+Task<Status> link_to_lost_and_found(ClusterClient& cluster, const LostAndFound& directory, Repair& repair) {
   const InodeId inode = repair.lost_entry.inode_id();
-  repair.steps.insert(repair.steps.begin(), make_entry_step(directory.id, make_lost_name(inode), 0, repair.lost_entry));
+  proto::Lookup::Request lookup;
+  lookup.set_directory_id(directory.id);
+  for (lookup.set_name(make_lost_name(inode));; lookup.mutable_name()->push_back('_')) {
+    DCFS_CO_ASSIGN_OR_RETURN(const auto found,
+                             co_await call_shard<proto::Lookup>(cluster, get_owner_shard(directory.id), lookup));
+    if (found.inode_id() == 0 || found.inode_id() == inode) break;
+  }
+  repair.steps.insert(repair.steps.begin(), make_entry_step(directory.id, lookup.name(), 0, repair.lost_entry));
   if (S_ISDIR(repair.lost_entry.file_type())) repair.steps.push_back(make_parent_step(inode, directory.id));
-  repair.description = fmt::format("created \"/{}/{}\": {}", directory.name, make_lost_name(inode), repair.description);
+  repair.description = fmt::format("created \"/{}/{}\": {}", directory.name, lookup.name(), repair.description);
+  co_return Status();
+}
+
+Task<Status> apply_repair(ClusterClient& cluster, const LostAndFound& directory, Repair& repair) {
+  if (repair.lost_entry.inode_id() != 0)
+    DCFS_CO_RETURN_IF_ERROR(co_await link_to_lost_and_found(cluster, directory, repair));
+  proto::RepairNamespace::Request request;
+  request.mutable_steps()->Assign(repair.steps.begin(), repair.steps.end());
+  const ShardId shard = get_owner_shard(repair.steps.front().inode_id());
+  co_return (co_await call_shard<proto::RepairNamespace>(cluster, shard, std::move(request))).get_status();
 }
 
 // A repair that fails is found again by the next audit, unless a client has made it unnecessary.
-Task<> apply_repairs(ClusterClient& cluster, std::span<const Repair> repairs, const Reporter& report, Status& failure) {
+Task<> apply_repairs(ClusterClient& cluster, const LostAndFound& directory, std::span<Repair> repairs,
+                     const Reporter& report, Status& failure) {
   size_t next_index = 0;
   TaskScope workers;
   for (size_t count = 0; count < kConcurrentRepairCount; ++count) {
     workers.spawn([&]() -> Task<> {
       while (next_index < repairs.size()) {
-        const Repair& repair = repairs[next_index++];
-        proto::RepairNamespace::Request request;
-        request.mutable_steps()->Assign(repair.steps.begin(), repair.steps.end());
-        const ShardId shard = get_owner_shard(repair.steps.front().inode_id());
-        const auto response = co_await call_shard<proto::RepairNamespace>(cluster, shard, std::move(request));
-        if (response.is_ok()) {
+        Repair& repair = repairs[next_index++];
+        const Status status = co_await apply_repair(cluster, directory, repair);
+        if (status.is_ok()) {
           report("  " + repair.description);
         } else {
-          failure = response.get_status();
+          failure = status.add_context(fmt::format("not applied: {}", repair.description));
         }
       }
     });
@@ -120,11 +136,10 @@ Task<Status> apply_round(ClusterClient& cluster, std::vector<Repair> repairs, co
   const auto lost_inodes =
       std::ranges::partition(repairs, [](const Repair& repair) { return repair.lost_entry.inode_id() == 0; });
   Status failure;
-  co_await apply_repairs(cluster, {repairs.begin(), lost_inodes.begin()}, report, failure);
+  co_await apply_repairs(cluster, LostAndFound(), {repairs.begin(), lost_inodes.begin()}, report, failure);
   if (lost_inodes.empty()) co_return failure;
   DCFS_CO_ASSIGN_OR_RETURN(const LostAndFound directory, co_await find_lost_and_found(cluster));
-  for (Repair& repair : lost_inodes) link_to_lost_and_found(directory, repair);
-  co_await apply_repairs(cluster, lost_inodes, report, failure);
+  co_await apply_repairs(cluster, directory, lost_inodes, report, failure);
   co_return failure;
 }
 

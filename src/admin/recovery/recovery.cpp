@@ -14,6 +14,7 @@
 #include "admin/recovery/shard_rewriter.h"
 #include "cluster/generation.h"
 #include "common/timeouts.h"
+#include "placement/table_shape.h"
 #include "raft/memory_store.h"
 
 namespace dcfs::recovery {
@@ -55,9 +56,10 @@ class Recovery {
     for (const auto& [id, group] : lost_groups_) {
       options_.report(fmt::format("Recovering {} {}.", describe_raft_group(id), group.source.description));
     }
-    if (options_.is_dry_run) co_return lost_groups_.empty() ? make_refusal() : Status();
+    if (options_.is_dry_run) co_return lost_groups_.empty() ? co_await report_unfinished_recovery() : missing_source_;
     if (!lost_groups_.empty()) DCFS_CO_RETURN_IF_ERROR(co_await found_groups());
     DCFS_CO_RETURN_IF_ERROR(co_await publish_generations());
+    DCFS_CO_RETURN_IF_ERROR(missing_source_.add_context("only the manager was recovered"));
     DCFS_CO_ASSIGN_OR_RETURN(const bool was_repaired, co_await repair_namespace(cluster_, options_.report));
     if (lost_groups_.empty() && !was_repaired) co_return make_refusal();
     co_return co_await wait_for_quorums();
@@ -70,6 +72,24 @@ class Recovery {
                       is_garbage_collection_off(survey_.get_map()) ? "; `dcfs fsck` is the next step" : "");
   }
 
+  // The manager may not know a shard's new replicas yet, so this asks the leaders that the survey has found.
+  Task<Status> report_unfinished_recovery() {
+    bool is_unfinished = false;
+    for (RaftGroupId id = get_raft_group_of_shard(0); id < group_count_; ++id) {
+      if (survey_.get_generation(id).first_term() == 0) continue;
+      proto::GetShardStatistics::Request request;
+      request.mutable_header()->set_shard_id(get_shard_of_raft_group(id));
+      DCFS_CO_ASSIGN_OR_RETURN(const auto statistics,
+                               co_await cluster_.get_endpoint().call<proto::GetShardStatistics>(
+                                   describe_leader(id).leader_address(), request, {timeouts::kLongCallTimeout}));
+      if (!statistics.awaits_repair()) continue;
+      is_unfinished = true;
+      options_.report(fmt::format("Completing the interrupted recovery of {}, which serves no client until then.",
+                                  describe_raft_group(id)));
+    }
+    co_return is_unfinished ? Status() : make_refusal();
+  }
+
   // The manager's state and the drives can reveal further servers and shards, which are then surveyed too.
   Task<Status> plan_recovery() {
     if (backup_ != nullptr) group_count_ = backup_->get_header().groups_size();
@@ -77,18 +97,67 @@ class Recovery {
       DCFS_CO_ASSIGN_OR_RETURN(const auto lost_ids, co_await survey_.find_lost_groups(group_count_));
       group_count_ = std::max(group_count_, survey_.get_group_count());
       lost_groups_.clear();
+      postponed_shards_.clear();
+      missing_source_ = {};
       if (lost_ids.empty()) co_return Status();
-      for (const RaftGroupId id : lost_ids) {
-        DCFS_CO_ASSIGN_OR_RETURN(lost_groups_[id].source, choose_source(survey_, backup_, id));
-      }
+      for (const auto& server : survey_.get_servers())
+        DCFS_CO_RETURN_IF_ERROR(check_stopped_replicas(server, lost_ids));
+      DCFS_CO_RETURN_IF_ERROR(choose_sources(lost_ids));
       DCFS_CO_RETURN_IF_ERROR(co_await (is_manager_lost() ? load_manager_state() : check_manager_agrees()));
       DCFS_CO_ASSIGN_OR_RETURN(drives_, co_await survey_.survey_drives());
-      const uint32_t implied_count = std::max(count_raft_groups(drives_), 1 + get_map().get_shard_count());
+      const uint32_t implied_count = std::max(count_raft_groups(drives_), 1 + count_possible_shards());
       has_news = survey_.add_addresses(get_map()) || implied_count > group_count_;
       group_count_ = std::max(group_count_, implied_count);
     }
+    for (const RaftGroupId id : postponed_shards_) {
+      if (get_map().get_raft_groups().find(id) == nullptr) co_return missing_source_;
+    }
     for (auto& [id, group] : lost_groups_) group.members = choose_members(survey_, get_map(), id);
-    co_return co_await survey_.check_silent_servers(list_lost_ids());
+    co_return co_await survey_.check_hidden_replicas(list_lost_ids());
+  }
+
+  // No shard can be repaired while one has no source. The manager is recovered even so, for the shards that work.
+  Status choose_sources(const std::set<RaftGroupId>& lost_ids) {
+    for (const RaftGroupId id : lost_ids) {
+      Result<StateSource> source = choose_source(survey_, backup_, id);
+      if (source.is_ok()) {
+        lost_groups_[id].source = *std::move(source);
+      } else if (id != kManagerRaftGroup && options_.discards_lost_shards) {
+        lost_groups_[id].source.description = "empty, because no replica is left. Lost: its files";
+      } else if (is_manager_lost()) {
+        missing_source_ = source.get_status();
+      } else {
+        return source.get_status();
+      }
+    }
+    if (missing_source_.is_ok()) return {};
+    postponed_shards_ = {std::next(lost_ids.begin()), lost_ids.end()};
+    lost_groups_.erase(std::next(lost_groups_.begin()), lost_groups_.end());
+    return {};
+  }
+
+  // The lost manager may have founded shards since the backup, which left no trace but entries in other shards. While a
+  // server is silent, their replicas may still exist.
+  uint32_t count_possible_shards() const {
+    const ClusterMap& map = get_map();
+    const bool is_map_from_backup = is_manager_lost() && survey_.get_map().get_epoch() == 0 &&
+                                    lost_groups_.at(kManagerRaftGroup).source.kind == StateSource::Kind::kBackup;
+    if (!is_map_from_backup || map.get_settings().shard_count != 0 || !survey_.get_silent_addresses().empty())
+      return map.get_shard_count();
+    return std::max<uint32_t>(map.get_shard_count(),
+                              placement::get_automatic_shard_count(survey_.get_servers().size()));
+  }
+
+  std::optional<Duration> get_backup_age(const StateSource& source) const {
+    if (backup_ == nullptr || source.kind == StateSource::Kind::kSurvivor) return std::nullopt;
+    return Duration(Executor::get_current().get_wall_time() - backup_->get_header().wall_time_ns());
+  }
+
+  // Is above the ids of every shard that a manager has founded since `source`.
+  uint64_t choose_founding_id_floor(const StateSource& source) const {
+    const proto::RaftGroupRecord* manager = get_map().get_raft_groups().find(kManagerRaftGroup);
+    return choose_id_floor(manager == nullptr ? 0 : manager->generation().id_floor(),
+                           get_backup_age(source).value_or(0s), survey_.get_generation(kManagerRaftGroup).id_floor());
   }
 
   std::set<RaftGroupId> list_lost_ids() const {
@@ -132,9 +201,9 @@ class Recovery {
   Task<Status> read_source(RaftGroupId id, PageVisitor visitor) {
     const StateSource& source = lost_groups_.at(id).source;
     if (source.kind == StateSource::Kind::kSurvivor) {
-      DCFS_CO_ASSIGN_OR_RETURN(
-          const RemoteExport survivor,
-          co_await open_export(cluster_.get_endpoint(), source.survivor_address, id, proto::OpenStateExport::SURVIVOR));
+      DCFS_CO_ASSIGN_OR_RETURN(const RemoteExport survivor,
+                               co_await open_export(cluster_.get_endpoint(), {source.survivor_address}, id,
+                                                    proto::OpenStateExport::SURVIVOR));
       const Status status = co_await survivor.visit_pages(std::move(visitor));
       co_await survivor.close();
       co_return status;
@@ -163,7 +232,7 @@ class Recovery {
     DCFS_CO_RETURN_IF_ERROR(co_await lock_.confirm());
     DCFS_CO_RETURN_IF_ERROR(co_await survey_.refresh());
     for (const auto& [id, group] : lost_groups_) DCFS_CO_RETURN_IF_ERROR(check_source_is_current(id, group.source));
-    DCFS_CO_RETURN_IF_ERROR(co_await survey_.check_silent_servers(list_lost_ids()));
+    DCFS_CO_RETURN_IF_ERROR(co_await survey_.check_hidden_replicas(list_lost_ids()));
     for (const Status& status : import_statuses) DCFS_CO_RETURN_IF_ERROR(status);
     // The manager is last, because its map lists the new replicas of the shards.
     for (const auto& [id, group] : lost_groups_ | std::views::reverse) {
@@ -204,11 +273,10 @@ class Recovery {
 
   Task<Status> import_shard(RaftGroupId id, LostGroup& group) {
     const ShardId shard = get_shard_of_raft_group(id);
-    std::optional<Duration> backup_age;
-    if (group.source.kind != StateSource::Kind::kSurvivor) {
-      backup_age = Duration(Executor::get_current().get_wall_time() - backup_->get_header().wall_time_ns());
-    }
-    ShardRewriter rewriter(shard, first_term_, find_last_counter(survey_, drives_, shard), backup_age);
+    uint64_t last_counter = find_last_counter(survey_, drives_, shard);
+    if (group.source.kind == StateSource::Kind::kNone)
+      last_counter = std::max(last_counter, choose_founding_id_floor(group.source));
+    ShardRewriter rewriter(shard, first_term_, last_counter, get_backup_age(group.source));
     DCFS_CO_RETURN_IF_ERROR(co_await read_source(id, [&](proto::StatePage page) -> Task<Status> {
       DCFS_CO_ASSIGN_OR_RETURN(proto::StatePage rewritten, rewriter.rewrite_page(std::move(page)));
       co_return co_await group.import->add_page(std::move(rewritten));
@@ -226,6 +294,7 @@ class Recovery {
     options_.report(fmt::format("The drives of {} servers show {} slots that have moved and {} groups that are new.",
                                 drives_.size(), rewritten.moved_slot_count, rewritten.found_group_count));
     group.generation.set_first_term(first_term_);
+    group.generation.set_id_floor(choose_founding_id_floor(group.source));
 
     MemoryStore store;
     manager::ManagerState state(store);
@@ -242,6 +311,7 @@ class Recovery {
   // For the manager's first state. The generations of the shards follow in publish_generations().
   proto::RaftGroupRecord describe_members(RaftGroupId id) const {
     const auto lost = lost_groups_.find(id);
+    if (postponed_shards_.contains(id)) return *get_map().get_raft_groups().find(id);
     if (lost == lost_groups_.end()) return describe_leader(id);
     const LostGroup& group = lost->second;
     proto::RaftGroupRecord record = make_record(id, group.members, group.members.front().address());
@@ -268,10 +338,12 @@ class Recovery {
   // It works from what the servers say, so it also completes an interrupted recovery.
   Task<Status> publish_generations() {
     DCFS_CO_ASSIGN_OR_RETURN(const auto lost_ids, co_await survey_.find_lost_groups(group_count_));
-    if (!lost_ids.empty()) {
-      co_return make_error(ErrorCode::kUnavailable, "{} has elected no leader", describe_raft_group(*lost_ids.begin()));
+    for (const RaftGroupId id : lost_ids) {
+      if (!postponed_shards_.contains(id))
+        co_return make_error(ErrorCode::kUnavailable, "{} has elected no leader", describe_raft_group(id));
     }
     for (RaftGroupId id = get_raft_group_of_shard(0); id < survey_.get_group_count(); ++id) {
+      if (lost_ids.contains(id)) continue;
       proto::RecordRecovery::Request request;
       *request.mutable_raft_group() = describe_leader(id);
       if (!request.raft_group().has_generation()) continue;
@@ -290,7 +362,7 @@ class Recovery {
          co_await sleep_for(timeouts::kRetryDelay)) {
       DCFS_CO_ASSIGN_OR_RETURN(const auto status,
                                co_await get_cluster_status(cluster_, timeouts::kRecoveryStepTimeout));
-      if (status.raft_groups_without_quorum().empty()) co_return Status();
+      if (status.raft_groups_without_quorum().empty() && status.shards_awaiting_repair().empty()) co_return Status();
     }
     co_return Status(ErrorCode::kUnavailable, "the manager still reports a Raft group without a quorum");
   }
@@ -302,6 +374,8 @@ class Recovery {
   RecoveryLock lock_;
   uint32_t group_count_ = 0;
   std::map<RaftGroupId, LostGroup> lost_groups_;
+  std::set<RaftGroupId> postponed_shards_;  // Lost too, but left alone because of `missing_source_`.
+  Status missing_source_;
   std::optional<manager::ManagerState> manager_state_;  // Set if the manager is lost.
   DriveSurveys drives_;
   uint64_t first_term_ = 0;

@@ -10,7 +10,8 @@ struct RecoveryOptions {
   std::vector<Address> servers;  // From the configuration, in its order.
   ClusterId cluster_id;
   std::optional<std::filesystem::path> backup_path;
-  bool is_dry_run = false;  // Only reports the plan.
+  bool is_dry_run = false;            // Only reports the plan.
+  bool discards_lost_shards = false;  // Founds a shard empty if it has neither a replica nor a backup.
   Reporter report;
 };
 

@@ -40,4 +40,11 @@ Task<Status> end_recovery(ClusterClient& cluster, uint64_t first_term, const Che
       .get_status();
 }
 
+Task<Result<proto::GetShardStatistics::Response>> fetch_shard_statistics(ClusterClient& cluster, ShardId shard) {
+  proto::GetShardStatistics::Request request;
+  request.mutable_header()->set_shard_id(shard);
+  return cluster.call_leader<proto::GetShardStatistics>(get_raft_group_of_shard(shard), request,
+                                                        timeouts::kLongCallTimeout);
+}
+
 }  // namespace dcfs::recovery

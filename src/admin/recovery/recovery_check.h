@@ -2,6 +2,7 @@
 
 #include "admin/check_report.h"
 #include "cluster/cluster_client.h"
+#include "proto/metadata.pb.h"
 
 // The part of fsck that ends a recovery.
 namespace dcfs::recovery {
@@ -11,5 +12,6 @@ uint64_t find_unchecked_recovery(const ClusterMap& map);
 // Turns garbage collection on again, unless `report` is incomplete or an absent server may have pieces of its
 // unavailable stripes. `first_term` is what find_unchecked_recovery() returned before the check.
 Task<Status> end_recovery(ClusterClient& cluster, uint64_t first_term, const CheckReport& report);
+Task<Result<proto::GetShardStatistics::Response>> fetch_shard_statistics(ClusterClient& cluster, ShardId shard);
 
 }  // namespace dcfs::recovery

@@ -48,9 +48,10 @@ Result<StateSource> choose_source(const ClusterSurvey& survey, const BackupReade
   }
   if (backup != nullptr)
     return StateSource{.description = "empty, because it is newer than the backup. Lost: its files"};
-  return make_error(ErrorCode::kNotFound,
-                    "no replica of {} is reachable: start one of its servers, or run `dcfs metadata restore`",
-                    describe_raft_group(raft_group));
+  return make_error(
+      ErrorCode::kNotFound, "no replica of {} is reachable: start one of its servers, or run `dcfs metadata restore`{}",
+      describe_raft_group(raft_group),
+      raft_group == kManagerRaftGroup ? "" : ". If there is no backup, --discard-lost-shards gives up its files");
 }
 
 std::vector<proto::RaftMember> choose_members(const ClusterSurvey& survey, const ClusterMap& map,
@@ -59,8 +60,11 @@ std::vector<proto::RaftMember> choose_members(const ClusterSurvey& survey, const
   const size_t target_count = get_raft_replica_count(map.get_settings());
   std::vector<proto::RaftMember> members;
   std::set<uint64_t> domains;
-  for (size_t step = 0; step < servers.size() && members.size() < target_count; ++step) {
-    const proto::ServerRecord& server = servers[(raft_group * target_count + step) % servers.size()].server();
+  // Servers with a disk fault count only in the second round.
+  for (size_t step = 0; step < 2 * servers.size() && members.size() < target_count; ++step) {
+    const ClusterSurvey::Server& candidate = servers[(raft_group * target_count + step) % servers.size()];
+    if (step < servers.size() && !candidate.metadata_disk_fault().empty()) continue;
+    const proto::ServerRecord& server = candidate.server();
     const proto::ServerRecord* known = map.get_servers().find(server.id());
     if (known != nullptr && known->mode() == proto::REMOVED) continue;
     if (!domains.insert(get_failure_domain(server)).second) continue;

@@ -9,25 +9,25 @@ namespace {
 
 constexpr int kMaxAttemptCount = 8;
 
-Task<Result<Address>> find_leader(ClusterClient& cluster, RaftGroupId raft_group) {
+Task<Result<Route>> find_leader(ClusterClient& cluster, RaftGroupId raft_group) {
   proto::GetRaftStatus::Request request;
   request.set_raft_group_id(raft_group);
-  DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await cluster.call_leader<proto::GetRaftStatus>(
-                                                  raft_group, request, timeouts::kLongCallTimeout));
-  co_return status.leader_address();
+  DCFS_CO_RETURN_IF_ERROR(
+      co_await cluster.call_leader<proto::GetRaftStatus>(raft_group, request, timeouts::kLongCallTimeout));
+  co_return cluster.get_leader_route(raft_group);
 }
 
-Task<Result<std::vector<Address>>> find_leaders(ClusterClient& cluster) {
+Task<Result<std::vector<Route>>> find_leaders(ClusterClient& cluster) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster, timeouts::kLongCallTimeout));
   if (!co_await cluster.wait_for_epoch(status.map_epoch(), get_time() + timeouts::kLongCallTimeout)) {
     co_return make_error(ErrorCode::kUnavailable, "no server has map epoch {}", status.map_epoch());
   }
-  std::vector<Task<Result<Address>>> searches;
+  std::vector<Task<Result<Route>>> searches;
   for (RaftGroupId raft_group = 0; raft_group <= cluster.get_map().get_shard_count(); ++raft_group) {
     searches.push_back(find_leader(cluster, raft_group));
   }
-  std::vector<Address> leaders;
-  for (Result<Address>& leader : co_await when_all(std::move(searches))) {
+  std::vector<Route> leaders;
+  for (Result<Route>& leader : co_await when_all(std::move(searches))) {
     DCFS_CO_ASSIGN_OR_RETURN(leaders.emplace_back(), std::move(leader));
   }
   co_return leaders;
@@ -37,13 +37,13 @@ Task<Status> confirm_export(const RemoteExport& source) {
   proto::ConfirmStateExport::Request request;
   request.set_raft_group_id(source.raft_group);
   request.set_export_id(source.id);
-  const auto response =
-      co_await source.endpoint->call<proto::ConfirmStateExport>(source.address, request, {timeouts::kPeerCallTimeout});
+  const auto response = co_await call_on_route<proto::ConfirmStateExport>(*source.endpoint, source.route, request,
+                                                                          timeouts::kPeerCallTimeout);
   co_return response.get_status().add_context(describe_raft_group(source.raft_group));
 }
 
 // No leader applies an entry from its export until all exports are open, so each has its state as of that moment.
-Task<Status> try_consistent_exports(RpcEndpoint& endpoint, const std::vector<Address>& leaders,
+Task<Status> try_consistent_exports(RpcEndpoint& endpoint, const std::vector<Route>& leaders,
                                     std::vector<RemoteExport>& exports) {
   std::vector<Task<Result<RemoteExport>>> openings;
   openings.reserve(leaders.size());
@@ -75,10 +75,11 @@ Task<Status> RemoteExport::visit_pages(PageVisitor visitor, std::string begin_ke
   request.set_begin_key(std::move(begin_key));
   request.set_end_key(std::move(end_key));
   for (bool is_last = false; !is_last;) {
-    auto response = co_await endpoint->call<proto::ReadStateExport>(address, request, {timeouts::kRecoveryStepTimeout});
+    auto response =
+        co_await call_on_route<proto::ReadStateExport>(*endpoint, route, request, timeouts::kRecoveryStepTimeout);
     if (!response.is_ok()) {
       co_return response.get_status().add_context(
-          fmt::format("cannot read {} from {}", describe_raft_group(raft_group), address));
+          fmt::format("cannot read {} from {}", describe_raft_group(raft_group), route.destination));
     }
     if (response->page().pairs().empty()) break;
     is_last = response->is_last();
@@ -92,25 +93,25 @@ Task<> RemoteExport::close() const {
   proto::CloseStateExport::Request request;
   request.set_raft_group_id(raft_group);
   request.set_export_id(id);
-  std::ignore = co_await endpoint->call<proto::CloseStateExport>(address, request, {timeouts::kPeerCallTimeout});
+  std::ignore = co_await call_on_route<proto::CloseStateExport>(*endpoint, route, request, timeouts::kPeerCallTimeout);
 }
 
-Task<Result<RemoteExport>> open_export(RpcEndpoint& endpoint, Address address, RaftGroupId raft_group,
+Task<Result<RemoteExport>> open_export(RpcEndpoint& endpoint, Route route, RaftGroupId raft_group,
                                        proto::OpenStateExport::Kind kind) {
   proto::OpenStateExport::Request request;
   request.set_raft_group_id(raft_group);
   request.set_kind(kind);
   const Duration timeout =
       kind == proto::OpenStateExport::LEADER ? timeouts::kPeerCallTimeout : timeouts::kRecoveryStepTimeout;
-  const auto response = co_await endpoint.call<proto::OpenStateExport>(address, request, {timeout});
+  const auto response = co_await call_on_route<proto::OpenStateExport>(endpoint, route, request, timeout);
   DCFS_CO_RETURN_IF_ERROR(response.get_status().add_context(describe_raft_group(raft_group)));
-  co_return RemoteExport{&endpoint, std::move(address), raft_group, response->export_id(), response->position()};
+  co_return RemoteExport{&endpoint, std::move(route), raft_group, response->export_id(), response->position()};
 }
 
 Task<Result<std::vector<RemoteExport>>> open_consistent_exports(
     ClusterClient& cluster, std::function<Task<Status>(const std::vector<RemoteExport>&)> accept) {
   for (int attempt_count = 1;; ++attempt_count) {
-    DCFS_CO_ASSIGN_OR_RETURN(const std::vector<Address> leaders, co_await find_leaders(cluster));
+    DCFS_CO_ASSIGN_OR_RETURN(const std::vector<Route> leaders, co_await find_leaders(cluster));
     std::vector<RemoteExport> exports;
     Status status = co_await try_consistent_exports(cluster.get_endpoint(), leaders, exports);
     if (status.is_ok() && accept) status = co_await accept(exports);

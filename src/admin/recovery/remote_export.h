@@ -15,13 +15,13 @@ struct RemoteExport {
   Task<> close() const;
 
   RpcEndpoint* endpoint = nullptr;
-  Address address;
+  Route route;
   RaftGroupId raft_group = 0;
   uint64_t id = 0;
   proto::LogPosition position;
 };
 
-Task<Result<RemoteExport>> open_export(RpcEndpoint& endpoint, Address address, RaftGroupId raft_group,
+Task<Result<RemoteExport>> open_export(RpcEndpoint& endpoint, Route route, RaftGroupId raft_group,
                                        proto::OpenStateExport::Kind kind);
 // Exports the manager, at index 0, and every shard, all as of one instant. Clients wait for about two round trips.
 // If `accept` returns an error for the exports, it tries again with new ones.

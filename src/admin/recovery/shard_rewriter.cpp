@@ -32,6 +32,10 @@ bool belongs_to_pin(Table table, const std::string& value) {
 
 }  // namespace
 
+uint64_t choose_id_floor(uint64_t own_counter, Duration age, uint64_t last_known_counter) {
+  return std::max(last_known_counter, own_counter + std::max<Duration>(age, 0s) / 1s * kIdsPerSecond) + kIdMargin;
+}
+
 ShardRewriter::ShardRewriter(ShardId shard, uint64_t first_term, uint64_t last_known_counter,
                              std::optional<Duration> backup_age)
     : shard_(shard),
@@ -71,7 +75,7 @@ Status ShardRewriter::rewrite_shard_record(std::string& value) {
                       shard_, record.schema_version(), metadata::kSchemaVersion);
   }
   const uint64_t own_counter = std::max(record.last_inode_counter(), record.last_stripe_counter());
-  const uint64_t id_floor = std::max(last_known_counter_, own_counter + age_ / 1s * kIdsPerSecond) + kIdMargin;
+  const uint64_t id_floor = choose_id_floor(own_counter, age_, last_known_counter_);
   if (id_floor >= kCounterLimit - kIdMargin) {
     return make_error(ErrorCode::kNoSpace, "shard {} has too few ids left for a state that is {} old", shard_,
                       format_duration(age_));

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "metadata/leader/recovery_rules.h"
 #include "metadata/state/sessions.h"
 
 namespace dcfs::metadata {
@@ -99,6 +100,7 @@ Task<Result<proto::Outcome>> Leadership::propose(proto::ShardCommand command) {
   }
   command.set_format_version(kSchemaVersion);
   command.set_time_ns(Executor::get_current().get_wall_time());
+  DCFS_CO_RETURN_IF_ERROR(apply_recovery_rules(*this, command));
   if (pending_proposal_numbers.empty()) last_log_progress_time = get_time();
   const auto number = pending_proposal_numbers.insert(pending_proposal_numbers.end(), ++proposal_count);
   const Result<std::string> outcome = co_await replica.propose(command.SerializeAsString());

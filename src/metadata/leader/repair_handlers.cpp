@@ -31,6 +31,8 @@ Response<proto::RepairNamespace> handle_request(Leadership& leadership,
   NamespacePlan plan;
   for (const proto::NamespaceStep& step : request.steps()) plan.add_step(step.inode_id()) = step;
   if (request.has_new_inode()) *plan.changes[leadership.shard_id].mutable_new_inode() = request.new_inode();
+  plan.changes.try_emplace(leadership.shard_id);
+  for (auto& [shard_id, change] : plan.changes) change.set_is_repair(true);
   DCFS_CO_RETURN_IF_ERROR(co_await execute_plan(leadership, proto::RequestHeader(), std::move(plan)));
   co_return proto::RepairNamespace::Response();
 }

@@ -56,15 +56,12 @@ Task<> pace_lookups(Leadership& leadership, int lookup_count) {
   co_await sleep_until(turn_time);
 }
 
-// Visits the stripes of files above `after_stripe_id` in ascending order, until `visitor` returns false.
+// Visits the referenced and pinned stripes above `after_stripe_id` in ascending order, until `visitor` returns false.
 void scan_stripes(const Leadership& leadership, StripeId after_stripe_id,
                   const std::function<bool(const proto::StripeRecord&)>& visitor) {
-  leadership.get_state().scan(make_key(Table::kStripes, after_stripe_id) + '\0',
-                              make_prefix_end(make_key(Table::kStripes)),
-                              [&](std::string_view, std::string_view value) {
-                                const auto record = parse_record<proto::StripeRecord>(value);
-                                return record.live_bytes() == 0 || visitor(record);
-                              });
+  leadership.get_state().scan(
+      make_key(Table::kStripes, after_stripe_id) + '\0', make_prefix_end(make_key(Table::kStripes)),
+      [&](std::string_view, std::string_view value) { return visitor(parse_record<proto::StripeRecord>(value)); });
 }
 
 }  // namespace
@@ -104,6 +101,7 @@ Response<proto::ListStripes> handle_request(Leadership& leadership, const proto:
     proto::ListStripes::Entry& entry = *response.add_entries();
     *entry.mutable_stripe() = record.stripe();
     entry.set_inode_id(record.inode_id());
+    entry.set_is_pinned(record.live_bytes() == 0);
     return response.entries_size() < max_count;
   });
   co_return response;
@@ -138,6 +136,8 @@ Response<proto::GetShardStatistics> handle_request(Leadership& leadership,
   const proto::ShardRecord shard = read_shard_record(leadership.get_state());
   proto::GetShardStatistics::Response response;
   if (request.expedites_compaction()) response.set_has_pending_compaction(expedite_compaction(leadership));
+  response.set_released_log_index(shard.released_log_index());
+  response.set_awaits_repair(shard.awaits_repair());
   response.set_inode_count(shard.inode_count());
   response.set_file_bytes(shard.file_bytes());
   response.set_stripe_count(shard.stripe_count());

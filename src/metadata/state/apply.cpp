@@ -143,6 +143,10 @@ proto::Outcome apply_command(ShardId shard_id, uint64_t log_index, const Command
   const uint32_t stored_version = update.get_shard_record().schema_version();
   update.get_shard_record().set_schema_version(std::max(stored_version, update.get_format_version()));
   if (stored_version == 0 && shard_id == get_owner_shard(kRootInode)) create_root(update);
+  if (stored_version == 0 && command.id_floor() != 0) {
+    update.get_shard_record().set_last_inode_counter(command.id_floor());
+    update.get_shard_record().set_last_stripe_counter(command.id_floor());
+  }
   proto::Outcome outcome = apply_request(update, command);
   update.finish();
   return outcome;

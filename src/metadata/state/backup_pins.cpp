@@ -51,6 +51,8 @@ Status protect_stripes(Update& update, uint64_t backup_log_index) {
 void release_pins(Update& update, const proto::ShardCommand::ReleasePins& release) {
   proto::ShardRecord& shard = update.get_shard_record();
   if (release.ends_protection()) shard.clear_last_protected_stripe_id();
+  shard.set_released_log_index(
+      std::max(shard.released_log_index(), std::min(release.last_log_index(), update.get_log_index())));
   for (const std::string& pin_key : list_pin_keys(update.get_state(), release.last_log_index(), kMaxPinsPerCommand)) {
     const std::string stripe_key = make_key(Table::kStripes, get_key_id(pin_key, 1));
     const auto record = read_record<proto::StripeRecord>(update.get_state(), stripe_key);

@@ -2,6 +2,7 @@
 
 #include "admin/recovery/backup.h"
 #include "admin/recovery/remote_export.h"
+#include "proto/storage.pb.h"
 #include "simulation/system/recovery_fixture.h"
 
 namespace dcfs {
@@ -96,6 +97,80 @@ TEST_F(BackupPinTest, AnExportThatCompactionHasOvertakenIsRefused) {
   EXPECT_TRUE(
       cluster.run(client, [&] { return recovery::open_consistent_exports(*client.cluster, protect_late); }).is_ok());
   EXPECT_EQ(attempt_count, 2);
+}
+
+TEST_F(BackupPinTest, ABackupThatANewerOneHasOvertakenFails) {
+  write_fragmented_file("log");
+  const raft::TemporaryDirectory slow_directory;
+  const std::filesystem::path slow_path = slow_directory.get_path() / "backup";
+  SimulatedClient& client = cluster.add_rpc_client(Role::kAdministrator);
+  std::optional<Status> outcome;
+  client.process->run_function([&] {
+    client.scope->spawn([&]() -> Task<> {
+      outcome = (co_await recovery::back_up_metadata(*client.cluster, "", slow_path)).get_status();
+    });
+  });
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return !is_empty(slow_directory.get_path()); }, 1min));
+  client.process->pause();
+  run_for(kCompactionTime / 2);
+  ASSERT_GT(get_status().pinned_raw_bytes(), 0);
+  ASSERT_TRUE(back_up().is_ok());
+
+  client.process->resume();
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return outcome.has_value(); }, 1min));
+  EXPECT_THAT(outcome->get_message(), testing::HasSubstr("a newer backup"));
+  EXPECT_FALSE(exists(slow_path));
+  expect_complete_restore();
+}
+
+TEST_F(BackupPinTest, TwoBackupsToOneFileTakeTurns) {
+  write_fragmented_file("log");
+  Simulator& simulator = cluster.get_simulator();
+  std::vector<Status> outcomes;
+  const auto start_backup = [&]() -> SimulatedClient& {
+    SimulatedClient& client = cluster.add_rpc_client(Role::kAdministrator);
+    client.process->run_function([&] {
+      client.scope->spawn([&]() -> Task<> {
+        const auto summary = co_await recovery::back_up_metadata(*client.cluster, "simulated", backup_path);
+        outcomes.push_back(summary.get_status());
+      });
+    });
+    return client;
+  };
+  SimulatedClient& slow_client = start_backup();
+  ASSERT_TRUE(simulator.run_until([&] { return !is_empty(directory.get_path()); }, 1min));
+  slow_client.process->pause();
+  run_for(kCompactionTime / 2);
+  start_backup();
+  run_for(10s);
+  slow_client.process->resume();
+  ASSERT_TRUE(simulator.run_until([&] { return outcomes.size() == 2; }, 1min));
+  for (const Status& outcome : outcomes) EXPECT_TRUE(outcome.is_ok()) << outcome.to_string();
+  run_for(10s);
+  expect_complete_restore();
+}
+
+TEST_F(BackupPinTest, FsckReportsLostPinnedStripesUntilTheNextBackup) {
+  write_fragmented_file("log");
+  const InodeId inode = resolve_path("/log");
+  const proto::Stripe stripe =
+      writer.run([&](FileSystem& files) { return files.list_extents(inode); })->front().stripe();
+  ASSERT_TRUE(back_up().is_ok());
+  run_for(kCompactionTime);
+  proto::DeleteStripes::Request request;
+  *request.add_stripes() = stripe;
+  SimulatedClient& client = cluster.get_administrator();
+  for (const ServerId id : list_running_servers()) {
+    const Address& address = cluster.get_server(id).record.data_address();
+    ASSERT_TRUE(
+        cluster.run(client, [&] { return client.endpoint->call<proto::DeleteStripes>(address, request); }).is_ok());
+  }
+  const CheckReport report = run_fsck();
+  EXPECT_EQ(report.unavailable_pinned_stripe_count, 1);
+  EXPECT_THAT(report.affected_files, testing::IsEmpty());
+  EXPECT_FALSE(report.is_clean());
+  ASSERT_TRUE(back_up().is_ok());
+  EXPECT_TRUE(run_fsck().is_clean());
 }
 
 }  // namespace

@@ -561,7 +561,7 @@ TEST(MetadataRecoveryTest, AnAbandonedBackupPausesAShardForOneSecondAndCannotBeC
   const Address leader = fixture.cluster.get_server(fixture.cluster.find_leader(raft_group)).record.address();
   SimulatedClient& client = fixture.cluster.get_administrator();
   const auto source = fixture.cluster.run(client, [&] {
-    return recovery::open_export(*client.endpoint, leader, raft_group, proto::OpenStateExport::LEADER);
+    return recovery::open_export(*client.endpoint, {leader}, raft_group, proto::OpenStateExport::LEADER);
   });
   const TimePoint start_time = fixture.cluster.get_simulator().get_time();
   fixture.write_file("/file", 100);

@@ -89,6 +89,44 @@ TEST_P(ConcurrentRecoveryTest, ACommandThatWasSuspendedReplacesNothingThatAnothe
 
 INSTANTIATE_TEST_SUITE_P(MetadataRecovery, ConcurrentRecoveryTest, testing::Range<uint64_t>(1, 9));
 
+TEST(RecoveryExclusionTest, ServersThatRunAnotherReleaseAreNotTakenForLost) {
+  RecoveryFixture fixture;
+  ASSERT_OK(fixture.back_up());
+  for (const ServerId id : fixture.list_voters(get_raft_group_of_shard(1))) {
+    fixture.cluster.crash_server(id);
+    SimulatedServer& server = fixture.cluster.get_server(id);
+    server.process->run_function([&] {
+      server.transport = server.process->create_transport(Role::kServer);
+      server.control_endpoint = std::make_unique<RpcEndpoint>(*server.transport);
+      EXPECT_TRUE(server.control_endpoint->listen(server.record.address()).is_ok());
+      server.startup.spawn([&server]() -> Task<> {
+        RpcService service(*server.control_endpoint);
+        service.add_method<proto::SurveyServer>(
+            Role::kAdministrator, [](auto, CallContext&) -> Task<Result<proto::SurveyServer::Response>> {
+              co_return Status(ErrorCode::kUnsupported, "the peer uses wire version 1");
+            });
+        co_await sleep_until(TimePoint::max());
+      });
+    });
+  }
+  EXPECT_THAT(fixture.restore().get_message(), HasSubstr("wire version 1"));
+}
+
+TEST(RecoveryExclusionTest, ReplicasThatAFullDiskHasStoppedAreNotTakenForLost) {
+  RecoveryFixture fixture;
+  ASSERT_OK(fixture.back_up());
+  fixture.write_directories("/d", 3);
+  const std::vector<ServerId> voters = fixture.list_voters(get_raft_group_of_shard(1));
+  for (const ServerId id : voters) fixture.cluster.get_server(id).engine.set_full(true);
+  fixture.crash_servers(voters);
+  fixture.start_servers(voters);
+  EXPECT_THAT(fixture.restore().get_message(), HasSubstr("Free space"));
+
+  for (const ServerId id : voters) fixture.cluster.get_server(id).engine.set_full(false);
+  ASSERT_TRUE(fixture.cluster.wait_until_healthy());
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
 class CutOffAdministratorTest : public testing::TestWithParam<bool> {};
 
 TEST_P(CutOffAdministratorTest, AWorkingShardIsNotReplacedWhileTheManagerIsLost) {

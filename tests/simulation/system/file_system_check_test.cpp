@@ -1,0 +1,112 @@
+// The evidence on which fsck calls a file unavailable, and the names that it gives.
+#include <gmock/gmock.h>
+
+#include "simulation/system/recovery_fixture.h"
+
+namespace dcfs {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+std::set<std::string> list_unavailable_paths(const CheckReport& report) {
+  std::set<std::string> paths;
+  for (const AffectedFile& file : report.affected_files) {
+    if (file.unavailable_stripe_count > 0) paths.insert(file.path);
+  }
+  return paths;
+}
+
+// Three servers that leave every Raft group its quorum.
+std::vector<ServerId> choose_victims(RecoveryFixture& fixture) {
+  std::vector<std::vector<ServerId>> groups;
+  groups.reserve(RecoveryFixture::kGroupCount);
+  for (RaftGroupId id = 0; id < RecoveryFixture::kGroupCount; ++id) groups.push_back(fixture.list_voters(id));
+  for (ServerId third = 1; third < 11; ++third) {
+    const auto has_all = [&](const std::vector<ServerId>& voters) {
+      return std::ranges::count_if(voters, [&](ServerId id) { return id == 0 || id == 11 || id == third; }) == 3;
+    };
+    if (std::ranges::none_of(groups, has_all)) return {0, third, 11};
+  }
+  return {};
+}
+
+TEST(FileSystemCheckTest, ARollingRestartMakesNoFileUnavailable) {
+  SimulatedClusterOptions options = RecoveryFixture::make_cluster_options(1);
+  options.drive_bandwidth = 64 * kKiB;
+  RecoveryFixture fixture(options);
+  for (int index = 0; index < 60; ++index) fixture.write_file(fmt::format("/{}", index), 512 * kKiB);
+  SimulatedClient& client = fixture.cluster.add_unconnected_client(Role::kAdministrator);
+  ASSERT_TRUE(fixture.cluster.run(client, [&] { return client.cluster->wait_for_map(1min); }).is_ok());
+  std::optional<CheckReport> report;
+  client.process->run_function([&] {
+    client.scope->spawn([&]() -> Task<> { report = co_await check_file_system(*client.cluster, *client.file_system); });
+  });
+  for (const ServerId id : {8, 9, 10, 11}) {
+    fixture.run_for(3s);
+    fixture.cluster.crash_server(id);
+    fixture.run_for(id % 2 == 0 ? 3s : 100ms);
+    fixture.cluster.start_server(id);
+  }
+  ASSERT_FALSE(report);
+  ASSERT_TRUE(fixture.cluster.get_simulator().run_until([&] { return report.has_value(); }, 30min));
+  EXPECT_EQ(report->unavailable_stripe_count, 0);
+  EXPECT_EQ(report->unreachable_piece_count, 0);
+  EXPECT_THAT(report->errors, IsEmpty());
+}
+
+TEST(FileSystemCheckTest, DrivesThatOnlyTheCheckCannotReachLeaveStripesUnchecked) {
+  RecoveryFixture fixture;
+  fixture.write_directories("/d", 3);
+  SimulatedClient& client = fixture.cluster.add_unconnected_client(Role::kAdministrator);
+  for (const ServerId id : {8, 9, 10, 11}) {
+    const Address& address = fixture.cluster.get_server(id).record.data_address();
+    fixture.cluster.get_simulator().set_address_blocked(client.host, address, true);
+  }
+  ASSERT_TRUE(fixture.cluster.run(client, [&] { return client.cluster->wait_for_map(1min); }).is_ok());
+  const CheckReport report =
+      fixture.cluster.run(client, [&] { return check_file_system(*client.cluster, *client.file_system); });
+  EXPECT_THAT(list_unavailable_paths(report), IsEmpty());
+  EXPECT_THAT(report.errors, testing::Contains(HasSubstr("but did not answer")));
+}
+
+TEST(FileSystemCheckTest, ServersThatMissedARestoreHaveTheirPiecesFoundAtOnce) {
+  RecoveryFixture fixture;
+  fixture.write_directories("/d", 12);
+  ASSERT_TRUE(fixture.back_up().is_ok());
+  std::vector<ServerId> new_servers(8);
+  for (ServerId& id : new_servers) id = fixture.cluster.add_server();
+  fixture.run_for(2min);
+  fixture.crash_servers(new_servers);
+  fixture.erase_stores(fixture.list_running_servers(), "");
+  ASSERT_TRUE(fixture.restore().is_ok()) << fixture.output;
+  fixture.run_for(20s);
+  ASSERT_THAT(list_unavailable_paths(fixture.run_fsck()), testing::Not(IsEmpty()));
+
+  fixture.start_servers(new_servers);
+  for (const ServerId id : new_servers) ASSERT_TRUE(fixture.cluster.wait_for_server_state(id, proto::UP));
+  const CheckReport report = fixture.run_fsck();
+  EXPECT_THAT(list_unavailable_paths(report), IsEmpty());
+  EXPECT_THAT(report.errors, IsEmpty());
+  fixture.run_for(2min);
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
+TEST(FileSystemCheckTest, EveryLinkOfAnUnavailableFileIsNamed) {
+  RecoveryFixture fixture;
+  const InodeId directory = fixture.make_directory("/snapshot");
+  for (int index = 0; index < 8; ++index) {
+    const std::string name = std::to_string(index);
+    const InodeId inode = fixture.write_file("/" + name, kMiB);
+    ASSERT_TRUE(fixture.writer.run([&](FileSystem& files) { return files.link(inode, directory, name); }).is_ok());
+  }
+  fixture.crash_servers(choose_victims(fixture));
+  const std::set<std::string> paths = list_unavailable_paths(fixture.run_fsck());
+  ASSERT_THAT(paths, testing::Not(IsEmpty()));
+  for (const std::string& path : paths) fixture.remove_file(path);
+  fixture.run_for(5s);
+  EXPECT_EQ(fixture.run_fsck().unavailable_stripe_count, 0);
+}
+
+}  // namespace
+}  // namespace dcfs

@@ -1,0 +1,119 @@
+// Random recoveries of a deployment with five seeds, whose lost servers return late, with their replicas.
+// DCFS_FIRST_SEED and DCFS_SEED_COUNT select the seeds.
+#include <gmock/gmock.h>
+
+#include "cluster/generation.h"
+#include "simulation/system/recovery_fixture.h"
+
+namespace dcfs {
+namespace {
+
+uint64_t read_variable(const char* name, uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::stoull(text);
+}
+
+class RandomRecoveryTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  std::vector<ServerId> choose_servers(std::vector<ServerId> servers, size_t count) {
+    std::ranges::shuffle(servers, random);
+    servers.resize(std::min(count, servers.size()));
+    return servers;
+  }
+
+  std::vector<ServerId> list_all_servers() const {
+    std::vector<ServerId> servers(fixture.cluster.get_server_count());
+    std::iota(servers.begin(), servers.end(), 0);
+    return servers;
+  }
+
+  Duration draw_duration(Duration limit) { return limit * (random() % 100) / 100; }
+
+  // Stops three or more voters of one group. The others may lose all their stores.
+  void lose_quorum() {
+    const RaftGroupId raft_group = random() % 2 == 0 ? kManagerRaftGroup : random() % RecoveryFixture::kGroupCount;
+    fixture.crash_servers(choose_servers(fixture.list_voters(raft_group), 3 + random() % 3));
+    if (random() % 3 == 0) fixture.erase_stores(fixture.list_running_servers(), random() % 2 == 0 ? "" : "0-");
+  }
+
+  // Another administrator's command runs meanwhile, and is killed at some point.
+  void restore_metadata() {
+    const auto make_options = [&] { return fixture.make_options(true, choose_servers(list_all_servers(), 8)); };
+    SimulatedClient& other = fixture.cluster.add_unconnected_client(Role::kAdministrator);
+    if (random() % 2 == 0) {
+      other.process->run_function([&] {
+        other.scope->spawn([&other, options = make_options()]() -> Task<> {
+          std::ignore = co_await recovery::recover_metadata(*other.cluster, options);
+        });
+      });
+      fixture.run_for(4s + draw_duration(3s));
+      if (random() % 2 == 0) fixture.cluster.crash_client(other);
+    }
+    const Status status = fixture.run_recovery(make_options());
+    fixture.cluster.crash_client(other);
+    ASSERT_TRUE(status.is_ok() || status.get_code() == ErrorCode::kAlreadyExists)
+        << status.to_string() << fixture.output;
+  }
+
+  // They start in three random batches, after a power cut or beside the others.
+  void start_stopped_servers() {
+    if (random() % 3 != 0) fixture.crash_servers(fixture.list_running_servers());
+    std::vector<ServerId> stopped = list_all_servers();
+    std::erase_if(stopped, [&](ServerId id) { return fixture.cluster.get_server(id).is_running(); });
+    std::array<std::vector<ServerId>, 3> batches;
+    for (const ServerId id : stopped) batches[random() % batches.size()].push_back(id);
+    for (const std::vector<ServerId>& batch : batches) {
+      fixture.start_servers(batch);
+      fixture.run_for(draw_duration(40s));
+    }
+  }
+
+  void expect_one_generation_of_each_group() {
+    std::map<RaftGroupId, std::set<uint64_t>> first_terms;
+    for (const ServerId id : fixture.list_running_servers()) {
+      for (const proto::ReplicaReport& replica : fixture.cluster.get_server(id).control->list_replicas()) {
+        if (replica.term() != 0) first_terms[replica.raft_group_id()].insert(get_first_term(replica.term()));
+      }
+    }
+    for (const auto& [raft_group, terms] : first_terms) EXPECT_EQ(terms.size(), 1) << describe_raft_group(raft_group);
+  }
+
+  RecoveryFixture fixture{RecoveryFixture::make_deployment_options(GetParam(), 14)};
+  std::mt19937_64 random{GetParam()};
+};
+
+TEST_P(RandomRecoveryTest, NoFileThatIsUnchangedSinceTheBackupOrNewerThanTheRecoveryIsLost) {
+  for (int round = 0; round < 2; ++round) {
+    SCOPED_TRACE(fmt::format("round {}", round));
+    fixture.write_directories(fmt::format("/before-{}-", round), 3);
+    ASSERT_TRUE(fixture.back_up().is_ok());
+    for (size_t count = random() % 4; count > 0; --count) fixture.cluster.add_server();
+    fixture.run_for(draw_duration(40s));
+
+    lose_quorum();
+    ASSERT_NO_FATAL_FAILURE(restore_metadata());
+    fixture.run_for(5s + draw_duration(30s));
+    if (random() % 2 == 0) fixture.run_fsck();
+    fixture.write_directories(fmt::format("/after-{}-", round), 3);
+    fixture.run_for(draw_duration(30s));
+
+    start_stopped_servers();
+    fixture.run_for(15s);
+    const CheckReport report = fixture.run_fsck();
+    EXPECT_EQ(report.unavailable_stripe_count, 0);
+    ASSERT_TRUE(fixture.cluster.wait_until_healthy(20min)) << fixture.get_status().ShortDebugString();
+    EXPECT_TRUE(fixture.run_fsck().is_clean());
+    fixture.run_for(40s);
+    expect_one_generation_of_each_group();
+    ASSERT_THAT(list_differences(fixture.read_tree(), fixture.expected), testing::IsEmpty()) << fixture.output;
+  }
+}
+
+const uint64_t kFirstSeed = read_variable("DCFS_FIRST_SEED", 1);
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomRecoveryTest,
+                         testing::Range<uint64_t>(kFirstSeed, kFirstSeed + read_variable("DCFS_SEED_COUNT", 12)),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace dcfs
