@@ -143,7 +143,11 @@ class FileDevice final : public BlockDevice {
       const int64_t result =
           co_await execute(make_transfer(kind, offset + position, slice_chain(buffers, position, length - position)));
       if (result == -EINTR) continue;
-      if (result < 0) co_return make_file_error(static_cast<int>(-result), action);
+      if (result < 0) {
+        const Status error = make_file_error(static_cast<int>(-result), action);
+        const bool lacks_space = kind == FileOperation::Kind::kWrite && (result == -ENOSPC || result == -EDQUOT);
+        co_return lacks_space ? Status(ErrorCode::kNoSpace, error.get_message()) : error;
+      }
       // A short transfer continues at a block boundary. One that moves no whole block has reached the end of the file.
       const uint64_t transferred_length = align_down(result, kBlockSize);
       if (transferred_length == 0) {

@@ -18,6 +18,7 @@ class BlockDevice {
 
   virtual uint64_t get_size() const = 0;
   virtual Task<Status> read(uint64_t offset, Buffer destination) = 0;
+  // Returns kNoSpace if the storage below a sparse file or a thin device is full.
   virtual Task<Status> write(uint64_t offset, BufferChain source) = 0;
   // Makes every write that has completed durable. Also waits for cancelled writes to take effect.
   virtual Task<Status> sync() = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/log.h"
+
 namespace dcfs::drive {
 
 namespace {
@@ -9,6 +11,9 @@ namespace {
 constexpr uint64_t kMaxBatchSize = 64;
 constexpr uint64_t kMinBatchesPerRing = 16;
 constexpr uint64_t kBatchesPerReplayRead = 4;
+constexpr Duration kSpaceRetryDelay = 1s;
+// A drive that commits nothing cannot be reconciled and frees no space, so in the end it is rebuilt.
+constexpr Duration kSpaceTimeout = 10min;
 
 std::span<uint8_t> get_block(const Buffer& buffer, uint64_t index) {
   return buffer.get_span().subspan(index * kBlockSize, kBlockSize);
@@ -75,7 +80,7 @@ Task<Status> JournalRing::append_batch(std::vector<std::vector<JournalRecord>> b
     checksums.push_back(checksum);
   }
   const ExtentList extents = get_extents(first_sequence, blocks.size());
-  DCFS_CO_RETURN_IF_ERROR(co_await device_.write(extents, {batch}, TrafficClass::kControl));
+  DCFS_CO_RETURN_IF_ERROR(co_await write_when_space_allows(extents, batch));
   DCFS_CO_RETURN_IF_ERROR(co_await device_.sync());
 
   head_ = {first_sequence + blocks.size(), checksum};
@@ -84,6 +89,17 @@ Task<Status> JournalRing::append_batch(std::vector<std::vector<JournalRecord>> b
     for (const JournalRecord& record : blocks[index]) visit_record(record, get_position(first_sequence + index));
   }
   co_return Status();
+}
+
+// One file system can be below many drives, which must not all fail because it is full for a while.
+Task<Status> JournalRing::write_when_space_allows(ExtentList extents, Buffer blocks) {
+  for (const TimePoint deadline = get_time() + kSpaceTimeout;; co_await sleep_for(kSpaceRetryDelay)) {
+    Status status = co_await device_.write(extents, {blocks}, TrafficClass::kControl);
+    const bool should_wait = status.get_code() == ErrorCode::kNoSpace && get_time() < deadline;
+    if (should_wait && !is_waiting_for_space_) DCFS_LOG_WARNING("{}; its journal waits", status.get_message());
+    is_waiting_for_space_ = should_wait;
+    if (!should_wait) co_return status;
+  }
 }
 
 Task<Result<std::vector<JournalRing::Block>>> JournalRing::read_contents(uint64_t first_sequence, uint64_t block_count,

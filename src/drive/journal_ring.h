@@ -34,6 +34,8 @@ class JournalRing {
   // Discards the oldest blocks.
   void advance_tail(uint64_t block_count);
 
+  // True while append_batch() waits for the storage below the device, which is full.
+  bool is_waiting_for_space() const { return is_waiting_for_space_; }
   JournalBounds get_bounds() const { return {tail_, head_.sequence}; }
   uint64_t get_capacity() const { return area_.block_count; }
   uint64_t get_used_block_count() const { return head_.sequence - tail_.sequence; }
@@ -46,6 +48,7 @@ class JournalRing {
   ExtentList get_extents(uint64_t first_sequence, uint64_t block_count) const;
   Task<Result<std::vector<Block>>> read_contents(uint64_t first_sequence, uint64_t block_count,
                                                  TrafficClass traffic_class);
+  Task<Status> write_when_space_allows(ExtentList extents, Buffer blocks);
   Status replay_block(uint64_t sequence, std::span<const uint8_t> block, uint64_t& durable_sequence,
                       const RecordVisitor& visit_record);
 
@@ -56,6 +59,7 @@ class JournalRing {
   JournalCursor tail_;
   JournalCursor head_;
   std::deque<uint32_t> checksums_;  // Of the blocks from the tail to the head.
+  bool is_waiting_for_space_ = false;
 };
 
 }  // namespace dcfs::drive

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <map>
 
+#include "common/log.h"
 #include "drive/checksum_cache.h"
 #include "drive/journal.h"
 
@@ -84,7 +85,12 @@ class JournaledPieceStore final : public PieceStore {
     // Until the journal takes the extents over, an error or a cancellation frees them.
     const auto pin = allocator_.pin_allocation(extents);
     pin->deferred_extents = extents;
-    DCFS_CO_RETURN_IF_ERROR(co_await device_.write(extents, encode_piece(shape, piece), origin, pin));
+    const Status status = co_await device_.write(extents, encode_piece(shape, piece), origin, pin);
+    if (status.get_code() == ErrorCode::kNoSpace) {
+      if (refused_block_count_ == 0) DCFS_LOG_WARNING("{}; the drive counts as full meanwhile", status.get_message());
+      refused_block_count_ = std::max<uint64_t>(refused_block_count_, shape.get_block_count());
+    }
+    DCFS_CO_RETURN_IF_ERROR(status);
     std::string inline_checksums = piece.checksums.substr(0, shape.get_inline_checksum_size());
     DCFS_CO_RETURN_IF_ERROR(journal_->append_record(PutRecord{key, layout, extents, std::move(inline_checksums)}));
     pin->deferred_extents.clear();
@@ -155,6 +161,7 @@ class JournaledPieceStore final : public PieceStore {
     DriveStatistics statistics = device_.get_statistics();
     statistics.capacity_bytes = capacity_bytes_;
     statistics.used_bytes = capacity_bytes_ - allocator_.get_free_block_count() * kBlockSize;
+    if (refused_block_count_ > 0 || journal_->is_waiting_for_space()) statistics.used_bytes = capacity_bytes_;
     statistics.piece_count = index_.get_piece_count();
     statistics.damaged_journal_block_count = journal_->get_damaged_block_count();
     return statistics;
@@ -168,12 +175,28 @@ class JournaledPieceStore final : public PieceStore {
   void set_bandwidth(uint64_t bandwidth) override { device_.set_bandwidth(bandwidth); }
   double get_measured_bandwidth() const override { return device_.get_measured_bandwidth(); }
   Status get_failure() const override { return device_.get_failure(); }
-  Task<Status> check_device() override { return journal_->verify_device(); }
+  Task<Status> check_device() override {
+    DCFS_CO_RETURN_IF_ERROR(co_await journal_->verify_device());
+    if (refused_block_count_ > 0) co_await probe_space();
+    co_return Status();
+  }
   Task<Status> verify_journal() override { return journal_->verify_blocks(); }
   ScrubProgress get_scrub_progress() const override { return journal_->get_scrub_progress(); }
   void set_scrub_progress(const ScrubProgress& progress) override { journal_->set_scrub_progress(progress); }
 
  private:
+  // Writes as much as the device has refused, where the next piece would go.
+  Task<> probe_space() {
+    const Result<ExtentList> extents = allocator_.allocate(refused_block_count_);
+    if (extents.is_ok()) {
+      const auto pin = allocator_.pin_allocation(*extents);
+      pin->deferred_extents = *extents;
+      const Buffer zeros = Buffer::allocate_zeroed(refused_block_count_ * kBlockSize);
+      if (!(co_await device_.write(*extents, {zeros}, TrafficClass::kClientWrite, pin)).is_ok()) co_return;
+    }
+    refused_block_count_ = 0;
+  }
+
   // Reads the logical blocks `range` of a piece. Returns nothing if `location` became outdated.
   Task<Result<std::optional<StoredBlocks>>> read_range(PieceKey key, const PieceLocation& location, Extent range,
                                                        const BlockSet& omitted, IoOrigin origin) {
@@ -223,6 +246,7 @@ class JournaledPieceStore final : public PieceStore {
 
   DriveIdentity identity_;
   uint64_t capacity_bytes_ = 0;
+  uint64_t refused_block_count_ = 0;  // Not 0 while the storage below the device is full.
   PieceIndex index_;
   std::map<GroupId, SealRequest> requested_seals_;  // Overrides the index until a caller has seen the commit.
   uint64_t seal_record_count_ = 0;

@@ -31,7 +31,8 @@ class PieceStore {
 
   // Writes the data and queues the piece's record. If it fails or is cancelled, nothing is stored. Otherwise the next
   // commit makes the piece durable, and only then listed and readable, in place of any piece with the same key.
-  // Returns kNoSpace if the drive is full.
+  // Returns kNoSpace if the drive is full. If the storage below it is, all of its capacity counts as used until
+  // check_device() finds space again.
   virtual Task<Status> stage_piece(PieceKey key, StripeLayout layout, StoredRange piece, IoOrigin origin) = 0;
   // Returns once every piece that was staged before is durable.
   virtual Task<Status> wait_for_commit() = 0;

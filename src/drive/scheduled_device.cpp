@@ -58,7 +58,8 @@ Task<Status> ScheduledDevice::write(ExtentList extents, BufferChain source, IoOr
                   [this, source = std::move(source), pin = std::move(pin)](uint64_t device_offset, uint64_t offset,
                                                                            uint64_t length) -> Task<Status> {
                     DCFS_CO_RETURN_IF_ERROR(failure_);
-                    co_return record_status(co_await device_.write(device_offset, slice_chain(source, offset, length)));
+                    const Status status = co_await device_.write(device_offset, slice_chain(source, offset, length));
+                    co_return status.get_code() == ErrorCode::kNoSpace ? status : record_status(status);
                   });
 }
 
@@ -69,7 +70,7 @@ Task<Status> ScheduledDevice::sync() {
 
 Status ScheduledDevice::record_status(const Status& status) {
   if (failure_.is_ok() && !status.is_ok()) {
-    // An error such as ENOSPC from the file system below must not look like a drive that is merely full.
+    // A failure must not look like a drive that is merely full.
     failure_ = status.get_code() == ErrorCode::kCorruption ? status : Status(ErrorCode::kIoError, status.get_message());
     DCFS_LOG_WARNING("drive failure: {}", failure_.to_string());
   }

@@ -22,6 +22,7 @@ class ScheduledDevice {
   // The same, but a fast device also reads short gaps between the extents, to save operations. The result omits them.
   Task<Result<BufferChain>> read_scattered(ExtentList extents, IoOrigin origin);
   // If the task is cancelled, `pin` is held until the slices that had reached the device have completed.
+  // kNoSpace does not set the failure.
   Task<Status> write(ExtentList extents, BufferChain source, IoOrigin origin, std::shared_ptr<void> pin = nullptr);
   Task<Status> sync();
   Status check_identity() { return record_status(device_.check_identity()); }

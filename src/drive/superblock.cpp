@@ -213,7 +213,7 @@ Task<Status> SuperblockWriter::write_next_copy(JournalBounds bounds) {
   const size_t copy_index = ++superblock_.generation % kSuperblockCopyCount;
   const Buffer block = encode_superblock(superblock_);
   const Extent extent{superblock_.geometry.get_superblock_index(copy_index), 1};
-  DCFS_CO_RETURN_IF_ERROR(co_await device_.write({extent}, {block}, TrafficClass::kControl));
+  DCFS_CO_RETURN_IF_ERROR(device_.record_status(co_await device_.write({extent}, {block}, TrafficClass::kControl)));
   DCFS_CO_RETURN_IF_ERROR(co_await device_.sync());
   copies_[copy_index] = {block, bounds.tail.sequence};
   co_return Status();

@@ -83,6 +83,24 @@ const ManagerState::Drive* find_last_drive(const ManagerState& state, ServerId i
   return position == server->drives.rend() ? nullptr : &state.get_drive(*position);
 }
 
+// Device names shift when a drive is gone, so that a working drive takes its index and the last name is left over.
+// Returns that name's report, if `drive` is the latest failed drive whose index was taken.
+const proto::DriveReport* find_leftover_report(const ManagerState& state, const proto::Heartbeat::Request& heartbeat,
+                                               const ManagerState::Drive& drive) {
+  const auto report = std::ranges::find_if(heartbeat.drives(), [&](const proto::DriveReport& other) {
+    return other.format_id() == 0 && find_last_drive(state, heartbeat.server().id(), other.index()) == nullptr;
+  });
+  if (report == heartbeat.drives().end()) return nullptr;
+  const auto is_displaced = [&](DriveId id) {
+    const proto::DriveRecord& record = *state.get_drive(id).record;
+    const auto occupant = std::ranges::find(heartbeat.drives(), record.index(), &proto::DriveReport::index);
+    return find_working_report(heartbeat, record.format_id()) == nullptr && record.mode() != proto::REMOVED &&
+           occupant != heartbeat.drives().end() && is_working(*occupant);
+  };
+  const auto latest = std::find_if(drive.server->drives.rbegin(), drive.server->drives.rend(), is_displaced);
+  return latest != drive.server->drives.rend() && *latest == drive.record->id() ? &*report : nullptr;
+}
+
 // Explains why `heartbeat` has no working drive like `drive`.
 std::string describe_absence(const proto::Heartbeat::Request& heartbeat, const proto::DriveRecord& drive) {
   const auto report = std::ranges::find(heartbeat.drives(), drive.index(), &proto::DriveReport::index);
@@ -425,6 +443,9 @@ void Membership::plan_existing_drive(const ServerPlan& server, const ManagerStat
   } else if (heartbeat != nullptr && !had_failed) {
     state.set_failure(describe_absence(*heartbeat, record));
     update.add_event(fmt::format("{} is out: {}", describe_drive(record), state.failure()));
+  } else if (const auto* leftover = heartbeat ? find_leftover_report(state_, *heartbeat, drive) : nullptr) {
+    record.set_index(leftover->index());
+    state.set_failure(leftover->failure());
   }
   // A drive that is gone after a restart was replaced by the operator.
   const bool has_failed = heartbeat != nullptr && !had_failed && !state.failure().empty() && !server.has_restarted;

@@ -47,7 +47,7 @@ void raise_thread_priority() {
 
 }  // namespace
 
-ServerRuntime::Listener::~Listener() {
+void ServerRuntime::Listener::close() {
   loop.run_function([&] {
     endpoints.reset();
     endpoint.reset();
@@ -97,6 +97,10 @@ ServerRuntime::~ServerRuntime() {
     control_services_.reset();
     engine_.reset();
   });
+  // The kernel does not end a thread that has a request on a hung drive. The next process needs all of these.
+  data_.close();
+  control_.close();
+  directory_lock_ = UniqueDescriptor();
 }
 
 void ServerRuntime::set_throttles(const ServerConfig& config) {

@@ -25,8 +25,10 @@ class ServerRuntime {
   // The event loops that serve one address.
   struct Listener {
     explicit Listener(std::string name) : thread_name(std::move(name)) {}
-    ~Listener();
+    ~Listener() { close(); }
 
+    // Releases the address. The threads go on.
+    void close();
     // Starts `thread_count` - 1 further loops.
     Status listen(const ServerConfig& config, const Credential& credential, const Address& address, uint64_t bandwidth,
                   size_t thread_count);

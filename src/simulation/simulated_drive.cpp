@@ -46,6 +46,10 @@ class SimulatedDrive::Device final : public BlockDevice {
   Task<Status> write(uint64_t offset, BufferChain source) override {
     for (const Buffer& buffer : source) check_alignment(offset, buffer);
     const uint64_t end_offset = offset + get_total_size(source);
+    for (uint64_t position = offset; drive_.is_out_of_space_ && position < end_offset; position += kBlockSize) {
+      if (drive_.blocks_.contains(position / kBlockSize)) continue;
+      co_return make_error(ErrorCode::kNoSpace, "the simulated drive has no space for offset {}", position);
+    }
     const TimePoint completion_time = draw_completion_time(end_offset - offset);
     // The write takes effect at its completion time even if this task is cancelled.
     in_flight_writes_.emplace(completion_time, InFlightWrite{offset, std::move(source)});

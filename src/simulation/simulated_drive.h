@@ -31,6 +31,8 @@ class SimulatedDrive {
   void restore(const SimulatedDrive& snapshot);
   // Makes every operation fail with kIoError.
   void set_failing(bool is_failing) { is_failing_ = is_failing; }
+  // Makes writes of blocks that were never written fail with kNoSpace, as in a sparse file on a full file system.
+  void set_out_of_space(bool is_out_of_space) { is_out_of_space_ = is_out_of_space; }
   // Adds `delay` to every operation.
   void set_extra_delay(std::chrono::nanoseconds delay) { extra_delay_ = delay; }
   // The server is not told of `speed`. Operations that have started keep their completion times.
@@ -59,6 +61,7 @@ class SimulatedDrive {
   std::set<uint64_t> unreadable_blocks_;
   uint64_t next_write_number_ = 0;
   bool is_failing_ = false;
+  bool is_out_of_space_ = false;
   Duration extra_delay_{};
   DriveSpeed speed_;
 };

@@ -44,9 +44,9 @@ Task<Probe> probe_drive_once_released(const DriveSource& source) {
   }
 }
 
-// Fails if the drive is in use, or was formatted by someone whose data this server must not touch.
+// Fails if the drive was formatted by someone whose data this server must not touch.
 Status check_ownership(const ProbeResult& probe, const StorageOptions& options) {
-  if (probe.is_in_use() || probe.identity.get_code() == ErrorCode::kUnsupported) return probe.identity.get_status();
+  if (probe.identity.get_code() == ErrorCode::kUnsupported) return probe.identity.get_status();
   if (!probe.identity.is_ok()) return {};
   if (probe.identity->cluster_id != options.cluster_id) {
     return make_error(ErrorCode::kAlreadyExists, "belongs to cluster {}, not to cluster {}", probe.identity->cluster_id,
@@ -76,22 +76,28 @@ bool is_lost_drive_plausible(const ClusterMap& map, ServerId server, uint32_t in
   return lost_count >= std::ranges::count_if(probes, is_unusable);
 }
 
-// Only the map can tell a drive that was lost or overwritten from a mistake in the configuration.
+// Only the map can tell a mistake in the configuration from a drive that was lost or overwritten, or that hangs and so
+// is still held by the previous process.
 Task<Status> check_unusable_drives(ClusterClient& cluster, const StorageOptions& options,
                                    const std::vector<ProbeResult>& probes) {
   const ClusterMap& map = cluster.get_map();
   const bool has_own_drive =
       std::ranges::any_of(probes, [](const ProbeResult& probe) { return probe.identity.is_ok(); });
+  const auto get_error = [&](uint32_t index) {
+    return probes[index].identity.get_status().add_context("drive " + options.drives[index].name);
+  };
   const TimePoint deadline = get_time() + timeouts::kLongCallTimeout;
   for (uint32_t index = 0; index < probes.size(); ++index) {
     if (!is_unusable(probes[index])) continue;
+    // Another process may be running this server.
+    if (probes[index].is_in_use() && !has_own_drive) co_return get_error(index);
     if (co_await wait_for_map(cluster, deadline,
                               [&] { return is_lost_drive_plausible(map, options.server.id(), index, probes); })) {
       continue;
     }
     // The manager may need this server to come back. The drive stays failed, and reopen_drive() checks it again.
     if (map.get_epoch() == 0 && has_own_drive) continue;
-    co_return probes[index].identity.get_status().add_context("drive " + options.drives[index].name);
+    co_return get_error(index);
   }
   co_return Status();
 }

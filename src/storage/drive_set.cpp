@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kCheckInterval = 1s;
 constexpr Duration kReleasePollInterval = 50ms;
 constexpr Duration kRestoreRetryDelay = 5s;
+// Each return of a drive restarts the tasks of its groups, so one that keeps failing would never be rebuilt. Its delay
+// doubles up to this, and ends once it has worked for as long.
+constexpr Duration kMaxReopenDelay = 10min;
 
 }  // namespace
 
@@ -75,10 +78,16 @@ bool DriveSet::is_map_current() const {
   return registration_epoch_ && cluster_.get_map().get_epoch() >= *registration_epoch_;
 }
 
-void DriveSet::set_registration_epoch(uint64_t epoch) {
+void DriveSet::observe_heartbeat(HeartbeatReply reply) {
+  last_reply_ = std::move(reply);
   if (registration_epoch_) return;
-  registration_epoch_ = epoch;
+  registration_epoch_ = last_reply_->map_epoch;
   registered_.notify_all();
+}
+
+std::optional<TimePoint> DriveSet::find_map_confirmation_time() const {
+  if (!last_reply_ || cluster_.get_map().get_epoch() < last_reply_->map_epoch) return std::nullopt;
+  return last_reply_->request_time;
 }
 
 Task<bool> DriveSet::wait_for_current_map(TimePoint deadline, std::function<bool()> predicate) {
@@ -94,22 +103,21 @@ bool DriveSet::is_table_complete_for(DriveId id) const {
   return is_map_current() && record != nullptr && !record->awaits_survey() && !is_garbage_collection_off(map);
 }
 
-const FailureReply* DriveSet::find_failure_reply(uint32_t index) const {
-  const auto position = failure_replies_.find(index);
-  if (position == failure_replies_.end()) return nullptr;
-  const FailureReply& reply = position->second;
-  const auto failure_time = failure_times_.find(index);
-  const bool is_current = reply.format_id == states_.at(index).format_id &&
-                          (failure_time == failure_times_.end() || reply.request_time >= failure_time->second) &&
-                          cluster_.get_map().get_epoch() >= reply.map_epoch;
-  return is_current ? &reply : nullptr;
+const HeartbeatReply::FailedDrive* DriveSet::find_failure_reply(uint32_t index) const {
+  const std::optional<TimePoint> request_time = find_map_confirmation_time();
+  const auto history = failures_.find(index);
+  if (!request_time || (history != failures_.end() && *request_time < history->second.failure_time)) return nullptr;
+  const auto drive = last_reply_->failed_drives.find(index);
+  const bool is_match =
+      drive != last_reply_->failed_drives.end() && drive->second.format_id == states_.at(index).format_id;
+  return is_match ? &drive->second : nullptr;
 }
 
 // The next reply replaces the permission. If none comes, it lapses when the server counts as down.
 bool DriveSet::has_format_permission(uint32_t index) const {
-  const FailureReply* reply = find_failure_reply(index);
+  const HeartbeatReply::FailedDrive* reply = find_failure_reply(index);
   return reply != nullptr && reply->permits_format &&
-         get_time() < reply->request_time + cluster_.get_map().get_settings().down_timeout;
+         get_time() < last_reply_->request_time + cluster_.get_map().get_settings().down_timeout;
 }
 
 bool DriveSet::is_expendable(uint32_t index) {
@@ -131,6 +139,7 @@ Task<> DriveSet::monitor_drive(uint32_t index) {
     const DriveState& state = states_.at(index);
     if (state.failure.is_ok()) {
       co_await check_drive(index);
+      if (!state.failure.is_ok()) co_await sleep_for(failures_.at(index).reopen_delay);
       continue;
     }
     // The drive may return with older contents. The manager reconciles it only if it has seen the failure.
@@ -155,7 +164,10 @@ Task<> DriveSet::check_drive(uint32_t index) {
                      (state.failure.is_ok() ? check_status : state.failure).to_string());
   }
   if (state.failure.is_ok()) co_return;
-  failure_times_[index] = get_time();
+  FailureHistory& history = failures_[index];
+  const bool is_repeated = history.reopen_time && get_time() < *history.reopen_time + kMaxReopenDelay;
+  history = {get_time(),
+             is_repeated ? std::clamp(2 * history.reopen_delay, kRestoreRetryDelay, kMaxReopenDelay) : Duration()};
   on_state_change_();
 }
 
@@ -190,6 +202,7 @@ Task<> DriveSet::restore_drive(uint32_t index) {
   }
   DCFS_LOG_INFO("{} was {}", options_.describe_drive(index), is_formatted ? "reformatted" : "reopened");
   restore_errors_.erase(index);
+  if (new_state.format_id == state.format_id) failures_[index].reopen_time = get_time();
   state = std::move(new_state);
   on_state_change_();
 }

@@ -8,15 +8,17 @@
 
 namespace dcfs::storage {
 
-// The manager's reply to a heartbeat that reported a drive as failed.
-struct FailureReply {
-  uint64_t format_id = 0;  // As reported.
-  bool permits_format = false;
-  uint64_t map_epoch = 0;  // The map shows the failure from this epoch on.
-  TimePoint request_time;
-};
+// What the manager's reply to a heartbeat means for the drives.
+struct HeartbeatReply {
+  struct FailedDrive {
+    uint64_t format_id = 0;  // As reported.
+    bool permits_format = false;
+  };
 
-using FailureReplies = std::map<uint32_t, FailureReply>;  // By drive index.
+  TimePoint request_time;
+  uint64_t map_epoch = 0;                         // The map reflects the heartbeat from this epoch on.
+  std::map<uint32_t, FailedDrive> failed_drives;  // By index.
+};
 
 // The drives of one data thread: their health, their ids in the map, and their return after a failure.
 //
@@ -45,25 +47,30 @@ class DriveSet {
   // True once the map is at least as new as this incarnation's registration. A drive may have been rolled back while
   // the server was stopped, and until then an older map could admit a write that a lost seal would have refused.
   bool is_map_current() const;
-  // Takes the epoch of a heartbeat reply. Only the first call counts.
-  void set_registration_epoch(uint64_t epoch);
+  void observe_heartbeat(HeartbeatReply reply);
+  // Returns a recent time at which the manager's map was no newer than this thread's is now, if one is known.
+  std::optional<TimePoint> find_map_confirmation_time() const;
   // Like wait_for_map(), but also waits until the map is current.
   Task<bool> wait_for_current_map(TimePoint deadline, std::function<bool()> predicate);
 
   // True if the group table lists every slot that the drive `id` must keep. Nothing else permits deleting a slot or
   // formatting a drive because the table does not list it.
   bool is_table_complete_for(DriveId id) const;
-  // Replaces those of the previous heartbeat.
-  void set_failure_replies(FailureReplies replies) { failure_replies_ = std::move(replies); }
 
  private:
+  struct FailureHistory {
+    TimePoint failure_time;
+    Duration reopen_delay{};
+    std::optional<TimePoint> reopen_time;
+  };
+
   Task<> monitor_drive(uint32_t index);
   Task<> check_drive(uint32_t index);
   // Returns false if the failed drive stays open.
   Task<bool> close_drive(uint32_t index);
   Task<> restore_drive(uint32_t index);
   // Returns null unless the manager knows of the drive's current failure, and this thread's map shows it.
-  const FailureReply* find_failure_reply(uint32_t index) const;
+  const HeartbeatReply::FailedDrive* find_failure_reply(uint32_t index) const;
   bool has_format_permission(uint32_t index) const;
   // True if the drive at `index` may lose whatever it holds.
   bool is_expendable(uint32_t index);
@@ -73,8 +80,8 @@ class DriveSet {
   DriveDirectory& directory_;
   DriveStates states_;
   const std::function<void()> on_state_change_;
-  FailureReplies failure_replies_;
-  std::map<uint32_t, TimePoint> failure_times_;     // By index, of drives that failed while they were open.
+  std::optional<HeartbeatReply> last_reply_;
+  std::map<uint32_t, FailureHistory> failures_;     // By index, of drives that failed while they were open.
   std::map<uint32_t, std::string> restore_errors_;  // By index: the last one that was logged.
   std::map<uint64_t, DriveId> ids_by_format_;
   uint64_t scanned_epoch_ = 0;  // Up to which `ids_by_format_` reflects the map.

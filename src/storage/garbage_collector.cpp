@@ -75,7 +75,9 @@ void GarbageCollector::schedule_all_slots_after_absence() {
   }
   const bool has_returned = std::exchange(record_epoch_, epoch) != epoch;
   if (has_returned) sweep_time_ = get_time() + kSweepDelay;
-  if (sweep_time_ == TimePoint::max() && are_drives_up) last_present_time_ = get_time();
+  // After a pause or in a partition, the map still shows the server as up.
+  const std::optional<TimePoint> confirmation_time = drives_.find_map_confirmation_time();
+  if (sweep_time_ == TimePoint::max() && are_drives_up && confirmation_time) last_present_time_ = confirmation_time;
   // The first sweep frees the space that a rebuild or a write may need at once. The second is the complete one.
   if (!has_returned) {
     if (get_time() < sweep_time_) return;

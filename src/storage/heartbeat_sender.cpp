@@ -58,17 +58,17 @@ Task<DriveSamples> sample_drives(DriveThread& thread) {
   co_return samples;
 }
 
-FailureReplies list_failure_replies(const proto::Heartbeat::Request& request, TimePoint request_time,
-                                    const proto::Heartbeat::Response& response) {
-  FailureReplies replies;
+HeartbeatReply describe_reply(const proto::Heartbeat::Request& request, TimePoint request_time,
+                              const proto::Heartbeat::Response& response) {
+  HeartbeatReply reply{request_time, response.map_epoch()};
   for (const proto::DriveReport& report : request.drives()) {
     if (report.failure().empty()) continue;
     const bool permits_format = report.format_id() == 0
                                     ? std::ranges::count(response.reformat_unreadable_indexes(), report.index()) > 0
                                     : std::ranges::count(response.reformat_format_ids(), report.format_id()) > 0;
-    replies[report.index()] = {report.format_id(), permits_format, response.map_epoch(), request_time};
+    reply.failed_drives[report.index()] = {report.format_id(), permits_format};
   }
-  return replies;
+  return reply;
 }
 
 }  // namespace
@@ -94,7 +94,7 @@ Task<> HeartbeatSender::send_heartbeats() {
     if (response.is_ok()) {
       unanswered_count_ = 0;
       if (!std::exchange(logged_failures_, {}).empty()) DCFS_LOG_INFO("the manager has accepted this server");
-      apply_response(*response, list_failure_replies(request, request_time, *response));
+      apply_response(*response, describe_reply(request, request_time, *response));
     } else {
       ++unanswered_count_;
       co_await log_failure(response.get_status());
@@ -143,12 +143,9 @@ Task<proto::Heartbeat::Request> HeartbeatSender::build_request() {
   co_return request;
 }
 
-void HeartbeatSender::apply_response(const proto::Heartbeat::Response& response, const FailureReplies& replies) {
+void HeartbeatSender::apply_response(const proto::Heartbeat::Response& response, const HeartbeatReply& reply) {
   for (ThreadBound<DriveThread>& member : threads_.members) {
-    member.send([epoch = response.map_epoch(), replies](DriveThread& thread) {
-      thread.drives.set_registration_epoch(epoch);
-      thread.drives.set_failure_replies(replies);
-    });
+    member.send([reply](DriveThread& thread) { thread.drives.observe_heartbeat(reply); });
   }
   report_id_ = response.report_id();
   slot_reporter_.observe_heartbeat(response);

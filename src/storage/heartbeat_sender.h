@@ -25,7 +25,7 @@ class HeartbeatSender {
   Task<> log_failure(Status failure);
   // Also renews `working_drives_`.
   Task<proto::Heartbeat::Request> build_request();
-  void apply_response(const proto::Heartbeat::Response& response, const FailureReplies& replies);
+  void apply_response(const proto::Heartbeat::Response& response, const HeartbeatReply& reply);
   std::vector<SlotReporter::Drive> list_working_drives();
 
   ClusterClient& cluster_;

@@ -12,8 +12,8 @@ namespace dcfs {
 class StorageService {
  public:
   // Opens the drives and formats blank ones. A damaged drive is reported as failed. Fails, having written nothing, if
-  // a drive belongs to another cluster or server, is in use, or has a newer format, or if the cluster has never used
-  // it and it holds foreign data or cannot be opened.
+  // a drive belongs to another cluster or server, or has a newer format, if the cluster has never used it and it holds
+  // foreign data or cannot be opened, or if a drive is in use and no other is this server's.
   //
   // The drives are divided between the threads of `endpoints`, of which there must not be more. `cluster` uses its main
   // endpoint.

@@ -1,15 +1,18 @@
 """Servers on loop devices: they keep their data, and never format anybody else's."""
 
+import contextlib
 import json
 import os
 import re
 import shutil
+import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import MIB, make_data, run_command, run_dcfs, wait_until
+from harness import DCFS, MIB, make_data, run_command, run_dcfs, wait_until
 
 pytestmark = pytest.mark.skipif(not os.access("/dev/loop-control", os.W_OK), reason="creates loop devices")
 
@@ -156,3 +159,58 @@ def test_device_that_is_attached_late_keeps_its_contents(cluster, create_device,
     link_device(tmp_path / "staging/name", device).parent.rename(drives[1].parent)
     wait_until(lambda: get_drives(cluster, 0)[1]["state"] == "up")
     assert "drive 1 of server 0 is back" in cluster.run_client_command("events").stdout
+
+
+def test_a_truncated_drive_file_returns_at_its_configured_size(cluster):
+    (cluster.mount() / "file").write_bytes(DATA)
+    path = Path(cluster.get_servers()[0]["drives"][0])
+    size = path.stat().st_size
+    capacity = get_drives(cluster, 0)[0]["raw_bytes"]
+    os.truncate(path, size // 4)
+    wait_until(lambda: "was reformatted" in get_log(cluster, 0))
+    wait_until(lambda: get_drives(cluster, 0)[0]["state"] == "up")
+    assert (path.stat().st_size, get_drives(cluster, 0)[0]["raw_bytes"]) == (size, capacity)
+
+
+def list_blocked_threads(pid):
+    """Returns the ids of the threads in uninterruptible sleep."""
+    thread_ids = set()
+    for path in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if "State:\tD" in (path / "status").read_text():
+                thread_ids.add(path.name)
+    return thread_ids
+
+
+def check_restart_beside_hung_drive(cluster, create_device, tmp_path, signal_number):
+    with contextlib.ExitStack() as stack:
+        file_system = create_device()
+        run_command("mkfs.ext4", "-q", file_system)
+        run_command("mount", "--mkdir", file_system, tmp_path / "below")
+        stack.callback(run_command, "umount", "--lazy", tmp_path / "below")
+        restart_server(cluster, 0, [cluster.get_servers()[0]["drives"][0], tmp_path / "below/drive"])
+        wait_until(lambda: len(get_drives(cluster, 0)) == 2 and get_drives(cluster, 0)[1]["groups"] > 0)
+
+        run_command("fsfreeze", "--freeze", tmp_path / "below")
+        stack.callback(run_command, "fsfreeze", "--unfreeze", tmp_path / "below")
+        mount = cluster.mount()
+        pid = cluster.get_servers()[0]["pids"][0]
+
+        def has_hung_thread():
+            earlier_threads = list_blocked_threads(pid)
+            (mount / "file").write_bytes(DATA)
+            return earlier_threads & list_blocked_threads(pid)
+
+        wait_until(has_hung_thread)
+        cluster.signal_server(0, signal_number)
+        cluster.wait_for_state(0, "down", "out")
+        config = cluster.directory / "config/server-0.toml"
+        server = subprocess.Popen([DCFS, "server", "--config", config])
+        stack.callback(server.kill)
+        wait_until(lambda: server.poll() is not None or cluster.get_status()["servers"][0]["state"] == "up")
+        assert server.poll() is None
+        assert [drive["state"] for drive in get_drives(cluster, 0)] == ["up", "out"]
+
+
+def test_a_server_restarts_while_one_of_its_drives_hangs(cluster, create_device, tmp_path):
+    check_restart_beside_hung_drive(cluster, create_device, tmp_path, signal.SIGTERM)

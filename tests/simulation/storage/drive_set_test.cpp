@@ -128,6 +128,20 @@ TEST_F(DriveSetTest, ADriveReturnsWithItsContentsAfterAnIoError) {
   expect_pieces(stripes, {0, 0});
 }
 
+TEST_F(DriveSetTest, ADriveThatFailsAfterEachReturnStaysOutLongerEachTime) {
+  const auto has_failed = [&] { return !cluster.get_drive_report(0).failure().empty(); };
+  Duration outage{};
+  for (int count = 0; count < 7; ++count) {
+    get_drive(0).set_failing(true);
+    ASSERT_TRUE(cluster.get_simulator().run_until(has_failed, 5s));
+    get_drive(0).set_failing(false);
+    const TimePoint start_time = cluster.get_simulator().get_time();
+    ASSERT_TRUE(cluster.get_simulator().run_until(std::not_fn(has_failed), 10min));
+    outage = cluster.get_simulator().get_time() - start_time;
+  }
+  EXPECT_GT(outage, 2min);
+}
+
 TEST_F(DriveSetTest, ADriveReturnsOnlyAfterTheManagerHasSeenItsFailure) {
   const SimulatedDrive snapshot = get_drive(0);
   commit_stripes(3);

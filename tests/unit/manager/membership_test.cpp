@@ -142,6 +142,38 @@ TEST_F(MembershipTest, ADriveWithPiecesOfAnEarlierClusterIsRefusedWithoutItsServ
   EXPECT_TRUE(cluster.get_server(3).response.reformat_format_ids().empty());
 }
 
+TEST_F(MembershipTest, ALostDriveTakesTheIndexThatShiftedNamesLeaveOver) {
+  const DriveId lost_drive = cluster.get_drive_id(3);
+  auto& drives = *cluster.get_server(3).heartbeat.mutable_drives();
+  *drives.Add() = drives[0];
+  drives[1].set_index(1);
+  drives[1].set_format_id(UINT64_MAX);
+  cluster.run_for(1s);
+  drives[0].set_format_id(UINT64_MAX);
+  drives[1].set_format_id(0);
+  drives[1].set_failure("no such file");
+  cluster.run_for(2s);
+  EXPECT_EQ(cluster.get_state().get_drive(lost_drive).record->index(), 1);
+  EXPECT_EQ(cluster.get_status().servers(3).drives(0).state(), proto::UP);
+}
+
+TEST_F(MembershipTest, FailureTextsNeedNotBeUtf8) {
+  const std::string failure = "cannot read the drive /caf\xe9";
+  const auto is_parsable = [](auto message) { return message.ParseFromString(message.SerializeAsString()); };
+  cluster.get_server(3).heartbeat.mutable_drives(0)->set_failure(failure);
+  cluster.run_for(1s);
+  EXPECT_TRUE(is_parsable(cluster.get_server(3).heartbeat));
+  EXPECT_TRUE(is_parsable(cluster.get_status()));
+  EXPECT_TRUE(is_parsable(cluster.get_state().get_drive(cluster.get_drive_id(3)).state));
+  EXPECT_TRUE(is_parsable(cluster.get_state().get_events().back()));
+  proto::GroupTaskResult result;
+  result.set_failure(failure);
+  EXPECT_TRUE(is_parsable(result));
+  proto::InventorySlots::Inventory inventory;
+  inventory.set_failure(failure);
+  EXPECT_TRUE(is_parsable(inventory));
+}
+
 TEST_F(MembershipTest, MassFailureExtendsTheGracePeriodToTenMinutes) {
   for (ServerId id = 0; id < 4; ++id) cluster.get_server(id).is_silent = true;
   cluster.run_for(599s);

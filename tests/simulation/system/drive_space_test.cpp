@@ -1,0 +1,67 @@
+// The space on the drives follows what the storage below them has, and what is deleted.
+#include "simulation/system/operations_fixture.h"
+
+namespace dcfs {
+namespace {
+
+class DriveSpaceTest : public testing::Test, public OperationsFixture {
+ protected:
+  DriveSpaceTest() : OperationsFixture({.server_count = 7, .settings = {{"metadata.shards", "1"}}}) {}
+
+  void set_out_of_space(bool is_out_of_space) {
+    for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
+      cluster.get_server(id).drives[0]->set_out_of_space(is_out_of_space);
+    }
+  }
+};
+
+TEST_F(DriveSpaceTest, AFullFileSystemBelowTheDrivesGivesNoSpaceAndFailsNone) {
+  write_files(2, 8 * kMiB);
+  run_for(1min);
+  set_out_of_space(true);
+  remove_files({0});  // Needs new journal blocks.
+  SimulatedClient& client = cluster.add_client();
+  const auto write = [&] { return write_file(*client.file_system, kRootInode, "new", make_test_data(8 * kMiB, 1)); };
+  EXPECT_EQ(cluster.run(client, write).get_status().to_errno(), ENOSPC);
+  EXPECT_EQ(get_status().health(), ClusterStatus::HEALTHY);
+  EXPECT_TRUE(get_status().is_full());
+
+  set_out_of_space(false);
+  run_for(5s);
+  write_files(1, 8 * kMiB);
+  EXPECT_TRUE(list_unreadable_files().empty());
+}
+
+TEST_F(DriveSpaceTest, AServerThatWasCutOffAcrossAShardFailoverDropsItsGarbage) {
+  proto::SetSetting::Request request;
+  request.set_key("rebuild.grace_period");
+  request.set_value("1h");
+  ASSERT_TRUE(call_manager<proto::SetSetting>(request).is_ok());
+  write_files(4, 8 * kMiB);
+  run_for(1min);
+  const ServerId leader = cluster.find_leader(get_raft_group_of_shard(0));
+  ServerId absent_server = 0;
+  while (absent_server == leader || absent_server == cluster.find_leader(kManagerRaftGroup)) ++absent_server;
+  const auto set_blocked = [&](bool is_blocked) {
+    for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
+      if (id == absent_server) continue;
+      const std::string& host = cluster.get_server(id).host;
+      cluster.get_simulator().set_link_blocked(host, cluster.get_server(absent_server).host, is_blocked);
+      cluster.get_simulator().set_link_blocked(cluster.get_server(absent_server).host, host, is_blocked);
+    }
+  };
+  set_blocked(true);
+  ASSERT_TRUE(cluster.wait_for_server_state(absent_server, proto::DOWN));
+  remove_files({0, 1, 2, 3});
+  run_for(10s);
+  cluster.crash_server(leader);
+  cluster.start_server(leader);
+  run_for(2min);
+  set_blocked(false);
+  ASSERT_TRUE(cluster.wait_for_server_state(absent_server, proto::UP));
+  run_for(5s);
+  EXPECT_TRUE(cluster.wait_for_status([](const auto& status) { return status.used_raw_bytes() == 0; }, 1min));
+}
+
+}  // namespace
+}  // namespace dcfs
