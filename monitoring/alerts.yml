@@ -43,14 +43,16 @@ groups:
       - alert: DcfsRebuildStalled
         expr: >-
           min_over_time(dcfs_rebuild_remaining_bytes[10m]) > 0 and increase(dcfs_rebuilt_bytes_total[10m]) == 0
-          unless on (job, instance) dcfs_server_mode == 1
+          unless on (job, instance) (dcfs_server_mode == 1 and dcfs_server_state < 2)
         for: 10m
         labels: {severity: critical}
         annotations:
           summary: Pieces are lost, and none is being rebuilt.
           description: The cluster may lack space or failure domains. `dcfs events` has the cause.
       - alert: DcfsMetadataUnderReplicated
-        expr: dcfs_metadata_fully_replicated == 0 unless on (job, instance) dcfs_server_mode == 1
+        expr: >-
+          dcfs_metadata_fully_replicated == 0
+          unless on (job, instance) (dcfs_server_mode == 1 and dcfs_server_state < 2)
         for: 15m
         labels: {severity: warning}
         annotations:

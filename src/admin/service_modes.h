@@ -15,10 +15,11 @@ struct ServerOrDrive {
 
 Task<Status> set_service_mode(ClusterClient& cluster, ServerOrDrive target, proto::ServiceMode mode,
                               bool is_forced = false);
-// Returns once no placement group lists the target and, if it is a server, it has no Raft replica.
+// Returns once no placement group lists the target and, if it is a server, it has no Raft replica. Fails if the
+// drain is cancelled.
 Task<Status> wait_until_drained(ClusterClient& cluster, ServerOrDrive target, Duration timeout);
 
-// Returns once the server leads no Raft group, and may be stopped.
+// Returns once the server leads no Raft group, and nothing outside its failure domain lacks redundancy.
 Task<Status> enter_maintenance(ClusterClient& cluster, ServerId server, Duration timeout);
 // Waits for a heartbeat of the server, and returns once it is in service and the next one may enter maintenance.
 Task<Status> leave_maintenance(ClusterClient& cluster, ServerId server, Duration timeout);

@@ -337,7 +337,9 @@ Leader::Answer<proto::SetSetting> Leader::handle(proto::SetSetting::Request requ
 
 // Each change is checked against a state that includes the previous one.
 Leader::Answer<proto::SetServiceMode> Leader::handle(proto::SetServiceMode::Request request) {
-  const auto is_metadata_redundant = [this] { return replica_placer_.get_summary().is_fully_replicated(); };
+  const auto is_metadata_redundant = [&] {
+    return replica_placer_.get_summary(find_maintenance_domain(state_, request.server_id())).is_fully_replicated();
+  };
   // A new leader has yet to see the replicas.
   if (request.mode() == proto::MAINTENANCE) co_await wait_until(is_metadata_redundant, get_report_deadline());
   while (is_changing_mode_) co_await sleep_for(kPollInterval);
@@ -358,7 +360,7 @@ Leader::Answer<proto::GetClusterStatus> Leader::handle(proto::GetClusterStatus::
   co_await wait_until(are_counts_exact, deadline);
   const proto::GetShardStatistics::Response statistics = co_await statistics_.fetch_totals(kMaxStatisticsAge);
   DCFS_CO_RETURN_IF_ERROR(co_await replica_.confirm_leadership());
-  co_await wait_until(are_counts_exact, deadline);
+  co_await wait_until([&] { return are_counts_exact() && !replica_placer_.get_summary().is_provisional; }, deadline);
   co_await wait_until(is_assessed, TimePoint::max());
 
   // Nothing suspends from here on, so every part of the reply reflects the same epoch.

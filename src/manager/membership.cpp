@@ -358,8 +358,9 @@ Membership::ServerPlan Membership::plan_transition(const ManagerState::Server& s
 
 void Membership::plan_server_mode(ServerPlan& plan, StateUpdate& update) const {
   if (!mode_change_ || mode_change_->server != plan.record.id() || mode_change_->drive) return;
-  plan.record.set_mode(mode_change_->mode);
   if (mode_change_->mode == proto::REMOVED) plan.record.set_state(proto::OUT);
+  if (plan.record.mode() == mode_change_->mode) return;
+  plan.record.set_mode(mode_change_->mode);
   update.add_event(fmt::format("server {} is {}", plan.record.id(), describe_mode(mode_change_->mode)));
 }
 

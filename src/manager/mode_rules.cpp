@@ -18,18 +18,41 @@ std::optional<DriveId> find_drive_at_index(const ManagerState& state, const Mana
   return match;
 }
 
+bool is_in_domain(const ManagerState::Drive& drive, std::optional<uint64_t> domain) {
+  return get_failure_domain(*drive.server->record) == domain;
+}
+
+// True if every piece that is missing or in doubt belongs to a drive in `ignored_domain`.
+bool is_data_redundant(const ClusterView& view, std::optional<uint64_t> ignored_domain) {
+  for (GroupId id = 1; id <= view.state.get_group_count(); ++id) {
+    const GroupAssessment& assessment = view.monitor.get_assessment(id);
+    if (assessment.health == proto::GetClusterStatus::HEALTHY) continue;
+    const SlotMask slots = assessment.unreachable_slots | assessment.unreconciled_slots | assessment.damaged_slots;
+    if (slots == 0 || assessment.health == proto::GetClusterStatus::UNAVAILABLE) return false;
+    for (uint32_t slot = 0; slot < assessment.width; ++slot) {
+      const ManagerState::Drive& drive = view.state.get_drive(view.state.get_group(id).record->drive_ids(slot));
+      if ((slots & get_slot_bit(slot)) != 0 && !is_in_domain(drive, ignored_domain)) return false;
+    }
+  }
+  return true;
+}
+
 Status check_maintenance(const ClusterView& view, const ManagerState::Server& server, bool is_metadata_redundant) {
   if (server.record->mode() == proto::DRAINING) return {ErrorCode::kInvalidArgument, "it is draining"};
-  bool is_domain_in_maintenance = false;
+  const uint64_t domain = get_failure_domain(*server.record);
   for (const auto& [id, other] : view.state.get_servers()) {
-    if (other.record->mode() != proto::MAINTENANCE || other.record->state() == proto::OUT) continue;
-    if (get_failure_domain(*other.record) != get_failure_domain(*server.record)) {
-      return make_error(ErrorCode::kInvalidArgument, "server {}, in another failure domain, is in maintenance", id);
-    }
-    is_domain_in_maintenance = true;
+    if (!is_in_maintenance(*other.record) || get_failure_domain(*other.record) == domain) continue;
+    return make_error(ErrorCode::kInvalidArgument, "server {}, in another failure domain, is in maintenance", id);
   }
-  const bool is_healthy = is_metadata_redundant && view.monitor.get_worst_health() == proto::GetClusterStatus::HEALTHY;
-  if (is_healthy || is_domain_in_maintenance) return {};
+  for (DriveId id = 1; id <= view.state.get_drive_count(); ++id) {
+    const ManagerState::Drive& drive = view.state.get_drive(id);
+    const bool is_unverified = drive.record->needs_scrub() || drive.record->awaits_survey();
+    if (!is_unverified || !drive.is_up() || is_in_domain(drive, domain)) continue;
+    return make_error(ErrorCode::kInvalidArgument, "the cluster is not at full redundancy: {} is being verified",
+                      describe_drive(*drive.record));
+  }
+  if (is_metadata_redundant && is_data_redundant(view, find_maintenance_domain(view.state, server.record->id())))
+    return {};
   return {ErrorCode::kInvalidArgument, "the cluster is not at full redundancy"};
 }
 
@@ -81,6 +104,11 @@ Status check_no_groups(const ManagerState& state, std::span<const DriveId> drive
   for (const DriveId id : drives) {
     const ManagerState::Drive& drive = state.get_drive(id);
     const bool is_out = drive.record->state() == proto::OUT;
+    if (drive.record->awaits_survey() && !is_out) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} may have pieces that the recovered group table does not list yet; drain it first",
+                        describe_drive(*drive.record));
+    }
     if (drive.groups.empty() || (is_forced && is_out)) continue;
     return make_error(ErrorCode::kInvalidArgument, "{} placement groups list {}; {}", drive.groups.size(),
                       describe_drive(*drive.record),
@@ -94,7 +122,8 @@ Status check_change(const ClusterView& view, const ModeChange& change, bool is_f
   const std::vector<DriveId> drives = change.drive ? std::vector{*change.drive} : server.drives;
   const proto::ServiceMode old_mode =
       change.drive ? view.state.get_drive(*change.drive).record->mode() : server.record->mode();
-  if (change.mode == old_mode) return {};
+  // A repeated request for maintenance also permits a stop of the server, so it is checked again.
+  if (change.mode == old_mode && change.mode != proto::MAINTENANCE) return {};
   if (old_mode == proto::REMOVED) return {ErrorCode::kInvalidArgument, "it was removed"};
   switch (change.mode) {
     case proto::IN_SERVICE:
@@ -106,6 +135,11 @@ Status check_change(const ClusterView& view, const ModeChange& change, bool is_f
       return check_drain(view, drives);
     default:
       DCFS_RETURN_IF_ERROR(check_no_groups(view.state, drives, is_forced));
+      // Its index may have been that of a drained drive before the server restarted.
+      if (change.drive && view.state.get_drive(*change.drive).is_up() &&
+          !view.state.get_drive(*change.drive).is_leaving()) {
+        return {ErrorCode::kInvalidArgument, "it is in service; drain it first"};
+      }
       return change.drive || (is_forced && server.record->state() == proto::OUT)
                  ? Status()
                  : check_no_replicas(view.state, change.server);
@@ -113,6 +147,20 @@ Status check_change(const ClusterView& view, const ModeChange& change, bool is_f
 }
 
 }  // namespace
+
+bool is_in_maintenance(const proto::ServerRecord& server) {
+  return server.mode() == proto::MAINTENANCE && server.state() != proto::OUT;
+}
+
+std::optional<uint64_t> find_maintenance_domain(const ManagerState& state, ServerId server) {
+  const ManagerState::Server* target = state.find_server(server);
+  if (target == nullptr) return std::nullopt;
+  const uint64_t domain = get_failure_domain(*target->record);
+  for (const auto& [id, other] : state.get_servers()) {
+    if (is_in_maintenance(*other.record) && get_failure_domain(*other.record) == domain) return domain;
+  }
+  return std::nullopt;
+}
 
 Result<ModeChange> check_mode_request(const ClusterView& view, const proto::SetServiceMode::Request& request,
                                       bool is_metadata_redundant) {

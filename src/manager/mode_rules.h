@@ -13,7 +13,14 @@ struct ModeChange {
   proto::ServiceMode mode = proto::IN_SERVICE;
 };
 
+// False for a server that has stayed away beyond the grace period: it is lost like any other.
+bool is_in_maintenance(const proto::ServerRecord& server);
+// Returns the failure domain of `server` if a server in it is in maintenance. Its faults do not keep others from
+// joining.
+std::optional<uint64_t> find_maintenance_domain(const ManagerState& state, ServerId server);
+
 // Returns the change that `request` describes, or the reason to refuse it. The monitor must be current.
+// `is_metadata_redundant` disregards the replicas in the domain that find_maintenance_domain() returns.
 Result<ModeChange> check_mode_request(const ClusterView& view, const proto::SetServiceMode::Request& request,
                                       bool is_metadata_redundant);
 

@@ -22,6 +22,8 @@ std::string describe_divergence(RaftGroupId raft_group, ServerId server) {
       describe_raft_group(raft_group), raft_group, server);
 }
 
+ReplicaMonitor::ReplicaMonitor(const ClusterMap& map) : map_(map), start_time_(get_time()) {}
+
 void ReplicaMonitor::observe_heartbeat(const proto::Heartbeat::Request& heartbeat) {
   ServerReport& report = reports_[heartbeat.server().id()];
   report.time = get_time();
@@ -82,10 +84,16 @@ std::set<ServerId> ReplicaMonitor::list_diverged_servers(const proto::RaftGroupR
   return servers;
 }
 
-std::optional<TimePoint> ReplicaMonitor::find_stall_time(RaftGroupId raft_group, ReplicaId replica) const {
+const ReplicaMonitor::MemberObservation* ReplicaMonitor::find_observation(RaftGroupId raft_group,
+                                                                          ReplicaId replica) const {
   const auto observations = observations_.find(raft_group);
-  if (observations == observations_.end() || !observations->second.contains(replica)) return std::nullopt;
-  return observations->second.at(replica).stall_time;
+  if (observations == observations_.end() || !observations->second.contains(replica)) return nullptr;
+  return &observations->second.at(replica);
+}
+
+std::optional<TimePoint> ReplicaMonitor::find_stall_time(RaftGroupId raft_group, ReplicaId replica) const {
+  const MemberObservation* observation = find_observation(raft_group, replica);
+  return observation == nullptr ? std::nullopt : observation->stall_time;
 }
 
 std::string_view ReplicaMonitor::find_damage(const proto::RaftMember& member) const {
@@ -129,39 +137,59 @@ ReplicaMonitor::MemberState ReplicaMonitor::get_member_state(RaftGroupId raft_gr
   return is_absent ? MemberState::kLost : MemberState::kHealthy;
 }
 
-// An operator takes the next server down once the status is healthy, so this needs evidence, not the absence of news.
-bool ReplicaMonitor::is_redundant(RaftGroupId raft_group, const proto::RaftMember& member) const {
-  const auto observations = observations_.find(raft_group);
-  if (observations == observations_.end() || !observations->second.contains(member.replica_id())) return false;
-  const MemberObservation& observation = observations->second.at(member.replica_id());
-  if (get_member_state(raft_group, member) >= MemberState::kDown ||
-      observation.last_current_time < get_time() - kLagTimeout) {
-    return false;
-  }
-  const auto position = reports_.find(member.server_id());
-  if (position == reports_.end()) return true;
-  const ServerReport& report = position->second;
-  // A heartbeat or a Raft leader's status can lag behind a replica's creation or loss.
-  const Duration report_delay = get_max_report_delay(map_.get_settings());
-  return report.restart_time < observation.last_current_time - report_delay &&
-         (has_replica(report.replicas, member.replica_id()) ||
-          report.time < observation.first_seen_time + report_delay);
+bool ReplicaMonitor::is_reported_absent(RaftGroupId raft_group, const proto::RaftMember& member) const {
+  const auto report = reports_.find(member.server_id());
+  if (report == reports_.end() || has_replica(report->second.replicas, member.replica_id())) return false;
+  const MemberObservation* observation = find_observation(raft_group, member.replica_id());
+  return observation == nullptr ||
+         report->second.time >= observation->first_seen_time + get_max_report_delay(map_.get_settings());
 }
 
-proto::GetClusterStatus::Health ReplicaMonitor::assess_group(const proto::RaftGroupRecord& record) const {
+// An operator takes the next server down once the status is healthy, so this needs evidence, not the absence of news.
+bool ReplicaMonitor::is_redundant(RaftGroupId raft_group, const proto::RaftMember& member) const {
+  const MemberObservation* observation = find_observation(raft_group, member.replica_id());
+  if (observation == nullptr || get_member_state(raft_group, member) >= MemberState::kDown ||
+      observation->last_current_time < get_time() - kLagTimeout || is_reported_absent(raft_group, member)) {
+    return false;
+  }
+  // A Raft leader's status can lag behind a replica's loss.
+  const auto report = reports_.find(member.server_id());
+  return report == reports_.end() ||
+         report->second.restart_time < observation->last_current_time - get_max_report_delay(map_.get_settings());
+}
+
+bool ReplicaMonitor::awaits_observation(RaftGroupId raft_group, const proto::RaftMember& member) const {
+  const MemberObservation* observation = find_observation(raft_group, member.replica_id());
+  return get_time() < start_time_ + kLagTimeout &&
+         (observation == nullptr || observation->last_current_time == TimePoint::min()) &&
+         get_member_state(raft_group, member) < MemberState::kDamaged && !is_reported_absent(raft_group, member);
+}
+
+proto::GetClusterStatus::Health ReplicaMonitor::assess_group(const proto::RaftGroupRecord& record,
+                                                             std::optional<uint64_t> ignored_domain) const {
+  const auto is_ignored = [&](const proto::RaftMember& member) {
+    const proto::ServerRecord* server = map_.get_servers().find(member.server_id());
+    return server != nullptr && get_failure_domain(*server) == ignored_domain;
+  };
   uint32_t voter_count = 0;
+  bool is_confirmed = record.diverged_server_ids().empty();
   std::vector<proto::RaftMember> redundant_voters;
   for (const auto& member : record.members()) {
     if (member.is_learner()) continue;
     ++voter_count;
-    if (is_redundant(record.id(), member)) redundant_voters.push_back(member);
+    if (is_ignored(member) || is_redundant(record.id(), member)) {
+      redundant_voters.push_back(member);
+    } else if (awaits_observation(record.id(), member)) {
+      redundant_voters.push_back(member);
+      is_confirmed = false;
+    }
   }
   const size_t working_count = select_one_per_domain(map_, redundant_voters).size();
-  std::erase_if(redundant_voters, [&](const auto& voter) { return !find_damage(voter).empty(); });
+  std::erase_if(redundant_voters, [&](const auto& voter) { return !find_damage(voter).empty() && !is_ignored(voter); });
   const size_t redundant_count = select_one_per_domain(map_, std::move(redundant_voters)).size();
   // A lost voter that is not yet removed still raises the quorum.
   if (redundant_count >= std::max(voter_count, get_raft_replica_count(map_.get_settings())))
-    return record.diverged_server_ids().empty() ? proto::GetClusterStatus::HEALTHY : proto::GetClusterStatus::DEGRADED;
+    return is_confirmed ? proto::GetClusterStatus::HEALTHY : proto::GetClusterStatus::DEGRADED;
   const uint32_t quorum_size = voter_count / 2 + 1;
   if (redundant_count > quorum_size) return proto::GetClusterStatus::DEGRADED;
   return working_count >= quorum_size ? proto::GetClusterStatus::CRITICAL : proto::GetClusterStatus::UNAVAILABLE;
@@ -172,26 +200,26 @@ bool ReplicaMonitor::has_quorum(const proto::RaftGroupRecord& record) const {
   int margin = 0;
   for (const auto& member : record.members()) {
     if (member.is_learner()) continue;
-    const auto report = reports_.find(member.server_id());
-    const bool is_absent = report != reports_.end() && !has_replica(report->second.replicas, member.replica_id());
+    const bool is_absent = is_reported_absent(record.id(), member);
     margin += is_absent || get_member_state(record.id(), member) >= MemberState::kDown ? -1 : 1;
   }
   return margin > 0;
 }
 
-ReplicaMonitor::Summary ReplicaMonitor::get_summary() const {
+ReplicaMonitor::Summary ReplicaMonitor::get_summary(std::optional<uint64_t> ignored_domain) const {
   Summary summary;
   const auto& records = map_.get_raft_groups().get_records();
   summary.has_all_shards = records.contains(kManagerRaftGroup) && map_.get_shard_count() > 0;
   for (const auto& [raft_group, record] : records) {
     if (record.leader_address().empty()) continue;
-    summary.health = std::max(summary.health, assess_group(record));
+    summary.health = std::max(summary.health, assess_group(record, ignored_domain));
     if (!has_quorum(record)) summary.groups_without_quorum.push_back(raft_group);
     for (const ServerId id : record.diverged_server_ids())
       summary.faults.push_back(describe_divergence(raft_group, id));
     for (const auto& member : record.members()) {
       if (auto fault = describe_fault(raft_group, member)) summary.faults.push_back(*std::move(fault));
       if (member.is_learner()) continue;
+      summary.is_provisional |= awaits_observation(raft_group, member);
       summary.replica_servers.insert(member.server_id());
       if (member.address() == record.leader_address() && get_member_state(raft_group, member) < MemberState::kDown) {
         summary.leader_servers.insert(member.server_id());

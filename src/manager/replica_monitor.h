@@ -35,13 +35,14 @@ class ReplicaMonitor {
 
     proto::GetClusterStatus::Health health = proto::GetClusterStatus::HEALTHY;  // Of the worst group.
     bool has_all_shards = false;                                                // False until the first shards exist.
+    bool is_provisional = false;  // Some voter awaits its first observation, so `health` may be too pessimistic.
     std::set<ServerId> leader_servers;
     std::set<ServerId> replica_servers;
     std::vector<RaftGroupId> groups_without_quorum;
     std::vector<std::string> faults;
   };
 
-  explicit ReplicaMonitor(const ClusterMap& map) : map_(map) {}
+  explicit ReplicaMonitor(const ClusterMap& map);
 
   void observe_heartbeat(const proto::Heartbeat::Request& heartbeat);
   void observe_members(RaftGroupId raft_group, const RaftStatus& status, TimePoint status_request_time);
@@ -58,8 +59,10 @@ class ReplicaMonitor {
   // These reflect the server states now in the map.
   MemberState get_member_state(RaftGroupId raft_group, const proto::RaftMember& member) const;
   bool is_redundant(RaftGroupId raft_group, const proto::RaftMember& member) const;
-  proto::GetClusterStatus::Health assess_group(const proto::RaftGroupRecord& record) const;
-  Summary get_summary() const;
+  // For the health, the voters in the failure domain `ignored_domain` count as redundant.
+  proto::GetClusterStatus::Health assess_group(const proto::RaftGroupRecord& record,
+                                               std::optional<uint64_t> ignored_domain = {}) const;
+  Summary get_summary(std::optional<uint64_t> ignored_domain = {}) const;
 
  private:
   struct MemberObservation {
@@ -74,9 +77,15 @@ class ReplicaMonitor {
 
   std::optional<TimePoint> find_stall_time(RaftGroupId raft_group, ReplicaId replica) const;
   std::string_view find_damage(const proto::RaftMember& member) const;
+  const MemberObservation* find_observation(RaftGroupId raft_group, ReplicaId replica) const;
+  // True if nothing speaks against the member, and this leader has not had the time to see it catch up.
+  bool awaits_observation(RaftGroupId raft_group, const proto::RaftMember& member) const;
+  // True if a heartbeat that cannot be older than the replica lacks it.
+  bool is_reported_absent(RaftGroupId raft_group, const proto::RaftMember& member) const;
   bool has_quorum(const proto::RaftGroupRecord& record) const;
 
   const ClusterMap& map_;
+  const TimePoint start_time_;
   std::map<ServerId, ServerReport> reports_;
   std::map<RaftGroupId, std::map<ReplicaId, MemberObservation>> observations_;
   std::map<ServerId, FailureHistory> failures_;

@@ -27,7 +27,9 @@ class ReplicaPlacer {
   void observe_heartbeat(const proto::Heartbeat::Request& heartbeat) { monitor_.observe_heartbeat(heartbeat); }
   // Allows shards to be founded. Call it at the start of leadership if the cluster is initialized, or once it is.
   void enable_shards() { are_shards_enabled_ = true; }
-  Summary get_summary() const { return monitor_.get_summary(); }
+  Summary get_summary(std::optional<uint64_t> ignored_domain = {}) const {
+    return monitor_.get_summary(ignored_domain);
+  }
 
  private:
   Task<> manage_groups();

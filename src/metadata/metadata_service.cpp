@@ -66,7 +66,7 @@ class ShardStateMachine final : public StateMachine {
   void record_listener_outage() override { leadership_->sessions.record_listener_outage(); }
 
   // The next leader would wait for such a session for a whole term again.
-  bool is_ready_for_transfer() const override { return !leadership_->sessions.has_expiring_session(); }
+  bool is_ready_for_transfer() const override { return !leadership_->sessions.postpone_transfer(); }
 
  private:
   Replica& replica_;

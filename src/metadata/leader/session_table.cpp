@@ -67,10 +67,16 @@ std::shared_ptr<Session> SessionTable::find(SessionId session_id) const {
   return position == sessions_.end() ? nullptr : position->second;
 }
 
-bool SessionTable::has_expiring_session() const {
-  return std::ranges::any_of(sessions_, [this](const auto& entry) {
-    return !entry.second->is_dormant && get_silence(*entry.second) >= 2 * timeouts::kSessionRenewalInterval;
-  });
+bool SessionTable::postpone_transfer() {
+  const TimePoint now = get_time();
+  if (std::exchange(last_transfer_request_time_, now) < now - kSessionTerm)
+    transfer_deadline_ = now + kSessionTerm + timeouts::kSessionRenewalInterval;
+  return now < transfer_deadline_ && std::ranges::any_of(
+                                         sessions_,
+                                         [this](const auto& entry) {
+                                           return !entry.second->is_dormant &&
+                                                  get_silence(*entry.second) >= 2 * timeouts::kSessionRenewalInterval;
+                                         });
 }
 
 Duration SessionTable::get_silence(const Session& session) const {

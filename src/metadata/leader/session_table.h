@@ -78,8 +78,9 @@ class SessionTable {
   // Adds or updates a session. An inherited one may hold read leases from an earlier leader, unless it is dormant.
   void mirror(SessionId session_id, const proto::SessionRecord& record, bool is_inherited);
   void remove(SessionId session_id);
-  // True if a session has missed a renewal, and is not dormant yet.
-  bool has_expiring_session() const;
+  // Call it for each request to transfer the leadership. Returns true if a session has missed a renewal and is not
+  // dormant yet, unless the requests have been repeated for so long that all such sessions of the first are dormant.
+  bool postpone_transfer();
   // Returns a random id that no open session has.
   SessionId make_session_id() const;
   // Returns 0 if no open session has `opening_id`.
@@ -123,6 +124,8 @@ class SessionTable {
   std::set<SessionId> unacknowledged_ids_;
   TimePoint inherited_lease_expiry_;
   TimePoint renewal_batch_time_ = TimePoint::min();
+  TimePoint last_transfer_request_time_ = TimePoint::min();
+  TimePoint transfer_deadline_;
   Condition all_acknowledged_;
   StallDetector stall_detector_;
 };
