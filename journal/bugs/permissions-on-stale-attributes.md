@@ -10,6 +10,8 @@
   after its check, and a stale mode also gives a false `EACCES`. So root's mount pauses a file's writes until the kernel has the new mode.
 - **Rejected.** Repeating every check in the mount. It needs the caller's groups and capabilities from `/proc`, which are wrong or hidden for
   some callers, and costs a read for each call. Checking the owner in the shard, which knows no capabilities.
-- **Cost.** A `utimes` by a user other than root is no longer buffered. A rename between directories, or a removal in a sticky one, has up to
+- **Review.** The client-fixes tester (a model) broke the first fix twice. A refresh of the kernel's mode restored the trust in a check that had
+  come before it, in 5 of 28 changes of owner. Only an `open` now trusts a refreshed mode. And user 0 was taken to have all capabilities.
+- **Cost.** A rename between directories, or a removal in a sticky one, has up to
   two more lookups, usually from the cache. About 70 bytes for each inode that the kernel caches.
 - **Tests.** `PreconditionTest` and `tests/cluster/test_permissions.py`, whose cases on former owners, modes and sticky directories fail without the fix.

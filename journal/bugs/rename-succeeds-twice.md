@@ -11,6 +11,7 @@
   needed for `RENAME_NOREPLACE`, which otherwise gave `EEXIST` for `ENOENT`.
 - **Rejected.** Answering the lookup with `ESTALE`. The design tester (a model) measured that it passes the first script and leaves the
   bug with cached targets, hard links and exchanges: the kernel swallows that error in a revalidation, and repeats a call only once.
-- **Cost.** On a mount, a rename between two links of one file needs write permission.
+- **Review.** The client-fixes tester (a model) found that the alias gave wrong paths in `/proc` after a rename between two real links. The mount now
+  has the shard confirm those first, which costs that rename one log entry.
 - **Limit.** Callers outside the mount's PID namespace all have thread id 0, so their lookups cannot be told apart.
 - **Tests.** `tests/cluster/test_concurrent_renames.py`. Its four racing cases fail without the fix.

@@ -1,6 +1,16 @@
 #include "client/cached_pages.h"
 
+#include "common/timeouts.h"
+
 namespace dcfs::client {
+namespace {
+
+// Half the rate that one thread of the kernel was measured to have.
+constexpr uint64_t kInvalidatedBytesPerMillisecond = 2 * kMiB;
+// With this much of a lease left, a renewal is overdue.
+constexpr Duration kMaxInvalidationLead = timeouts::kClientLeaseDuration - 2 * timeouts::kSessionRenewalInterval;
+
+}  // namespace
 
 CachedPages::Read::Read(CachedPages& pages, InodeId inode, Range range)
     : pages_(pages), inode_(inode), file_(pages.files_[inode]), range_(range) {
@@ -91,10 +101,34 @@ Task<> CachedPages::invalidate(InodeId inode, Range range) {
 }
 
 void CachedPages::invalidate_shard(ShardId shard, LeaseKind lease) {
-  for (auto entry = files_.lower_bound(make_sharded_id(shard, 0));
-       entry != files_.end() && get_owner_shard(entry->first) == shard; ++entry) {
-    start_invalidation(entry->first, kWholeFile, lease);
+  for (const auto& [inode, file] : list_files(shard)) start_invalidation(inode, kWholeFile, lease);
+  last_shard_invalidation_ids_[shard] = last_invalidation_id_;
+}
+
+Task<bool> CachedPages::wait_for_shard_invalidation(ShardId shard, TimePoint deadline) {
+  const auto is_earlier = [&](const auto& entry) {
+    return entry.second.sequence <= last_shard_invalidation_ids_[shard];
+  };
+  InodeId next_inode = make_sharded_id(shard, 0);
+  for (auto entry = files_.lower_bound(next_inode); entry != files_.end() && get_owner_shard(entry->first) == shard;
+       entry = files_.lower_bound(next_inode)) {
+    next_inode = entry->first;
+    if (std::ranges::none_of(entry->second.invalidations, is_earlier)) {
+      ++next_inode;
+    } else if (!co_await invalidation_ended_.wait_until(deadline)) {
+      co_return false;
+    }
   }
+  co_return true;
+}
+
+Task<> CachedPages::invalidate_all_writable_pages() {
+  std::vector<InodeId> inodes;
+  for (const auto& [inode, file] : files_) {
+    start_invalidation(inode, kWholeFile, LeaseKind::kWrite);
+    if (!file.writable_pages.is_empty()) inodes.push_back(inode);
+  }
+  for (const InodeId inode : inodes) co_await wait_for_invalidations(inode);
 }
 
 void CachedPages::discard_writable_pages(InodeId inode) {
@@ -141,7 +175,20 @@ Task<> CachedPages::run_invalidation(InodeId inode, uint64_t id, Invalidation in
 
 // Dirty pages become buffered writes, which survive unless their lease is revoked.
 Task<> CachedPages::invalidate_at_expiry(ShardSession& session, ShardId shard) {
-  while (session.is_valid()) co_await sleep_until(session.get_expiry_time());
+  while (session.is_valid()) {
+    const TimePoint expiry_time = session.get_expiry_time();
+    co_await sleep_until(expiry_time - kMaxInvalidationLead);
+    if (session.get_expiry_time() != expiry_time) continue;
+    // Many pages take long to drop, and must be gone when the shard revokes their lease.
+    uint64_t byte_count = 0;
+    for (const auto& [inode, file] : list_files(shard)) {
+      for (const RangeSet& pages : file.pages) byte_count += pages.get_byte_count();
+    }
+    co_await sleep_until(expiry_time - byte_count / kInvalidatedBytesPerMillisecond * 1ms);
+    if (session.get_expiry_time() != expiry_time) continue;
+    for (const LeaseKind lease : {LeaseKind::kRead, LeaseKind::kWrite}) invalidate_shard(shard, lease);
+    co_await sleep_until(expiry_time);
+  }
   shards_with_expiry_timer_.erase(shard);
   for (const LeaseKind lease : {LeaseKind::kRead, LeaseKind::kWrite}) invalidate_shard(shard, lease);
 }

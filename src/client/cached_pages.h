@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 
 #include "client/kernel_cache.h"
@@ -66,6 +67,9 @@ class CachedPages {
   Task<> invalidate(InodeId inode, Range range);
   // Starts to drop the pages of all files of the shard that were read under `lease`.
   void invalidate_shard(ShardId shard, LeaseKind lease);
+  // Returns false if the invalidations up to the last invalidate_shard() have not ended at `deadline`.
+  Task<bool> wait_for_shard_invalidation(ShardId shard, TimePoint deadline);
+  Task<> invalidate_all_writable_pages();
   // The write leases are lost: starts to drop their pages, which are no longer writable.
   void discard_writable_pages(InodeId inode);
   // The kernel has evicted the inode.
@@ -89,6 +93,10 @@ class CachedPages {
   };
 
   const File* find_file(InodeId inode) const;
+  auto list_files(ShardId shard) const {
+    return std::ranges::subrange(files_.lower_bound(make_sharded_id(shard, 0)),
+                                 files_.lower_bound(make_sharded_id(shard + 1, 0)));
+  }
   // Starts `invalidation` on the parts of its range that no read overlaps.
   void add_invalidation(InodeId inode, File& file, Invalidation invalidation);
   Task<> run_invalidation(InodeId inode, uint64_t id, Invalidation invalidation);
@@ -100,6 +108,7 @@ class CachedPages {
   std::map<InodeId, File> files_;
   std::set<ShardId> shards_with_expiry_timer_;
   uint64_t last_invalidation_id_ = 0;
+  std::map<ShardId, uint64_t> last_shard_invalidation_ids_;
   Condition invalidation_ended_;
   TaskScope tasks_;
 };

@@ -59,6 +59,9 @@ struct FileSystem::Components : client::SessionObserver {
   void handle_fencing(ShardId shard) override { files.handle_fencing(shard, locks.drop_shard(shard)); }
   std::vector<InodeId> list_open_inodes(ShardId shard) const override { return files.list_inodes(shard); }
   Task<> wait_for_lease_users(ShardId shard, uint64_t term) override { return files.wait_for_read_holds(shard, term); }
+  Task<bool> wait_for_dropped_pages(ShardId shard, TimePoint deadline) override {
+    return files.get_pages().wait_for_shard_invalidation(shard, deadline);
+  }
 
   client::MutationGuard make_guard(Caller caller) {
     const auto handle = files.get_handle(caller.handle);
@@ -226,6 +229,16 @@ Task<Status> FileSystem::write_back(FileHandle handle, uint64_t offset, Buffer d
   record_write(start_time, length, status);
   co_return status;
 }
+
+Task<> FileSystem::invalidate_pages(InodeId inode, uint64_t offset, uint64_t length) {
+  const Range range = Range{offset, offset + length}.expand_to_blocks();
+  client::CachedPages& pages = components_->files.get_pages();
+  if (pages.overlaps(inode, range)) co_await pages.invalidate(inode, range);
+}
+
+Task<> FileSystem::write_back_all_pages() { return components_->files.get_pages().invalidate_all_writable_pages(); }
+
+Task<> FileSystem::correct_known_size(InodeId inode) { return components_->files.correct_size(inode); }
 
 void FileSystem::forget_pages(InodeId inode) { components_->files.get_pages().forget_inode(inode); }
 

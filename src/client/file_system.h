@@ -103,6 +103,12 @@ class FileSystem {
   // Buffers dirty pages, up to the end of the file, under the write lease that they were read under. If that lease was
   // lost, so are the stores, and the file's writable handles fail.
   Task<Status> write_back(FileHandle handle, uint64_t offset, Buffer data);
+  // Drops the kernel's pages of a range, after their write-backs.
+  Task<> invalidate_pages(InodeId inode, uint64_t offset, uint64_t length);
+  // The same for all pages that may be dirty.
+  Task<> write_back_all_pages();
+  // For a read that has ended before get_known_size(): another client may have lost the writes that it announced.
+  Task<> correct_known_size(InodeId inode);
   // The kernel has evicted the inode with its pages.
   void forget_pages(InodeId inode);
   // True if the kernel has read pages of the file under a read lease that this client still has.

@@ -26,6 +26,7 @@ Result<uint32_t> read_umask() {
 
 Result<Identity> Identity::read_from_process() {
   Identity identity(geteuid(), {}, geteuid() == 0 ? kAllCapabilities : 0);
+  identity.is_unrestricted_ = identity.is_root();
   identity.group_ids_.resize(1 + getgroups(0, nullptr), getegid());
   if (getgroups(identity.group_ids_.size() - 1, identity.group_ids_.data() + 1) < 0) {
     return make_system_error(errno, "cannot read the supplementary groups");
@@ -81,7 +82,7 @@ Status Identity::check_user_attribute_access(const proto::Attributes& inode, int
 }
 
 bool Identity::is_restricted_by_sticky_bit(const proto::Attributes& directory) const {
-  return (directory.mode() & S_ISVTX) && user_id_ != directory.user_id() && !is_root();
+  return (directory.mode() & S_ISVTX) && user_id_ != directory.user_id() && !is_unrestricted_;
 }
 
 Status Identity::authorize_changes(const proto::Attributes& inode, proto::SetAttributes::Request& changes,
@@ -115,7 +116,7 @@ Status Identity::check_owner_change(const proto::Attributes& inode,
 }
 
 void Identity::require_ownership(const proto::Attributes& inode, proto::Preconditions& preconditions) const {
-  if (!is_root()) *preconditions.add_ownerships() = make_ownership(inode);
+  if (!is_unrestricted_) *preconditions.add_ownerships() = make_ownership(inode);
 }
 
 }  // namespace dcfs

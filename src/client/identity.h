@@ -38,7 +38,7 @@ class Identity {
   // makes it depend on the ownership of `inode`. `is_touch` means that it sets both times to the present.
   Status authorize_changes(const proto::Attributes& inode, proto::SetAttributes::Request& changes,
                            bool is_touch = false) const;
-  // Makes a mutation depend on the ownership of `inode`, unless the user is root.
+  // Makes a mutation depend on the ownership of `inode`, unless nothing can restrict the user.
   void require_ownership(const proto::Attributes& inode, proto::Preconditions& preconditions) const;
 
  private:
@@ -49,6 +49,7 @@ class Identity {
   std::vector<gid_t> group_ids_;
   uint64_t capabilities_;
   uint32_t umask_ = 0;
+  bool is_unrestricted_ = false;  // The capabilities are all, and hold for every inode.
 };
 
 // The namespace of the extended attributes that permissions govern.

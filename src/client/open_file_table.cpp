@@ -216,7 +216,11 @@ Task<> OpenFileTable::apply_announcement(proto::Recall recall) {
   ShardSession& session = context_.sessions.get_session(recall.inode_id());
   if (const std::shared_ptr<OpenFile> file = find_file(recall.inode_id()); file && has_kernel_cache()) {
     file->size_watch.observe_size(FileSize::from_proto(recall.announced_size()));
-    co_await pages_.get_kernel()->update_size(recall.inode_id());
+    if (recall.is_size_outdated()) {
+      size_tasks_.spawn(correct_size(recall.inode_id()));  // It can wait for other clients.
+    } else {
+      co_await pages_.get_kernel()->update_size(recall.inode_id());
+    }
   }
   session.release_lease(std::move(recall));
 }
@@ -233,7 +237,16 @@ Task<> OpenFileTable::refresh_size(InodeId inode) {
   // The watch fails only if the file was purged or the client has disconnected.
   if (file && file->size_watch.is_started() && (co_await file->size_watch.start(kNoTimeout)).is_ok()) {
     co_await pages_.get_kernel()->update_size(inode);
+    co_await correct_size(inode);
   }
+}
+
+// A failure means that the read leases will be lost, which repeats it.
+Task<> OpenFileTable::correct_size(InodeId inode) {
+  const std::shared_ptr<OpenFile> file = find_file(inode);
+  if (!file) co_return;
+  std::ignore = co_await get_attributes(inode, RemoteWrites::kIncluded);
+  if (has_kernel_cache()) co_await pages_.get_kernel()->update_size(inode);
 }
 
 void OpenFileTable::handle_revocation(const proto::Revocation& revocation) {

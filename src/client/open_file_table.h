@@ -34,6 +34,8 @@ class OpenFileTable {
 
   Task<Result<proto::Attributes>> get_attributes(InodeId inode, RemoteWrites remote_writes);
   Task<Result<proto::Attributes>> set_attributes(const proto::SetAttributes::Request& request, MutationGuard guard);
+  // Lowers the known size, and the kernel's, if they count writes that another client has lost.
+  Task<> correct_size(InodeId inode);
   Task<Status> set_extended_attribute(const proto::SetExtendedAttribute::Request& request, MutationGuard guard);
   // Adds the effect of buffered writes to attributes that have only just been read. Returns false if it cannot now.
   bool try_overlay_attributes(proto::Attributes& attributes) const;

@@ -153,7 +153,9 @@ Task<> ShardSession::renew_session() {
   while (id_ != 0) {
     if (const uint64_t term = term_; term != request.acknowledged_term()) {
       co_await observer_.wait_for_lease_users(shard_, term);
-      request.set_acknowledged_term(term);
+      request.set_is_dropping_pages(
+          !co_await observer_.wait_for_dropped_pages(shard_, get_time() + kSessionRenewalInterval));
+      if (!request.is_dropping_pages()) request.set_acknowledged_term(term);
     }
     describe_client_state(request);
     const TimePoint send_time = get_time();

@@ -40,6 +40,8 @@ class SessionObserver {
   virtual uint64_t get_write_progress_count() const = 0;
   // Waits until no operation in progress relies on a read lease from before `term`.
   virtual Task<> wait_for_lease_users(ShardId shard, uint64_t term) = 0;
+  // Returns false if a kernel still has pages of the dropped read leases at `deadline`.
+  virtual Task<bool> wait_for_dropped_pages(ShardId /*shard*/, TimePoint /*deadline*/) { co_return true; }
 };
 
 // What the sessions of one client share.

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "cluster/ownership.h"
 #include "common/file_mode.h"
 #include "fuse/thread_inspection.h"
 
@@ -10,14 +11,15 @@ namespace {
 
 Identity read_identity(const Request& request, const proto::Attributes& inode) {
   const fuse_ctx& caller = request.get_caller();
-  if (caller.uid == 0) return {caller.uid, {caller.gid}, Identity::kAllCapabilities};
+  // A caller outside the PID namespace has no entry in /proc.
+  if (caller.uid == 0 && caller.pid == 0) return {caller.uid, {caller.gid}, Identity::kAllCapabilities};
   return {caller.uid, request.list_caller_groups(), get_capabilities(caller.pid, inode.user_id(), inode.group_id())};
 }
 
 }  // namespace
 
 Task<Result<Authorizer::Subject>> Authorizer::load_subject(NodeId node) {
-  if (auto cached = state_.ownerships.find_certain(node); cached && trusts_kernel_) {
+  if (auto cached = state_.ownerships.find_certain(node, /*may_overlap_update=*/true); cached && trusts_kernel_) {
     co_return Subject{*std::move(cached), {request_.get_caller().uid, {}, Identity::kAllCapabilities}};
   }
   DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes inode,
@@ -26,22 +28,33 @@ Task<Result<Authorizer::Subject>> Authorizer::load_subject(NodeId node) {
 }
 
 Task<Status> Authorizer::check_access(NodeId node, int access) {
-  if (is_root()) co_return {};
-  DCFS_CO_ASSIGN_OR_RETURN(const Subject subject, co_await load_subject(node));
-  subject.identity.require_ownership(subject.inode, preconditions_);
-  co_return subject.identity.check_access(subject.inode, access);
+  if (const auto cached = state_.ownerships.find_certain(node, /*may_overlap_update=*/true); cached && trusts_kernel_) {
+    *preconditions_.add_ownerships() = make_ownership(*cached);
+    co_return {};
+  }
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes inode,
+                           co_await file_system_.get_attributes(state_.nodes.get_inode(node), RemoteWrites::kIgnored));
+  co_return check_access(inode, access);
+}
+
+Task<Status> Authorizer::check_open(NodeId node, int access) {
+  if (state_.ownerships.find_certain(node, /*may_overlap_update=*/false)) co_return {};
+  co_return co_await check_access(node, access);
 }
 
 Status Authorizer::check_access(const proto::Attributes& inode, int access) {
-  if (is_root()) return {};
-  const Identity identity = read_identity(request_, inode);
-  identity.require_ownership(inode, preconditions_);
-  return identity.check_access(inode, access);
+  *preconditions_.add_ownerships() = make_ownership(inode);
+  // Most modes give the answer without the groups and capabilities, which take several reads of /proc.
+  const auto is_permitted = [&](std::vector<gid_t> groups) {
+    return Identity(request_.get_caller().uid, std::move(groups), 0).check_access(inode, access).is_ok();
+  };
+  if (is_permitted({}) && is_permitted({inode.group_id()})) return {};
+  return read_identity(request_, inode).check_access(inode, access);
 }
 
 // The other namespaces need a capability, whatever the inode.
 Task<Status> Authorizer::check_extended_attribute(NodeId node, std::string_view name, int access) {
-  if (is_root() || !name.starts_with(kUserNamespace)) co_return {};
+  if (!name.starts_with(kUserNamespace)) co_return {};
   DCFS_CO_ASSIGN_OR_RETURN(const Subject subject, co_await load_subject(node));
   subject.identity.require_ownership(subject.inode, preconditions_);
   co_return subject.identity.check_user_attribute_access(subject.inode, access);
@@ -65,7 +78,6 @@ Task<Status> Authorizer::check_rename(DirectoryNodes::Location source, Directory
 
 // The name may refer to another inode than the one that the kernel has checked.
 Task<Result<std::optional<InodeId>>> Authorizer::check_entry(DirectoryNodes::Location entry, bool changes_parent) {
-  if (is_root()) co_return std::optional<InodeId>();
   DCFS_CO_ASSIGN_OR_RETURN(const Subject directory, co_await load_subject(entry.parent));
   DCFS_CO_RETURN_IF_ERROR(directory.identity.check_access(directory.inode, W_OK | X_OK));
   directory.identity.require_ownership(directory.inode, preconditions_);
@@ -89,7 +101,7 @@ Task<Status> Authorizer::check_changes(NodeId node, proto::SetAttributes::Reques
                                        bool has_handle) {
   // With these, the kernel sends its cached mode less the set-id bits, which could undo another client's chmod.
   const bool changes_owner = changes.has_user_id() || changes.has_group_id();
-  if (changes.has_size()) changes.set_clear_set_id_bits(!is_root() || changes.has_permissions());
+  if (changes.has_size()) changes.set_clear_set_id_bits(request_.get_caller().uid != 0 || changes.has_permissions());
   if (changes.has_size() || changes_owner) changes.clear_permissions();
   if (changes.has_size()) {
     if (!has_handle) DCFS_CO_RETURN_IF_ERROR(co_await check_access(node, W_OK));

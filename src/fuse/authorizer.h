@@ -9,7 +9,7 @@ namespace dcfs::fuse {
 // Completes the kernel's permission checks of one request.
 //
 // Those stand if the kernel certainly had one ownership of the inode, and the shard finds that it still holds.
-// Otherwise the checks are repeated here, on current attributes. Root passes all of them.
+// Otherwise the checks are repeated here, on current attributes.
 class Authorizer {
  public:
   Authorizer(FileSystem& file_system, MountState& state, const Request& request)
@@ -17,6 +17,8 @@ class Authorizer {
 
   // Each check adds to the preconditions. `access` is a combination of R_OK, W_OK and X_OK.
   Task<Status> check_access(NodeId node, int access);
+  // An open takes effect with its check, so any ownership during its call counts.
+  Task<Status> check_open(NodeId node, int access);
   // For an inode that the kernel has not checked.
   Status check_access(const proto::Attributes& inode, int access);
   Task<Status> check_extended_attribute(NodeId node, std::string_view name, int access);
@@ -35,7 +37,6 @@ class Authorizer {
     Identity identity;  // Has all capabilities if the kernel's check stands.
   };
 
-  bool is_root() const { return request_.get_caller().uid == 0; }
   Task<Result<Subject>> load_subject(NodeId node);
   // Returns the inode of the entry, or 0 for none, if the permission depends on it.
   Task<Result<std::optional<InodeId>>> check_entry(DirectoryNodes::Location entry, bool changes_parent);

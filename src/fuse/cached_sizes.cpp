@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "fuse/call_end_detector.h"
+
 namespace dcfs::fuse {
 namespace {
 
@@ -9,6 +11,20 @@ namespace {
 // wait for the client that waits for the lowering, so further attempts run in the background.
 constexpr int kAwaitedLoweringAttemptCount = 8;
 constexpr Duration kLoweringRetryDelay = 5ms;
+
+// The reply has woken the thread, which sleeps interruptibly only after it has used it.
+bool has_applied_reply(pid_t thread) {
+  const ThreadStatus::State state = get_thread_status(thread).state;
+  return state == ThreadStatus::State::kSleeping || state == ThreadStatus::State::kExited;
+}
+
+Task<> wait_until_reply_applied(pid_t thread) {
+  if (has_applied_reply(thread)) co_return;
+  CallEndDetector detector({.thread_id = static_cast<uint64_t>(thread), .get_thread_status = get_thread_status}, 0);
+  do {
+    co_await detector.wait_for_check();
+  } while (!has_applied_reply(thread) && !detector.check_call_ended(/*are_requests_delayed=*/false));
+}
 
 }  // namespace
 
@@ -47,6 +63,11 @@ Task<> CachedSizes::raise(InodeId inode) {
   const std::shared_ptr<File> file = find_file(inode);
   if (!file) co_return;
   const Semaphore::Permit lock = co_await file->notification_mutex.acquire();
+  while (file->min_size < get_size(inode) && !file->replied_threads.empty()) {
+    const pid_t thread = *file->replied_threads.begin();
+    co_await wait_until_reply_applied(thread);
+    file->replied_threads.erase(thread);
+  }
   if (const auto size = get_size(inode); size && file->min_size < *size) {
     // The bounds change first, so that the replies during the notification widen them again.
     file->min_size = *size;
@@ -82,6 +103,13 @@ void CachedSizes::prepare_unconditional_reply(proto::Attributes& attributes) {
   prepare_reply(attributes);
   if (const std::shared_ptr<File> file = find_file(attributes.inode_id()))
     file->min_size = file->max_size = attributes.size();
+}
+
+void CachedSizes::record_unversioned_reply(InodeId inode, pid_t thread) {
+  const std::shared_ptr<File> file = find_file(inode);
+  if (!file) return;
+  std::erase_if(file->replied_threads, [thread](pid_t other) { return other != thread && has_applied_reply(other); });
+  file->replied_threads.insert(thread);
 }
 
 void CachedSizes::record_possible_size(InodeId inode, uint64_t size) {

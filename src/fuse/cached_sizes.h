@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <unordered_map>
 
 #include "client/file_system.h"
@@ -32,6 +33,9 @@ class CachedSizes {
   void prepare_reply(proto::Attributes& attributes);
   // The same for SETATTR, whose reply the kernel never discards.
   void prepare_unconditional_reply(proto::Attributes& attributes);
+  // Call it just before the reply to SETATTR, LINK or CREATE. The kernel applies their size when `thread` next runs,
+  // whatever has happened since, and discards the pages beyond it, even dirty ones. So raise() waits for that.
+  void record_unversioned_reply(InodeId inode, pid_t thread);
   // The kernel may set its size to `size`, as after a short read of pages.
   void record_possible_size(InodeId inode, uint64_t size);
   // A write has succeeded, and the kernel believes that it ended at `end`.
@@ -57,6 +61,7 @@ class CachedSizes {
     uint64_t max_append_offset;
     uint64_t reference_count = 0;
     uint64_t lowering_count = 0;
+    std::set<pid_t> replied_threads;  // They may not have applied their unversioned reply yet.
     Semaphore update_mutex{1};
     Semaphore notification_mutex{1};
   };

@@ -18,7 +18,8 @@ namespace {
 // FUSE_DIRECT_IO_ALLOW_MMAP of protocol 7.39, as a bit of `flags2`. Older kernels ignore it.
 constexpr uint32_t kAllowSharedMmapFlag = 1U << (36 - 32);
 constexpr uint32_t kDefaultPageLimit = 256;
-constexpr uint32_t kMaxBackgroundRequestCount = 256;
+// The protocol's maximum. Write-backs share these slots with asynchronous calls, which may wait for those write-backs.
+constexpr uint32_t kMaxBackgroundRequestCount = UINT16_MAX;
 // Requests are read to this offset, so that the payload of a WRITE starts on a block boundary.
 constexpr size_t kRequestOffset = kBlockSize - sizeof(fuse_in_header) - sizeof(fuse_write_in);
 // A payload keeps its whole receive buffer alive, so one that leaves more than this unused is copied.

@@ -8,7 +8,7 @@ namespace dcfs::fuse {
 namespace {
 
 // rewinddir() looks like a seek to the start, after which positions stay valid. A stream that polls a changing
-// directory forgets them once this many more names have one than its last pass has seen.
+// directory forgets them once this many more names have one than a whole pass has seen.
 constexpr size_t kMaxUnseenNameCount = 65536;
 
 }  // namespace
@@ -42,8 +42,8 @@ Task<Status> DirectoryOperations::read(Request& request, NodeId node, size_t cap
 
 Task<Result<size_t>> DirectoryOperations::seek(Listing& listing, InodeId inode, uint64_t position) {
   if (position == 0) {
-    const size_t seen_count = std::exchange(listing.loaded_entry_count, 0);
-    if (listing.positions.get_count() > seen_count + kMaxUnseenNameCount) listing = {};
+    const std::optional<size_t> seen_count = listing.is_last_page ? listing.loaded_entry_count : std::nullopt;
+    if (seen_count && listing.positions.get_count() > *seen_count + kMaxUnseenNameCount) listing = {};
   }
   // A position from another stream counts the entries before it.
   while (position != 0 && !listing.positions.find_name(position)) {
@@ -72,9 +72,15 @@ Task<Status> DirectoryOperations::load_page(Listing& listing, InodeId inode, uin
   for (const proto::ReadDirectory::Entry& entry : loaded.entries) {
     page.push_back({listing.positions.add_name(entry.name()), entry.inode_id(), entry.file_type()});
   }
+  if (position == 0) {
+    listing.loaded_entry_count = loaded.entries.size();
+  } else if (listing.loaded_entry_count && !listing.page.empty() && listing.page.back().position == position) {
+    *listing.loaded_entry_count += loaded.entries.size();
+  } else {
+    listing.loaded_entry_count.reset();
+  }
   listing.page = std::move(page);
   listing.is_last_page = loaded.is_last;
-  listing.loaded_entry_count += loaded.entries.size();
   co_return {};
 }
 

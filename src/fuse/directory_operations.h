@@ -29,7 +29,8 @@ class DirectoryOperations {
     DirectoryPositions positions;
     std::vector<Entry> page;  // The entries last read, "." and ".." included.
     bool is_last_page = false;
-    size_t loaded_entry_count = 0;  // Since the last read from the start.
+    // Since the last read from the start, unless the stream has jumped since.
+    std::optional<size_t> loaded_entry_count;
   };
 
   // Returns the index in the page of the entry that follows `position`. It is the page's size only at the end.

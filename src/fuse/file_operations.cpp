@@ -43,7 +43,7 @@ Task<Status> FileOperations::open(Request& request, NodeId node, fuse_file_info 
   const InodeId inode = state_.nodes.get_inode(node);
   if (node != inode) co_return make_error(ErrorCode::kStaleInode, "node {:#x} is an alias", node);
   const int access = file.flags & kExecuteFlag ? X_OK : get_required_access(file.flags);
-  DCFS_CO_RETURN_IF_ERROR(co_await Authorizer(file_system_, state_, request).check_access(node, access));
+  DCFS_CO_RETURN_IF_ERROR(co_await Authorizer(file_system_, state_, request).check_open(node, access));
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await open_inode(request, inode, file.flags));
   co_return co_await finish_open(request, inode, handle, file, nullptr);
 }
@@ -112,7 +112,11 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
   });
   co_await state_.sizes.update(inode);
   const pid_t thread_id = request.get_caller().pid;
-  if (attributes != nullptr) state_.add_reference(inode, *attributes);
+  if (attributes != nullptr) {
+    co_await state_.sizes.wait_for_notifications(inode);
+    state_.add_reference(inode, *attributes);
+    state_.sizes.record_unversioned_reply(inode, request.get_caller().pid);
+  }
   if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {
     open_files_[handle].flags = flags;
     locks_.record_open(handle, thread_id);
@@ -140,11 +144,17 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
     arrival.emplace(state_.cut_calls, inode, transfer.thread_id, Range{transfer.offset, transfer.get_end()},
                     transfer.is_write);
   }
+  const std::optional<uint64_t> known_size = state_.sizes.get_size(inode);
   const CallContinuation call = reads_pages ? CallContinuation() : co_await begin_transfer(transfer);
   DCFS_CO_ASSIGN_OR_RETURN(const BufferChain data,
                            co_await (reads_pages ? state_.pages.read(inode, file.fh, offset, length)
                                                  : state_.cut_calls.read(file.fh, offset, length, call, &*arrival)));
   arrival.reset();
+  const uint64_t end = transfer.offset + get_total_size(data);
+  if (!reads_pages && end < transfer.get_end() && end < known_size && end < state_.sizes.get_size(inode)) {
+    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+    co_await file_system_.correct_known_size(inode);
+  }
   // A lone reader waits for the copy in any case, and would only lose a wake-up to the worker.
   if (active_read_count_ > 1 && get_total_size(data) >= kMinOffloadedReplySize) {
     const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
@@ -226,6 +236,11 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
   transfer.extends_watched_file =
       file_system_.is_size_watched(transfer.inode) && transfer.get_end() > file_system_.get_known_size(transfer.inode);
   const CallContinuation call = co_await begin_transfer(transfer);
+  {
+    // The write-backs need memory and the request queue, which writes that wait with a reservation could both block.
+    const auto pending_request = state_.cut_calls.record_pending_request(transfer.inode, transfer.thread_id);
+    co_await file_system_.invalidate_pages(transfer.inode, transfer.offset, transfer.length);
+  }
   // The kernel locks the inode for a whole write call, and exclusively for an append.
   state_.cut_calls.end_other_appends(transfer.inode, transfer.thread_id);
   const FileWriteOptions options{.is_synchronous = (transfer.flags & O_DSYNC) != 0,

@@ -10,9 +10,11 @@ constexpr int kMaxUpdateAttemptCount = 8;
 
 }  // namespace
 
-std::optional<proto::Attributes> KernelOwnerships::find_certain(NodeId node) const {
+std::optional<proto::Attributes> KernelOwnerships::find_certain(NodeId node, bool may_overlap_update) const {
   const auto entry = nodes_.find(node);
-  if (entry == nodes_.end() || entry->second.state != State::kCertain) return std::nullopt;
+  if (entry == nodes_.end()) return std::nullopt;
+  const State state = entry->second.state;
+  if (state != State::kCertain && (state != State::kUpdated || may_overlap_update)) return std::nullopt;
   proto::Attributes attributes;
   attributes.set_inode_id(entry->second.inode);
   attributes.set_mode(entry->second.mode);
@@ -38,7 +40,7 @@ Task<> KernelOwnerships::update(NodeId node, const proto::Attributes& attributes
       return nodes_.contains(node) && nodes_.at(node).has_ownership(cached.stx_mode, cached.stx_uid, cached.stx_gid);
     });
     if (!is_current) continue;
-    nodes_.at(node).state = State::kCertain;
+    nodes_.at(node).state = State::kUpdated;
     co_return;
   }
   if (nodes_.contains(node)) nodes_.at(node).state = State::kUpdateFailed;

@@ -17,8 +17,9 @@ class KernelOwnerships {
  public:
   explicit KernelOwnerships(KernelNotifier& notifier) : notifier_(notifier) {}
 
-  // Returns attributes with only the inode id, the mode and the owners, unless the kernel may have other ones.
-  std::optional<proto::Attributes> find_certain(NodeId node) const;
+  // Returns attributes with only the inode id, the mode and the owners, unless the kernel may have checked a request
+  // against other ones. If `may_overlap_update`, that includes a check that came before an update() during the call.
+  std::optional<proto::Attributes> find_certain(NodeId node, bool may_overlap_update) const;
 
   // Makes the kernel take the ownership in `attributes`, if it may have another one of a regular file.
   Task<> update(NodeId node, const proto::Attributes& attributes);
@@ -34,7 +35,7 @@ class KernelOwnerships {
   void remove_references(NodeId node, uint64_t count);
 
  private:
-  enum class State : uint8_t { kCertain, kChanged, kUpdateFailed };
+  enum class State : uint8_t { kCertain, kChanged, kUpdated, kUpdateFailed };
   struct Node {
     bool has_ownership(uint32_t other_mode, uint32_t other_user_id, uint32_t other_group_id) const {
       return mode == other_mode && user_id == other_user_id && group_id == other_group_id;

@@ -67,19 +67,30 @@ Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std
       state_.renames.record_lookup(request.get_caller().pid, location, attributes.is_ok() ? attributes->inode_id() : 0);
   DCFS_CO_RETURN_IF_ERROR(attributes);
   if (source && source->inode == attributes->inode_id()) {
-    co_return co_await reply_with_rename_target(request, source->location, *attributes);
+    co_return co_await reply_with_rename_target(request, source->location, location, *attributes);
   }
   co_await reply_with_entry(request, location, *attributes);
   co_return {};
 }
 
-// Either reply makes the kernel send the rename, which the shard decides atomically.
+// An error or an alias makes the kernel send the rename, which the shard decides atomically.
 Task<Status> NamespaceOperations::reply_with_rename_target(Request& request, DirectoryNodes::Location source,
+                                                           DirectoryNodes::Location target,
                                                            proto::Attributes attributes) {
   // If the source is gone, a target would turn ENOENT into EEXIST. Callers without an id may be two different threads.
   if (request.get_caller().pid != 0) {
     DCFS_CO_RETURN_IF_ERROR(
         co_await file_system_.lookup(nodes_.get_inode(source.parent), source.name, RemoteWrites::kIgnored));
+  }
+  if (!S_ISDIR(attributes.mode()) && attributes.link_count() > 1) {
+    // This rename changes nothing, and succeeds only while both names are links of the inode.
+    proto::Rename::Request check = make_rename(source, target);
+    check.mutable_preconditions()->set_source_inode_id(attributes.inode_id());
+    check.mutable_preconditions()->set_target_inode_id(attributes.inode_id());
+    if ((co_await file_system_.rename(std::move(check))).is_ok()) {
+      co_await reply_with_entry(request, target, attributes);
+      co_return {};
+    }
   }
   const NodeId alias = nodes_.add_private_alias(attributes.inode_id());
   reply_with_node(request, alias, std::move(attributes));
@@ -142,6 +153,7 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
   DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, std::move(result));
   co_await state_.sizes.wait_for_notifications(inode);
   if (node == inode) state_.sizes.prepare_unconditional_reply(attributes);
+  state_.sizes.record_unversioned_reply(node, request.get_caller().pid);
   state_.ownerships.record_unconditional_reply(node, attributes);
   request.reply_attributes(attributes);
   co_return {};
@@ -197,8 +209,11 @@ Task<Status> NamespaceOperations::create_link(Request& request, NodeId node, Nod
     const auto attributes = co_await file_system_.link(nodes_.get_inode(node), nodes_.get_inode(directory), name,
                                                        authorizer.get_preconditions(), make_caller(request));
     if (authorizer.should_repeat(attributes.get_status())) continue;
-    if (attributes.is_ok()) co_await reply_with_entry(request, {directory, name}, *attributes);
-    co_return attributes.get_status();
+    DCFS_CO_RETURN_IF_ERROR(attributes);
+    co_await state_.sizes.wait_for_notifications(attributes->inode_id());
+    state_.sizes.record_unversioned_reply(attributes->inode_id(), request.get_caller().pid);
+    reply_with_node(request, attributes->inode_id(), *attributes);
+    co_return {};
   }
 }
 
@@ -220,20 +235,26 @@ Task<Status> NamespaceOperations::remove_entry(Request& request, NodeId director
   }
 }
 
+proto::Rename::Request NamespaceOperations::make_rename(const DirectoryNodes::Location& source,
+                                                        const DirectoryNodes::Location& target) const {
+  proto::Rename::Request rename;
+  rename.set_source_directory_id(nodes_.get_inode(source.parent));
+  rename.set_source_name(source.name);
+  rename.set_target_directory_id(nodes_.get_inode(target.parent));
+  rename.set_target_name(target.name);
+  return rename;
+}
+
 Task<Status> NamespaceOperations::rename(Request& request, NodeId source_directory, std::string source_name,
                                          NodeId target_directory, std::string target_name, unsigned flags) {
   if (flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) {
     co_return make_error(ErrorCode::kInvalidArgument, "rename flags {:#x} are not supported", flags);
   }
-  proto::Rename::Request rename;
-  rename.set_source_directory_id(nodes_.get_inode(source_directory));
-  rename.set_source_name(source_name);
-  rename.set_target_directory_id(nodes_.get_inode(target_directory));
-  rename.set_target_name(target_name);
-  rename.set_no_replace(flags & RENAME_NOREPLACE);
-  rename.set_exchange(flags & RENAME_EXCHANGE);
   const DirectoryNodes::Location source{source_directory, source_name};
   const DirectoryNodes::Location target{target_directory, target_name};
+  proto::Rename::Request rename = make_rename(source, target);
+  rename.set_no_replace(flags & RENAME_NOREPLACE);
+  rename.set_exchange(flags & RENAME_EXCHANGE);
   for (Authorizer authorizer(file_system_, state_, request);;) {
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_rename(source, target, rename.exchange()));
     *rename.mutable_preconditions() = authorizer.get_preconditions();

@@ -41,7 +41,9 @@ class NamespaceOperations {
   void reply_with_node(Request& request, NodeId node, proto::Attributes attributes);
   // For a rename whose target has been found to be the inode of its source.
   Task<Status> reply_with_rename_target(Request& request, DirectoryNodes::Location source,
-                                        proto::Attributes attributes);
+                                        DirectoryNodes::Location target, proto::Attributes attributes);
+  proto::Rename::Request make_rename(const DirectoryNodes::Location& source,
+                                     const DirectoryNodes::Location& target) const;
   Task<Status> create_inode(Request& request, NodeId directory, std::string name, NewInode inode);
   Task<Status> remove_entry(Request& request, NodeId directory, std::string name, bool is_directory);
 

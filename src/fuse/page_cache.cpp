@@ -17,6 +17,7 @@ PageCache::PageCache(FileSystem& file_system, Channel& channel, KernelNotifier& 
 
 Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length) {
   DCFS_CO_ASSIGN_OR_RETURN(BufferChain data, co_await file_system_.read_pages(handle, offset, length));
+  if (is_shut_down_) co_return Status(ErrorCode::kShutDown, "the mount is stopping");
   // The kernel zeroes the part of a page that is beyond its size.
   co_await sizes_.raise(inode);
   if (get_total_size(data) < length) sizes_.record_possible_size(inode, offset + get_total_size(data));
@@ -33,6 +34,11 @@ Task<Status> PageCache::write_back(InodeId inode, FileHandle handle, uint64_t of
   const uint64_t length =
       Range{offset, std::min(offset + data.size(), sizes_.get_size(inode).value_or(0))}.get_length();
   co_return length == 0 ? Status() : co_await file_system_.write_back(handle, offset, data.slice(0, length));
+}
+
+Task<> PageCache::shut_down() {
+  is_shut_down_ = true;
+  return file_system_.write_back_all_pages();
 }
 
 Task<> PageCache::invalidate_pages(InodeId inode, Range range, bool may_be_dirty) {

@@ -18,6 +18,9 @@ class PageCache : public KernelCache {
   Task<Result<BufferChain>> read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length);
   Task<Status> write_back(InodeId inode, FileHandle handle, uint64_t offset, Buffer data);
 
+  // Refuses further reads, and waits for the write-back of all dirty pages.
+  Task<> shut_down();
+
   // Spans a request for which the kernel has locked the inode without blocking its write-backs.
   auto record_locking_request(InodeId inode) {
     changed_.notify_all();
@@ -40,6 +43,7 @@ class PageCache : public KernelCache {
   // One for each barrier in flight: whether a write-back of the inode has been in progress since it was sent.
   std::multimap<InodeId, bool> barriers_;
   std::multiset<InodeId> locked_inodes_;
+  bool is_shut_down_ = false;
   Condition changed_;
 };
 

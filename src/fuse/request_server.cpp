@@ -54,8 +54,20 @@ Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_sys
 
 Task<Status> RequestServer::serve() {
   TaskScope receiver;
-  receiver.spawn([this]() -> Task<> { outcome_.set(co_await receive_requests()); });
-  const Status status = co_await outcome_.wait();
+  const Future<Status> receiver_status;
+  receiver.spawn([this, receiver_status]() -> Task<> {
+    receiver_status.set(co_await receive_requests());
+    stop();
+  });
+  co_await is_stopped_.wait();
+  // The kernel sends the stores to mappings only as requests.
+  TaskScope write_backs;
+  write_backs.spawn([this, receiver_status]() -> Task<> {
+    co_await state_->pages.shut_down();
+    receiver_status.set({});
+  });
+  const Status status = co_await receiver_status.wait();
+  write_backs.cancel();
   receiver.cancel();
   const auto drain = [this]() -> Task<bool> {
     co_await operations_.join();
@@ -66,7 +78,7 @@ Task<Status> RequestServer::serve() {
   co_return status;
 }
 
-void RequestServer::stop() { outcome_.set({}); }
+void RequestServer::stop() { is_stopped_.set(true); }
 
 Task<Status> RequestServer::receive_requests() {
   DescriptorWatcher watcher(channel_->get_descriptor());

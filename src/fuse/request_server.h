@@ -34,7 +34,7 @@ class RequestServer {
   std::optional<DirectoryOperations> directories_;
   LockOperations locks_;
   std::optional<FileOperations> files_;
-  Future<Status> outcome_;
+  Future<bool> is_stopped_;
   RunningOperations operations_;
 };
 

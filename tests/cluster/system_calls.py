@@ -55,27 +55,28 @@ def allocate_range(descriptor, mode, offset, length):
         raise OSError(ctypes.get_errno(), "fallocate")
 
 
-def transfer_asynchronously(descriptor, is_write, buffer, offset, flags=0, repeat_count=1):
-    """Submits one request with io_submit(2) and returns its result. x86-64 only.
+def transfer_asynchronously(descriptor, is_write, buffer, offset, flags=0, repeat_count=1, request_count=1):
+    """Submits requests for consecutive ranges with io_submit(2), and returns their least result. x86-64 only.
 
-    With a `repeat_count`, the request is vectored, and has `buffer` in each of that many vectors.
+    With a `repeat_count`, a request is vectored, and has `buffer` in each of that many vectors.
     """
     io_setup, io_destroy, io_getevents, io_submit = 206, 207, 208, 209
-    context, event = ctypes.c_ulong(), ctypes.create_string_buffer(32)
+    context, events = ctypes.c_ulong(), ctypes.create_string_buffer(32 * request_count)
     address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
     vectors = ctypes.create_string_buffer(struct.pack("QQ", address, len(buffer)) * repeat_count)
-    opcode, size = is_write, len(buffer)
+    opcode, size, length = is_write, len(buffer), len(buffer) * repeat_count
     if repeat_count > 1:
         opcode, address, size = IOCB_CMD_PREADV + is_write, ctypes.addressof(vectors), repeat_count
-    request = ctypes.create_string_buffer(
-        struct.pack("12xIH2xIQQq16x", flags, opcode, descriptor, address, size, offset)
-    )
-    one = ctypes.c_long(1)
-    assert LIBC.syscall(io_setup, 1, ctypes.byref(context)) == 0
-    assert LIBC.syscall(io_submit, context, one, ctypes.byref(ctypes.pointer(request))) == 1
-    assert LIBC.syscall(io_getevents, context, one, one, event, None) == 1
+    requests = [
+        ctypes.create_string_buffer(struct.pack("12xIH2xIQQq16x", flags, opcode, descriptor, address, size, start))
+        for start in range(offset, offset + request_count * length, length)
+    ]
+    pointers, count = (ctypes.c_void_p * request_count)(*map(ctypes.addressof, requests)), ctypes.c_long(request_count)
+    assert LIBC.syscall(io_setup, request_count, ctypes.byref(context)) == 0
+    assert LIBC.syscall(io_submit, context, count, pointers) == request_count
+    assert LIBC.syscall(io_getevents, context, count, count, events, None) == request_count
     LIBC.syscall(io_destroy, context)
-    return struct.unpack("16xq8x", event.raw)[0]
+    return min(result for (result,) in struct.iter_unpack("16xq8x", events.raw))
 
 
 def pack_lock(lock_type, start, length):

@@ -78,7 +78,9 @@ def test_a_rename_between_two_links_of_one_file_changes_nothing(cluster, rename_
     os.link(root / "first", root / "second")
     for flags in (0, RENAME_EXCHANGE):
         rename_functions[0]("first", "second", flags)
-        rename_with_flags(root / "first", root / "second", flags)
+        with open(root / "second") as file:
+            rename_with_flags(root / "first", root / "second", flags)
+            assert os.readlink(f"/proc/self/fd/{file.fileno()}") == str(root / "second")
         assert [(root / name).read_bytes() for name in ("first", "second")] == [b"data"] * 2
     with pytest.raises(FileExistsError):
         rename_functions[0]("first", "second", RENAME_NOREPLACE)

@@ -1,7 +1,10 @@
 """A mount that is told to stop commits its writes, and unmounts only itself."""
 
 import contextlib
+import mmap
+import multiprocessing
 import os
+import select
 import signal
 import subprocess
 
@@ -72,3 +75,23 @@ def test_a_mount_that_cannot_commit_exits_with_an_error(prepare_cluster):
         process.send_signal(signal.SIGINT)
         assert process.wait(120) == 1
     assert "uncommitted writes are lost" in (cluster.directory / "logs/mount-0.log").read_text()
+
+
+def test_a_stopped_mount_commits_the_stores_to_mappings(cluster):
+    mount = cluster.mount()
+    (mount / "file").write_bytes(b"old")
+
+    def store_and_stop():
+        mapping = mmap.mmap(os.open(mount / "file", os.O_RDWR), 0)
+        mapping[:] = b"new"
+        pid = cluster.mount_processes[mount].pid
+        descriptor = os.pidfd_open(pid)
+        os.kill(pid, signal.SIGTERM)
+        assert select.select([descriptor], [], [], 120)[0]
+        os._exit(0)
+
+    process = multiprocessing.get_context("fork").Process(target=store_and_stop)
+    process.start()
+    process.join()
+    assert (process.exitcode, cluster.mount_processes[mount].wait(60)) == (0, 0)
+    assert (cluster.mount() / "file").read_bytes() == b"new"

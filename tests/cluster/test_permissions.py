@@ -7,6 +7,7 @@ import os
 import shutil
 import stat
 import struct
+import sys
 
 import pytest
 from harness import import_package, run_command
@@ -78,6 +79,16 @@ def test_a_former_owner_changes_nothing_through_an_old_descriptor(mounts, create
 
     for index, call in enumerate(calls):
         run_in_child(call_after_chown, str(index), call)
+
+
+def test_root_without_capabilities_cannot_change_a_file_that_it_has_given_away(mounts):
+    first, second = mounts
+    create_file(first / "file", 0, 0o644)
+    with open(second / "file") as file:
+        os.chown(first / "file", USER, USER)
+        command = ["setpriv", "--bounding-set=-all", sys.executable, "-c", "import os; os.fchmod(0, 0o4777)"]
+        assert "PermissionError" in run_command(*command, stdin=file, check=False).stderr
+    assert stat.S_IMODE((first / "file").stat().st_mode) == 0o644
 
 
 def test_a_change_of_the_mode_applies_on_a_mount_that_keeps_writing(mounts):

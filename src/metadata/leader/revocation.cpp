@@ -31,6 +31,7 @@ Task<> run_revocation(Leadership& leadership, SessionId session_id, std::shared_
   DCFS_LOG_WARNING("shard {} revoked the {} on inode {} from session {} of host {:?}", leadership.shard_id,
                    describe_kind(kind), inode_id, session_id, session->host_name);
   leadership.unreported_revocations[session->host_name].push_back(key);
+  if (kind == proto::Revocation::WRITE_LEASES) leadership.size_watches.announce_loss(inode_id);
   session->proposed_revocations.erase(key);
   session->changed.notify_all();
 }
@@ -92,7 +93,9 @@ void revoke_overdue_leases(Leadership& leadership) {
       if (recall.has_write_range()) {
         start_revocation(leadership, session_id, {recall.inode_id(), proto::Revocation::WRITE_LEASES});
       } else {
+        // The client then reads the sizes of its open files again.
         leadership.read_leases.revoke_all(session_id);
+        if (recall.is_size_outdated()) session->recalls.erase(recall.order().sequence());
       }
     }
   }

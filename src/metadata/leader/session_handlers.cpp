@@ -137,6 +137,7 @@ Response<proto::RenewSession> handle_request(Leadership& leadership, const proto
   --session->running_renewal_count;
   DCFS_CO_RETURN_IF_ERROR(status);
   if (request.acknowledged_term() >= leadership.term) leadership.sessions.acknowledge_term(session_id);
+  if (request.is_dropping_pages()) leadership.sessions.extend_inherited_leases();
 
   proto::RenewSession::Response response;
   describe_leader(leadership, *session, response);

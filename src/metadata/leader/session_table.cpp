@@ -122,6 +122,11 @@ Task<> SessionTable::wait_for_inherited_leases() {
   }
 }
 
+void SessionTable::extend_inherited_leases() {
+  if (get_time() >= inherited_lease_expiry_) return;
+  inherited_lease_expiry_ = std::min(get_time() + kSessionTerm, start_time_ + timeouts::kRecallProgressTimeout);
+}
+
 proto::LeaseOrder SessionTable::make_order() {
   proto::LeaseOrder order;
   order.set_term(term_);

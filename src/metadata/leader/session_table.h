@@ -109,6 +109,8 @@ class SessionTable {
   void acknowledge_term(SessionId session_id);
   // Waits until no read lease of an earlier term can be in use.
   Task<> wait_for_inherited_leases();
+  // For a session that is still giving them up. It has as long as for a recall.
+  void extend_inherited_leases();
 
   proto::LeaseOrder make_order();
   uint64_t get_last_sequence() const { return last_sequence_; }
@@ -122,6 +124,7 @@ class SessionTable {
   uint64_t last_sequence_ = 0;
   std::map<SessionId, std::shared_ptr<Session>> sessions_;
   std::set<SessionId> unacknowledged_ids_;
+  const TimePoint start_time_ = get_time();
   TimePoint inherited_lease_expiry_;
   TimePoint renewal_batch_time_ = TimePoint::min();
   TimePoint last_transfer_request_time_ = TimePoint::min();

@@ -61,6 +61,22 @@ Task<> SizeWatchTable::announce(InodeId inode_id, SessionId requester_id, std::o
   if (--announcements.caller_count == 0) announcements_.erase(inode_id);
 }
 
+void SizeWatchTable::announce_loss(InodeId inode_id) {
+  const auto watcher_ids = watcher_ids_by_inode_.find(inode_id);
+  if (watcher_ids == watcher_ids_by_inode_.end()) return;
+  for (const SessionId session_id : watcher_ids->second) {
+    add_announcement(session_id, inode_id, {}).set_is_size_outdated(true);
+  }
+}
+
+proto::Recall& SizeWatchTable::add_announcement(SessionId session_id, InodeId inode_id, FileSize size) {
+  const uint64_t sequence = sessions_.add_recall(session_id, inode_id, std::nullopt);
+  proto::Recall& recall = sessions_.get(session_id).recalls.at(sequence).recall;
+  recall.set_keeps_leases(true);
+  *recall.mutable_announced_size() = size.to_proto();
+  return recall;
+}
+
 void SizeWatchTable::record_answer(SessionId session_id, const proto::Recall& release) {
   auto& recalls = sessions_.get(session_id).recalls;
   const auto pending = recalls.find(release.order().sequence());
@@ -80,11 +96,7 @@ Task<> SizeWatchTable::run_round(InodeId inode_id, FileSize size, SessionId send
   std::vector<std::pair<SessionId, uint64_t>> recall_sequences;
   for (const SessionId session_id : watcher_ids_by_inode_.at(inode_id)) {
     if (session_id == sender_id) continue;
-    const uint64_t sequence = sessions_.add_recall(session_id, inode_id, std::nullopt);
-    PendingRecall& pending = sessions_.get(session_id).recalls.at(sequence);
-    pending.recall.set_keeps_leases(true);
-    *pending.recall.mutable_announced_size() = size.to_proto();
-    recall_sequences.emplace_back(session_id, sequence);
+    recall_sequences.emplace_back(session_id, add_announcement(session_id, inode_id, size).order().sequence());
   }
   for (const auto& [session_id, sequence] : recall_sequences) {
     for (auto session = sessions_.find(session_id); session && session->recalls.contains(sequence);

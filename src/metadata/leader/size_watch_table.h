@@ -24,6 +24,8 @@ class SizeWatchTable {
 
   // See proto::AnnounceSize. One round of messages serves all callers that queued before it began.
   Task<> announce(InodeId inode_id, SessionId requester_id, std::optional<FileSize> size);
+  // Makes the watchers read the size again, after a session has lost its buffered writes.
+  void announce_loss(InodeId inode_id);
   // Notes the answer to an announcement of this term.
   void record_answer(SessionId session_id, const proto::Recall& release);
 
@@ -41,6 +43,7 @@ class SizeWatchTable {
     Condition round_finished;
   };
 
+  proto::Recall& add_announcement(SessionId session_id, InodeId inode_id, FileSize size);
   void remove_from_index(InodeId inode_id, SessionId session_id);
   Task<> run_round(InodeId inode_id, FileSize size, SessionId sender_id);
 

@@ -46,6 +46,7 @@ class SimulatedMount : public TestClient, public KernelCache {
   bool has_page(uint64_t index) const { return !pages_.at(index).data.empty(); }
 
   Task<> invalidate_pages(InodeId /*inode*/, Range range, bool /*may_be_dirty*/) override {
+    if (invalidation_delay > 0s) co_await sleep_for(invalidation_delay);
     for (uint64_t offset = range.begin; offset < std::min(range.end, kPageCount * kBlockSize); offset += kBlockSize) {
       co_await sleep_for(get_random()() % 1000 * 1us);
       Page& page = pages_.at(offset / kBlockSize);
@@ -63,6 +64,7 @@ class SimulatedMount : public TestClient, public KernelCache {
   FileHandle handle = 0;
   std::optional<uint64_t> cached_size;
   uint64_t fault_count = 0;
+  Duration invalidation_delay{};
 
  private:
   struct Page {
@@ -131,6 +133,42 @@ TEST_F(KernelCacheTest, ACutOffMountDropsItsPagesAndKeepsStoresThatNobodyNeeded)
   simulator_.set_host_isolated(mount.get_client().host, false);
   EXPECT_TRUE(mount.sync(mount.handle).is_ok());
   EXPECT_EQ(writer_.read(file_.handle, 0, 1), "s");
+}
+
+TEST_F(KernelCacheTest, ANewLeaderAdmitsNoWriteWhileAMountDropsItsPages) {
+  SimulatedMount mount(cluster_, inode_, kReadOnly);
+  mount.run_access(0);
+  mount.invalidation_delay = 8s;
+  crash_leader();
+  measure_write(0);
+  EXPECT_FALSE(mount.has_page(0));
+}
+
+TEST_F(KernelCacheTest, ACutOffMountStartsEarlyToDropManyPages) {
+  proto::SetAttributes::Request extension;
+  extension.set_inode_id(inode_);
+  extension.set_size(3 * kGiB);
+  ASSERT_TRUE(writer_.run([&](FileSystem& files) { return files.set_attributes(extension); }).is_ok());
+  SimulatedMount mount(cluster_, inode_, kReadOnly);
+  mount.run_access(0);
+  for (uint64_t offset = 4 * kMiB; offset < 3 * kGiB; offset += 4 * kMiB) {
+    ASSERT_TRUE(mount.run([&](FileSystem& files) { return files.read_pages(mount.handle, offset, 4 * kMiB); }).is_ok());
+  }
+  mount.invalidation_delay = 1s;
+  simulator_.set_host_isolated(mount.get_client().host, true);
+  measure_write(0);
+  EXPECT_FALSE(mount.has_page(0));
+}
+
+TEST_F(KernelCacheTest, TheCachedSizeForgetsAnExtensionThatWasLost) {
+  ASSERT_TRUE(writer_.sync(file_.handle).is_ok());
+  const SimulatedMount mount(cluster_, inode_, kReadOnly);
+  measure_write(kMiB);
+  ASSERT_EQ(mount.cached_size, kMiB + 1);
+  cluster_.crash_client(writer_.get_client());
+  TestClient reader(cluster_);
+  ASSERT_EQ(reader.get_attributes(inode_).size(), kPageCount * kBlockSize);
+  EXPECT_TRUE(simulator_.run_until([&] { return mount.cached_size == kPageCount * kBlockSize; }, 100ms));
 }
 
 TEST_F(KernelCacheTest, ReadOnlyMappingsShareAContendedFile) {

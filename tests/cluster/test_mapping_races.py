@@ -1,0 +1,94 @@
+"""Mapped pages beside threads that run late, and beside deep queues of requests."""
+
+import contextlib
+import ctypes
+import mmap
+import multiprocessing
+import os
+import platform
+import time
+
+import pytest
+from harness import MIB
+from system_calls import BLOCK_SIZE, LIBC, open_descriptor, requires_root, transfer_asynchronously
+
+requires_x86_64 = pytest.mark.skipif(platform.machine() != "x86_64", reason="uses the system call numbers of x86-64")
+
+
+@contextlib.contextmanager
+def repeat_in_child(function, niceness=0):
+    """Calls `function` in a loop, on the one processor that all such loops share."""
+
+    def repeat():
+        os.sched_setaffinity(0, {max(os.sched_getaffinity(0))})
+        os.nice(niceness)
+        while True:
+            function()
+
+    process = multiprocessing.get_context("fork").Process(target=repeat)
+    process.start()
+    try:
+        yield
+        assert process.is_alive()
+    finally:
+        process.kill()
+        process.join()
+
+
+def test_an_attribute_change_that_returns_late_discards_no_store(mounts):
+    first, second = mounts
+    page_count = 60
+    with (
+        open_descriptor(first / "file", os.O_CREAT | os.O_RDWR) as descriptor,
+        open_descriptor(second / "file", os.O_WRONLY) as extender,
+        open_descriptor("/proc/self/exe", os.O_RDONLY) as source,
+    ):
+        os.ftruncate(descriptor, page_count * BLOCK_SIZE)
+        mapping = mmap.mmap(descriptor, 0)
+        os.ftruncate(descriptor, 0)
+        address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
+        with repeat_in_child(lambda: None), repeat_in_child(lambda: os.utime(descriptor), niceness=10):
+            for offset in range(0, page_count * BLOCK_SIZE, BLOCK_SIZE):
+                os.ftruncate(extender, offset + BLOCK_SIZE)
+                # The store is a read from a local file, so that a stale size gives EFAULT instead of SIGBUS.
+                assert LIBC.pread(source, ctypes.c_void_p(address + offset), ctypes.c_size_t(4), ctypes.c_long(0)) == 4
+                time.sleep(0.03)
+        mapping.flush()
+        mapping.close()
+        assert (second / "file").read_bytes() == os.pread(source, 4, 0).ljust(BLOCK_SIZE, b"\0") * page_count
+
+
+@requires_x86_64
+def test_a_write_above_the_memory_limit_to_pages_that_were_mapped_returns(cluster):
+    cluster.config.write_text(f'{cluster.config.read_text()}memory_limit = "64MiB"\n')
+    size = 256 * MIB
+    with open_descriptor(cluster.mount() / "file", os.O_CREAT | os.O_RDWR | os.O_DIRECT) as descriptor:
+        os.ftruncate(descriptor, size)
+        with mmap.mmap(descriptor, size) as mapping:
+            assert not any(mapping[::MIB])
+        assert transfer_asynchronously(descriptor, True, mmap.mmap(-1, size), 0) == size
+    assert "made no progress" not in (cluster.directory / "logs/mount-0.log").read_text()
+
+
+@requires_root
+@requires_x86_64
+def test_a_deep_queue_of_writes_blocks_no_write_back(cluster, mounts):
+    first, second = mounts
+    size = 4 * MIB
+    with (
+        open_descriptor(first / "file", os.O_CREAT | os.O_RDWR) as descriptor,
+        open_descriptor(first / "file", os.O_WRONLY | os.O_DIRECT) as writer,
+        open_descriptor(second / "file", os.O_RDONLY) as reader,
+    ):
+        os.ftruncate(descriptor, 2 * size)
+        page = mmap.mmap(-1, BLOCK_SIZE)
+        with (
+            repeat_in_child(lambda: transfer_asynchronously(writer, True, page, size, request_count=512)),
+            mmap.mmap(descriptor, size) as mapping,
+        ):
+            for value in range(1, 4):
+                mapping[:] = bytes([value]) * size
+                with mmap.mmap(reader, size, prot=mmap.PROT_READ) as copy:
+                    assert copy[:] == bytes([value]) * size
+                os.fsync(descriptor)
+    assert "fenced" not in cluster.run_client_command("events").stdout
