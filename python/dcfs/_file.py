@@ -47,6 +47,8 @@ class File(io.RawIOBase):
         except OSError as error:
             error.filename = path
             raise
+        if self._is_writable:
+            flush_at_exit(self)
 
     # These must run no bytecode. An exception from a signal handler would make the buffered file repeat a write that
     # has succeeded, skip the data of a read, or take the file for closed.

@@ -9,12 +9,14 @@ import os
 import posixpath
 import re
 import stat
+import sys
 import uuid
 from typing import IO, Any
 
 from fsspec.transaction import Transaction
 
 from dcfs._client import Client
+from dcfs._file_wrappers import list_with_wrappers, write_pending_data
 
 _TEMPORARY_NAME = re.compile(r"\.dcfs-transaction-[0-9a-f]{32}\.tmp")
 # A symbolic link with one of these errors is replaced like a missing file.
@@ -80,6 +82,7 @@ class TransactionFile(io.BufferedWriter):
         self._temporary_path = posixpath.join(posixpath.dirname(path), f".dcfs-transaction-{uuid.uuid4().hex}.tmp")
         self._has_failed = self._is_prepared = self._is_finished = False
         self.outermost_file: IO[Any] | io.IOBase | None = None  # The text file or compressor that writes to this one.
+        self.ignore_current_exception()
         self._target_status = self._check_target()
         mode = 0o666 if self._target_status is None else 0o600
         self._raw = client.open_raw(self._temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
@@ -95,20 +98,39 @@ class TransactionFile(io.BufferedWriter):
                 raise
             return None
 
-    def __exit__(self, exception_type: Any, exception: Any, traceback: Any) -> None:
-        self._has_failed |= isinstance(exception, OSError)  # Such as a failed read of the source of a copy.
-        self.close()
+    def ignore_current_exception(self) -> None:
+        self._ignored_exception = sys.exception()
+
+    def close(self) -> None:
+        """Fails the file if an OSError is leaving its `with` block, such as a failed read of the source of a copy.
+
+        __exit__() cannot do that: text files, compressors and fsspec.open() call only close().
+        """
+        if not self.closed and (exception := sys.exception()) is not self._ignored_exception:
+            self._has_failed |= isinstance(exception, OSError)
+        super().close()
 
     def prepare(self) -> None:
         """Does all of commit() but the rename."""
         if self._is_prepared or self._is_finished:
             return
+        self.ignore_current_exception()
         (self.outermost_file or self).close()
         if self._has_failed or self._raw._native.has_failed_write:
             raise OSError(errno.EIO, "the transaction cannot commit a file that was not written completely", self._path)
         if status := self._check_target() or self._target_status:
+            self._check_sticky_directory()
             self._copy_attributes(status)
         self._is_prepared = True
+
+    def _check_sticky_directory(self) -> None:
+        directory = self._client.stat(posixpath.dirname(self._path))
+        if directory.st_mode & stat.S_ISVTX and self._client.exists(self._path):
+            permitted_users = (0, directory.st_uid, self._client.lstat(self._path).st_uid)
+            if self._client.stat(self._temporary_path).st_uid not in permitted_users:
+                raise PermissionError(
+                    errno.EPERM, "cannot replace another user's file in a sticky directory", self._path
+                )
 
     def _copy_attributes(self, status: os.stat_result) -> None:
         client, path, mode = self._client, self._temporary_path, status.st_mode & 0o777
@@ -140,8 +162,20 @@ class TransactionFile(io.BufferedWriter):
             self._client.unlink(self._temporary_path)
 
 
+def _flush_wrappers(files: list[TransactionFile]) -> None:
+    for file in files:
+        file.ignore_current_exception()
+    for wrapper in list_with_wrappers(files):
+        write_pending_data(wrapper)
+
+
 class FileTransaction(Transaction):  # type: ignore[misc]
     """Renames no file unless all are complete."""
+
+    def start(self) -> None:
+        if self.fs._intrans:
+            raise RuntimeError("a transaction is already active on this file system, and transactions cannot be nested")
+        super().start()
 
     def complete(self, commit: bool = True) -> None:
         files = list(self.files)
@@ -151,6 +185,7 @@ class FileTransaction(Transaction):  # type: ignore[misc]
                 for file in files:
                     stack.callback(file.discard)
                 if commit:
+                    _flush_wrappers([file for file in files if isinstance(file, TransactionFile) and not file.closed])
                     for file in files:
                         if isinstance(file, TransactionFile):
                             file.prepare()

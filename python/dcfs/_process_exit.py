@@ -1,17 +1,22 @@
 """Commits the files that are still open when a process ends."""
 
+import atexit
 import contextlib
 import io
 import multiprocessing.util
 import os
 import sys
 import threading
+import traceback
 import weakref
 from typing import IO, Any
 
 from dcfs import _native
+from dcfs._file_wrappers import list_with_wrappers, write_pending_data
 
 _FINALIZER_PRIORITY = -1000  # After the application's finalizers.
+_FORKING_MODULES = ("multiprocessing.popen_fork", "multiprocessing.forkserver")
+_FINISHING_THREAD_NAME = "dcfs-exit"
 
 _buffered_files: "weakref.WeakValueDictionary[int, IO[Any] | io.IOBase]" = weakref.WeakValueDictionary()
 
@@ -21,19 +26,25 @@ def flush_at_exit(file: IO[Any] | io.IOBase) -> None:
     _buffered_files[id(file)] = file
 
 
+def _is_open(file: Any) -> bool:
+    with contextlib.suppress(ValueError):  # The file is detached.
+        return file is not None and not file.closed
+    return False
+
+
 def _flush_files() -> None:
-    for reference in _buffered_files.valuerefs():
+    files = [reference() for reference in _buffered_files.valuerefs()]
+    for file in list_with_wrappers(list(filter(_is_open, files))):
         try:
-            with contextlib.suppress(ValueError):  # The file is closed or detached.
-                if (file := reference()) is not None:
-                    file.flush()
-        except OSError as error:
+            write_pending_data(file)
+        except Exception as error:  # A wrapper of another library must not keep the other files from being committed.
             print(f"dcfs: cannot flush {file!r} at exit: {error}", file=sys.stderr, flush=True)
 
 
 def _list_running_threads() -> list[threading.Thread]:
     excluded = (threading.main_thread(), threading.current_thread())
-    return [thread for thread in threading.enumerate() if not thread.daemon and thread not in excluded]
+    threads = [thread for thread in threading.enumerate() if thread.name != _FINISHING_THREAD_NAME]
+    return [thread for thread in threads if not thread.daemon and thread not in excluded]
 
 
 def _finish_worker() -> None:
@@ -44,15 +55,40 @@ def _finish_worker() -> None:
     _native.disconnect_all()
 
 
+def _finish_worker_after_main_thread() -> None:
+    threading.main_thread().join()
+    _finish_worker()
+
+
+def _start_finishing_thread() -> None:
+    """A worker runs its finalizers, then joins its threads, and then calls _exit()."""
+    threading.Thread(target=_finish_worker_after_main_thread, name=_FINISHING_THREAD_NAME, daemon=False).start()
+
+
+def _is_forked_worker() -> bool:
+    """get_start_method() cannot tell: it applies to the children of this process, and may have been changed."""
+    main_frame = sys._current_frames().get(threading.main_thread().ident or 0)
+    frames = traceback.walk_stack(main_frame) if main_frame and multiprocessing.parent_process() else ()
+    return any(frame.f_globals.get("__name__") in _FORKING_MODULES for frame, _ in frames)
+
+
 def _handle_exit() -> None:
-    is_worker = multiprocessing.parent_process() is not None
-    if not is_worker or multiprocessing.get_start_method(allow_none=True) not in ("fork", "forkserver"):
-        _flush_files()  # The process ends with exit(), where libdcfs commits.
-    elif _list_running_threads():
-        # A worker runs its finalizers, then joins its threads, and then calls _exit().
-        threading.Thread(target=_finish_worker, daemon=False).start()
+    if not _is_forked_worker():
+        return  # The process runs its atexit handlers, and ends with exit(), where libdcfs commits.
+    if _list_running_threads():
+        _start_finishing_thread()
     else:
         _finish_worker()
+
+
+class _FinalFlush:
+    """atexit releases its handlers after it has called all of them, so __del__() runs after the last one.
+
+    It releases one that was registered by another handler too, without calling it.
+    """
+
+    def __del__(self) -> None:
+        _flush_files()
 
 
 def _register_finalizer(*_: object) -> None:
@@ -68,3 +104,6 @@ def _reset_after_fork() -> None:
 _register_finalizer()
 multiprocessing.util.register_after_fork(_register_finalizer, _register_finalizer)
 os.register_at_fork(after_in_child=_reset_after_fork)
+atexit.register(id, _FinalFlush())
+if multiprocessing.util.is_exiting() and _is_forked_worker():  # The finalizers have already run.
+    _start_finishing_thread()

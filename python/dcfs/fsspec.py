@@ -11,6 +11,7 @@ import re
 import shutil
 import stat
 from collections.abc import Callable, Iterator
+from fnmatch import fnmatchcase
 from glob import has_magic
 from pathlib import PurePosixPath
 from typing import IO, Any
@@ -19,14 +20,15 @@ import fsspec
 from fsspec.compression import compr
 from fsspec.config import apply_config
 from fsspec.core import get_compression
-from fsspec.implementations.local import LocalFileSystem
 
 from dcfs._client import AnyPath, Client, create_shared_client, resolve_config_path
 from dcfs._fsspec_files import CompressedWriter, FileTransaction, TransactionFile, is_temporary_name
 from dcfs._fsspec_mapper import register_mapper
+from dcfs._fsspec_transfers import LocalFiles, Transfer, list_paths, remove_nested_paths
 from dcfs._process_exit import flush_at_exit
 
 _COPY_BUFFER_SIZE = 4 * 1024 * 1024
+_CHARACTER_CLASS = re.compile(r"\[!?+\]?+[^\]/]*\]")
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory"}
 # fsspec's base classes take any error for a missing path, also the EIO of an outage.
 _ABSENCE_ERRORS = {errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.ENAMETOOLONG}
@@ -42,20 +44,20 @@ def _raise_unless_absent(error: OSError) -> None:
         raise error
 
 
-def _list_paths(paths: Any) -> list[str]:
-    return [os.fspath(path) for path in ([paths] if isinstance(paths, str | os.PathLike) else paths)]
-
-
 def _check_not_empty(paths: list[str]) -> None:
     """fsspec takes "" for the root, but it is more likely an unset variable."""
     if "" in paths:
         raise FileNotFoundError(errno.ENOENT, "the path is empty", "")
 
 
-def _resolve_target(source: str, target: str, is_directory: Callable[[str], bool]) -> str:
-    """Returns the path that cp(1) would give to the file `source`."""
-    is_entry = target.endswith("/") or is_directory(target)
-    return posixpath.join(target, posixpath.basename(source)) if is_entry else target
+def _match_components(names: list[str], patterns: list[str]) -> bool:
+    if not patterns:
+        return not names
+    counts = range(len(names) + 1) if "**" in patterns[0] else [1] if names else []
+    return any(
+        fnmatchcase("/".join(names[:count]), patterns[0]) and _match_components(names[count:], patterns[1:])
+        for count in counts
+    )
 
 
 class _InstanceCache(type(fsspec.AbstractFileSystem)):  # type: ignore[misc]
@@ -97,7 +99,6 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         return self._transaction
 
     def start_transaction(self) -> FileTransaction:
-        self._transaction = None
         self.transaction.start()
         return self.transaction
 
@@ -200,6 +201,19 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         if not topdown:
             yield level
 
+    def glob(self, path: str, *arguments: Any, detail: bool = False, **options: Any) -> Any:
+        """Matches character classes itself, because fsspec 2022 takes [!a] for "!" or "a"."""
+        wildcard_path, class_count = _CHARACTER_CLASS.subn("?", os.fspath(path))
+        matches = super().glob(wildcard_path, *arguments, detail=True, **options)
+        if class_count:
+            patterns = list(PurePosixPath(self._strip_protocol(path)).parts)
+            matches = {
+                match: details
+                for match, details in matches.items()
+                if _match_components(list(PurePosixPath(match).parts), patterns)
+            }
+        return matches if detail else list(matches)
+
     def modified(self, path: str) -> datetime.datetime:
         return datetime.datetime.fromtimestamp(self.info(path)["mtime"], datetime.UTC)
 
@@ -228,14 +242,14 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         """Follows no symbolic link that is named, matched or inside a removed directory."""
         if maxdepth is not None:
             raise ValueError(f"maxdepth is {maxdepth}, but only None is supported")
-        patterns = _list_paths(path)
+        patterns = list_paths(path)
         _check_not_empty(patterns)
         for pattern in patterns:
             # rmdir() refuses these too, but only after the directory has been emptied.
             if (name := posixpath.basename(self._strip_protocol(pattern))) in ("", ".", ".."):
                 error_number = errno.EINVAL if name else errno.EBUSY
                 raise OSError(error_number, "the root, '.' and '..' cannot be removed", pattern)
-        for match in dict.fromkeys(match for pattern in patterns for match in self._expand_pattern(pattern)):
+        for match in sorted({match for pattern in patterns for match in self._expand_pattern(pattern)}, reverse=True):
             self._remove_tree(match) if recursive else self.client.unlink(match)
 
     def _match_pattern(self, pattern: str, **options: Any) -> list[str]:
@@ -266,7 +280,7 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         With `recursive`, it omits the symbolic links that have no target, and raises if it cannot list a directory.
         """
         paths: set[str] = set()
-        for pattern in _list_paths(path):
+        for pattern in list_paths(path):
             matches = self._match_pattern(pattern, **({} if maxdepth is None else {"maxdepth": maxdepth}))
             if not recursive:
                 paths.update(matches)
@@ -278,13 +292,14 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
                 paths.add(match)
                 is_matched_link = match != self._strip_protocol(pattern) and self.info(match)["islink"]
                 if depth != 0 and not is_matched_link:
-                    entries = self.find(match, depth, withdirs=True, detail=True, on_error=_raise_unless_absent)
-                    paths.update(
-                        name for name, entry in entries.items() if not entry.get("islink") or self.exists(name)
-                    )
+                    paths.update(self._list_tree(match, depth))
         if not paths:
             raise FileNotFoundError(errno.ENOENT, "no path matches", path)
         return sorted(paths)
+
+    def _list_tree(self, path: str, maxdepth: int | None) -> list[str]:
+        entries = self.find(path, maxdepth, withdirs=True, detail=True, on_error=_raise_unless_absent)
+        return [name for name, entry in entries.items() if not entry.get("islink") or self.exists(name)]
 
     def _remove_tree(self, path: str) -> None:
         if not stat.S_ISDIR(self.client.lstat(path).st_mode):
@@ -309,7 +324,7 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         """
         if maxdepth is not None:
             raise ValueError(f"maxdepth is {maxdepth}, but only None is supported")
-        patterns, targets = _list_paths(path1), _list_paths(path2)
+        patterns, targets = list_paths(path1), list_paths(path2)
         _check_not_empty(patterns + targets)
         if not isinstance(path2, str | os.PathLike):
             if len(patterns) != len(targets):
@@ -325,8 +340,7 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
                 self.client.rename(source, target)
                 return
         # A match inside another one moves with it.
-        matched_paths = set(map(PurePosixPath, matches))
-        roots = [match for match in matches if matched_paths.isdisjoint(PurePosixPath(match).parents)]
+        roots = remove_nested_paths(matches)
         self._rename_all({root: posixpath.join(target, posixpath.basename(root)) for root in roots})
 
     def _resolve_new_name(self, source: str, target: str) -> str:
@@ -346,33 +360,57 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
             self.client.makedirs(posixpath.dirname(target), exist_ok=True)
             self.client.rename(source, target)
 
-    # Some versions of fsspec ignore the trailing slash of a target, or take a source with brackets for a pattern.
-    def copy(self, path1: Any, path2: Any, *arguments: Any, **options: Any) -> None:
-        if isinstance(path1, str) and isinstance(path2, str) and self.isfile(path1):
-            path1, path2 = [path1], [_resolve_target(path1, path2, self.isdir)]
-        super().copy(path1, path2, *arguments, **options)
+    def copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        on_error: str | None = None,
+        **options: Any,
+    ) -> None:
+        ignores_missing_sources = recursive if on_error is None else on_error != "raise"
+        transfer = Transfer(self, self, recursive, maxdepth, ignores_missing_sources)
+        if transfer.is_single_directory(path1, path2):
+            super().copy(path1, path2, recursive, on_error=on_error, **options, **transfer.get_depth_option())
+            return
+        for source, target in transfer.list_pairs(path1, path2):
+            try:
+                self.cp_file(source, target, **options)
+            except FileNotFoundError:
+                if not ignores_missing_sources:
+                    raise
 
-    def get(self, rpath: Any, lpath: Any, *arguments: Any, **options: Any) -> None:
-        if isinstance(rpath, str) and isinstance(lpath, str) and self.isfile(rpath):
-            target = LocalFileSystem._strip_protocol(lpath).rstrip("/") + "/" * lpath.endswith("/")
-            rpath, lpath = [rpath], [_resolve_target(rpath, target, os.path.isdir)]
-        super().get(rpath, lpath, *arguments, **options)
+    def get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Any = None,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        transfer = Transfer(self, LocalFiles(), recursive, maxdepth)
+        transfer.run(rpath, lpath, super().get, self.get_file, callback, options)
 
-    def put(self, lpath: Any, rpath: Any, recursive: bool = False, callback: Any = None, **options: Any) -> None:
-        options |= {} if callback is None else {"callback": callback}
-        if isinstance(lpath, str | os.PathLike) and isinstance(rpath, str):
-            if os.path.isfile(source := LocalFileSystem._strip_protocol(lpath)):
-                options.pop("maxdepth", None)
-                self.put_file(source, _resolve_target(source, rpath, self.isdir), **options)
-                return
-            if rpath.endswith("/") and has_magic(source):
-                self.makedirs(rpath, exist_ok=True)  # A single match must not take the name of the directory.
-        super().put(lpath, rpath, recursive, **options)
+    def put(
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Any = None,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        transfer = Transfer(LocalFiles(), self, recursive, maxdepth)
+        transfer.run(lpath, rpath, super().put, self.put_file, callback, options)
 
-    def get_file(self, rpath: str, *arguments: Any, **options: Any) -> None:
+    def get_file(self, rpath: str, lpath: Any = None, *arguments: Any, **options: Any) -> None:
         if not self.isdir(rpath):
             self._open(rpath).close()  # fsspec 2022 truncates the local file before it opens the source.
-        super().get_file(rpath, *arguments, **options)
+            if isinstance(lpath, str | os.PathLike):
+                os.makedirs(os.path.dirname(lpath) or ".", exist_ok=True)
+        super().get_file(rpath, lpath, *arguments, **options)
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         if self.isdir(path1):

@@ -1,5 +1,9 @@
 """Every normal end of a process commits what it has written through the library, or reports the loss."""
 
+import bz2
+import gzip
+import lzma
+
 import pytest
 from harness import DCFS, MIB, import_package, run_command
 from library_programs import compile_program, read_file, run_python, write_file
@@ -177,3 +181,70 @@ def test_exit_uses_no_destroyed_variable(cluster, tmp_path):
     program = compile_program(LATE_CALL_PROGRAM, tmp_path)
     result = run_command(program, cluster.config, f"{DCFS} cluster down --dir {cluster.directory}", errors="replace")
     assert "dcfs.proto.CloseSession" in result.stderr
+
+
+@pytest.mark.parametrize("start_method", ["fork", "forkserver", "spawn"])
+def test_a_worker_commits_after_changing_the_start_method_or_a_late_import(cluster, client, start_method):
+    source = """
+import multiprocessing, sys, threading
+
+def write_file(path):
+    global file
+    import dcfs
+    file = dcfs.Client().open(path, "w")
+    file.write("contents")
+
+def change_start_method():
+    multiprocessing.set_start_method("fork" if sys.argv[1] == "spawn" else "spawn", force=True)
+    write_file("/changed")
+
+def import_late():
+    threading.Thread(target=lambda: (threading.main_thread().join(), write_file("/late"))).start()
+
+if __name__ == "__main__":
+    for function in change_start_method, import_late:
+        worker = multiprocessing.get_context(sys.argv[1]).Process(target=function)
+        worker.start()
+        worker.join()
+"""
+    run_python(cluster, source, start_method)
+    assert [read_file(client, path) for path in ("/changed", "/late")] == [b"contents"] * 2
+
+
+@pytest.mark.parametrize("ending", ["worker", "handler"])
+def test_exit_completes_text_files_and_compressors_of_any_origin(cluster, client, ending):
+    source = """
+import atexit, multiprocessing, sys, threading
+files = []
+
+def write_files():
+    import dcfs.fsspec, fsspec, gzip, io, os
+    file_system = fsspec.filesystem("dcfs")
+    openers = [fsspec.open("dcfs:///text", "w"), fsspec.open("dcfs:///text.xz", "wt", compression="xz")]
+    files.extend(opener.open() for opener in openers)
+    files.append(file_system.open("/text.bz2", "w", compression="bz2"))
+    files.append(gzip.open(file_system.client.open("/text.gz", "wb"), "wt"))
+    files.append(io.TextIOWrapper(io.BufferedWriter(file_system.client.open_raw("/raw", os.O_CREAT | os.O_WRONLY))))
+    for file in files:
+        file.write("contents")
+    files.append(openers)
+
+if sys.argv[1] == "worker":
+    worker = multiprocessing.get_context("fork").Process(target=write_files)
+    worker.start()
+    worker.join()
+else:
+    atexit.register(write_files)
+    import dcfs.fsspec
+    threading.Thread(target=lambda: threading.Event().wait(), daemon=True).start()
+"""
+    result = run_python(cluster, source, ending)
+    decoders = {
+        "/text": bytes,
+        "/raw": bytes,
+        "/text.xz": lzma.decompress,
+        "/text.bz2": bz2.decompress,
+        "/text.gz": gzip.decompress,
+    }
+    contents = {path: decode(read_file(client, path)) for path, decode in decoders.items()}
+    assert contents == dict.fromkeys(decoders, b"contents"), result.stderr

@@ -1,0 +1,135 @@
+"""Which file of a copy, a removal or a transaction gets which contents."""
+
+import contextlib
+import gzip
+import importlib
+import os
+
+import fsspec
+import pytest
+from harness import import_package
+from system_calls import NOBODY, requires_root, run_in_child, switch_user
+
+
+@pytest.fixture
+def file_system(cluster):
+    import_package()
+    file_system = importlib.import_module("dcfs.fsspec").DcfsFileSystem(cluster.config, skip_instance_cache=True)
+    with file_system.client:
+        yield file_system
+
+
+def read_tree(file_system, root):
+    return {os.path.relpath(path, root): file_system.cat_file(path).decode() for path in file_system.find(root)}
+
+
+@pytest.mark.parametrize("method_name", ["copy", "get", "put"])
+def test_each_source_reaches_its_own_target(file_system, tmp_path, method_name):
+    local = fsspec.filesystem("file")
+    source_system = local if method_name == "put" else file_system
+    target_system = local if method_name == "get" else file_system
+    source, transfer = f"{tmp_path}/source", getattr(file_system, method_name)
+    source_system.makedirs(f"{source}/tree")
+    for name in "9", "10", "[9]", "tree/9":
+        source_system.pipe_file(f"{source}/{name}", name.encode())
+
+    target = f"{tmp_path}/paired"
+    transfer([f"{source}/{name}" for name in ("9", "10", "[9]", "9")], [f"{target}/{name}" for name in "abcd"])
+    transfer([f"{source}/tree", f"{source}/10"], [f"{target}/e", f"{target}/f/"], recursive=True)
+    expected = {"a": "9", "b": "10", "c": "[9]", "d": "9", "e/9": "tree/9", "f/10": "10"}
+    assert read_tree(target_system, target) == expected
+
+    cases = [
+        ([f"{source}/9"], {"9": "9"}),
+        (f"{source}/9", {"9": "9"}),
+        (f"{source}/1*", {"10": "10"}),
+        (f"{source}/t*", {"tree/9": "tree/9"}),
+        ([f"{source}/9", f"{source}/10"], {"9": "9", "10": "10"}),
+    ]
+    for index, (sources, expected) in enumerate(cases):
+        for _ in "new target", "existing target":
+            transfer(sources, f"{tmp_path}/{index}/", recursive=True)
+            assert read_tree(target_system, f"{tmp_path}/{index}") == expected
+
+    with pytest.raises(ValueError, match="also another source or target"):
+        transfer([f"{source}/9", f"{source}/tree/9"], f"{tmp_path}/refused/")
+    with pytest.raises(FileNotFoundError):
+        transfer([f"{source}/9", f"{source}/missing"], f"{tmp_path}/refused/")
+    assert not target_system.exists(f"{tmp_path}/refused")
+
+
+def test_copy_overwrites_none_of_its_sources(file_system):
+    file_system.pipe({"/a": b"a", "/b": b"b"})
+    with pytest.raises(ValueError, match="also another source or target"):
+        file_system.copy(["/a", "/b"], ["/b", "/a"])
+    assert read_tree(file_system, "/") == {"a": "a", "b": "b"}
+
+
+def test_rm_takes_negated_classes_and_nested_paths(file_system):
+    file_system.makedirs("/data/keep")
+    file_system.pipe({"/data/keep/kept": b"", "/data/keep/other": b"", "/data/other": b""})
+    assert file_system.glob("/data/**/[!ko]*") == []
+    file_system.rm(["/data/[!k]*", "/data/*/[!k]*"])
+    assert file_system.find("/data") == ["/data/keep/kept"]
+    file_system.rm(file_system.find("/data", withdirs=True), recursive=True)
+    assert not file_system.exists("/data/keep")
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+def test_an_error_in_the_block_of_any_file_stops_its_transaction(file_system, compression):
+    file_system.pipe("/file", b"old")
+    for mode, data in ("wt", "partial"), ("wb", b"partial"):
+        for open_file in (
+            file_system.open,
+            lambda *arguments, **options: fsspec.core.OpenFile(file_system, *arguments, **options),
+        ):
+            with (
+                pytest.raises(OSError, match="not written completely"),
+                file_system.transaction,
+                contextlib.suppress(FileNotFoundError),
+                open_file("/file", mode, compression=compression) as file,
+            ):
+                file.write(data)
+                file_system.cat_file("/missing")
+            assert read_tree(file_system, "/") == {"file": "old"}
+
+
+def test_a_transaction_commits_unclosed_wrappers_and_files_written_in_an_error_handler(file_system):
+    with file_system.transaction:
+        opener = fsspec.core.OpenFile(file_system, "/file.gz", "wt", compression="gzip")
+        opener.open().write("text")
+        try:
+            file_system.cat_file("/default")
+        except FileNotFoundError:
+            file_system.pipe("/default", b"default")
+    assert gzip.decompress(file_system.cat("/file.gz")) == b"text"
+    assert file_system.cat("/default") == b"default"
+
+
+def test_a_nested_transaction_is_refused_and_leaves_the_outer_one_intact(file_system):
+    with file_system.transaction:
+        file_system.pipe("/first", b"1")
+        with pytest.raises(RuntimeError, match="nested"), file_system.transaction:
+            pass
+        with pytest.raises(RuntimeError, match="nested"):
+            file_system.start_transaction()
+        file_system.pipe("/second", b"2")
+        assert file_system.ls("/") == []
+    assert read_tree(file_system, "/") == {"first": "1", "second": "2"}
+
+
+@requires_root
+def test_a_sticky_directory_stops_a_transaction_before_its_first_rename(cluster, file_system):
+    file_system.pipe("/second", b"old")
+    file_system.client.chmod("/second", 0o666)
+    file_system.client.chmod("/", 0o1777)
+    config = cluster.copy_client_config(NOBODY)
+
+    def run_transaction():
+        switch_user(NOBODY, NOBODY)
+        other = type(file_system)(config, skip_instance_cache=True)
+        with pytest.raises(PermissionError), other.transaction:
+            other.pipe({"/first": b"new", "/second": b"new"})
+
+    run_in_child(run_transaction)
+    assert read_tree(file_system, "/") == {"second": "old"}
