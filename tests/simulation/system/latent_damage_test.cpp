@@ -120,7 +120,12 @@ TEST_F(LatentDamageTest, DamageInDifferentRowsOfFourPiecesIsRepaired) {
   run_for(1min);
   const auto blocks = find_blocks(8 * kMiB, {0, 9 * kCellSize, 18 * kCellSize, 27 * kCellSize});
   get_drive(blocks.at(0).server).make_block_unreadable(blocks.at(0).offset);
-  for (const BlockLocation& block : std::span(blocks).subspan(1)) get_drive(block.server).flip_bit(block.offset);
+  // Whole cells, because a Clay repair reads only half of the blocks.
+  for (const auto& [server, offset] : blocks) {
+    for (uint64_t position = 0; position < kCellSize; position += kBlockSize) {
+      get_drive(server).flip_bit(offset + position);
+    }
+  }
   const CheckReport report = run_fsck();
   EXPECT_EQ(report.corrupt_piece_count, 4);
   EXPECT_EQ(report.unavailable_stripe_count, 0);
