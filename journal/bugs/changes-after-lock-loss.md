@@ -14,6 +14,9 @@ logged after a revocation. A mount counts the locking process as a holder, and t
 have the file open. The locking process alone would miss shell scripts, where `flock` exits at once. A `GETATTR` with a handle fails like a read.
 
 **Cost.** The changes of a lock holder wait while the lock's shard is unreachable, or a round trip takes over 1.3 s. The mount reads `/proc`
-for each lock, and for each change while a lost lock is open. Loads from a mapping still succeed if another descriptor has cached the page.
+for each lock, and for each change while a lost lock is open.
+
+**Open.** The kernel reports no store to a page, and a write-back names no process. So stores to a mapping of another file still succeed, and so
+do accesses to a page of the locked file that another descriptor has cached: `test_a_process_that_has_lost_a_lock_changes_no_mapped_file`.
 
 **Tests.** `LossTest`, `tests/cluster/test_lock_loss.py`. `ARevokedLockCostsNoWritesAndNoOtherLock` now expects `EIO` for the other file until the close.

@@ -12,6 +12,7 @@ later handle. A recovery stores each inode's version in `recovered_version`. In 
 its last change before it uses the file. An append that fails with its data buffered fails its handle, so that it is not repeated.
 
 **Cost.** `fsync` needs a valid session even if everything was committed in the background, so it can fail in an outage that lost nothing.
+A mapping of a file that has lost writes raises `SIGBUS` instead of showing the old bytes.
 
 **Tests.** `LossTest`. `FencingFailsTheHandlesThatWereOpenAndNoLaterOne` replaces `FencingFailsExactlyTheHandlesThatLostWrites`, which
 required the wrong behaviour.

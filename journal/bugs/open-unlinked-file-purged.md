@@ -17,4 +17,5 @@ Letting every silent session block all purges was simpler, but each killed clien
 was 3 s. If a failover follows the crash, all older files of the shard wait until 5 minutes after it. A file that is created on another
 shard than its directory costs one more request.
 
-**Tests.** `OpenOrphanTest`.
+**Tests.** `OpenOrphanTest`. `ThePiecesOfACrashedWriterAreCollected` and two tests in `test_space.py` required the space of a killed writer's deleted file back at once, which a
+shard cannot tell from a paused writer's. They now truncate the file, and `TheSpaceOfACrashedWritersFileReturnsFiveMinutesAfterTheCrash` deletes it.

@@ -21,6 +21,11 @@ Task<Result<proto::Attributes>> change_attributes(OpenFile& file, const proto::S
   file.may_have_set_id_bits |= get_set_id_bits(request.permissions()) != 0;
   DCFS_CO_ASSIGN_OR_RETURN(auto changed, co_await file.context.metadata.set_attributes(request, std::move(guard)));
   file.pipeline.record_own_change(changed.attributes);
+  if (request.has_size() && request.size() == 0) {
+    // The file no longer lacks any write.
+    file.unseen_losses.erase(file.inode);
+    file.handles.clear_earlier_losses();
+  }
   if (changes_contents(request)) file.size_watch.record_change(FileSize::from_proto(changed.attributes));
   if (changed.is_size_watched) file.size_watch.record_other_watcher();
   co_return std::move(changed.attributes);

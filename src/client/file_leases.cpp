@@ -71,7 +71,8 @@ Task<Result<Range>> lease_for_read(OpenFile& file, Range range) {
 Task<> release_recalled_leases(OpenFile& file, proto::Recall recall) {
   const uint64_t incarnation = file.session.get_incarnation();
   // Leases that are no longer used would keep readers from caching.
-  if (file.leases.is_idle() && !file.pages.overlaps(file.inode, kWholeFile, LeaseKind::kWrite))
+  if (file.leases.is_idle() && !file.holds.contains(is_write_hold) &&
+      !file.pages.overlaps(file.inode, kWholeFile, LeaseKind::kWrite))
     recall.clear_keeps_leases();
   const bool releases_write_lease = recall.has_write_range() && !recall.keeps_leases();
   if (releases_write_lease) {
@@ -83,8 +84,9 @@ Task<> release_recalled_leases(OpenFile& file, proto::Recall recall) {
   });
   const Range range = Range::from_proto(recall.write_range());
   // Every release takes the read lease, on which a read hold may rest.
-  co_await file.holds.wait_for_existing(
-      [range](const HeldRange& hold) { return hold.needs_read_lease || hold.range.overlaps(range); });
+  co_await file.holds.wait_for_existing([range, keeps_leases = recall.keeps_leases()](const HeldRange& hold) {
+    return hold.needs_read_lease || (hold.range.overlaps(range) && !(keeps_leases && hold.is_call_unfinished));
+  });
   if (!recall.keeps_leases() && file.pages.overlaps(file.inode, kWholeFile)) {
     co_await sleep_until(file.last_page_read_time + kMinPageTenure);
     file.pages.start_invalidation(file.inode, kWholeFile, LeaseKind::kRead);

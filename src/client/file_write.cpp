@@ -142,10 +142,11 @@ void FileWrite::insert(uint64_t offset, const Buffer& data) {
   record_written_end(offset + data.size());
 }
 
-void FileWrite::keep_hold(uint64_t end, bool has_pending_data) {
+void FileWrite::keep_hold(uint64_t end, bool has_pending_data, bool is_call_unfinished) {
   hold_.range.begin = align_down(end, kBlockSize);
   hold_.written_end = end;
   hold_.has_pending_data = has_pending_data;
+  hold_.is_call_unfinished = is_call_unfinished;
   record_written_end(end);
 }
 
@@ -166,7 +167,7 @@ void FileWrite::start_announcement() { file_.size_watch.start_announcement(); }
 Task<Status> FileWrite::finish(FileWriteOptions options) {
   const uint64_t length = std::exchange(unpaced_bytes_, 0);
   if (is_synchronous(options)) co_return co_await file_.pipeline.flush(/*may_time_out=*/true);
-  if (!hold_.is_active()) co_await file_.pipeline.pace_writer(length);
+  if (!hold_.is_active() || hold_.is_call_unfinished) co_await file_.pipeline.pace_writer(length);
   co_return handle_->write_error;
 }
 

@@ -37,7 +37,7 @@ class FileWrite {
   void insert(uint64_t offset, const Buffer& data);
   // Narrows the hold to begin at the block of `end`, and counts the bytes before `end` in the file's size. If
   // `has_pending_data`, a revocation of the lease counts as a loss.
-  void keep_hold(uint64_t end, bool has_pending_data);
+  void keep_hold(uint64_t end, bool has_pending_data, bool is_call_unfinished);
   // Waits until the kernels of the other mounts that have the file open know that it reaches `end`.
   Task<Status> announce_size(uint64_t end);
   // For a call that was aborted before that step.

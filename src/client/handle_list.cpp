@@ -22,4 +22,8 @@ void HandleList::fail_reads_and_writes(const Status& cause) {
   }
 }
 
+void HandleList::clear_earlier_losses() {
+  for (HandleState* handle : handles_) handle->earlier_loss = {};
+}
+
 }  // namespace dcfs::client

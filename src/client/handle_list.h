@@ -27,6 +27,7 @@ class HandleList {
   bool has_open_handle_with(bool OpenFlags::* flag) const;
 
   void fail_reads_and_writes(const Status& cause);
+  void clear_earlier_losses();
 
  private:
   std::list<HandleState*> handles_;

@@ -90,7 +90,6 @@ Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags, pro
     request.set_clear_set_id_bits(flags.must_clear_set_id);
     *request.mutable_preconditions() = std::move(preconditions);
     DCFS_CO_RETURN_IF_ERROR(co_await set_file_attributes(*file, request, std::move(guard)));
-    unseen_losses_.erase(inode);
   }
   co_return co_await open_handle(file, flags);
 }

@@ -18,9 +18,10 @@ struct HeldRange {
   bool needs_read_lease = false;
   uint64_t lease_term = std::numeric_limits<uint64_t>::max();
   // Of a write.
-  uint64_t written_end = 0;        // The file is at least this long, with the bytes that are not buffered yet.
-  bool has_partial_block = false;  // The buffered bytes end inside a block, which readers must not see.
-  bool has_pending_data = false;   // A revocation of the lease loses acknowledged bytes.
+  uint64_t written_end = 0;         // The file is at least this long, with the bytes that are not buffered yet.
+  bool has_partial_block = false;   // The buffered bytes end inside a block, which readers must not see.
+  bool is_call_unfinished = false;  // Its call has certainly not returned, so nobody needs to see its bytes yet.
+  bool has_pending_data = false;    // A revocation of the lease loses acknowledged bytes.
 };
 
 // A lock on a leased range of a file. While it is active, the operations of this client that conflict with it wait, and

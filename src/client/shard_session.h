@@ -197,12 +197,32 @@ class ShardSession {
 
   template <typename Method>
   Task<Result<typename Method::Response>> call_with_retries(const typename Method::Request& request, Timeout timeout) {
-    while (true) {
-      auto response = co_await call<Method>(request, std::min(get_remaining_call_time(timeout), kOperationTimeout));
+    for (Duration attempt_timeout = kOperationTimeout;;) {
+      auto response = co_await (attempt_timeout == kOperationTimeout
+                                    ? call<Method>(request, std::min(get_remaining_call_time(timeout), attempt_timeout))
+                                    : call_while_shard_answers<Method>(request, timeout, attempt_timeout));
       if (!is_outcome_unknown(response.get_code()) || get_remaining_call_time(timeout) <= kRetryDelay)
         co_return response;
+      // The repetition of a query does not join the original but waits anew, as for a slow writer's next commit.
+      const bool is_slow_query =
+          request.header().request_id() == 0 && response.get_code() == ErrorCode::kTimeout && is_valid();
+      attempt_timeout = is_slow_query ? 2 * attempt_timeout : kOperationTimeout;
       co_await sleep_for(kRetryDelay);
     }
+  }
+
+  // One attempt, which ends early if the shard's silence uses up `timeout`.
+  template <typename Method>
+  Task<Result<typename Method::Response>> call_while_shard_answers(const typename Method::Request& request,
+                                                                   Timeout timeout, Duration attempt_timeout) {
+    const Future<Result<typename Method::Response>> outcome;
+    TaskScope scope;
+    scope.spawn([&]() -> Task<> { outcome.set(co_await call<Method>(request, attempt_timeout)); });
+    while (get_remaining_call_time(timeout) > 0s) {
+      auto response = co_await run_with_deadline(outcome.wait(), get_time() + get_remaining_call_time(timeout));
+      if (response) co_return *std::move(response);
+    }
+    co_return Status(ErrorCode::kTimeout, "the shard has stopped answering");
   }
 
   template <typename Method>

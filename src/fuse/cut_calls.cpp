@@ -68,7 +68,7 @@ Task<Result<uint64_t>> CutCalls::Cut::write_part(Buffer part, FileWriteOptions o
   data = Buffer::copy_from(joined.get_span().subspan(length));
   const bool may_end_inside_block = call.may_continue && !call.will_continue && offset % kBlockSize != 0;
   if (write->is_append() ? call.may_continue || !ends_request : may_end_inside_block) {
-    write->keep_hold(offset, /*has_pending_data=*/call.will_continue || !data.empty());
+    write->keep_hold(offset, /*has_pending_data=*/call.will_continue || !data.empty(), call.will_continue);
   } else {
     hold.release();
   }

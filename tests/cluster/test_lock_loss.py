@@ -1,4 +1,4 @@
-"""Processes on a mount whose locks are lost, or outlive them."""
+"""Processes on a mount whose locks or writes are lost, or outlive them."""
 
 import errno
 import fcntl
@@ -130,3 +130,26 @@ def test_the_late_unlock_of_a_killed_process_spares_its_successor(prepare_cluste
             # This change follows the commit of the killed process, like its unlock.
             os.utime(first_mount / "file")
             assert get_errno(fcntl.lockf, file, fcntl.LOCK_EX | fcntl.LOCK_NB) == errno.EAGAIN
+
+
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_the_next_fsync_reports_the_lost_writes_of_a_process_that_has_exited(prepare_cluster, is_truncated):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "1MiB", servers=6)
+    paused_mount, mount = cluster.mount(), cluster.mount()
+    script = (
+        "import os, sys; os.write(os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY), bytes(20 << 20)); print(); input()"
+    )
+    command = [sys.executable, "-uc", script, paused_mount / "file"]
+    daemon = cluster.mount_processes[paused_mount]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+        writer.stdout.readline()
+        daemon.send_signal(signal.SIGSTOP)
+        try:
+            size = (mount / "file").stat().st_size
+        finally:
+            daemon.send_signal(signal.SIGCONT)
+        writer.communicate(b"\n")
+    with open(paused_mount / "file", "wb" if is_truncated else "rb") as file:
+        assert get_errno(os.fsync, file) == (0 if is_truncated or size == 20 << 20 else errno.EIO)
+        os.fsync(file)

@@ -31,6 +31,17 @@ def map_file(path):
         yield descriptor, mapping
 
 
+def is_loadable(mapping):
+    """Lets the kernel load from `mapping`, so that a failed page fault gives EFAULT instead of SIGBUS."""
+    with open(os.memfd_create("copy"), "wb", buffering=0) as copy:
+        try:
+            copy.write(mapping)
+        except OSError as error:
+            assert error.errno == errno.EFAULT
+            return False
+    return True
+
+
 def write_synced(path, offset, data):
     with open_descriptor(path, os.O_WRONLY) as descriptor:
         os.pwrite(descriptor, data, offset)
@@ -236,7 +247,9 @@ def test_a_fenced_mount_discards_its_stores_and_reports_it(cluster, mounts):
         for sync in (mapping.flush, lambda: os.fsync(descriptor), lambda: os.close(descriptor)):
             with expect_errno(errno.EIO):
                 sync()
-        wait_until(lambda: mapping[:] == b"abaa")
+        wait_until(lambda: not is_loadable(mapping))
+        with map_file(first / "shared") as (_, new_mapping):
+            assert new_mapping[:] == b"abaa"
         private_mapping.flush()
     assert (second / "shared").read_bytes() == b"abaa"
     assert (second / "private").read_bytes() == b"saaa"

@@ -139,11 +139,11 @@ def test_the_uncommitted_stripes_of_a_killed_client_are_collected(prepare_cluste
     with pytest.raises(OSError):
         os.close(descriptor)
     wait_until(lambda: get_used_bytes(cluster) > 0)
-    (cluster.mount() / "aborted").unlink()
+    os.truncate(cluster.mount() / "aborted", 0)
     wait_until(lambda: get_used_bytes(cluster) == 0, timeout=90)
 
 
-def test_the_space_of_a_killed_writers_file_returns_when_it_is_deleted(cluster, mounts):
+def test_the_space_of_a_killed_writers_file_returns_when_it_is_truncated(cluster, mounts):
     descriptor = os.open(mounts[0] / "partial", os.O_WRONLY | os.O_CREAT)
     os.write(descriptor, make_data(8 * MIB, 1))
     os.fsync(descriptor)
@@ -152,7 +152,7 @@ def test_the_space_of_a_killed_writers_file_returns_when_it_is_deleted(cluster, 
     kill_processes([cluster.mount_processes[mounts[0]].pid])
     with pytest.raises(OSError):
         os.close(descriptor)
-    (mounts[1] / "partial").unlink()
+    os.truncate(mounts[1] / "partial", 0)
     wait_until(lambda: get_used_bytes(cluster) == 0, timeout=20)
 
 

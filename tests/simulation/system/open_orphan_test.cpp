@@ -114,6 +114,18 @@ TEST_F(OpenOrphanTest, ACrashedClientKeepsOnlyTheFilesThatItKnewAndOnlyForFiveMi
   EXPECT_TRUE(is_purged(inode_));
 }
 
+TEST_F(OpenOrphanTest, TheSpaceOfACrashedWritersFileReturnsFiveMinutesAfterTheCrash) {
+  run_for(15s);
+  const FileHandle handle = holder_.open(inode_, kWritable);
+  ASSERT_TRUE(holder_.write(handle, 0, make_test_string(kMiB, 1)).is_ok());
+  run_for(2ms);
+  cluster.crash_client(holder_.get_client());
+  writer.get_attributes(inode_);
+  remove_file("/file");
+  run_for(305s);
+  EXPECT_EQ(get_status().used_raw_bytes(), 0);
+}
+
 TEST_F(OpenOrphanTest, AfterAFailoverACrashedClientKeepsNoLaterFile) {
   cluster.crash_client(holder_.get_client());
   crash_leader();

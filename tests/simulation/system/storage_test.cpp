@@ -138,7 +138,10 @@ TEST_F(StorageSystemTest, ThePiecesOfACrashedWriterAreCollected) {
   cluster.crash_client(client);
   ASSERT_GT(get_used_bytes(), 0);
   SimulatedClient& other = cluster.add_client();
-  ASSERT_TRUE(cluster.run(other, [&] { return other.file_system->remove(kRootInode, "aborted", false); }).is_ok());
+  // An unlinked file would be kept for 5 minutes, in case its writer is only paused.
+  const auto file = cluster.run(other, [&] { return other.file_system->lookup(kRootInode, "aborted"); });
+  ASSERT_TRUE(
+      cluster.run(other, [&] { return other.file_system->open(file->inode_id(), {.truncate = true}); }).is_ok());
   EXPECT_TRUE(cluster.wait_for_status([](const ClusterStatus& status) { return status.used_raw_bytes() == 0; }, 2min));
 }
 
