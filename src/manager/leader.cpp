@@ -65,6 +65,11 @@ Leader::Leader(ClusterClient& cluster, Replica& replica, ManagerState& state)
                  controller_.observe_audit(audit);
                  wake_control_loop();
                }),
+      empty_group_auditor_(state, controller_.get_monitor(), auditor_,
+                           [this](Edit edit) {
+                             queue_edit(std::move(edit));
+                             return wait_for_next_round();
+                           }),
       surveyor_(cluster, state,
                 {.commit_edit =
                      [this](Edit edit) {
@@ -365,6 +370,11 @@ Leader::Answer<proto::GetClusterStatus> Leader::handle(proto::GetClusterStatus::
 
   // Nothing suspends from here on, so every part of the reply reflects the same epoch.
   proto::GetClusterStatus::Response status = controller_.describe_cluster();
+  if (const int64_t lost_count = empty_group_auditor_.get_lost_stripe_count(); lost_count > 0) {
+    status.set_stripe_count(status.stripe_count() + lost_count);
+    status.set_unavailable_count(status.unavailable_count() + lost_count);
+    status.set_health(proto::GetClusterStatus::UNAVAILABLE);
+  }
   if (status.is_counting_stripes() || controller_.get_reports().has_backlog()) {
     // The reports of the groups without a loss lag, but the shards know the total.
     status.set_stripe_count(

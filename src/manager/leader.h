@@ -7,6 +7,7 @@
 #include "cluster/cluster_client.h"
 #include "manager/controller.h"
 #include "manager/drive_surveyor.h"
+#include "manager/empty_group_auditor.h"
 #include "manager/replica_placer.h"
 #include "manager/shard_statistics.h"
 #include "manager/stripe_auditor.h"
@@ -95,6 +96,7 @@ class Leader {
   Controller controller_;
   ShardStatistics statistics_;
   StripeAuditor auditor_;
+  EmptyGroupAuditor empty_group_auditor_;
   DriveSurveyor surveyor_;
   ReplicaPlacer replica_placer_;
   TaskScope scope_;

@@ -4,14 +4,6 @@
 #include "proto/metadata.pb.h"
 
 namespace dcfs::manager {
-namespace {
-
-constexpr size_t kMaxGroupsPerAudit = 16384;
-// Audits are repeated to notice deletions, with pauses of this many times their duration.
-constexpr int kPauseFactor = 10;
-constexpr Duration kMinPause = 1s;
-
-}  // namespace
 
 StripeAuditor::StripeAuditor(ClusterClient& cluster, const ClusterMap& map, const GroupMonitor& monitor,
                              Listener listener)
@@ -30,7 +22,7 @@ Task<> StripeAuditor::run_audits() {
     if (audits.empty() || !(co_await count_stripes(audits)).is_ok()) continue;
     for (const GroupAudit& audit : audits) listener_(audit);
     shortest_duration = std::min(shortest_duration, get_time() - start_time);
-    repeat_time = get_time() + kMinPause + kPauseFactor * shortest_duration;
+    repeat_time = get_time() + get_audit_pause(shortest_duration);
   }
 }
 

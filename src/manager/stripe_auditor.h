@@ -5,6 +5,11 @@
 
 namespace dcfs::manager {
 
+inline constexpr size_t kMaxGroupsPerAudit = 16384;
+
+// Audits are repeated to notice deletions. Returns the pause after one that took `audit_duration`.
+inline Duration get_audit_pause(Duration audit_duration) { return 1s + 10 * audit_duration; }
+
 // Asks the shards how many stripes lie entirely in hidden slots, which no reachable drive can report. An audit scans
 // every stripe record, so it runs only while some group has lost more members than it has parity pieces.
 class StripeAuditor {
@@ -13,10 +18,11 @@ class StripeAuditor {
 
   StripeAuditor(ClusterClient& cluster, const ClusterMap& map, const GroupMonitor& monitor, Listener listener);
 
- private:
-  Task<> run_audits();
   // Replaces the counts of `audits`.
   Task<Status> count_stripes(std::vector<GroupAudit>& audits);
+
+ private:
+  Task<> run_audits();
   Task<Status> add_shard_counts(ShardId shard, std::vector<GroupAudit>& audits);
 
   ClusterClient& cluster_;

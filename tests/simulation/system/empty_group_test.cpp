@@ -1,0 +1,58 @@
+#include <gmock/gmock.h>
+
+#include "admin/recovery/backup.h"
+#include "admin/service_modes.h"
+#include "simulation/system/operations_fixture.h"
+#include "simulation/system/recovery_fixture.h"
+
+namespace dcfs {
+namespace {
+
+TEST(EmptyGroupTest, DrainEndsAlthoughAServerWasLostInAPowerCut) {
+  OperationsFixture fixture({.server_count = 12, .drives_per_server = 2});
+  SimulatedCluster& cluster = fixture.cluster;
+  fixture.write_files(20, 10 * kKiB);
+  fixture.write_files(6, 17 * kMiB);
+  for (ServerId id = 0; id < 12; ++id) cluster.crash_server(id);
+  for (ServerId id = 0; id < 11; ++id) cluster.start_server(id);
+  ASSERT_TRUE(cluster.wait_for_server_state(11, proto::OUT));
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  // This leaves the groups no destination for the drained slots, so they have to retire.
+  cluster.wipe_server(0);
+  SimulatedClient& client = cluster.add_rpc_client(Role::kAdministrator);
+  const Status status = cluster.run(client, [&]() -> Task<Status> {
+    DCFS_CO_RETURN_IF_ERROR(co_await set_service_mode(*client.cluster, {7, {}}, proto::DRAINING));
+    co_return co_await wait_until_drained(*client.cluster, {7, {}}, 3min);
+  });
+  EXPECT_EQ(status.get_message(), "");
+  EXPECT_TRUE(fixture.list_unreadable_files().empty());
+}
+
+TEST(EmptyGroupTest, StatusCountsRestoredStripesInRetiredGroups) {
+  RecoveryFixture fixture;
+  SimulatedCluster& cluster = fixture.cluster;
+  fixture.write_file("/file", 2 * kMiB);
+  ASSERT_TRUE(fixture.back_up().is_ok());
+  SimulatedClient& client = cluster.add_rpc_client(Role::kAdministrator);
+  ASSERT_TRUE(cluster.run(client, [&] { return recovery::release_backup(*client.cluster); }).is_ok());
+  proto::SetSetting::Request request;
+  request.set_key("layout.data_pieces");
+  request.set_value("3");
+  const auto set_code = [&] { return client.cluster->call_leader<proto::SetSetting>(kManagerRaftGroup, request, 10s); };
+  ASSERT_TRUE(cluster.run(client, set_code).is_ok());
+  fixture.run_for(3min);
+  fixture.erase_replicas(get_raft_group_of_shard(0));
+  fixture.run_for(5s);
+  ASSERT_TRUE(fixture.restore().is_ok()) << fixture.output;
+  ASSERT_EQ(fixture.read_tree().at("/file"), kUnreadable);
+  EXPECT_FALSE(fixture.run_fsck().is_clean());
+  fixture.run_for(20s);
+  EXPECT_EQ(fixture.get_status().health(), proto::GetClusterStatus::UNAVAILABLE);
+  EXPECT_GT(fixture.get_status().unavailable_count(), 0);
+
+  fixture.remove_file("/file");
+  EXPECT_TRUE(cluster.wait_until_healthy(10min));
+}
+
+}  // namespace
+}  // namespace dcfs
