@@ -34,6 +34,23 @@ std::vector<ServerId> make_id_range(ServerId begin, ServerId end) {
   return ids;
 }
 
+// Defers SIGHUP, SIGINT and SIGTERM in this thread, so that cluster.json describes whatever an interruption leaves.
+class SignalDeferral {
+ public:
+  SignalDeferral() {
+    sigset_t signals;
+    sigemptyset(&signals);
+    for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) sigaddset(&signals, signal_number);
+    pthread_sigmask(SIG_BLOCK, &signals, &previous_mask_);
+  }
+  SignalDeferral(const SignalDeferral&) = delete;
+  SignalDeferral& operator=(const SignalDeferral&) = delete;
+  ~SignalDeferral() { pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
+
+ private:
+  sigset_t previous_mask_{};
+};
+
 Status check_drive_size(uint64_t drive_size) {
   if (drive_size >= kMinDriveSize) return {};
   return make_error(ErrorCode::kInvalidArgument, "the drive size {} is below the minimum of {}",
@@ -70,7 +87,9 @@ Result<LocalCluster> LocalCluster::create(const fs::path& directory, const Local
     return make_error(ErrorCode::kAlreadyExists, "{} already exists, but there is no cluster.json beside it",
                       path.string());
   }
-  if (const Status status = cluster.initialize(settings); !status.is_ok()) {
+  Status status = cluster.create_files();
+  if (status.is_ok()) status = cluster.start_all(settings);
+  if (!status.is_ok()) {
     cluster.stop_all();
     for (const fs::path& path : new_paths) fs::remove_all(path, error);
     return status;
@@ -89,6 +108,7 @@ Result<LocalCluster> LocalCluster::open(const fs::path& directory) {
     }
     LocalCluster cluster(directory, description.at("shape"));
     DCFS_RETURN_IF_ERROR(cluster.validate_shape());
+    cluster.is_initialized_ = description.value("initialized", true);
     for (ServerId id = 0; id < cluster.shape_.server_count; ++id) {
       const auto& server = description.at("servers").at(id);
       cluster.processes_.push_back(
@@ -100,11 +120,13 @@ Result<LocalCluster> LocalCluster::open(const fs::path& directory) {
   }
 }
 
-Status LocalCluster::start_all() {
+Status LocalCluster::start_all(const std::vector<proto::SettingRecord>& settings) {
+  // The servers of an interrupted creation may not listen yet, and only their parent learns when they do.
+  if (!is_initialized_) stop_all();
   std::vector<ServerId> ids = make_id_range(0, shape_.server_count);
   std::erase_if(ids, [&](ServerId id) { return is_process_running(processes_[id]); });
   DCFS_RETURN_IF_ERROR(start_servers(ids));
-  return wait_for_servers(ids);
+  return is_initialized_ ? wait_for_servers(ids) : initialize(settings);
 }
 
 Status LocalCluster::restart_server(ServerId id) {
@@ -135,16 +157,23 @@ Status LocalCluster::set_throttles(uint64_t drive_bandwidth, uint64_t network_ba
   return write_description();
 }
 
-Status LocalCluster::restart_one_by_one(const std::function<void(ServerId)>& report_progress) {
+Status LocalCluster::restart_one_by_one(const std::function<void(const std::string&)>& report_progress) {
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(get_client_config_path(), Role::kAdministrator));
   DCFS_RETURN_IF_ERROR(client->connect_cluster());
   ClusterClient& cluster = client->get_cluster();
   EventLoop& loop = client->get_loop();
   DCFS_ASSIGN_OR_RETURN(const auto status, loop.run_task([&] { return get_cluster_status(cluster, kStartTimeout); }));
-  for (const auto& server : status.servers()) {
+  std::vector servers(status.servers().begin(), status.servers().end());
+  // An interrupted run leaves a server in maintenance, and no other may enter before it has left.
+  std::ranges::sort(servers, {}, [](const auto& server) {
+    return std::pair(server.record().mode() != proto::MAINTENANCE, server.record().id());
+  });
+  for (const auto& server : servers) {
     const ServerId id = server.record().id();
+    if (server.record().mode() == proto::DRAINING)
+      report_progress(fmt::format("skipping server {}: it is draining", id));
     if (server.record().mode() > proto::MAINTENANCE) continue;
-    report_progress(id);
+    report_progress(fmt::format("restarting server {}", id));
     DCFS_RETURN_IF_ERROR(loop.run_task([&] { return enter_maintenance(cluster, id, kStartTimeout); }));
     DCFS_RETURN_IF_ERROR(restart_server(id));
     DCFS_RETURN_IF_ERROR(loop.run_task([&] { return leave_maintenance(cluster, id, kStartTimeout); }));
@@ -191,21 +220,28 @@ Status LocalCluster::validate_shape() const {
   return parse_server_config(make_server_config(0)).get_status();
 }
 
-Status LocalCluster::initialize(const std::vector<proto::SettingRecord>& settings) {
+Status LocalCluster::create_files() {
+  const SignalDeferral deferral;
   processes_.resize(shape_.server_count);
   for (const char* name : {"credentials", "config"}) DCFS_RETURN_IF_ERROR(ensure_directory(directory_ / name));
   DCFS_RETURN_IF_ERROR(generate_credentials(directory_ / "credentials"));
   DCFS_RETURN_IF_ERROR(write_configs(0, shape_.drive_size));
-  DCFS_RETURN_IF_ERROR(start_servers(make_id_range(0, shape_.server_count)));
+  return write_description();
+}
+
+Status LocalCluster::initialize(const std::vector<proto::SettingRecord>& settings) {
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(get_client_config_path(), Role::kAdministrator));
   DCFS_RETURN_IF_ERROR(client->get_loop().run_task([&] {
     return initialize_cluster(client->get_cluster(), list_addresses(shape_.server_count), settings, kStartTimeout);
   }));
-  return assign_root_directory(*client);
+  DCFS_RETURN_IF_ERROR(assign_root_directory(*client));
+  is_initialized_ = true;
+  return write_description();
 }
 
 Status LocalCluster::start_servers(const std::vector<ServerId>& ids) {
   DCFS_RETURN_IF_ERROR(ensure_directory(directory_ / "logs"));
+  std::optional<SignalDeferral> deferral(std::in_place);
   std::vector<Result<BackgroundProcess>> children;
   for (const ServerId id : ids) {
     const auto& child = children.emplace_back(BackgroundProcess::spawn(
@@ -218,12 +254,14 @@ Status LocalCluster::start_servers(const std::vector<ServerId>& ids) {
   if (const auto stored = open(directory_); stored.is_ok()) {
     shape_.server_count = std::max(shape_.server_count, stored->shape_.server_count);
     processes_.resize(shape_.server_count);
+    is_initialized_ |= stored->is_initialized_;
     for (ServerId id = 0; id < stored->shape_.server_count; ++id) {
       if (!std::ranges::binary_search(ids, id)) processes_[id] = stored->processes_[id];
     }
   }
   Status first_failure = write_description();
   ::flock(lock.get(), LOCK_UN);
+  deferral.reset();
   for (size_t index = 0; index < ids.size(); ++index) {
     auto& child = children[index];
     const Status status = child.is_ok() ? child->wait_until_started(kStartTimeout) : child.get_status();
@@ -293,7 +331,7 @@ Status LocalCluster::write_configs(ServerId first_id, uint64_t drive_size) const
 }
 
 Status LocalCluster::write_description() const {
-  nlohmann::json description{{"version", kDescriptionVersion}, {"shape", shape_}};
+  nlohmann::json description{{"version", kDescriptionVersion}, {"shape", shape_}, {"initialized", is_initialized_}};
   for (ServerId id = 0; id < shape_.server_count; ++id) {
     description["servers"].push_back(
         {{"id", id},

@@ -32,8 +32,9 @@ class LocalCluster {
                                      const std::vector<proto::SettingRecord>& settings);
   static Result<LocalCluster> open(const std::filesystem::path& directory);
 
-  // Starts the servers that are not running, and returns once the cluster accepts writes.
-  Status start_all();
+  // Starts the servers that are not running, and returns once the cluster accepts writes. If its creation was
+  // interrupted, this completes it with `settings`.
+  Status start_all(const std::vector<proto::SettingRecord>& settings = {});
   // Starts one server on what its directory now holds, after stopping it if it runs.
   Status restart_server(ServerId id);
   // Starts the sorted `ids` and records their pids. Returns the first failure, with the other servers running.
@@ -41,8 +42,8 @@ class LocalCluster {
   Status restart_with_drive_bandwidth(ServerId id, uint64_t drive_bandwidth);
   // Changes the throttles of all servers, also of those that are running.
   Status set_throttles(uint64_t drive_bandwidth, uint64_t network_bandwidth);
-  // Restarts every server in turn, in maintenance mode. `report_progress` gets the id of each before its turn.
-  Status restart_one_by_one(const std::function<void(ServerId)>& report_progress);
+  // Restarts every server in turn, in maintenance mode. `report_progress` gets a line for each before its turn.
+  Status restart_one_by_one(const std::function<void(const std::string&)>& report_progress);
   // A `drive_size` of 0 means that of the first servers.
   Status add_servers(uint32_t count, uint64_t drive_size = 0);
   void stop_all();
@@ -57,6 +58,7 @@ class LocalCluster {
   LocalCluster(const std::filesystem::path& directory, const LocalClusterShape& shape);
 
   Status validate_shape() const;
+  Status create_files();
   Status initialize(const std::vector<proto::SettingRecord>& settings);
   Status wait_for_servers(const std::vector<ServerId>& ids) const;
 
@@ -70,6 +72,7 @@ class LocalCluster {
   std::filesystem::path directory_;
   LocalClusterShape shape_;
   std::vector<ProcessIdentity> processes_;
+  bool is_initialized_ = false;
 };
 
 }  // namespace dcfs

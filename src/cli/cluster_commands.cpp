@@ -46,7 +46,7 @@ Result<LocalCluster> start_cluster(const CLI::App& command, const ClusterArgumen
   DCFS_ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.directory));
   DCFS_RETURN_IF_ERROR(check_same_shape(command, arguments.shape, cluster.get_shape()));
   DCFS_RETURN_IF_ERROR(parse_settings(arguments.settings));
-  DCFS_RETURN_IF_ERROR(cluster.start_all());
+  DCFS_RETURN_IF_ERROR(cluster.start_all(arguments.settings));
   DCFS_RETURN_IF_ERROR(change_settings(cluster.get_client_config_path(), arguments.settings));
   return cluster;
 }
@@ -104,7 +104,7 @@ void add_cluster_commands(CLI::App& app) {
       .add_option("--server", arguments->server, "The server's id")
       ->required();
   add_command_on_cluster("restart", "Restart every server in turn, with no rebuild", [](LocalCluster& cluster) {
-    return cluster.restart_one_by_one([](ServerId id) { fmt::print(stderr, "restarting server {}\n", id); });
+    return cluster.restart_one_by_one([](const std::string& line) { std::fputs((line + '\n').c_str(), stderr); });
   });
   CLI::App& add = add_command_on_cluster("add", "Add empty servers", [arguments](LocalCluster& cluster) {
     return cluster.add_servers(arguments->shape.server_count, arguments->shape.drive_size);

@@ -20,14 +20,25 @@ CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, T& va
       description);
 }
 
+// fmt::print() throws if it cannot write.
+Status run_action(const std::function<Status()>& action) {
+  try {
+    return action();
+  } catch (const std::system_error& error) {
+    if (std::ferror(stdout) == 0) throw;
+    std::clearerr(stdout);
+    return make_system_error(error.code().value(), "cannot write to standard output");
+  }
+}
+
 }  // namespace
 
 void set_action(CLI::App& command, std::function<Status()> action) {
   command.callback([action = std::move(action)] {
-    const Status status = action();
+    const Status status = run_action(action);
     if (status.is_ok()) return;
     report_start(status);
-    fmt::print(stderr, "dcfs: {}\n", status.get_message());
+    std::fputs(fmt::format("dcfs: {}\n", status.get_message()).c_str(), stderr);
     throw CLI::RuntimeError(1);
   });
 }

@@ -50,12 +50,30 @@ Status run_server(const ServerArguments& arguments) {
   return {};
 }
 
+// A cluster that was initialized before keeps its settings.
+Status check_settings_are_applied(const ClusterSettings& current, const std::vector<proto::SettingRecord>& records) {
+  ClusterSettings requested = current;
+  for (const auto& record : records) DCFS_RETURN_IF_ERROR(apply_setting(requested, record.key(), record.value()));
+  const std::vector<SettingDescription> actual = describe_settings(current);
+  const std::vector<SettingDescription> expected = describe_settings(requested);
+  for (size_t index = 0; index < actual.size(); ++index) {
+    if (actual[index].value == expected[index].value) continue;
+    return make_error(ErrorCode::kAlreadyExists,
+                      "the cluster is already initialized with {0}={1}; to change that, run `dcfs config set {0} {2}`",
+                      actual[index].key, actual[index].value, expected[index].value);
+  }
+  return {};
+}
+
 Status initialize(const std::filesystem::path& config_path, const std::vector<proto::SettingRecord>& settings) {
   DCFS_ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(config_path));
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config, Role::kAdministrator));
   DCFS_RETURN_IF_ERROR(client->get_loop().run_task(
       [&] { return initialize_cluster(client->get_cluster(), config.servers, settings, 3min); }));
   DCFS_RETURN_IF_ERROR(assign_root_directory(*client));
+  DCFS_RETURN_IF_ERROR(client->get_loop().run_task([&]() -> Task<Status> {
+    co_return check_settings_are_applied(client->get_cluster().get_map().get_settings(), settings);
+  }));
   fmt::print("The cluster of {} servers accepts writes.\n", config.servers.size());
   return {};
 }

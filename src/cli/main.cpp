@@ -51,5 +51,13 @@ int main(int argc, char** argv) {
   dcfs::add_simulate_command(app);
   dcfs::add_manual_command(app);
   dcfs::add_complete_command(app);
-  CLI11_PARSE(app, argc, argv);
+  int exit_status = 0;
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    exit_status = app.exit(error);
+  }
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return exit_status;
+  std::fputs("dcfs: cannot write to standard output\n", stderr);
+  return exit_status == 0 ? 1 : exit_status;
 }

@@ -78,7 +78,10 @@ void print_manual(const CLI::App& app) {
 }  // namespace
 
 void add_manual_command(CLI::App& app) {
-  app.add_subcommand("manual", "Print the manual page in roff")->group("")->callback([&app] { print_manual(app); });
+  set_action(*app.add_subcommand("manual", "Print the manual page in roff")->group(""), [&app] {
+    print_manual(app);
+    return Status();
+  });
 }
 
 }  // namespace dcfs

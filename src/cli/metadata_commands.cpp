@@ -38,8 +38,9 @@ Status run_release(const std::filesystem::path& config_path) {
   return {};
 }
 
+// An output error does not stop the recovery. main() reports it.
 void print_line(const std::string& line) {
-  fmt::print("{}\n", line);
+  std::ignore = std::fputs((line + '\n').c_str(), stdout);
   std::ignore = std::fflush(stdout);
 }
 

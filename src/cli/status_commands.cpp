@@ -32,8 +32,11 @@ Status watch_status(ClientRuntime& client, bool is_json) {
       text = fmt::format("{}{:%F %T}\n{}", is_terminal ? kClearScreen : "\n", fmt::localtime(std::time(nullptr)),
                          status.is_ok() ? format_status(*status) : fmt::format("Health    unknown: {}\n", error));
     }
-    // The reader of a pipe has exited.
-    if (std::fputs(text.c_str(), stdout) < 0 || std::fflush(stdout) != 0) return {};
+    if (std::fputs(text.c_str(), stdout) < 0 || std::fflush(stdout) != 0) {
+      // A watch ends normally with the reader of its pipe. main() reports any other error.
+      if (errno == EPIPE) std::clearerr(stdout);
+      return {};
+    }
     std::this_thread::sleep_for(kWatchInterval);
   }
 }

@@ -85,6 +85,8 @@ void add_server_metrics(MetricSet& metrics, const proto::GetClusterStatus::Serve
   const Labels labels = {{"server", id}, {"address", record.address()}};
   metrics.add_gauge("server_state", "0 up, 1 down, 2 out.", record.state(), labels);
   metrics.add_gauge("server_mode", "0 in service, 1 maintenance, 2 draining.", record.mode(), labels);
+  metrics.add_gauge("server_probation", "1 while it gets no data because it keeps going down.",
+                    server.is_on_probation(), labels);
   metrics.add_gauge("server_metadata_disk_fault", "1 if the disk of its Raft replicas has failed or is nearly full.",
                     server.metadata_disk_fault().empty() ? 0 : 1, labels);
   const auto add_traffic = [&](const char* name, const char* help, const auto& counters) {

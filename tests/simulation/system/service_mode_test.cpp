@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/service_modes.h"
+#include "admin/status_report.h"
 #include "simulation/system/operations_fixture.h"
 
 namespace dcfs {
@@ -163,6 +164,17 @@ TEST_F(ServiceModeTest, ClientsThatKeepCrashingDoNotKeepALeaderInPlace) {
     ASSERT_TRUE(set_mode({leader, {}}, proto::IN_SERVICE).is_ok());
     run_for(10s);
   }
+}
+
+TEST_F(ServiceModeTest, StatusNamesAServerOnProbation) {
+  for (int count = 0; count < 4; ++count) {
+    cluster.crash_server(5);
+    run_for(9s);
+    cluster.start_server(5);
+    run_for(1s);
+  }
+  EXPECT_TRUE(convert_status_to_json(get_status())["servers"][5]["probation"].get<bool>());
+  EXPECT_THAT(format_status(get_status()), testing::ContainsRegex("server 5 .* on probation"));
 }
 
 TEST(NewShardTest, IsNotListedWithoutAQuorum) {
