@@ -139,5 +139,25 @@ TEST_P(UnreachableServerTest, AStrangerAtADeadLeadersAddressIsNotTakenForIt) {
   EXPECT_EQ(count_up_servers(), cluster.get_server_count() - 2);
 }
 
+// The servers work, but their heartbeats cannot arrive.
+TEST_P(UnreachableServerTest, ReadsSucceedAsSoonAsThreeServersThatWereMarkedOutReportAgain) {
+  cluster.write_files(60, 40 * kKiB);
+  const auto set_cut = [&](bool is_cut) {
+    for (const ServerId id : {9, 10, 11}) {
+      for (ServerId other = 0; other < cluster.get_server_count(); ++other) {
+        cluster.get_simulator().set_address_blocked(cluster.get_server(id).host, cluster.get_server(other).record.address(), is_cut);
+      }
+    }
+  };
+  set_cut(true);
+  for (const ServerId id : {9, 10, 11}) ASSERT_TRUE(cluster.wait_for_server_state(id, proto::OUT, 30s));
+  cluster.run_for(20s);
+  set_cut(false);
+  const TimePoint start_time = cluster.get_now();
+  cluster.expect_readable_files();
+  EXPECT_LT(cluster.get_now() - start_time, 5s);
+  cluster.expect_full_redundancy();
+}
+
 }  // namespace
 }  // namespace dcfs
