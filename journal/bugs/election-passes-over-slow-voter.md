@@ -6,5 +6,5 @@
 - **Fix.** The wait lasts up to 20 s while the voter's server accepts TCP connections. Such elections skip 1,000 terms, and replicas store their commit index. A replica whose committed entries contradict a leader's log stops. Its store is renamed and kept, the status reports it, and garbage collection is off.
 - **Cost.** After a power cut, a paused server delays the election by 20 s. A replica syncs once more after each burst of commits.
 - **Failed attempt.** Waiting for any voter that accepts a connection also waited for one behind a lossy link, for many seconds. Now nearly all probes must succeed without a retransmission.
-- **Still open.** A dead voter cannot be told from one that starts late, so three faults can lose entries. The report is missing if they were committed in the last 100 ms, or the leader has compacted its log beyond them.
+- **Still open.** A dead voter cannot be told from one that starts late, so three faults can lose entries. The report is missing if they were committed in the last 100 ms, which `test_a_change_from_just_before_a_triple_fault_is_kept_or_reported` shows.
 - **Test.** `PassedOverVoterTest`.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "common/ids.h"
@@ -14,6 +15,16 @@ using Entry = proto::RaftEntry;
 using Membership = proto::RaftMembership;
 using Vote = proto::RequestRaftVote;
 using Append = proto::AppendRaftEntries;
+
+// An election with recovering voters skips this many terms. If it passes over committed entries, those then share no
+// term with the new log, and their holder can never win against it.
+inline constexpr uint64_t kRecoveryTermGap = 1000;
+
+// Whether the log that `base` describes has passed over an entry with `index` and `term`.
+inline bool has_passed_over(const proto::RaftLogBase& base, uint64_t index, uint64_t term) {
+  return std::ranges::any_of(base.term_gaps(),
+                             [&](const auto& gap) { return gap.index() <= index && gap.term() > term; });
+}
 
 // A ticket identifies a request. The driver hands it back with the response.
 struct VoteTicket {

@@ -22,9 +22,6 @@ constexpr uint64_t kMaxMissingEntryBytes = 64 * kKiB;
 constexpr Duration kListeningVoterTimeout = 20s;
 // A replica that no quorum answers for this long counts as unreachable, although it hears the candidates.
 constexpr Duration kMaxVetoDuration = 2 * kDeferralDuration;
-// An election with recovering voters skips this many terms. If it passes over committed entries, those then share no
-// term with the new log, and their holder can never win against it.
-constexpr uint64_t kRecoveryTermGap = 1000;
 
 static_assert(kListeningVoterTimeout + timeouts::kFailoverTime + timeouts::kSessionTerm < timeouts::kNoProgressTimeout,
               "a paused voter must not make calls fail");
@@ -113,7 +110,8 @@ bool RaftCore::has_lost_state() const {
 bool RaftCore::contradicts_committed_log(uint64_t index, uint64_t term) const {
   const uint64_t known_index = std::clamp(index, storage_.get_base_index(), get_commit_index());
   const uint64_t known_term = storage_.get_entry_term(known_index);
-  return (index <= known_index && term > known_term) || (index >= known_index && term < known_term);
+  return (index <= known_index && term > known_term) || (index >= known_index && term < known_term) ||
+         has_passed_over(storage_.get_base(), index, term);
 }
 
 // More replicas were lost or rolled back than a group tolerates, and this one may be the only copy of those entries.
@@ -121,6 +119,11 @@ void RaftCore::record_divergence() {
   has_diverged_ = true;
   storage_.stop(make_error(ErrorCode::kCorruption, "it has committed entries up to index {} that the leader lacks",
                            get_commit_index()));
+}
+
+Status RaftCore::check_snapshot(const proto::RaftLogBase& base) {
+  if (has_passed_over(base, get_commit_index(), storage_.get_entry_term(get_commit_index()))) record_divergence();
+  return storage_.get_status();
 }
 
 // Call it for each request that this replica would reject for its better log. A replica that can accept connections but

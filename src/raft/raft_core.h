@@ -27,6 +27,8 @@ class RaftCore {
   Result<Append::Response> handle_append_request(Append::Request request, TimePoint now);
   // `response` is null if the call failed.
   void handle_append_result(const AppendTicket& ticket, const Append::Response* response, TimePoint now);
+  // Stops the store if the leader's snapshot with `base` lacks entries that this replica holds as committed.
+  Status check_snapshot(const proto::RaftLogBase& base);
   // Follows the sender of `header`, unless its term is outdated.
   bool accept_leader(const proto::RaftRequestHeader& header, TimePoint now);
 

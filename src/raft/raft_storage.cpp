@@ -21,6 +21,7 @@ constexpr char kSecondStatePrefix = 'y';
 // No real index or term comes near this, and the margin keeps arithmetic on them from overflowing.
 constexpr uint64_t kMaxIndexOrTerm = uint64_t{1} << 62;
 
+constexpr int kMaxTermGapCount = 64;
 constexpr uint64_t kMaxCachedBytes = 4 * kMiB;
 constexpr uint64_t kMaxCachedEntryCount = 4096;
 // How far the log may exceed RaftOptions::retained_bytes for the sake of a follower that is catching up. It must hold
@@ -258,6 +259,17 @@ proto::RaftLogBase RaftStorage::describe_prefix(uint64_t index) const {
   base.set_term(get_entry_term(index));
   base.set_membership_index(membership_index);
   *base.mutable_membership() = membership;
+  auto& gaps = *base.mutable_term_gaps() = base_.term_gaps();
+  for (uint64_t previous = get_base_index(); get_entry_term(previous) < base.term();) {
+    const uint64_t previous_term = get_entry_term(previous);
+    const auto first = std::ranges::upper_bound(summaries_, previous_term, {}, &EntrySummary::term);
+    previous = get_base_index() + 1 + (first - summaries_.begin());
+    if (first->term < previous_term + kRecoveryTermGap) continue;
+    if (gaps.size() == kMaxTermGapCount) gaps.DeleteSubrange(0, 1);
+    proto::RaftTermGap& gap = *gaps.Add();
+    gap.set_index(previous);
+    gap.set_term(first->term);
+  }
   return base;
 }
 

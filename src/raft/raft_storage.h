@@ -45,6 +45,7 @@ class RaftStorage {
   void save_commit_index(uint64_t index);
 
   // The log holds the entries in (base index, last index].
+  const proto::RaftLogBase& get_base() const { return base_; }
   uint64_t get_base_index() const { return base_.index(); }
   uint64_t get_last_index() const { return base_.index() + summaries_.size(); }
   // `index` must be in [base index, last index].

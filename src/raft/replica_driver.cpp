@@ -286,6 +286,7 @@ Result<ReplicaDriver::DeferredResponse<proto::InstallRaftSnapshot>> ReplicaDrive
   if (!core_.accept_leader(chunk.header(), get_time())) {
     return make_error(ErrorCode::kStaleVersion, "snapshot has term {}, below {}", chunk.header().term(), get_term());
   }
+  DCFS_RETURN_IF_ERROR(core_.check_snapshot(base));
   // Installing discards the log, which must not happen to acknowledged entries that follow the snapshot.
   if (base.index() <= core_.get_commit_index() || storage_->has_entry(base.index(), base.term())) {
     return make_error(ErrorCode::kAlreadyExists, "the log already reaches the snapshot's index {}", base.index());

@@ -33,6 +33,11 @@ class RaftCluster {
   SimulatedProcess& get_process(ServerId server_id) { return *servers_[server_id].process; }
   SimulatedKeyValueEngine& get_engine(ServerId server_id) { return servers_[server_id].engine; }
   const History& get_history() const { return history_; }
+  // For a test in which more replicas lose committed commands than a group tolerates.
+  void forget_commands() {
+    history_.digests.clear();
+    history_.observed_command_count = 0;
+  }
   // Returns null if the server has no running replica.
   Replica* get_replica(ServerId server_id) { return servers_[server_id].replica; }
   std::vector<RaftHost::HostedReplica> list_replicas(ServerId server_id) const;
