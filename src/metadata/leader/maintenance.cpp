@@ -76,6 +76,14 @@ proto::ShardCommand make_discard(const Leadership& leadership) {
   return command;
 }
 
+proto::ShardCommand make_session_closure(const Leadership& leadership) {
+  proto::ShardCommand command;
+  for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
+    if (session->has_unfinished_closure) command.set_close_session_id(session_id);
+  }
+  return command;
+}
+
 // Proposes one command at a time, so that clients' commands interleave with a backlog.
 Task<> propose_periodically(Leadership& leadership, proto::ShardCommand (*make_next_command)(const Leadership&)) {
   const Executor& executor = Executor::get_current();
@@ -134,7 +142,7 @@ Task<> maintain_tables(Leadership& leadership) {
 void start_maintenance(Leadership& leadership) {
   leadership.scope.spawn(maintain_tables(leadership));
   leadership.scope.spawn(report_revocations(leadership));
-  for (const auto make_next_command : {make_range_closure, make_purge, make_discard}) {
+  for (const auto make_next_command : {make_range_closure, make_purge, make_discard, make_session_closure}) {
     leadership.scope.spawn(propose_periodically(leadership, make_next_command));
   }
   leadership.scope.spawn(send_deletions(leadership));

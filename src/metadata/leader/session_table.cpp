@@ -43,6 +43,7 @@ void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& reco
     session->last_renewal_time = session->last_write_progress_time = get_time();
   }
   session->is_dormant = record.is_dormant();
+  if (record.is_closing()) session->is_closing = session->has_unfinished_closure = true;
   if (is_inherited && !record.is_dormant()) unacknowledged_ids_.insert(session_id);
 }
 

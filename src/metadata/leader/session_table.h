@@ -41,6 +41,7 @@ struct Session {
   TimePoint last_renewal_time;  // When the leader finished with a renewal.
   uint32_t running_renewal_count = 0;
   bool is_closing = false;
+  bool has_unfinished_closure = false;  // Its record is closing, and needs further commands.
   // While either is set, the next leader may not wait for this session, so it must not be renewed.
   bool is_dormant = false;
   bool is_becoming_dormant = false;

@@ -86,21 +86,16 @@ Status set_lock(Update& update, const proto::SetLock::Request& request) {
   return {};
 }
 
-void release_inode_locks(Update& update, SessionId session_id, InodeId inode_id) {
+size_t release_inode_locks(Update& update, SessionId session_id, InodeId inode_id) {
   LockSet locks(update.get_state(), inode_id);
   std::vector<proto::HeldLock> removed;
   locks.visit(kWholeFile, [&](const proto::HeldLock& held) {
     if (held.session_id() == session_id) removed.push_back(held);
     return true;
   });
+  const size_t count = removed.size();
   locks.replace(update, session_id, {.removed = std::move(removed)});
-}
-
-void release_session_locks(Update& update, SessionId session_id) {
-  std::vector<InodeId> inode_ids;
-  scan_prefix(update.get_state(), make_key(Table::kSessionLocks, session_id),
-              [&](std::string_view key, std::string_view) { inode_ids.push_back(get_key_id(key, 1)); });
-  for (const InodeId inode_id : inode_ids) release_inode_locks(update, session_id, inode_id);
+  return count;
 }
 
 }  // namespace dcfs::metadata

@@ -8,7 +8,7 @@ namespace dcfs::metadata {
 std::optional<proto::HeldLock> find_conflicting_lock(const KeyValueReader& state, InodeId inode_id,
                                                      SessionId session_id, const proto::FileLock& lock);
 Status set_lock(Update& update, const proto::SetLock::Request& request);
-void release_inode_locks(Update& update, SessionId session_id, InodeId inode_id);
-void release_session_locks(Update& update, SessionId session_id);
+// Returns the number of locks.
+size_t release_inode_locks(Update& update, SessionId session_id, InodeId inode_id);
 
 }  // namespace dcfs::metadata

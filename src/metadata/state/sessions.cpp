@@ -1,5 +1,7 @@
 #include "metadata/state/sessions.h"
 
+#include <limits>
+
 #include "metadata/state/locks.h"
 
 namespace dcfs::metadata {
@@ -7,6 +9,18 @@ namespace {
 
 // Request ids are normally consecutive, and erasing a key blindly costs much less than a scan.
 constexpr uint64_t kMaxBlindErasureCount = 4096;
+// Of locks, write leases and revocations, in one command. The locks on one inode are released together.
+constexpr size_t kMaxErasureCountPerClosure = 1024;
+
+std::vector<std::string> list_session_keys(const Update& update, Table table, SessionId session_id, size_t max_count) {
+  const std::string prefix = make_key(table, session_id);
+  std::vector<std::string> keys;
+  update.get_state().scan(prefix, make_prefix_end(prefix), [&](std::string_view key, std::string_view) {
+    if (keys.size() < max_count) keys.emplace_back(key);
+    return keys.size() < max_count;
+  });
+  return keys;
+}
 
 void erase_outcomes(Update& update, SessionId session_id, uint64_t begin_id, uint64_t end_id) {
   if (end_id - begin_id > kMaxBlindErasureCount) {
@@ -26,11 +40,22 @@ void open_session(Update& update, SessionId session_id, const proto::SessionReco
 
 void close_session(Update& update, SessionId session_id) {
   const std::string key = make_key(Table::kSessions, session_id);
-  const auto session = read_record<proto::SessionRecord>(update.get_state(), key);
+  auto session = read_record<proto::SessionRecord>(update.get_state(), key);
   if (!session) return;
-  release_session_locks(update, session_id);
-  update.erase_prefix(make_key(Table::kWriteLeases, session_id));
-  update.erase_prefix(make_key(Table::kRevocations, session_id));
+  size_t budget = update.get_format_version() == 1 ? std::numeric_limits<size_t>::max() : kMaxErasureCountPerClosure;
+  for (const std::string& index_key : list_session_keys(update, Table::kSessionLocks, session_id, budget)) {
+    if (budget == 0) break;
+    budget -= std::clamp<size_t>(release_inode_locks(update, session_id, get_key_id(index_key, 1)), 1, budget);
+  }
+  for (const Table table : {Table::kWriteLeases, Table::kRevocations}) {
+    const std::vector<std::string> keys = list_session_keys(update, table, session_id, budget);
+    for (const std::string& erased_key : keys) update.erase(erased_key);
+    budget -= keys.size();
+  }
+  if (budget == 0) {  // The leader proposes the command again.
+    session->set_is_closing(true);
+    return update.put(key, *session);
+  }
   update.erase_range(make_key(Table::kOutcomes, session_id, session->lowest_pending_request_id()),
                      make_prefix_end(make_key(Table::kOutcomes, session_id)));
   update.erase(key);
@@ -78,7 +103,7 @@ Status admit_request(Update& update, const proto::RequestHeader& header) {
   const SessionId session_id = header.session_id();
   const std::string key = make_key(Table::kSessions, session_id);
   auto session = read_record<proto::SessionRecord>(update.get_state(), key);
-  if (!session) return make_session_closed_error(session_id);
+  if (!session || session->is_closing()) return make_session_closed_error(session_id);
   if (header.request_id() == 0) return {};
 
   const uint64_t old_lowest_id = session->lowest_pending_request_id();

@@ -153,5 +153,26 @@ TEST_P(FragmentedFileTest, AVersion1OverwriteStillErasesEverythingAtOnce) {
   check_live_bytes();
 }
 
+TEST_F(ShardStateTest, ASessionWithManyLeasesIsClosedInBoundedSteps) {
+  for (int index = 0; index < 3000; ++index) {
+    const InodeId file_id = create_file(std::to_string(index));
+    proto::ShardCommand lock = make_request();
+    lock.mutable_set_lock()->set_inode_id(file_id);
+    lock.mutable_set_lock()->mutable_lock()->set_is_flock(true);
+    lock.mutable_set_lock()->mutable_lock()->set_type(proto::FileLock::EXCLUSIVE);
+    ASSERT_TRUE(apply(lock).is_ok());
+  }
+  proto::ShardCommand close;
+  close.set_close_session_id(kSession);
+  while (count_records(Table::kSessions) == 2) {
+    store.write_count = 0;
+    ASSERT_TRUE(apply(close).is_ok());
+    ASSERT_LT(store.write_count, 2100);
+    EXPECT_EQ(apply(make_create("late")).get_code(), ErrorCode::kSessionClosed);
+  }
+  for (const Table table : {Table::kLocks, Table::kSessionLocks, Table::kWriteLeases})
+    EXPECT_EQ(count_records(table), 0);
+}
+
 }  // namespace
 }  // namespace dcfs::metadata
