@@ -40,6 +40,20 @@ Task<bool> is_size_watched(Leadership& leadership, const auto& request) {
   co_return leadership.size_watches.has_other_watcher(request.inode_id(), request.header().session_id());
 }
 
+// A client reports only the progress of its stores. The commits of a fragmented file can take much longer than those.
+void record_commit_progress(Leadership& leadership, const proto::Commit::Request& request) {
+  const std::shared_ptr<Session> session = leadership.sessions.find(request.header().session_id());
+  if (!session) return;
+  session->last_write_progress_time = get_time();
+  // Skipping the recent recalls keeps the commits that answer a burst of them from each visiting all.
+  for (auto& [sequence, pending] : session->recalls) {
+    if (pending.time > get_time() - timeouts::kProgressCheckInterval) break;
+    if (pending.recall.has_write_range() && pending.recall.inode_id() == request.inode_id()) {
+      pending.last_progress_time = get_time();
+    }
+  }
+}
+
 Task<> hold_claim([[maybe_unused]] Claim claim, Duration duration) { co_await sleep_for(duration); }
 
 Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
@@ -142,6 +156,7 @@ Response<proto::Commit> handle_request(Leadership& leadership, const proto::Comm
     return leadership.propose(std::move(command));
   }));
   if (response.is_ok()) response->set_term(leadership.term);
+  if (response.is_ok() && !request.extents().empty()) record_commit_progress(leadership, request);
   co_return response;
 }
 

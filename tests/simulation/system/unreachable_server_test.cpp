@@ -145,7 +145,8 @@ TEST_P(UnreachableServerTest, ReadsSucceedAsSoonAsThreeServersThatWereMarkedOutR
   const auto set_cut = [&](bool is_cut) {
     for (const ServerId id : {9, 10, 11}) {
       for (ServerId other = 0; other < cluster.get_server_count(); ++other) {
-        cluster.get_simulator().set_address_blocked(cluster.get_server(id).host, cluster.get_server(other).record.address(), is_cut);
+        cluster.get_simulator().set_address_blocked(cluster.get_server(id).host,
+                                                    cluster.get_server(other).record.address(), is_cut);
       }
     }
   };
