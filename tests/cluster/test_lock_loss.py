@@ -1,5 +1,6 @@
 """Processes on a mount whose locks or writes are lost, or outlive them."""
 
+import contextlib
 import errno
 import fcntl
 import mmap
@@ -20,16 +21,17 @@ def get_errno(function, *arguments):
     return 0
 
 
+@contextlib.contextmanager
 def take_lock_during_pause(cluster, paused_mount, path, lock=fcntl.flock):
-    """Returns a file that holds the exclusive lock on `path`."""
+    """Holds the exclusive lock on `path`."""
     daemon = cluster.mount_processes[paused_mount]
-    daemon.send_signal(signal.SIGSTOP)
-    try:
-        file = open(path, "r+b", buffering=0)
-        lock(file, fcntl.LOCK_EX)
-        return file
-    finally:
-        daemon.send_signal(signal.SIGCONT)
+    with contextlib.ExitStack() as files:
+        daemon.send_signal(signal.SIGSTOP)
+        try:
+            lock(files.enter_context(open(path, "r+b", buffering=0)), fcntl.LOCK_EX)
+        finally:
+            daemon.send_signal(signal.SIGCONT)
+        yield
 
 
 @pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
