@@ -30,25 +30,6 @@ Task<std::invoke_result_t<Function>> run_on_worker(Semaphore& workers, Function 
   co_return std::move(*result).value();
 }
 
-Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, Semaphore& workers) {
-  if (transfer.call) co_return *transfer.call;
-  const bool is_direct = (transfer.flags & O_DIRECT) != 0;
-  const TimePoint deadline = get_time() + (is_direct && !expects_sleep ? kShortDirectSleepTimeout : kSleepTimeout);
-  const auto get_call = [thread_id = transfer.thread_id] { return get_transfer_call(thread_id); };
-  std::optional<Duration> initial_cpu_time;
-  for (Duration delay{};; delay = std::clamp(2 * delay, kMinRetryDelay, kMaxRetryDelay)) {
-    // Only the issuer of an asynchronous request can be in execve(2), where it would block the event loop.
-    Result<TransferCall> call = is_direct ? co_await run_on_worker(workers, get_call) : get_call();
-    if (call.get_code() != ErrorCode::kUnavailable || get_time() >= deadline) co_return call;
-    if (delay == kMaxRetryDelay) {
-      const Duration cpu_time = get_thread_status(transfer.thread_id).cpu_time;
-      if (!initial_cpu_time) initial_cpu_time = cpu_time;
-      if (cpu_time - *initial_cpu_time > kMaxCpuTimeBeforeSleep) co_return call;
-    }
-    co_await (delay == Duration::zero() ? yield_now() : sleep_for(delay));
-  }
-}
-
 // What a call has left after one of its requests.
 struct Remainder {
   bool is_empty = true;
@@ -99,6 +80,25 @@ Task<std::optional<bool>> inspect_call(Transfer transfer, uint64_t max_length, S
 }
 
 }  // namespace
+
+Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, Semaphore& workers) {
+  if (transfer.call) co_return *transfer.call;
+  const bool is_direct = (transfer.flags & O_DIRECT) != 0;
+  const TimePoint deadline = get_time() + (is_direct && !expects_sleep ? kShortDirectSleepTimeout : kSleepTimeout);
+  const auto get_call = [thread_id = transfer.thread_id] { return get_transfer_call(thread_id); };
+  std::optional<Duration> initial_cpu_time;
+  for (Duration delay{};; delay = std::clamp(2 * delay, kMinRetryDelay, kMaxRetryDelay)) {
+    // Only the issuer of an asynchronous request can be in execve(2), where it would block the event loop.
+    Result<TransferCall> call = is_direct ? co_await run_on_worker(workers, get_call) : get_call();
+    if (call.get_code() != ErrorCode::kUnavailable || get_time() >= deadline) co_return call;
+    if (delay == kMaxRetryDelay) {
+      const Duration cpu_time = get_thread_status(transfer.thread_id).cpu_time;
+      if (!initial_cpu_time) initial_cpu_time = cpu_time;
+      if (cpu_time - *initial_cpu_time > kMaxCpuTimeBeforeSleep) co_return call;
+    }
+    co_await (delay == Duration::zero() ? yield_now() : sleep_for(delay));
+  }
+}
 
 Task<std::optional<bool>> inspect_append_flag(Transfer& transfer, Semaphore& workers) {
   const Result<TransferCall> call =

@@ -26,6 +26,9 @@ struct Transfer {
 // needs a worker. So inspections may occupy only this many of the event loop's eight.
 inline constexpr uint64_t kMaxInspectionWorkerCount = 4;
 
+// Returns the call in which the thread of `transfer` sleeps. Unless it `expects_sleep`, it hardly waits with O_DIRECT.
+Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, Semaphore& workers);
+
 // A WRITE has the flags of the descriptor, but not those of pwritev2(2). Returns whether its call appends, unless the
 // arguments of the call are unavailable.
 Task<std::optional<bool>> inspect_append_flag(Transfer& transfer, Semaphore& workers);

@@ -6,6 +6,7 @@
 #include "client/scope_exit.h"
 #include "fuse/authorizer.h"
 #include "fuse/caller.h"
+#include "fuse/mapped_buffers.h"
 #include "fuse/range_copy.h"
 
 namespace dcfs::fuse {
@@ -138,6 +139,7 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
   const Transfer transfer = describe_transfer(request, inode, offset, length, file.flags);
   // Only a read into the page cache has no lock owner. It can block an invalidation until PageCache knows of it.
   const bool reads_pages = file.lock_owner == 0;
+  if (reads_pages && open_files_.at(file.fh).flags.may_dirty_pages) mapped_handles_.insert(file.fh);
   std::optional<CutCalls::Arrival> arrival;
   if (!reads_pages) {
     co_await state_.truncations.wait_for_background(inode);
@@ -154,6 +156,11 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
   if (!reads_pages && end < transfer.get_end() && end < known_size && end < state_.sizes.get_size(inode)) {
     const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
     co_await file_system_.correct_known_size(inode);
+  }
+  // With O_DIRECT, the request may be asynchronous, and the call in which its thread sleeps may be another.
+  if (!reads_pages && !(transfer.flags & O_DIRECT) && !mapped_handles_.empty()) {
+    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+    co_await store_in_mapped_buffer(transfer, data, inspection_workers_);
   }
   // A lone reader waits for the copy in any case, and would only lose a wake-up to the worker.
   if (active_read_count_ > 1 && get_total_size(data) >= kMinOffloadedReplySize) {
@@ -366,6 +373,7 @@ Task<Status> FileOperations::sync_and_unlock(InodeId inode, fuse_file_info file)
 
 Task<Status> FileOperations::release(Request&, InodeId inode, fuse_file_info file) {
   co_await open_files_.at(file.fh).flushes.join();
+  mapped_handles_.erase(file.fh);
   if (open_files_.at(file.fh).flags.is_writable) state_.truncation_guard.remove_writable_handle(inode);
   const std::optional<FileHandle> second_handle = open_files_.extract(file.fh).mapped().second_handle;
   Status status = co_await locks_.release_open_file_locks(inode, file);

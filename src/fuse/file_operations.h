@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "fuse/call_classifier.h"
 #include "fuse/channel.h"
@@ -65,6 +66,7 @@ class FileOperations {
   MountState& state_;
   // The kernel releases a handle only after its other requests have their replies.
   std::map<FileHandle, OpenFile> open_files_;
+  std::set<FileHandle> mapped_handles_;  // Those that may have a writable mapping.
   Semaphore inspection_workers_{kMaxInspectionWorkerCount};
   size_t active_read_count_ = 0;
   TaskScope closes_;

@@ -9,7 +9,7 @@ import platform
 import time
 
 import pytest
-from harness import MIB
+from harness import MIB, make_data
 from system_calls import BLOCK_SIZE, LIBC, open_descriptor, requires_root, transfer_asynchronously
 
 requires_x86_64 = pytest.mark.skipif(platform.machine() != "x86_64", reason="uses the system call numbers of x86-64")
@@ -56,6 +56,24 @@ def test_an_attribute_change_that_returns_late_discards_no_store(mounts):
         mapping.flush()
         mapping.close()
         assert (second / "file").read_bytes() == os.pread(source, 4, 0).ljust(BLOCK_SIZE, b"\0") * page_count
+
+
+@requires_root
+def test_a_read_into_a_mapping_survives_other_mappings_of_its_file(cluster):
+    mount = cluster.mount()
+    data = make_data(32 * MIB, seed=1)
+    (mount / "source").write_bytes(data)
+    for index in range(4):
+        with open_descriptor(mount / f"target-{index}", os.O_RDWR | os.O_CREAT) as descriptor:
+            os.ftruncate(descriptor, len(data))
+            with (
+                repeat_in_child(lambda target=descriptor: (mmap.mmap(target, BLOCK_SIZE).close(), time.sleep(0.005))),
+                mmap.mmap(descriptor, 0) as mapping,
+                open(mount / "source", "rb", buffering=0) as source,
+            ):
+                assert source.readinto(mapping) == len(data)
+                mapping.flush()
+        assert hash((mount / f"target-{index}").read_bytes()) == hash(data)
 
 
 @requires_x86_64

@@ -1,0 +1,13 @@
+# Bytes that were read into a shared mapping were lost
+
+- **Found by** the client tester (a model).
+- **Symptom.** One process read a file into a mapping of another, while a second process on the same mount called `mmap` on that target. About 260 pages
+  of 8 copies of 64 MiB stayed zero, although `read`, `msync` and `fsync` succeeded.
+- **Cause.** The kernel pins a buffer's pages when it sends the request. Each `mmap` of a `direct_io` file drops all of its pages and ignores pins, so
+  the reply landed in pages that had left the file. A recall does the same.
+- **Fix.** While a mount has a writable mapping, it looks up the buffer of each read in the caller's page table. Unless that is private memory, it stores the
+  data through the caller's address space, until it can read it back, and then replies.
+- **Rejected.** Opening writable files without `direct_io`, which would send every write through the page cache.
+- **Cost.** On such a mount each read takes a worker thread and three reads of `/proc`.
+- **Open.** Reads with `O_DIRECT`, reads of another file system's devices, and calls that cannot be inspected still lose such bytes.
+- **Test.** `test_a_read_into_a_mapping_survives_other_mappings_of_its_file`.

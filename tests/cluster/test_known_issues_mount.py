@@ -1,0 +1,282 @@
+"""Open bugs in what a mount and its kernel answer."""
+
+import contextlib
+import errno
+import fcntl
+import mmap
+import multiprocessing
+import os
+import signal
+import struct
+import termios
+import threading
+import time
+
+import pytest
+from harness import MIB, import_package, make_data, run_command, wait_until
+from networked_cluster import NetworkedCluster, enter_namespace
+from system_calls import (
+    BLOCK_SIZE,
+    FALLOC_FL_KEEP_SIZE,
+    FALLOC_FL_PUNCH_HOLE,
+    LOCK_FORMAT,
+    RENAME_EXCHANGE,
+    allocate_range,
+    open_descriptor,
+    pack_lock,
+    rename_with_flags,
+    requires_root,
+    run_in_child,
+    run_in_children,
+    set_record_lock,
+    try_lock,
+)
+from test_mapping_races import repeat_in_child
+from test_security import get_resident_bytes
+
+pytestmark = requires_root
+
+
+def mount_with_small_memory(cluster):
+    """Returns the mount point, and a function that tells whether the mount has stayed within its promise."""
+    cluster.config.write_text(f'{cluster.config.read_text()}memory_limit = "64MiB"\n')
+    mount = cluster.mount()
+    return mount, lambda: get_resident_bytes(cluster.mount_processes[mount].pid, "VmHWM") <= 128 * MIB
+
+
+@pytest.mark.xfail(
+    strict=False, reason="an O_DIRECT read into a shared mapping loses the pages that are dropped meanwhile"
+)
+def test_a_direct_read_into_a_mapping_loses_nothing(cluster):
+    mount = cluster.mount()
+    data = make_data(64 * MIB, seed=1)
+    (mount / "source").write_bytes(data)
+    with (
+        open_descriptor(mount / "target", os.O_RDWR | os.O_CREAT) as target,
+        open_descriptor(mount / "source", os.O_RDONLY | os.O_DIRECT) as source,
+    ):
+        os.ftruncate(target, len(data))
+        with (
+            repeat_in_child(lambda: (mmap.mmap(target, BLOCK_SIZE).close(), time.sleep(0.005))),
+            mmap.mmap(target, 0) as mapping,
+        ):
+            assert os.preadv(source, [mapping], 0) == len(data)
+            mapping.flush()
+    assert hash((mount / "target").read_bytes()) == hash(data)
+
+
+@pytest.mark.xfail(
+    strict=False, reason="a mount that can neither trace its callers nor read cached sizes splits appends"
+)
+def test_vectored_appends_stay_contiguous_on_mounts_without_capabilities(cluster):
+    cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace,-dac_read_search", *cluster.client_command]
+    mounts = cluster.mount(), cluster.mount()
+    size, record_count = 1500 * 1000, 30
+    (mounts[0] / "log").touch()
+
+    def append_records(mount, letter):
+        with open_descriptor(mount / "log", os.O_WRONLY | os.O_APPEND) as descriptor:
+            for _ in range(record_count):
+                os.writev(descriptor, [letter * 1500] * 1000)
+
+    run_in_children(append_records, zip(mounts, (b"a", b"b"), strict=True))
+    data = (mounts[0] / "log").read_bytes()
+    assert {data.count(b"a", start, start + size) for start in range(0, len(data), size)} == {0, size}
+
+
+@pytest.mark.xfail(strict=False, reason="a mount that is cut off cannot drop many pages before its lease ends")
+def test_a_cut_off_mount_shows_no_old_byte_of_a_huge_mapping(prepare_cluster):
+    cluster = prepare_cluster(cluster_type=NetworkedCluster)
+    cluster.create(servers=6)
+    writer = cluster.mount()
+    client_command = cluster.client_command
+    cluster.client_command = [
+        *enter_namespace(cluster.hub),
+        "setpriv",
+        "--regid=4321",
+        "--clear-groups",
+        client_command[-1],
+    ]
+    reader = cluster.mount()
+    cluster.client_command = client_command
+    size = 12 << 30
+    (writer / "file").touch()
+    os.truncate(writer / "file", size)
+    with open_descriptor(reader / "file", os.O_RDONLY) as descriptor:
+        mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
+    assert not any(mapping[MIB - 1 :: MIB])
+    rules = "table inet cut { chain output { type filter hook output priority 0; meta skgid 4321 drop; }; }"
+    run_command(*enter_namespace(cluster.hub), "nft", rules)
+    with open_descriptor(writer / "file", os.O_WRONLY) as descriptor, open(os.memfd_create("copy"), "r+b", 0) as copy:
+        os.pwrite(descriptor, b"n", size - 1)
+        heal = threading.Timer(0.1, run_command, [*enter_namespace(cluster.hub), "nft", "delete table inet cut"])
+        heal.start()
+        with memoryview(mapping) as view:
+            copy.write(view[-1:])  # A page fault that fails gives EFAULT here, not SIGBUS.
+        heal.join()
+        mapping.close()
+        assert os.pread(copy.fileno(), 1, 0) == b"n"
+
+
+@pytest.mark.xfail(strict=True, reason="a lock on a directory is local to its mount")
+def test_a_lock_on_a_directory_excludes_other_mounts(mounts):
+    with open_descriptor(mounts[0], os.O_RDONLY) as first, open_descriptor(mounts[1], os.O_RDONLY) as second:
+        fcntl.flock(first, fcntl.LOCK_EX)
+        assert not try_lock(lambda: fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB))
+
+
+@pytest.mark.xfail(strict=True, reason="a deadlock between fcntl locks is not detected")
+def test_a_deadlock_between_record_locks_gives_an_error(mounts):
+    (mounts[0] / "file").touch()
+    barrier = multiprocessing.get_context("fork").Barrier(2, timeout=60)
+
+    def lock_both_bytes(mount, offset):
+        with open_descriptor(mount / "file", os.O_RDWR) as descriptor:
+            fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, offset)
+            barrier.wait()
+            signal.signal(signal.SIGALRM, lambda *_: os.close(-1))
+            signal.alarm(5)
+            try:
+                fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1 - offset)
+            except OSError as error:
+                return error.errno
+            signal.alarm(0)
+
+    assert errno.EDEADLK in run_in_children(lock_both_bytes, zip(mounts, (0, 1), strict=True))
+
+
+@pytest.mark.xfail(strict=True, reason="F_GETLK gives a process id instead of -1 for an open-file-description lock")
+def test_a_conflicting_description_lock_has_no_process(cluster):
+    path = cluster.mount() / "file"
+    with open_descriptor(path, os.O_RDWR | os.O_CREAT) as first, open_descriptor(path, os.O_RDWR) as second:
+        set_record_lock(first, fcntl.F_WRLCK, 0, 1)
+        assert struct.unpack(LOCK_FORMAT, fcntl.fcntl(second, fcntl.F_GETLK, pack_lock(fcntl.F_WRLCK, 0, 1)))[4] == -1
+
+
+@pytest.mark.xfail(strict=False, reason="a FIFO, directory or O_PATH file that is removed while open gives ESTALE")
+def test_a_removed_fifo_stays_usable(cluster):
+    path = cluster.mount() / "fifo"
+    os.mkfifo(path)
+    with open_descriptor(path, os.O_RDWR) as descriptor:
+        path.unlink()
+        time.sleep(3)
+        assert os.fstat(descriptor).st_nlink == 0
+
+
+@pytest.mark.xfail(strict=False, reason="mkdir gives ESTALE for EEXIST while another mount moves directories")
+def test_mkdir_finds_directories_that_keep_moving(mounts):
+    first, second = mounts
+    for parent in "xy":
+        (first / parent / "name").mkdir(parents=True)
+
+    def create_repeatedly(path):
+        for _ in range(2000):
+            with contextlib.suppress(FileExistsError):
+                path.mkdir()
+
+    with repeat_in_child(lambda: rename_with_flags(first / "x/name", first / "y/name", RENAME_EXCHANGE)):
+        run_in_children(create_repeatedly, [[second / parent / "name"] for parent in "xy"])
+
+
+@pytest.mark.xfail(strict=True, reason="getcwd fails in a directory that another mount has renamed")
+def test_getcwd_follows_a_rename_by_another_mount(mounts):
+    first, second = mounts
+    (first / "old").mkdir()
+
+    def get_renamed_directory():
+        os.chdir(second / "old")
+        (first / "old").rename(first / "new")
+        assert not (second / "old").exists()
+        return os.getcwd()
+
+    assert run_in_child(get_renamed_directory) == str(second / "new")
+
+
+@pytest.mark.xfail(strict=False, reason="st_blocks stays too high after a hole over more than 1,024 extents")
+def test_st_blocks_follows_a_large_hole(cluster):
+    with open_descriptor(cluster.mount() / "file", os.O_RDWR | os.O_CREAT) as descriptor:
+        for index in range(4000):
+            os.pwrite(descriptor, b"x" * BLOCK_SIZE, 2 * index * BLOCK_SIZE)
+        os.fsync(descriptor)
+        allocate_range(descriptor, FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, 0, 8000 * BLOCK_SIZE)
+        assert os.fstat(descriptor).st_blocks == 0
+
+
+@pytest.mark.xfail(strict=True, reason="a mount that was unmounted lazily no longer lowers the kernel's cached sizes")
+def test_a_detached_mount_follows_a_truncation(mounts):
+    first, second = mounts
+    (first / "file").write_bytes(bytes(10_000))
+    with open_descriptor(second / "file", os.O_RDONLY) as descriptor:
+        run_command("fusermount3", "-uz", second)
+        os.truncate(first / "file", 10)
+        assert struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4))) == (10,)
+
+
+@pytest.mark.xfail(strict=False, reason="O_DIRECT that fcntl has set does not bypass the client's cache")
+def test_o_direct_from_fcntl_bypasses_the_cache(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "5MiB")
+    path, buffer = cluster.mount() / "file", mmap.mmap(-1, MIB)
+    path.write_bytes(bytes(32 * MIB))
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+        for _ in range(5):
+            start_time = time.monotonic()
+            for offset in range(0, 32 * MIB, MIB):
+                os.preadv(descriptor, [buffer], offset)
+            assert time.monotonic() - start_time > 0.3
+
+
+@pytest.mark.xfail(strict=True, reason="each open directory stream keeps its names outside memory_limit")
+def test_listings_stay_within_the_memory_limit(cluster):
+    mount, is_within_limit = mount_with_small_memory(cluster)
+    run_in_children(lambda child: [os.mknod(mount / f"{child}-{i:0250}") for i in range(250)], [[c] for c in range(8)])
+    with contextlib.ExitStack() as stack:
+        for _ in range(300):
+            stream = stack.enter_context(os.scandir(mount))
+            for _ in range(2000):
+                next(stream)
+        assert is_within_limit()
+
+
+@pytest.mark.xfail(strict=False, reason="a read fetches all of its small extents at once, outside memory_limit")
+def test_a_fragmented_read_stays_within_the_memory_limit(cluster):
+    with import_package().Client(cluster.config) as client, client.open_raw("/file", os.O_WRONLY | os.O_CREAT) as file:
+        for row in range(100_000):
+            file.pwrite(b"data", row * 8)
+    mount, is_within_limit = mount_with_small_memory(cluster)
+    assert (mount / "file").read_bytes().count(b"data") == 100_000
+    assert is_within_limit()
+
+
+@pytest.mark.xfail(strict=False, reason="a mount shows an old link count until its own unlink has the response")
+def test_the_link_count_never_goes_back_during_an_unlink(prepare_cluster):
+    cluster = prepare_cluster(cluster_type=NetworkedCluster)
+    cluster.create("--set", "metadata.shards=1", servers=6)
+    first, second = cluster.mount(), cluster.mount()
+    (first / "directory").mkdir()
+    (first / "kept").touch()
+    os.link(first / "kept", first / "directory/removed")
+    time.sleep(1.5)
+    for name in ("kept", "directory/removed"):
+        (first / name).stat()
+    sockets = run_command(*enter_namespace(cluster.hub), "ss", "-Htnp").stdout.splitlines()
+    ports = [
+        line.split()[3].rpartition(":")[2] for line in sockets if f"pid={cluster.mount_processes[first].pid}," in line
+    ]
+    rules = f"tcp dport {{ {', '.join(ports)} }} drop"
+    run_command(
+        *enter_namespace(cluster.hub),
+        "nft",
+        f"table inet cut {{ chain input {{ type filter hook input priority 0; {rules}; }}; }}",
+    )
+    heal = threading.Timer(2, run_command, [*enter_namespace(cluster.hub), "nft", "delete table inet cut"])
+    unlink = threading.Thread(target=os.unlink, args=[first / "directory/removed"])
+    heal.start()
+    unlink.start()
+    try:
+        wait_until(lambda: (second / "kept").stat().st_nlink == 1)
+        assert (first / "kept").stat().st_nlink == 1
+    finally:
+        heal.join()
+        unlink.join()
