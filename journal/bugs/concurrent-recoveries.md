@@ -7,5 +7,7 @@
 - **Fix.** A recovery locks every server that answers. Before the activation it confirms the locks and then surveys again, and a server
   activates only for its lock's holder. So of two commands, either the first is refused or the second sees its replicas. The lock's
   expiry only lets a rerun take over. The manager cannot grant the lock, because it may be what is lost.
+  A command that has been slow or suspended for 4 s surveys again before its next activation.
 - **Cost.** A rerun after an interruption waits up to 3 s. A server that restarts during a recovery fails it.
-- **Tests.** `ConcurrentRecoveryTest.TwoCommandsFoundAGroupOnce` and `ACommandThatWasSuspendedReplacesNothingThatAnotherHasFounded`.
+- **Tests.** `ConcurrentRecoveryTest.TwoCommandsFoundAGroupOnce` and `ACommandThatWasSuspendedReplacesNothingThatAnotherHasFounded`;
+  `RecoveryExclusionTest.AGroupThatReturnsWhileTheCommandIsSuspendedIsNotReplaced`.

@@ -218,7 +218,9 @@ Task<Result<proto::MapDelta>> ClusterClient::fetch_delta(const std::optional<Add
     const Duration timeout = wait + kMapReplyTimeout;
     DCFS_CO_ASSIGN_OR_RETURN(auto response,
                              co_await watch_map(*server, fill_request(proto::WatchMap::Request()), timeout));
-    for (const proto::RaftGeneration& generation : response.generations()) add_generation(generation);
+    for (const proto::RaftGeneration& generation : response.generations()) {
+      if (generation.lineage_id() == find_lineage_id(map_)) add_generation(generation);
+    }
     if (!response.has_delta())
       co_return make_error(ErrorCode::kUnavailable, "the server at {} has no contact with the manager", *server);
     co_return std::move(*response.mutable_delta());

@@ -4,6 +4,11 @@
 
 namespace dcfs {
 
+std::optional<uint64_t> find_lineage_id(const ClusterMap& map) {
+  const proto::RaftGroupRecord* manager = map.get_raft_groups().find(kManagerRaftGroup);
+  return manager == nullptr ? std::nullopt : std::optional(manager->generation().lineage_id());
+}
+
 bool is_current_generation(const ClusterMap& map, ShardId shard, uint64_t term) {
   return get_first_term(term) == map.get_latest_first_term(get_raft_group_of_shard(shard));
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "cluster/cluster_map.h"
 
 // What the recovery of a Raft group means for the rest of the cluster. See docs/recovery.md.
@@ -10,6 +12,8 @@ inline constexpr uint64_t kTermsPerGeneration = uint64_t{1} << 30;
 
 constexpr uint64_t get_first_term(uint64_t term) { return term - term % kTermsPerGeneration; }
 
+// Returns nothing until `map` has the manager's record.
+std::optional<uint64_t> find_lineage_id(const ClusterMap& map);
 // True if a leader of `shard` in `term` belongs to the latest generation that `map` knows of.
 bool is_current_generation(const ClusterMap& map, ShardId shard, uint64_t term);
 // True from a recovery until fsck has run. No server deletes a piece meanwhile.

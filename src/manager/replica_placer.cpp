@@ -163,7 +163,10 @@ Task<Status> ReplicaPlacer::publish_status(RaftGroupId raft_group, const RaftSta
       }
     }
     if (record.SerializeAsString() == published->SerializeAsString()) co_return Status();
+  } else if (raft_group == kManagerRaftGroup) {
+    record.mutable_generation()->set_lineage_id(get_random()() | 1);
   } else if (get_first_term(status.term()) != 0) {
+    record.mutable_generation()->set_lineage_id(find_lineage_id(map_).value_or(0));
     record.mutable_generation()->set_raft_group_id(raft_group);
     record.mutable_generation()->set_first_term(get_first_term(status.term()));
   }

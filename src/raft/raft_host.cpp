@@ -251,11 +251,14 @@ class RaftHost::Implementation {
     co_return Status();
   }
 
-  // A store that has diverged is only renamed.
+  // A store that has diverged or is superseded is only renamed.
   Task<Status> delete_store(ReplicaIdentity identity) {
     const std::string name = make_store_name(identity);
     if (diverged_store_names_.contains(name)) {
       DCFS_CO_RETURN_IF_ERROR(co_await engine_.rename_store(name, fmt::format("{}{}", kDivergedPrefix, name)));
+    } else if (superseded_store_names_.contains(name)) {
+      const uint64_t first_term = first_terms_.at(identity.raft_group_id);
+      DCFS_CO_RETURN_IF_ERROR(co_await engine_.rename_store(name, fmt::format("superseded-{}-{}", first_term, name)));
     } else {
       DCFS_CO_RETURN_IF_ERROR(co_await engine_.delete_store(name));
     }
@@ -295,13 +298,14 @@ class RaftHost::Implementation {
     co_return Status();
   }
 
-  // Returns true, and deletes the replica's store in the background, if a later generation has replaced its group.
+  // Returns true, and renames the replica's store in the background, if a later generation has replaced its group.
   // A new learner has term 0 in every generation.
   bool retire_if_superseded(ReplicaIdentity identity, uint64_t term) {
     const auto first_term = first_terms_.find(identity.raft_group_id);
     if (first_term == first_terms_.end() || term == 0 || term >= first_term->second) return false;
-    DCFS_LOG_WARNING("Raft group {} was recovered without replica {}, which is deleted", identity.raft_group_id,
+    DCFS_LOG_WARNING("Raft group {} was recovered without replica {}, which is retired", identity.raft_group_id,
                      identity.replica_id);
+    superseded_store_names_.insert(make_store_name(identity));
     deletions_.spawn(delete_stopped_replica(identity));
     return true;
   }
@@ -449,6 +453,7 @@ class RaftHost::Implementation {
   std::map<std::string, HostedReplica> stopped_replicas_;  // By store name.
   std::map<RaftGroupId, ReopenSchedule> reopen_schedules_;
   std::set<std::string> diverged_store_names_;  // Without the prefix. They diverged in this process.
+  std::set<std::string> superseded_store_names_;
   std::set<RaftGroupId> diverged_groups_;
   bool may_have_diverged_stores_ = true;
   TaskScope deletions_;

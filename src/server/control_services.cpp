@@ -96,9 +96,7 @@ Task<Result<proto::WatchMap::Response>> ControlServices::watch_map(proto::WatchM
   const ClusterMap& map = cluster_.get_map();
   proto::WatchMap::Response response;
   for (const auto& [raft_group, first_term] : map.get_unpublished_first_terms()) {
-    proto::RaftGeneration& generation = *response.add_generations();
-    generation.set_raft_group_id(raft_group);
-    generation.set_first_term(first_term);
+    if (const auto* generation = generations_.find_generation(raft_group)) *response.add_generations() = *generation;
   }
   if (cluster_.is_map_current() || (has_changes && !map.is_superseded())) {
     *response.mutable_delta() = map.make_delta(request.since_epoch());

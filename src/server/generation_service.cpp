@@ -93,13 +93,13 @@ Task<Status> GenerationService::merge_with_store() {
                          "the store '{}' has format version {}, but the newest supported is {}", kStoreName, version,
                          kFormatVersion);
   }
+  if (!known_servers_.has_lineage_id() && known_servers_.manager_addresses().empty())
+    known_servers_.ParseFromString(store->get(kKnownServersKey).value_or(""));
   store->scan("0", ":", [&](std::string_view, std::string_view value) {
     proto::RaftGeneration generation;
     if (generation.ParseFromArray(value.data(), static_cast<int>(value.size()))) add_generation(generation);
     return true;
   });
-  if (known_servers_.manager_addresses().empty())
-    known_servers_.ParseFromString(store->get(kKnownServersKey).value_or(""));
   WriteBatch batch;
   batch.put(kVersionKey, kFormatVersion);
   batch.put(kKnownServersKey, known_servers_.SerializeAsString());
@@ -150,12 +150,15 @@ void GenerationService::start() {
 Task<> GenerationService::follow_map() {
   const ClusterMap& map = cluster_.get_map();
   for (uint64_t epoch = 0;; co_await cluster_.wait_for_epoch(epoch + 1, TimePoint::max())) {
-    std::vector<proto::RaftGeneration> generations;
+    const std::optional<uint64_t> lineage_id = find_lineage_id(map);
+    Generations generations;
     map.get_raft_groups().visit_changes(std::exchange(epoch, map.get_epoch()), [&](const auto& record) {
-      if (record.has_generation()) generations.push_back(record.generation());
+      if (!lineage_id) return false;
+      *generations.Add() = record.generation();
+      generations.rbegin()->set_lineage_id(*lineage_id);
       return true;
     });
-    for (const proto::RaftGeneration& generation : generations) co_await learn_generation(generation);
+    co_await adopt_generations(std::move(generations));
   }
 }
 
@@ -205,7 +208,7 @@ void GenerationService::contact_absent_servers() {
 // It waits for the first shard, because the servers of a new cluster register one by one.
 Task<> GenerationService::store_known_servers() {
   for (;; co_await sleep_for(kPollInterval)) {
-    proto::KnownServers servers;
+    proto::KnownServers servers = known_servers_;
     *servers.mutable_manager_addresses() = list_manager_addresses();
     if (servers.manager_addresses().empty() || cluster_.get_map().get_shard_count() == 0) continue;
     *servers.mutable_peer_addresses() = sample_peers(cluster_.get_map(), server_.id());
@@ -215,7 +218,23 @@ Task<> GenerationService::store_known_servers() {
   }
 }
 
+void GenerationService::join_lineage(uint64_t lineage_id) {
+  if (known_servers_.has_lineage_id() && known_servers_.lineage_id() == lineage_id) return;
+  known_servers_.set_lineage_id(lineage_id);
+  is_store_synchronized_ = false;
+  if (std::erase_if(generations_, [&](const auto& entry) { return entry.second.lineage_id() != lineage_id; }) > 0)
+    DCFS_LOG_ERROR("this server has stored the recoveries of another `dcfs init`: restart it");
+}
+
 bool GenerationService::add_generation(const proto::RaftGeneration& generation) {
+  if (known_servers_.has_lineage_id() && generation.lineage_id() != known_servers_.lineage_id()) {
+    if (!std::exchange(has_logged_other_lineage_, true)) {
+      DCFS_LOG_WARNING(
+          "ignoring a recovery from another `dcfs init`: some server has kept the `directory` of an "
+          "earlier cluster, and cannot join until that is emptied");
+    }
+    return false;
+  }
   const auto known = generations_.find(generation.raft_group_id());
   if (generation.first_term() <= (known == generations_.end() ? 0 : known->second.first_term())) return false;
   generations_[generation.raft_group_id()] = generation;
@@ -224,8 +243,14 @@ bool GenerationService::add_generation(const proto::RaftGeneration& generation) 
   return true;
 }
 
-Task<> GenerationService::learn_generation(proto::RaftGeneration generation) {
-  if (add_generation(generation)) co_await write_store();
+Task<> GenerationService::adopt_generations(Generations generations, Addresses manager_addresses) {
+  for (const proto::RaftGeneration& generation : generations) join_lineage(generation.lineage_id());
+  return learn_generations(std::move(generations), std::move(manager_addresses));
+}
+
+const proto::RaftGeneration* GenerationService::find_generation(RaftGroupId raft_group) const {
+  const auto position = generations_.find(raft_group);
+  return position == generations_.end() ? nullptr : &position->second;
 }
 
 Task<> GenerationService::learn_generations(Generations generations, Addresses manager_addresses) {

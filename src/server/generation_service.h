@@ -26,8 +26,10 @@ class GenerationService {
   // Completes the reading and writing of the store that a disk error has prevented.
   Task<Status> synchronize_store();
 
-  Task<> learn_generation(proto::RaftGeneration generation);
-  Task<> learn_generations(Generations generations, Addresses manager_addresses);
+  // For generations that a recovery or the map names. The server joins their lineage.
+  Task<> adopt_generations(Generations generations, Addresses manager_addresses = {});
+  // Returns null if the group was never recovered.
+  const proto::RaftGeneration* find_generation(RaftGroupId raft_group) const;
   Generations list_generations() const;
   std::set<Address> list_known_addresses() const;
 
@@ -46,7 +48,9 @@ class GenerationService {
   Task<> poll_servers();
   Task<> store_known_servers();
   void contact_absent_servers();
-  // Returns false if it is already known.
+  Task<> learn_generations(Generations generations, Addresses manager_addresses);
+  void join_lineage(uint64_t lineage_id);
+  // Returns false if it is already known, or belongs to another lineage.
   bool add_generation(const proto::RaftGeneration& generation);
   // Returns nothing unless the map is current.
   Addresses list_manager_addresses() const;
@@ -63,6 +67,7 @@ class GenerationService {
   std::map<ServerId, ContactSchedule> contact_schedules_;  // While this server leads the manager.
   Semaphore store_mutex_{1};
   bool is_store_synchronized_ = true;
+  bool has_logged_other_lineage_ = false;
   RpcService service_;
   TaskScope scope_;
 };

@@ -100,7 +100,7 @@ RecoveryService::Answer<proto::ActivateImport> RecoveryService::handle(proto::Ac
   ++activation_count_;
   scope_.spawn([this, request = std::move(request), generation, outcome]() -> Task<> {
     const Status status = co_await raft_.activate_import(request);
-    if (status.is_ok()) co_await generations_.learn_generation(generation);
+    if (status.is_ok()) co_await generations_.adopt_generations({&generation, &generation + 1});
     --activation_count_;
     outcome.set(status);
   });
@@ -113,7 +113,7 @@ RecoveryService::Answer<proto::AnnounceGenerations> RecoveryService::handle(
   if (recovery_id_ != 0) DCFS_CO_RETURN_IF_ERROR(check_lock(request.recovery_id()));
   for (const proto::RaftGeneration& generation : request.generations())
     DCFS_CO_RETURN_IF_ERROR(check_generation(generation));
-  co_await generations_.learn_generations(request.generations(), request.manager_addresses());
+  co_await generations_.adopt_generations(request.generations(), request.manager_addresses());
   co_return proto::AnnounceGenerations::Response();
 }
 

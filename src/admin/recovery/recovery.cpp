@@ -221,6 +221,9 @@ class Recovery {
     const uint64_t first_term = choose_first_term(survey_, backup_);
     DCFS_CO_RETURN_IF_ERROR(co_await lock_.acquire(survey_));
     first_term_ = lock_.reserve_first_term(first_term);
+    const std::optional<uint64_t> lineage_id = find_lineage_id(get_map());
+    if (!lineage_id) co_return Status(ErrorCode::kUnavailable, "the cluster map has no record of the manager yet");
+    lineage_id_ = *lineage_id;
     std::vector<Task<Status>> imports;
     for (auto& [id, group] : lost_groups_) {
       group.import.emplace(cluster_.get_endpoint(), id, group.members);
@@ -230,16 +233,28 @@ class Recovery {
 
     // These come first, because another recovery, or the repair of a group that has returned, can cancel an import.
     DCFS_CO_RETURN_IF_ERROR(co_await lock_.confirm());
-    DCFS_CO_RETURN_IF_ERROR(co_await survey_.refresh());
-    for (const auto& [id, group] : lost_groups_) DCFS_CO_RETURN_IF_ERROR(check_source_is_current(id, group.source));
-    DCFS_CO_RETURN_IF_ERROR(co_await survey_.check_hidden_replicas(list_lost_ids()));
+    std::set<RaftGroupId> pending_ids = list_lost_ids();
+    DCFS_CO_RETURN_IF_ERROR(co_await check_groups_are_lost(pending_ids));
     for (const Status& status : import_statuses) DCFS_CO_RETURN_IF_ERROR(status);
+    TimePoint check_time = get_time();
     // The manager is last, because its map lists the new replicas of the shards.
     for (const auto& [id, group] : lost_groups_ | std::views::reverse) {
+      // Activations can be slow, and this process may have been suspended.
+      if (get_time() > check_time + timeouts::kMinLeaderAbsence) {
+        DCFS_CO_RETURN_IF_ERROR(co_await check_groups_are_lost(pending_ids));
+        check_time = get_time();
+      }
       DCFS_CO_RETURN_IF_ERROR(
           co_await group.import->activate(group.generation, group.source.position.index(), lock_.get_recovery_id()));
+      pending_ids.erase(id);
     }
     co_return co_await announce_generations();
+  }
+
+  Task<Status> check_groups_are_lost(std::set<RaftGroupId> ids) {
+    DCFS_CO_RETURN_IF_ERROR(co_await survey_.refresh());
+    for (const RaftGroupId id : ids) DCFS_CO_RETURN_IF_ERROR(check_source_is_current(id, lost_groups_.at(id).source));
+    co_return co_await survey_.check_hidden_replicas(std::move(ids));
   }
 
   // A server that misses this learns of the generations from another one.
@@ -267,7 +282,7 @@ class Recovery {
     const std::vector<ClusterSurvey::Replica> replicas = survey_.list_replicas(id);
     const bool is_outdated = !replicas.empty() && is_before(source.position, replicas.front().state->last_entry());
     if (!is_outdated && !survey_.has_leader(id)) return {};
-    return make_error(ErrorCode::kStaleVersion, "replicas of {} have returned meanwhile, so nothing was changed",
+    return make_error(ErrorCode::kStaleVersion, "replicas of {} have returned meanwhile, so it was not replaced",
                       describe_raft_group(id));
   }
 
@@ -283,6 +298,7 @@ class Recovery {
     }));
     DCFS_CO_ASSIGN_OR_RETURN(proto::StatePage last_page, rewriter.make_last_page());
     group.generation = rewriter.get_generation();
+    group.generation.set_lineage_id(lineage_id_);
     co_return co_await group.import->add_page(std::move(last_page));
   }
 
@@ -294,6 +310,7 @@ class Recovery {
     options_.report(fmt::format("The drives of {} servers show {} slots that have moved and {} groups that are new.",
                                 drives_.size(), rewritten.moved_slot_count, rewritten.found_group_count));
     group.generation.set_first_term(first_term_);
+    group.generation.set_lineage_id(lineage_id_);
     group.generation.set_id_floor(choose_founding_id_floor(group.source));
 
     MemoryStore store;
@@ -379,6 +396,7 @@ class Recovery {
   std::optional<manager::ManagerState> manager_state_;  // Set if the manager is lost.
   DriveSurveys drives_;
   uint64_t first_term_ = 0;
+  uint64_t lineage_id_ = 0;
 };
 
 }  // namespace

@@ -108,6 +108,8 @@ TEST(GenerationTest, ReplicasThatAreTheirOwnSeedsFormNoSecondManager) {
 
   for (const ServerId id : kSeeds) fixture.cluster.begin_server_start(id);
   EXPECT_FALSE(fixture.cluster.get_simulator().run_until([&] { return has_old_manager_replica(fixture); }, 10s));
+  EXPECT_THAT(*fixture.cluster.get_server(0).engine.list_stores(),
+              testing::Contains(testing::StartsWith("superseded-")));
   ASSERT_TRUE(fixture.cluster.wait_until_healthy());
   EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
 }
@@ -165,6 +167,7 @@ TEST(GenerationTest, AClientStopsUsingItsMapOnceAServerKnowsOfALaterManager) {
   ASSERT_TRUE(map.is_group_writable(*map.get_groups().find(1)));
   proto::AnnounceGenerations::Request request;
   request.add_generations()->set_first_term(kTermsPerGeneration);
+  request.mutable_generations(0)->set_lineage_id(*find_lineage_id(map));
   SimulatedClient& client = fixture.cluster.get_administrator();
   for (const ServerId id : fixture.list_running_servers()) {
     const Address& address = fixture.cluster.get_server(id).record.address();
@@ -175,6 +178,31 @@ TEST(GenerationTest, AClientStopsUsingItsMapOnceAServerKnowsOfALaterManager) {
   fixture.run_for(2s);
   EXPECT_FALSE(map.is_group_writable(*map.get_groups().find(1)));
   EXPECT_TRUE(is_garbage_collection_off(map));
+}
+
+TEST(GenerationTest, ARecoveryOfAnEarlierClusterSupersedesNothing) {
+  RecoveryFixture fixture(RecoveryFixture::make_deployment_options());
+  fixture.write_directories("/d", 3);
+  const ServerId spare = fixture.cluster.add_server();
+  SimulatedClient& client = fixture.cluster.get_administrator();
+  proto::AnnounceGenerations::Request request;
+  for (RaftGroupId id = 0; id < RecoveryFixture::kGroupCount; ++id) {
+    proto::RaftGeneration& generation = *request.add_generations();
+    generation.set_raft_group_id(id);
+    generation.set_first_term(kTermsPerGeneration);
+    generation.set_lineage_id(*find_lineage_id(client.cluster->get_map()) + 1);
+  }
+  const Address& address = fixture.cluster.get_server(spare).record.address();
+  ASSERT_OK(
+      fixture.cluster.run(client, [&] { return client.endpoint->call<proto::AnnounceGenerations>(address, request); })
+          .get_status());
+  fixture.cluster.crash_server(spare);
+  fixture.cluster.start_server(spare);
+  fixture.run_for(30s);
+
+  ASSERT_TRUE(has_old_manager_replica(fixture));
+  fixture.write_directories("/e", 3);
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
 }
 
 TEST(GenerationTest, AClientThatStaysThroughARestoreDropsWhatTheBackupLacks) {

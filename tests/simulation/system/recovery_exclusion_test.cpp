@@ -127,6 +127,41 @@ TEST(RecoveryExclusionTest, ReplicasThatAFullDiskHasStoppedAreNotTakenForLost) {
   EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
 }
 
+TEST(RecoveryExclusionTest, AGroupThatReturnsWhileTheCommandIsSuspendedIsNotReplaced) {
+  RecoveryFixture fixture;
+  ASSERT_OK(fixture.back_up());
+  const RaftGroupId first_shard = get_raft_group_of_shard(0);
+  const RaftGroupId last_shard = get_raft_group_of_shard(2);
+  fixture.erase_replicas(last_shard);
+  const std::vector<ServerId> voters = fixture.list_voters(first_shard);
+  fixture.crash_servers(voters);
+  const BackgroundRecovery suspended(fixture, kAscending);
+  Simulator& simulator = fixture.cluster.get_simulator();
+  ASSERT_TRUE(simulator.run_until([&] { return suspended.status || !suspended.output.empty(); }, 1min));
+  ASSERT_FALSE(suspended.status) << suspended.status->to_string();
+  // The command is suspended while it waits for its first activation.
+  for (const ServerId id : kAscending) fixture.cluster.get_server(id).engine.set_syncs_per_second(2);
+  std::set<ReplicaId> replica_ids;
+  ASSERT_TRUE(simulator.run_until(
+      [&] {
+        add_recovered_replicas(fixture, last_shard, replica_ids);
+        return !replica_ids.empty() || suspended.status;
+      },
+      2min));
+  ASSERT_FALSE(suspended.status) << suspended.status->to_string();
+  suspended.client.process->pause();
+  for (const ServerId id : kAscending) fixture.cluster.get_server(id).engine.set_syncs_per_second(0);
+  fixture.start_servers(voters);
+  fixture.run_for(20s);
+  fixture.write_file("/file", 100);
+
+  suspended.client.process->resume();
+  ASSERT_TRUE(simulator.run_until([&] { return suspended.status.has_value(); }, 3min));
+  EXPECT_THAT(suspended.status->get_message(), HasSubstr("have returned"));
+  ASSERT_OK(fixture.restore());
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
 class CutOffAdministratorTest : public testing::TestWithParam<bool> {};
 
 TEST_P(CutOffAdministratorTest, AWorkingShardIsNotReplacedWhileTheManagerIsLost) {
