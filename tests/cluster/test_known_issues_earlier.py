@@ -1,0 +1,444 @@
+"""Open bugs that docs/guarantees.md and the other pages list as limits. Each test asserts the promised behaviour."""
+
+import contextlib
+import mmap
+import os
+import random
+import re
+import resource
+import signal
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+from harness import DCFS, KIB, MIB, kill_processes, make_data, run_command, wait_until
+from system_calls import (
+    BLOCK_SIZE,
+    find_torn_block,
+    open_descriptor,
+    requires_root,
+    run_in_children,
+    transfer_asynchronously,
+)
+from test_cached_sizes import get_cached_size
+from test_cut_calls import FILE_SIZE, OFFSET, StallingBuffer, read_blocks
+from test_mapping_races import repeat_in_child, requires_x86_64
+from test_mappings import map_file, repeat_for
+from test_metadata_recovery import back_up
+from test_security import connect_tls, get_port, get_resident_bytes
+from test_space import fill, get_used_bytes
+
+
+def read_mapping(mapping):
+    """Lets the kernel load from `mapping`, so that a page fault releases the GIL and cannot raise SIGBUS."""
+    with open(os.memfd_create("copy"), "wb", buffering=0) as copy:
+        return os.pread(copy.fileno(), copy.write(mapping), 0)
+
+
+def call_after_write_during_pause(cluster, paused_mount, path, data, function):
+    """Writes `data` to `path` while `paused_mount` is paused, and then calls `function`, which may wait for it."""
+    with ThreadPoolExecutor() as pool:
+        cluster.mount_processes[paused_mount].send_signal(signal.SIGSTOP)
+        try:
+            with open_descriptor(path, os.O_WRONLY) as writer:
+                os.write(writer, data)
+            call = pool.submit(function)
+            wait([call], timeout=2)
+        finally:
+            cluster.mount_processes[paused_mount].send_signal(signal.SIGCONT)
+        return call.result()
+
+
+def measure_duration(function, *arguments):
+    """Returns the seconds until `function` returns or raises OSError."""
+    start_time = time.monotonic()
+    with contextlib.suppress(OSError):
+        function(*arguments)
+    return time.monotonic() - start_time
+
+
+@requires_x86_64
+@pytest.mark.xfail(strict=False, reason="asynchronous RWF_APPEND writes from two mounts overwrite each other")
+def test_asynchronous_writes_with_the_append_flag_overwrite_no_append(mounts):
+    record_size, record_count = 100, 300
+    (mounts[0] / "log").touch()
+
+    def append_records(mount, letter):
+        with open_descriptor(mount / "log", os.O_WRONLY) as descriptor:
+            for _ in range(record_count):
+                record = bytearray(letter * record_size)
+                assert transfer_asynchronously(descriptor, True, record, 0, os.RWF_APPEND) == record_size
+
+    run_in_children(append_records, zip(mounts, (b"a", b"b"), strict=True))
+    data = (mounts[0] / "log").read_bytes()
+    assert [data.count(b"a"), data.count(b"b")] == [record_size * record_count] * 2
+
+
+@requires_x86_64
+@pytest.mark.parametrize("fault", ["stall", "crash"])
+@pytest.mark.xfail(
+    strict=True,
+    reason="a large unaligned asynchronous write tears a block after a stall of 20 s or, with O_SYNC, a crash",
+)
+def test_an_interrupted_asynchronous_write_tears_no_block(cluster, mounts, fault):
+    first, second = mounts
+    (first / "file").write_bytes(b"o" * FILE_SIZE)
+    buffer = StallingBuffer(cluster, "plain")
+    with ThreadPoolExecutor() as pool:
+        with (
+            contextlib.suppress(OSError),
+            open_descriptor(first / "file", os.O_WRONLY | os.O_SYNC) as descriptor,
+            buffer.stall(transfer_asynchronously, descriptor, True, buffer.mapping, OFFSET),
+        ):
+            if fault == "crash":
+                time.sleep(5)  # The mount commits what it has buffered.
+                kill_processes([cluster.mount_processes[first].pid])
+            read = pool.submit(read_blocks, second / "file")
+            wait([read], timeout=30)
+        assert find_torn_block(read.result()) is None
+
+
+@pytest.mark.xfail(
+    strict=False, reason="a mapping on a paused mount shows old bytes after another mount's write has returned"
+)
+def test_a_mapping_on_a_paused_mount_shows_no_old_bytes(cluster, mounts):
+    first, second = mounts
+    (second / "file").write_bytes(b"old")
+    with open(second / "file", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+        read_mapping(mapping)
+        data = call_after_write_during_pause(cluster, second, first / "file", b"new", lambda: read_mapping(mapping))
+        assert data == b"new"
+
+
+@requires_x86_64
+@pytest.mark.xfail(strict=True, reason="an asynchronous read on a paused mount returns a false end of file")
+def test_an_asynchronous_read_on_a_paused_mount_sees_an_extension(cluster, mounts):
+    first, second = mounts
+    (first / "file").write_bytes(b"old")
+    with open_descriptor(second / "file", os.O_RDONLY | os.O_DIRECT) as reader:
+
+        def read_extension():
+            return transfer_asynchronously(reader, False, bytearray(100), 3)
+
+        assert call_after_write_during_pause(cluster, second, first / "file", b"old new", read_extension) == 4
+
+
+@requires_root
+@pytest.mark.xfail(
+    strict=True, reason="a mount without CAP_DAC_READ_SEARCH keeps its cached size after another mount's truncation"
+)
+def test_the_cached_size_of_an_unprivileged_mount_follows_a_truncation(cluster):
+    first = cluster.mount()
+    cluster.client_command = ["setpriv", "--bounding-set=-dac_read_search", "--inh-caps=-dac_read_search", DCFS]
+    second = cluster.mount()
+    (first / "file").write_bytes(bytes(100))
+    with open_descriptor(second / "file", os.O_RDONLY) as reader:
+        os.truncate(first / "file", 10)
+        assert get_cached_size(reader) == 10
+
+
+@pytest.mark.xfail(
+    strict=False, reason="the cached size misses another mount's truncation during a write on this mount"
+)
+def test_the_cached_size_follows_another_mount_during_a_write(mounts):
+    first, second = mounts
+    with (
+        open_descriptor(first / "file", os.O_CREAT | os.O_RDWR) as descriptor,
+        open_descriptor(second / "file", os.O_WRONLY) as other,
+        repeat_in_child(lambda: os.pwrite(descriptor, b"x", 0)),
+    ):
+        for count in repeat_for(15):
+            size = 100 + count % 2 * 5000
+            os.ftruncate(other, size)
+            assert get_cached_size(descriptor) == size
+
+
+@pytest.mark.xfail(strict=False, reason="the position after an append omits another mount's concurrent append")
+def test_the_position_after_a_concurrent_append_is_the_end_of_its_data(mounts):
+    (mounts[0] / "log").touch()
+
+    def append_records(mount, letter):
+        records = {}
+        with open_descriptor(mount / "log", os.O_WRONLY | os.O_APPEND) as descriptor:
+            for index in repeat_for(5):
+                record = b"%s%07d" % (letter, index)
+                os.write(descriptor, record)
+                records[os.lseek(descriptor, 0, os.SEEK_CUR)] = record
+        return records
+
+    results = run_in_children(append_records, zip(mounts, (b"a", b"b"), strict=True))
+    data = (mounts[0] / "log").read_bytes()
+    assert sum(not data.endswith(record, 0, end) for records in results for end, record in records.items()) == 0
+
+
+@pytest.mark.xfail(
+    strict=False, reason="a truncation during a recall of mapped pages returns before other mounts see it"
+)
+def test_a_truncation_during_a_recall_is_visible_when_it_returns(mounts):
+    first, second = mounts
+    (first / "file").write_bytes(bytes(2 * BLOCK_SIZE))
+    with (
+        open_descriptor(first / "file", os.O_RDWR) as descriptor,
+        open_descriptor(second / "file", os.O_RDONLY) as reader,
+        mmap.mmap(descriptor, BLOCK_SIZE) as mapping,
+        repeat_in_child(lambda: mapping.__setitem__(0, 1)),
+        repeat_in_child(lambda: os.pread(reader, 1, 0)),
+    ):
+        for count in repeat_for(20):
+            size = (2 + count % 2) * BLOCK_SIZE
+            with contextlib.suppress(InterruptedError):
+                os.ftruncate(descriptor, size)
+                assert os.fstat(reader).st_size == size
+
+
+@requires_x86_64
+@pytest.mark.xfail(strict=False, reason="a large asynchronous write that returns ENOSPC can still extend the file")
+def test_an_asynchronous_write_that_is_refused_does_not_extend_the_file(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=6, drive_size="64MiB")
+    mount = cluster.mount()
+    (mount / "spare").write_bytes(bytes(3 * MIB))
+    fill([mount], "large", 10 * MIB)
+    (mount / "spare").unlink()
+    with open_descriptor(mount / "file", os.O_CREAT | os.O_WRONLY) as descriptor:
+        result = transfer_asynchronously(descriptor, True, bytearray(b"x" * 16 * MIB), 0)
+        assert os.fstat(descriptor).st_size == max(result, 0)
+
+
+@pytest.mark.xfail(
+    strict=False,
+    reason="st_blocks omits another mount's mapped stores until their write-back, so `tar -S` archives zeros",
+)
+def test_the_block_count_includes_the_stores_of_another_mount(mounts):
+    first, second = mounts
+    (first / "file").touch()
+    os.truncate(first / "file", MIB)
+    with map_file(first / "file") as (_, mapping):
+        mapping[0] = 1
+        assert (second / "file").stat().st_blocks > 0
+
+
+@pytest.mark.xfail(strict=True, reason="on a full cluster, stores to a mapping are lost at their write-back")
+def test_stores_to_written_pages_survive_on_a_full_cluster(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=6, drive_size="64MiB")
+    mount, size = cluster.mount(), 8 * MIB
+    (mount / "file").write_bytes(b"o" * size)
+    fill([mount], "large", 10 * MIB)
+    stored_size = 0
+    with (
+        contextlib.suppress(OSError),
+        map_file(mount / "file") as (_, mapping),
+        open("/dev/zero", "rb", buffering=0) as zeros,
+    ):
+        stored_size = zeros.readinto(mapping)  # A page fault that fails gives EFAULT here, not SIGBUS.
+        mapping.flush()
+    assert (cluster.mount() / "file").read_bytes().count(0) == stored_size
+
+
+@pytest.mark.xfail(
+    strict=True, reason="in an outage, calls in one directory fail one after another, the last of eight after over 30 s"
+)
+def test_concurrent_calls_in_one_directory_fail_within_30_seconds(cluster):
+    mount, server_ids = cluster.mount(), range(len(cluster.get_servers()))
+    with ThreadPoolExecutor(8) as pool, open_descriptor(mount, os.O_RDONLY) as directory:
+        try:
+            for server_id in server_ids:
+                cluster.signal_server(server_id, signal.SIGSTOP)
+            calls = [pool.submit(lambda name: os.mkdir(name, dir_fd=directory), name) for name in "abcdefgh"]
+            pending_count = len(wait(calls, timeout=31).not_done)
+        finally:
+            for server_id in server_ids:
+                cluster.signal_server(server_id, signal.SIGCONT)
+    assert pending_count == 0
+
+
+@pytest.mark.xfail(strict=False, reason="after a power cut, one paused server delays the first call by up to 20 s")
+def test_a_paused_server_delays_the_first_call_after_a_power_cut_by_at_most_5_seconds(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=5, drive_size="64MiB")
+    mount = cluster.mount()
+    cluster.kill_servers(*range(5))
+    cluster.run_cluster_command("start", "--server", 0)
+    cluster.signal_server(0, signal.SIGSTOP)
+    try:
+        for server_id in range(1, 5):
+            cluster.run_cluster_command("start", "--server", server_id)
+        duration = measure_duration((mount / "directory").mkdir)
+    finally:
+        cluster.signal_server(0, signal.SIGCONT)
+    assert duration < 5 + 3  # The mount's lease from before the power cut adds 3 s.
+
+
+@pytest.mark.xfail(strict=False, reason="after one loss at 75% of the drives' bandwidth, reads take 4 to 10 s")
+def test_a_loss_under_high_load_delays_reads_by_at_most_2_seconds(prepare_cluster):
+    server_count, drive_bandwidth, read_size, file_size = 24, 2 * MIB, 128 * KIB, 192 * MIB
+    cluster = prepare_cluster()
+    cluster.create("--set", "layout.piece_size=128KiB", servers=server_count, drive_size="64MiB")
+    mount = cluster.mount()
+    (mount / "file").write_bytes(make_data(file_size, 1))
+    for server_id in range(server_count):
+        path = cluster.directory / f"config/server-{server_id}.toml"
+        path.write_text(
+            re.sub(r"(?m)^drive_bandwidth = .*", f'drive_bandwidth = "{drive_bandwidth}"', path.read_text())
+        )
+        cluster.signal_server(server_id, signal.SIGHUP)
+    generator, interval = random.Random(1), read_size / (0.75 * server_count * drive_bandwidth)
+
+    def measure_longest_read(descriptor, duration):
+        def read_range(offset, scheduled_time):
+            os.pread(descriptor, read_size, offset)
+            return time.monotonic() - scheduled_time
+
+        start_time, reads = time.monotonic(), []
+        with ThreadPoolExecutor(512) as pool:
+            for index in range(int(duration / interval)):
+                scheduled_time = start_time + index * interval
+                time.sleep(max(0, scheduled_time - time.monotonic()))
+                reads.append(pool.submit(read_range, generator.randrange(0, file_size, read_size), scheduled_time))
+        return max(read.result() for read in reads)
+
+    with open_descriptor(mount / "file", os.O_RDONLY | os.O_DIRECT) as descriptor:
+        healthy_duration = measure_longest_read(descriptor, 5)
+        cluster.kill_servers(server_count - 1)
+        assert measure_longest_read(descriptor, 25) < healthy_duration + 2
+
+
+@contextlib.contextmanager
+def run_writers(directory, writer_count, duration):
+    """Each writer appends to its own file in `directory` until the block ends, for at most `duration` seconds."""
+    data, deadline = make_data(MIB, 1), time.monotonic() + duration
+
+    def write_file(index):
+        with open_descriptor(directory / f"file-{index}", os.O_CREAT | os.O_WRONLY) as descriptor:
+            while time.monotonic() < deadline:
+                os.write(descriptor, data)
+
+    with ThreadPoolExecutor(writer_count) as pool:
+        writers = [pool.submit(write_file, index) for index in range(writer_count)]
+        try:
+            yield writers
+        finally:
+            deadline = 0
+    for writer in writers:
+        writer.result()
+
+
+def create_slow_cluster(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "2MiB")
+    cluster.config.write_text(f'{cluster.config.read_text()}memory_limit = "64MiB"\n')
+    return cluster
+
+
+@pytest.mark.xfail(strict=False, reason="`ls -l` waits for a commit of each file that another mount is writing")
+def test_a_listing_of_files_that_are_being_written_takes_at_most_5_seconds(prepare_cluster):
+    cluster = create_slow_cluster(prepare_cluster)
+    first, second = cluster.mount(), cluster.mount()
+    with run_writers(first, 128, duration=20):
+        time.sleep(3)  # The writers fill the mount's memory.
+        duration = measure_duration(run_command, "ls", "-l", second)
+    assert duration < 5
+
+
+@pytest.mark.xfail(
+    strict=False, reason="a mount exceeds memory_limit by up to 32 MiB more when many writers start at once"
+)
+def test_many_writers_keep_a_mount_within_its_memory_limit(prepare_cluster):
+    cluster = create_slow_cluster(prepare_cluster)
+    mount = cluster.mount()
+    with run_writers(mount, 128, duration=5) as writers:
+        wait(writers)
+    assert get_resident_bytes(cluster.mount_processes[mount].pid, "VmHWM") < (64 + 24) * MIB
+
+
+@pytest.mark.xfail(strict=False, reason="on a full cluster, ENOSPC takes up to 15 s after a server has returned")
+def test_a_full_cluster_refuses_a_write_within_4_seconds_after_a_server_returns(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=6, drive_size="64MiB")
+    mount = cluster.mount()
+    fill([mount], "large", 10 * MIB)
+    cluster.kill_servers(5)
+    cluster.wait_for_state(5, "down")
+    cluster.run_cluster_command("start", "--server", 5)
+    cluster.wait_for_state(5, "up")
+    with open_descriptor(mount / "file", os.O_CREAT | os.O_WRONLY) as descriptor:
+        assert max(measure_duration(os.write, descriptor, bytes(MIB)) for _ in range(2)) < 5
+
+
+@pytest.mark.xfail(
+    strict=False, reason="while three servers are down, the stripes that have no spare piece wait for the grace period"
+)
+def test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_down(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "metadata.shards=1", servers=14)
+    mount = cluster.mount()
+    for index in range(100):
+        (mount / f"file-{index}").write_bytes(make_data(4 * KIB, index))
+    server_ids = sorted(set(range(14)) - set(cluster.list_leaders_first()))[:3]
+    cluster.kill_servers(*server_ids)
+    for server_id in server_ids:
+        cluster.wait_for_state(server_id, "down")
+    wait_until(lambda: cluster.get_status()["stripes"]["two_pieces_lost"] == 0, timeout=20)
+
+
+@pytest.mark.xfail(
+    strict=False, reason="when most servers fall silent at once, the status shows them as up for 10 s instead of 2 s"
+)
+def test_a_majority_of_silent_servers_is_down_after_2_seconds(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "metadata.shards=1", servers=24, drive_size="64MiB")
+    server_ids = sorted(set(range(24)) - set(cluster.list_leaders_first()))
+    cluster.kill_servers(*server_ids)
+    time.sleep(4)
+    assert sum(server["state"] == "down" for server in cluster.get_status()["servers"]) == len(server_ids)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="after a backup, the stripes that compaction has replaced stay although their file is deleted"
+)
+def test_a_deleted_file_frees_its_space_after_a_backup_and_a_compaction(cluster):
+    cluster.run_client_command("config set", "compaction.quiet_period", "1h")
+    mount = cluster.mount()
+    with open_descriptor(mount / "file", os.O_CREAT | os.O_WRONLY) as descriptor:
+        for seed in range(20):
+            os.write(descriptor, make_data(100, seed))
+            os.fsync(descriptor)
+    back_up(cluster)
+    cluster.run_client_command("config set", "compaction.quiet_period", "1s")
+    wait_until(lambda: len(cluster.locate("/file")) == 1)
+    (mount / "file").unlink()
+    wait_until(lambda: get_used_bytes(cluster) == 0, timeout=15)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="the space of a killed writer's deleted file returns after 5 minutes instead of 3 s"
+)
+def test_the_space_of_a_killed_writers_file_returns_when_it_is_deleted(cluster, mounts):
+    with contextlib.suppress(OSError), open_descriptor(mounts[0] / "file", os.O_CREAT | os.O_WRONLY) as descriptor:
+        os.write(descriptor, make_data(8 * MIB, 1))
+        os.fsync(descriptor)
+        wait_until(lambda: get_used_bytes(cluster) > 0)
+        time.sleep(2)  # A renewal of the session reports the file as open.
+        kill_processes([cluster.mount_processes[mounts[0]].pid])
+    (mounts[1] / "file").unlink()
+    wait_until(lambda: get_used_bytes(cluster) == 0, timeout=20)
+
+
+@pytest.mark.xfail(
+    strict=False,
+    reason="connections without a credential hold all handshake slots, and delay others by 3 s for each 1,024",
+)
+def test_silent_connections_do_not_delay_a_handshake(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=5, drive_size="64MiB")
+    port = get_port(cluster.get_servers()[0])
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    with contextlib.ExitStack() as stack:
+        for _ in range(3500):
+            stack.enter_context(socket.create_connection(("127.0.0.1", port), 30))
+        start_time = time.monotonic()
+        stack.enter_context(connect_tls(port, cluster.directory / "credentials/client.pem"))
+        assert time.monotonic() - start_time < 2
