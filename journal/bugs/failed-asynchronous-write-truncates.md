@@ -1,0 +1,11 @@
+# A failed asynchronous write truncated another mount's synced data
+
+- **Found by** a fault tester (a model).
+- **Symptom.** An io_uring write got `ENOSPC`, and the 8 MiB that another mount had synced to the file were gone.
+- **Cause.** After such a failure the kernel truncates the file to its cached size. `TruncationGuard` refused that only for descriptors that
+  had used `O_DIRECT`.
+- **Fix.** It guards every writable descriptor, and the cached size follows other mounts ([kernel-cache.md](../kernel-cache.md#sizes)).
+- **Still open.** The parts that succeeded stay, so a write that returns `ENOSPC` can extend the file:
+  `test_an_asynchronous_write_that_is_refused_does_not_extend_the_file`.
+- **Tests.** `test_a_failed_asynchronous_write_keeps_the_data_of_another_mount`. It fails the write with `EFBIG` and `EFAULT`, with and
+  without `O_DIRECT`.

@@ -1,0 +1,10 @@
+# `EIO` came after up to 60 s in an outage
+
+- **Found by** a fault tester (a model).
+- **Symptom.** With all servers paused, calls failed after 43 to 60 s instead of 30.
+- **Cause.** One system call makes several requests, and each had its own timeout.
+- **Fix.** A request that directly follows a timeout waits only for one failover
+  ([overload-causes.md](../overload-causes.md#one-deadline-for-a-read)).
+- **Still open.** Calls that wait for the kernel's lock of one directory add 1.6 s each:
+  `test_concurrent_calls_in_one_directory_fail_within_30_seconds`.
+- **Tests.** `OverloadTest.ConsecutiveRequestsToASilentShardShareOneTimeout`, `OverloadTest.ACallThatAsksTwiceForALostStripeFailsInTime`.
