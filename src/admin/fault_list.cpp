@@ -98,7 +98,7 @@ void add_cluster_faults(const ClusterStatus& status, FaultCollector& faults) {
                status.client_error_count(), format_duration(age));
   }
   if (status.is_garbage_collection_off() && status.shards_awaiting_repair().empty()) {
-    faults.add(Severity::kWarning, "garbage collection is off after a recovery: run `dcfs fsck`");
+    faults.add(Severity::kWarning, "garbage collection is off: after a recovery, run `dcfs fsck`");
   }
   for (const std::string& fault : status.replica_faults()) faults.add(Severity::kFailure, "{}", fault);
   if (status.is_counting_stripes()) {
