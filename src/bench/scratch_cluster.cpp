@@ -64,15 +64,14 @@ Status allocate_drive_files(const std::vector<std::string>& paths, uint64_t size
 }
 
 Result<std::unique_ptr<ScratchCluster>> ScratchCluster::create(const fs::path& parent_directory,
-                                                               const LocalClusterShape& shape,
-                                                               const std::vector<proto::SettingRecord>& settings) {
+                                                               LocalClusterShape shape,
+                                                               const std::vector<proto::SettingRecord>& settings,
+                                                               bool is_network_trusted) {
   DCFS_ASSIGN_OR_RETURN(const fs::path directory, create_scratch_directory(parent_directory));
   std::unique_ptr<ScratchCluster> scratch(new ScratchCluster());
   scratch->directory_ = directory;
-  // The published figures are those of a trusted network.
-  LocalClusterShape trusted_shape = shape;
-  trusted_shape.is_network_trusted = true;
-  DCFS_ASSIGN_OR_RETURN(scratch->cluster_, LocalCluster::create(directory, trusted_shape, settings));
+  shape.is_network_trusted = is_network_trusted;
+  DCFS_ASSIGN_OR_RETURN(scratch->cluster_, LocalCluster::create(directory, shape, settings));
   return scratch;
 }
 

@@ -164,10 +164,11 @@ TEST_F(ClientSessionTest, ACancelledMutationLeavesNoStaleCache) {
     const auto result = first_.run([&](FileSystem& files) {
       return run_with_deadline(files.remove(kRootInode, name, /*is_directory=*/false), get_time() + delay);
     });
-    simulator_.run_for(3s);
+    simulator_.run_for(1s);
     const ErrorCode code = first_.lookup(name).get_code();
     EXPECT_EQ(second_.lookup(name).get_code(), code);
     if (!result) codes.insert(code);
+    EXPECT_TRUE(!result || code == ErrorCode::kNotFound);
   }
   EXPECT_EQ(codes, std::set({ErrorCode::kOk, ErrorCode::kNotFound}));
 }

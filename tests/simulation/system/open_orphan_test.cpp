@@ -120,7 +120,6 @@ TEST_F(OpenOrphanTest, TheSpaceOfACrashedWritersFileReturnsFiveMinutesAfterTheCr
   ASSERT_TRUE(holder_.write(handle, 0, make_test_string(kMiB, 1)).is_ok());
   run_for(2ms);
   cluster.crash_client(holder_.get_client());
-  writer.get_attributes(inode_);
   remove_file("/file");
   run_for(305s);
   EXPECT_EQ(get_status().used_raw_bytes(), 0);
