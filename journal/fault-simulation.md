@@ -64,7 +64,7 @@ seeds, and an empty cell means that they did not catch it in those or were not r
 | The journal record precedes the data | | The same |
 | No checksum verification on reads | 3: corrupt bytes | |
 | A client serves its cache after lease expiry | 2: stale size | |
-| The client's lease outlasts the shard's by 0.8 s | | `ClientSessionTest.FencingFailsExactlyTheHandlesThatLostWrites` |
+| The client's lease outlasts the shard's by 0.8 s | | `ClientSessionTest.FencingFailsTheHandlesThatWereOpenAndNoLaterOne` |
 | Lost writes do not fail their handles | | The same |
 | A mutation does not wait for read leases | 6: stale size | |
 | A new leader does not wait for old leases | | `MetadataLeaseTest.AfterAFailoverReadsProceedAndMutationsWaitForOldLeases` |

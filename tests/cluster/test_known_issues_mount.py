@@ -118,6 +118,23 @@ def test_a_cut_off_mount_shows_no_old_byte_of_a_huge_mapping(prepare_cluster):
         assert os.pread(copy.fileno(), 1, 0) == b"n"
 
 
+@pytest.mark.xfail(strict=False, reason="a write whose buffer maps a file beyond its end loses the block at the cut")
+def test_a_write_that_stops_at_the_end_of_a_mapped_file_stores_its_short_count(cluster, tmp_path):
+    mount = cluster.mount()
+    for size in (MIB - BLOCK_SIZE, MIB):  # The limit of a request depends on the kernel.
+        with (
+            open(tmp_path / "buffer", "w+b") as source,
+            open_descriptor(mount / "file", os.O_WRONLY | os.O_CREAT) as target,
+        ):
+            source.truncate(2 * MIB)
+            with mmap.mmap(source.fileno(), 0) as mapping:
+                source.truncate(size)
+                os.ftruncate(target, 0)
+                count = os.pwrite(target, mapping, 100)
+            os.fsync(target)
+            assert os.fstat(target).st_size == 100 + count
+
+
 @pytest.mark.xfail(strict=True, reason="a lock on a directory is local to its mount")
 def test_a_lock_on_a_directory_excludes_other_mounts(mounts):
     with open_descriptor(mounts[0], os.O_RDONLY) as first, open_descriptor(mounts[1], os.O_RDONLY) as second:
