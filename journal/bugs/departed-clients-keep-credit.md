@@ -1,6 +1,6 @@
 # Writers got `ENOSPC` with a third of the cluster free
 
-- **Found by** a fault tester (a model).
+- **Found by** a fault tester, and by the library tester with 74 short-lived clients on an empty cluster (both models).
 - **Symptom.** Rounds of 16 mounts wrote at full speed and unmounted. The third round failed while `df` showed 66% used.
 - **Cause.** Each departed client kept up to 1/64 of the cluster reserved for 30 s, and a client turned any 4 s without credit into
   `ENOSPC`.

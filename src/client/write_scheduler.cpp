@@ -46,13 +46,11 @@ WriteReservation& WriteReservation::operator=(WriteReservation&& other) noexcept
   std::swap(memory_, other.memory_);
   std::swap(credit_, other.credit_);
   std::swap(space_bytes_, other.space_bytes_);
-
+  std::swap(raw_bytes_, other.raw_bytes_);
   return *this;
 }
 
-WriteReservation::~WriteReservation() {
-  if (space_bytes_ > 0) credit_->release(space_bytes_, /*stored_raw_bytes=*/0);
-}
+WriteReservation::~WriteReservation() { consume_space(0); }
 
 void WriteReservation::transfer(WriteReservation& target, uint64_t bytes) {
   memory_.transfer(target.memory_, bytes);
@@ -60,15 +58,21 @@ void WriteReservation::transfer(WriteReservation& target, uint64_t bytes) {
 }
 
 void WriteReservation::consume_space(uint64_t raw_bytes) {
-  if (space_bytes_ > 0) credit_->release(std::exchange(space_bytes_, 0), raw_bytes);
+  if (std::exchange(space_bytes_, 0) > 0) credit_->release(std::exchange(raw_bytes_, 0), raw_bytes);
 }
 
 void WriteReservation::transfer_space(WriteReservation& target, uint64_t bytes) {
   bytes = std::min(bytes, space_bytes_);  // Data from reserve_memory() has none.
   if (bytes == 0) return;
   target.credit_ = credit_;
-  target.space_bytes_ += bytes;
-  space_bytes_ -= bytes;
+  target.resize_space(target.space_bytes_ + bytes);
+  resize_space(space_bytes_ - bytes);
+}
+
+void WriteReservation::resize_space(uint64_t bytes) {
+  space_bytes_ = bytes;
+  const uint64_t raw_bytes = bytes == 0 ? 0 : credit_->estimate_raw_bytes(bytes);
+  credit_->resize_reservation(std::exchange(raw_bytes_, raw_bytes), raw_bytes);
 }
 
 WriteScheduler::WriteScheduler(StripeWriter& writer, SpaceCredit& credit, StripeIdAllocator& stripe_ids,
@@ -93,11 +97,13 @@ Task<Result<WriteReservation>> WriteScheduler::reserve(uint64_t bytes, TimePoint
     DCFS_CO_RETURN_IF_ERROR(co_await wait_for_memory(bytes, start));
     reservation.memory_ = {memory_, bytes};
   }
-  const Status credit_status = co_await credit_.reserve(bytes, space_deadline);
+  const uint64_t raw_bytes = credit_.estimate_raw_bytes(bytes);
+  const Status credit_status = co_await credit_.reserve(raw_bytes, space_deadline);
   if (is_outcome_unknown(credit_status.get_code())) co_return Status(ErrorCode::kIoError, credit_status.to_string());
   DCFS_CO_RETURN_IF_ERROR(credit_status);
   reservation.credit_ = &credit_;
   reservation.space_bytes_ = bytes;
+  reservation.raw_bytes_ = raw_bytes;
   co_return reservation;
 }
 

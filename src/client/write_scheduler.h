@@ -35,7 +35,8 @@ class ByteCharge {
   uint64_t bytes_ = 0;
 };
 
-// The memory and the cluster space of buffered data.
+// The memory and the cluster space of buffered data. It has the space for stripes that hold nothing else, so small
+// writes need less once their reservations are merged.
 class WriteReservation {
  public:
   WriteReservation() = default;
@@ -53,9 +54,12 @@ class WriteReservation {
  private:
   friend class WriteScheduler;
 
+  void resize_space(uint64_t bytes);
+
   ByteCharge memory_;
   SpaceCredit* credit_ = nullptr;
-  uint64_t space_bytes_ = 0;
+  uint64_t space_bytes_ = 0;  // Of data.
+  uint64_t raw_bytes_ = 0;    // Reserved for them.
 };
 
 // Shares write-behind among all files of a client: admits writes in arrival order, bounds the stripes in flight, and

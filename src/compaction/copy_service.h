@@ -12,14 +12,24 @@ class CopyService {
   explicit CopyService(ClusterClient& cluster);
 
  private:
+  struct Slots {
+    Slots();
+
+    Semaphore copies;
+    Semaphore reads;
+  };
+
+  Slots& get_slots(TrafficClass traffic_class);
   Task<Result<proto::CopyExtents::Response>> handle_request(proto::CopyExtents::Request request);
   Task<Result<proto::CopyExtents::Response>> copy_extents(const proto::CopyExtents::Request& request);
-  Task<Result<BufferChain>> read_extent(const proto::Extent& extent);
+  Task<Result<BufferChain>> read_extent(const proto::Extent& extent, TrafficClass traffic_class);
+  Task<Result<std::vector<StripeWriter::StoredStripe>>> write_stripes(BufferChain data,
+                                                                      const proto::CopyExtents::Request& request);
 
   StripeReader reader_;
   StripeWriter writer_;
-  Semaphore copy_slots_;
-  Semaphore read_slots_;
+  Slots maintenance_slots_;
+  Slots rebuild_slots_;  // A copy that restores redundancy must not wait for a slower class.
   RpcService service_;
 };
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "client/scope_exit.h"
+#include "fuse/allocation_check.h"
 #include "fuse/authorizer.h"
 #include "fuse/caller.h"
 #include "fuse/mapped_buffers.h"
@@ -303,7 +304,8 @@ Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, 
   co_return {};
 }
 
-// Stripes are written when their data is, so there is no space to set aside: allocation only extends the file.
+// Stripes are written when their data is, so there is no space to set aside: allocation only checks the space, and
+// extends the file.
 Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode, off_t offset, off_t length,
                                       fuse_file_info file) {
   state_.truncation_guard.record_write(inode, request.get_caller().pid);
@@ -311,6 +313,8 @@ Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode,
   if (mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) {
     co_return make_error(ErrorCode::kUnsupported, "fallocate mode {:#x} is not supported", mode);
   }
+  if (!(mode & FALLOC_FL_PUNCH_HOLE))
+    DCFS_CO_RETURN_IF_ERROR(co_await check_allocation(file_system_, inode, offset, length));
   if (mode == FALLOC_FL_KEEP_SIZE) co_return {};
   proto::SetAttributes::Request changes;
   changes.set_inode_id(inode);

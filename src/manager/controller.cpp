@@ -38,6 +38,7 @@ void Controller::observe_change(const proto::StateChange& change) {
   if (!change.drives().empty() || !change.servers().empty() || !change.map().settings().empty()) {
     topology_ = compute_topology(state_);
     table_.set_drives(topology_.drives);
+    space_.observe_topology();
     planner_.observe_topology();
     rebalancer_.observe_topology();
   }
@@ -118,10 +119,23 @@ bool Controller::can_spare_failed_drive(GroupId group) const {
          std::cmp_less_equal(std::popcount(incomplete_slots), assessment.parity_count);
 }
 
-Status Controller::request_mode(const proto::SetServiceMode::Request& request, bool is_metadata_redundant) {
-  if (!reports_.are_reports_complete() || !reports_.are_losses_reported() || !assess_groups()) {
-    return {ErrorCode::kUnavailable, "the manager's leader does not have the reports of all servers yet"};
+Status Controller::check_reports() {
+  if (reports_.are_reports_complete() && reports_.are_losses_reported() && assess_groups()) return {};
+  return {ErrorCode::kUnavailable, "the manager's leader does not have the reports of all servers yet"};
+}
+
+Status Controller::check_code(const ClusterSettings& settings) {
+  if (settings.data_piece_count == state_.get_settings().data_piece_count &&
+      settings.parity_piece_count == state_.get_settings().parity_piece_count) {
+    return {};
   }
+  DCFS_RETURN_IF_ERROR(check_reports());
+  return space_.check_budget(compute_budget(topology_, settings))
+      .add_context(fmt::format("with the code {}+{}", settings.data_piece_count, settings.parity_piece_count));
+}
+
+Status Controller::request_mode(const proto::SetServiceMode::Request& request, bool is_metadata_redundant) {
+  DCFS_RETURN_IF_ERROR(check_reports());
   DCFS_ASSIGN_OR_RETURN(const ModeChange change, check_mode_request(get_view(), request, is_metadata_redundant));
   membership_.request_mode(change);
   return {};

@@ -3,6 +3,7 @@
 #include <optional>
 #include <set>
 
+#include "manager/blocked_groups.h"
 #include "manager/membership.h"
 #include "manager/rebalancer.h"
 #include "manager/rebuild_planner.h"
@@ -33,6 +34,8 @@ class Controller {
   void end_survey(DriveId drive) { membership_.end_survey(drive); }
   // Refuses `request`, or leaves it to the next plan_membership(), which must be applied before the next request.
   Status request_mode(const proto::SetServiceMode::Request& request, bool is_metadata_redundant);
+  // Refuses a change of the code in which the stored data does not fit.
+  Status check_code(const ClusterSettings& settings);
 
   // Each update must be applied before either function is called again.
   void plan_membership(StateUpdate& update) { membership_.plan_changes(update); }
@@ -48,6 +51,10 @@ class Controller {
   bool are_counts_exact() const;
   bool has_group_table() const { return state_.get_group_count() > 0 && !maintainer_.is_filling(); }
 
+  proto::ListBlockedGroups::Response list_blocked_groups() {
+    return select_blocked_groups(get_view(), planner_.get_blocked_groups());
+  }
+
   const Topology& get_topology() const { return topology_; }
   const GroupMonitor& get_monitor() const { return monitor_; }
   const ReportTracker& get_reports() const { return reports_; }
@@ -57,6 +64,7 @@ class Controller {
  private:
   ClusterView get_view() { return {state_, topology_, monitor_, space_, table_}; }
   void observe_change(const proto::StateChange& change);
+  Status check_reports();
   bool accepts_writes() const;
   bool is_drive_slow(DriveId drive) const;
   bool holds_unavailable_stripes(const ManagerState::Server& server) const;

@@ -225,6 +225,9 @@ void GroupMonitor::assess_stripes(const ManagerState::Group& group, const std::v
     assessment.slot_bytes += entry.piece_bytes * std::popcount(entry.slot_mask);
     assessment.slot_piece_count += entry.piece_count * std::popcount(entry.slot_mask);
     assessment.lost_bytes += entry.piece_bytes * std::popcount(entry.slot_mask & assessment.unreachable_slots);
+    assessment.leaving_bytes +=
+        entry.piece_bytes * std::popcount(entry.slot_mask & assessment.leaving_slots & ~assessment.unreachable_slots);
+    assessment.data_bytes += entry.piece_bytes * std::max(0, std::popcount(entry.slot_mask) - assessment.parity_count);
   }
   assessment.slot_bytes /= assessment.width;
   assessment.slot_piece_count /= assessment.width;
@@ -262,6 +265,7 @@ void GroupMonitor::add_to_totals(const GroupAssessment& assessment, int sign) {
   totals_.stripes.two_pieces_lost += sign * assessment.stripes.two_pieces_lost;
   totals_.stripes.unavailable += sign * assessment.stripes.unavailable;
   totals_.lost_bytes += sign * assessment.lost_bytes;
+  totals_.leaving_bytes += sign * assessment.leaving_bytes;
   if (std::popcount(assessment.unreachable_slots) > assessment.parity_count && assessment.out_slots == 0) {
     totals_.deferred_stripe_count += sign * assessment.stripes.without_spare;
   }
@@ -271,6 +275,8 @@ void GroupMonitor::add_to_totals(const GroupAssessment& assessment, int sign) {
   ShapeCounts& counts = totals_.shapes[{assessment.width, assessment.parity_count}];
   counts.group_count += sign;
   counts.stripe_count += sign * assessment.stripes.total;
+  counts.raw_bytes += sign * assessment.slot_bytes * assessment.width;
+  counts.data_bytes += sign * assessment.data_bytes;
   if (assessment.is_open) counts.open_count += sign;
   if (assessment.is_writable) counts.writable_count += sign;
 }

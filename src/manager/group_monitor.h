@@ -48,7 +48,9 @@ struct GroupAssessment {
   StripeCounts stripes;
   int64_t slot_bytes = 0;  // The mean over its slots, like `slot_piece_count`.
   int64_t slot_piece_count = 0;
-  int64_t lost_bytes = 0;  // In unreachable slots.
+  int64_t data_bytes = 0;     // In the data pieces of all slots.
+  int64_t lost_bytes = 0;     // In unreachable slots.
+  int64_t leaving_bytes = 0;  // In the other leaving slots.
   uint64_t client_read_bytes = 0;
 };
 
@@ -72,10 +74,13 @@ class GroupMonitor {
     int64_t stripe_count = 0;
     int64_t open_count = 0;
     int64_t writable_count = 0;
+    int64_t raw_bytes = 0;
+    int64_t data_bytes = 0;
   };
   struct Totals {
     StripeCounts stripes;
     int64_t lost_bytes = 0;
+    int64_t leaving_bytes = 0;
     // Readable stripes without a spare piece, in groups that have lost more members than they have parity pieces.
     int64_t deferred_stripe_count = 0;
     int64_t unaudited_group_count = 0;

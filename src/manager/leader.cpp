@@ -286,6 +286,10 @@ Leader::Answer<proto::GetCapacity> Leader::handle(proto::GetCapacity::Request /*
   co_return response;
 }
 
+Leader::Answer<proto::ListBlockedGroups> Leader::handle(proto::ListBlockedGroups::Request /*request*/) {
+  co_return controller_.list_blocked_groups();
+}
+
 Leader::Answer<proto::InitializeCluster> Leader::handle(proto::InitializeCluster::Request request) {
   ClusterSettings settings = state_.get_settings();
   for (const proto::SettingRecord& setting : request.settings()) {
@@ -332,6 +336,7 @@ Leader::Answer<proto::SetSetting> Leader::handle(proto::SetSetting::Request requ
   if (settings.parity_piece_count > state_.get_settings().parity_piece_count) {
     DCFS_CO_RETURN_IF_ERROR(check_cluster_size(0, settings).add_context(request.key()));
   }
+  DCFS_CO_RETURN_IF_ERROR(controller_.check_code(settings));
   queue_edit([key = normalize_setting_key(request.key()), value = request.value()](StateUpdate& update) {
     update.put_setting(key, value);
     update.add_event(fmt::format("{} was set to {}", key, value));

@@ -37,6 +37,7 @@ class Leader {
   Answer<proto::WatchManagerMap> handle(proto::WatchManagerMap::Request request);
   Answer<proto::AcquireSpaceCredit> handle(proto::AcquireSpaceCredit::Request request);
   Answer<proto::GetCapacity> handle(proto::GetCapacity::Request request);
+  Answer<proto::ListBlockedGroups> handle(proto::ListBlockedGroups::Request request);
   Answer<proto::InitializeCluster> handle(proto::InitializeCluster::Request request);
   Answer<proto::SetSetting> handle(proto::SetSetting::Request request);
   Answer<proto::SetServiceMode> handle(proto::SetServiceMode::Request request);

@@ -160,7 +160,8 @@ std::vector<DriveId> select_stable_drives(const ManagerState& state, const std::
   std::ranges::copy_if(drives, std::back_inserter(stable_drives), [&](DriveId drive) {
     const ManagerState::Server& server = *state.get_drive(drive).server;
     return server.record->mode() == proto::IN_SERVICE && !state.get_drive(drive).is_on_probation() &&
-           get_downtime_score(server, state.get_settings()) < max_score &&
+           (state.get_drive(drive).state.is_newer_than_outage() ||
+            get_downtime_score(server, state.get_settings()) < max_score) &&
            get_downtime_score(state.get_drive(drive), state.get_settings()) < max_score;
   });
   return stable_drives;
@@ -452,6 +453,7 @@ void Membership::plan_existing_drive(const ServerPlan& server, const ManagerStat
   const bool has_failed = heartbeat != nullptr && !had_failed && !state.failure().empty() && !server.has_restarted;
   plan_drive_probation(drive, has_failed, state, update);
   record.set_state(state.failure().empty() ? server.record.state() : proto::OUT);
+  if (record.state() != proto::UP) state.clear_is_newer_than_outage();
   record.set_accepts_writes(accepts_writes(server, state) && record.mode() == proto::IN_SERVICE);
   // The decay of the downtime is no change.
   const uint64_t downtime_ms = state.downtime_ms();
@@ -472,6 +474,9 @@ void Membership::plan_new_drive(const ServerPlan& server, const proto::DriveRepo
     const ClusterSettings& settings = state_.get_settings();
     state.set_downtime_ms(to_milliseconds(get_downtime_score(*predecessor, settings) * get_downtime_unit(settings)));
     state.set_is_on_probation(predecessor->state.is_on_probation());
+  }
+  if (const ManagerState::Server* entry = state_.find_server(server.record.id()); server.has_restarted) {
+    state.set_is_newer_than_outage(get_downtime_score(*entry, state_.get_settings()) < kProbationEndScore);
   }
   proto::DriveRecord record;
   record.set_id(state.id());

@@ -12,7 +12,8 @@
 namespace dcfs::manager {
 
 // Returns those of `drives` that are in service and not on probation, and whose recent downtime and that of their
-// server is below `max_score` grace periods. Each outage counts as at most one.
+// server is below `max_score` grace periods. Each outage counts as at most one, and none for a drive that was added
+// during it.
 std::vector<DriveId> select_stable_drives(const ManagerState& state, const std::vector<DriveId>& drives,
                                           double max_score);
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "placement/space.h"
-
 namespace dcfs::manager {
 namespace {
 
@@ -56,16 +54,6 @@ Status check_maintenance(const ClusterView& view, const ManagerState::Server& se
   return {ErrorCode::kInvalidArgument, "the cluster is not at full redundancy"};
 }
 
-// Includes the bytes that a rebuild has yet to restore.
-uint64_t sum_stored_bytes(const ClusterView& view) {
-  uint64_t bytes = view.monitor.get_totals().lost_bytes;
-  for (DriveId id = 1; id <= view.state.get_drive_count(); ++id) {
-    const ManagerState::Drive& drive = view.state.get_drive(id);
-    if (drive.is_up() && !drive.groups.empty()) bytes += view.space.get_used_bytes(id).value_or(0);
-  }
-  return bytes;
-}
-
 Status check_drain(const ClusterView& view, std::span<const DriveId> drives) {
   const Topology remainder = compute_topology(view.state, drives);
   const uint32_t replica_count = get_raft_replica_count(view.state.get_settings());
@@ -83,13 +71,7 @@ Status check_drain(const ClusterView& view, std::span<const DriveId> drives) {
         "{} failure domains would remain, but stripes have up to {} pieces; lower layout.data_pieces first",
         remainder.domain_count, max_width);
   }
-  const uint64_t stored_bytes = sum_stored_bytes(view);
-  const uint64_t max_bytes =
-      remainder.fill_limit * placement::get_placeable_bytes(remainder.domain_capacities, max_width);
-  if (stored_bytes <= max_bytes) return {};
-  return make_error(ErrorCode::kNoSpace,
-                    "{} are stored, but the other drives hold only {} beside their rebuild reserve",
-                    format_size(stored_bytes), format_size(max_bytes));
+  return view.space.check_budget(remainder.budget).add_context("on the other drives");
 }
 
 Status check_no_replicas(const ManagerState& state, ServerId server) {

@@ -79,7 +79,7 @@ void Rebalancer::plan_changes(bool has_report_backlog, StateUpdate& update) {
 
 // An open group counts one piece more than it holds, so that the memberships of a nearly empty cluster even out too.
 bool Rebalancer::measure_groups() {
-  if (measured_count_ == 0) sizes_.set_drives(view_.topology.drives);
+  if (measured_count_ == 0) sizes_.set_drives(list_usable_drives(view_.topology));
   const auto piece_size = static_cast<int64_t>(view_.state.get_settings().piece_size);
   const GroupId end = std::min(view_.state.get_group_count(), measured_count_ + kMeasurementBatchSize);
   while (measured_count_ < end) {

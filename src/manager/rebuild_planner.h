@@ -41,6 +41,7 @@ class RebuildPlanner {
   bool is_rebuilding() const { return rebuild_start_.has_value(); }
   // True if a slot of `group` needs another drive and none is possible.
   bool is_blocked(GroupId group) const { return blocked_groups_.contains(group); }
+  const std::set<GroupId>& get_blocked_groups() const { return blocked_groups_; }
   bool avoids_slow_drive(DriveId drive) const { return is_rebuilding() && chooser_.is_slow(drive); }
   // Returns the bytes per second since is_rebuilding() became true, once there are any.
   std::optional<double> get_rebuild_rate() const;

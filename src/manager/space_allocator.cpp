@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/timeouts.h"
-#include "placement/space.h"
 #include "runtime/executor.h"
 
 namespace dcfs::manager {
@@ -11,6 +10,7 @@ namespace {
 
 // Clients renew their credit three times per term.
 constexpr Duration kSpareCreditTerm = timeouts::kSessionTerm;
+constexpr Duration kCreditRenewalInterval = kSpareCreditTerm / 3;
 constexpr Duration kReservedCreditTerm = timeouts::kNoProgressTimeout;
 // Spare credit returns, and the deletion of an unlinked file starts, within this time. A file that is still open may
 // never be deleted.
@@ -31,7 +31,18 @@ constexpr uint64_t kAnticipatedClientCount = 4;
 
 constexpr uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
+double get_data_fraction(GroupMonitor::Shape shape) {
+  return 1 - static_cast<double>(shape.parity_count) / shape.width;
+}
+
 }  // namespace
+
+SpaceAllocator::SpaceAllocator(const ManagerState& state, const Topology& topology, const GroupMonitor& monitor)
+    : state_(state),
+      topology_(topology),
+      monitor_(monitor),
+      declaration_deadline_(state.get_cluster().is_initialized() ? get_time() + kCreditRenewalInterval
+                                                                 : TimePoint::min()) {}
 
 void SpaceAllocator::observe_drive(DriveId drive, uint64_t used_bytes) {
   if (drive >= used_bytes_.size()) used_bytes_.resize(drive + 1);
@@ -55,27 +66,69 @@ uint64_t SpaceAllocator::get_rebuild_room(DriveId drive) const {
                              get_used_bytes(drive).value_or(0));
 }
 
+double SpaceAllocator::compute_mean_fill() const {
+  double capacity_bytes = 0;
+  double used_bytes = 0;
+  for (const DriveId drive : topology_.up_drives) {
+    if (!get_used_bytes(drive)) continue;
+    capacity_bytes += topology_.drives[drive - 1].capacity_bytes;
+    used_bytes += *get_used_bytes(drive);
+  }
+  return used_bytes / std::max(1.0, capacity_bytes);
+}
+
+// The drives that have not reported are taken to be filled like the others.
+double SpaceAllocator::sum_stored_bytes() const {
+  double capacity_bytes = 0;
+  for (const DriveId drive : topology_.up_drives) capacity_bytes += topology_.drives[drive - 1].capacity_bytes;
+  return compute_mean_fill() * capacity_bytes + monitor_.get_totals().lost_bytes + monitor_.get_totals().leaving_bytes;
+}
+
+std::vector<placement::ShapeUsage> SpaceAllocator::list_shapes(double raw_bytes) const {
+  std::vector<placement::ShapeUsage> shapes;
+  for (const auto& [shape, counts] : monitor_.get_totals().shapes) {
+    if (counts.data_bytes == 0) continue;
+    shapes.push_back({shape.width, shape.parity_count, static_cast<double>(counts.raw_bytes),
+                      static_cast<double>(counts.data_bytes)});
+    raw_bytes -= counts.raw_bytes;
+  }
+  const GroupMonitor::Shape shape = get_write_shape();
+  if (raw_bytes > 0)
+    shapes.push_back({shape.width, shape.parity_count, raw_bytes, raw_bytes * get_data_fraction(shape)});
+  return shapes;
+}
+
+GroupMonitor::Shape SpaceAllocator::get_write_shape() const {
+  GroupMonitor::Shape write_shape{topology_.group_width, topology_.parity_count};
+  for (const auto& [shape, counts] : monitor_.get_totals().shapes) {
+    if (counts.open_count > 0) write_shape = std::ranges::max(write_shape, shape, {}, get_data_fraction);
+  }
+  return write_shape;
+}
+
+Status SpaceAllocator::check_budget(const placement::SpaceBudget& budget) const {
+  double raw_bytes = sum_stored_bytes();
+  for (const auto& [client, credit] : credits_) raw_bytes += credit.reserved_bytes;
+  const std::vector<placement::ShapeUsage> shapes = list_shapes(raw_bytes);
+  const double free_bytes = budget.get_free_bytes(raw_bytes, shapes);
+  if (free_bytes >= std::min(0.0, topology_.budget.get_free_bytes(raw_bytes, shapes))) return {};
+  return make_error(ErrorCode::kNoSpace,
+                    "only {} of files would fit beside the rebuild reserve, which is {} too little",
+                    format_size(budget.get_total_bytes()), format_size(-free_bytes));
+}
+
 Status SpaceAllocator::refresh() {
   const TimePoint now = get_time();
   if (now < next_refresh_time_) return {};
-  double reported_capacity = 0;
-  double reported_bytes = 0;
-  size_t reported_count = 0;
-  for (const DriveId drive : topology_.up_drives) {
-    if (!get_used_bytes(drive)) continue;
-    ++reported_count;
-    reported_capacity += state_.get_drive(drive).record->capacity_bytes();
-    reported_bytes += *get_used_bytes(drive);
-  }
+  const size_t reported_count =
+      std::ranges::count_if(topology_.up_drives, [&](DriveId drive) { return get_used_bytes(drive).has_value(); });
   if (2 * reported_count <= topology_.up_drives.size()) {
     return make_error(ErrorCode::kUnavailable, "only {} of {} drives have reported their space to the new leader",
                       reported_count, topology_.up_drives.size());
   }
   next_refresh_time_ = now + kRefreshInterval;
 
-  // The drives that have not reported are taken to be filled like the others, and as unevenly.
-  const double extrapolation = static_cast<double>(topology_.up_drives.size()) / reported_count;
-  const double mean_fill = reported_bytes / reported_capacity;
+  const double mean_fill = compute_mean_fill();
   struct DomainSpace {
     double capacity_bytes = 0;
     double used_bytes = 0;
@@ -83,14 +136,14 @@ Status SpaceAllocator::refresh() {
   };
   std::map<uint64_t, DomainSpace> domains;
   for (const DriveId drive : topology_.up_drives) {
-    if (!get_used_bytes(drive) || state_.get_drive(drive).server->record->mode() == proto::MAINTENANCE) continue;
+    if (state_.get_drive(drive).server->record->mode() == proto::MAINTENANCE) continue;
     const placement::DriveProperties& properties = topology_.drives[drive - 1];
-    const uint64_t used_bytes = *get_used_bytes(drive);
+    const uint64_t used_bytes = get_used_bytes(drive).value_or(mean_fill * properties.capacity_bytes);
     DomainSpace& domain = domains[properties.domain];
     domain.capacity_bytes += properties.capacity_bytes;
     domain.used_bytes += used_bytes;
-    domain.free_bytes +=
-        subtract_saturating((topology_.fill_limit + kPlacementMargin) * properties.capacity_bytes, used_bytes);
+    // The reference fill rises as far as it must, so the fill limit does not bound a single drive.
+    domain.free_bytes += subtract_saturating(placement::kFillAfterRebuild * properties.capacity_bytes, used_bytes);
   }
   std::vector<uint64_t> domain_free_bytes;
   std::vector<double> domain_fills;
@@ -101,11 +154,11 @@ Status SpaceAllocator::refresh() {
   const size_t width = std::min<size_t>(topology_.group_width, domains.size());
   std::ranges::sort(domain_fills);
   reference_fill_ = std::max(mean_fill, width == 0 ? 0 : domain_fills[width - 1]);
-  // The loss of a full drive frees nothing: its pieces will be rebuilt on the others.
-  const double stored_bytes = extrapolation * reported_bytes + monitor_.get_totals().lost_bytes;
-  free_bytes_ = std::max(0.0, std::min({extrapolation * placement::get_placeable_bytes(domain_free_bytes, width),
-                                        extrapolation * (topology_.fill_limit - mean_fill) * reported_capacity,
-                                        topology_.fill_limit * topology_.capacity_bytes - stored_bytes}));
+  data_fraction_ = get_data_fraction(get_write_shape());
+  const double stored_bytes = sum_stored_bytes();
+  const double free_file_bytes = std::min(topology_.budget.get_free_bytes(stored_bytes, list_shapes(stored_bytes)),
+                                          topology_.budget.get_writable_bytes(domain_free_bytes));
+  free_bytes_ = std::max(0.0, free_file_bytes / data_fraction_);
   if (free_bytes_ > free_bytes_at_refusal_) free_bytes_at_refusal_ = 0;
   expire_credit();
   return {};
@@ -140,7 +193,13 @@ Result<proto::AcquireSpaceCredit::Response> SpaceAllocator::acquire_credit(
   const uint64_t other_bytes = credit_bytes_ + recently_stored_bytes_ +
                                subtract_saturating(silent_credit_bytes_, kPlacementMargin * topology_.capacity_bytes);
   const uint64_t held_bytes = std::min(request.held_bytes(), topology_.capacity_bytes);
-  const uint64_t available_bytes = subtract_saturating(free_bytes_, held_bytes + other_bytes);
+  uint64_t available_bytes = subtract_saturating(free_bytes_, held_bytes + other_bytes);
+  // The credit that the previous leader granted may take all free space, so only the margin is certain.
+  const bool is_early = get_time() < declaration_deadline_;
+  if (is_early) {
+    available_bytes = std::min(available_bytes,
+                               subtract_saturating(kPlacementMargin * topology_.capacity_bytes, early_granted_bytes_));
+  }
 
   proto::AcquireSpaceCredit::Response response;
   // Waiting clients that each got too little could use none of it.
@@ -149,6 +208,7 @@ Result<proto::AcquireSpaceCredit::Response> SpaceAllocator::acquire_credit(
   }
   response.set_max_spare_bytes(subtract_saturating(free_bytes_, other_bytes) /
                                (credits_.size() + kAnticipatedClientCount));
+  if (is_early) early_granted_bytes_ += response.granted_bytes();
   const uint64_t total_bytes = held_bytes + response.granted_bytes();
   credit = {total_bytes, std::min(request.reserved_bytes(), total_bytes), get_time()};
   credit_bytes_ += total_bytes;
@@ -156,7 +216,7 @@ Result<proto::AcquireSpaceCredit::Response> SpaceAllocator::acquire_credit(
 }
 
 uint64_t SpaceAllocator::get_nearly_full_bytes() const {
-  return kNearlyFullFraction * topology_.fill_limit * topology_.capacity_bytes;
+  return kNearlyFullFraction * topology_.budget.get_total_bytes() / data_fraction_;
 }
 
 bool SpaceAllocator::lacks_space(const proto::AcquireSpaceCredit::Request& request) const {
@@ -194,11 +254,9 @@ bool SpaceAllocator::is_full() const {
 
 Result<proto::GetCapacity::Response> SpaceAllocator::get_capacity() {
   DCFS_RETURN_IF_ERROR(refresh());
-  const double data_fraction =
-      1 - static_cast<double>(state_.get_settings().parity_piece_count) / topology_.group_width;
   proto::GetCapacity::Response response;
-  response.set_total_bytes(data_fraction * topology_.fill_limit * topology_.capacity_bytes);
-  response.set_available_bytes(std::min<uint64_t>(response.total_bytes(), data_fraction * free_bytes_));
+  response.set_total_bytes(topology_.budget.get_total_bytes());
+  response.set_available_bytes(std::min<uint64_t>(response.total_bytes(), data_fraction_ * free_bytes_));
   return response;
 }
 

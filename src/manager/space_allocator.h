@@ -18,9 +18,10 @@ enum class Reclamation { kNone, kDeletion, kCompaction };
 // write, but only stored bytes make the cluster full.
 class SpaceAllocator {
  public:
-  SpaceAllocator(const ManagerState& state, const Topology& topology, const GroupMonitor& monitor)
-      : state_(state), topology_(topology), monitor_(monitor) {}
+  SpaceAllocator(const ManagerState& state, const Topology& topology, const GroupMonitor& monitor);
 
+  // Call it when the topology changes, which can lower the budget.
+  void observe_topology() { next_refresh_time_ = TimePoint::min(); }
   void observe_drive(DriveId drive, uint64_t used_bytes);
   // Notes that a server has returned or restarted. It soon deletes the pieces whose deletion it missed.
   void observe_server_return();
@@ -32,6 +33,9 @@ class SpaceAllocator {
   double get_reference_fill();
   // Returns the raw bytes that a rebuild may still write to `drive`, which includes its reserve.
   uint64_t get_rebuild_room(DriveId drive) const;
+
+  // Returns kNoSpace if what is stored or has credit would not fit in `budget`, and fits better in the present one.
+  Status check_budget(const placement::SpaceBudget& budget) const;
 
   // These return kUnavailable while too few drives have reported.
   Result<proto::AcquireSpaceCredit::Response> acquire_credit(const proto::AcquireSpaceCredit::Request& request);
@@ -59,20 +63,32 @@ class SpaceAllocator {
   // Updates `free_bytes_` and drops what has expired, at a bounded rate.
   Status refresh();
   void expire_credit();
+  // Returns the mean used fraction of the drives that are up and have reported.
+  double compute_mean_fill() const;
+  // Includes the bytes that a rebuild or a drain has yet to move to the drives in service.
+  double sum_stored_bytes() const;
+  // Slot reports lag behind the heartbeats. The part of `raw_bytes` that they lack counts as just written.
+  std::vector<placement::ShapeUsage> list_shapes(double raw_bytes) const;
+  // Returns the shape with the least overhead that clients may write. After a change, groups of the old one stay open
+  // for some time.
+  GroupMonitor::Shape get_write_shape() const;
   uint64_t& get_credit_total(const Credit& credit) { return credit.is_silent ? silent_credit_bytes_ : credit_bytes_; }
   uint64_t get_nearly_full_bytes() const;
 
   const ManagerState& state_;
   const Topology& topology_;
   const GroupMonitor& monitor_;
+  const TimePoint declaration_deadline_;  // By then the clients have declared what an earlier leader granted.
   std::vector<std::optional<uint64_t>> used_bytes_;  // By drive id.
   std::map<uint64_t, Credit> credits_;               // By client id.
   std::deque<RecentStore> recent_stores_;            // Until heartbeats are sure to include them.
   uint64_t credit_bytes_ = 0;
   uint64_t silent_credit_bytes_ = 0;
   uint64_t recently_stored_bytes_ = 0;
+  uint64_t early_granted_bytes_ = 0;  // Before `declaration_deadline_`.
   double reference_fill_ = 0;
-  uint64_t free_bytes_ = 0;             // Raw, below the fill limit.
+  double data_fraction_ = 1;            // Of the shape that clients write.
+  uint64_t free_bytes_ = 0;             // Raw, in stripes of `data_fraction_`.
   uint64_t free_bytes_at_refusal_ = 0;  // 0 once more are free.
   TimePoint next_refresh_time_ = TimePoint::min();
   TimePoint last_change_time_ = TimePoint::min();      // Of any drive's used bytes.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "placement/space.h"
 #include "placement/table_shape.h"
 
 namespace dcfs::manager {
@@ -25,7 +24,6 @@ void find_writable_drives(const ManagerState& state, Topology& topology) {
 
 Topology compute_topology(const ManagerState& state, std::span<const DriveId> excluded_drives) {
   Topology topology;
-  std::map<uint64_t, uint64_t> capacity_by_domain;
   std::set<uint64_t> up_domains;
   std::set<uint64_t> trusted_domains;
   for (DriveId id = 1; id <= state.get_drive_count(); ++id) {
@@ -38,13 +36,13 @@ Topology compute_topology(const ManagerState& state, std::span<const DriveId> ex
     if (!is_in_service) continue;
     ++topology.drive_count;
     topology.capacity_bytes += drive.record->capacity_bytes();
-    capacity_by_domain[domain] += drive.record->capacity_bytes();
+    topology.domain_capacities[domain] += drive.record->capacity_bytes();
     if (!drive.is_up()) continue;
     topology.up_drives.push_back(id);
     up_domains.insert(domain);
     if (!drive.is_on_probation() && !drive.state.is_full()) trusted_domains.insert(domain);
   }
-  topology.domain_count = capacity_by_domain.size();
+  topology.domain_count = topology.domain_capacities.size();
   topology.up_domain_count = up_domains.size();
   topology.trusted_domain_count = trusted_domains.size();
 
@@ -57,9 +55,27 @@ Topology compute_topology(const ManagerState& state, std::span<const DriveId> ex
   find_writable_drives(state, topology);
   topology.writable_width = placement::get_writable_width(settings.data_piece_count, settings.parity_piece_count,
                                                           topology.domain_count, topology.writable_domain_count);
-  for (const auto& [domain, capacity] : capacity_by_domain) topology.domain_capacities.push_back(capacity);
-  topology.fill_limit = placement::get_fill_limit(topology.domain_capacities, settings.parity_piece_count);
+  topology.budget = compute_budget(topology, settings);
+  topology.fill_limit = topology.budget.get_fill_limit();
   return topology;
+}
+
+placement::SpaceBudget compute_budget(const Topology& topology, const ClusterSettings& settings) {
+  std::vector<uint64_t> capacities;
+  capacities.reserve(topology.domain_count);
+  for (const auto& [domain, capacity] : topology.domain_capacities) capacities.push_back(capacity);
+  return {capacities, static_cast<uint32_t>(settings.data_piece_count),
+          static_cast<uint32_t>(settings.parity_piece_count)};
+}
+
+std::vector<placement::DriveProperties> list_usable_drives(const Topology& topology) {
+  std::vector<placement::DriveProperties> drives = topology.drives;
+  const double max_domain_bytes = topology.budget.get_max_domain_raw_bytes();
+  for (placement::DriveProperties& drive : drives) {
+    if (drive.capacity_bytes == 0) continue;
+    drive.capacity_bytes *= std::min(1.0, max_domain_bytes / topology.domain_capacities.at(drive.domain));
+  }
+  return drives;
 }
 
 }  // namespace dcfs::manager

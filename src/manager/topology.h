@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "manager/manager_state.h"
 #include "placement/group_table.h"
+#include "placement/space.h"
 
 namespace dcfs::manager {
 
@@ -29,11 +31,16 @@ struct Topology {
   uint32_t group_width = 0;  // Of new groups, if enough domains are writable.
   uint32_t parity_count = 0;
   uint64_t target_group_count = 0;
-  std::vector<uint64_t> domain_capacities;  // In service.
-  double fill_limit = 0;                    // See placement::get_fill_limit().
+  std::map<uint64_t, uint64_t> domain_capacities;  // In service.
+  placement::SpaceBudget budget;
+  double fill_limit = 0;  // That of the budget.
 };
 
 // Treats `excluded_drives` as out of service.
 Topology compute_topology(const ManagerState& state, std::span<const DriveId> excluded_drives = {});
+// Returns the budget that `topology` would have with the code of `settings`.
+placement::SpaceBudget compute_budget(const Topology& topology, const ClusterSettings& settings);
+// Returns the drives of `topology`, without the capacity that stripes cannot use in a domain that is too large.
+std::vector<placement::DriveProperties> list_usable_drives(const Topology& topology);
 
 }  // namespace dcfs::manager

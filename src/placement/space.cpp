@@ -2,16 +2,14 @@
 
 #include <algorithm>
 #include <functional>
+#include <limits>
 #include <numeric>
 #include <vector>
 
+#include "placement/table_shape.h"
+
 namespace dcfs::placement {
 namespace {
-
-// How full the survivors are after the reserve is used. The rest absorbs uneven fill and compaction.
-constexpr double kFillAfterRebuild = 0.93;
-// Applies when the largest domains are most of the cluster, so that no reserve could rebuild them.
-constexpr double kMinFillLimit = 0.5;
 
 std::vector<uint64_t> sort_descending(std::span<const uint64_t> values) {
   std::vector<uint64_t> sorted(values.begin(), values.end());
@@ -19,14 +17,66 @@ std::vector<uint64_t> sort_descending(std::span<const uint64_t> values) {
   return sorted;
 }
 
+// Too few domains for a stripe are an outage, which must not look like a lack of space.
+uint32_t clamp_width(uint32_t width, std::span<const uint64_t> domains) {
+  return std::min<size_t>(width, domains.size());
+}
+
 }  // namespace
 
-double get_fill_limit(std::span<const uint64_t> domain_capacities, uint32_t loss_count) {
-  if (domain_capacities.size() <= loss_count) return kMinFillLimit;
+SpaceBudget::SpaceBudget(std::span<const uint64_t> domain_capacities, uint32_t data_count, uint32_t parity_count)
+    : code_width_(data_count + parity_count),
+      parity_count_(parity_count),
+      group_width_(get_group_width(data_count, parity_count, domain_capacities.size())),
+      raw_limits_(group_width_ + 1) {
+  // Less capacity never holds more, so the worst loss is that of the largest domains. No reserve helps against a loss
+  // that leaves too few for the narrowest stripe.
   const std::vector<uint64_t> sorted = sort_descending(domain_capacities);
-  const double total_bytes = std::accumulate(sorted.begin(), sorted.end(), 0.0);
-  const double surviving_bytes = std::accumulate(sorted.begin() + loss_count, sorted.end(), 0.0);
-  return std::max(kMinFillLimit, kFillAfterRebuild * surviving_bytes / std::max(1.0, total_bytes));
+  const uint32_t domain_count = sorted.size();
+  survivor_count_ =
+      std::max(domain_count - std::min(domain_count, parity_count), std::min(domain_count, parity_count + 1));
+  const auto survivors = std::span(sorted).last(survivor_count_);
+  for (uint32_t width = parity_count + 1; width <= group_width_; ++width) {
+    raw_limits_[width] = kFillAfterRebuild * get_placeable_bytes(survivors, clamp_width(width, survivors));
+    if (raw_limits_[width] * get_data_fraction(width) <= total_bytes_) continue;
+    total_bytes_ = raw_limits_[width] * get_data_fraction(width);
+    const uint64_t usable_raw_bytes = get_placeable_bytes(sorted, clamp_width(width, sorted));
+    max_domain_raw_bytes_ = usable_raw_bytes / clamp_width(width, sorted);
+    fill_limit_ = raw_limits_[width] / usable_raw_bytes;
+  }
+}
+
+double SpaceBudget::get_free_bytes(double stored_raw_bytes, std::span<const ShapeUsage> shapes) const {
+  double free_bytes = std::numeric_limits<double>::lowest();
+  for (uint32_t width = parity_count_ + 1; width <= group_width_; ++width) {
+    double free_raw_bytes = raw_limits_[width] - stored_raw_bytes;
+    for (const ShapeUsage& shape : shapes) free_raw_bytes -= get_raw_growth(shape, width);
+    free_bytes = std::max(free_bytes, free_raw_bytes * get_data_fraction(width));
+  }
+  return free_bytes;
+}
+
+// An upper bound, because short stripes do not get narrower.
+double SpaceBudget::get_raw_growth(const ShapeUsage& shape, uint32_t width) const {
+  uint32_t old_data_count = shape.width - shape.parity_count;
+  // A cluster that has shrunk reserves no space for narrowing its stripes to fewer domains than its metadata needs.
+  if (survivor_count_ <= 2 * parity_count_ && shape.parity_count == parity_count_ && shape.width <= code_width_) {
+    old_data_count = std::min(old_data_count, group_width_ - parity_count_);
+  }
+  const double bytes_per_parity_piece =
+      (shape.raw_bytes - shape.data_bytes) / shape.parity_count +
+      shape.data_bytes * std::max(0.0, 1.0 / (width - parity_count_) - 1.0 / old_data_count);
+  return std::max(0.0, shape.data_bytes + parity_count_ * bytes_per_parity_piece - shape.raw_bytes);
+}
+
+double SpaceBudget::get_writable_bytes(std::span<const uint64_t> domain_free_bytes) const {
+  double writable_bytes = 0;
+  const uint32_t max_width = std::max(parity_count_ + 1, clamp_width(group_width_, domain_free_bytes));
+  for (uint32_t width = parity_count_ + 1; width <= max_width; ++width) {
+    const uint64_t raw_bytes = get_placeable_bytes(domain_free_bytes, clamp_width(width, domain_free_bytes));
+    writable_bytes = std::max(writable_bytes, raw_bytes * get_data_fraction(width));
+  }
+  return writable_bytes;
 }
 
 uint64_t get_placeable_bytes(std::span<const uint64_t> domain_free_bytes, uint32_t width) {

@@ -2,12 +2,54 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 namespace dcfs::placement {
 
-// Returns the fraction of each drive that clients may fill, so that the rest can take the pieces of the
-// `loss_count` largest failure domains.
-double get_fill_limit(std::span<const uint64_t> domain_capacities, uint32_t loss_count);
+// How full the survivors may be once the reserve is used. The rest absorbs uneven fill and compaction.
+inline constexpr double kFillAfterRebuild = 0.93;
+
+// The stripes that are stored in the groups of one width and parity count.
+struct ShapeUsage {
+  uint32_t width = 0;
+  uint32_t parity_count = 0;
+  double raw_bytes = 0;
+  double data_bytes = 0;  // In data pieces.
+};
+
+// What a cluster may store, so that all of it still fits after the loss of as many failure domains as the code has
+// parity pieces. A domain holds at most one piece of a stripe, so unequal survivors may hold more in narrower stripes.
+// Restriping makes those when it must, so the best width counts. Sizes are in file bytes unless they are named raw.
+class SpaceBudget {
+ public:
+  SpaceBudget() = default;
+  SpaceBudget(std::span<const uint64_t> domain_capacities, uint32_t data_count, uint32_t parity_count);
+
+  double get_total_bytes() const { return total_bytes_; }
+  // The raw bytes that one domain can use, however large it is.
+  uint64_t get_max_domain_raw_bytes() const { return max_domain_raw_bytes_; }
+  // The fraction of that usable capacity which get_total_bytes() take.
+  double get_fill_limit() const { return fill_limit_; }
+
+  // Returns what may be added to `stored_raw_bytes`, or a negative number if they exceed the budget. The growth of
+  // those in `shapes` by restriping is not free.
+  double get_free_bytes(double stored_raw_bytes, std::span<const ShapeUsage> shapes) const;
+  // Returns what can be written to domains with `domain_free_bytes`, whatever the reserve.
+  double get_writable_bytes(std::span<const uint64_t> domain_free_bytes) const;
+
+ private:
+  double get_data_fraction(uint32_t width) const { return 1 - static_cast<double>(parity_count_) / width; }
+  double get_raw_growth(const ShapeUsage& shape, uint32_t width) const;
+
+  uint32_t code_width_ = 0;
+  uint32_t parity_count_ = 0;
+  uint32_t group_width_ = 0;
+  uint32_t survivor_count_ = 0;
+  std::vector<double> raw_limits_;  // By stripe width, up to `group_width_`.
+  double total_bytes_ = 0;
+  uint64_t max_domain_raw_bytes_ = 0;
+  double fill_limit_ = 0;
+};
 
 // Returns the raw bytes that fit in `domain_free_bytes` as stripes of `width` pieces in distinct domains.
 uint64_t get_placeable_bytes(std::span<const uint64_t> domain_free_bytes, uint32_t width);

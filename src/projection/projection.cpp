@@ -206,9 +206,8 @@ Status check_options(const ProjectionOptions& options, Code code) {
                       code.data_count, code.parity_count, get_width(code) + lost_count, options.server_count);
   }
   const uint32_t survivor_count = options.server_count - lost_count;
-  const std::vector<uint64_t> capacities(survivor_count, options.drives_per_server * options.drive_size);
-  const double max_file_bytes =
-      placement::get_fill_limit(capacities, 0) * capacities[0] * survivor_count * code.data_count / get_width(code);
+  const double max_file_bytes = placement::kFillAfterRebuild * options.drives_per_server * options.drive_size *
+                                survivor_count * code.data_count / get_width(code);
   const double min_file_bytes = 1.0 * options.server_count * options.drives_per_server * code.data_count * kMiB;
   if (options.file_bytes < min_file_bytes || options.file_bytes > max_file_bytes) {
     return make_error(ErrorCode::kInvalidArgument,

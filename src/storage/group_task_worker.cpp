@@ -24,8 +24,11 @@ Status validate_task(const proto::GroupTask& task) {
       task.traffic_class() >= kTrafficClassCount) {
     return make_error(ErrorCode::kInvalidArgument, "traffic_class {} is not a background class", task.traffic_class());
   }
-  if (task.destinations().empty() || task.destinations_size() + task.sources_size() > kMaxHolderCount) {
-    return make_error(ErrorCode::kInvalidArgument, "{} destinations and {} sources: expected 1 or more, and {} in all",
+  // A destination that is also a source counts once.
+  if (task.destinations().empty() || std::max(task.destinations_size(), task.sources_size()) > kMaxHolderCount ||
+      std::ssize(list_holders(task)) > kMaxHolderCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} destinations and {} sources: expected 1 or more, and at most {} distinct ones in all",
                       task.destinations_size(), task.sources_size(), kMaxHolderCount);
   }
   std::set<uint32_t> destination_slots;

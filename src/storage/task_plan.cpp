@@ -22,6 +22,8 @@ using StripeUnion = std::map<std::pair<StripeId, StripeLayout>, StripeHolders>;
 
 HolderMask get_holder_bit(size_t index) { return HolderMask{1} << index; }
 
+}  // namespace
+
 std::vector<Holder> list_holders(const proto::GroupTask& task) {
   std::vector<Holder> holders;
   for (const auto& destination : task.destinations()) holders.push_back({destination.slot(), destination.drive_id()});
@@ -35,6 +37,8 @@ std::vector<Holder> list_holders(const proto::GroupTask& task) {
   }
   return holders;
 }
+
+namespace {
 
 class TaskPlanner {
  public:

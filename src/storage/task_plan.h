@@ -34,6 +34,8 @@ struct TaskPlan {
   std::vector<StripeJob> jobs;
 };
 
+// Returns the task's destinations, and then its other sources.
+std::vector<Holder> list_holders(const proto::GroupTask& task);
 // Seals the group on the task's drives, and finds what its destinations lack. Every stripe that is committed or can
 // still commit is covered: it has all of its pieces on members, each acknowledged before that member's seal.
 Task<Result<TaskPlan>> plan_task(InventoryClient& inventories, const proto::GroupTask& task);

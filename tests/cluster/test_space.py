@@ -174,3 +174,21 @@ def test_a_write_after_a_refusal_and_a_deletion_waits_for_the_freed_space(prepar
         fill([mount], f"rest-{index}", MIB)
         (mount / name).unlink()
         assert write_until_refused(mount / name, get_contents(name, 5 * MIB)) == 5 * MIB
+
+
+def test_fallocate_refuses_more_than_is_available(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=5, drive_size="64MiB")
+    mount = cluster.mount()
+    total_bytes = os.statvfs(mount).f_blocks * os.statvfs(mount).f_frsize
+    with open(mount / "first", "wb", buffering=0) as first, open(mount / "second", "wb", buffering=0) as second:
+        first.write(bytes(total_bytes * 2 // 3))
+        os.fsync(first.fileno())
+        wait_until(lambda: os.statvfs(mount).f_bavail < os.statvfs(mount).f_blocks // 2)
+        os.posix_fallocate(first.fileno(), 0, total_bytes * 3 // 4)
+        with pytest.raises(OSError) as raised:
+            os.posix_fallocate(second.fileno(), 0, total_bytes // 2)
+        assert raised.value.errno == errno.ENOSPC
+        assert os.fstat(second.fileno()).st_size == 0
+        first.truncate(0)
+        os.posix_fallocate(second.fileno(), 0, total_bytes // 2)

@@ -35,9 +35,8 @@ SpaceCredit::SpaceCredit(ClusterClient& cluster)
   scope_.spawn(maintain_credit());
 }
 
-Task<Status> SpaceCredit::reserve(uint64_t file_bytes, TimePoint deadline) {
+Task<Status> SpaceCredit::reserve(int64_t raw_bytes, TimePoint deadline) {
   last_use_time_ = get_time();
-  const int64_t raw_bytes = estimate_raw_bytes(file_bytes);
   const TimePoint start_time = get_time();
   const uint64_t first_call_number = call_count_ + 1;
   while (get_unreserved_bytes() < raw_bytes) {
@@ -50,43 +49,42 @@ Task<Status> SpaceCredit::reserve(uint64_t file_bytes, TimePoint deadline) {
     demand_changed_.notify_all();
     if (!co_await credit_changed_.wait_until(std::max(start_time, last_response_time_) +
                                              timeouts::kNoProgressTimeout)) {
-      co_return make_error(ErrorCode::kTimeout,
-                           "cannot reserve space for {} bytes: the manager has not answered for {}", file_bytes,
-                           format_duration(timeouts::kNoProgressTimeout));
+      co_return make_error(ErrorCode::kTimeout, "cannot reserve {} raw bytes: the manager has not answered for {}",
+                           raw_bytes, format_duration(timeouts::kNoProgressTimeout));
     }
   }
-  reserved_file_bytes_ += file_bytes;
+  reserved_bytes_ += raw_bytes;
   blocked_time_.reset();
   if (needs_refill()) demand_changed_.notify_all();
   co_return {};
 }
 
-void SpaceCredit::release(uint64_t file_bytes, uint64_t stored_raw_bytes) {
-  DCFS_CHECK(file_bytes <= reserved_file_bytes_);
-  reserved_file_bytes_ -= file_bytes;
+void SpaceCredit::resize_reservation(uint64_t old_raw_bytes, uint64_t new_raw_bytes) {
+  DCFS_CHECK(std::cmp_less_equal(old_raw_bytes, reserved_bytes_));
+  reserved_bytes_ += new_raw_bytes - old_raw_bytes;
+  if (new_raw_bytes < old_raw_bytes) credit_changed_.notify_all();
+}
+
+void SpaceCredit::release(uint64_t raw_bytes, uint64_t stored_raw_bytes) {
+  resize_reservation(raw_bytes, 0);
   held_bytes_ -= stored_raw_bytes;
   unreported_bytes_ += stored_raw_bytes;
-  credit_changed_.notify_all();
 }
 
 Task<> SpaceCredit::return_spare_credit() {
   last_use_time_ = last_call_time_ = TimePoint::min();
   demand_changed_.notify_all();
   const TimePoint deadline = get_time() + kRenewalInterval;
-  while (counted_bytes_ > 0 && reserved_file_bytes_ == 0 && co_await credit_changed_.wait_until(deadline)) {
+  while (counted_bytes_ > 0 && reserved_bytes_ == 0 && co_await credit_changed_.wait_until(deadline)) {
     last_call_time_ = TimePoint::min();
   }
 }
 
-int64_t SpaceCredit::estimate_raw_bytes(uint64_t file_bytes) const {
+uint64_t SpaceCredit::estimate_raw_bytes(uint64_t file_bytes) const {
   StripeLayout layout = groups_.get_widest_layout();
   layout.data_count = std::max(1, layout.data_count - layout.parity_count);
   return get_raw_size(layout, file_bytes);
 }
-
-// Small writes usually merge before they are stored, so the reservations count as one run of stripes. If they do not
-// merge, release() charges the difference.
-int64_t SpaceCredit::get_unreserved_bytes() const { return held_bytes_ - estimate_raw_bytes(reserved_file_bytes_); }
 
 int64_t SpaceCredit::get_demanded_bytes() const { return std::reduce(demands_.begin(), demands_.end()); }
 
@@ -121,7 +119,7 @@ Task<> SpaceCredit::maintain_credit() {
     const TimePoint call_time = get_next_call_time();
     if (get_time() >= call_time) {
       co_await exchange_credit();
-    } else if (call_time == TimePoint::max() && reserved_file_bytes_ == 0) {
+    } else if (call_time == TimePoint::max() && reserved_bytes_ == 0) {
       co_await demand_changed_.wait();
     } else {
       co_await demand_changed_.wait_until(std::min(call_time, get_time() + kIdleTime / 2));
@@ -149,7 +147,7 @@ proto::AcquireSpaceCredit::Request SpaceCredit::prepare_request() {
   request.set_client_id(client_id_);
   request.set_held_bytes(held_bytes_);
   request.set_stored_bytes(std::exchange(unreported_bytes_, 0));
-  request.set_reserved_bytes(estimate_raw_bytes(reserved_file_bytes_) + get_demanded_bytes());
+  request.set_reserved_bytes(reserved_bytes_ + get_demanded_bytes());
   if (is_blocked) {
     blocked_time_ = blocked_time_.value_or(get_time());
     request.set_needed_bytes(std::max<int64_t>(0, *demands_.begin() - get_unreserved_bytes()));

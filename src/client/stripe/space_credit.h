@@ -14,20 +14,22 @@ class SpaceCredit {
  public:
   explicit SpaceCredit(ClusterClient& cluster);
 
-  // Reserves the raw space for `file_bytes` of data. Usually completes without a call. Waits while the space is
+  // Returns the raw bytes that stripes occupy if they hold only `file_bytes`, only the last one is short, and the
+  // tolerated faults have each taken one data piece from them.
+  uint64_t estimate_raw_bytes(uint64_t file_bytes) const;
+  // Reserves `raw_bytes`. Usually completes without a call. Waits while the space is
   // held as credit or is being freed, and returns kNoSpace once the manager finds the cluster full, or still withholds
   // credit at `deadline`.
-  Task<Status> reserve(uint64_t file_bytes, TimePoint deadline = TimePoint::max());
+  Task<Status> reserve(int64_t raw_bytes, TimePoint deadline = TimePoint::max());
+  // Changes a reservation whose data was merged or divided. Growth that the credit lacks delays the next reservation.
+  void resize_reservation(uint64_t old_raw_bytes, uint64_t new_raw_bytes);
   // Ends a reservation, after the data was discarded, or stored in stripes of `stored_raw_bytes`.
-  void release(uint64_t file_bytes, uint64_t stored_raw_bytes);
+  void release(uint64_t raw_bytes, uint64_t stored_raw_bytes);
   // Returns the spare credit, for a client that is about to exit. If the manager does not answer soon, it lapses.
   Task<> return_spare_credit();
 
  private:
-  // Returns the raw bytes that stripes occupy if they hold `file_bytes`, only the last one is short, and the tolerated
-  // faults have each taken one data piece from them.
-  int64_t estimate_raw_bytes(uint64_t file_bytes) const;
-  int64_t get_unreserved_bytes() const;
+  int64_t get_unreserved_bytes() const { return held_bytes_ - reserved_bytes_; }
   int64_t get_demanded_bytes() const;
   int64_t get_max_target_bytes() const;
   int64_t get_spare_target_bytes() const;
@@ -44,8 +46,8 @@ class SpaceCredit {
   WritableGroups groups_;
   uint64_t client_id_;
   int64_t held_bytes_ = 0;  // Raw, granted and not yet stored. Negative if short stripes took more than was reserved.
-  uint64_t counted_bytes_ = 0;  // Raw, what the manager counts as held until the next call.
-  uint64_t reserved_file_bytes_ = 0;
+  uint64_t counted_bytes_ = 0;      // Raw, what the manager counts as held until the next call.
+  int64_t reserved_bytes_ = 0;      // Raw, for buffered data.
   int64_t unreported_bytes_ = 0;    // Raw, stored since the last call.
   std::multiset<int64_t> demands_;  // The raw bytes of each waiting reservation.
   int64_t target_bytes_;            // The unreserved credit that a refill aims for.

@@ -40,8 +40,10 @@ double get_raw_share(const KeyValueReader& state, const proto::Extent& extent) {
 }  // namespace
 
 bool TargetLayout::is_obsolete(uint32_t group_width, uint32_t parity_count) const {
-  return group_width > max_width || parity_count < full_layout.parity_count ||
-         (group_width < full_layout.group_width && parity_count <= full_layout.parity_count);
+  if (group_width > max_width || parity_count < full_layout.parity_count) return true;
+  // Surplus parity stays while an outage would make the copy larger than its source.
+  if (parity_count > full_layout.parity_count) return group_width - parity_count <= full_layout.data_count;
+  return group_width < full_layout.group_width;
 }
 
 std::optional<TargetLayout> choose_target_layout(const ClusterMap& map) {

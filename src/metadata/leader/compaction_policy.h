@@ -17,7 +17,7 @@ inline constexpr uint64_t kSegmentSize = 8 * kMiB;
 
 // What the cluster can store now.
 struct TargetLayout {
-  // True if stripes of this shape are narrower than necessary, wider than `max_width`, or have too little parity.
+  // True if stripes of this shape are narrower than necessary, wider than `max_width`, or have another parity count.
   bool is_obsolete(uint32_t group_width, uint32_t parity_count) const;
 
   bool operator==(const TargetLayout&) const = default;

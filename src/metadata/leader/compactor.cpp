@@ -1,6 +1,7 @@
 #include "metadata/leader/compactor.h"
 
 #include "common/log.h"
+#include "common/timeouts.h"
 #include "metadata/leader/range_rewrite.h"
 
 namespace dcfs::metadata {
@@ -8,8 +9,11 @@ namespace {
 
 constexpr Duration kQueueScanInterval = 1s;
 constexpr Duration kShapeCheckInterval = 5s;
+constexpr Duration kBlockedGroupCheckInterval = 2s;
+// Redundancy is at stake, so the delay after failed rewrites in blocked groups stops doubling early.
+constexpr uint32_t kMaxBlockedGroupFailureCount = 3;
 constexpr size_t kRecordsPerScan = 256;
-// For the queue and for restriping, each. It bounds the stripes in flight that no space credit covers.
+// For the queue, obsolete shapes and blocked groups, each. It bounds the stripes in flight that no space credit covers.
 constexpr uint64_t kMaxRunningPassCount = 4;
 constexpr uint64_t kFileBytesPerPinnedByte = 8;
 
@@ -61,21 +65,23 @@ std::optional<proto::CompactionRecord> read_compaction(const Leadership& leaders
 }
 
 // If a proposal fails, the file stays queued.
-Task<> run_pass(Leadership& leadership, InodeId inode_id) {
+Task<> run_pass(RewriteContext& context, InodeId inode_id) {
+  Leadership& leadership = context.leadership;
   proto::ShardCommand command;
   command.set_begin_compaction_pass_inode_id(inode_id);
   if (!(co_await leadership.propose(command)).is_ok()) co_return;
   const auto record = read_compaction(leadership, inode_id);
   if (!record) co_return;
-  const Status status = co_await compact_range(leadership, inode_id, Range::from_proto(record->pass_range()));
+  const Status status = co_await compact_range(context, inode_id, Range::from_proto(record->pass_range()));
   if (!status.is_ok()) DCFS_LOG_INFO("cannot compact inode {} now: {}", inode_id, status.to_string());
   command.mutable_end_compaction_pass()->set_inode_id(inode_id);
   command.mutable_end_compaction_pass()->set_has_failed(!status.is_ok());
   std::ignore = co_await leadership.propose(std::move(command));
 }
 
-Task<> drain_compaction_queue(Leadership& leadership) {
-  RecordProcessor passes(leadership, Table::kCompactions, [&](InodeId id) { return run_pass(leadership, id); });
+Task<> drain_compaction_queue(RewriteContext& context) {
+  Leadership& leadership = context.leadership;
+  RecordProcessor passes(leadership, Table::kCompactions, [&](InodeId id) { return run_pass(context, id); });
   while (true) {
     co_await sleep_for(kQueueScanInterval);
     const Duration quiet_period = std::exchange(leadership.is_compaction_expedited, false)
@@ -93,25 +99,38 @@ bool should_postpone_widening(const Leadership& leadership) {
   return shard.pinned_raw_bytes() > shard.file_bytes() / kFileBytesPerPinnedByte;
 }
 
-// Returns the first failure. Stripe ids grow with time, so the stripes from one outage are close together.
-Task<Status> restripe_shape(Leadership& leadership, const proto::StripeShapeRecord& shape, bool is_widening) {
+// Rewrites the live stripes in [first_id, last_id] that `select` still accepts at their turn. Returns the first
+// failure.
+Task<Status> rewrite_stripes(RewriteContext& context, StripeId first_id, StripeId last_id,
+                             std::function<bool(const proto::Stripe&)> select) {
+  const Leadership& leadership = context.leadership;
   Status first_failure;
+  const auto is_selected = [&](const proto::StripeRecord& record) {
+    return record.live_bytes() > 0 && select(record.stripe());
+  };
   RecordProcessor rewrites(leadership, Table::kStripes, [&](StripeId id) -> Task<> {
     const auto record = read_record<proto::StripeRecord>(leadership.get_state(), make_key(Table::kStripes, id));
-    if (!record || (is_widening && should_postpone_widening(leadership))) co_return;
-    Status status = co_await compact_range(leadership, record->inode_id(), Range::from_proto(record->file_range()));
+    if (!record || !is_selected(*record)) co_return;
+    Status status = co_await compact_range(context, record->inode_id(), Range::from_proto(record->file_range()));
     if (first_failure.is_ok()) first_failure = std::move(status);
   });
-  co_await rewrites.scan<proto::StripeRecord>(shape.first_stripe_id(), shape.last_stripe_id(), [&](const auto& record) {
-    const proto::StripeLayout& layout = record.stripe().layout();
-    return record.live_bytes() > 0 && layout.group_width() == shape.group_width() &&
-           layout.parity_count() == shape.parity_count();
-  });
+  co_await rewrites.scan<proto::StripeRecord>(first_id, last_id, is_selected);
   co_await rewrites.join();
   co_return first_failure;
 }
 
-Task<Status> restripe_obsolete_shapes(Leadership& leadership, TargetLayout target) {
+// Stripe ids grow with time, so the stripes from one outage are close together.
+Task<Status> restripe_shape(RewriteContext& context, const proto::StripeShapeRecord& shape, bool is_widening) {
+  co_return co_await rewrite_stripes(context, shape.first_stripe_id(), shape.last_stripe_id(),
+                                     [&](const proto::Stripe& stripe) {
+                                       return stripe.layout().group_width() == shape.group_width() &&
+                                              stripe.layout().parity_count() == shape.parity_count() &&
+                                              !(is_widening && should_postpone_widening(context.leadership));
+                                     });
+}
+
+Task<Status> restripe_obsolete_shapes(RewriteContext& context, TargetLayout target) {
+  const Leadership& leadership = context.leadership;
   const proto::ShardRecord shard = read_shard_record(leadership.get_state());
   Status first_failure;
   for (const proto::StripeShapeRecord& shape : shard.stripe_shapes()) {
@@ -121,15 +140,17 @@ Task<Status> restripe_obsolete_shapes(Leadership& leadership, TargetLayout targe
     if (is_widening && should_postpone_widening(leadership)) continue;
     DCFS_LOG_INFO("shard {} restripes {} stripes from width {} to width {}", leadership.shard_id, shape.stripe_count(),
                   shape.group_width(), target.full_layout.group_width);
-    Status status = co_await restripe_shape(leadership, shape, is_widening);
+    Status status = co_await restripe_shape(context, shape, is_widening);
     if (first_failure.is_ok()) first_failure = std::move(status);
   }
   co_return first_failure;
 }
 
-Task<> maintain_stripe_shapes(Leadership& leadership) {
+Task<> maintain_stripe_shapes(RewriteContext& context) {
+  const Leadership& leadership = context.leadership;
   std::optional<TargetLayout> previous_target;
   uint32_t failure_count = 0;
+  StripeId previous_protected_id = 0;
   TimePoint retry_time;
   while (true) {
     co_await sleep_for(kShapeCheckInterval);
@@ -139,20 +160,62 @@ Task<> maintain_stripe_shapes(Leadership& leadership) {
       failure_count = 0;
       continue;
     }
+    // The next backup, or the release of this one, frees the space that its pins took.
+    const StripeId protected_id = read_shard_record(leadership.get_state()).last_protected_stripe_id();
+    if (std::exchange(previous_protected_id, protected_id) != protected_id) failure_count = 0;
     if (failure_count > 0 && get_time() < retry_time) continue;
-    const Status status = co_await restripe_obsolete_shapes(leadership, *target);
+    const Status status = co_await restripe_obsolete_shapes(context, *target);
     if (!status.is_ok()) DCFS_LOG_WARNING("shard {} cannot restripe now: {}", leadership.shard_id, status.to_string());
     failure_count = status.is_ok() ? 0 : failure_count + 1;
     retry_time = get_time() + get_retry_delay(failure_count);
   }
 }
 
+// No rebuild can restore these stripes, for lack of failure domains or of space in them.
+Task<> restripe_blocked_groups(RewriteContext& context) {
+  Leadership& leadership = context.leadership;
+  for (uint32_t failure_count = 0;;) {
+    co_await sleep_for(failure_count == 0 ? kBlockedGroupCheckInterval : get_retry_delay(failure_count));
+    if (context.blocked_groups.empty()) {
+      failure_count = 0;
+      continue;
+    }
+    const Status status = co_await rewrite_stripes(
+        context, 0, std::numeric_limits<StripeId>::max(),
+        [&](const proto::Stripe& stripe) { return context.find_blocked_group(stripe) != nullptr; });
+    if (!status.is_ok())
+      DCFS_LOG_WARNING("shard {} cannot restripe groups that no rebuild can restore: {}", leadership.shard_id,
+                       status.to_string());
+    failure_count = status.is_ok() ? 0 : std::min(failure_count + 1, kMaxBlockedGroupFailureCount);
+  }
+}
+
+// It runs beside the rewrites, so that those that have not started follow a server's return or a further loss.
+Task<> watch_blocked_groups(RewriteContext& context) {
+  while (true) {
+    co_await sleep_for(kBlockedGroupCheckInterval);
+    const auto response = co_await context.leadership.cluster.call_leader<proto::ListBlockedGroups>(
+        kManagerRaftGroup, {}, timeouts::kCallTimeout);
+    context.blocked_groups.clear();
+    if (!response.is_ok()) continue;
+    for (const proto::ListBlockedGroups::Group& group : response->groups())
+      context.blocked_groups[group.group_id()] = group;
+  }
+}
+
+Task<> run_compaction(Leadership& leadership) {
+  RewriteContext context{.leadership = leadership};
+  TaskScope scope;
+  for (const auto run :
+       {drain_compaction_queue, maintain_stripe_shapes, watch_blocked_groups, restripe_blocked_groups}) {
+    scope.spawn(run(context));
+  }
+  co_await scope.join();
+}
+
 }  // namespace
 
-void start_compaction(Leadership& leadership) {
-  leadership.scope.spawn(drain_compaction_queue(leadership));
-  leadership.scope.spawn(maintain_stripe_shapes(leadership));
-}
+void start_compaction(Leadership& leadership) { leadership.scope.spawn(run_compaction(leadership)); }
 
 bool expedite_compaction(Leadership& leadership) {
   bool has_pending_file = false;

@@ -29,11 +29,9 @@ bool is_range_pinned(const Leadership& leadership, StripeId last_id, SessionId s
 proto::ShardCommand make_range_closure(const Leadership& leadership) {
   proto::ShardCommand command;
   for (const auto& [last_id, grant] : leadership.stripe_range_grants) {
-    if (get_time() - grant.time < timeouts::kStripeRangeLifetime ||
-        command.close_stripe_ranges().ids_size() == kMaxIdsPerCommand) {
-      break;
-    }
-    if (!is_range_pinned(leadership, last_id, grant.session_id))
+    if (command.close_stripe_ranges().ids_size() == kMaxIdsPerCommand) break;
+    if (get_time() - grant.time >= timeouts::kStripeRangeLifetime &&
+        !is_range_pinned(leadership, last_id, grant.session_id))
       command.mutable_close_stripe_ranges()->add_ids(last_id);
   }
   return command;

@@ -2,7 +2,7 @@
 
 #include "common/timeouts.h"
 #include "metadata/leader/recall.h"
-#include "proto/compaction.pb.h"
+#include "runtime/watchdog.h"
 
 namespace dcfs::metadata {
 namespace {
@@ -20,19 +20,58 @@ Result<Address> choose_copy_server(const ClusterMap& map) {
   return servers[get_random()() % servers.size()]->data_address();
 }
 
+// How urgent the rewrite of a segment is.
+struct RewriteGoal {
+  bool is_blocked = false;
+  TrafficClass traffic_class = TrafficClass::kMaintenance;
+  CopyBudget::Purpose purpose = CopyBudget::Purpose::kEfficiency;
+};
+
+RewriteGoal get_rewrite_goal(const RewriteContext& context, const std::vector<proto::Extent>& sources) {
+  RewriteGoal goal;
+  for (const proto::Extent& source : sources) {
+    const proto::ListBlockedGroups::Group* group = context.find_blocked_group(source.stripe());
+    if (group == nullptr) continue;
+    goal.is_blocked = true;
+    goal.traffic_class = std::min(goal.traffic_class, static_cast<TrafficClass>(group->traffic_class()));
+    goal.purpose = std::max(
+        goal.purpose, group->has_out_member() ? CopyBudget::Purpose::kPermanentLoss : CopyBudget::Purpose::kRedundancy);
+  }
+  return goal;
+}
+
+// A copy takes as long as its share of the drives requires. Its stripe ids stay valid while its server answers.
+Task<Result<proto::CopyExtents::Response>> run_copy(Leadership& leadership, Address server,
+                                                    proto::CopyExtents::Request request) {
+  RpcEndpoint& endpoint = leadership.cluster.get_endpoint();
+  const StripeId last_id = request.stripe_ids().first_id() + request.stripe_ids().count() - 1;
+  const auto renew_range = [&]() -> Task<Status> {
+    const auto grant = leadership.stripe_range_grants.find(last_id);
+    if (grant == leadership.stripe_range_grants.end()) {
+      co_return make_error(ErrorCode::kRangeClosed, "the copy's stripe ids up to {:#x} have expired", last_id);
+    }
+    grant->second.time = get_time();
+    co_return (co_await endpoint.call<proto::CopyExtents>(server, {}, {.timeout = timeouts::kCallTimeout}))
+        .get_status();
+  };
+  co_return co_await run_with_watchdog(
+      endpoint.call<proto::CopyExtents>(server, std::move(request), {.timeout = Duration::max()}),
+      timeouts::kPeerCallTimeout, renew_range);
+}
+
 Task<Result<proto::CopyExtents::Response>> copy_extents(Leadership& leadership,
-                                                        const std::vector<proto::Extent>& sources) {
+                                                        const std::vector<proto::Extent>& sources,
+                                                        TrafficClass traffic_class) {
   proto::ShardCommand command;
   command.set_allocate_stripe_id_count(kStripeIdsPerCopy);
   DCFS_CO_ASSIGN_OR_RETURN(const proto::Outcome grant, co_await leadership.propose(std::move(command)));
   proto::CopyExtents::Request request;
   request.mutable_sources()->Add(sources.begin(), sources.end());
   *request.mutable_stripe_ids() = grant.stripe_ids();
+  request.set_traffic_class(static_cast<uint32_t>(traffic_class));
   DCFS_CO_ASSIGN_OR_RETURN(const Address server, choose_copy_server(leadership.cluster.get_map()));
-  DCFS_CO_ASSIGN_OR_RETURN(
-      proto::CopyExtents::Response response,
-      co_await leadership.cluster.get_endpoint().call<proto::CopyExtents>(
-          server, std::move(request), {.timeout = timeouts::kStripeRangeLifetime + timeouts::kCallTimeout}));
+  DCFS_CO_ASSIGN_OR_RETURN(proto::CopyExtents::Response response,
+                           co_await run_copy(leadership, server, std::move(request)));
   for (const StripeId stripe_id : response.missing_stripe_ids()) {
     if (!leadership.get_state().get(make_key(Table::kStripes, stripe_id))) continue;
     co_return make_error(ErrorCode::kIoError, "stripe {:#x} is referenced, but its pieces are missing", stripe_id);
@@ -56,9 +95,10 @@ Task<Status> replace_extents(Leadership& leadership, InodeId inode_id, const std
 }
 
 Task<Status> rewrite_extents(Leadership& leadership, InodeId inode_id, const std::vector<proto::Extent>& sources,
-                             const TargetLayout& target) {
-  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await copy_extents(leadership, sources));
+                             const TargetLayout& target, RewriteGoal goal) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await copy_extents(leadership, sources, goal.traffic_class));
   DCFS_CO_RETURN_IF_ERROR(co_await replace_extents(leadership, inode_id, sources, response));
+  if (goal.is_blocked) co_return Status();
   // As a failure this delays the next attempt, which could otherwise repeat the same rewrite forever.
   for (const proto::Extent& copy : response.copies()) {
     const proto::StripeLayout& layout = copy.stripe().layout();
@@ -75,7 +115,16 @@ Task<Status> rewrite_extents(Leadership& leadership, InodeId inode_id, const std
 
 }  // namespace
 
-Task<Status> compact_range(Leadership& leadership, InodeId inode_id, Range range) {
+const proto::ListBlockedGroups::Group* RewriteContext::find_blocked_group(const proto::Stripe& stripe) const {
+  const auto position = blocked_groups.find(stripe.group_id());
+  if (position == blocked_groups.end()) return nullptr;
+  const Result<StripeLayout> layout = parse_layout(stripe.layout());
+  const bool is_affected = layout.is_ok() && (get_slot_mask(stripe.id(), *layout) & position->second.slot_mask()) != 0;
+  return is_affected ? &position->second : nullptr;
+}
+
+Task<Status> compact_range(RewriteContext& context, InodeId inode_id, Range range) {
+  Leadership& leadership = context.leadership;
   const ClusterMap& map = leadership.cluster.get_map();
   std::optional<TargetLayout> target;
   uint64_t target_epoch = 0;
@@ -90,8 +139,13 @@ Task<Status> compact_range(Leadership& leadership, InodeId inode_id, Range range
 
     const std::vector<proto::Extent> extents = list_segment_extents(leadership.get_state(), inode_id, *offset);
     offset = extents.empty() ? (segment_index + 1) * kSegmentSize : Range::from_proto(extents.back()).end;
-    if (should_rewrite(leadership.get_state(), extents, *target)) {
-      Status status = co_await rewrite_extents(leadership, inode_id, extents, *target);
+    const RewriteGoal goal = get_rewrite_goal(context, extents);
+    if (goal.is_blocked || should_rewrite(leadership.get_state(), extents, *target)) {
+      uint64_t live_bytes = 0;
+      for (const proto::Extent& extent : extents) live_bytes += extent.length();
+      Status status =
+          co_await context.budget.run_copy(extents, get_raw_size(target->full_layout, live_bytes), goal.purpose,
+                                           rewrite_extents(leadership, inode_id, extents, *target, goal));
       if (first_failure.is_ok()) first_failure = std::move(status);
     }
     co_await yield_now();

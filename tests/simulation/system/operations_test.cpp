@@ -215,6 +215,8 @@ TEST_P(CodeTest, SurvivesAsManyLossesAsParityPiecesTwice) {
   run_for(5s);
   ASSERT_TRUE(cluster.wait_until_healthy(30s));
   destroy_replica_servers(parity_count);
+  const auto is_critical = [](const auto& status) { return status.health() == ClusterStatus::CRITICAL; };
+  ASSERT_TRUE(cluster.wait_for_status(is_critical, 5s));
   EXPECT_TRUE(list_unreadable_files().empty());
   ASSERT_TRUE(cluster.wait_for_status(
       [](const auto& status) {
@@ -223,8 +225,9 @@ TEST_P(CodeTest, SurvivesAsManyLossesAsParityPiecesTwice) {
       },
       20s));
   run_for(3s);
-  // No failure domain is left to rebuild in, and compaction waits for 5 s before it restripes.
-  EXPECT_EQ(get_status().health(), ClusterStatus::CRITICAL);
+  // No failure domain is left to rebuild in, so the stripes were rewritten without a grace period.
+  EXPECT_EQ(get_status().health(), ClusterStatus::HEALTHY);
+  EXPECT_TRUE(list_unreadable_files().empty());
 }
 
 TEST_P(CodeTest, IsOnlyDegradedWhileASparePieceIsLeft) {

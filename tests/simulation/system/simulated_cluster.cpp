@@ -138,9 +138,14 @@ void SimulatedCluster::create_server() {
   set_addresses(server, kFirstPort);
   if (options_.rack_count > 0) server.record.set_rack(id % options_.rack_count);
   for (uint32_t count = 0; count < options_.drives_per_server; ++count) {
-    server.drives.push_back(std::make_unique<SimulatedDrive>(options_.drive_size));
+    server.drives.push_back(std::make_unique<SimulatedDrive>(get_drive_size(id)));
   }
   set_limits(server, options_.limits);
+}
+
+uint64_t SimulatedCluster::get_drive_size(ServerId id) const {
+  const auto position = options_.drive_sizes_by_server.find(id);
+  return position == options_.drive_sizes_by_server.end() ? options_.drive_size : position->second;
 }
 
 ServerId SimulatedCluster::add_server() {
@@ -169,7 +174,7 @@ void SimulatedCluster::wipe_server(ServerId id) {
   crash_server(id);
   SimulatedServer& server = get_server(id);
   server.engine.restore(SimulatedKeyValueEngine());
-  for (const auto& drive : server.drives) drive->restore(SimulatedDrive(options_.drive_size));
+  for (const auto& drive : server.drives) drive->restore(SimulatedDrive(get_drive_size(id)));
 }
 
 void SimulatedCluster::change_address(ServerId id) {

@@ -35,6 +35,7 @@ struct SimulatedClusterOptions {
   uint32_t max_data_thread_count = 3;  // A server has at most one for each drive.
   uint32_t rack_count = 0;
   uint64_t drive_size = 256 * kMiB;
+  std::map<ServerId, uint64_t> drive_sizes_by_server;  // Overrides `drive_size`, also for added servers.
   uint64_t drive_bandwidth = 0;
   uint64_t network_bandwidth = 0;
   std::map<std::string, std::string> settings;
@@ -130,6 +131,7 @@ class SimulatedCluster {
  private:
   SimulatedClient& create_client(Role role);
   void create_server();
+  uint64_t get_drive_size(ServerId id) const;
   Task<Status> start_services(SimulatedServer& server);
   std::vector<Address> list_addresses() const;
   std::vector<Address> list_seeds() const;

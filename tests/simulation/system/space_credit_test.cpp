@@ -19,10 +19,10 @@ class CreditHolder {
   }
 
   ErrorCode reserve(uint64_t file_bytes, TimePoint deadline = TimePoint::max()) {
-    return cluster_.run(client_, [&] { return credit_->reserve(file_bytes, deadline); }).get_code();
+    return cluster_.run(client_, [&] { return credit_->reserve(estimate_raw_bytes(file_bytes), deadline); }).get_code();
   }
   void release(uint64_t file_bytes) {
-    client_.process->run_function([&] { credit_->release(file_bytes, /*stored_raw_bytes=*/0); });
+    client_.process->run_function([&] { credit_->release(estimate_raw_bytes(file_bytes), /*stored_raw_bytes=*/0); });
   }
   void pause() { client_.process->pause(); }
   void resume() { client_.process->resume(); }
@@ -36,6 +36,10 @@ class CreditHolder {
   }
 
  private:
+  uint64_t estimate_raw_bytes(uint64_t file_bytes) const {
+    return file_bytes / kReservationSize * credit_->estimate_raw_bytes(kReservationSize);
+  }
+
   SimulatedCluster& cluster_;
   SimulatedClient& client_;
   std::optional<SpaceCredit> credit_;

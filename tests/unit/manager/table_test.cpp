@@ -91,6 +91,26 @@ TEST(TableTest, AddedServersTakeTheirShareWithFewMoves) {
   }
 }
 
+TEST(TableTest, ADriveThatIsAddedDuringAnOutageTakesItsShareUnlessItsServerFlaps) {
+  ModelCluster cluster({.server_count = 14, .drive_capacity = 4 * kGiB});
+  cluster.store_stripes([](GroupId) { return 1; });
+  cluster.set_finishes_tasks(true);
+  const auto add_drive_and_count_groups = [&](uint32_t index) {
+    cluster.get_server(3).is_silent = true;
+    cluster.run_for(3s);
+    proto::DriveReport& drive = *cluster.get_server(3).heartbeat.add_drives();
+    drive.set_index(index);
+    drive.set_format_id(1000 + index);
+    drive.set_capacity_bytes(4 * kGiB);
+    cluster.restart_server(3);
+    cluster.run_for(20s);
+    const auto& groups = cluster.get_state().get_drive(cluster.get_drive_id(3, index)).groups;
+    return std::ranges::count_if(groups, [&](GroupId group) { return cluster.get_stripe_count(group) > 0; });
+  };
+  EXPECT_GT(add_drive_and_count_groups(1), cluster.get_state().get_group_count() / 4);
+  EXPECT_EQ(add_drive_and_count_groups(2), 0);
+}
+
 TEST(TableTest, RackLossIsRebuiltInOtherRacks) {
   ModelCluster cluster({.server_count = 36, .rack_count = 12});
   cluster.store_stripes([](GroupId) { return 1; });
@@ -120,6 +140,18 @@ TEST(SpaceCreditTest, GrantsTheFreeSpaceOnceAndLetsCreditLapse) {
   EXPECT_FALSE(cluster.get_status().is_full());
   cluster.run_for(4s);
   EXPECT_EQ(cluster.acquire_credit(2, 0, kMiB)->granted_bytes(), kMiB);
+}
+
+TEST(SpaceCreditTest, ANewLeaderDoesNotGrantOutstandingCreditAgain) {
+  ModelCluster cluster({.server_count = 12});
+  const uint64_t raw_bytes = cluster.get_status().raw_bytes();
+  const uint64_t held_bytes = cluster.acquire_credit(1, 0, raw_bytes)->granted_bytes();
+  cluster.fail_over();
+  cluster.run_for(600ms);
+  EXPECT_LE(cluster.acquire_credit(2, 0, raw_bytes)->granted_bytes(), 0.03 * raw_bytes);
+  ASSERT_TRUE(cluster.acquire_credit(1, held_bytes, 0).is_ok());
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.acquire_credit(3, 0, raw_bytes)->granted_bytes(), 0);
 }
 
 // Buffered writes have their credit already, and need a whole stripe's worth of failure domains.

@@ -31,9 +31,9 @@ TEST(TableShapeTest, GivesTinyDrivesFewerMemberships) {
 
 TEST(SpaceTest, ReservesRoomForTheTwoLargestDomains) {
   Bytes capacities(12, 100);
-  EXPECT_GT(get_fill_limit(capacities, 2) * 0.8, 0.6);
+  EXPECT_GT(SpaceBudget(capacities, 8, 2).get_fill_limit() * 0.8, 0.6);
   capacities[3] = capacities[7] = 200;
-  EXPECT_LT(get_fill_limit(capacities, 2) * 1400, 1000);
+  EXPECT_LT(SpaceBudget(capacities, 8, 2).get_total_bytes() / 0.8, 1000);
 }
 
 TEST(SpaceTest, CountsOnlySpaceThatStripesCanUse) {

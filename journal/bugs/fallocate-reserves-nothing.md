@@ -1,0 +1,16 @@
+# `fallocate` reserves no space
+
+**Found by** a reading of the documents (by a model).
+
+**Symptom.** It succeeded for any length, and a later write to the range could get `ENOSPC`.
+
+**Cause.** Stripes are immutable, so every write needs new space, also in a range that holds data.
+
+**Fix.** Partly open. It now fails with `ENOSPC` if the holes in the range exceed the available space. A guarantee needs a
+reservation in the inode that every overwrite draws on and refills, which was not attempted. `EOPNOTSUPP` would not help:
+`posix_fallocate` then writes zeros, whose overwrite needs space again.
+
+**Cost.** One call to the manager for each `fallocate` that punches no hole.
+
+**Test.** `test_fallocate_refuses_more_than_is_available`, and the expected failure
+`test_a_write_to_an_allocated_range_succeeds_in_a_full_cluster`.

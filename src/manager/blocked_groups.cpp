@@ -1,0 +1,43 @@
+#include "manager/blocked_groups.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "manager/task_rules.h"
+#include "runtime/executor.h"
+
+namespace dcfs::manager {
+namespace {
+
+constexpr size_t kMaxListedGroupCount = 16384;
+
+}  // namespace
+
+proto::ListBlockedGroups::Response select_blocked_groups(const ClusterView& view, const std::set<GroupId>& groups) {
+  // A sample, so that groups whose stripes cannot be rewritten do not hide the others.
+  std::vector<GroupId> sample;
+  std::ranges::sample(groups, std::back_inserter(sample), kMaxListedGroupCount, get_random());
+  proto::ListBlockedGroups::Response response;
+  for (const GroupId id : sample) {
+    const ManagerState::Group& group = view.state.get_group(id);
+    const GroupAssessment& assessment = view.monitor.get_assessment(id);
+    const TaskGoal goal = get_task_goal(group, assessment, view.topology);
+    const SlotMask slots = goal.replaced_slots & (assessment.unreachable_slots | assessment.leaving_slots);
+    if (slots == 0 || assessment.stripes.total == 0 || group.has_task()) continue;
+    // Stripes with a spare piece can wait until a domain that is down returns as their destination, or is out.
+    const int unreachable_count = std::popcount(assessment.unreachable_slots);
+    const bool may_get_destination = view.topology.up_domain_count < view.topology.domain_count;
+    if (unreachable_count > assessment.parity_count ||
+        (unreachable_count < assessment.parity_count && may_get_destination)) {
+      continue;
+    }
+    proto::ListBlockedGroups::Group& entry = *response.add_groups();
+    entry.set_group_id(id);
+    entry.set_slot_mask(slots);
+    entry.set_traffic_class(static_cast<uint32_t>(goal.traffic_class));
+    entry.set_has_out_member(assessment.out_slots != 0);
+  }
+  return response;
+}
+
+}  // namespace dcfs::manager

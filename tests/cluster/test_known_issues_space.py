@@ -1,0 +1,45 @@
+"""Open bugs of space accounting and of flapping servers."""
+
+import contextlib
+import os
+import signal
+import time
+
+import pytest
+from harness import MIB, make_data
+
+
+@pytest.mark.xfail(
+    strict=True, reason="fallocate reserves no space, so other files can take it and a write gets ENOSPC"
+)
+def test_a_write_to_an_allocated_range_succeeds_in_a_full_cluster(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=5, drive_size="64MiB")
+    mount = cluster.mount()
+    with open(mount / "allocated", "wb", buffering=0) as allocated, open(mount / "filler", "wb", buffering=0) as filler:
+        os.posix_fallocate(allocated.fileno(), 0, 16 * MIB)
+        with contextlib.suppress(OSError):
+            for _ in range(100):
+                filler.write(bytes(MIB))
+        for _ in range(16):
+            allocated.write(bytes(MIB))
+
+
+@pytest.mark.xfail(
+    strict=False, reason="a flapping server's return cancels the tasks in progress, so their pieces are rebuilt again"
+)
+def test_flapping_makes_slow_survivors_write_the_data_at_most_once(prepare_cluster):
+    cluster = prepare_cluster()
+    settings = ["--set", "rebuild.grace_period=1s", "--set", "membership.down_timeout=1s"]
+    cluster.create(*settings, "--drive-bandwidth", "4MiB", servers=14)
+    (cluster.mount() / "file").write_bytes(make_data(192 * MIB, 0))
+    time.sleep(1)
+    status = cluster.get_status()
+    victim = cluster.list_leaders_first()[-1]
+    for _ in range(10):
+        for signal_number, seconds in [(signal.SIGSTOP, 2.5), (signal.SIGCONT, 0.5)]:
+            cluster.signal_server(victim, signal_number)
+            time.sleep(seconds)
+    cluster.wait_until_healthy()
+    written_bytes = sum(server["rebuild_write_bytes"] for server in cluster.get_status()["servers"])
+    assert written_bytes <= status["servers"][victim]["used_raw_bytes"]
