@@ -122,6 +122,11 @@ Task<Status> Journal::verify_blocks() {
   co_return device_.get_failure();
 }
 
+void Journal::set_lineage_id(uint64_t lineage_id) {
+  superblock_writer_.set_lineage_id(lineage_id);
+  batch_committed_.notify_all();
+}
+
 void Journal::set_scrub_progress(const ScrubProgress& progress) {
   superblock_writer_.set_scrub_progress(progress);
   batch_committed_.notify_all();

@@ -44,6 +44,8 @@ class Journal {
 
   const ScrubProgress& get_scrub_progress() const { return superblock_writer_.get_scrub_progress(); }
   void set_scrub_progress(const ScrubProgress& progress);
+  uint64_t get_lineage_id() const { return superblock_writer_.get_lineage_id(); }
+  void set_lineage_id(uint64_t lineage_id);
 
  private:
   Task<> run_commit_loop();

@@ -183,6 +183,8 @@ class JournaledPieceStore final : public PieceStore {
   Task<Status> verify_journal() override { return journal_->verify_blocks(); }
   ScrubProgress get_scrub_progress() const override { return journal_->get_scrub_progress(); }
   void set_scrub_progress(const ScrubProgress& progress) override { journal_->set_scrub_progress(progress); }
+  uint64_t get_lineage_id() const override { return journal_->get_lineage_id(); }
+  void set_lineage_id(uint64_t lineage_id) override { journal_->set_lineage_id(lineage_id); }
 
  private:
   // Writes as much as the device has refused, where the next piece would go.

@@ -38,6 +38,7 @@ struct Superblock {
   uint64_t generation = 0;  // Grows with each write. Generation g is stored in copy g % 2.
   JournalBounds journal_bounds;
   ScrubProgress scrub_progress;
+  uint64_t lineage_id = 0;
 };
 
 // Returns the newest valid copy, or an error of PieceStore::read_identity.
@@ -62,12 +63,15 @@ class SuperblockWriter {
   // Fails unless both copies are as last written.
   Task<Status> verify_copies();
 
-  // The next write stores it.
+  // The next write stores these.
+  void set_lineage_id(uint64_t lineage_id) { lineage_id_ = lineage_id; }
+  uint64_t get_lineage_id() const { return lineage_id_; }
   void set_scrub_progress(const ScrubProgress& progress) { scrub_progress_ = progress; }
   const ScrubProgress& get_scrub_progress() const { return scrub_progress_; }
-  // True if the newer copy has `bounds` and the scrub's progress.
+  // True if the newer copy has `bounds` and the values above.
   bool is_current(const JournalBounds& bounds) const {
-    return superblock_.journal_bounds == bounds && superblock_.scrub_progress == scrub_progress_;
+    return superblock_.journal_bounds == bounds && superblock_.scrub_progress == scrub_progress_ &&
+           superblock_.lineage_id == lineage_id_;
   }
 
   const Superblock& get_superblock() const { return superblock_; }
@@ -86,6 +90,7 @@ class SuperblockWriter {
   ScheduledDevice& device_;
   Superblock superblock_;
   ScrubProgress scrub_progress_ = superblock_.scrub_progress;
+  uint64_t lineage_id_ = superblock_.lineage_id;
   std::array<Copy, kSuperblockCopyCount> copies_;
   Semaphore mutex_{1};
 };

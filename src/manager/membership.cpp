@@ -235,26 +235,27 @@ Status Membership::check_identity(const proto::Heartbeat::Request& heartbeat) co
   return {};
 }
 
-// A manager that was never recovered has registered every server and drive before it gave them anything.
+// A manager that was never recovered has registered every server and drive before it gave them anything. A recovered
+// one may have forgotten some. Each `dcfs init` uses the same ids, so the pieces of another would be read as its own.
 Status Membership::check_provenance(proto::Heartbeat::Request& heartbeat) const {
   const proto::RaftGroupRecord* manager = state_.get_map().get_raft_groups().find(kManagerRaftGroup);
-  if (manager != nullptr && manager->generation().first_term() != 0) return {};
+  const bool is_recovered = manager != nullptr && manager->generation().first_term() != 0;
   constexpr std::string_view kAdvice =
-      "from before `dcfs init`; to keep that data, stop all servers, delete the directories that `init` created "
-      "replicas "
-      "in, and run `dcfs metadata restore`";
+      "of another `dcfs init`; erase them, or to keep them, stop all servers, delete the directories that this `init` "
+      "created replicas in, and run `dcfs metadata restore`";
   const ServerId id = heartbeat.server().id();
-  const bool is_registered = state_.find_server(id) != nullptr;
+  const bool may_be_member = is_recovered || state_.find_server(id) != nullptr;
   for (proto::DriveReport& report : *heartbeat.mutable_drives()) {
     if (report.piece_count() == 0 || find_drive(id, report.format_id())) continue;
-    if (!is_registered) {
+    if (is_recovered && report.lineage_id() == manager->generation().lineage_id()) continue;
+    if (!may_be_member) {
       return make_error(ErrorCode::kInvalidArgument, "{} has pieces {}",
                         describe_drive(id, report.index(), report.path()), kAdvice);
     }
     report.set_failure(fmt::format("it has pieces {}", kAdvice));
   }
   for (const proto::ReplicaReport& replica : heartbeat.replicas()) {
-    if (is_registered || replica.raft_group_id() == kManagerRaftGroup) continue;
+    if (may_be_member || replica.raft_group_id() == kManagerRaftGroup) continue;
     return make_error(ErrorCode::kInvalidArgument, "server {} has a replica of Raft group {} {}", id,
                       replica.raft_group_id(), kAdvice);
   }

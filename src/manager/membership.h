@@ -51,8 +51,8 @@ class Membership {
   };
 
   Status check_identity(const proto::Heartbeat::Request& heartbeat) const;
-  // Refuses a new server with pieces or replicas of an earlier cluster. Of a registered server, it marks such drives
-  // in `heartbeat` as failed.
+  // Refuses a new server with pieces or replicas of another `dcfs init`. Of a server that may be a member, it marks
+  // such drives in `heartbeat` as failed.
   Status check_provenance(proto::Heartbeat::Request& heartbeat) const;
   void plan_server(ServerId id, StateUpdate& update) const;
   ServerPlan plan_registration(const proto::Heartbeat::Request& heartbeat, StateUpdate& update) const;

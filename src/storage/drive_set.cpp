@@ -157,6 +157,8 @@ Task<> DriveSet::monitor_drive(uint32_t index) {
 Task<> DriveSet::check_drive(uint32_t index) {
   DriveState& state = states_.at(index);
   PieceStore& store = state.drive->get_store();
+  const std::optional<uint64_t> lineage_id = find_lineage_id(cluster_.get_map());
+  if (lineage_id && is_map_current() && find_drive_id(index)) store.set_lineage_id(*lineage_id);
   const Status check_status = co_await store.check_device();
   state.failure = store.get_failure();
   if (!check_status.is_ok() || !state.failure.is_ok()) {
@@ -186,15 +188,18 @@ Task<> DriveSet::restore_drive(uint32_t index) {
   DriveState& state = states_.at(index);
   bool is_formatted = false;
   const auto may_format = [&](const ProbeResult& probe) {
-    const bool is_replacement = state.format_id == 0 && probe.is_blank();
-    is_formatted = is_replacement ? has_format_permission(index) : is_expendable(index);
+    is_formatted = probe.is_blank() ? has_format_permission(index) : is_expendable(index);
     return is_formatted;
   };
   DriveState new_state = co_await reopen_drive(options_, directory_, index, state.format_id, may_format);
   if (!new_state.drive) {
     state.format_id = new_state.format_id;
-    const std::string error = fmt::format("cannot be {}: {}", has_format_permission(index) ? "reformatted" : "reopened",
-                                          new_state.failure.to_string());
+    std::string error = fmt::format("cannot be {}: {}", has_format_permission(index) ? "reformatted" : "reopened",
+                                    new_state.failure.to_string());
+    if (new_state.failure.get_code() == ErrorCode::kCorruption && has_format_permission(index) &&
+        !is_expendable(index)) {
+      error += "; the manager does not know what it held, so only `dcfs erase-drive` gives that up";
+    }
     if (std::exchange(restore_errors_[index], error) != error) {
       DCFS_LOG_WARNING("{} {}", options_.describe_drive(index), error);
     }

@@ -39,6 +39,7 @@ Task<ThreadSurvey> survey_thread(DriveThread& thread) {
     SurveyDrives::Drive& survey = result.drives[index];
     survey.set_index(index);
     survey.set_format_id(state.format_id);
+    survey.set_lineage_id(state.drive->get_store().get_lineage_id());
     survey.set_capacity_bytes(state.drive->get_store().get_statistics().capacity_bytes);
     co_await survey_slots(state.drive, survey, result.last_ids);
   }

@@ -22,6 +22,7 @@ proto::DriveReport build_drive_report(uint32_t index, const std::string& path, c
     const DriveStatistics statistics = store.get_statistics();
     report.set_capacity_bytes(statistics.capacity_bytes);
     report.set_used_bytes(statistics.used_bytes);
+    report.set_lineage_id(store.get_lineage_id());
     report.set_piece_count(statistics.piece_count);
     for (const uint64_t bytes : statistics.read_bytes) report.add_read_bytes(bytes);
     for (const uint64_t bytes : statistics.written_bytes) report.add_written_bytes(bytes);

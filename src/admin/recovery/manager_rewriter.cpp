@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/generation.h"
 #include "manager/task_rules.h"
 
 namespace dcfs::recovery {
@@ -91,6 +92,8 @@ class ManagerRewriter {
 
   void add_surveyed_drive(ServerId server, const proto::SurveyDrives::Drive& survey) {
     if (!drive_ids_.contains({server, survey.format_id()})) {
+      // The pieces of another `dcfs init` have the same ids. The manager will report the drive as failed.
+      if (!survey.slots().empty() && survey.lineage_id() != find_lineage_id(sources_.map)) return;
       proto::DriveRecord record;
       record.set_id(get_delta().drives_size() + 1);
       record.set_server_id(server);

@@ -208,6 +208,23 @@ TEST_F(DriveSetTest, ADriveThatAwaitsItsSurveyKeepsUnlistedSlotsAndIsNotFormatte
   EXPECT_EQ(cluster.get_drive_report(1).failure(), "");
 }
 
+TEST_F(DriveSetTest, ACorruptDriveThatAwaitsItsSurveyIsUsedOnceItIsErased) {
+  proto::MapDelta delta;
+  (*delta.add_drives() = *control.get_map().get_drives().find(cluster.get_drive_id(0))).set_awaits_survey(true);
+  cluster.publish(std::move(delta));
+  commit_stripes(3);
+  cluster.run_for(1s);
+  cluster.crash_server(0);
+  get_drive(0).flip_bit(kBlockSize + 100);
+  control.reformat_format_ids = {cluster.get_drive_report(0).format_id()};
+  restart_server(0);
+  cluster.run_for(20s);
+  ASSERT_NE(cluster.get_drive_report(0).failure(), "");
+  get_drive(0).restore(SimulatedDrive(kDriveSize));
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.get_drive_report(0).failure(), "");
+}
+
 TEST_F(DriveSetTest, StartsAfterTheNamesHaveShiftedOverALostDrive) {
   cluster.crash_server(0);
   proto::MapDelta delta;

@@ -82,6 +82,34 @@ TEST_F(DriveSurveyTest, ServersThatWereOffDuringAnInitKeepTheirPieces) {
   EXPECT_THAT(list_differences(read_tree(), expected), IsEmpty());
 }
 
+TEST_F(DriveSurveyTest, ARecoveredManagerTakesNoPiecesOfAnEarlierInit) {
+  write_directories("/d", 6);
+  run_for(5s);
+  const std::vector<ServerId> old_servers = list_running_servers();
+  erase_stores(old_servers, "");
+  crash_servers(old_servers);
+  const std::vector<ServerId> new_servers = add_servers(5);
+  ASSERT_EQ(initialize_servers(new_servers).get_message(), "");
+  SimulatedClient& client = cluster.add_rpc_client(Role::kAdministrator);
+  ASSERT_TRUE(back_up(client).is_ok());
+
+  start_servers({0, 1, 2});
+  erase_stores(new_servers, "0-");
+  recovery::RecoveryOptions options = make_options(true);
+  for (const ServerId id : new_servers) options.servers.push_back(cluster.get_server(id).record.address());
+  ASSERT_TRUE(run_recovery(options).is_ok()) << output;
+  start_servers({3, 4, 5});
+  run_for(1min);
+
+  SimulatedClient& observer = cluster.add_rpc_client(Role::kAdministrator);
+  const auto status = cluster.run(observer, [&] { return get_cluster_status(*observer.cluster, 10s); });
+  ASSERT_EQ(status->servers_size(), 11);
+  for (const auto& server : status->servers()) {
+    if (server.record().id() >= new_servers.front()) continue;
+    EXPECT_THAT(server.drives(0).failure(), HasSubstr("another `dcfs init`")) << "server " << server.record().id();
+  }
+}
+
 TEST_F(DriveSurveyTest, ADrainedOrRemovedDriveThatIsWipedDoesNotReturnToService) {
   write_directories("/d", 3);
   add_servers(2);

@@ -267,7 +267,8 @@ void change_tree_at_random(RecoveryFixture& fixture, size_t count) {
   };
   for (; count > 0; --count) {
     const std::string parent = random() % 4 == 0 ? "" : choose_path(true);
-    const std::string name = fmt::format("n{}", random() % 1'000'000);
+    std::string name = fmt::format("n{}", random() % 1'000'000);
+    while (fixture.expected.contains(fmt::format("{}/{}", parent, name))) name += 'x';
     const std::string path = fmt::format("{}/{}", parent, name);
     const uint64_t action = random() % 6;
     const std::string source = choose_path(action == 0 || action == 1);
