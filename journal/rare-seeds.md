@@ -100,7 +100,7 @@ The five-server hour ran in its original form (two drives of 1.5 GiB, seed 302) 
 
 | Seeds | Code | Failure | What is known |
 | --- | --- | --- | --- |
-| 703473, 707442, 711856 | `4abe504` | Operations of 5.8 to 6.1 s | A server needs 3.5 to 5 ms per message. Its shard leader stays for seconds, probably because a busy leader never counts as slow. |
+| 703473, 707442, 711856 | `4abe504` | Operations of 5.8 to 6.1 s | A server needs 3.5 to 5 ms per message. Its shard leader stayed for seconds. [That cause is fixed](bugs/slow-processor-keeps-leading.md); these seeds were not replayed. |
 | 703386 | `4abe504` | A write of 6.0 s, with two servers cut off soon after a full cluster was emptied | Not diagnosed |
 | 315961 | `080f66a` | A read of 6.2 s | Its stripe was deleted after it had read one piece, and the other holders were down, so it did not fetch the extents again |
 | 401489 | As `43ba339`, 6 servers, "full cluster" | `EIO` after a power cut | Drives of 132 KiB/s took over 10 s to open |
