@@ -86,8 +86,9 @@ def test_root_without_capabilities_cannot_change_a_file_that_it_has_given_away(m
     create_file(first / "file", 0, 0o644)
     with open(second / "file") as file:
         os.chown(first / "file", USER, USER)
-        command = ["setpriv", "--bounding-set=-all", sys.executable, "-c", "import os; os.fchmod(0, 0o4777)"]
-        assert "PermissionError" in run_command(*command, stdin=file, check=False).stderr
+        script = f"import os; os.fchmod({file.fileno()}, 0o4777)"
+        command = ["setpriv", "--bounding-set=-all", sys.executable, "-c", script]
+        assert "PermissionError" in run_command(*command, pass_fds=[file.fileno()], check=False).stderr
     assert stat.S_IMODE((first / "file").stat().st_mode) == 0o644
 
 
