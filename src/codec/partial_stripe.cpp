@@ -22,6 +22,21 @@ PieceRange slice_block(const StripeLayout& layout, const PieceRange& range, uint
           range.checksums.substr((offset - range.offset) / kBlockSize * stride, stride)};
 }
 
+// A computed block is verified, or completed, with the data checksums of its row. Only intact blocks supply those.
+std::optional<PieceMask> choose_sources(const StripeLayout& layout, const StripeBlocks& known,
+                                        const StripeBlocks& target, uint32_t block) {
+  const PieceMask data_pieces = make_piece_mask(layout.data_count);
+  const BlockSet codeword = expand_to_codewords(layout, merge_blocks(target));
+  if (std::ranges::all_of(std::span(known).first(layout.data_count),
+                          [&](const BlockSet& blocks) { return is_subset(codeword, blocks); })) {
+    return data_pieces;
+  }
+  const std::optional<PieceMask> sources = find_sufficient_sources(layout, known, target);
+  PieceMask row_pieces = 0;
+  for (const uint32_t piece : list_pieces(sources.value_or(0))) row_pieces |= known[piece][block] ? 1U << piece : 0;
+  return row_pieces == data_pieces || (row_pieces & ~data_pieces) != 0 ? sources : std::nullopt;
+}
+
 // Returns the repairs in one codeword, each of which may use the results of the earlier ones, and adds their targets to
 // `available`.
 std::vector<BlockRepair> plan_repairs(const StripeLayout& layout, uint32_t first_block, StripeBlocks& available) {
@@ -35,7 +50,7 @@ std::vector<BlockRepair> plan_repairs(const StripeLayout& layout, uint32_t first
         if (known[piece][block]) continue;
         StripeBlocks target(known.size());
         target[piece][block] = true;
-        const std::optional<PieceMask> sources = find_sufficient_sources(layout, known, target);
+        const std::optional<PieceMask> sources = choose_sources(layout, known, target, block);
         if (!sources) continue;
         repairs.push_back({std::move(target), *sources});
         known[piece][block] = available[piece][block] = has_progressed = true;

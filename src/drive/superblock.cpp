@@ -11,6 +11,7 @@ namespace {
 constexpr std::string_view kMagic = "dcfs drive\r\n";
 constexpr size_t kMaxClusterIdSize = 255;
 constexpr size_t kScrubProgressOffset = 336;  // Beyond the longest cluster id.
+constexpr size_t kBlockCountOffset = 32;
 constexpr size_t kLineageOffset = 360;
 constexpr uint64_t kMinBlockCount = 2 * kMiB / kBlockSize;
 constexpr uint64_t kMaxBlockCount = uint64_t{1} << 40;
@@ -145,7 +146,13 @@ Task<Result<Superblock>> load_superblock(ScheduledDevice& device) {
     DCFS_CO_RETURN_IF_ERROR(check_device_size(block_count, first->geometry.block_count));
     block_count = first->geometry.block_count;
   }
-  const Result<Superblock> second = co_await read_copy(device, block_count - 1);
+  Result<Superblock> second = co_await read_copy(device, block_count - 1);
+  if (first.get_code() == ErrorCode::kCorruption && !second.is_ok()) {
+    // The device may have grown. The damaged first copy probably still says where it used to end.
+    DCFS_CO_ASSIGN_OR_RETURN(const Buffer block, co_await read_blocks(device, {0, 1}));
+    const uint64_t old_count = ByteReader(block.get_span().subspan(kBlockCountOffset)).read_integer(8);
+    if (old_count >= kMinBlockCount && old_count < block_count) second = co_await read_copy(device, old_count - 1);
+  }
   if (second.get_code() == ErrorCode::kUnsupported) co_return second;
   if (first.is_ok()) {
     // The format ids differ after an interrupted format, which writes the first copy first.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/generation.h"
 #include "runtime/executor.h"
 
 namespace dcfs::manager {
@@ -33,6 +34,16 @@ Duration get_downtime_unit(const ClusterSettings& settings) {
 }
 
 uint64_t to_milliseconds(Milliseconds duration) { return static_cast<uint64_t>(duration.count()); }
+
+bool was_recovered(const ManagerState& state) {
+  const proto::RaftGroupRecord* manager = state.get_map().get_raft_groups().find(kManagerRaftGroup);
+  return manager != nullptr && manager->generation().first_term() != 0;
+}
+
+// A recovery by format version 1 marked no drive. The leader's first update, which raises the version, makes up for it.
+bool lacks_survey_marks(const ManagerState& state) {
+  return state.get_cluster().format_version() == 1 && was_recovered(state);
+}
 
 bool is_working(const proto::DriveReport& report) { return report.failure().empty() && report.format_id() != 0; }
 
@@ -238,8 +249,7 @@ Status Membership::check_identity(const proto::Heartbeat::Request& heartbeat) co
 // A manager that was never recovered has registered every server and drive before it gave them anything. A recovered
 // one may have forgotten some. Each `dcfs init` uses the same ids, so the pieces of another would be read as its own.
 Status Membership::check_provenance(proto::Heartbeat::Request& heartbeat) const {
-  const proto::RaftGroupRecord* manager = state_.get_map().get_raft_groups().find(kManagerRaftGroup);
-  const bool is_recovered = manager != nullptr && manager->generation().first_term() != 0;
+  const bool is_recovered = was_recovered(state_);
   constexpr std::string_view kAdvice =
       "of another `dcfs init`; erase them, or to keep them, stop all servers, delete the directories that this `init` "
       "created replicas in, and run `dcfs metadata restore`";
@@ -247,7 +257,7 @@ Status Membership::check_provenance(proto::Heartbeat::Request& heartbeat) const 
   const bool may_be_member = is_recovered || state_.find_server(id) != nullptr;
   for (proto::DriveReport& report : *heartbeat.mutable_drives()) {
     if (report.piece_count() == 0 || find_drive(id, report.format_id())) continue;
-    if (is_recovered && report.lineage_id() == manager->generation().lineage_id()) continue;
+    if (is_recovered && report.lineage_id() == find_lineage_id(state_.get_map())) continue;
     if (!may_be_member) {
       return make_error(ErrorCode::kInvalidArgument, "{} has pieces {}",
                         describe_drive(id, report.index(), report.path()), kAdvice);
@@ -282,6 +292,9 @@ void Membership::plan_changes(StateUpdate& update) {
   }
   for (const auto& [id, server] : state_.get_servers()) {
     if (detector_.get_expected_state(id) != server.record->state()) changed_servers_.insert(id);
+  }
+  if (lacks_survey_marks(state_)) {
+    for (const auto& [id, server] : state_.get_servers()) changed_servers_.insert(id);
   }
   for (const ServerId id : std::exchange(changed_servers_, {})) plan_server(id, update);
   mode_change_.reset();
@@ -427,6 +440,7 @@ void Membership::plan_existing_drive(const ServerPlan& server, const ManagerStat
   proto::DriveState state = drive.state;
   const bool had_failed = !state.failure().empty();
   plan_drive_mode(server, record, state, update);
+  if (lacks_survey_marks(state_)) record.set_awaits_survey(true);
   if (surveyed_drives_.contains(record.id())) record.set_awaits_survey(false);
   const proto::Heartbeat::Request* heartbeat =
       record.mode() == proto::REMOVED ? nullptr : find_heartbeat(record.server_id());

@@ -1,12 +1,13 @@
 """Open bugs of the drives and their status. Each test asserts the right behaviour."""
 
 import json
+import os
 import signal
 import time
 
 import pytest
 import test_block_devices
-from harness import KIB, make_data, run_command
+from harness import KIB, MIB, make_data, run_command
 
 create_device = test_block_devices.create_device
 
@@ -45,3 +46,23 @@ def test_the_status_counts_stripes_that_only_absent_servers_have(prepare_cluster
         assert cluster.get_status()["health"] != "healthy"
         time.sleep(0.5)
     assert json.loads(cluster.run_client_command("fsck", "--json", check=False).stdout)["stripes"]["unavailable"] == 1
+
+
+def read_format_id(path):
+    with open(path, "rb") as drive:
+        return os.pread(drive.fileno(), 8, 24)
+
+
+@pytest.mark.xfail(strict=True, reason="a drive that has grown loses its contents if its first superblock is wiped")
+def test_a_grown_drive_survives_the_loss_of_its_first_superblock(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=6, drive_size="64MiB")
+    drive = cluster.get_servers()[5]["drives"][0]
+    cluster.kill_servers(5)
+    cluster.wait_for_state(5, "down")
+    format_id = read_format_id(drive)
+    os.truncate(drive, 128 * MIB)
+    test_block_devices.write_at(drive, 0, bytes(4 * KIB))
+    cluster.run_cluster_command("start", "--server", 5)
+    cluster.wait_for_state(5, "up")
+    assert read_format_id(drive) == format_id

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "proto/recovery.pb.h"
 #include "simulation/system/simulated_cluster.h"
 
 namespace dcfs {
@@ -133,10 +134,18 @@ TEST_F(StorageSystemTest, ThePiecesOfACrashedWriterAreCollected) {
     });
   });
   // The first pieces are stored and the others are still queued.
-  while (cluster.get_status()->stripe_count() == 0) cluster.get_simulator().run_for(1ms);
+  SimulatedClient& administrator = cluster.get_administrator();
+  const auto has_piece = [&](ServerId id) {
+    const Address& address = cluster.get_server(id).record.data_address();
+    const auto survey = [&] { return administrator.endpoint->call<proto::SurveyDrives>(address, {}); };
+    return !cluster.run(administrator, survey)->last_stripe_ids().empty();
+  };
+  for (ServerId id = 0; !has_piece(id);) id = (id + 1) % cluster.get_server_count();
   ASSERT_EQ(client.scope->get_task_count(), 1);
   cluster.crash_client(client);
-  ASSERT_GT(get_used_bytes(), 0);
+  // Committed stripes take 1.25 times their bytes, and a little for checksums.
+  const uint64_t used_bytes = get_used_bytes();
+  ASSERT_GT(used_bytes, cluster.get_status()->file_bytes() * 13 / 10) << "no piece is uncommitted";
   SimulatedClient& other = cluster.add_client();
   // An unlinked file would be kept for 5 minutes, in case its writer is only paused.
   const auto file = cluster.run(other, [&] { return other.file_system->lookup(kRootInode, "aborted"); });

@@ -81,6 +81,16 @@ TEST_P(PartialStripeTest, ScatteredDamageIsRestoredAsPredictedAndNeverWrongly) {
   EXPECT_GT(restored_count, 80);
 }
 
+TEST_P(PartialStripeTest, ARowWithoutParityIsRestoredOnlyIfItsDataIsIntact) {
+  for (uint32_t block = 0; block < kClayDepth; ++block) {
+    StripeBlocks damage(pieces.size());
+    damage[8][block] = damage[9][block] = true;
+    EXPECT_TRUE(restore_pieces(damage));
+    damage[block % 8] = make_block_set(0, layout.piece_size);
+    EXPECT_FALSE(restore_pieces(damage));
+  }
+}
+
 TEST_P(PartialStripeTest, ThreeDamagedCodewordsAreLost) {
   StripeBlocks damage(pieces.size());
   for (const uint32_t piece : {0, 4, 9}) damage[piece] = make_block_set(0, layout.get_codeword_depth() * kBlockSize);

@@ -135,6 +135,14 @@ TEST_P(FileDrive, KeepsWorkingWhenItGrows) {
   EXPECT_TRUE(is_success(check_after([&] { fs::resize_file(path_, 2 * kDriveSize); })));
 }
 
+TEST_P(FileDrive, FindsTheSecondSuperblockAfterItHasGrown) {
+  ASSERT_TRUE(is_success(run(open_store(kDriveSize))));
+  close_drive();
+  fs::resize_file(path_, 2 * kDriveSize);
+  std::fstream(path_).seekp(100) << "damage";
+  EXPECT_TRUE(is_success(run(open_store(0))));
+}
+
 TEST_P(FileDrive, TheLastSuperblockDoesNotClaimAnotherProgramsData) {
   ASSERT_TRUE(is_success(run(open_store(kDriveSize))));
   ASSERT_TRUE(is_success(run(write_test_piece(*store_, make_test_piece(1, 1)))));
