@@ -10,7 +10,7 @@ namespace {
 // Inspects the thread at its first use, which most requests never reach.
 class LockMatcher {
  public:
-  explicit LockMatcher(uint64_t thread_id) : thread_id_(thread_id) {}
+  LockMatcher(uint64_t thread_id, std::shared_ptr<const OpenerThreadIds> openers) : thread_id_(thread_id), openers_(std::move(openers)) {}
 
   bool operator()(const LockHolder& holder) {
     if (process_ids_.empty()) {
@@ -20,21 +20,32 @@ class LockMatcher {
       }
     }
     if (process_ids_.front() == holder.process_id) return true;
-    if (holder.opener_process_id == 0 || std::ranges::count(process_ids_, holder.opener_process_id) == 0) return false;
-    if (!open_inodes_) open_inodes_ = list_open_fuse_inodes(thread_id_);
-    return open_inodes_->contains(holder.inode);
+        if (!open_inodes_) open_inodes_ = list_open_fuse_inodes(thread_id_);
+    if (!open_inodes_->contains(holder.inode)) return false;
+    // The opener of an inherited descriptor is no ancestor after its exit, nor is the sender of a passed one.
+    return is_in_ancestry(holder.opener_process_id) || !has_opener_in_ancestry(holder.inode);
   }
 
  private:
+  bool is_in_ancestry(uint32_t process_id) const {
+    return process_id != 0 && std::ranges::count(process_ids_, process_id) > 0;
+  }
+
+  bool has_opener_in_ancestry(InodeId inode) const {
+    return std::any_of(openers_->lower_bound({inode, 0}), openers_->lower_bound({inode + 1, 0}),
+                       [this](const auto& entry) { return is_in_ancestry(get_process_ids(entry.second).process_id); });
+  }
+
   uint64_t thread_id_;
+  std::shared_ptr<const OpenerThreadIds> openers_;
   std::vector<uint32_t> process_ids_;  // Of the thread, and then of its ancestors.
   std::optional<std::set<InodeId>> open_inodes_;
 };
 
 }  // namespace
 
-Caller make_caller(const Request& request, FileHandle handle) {
-  return {.holds_lock = LockMatcher(request.get_caller().pid), .handle = handle};
+Caller make_caller(const Request& request, std::shared_ptr<const OpenerThreadIds> openers, FileHandle handle) {
+  return {.holds_lock = LockMatcher(request.get_caller().pid, std::move(openers)), .handle = handle};
 }
 
 }  // namespace dcfs::fuse

@@ -1,12 +1,19 @@
 #pragma once
 
+#include <map>
+#include <memory>
+
 #include "client/file_types.h"
 #include "fuse/request.h"
 
 namespace dcfs::fuse {
 
-// Describes the thread of `request`. A lock is its own if its process has set it, or has the file open and is the
-// process that opened the lock's descriptor or one of its descendants, as with flock(1).
-Caller make_caller(const Request& request, FileHandle handle = 0);
+// By inode and file handle, the thread that has opened it.
+using OpenerThreadIds = std::map<std::pair<InodeId, FileHandle>, pid_t>;
+
+// Describes the thread of `request`. A lock is its own if its process has set it, or may have inherited the lock's
+// descriptor, as with flock(1). That holds for each process that has the file open, unless the only openers among it
+// and its ancestors are those of other handles.
+Caller make_caller(const Request& request, std::shared_ptr<const OpenerThreadIds> openers, FileHandle handle = 0);
 
 }  // namespace dcfs::fuse

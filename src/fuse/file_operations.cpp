@@ -61,7 +61,7 @@ Task<Status> FileOperations::create(Request& request, NodeId directory, std::str
       NewInode inode = make_new_inode(request, mode);
       inode.preconditions = authorizer.get_preconditions();
       created = co_await file_system_.create_file(parent, name, std::move(inode), convert_kernel_flags(file.flags),
-                                                  make_caller(request));
+                                                  make_caller(request, state_.openers));
     } while (authorizer.should_repeat(created.get_status()));
     // Another mount has created the name since the kernel looked it up.
     if (created.get_code() == ErrorCode::kAlreadyExists && !(file.flags & O_EXCL)) {
@@ -82,7 +82,7 @@ Task<Result<FileHandle>> FileOperations::open_inode(const Request& request, Inod
                                                     proto::Preconditions preconditions) {
   OpenFlags open_flags = convert_kernel_flags(flags);
   open_flags.must_clear_set_id = request.get_caller().uid != 0;
-  return file_system_.open(inode, open_flags, std::move(preconditions), make_caller(request));
+  return file_system_.open(inode, open_flags, std::move(preconditions), make_caller(request, state_.openers));
 }
 
 Task<Result<CreatedFile>> FileOperations::open_existing_entry(const Request& request, InodeId directory,
@@ -121,7 +121,7 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
   }
   if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {
     open_files_[handle].flags = flags;
-    locks_.record_open(handle, thread_id);
+    locks_.record_open(inode, handle, thread_id);
     if (flags.is_writable) state_.truncation_guard.add_writable_handle(inode);
     co_return {};
   }
@@ -200,7 +200,7 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
     if (open_file.failed_append_count != failed_append_count) co_return open_file.last_append_error;
   }
   if (const Status status =
-          co_await write_part(file.fh, transfer, std::move(payload), arrival, make_caller(request, file.fh));
+          co_await write_part(file.fh, transfer, std::move(payload), arrival, make_caller(request, state_.openers, file.fh));
       !status.is_ok()) {
     state_.sizes.record_failed_write(inode);
     ++open_file.failed_append_count;
@@ -290,7 +290,7 @@ Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, 
                            co_await get_write_handle(target_inode, target.fh, /*is_append=*/false));
   const RangeCopy copy{source.fh,    static_cast<uint64_t>(source_offset),
                        write_handle, static_cast<uint64_t>(target_offset),
-                       length,       make_caller(request, target.fh)};
+                       length,       make_caller(request, state_.openers, target.fh)};
   if (!should_copy_in_client(copy, state_.sizes.get_size(target_inode).value_or(0))) {
     co_return Status(ErrorCode::kUnsupported, "the kernel copies this range itself");
   }
@@ -324,7 +324,7 @@ Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode,
     changes.mutable_punch_hole()->set_begin(offset);
     changes.mutable_punch_hole()->set_end(offset + length);
   }
-  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.set_attributes(changes, make_caller(request, file.fh)));
+  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.set_attributes(changes, make_caller(request, state_.openers, file.fh)));
   // Otherwise the kernel would drop the pages beyond its size, even dirty ones.
   co_await state_.sizes.raise(inode);
   state_.sizes.record_write(inode, changes.minimum_size());

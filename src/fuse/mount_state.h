@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fuse/caller.h"
 #include "fuse/cut_calls.h"
 #include "fuse/kernel_ownerships.h"
 #include "fuse/page_cache.h"
@@ -32,6 +33,7 @@ struct MountState {
     return sizes.remove_references(node, count);
   }
 
+  std::shared_ptr<const OpenerThreadIds> openers;
   DirectoryNodes nodes;
   RenameDetector renames;
   KernelNotifier notifier;

@@ -48,6 +48,7 @@ Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_sys
   MountState& state = server->state_.emplace(file_system, *server->channel_, std::move(threads));
   server->names_.emplace(file_system, state);
   server->directories_.emplace(file_system, state);
+  state.openers = server->locks_.get_openers();
   server->files_.emplace(file_system, *server->channel_, server->locks_, state);
   return server;
 }

@@ -126,9 +126,12 @@ ProcessIds get_process_ids(uint64_t thread_id) {
 
 std::set<InodeId> list_open_fuse_inodes(uint64_t thread_id) {
   std::set<uint64_t> mount_ids;
-  std::ifstream mounts(fmt::format("/proc/{}/mountinfo", thread_id));
-  for (std::string line; std::getline(mounts, line);) {
-    if (find_field(line, " - fuse") != nullptr) mount_ids.insert(parse_decimal(line.c_str()));
+  // A descriptor keeps the mount id of its open, which the thread no longer lists after unshare(2) or chroot(2).
+  for (const uint64_t id : {thread_id, static_cast<uint64_t>(::getpid())}) {
+    std::ifstream mounts(fmt::format("/proc/{}/mountinfo", id));
+    for (std::string line; std::getline(mounts, line);) {
+      if (find_field(line, " - fuse") != nullptr) mount_ids.insert(parse_decimal(line.c_str()));
+    }
   }
   std::set<InodeId> inodes;
   std::error_code error;

@@ -77,6 +77,28 @@ def test_the_commands_of_a_shell_that_has_lost_a_lock_change_nothing(cluster):
     assert (mount / "journal").exists()
 
 
+@pytest.mark.parametrize(
+    "launcher",
+    [
+        pytest.param("unshare --mount", marks=pytest.mark.skipif(os.geteuid() != 0, reason="needs root")),
+        "setsid --fork",
+    ],
+)
+def test_a_detached_job_that_has_inherited_a_lost_lock_changes_nothing(cluster, launcher):
+    paused_mount, mount = cluster.mount(), cluster.mount()
+    (mount / "journal").touch()
+    command = ["flock", "lock", *launcher.split(), "bash", "-c", "echo locked; read; rm journal; echo $?"]
+    with subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job:
+        assert job.stdout.readline() == "locked\n"
+        if launcher == "setsid --fork":
+            job.wait()
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
+            # A process with its own handle of the file has lost nothing.
+            subprocess.run(["bash", "-ec", "exec 9<lock; mkdir unrelated"], cwd=paused_mount, check=True)
+            assert job.communicate("\n")[0] == "1\n"
+    assert (mount / "journal").exists()
+
+
 def test_a_cached_read_fails_after_the_loss_of_a_lock(cluster):
     paused_mount, mount = cluster.mount(), cluster.mount()
     path = paused_mount / "file"

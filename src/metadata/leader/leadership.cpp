@@ -6,14 +6,25 @@
 #include "metadata/state/sessions.h"
 
 namespace dcfs::metadata {
+namespace {
+
+// A placeholder session keeps only the files that are unlinked already.
+void expose_orphans(const Leadership& leadership, Session& placeholder) {
+  for (const auto& [inode_id, orphan] : leadership.orphans) placeholder.exposures.emplace(inode_id, 0);
+}
+
+}  // namespace
 
 Leadership::Leadership(Replica& replica, ClusterClient& cluster)
     : replica(replica),
       cluster(cluster),
       shard_id(get_shard_of_raft_group(replica.get_raft_group_id())),
       term(replica.get_term()) {
+  std::set<SessionId> placeholder_ids;
   scan_prefix(get_state(), make_key(Table::kSessions), [&](std::string_view key, std::string_view value) {
-    sessions.mirror(get_key_id(key, 0), parse_record<proto::SessionRecord>(value), true);
+    const auto record = parse_record<proto::SessionRecord>(value);
+    sessions.mirror(get_key_id(key, 0), record, true);
+    if (record.is_placeholder()) placeholder_ids.insert(get_key_id(key, 0));
   });
   for (const Table table : {Table::kShard, Table::kWriteLeases, Table::kRevocations, Table::kOrphans, Table::kDiscards,
                             Table::kStripeRanges}) {
@@ -23,6 +34,10 @@ Leadership::Leadership(Replica& replica, ClusterClient& cluster)
   // What the earlier leaders knew of open inodes is lost. Their marks are below the first entry of this term.
   const InodeId last_inode_id = make_sharded_id(shard_id, read_shard_record(get_state()).last_inode_counter());
   for (const auto& [session_id, session] : sessions.get_sessions()) {
+    if (placeholder_ids.contains(session_id)) {
+      expose_orphans(*this, *session);
+      continue;
+    }
     session->last_untracked_inode_id = last_inode_id;
     session->last_sent_mark = session->untracked_mark = std::max<uint64_t>(replica.get_applied_index(), 1) - 1;
   }
@@ -38,9 +53,7 @@ void Leadership::mirror_write(std::string_view key, std::optional<std::string_vi
       if (value) {
         const auto record = parse_record<proto::SessionRecord>(*value);
         sessions.mirror(id, record, false);
-        if (record.is_placeholder()) {
-          for (const auto& [inode_id, orphan] : orphans) sessions.get(id).record_exposure(inode_id);
-        }
+        if (record.is_placeholder()) expose_orphans(*this, sessions.get(id));
       } else {
         read_leases.revoke_all(id);
         size_watches.remove_all(id);

@@ -1,7 +1,6 @@
 #include "metadata/leader/session_table.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "common/timeouts.h"
 
@@ -18,9 +17,10 @@ constexpr size_t kMaxExposureCount = 16384;
 
 void Session::record_exposure(InodeId inode_id) {
   exposures[inode_id] = last_sent_mark;
-  if (exposures.size() <= kMaxExposureCount) return;
+  // The exposures of an expired session replace its revoked read leases, which took more memory.
+  if (exposures.size() <= kMaxExposureCount || is_expired()) return;
+  last_untracked_inode_id = std::max(last_untracked_inode_id, exposures.rbegin()->first);
   exposures.clear();
-  last_untracked_inode_id = std::numeric_limits<InodeId>::max();
   untracked_mark = last_sent_mark;
 }
 

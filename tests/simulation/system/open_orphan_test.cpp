@@ -135,6 +135,54 @@ TEST_F(OpenOrphanTest, AfterAFailoverACrashedClientKeepsNoLaterFile) {
   EXPECT_TRUE(is_purged(later_inode));
 }
 
+TEST_F(OpenOrphanTest, ACrashedClientWithManyReadLeasesKeepsNoOtherFile) {
+  constexpr int kTaskCount = 100;
+  constexpr int kFileCountPerTask = 170;
+  run_for(15s);
+  const InodeId unknown_inode = write_file("/unknown", 1000);
+  for (int task_index = 0; task_index < kTaskCount; ++task_index) {
+    holder_.spawn([task_index](FileSystem& files) -> Task<> {
+      for (int index = 0; index < kFileCountPerTask; ++index) {
+        const std::string name = fmt::format("{}-{}", task_index, index);
+        const auto attributes = co_await files.create_inode(kRootInode, name, {.mode = S_IFREG | 0644});
+        EXPECT_TRUE((co_await files.get_attributes(attributes->inode_id())).is_ok());
+      }
+    });
+  }
+  while (!holder_.is_idle()) run_for(100ms);
+  holder_.open(inode_, kReadOnly);
+  cluster.crash_client(holder_.get_client());
+  remove_file("/file");
+  remove_file("/unknown");
+  const InodeId later_inode = write_file("/later", 1000);
+  remove_file("/later");
+  run_for(4s);
+  EXPECT_TRUE(is_purged(unknown_inode));
+  EXPECT_TRUE(is_purged(later_inode));
+  EXPECT_FALSE(is_purged(inode_));
+}
+
+TEST_F(OpenOrphanTest, AfterARecoveryAndAFailoverOnlyEarlierOrphansAreKept) {
+  const InodeId other_inode = write_file("/other", 1000);
+  const FileHandle handle = holder_.open(inode_, kReadOnly);
+  remove_file("/file");
+  run_for(2s);
+  holder_process_.pause();
+  std::vector<ServerId> voters = list_voters(get_raft_group_of_shard(0));
+  voters.resize(3);
+  erase_stores(voters, fmt::format("{}-", get_raft_group_of_shard(0)));
+  ASSERT_EQ(recover_quorum().get_message(), "");
+  run_fsck();
+  run_for(30s);
+  crash_leader();
+  run_for(10s);
+  remove_file("/other");
+  run_for(10s);
+  EXPECT_TRUE(is_purged(other_inode));
+  holder_process_.resume();
+  expect_readable(handle);
+}
+
 TEST_F(OpenOrphanTest, ClientsThatKeepConnectingDoNotDelayAPurge) {
   cluster.add_client();
   remove_file("/file");

@@ -1,0 +1,15 @@
+# A detached job went on changing files after its lock was lost
+
+**Found by** the tester of the core fixes (a model).
+
+**Symptom.** A job under `flock` that ran in a new mount namespace, or that outlived its parent, overwrote the next holder's synced file without an error.
+
+**Cause.** The mount required the descriptor's mount id in the caller's `mountinfo`, and the descriptor's opener among the caller's ancestors.
+
+**Fix.** The mount's own `mountinfo` counts too. A process that has the file open is a holder unless another handle of the file, opened by it
+or by an ancestor, explains its descriptor. `/proc` does not tell which handle a descriptor has.
+
+**Cost.** While a lost lock is open, a detached process with another inherited descriptor of that file gets `EIO` too. A detached job is still
+missed if it, or a running ancestor, holds a second open of the locked file.
+
+**Test.** `test_a_detached_job_that_has_inherited_a_lost_lock_changes_nothing`.
