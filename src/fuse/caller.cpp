@@ -10,7 +10,8 @@ namespace {
 // Inspects the thread at its first use, which most requests never reach.
 class LockMatcher {
  public:
-  LockMatcher(uint64_t thread_id, std::shared_ptr<const OpenerThreadIds> openers) : thread_id_(thread_id), openers_(std::move(openers)) {}
+  LockMatcher(uint64_t thread_id, std::shared_ptr<const OpenerThreadIds> openers)
+      : thread_id_(thread_id), openers_(std::move(openers)) {}
 
   bool operator()(const LockHolder& holder) {
     if (process_ids_.empty()) {
@@ -20,7 +21,7 @@ class LockMatcher {
       }
     }
     if (process_ids_.front() == holder.process_id) return true;
-        if (!open_inodes_) open_inodes_ = list_open_fuse_inodes(thread_id_);
+    if (!open_inodes_) open_inodes_ = list_open_fuse_inodes(thread_id_);
     if (!open_inodes_->contains(holder.inode)) return false;
     // The opener of an inherited descriptor is no ancestor after its exit, nor is the sender of a passed one.
     return is_in_ancestry(holder.opener_process_id) || !has_opener_in_ancestry(holder.inode);

@@ -199,8 +199,8 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
     // The later parts of a call must not close the gap that a failed one leaves.
     if (open_file.failed_append_count != failed_append_count) co_return open_file.last_append_error;
   }
-  if (const Status status =
-          co_await write_part(file.fh, transfer, std::move(payload), arrival, make_caller(request, state_.openers, file.fh));
+  if (const Status status = co_await write_part(file.fh, transfer, std::move(payload), arrival,
+                                                make_caller(request, state_.openers, file.fh));
       !status.is_ok()) {
     state_.sizes.record_failed_write(inode);
     ++open_file.failed_append_count;

@@ -24,7 +24,9 @@ class LockOperations {
                                int should_wait);
   Task<Status> set_file_lock(Request& request, InodeId inode, fuse_file_info file, int operation);
 
-  void record_open(InodeId inode, FileHandle handle, pid_t thread_id) { (*opener_thread_ids_)[{inode, handle}] = thread_id; }
+  void record_open(InodeId inode, FileHandle handle, pid_t thread_id) {
+    (*opener_thread_ids_)[{inode, handle}] = thread_id;
+  }
   std::shared_ptr<const OpenerThreadIds> get_openers() const { return opener_thread_ids_; }
   // Delays the record locks of `owner` until the result is destroyed.
   auto begin_release(InodeId inode, uint64_t owner) {

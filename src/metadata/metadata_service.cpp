@@ -25,6 +25,37 @@ template <typename Method>
 constexpr bool kIsUrgent = std::same_as<Method, proto::RenewSession> || std::same_as<Method, proto::WaitForRecalls> ||
                            std::same_as<Method, proto::ReleaseLeases> || std::same_as<Method, proto::FinishTransaction>;
 
+// Their requests have deadlines.
+template <typename Method>
+constexpr bool kIsChange = std::same_as<Method, proto::CreateInode> || std::same_as<Method, proto::Link> ||
+                           std::same_as<Method, proto::Remove> || std::same_as<Method, proto::Rename> ||
+                           std::same_as<Method, proto::SetAttributes> ||
+                           std::same_as<Method, proto::SetExtendedAttribute> || std::same_as<Method, proto::SetLock>;
+
+// Voids the deadline of a request if it is destroyed before finish(). The handler outlives such a call, and a client
+// that has died cannot withdraw the request.
+class CancellationRecorder {
+ public:
+  CancellationRecorder(const Leadership& leadership, const proto::RequestHeader& header)
+      : session_(leadership.sessions.find(header.session_id())), request_id_(header.request_id()) {
+    if (!session_) return;
+    std::set<uint64_t>& ids = session_->cancelled_request_ids;
+    ids.erase(ids.begin(), ids.lower_bound(header.lowest_pending_request_id()));
+    ids.erase(request_id_);
+  }
+  CancellationRecorder(const CancellationRecorder&) = delete;
+  CancellationRecorder& operator=(const CancellationRecorder&) = delete;
+  ~CancellationRecorder() {
+    if (session_) session_->cancelled_request_ids.insert(request_id_);
+  }
+
+  void finish() { session_.reset(); }
+
+ private:
+  std::shared_ptr<metadata::Session> session_;
+  uint64_t request_id_;
+};
+
 Status make_not_leader_error(ShardId shard_id) {
   return make_error(ErrorCode::kNotLeader, "this server does not lead shard {}", shard_id);
 }
@@ -109,8 +140,9 @@ class MetadataService::Dispatcher {
  private:
   template <typename... Methods>
   void add_methods(Role minimum_role) {
-    (service_.add_method<Methods>(minimum_role, [this](Methods::Request request,
-                                                       CallContext&) { return dispatch<Methods>(std::move(request)); }),
+    (service_.add_method<Methods>(
+         minimum_role, [this](Methods::Request request, CallContext&) { return dispatch<Methods>(std::move(request)); },
+         kIsChange<Methods> ? OnCancellation::kStop : OnCancellation::kContinue),
      ...);
   }
 
@@ -126,11 +158,15 @@ class MetadataService::Dispatcher {
         leadership.scope.get_task_count() + starting_calls_.get_waiter_count() >= kMaxTasksPerShard) {
       co_return make_error(ErrorCode::kUnavailable, "shard {} has {} requests in flight", shard_id, kMaxTasksPerShard);
     }
+    std::optional<CancellationRecorder> recorder;
+    if (kIsChange<Method> && request.header().has_deadline()) recorder.emplace(leadership, request.header());
     auto handler = [&leadership, request = std::move(request), start_permit = std::move(start_permit)]() mutable {
       start_permit = {};
       return run_call<Method>(leadership, request);
     };
-    co_return co_await run_in_leader_scope<typename Method::Response>(leadership.scope, std::move(handler));
+    auto response = co_await run_in_leader_scope<typename Method::Response>(leadership.scope, std::move(handler));
+    if (recorder) recorder->finish();
+    co_return response;
   }
 
   ClusterClient& cluster_;

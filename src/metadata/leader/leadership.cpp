@@ -133,6 +133,9 @@ Status Leadership::check_deadline(const proto::RequestHeader& header) const {
   if (header.deadline().is_abandoned() || renewed.is_abandoned()) {
     return make_error(ErrorCode::kIoError, "the client has abandoned request {}", header.request_id());
   }
+  if (session->cancelled_request_ids.contains(header.request_id())) {
+    return make_error(ErrorCode::kUnavailable, "the call of request {} was cancelled", header.request_id());
+  }
   for (const proto::RequestDeadline* deadline : {&header.deadline(), &renewed}) {
     if (deadline->term() == term && get_time().time_since_epoch() / 1ns < deadline->time_ns()) return {};
   }

@@ -60,6 +60,9 @@ struct Session {
   uint64_t renewal_number = 0;
   google::protobuf::Map<uint64_t, proto::RequestDeadline> request_deadlines;
 
+  // The requests whose call was cancelled, or lost its connection. They have no deadline until they are repeated.
+  std::set<uint64_t> cancelled_request_ids;
+
   uint64_t last_sent_mark = 0;
   // By inode, `last_sent_mark` at the time. A list with a higher mark supersedes an exposure.
   std::map<InodeId, uint64_t> exposures;

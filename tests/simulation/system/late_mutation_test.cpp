@@ -73,6 +73,23 @@ TEST_F(LateMutationTest, ACancelledTruncationThatWaitsAtTheShardDoesNotTakeEffec
   expect_synced_data_after_partition();
 }
 
+TEST_F(LateMutationTest, ARemovalThatWaitsAtTheShardEndsWithItsConnection) {
+  TestClient reader(cluster_);
+  ASSERT_TRUE(reader.lookup("file").is_ok());
+  ASSERT_TRUE(caller_.lookup("file").is_ok());
+  reader.get_client().process->pause();
+  simulator_.run_for(1500ms);
+  caller_.spawn([](FileSystem& files) -> Task<> {
+    std::ignore = co_await files.remove(kRootInode, "file", /*is_directory=*/false);
+  });
+  simulator_.run_for(200ms);
+  ASSERT_FALSE(caller_.is_idle());
+  cluster_.crash_client(caller_.get_client());
+  simulator_.reset_connections(caller_.get_client().host);
+  simulator_.run_for(30s);
+  EXPECT_TRUE(other_.lookup("file").is_ok());
+}
+
 TEST_F(LateMutationTest, ATruncationWaitsForASlowHolderWithoutADeadline) {
   simulator_.set_link_capacity(other_.get_client().host, {.bandwidth = 256 * kKiB, .queue_bytes = 64 * kKiB});
   ASSERT_TRUE(other_.write(other_.open(inode_, kWritable), 0, make_test_string(16 * kMiB, 1)).is_ok());
