@@ -14,3 +14,5 @@
   `directory`, cannot read it, or missed the recovery. Nothing tells it from a partition.
 - **Tests.** `GenerationTest.RestartedServersRefuseTheMapOfASupersededManager`, `ReplicasThatAreTheirOwnSeedsFormNoSecondManager`,
   `AManagerThatRanBehindAPartitionWithAllSeedsEnds` and `AClientStopsUsingItsMapOnceAServerKnowsOfALaterManager`.
+- **Open.** Servers without their `generations` store also delete slots for that old quorum: 13 or 14 of 40 synced files were lost in three runs of
+  `test_servers_without_a_generations_store_delete_nothing_for_a_superseded_manager`, an expected failure. No fix was tried.
