@@ -46,6 +46,8 @@ SpaceAllocator::SpaceAllocator(const ManagerState& state, const Topology& topolo
 
 void SpaceAllocator::observe_drive(DriveId drive, uint64_t used_bytes) {
   if (drive >= used_bytes_.size()) used_bytes_.resize(drive + 1);
+  report_times_.resize(used_bytes_.size());
+  report_times_[drive] = get_time();
   const uint64_t previous_bytes = std::exchange(used_bytes_[drive], used_bytes).value_or(0);
   if (used_bytes != previous_bytes) last_change_time_ = get_time();
 }
@@ -135,7 +137,9 @@ Status SpaceAllocator::refresh() {
     uint64_t free_bytes = 0;
   };
   std::map<uint64_t, DomainSpace> domains;
+  oldest_report_time_ = now;
   for (const DriveId drive : topology_.up_drives) {
+    if (get_used_bytes(drive)) oldest_report_time_ = std::min(oldest_report_time_, report_times_[drive]);
     if (state_.get_drive(drive).server->record->mode() == proto::MAINTENANCE) continue;
     const placement::DriveProperties& properties = topology_.drives[drive - 1];
     const uint64_t used_bytes = get_used_bytes(drive).value_or(mean_fill * properties.capacity_bytes);
@@ -160,8 +164,17 @@ Status SpaceAllocator::refresh() {
                                           topology_.budget.get_writable_bytes(domain_free_bytes));
   free_bytes_ = std::max(0.0, free_file_bytes / data_fraction_);
   if (free_bytes_ > free_bytes_at_refusal_) free_bytes_at_refusal_ = 0;
+  // A task can end before a heartbeat shows its pieces on the destination.
+  const uint64_t unmoved_bytes = monitor_.get_totals().lost_bytes + monitor_.get_totals().leaving_bytes;
+  record_recent_store(subtract_saturating(std::exchange(unmoved_bytes_, unmoved_bytes), unmoved_bytes));
   expire_credit();
   return {};
+}
+
+void SpaceAllocator::record_recent_store(uint64_t bytes) {
+  if (bytes == 0) return;
+  recent_stores_.push_back({bytes, get_time() + get_max_report_delay(state_.get_settings())});
+  recently_stored_bytes_ += bytes;
 }
 
 void SpaceAllocator::expire_credit() {
@@ -182,11 +195,7 @@ void SpaceAllocator::expire_credit() {
 Result<proto::AcquireSpaceCredit::Response> SpaceAllocator::acquire_credit(
     const proto::AcquireSpaceCredit::Request& request) {
   DCFS_RETURN_IF_ERROR(refresh());
-  if (request.stored_bytes() > 0) {
-    recent_stores_.push_back({std::min(request.stored_bytes(), topology_.capacity_bytes),
-                              get_time() + get_max_report_delay(state_.get_settings())});
-    recently_stored_bytes_ += recent_stores_.back().bytes;
-  }
+  record_recent_store(std::min(request.stored_bytes(), topology_.capacity_bytes));
   Credit& credit = credits_[request.client_id()];
   get_credit_total(credit) -= credit.held_bytes;
   // Most silent clients have crashed. The buffered writes of those that return can use the placement margin.
@@ -239,6 +248,9 @@ Status SpaceAllocator::check_blocked_request(const proto::AcquireSpaceCredit::Re
   const Duration report_delay = get_max_report_delay(state_.get_settings());
   if (last_compaction_time_ > now - 2 * report_delay && blocked_duration < kBlockedWriteTimeout) return {};
   if (last_return_time_ > now - kGarbageSweepTime && blocked_duration < kBlockedWriteTimeout) return {};
+  // A server whose heartbeat is late may have deletions to catch up on. It soon reports, or is down.
+  if (oldest_report_time_ < now - report_delay) last_late_report_time_ = now;
+  if (last_late_report_time_ > now - report_delay && blocked_duration < kBlockedWriteTimeout) return {};
   const bool may_get_space = last_deletion_time_ > now - report_delay || free_bytes_ >= request.needed_bytes();
   const Duration timeout = may_get_space ? std::max(kFreedSpaceTimeout, report_delay) : report_delay;
   if (blocked_duration < std::min(timeout, kBlockedWriteTimeout)) return {};

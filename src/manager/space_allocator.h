@@ -63,6 +63,7 @@ class SpaceAllocator {
   // Updates `free_bytes_` and drops what has expired, at a bounded rate.
   Status refresh();
   void expire_credit();
+  void record_recent_store(uint64_t bytes);
   // Returns the mean used fraction of the drives that are up and have reported.
   double compute_mean_fill() const;
   // Includes the bytes that a rebuild or a drain has yet to move to the drives in service.
@@ -80,20 +81,24 @@ class SpaceAllocator {
   const GroupMonitor& monitor_;
   const TimePoint declaration_deadline_;  // By then the clients have declared what an earlier leader granted.
   std::vector<std::optional<uint64_t>> used_bytes_;  // By drive id.
+  std::vector<TimePoint> report_times_;              // Likewise.
   std::map<uint64_t, Credit> credits_;               // By client id.
   std::deque<RecentStore> recent_stores_;            // Until heartbeats are sure to include them.
   uint64_t credit_bytes_ = 0;
   uint64_t silent_credit_bytes_ = 0;
   uint64_t recently_stored_bytes_ = 0;
+  uint64_t unmoved_bytes_ = 0;        // Lost or leaving, at the last refresh.
   uint64_t early_granted_bytes_ = 0;  // Before `declaration_deadline_`.
   double reference_fill_ = 0;
-  double data_fraction_ = 1;            // Of the shape that clients write.
-  uint64_t free_bytes_ = 0;             // Raw, in stripes of `data_fraction_`.
-  uint64_t free_bytes_at_refusal_ = 0;  // 0 once more are free.
+  double data_fraction_ = 1;                         // Of the shape that clients write.
+  uint64_t free_bytes_ = 0;                          // Raw, in stripes of `data_fraction_`.
+  uint64_t free_bytes_at_refusal_ = 0;               // 0 once more are free.
+  TimePoint oldest_report_time_ = TimePoint::min();  // Of those that `free_bytes_` rests on.
   TimePoint next_refresh_time_ = TimePoint::min();
   TimePoint last_change_time_ = TimePoint::min();      // Of any drive's used bytes.
   TimePoint last_compaction_time_ = TimePoint::min();  // When one was last seen to be pending, like a deletion below.
   TimePoint last_deletion_time_ = TimePoint::min();
+  TimePoint last_late_report_time_ = TimePoint::min();  // When one was last seen to be overdue.
   TimePoint last_return_time_ = TimePoint::min();
 };
 

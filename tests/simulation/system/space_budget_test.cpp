@@ -124,6 +124,28 @@ TEST_P(ShrunkenClusterTest, ReservesTheGrowthOfItsWideStripes) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ShrunkenClusterTest, testing::Range<uint64_t>(1, 4));
 
+TEST(SpaceBudgetTest, AWriteAfterADeletionWaitsForLateHeartbeats) {
+  SpaceBudgetFixture fixture(
+      {.drive_size = kDriveSize, .settings = {{"membership.down_timeout", "12s"}, {"metadata.shards", "1"}}});
+  fixture.fill_until_refused();
+  const auto status = fixture.cluster.get_status();
+  std::vector<SimulatedProcess*> late_servers;
+  for (ServerId id = 0; id < 12; ++id) {
+    if (std::ranges::count(status->replica_servers(), id) == 0)
+      late_servers.push_back(fixture.cluster.get_server(id).process);
+  }
+  ASSERT_GE(late_servers.size(), 2);
+  const FileHandle handle = fixture.client.create("new").handle;
+  std::ranges::for_each(late_servers, &SimulatedProcess::pause);
+  for (int index = 0; index < 16; ++index) fixture.remove_file(std::to_string(index));
+  fixture.client.spawn([&](FileSystem& files) -> Task<> {
+    EXPECT_EQ((co_await files.write(handle, 0, make_test_data(58 * kMiB, 1))).get_status().get_message(), "");
+  });
+  fixture.run_for(8s);
+  std::ranges::for_each(late_servers, &SimulatedProcess::resume);
+  EXPECT_TRUE(fixture.cluster.get_simulator().run_until([&] { return fixture.client.is_idle(); }, 30s));
+}
+
 // One piece of a 1+2 stripe suffices to restore the others.
 TEST(SpaceBudgetTest, StripesWhoseDeletionAServerMissedAreNotRebuilt) {
   SpaceBudgetFixture fixture(

@@ -154,6 +154,20 @@ TEST(SpaceCreditTest, ANewLeaderDoesNotGrantOutstandingCreditAgain) {
   EXPECT_EQ(cluster.acquire_credit(3, 0, raw_bytes)->granted_bytes(), 0);
 }
 
+TEST(SpaceCreditTest, RebuiltBytesAreNotGrantedBeforeHeartbeatsShowThem) {
+  ModelCluster cluster({.server_count = 12});
+  cluster.store_stripes([](GroupId) { return 1; });
+  const uint64_t raw_bytes = cluster.get_status().raw_bytes();
+  cluster.get_server(0).is_silent = true;
+  cluster.run_for(12s);
+  const uint64_t free_bytes = cluster.acquire_credit(1, 0, raw_bytes)->granted_bytes();
+  ASSERT_TRUE(cluster.acquire_credit(1, 0, 0).is_ok());
+  cluster.set_finishes_tasks(true);
+  cluster.run_for(500ms);
+  ASSERT_EQ(cluster.get_status().health(), proto::GetClusterStatus::HEALTHY);
+  EXPECT_LE(cluster.acquire_credit(1, 0, raw_bytes)->granted_bytes(), free_bytes + kMiB);
+}
+
 // Buffered writes have their credit already, and need a whole stripe's worth of failure domains.
 TEST(SpaceCreditTest, EnoughDrivesForOneStripeAcceptWritesHoweverUnevenTheFill) {
   ModelCluster cluster({.server_count = 6});
