@@ -13,3 +13,4 @@ later.
 **Cost.** A call to the shards in such tasks.
 
 **Test.** `StripesWhoseDeletionAServerMissedAreNotRebuilt`.
+The open variant is the expected failure `test_recent_stripes_whose_deletion_a_server_missed_are_not_rebuilt`.
