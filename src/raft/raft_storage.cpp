@@ -260,15 +260,13 @@ proto::RaftLogBase RaftStorage::describe_prefix(uint64_t index) const {
   base.set_membership_index(membership_index);
   *base.mutable_membership() = membership;
   auto& gaps = *base.mutable_term_gaps() = base_.term_gaps();
-  for (uint64_t previous = get_base_index(); get_entry_term(previous) < base.term();) {
-    const uint64_t previous_term = get_entry_term(previous);
-    const auto first = std::ranges::upper_bound(summaries_, previous_term, {}, &EntrySummary::term);
-    previous = get_base_index() + 1 + (first - summaries_.begin());
-    if (first->term < previous_term + kRecoveryTermGap) continue;
+  for (uint64_t entry_index = get_base_index() + 1; entry_index <= index; ++entry_index) {
+    const uint64_t term = get_entry_term(entry_index);
+    if (term < get_entry_term(entry_index - 1) + kRecoveryTermGap) continue;
     if (gaps.size() == kMaxTermGapCount) gaps.DeleteSubrange(0, 1);
     proto::RaftTermGap& gap = *gaps.Add();
-    gap.set_index(previous);
-    gap.set_term(first->term);
+    gap.set_index(entry_index);
+    gap.set_term(term);
   }
   return base;
 }

@@ -244,5 +244,15 @@ TEST_F(RaftCoreTest, LoadRefusesALogWithAGapAndANewerFormat) {
   EXPECT_EQ(RaftStorage::load(open_store()).get_code(), ErrorCode::kUnsupported);
 }
 
+TEST_F(RaftCoreTest, TermGapsAreListedInADamagedLogWhoseTermsDecrease) {
+  std::vector<Entry> entries(4);
+  entries[0].set_term(1 + kRecoveryTermGap);
+  storage->write_entries(2, std::move(entries));
+  const proto::RaftLogBase base = storage->describe_prefix(2);
+  ASSERT_EQ(base.term_gaps_size(), 1);
+  EXPECT_EQ(base.term_gaps(0).index(), 2);
+  EXPECT_EQ(base.term_gaps(0).term(), 1 + kRecoveryTermGap);
+}
+
 }  // namespace
 }  // namespace dcfs::raft
