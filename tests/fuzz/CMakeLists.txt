@@ -1,4 +1,5 @@
-# Each <name>_fuzzer.cpp is a libFuzzer target. Its test is a short run from a fixed seed and an empty corpus.
+# Each <name>_fuzzer.cpp is a libFuzzer target. Its test runs a fixed set of pseudo-random inputs.
+# To search for new failures, run `build/asan/bin/<name>_fuzzer -len_control=0 CORPUS_DIRECTORY`.
 function(dcfs_add_fuzzer name run_count)
   if(NOT DCFS_FUZZERS)
     # Not built, but the linters need its compile command.
@@ -9,7 +10,8 @@ function(dcfs_add_fuzzer name run_count)
   add_executable(${name}_fuzzer ${name}_fuzzer.cpp)
   target_link_libraries(${name}_fuzzer PRIVATE dcfs_fuzz_support)
   target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
-  add_test(NAME ${name}_fuzzer COMMAND ${name}_fuzzer -seed=1 -runs=${run_count} -len_control=0 -timeout=120 -verbosity=0)
+  add_test(NAME ${name}_fuzzer COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/run_seeded_inputs.py
+                                       $<TARGET_FILE:${name}_fuzzer> ${run_count})
   set_tests_properties(${name}_fuzzer PROPERTIES LABELS fuzz TIMEOUT 600)
 endfunction()
 
@@ -20,5 +22,5 @@ target_link_libraries(dcfs_fuzz_support PUBLIC dcfs_admin dcfs_fuse dcfs_server 
 
 dcfs_add_fuzzer(frame 20000)
 dcfs_add_fuzzer(drive 1000)
-dcfs_add_fuzzer(raft_store 1000)
+dcfs_add_fuzzer(raft_store 5000)
 dcfs_add_fuzzer(rpc 8)
