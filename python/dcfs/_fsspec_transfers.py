@@ -5,16 +5,21 @@ the name of the target directory, or take an existing name with brackets for a p
 """
 
 import errno
+import functools
 import os
 import posixpath
-from collections.abc import Callable
+import re
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from glob import has_magic
 from pathlib import PurePosixPath
 from typing import Any
 
 from fsspec.callbacks import NoOpCallback
-from fsspec.implementations.local import LocalFileSystem
+from fsspec.implementations import local
+
+# Older versions put a directory into an existing target only in put(), and whether or not it has a trailing slash.
+_HAS_CP_SEMANTICS = hasattr(local, "trailing_sep")
 
 
 def list_paths(paths: Any) -> list[str]:
@@ -26,12 +31,39 @@ def remove_nested_paths(paths: list[str]) -> list[str]:
     return [path for path in paths if path_set.isdisjoint(PurePosixPath(path).parents)]
 
 
-class LocalFiles(LocalFileSystem):  # type: ignore[misc]
+def match_pattern(file_system: Any, pattern: str, **options: Any) -> list[str]:
+    """Like glob(), but a name that exists is taken literally, in any component of `pattern`."""
+    path = file_system._strip_protocol(pattern)
+    if not has_magic(path) or file_system.lexists(path):
+        return [path]
+    literal_parents = (str(parent) for parent in PurePosixPath(path).parents if has_magic(parent.name))
+    prefix = next(filter(file_system.lexists, literal_parents), "")
+    # Older versions of glob() cannot escape a character.
+    wildcard_path = re.sub(r"[*\[]", "?", prefix) + str(PurePosixPath(path)).removeprefix(prefix)
+    matches = file_system.glob(wildcard_path, detail=True, **options)
+    return [
+        match
+        for match, details in matches.items()
+        if match.startswith(prefix + "/")
+        and match != posixpath.dirname(path)  # In newer versions, "directory/**" matches the directory too.
+        and (details.get("type") == "directory" or not pattern.endswith("/"))
+    ]
+
+
+def make_entry_identifier(file_system: Any) -> Callable[[str], Hashable]:
+    """Returns a function that has one value for all paths of a directory entry, such as "c" and "./c"."""
+    identify_directory = functools.cache(file_system._identify_directory)
+    return lambda path: (identify_directory(posixpath.dirname(path)), posixpath.basename(path))
+
+
+class LocalFiles(local.LocalFileSystem):  # type: ignore[misc]
     """Has the methods of DcfsFileSystem that a Transfer needs."""
 
-    def _match_pattern(self, pattern: str, **options: Any) -> list[str]:
-        path = self._strip_protocol(pattern)
-        return list(self.glob(path, **options)) if has_magic(path) and not os.path.lexists(path) else [path]
+    def lexists(self, path: str, **options: Any) -> bool:
+        return os.path.lexists(self._strip_protocol(path))
+
+    def _identify_directory(self, path: str) -> str:
+        return os.path.realpath(path)
 
     def _list_tree(self, path: str, maxdepth: int | None) -> list[str]:
         return list(self.find(path, maxdepth, withdirs=True))
@@ -72,11 +104,13 @@ class Transfer:
         return {} if self.maxdepth is None else {"maxdepth": self.maxdepth}
 
     def is_single_directory(self, source: Any, target: Any) -> bool:
-        """That case is left to fsspec, whose versions differ in whether an existing `target` gets a subdirectory."""
+        """That case is left to fsspec, whose versions differ in whether an existing `target` gets a subdirectory.
+
+        They all mistake a path with brackets for a pattern.
+        """
         if not all(isinstance(path, str | os.PathLike) for path in (source, target)):
             return False
-        is_local_pattern = isinstance(self.source_file_system, LocalFiles) and has_magic(os.fspath(source))
-        return not is_local_pattern and self.source_file_system.isdir(source)
+        return not has_magic(self.source_file_system._strip_protocol(source)) and self.source_file_system.isdir(source)
 
     def list_pairs(self, source: Any, target: Any) -> list[tuple[str, str]]:
         """Raises ValueError if one file would overwrite another source or target."""
@@ -89,11 +123,12 @@ class Transfer:
             for path in self._list_descendants(root, source):
                 if path not in named_sources:
                     pairs[path, posixpath.join(root_target, posixpath.relpath(path, root))] = None
+        identify_entry = make_entry_identifier(self.target_file_system)
         source_by_target = {}
         if self.source_file_system is self.target_file_system:
-            source_by_target = {path: path for path, _ in pairs}
+            source_by_target = {identify_entry(path): path for path, _ in pairs}
         for path, target_path in pairs:
-            other_path = source_by_target.setdefault(target_path, path)
+            other_path = source_by_target.setdefault(identify_entry(target_path), path)
             if other_path != path and not self.source_file_system.isdir(path):
                 raise ValueError(f"the target {target_path} of {path} is also another source or target")
         return list(pairs)
@@ -112,7 +147,7 @@ class Transfer:
         """Keeps the order and the duplicates of a list."""
         file_system, sources = self.source_file_system, []
         for pattern in list_paths(source):
-            matches = file_system._match_pattern(pattern, **self.get_depth_option())
+            matches = match_pattern(file_system, pattern, **self.get_depth_option())
             existing_matches: list[str] = sorted(filter(file_system.exists, matches))
             if not existing_matches and not self.ignores_missing_sources:
                 raise FileNotFoundError(errno.ENOENT, "no path matches", pattern)
@@ -137,11 +172,23 @@ class Transfer:
             for path, target in zip(sources, targets, strict=True)
         ]
 
+    def _pair_directory(self, source: str, target: str) -> list[tuple[str, str]]:
+        """Chooses the target as the installed fsspec does for a `source` without brackets."""
+        is_entry = self.target_file_system.isdir(target)
+        if _HAS_CP_SEMANTICS:
+            is_entry = (is_entry or target.endswith("/")) and not source.endswith("/")
+        else:
+            is_entry = is_entry and isinstance(self.source_file_system, LocalFiles)
+        path = self.source_file_system._strip_protocol(source)
+        return [(path, self._resolve_target(path, target, is_entry))] if self.recursive else []
+
     def _pair_entries(self, source: Any, target: Any) -> list[tuple[str, str]]:
         file_system, target = self.source_file_system, os.fspath(target)
         sources = self._match_sources(source)
         is_list = not isinstance(source, str | os.PathLike)
         if not is_list and sources == [file_system._strip_protocol(source)]:
+            if file_system.isdir(source):
+                return self._pair_directory(os.fspath(source), target)
             return [(sources[0], self._resolve_target(sources[0], target, self.target_file_system.isdir(target)))]
         if is_list:
             roots = remove_nested_paths(sources) if self.recursive else sources

@@ -12,7 +12,6 @@ import shutil
 import stat
 from collections.abc import Callable, Iterator
 from fnmatch import fnmatchcase
-from glob import has_magic
 from pathlib import PurePosixPath
 from typing import IO, Any
 
@@ -24,7 +23,14 @@ from fsspec.core import get_compression
 from dcfs._client import AnyPath, Client, create_shared_client, resolve_config_path
 from dcfs._fsspec_files import CompressedWriter, FileTransaction, TransactionFile, is_temporary_name
 from dcfs._fsspec_mapper import register_mapper
-from dcfs._fsspec_transfers import LocalFiles, Transfer, list_paths, remove_nested_paths
+from dcfs._fsspec_transfers import (
+    LocalFiles,
+    Transfer,
+    list_paths,
+    make_entry_identifier,
+    match_pattern,
+    remove_nested_paths,
+)
 from dcfs._process_exit import flush_at_exit
 
 _COPY_BUFFER_SIZE = 4 * 1024 * 1024
@@ -252,25 +258,19 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         for match in sorted({match for pattern in patterns for match in self._expand_pattern(pattern)}, reverse=True):
             self._remove_tree(match) if recursive else self.client.unlink(match)
 
-    def _match_pattern(self, pattern: str, **options: Any) -> list[str]:
-        """Like glob(), but a name that exists is taken literally, in any component of `pattern`."""
-        path = self._strip_protocol(pattern)
-        if not has_magic(path) or self.lexists(path):
-            return [path]
-        literal_parents = (str(parent) for parent in PurePosixPath(path).parents if has_magic(parent.name))
-        prefix = next(filter(self.lexists, literal_parents), "")
-        # Older versions of glob() cannot escape a character.
-        wildcard_path = re.sub(r"[*\[]", "?", prefix) + str(PurePosixPath(path)).removeprefix(prefix)
-        matches = self.glob(wildcard_path, detail=True, **options)
-        return [
-            match
-            for match, details in matches.items()
-            if match.startswith(prefix + "/") and (details.get("type") == "directory" or not pattern.endswith("/"))
-        ]
+    def _identify_directory(self, path: str) -> tuple[int | str, ...]:
+        """Returns the inode number of the last ancestor that exists, and the names below it."""
+        if status := self._find_status(path):
+            return (status.st_ino,)
+        parent, name = posixpath.split(path)
+        identity = self._identify_directory(parent)
+        if name == ".." and len(identity) > 1:
+            return identity[:-1]
+        return identity if name == "." else (*identity, name)
 
     def _expand_pattern(self, pattern: str) -> list[str]:
         """Children come before their parents."""
-        if matches := set(self._match_pattern(pattern)) - {"/"}:
+        if matches := set(match_pattern(self, pattern)) - {"/"}:
             return sorted(matches, reverse=True)
         raise FileNotFoundError(errno.ENOENT, "no path below the root matches", pattern)
 
@@ -281,7 +281,7 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         """
         paths: set[str] = set()
         for pattern in list_paths(path):
-            matches = self._match_pattern(pattern, **({} if maxdepth is None else {"maxdepth": maxdepth}))
+            matches = match_pattern(self, pattern, **({} if maxdepth is None else {"maxdepth": maxdepth}))
             if not recursive:
                 paths.update(matches)
                 continue
@@ -329,6 +329,8 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         if not isinstance(path2, str | os.PathLike):
             if len(patterns) != len(targets):
                 raise ValueError(f"path1 has {len(patterns)} paths, but path2 has {len(targets)}")
+            if len(set(self._strip_protocol(patterns))) < len(patterns):
+                raise ValueError("path1 lists a path twice")
             pairs = zip(self._strip_protocol(patterns), targets, strict=True)
             self._rename_all({source: self._resolve_new_name(source, target) for source, target in pairs})
             return
@@ -351,11 +353,12 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
 
     def _rename_all(self, target_by_source: dict[str, str]) -> None:
         """Renames nothing if one source would replace another."""
-        used_paths = set(target_by_source)
+        identify_entry = make_entry_identifier(self)
+        used_entries = set(map(identify_entry, target_by_source))
         for source, target in target_by_source.items():
-            if target != source and target in used_paths:
+            if identify_entry(target) != identify_entry(source) and identify_entry(target) in used_entries:
                 raise ValueError(f"the target {target} of {source} is also another source or target")
-            used_paths.add(target)
+            used_entries.add(identify_entry(target))
         for source, target in target_by_source.items():
             self.client.makedirs(posixpath.dirname(target), exist_ok=True)
             self.client.rename(source, target)

@@ -3,6 +3,7 @@
 import contextlib
 import gzip
 import importlib
+import itertools
 import os
 
 import fsspec
@@ -133,3 +134,42 @@ def test_a_sticky_directory_stops_a_transaction_before_its_first_rename(cluster,
 
     run_in_child(run_transaction)
     assert read_tree(file_system, "/") == {"second": "old"}
+
+
+@pytest.mark.parametrize("method_name", ["copy", "get", "put"])
+def test_brackets_in_the_path_of_a_source_do_not_change_its_target(file_system, tmp_path, method_name):
+    local = fsspec.filesystem("file")
+    source_system = local if method_name == "put" else file_system
+    target_system = local if method_name == "get" else file_system
+    cases = itertools.product(["", "/", "/*", "/**"], ["", "/"], [False, True])
+    for index, (source_suffix, target_suffix, has_target) in enumerate(cases):
+        trees = []
+        for parent in "plain", "layers=[1,2]":
+            source, target = f"{tmp_path}/{parent}/run", f"{tmp_path}/targets/{index}-{len(trees)}"
+            source_system.makedirs(f"{source}/logs", exist_ok=True)
+            source_system.pipe({f"{source}/model": b"copied", f"{source}/logs/log": b"log"})
+            if has_target:
+                target_system.makedirs(target)
+                target_system.pipe_file(f"{target}/model", b"unrelated")
+            getattr(file_system, method_name)(source + source_suffix, target + target_suffix, recursive=True)
+            trees.append(read_tree(target_system, target))
+        assert trees[1] == trees[0], (source_suffix, target_suffix, has_target)
+        assert "*" not in source_suffix or trees[0] == {"model": "copied", "logs/log": "log"}
+
+
+@pytest.mark.parametrize("method_name", ["mv", "copy"])
+def test_two_paths_of_one_target_are_refused(file_system, method_name):
+    file_system.pipe({"/a": b"a", "/b": b"b"})
+    file_system.makedirs("/directory")
+    file_system.client.symlink("directory", "/link")
+    for targets in ["/c", "/./c"], ["/directory/c", "/link/c"], ["/new/c", "/new/.//c"], ["/directory/../b", "/c"]:
+        with pytest.raises(ValueError, match="also another source or target"):
+            getattr(file_system, method_name)(["/a", "/b"], targets)
+    assert file_system.cat(["/a", "/b"]) == {"/a": b"a", "/b": b"b"}
+
+
+def test_mv_refuses_a_source_with_two_targets(file_system):
+    file_system.pipe("/a", b"a")
+    with pytest.raises(ValueError, match="twice"):
+        file_system.mv(["/a", "/a"], ["/b", "/c"])
+    assert file_system.ls("/") == ["/a"]
