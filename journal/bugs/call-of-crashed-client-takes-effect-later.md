@@ -11,7 +11,6 @@ the file, which another mount had synced meanwhile.
 
 **Cost.** One more task per change at the leader.
 
-**Open.** The leader must learn of the close. If the client is also cut off, or a killed process's mount is, the request can still be logged
-within its deadline of about 3 s. Closing that gap would need the kernel to delay the error of a dead mount.
+A client that is also cut off needed [a further fix](killed-process-call-destroys-later-synced-file.md).
 
-**Tests.** `LateMutationTest.ARemovalThatWaitsAtTheShardEndsWithItsConnection`. The open case: `test_the_call_of_a_killed_mount_that_is_cut_off_takes_no_effect_later`.
+**Test.** `LateMutationTest.ARemovalThatWaitsAtTheShardEndsWithItsConnection`.

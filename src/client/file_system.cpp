@@ -58,6 +58,9 @@ struct FileSystem::Components : client::SessionObserver {
   uint64_t get_write_progress_count() const override { return write_scheduler.get_progress_count(); }
   void handle_fencing(ShardId shard) override { files.handle_fencing(shard, locks.drop_shard(shard)); }
   std::vector<InodeId> list_open_inodes(ShardId shard) const override { return files.list_inodes(shard); }
+  std::vector<proto::LockWaitChain> list_lock_wait_chains(ShardId shard) const override {
+    return locks.list_wait_chains(shard);
+  }
   Task<> wait_for_lease_users(ShardId shard, uint64_t term) override { return files.wait_for_read_holds(shard, term); }
   Task<bool> wait_for_dropped_pages(ShardId shard, TimePoint deadline) override {
     return files.get_pages().wait_for_shard_invalidation(shard, deadline);
@@ -313,10 +316,18 @@ Task<Status> FileSystem::set_extended_attribute(proto::SetExtendedAttribute::Req
 
 Task<Result<std::optional<proto::FileLock>>> FileSystem::set_lock(proto::SetLock::Request request,
                                                                   uint32_t opener_process_id) {
-  auto conflict = co_await components_->locks.set_lock(request, opener_process_id);
+  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await components_->locks.set_lock(request, opener_process_id));
   // The lock may guard mapped pages whose lease has expired.
-  if (conflict.is_ok()) co_await components_->files.get_pages().wait_for_invalidations(request.inode_id());
-  co_return conflict;
+  co_await components_->files.get_pages().wait_for_invalidations(request.inode_id());
+  co_return response.has_conflict() ? std::optional(response.conflict()) : std::nullopt;
+}
+
+Task<Status> FileSystem::wait_for_process_lock(proto::SetLock::Request request, uint32_t opener_process_id,
+                                               std::function<bool()> is_interrupted) {
+  DCFS_CO_RETURN_IF_ERROR(
+      co_await components_->locks.wait_for_process_lock(request, opener_process_id, std::move(is_interrupted)));
+  co_await components_->files.get_pages().wait_for_invalidations(request.inode_id());
+  co_return Status();
 }
 
 Task<Status> FileSystem::release_locks(InodeId inode, uint64_t owner, bool is_flock) {

@@ -128,6 +128,10 @@ class FileSystem {
   // if the owner has lost a lock on the inode. See LockHolder for `opener_process_id`.
   Task<Result<std::optional<proto::FileLock>>> set_lock(proto::SetLock::Request request,
                                                         uint32_t opener_process_id = 0);
+  // Repeats set_lock() for a record lock of a process, until it succeeds, `is_interrupted()`, or it closes a cycle of
+  // such calls, which gives kDeadlock.
+  Task<Status> wait_for_process_lock(proto::SetLock::Request request, uint32_t opener_process_id,
+                                     std::function<bool()> is_interrupted);
   // For a close: releases the locks of `owner` on `inode`, and forgets their loss. Makes no call if it has none. After
   // an error it continues in the background.
   Task<Status> release_locks(InodeId inode, uint64_t owner, bool is_flock);

@@ -70,7 +70,35 @@ Task<LockTable::LockResult> LockTable::send_request(proto::SetLock::Request requ
       locks.holder = holder;
     }
   }
-  co_return response.has_conflict() ? std::optional(response.conflict()) : std::nullopt;
+  co_return response;
+}
+
+Task<Status> LockTable::wait_for_process_lock(proto::SetLock::Request request, uint32_t opener_process_id,
+                                              std::function<bool()> is_interrupted) {
+  LockWaits::Wait wait(waits_, request.lock().owner());
+  while (!is_interrupted()) {
+    DCFS_CO_ASSIGN_OR_RETURN(const proto::SetLock::Response response, co_await set_lock(request, opener_process_id));
+    if (!response.has_conflict()) co_return Status();
+    if (wait.record_conflict(response.holder_chain())) {
+      co_return make_error(ErrorCode::kDeadlock, "process {} holds the lock on inode {}, and waits for the caller",
+                           response.conflict().process_id(), request.inode_id());
+    }
+  }
+  co_return make_error(ErrorCode::kInterrupted, "a signal ended the wait for a lock");
+}
+
+std::vector<proto::LockWaitChain> LockTable::list_wait_chains(ShardId shard) const {
+  if (waits_.get_chains().empty()) return {};
+  std::set<uint64_t> holders;
+  for (auto entry = owners_.lower_bound({make_sharded_id(shard, 0), 0, false});
+       entry != owners_.end() && get_owner_shard(std::get<0>(entry->first)) == shard; ++entry) {
+    const auto [inode, owner, is_flock] = entry->first;
+    if (!is_flock && !entry->second.ranges.is_empty()) holders.insert(owner);
+  }
+  std::vector<proto::LockWaitChain> chains;
+  std::ranges::copy_if(waits_.get_chains(), std::back_inserter(chains),
+                       [&](const proto::LockWaitChain& chain) { return holders.contains(chain.waits(0).owner()); });
+  return chains;
 }
 
 Task<Status> LockTable::release_locks(InodeId inode, uint64_t owner, bool is_flock) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/file_types.h"
+#include "client/lock_waits.h"
 #include "client/range_set.h"
 #include "client/shard_session.h"
 
@@ -16,8 +17,13 @@ class LockTable {
  public:
   explicit LockTable(SessionTable& sessions) : sessions_(sessions) {}
 
-  // Returns the conflicting lock, or nothing on success. Fails for an owner that has lost a lock on the inode.
-  Task<Result<std::optional<proto::FileLock>>> set_lock(proto::SetLock::Request request, uint32_t opener_process_id);
+  // Fails for an owner that has lost a lock on the inode.
+  Task<Result<proto::SetLock::Response>> set_lock(proto::SetLock::Request request, uint32_t opener_process_id);
+  // FileSystem::wait_for_process_lock().
+  Task<Status> wait_for_process_lock(proto::SetLock::Request request, uint32_t opener_process_id,
+                                     std::function<bool()> is_interrupted);
+  // Returns those whose owner holds a record lock on `shard`.
+  std::vector<proto::LockWaitChain> list_wait_chains(ShardId shard) const;
   // For a close. It starts with the call, and after an error or a cancellation it continues in the background, before
   // the owner's next request.
   Task<Status> release_locks(InodeId inode, uint64_t owner, bool is_flock);
@@ -33,7 +39,7 @@ class LockTable {
 
  private:
   using OwnerKey = std::tuple<InodeId, uint64_t, bool>;  // The inode, the owner and is_flock.
-  using LockResult = Result<std::optional<proto::FileLock>>;
+  using LockResult = Result<proto::SetLock::Response>;
 
   struct OwnerLocks {
     ShardSession::Pin session_pin;
@@ -54,6 +60,7 @@ class LockTable {
   SessionTable& sessions_;
   std::map<OwnerKey, OwnerLocks> owners_;
   std::map<OwnerKey, LockHolder> lost_locks_;
+  LockWaits waits_;
   Condition request_finished_;
   TaskScope tasks_;
 };

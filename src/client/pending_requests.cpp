@@ -29,6 +29,17 @@ void PendingRequests::set_deadline(proto::RequestHeader& header, MutationGuard g
   request.has_deadline = true;
   request.guard = std::move(guard);
   *header.mutable_deadline() = extend_deadline(request, get_time() + timeouts::kClientLeaseDuration / 2);
+  const Duration elapsed_time = get_time() - leader_.receipt_time;
+  const Duration delay = elapsed_time + 2 * (leader_.receipt_time - leader_.send_time) + timeouts::kMaxConfirmationAge;
+  header.mutable_deadline()->set_confirmation_time_ns(leader_.time_ns + delay / 1ns);
+}
+
+bool PendingRequests::is_awaited(uint64_t request_id) {
+  const auto entry = requests_.find(request_id);
+  if (entry == requests_.end() || entry->second.is_abandoned) return false;
+  Request& request = entry->second;
+  request.is_abandoned = request.guard && !request.guard(get_time()).is_ok();
+  return !request.is_abandoned;
 }
 
 void PendingRequests::abandon(proto::RequestHeader& header) {

@@ -36,6 +36,8 @@ class PendingRequests {
   void set_deadline(proto::RequestHeader& header, MutationGuard guard);
   // Stops extending the deadline, and makes `header` ask only for the outcome.
   void abandon(proto::RequestHeader& header);
+  // True if a call waits for the request, and its guard still allows it.
+  bool is_awaited(uint64_t request_id);
   void erase(uint64_t request_id) { requests_.erase(request_id); }
   // Returns the time from which no leader logs the request, unless its deadline is extended.
   TimePoint get_expiry_time(uint64_t request_id) const { return requests_.at(request_id).expiry_time; }

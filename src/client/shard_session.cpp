@@ -198,6 +198,8 @@ void ShardSession::describe_client_state(proto::RenewSession::Request& request) 
   std::erase_if(listed_inodes_, [&](InodeId inode) { return !std::ranges::binary_search(open_inodes, inode); });
   request.set_renewal_number(request.renewal_number() + 1);
   pending_requests_.describe(request, revocation_index_);
+  const std::vector<proto::LockWaitChain> chains = observer_.list_lock_wait_chains(shard_);
+  request.mutable_lock_wait_chains()->Assign(chains.begin(), chains.end());
   request.set_write_progress_count(observer_.get_write_progress_count());
   request.set_first_pinned_stripe_id(write_pins_.empty() ? 0 : std::ranges::min(write_pins_ | std::views::values));
   request.clear_storing_inode_ids();
@@ -238,6 +240,10 @@ void ShardSession::deliver_recalls(const google::protobuf::RepeatedPtrField<prot
   for (const proto::Recall& recall : recalls) {
     if (!is_ordered_before(last_recall_, recall.order())) continue;
     last_recall_ = recall.order();
+    if (recall.request_id() != 0) {
+      if (pending_requests_.is_awaited(recall.request_id())) release_lease(recall);
+      continue;
+    }
     observer_.handle_recall(recall);
     if (!std::ranges::binary_search(listed_inodes_, recall.inode_id())) unlisted_inodes.push_back(recall.inode_id());
   }

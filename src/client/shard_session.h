@@ -35,6 +35,7 @@ class SessionObserver {
   virtual void handle_fencing(ShardId shard) = 0;
   // In ascending order.
   virtual std::vector<InodeId> list_open_inodes(ShardId shard) const = 0;
+  virtual std::vector<proto::LockWaitChain> list_lock_wait_chains(ShardId /*shard*/) const { return {}; }
   virtual bool watches_sizes() const { return false; }
   // Increases while the client's writes to the drives advance.
   virtual uint64_t get_write_progress_count() const = 0;

@@ -53,6 +53,7 @@ constexpr auto kDescriptions = std::to_array<ErrorDescription>({
     {ErrorCode::kShutDown, "shut down", ESHUTDOWN},
     {ErrorCode::kOverloaded, "overloaded", EIO},
     {ErrorCode::kPreconditionFailed, "precondition failed", ESTALE},
+    {ErrorCode::kDeadlock, "deadlock", EDEADLK},
 });
 
 // A code from a newer peer is described as kInternal.

@@ -51,6 +51,7 @@ enum class ErrorCode : uint8_t {
   kShutDown,
   kOverloaded,          // A queue is full, and the request was not executed. Retry it when there has been progress.
   kPreconditionFailed,  // What authorized the request has changed, and it was not executed. Authorize it again.
+  kDeadlock,
 };
 
 // Success, or an error code with a message that names the cause.

@@ -88,6 +88,8 @@ constexpr Duration get_backoff_delay(uint32_t retry_count) {
 // A client uses its leases for this long after it sent a renewal that was confirmed.
 inline constexpr Duration kClientLeaseDuration = kSessionTerm - kSessionTerm / kClockDriftDivisor;
 inline constexpr Duration kSessionRenewalInterval = kSessionTerm / 6;
+// A shard logs a change only if its call was known to wait this long ago, not counting the round trips to the client.
+inline constexpr Duration kMaxConfirmationAge = kMinSilenceTimeout / 4;
 // A shard closes a range of stripe ids this long after it granted or last renewed it.
 inline constexpr Duration kStripeRangeLifetime = kIoErrorDeadline * 2 / 3;
 // A server first asks whether a new piece is garbage after this time.

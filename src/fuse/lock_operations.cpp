@@ -74,6 +74,11 @@ Task<Status> LockOperations::acquire_lock(Request& request, FileHandle handle, p
     DCFS_CO_ASSIGN_OR_RETURN(const auto conflict, co_await file_system_.set_lock(change, opener_id));
     if (!conflict) co_return {};
     if (!should_wait) co_return make_error(ErrorCode::kWouldBlock, "process {} holds the lock", conflict->process_id());
+    // As in Linux, only the locks of processes take part in the detection of deadlocks.
+    if (!change.lock().is_flock() && !is_in_description_lock_call(request.get_caller().pid)) {
+      co_return co_await file_system_.wait_for_process_lock(change, opener_id,
+                                                            [&] { return request.is_interrupted(); });
+    }
     if (request.is_interrupted()) co_return make_error(ErrorCode::kInterrupted, "a signal ended the wait for a lock");
   }
 }

@@ -179,6 +179,15 @@ Result<TransferCall> get_transfer_call(uint64_t thread_id) {
                       .has_no_append_flag = signature->has_flags && (registers[5] & kNoAppendFlag) != 0};
 }
 
+bool is_in_description_lock_call(uint64_t thread_id) {
+  std::istringstream fields(read_thread_file(thread_id, "syscall"));
+  int64_t number = 0;
+  uint64_t descriptor = 0;
+  uint64_t command = 0;
+  fields >> number >> std::hex >> descriptor >> command;
+  return number == SYS_fcntl && (command == F_OFD_SETLK || command == F_OFD_SETLKW);
+}
+
 std::optional<std::vector<iovec>> get_call_segments(uint64_t thread_id, const TransferCall& call) {
   void* address = std::bit_cast<void*>(call.address);
   if (!call.is_vectored) return std::vector{iovec{address, call.count}};

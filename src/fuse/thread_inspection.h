@@ -64,6 +64,8 @@ struct TransferCall {
 
 // Returns the call in which the thread sleeps, kUnavailable if it is runnable, or another error.
 Result<TransferCall> get_transfer_call(uint64_t thread_id);
+// True if the thread sleeps in fcntl(2) with F_OFD_SETLK or F_OFD_SETLKW.
+bool is_in_description_lock_call(uint64_t thread_id);
 // Returns the buffers of the call. Looks at the thread's memory if the call is vectored.
 std::optional<std::vector<iovec>> get_call_segments(uint64_t thread_id, const TransferCall& call);
 // False if the thread's memory map shows that the kernel cannot read `address`, or cannot write it.

@@ -1,17 +1,15 @@
 """Open bugs of mounts as clients."""
 
-import concurrent.futures
 import contextlib
 import ctypes
 import fcntl
 import mmap
 import os
-import signal
 import time
 
 import pytest
-from harness import kill_processes, run_command
-from networked_cluster import NetworkedCluster, configure_network, enter_namespace
+from harness import kill_processes
+from networked_cluster import NetworkedCluster, configure_network
 from test_lock_loss import take_lock_during_pause
 
 
@@ -64,37 +62,3 @@ def test_a_writer_without_drives_delays_others_like_one_that_is_cut_off(prepare_
     with contextlib.suppress(OSError):
         os.close(descriptor)
     assert duration < 10
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-@pytest.mark.xfail(
-    strict=False, reason="a change that waits at its shard is logged up to 3 s after its mount was cut off and killed"
-)
-def test_the_call_of_a_killed_mount_that_is_cut_off_takes_no_effect_later(prepare_cluster):
-    cluster = prepare_cluster(cluster_type=NetworkedCluster)
-    cluster.create("--set", "metadata.shards=1", servers=6)
-    writer, remover, reader = cluster.mount(), cluster.mount(), cluster.mount()
-    remover_pid = cluster.mount_processes[remover].pid
-    with open(writer / "file", "wb", buffering=0) as file, concurrent.futures.ThreadPoolExecutor(1) as pool:
-        time.sleep(2)  # A directory may grant no read lease right after a change.
-        for mount in (remover, reader):
-            assert not (mount / "absent").exists()
-        sockets = run_command(*enter_namespace(cluster.hub), "ss", "-Htnp").stdout.splitlines()
-        ports = [line.split()[3].rpartition(":")[2] for line in sockets if f"pid={remover_pid}," in line]
-        cluster.mount_processes[reader].send_signal(signal.SIGSTOP)
-        try:
-            time.sleep(0.8)
-            file.write(b"old")
-            removal = pool.submit(os.unlink, remover / "file")
-            time.sleep(0.2)
-            configure_network(cluster.hub, *(f"rule add ipproto tcp sport {port} blackhole" for port in ports))
-            configure_network(cluster.hub, "route flush cache")
-            kill_processes([remover_pid])
-            assert removal.exception()
-            file.write(b"new")
-            os.fsync(file)
-            existed = (writer / "file").exists()
-            time.sleep(4)
-        finally:
-            cluster.mount_processes[reader].send_signal(signal.SIGCONT)
-    assert (writer / "file").exists() == existed

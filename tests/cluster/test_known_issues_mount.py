@@ -1,12 +1,9 @@
 """Open bugs in what a mount and its kernel answer."""
 
 import contextlib
-import errno
 import fcntl
 import mmap
-import multiprocessing
 import os
-import signal
 import struct
 import termios
 import threading
@@ -140,26 +137,6 @@ def test_a_lock_on_a_directory_excludes_other_mounts(mounts):
     with open_descriptor(mounts[0], os.O_RDONLY) as first, open_descriptor(mounts[1], os.O_RDONLY) as second:
         fcntl.flock(first, fcntl.LOCK_EX)
         assert not try_lock(lambda: fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB))
-
-
-@pytest.mark.xfail(strict=True, reason="a deadlock between fcntl locks is not detected")
-def test_a_deadlock_between_record_locks_gives_an_error(mounts):
-    (mounts[0] / "file").touch()
-    barrier = multiprocessing.get_context("fork").Barrier(2, timeout=60)
-
-    def lock_both_bytes(mount, offset):
-        with open_descriptor(mount / "file", os.O_RDWR) as descriptor:
-            fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, offset)
-            barrier.wait()
-            signal.signal(signal.SIGALRM, lambda *_: os.close(-1))
-            signal.alarm(5)
-            try:
-                fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1 - offset)
-            except OSError as error:
-                return error.errno
-            signal.alarm(0)
-
-    assert errno.EDEADLK in run_in_children(lock_both_bytes, zip(mounts, (0, 1), strict=True))
 
 
 @pytest.mark.xfail(strict=True, reason="F_GETLK gives a process id instead of -1 for an open-file-description lock")

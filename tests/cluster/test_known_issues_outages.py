@@ -1,22 +1,14 @@
 """Open bugs of Raft, and bugs that need an outage."""
 
-import concurrent.futures
-import contextlib
-import itertools
-import multiprocessing
 import os
 import shutil
 import signal
-import subprocess
 import time
-from pathlib import Path
 
 import pytest
-from harness import DCFS, import_package, run_command, wait_until
+from harness import run_command, wait_until
 from networked_cluster import NetworkedCluster, enter_namespace
-from system_calls import open_descriptor, requires_root
-
-SHARD_ID_SHIFT = 48
+from system_calls import requires_root
 
 
 @pytest.fixture
@@ -76,90 +68,6 @@ def test_a_change_from_just_before_a_triple_fault_is_kept_or_reported(cluster):
     assert (later_mount / "new").exists() or "lost committed" in cluster.run_client_command("events").stdout
 
 
-def publish_files(config, source, target):
-    with import_package().Client(config) as client:
-        while True:
-            client.open(source, "wb").close()
-            client.rename(source, target)
-
-
-def call_new_client(config, method_name, path):
-    with import_package().Client(config) as client:
-        getattr(client, method_name)(path)
-
-
-@contextlib.contextmanager
-def start_process(function, *arguments):
-    """Yields a process that runs `function(*arguments)`, and kills it on exit."""
-    process = multiprocessing.get_context("spawn").Process(target=function, args=arguments)
-    process.start()
-    try:
-        yield process
-    finally:
-        process.kill()
-        process.join()
-
-
-def choose_quorum_of_shard(cluster, shard_id):
-    """Returns three servers whose loss leaves only `shard_id` without a quorum. Raft group 0 is the manager."""
-    groups = {}
-    for server in cluster.get_servers():
-        for store in Path(server["directory"]).glob("raft/[0-9]*-*"):
-            groups.setdefault(int(store.name.partition("-")[0]), set()).add(server["id"])
-    return next(
-        server_ids
-        for server_ids in itertools.combinations(sorted(groups.pop(shard_id + 1)), 3)
-        if all(len(group.intersection(server_ids)) <= 2 for group in groups.values())
-    )
-
-
-def kill_during_prepared_rename(cluster, server_ids, target, executor):
-    """Kills `server_ids` while a rename into `target` is prepared, which blocks a listing of `target`."""
-    for _ in range(10):
-        time.sleep(1)
-        for server_id in server_ids:
-            cluster.signal_server(server_id, signal.SIGSTOP)
-        time.sleep(0.1)
-        listing = executor.submit(call_new_client, str(cluster.config), "listdir", target)
-        if concurrent.futures.wait([listing], timeout=1).not_done:
-            cluster.kill_servers(*server_ids)
-            return
-        for server_id in server_ids:
-            cluster.signal_server(server_id, signal.SIGCONT)
-    pytest.fail(f"no rename into {target} stayed prepared in 10 attempts")
-
-
-@pytest.mark.xfail(
-    strict=False,
-    reason="after an rmdir or rename of a directory that has a rename in doubt, every path through it gives EIO",
-)
-def test_a_failed_rmdir_behind_a_prepared_rename_blocks_no_other_name(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create("--set", "metadata.shards=3", servers=14, drive_size="64MiB")
-    cluster.wait_until_healthy()
-    config = str(cluster.config)
-    with concurrent.futures.ThreadPoolExecutor() as executor:
-        with import_package().Client(config) as client, contextlib.ExitStack() as jobs:
-            directories = {}
-            for path in (f"/directory-{index}" for index in range(12)):
-                client.mkdir(path)
-                directories[client.stat(path).st_ino >> SHARD_ID_SHIFT] = path
-            source, target = directories[1], directories[2]
-            client.open(f"{target}/unrelated", "wb").close()
-            for index in range(8):
-                jobs.enter_context(start_process(publish_files, config, f"{source}/{index}", f"{target}/{index}"))
-            wait_until(lambda: all(client.exists(f"{target}/{index}") for index in range(8)))
-            kill_during_prepared_rename(cluster, choose_quorum_of_shard(cluster, 1), target, executor)
-        time.sleep(8)  # The leases of the killed jobs expire.
-        call_new_client(config, "stat", f"{target}/unrelated")
-        with pytest.raises(OSError):
-            call_new_client(config, "rmdir", target)
-
-    with start_process(call_new_client, config, "stat", f"{target}/unrelated") as process:
-        process.join(10)
-        assert process.exitcode == 0
-
-
 def add_firewall_rule(holder, hook, rule):
     """Creates the nftables table `cut` with `rule` in the network namespace of `holder`."""
     table = f"table inet cut {{ chain {hook} {{ type filter hook {hook} priority 0; {rule}; }}; }}"
@@ -181,41 +89,3 @@ def test_a_server_that_accepts_no_new_connections_does_not_stay_up(prepare_clust
     add_firewall_rule(holder, "input", "tcp flags & (syn | ack) == syn drop")
 
     wait_until(lambda: cluster.get_status()["servers"][server_id]["state"] != "up", timeout=40)
-
-
-@requires_root
-@pytest.mark.xfail(
-    strict=False,
-    reason="the waiting unlink of a killed process whose mount is cut off deletes a file that is synced later",
-)
-def test_the_unlink_of_a_reaped_process_deletes_no_file_that_is_synced_later(prepare_cluster):
-    cluster = prepare_cluster(cluster_type=NetworkedCluster)
-    cluster.create("--set", "metadata.shards=1", servers=6)
-    writer, reader = cluster.mount(), cluster.mount()
-    cluster.client_command = [*enter_namespace(cluster.hub), "setpriv", "--regid=4321", "--clear-groups", DCFS]
-    remover = cluster.mount()
-    for index in range(5):
-        name = f"directory-{index}/checkpoint"
-        (writer / name).parent.mkdir()
-        try:
-            with open_descriptor(writer / name, os.O_CREAT | os.O_RDWR) as descriptor:
-                os.write(descriptor, b"old")
-                time.sleep(2)
-                # The unlink waits at the shard for the paused reader's lease on the directory.
-                (reader / name).with_name("absent").exists()
-                cluster.mount_processes[reader].send_signal(signal.SIGSTOP)
-                time.sleep(0.5)
-                os.pwrite(descriptor, b"old", 0)
-                with subprocess.Popen(["unlink", remover / name]) as process:
-                    time.sleep(0.1)
-                    add_firewall_rule(cluster.hub, "output", "meta skgid 4321 drop")
-                    process.kill()
-                os.pwrite(descriptor, b"new", 0)
-                os.fsync(descriptor)
-            was_present = (writer / name).exists()
-            time.sleep(4)
-        finally:
-            cluster.mount_processes[reader].send_signal(signal.SIGCONT)
-        run_command(*enter_namespace(cluster.hub), "nft", "delete table inet cut")
-        os.listdir(remover)
-        assert (writer / name).exists() == was_present

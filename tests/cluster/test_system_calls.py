@@ -6,6 +6,7 @@ import ctypes
 import errno
 import fcntl
 import mmap
+import multiprocessing
 import os
 import signal
 import stat
@@ -25,6 +26,7 @@ from system_calls import (
     pack_lock,
     rename_with_flags,
     requires_root,
+    run_in_children,
     try_lock,
 )
 
@@ -227,6 +229,23 @@ def test_locks_hold_across_mounts_until_close(mounts):
                 wait_until(lambda: try_lock(lambda: lock(holder)), timeout=5)  # noqa: B023
                 assert not try_lock(lambda: lock(contender))  # noqa: B023
             wait_until(lambda: try_lock(lambda: lock(contender)), timeout=5)  # noqa: B023
+
+
+def test_a_deadlock_between_record_locks_fails_one_call(mounts):
+    (mounts[0] / "file").touch()
+    barrier = multiprocessing.get_context("fork").Barrier(2)
+
+    def lock_both_bytes(mount, offset):
+        with open(mount / "file", "r+b") as file:
+            fcntl.lockf(file, fcntl.LOCK_EX, 1, offset)
+            barrier.wait()
+            try:
+                fcntl.lockf(file, fcntl.LOCK_EX, 1, 1 - offset)
+            except OSError as error:
+                return error.errno
+        return 0
+
+    assert sorted(run_in_children(lock_both_bytes, zip(mounts, (0, 1), strict=True))) == [0, errno.EDEADLK]
 
 
 def test_lock_wait_ends_on_a_signal_or_an_unlock(mounts):

@@ -46,12 +46,12 @@ bool Claim::has_waiters() const {
 }
 
 void Claim::set_in_doubt(bool is_in_doubt) {
-  if (node_->mode != ClaimMode::kPreparedEntries || node_->access.name_hashes.empty()) return;
   if (std::exchange(node_->is_in_doubt, is_in_doubt) == is_in_doubt) return;
   Queue& queue = table_->queues_.at(inode_id_);
   if (!is_in_doubt) {
     --queue.in_doubt_count;
-  } else if (queue.in_doubt_count++ == 0) {
+  } else {
+    ++queue.in_doubt_count;
     for (Node& node : queue.nodes) node.admitted.notify_all();
   }
 }
@@ -62,11 +62,14 @@ Task<Claim> ClaimTable::acquire(InodeId inode_id, ClaimMode mode, DirectoryAcces
   co_return std::move(claim);
 }
 
-// If it stayed in the queue, it would hold back the transactions on every other name.
-Task<std::optional<Claim>> ClaimTable::acquire_all_entries(InodeId inode_id) {
-  Claim claim = enqueue(inode_id, ClaimMode::kRead, {}, {.reads_all_entries = true});
+Task<Result<Claim>> ClaimTable::acquire_unless_in_doubt(InodeId inode_id, ClaimMode mode, Range range,
+                                                        DirectoryAccess access) {
+  Claim claim = enqueue(inode_id, mode, range, std::move(access));
   while (claim.node_->blocker_count > 0) {
-    if (queues_.at(inode_id).in_doubt_count > 0) co_return std::nullopt;
+    if (waits_for_claim_in_doubt(queues_.at(inode_id), claim.node_)) {
+      co_return make_error(ErrorCode::kUnavailable, "the coordinator of a transaction on inode {} does not answer",
+                           inode_id);
+    }
     co_await claim.node_->admitted.wait();
   }
   co_return std::move(claim);
@@ -119,6 +122,12 @@ bool ClaimTable::has_conflict(const Node& left, const Node& right) {
 bool ClaimTable::may_conflict(const Queue& queue, ClaimMode mode) {
   return std::ranges::any_of(std::array{ClaimMode::kWrite, ClaimMode::kExclusive, ClaimMode::kPreparedEntries},
                              [&](ClaimMode other) { return mode == other || queue.mode_counts[to_index(other)] > 0; });
+}
+
+bool ClaimTable::waits_for_claim_in_doubt(const Queue& queue, std::list<Node>::const_iterator node) {
+  return queue.in_doubt_count > 0 && std::any_of(queue.nodes.begin(), node, [&](const Node& earlier) {
+           return earlier.is_in_doubt && has_conflict(earlier, *node);
+         });
 }
 
 void ClaimTable::remove(InodeId inode_id, std::list<Node>::iterator node) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "common/status.h"
 #include "metadata/range.h"
 #include "runtime/synchronization.h"
 
@@ -78,8 +79,10 @@ class ClaimTable {
 
   Task<Claim> acquire(InodeId inode_id, ClaimMode mode, Range range = {});
   Task<Claim> acquire(InodeId inode_id, ClaimMode mode, DirectoryAccess access);
-  // Returns a kRead claim that covers all entries, or nothing as soon as a prepared change of one is in doubt.
-  Task<std::optional<Claim>> acquire_all_entries(InodeId inode_id);
+  // Returns kUnavailable as soon as it waits for a claim that is in doubt. If it stayed in the queue, it would hold
+  // back later claims, and its operation those on other inodes, for any time.
+  Task<Result<Claim>> acquire_unless_in_doubt(InodeId inode_id, ClaimMode mode, Range range = {},
+                                              DirectoryAccess access = {});
   // Returns a claim that may not be admitted yet, but already holds back later ones.
   Claim enqueue(InodeId inode_id, ClaimMode mode, Range range = {}, DirectoryAccess access = {});
 
@@ -90,6 +93,7 @@ class ClaimTable {
   static bool has_conflict(const Node& left, const Node& right);
   // False if no claim in `queue` can conflict with one of `mode`. It keeps a busy directory's claims O(1).
   static bool may_conflict(const Queue& queue, ClaimMode mode);
+  static bool waits_for_claim_in_doubt(const Queue& queue, std::list<Node>::const_iterator node);
   void remove(InodeId inode_id, std::list<Node>::iterator node);
 
   std::unordered_map<InodeId, Queue> queues_;

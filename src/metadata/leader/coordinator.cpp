@@ -34,6 +34,10 @@ class RunningTransaction {
       proto::Participant& participant = *decision_.add_participants();
       participant.set_shard_id(shard_id);
       participant.set_prepare_index(response->prepare_index());
+    } else if (response.get_code() == ErrorCode::kBusy) {
+      // The client repeats its request. Until then, the transaction holds no claim on any shard.
+      leadership_.last_shard_timeout_time = get_time();
+      co_return Status(ErrorCode::kUnavailable, response.get_status().get_message());
     }
     co_return response;
   }
@@ -89,13 +93,25 @@ Task<> prepare_remote_inode(Leadership& leadership, RunningTransaction& transact
   plan.changes.erase(remote);
 }
 
+// A participant that has prepared blocks its directories while the coordinator waits for the next one.
+Task<Status> check_later_participants(Leadership& leadership, const NamespacePlan& plan) {
+  bool has_earlier_participant = false;
+  for (const auto& [shard_id, change] : plan.changes) {
+    if (shard_id == leadership.shard_id || !std::exchange(has_earlier_participant, true)) continue;
+    const auto found = co_await inspect_inode(leadership, change.steps(0).inode_id(), "");
+    if (found.get_code() != ErrorCode::kStaleInode) DCFS_CO_RETURN_IF_ERROR(found);
+  }
+  co_return Status();
+}
+
 // Visits the shards in ascending order, which is the order of claims. Returns this shard's.
 Task<Result<std::vector<Claim>>> prepare_changes(Leadership& leadership, RunningTransaction& transaction,
                                                  const NamespacePlan& plan, SessionId requester_id) {
+  DCFS_CO_RETURN_IF_ERROR(co_await check_later_participants(leadership, plan));
   std::vector<Claim> claims;
   for (const auto& [shard_id, change] : plan.changes) {
     if (shard_id == leadership.shard_id) {
-      claims = co_await claim_change(leadership, change, requester_id, false);
+      DCFS_CO_ASSIGN_OR_RETURN(claims, co_await claim_change(leadership, change, requester_id, false));
     } else {
       DCFS_CO_RETURN_IF_ERROR(co_await transaction.prepare(shard_id, change, kPrepareTimeout));
     }

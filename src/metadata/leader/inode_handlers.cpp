@@ -16,20 +16,23 @@ namespace {
 constexpr Duration kMinimumLeaseTenure = 2ms;
 
 // Returns a claim under which no other session holds a read lease, or a write lease in `range`.
-Task<Claim> claim_for_writing(Leadership& leadership, InodeId inode_id, Range range, SessionId session_id) {
-  Claim claim = co_await leadership.claims.acquire(inode_id, ClaimMode::kWrite, range);
+Task<Result<Claim>> claim_for_writing(Leadership& leadership, InodeId inode_id, Range range, SessionId session_id) {
+  DCFS_CO_ASSIGN_OR_RETURN(Claim claim,
+                           co_await leadership.claims.acquire_unless_in_doubt(inode_id, ClaimMode::kWrite, range));
   co_await recall_write_leases(leadership, inode_id, range, session_id);
   co_await recall_read_leases(leadership, inode_id, session_id);
   co_return std::move(claim);
 }
 
 // A writer learns of a file's capabilities with its write lease.
-Task<Claim> claim_for_extended_attribute(Leadership& leadership, const proto::SetExtendedAttribute::Request& request) {
+Task<Result<Claim>> claim_for_extended_attribute(Leadership& leadership,
+                                                 const proto::SetExtendedAttribute::Request& request) {
   const SessionId session_id = request.header().session_id();
   if (request.name() == kCapabilitiesAttribute) {
     co_return co_await claim_for_writing(leadership, request.inode_id(), kWholeFile, session_id);
   }
-  Claim claim = co_await leadership.claims.acquire(request.inode_id(), ClaimMode::kUpdate);
+  DCFS_CO_ASSIGN_OR_RETURN(Claim claim,
+                           co_await leadership.claims.acquire_unless_in_doubt(request.inode_id(), ClaimMode::kUpdate));
   co_await recall_read_leases(leadership, request.inode_id(), session_id);
   co_return std::move(claim);
 }
@@ -63,7 +66,7 @@ Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
   DCFS_CO_RETURN_IF_ERROR(check_range(request.range()));
   const Range range = Range::from_proto(request.range()).expand_to_blocks();
   leadership.write_leases.recall_if_fragmented(inode_id, session_id);
-  Claim claim = co_await claim_for_writing(leadership, inode_id, range, session_id);
+  DCFS_CO_ASSIGN_OR_RETURN(Claim claim, co_await claim_for_writing(leadership, inode_id, range, session_id));
 
   proto::ShardCommand command = make_command(request.header());
   command.mutable_grant_write_lease()->set_inode_id(inode_id);
@@ -94,13 +97,25 @@ Task<std::optional<proto::HeldLock>> wait_for_lock(Leadership& leadership, const
   }
 }
 
+proto::LockWaitChain find_holder_chain(const Leadership& leadership, const proto::SetLock::Request& request) {
+  const auto conflict =
+      find_conflicting_lock(leadership.get_state(), request.inode_id(), request.header().session_id(), request.lock());
+  const std::shared_ptr<Session> holder = conflict ? leadership.sessions.find(conflict->session_id()) : nullptr;
+  if (!holder) return {};
+  for (const proto::LockWaitChain& chain : holder->lock_wait_chains) {
+    if (!chain.waits().empty() && chain.waits(0).owner() == conflict->lock().owner()) return chain;
+  }
+  return {};
+}
+
 }  // namespace
 
 Response<proto::SetAttributes> handle_request(Leadership& leadership, const proto::SetAttributes::Request& request) {
   auto response = make_changes_response<proto::SetAttributes>(
       co_await run_mutation(leadership, request.header(), [&]() -> Task<Result<proto::Outcome>> {
-        const Claim claim =
-            co_await claim_for_writing(leadership, request.inode_id(), kWholeFile, request.header().session_id());
+        DCFS_CO_ASSIGN_OR_RETURN(
+            const Claim claim,
+            co_await claim_for_writing(leadership, request.inode_id(), kWholeFile, request.header().session_id()));
         proto::ShardCommand command = make_command(request.header());
         *command.mutable_set_attributes() = request;
         if (changes_contents(request)) command.mutable_set_attributes()->set_clear_capabilities(true);
@@ -114,7 +129,7 @@ Response<proto::SetExtendedAttribute> handle_request(Leadership& leadership,
                                                      const proto::SetExtendedAttribute::Request& request) {
   co_return make_changes_response<proto::SetExtendedAttribute>(
       co_await run_mutation(leadership, request.header(), [&]() -> Task<Result<proto::Outcome>> {
-        const Claim claim = co_await claim_for_extended_attribute(leadership, request);
+        DCFS_CO_ASSIGN_OR_RETURN(const Claim claim, co_await claim_for_extended_attribute(leadership, request));
         proto::ShardCommand command = make_command(request.header());
         *command.mutable_set_extended_attribute() = request;
         co_return co_await leadership.propose(std::move(command));
@@ -178,7 +193,10 @@ Response<proto::SetLock> handle_request(Leadership& leadership, const proto::Set
                              if (get_time() >= deadline) command.mutable_set_lock()->clear_wait_ms();
                              co_return co_await leadership.propose(std::move(command));
                            }));
-  if (outcome.has_conflict()) *response.mutable_conflict() = outcome.conflict();
+  if (outcome.has_conflict()) {
+    *response.mutable_conflict() = outcome.conflict();
+    if (request.wait_ms() > 0) *response.mutable_holder_chain() = find_holder_chain(leadership, request);
+  }
   co_return response;
 }
 

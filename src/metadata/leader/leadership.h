@@ -36,7 +36,7 @@ struct Leadership {
   void mirror_write(std::string_view key, std::optional<std::string_view> value);
 
   const KeyValueReader& get_state() const { return replica.get_state(); }
-  // Returns once the command is applied, with its error if it failed.
+  // Returns once the command is applied, with its error if it failed. A change with a deadline may wait for its client.
   Task<Result<proto::Outcome>> propose(proto::ShardCommand command);
   // Returns kIoError if the client has abandoned the request, and kUnavailable if it has no deadline in the future.
   Status check_deadline(const proto::RequestHeader& header) const;

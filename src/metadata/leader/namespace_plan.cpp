@@ -13,8 +13,9 @@ namespace {
 using proto::InspectInode;
 
 Response<InspectInode> inspect_local_inode(Leadership& leadership, const InspectInode::Request& request) {
-  const Claim claim = co_await leadership.claims.acquire(request.inode_id(), ClaimMode::kRead,
-                                                         DirectoryAccess::for_name(request.name()));
+  DCFS_CO_ASSIGN_OR_RETURN(
+      const Claim claim, co_await leadership.claims.acquire_unless_in_doubt(request.inode_id(), ClaimMode::kRead, {},
+                                                                            DirectoryAccess::for_name(request.name())));
   InspectInode::Response response;
   DCFS_CO_ASSIGN_OR_RETURN(*response.mutable_inode(), read_inode(leadership.get_state(), request.inode_id()));
   *response.mutable_entry() = read_entry(leadership.get_state(), request.inode_id(), request.name());
@@ -143,13 +144,15 @@ std::map<InodeId, PlannedClaim> plan_claims(const proto::NamespaceChange& change
   return claims;
 }
 
-Task<std::vector<Claim>> claim_change(Leadership& leadership, const proto::NamespaceChange& change,
-                                      SessionId requester_id, bool is_participant) {
+Task<Result<std::vector<Claim>>> claim_change(Leadership& leadership, const proto::NamespaceChange& change,
+                                              SessionId requester_id, bool is_participant) {
   const std::map<InodeId, PlannedClaim> planned_claims = plan_claims(change, is_participant);
   std::vector<Claim> claims;
   claims.reserve(planned_claims.size());
   for (const auto& [inode_id, planned] : planned_claims) {
-    claims.push_back(co_await leadership.claims.acquire(inode_id, planned.mode, planned.access));
+    DCFS_CO_ASSIGN_OR_RETURN(
+        Claim claim, co_await leadership.claims.acquire_unless_in_doubt(inode_id, planned.mode, {}, planned.access));
+    claims.push_back(std::move(claim));
   }
   for (const auto& [inode_id, planned] : planned_claims) {
     if (planned.modifies_inode) co_await recall_read_leases(leadership, inode_id, requester_id);

@@ -32,6 +32,7 @@ Status check_entry_type(const proto::EntryRecord& entry, bool expects_directory)
 Status check_expected_entries(const proto::Preconditions& preconditions, InodeId source_id, InodeId target_id);
 
 // Reads an inode of any shard and its entry `name`, once no transaction is prepared on either. Recalls nothing.
+// Returns kUnavailable or kTimeout if such a transaction is in doubt.
 Task<Result<proto::InspectInode::Response>> inspect_inode(Leadership& leadership, InodeId inode_id, std::string name);
 // The same, but `name` must be valid and the inode must be a directory that was not removed.
 Task<Result<proto::InspectInode::Response>> inspect_name(Leadership& leadership, InodeId directory_id,
@@ -50,8 +51,8 @@ struct PlannedClaim {
 // One claim for each inode of `change`, because a second could queue behind a claim that waits for the first.
 std::map<InodeId, PlannedClaim> plan_claims(const proto::NamespaceChange& change, bool is_participant);
 // Claims the inodes of this shard's `change`, and recalls the read leases on those that it modifies, except for
-// `requester_id`.
-Task<std::vector<Claim>> claim_change(Leadership& leadership, const proto::NamespaceChange& change,
-                                      SessionId requester_id, bool is_participant);
+// `requester_id`. Returns kUnavailable instead of waiting for a transaction that is in doubt.
+Task<Result<std::vector<Claim>>> claim_change(Leadership& leadership, const proto::NamespaceChange& change,
+                                              SessionId requester_id, bool is_participant);
 
 }  // namespace dcfs::metadata

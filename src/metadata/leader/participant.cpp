@@ -52,6 +52,10 @@ Task<> resolve_transaction(Leadership& leadership, proto::TransactionId id, uint
   }
 }
 
+Task<Result<Claim>> claim_all_entries(Leadership& leadership, InodeId inode_id) {
+  return leadership.claims.acquire_unless_in_doubt(inode_id, ClaimMode::kRead, {}, {.reads_all_entries = true});
+}
+
 void hold_until_finished(Leadership& leadership, const proto::PreparedRecord& record, std::vector<Claim> claims) {
   if (record.change().has_new_inode()) {
     // The coordinator publishes the entry before the inode exists here.
@@ -77,7 +81,7 @@ void recover_prepared_transactions(Leadership& leadership) {
 
 Task<Claim> claim_for_listing(Leadership& leadership, InodeId directory_id) {
   while (true) {
-    if (auto claim = co_await leadership.claims.acquire_all_entries(directory_id)) co_return *std::move(claim);
+    if (auto claim = co_await claim_all_entries(leadership, directory_id); claim.is_ok()) co_return *std::move(claim);
     co_await sleep_for(timeouts::kMinSilenceTimeout);
   }
 }
@@ -85,7 +89,7 @@ Task<Claim> claim_for_listing(Leadership& leadership, InodeId directory_id) {
 // Every path through a directory needs its attributes. A rename into it returns only once it has finished here, so the
 // attributes from before one that is in doubt are not outdated.
 Task<Claim> claim_for_attributes(Leadership& leadership, InodeId inode_id) {
-  if (auto claim = co_await leadership.claims.acquire_all_entries(inode_id)) co_return *std::move(claim);
+  if (auto claim = co_await claim_all_entries(leadership, inode_id); claim.is_ok()) co_return *std::move(claim);
   co_return co_await leadership.claims.acquire(inode_id, ClaimMode::kRead);
 }
 
@@ -102,7 +106,8 @@ Response<proto::PrepareTransaction> handle_request(Leadership& leadership,
   std::optional<proto::PreparedRecord> record = read_prepared(leadership, request.id());
   if (!record) {
     const TimePoint start_time = get_time();
-    std::vector<Claim> claims = co_await claim_change(leadership, request.change(), 0, true);
+    Result<std::vector<Claim>> claims = co_await claim_change(leadership, request.change(), 0, true);
+    if (!claims.is_ok()) co_return Status(ErrorCode::kBusy, claims.get_status().get_message());
     // Each request that a coordinator has left in the queue would otherwise hold the claims until its first inquiry.
     if (get_time() >= start_time + kInquiryInterval) {
       const auto answer = co_await ask_coordinator(leadership, request.id(), /*prepare_index=*/0);
@@ -116,7 +121,7 @@ Response<proto::PrepareTransaction> handle_request(Leadership& leadership,
     DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
     record = read_prepared(leadership, request.id());
     if (!record) co_return make_error(ErrorCode::kUnavailable, "shard {} cannot read its store", leadership.shard_id);
-    hold_until_finished(leadership, *record, std::move(claims));
+    hold_until_finished(leadership, *record, *std::move(claims));
   }
   proto::PrepareTransaction::Response response;
   response.set_prepare_index(record->prepare_index());

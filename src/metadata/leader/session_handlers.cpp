@@ -58,6 +58,7 @@ void record_client_state(Session& session, const proto::RenewSession::Request& r
   if (request.renewal_number() < session.renewal_number) return;
   session.renewal_number = request.renewal_number();
   session.request_deadlines = request.request_deadlines();
+  session.lock_wait_chains = request.lock_wait_chains();
   if (request.orphan_mark() < session.orphan_mark) return;
   session.record_open_inodes(request.open_inode_ids(), request.orphan_mark());
   session.first_pinned_stripe_id = request.first_pinned_stripe_id();
@@ -182,11 +183,15 @@ Response<proto::WaitForRecalls> handle_request(Leadership& leadership, const pro
 
 // A release that a deposed leader swallows costs only another recall, so leadership is not confirmed.
 Response<proto::ReleaseLeases> handle_request(Leadership& leadership, const proto::ReleaseLeases::Request& request) {
-  DCFS_CO_RETURN_IF_ERROR(co_await find_session(leadership, request.header()));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto session, co_await find_session(leadership, request.header()));
   const SessionId session_id = request.header().session_id();
   proto::ShardCommand command;
   command.mutable_header()->set_session_id(session_id);
   for (const proto::Recall& release : request.releases()) {
+    if (release.request_id() != 0) {
+      if (release.order().term() == leadership.term) session->record_confirmation(release.order().sequence());
+      continue;
+    }
     leadership.write_leases.record_answer(session_id, release);
     if (release.order().term() == leadership.term) leadership.size_watches.record_answer(session_id, release);
     leadership.size_watches.add(release.inode_id(), session_id, release.watch_listing());

@@ -31,6 +31,13 @@ void Session::record_open_inodes(const google::protobuf::RepeatedField<uint64_t>
   if (untracked_mark < mark) last_untracked_inode_id = 0;
 }
 
+void Session::record_confirmation(uint64_t sequence) {
+  const auto entry = recalls.find(sequence);
+  if (entry == recalls.end() || entry->second.recall.request_id() == 0) return;
+  recalls.erase(entry);
+  call_confirmed.notify_all();
+}
+
 SessionTable::SessionTable(uint64_t term) : term_(term), inherited_lease_expiry_(get_time() + kSessionTerm) {}
 
 void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& record, bool is_inherited) {
@@ -150,6 +157,14 @@ Order SessionTable::add_commit_request(SessionId session_id, InodeId inode_id) {
   const uint64_t sequence = add_recall(session_id, inode_id, kWholeFile);
   get(session_id).recalls.at(sequence).recall.set_keeps_leases(true);
   return {term_, sequence};
+}
+
+uint64_t SessionTable::add_confirmation_request(SessionId session_id, uint64_t request_id) {
+  const uint64_t sequence = add_recall(session_id, /*inode_id=*/0, std::nullopt);
+  PendingRecall& pending = get(session_id).recalls.at(sequence);
+  pending.recall.set_request_id(request_id);
+  pending.is_optional = true;
+  return sequence;
 }
 
 }  // namespace dcfs::metadata

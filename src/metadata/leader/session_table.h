@@ -30,6 +30,8 @@ struct Session {
   void record_exposure(InodeId inode_id);
   // `inode_ids` are those that the client had open at some time after it received `mark`.
   void record_open_inodes(const google::protobuf::RepeatedField<uint64_t>& inode_ids, uint64_t mark);
+  // Takes the answer to the recall `sequence` from add_confirmation_request().
+  void record_confirmation(uint64_t sequence);
   // True if the client may have opened the inode since it made its latest list.
   bool may_have_opened(InodeId inode_id) const {
     return inode_id <= last_untracked_inode_id || exposures.contains(inode_id);
@@ -59,6 +61,7 @@ struct Session {
   TimePoint last_write_progress_time;
   uint64_t renewal_number = 0;
   google::protobuf::Map<uint64_t, proto::RequestDeadline> request_deadlines;
+  google::protobuf::RepeatedPtrField<proto::LockWaitChain> lock_wait_chains;
 
   // The requests whose call was cancelled, or lost its connection. They have no deadline until they are repeated.
   std::set<uint64_t> cancelled_request_ids;
@@ -71,7 +74,8 @@ struct Session {
   uint64_t untracked_mark = 0;
 
   std::map<uint64_t, PendingRecall> recalls;  // By the sequence of their order.
-  Condition changed;                          // A recall was added, a revocation was applied, or the session closed.
+  Condition call_confirmed;
+  Condition changed;  // A recall was added, a revocation was applied, or the session closed.
 };
 
 // The leader's view of the replicated sessions, and the source of lease orders.
@@ -122,6 +126,8 @@ class SessionTable {
   uint64_t add_recall(SessionId session_id, InodeId inode_id, std::optional<Range> write_range);
   // Adds a recall that keeps the leases, and returns its order.
   Order add_commit_request(SessionId session_id, InodeId inode_id);
+  // Adds a recall that asks whether the call of `request_id` still waits, and returns its sequence.
+  uint64_t add_confirmation_request(SessionId session_id, uint64_t request_id);
 
  private:
   uint64_t term_;

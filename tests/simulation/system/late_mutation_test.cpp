@@ -90,6 +90,56 @@ TEST_F(LateMutationTest, ARemovalThatWaitsAtTheShardEndsWithItsConnection) {
   EXPECT_TRUE(other_.lookup("file").is_ok());
 }
 
+// The shard sees no connection close, and the reader's lease ends well before the request's deadline.
+TEST_F(LateMutationTest, AChangeThatWaitsAtTheShardEndsWithAClientThatCrashesInAPartition) {
+  TestClient reader(cluster_);
+  ASSERT_TRUE(reader.lookup("file").is_ok());
+  ASSERT_TRUE(caller_.lookup("file").is_ok());
+  reader.get_client().process->pause();
+  simulator_.run_for(1500ms);
+  caller_.spawn([](FileSystem& files) -> Task<> {
+    std::ignore = co_await files.remove(kRootInode, "file", /*is_directory=*/false);
+  });
+  caller_.spawn([&](FileSystem& files) -> Task<> { std::ignore = co_await truncate_file(files, 7); });
+  simulator_.run_for(200ms);
+  set_isolated(true);
+  cluster_.crash_client(caller_.get_client());
+  simulator_.run_for(30s);
+  ASSERT_TRUE(other_.lookup("file").is_ok());
+  EXPECT_EQ(other_.get_attributes(inode_).size(), 0);
+}
+
+TEST_F(LateMutationTest, ARemovalThatWaitsAtTheShardEndsWithACallThatIsCancelledInAPartition) {
+  TestClient reader(cluster_);
+  ASSERT_TRUE(reader.lookup("file").is_ok());
+  ASSERT_TRUE(caller_.lookup("file").is_ok());
+  reader.get_client().process->pause();
+  simulator_.run_for(1500ms);
+  caller_.spawn([](FileSystem& files) -> Task<> {
+    std::ignore =
+        co_await run_with_deadline(files.remove(kRootInode, "file", /*is_directory=*/false), get_time() + 300ms);
+  });
+  simulator_.run_for(200ms);
+  set_isolated(true);
+  write_synced_data();
+  simulator_.run_for(5s);
+  expect_synced_data_after_partition();
+}
+
+TEST_F(LateMutationTest, ARemovalThatArrivesLongAfterItsClientHasStoppedDoesNotTakeEffect) {
+  ASSERT_TRUE(caller_.lookup("file").is_ok());
+  simulator_.set_network_delay(1s, 1s);
+  caller_.spawn([](FileSystem& files) -> Task<> {
+    std::ignore = co_await files.remove(kRootInode, "file", /*is_directory=*/false);
+  });
+  simulator_.run_for(100us);
+  simulator_.set_network_delay(200us, 200us);
+  caller_.get_client().process->pause();
+  write_synced_data();
+  simulator_.run_for(30s);
+  EXPECT_TRUE(other_.lookup("file").is_ok());
+}
+
 TEST_F(LateMutationTest, ATruncationWaitsForASlowHolderWithoutADeadline) {
   simulator_.set_link_capacity(other_.get_client().host, {.bandwidth = 256 * kKiB, .queue_bytes = 64 * kKiB});
   ASSERT_TRUE(other_.write(other_.open(inode_, kWritable), 0, make_test_string(16 * kMiB, 1)).is_ok());

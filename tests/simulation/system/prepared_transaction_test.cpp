@@ -1,5 +1,6 @@
 #include "proto/metadata_state.pb.h"
 #include "simulation/system/metadata_fixture.h"
+#include "simulation/system/test_client.h"
 
 namespace dcfs::metadata {
 namespace {
@@ -78,6 +79,106 @@ TEST_F(PreparedTransactionTest, AParentCheckInDoubtBlocksOnlyMovesOfThatDirector
   EXPECT_EQ(first.call<proto::ReadDirectory>(directory_id, listing)->entries_size(), 1);
   const auto moved = second.start<proto::Rename>(kRootInode, make_rename(kRootInode, "ancestor", target_id, "moved"));
   get_simulator().run_for(5s);
+  EXPECT_FALSE(moved.is_ready());
+}
+
+// A directory on shard 1 with an entry in doubt. Its parent is on shard 0.
+class DirectoryInDoubtTest : public PreparedTransactionTest {
+ protected:
+  DirectoryInDoubtTest() {
+    proto::NamespaceStep step = make_entry_step("pending");
+    step.set_inode_id(directory_id);
+    EXPECT_TRUE(first.wait(start_prepare(step, kMissingShard)).is_ok());
+  }
+
+  void expect_other_names_usable() {
+    for (int index = 0; index < 20; ++index) {
+      get_simulator().run_for(1s);
+      const std::string name = std::to_string(index);
+      const TimePoint start_time = get_simulated_time();
+      for (const InodeId inode_id : {kRootInode, parent_id, directory_id, other_id}) {
+        ASSERT_TRUE(first.get_attributes(inode_id).is_ok());
+      }
+      first.create(other_id, name, S_IFREG);
+      ASSERT_TRUE(first.call<proto::Rename>(other_id, make_rename(other_id, name, directory_id, name)).is_ok());
+      ASSERT_TRUE(first.look_up(directory_id, name).is_ok());
+      ASSERT_LT(get_simulated_time() - start_time, 2s);
+    }
+  }
+
+  InodeId move_to_parent(InodeId inode_id) {
+    proto::ReadDirectory::Request listing;
+    listing.set_directory_id(kRootInode);
+    const auto listed = first.call<proto::ReadDirectory>(kRootInode, listing);
+    const auto entry = std::ranges::find(listed->entries(), inode_id, &proto::ReadDirectory::Entry::inode_id);
+    EXPECT_TRUE(first.call<proto::Rename>(kRootInode, make_rename(kRootInode, entry->name(), parent_id, "in")).is_ok());
+    return inode_id;
+  }
+
+  const InodeId parent_id = create_directory_on(0);
+  const InodeId directory_id = move_to_parent(create_directory_on(1));
+  const InodeId other_id = create_directory_on(2);
+};
+
+TEST_F(DirectoryInDoubtTest, AWaitingRemovalBlocksNoOtherName) {
+  const auto removed = second.start<proto::Remove>(parent_id, make_remove(parent_id, "in", /*is_directory=*/true));
+  expect_other_names_usable();
+  EXPECT_FALSE(removed.is_ready());
+}
+
+TEST_F(DirectoryInDoubtTest, AWaitingMoveBlocksNoOtherName) {
+  const auto moved = second.start<proto::Rename>(parent_id, make_rename(parent_id, "in", kRootInode, "out"));
+  expect_other_names_usable();
+  EXPECT_FALSE(moved.is_ready());
+}
+
+TEST_F(DirectoryInDoubtTest, AWaitingChangeOfTheModeBlocksNoOtherName) {
+  proto::SetAttributes::Request request;
+  request.set_inode_id(directory_id);
+  request.set_permissions(0700);
+  const auto changed = second.start<proto::SetAttributes>(directory_id, request);
+  expect_other_names_usable();
+  EXPECT_FALSE(changed.is_ready());
+}
+
+TEST_F(DirectoryInDoubtTest, AFailedCreationOfThatNameStopsNoPurge) {
+  TestClient creator(cluster);
+  const auto created = creator.run([&](FileSystem& files) {
+    return files.create_file(directory_id, "pending", {.mode = S_IFREG | 0644}, kWritable);
+  });
+  ASSERT_EQ(created.get_code(), ErrorCode::kIoError);
+  get_simulator().run_for(2s);
+  const uint64_t inode_count = get_statistics().inode_count();
+  first.create(directory_id, "file", S_IFREG);
+  ASSERT_TRUE(first.call<proto::Remove>(directory_id, make_remove(directory_id, "file", false)).is_ok());
+  get_simulator().run_for(5s);
+  EXPECT_EQ(get_statistics().inode_count(), inode_count);
+  EXPECT_EQ(get_statistics().pending_deletion_count(), 0);
+}
+
+TEST_F(PreparedTransactionTest, ARenameOfAFileOnAnUnreachableShardDoesNotBlockItsTargetDirectory) {
+  const InodeId target_id = create_directory_on(1);
+  proto::NamespaceStep step = make_entry_step("file");
+  step.mutable_set_entry()->mutable_entry()->set_inode_id(make_sharded_id(kMissingShard, 99));
+  proto::FinishTransaction::Request finish;
+  finish.set_prepare_index(first.wait(start_prepare(step, kMissingShard))->prepare_index());
+  finish.mutable_id()->set_coordinator_shard_id(kMissingShard);
+  finish.mutable_id()->mutable_order()->set_sequence(last_sequence);
+  finish.set_is_committed(true);
+  SimulatedClient& caller = cluster.get_administrator();
+  ASSERT_TRUE(cluster
+                  .run(caller,
+                       [&] {
+                         return caller.cluster->call_leader<proto::FinishTransaction>(get_raft_group_of_shard(0),
+                                                                                      finish, 1s);
+                       })
+                  .is_ok());
+
+  const auto moved = second.start<proto::Rename>(kRootInode, make_rename(kRootInode, "file", target_id, "file"));
+  get_simulator().run_for(1s);
+  const TimePoint start_time = get_simulated_time();
+  EXPECT_TRUE(first.get_attributes(target_id).is_ok());
+  EXPECT_LT(get_simulated_time() - start_time, 2s);
   EXPECT_FALSE(moved.is_ready());
 }
 
