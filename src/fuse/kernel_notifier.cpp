@@ -111,8 +111,9 @@ Task<bool> KernelNotifier::try_refresh_attributes(InodeId inode, std::function<b
 }
 
 Task<std::optional<uint64_t>> KernelNotifier::read_cached_size(InodeId inode) {
-  const uint64_t size = (co_await read_cached_attributes(inode)).stx_size;
-  co_return size == 0 ? std::nullopt : std::optional(size);
+  const struct statx attributes = co_await read_cached_attributes(inode);
+  if ((attributes.stx_mask & STATX_SIZE) == 0) co_return std::nullopt;
+  co_return attributes.stx_size;
 }
 
 Task<struct statx> KernelNotifier::read_cached_attributes(InodeId inode) {

@@ -29,7 +29,7 @@ class KernelNotifier {
   Task<bool> try_refresh_attributes(InodeId inode, std::function<bool(const struct statx&)> is_expected);
   // The same for a cached size of at most `max_size`, which may change meanwhile.
   Task<bool> try_lower_size(InodeId inode, const uint64_t& max_size);
-  // Returns nothing if the size is 0 or cannot be read.
+  // Returns nothing if the size cannot be read.
   Task<std::optional<uint64_t>> read_cached_size(InodeId inode);
 
  private:

@@ -55,18 +55,25 @@ def allocate_range(descriptor, mode, offset, length):
         raise OSError(ctypes.get_errno(), "fallocate")
 
 
-def transfer_asynchronously(descriptor, is_write, buffer, offset, flags=0, repeat_count=1, request_count=1):
+def transfer_asynchronously(
+    descriptor, is_write, buffer, offset, flags=0, repeat_count=1, request_count=1, segment_size=None
+):
     """Submits requests for consecutive ranges with io_submit(2), and returns their least result. x86-64 only.
 
-    With a `repeat_count`, a request is vectored, and has `buffer` in each of that many vectors.
+    With a `repeat_count`, a request is vectored, and has `buffer` in each of that many vectors. With a `segment_size`,
+    `buffer` is split into vectors of that size.
     """
     io_setup, io_destroy, io_getevents, io_submit = 206, 207, 208, 209
     context, events = ctypes.c_ulong(), ctypes.create_string_buffer(32 * request_count)
     address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
-    vectors = ctypes.create_string_buffer(struct.pack("QQ", address, len(buffer)) * repeat_count)
+    step = segment_size or len(buffer)
+    segments = [
+        (address + start, min(step, len(buffer) - start)) for start in range(0, len(buffer), step)
+    ] * repeat_count
+    vectors = ctypes.create_string_buffer(b"".join(struct.pack("QQ", *segment) for segment in segments))
     opcode, size, length = is_write, len(buffer), len(buffer) * repeat_count
-    if repeat_count > 1:
-        opcode, address, size = IOCB_CMD_PREADV + is_write, ctypes.addressof(vectors), repeat_count
+    if len(segments) > 1:
+        opcode, address, size = IOCB_CMD_PREADV + is_write, ctypes.addressof(vectors), len(segments)
     requests = [
         ctypes.create_string_buffer(struct.pack("12xIH2xIQQq16x", flags, opcode, descriptor, address, size, start))
         for start in range(offset, offset + request_count * length, length)

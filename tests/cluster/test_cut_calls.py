@@ -185,6 +185,23 @@ def test_asynchronous_appends_of_many_vectors_stay_contiguous(mounts):
     assert sorted(counts) == [0] * record_count + [size] * record_count
 
 
+@requires_root
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="uses the system call numbers of x86-64")
+def test_a_stalled_asynchronous_append_to_an_empty_file_stays_contiguous(cluster, mounts):
+    buffer = StallingBuffer(cluster, "tiny")
+    (mounts[0] / "log").touch()
+    with (
+        open_descriptor(mounts[0] / "log", os.O_WRONLY | os.O_APPEND) as first,
+        open_descriptor(mounts[1] / "log", os.O_WRONLY | os.O_APPEND) as second,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        with buffer.stall(lambda: transfer_asynchronously(first, True, buffer.mapping, 0, segment_size=20)) as call:
+            append = pool.submit(os.write, second, b"x")
+            time.sleep(0.1)
+        assert (call.result(), append.result()) == (buffer.size, 1)
+    assert (mounts[1] / "log").read_bytes() in (b"n" * buffer.size + b"x", b"x" + b"n" * buffer.size)
+
+
 def test_signals_end_no_call_between_its_parts(paths):
     def write_and_read_with_signals():
         signal.signal(signal.SIGALRM, lambda *_: None)
