@@ -101,8 +101,11 @@ void CachedSizes::prepare_reply(proto::Attributes& attributes) {
 
 void CachedSizes::prepare_unconditional_reply(proto::Attributes& attributes) {
   prepare_reply(attributes);
-  if (const std::shared_ptr<File> file = find_file(attributes.inode_id()))
-    file->min_size = file->max_size = attributes.size();
+  const std::shared_ptr<File> file = find_file(attributes.inode_id());
+  if (!file) return;
+  file->min_size = file->max_size = attributes.size();
+  // The kernel has locked the inode, so no append has begun.
+  file->min_append_offset = file->max_append_offset = attributes.size();
 }
 
 void CachedSizes::record_unversioned_reply(InodeId inode, pid_t thread) {

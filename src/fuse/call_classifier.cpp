@@ -4,9 +4,6 @@
 
 #include <bit>
 #include <climits>
-#include <memory>
-
-#include "runtime/executor.h"
 
 namespace dcfs::fuse {
 namespace {
@@ -21,14 +18,6 @@ constexpr Duration kMaxRetryDelay = 1ms;
 
 // The most pages that a request may take, which is one more than its bytes fill (channel.cpp).
 uint64_t get_page_limit(uint64_t max_length) { return max_length / getpagesize() + 1; }
-
-template <typename Function>
-Task<std::invoke_result_t<Function>> run_on_worker(Semaphore& workers, Function function) {
-  const Semaphore::Permit permit = co_await workers.acquire();
-  const auto result = std::make_shared<std::optional<std::invoke_result_t<Function>>>();
-  co_await run_blocking([result, function] { result->emplace(function()); });
-  co_return std::move(*result).value();
-}
 
 // What a call has left after one of its requests.
 struct Remainder {

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <memory>
+
 #include "common/ids.h"
 #include "fuse/call_continuation.h"
+#include "runtime/executor.h"
 #include "runtime/synchronization.h"
 #include "runtime/task.h"
 
@@ -25,6 +28,15 @@ struct Transfer {
 // An inspection can block its worker thread on the lock of an address space, whose owner may wait for a reply that
 // needs a worker. So inspections may occupy only this many of the event loop's eight.
 inline constexpr uint64_t kMaxInspectionWorkerCount = 4;
+
+// `workers` has kMaxInspectionWorkerCount units.
+template <typename Function>
+Task<std::invoke_result_t<Function>> run_on_worker(Semaphore& workers, Function function) {
+  const Semaphore::Permit permit = co_await workers.acquire();
+  const auto result = std::make_shared<std::optional<std::invoke_result_t<Function>>>();
+  co_await run_blocking([result, function] { result->emplace(function()); });
+  co_return std::move(*result).value();
+}
 
 // Returns the call in which the thread of `transfer` sleeps. Unless it `expects_sleep`, it hardly waits with O_DIRECT.
 Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, Semaphore& workers);

@@ -187,11 +187,12 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   state_.truncation_guard.record_write(inode, request.get_caller().pid);
   CutCalls::Arrival arrival(state_.cut_calls, inode, transfer.thread_id, {transfer.offset, transfer.get_end()},
                             transfer.is_write);
+  OpenFile& open_file = open_files_.at(file.fh);
+  AsynchronousAppends::Write write(open_file.asynchronous_appends, transfer, length == channel_.get_max_io_size());
   if (state_.ownerships.is_updating(inode)) {
     const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
     co_await state_.ownerships.wait_for_update(inode);
   }
-  OpenFile& open_file = open_files_.at(file.fh);
   Semaphore::Permit append_lock;
   if (file.flags & O_APPEND) {
     const uint64_t failed_append_count = open_file.failed_append_count;
@@ -199,10 +200,11 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
     // The later parts of a call must not close the gap that a failed one leaves.
     if (open_file.failed_append_count != failed_append_count) co_return open_file.last_append_error;
   }
-  if (const Status status = co_await write_part(file.fh, transfer, std::move(payload), arrival,
+  if (const Status status = co_await write_part(file.fh, transfer, std::move(payload), arrival, write,
                                                 make_caller(request, state_.openers, file.fh));
       !status.is_ok()) {
     state_.sizes.record_failed_write(inode);
+    write.record_failure(status);
     ++open_file.failed_append_count;
     open_file.last_append_error = status;
     if (arrival.get_written_length() == 0) co_return status;
@@ -236,9 +238,16 @@ Task<> FileOperations::resolve_append_flag(OpenFile& open_file, Transfer& transf
 }
 
 Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Channel::WritePayload payload,
-                                        CutCalls::Arrival& arrival, Caller caller) {
+                                        CutCalls::Arrival& arrival, AsynchronousAppends::Write& write, Caller caller) {
   OpenFile& open_file = open_files_.at(handle);
+  const bool descriptor_appends = (transfer.flags & O_APPEND) != 0;
   co_await resolve_append_flag(open_file, transfer);
+  if (!descriptor_appends && !(transfer.flags & O_APPEND)) {
+    const auto pending_request = state_.cut_calls.record_pending_request(transfer.inode, transfer.thread_id);
+    DCFS_CO_ASSIGN_OR_RETURN(const bool has_append_flag,
+                             co_await write.detect_append(transfer, payload.data, state_.sizes, inspection_workers_));
+    if (has_append_flag) transfer.flags |= O_APPEND;
+  }
   const bool is_append = (transfer.flags & O_APPEND) != 0;
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle write_handle, co_await get_write_handle(transfer.inode, handle, is_append));
   transfer.extends_watched_file =
@@ -256,7 +265,7 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
   DCFS_CO_ASSIGN_OR_RETURN(const uint64_t offset,
                            co_await state_.cut_calls.write(write_handle, transfer.offset, std::move(payload.data), call,
                                                            options, &arrival, std::move(caller)));
-  if (is_append && call.will_continue) open_file.cut_append = transfer;
+  if (is_append && call.will_continue && !write.is_append()) open_file.cut_append = transfer;
   // Another client has appended since the call began, and the kernel counts only the bytes of this one.
   if (offset > transfer.offset && !call.will_continue) co_await state_.sizes.raise(transfer.inode);
   co_return {};

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "fuse/asynchronous_appends.h"
 #include "fuse/call_classifier.h"
 #include "fuse/channel.h"
 #include "fuse/lock_operations.h"
@@ -43,6 +44,7 @@ class FileOperations {
     Semaphore append_mutex{1};
     uint64_t failed_append_count = 0;
     Status last_append_error;
+    AsynchronousAppends asynchronous_appends;
     TaskScope flushes;
   };
 
@@ -55,7 +57,7 @@ class FileOperations {
   // Sets or clears O_APPEND in the flags of `transfer`, as its call has.
   Task<> resolve_append_flag(OpenFile& open_file, Transfer& transfer);
   Task<Status> write_part(FileHandle handle, Transfer transfer, Channel::WritePayload payload,
-                          CutCalls::Arrival& arrival, Caller caller);
+                          CutCalls::Arrival& arrival, AsynchronousAppends::Write& write, Caller caller);
   Task<Result<FileHandle>> get_write_handle(InodeId inode, FileHandle handle, bool is_append);
   Task<Status> sync_and_unlock(InodeId inode, fuse_file_info file);
   Task<CallContinuation> begin_transfer(Transfer transfer);

@@ -15,19 +15,6 @@ namespace {
 constexpr uint64_t kPresentFlag = uint64_t{1} << 63;
 constexpr uint64_t kFileOrSharedFlag = uint64_t{1} << 61;
 
-// Returns the `length` bytes of `segments` that follow `skipped_length`, or less if they end before.
-std::vector<iovec> slice_segments(const std::vector<iovec>& segments, uint64_t skipped_length, uint64_t length) {
-  std::vector<iovec> slices;
-  for (const iovec& segment : segments) {
-    const uint64_t begin = std::min<uint64_t>(skipped_length, segment.iov_len);
-    const uint64_t size = std::min(segment.iov_len - begin, length);
-    if (size > 0) slices.push_back({static_cast<char*>(segment.iov_base) + begin, size});
-    skipped_length -= begin;
-    length -= size;
-  }
-  return slices;
-}
-
 // A pinned page that is no longer present has been invalidated.
 bool is_private_memory(uint64_t thread_id, const std::vector<iovec>& segments) {
   const Result<UniqueDescriptor> page_map = open_descriptor(fmt::format("/proc/{}/pagemap", thread_id), O_RDONLY);

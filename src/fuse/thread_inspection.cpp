@@ -156,16 +156,24 @@ std::optional<uint64_t> get_file_size_limit(uint64_t thread_id) {
   return end == field ? std::nullopt : std::optional(limit);
 }
 
-Result<TransferCall> get_transfer_call(uint64_t thread_id) {
+Result<SystemCall> get_system_call(uint64_t thread_id) {
   std::string text = read_thread_file(thread_id, "syscall");
+  if (text.empty()) return make_error(ErrorCode::kUnsupported, "thread {} cannot be traced", thread_id);
   if (text.starts_with("running")) return make_error(ErrorCode::kUnavailable, "thread {} is runnable", thread_id);
   char* position = text.data();
-  const auto* signature =
-      std::ranges::find(kCallSignatures, std::strtoll(position, &position, 10), &CallSignature::number);
-  std::array<uint64_t, 8> registers{};  // Six arguments, the stack pointer and the program counter.
-  for (uint64_t& value : registers) value = std::strtoull(position, &position, 16);
+  SystemCall call{.number = std::strtoll(position, &position, 10)};
+  for (uint64_t& value : call.arguments) value = std::strtoull(position, &position, 16);
+  std::ignore = std::strtoull(position, &position, 16);  // The stack pointer.
   // The workers of io_uring inherit the registers of their creator, but have no program counter.
-  if (signature == kCallSignatures.end() || registers.back() == 0) {
+  call.is_in_io_uring_worker = std::strtoull(position, &position, 16) == 0;
+  return call;
+}
+
+Result<TransferCall> get_transfer_call(uint64_t thread_id) {
+  DCFS_ASSIGN_OR_RETURN(const SystemCall call, get_system_call(thread_id));
+  const std::array<uint64_t, 6>& registers = call.arguments;
+  const auto* signature = std::ranges::find(kCallSignatures, call.number, &CallSignature::number);
+  if (signature == kCallSignatures.end() || call.is_in_io_uring_worker) {
     return make_error(ErrorCode::kUnsupported, "thread {} shows no read or write call", thread_id);
   }
   const bool has_offset = signature->has_offset && static_cast<int64_t>(registers[3]) >= 0;
@@ -180,12 +188,27 @@ Result<TransferCall> get_transfer_call(uint64_t thread_id) {
 }
 
 bool is_in_description_lock_call(uint64_t thread_id) {
-  std::istringstream fields(read_thread_file(thread_id, "syscall"));
-  int64_t number = 0;
-  uint64_t descriptor = 0;
-  uint64_t command = 0;
-  fields >> number >> std::hex >> descriptor >> command;
-  return number == SYS_fcntl && (command == F_OFD_SETLK || command == F_OFD_SETLKW);
+  const Result<SystemCall> call = get_system_call(thread_id);
+  return call.is_ok() && call->number == SYS_fcntl && (call->arguments[1] == F_OFD_SETLK || call->arguments[1] == F_OFD_SETLKW);
+}
+
+std::vector<iovec> slice_segments(const std::vector<iovec>& segments, uint64_t skipped_length, uint64_t length) {
+  std::vector<iovec> slices;
+  for (const iovec& segment : segments) {
+    const uint64_t begin = std::min<uint64_t>(skipped_length, segment.iov_len);
+    const uint64_t size = std::min(segment.iov_len - begin, length);
+    if (size > 0) slices.push_back({static_cast<char*>(segment.iov_base) + begin, size});
+    skipped_length -= begin;
+    length -= size;
+  }
+  return slices;
+}
+
+bool read_thread_memory(uint64_t thread_id, const std::vector<iovec>& segments, void* target) {
+  iovec local{target, 0};
+  for (const iovec& segment : segments) local.iov_len += segment.iov_len;
+  const ssize_t size = ::process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, segments.data(), segments.size(), 0);
+  return std::cmp_equal(size, local.iov_len);
 }
 
 std::optional<std::vector<iovec>> get_call_segments(uint64_t thread_id, const TransferCall& call) {
@@ -193,10 +216,8 @@ std::optional<std::vector<iovec>> get_call_segments(uint64_t thread_id, const Tr
   if (!call.is_vectored) return std::vector{iovec{address, call.count}};
   if (call.count > IOV_MAX) return std::nullopt;
   std::vector<iovec> segments(call.count);
-  const iovec local{segments.data(), segments.size() * sizeof(iovec)};
-  const iovec remote{address, local.iov_len};
-  const ssize_t size = ::process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, &remote, 1, 0);
-  return std::cmp_equal(size, local.iov_len) ? std::optional(std::move(segments)) : std::nullopt;
+  if (!read_thread_memory(thread_id, {{address, segments.size() * sizeof(iovec)}}, segments.data())) return std::nullopt;
+  return segments;
 }
 
 bool may_access_memory(uint64_t thread_id, uint64_t address, bool is_written) {

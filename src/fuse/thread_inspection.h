@@ -2,6 +2,7 @@
 
 #include <sys/uio.h>
 
+#include <array>
 #include <optional>
 #include <set>
 #include <vector>
@@ -47,6 +48,12 @@ std::set<InodeId> list_open_fuse_inodes(uint64_t thread_id);
 // Returns RLIMIT_FSIZE, if there is one.
 std::optional<uint64_t> get_file_size_limit(uint64_t thread_id);
 
+struct SystemCall {
+  int64_t number = 0;
+  std::array<uint64_t, 6> arguments{};
+  bool is_in_io_uring_worker = false;  // The other fields are then meaningless.
+};
+
 // A call of the read(2) or write(2) family.
 struct TransferCall {
   bool is_write = false;
@@ -59,13 +66,20 @@ struct TransferCall {
   bool has_no_append_flag = false;  // RWF_NOAPPEND
 };
 
+// Returns the `length` bytes of `segments` that follow `skipped_length`, or less if they end before.
+std::vector<iovec> slice_segments(const std::vector<iovec>& segments, uint64_t skipped_length, uint64_t length);
+
 // The functions below need the right to trace the thread. They block while it replaces its program, and those that
 // look at its memory also while its address space is locked. Both can wait for a request to this mount.
 
 // Returns the call in which the thread sleeps, kUnavailable if it is runnable, or another error.
+Result<SystemCall> get_system_call(uint64_t thread_id);
+// The same, with an error for a call of another family.
 Result<TransferCall> get_transfer_call(uint64_t thread_id);
 // True if the thread sleeps in fcntl(2) with F_OFD_SETLK or F_OFD_SETLKW.
 bool is_in_description_lock_call(uint64_t thread_id);
+// Copies `segments` of the thread's memory to `target`. Returns false unless all are readable.
+bool read_thread_memory(uint64_t thread_id, const std::vector<iovec>& segments, void* target);
 // Returns the buffers of the call. Looks at the thread's memory if the call is vectored.
 std::optional<std::vector<iovec>> get_call_segments(uint64_t thread_id, const TransferCall& call);
 // False if the thread's memory map shows that the kernel cannot read `address`, or cannot write it.

@@ -59,23 +59,6 @@ def measure_duration(function, *arguments):
 
 
 @requires_x86_64
-@pytest.mark.xfail(strict=False, reason="asynchronous RWF_APPEND writes from two mounts overwrite each other")
-def test_asynchronous_writes_with_the_append_flag_overwrite_no_append(mounts):
-    record_size, record_count = 100, 300
-    (mounts[0] / "log").touch()
-
-    def append_records(mount, letter):
-        with open_descriptor(mount / "log", os.O_WRONLY) as descriptor:
-            for _ in range(record_count):
-                record = bytearray(letter * record_size)
-                assert transfer_asynchronously(descriptor, True, record, 0, os.RWF_APPEND) == record_size
-
-    run_in_children(append_records, zip(mounts, (b"a", b"b"), strict=True))
-    data = (mounts[0] / "log").read_bytes()
-    assert [data.count(b"a"), data.count(b"b")] == [record_size * record_count] * 2
-
-
-@requires_x86_64
 @pytest.mark.parametrize("fault", ["stall", "crash"])
 @pytest.mark.xfail(
     strict=True,

@@ -1,0 +1,90 @@
+"""RWF_APPEND through io_submit and io_uring, which the kernel's requests do not show."""
+
+import contextlib
+import errno
+import os
+import signal
+
+import pytest
+from harness import MIB, make_data
+from io_uring import Ring
+from system_calls import open_descriptor, requires_root, run_in_children, transfer_asynchronously
+from test_mapping_races import requires_x86_64
+
+pytestmark = [requires_root, requires_x86_64]
+
+
+def write_with_io_submit(descriptor, buffer, offset, flags):
+    return transfer_asynchronously(descriptor, True, buffer, offset, flags)
+
+
+def write_with_io_uring(descriptor, buffer, offset, flags):
+    ring = Ring(4)
+    ring.submit_write(descriptor, buffer, offset, flags)
+    result = ring.wait_for_result()
+    os.close(ring.descriptor)
+    return result
+
+
+@contextlib.contextmanager
+def pause_mount(cluster, mount):
+    cluster.mount_processes[mount].send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        cluster.mount_processes[mount].send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("write", [write_with_io_submit, write_with_io_uring])
+def test_asynchronous_writes_with_the_append_flag_overwrite_no_append(mounts, write):
+    lengths = [100, 100, 5000, 2 * MIB + 1]
+    (mounts[0] / "log").touch()
+
+    def append_records(index):
+        with open_descriptor(mounts[index % 2] / "log", os.O_WRONLY) as descriptor:
+            record = bytearray([index]) * lengths[index]
+            record_count = 60 if len(record) < MIB else 10
+            results = [write(descriptor, record, 0, os.RWF_APPEND) for _ in range(record_count)]
+        assert set(results) <= {len(record), -errno.EIO}
+        return results.count(len(record))
+
+    counts = run_in_children(append_records, [[index] for index in range(len(lengths))])
+    assert min(counts) > 0
+    data, offset = (mounts[0] / "log").read_bytes(), 0
+    assert [data.count(index) / length for index, length in enumerate(lengths)] == counts
+    while offset < len(data):
+        length = lengths[data[offset]]
+        assert data.count(data[offset], offset, offset + length) == length
+        offset += length
+
+
+@pytest.mark.parametrize("is_entry_reused", [False, True])
+def test_an_append_at_an_outdated_size_replaces_no_data(cluster, mounts, is_entry_reused):
+    first, second = mounts
+    ring, records = Ring(4), [bytearray(make_data(size, seed=size)) for size in (100, 3 * MIB + 1)]
+    with open_descriptor(second / "log", os.O_CREAT | os.O_WRONLY) as descriptor:
+        ring.submit_write(descriptor, records[0], 0, os.RWF_APPEND)
+        assert ring.wait_for_result() == len(records[0])
+        os.fsync(descriptor)
+        with pause_mount(cluster, second):
+            with open(first / "log", "ab") as file:
+                file.write(b"other")
+            ring.submit_write(descriptor, records[1], 0, os.RWF_APPEND)
+            if is_entry_reused:
+                ring.erase_entries()
+        result = ring.wait_for_result()
+    assert result == len(records[1]) or (is_entry_reused and result == -errno.EIO)
+    assert hash((first / "log").read_bytes()) == hash(b"other".join([records[0], records[1][: max(result, 0)]]))
+
+
+def test_an_asynchronous_write_at_an_earlier_size_does_not_append(mounts):
+    first, second = mounts
+    ring, record = Ring(4), bytearray(b"aaaa")
+    with open_descriptor(second / "log", os.O_CREAT | os.O_WRONLY) as descriptor:
+        ring.submit_write(descriptor, record, 0, os.RWF_APPEND)
+        assert ring.wait_for_result() == 4
+        with open(first / "log", "ab") as file:
+            file.write(b"bbbbbbbb")
+        ring.submit_write(descriptor, record, 4)
+        assert ring.wait_for_result() == 4
+    assert (first / "log").read_bytes() == b"aaaaaaaabbbb"
