@@ -69,6 +69,12 @@ bool CachedPages::overlaps(InodeId inode, Range range, LeaseKind lease) const {
          (file->get_pages(lease).overlaps(range) || std::ranges::any_of(file->reads, is_overlapping));
 }
 
+bool CachedPages::is_waiting_for_write_backs(InodeId inode) const {
+  const File* file = find_file(inode);
+  return file != nullptr &&
+         std::ranges::any_of(file->invalidations, [](const auto& entry) { return entry.second.may_be_dirty; });
+}
+
 const RangeSet& CachedPages::get_writable_pages(InodeId inode) const {
   static const RangeSet kNoPages;
   const File* file = find_file(inode);
@@ -134,6 +140,17 @@ Task<> CachedPages::invalidate_all_writable_pages() {
 void CachedPages::discard_writable_pages(InodeId inode) {
   start_invalidation(inode, kWholeFile, LeaseKind::kWrite);
   if (const auto entry = files_.find(inode); entry != files_.end()) entry->second.writable_pages.clear();
+}
+
+std::shared_ptr<void> CachedPages::block_writable_pages(InodeId inode) {
+  return {this, [this, entry = blocked_inodes_.insert(inode)](CachedPages*) {
+            blocked_inodes_.erase(entry);
+            unblocked_.notify_all();
+          }};
+}
+
+Task<> CachedPages::wait_until_unblocked(InodeId inode) {
+  while (is_blocked(inode)) co_await unblocked_.wait();
 }
 
 void CachedPages::forget_inode(InodeId inode) {

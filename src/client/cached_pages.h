@@ -56,6 +56,8 @@ class CachedPages {
   // Both include the attempts of reads. The first also includes pages whose invalidation is in progress.
   bool overlaps(InodeId inode, Range range) const;
   bool overlaps(InodeId inode, Range range, LeaseKind lease) const;
+  // True during an invalidation of pages that may be dirty, unless it was replaced.
+  bool is_waiting_for_write_backs(InodeId inode) const;
   // The pages that may be written back: the write lease that they were read under has not ended.
   const RangeSet& get_writable_pages(InodeId inode) const;
 
@@ -72,6 +74,10 @@ class CachedPages {
   Task<> invalidate_all_writable_pages();
   // The write leases are lost: starts to drop their pages, which are no longer writable.
   void discard_writable_pages(InodeId inode);
+  // No read under a write lease may begin an attempt until the result is destroyed.
+  std::shared_ptr<void> block_writable_pages(InodeId inode);
+  bool is_blocked(InodeId inode) const { return blocked_inodes_.contains(inode); }
+  Task<> wait_until_unblocked(InodeId inode);
   // The kernel has evicted the inode.
   void forget_inode(InodeId inode);
 
@@ -110,6 +116,8 @@ class CachedPages {
   uint64_t last_invalidation_id_ = 0;
   std::map<ShardId, uint64_t> last_shard_invalidation_ids_;
   Condition invalidation_ended_;
+  std::multiset<InodeId> blocked_inodes_;
+  Condition unblocked_;
   TaskScope tasks_;
 };
 

@@ -42,6 +42,11 @@ Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
   while (true) {
     RangeHold hold;
     DCFS_CO_ASSIGN_OR_RETURN(const LeaseKind lease, co_await lease_and_hold_pages(file, hold, range));
+    if (lease == LeaseKind::kWrite && file.pages.is_blocked(file.inode)) {
+      hold.release();
+      co_await file.pages.wait_until_unblocked(file.inode);
+      continue;
+    }
     read.begin_attempt(lease);
     DCFS_CO_ASSIGN_OR_RETURN(BufferChain data, co_await read_contents());
     if (!read.try_finish()) continue;

@@ -197,6 +197,10 @@ void FileSystem::record_write(TimePoint start_time, uint64_t length, const Statu
                    !status.is_ok());
 }
 
+void FileSystem::set_direct_reads(FileHandle handle, bool is_direct) {
+  if (const auto state = components_->files.get_handle(handle); state.is_ok()) (*state)->flags.is_direct = is_direct;
+}
+
 Status FileSystem::check_readable(FileHandle handle) const {
   DCFS_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
   return state->read_error;
@@ -237,6 +241,20 @@ Task<> FileSystem::invalidate_pages(InodeId inode, uint64_t offset, uint64_t len
   const Range range = Range{offset, offset + length}.expand_to_blocks();
   client::CachedPages& pages = components_->files.get_pages();
   if (pages.overlaps(inode, range)) co_await pages.invalidate(inode, range);
+}
+
+Task<> FileSystem::write_back_pages(InodeId inode) {
+  client::CachedPages& pages = components_->files.get_pages();
+  pages.start_invalidation(inode, kWholeFile, client::LeaseKind::kWrite);
+  return pages.wait_for_invalidations(inode);
+}
+
+bool FileSystem::is_waiting_for_write_backs(InodeId inode) const {
+  return components_->files.get_pages().is_waiting_for_write_backs(inode);
+}
+
+std::shared_ptr<void> FileSystem::block_writable_pages(InodeId inode) {
+  return components_->files.get_pages().block_writable_pages(inode);
 }
 
 Task<> FileSystem::write_back_all_pages() { return components_->files.get_pages().invalidate_all_writable_pages(); }

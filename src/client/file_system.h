@@ -75,6 +75,8 @@ class FileSystem {
   // For a caller that runs the steps of write() itself, and then adds each request to the statistics.
   Result<std::unique_ptr<client::FileWrite>> start_write(FileHandle handle, client::RangeHold& hold, Caller caller);
   void record_write(TimePoint start_time, uint64_t length, const Status& status);
+  // Changes OpenFlags::is_direct.
+  void set_direct_reads(FileHandle handle, bool is_direct);
   // Returns the error of reads through `handle`, if it has lost writes or a lock.
   Status check_readable(FileHandle handle) const;
   Result<InodeId> get_inode(FileHandle handle) const;
@@ -105,8 +107,13 @@ class FileSystem {
   Task<Status> write_back(FileHandle handle, uint64_t offset, Buffer data);
   // Drops the kernel's pages of a range, after their write-backs.
   Task<> invalidate_pages(InodeId inode, uint64_t offset, uint64_t length);
-  // The same for all pages that may be dirty.
+  // The same for all pages that may be dirty, of one file or of all.
+  Task<> write_back_pages(InodeId inode);
   Task<> write_back_all_pages();
+  // True while an invalidation needs write-backs of the file.
+  bool is_waiting_for_write_backs(InodeId inode) const;
+  // Until the result is destroyed, read_pages() delays the further pages of the file that could become dirty.
+  std::shared_ptr<void> block_writable_pages(InodeId inode);
   // For a read that has ended before get_known_size(): another client may have lost the writes that it announced.
   Task<> correct_known_size(InodeId inode);
   // The kernel has evicted the inode with its pages.

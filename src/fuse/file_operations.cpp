@@ -7,7 +7,6 @@
 #include "fuse/allocation_check.h"
 #include "fuse/authorizer.h"
 #include "fuse/caller.h"
-#include "fuse/mapped_buffers.h"
 #include "fuse/range_copy.h"
 
 namespace dcfs::fuse {
@@ -142,7 +141,10 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
   const bool reads_pages = file.lock_owner == 0;
   if (reads_pages && open_files_.at(file.fh).flags.may_dirty_pages) mapped_handles_.insert(file.fh);
   std::optional<CutCalls::Arrival> arrival;
+  std::optional<MappedBuffers::Read> mapped_read;
+  file_system_.set_direct_reads(file.fh, (file.flags & O_DIRECT) != 0);  // F_SETFL can have changed it.
   if (!reads_pages) {
+    mapped_read.emplace(mapped_buffers_, transfer.thread_id);
     co_await state_.truncations.wait_for_background(inode);
     arrival.emplace(state_.cut_calls, inode, transfer.thread_id, Range{transfer.offset, transfer.get_end()},
                     transfer.is_write);
@@ -158,10 +160,9 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
     const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
     co_await file_system_.correct_known_size(inode);
   }
-  // With O_DIRECT, the request may be asynchronous, and the call in which its thread sleeps may be another.
-  if (!reads_pages && !(transfer.flags & O_DIRECT) && !mapped_handles_.empty()) {
+  if (!reads_pages && !mapped_handles_.empty()) {
     const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
-    co_await store_in_mapped_buffer(transfer, data, inspection_workers_);
+    co_await mapped_read->store(transfer, data, inspection_workers_);
   }
   // A lone reader waits for the copy in any case, and would only lose a wake-up to the worker.
   if (active_read_count_ > 1 && get_total_size(data) >= kMinOffloadedReplySize) {

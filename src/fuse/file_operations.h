@@ -7,6 +7,7 @@
 #include "fuse/call_classifier.h"
 #include "fuse/channel.h"
 #include "fuse/lock_operations.h"
+#include "fuse/mapped_buffers.h"
 #include "fuse/namespace_operations.h"
 
 namespace dcfs::fuse {
@@ -69,6 +70,7 @@ class FileOperations {
   // The kernel releases a handle only after its other requests have their replies.
   std::map<FileHandle, OpenFile> open_files_;
   std::set<FileHandle> mapped_handles_;  // Those that may have a writable mapping.
+  MappedBuffers mapped_buffers_;
   Semaphore inspection_workers_{kMaxInspectionWorkerCount};
   size_t active_read_count_ = 0;
   TaskScope closes_;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "client/scope_exit.h"
 #include "common/files.h"
 
 namespace dcfs::fuse {
@@ -45,11 +46,32 @@ void store_until_readable(pid_t thread_id, const std::vector<iovec>& segments, c
 
 }  // namespace
 
-Task<> store_in_mapped_buffer(Transfer transfer, BufferChain data, Semaphore& workers) {
-  if (get_total_size(data) == 0) co_return;
+MappedBuffers::Read::Read(MappedBuffers& buffers, uint64_t thread_id) : buffers_(buffers), thread_id_(thread_id) {
+  buffers.latest_reads_[thread_id] = this;
+}
+
+MappedBuffers::Read::~Read() {
+  if (is_latest()) buffers_.latest_reads_.erase(thread_id_);
+}
+
+bool MappedBuffers::Read::is_latest() const {
+  const auto latest = buffers_.latest_reads_.find(thread_id_);
+  return latest != buffers_.latest_reads_.end() && latest->second == this;
+}
+
+Task<> MappedBuffers::Read::store(Transfer transfer, BufferChain data, Semaphore& workers) {
+  // An asynchronous request may have been taken for this one before it arrived. The call must not return during that.
+  while (buffers_.storing_thread_ids_.contains(thread_id_)) co_await buffers_.store_ended_.wait();
+  if (get_total_size(data) == 0 || !is_latest()) co_return;
   const Result<TransferCall> call = co_await wait_for_call(transfer, /*expects_sleep=*/true, workers);
   if (!call.is_ok() || call->is_write) co_return;
   const Semaphore::Permit permit = co_await workers.acquire();
+  if (!is_latest()) co_return;
+  buffers_.storing_thread_ids_.insert(thread_id_);
+  const client::ScopeExit end_store([this] {
+    buffers_.storing_thread_ids_.erase(thread_id_);
+    buffers_.store_ended_.notify_all();
+  });
   co_await run_blocking([transfer, call = *call, data = std::move(data)] {
     const std::optional<uint64_t> offset = get_call_offset(transfer.thread_id, call, transfer.inode);
     const std::optional<std::vector<iovec>> segments = get_call_segments(transfer.thread_id, call);

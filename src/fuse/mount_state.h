@@ -15,7 +15,7 @@ struct MountState {
       : notifier(std::move(threads), channel.get_mount_point()),
         sizes(file_system, notifier),
         ownerships(notifier),
-        truncations(file_system, sizes),
+        truncations(file_system, channel, sizes),
         pages(file_system, channel, notifier, sizes, truncations),
         cut_calls(file_system, [this](InodeId inode) { return notifier.read_cached_size(inode); }) {}
 

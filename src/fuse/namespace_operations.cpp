@@ -5,6 +5,7 @@
 
 #include <cstdio>
 
+#include "cluster/ownership.h"
 #include "fuse/authorizer.h"
 #include "fuse/caller.h"
 #include "fuse/thread_inspection.h"
@@ -124,6 +125,8 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
     return field_mask & now_flag ? Executor::get_current().get_wall_time() : convert_to_nanoseconds(time);
   };
   const InodeId inode = nodes_.get_inode(node);
+  const std::shared_ptr<void> page_block =
+      field_mask & FUSE_SET_ATTR_SIZE ? state_.truncations.begin_request(inode, request.get_caller().pid) : nullptr;
   const Status guard_status = state_.truncation_guard.check_attribute_change(
       inode, request.get_caller().pid, (field_mask & FUSE_SET_ATTR_SIZE) && file.fh != 0);
   if (!guard_status.is_ok()) {
@@ -142,6 +145,11 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
     changes.set_modification_time_ns(get_time_value(values.st_mtim, FUSE_SET_ATTR_MTIME_NOW));
   state_.cut_calls.end_call(inode, request.get_caller().pid);
   if (changes.has_size() && node != inode) co_return make_error(ErrorCode::kStaleInode, "node {:#x} is an alias", node);
+  if (changes.has_modification_time_ns() && !changes.has_size()) {
+    // A later write-back of earlier stores would replace the time.
+    const auto inode_lock = state_.pages.record_locking_request(inode);
+    co_await file_system_.write_back_pages(inode);
+  }
   Authorizer authorizer(file_system_, state_, request);
   Result<proto::Attributes> result = proto::Attributes();
   do {
@@ -273,9 +281,10 @@ Task<Status> NamespaceOperations::get_extended_attribute(Request& request, NodeI
   DCFS_CO_RETURN_IF_ERROR(
       co_await Authorizer(file_system_, state_, request).check_extended_attribute(node, name, R_OK));
   state_.truncation_guard.record_attribute_read(nodes_.get_inode(node), request.get_caller().pid, name);
-  DCFS_CO_ASSIGN_OR_RETURN(const std::string value,
-                           co_await file_system_.get_extended_attribute(nodes_.get_inode(node), std::move(name)));
-  reply_with_attribute_value(request, value, capacity);
+  const Result<std::string> value = co_await file_system_.get_extended_attribute(nodes_.get_inode(node), name);
+  if (name == kCapabilitiesAttribute) co_await state_.truncations.prepare(nodes_.get_inode(node), request.get_caller().pid);
+  DCFS_CO_RETURN_IF_ERROR(value);
+  reply_with_attribute_value(request, *value, capacity);
   co_return {};
 }
 

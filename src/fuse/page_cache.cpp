@@ -43,7 +43,7 @@ Task<> PageCache::shut_down() {
 
 Task<> PageCache::invalidate_pages(InodeId inode, Range range, bool may_be_dirty) {
   if (!may_be_dirty) co_return co_await notifier_.invalidate_pages(inode, range);
-  const auto requirement = truncations_.require_write_backs(inode);
+  truncations_.notify_invalidation();
   co_await notifier_.invalidate_pages(inode, range);
   co_await wait_until_write_backs_unblocked(inode);
   co_await wait_for_write_backs(inode);

@@ -1,32 +1,34 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "client/scope_exit.h"
 #include "fuse/cached_sizes.h"
+#include "fuse/channel.h"
 
 namespace dcfs::fuse {
 
 // Runs the SETATTR requests that set a size.
 //
 // The kernel holds back a file's write-backs until such a request has its reply. The truncation may wait for another
-// client, which may wait for those write-backs. In that case it is answered early, and continues in the background like
-// a buffered write.
+// client, which may wait for those write-backs. So the file must have no page that can be dirty, from the request for
+// security.capability that precedes each truncation. If a page had to be read in between, the truncation is answered
+// early, and continues in the background like a buffered write.
 class Truncations {
  public:
-  Truncations(FileSystem& file_system, CachedSizes& sizes) : file_system_(file_system), sizes_(sizes) {}
+  Truncations(FileSystem& file_system, Channel& channel, CachedSizes& sizes) : file_system_(file_system), channel_(channel), sizes_(sizes) {}
 
+  // For a request of `thread` for security.capability. Drops the file's writable pages, and delays new ones.
+  Task<> prepare(InodeId inode, pid_t thread);
+  // For a SETATTR with a size. New writable pages stay delayed until the result is destroyed.
+  std::shared_ptr<void> begin_request(InodeId inode, pid_t thread);
   Task<Result<proto::Attributes>> truncate(proto::SetAttributes::Request changes, Caller caller);
   // Waits for the truncations of the file that were answered early.
   Task<> wait_for_background(InodeId inode);
   // Waits until the request in progress on the file, if any, has its result.
   Task<> wait_for_reply(InodeId inode);
-  // Tells that an invalidation needs the file's write-backs, until the result is destroyed.
-  auto require_write_backs(InodeId inode) {
-    changed_.notify_all();
-    return client::ScopeExit([this, entry = invalidated_inodes_.insert(inode)] { invalidated_inodes_.erase(entry); });
-  }
+  // Tells that FileSystem::is_waiting_for_write_backs() has become true for a file.
+  void notify_invalidation() { changed_.notify_all(); }
 
  private:
   struct Truncation {
@@ -38,11 +40,13 @@ class Truncations {
     bool shrinks_file = false;
   };
 
+  Task<> expire_preparation(InodeId inode, pid_t thread, std::weak_ptr<void> block);
   Task<> run_truncation(proto::SetAttributes::Request changes, Caller caller, std::shared_ptr<Truncation> truncation);
 
   FileSystem& file_system_;
+  Channel& channel_;
   CachedSizes& sizes_;
-  std::multiset<InodeId> invalidated_inodes_;
+  std::map<std::pair<InodeId, pid_t>, std::shared_ptr<void>> preparations_;  // Each has its block of pages.
   std::map<InodeId, uint64_t> request_numbers_;  // The kernel sends one request at a time for a file.
   uint64_t request_count_ = 0;
   std::map<InodeId, Background> background_;

@@ -155,26 +155,6 @@ def test_the_position_after_a_concurrent_append_is_the_end_of_its_data(mounts):
     assert sum(not data.endswith(record, 0, end) for records in results for end, record in records.items()) == 0
 
 
-@pytest.mark.xfail(
-    strict=False, reason="a truncation during a recall of mapped pages returns before other mounts see it"
-)
-def test_a_truncation_during_a_recall_is_visible_when_it_returns(mounts):
-    first, second = mounts
-    (first / "file").write_bytes(bytes(2 * BLOCK_SIZE))
-    with (
-        open_descriptor(first / "file", os.O_RDWR) as descriptor,
-        open_descriptor(second / "file", os.O_RDONLY) as reader,
-        mmap.mmap(descriptor, BLOCK_SIZE) as mapping,
-        repeat_in_child(lambda: mapping.__setitem__(0, 1)),
-        repeat_in_child(lambda: os.pread(reader, 1, 0)),
-    ):
-        for count in repeat_for(20):
-            size = (2 + count % 2) * BLOCK_SIZE
-            with contextlib.suppress(InterruptedError):
-                os.ftruncate(descriptor, size)
-                assert os.fstat(reader).st_size == size
-
-
 @requires_x86_64
 @pytest.mark.xfail(strict=False, reason="a large asynchronous write that returns ENOSPC can still extend the file")
 def test_an_asynchronous_write_that_is_refused_does_not_extend_the_file(prepare_cluster):

@@ -42,27 +42,6 @@ def mount_with_small_memory(cluster):
 
 
 @pytest.mark.xfail(
-    strict=False, reason="an O_DIRECT read into a shared mapping loses the pages that are dropped meanwhile"
-)
-def test_a_direct_read_into_a_mapping_loses_nothing(cluster):
-    mount = cluster.mount()
-    data = make_data(64 * MIB, seed=1)
-    (mount / "source").write_bytes(data)
-    with (
-        open_descriptor(mount / "target", os.O_RDWR | os.O_CREAT) as target,
-        open_descriptor(mount / "source", os.O_RDONLY | os.O_DIRECT) as source,
-    ):
-        os.ftruncate(target, len(data))
-        with (
-            repeat_in_child(lambda: (mmap.mmap(target, BLOCK_SIZE).close(), time.sleep(0.005))),
-            mmap.mmap(target, 0) as mapping,
-        ):
-            assert os.preadv(source, [mapping], 0) == len(data)
-            mapping.flush()
-    assert hash((mount / "target").read_bytes()) == hash(data)
-
-
-@pytest.mark.xfail(
     strict=False, reason="a mount that can neither trace its callers nor read cached sizes splits appends"
 )
 def test_vectored_appends_stay_contiguous_on_mounts_without_capabilities(cluster):

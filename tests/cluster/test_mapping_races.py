@@ -11,6 +11,7 @@ import time
 import pytest
 from harness import MIB, make_data
 from system_calls import BLOCK_SIZE, LIBC, open_descriptor, requires_root, transfer_asynchronously
+from test_mappings import repeat_for
 
 requires_x86_64 = pytest.mark.skipif(platform.machine() != "x86_64", reason="uses the system call numbers of x86-64")
 
@@ -110,3 +111,65 @@ def test_a_deep_queue_of_writes_blocks_no_write_back(cluster, mounts):
                     assert copy[:] == bytes([value]) * size
                 os.fsync(descriptor)
     assert "fenced" not in cluster.run_client_command("events").stdout
+
+
+def test_a_truncation_during_a_recall_is_visible_when_it_returns(mounts):
+    first, second = mounts
+    (first / "file").write_bytes(bytes(2 * BLOCK_SIZE))
+    with (
+        open_descriptor(first / "file", os.O_RDWR) as descriptor,
+        open_descriptor(second / "file", os.O_RDONLY) as reader,
+        mmap.mmap(descriptor, BLOCK_SIZE) as mapping,
+        repeat_in_child(lambda: mapping.__setitem__(0, 1)),
+        repeat_in_child(lambda: os.pread(reader, 1, 0)),
+    ):
+        for count in repeat_for(20):
+            size = (2 + count % 2) * BLOCK_SIZE
+            os.ftruncate(descriptor, size)
+            assert os.fstat(reader).st_size == size
+
+
+def test_a_truncation_during_a_recall_survives_a_change_of_mode(mounts):
+    first, second = mounts
+    (first / "file").write_bytes(bytes(2 * BLOCK_SIZE))
+    with (
+        open_descriptor(first / "file", os.O_RDWR) as descriptor,
+        open_descriptor(second / "file", os.O_RDONLY) as other,
+        mmap.mmap(descriptor, BLOCK_SIZE) as mapping,
+        repeat_in_child(lambda: [(os.fchmod(other, mode), os.pread(other, 1, 0)) for mode in (0o664, 0o644)]),
+    ):
+        for count in range(100):
+            os.ftruncate(descriptor, 2 * BLOCK_SIZE)
+            mapping[0] = count
+            os.truncate(first / "file", BLOCK_SIZE)
+            os.fsync(descriptor)
+            assert os.fstat(other).st_size == BLOCK_SIZE
+
+
+def test_an_earlier_store_does_not_replace_a_time_that_was_set(cluster):
+    with open_descriptor(cluster.mount() / "file", os.O_CREAT | os.O_RDWR) as descriptor:
+        os.ftruncate(descriptor, BLOCK_SIZE)
+        with mmap.mmap(descriptor, 0) as mapping:
+            mapping[0] = 1
+            os.utime(descriptor, (1000, 1000))
+        os.fsync(descriptor)
+        assert (os.fstat(descriptor).st_mtime, os.pread(descriptor, 1, 0)) == (1000, b"\1")
+
+
+@requires_root
+def test_a_direct_read_into_a_mapping_loses_nothing(cluster):
+    mount = cluster.mount()
+    data = make_data(64 * MIB, seed=1)
+    (mount / "source").write_bytes(data)
+    with (
+        open_descriptor(mount / "target", os.O_RDWR | os.O_CREAT) as target,
+        open_descriptor(mount / "source", os.O_RDONLY | os.O_DIRECT) as source,
+    ):
+        os.ftruncate(target, len(data))
+        with (
+            repeat_in_child(lambda: (mmap.mmap(target, BLOCK_SIZE).close(), time.sleep(0.005))),
+            mmap.mmap(target, 0) as mapping,
+        ):
+            assert os.preadv(source, [mapping], 0) == len(data)
+            mapping.flush()
+    assert hash((mount / "target").read_bytes()) == hash(data)
