@@ -92,6 +92,11 @@ Task<> release_recalled_leases(OpenFile& file, proto::Recall recall) {
     file.pages.start_invalidation(file.inode, kWholeFile, LeaseKind::kRead);
     file.pages.start_invalidation(file.inode, range, LeaseKind::kWrite);
     co_await file.pages.wait_for_invalidations(file.inode);
+  } else if (file.pipeline.has_committed_holes() && !file.get_possibly_dirty_pages().is_empty()) {
+    // Another client reads the attributes. If the block count omitted stores, programs would skip them as holes.
+    co_await sleep_until(file.last_page_read_time + kMinPageTenure);
+    file.pages.start_invalidation(file.inode, kWholeFile, LeaseKind::kWrite);
+    co_await file.pages.wait_for_invalidations(file.inode);
   }
   // Writes that are lost no longer need the lease, and the pipeline has reported them to the handles.
   if (file.pipeline.overlaps(range)) std::ignore = co_await file.pipeline.flush(/*may_time_out=*/false);

@@ -2,8 +2,6 @@
 
 #include <sys/stat.h>
 
-#include "client/scope_exit.h"
-
 namespace dcfs::client {
 namespace {
 
@@ -109,10 +107,18 @@ Task<Result<proto::Attributes>> MetadataClient::watch_size(InodeId inode, Durati
   return read_attributes(std::move(request), timeout);
 }
 
+// Each path walk needs the attributes of its directories, which must not wait for a mutation at the shard.
+bool MetadataClient::may_have_old_link_count(const proto::Attributes& cached) const {
+  return !S_ISDIR(cached.mode()) && (link_changes_.contains(cached.inode_id()) || link_changes_.contains(std::nullopt));
+}
+
 Task<Result<proto::Attributes>> MetadataClient::read_attributes(proto::GetAttributes::Request request,
                                                                 Duration timeout) {
   while (true) {
-    if (const auto* cached = cache_.find(request.inode_id())) co_return cached->attributes;
+    const auto* cached = cache_.find(request.inode_id());
+    if (cached != nullptr && (request.ignores_buffered_writes() || !may_have_old_link_count(cached->attributes))) {
+      co_return cached->attributes;
+    }
     const MetadataCache::Request pending(cache_, request.inode_id());
     DCFS_CO_ASSIGN_OR_RETURN(const auto response,
                              co_await pending.get_session().query<proto::GetAttributes>(request, timeout));
@@ -244,6 +250,7 @@ Task<Result<proto::Attributes>> MetadataClient::link(InodeId inode, InodeId dire
   request.set_name(name);
   request.set_inode_id(inode);
   *request.mutable_preconditions() = preconditions;
+  const auto link_change = record_link_change(inode);
   const MetadataCache::Bypass bypass(cache_, directory, name);
   DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await sessions_.get_session(directory).mutate<proto::Link>(
                                                     std::move(request), kOperationTimeout, std::move(guard)));
@@ -261,6 +268,7 @@ Task<Status> MetadataClient::remove(InodeId directory, const std::string& name, 
   request.set_name(name);
   request.set_is_directory(is_directory);
   *request.mutable_preconditions() = preconditions;
+  const auto link_change = record_link_change(cache_.find_entry(directory, name));
   const MetadataCache::Bypass bypass(cache_, directory, name);
   DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await sessions_.get_session(directory).mutate<proto::Remove>(
                                                     std::move(request), kOperationTimeout, std::move(guard)));
@@ -269,6 +277,7 @@ Task<Status> MetadataClient::remove(InodeId directory, const std::string& name, 
 }
 
 Task<Status> MetadataClient::rename(const proto::Rename::Request& request, MutationGuard guard) {
+  const auto link_change = record_link_change(cache_.find_entry(request.target_directory_id(), request.target_name()));
   const MetadataCache::Bypass source_bypass(cache_, request.source_directory_id(), request.source_name());
   const MetadataCache::Bypass target_bypass(cache_, request.target_directory_id(), request.target_name());
   ShardSession& session = sessions_.get_session(request.source_directory_id());

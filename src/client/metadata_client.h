@@ -2,6 +2,7 @@
 
 #include "client/file_types.h"
 #include "client/metadata_cache.h"
+#include "client/scope_exit.h"
 
 namespace dcfs::client {
 
@@ -66,12 +67,19 @@ class MetadataClient {
  private:
   static constexpr uint32_t kEntriesPerPage = 1024;
 
+  // Spans a mutation that can change the link count of `inode`, or of an unknown one. The shard does not recall this
+  // client's own lease, so another client can see the new count before the response has arrived here.
+  auto record_link_change(std::optional<InodeId> inode) {
+    return ScopeExit([this, entry = link_changes_.insert(inode)] { link_changes_.erase(entry); });
+  }
+  bool may_have_old_link_count(const proto::Attributes& cached) const;
   Task<Result<proto::Attributes>> read_attributes(proto::GetAttributes::Request request, Duration timeout);
   Task<> prefetch_entries(InodeId directory);
   Task<Result<proto::Attributes>> lookup_once(InodeId directory, const std::string& name, RemoteWrites remote_writes);
 
   SessionTable& sessions_;
   MetadataCache& cache_;
+  std::multiset<std::optional<InodeId>> link_changes_;
   // The latest run of lookups that missed the cache, all in one directory.
   InodeId missed_directory_ = 0;
   uint32_t miss_count_ = 0;

@@ -158,6 +158,7 @@ void WritePipeline::observe_attributes(const proto::Attributes& attributes) {
   if (attributes.inode_id() != inode_ || attributes.version() < committed_version_) return;
   committed_version_ = attributes.version();
   committed_size_ = attributes.size();
+  has_committed_holes_ = attributes.allocated_bytes() < attributes.size();
   committed_change_time_ns_ = std::max(attributes.change_time_ns(), attributes.write_change_time_ns());
 }
 

@@ -63,6 +63,7 @@ class WritePipeline {
 
   // The size in the newest attributes from a commit or from observe_attributes().
   uint64_t get_committed_size() const { return committed_size_; }
+  bool has_committed_holes() const { return has_committed_holes_; }
   void observe_attributes(const proto::Attributes& attributes);
   // Like observe_attributes(), for the result of a change by this client.
   void record_own_change(const proto::Attributes& attributes);
@@ -116,6 +117,7 @@ class WritePipeline {
 
   uint64_t committed_version_ = 0;
   uint64_t committed_size_ = 0;
+  bool has_committed_holes_ = false;
   int64_t committed_change_time_ns_ = 0;
   OwnChange last_own_change_;
 

@@ -29,7 +29,8 @@ Task<Result<bool>> AsynchronousAppends::Write::detect_append(const Transfer& tra
   if (previous_) co_await previous_->wait();
 
   std::optional<Append>& last = appends_.last_append_;
-  const bool is_later_part = last && last->may_continue && last->thread_id == transfer.thread_id && last->next_offset == transfer.offset;
+  const bool is_later_part =
+      last && last->may_continue && last->thread_id == transfer.thread_id && last->next_offset == transfer.offset;
   if (!is_later_part) {
     // The submission of an append can be gone: its entry was reused, or the kernel did not make its thread wait.
     const bool is_unknown = may_start_append && !submitted.has_positional_write && last;

@@ -41,7 +41,7 @@ class AsynchronousAppends {
  private:
   struct Append {
     uint64_t thread_id = 0;
-    uint64_t next_offset = 0;  // These two are the kernel's offsets.
+    uint64_t next_offset = 0;                        // These two are the kernel's offsets.
     std::optional<uint64_t> max_end = std::nullopt;  // Unset if its submission was not found.
     bool may_continue = false;
     Status status = {};

@@ -24,10 +24,16 @@ NodeId DirectoryNodes::add_reference(InodeId directory, const Location& location
   if (const auto entry = nodes_.find(id); entry != nodes_.end()) {
     Node& node = entry->second;
     const bool may_need_move = node.location.parent != location.parent || !node.moving_threads.empty();
-    if (may_need_move && (!node.moving_threads.insert(thread).second || is_repeating)) {
+    // The repeated lookup can find another directory than the first one did.
+    const bool may_have_failed = may_need_move && unconfirmed_moves_.erase(thread) > 0;
+    if (may_need_move && (!node.moving_threads.insert(thread).second || is_repeating || may_have_failed ||
+                          is_ancestor(id, location.parent))) {
       id = aliases_[directory] = kAliasFlag | ++alias_count_;
       if (repeating_threads_.size() == kMaxRepeatingThreadCount) repeating_threads_.clear();
       repeating_threads_.insert(thread);
+    } else if (may_need_move) {
+      if (unconfirmed_moves_.size() == kMaxRepeatingThreadCount) unconfirmed_moves_.clear();
+      unconfirmed_moves_[thread] = id;
     }
   }
   nodes_[id].inode = directory;
@@ -55,12 +61,16 @@ void DirectoryNodes::remove_references(NodeId node, uint64_t count) {
 }
 
 void DirectoryNodes::record_use(NodeId node, pid_t thread) {
+  if (const auto move = unconfirmed_moves_.find(thread); move != unconfirmed_moves_.end() && move->second == node) {
+    unconfirmed_moves_.erase(move);
+  }
   const auto entry = nodes_.find(node);
   if (entry != nodes_.end() && entry->second.moving_threads.contains(thread)) entry->second.moving_threads.clear();
 }
 
 void DirectoryNodes::record_rename(const Location& source, const Location& target, bool is_exchange, pid_t thread) {
   repeating_threads_.erase(thread);
+  unconfirmed_moves_.erase(thread);
   const auto source_entry = nodes_by_location_.extract(source);
   const auto target_entry = nodes_by_location_.extract(target);
   const auto move_node = [this](NodeId node, const Location& location) {
@@ -69,6 +79,16 @@ void DirectoryNodes::record_rename(const Location& source, const Location& targe
   };
   if (source_entry) move_node(source_entry.mapped(), target);
   if (target_entry && is_exchange) move_node(target_entry.mapped(), source);
+}
+
+// Locations that the kernel has not taken can form a cycle.
+bool DirectoryNodes::is_ancestor(NodeId ancestor, NodeId node) const {
+  for (size_t depth = 0; node != ancestor; ++depth) {
+    const auto entry = nodes_.find(node);
+    if (entry == nodes_.end() || depth == nodes_.size()) return false;
+    node = entry->second.location.parent;
+  }
+  return true;
 }
 
 void DirectoryNodes::set_location(NodeId node, const Location& location) {

@@ -51,6 +51,8 @@ class DirectoryNodes {
     std::set<pid_t> moving_threads;
   };
 
+  // The kernel refuses to move an entry below itself, and does not repeat that call.
+  bool is_ancestor(NodeId ancestor, NodeId node) const;
   void set_location(NodeId node, const Location& location);
   void clear_location(NodeId node);
 
@@ -61,6 +63,8 @@ class DirectoryNodes {
   // The threads that have just got an alias. No repetition is left for the next directory that they look up, which may
   // have to move too: a child of the alias, or the target of a rename.
   std::set<pid_t> repeating_threads_;
+  // By thread, the node of its last lookup that needed a move, until it has used that node.
+  std::unordered_map<pid_t, NodeId> unconfirmed_moves_;
 };
 
 }  // namespace dcfs::fuse

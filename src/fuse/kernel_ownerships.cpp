@@ -10,17 +10,31 @@ constexpr int kMaxUpdateAttemptCount = 8;
 
 }  // namespace
 
+proto::Attributes KernelOwnerships::Node::make_attributes() const {
+  proto::Attributes attributes;
+  attributes.set_inode_id(inode);
+  attributes.set_mode(mode);
+  attributes.set_user_id(user_id);
+  attributes.set_group_id(group_id);
+  attributes.set_size(size);
+  attributes.set_device_number(device_number);
+  attributes.set_access_time_ns(access_time_ns);
+  attributes.set_modification_time_ns(modification_time_ns);
+  attributes.set_change_time_ns(change_time_ns);
+  return attributes;
+}
+
 std::optional<proto::Attributes> KernelOwnerships::find_certain(NodeId node, bool may_overlap_update) const {
   const auto entry = nodes_.find(node);
   if (entry == nodes_.end()) return std::nullopt;
   const State state = entry->second.state;
   if (state != State::kCertain && (state != State::kUpdated || may_overlap_update)) return std::nullopt;
-  proto::Attributes attributes;
-  attributes.set_inode_id(entry->second.inode);
-  attributes.set_mode(entry->second.mode);
-  attributes.set_user_id(entry->second.user_id);
-  attributes.set_group_id(entry->second.group_id);
-  return attributes;
+  return entry->second.make_attributes();
+}
+
+std::optional<proto::Attributes> KernelOwnerships::find_as_removed(NodeId node) const {
+  const auto entry = nodes_.find(node);
+  return entry == nodes_.end() ? std::nullopt : std::optional(entry->second.make_attributes());
 }
 
 Task<> KernelOwnerships::update(NodeId node, const proto::Attributes& attributes) {
@@ -60,6 +74,11 @@ void KernelOwnerships::record_reply(NodeId node, const proto::Attributes& attrib
   cached.mode = attributes.mode();
   cached.user_id = attributes.user_id();
   cached.group_id = attributes.group_id();
+  cached.size = attributes.size();
+  cached.device_number = attributes.device_number();
+  cached.access_time_ns = attributes.access_time_ns();
+  cached.modification_time_ns = attributes.modification_time_ns();
+  cached.change_time_ns = attributes.change_time_ns();
 }
 
 void KernelOwnerships::record_unconditional_reply(NodeId node, const proto::Attributes& attributes) {

@@ -17,9 +17,13 @@ class KernelOwnerships {
  public:
   explicit KernelOwnerships(KernelNotifier& notifier) : notifier_(notifier) {}
 
-  // Returns attributes with only the inode id, the mode and the owners, unless the kernel may have checked a request
-  // against other ones. If `may_overlap_update`, that includes a check that came before an update() during the call.
+  // Returns attributes in which only the inode id, the mode and the owners count, unless the kernel may have checked a
+  // request against other ones. If `may_overlap_update`, that includes a check that came before an update() during the
+  // call.
   std::optional<proto::Attributes> find_certain(NodeId node, bool may_overlap_update) const;
+
+  // Returns the attributes of the latest reply, with no link and no block.
+  std::optional<proto::Attributes> find_as_removed(NodeId node) const;
 
   // Makes the kernel take the ownership in `attributes`, if it may have another one of a regular file.
   Task<> update(NodeId node, const proto::Attributes& attributes);
@@ -40,12 +44,18 @@ class KernelOwnerships {
     bool has_ownership(uint32_t other_mode, uint32_t other_user_id, uint32_t other_group_id) const {
       return mode == other_mode && user_id == other_user_id && group_id == other_group_id;
     }
+    proto::Attributes make_attributes() const;
 
     InodeId inode = 0;
     uint64_t reference_count = 0;
-    uint32_t mode = 0;  // These three are of the latest reply.
+    uint32_t mode = 0;  // These eight are of the latest reply.
     uint32_t user_id = 0;
     uint32_t group_id = 0;
+    uint64_t size = 0;
+    uint64_t device_number = 0;
+    int64_t access_time_ns = 0;
+    int64_t modification_time_ns = 0;
+    int64_t change_time_ns = 0;
     State state = State::kCertain;
   };
 

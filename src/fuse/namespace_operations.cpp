@@ -106,8 +106,13 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   const bool is_notifier =
       (state_.sizes.get_size(inode) || state_.ownerships.is_updating(node)) && is_own_thread(request.get_caller().pid);
   if (!is_notifier) co_await state_.truncations.wait_for_background(inode);
-  DCFS_CO_ASSIGN_OR_RETURN(auto attributes, co_await file_system_.get_attributes(
-                                                inode, is_notifier ? RemoteWrites::kIgnored : RemoteWrites::kIncluded));
+  Result<proto::Attributes> result =
+      co_await file_system_.get_attributes(inode, is_notifier ? RemoteWrites::kIgnored : RemoteWrites::kIncluded);
+  // Only an open regular file delays the purge of its inode. A FIFO, a directory or O_PATH needs no more than this.
+  if (result.get_code() == ErrorCode::kStaleInode && !state_.sizes.get_size(inode)) {
+    if (auto removed = state_.ownerships.find_as_removed(node)) result = *std::move(removed);
+  }
+  DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, std::move(result));
   if (!is_notifier) co_await state_.ownerships.update(node, attributes);
   // A read from the page cache sends no other request.
   if (file.fh != 0) DCFS_CO_RETURN_IF_ERROR(file_system_.check_readable(file.fh));
@@ -282,7 +287,8 @@ Task<Status> NamespaceOperations::get_extended_attribute(Request& request, NodeI
       co_await Authorizer(file_system_, state_, request).check_extended_attribute(node, name, R_OK));
   state_.truncation_guard.record_attribute_read(nodes_.get_inode(node), request.get_caller().pid, name);
   const Result<std::string> value = co_await file_system_.get_extended_attribute(nodes_.get_inode(node), name);
-  if (name == kCapabilitiesAttribute) co_await state_.truncations.prepare(nodes_.get_inode(node), request.get_caller().pid);
+  if (name == kCapabilitiesAttribute)
+    co_await state_.truncations.prepare(nodes_.get_inode(node), request.get_caller().pid);
   DCFS_CO_RETURN_IF_ERROR(value);
   reply_with_attribute_value(request, *value, capacity);
   co_return {};

@@ -207,7 +207,8 @@ std::vector<iovec> slice_segments(const std::vector<iovec>& segments, uint64_t s
 bool read_thread_memory(uint64_t thread_id, const std::vector<iovec>& segments, void* target) {
   iovec local{target, 0};
   for (const iovec& segment : segments) local.iov_len += segment.iov_len;
-  const ssize_t size = ::process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, segments.data(), segments.size(), 0);
+  const ssize_t size =
+      ::process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, segments.data(), segments.size(), 0);
   return std::cmp_equal(size, local.iov_len);
 }
 
@@ -216,7 +217,8 @@ std::optional<std::vector<iovec>> get_call_segments(uint64_t thread_id, const Tr
   if (!call.is_vectored) return std::vector{iovec{address, call.count}};
   if (call.count > IOV_MAX) return std::nullopt;
   std::vector<iovec> segments(call.count);
-  if (!read_thread_memory(thread_id, {{address, segments.size() * sizeof(iovec)}}, segments.data())) return std::nullopt;
+  if (!read_thread_memory(thread_id, {{address, segments.size() * sizeof(iovec)}}, segments.data()))
+    return std::nullopt;
   return segments;
 }
 

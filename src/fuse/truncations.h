@@ -16,7 +16,8 @@ namespace dcfs::fuse {
 // early, and continues in the background like a buffered write.
 class Truncations {
  public:
-  Truncations(FileSystem& file_system, Channel& channel, CachedSizes& sizes) : file_system_(file_system), channel_(channel), sizes_(sizes) {}
+  Truncations(FileSystem& file_system, Channel& channel, CachedSizes& sizes)
+      : file_system_(file_system), channel_(channel), sizes_(sizes) {}
 
   // For a request of `thread` for security.capability. Drops the file's writable pages, and delays new ones.
   Task<> prepare(InodeId inode, pid_t thread);

@@ -14,7 +14,6 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 from harness import DCFS, KIB, MIB, kill_processes, make_data, run_command, wait_until
 from system_calls import (
-    BLOCK_SIZE,
     find_torn_block,
     open_descriptor,
     requires_root,
@@ -167,19 +166,6 @@ def test_an_asynchronous_write_that_is_refused_does_not_extend_the_file(prepare_
     with open_descriptor(mount / "file", os.O_CREAT | os.O_WRONLY) as descriptor:
         result = transfer_asynchronously(descriptor, True, bytearray(b"x" * 16 * MIB), 0)
         assert os.fstat(descriptor).st_size == max(result, 0)
-
-
-@pytest.mark.xfail(
-    strict=False,
-    reason="st_blocks omits another mount's mapped stores until their write-back, so `tar -S` archives zeros",
-)
-def test_the_block_count_includes_the_stores_of_another_mount(mounts):
-    first, second = mounts
-    (first / "file").touch()
-    os.truncate(first / "file", MIB)
-    with map_file(first / "file") as (_, mapping):
-        mapping[0] = 1
-        assert (second / "file").stat().st_blocks > 0
 
 
 @pytest.mark.xfail(strict=True, reason="on a full cluster, stores to a mapping are lost at their write-back")

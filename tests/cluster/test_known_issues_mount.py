@@ -7,28 +7,24 @@ import os
 import struct
 import termios
 import threading
-import time
 
 import pytest
-from harness import MIB, import_package, make_data, run_command, wait_until
+from harness import MIB, import_package, run_command
 from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import (
     BLOCK_SIZE,
     FALLOC_FL_KEEP_SIZE,
     FALLOC_FL_PUNCH_HOLE,
     LOCK_FORMAT,
-    RENAME_EXCHANGE,
     allocate_range,
     open_descriptor,
     pack_lock,
-    rename_with_flags,
     requires_root,
     run_in_child,
     run_in_children,
     set_record_lock,
     try_lock,
 )
-from test_mapping_races import repeat_in_child
 from test_security import get_resident_bytes
 
 pytestmark = requires_root
@@ -126,31 +122,6 @@ def test_a_conflicting_description_lock_has_no_process(cluster):
         assert struct.unpack(LOCK_FORMAT, fcntl.fcntl(second, fcntl.F_GETLK, pack_lock(fcntl.F_WRLCK, 0, 1)))[4] == -1
 
 
-@pytest.mark.xfail(strict=False, reason="a FIFO, directory or O_PATH file that is removed while open gives ESTALE")
-def test_a_removed_fifo_stays_usable(cluster):
-    path = cluster.mount() / "fifo"
-    os.mkfifo(path)
-    with open_descriptor(path, os.O_RDWR) as descriptor:
-        path.unlink()
-        time.sleep(3)
-        assert os.fstat(descriptor).st_nlink == 0
-
-
-@pytest.mark.xfail(strict=False, reason="mkdir gives ESTALE for EEXIST while another mount moves directories")
-def test_mkdir_finds_directories_that_keep_moving(mounts):
-    first, second = mounts
-    for parent in "xy":
-        (first / parent / "name").mkdir(parents=True)
-
-    def create_repeatedly(path):
-        for _ in range(2000):
-            with contextlib.suppress(FileExistsError):
-                path.mkdir()
-
-    with repeat_in_child(lambda: rename_with_flags(first / "x/name", first / "y/name", RENAME_EXCHANGE)):
-        run_in_children(create_repeatedly, [[second / parent / "name"] for parent in "xy"])
-
-
 @pytest.mark.xfail(strict=True, reason="getcwd fails in a directory that another mount has renamed")
 def test_getcwd_follows_a_rename_by_another_mount(mounts):
     first, second = mounts
@@ -185,21 +156,6 @@ def test_a_detached_mount_follows_a_truncation(mounts):
         assert struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4))) == (10,)
 
 
-@pytest.mark.xfail(strict=False, reason="O_DIRECT that fcntl has set does not bypass the client's cache")
-def test_o_direct_from_fcntl_bypasses_the_cache(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create("--drive-bandwidth", "5MiB")
-    path, buffer = cluster.mount() / "file", mmap.mmap(-1, MIB)
-    path.write_bytes(bytes(32 * MIB))
-    with open_descriptor(path, os.O_RDONLY) as descriptor:
-        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
-        for _ in range(5):
-            start_time = time.monotonic()
-            for offset in range(0, 32 * MIB, MIB):
-                os.preadv(descriptor, [buffer], offset)
-            assert time.monotonic() - start_time > 0.3
-
-
 @pytest.mark.xfail(strict=True, reason="each open directory stream keeps its names outside memory_limit")
 def test_listings_stay_within_the_memory_limit(cluster):
     mount, is_within_limit = mount_with_small_memory(cluster)
@@ -220,36 +176,3 @@ def test_a_fragmented_read_stays_within_the_memory_limit(cluster):
     mount, is_within_limit = mount_with_small_memory(cluster)
     assert (mount / "file").read_bytes().count(b"data") == 100_000
     assert is_within_limit()
-
-
-@pytest.mark.xfail(strict=False, reason="a mount shows an old link count until its own unlink has the response")
-def test_the_link_count_never_goes_back_during_an_unlink(prepare_cluster):
-    cluster = prepare_cluster(cluster_type=NetworkedCluster)
-    cluster.create("--set", "metadata.shards=1", servers=6)
-    first, second = cluster.mount(), cluster.mount()
-    (first / "directory").mkdir()
-    (first / "kept").touch()
-    os.link(first / "kept", first / "directory/removed")
-    time.sleep(1.5)
-    for name in ("kept", "directory/removed"):
-        (first / name).stat()
-    sockets = run_command(*enter_namespace(cluster.hub), "ss", "-Htnp").stdout.splitlines()
-    ports = [
-        line.split()[3].rpartition(":")[2] for line in sockets if f"pid={cluster.mount_processes[first].pid}," in line
-    ]
-    rules = f"tcp dport {{ {', '.join(ports)} }} drop"
-    run_command(
-        *enter_namespace(cluster.hub),
-        "nft",
-        f"table inet cut {{ chain input {{ type filter hook input priority 0; {rules}; }}; }}",
-    )
-    heal = threading.Timer(2, run_command, [*enter_namespace(cluster.hub), "nft", "delete table inet cut"])
-    unlink = threading.Thread(target=os.unlink, args=[first / "directory/removed"])
-    heal.start()
-    unlink.start()
-    try:
-        wait_until(lambda: (second / "kept").stat().st_nlink == 1)
-        assert (first / "kept").stat().st_nlink == 1
-    finally:
-        heal.join()
-        unlink.join()

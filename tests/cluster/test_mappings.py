@@ -276,3 +276,12 @@ def test_a_mount_that_is_killed_during_an_invalidation_exits(cluster, mounts):
         process.kill()
         process.wait(30)
         truncation.result()
+
+
+def test_the_block_count_includes_the_stores_of_another_mount(mounts):
+    first, second = mounts
+    (first / "file").touch()
+    os.truncate(first / "file", MIB)
+    with map_file(first / "file") as (_, mapping):
+        mapping[0] = 1
+        assert (second / "file").stat().st_blocks > 0

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import fcntl
 import mmap
 import os
 import resource
@@ -76,3 +77,17 @@ def test_a_paused_mount_serves_no_cached_read(cluster, mounts):
         finally:
             cluster.mount_processes[second].send_signal(signal.SIGCONT)
         assert [read.result() for read in reads] == [b"newer"] * 4
+
+
+def test_o_direct_from_fcntl_bypasses_the_cache(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "5MiB")
+    path, buffer = cluster.mount() / "file", mmap.mmap(-1, MIB)
+    path.write_bytes(bytes(32 * MIB))
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+        for _ in range(5):
+            start_time = time.monotonic()
+            for offset in range(0, 32 * MIB, MIB):
+                os.preadv(descriptor, [buffer], offset)
+            assert time.monotonic() - start_time > 0.3

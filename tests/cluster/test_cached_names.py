@@ -1,0 +1,77 @@
+"""Inodes and names that a mount or its kernel still has after a removal or a move."""
+
+import contextlib
+import os
+import threading
+import time
+
+from harness import run_command, wait_until
+from networked_cluster import NetworkedCluster, enter_namespace
+from system_calls import RENAME_EXCHANGE, open_descriptor, rename_with_flags, requires_root, run_in_children
+from test_mapping_races import repeat_in_child
+
+pytestmark = requires_root
+
+
+def test_a_removed_fifo_stays_usable(cluster):
+    path = cluster.mount() / "fifo"
+    os.mkfifo(path)
+    with open_descriptor(path, os.O_RDWR) as descriptor:
+        path.unlink()
+        time.sleep(3)
+        assert os.fstat(descriptor).st_nlink == 0
+
+
+def test_mkdir_finds_directories_that_keep_moving(mounts):
+    first, second = mounts
+    for parent in "xy":
+        (first / parent / "name").mkdir(parents=True)
+
+    def create_repeatedly(path):
+        for _ in range(2000):
+            with contextlib.suppress(FileExistsError):
+                path.mkdir()
+
+    with repeat_in_child(lambda: rename_with_flags(first / "x/name", first / "y/name", RENAME_EXCHANGE)):
+        run_in_children(create_repeatedly, [[second / parent / "name"] for parent in "xy"])
+
+
+def test_the_link_count_never_goes_back_during_an_unlink(prepare_cluster):
+    cluster = prepare_cluster(cluster_type=NetworkedCluster)
+    cluster.create("--set", "metadata.shards=1", servers=6)
+    first, second = cluster.mount(), cluster.mount()
+    (first / "directory").mkdir()
+    (first / "kept").touch()
+    os.link(first / "kept", first / "directory/removed")
+    time.sleep(1.5)
+    for name in ("kept", "directory/removed"):
+        (first / name).stat()
+    sockets = run_command(*enter_namespace(cluster.hub), "ss", "-Htnp").stdout.splitlines()
+    ports = [
+        line.split()[3].rpartition(":")[2] for line in sockets if f"pid={cluster.mount_processes[first].pid}," in line
+    ]
+    rules = f"tcp dport {{ {', '.join(ports)} }} drop"
+    run_command(
+        *enter_namespace(cluster.hub),
+        "nft",
+        f"table inet cut {{ chain input {{ type filter hook input priority 0; {rules}; }}; }}",
+    )
+    heal = threading.Timer(2, run_command, [*enter_namespace(cluster.hub), "nft", "delete table inet cut"])
+    unlink = threading.Thread(target=os.unlink, args=[first / "directory/removed"])
+    heal.start()
+    unlink.start()
+    try:
+        wait_until(lambda: (second / "kept").stat().st_nlink == 1)
+        assert (first / "kept").stat().st_nlink == 1
+    finally:
+        heal.join()
+        unlink.join()
+
+
+def test_a_former_parent_is_found_in_its_former_child(mounts):
+    first, second = mounts
+    (first / "parent/child").mkdir(parents=True)
+    with open_descriptor(second / "parent/child", os.O_RDONLY) as child:
+        (first / "parent/child").rename(first / "child")
+        (first / "parent").rename(first / "child/parent")
+        assert os.stat("parent", dir_fd=child).st_ino == (first / "child/parent").stat().st_ino
