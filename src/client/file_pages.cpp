@@ -6,9 +6,9 @@ namespace dcfs::client {
 namespace {
 
 // The kernel does not report the first store to a page, so a page that it could dirty needs the write lease.
-Task<Result<LeaseKind>> lease_and_hold_pages(OpenFile& file, RangeHold& hold, Range range) {
+Task<Result<LeaseKind>> lease_and_hold_pages(OpenFile& file, RangeHold& hold, Range range, bool needs_write_lease) {
   const Semaphore::Permit lock = co_await file.lock_shared();
-  if (!file.handles.has_open_handle_with(&OpenFlags::may_dirty_pages)) {
+  if (!needs_write_lease && !file.handles.has_open_handle_with(&OpenFlags::may_dirty_pages)) {
     DCFS_CO_RETURN_IF_ERROR(co_await file.context.metadata.get_extents(file.inode, range, /*needs_read_lease=*/true));
     const RangeHolds::Predicate is_conflicting = make_overlap_predicate(range);
     while (file.holds.contains(is_conflicting)) co_await file.holds.wait_for_existing(is_conflicting);
@@ -37,18 +37,24 @@ Task<Result<WriteReservation>> reserve_for_write_back(OpenFile& file, uint64_t l
 
 // The hold only ensures progress. If it times out, a conflicting operation outdates the attempt.
 Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
-                                            std::function<Task<Result<BufferChain>>()> read_contents) {
+                                            std::function<Task<Result<BufferChain>>(RangeHold*)> read_contents) {
   CachedPages::Read read(file.pages, file.inode, range);
-  while (true) {
+  for (bool needs_write_lease = false;;) {
     RangeHold hold;
-    DCFS_CO_ASSIGN_OR_RETURN(const LeaseKind lease, co_await lease_and_hold_pages(file, hold, range));
+    DCFS_CO_ASSIGN_OR_RETURN(const LeaseKind lease,
+                             co_await lease_and_hold_pages(file, hold, range, needs_write_lease));
     if (lease == LeaseKind::kWrite && file.pages.is_blocked(file.inode)) {
       hold.release();
       co_await file.pages.wait_until_unblocked(file.inode);
       continue;
     }
     read.begin_attempt(lease);
-    DCFS_CO_ASSIGN_OR_RETURN(BufferChain data, co_await read_contents());
+    DCFS_CO_ASSIGN_OR_RETURN(BufferChain data, co_await read_contents(lease == LeaseKind::kRead ? &hold : nullptr));
+    // A writer can outdate each attempt that needs further extents. Under the write lease, they wait for no other
+    // client.
+    needs_write_lease |= !hold.is_active();
+    // The kernel pads a short reply with zeros up to its cached size, which can be from before a truncation.
+    if (get_total_size(data) < range.get_length()) co_await file.pages.get_kernel()->update_size(file.inode);
     if (!read.try_finish()) continue;
     if (const uint64_t length = get_total_size(data); length > 0) {
       file.size_watch.observe_size({file.size_watch.get_known_size().truncation_count, range.begin + length});

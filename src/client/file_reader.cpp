@@ -37,7 +37,8 @@ FileReader::FileReader(StripeReader& stripe_reader, MetadataClient& metadata, Me
       cache_(stripe_reader, cache_capacity),
       call_prefetcher_(stripe_reader) {}
 
-Task<Result<BufferChain>> FileReader::read(Handle& handle, uint64_t offset, uint64_t length, FileReadOptions options) {
+Task<Result<BufferChain>> FileReader::read(Handle& handle, uint64_t offset, uint64_t length, FileReadOptions options,
+                                           RangeHold* read_lease_hold) {
   DCFS_CO_RETURN_IF_ERROR(handle.read_error);
   if (offset >= kMaxFileSize || length == 0) co_return BufferChain();
   const Range range{offset, offset + std::min(length, kMaxFileSize - offset)};
@@ -56,6 +57,7 @@ Task<Result<BufferChain>> FileReader::read(Handle& handle, uint64_t offset, uint
 
   BufferChain data;
   for (Range rest = range; !rest.is_empty();) {
+    if (read_lease_hold != nullptr && !metadata_.find_cached_extents(file.inode, rest)) read_lease_hold->release();
     DCFS_CO_ASSIGN_OR_RETURN(Part part, co_await read_part(handle, rest, hold, direct_call.get()));
     rest.begin += get_total_size(part.data);
     append_chain(data, std::move(part.data));

@@ -13,7 +13,9 @@ class FileReader {
   FileReader(StripeReader& stripe_reader, MetadataClient& metadata, MetadataCache& metadata_cache,
              uint64_t cache_capacity);
 
-  Task<Result<BufferChain>> read(Handle& handle, uint64_t offset, uint64_t length, FileReadOptions options);
+  // Releases `read_lease_hold` before it asks the shard, whose answer can wait for a recall of that lease.
+  Task<Result<BufferChain>> read(Handle& handle, uint64_t offset, uint64_t length, FileReadOptions options,
+                                 RangeHold* read_lease_hold = nullptr);
   // FileSystem::seek().
   Task<Result<std::optional<uint64_t>>> seek(Handle& handle, uint64_t offset, bool is_hole);
 

@@ -11,6 +11,8 @@ namespace {
 // wait for the client that waits for the lowering, so further attempts run in the background.
 constexpr int kAwaitedLoweringAttemptCount = 8;
 constexpr Duration kLoweringRetryDelay = 5ms;
+// A thread that exits after its reply leaves its entry behind.
+constexpr size_t kMaxRepliedThreadCount = 65536;
 
 // The reply has woken the thread, which sleeps interruptibly only after it has used it.
 bool has_applied_reply(pid_t thread) {
@@ -18,12 +20,14 @@ bool has_applied_reply(pid_t thread) {
   return state == ThreadStatus::State::kSleeping || state == ThreadStatus::State::kExited;
 }
 
-Task<> wait_until_reply_applied(pid_t thread) {
+// `threads` has those that have sent no request since their reply.
+Task<> wait_until_reply_applied(pid_t thread, const std::set<pid_t>& threads) {
   if (has_applied_reply(thread)) co_return;
   CallEndDetector detector({.thread_id = static_cast<uint64_t>(thread), .get_thread_status = get_thread_status}, 0);
   do {
     co_await detector.wait_for_check();
-  } while (!has_applied_reply(thread) && !detector.check_call_ended(/*are_requests_delayed=*/false));
+  } while (threads.contains(thread) && !has_applied_reply(thread) &&
+           !detector.check_call_ended(/*are_requests_delayed=*/false));
 }
 
 }  // namespace
@@ -65,7 +69,7 @@ Task<> CachedSizes::raise(InodeId inode) {
   const Semaphore::Permit lock = co_await file->notification_mutex.acquire();
   while (file->min_size < get_size(inode) && !file->replied_threads.empty()) {
     const pid_t thread = *file->replied_threads.begin();
-    co_await wait_until_reply_applied(thread);
+    co_await wait_until_reply_applied(thread, file->replied_threads);
     file->replied_threads.erase(thread);
   }
   if (const auto size = get_size(inode); size && file->min_size < *size) {
@@ -113,6 +117,14 @@ void CachedSizes::record_unversioned_reply(InodeId inode, pid_t thread) {
   if (!file) return;
   std::erase_if(file->replied_threads, [thread](pid_t other) { return other != thread && has_applied_reply(other); });
   file->replied_threads.insert(thread);
+  if (replied_inodes_.size() == kMaxRepliedThreadCount) replied_inodes_.clear();
+  replied_inodes_[thread] = inode;
+}
+
+void CachedSizes::record_request(pid_t thread) {
+  const auto entry = replied_inodes_.extract(thread);
+  if (const std::shared_ptr<File> file = entry ? find_file(entry.mapped()) : nullptr)
+    file->replied_threads.erase(thread);
 }
 
 void CachedSizes::record_possible_size(InodeId inode, uint64_t size) {

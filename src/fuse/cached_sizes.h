@@ -36,6 +36,8 @@ class CachedSizes {
   // Call it just before the reply to SETATTR, LINK or CREATE. The kernel applies their size when `thread` next runs,
   // whatever has happened since, and discards the pages beyond it, even dirty ones. So raise() waits for that.
   void record_unversioned_reply(InodeId inode, pid_t thread);
+  // A request shows that its thread has applied such a reply.
+  void record_request(pid_t thread);
   // The kernel may set its size to `size`, as after a short read of pages.
   void record_possible_size(InodeId inode, uint64_t size);
   // A write has succeeded, and the kernel believes that it ended at `end`.
@@ -74,6 +76,7 @@ class CachedSizes {
   KernelNotifier& notifier_;
   std::unordered_map<InodeId, std::shared_ptr<File>> files_;  // The regular files that the kernel has cached.
   std::map<InodeId, uint64_t> overridden_sizes_;
+  std::unordered_map<pid_t, InodeId> replied_inodes_;  // By thread, from its unversioned reply until its next request.
   TaskScope lowering_tasks_;
 };
 

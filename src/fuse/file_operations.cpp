@@ -184,6 +184,7 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   }
   Transfer transfer = describe_transfer(request, inode, offset, length, file.flags);
   transfer.is_write = true;
+  state_.sizes.record_request(request.get_caller().pid);
   const auto inode_lock = state_.pages.record_locking_request(inode);
   state_.truncation_guard.record_write(inode, request.get_caller().pid);
   CutCalls::Arrival arrival(state_.cut_calls, inode, transfer.thread_id, {transfer.offset, transfer.get_end()},

@@ -100,6 +100,7 @@ Task<Status> RequestServer::receive_requests() {
 template <auto kGroup, auto kOperation, typename... Arguments>
 void RequestServer::start_operation(fuse_req_t request, Arguments... arguments) {
   RequestServer& server = get_server(request);
+  server.state_->sizes.record_request(fuse_req_ctx(request)->pid);
   server.operations_.start(request, [&](Request& started) {
     return (unwrap_group(server.*kGroup).*kOperation)(started, copy_argument(arguments)...);
   });

@@ -189,7 +189,8 @@ Result<TransferCall> get_transfer_call(uint64_t thread_id) {
 
 bool is_in_description_lock_call(uint64_t thread_id) {
   const Result<SystemCall> call = get_system_call(thread_id);
-  return call.is_ok() && call->number == SYS_fcntl && (call->arguments[1] == F_OFD_SETLK || call->arguments[1] == F_OFD_SETLKW);
+  return call.is_ok() && call->number == SYS_fcntl &&
+         (call->arguments[1] == F_OFD_SETLK || call->arguments[1] == F_OFD_SETLKW);
 }
 
 std::vector<iovec> slice_segments(const std::vector<iovec>& segments, uint64_t skipped_length, uint64_t length) {

@@ -7,6 +7,9 @@ import os
 import signal
 import struct
 import termios
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import MIB, make_data, wait_until
 from system_calls import (
@@ -154,3 +157,41 @@ def test_uncommitted_data_is_never_reported_as_a_hole(mounts):
             mapping[-1] = 1
             for descriptor in (writer, reader):
                 assert os.lseek(descriptor, 100 * MIB - 1, os.SEEK_HOLE) == 100 * MIB
+
+
+@requires_root
+def test_a_thread_in_its_next_call_after_an_attribute_change_delays_no_extension(cluster, mounts):
+    first, second = mounts
+    paused_mount = cluster.mount()
+
+    def measure_extension(index):
+        """The thread's next call is a page fault, which waits 3 s for the paused mount."""
+        has_changed_mode = threading.Event()
+        with (
+            open_descriptor(paused_mount / f"leased-{index}", os.O_CREAT | os.O_WRONLY) as holder,
+            open_descriptor(first / f"file-{index}", os.O_CREAT | os.O_WRONLY) as extender,
+            open_descriptor(second / f"file-{index}", os.O_RDONLY) as watcher,
+            open(os.memfd_create("copy"), "wb", buffering=0) as copy,
+            ThreadPoolExecutor(1) as pool,
+        ):
+            os.write(holder, b"data")
+            with open(second / f"leased-{index}", "rb") as file:
+                mapping = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+            os.pwrite(holder, b"data", 0)
+            os.fsync(holder)
+            cluster.mount_processes[paused_mount].send_signal(signal.SIGSTOP)
+            try:
+                call = pool.submit(lambda: (os.fchmod(watcher, 0o664), has_changed_mode.set(), copy.write(mapping)))
+                assert has_changed_mode.wait(60)
+                time.sleep(0.1)
+                start_time = time.monotonic()
+                os.write(extender, b"x")
+                duration = time.monotonic() - start_time
+            finally:
+                cluster.mount_processes[paused_mount].send_signal(signal.SIGCONT)
+            call.result()
+            mapping.close()
+        return duration
+
+    # A mount that waits for the thread takes 2 s each time. Load can delay only some of the attempts.
+    assert any(measure_extension(index) < 1.9 for index in range(5))

@@ -171,6 +171,41 @@ TEST_F(KernelCacheTest, TheCachedSizeForgetsAnExtensionThatWasLost) {
   EXPECT_TRUE(simulator_.run_until([&] { return mount.cached_size == kPageCount * kBlockSize; }, 100ms));
 }
 
+TEST_F(KernelCacheTest, AShortReadOfPagesEndsOnlyAfterTheCachedSizeHasFallen) {
+  SimulatedMount mount(cluster_, inode_, kReadOnly);
+  writer_.spawn([this](FileSystem& files) -> Task<> {
+    proto::SetAttributes::Request truncation;
+    truncation.set_inode_id(inode_);
+    truncation.set_size(0);
+    EXPECT_TRUE((co_await files.set_attributes(truncation)).is_ok());
+  });
+  // The announcement has arrived, but the kernel does not have it yet.
+  ASSERT_TRUE(simulator_.run_until([&] { return mount.get_file_system().get_known_size(inode_) == 0; }, 1s));
+  ASSERT_EQ(mount.cached_size, kPageCount * kBlockSize);
+  const auto data = mount.run([&](FileSystem& files) { return files.read_pages(mount.handle, 0, kBlockSize); });
+  EXPECT_EQ(get_total_size(*data), 0);
+  EXPECT_EQ(mount.cached_size, 0);
+}
+
+TEST_F(KernelCacheTest, AReadOfPagesWithManyExtentsDoesNotStallAWriter) {
+  constexpr uint64_t kExtentCount = 10000;
+  constexpr uint64_t kLength = kExtentCount * 16;
+  const CreatedFile file = writer_.create("fragmented");
+  for (uint64_t index = 0; index < kExtentCount; ++index)
+    ASSERT_TRUE(writer_.write(file.handle, index * 16, "x").is_ok());
+  ASSERT_TRUE(writer_.sync(file.handle).is_ok());
+  SimulatedMount mount(cluster_, file.attributes.inode_id(), kReadOnly);
+  mount.spawn([&mount](FileSystem& files) -> Task<> {
+    EXPECT_TRUE((co_await files.read_pages(mount.handle, 0, align_down(kLength, kBlockSize))).is_ok());
+  });
+  const TimePoint start_time = simulator_.get_time();
+  while (!mount.is_idle() && simulator_.get_time() < start_time + 4s) {
+    ASSERT_TRUE(writer_.write(file.handle, 0, "y").is_ok());
+    simulator_.run_for(200us);
+  }
+  EXPECT_LT(simulator_.get_time() - start_time, 4s);
+}
+
 TEST_F(KernelCacheTest, ReadOnlyMappingsShareAContendedFile) {
   SimulatedMount first(cluster_, inode_, kReadOnly);
   SimulatedMount second(cluster_, inode_, kReadOnly);
