@@ -6,6 +6,17 @@
 - **Fix.** The mount reads the call's flags from `/proc/TID/syscall`, and keeps the cached size current
   ([kernel-cache.md](../kernel-cache.md#sizes)).
 - **Cost.** That inspection on every extending write did not stand out from the noise of its measurement.
-- **Still open.** Asynchronous calls cannot be inspected, so concurrent ones still overwrite each other:
-  `test_asynchronous_writes_with_the_append_flag_overwrite_no_append`.
 - **Test.** `test_the_append_flag_of_a_call_overrides_that_of_its_descriptor`.
+
+## Asynchronous calls
+
+- **Symptom.** Two mounts that appended through `io_submit` or io_uring lost 6% of their records.
+- **Cause.** Their flags are not in the thread's registers. `fuse_write_flags` (fs/fuse/file.c) sends only the descriptor's.
+- **Fix.** An extending write blocks its submitter, so the mount reads the control blocks of `io_submit`, or the entries of the process's io_uring
+  queues. One counts if its buffer has the request's bytes. If none is found after an append through the same descriptor, a write at the true end
+  appends, and one before it fails with `EIO`. The parts of an append run in order.
+- **Rejected.** An error for every uninspected write at an earlier size. It would fail plain io_uring writes to a file that several mounts extend.
+- **Cost.** Each asynchronous write at a possible end of the file reads the process's memory map and its entries.
+- **Still open.** A mount that may not trace the caller sees no flag, and neither does any mount if the entry of a descriptor's first append is gone:
+  `test_appends_with_the_flag_overwrite_nothing_on_mounts_that_cannot_trace`. The request then equals that of a write at that offset.
+- **Tests.** `test_asynchronous_appends.py`. Four of its five cases fail without the fix, and the fifth checks that other writes do not append.

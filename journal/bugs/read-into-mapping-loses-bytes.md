@@ -9,5 +9,10 @@
   data through the caller's address space, until it can read it back, and then replies.
 - **Rejected.** Opening writable files without `direct_io`, which would send every write through the page cache.
 - **Cost.** On such a mount each read takes a worker thread and three reads of `/proc`.
-- **Open.** Reads with `O_DIRECT`, reads of another file system's devices, and calls that cannot be inspected still lose such bytes.
+- **`O_DIRECT`** reads were left out, because the request may be asynchronous while its thread sleeps in another read. They are now covered: only a thread's
+  latest request is stored, and its next one waits for that. While a mount has a writable mapping, an asynchronous read of a thread that does not sleep
+  takes up to 5 ms of that thread's processor time longer. The test is `test_a_direct_read_into_a_mapping_loses_nothing`.
+- **Open.** Asynchronous reads, reads of another file system's devices, and calls that cannot be inspected still lose such bytes. A request has no address
+  (`fuse_read_in`), and `fuse_file_mmap` calls `invalidate_inode_pages2` without any request. An io_uring entry may be that of a finished read, so storing
+  through it could corrupt the process. `test_an_asynchronous_read_into_a_mapping_loses_nothing` is an expected failure.
 - **Test.** `test_a_read_into_a_mapping_survives_other_mappings_of_its_file`.

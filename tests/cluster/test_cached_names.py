@@ -36,15 +36,25 @@ def test_mkdir_finds_directories_that_keep_moving(mounts):
         run_in_children(create_repeatedly, [[second / parent / "name"] for parent in "xy"])
 
 
-def test_the_link_count_never_goes_back_during_an_unlink(prepare_cluster):
+def test_a_former_parent_is_found_in_its_former_child(mounts):
+    first, second = mounts
+    (first / "parent/child").mkdir(parents=True)
+    with open_descriptor(second / "parent/child", os.O_RDONLY) as child:
+        (first / "parent/child").rename(first / "child")
+        (first / "parent").rename(first / "child/parent")
+        assert os.stat("parent", dir_fd=child).st_ino == (first / "child/parent").stat().st_ino
+
+
+def check_link_count_during_removal(prepare_cluster, remove, removed_name, checked_name, expected_count):
     cluster = prepare_cluster(cluster_type=NetworkedCluster)
     cluster.create("--set", "metadata.shards=1", servers=6)
     first, second = cluster.mount(), cluster.mount()
     (first / "directory").mkdir()
     (first / "kept").touch()
     os.link(first / "kept", first / "directory/removed")
+    (first / "directory/subdirectory").mkdir()
     time.sleep(1.5)
-    for name in ("kept", "directory/removed"):
+    for name in (checked_name, removed_name):
         (first / name).stat()
     sockets = run_command(*enter_namespace(cluster.hub), "ss", "-Htnp").stdout.splitlines()
     ports = [
@@ -57,21 +67,16 @@ def test_the_link_count_never_goes_back_during_an_unlink(prepare_cluster):
         f"table inet cut {{ chain input {{ type filter hook input priority 0; {rules}; }}; }}",
     )
     heal = threading.Timer(2, run_command, [*enter_namespace(cluster.hub), "nft", "delete table inet cut"])
-    unlink = threading.Thread(target=os.unlink, args=[first / "directory/removed"])
+    unlink = threading.Thread(target=remove, args=[first / removed_name])
     heal.start()
     unlink.start()
     try:
-        wait_until(lambda: (second / "kept").stat().st_nlink == 1)
-        assert (first / "kept").stat().st_nlink == 1
+        wait_until(lambda: (second / checked_name).stat().st_nlink == expected_count)
+        assert (first / checked_name).stat().st_nlink == expected_count
     finally:
         heal.join()
         unlink.join()
 
 
-def test_a_former_parent_is_found_in_its_former_child(mounts):
-    first, second = mounts
-    (first / "parent/child").mkdir(parents=True)
-    with open_descriptor(second / "parent/child", os.O_RDONLY) as child:
-        (first / "parent/child").rename(first / "child")
-        (first / "parent").rename(first / "child/parent")
-        assert os.stat("parent", dir_fd=child).st_ino == (first / "child/parent").stat().st_ino
+def test_the_link_count_never_goes_back_during_an_unlink(prepare_cluster):
+    check_link_count_during_removal(prepare_cluster, os.unlink, "directory/removed", "kept", 1)

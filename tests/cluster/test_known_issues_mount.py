@@ -7,9 +7,10 @@ import os
 import struct
 import termios
 import threading
+import time
 
 import pytest
-from harness import MIB, import_package, run_command
+from harness import MIB, import_package, make_data, run_command
 from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import (
     BLOCK_SIZE,
@@ -23,8 +24,12 @@ from system_calls import (
     run_in_child,
     run_in_children,
     set_record_lock,
+    transfer_asynchronously,
     try_lock,
 )
+from test_cached_names import check_link_count_during_removal
+from test_mapping_races import repeat_in_child, requires_x86_64
+from test_mappings import repeat_for
 from test_security import get_resident_bytes
 
 pytestmark = requires_root
@@ -176,3 +181,64 @@ def test_a_fragmented_read_stays_within_the_memory_limit(cluster):
     mount, is_within_limit = mount_with_small_memory(cluster)
     assert (mount / "file").read_bytes().count(b"data") == 100_000
     assert is_within_limit()
+
+
+@pytest.mark.xfail(
+    strict=False, reason="a mount shows a directory's old link count during its own rmdir"
+)
+def test_the_link_count_of_a_directory_never_goes_back_during_an_rmdir(prepare_cluster):
+    check_link_count_during_removal(prepare_cluster, os.rmdir, "directory/subdirectory", "directory", 2)
+
+
+@requires_x86_64
+@pytest.mark.xfail(strict=False, reason="an asynchronous read into a shared mapping loses the pages dropped meanwhile")
+def test_an_asynchronous_read_into_a_mapping_loses_nothing(cluster):
+    mount = cluster.mount()
+    data = make_data(64 * MIB, seed=1)
+    (mount / "source").write_bytes(data)
+    with (
+        open_descriptor(mount / "target", os.O_RDWR | os.O_CREAT) as target,
+        open_descriptor(mount / "source", os.O_RDONLY | os.O_DIRECT) as source,
+    ):
+        os.ftruncate(target, len(data))
+        with (
+            repeat_in_child(lambda: (mmap.mmap(target, BLOCK_SIZE).close(), time.sleep(0.005))),
+            mmap.mmap(target, 0) as mapping,
+        ):
+            assert transfer_asynchronously(source, False, mapping, 0) == len(data)
+            mapping.flush()
+    assert hash((mount / "target").read_bytes()) == hash(data)
+
+
+@pytest.mark.xfail(strict=False, reason="RWF_APPEND writes overwrite each other on mounts that cannot trace callers")
+def test_appends_with_the_flag_overwrite_nothing_on_mounts_that_cannot_trace(cluster):
+    cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace", *cluster.client_command]
+    mounts = cluster.mount(), cluster.mount()
+    (mounts[0] / "log").touch()
+
+    def append_records(mount):
+        with open_descriptor(mount / "log", os.O_WRONLY) as descriptor:
+            for _ in range(300):
+                os.pwritev(descriptor, [b"x"], 0, os.RWF_APPEND)
+
+    run_in_children(append_records, zip(mounts))
+    assert (mounts[0] / "log").stat().st_size == 600
+
+
+@pytest.mark.xfail(strict=False, reason="a truncation that waits for a write during a recall returns too early")
+def test_a_truncation_beside_a_write_and_a_recall_is_visible_when_it_returns(mounts):
+    first, second = mounts
+    (first / "file").write_bytes(bytes(2 * BLOCK_SIZE))
+    with (
+        open_descriptor(first / "file", os.O_RDWR) as descriptor,
+        open_descriptor(second / "file", os.O_RDONLY) as reader,
+        mmap.mmap(descriptor, BLOCK_SIZE) as mapping,
+        repeat_in_child(lambda: mapping.__setitem__(0, 1)),
+        repeat_in_child(lambda: os.pwrite(descriptor, b"x", 1)),
+        repeat_in_child(lambda: os.pread(reader, 1, 0)),
+    ):
+        for count in repeat_for(20):
+            size = (2 + count % 2) * BLOCK_SIZE
+            with contextlib.suppress(InterruptedError):
+                os.ftruncate(descriptor, size)
+                assert os.fstat(reader).st_size == size

@@ -1,0 +1,13 @@
+# Directories that another mount had moved gave `ESTALE`, `ELOOP` and `ENOENT`
+
+- **Found by** the history tester and the client-leads tester (models).
+- **Symptom.** 2% of the `mkdir` calls on names that another mount kept exchanging gave `ESTALE`. The lookup of a former parent in its former child gave
+  `ELOOP`. `getcwd` gives `ENOENT` after a lookup of the directory's old name.
+- **Cause.** `d_splice_alias` (fs/dcache.c) cannot always move the kernel's one entry of a directory. The mount gave a new node only if the repeated lookup
+  found the same directory, and the kernel repeats nothing after `ELOOP`.
+- **Fix.** A lookup gets a new node if its thread's last move is unconfirmed, or if the old node is above the parent.
+- **Cost.** Processes inside the old node keep their old path.
+- **Still open.** `getcwd`: `test_getcwd_follows_a_rename_by_another_mount`. When `fuse_dentry_revalidate` fails, `lookup_fast` (fs/namei.c) unhashes the entry with
+  `d_invalidate`, and `getcwd` (fs/d_path.c) then returns `ENOENT` without a request. Only a lookup of the new name hashes it again. One by the mount before its reply
+  is undone by that `d_invalidate`, and one after it races with the caller. No notification moves an entry.
+- **Tests.** `test_mkdir_finds_directories_that_keep_moving`, `test_a_former_parent_is_found_in_its_former_child`.

@@ -1,0 +1,14 @@
+# A truncation returned before other clients saw it, or never took effect
+
+- **Found by** a reviewer of the known limits, and the client tester (models).
+- **Symptom.** While another mount read a file with dirty mapped pages, a quarter of the `ftruncate` calls returned before its `fstat` showed the size.
+  If it also called `chmod`, `truncate` succeeded without an effect, and the file's descriptors failed.
+- **Cause.** `fuse_do_setattr` blocks the file's write-backs until its reply, and the other client waited for those. So the mount answered early. The
+  background request kept its preconditions on the mode.
+- **Fix.** The kernel asks for `security.capability` before each truncation. The mount then writes back the writable pages, and delays new ones until the
+  truncation's reply. An invalidation that was replaced no longer causes an early answer. A truncation that was answered is repeated without preconditions.
+- **Cost.** `fallocate`, `chown` and `getcap` ask for that attribute too. They now drop the writable pages, and delay faults for about 15 ms.
+- **Still open.** If the truncation waits for the inode's lock, the lock's owner may wait for a delayed page, so the delay ends. The early answer remains for
+  that: `test_a_truncation_beside_a_write_and_a_recall_is_visible_when_it_returns`. The kernel does not repeat `ftruncate` after any error, and
+  `fuse_dev_do_write` refuses `ERESTARTSYS`. The repetition without preconditions is reached only in that case, and has no test of its own.
+- **Tests.** `test_a_truncation_during_a_recall_is_visible_when_it_returns`, `test_a_truncation_during_a_recall_survives_a_change_of_mode`.
