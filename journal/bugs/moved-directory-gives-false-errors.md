@@ -5,8 +5,9 @@
   `ELOOP`. `getcwd` gives `ENOENT` after a lookup of the directory's old name.
 - **Cause.** `d_splice_alias` (fs/dcache.c) cannot always move the kernel's one entry of a directory. The mount gave a new node only if the repeated lookup
   found the same directory, and the kernel repeats nothing after `ELOOP`.
-- **Fix.** A lookup gets a new node if its thread's last move is unconfirmed, or if the old node is above the parent.
-- **Cost.** Processes inside the old node keep their old path.
+- **Fix.** A call that creates a name gets a private node, which needs no move. Any other lookup gets a new node if the old one is above the parent.
+- **Rejected.** A new node whenever the thread's last move is unconfirmed. It left 30 of 5,649 calls failing, against 45 of 4,939.
+- **Cost.** A lookup that needs a move inspects its thread. A mount that may not trace it keeps the old behaviour.
 - **Still open.** `getcwd`: `test_getcwd_follows_a_rename_by_another_mount`. When `fuse_dentry_revalidate` fails, `lookup_fast` (fs/namei.c) unhashes the entry with
   `d_invalidate`, and `getcwd` (fs/d_path.c) then returns `ENOENT` without a request. Only a lookup of the new name hashes it again. One by the mount before its reply
   is undone by that `d_invalidate`, and one after it races with the caller. No notification moves an entry.

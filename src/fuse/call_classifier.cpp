@@ -1,7 +1,9 @@
 #include "fuse/call_classifier.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 
+#include <algorithm>
 #include <bit>
 #include <climits>
 
@@ -15,6 +17,19 @@ constexpr Duration kShortDirectSleepTimeout = 100us;
 constexpr Duration kMaxCpuTimeBeforeSleep = 5ms;
 constexpr Duration kMinRetryDelay = 10us;
 constexpr Duration kMaxRetryDelay = 1ms;
+
+constexpr auto kCreatingCallNumbers = std::to_array<int64_t>({
+    SYS_mkdirat,
+    SYS_mknodat,
+    SYS_symlinkat,
+    SYS_linkat,
+#ifdef SYS_mkdir
+    SYS_mkdir,
+    SYS_mknod,
+    SYS_symlink,
+    SYS_link,
+#endif
+});
 
 // The most pages that a request may take, which is one more than its bytes fill (channel.cpp).
 uint64_t get_page_limit(uint64_t max_length) { return max_length / getpagesize() + 1; }
@@ -87,6 +102,17 @@ Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, 
     }
     co_await (delay == Duration::zero() ? yield_now() : sleep_for(delay));
   }
+}
+
+Task<bool> is_creating_name(uint64_t thread_id, Semaphore& workers) {
+  const TimePoint deadline = get_time() + kSleepTimeout;
+  const auto get_call = [thread_id] { return get_system_call(thread_id); };
+  Result<SystemCall> call = co_await run_on_worker(workers, get_call);
+  while (call.get_code() == ErrorCode::kUnavailable && get_time() < deadline) {
+    co_await sleep_for(kMaxRetryDelay);
+    call = co_await run_on_worker(workers, get_call);
+  }
+  co_return call.is_ok() && !call->is_in_io_uring_worker && std::ranges::count(kCreatingCallNumbers, call->number) > 0;
 }
 
 Task<std::optional<bool>> inspect_append_flag(Transfer& transfer, Semaphore& workers) {

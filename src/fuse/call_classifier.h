@@ -41,6 +41,9 @@ Task<std::invoke_result_t<Function>> run_on_worker(Semaphore& workers, Function 
 // Returns the call in which the thread of `transfer` sleeps. Unless it `expects_sleep`, it hardly waits with O_DIRECT.
 Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, Semaphore& workers);
 
+// True if the thread of a synchronous request is known to be in mkdir(2), mknod(2), symlink(2) or link(2).
+Task<bool> is_creating_name(uint64_t thread_id, Semaphore& workers);
+
 // A WRITE has the flags of the descriptor, but not those of pwritev2(2). Returns whether its call appends, unless the
 // arguments of the call are unavailable.
 Task<std::optional<bool>> inspect_append_flag(Transfer& transfer, Semaphore& workers);

@@ -17,24 +17,24 @@ InodeId DirectoryNodes::get_inode(NodeId node) const {
   return entry == nodes_.end() ? node : entry->second.inode;
 }
 
+NodeId DirectoryNodes::get_shared_node(InodeId directory) const {
+  const auto alias = aliases_.find(directory);
+  return alias == aliases_.end() ? directory : alias->second;
+}
+
+bool DirectoryNodes::may_need_move(InodeId directory, NodeId parent) const {
+  const auto entry = nodes_.find(get_shared_node(directory));
+  return entry != nodes_.end() && (entry->second.location.parent != parent || !entry->second.moving_threads.empty());
+}
+
 NodeId DirectoryNodes::add_reference(InodeId directory, const Location& location, pid_t thread) {
   const bool is_repeating = repeating_threads_.erase(thread) > 0;
-  const auto alias = aliases_.find(directory);
-  NodeId id = alias == aliases_.end() ? directory : alias->second;
-  if (const auto entry = nodes_.find(id); entry != nodes_.end()) {
-    Node& node = entry->second;
-    const bool may_need_move = node.location.parent != location.parent || !node.moving_threads.empty();
-    // The repeated lookup can find another directory than the first one did.
-    const bool may_have_failed = may_need_move && unconfirmed_moves_.erase(thread) > 0;
-    if (may_need_move && (!node.moving_threads.insert(thread).second || is_repeating || may_have_failed ||
-                          is_ancestor(id, location.parent))) {
-      id = aliases_[directory] = kAliasFlag | ++alias_count_;
-      if (repeating_threads_.size() == kMaxRepeatingThreadCount) repeating_threads_.clear();
-      repeating_threads_.insert(thread);
-    } else if (may_need_move) {
-      if (unconfirmed_moves_.size() == kMaxRepeatingThreadCount) unconfirmed_moves_.clear();
-      unconfirmed_moves_[thread] = id;
-    }
+  NodeId id = get_shared_node(directory);
+  if (may_need_move(directory, location.parent) &&
+      (!nodes_.at(id).moving_threads.insert(thread).second || is_repeating || is_ancestor(id, location.parent))) {
+    id = aliases_[directory] = kAliasFlag | ++alias_count_;
+    if (repeating_threads_.size() == kMaxRepeatingThreadCount) repeating_threads_.clear();
+    repeating_threads_.insert(thread);
   }
   nodes_[id].inode = directory;
   ++nodes_[id].reference_count;
@@ -61,16 +61,12 @@ void DirectoryNodes::remove_references(NodeId node, uint64_t count) {
 }
 
 void DirectoryNodes::record_use(NodeId node, pid_t thread) {
-  if (const auto move = unconfirmed_moves_.find(thread); move != unconfirmed_moves_.end() && move->second == node) {
-    unconfirmed_moves_.erase(move);
-  }
   const auto entry = nodes_.find(node);
   if (entry != nodes_.end() && entry->second.moving_threads.contains(thread)) entry->second.moving_threads.clear();
 }
 
 void DirectoryNodes::record_rename(const Location& source, const Location& target, bool is_exchange, pid_t thread) {
   repeating_threads_.erase(thread);
-  unconfirmed_moves_.erase(thread);
   const auto source_entry = nodes_by_location_.extract(source);
   const auto target_entry = nodes_by_location_.extract(target);
   const auto move_node = [this](NodeId node, const Location& location) {

@@ -30,6 +30,8 @@ class DirectoryNodes {
   };
 
   InodeId get_inode(NodeId node) const;
+  // True unless the kernel has no entry of `directory`, or certainly has it under `parent`.
+  bool may_need_move(InodeId directory, NodeId parent) const;
 
   // Returns the node for a reply to `thread` that names `directory`, and counts the kernel's reference to it.
   NodeId add_reference(InodeId directory, const Location& location, pid_t thread);
@@ -51,6 +53,7 @@ class DirectoryNodes {
     std::set<pid_t> moving_threads;
   };
 
+  NodeId get_shared_node(InodeId directory) const;
   // The kernel refuses to move an entry below itself, and does not repeat that call.
   bool is_ancestor(NodeId ancestor, NodeId node) const;
   void set_location(NodeId node, const Location& location);
@@ -63,8 +66,6 @@ class DirectoryNodes {
   // The threads that have just got an alias. No repetition is left for the next directory that they look up, which may
   // have to move too: a child of the alias, or the target of a rename.
   std::set<pid_t> repeating_threads_;
-  // By thread, the node of its last lookup that needed a move, until it has used that node.
-  std::unordered_map<pid_t, NodeId> unconfirmed_moves_;
 };
 
 }  // namespace dcfs::fuse

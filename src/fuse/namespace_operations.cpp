@@ -7,6 +7,7 @@
 
 #include "cluster/ownership.h"
 #include "fuse/authorizer.h"
+#include "fuse/call_classifier.h"
 #include "fuse/caller.h"
 #include "fuse/thread_inspection.h"
 
@@ -69,6 +70,12 @@ Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std
   DCFS_CO_RETURN_IF_ERROR(attributes);
   if (source && source->inode == attributes->inode_id()) {
     co_return co_await reply_with_rename_target(request, source->location, location, *attributes);
+  }
+  // The kernel's move of an entry fails while another such call has locked the old parent, and these keep no entry.
+  if (S_ISDIR(attributes->mode()) && nodes_.may_need_move(attributes->inode_id(), directory) &&
+      co_await is_creating_name(request.get_caller().pid, inspection_workers_)) {
+    reply_with_node(request, nodes_.add_private_alias(attributes->inode_id()), *attributes);
+    co_return {};
   }
   co_await reply_with_entry(request, location, *attributes);
   co_return {};

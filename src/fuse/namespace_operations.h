@@ -50,6 +50,7 @@ class NamespaceOperations {
   FileSystem& file_system_;
   MountState& state_;
   DirectoryNodes& nodes_;
+  Semaphore inspection_workers_{1};
 };
 
 // Returns an inode that the caller of `request` owns. The kernel has applied the umask to `mode`.

@@ -183,9 +183,7 @@ def test_a_fragmented_read_stays_within_the_memory_limit(cluster):
     assert is_within_limit()
 
 
-@pytest.mark.xfail(
-    strict=False, reason="a mount shows a directory's old link count during its own rmdir"
-)
+@pytest.mark.xfail(strict=False, reason="a mount shows a directory's old link count during its own rmdir")
 def test_the_link_count_of_a_directory_never_goes_back_during_an_rmdir(prepare_cluster):
     check_link_count_during_removal(prepare_cluster, os.rmdir, "directory/subdirectory", "directory", 2)
 
