@@ -11,6 +11,8 @@ namespace {
 // Also the timeout of a probe.
 constexpr Duration kProbeInterval = timeouts::kPeerCallTimeout;
 constexpr uint32_t kMaxFailureCount = timeouts::kLongCallTimeout / kProbeInterval;
+// Between new connections, and also the timeout of one.
+constexpr Duration kConnectInterval = kMaxFailureCount * kProbeInterval;
 
 static_assert(ListenerProber::kMaxReportAge > 3 * kProbeInterval + kMaxHeartbeatInterval,
               "a stalled connection must be replaced, and the next probe reported, within kMaxReportAge");
@@ -51,8 +53,10 @@ ListenerProber::ListenerProber(ClusterClient& cluster, ServerId own_id) : cluste
 
 std::vector<ServerId> ListenerProber::list_unreachable_servers() const {
   std::vector<ServerId> servers;
-  for (const auto& [id, count] : failure_counts_) {
-    if (count >= kMaxFailureCount) servers.push_back(id);
+  for (const auto& [id, target] : targets_) {
+    const bool refuses_connections =
+        target.first_connect_time && get_time() >= *target.first_connect_time + kConnectInterval;
+    if (target.failure_count >= kMaxFailureCount || refuses_connections) servers.push_back(id);
   }
   return servers;
 }
@@ -63,9 +67,13 @@ Task<> ListenerProber::run_probes() {
     const TimePoint next_time = get_time() + kProbeInterval;
     const ClusterMap& map = cluster_.get_map();
     if (std::exchange(epoch, map.get_epoch()) != map.get_epoch()) targets = list_probe_targets(map, own_id_);
-    std::erase_if(failure_counts_, [&](const auto& entry) { return std::ranges::count(targets, entry.first) == 0; });
+    std::erase_if(targets_, [&](const auto& entry) { return std::ranges::count(targets, entry.first) == 0; });
     TaskScope probes;
-    for (const ServerId id : targets) probes.spawn(probe_server(id));
+    for (const ServerId id : targets) {
+      if (const auto [entry, is_new] = targets_.try_emplace(id); is_new)
+        entry->second.scope.spawn(run_connect_probes(id));
+      probes.spawn(probe_server(id));
+    }
     co_await probes.join();
     co_await sleep_until(next_time);
   }
@@ -80,7 +88,27 @@ Task<> ListenerProber::probe_server(ServerId id) {
   }
   const auto responses = co_await when_all(std::move(calls));
   const bool has_answered = std::ranges::all_of(responses, [](const auto& response) { return response.is_ok(); });
-  failure_counts_[id] = has_answered ? 0 : std::min(failure_counts_[id] + 1, kMaxFailureCount);
+  uint32_t& failure_count = targets_.at(id).failure_count;
+  failure_count = has_answered ? 0 : std::min(failure_count + 1, kMaxFailureCount);
+}
+
+// The pings use established connections, which outlive a listener that a firewall or a descriptor limit has closed.
+Task<> ListenerProber::run_connect_probes(ServerId id) {
+  Target& target = targets_.at(id);
+  while (true) {
+    co_await sleep_for(kConnectInterval);
+    target.first_connect_time = get_time();
+    while (co_await run_with_deadline(connect_to_server(id), get_deadline(kConnectInterval)) != true)
+      co_await sleep_for(kProbeInterval);
+    target.first_connect_time.reset();
+  }
+}
+
+Task<bool> ListenerProber::connect_to_server(ServerId id) {
+  const proto::ServerRecord* server = cluster_.get_map().get_servers().find(id);
+  RpcEndpoint& endpoint = cluster_.get_endpoint();
+  if (!co_await endpoint.probe_accept(server->address())) co_return false;
+  co_return co_await endpoint.probe_accept(server->data_address());
 }
 
 }  // namespace dcfs

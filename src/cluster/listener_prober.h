@@ -6,8 +6,9 @@
 
 namespace dcfs {
 
-// Checks that a few other servers answer at both of their addresses. A heartbeat shows only that its sender can open
-// connections. Together, the probers cover each server from kProberCount other failure domains, if there are that many.
+// Checks that a few other servers answer, and accept new connections, at both of their addresses. A heartbeat shows
+// only that its sender can open connections. Together, the probers cover each server from kProberCount other failure
+// domains, if there are that many.
 class ListenerProber {
  public:
   static constexpr size_t kProberCount = 5;
@@ -19,12 +20,20 @@ class ListenerProber {
   std::vector<ServerId> list_unreachable_servers() const;
 
  private:
+  struct Target {
+    uint32_t failure_count = 0;                   // Of consecutive pings.
+    std::optional<TimePoint> first_connect_time;  // Of the attempts since the last one that succeeded.
+    TaskScope scope;
+  };
+
   Task<> run_probes();
   Task<> probe_server(ServerId id);
+  Task<> run_connect_probes(ServerId id);
+  Task<bool> connect_to_server(ServerId id);
 
   ClusterClient& cluster_;
   const ServerId own_id_;
-  std::map<ServerId, uint32_t> failure_counts_;  // Of the consecutive probes of each target.
+  std::map<ServerId, Target> targets_;
   TaskScope scope_;
 };
 

@@ -32,6 +32,7 @@ struct RpcEndpoint::State {
   }
 
   Task<Result<Frame>> send_request(const Address& address, Frame request, CallOptions options) {
+    if (address.empty()) co_return Status(ErrorCode::kUnreachable, "the server has no known address");
     const TimePoint deadline = get_deadline(options.timeout);
     const size_t payload_size = get_total_size(request.payload);
     DCFS_CO_RETURN_IF_ERROR(check_frame_size(request.message.size(), payload_size));
@@ -129,6 +130,8 @@ Task<Result<Buffer>> RpcEndpoint::call_method(const Address& address, const Meth
 }
 
 Task<bool> RpcEndpoint::probe_listener(Address address) { return state_->transport.probe_listener(std::move(address)); }
+
+Task<bool> RpcEndpoint::probe_accept(Address address) { return state_->transport.probe_accept(std::move(address)); }
 
 Task<Result<std::string>> RpcEndpoint::forward_call(Address address, MethodId method_id, std::string message,
                                                     Role caller_role, CallOptions options) {

@@ -98,6 +98,8 @@ class RpcEndpoint {
 
   // See Transport::probe_listener.
   Task<bool> probe_listener(Address address);
+  // See Transport::probe_accept.
+  Task<bool> probe_accept(Address address);
 
   // Makes a call for a peer that has `caller_role`, with serialized messages. The destination sees the role of this
   // endpoint, so the method must be one that this endpoint serves and that the peer may call.

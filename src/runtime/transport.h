@@ -79,6 +79,9 @@ class Transport {
   virtual Task<Result<std::unique_ptr<Connection>>> connect(Address address, TrafficClass traffic_class) = 0;
   // Whether the kernel at `address` accepts a connection, as it does for a process that is paused or starting.
   virtual Task<bool> probe_listener(Address address) = 0;
+  // Whether the process at `address` accepts one too. It needs no handshake, and waits without limit for a slow
+  // process.
+  virtual Task<bool> probe_accept(Address address) { return probe_listener(std::move(address)); }
   // Calls `on_accept` with each connection that has been authenticated.
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address, Listener::AcceptFunction on_accept) = 0;
 };

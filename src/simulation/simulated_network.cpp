@@ -86,6 +86,20 @@ Task<> SimulatedNetwork::cross_link(NetworkNode source, NetworkNode destination)
   co_await sleep_for(draw_delay(source.host, destination.host));
 }
 
+Task<> SimulatedNetwork::send_connect_packet(NetworkNode source, NetworkNode destination) {
+  while (closed_addresses_.contains(destination.address)) co_await links_changed_.wait();
+  co_await cross_link(std::move(source), std::move(destination));
+}
+
+void SimulatedNetwork::set_connects_blocked(const Address& address, bool is_blocked) {
+  if (is_blocked) {
+    closed_addresses_.insert(address);
+  } else {
+    closed_addresses_.erase(address);
+  }
+  links_changed_.notify_all();
+}
+
 bool SimulatedNetwork::is_link_blocked(const NetworkNode& source, const NetworkNode& destination) const {
   if (isolated_hosts_.contains(source.host) || isolated_hosts_.contains(destination.host)) {
     if (source.host != destination.host) return true;

@@ -57,6 +57,7 @@ class SimulatedNetwork {
   void set_link_capacity(const std::string& host, LinkCapacity capacity);
   // `source` and `destination` are hosts, or a host and a listener's address.
   void set_link_blocked(const std::string& source, const std::string& destination, bool is_blocked);
+  void set_connects_blocked(const Address& address, bool is_blocked);
   void set_host_isolated(const std::string& host, bool is_isolated);
   bool is_link_blocked(const NetworkNode& source, const NetworkNode& destination) const;
   void enable_retransmission_backoff() { has_retransmission_backoff_ = true; }
@@ -67,6 +68,9 @@ class SimulatedNetwork {
   void send_segment(SimulatedPipe& pipe, std::optional<Frame> frame, TimePoint send_time);
   // Takes as long as a packet between the hosts that is retransmitted while the link is blocked.
   Task<> cross_link(NetworkNode source, NetworkNode destination);
+
+  // The same for the first packet of a connection.
+  Task<> send_connect_packet(NetworkNode source, NetworkNode destination);
 
   std::map<Address, SimulatedListener*>& get_listeners() { return listeners_; }
 
@@ -84,6 +88,7 @@ class SimulatedNetwork {
   Duration maximum_delay_ = 250us;
   std::set<std::pair<std::string, std::string>> blocked_links_;
   std::set<std::string> isolated_hosts_;
+  std::set<Address> closed_addresses_;
   std::map<std::string, HostConditions> host_conditions_;
   std::map<std::string, SimulatedLink> output_links_;  // By host.
   std::map<std::string, SimulatedLink> input_links_;

@@ -177,7 +177,7 @@ class SimulatedTransport : public Transport {
   Task<Result<std::unique_ptr<Connection>>> connect(Address address, TrafficClass traffic_class) override {
     const NetworkNode local{process_.get_host()};
     const NetworkNode peer{address.substr(0, address.rfind(':')), address};
-    co_await network_.cross_link(local, peer);
+    co_await network_.send_connect_packet(local, peer);
     const auto position = network_.get_listeners().find(address);
     if (position == network_.get_listeners().end()) {
       co_await network_.cross_link(peer, local);
@@ -207,7 +207,7 @@ class SimulatedTransport : public Transport {
   Task<bool> probe_listener(Address address) override {
     const NetworkNode local{process_.get_host()};
     const NetworkNode peer{address.substr(0, address.rfind(':')), address};
-    co_await network_.cross_link(local, peer);
+    co_await network_.send_connect_packet(local, peer);
     const bool is_listening = network_.get_listeners().contains(address);
     co_await network_.cross_link(peer, local);
     co_return is_listening;

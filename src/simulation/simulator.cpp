@@ -61,6 +61,10 @@ void Simulator::set_host_isolated(const std::string& host, bool is_isolated) {
 
 void Simulator::enable_retransmission_backoff() { network_->enable_retransmission_backoff(); }
 
+void Simulator::set_connects_blocked(const Address& address, bool is_blocked) {
+  network_->set_connects_blocked(address, is_blocked);
+}
+
 void Simulator::set_address_blocked(const std::string& host, const Address& address, bool is_blocked) {
   network_->set_link_blocked(host, address, is_blocked);
   network_->set_link_blocked(address, host, is_blocked);

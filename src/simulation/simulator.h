@@ -146,6 +146,8 @@ class Simulator {
   void enable_retransmission_backoff();
   // Like a firewall rule: blocks or unblocks both directions of the connections from `host` to `address`.
   void set_address_blocked(const std::string& host, const Address& address, bool is_blocked);
+  // Like a stateful firewall: drops the attempts to connect to `address`, but not its established connections.
+  void set_connects_blocked(const Address& address, bool is_blocked);
   void unblock_all_links();
   // Resets the connections of `host` and drops their frames in flight.
   void reset_connections(const std::string& host);

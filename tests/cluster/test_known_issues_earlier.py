@@ -5,9 +5,7 @@ import mmap
 import os
 import random
 import re
-import resource
 import signal
-import socket
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -25,7 +23,7 @@ from test_cut_calls import FILE_SIZE, OFFSET, StallingBuffer, read_blocks
 from test_mapping_races import repeat_in_child, requires_x86_64
 from test_mappings import map_file, repeat_for
 from test_metadata_recovery import back_up
-from test_security import connect_tls, get_port, get_resident_bytes
+from test_security import get_resident_bytes
 from test_space import fill, get_used_bytes
 
 
@@ -333,13 +331,15 @@ def test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_dow
 
 
 @pytest.mark.xfail(
-    strict=False, reason="when most servers fall silent at once, the status shows them as up for 10 s instead of 2 s"
+    strict=False,
+    reason="when most servers hang or lose power at once, the status shows them as up for 10 s instead of 2 s",
 )
 def test_a_majority_of_silent_servers_is_down_after_2_seconds(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create("--set", "metadata.shards=1", servers=24, drive_size="64MiB")
     server_ids = sorted(set(range(24)) - set(cluster.list_leaders_first()))
-    cluster.kill_servers(*server_ids)
+    for server_id in server_ids:
+        cluster.signal_server(server_id, signal.SIGSTOP)
     time.sleep(4)
     assert sum(server["state"] == "down" for server in cluster.get_status()["servers"]) == len(server_ids)
 
@@ -373,21 +373,3 @@ def test_the_space_of_a_killed_writers_file_returns_when_it_is_deleted(cluster, 
         kill_processes([cluster.mount_processes[mounts[0]].pid])
     (mounts[1] / "file").unlink()
     wait_until(lambda: get_used_bytes(cluster) == 0, timeout=20)
-
-
-@pytest.mark.xfail(
-    strict=False,
-    reason="connections without a credential hold all handshake slots, and delay others by 3 s for each 1,024",
-)
-def test_silent_connections_do_not_delay_a_handshake(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create(servers=5, drive_size="64MiB")
-    port = get_port(cluster.get_servers()[0])
-    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    with contextlib.ExitStack() as stack:
-        for _ in range(3500):
-            stack.enter_context(socket.create_connection(("127.0.0.1", port), 30))
-        start_time = time.monotonic()
-        stack.enter_context(connect_tls(port, cluster.directory / "credentials/client.pem"))
-        assert time.monotonic() - start_time < 2

@@ -6,9 +6,7 @@ import signal
 import time
 
 import pytest
-from harness import run_command, wait_until
-from networked_cluster import NetworkedCluster, enter_namespace
-from system_calls import requires_root
+from harness import wait_until
 
 
 @pytest.fixture
@@ -66,26 +64,3 @@ def test_a_change_from_just_before_a_triple_fault_is_kept_or_reported(cluster):
     wait_until(lambda: cluster.get_status()["servers"][2]["state"] == "up")
     time.sleep(5)
     assert (later_mount / "new").exists() or "lost committed" in cluster.run_client_command("events").stdout
-
-
-def add_firewall_rule(holder, hook, rule):
-    """Creates the nftables table `cut` with `rule` in the network namespace of `holder`."""
-    table = f"table inet cut {{ chain {hook} {{ type filter hook {hook} priority 0; {rule}; }}; }}"
-    run_command(*enter_namespace(holder), "nft", table)
-
-
-@requires_root
-@pytest.mark.xfail(
-    strict=False, reason="a server that accepts no new connections stays up while its established ones work"
-)
-def test_a_server_that_accepts_no_new_connections_does_not_stay_up(prepare_cluster):
-    cluster = prepare_cluster(cluster_type=NetworkedCluster)
-    cluster.create("--set", "metadata.shards=1", "--set", "rebuild.grace_period=3s")
-    cluster.wait_until_healthy()
-    time.sleep(5)  # The peers connect for their first probes.
-    server_id = min(set(range(12)) - set(cluster.list_leaders_first()))
-    # After the hub, each server has a namespace holder and a server process.
-    holder = cluster.processes[1 + 2 * server_id]
-    add_firewall_rule(holder, "input", "tcp flags & (syn | ack) == syn drop")
-
-    wait_until(lambda: cluster.get_status()["servers"][server_id]["state"] != "up", timeout=40)

@@ -9,6 +9,7 @@ import socket
 import ssl
 import struct
 import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -156,6 +157,36 @@ def test_unauthenticated_connections_are_dropped_within_bounded_memory(cluster):
         assert all(is_closed_by_peer(connection) for connection in connections)
     assert get_resident_bytes(server["pids"][0], "VmHWM") - initial_bytes < 256 * MIB
     assert cluster.get_status()["health"] == "healthy"
+
+
+def make_client_hello():
+    output = ssl.MemoryBIO()
+    with pytest.raises(ssl.SSLWantReadError):
+        ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), output, server_hostname="server").do_handshake()
+    return output.read()
+
+
+@pytest.mark.parametrize(
+    ("connection_count", "source_host", "payload"),
+    [(3500, "127.0.0.1", b""), (1100, "127.0.0.1", b"\x16"), (1100, "127.0.0.9", make_client_hello())],
+    ids=["silence", "one_byte", "client_hello"],
+)
+def test_stalled_connections_do_not_delay_a_handshake(prepare_cluster, connection_count, source_host, payload):
+    def measure_handshake_duration():
+        with contextlib.ExitStack() as stack:
+            start_time = time.monotonic()
+            for _ in range(connection_count):
+                stack.enter_context(socket.create_connection(("127.0.0.1", port), 30, (source_host, 0))).send(payload)
+            stack.enter_context(connect_tls(port, cluster.directory / "credentials/client.pem"))
+            return time.monotonic() - start_time
+
+    cluster = prepare_cluster()
+    cluster.create(servers=5, drive_size="64MiB")
+    port = get_port(cluster.get_servers()[0])
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    # Connections that keep their slots do so for 3 s, so no attempt could succeed. Load can only lengthen an attempt.
+    wait_until(lambda: measure_handshake_duration() < 2)
 
 
 @contextlib.contextmanager

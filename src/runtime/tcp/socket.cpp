@@ -189,6 +189,22 @@ bool Socket::has_peer_closed() const {
   return poll(&request, 1, 0) > 0;
 }
 
+Duration Socket::get_answer_delay() const {
+  pollfd request{.fd = descriptor_, .events = POLLIN};
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (poll(&request, 1, 0) > 0 || getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return std::chrono::milliseconds(info.tcpi_last_data_sent);
+}
+
+std::string Socket::get_peer_host() const {
+  sockaddr_in6 address{};
+  socklen_t size = sizeof(address);
+  if (getpeername(descriptor_, reinterpret_cast<sockaddr*>(&address), &size) != 0) return {};
+  if (address.sin6_family == AF_INET6) return {reinterpret_cast<const char*>(&address.sin6_addr), sizeof(in6_addr)};
+  return {reinterpret_cast<const char*>(&address) + offsetof(sockaddr_in, sin_addr), sizeof(in_addr)};
+}
+
 Task<Result<size_t>> Socket::read_some(std::span<uint8_t> destination, std::span<uint8_t> overflow) {
   std::array<iovec, 2> vectors{{{destination.data(), destination.size()}, {overflow.data(), overflow.size()}}};
   while (true) {

@@ -35,6 +35,10 @@ class Socket : public ByteStream {
   void peek_arrival_time();
   Duration get_read_delay() const override;
   bool has_peer_closed() const;
+  // Returns the time since the last write, or since the kernel accepted the connection. 0 while there are unread bytes.
+  Duration get_answer_delay() const;
+  // Returns the bytes of the peer's IP address.
+  std::string get_peer_host() const;
   int get_descriptor() const { return descriptor_; }
   DescriptorWatcher& get_watcher() { return *watcher_; }
   void detach_executor() override { watcher_.reset(); }

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "common/descriptor_limit.h"
 #include "common/log.h"
 #include "common/timeouts.h"
@@ -14,6 +16,8 @@ namespace {
 constexpr Duration kMinHandshakeTimeout = timeouts::kMaxSilenceTimeout;
 constexpr Duration kMaxHandshakeTimeout = 2 * timeouts::kIoErrorDeadline;
 constexpr uint64_t kMaxConcurrentHandshakes = 1024;
+// The other slots are closed to a peer that keeps the listener waiting for kStallTimeout, and may have no credential.
+constexpr uint64_t kMaxStalledHandshakes = kMaxConcurrentHandshakes / 2;
 // A caller that waits for the listener's next step sends nothing else that would reveal a partition.
 constexpr auto kHandshakeKeepaliveInterval = 1s;
 // Idle connections stay open. This closes those of hosts that have gone.
@@ -81,13 +85,22 @@ class TcpListener : public Listener {
   }
 
   Task<> admit_connection(std::unique_ptr<Socket> socket, Semaphore::Permit /*permit*/) {
-    const TimePoint deadline = get_deadline(kMaxHandshakeTimeout);
+    const TimePoint start_time = get_time();
+    const std::string host = socket->get_peer_host();
+    const Socket& peer_socket = *socket;  // Valid until `outcome` is set.
     bool has_begun = false;
     std::unique_ptr<TlsStream> stream;
     // A caller sends its ClientHello in one write, however little CPU time it gets.
     const auto may_continue = [&] {
-      return has_begun && !(stream && stream->has_incomplete_client_hello()) &&
-             handshake_slots_.get_waiter_count() == 0 && get_time() < deadline;
+      const bool has_hello = has_begun && !(stream && stream->has_incomplete_client_hello());
+      if (handshake_slots_.get_used_units() > kMaxStalledHandshakes &&
+          !(has_hello && authenticated_hosts_.contains(host)) &&
+          peer_socket.get_answer_delay() >= timeouts::kStallTimeout) {
+        return false;
+      }
+      const Duration duration = get_time() - start_time;
+      return duration < kMinHandshakeTimeout ||
+             (has_hello && handshake_slots_.get_waiter_count() == 0 && duration < kMaxHandshakeTimeout);
     };
     const Future<Status> outcome;
     TaskScope scope;
@@ -97,12 +110,13 @@ class TcpListener : public Listener {
       has_begun = true;
       Result<std::unique_ptr<Connection>> connection = co_await authenticate_peer(std::move(socket), stream);
       outcome.set(connection.get_status());
-      if (connection.is_ok()) on_accept_(std::move(*connection));
+      if (!connection.is_ok()) co_return;
+      authenticated_hosts_.insert(host);
+      on_accept_(std::move(*connection));
     });
     std::optional<Status> status;
-    do {
-      status = co_await run_with_deadline(outcome.wait(), get_deadline(kMinHandshakeTimeout));
-    } while (!status && may_continue());
+    while (!status && (outcome.is_ready() || may_continue()))
+      status = co_await run_with_deadline(outcome.wait(), get_deadline(timeouts::kMinSilenceTimeout));
     if (!status || !status->is_ok()) log_failure(status.value_or(Status(ErrorCode::kTimeout, "")));
   }
 
@@ -136,6 +150,7 @@ class TcpListener : public Listener {
   HandshakeScheduler& handshakes_;
   AcceptFunction on_accept_;
   TimePoint next_warning_time_;
+  std::set<std::string> authenticated_hosts_;
   Semaphore handshake_slots_{kMaxConcurrentHandshakes};
   TaskScope scope_;
 };
@@ -161,9 +176,15 @@ class TcpTransport : public Transport {
   }
 
   Task<bool> probe_listener(Address address) override {
-    const Result<SocketAddress> socket_address = co_await resolver_.resolve_address(address);
-    if (!socket_address.is_ok()) co_return false;
-    co_return (co_await Socket::connect(*socket_address)).is_ok();
+    co_return (co_await connect_socket(std::move(address))).is_ok();
+  }
+
+  // A listener closes a connection whose caller has sent nothing but the end of the stream.
+  Task<bool> probe_accept(Address address) override {
+    const Result<std::unique_ptr<Socket>> socket = co_await connect_socket(std::move(address));
+    if (!socket.is_ok() || shutdown((*socket)->get_descriptor(), SHUT_WR) != 0) co_return false;
+    std::array<uint8_t, 1> byte;
+    co_return !(co_await (*socket)->read_some(byte, {})).is_ok();
   }
 
   // Resolves a host name on the loop, which is acceptable because a process listens once, at its start.
@@ -175,6 +196,11 @@ class TcpTransport : public Transport {
   }
 
  private:
+  Task<Result<std::unique_ptr<Socket>>> connect_socket(Address address) {
+    DCFS_CO_ASSIGN_OR_RETURN(const SocketAddress socket_address, co_await resolver_.resolve_address(address));
+    co_return co_await Socket::connect(socket_address);
+  }
+
   Task<Result<Hello>> authenticate_listener(TlsStream& stream, HandshakeScheduler::HandshakeId id, Hello own_hello) {
     DCFS_CO_ASSIGN_OR_RETURN(const Role peer_role, co_await stream.run_handshake(handshakes_, id));
     DCFS_CO_RETURN_IF_ERROR(check_listener_role(peer_role));

@@ -319,6 +319,18 @@ TEST_F(TcpTransportTest, InvalidBytesAndSilenceCloseOnlyTheirConnection) {
   });
 }
 
+TEST_F(TcpTransportTest, AnAcceptProbeNeedsMoreThanTheKernelsBacklog) {
+  loop_.run_task([&]() -> Task<> {
+    auto server = start_server();
+    Node client(load("client"), false);
+    EXPECT_TRUE(co_await client.endpoint.probe_accept(address_));
+    server.reset();
+    EXPECT_FALSE(co_await client.endpoint.probe_accept(address_));
+    const auto backlog = Socket::listen(*resolve_address_blocking(address_));
+    EXPECT_NE(co_await run_with_deadline(client.endpoint.probe_accept(address_), get_deadline(200ms)), true);
+  });
+}
+
 TEST_F(TcpTransportTest, RestartedServerIsReachedAgain) {
   loop_.run_task([&]() -> Task<> {
     auto server = start_server();
