@@ -266,11 +266,13 @@ proto::GetClusterStatus::Response Controller::describe_cluster() {
 proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::Server& server) const {
   // At each index, a working drive hides the failed ones, and a later one the earlier.
   std::map<uint32_t, proto::GetClusterStatus::Drive> drives;
+  std::map<uint32_t, uint64_t> format_ids;
   for (const DriveId id : server.drives) {
     const ManagerState::Drive& drive = state_.get_drive(id);
     const auto [position, is_new] = drives.try_emplace(drive.record->index());
     proto::GetClusterStatus::Drive& entry = position->second;
     if (!is_new && entry.failure().empty()) continue;
+    format_ids[drive.record->index()] = drive.record->format_id();
     entry.set_state(drive.record->state());
     entry.set_failure(drive.state.failure());
     entry.set_path(drive.record->path());
@@ -291,7 +293,11 @@ proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::
     for (const proto::DriveReport& report : heartbeat->drives()) {
       const auto [position, is_new] = drives.try_emplace(report.index());
       proto::GetClusterStatus::Drive& entry = position->second;
-      if (is_new) {  // It failed before it was ever registered.
+      // A name that is left over from a drive which was pulled is no successor.
+      const bool is_successor = report.format_id() != format_ids[report.index()] &&
+                                (report.format_id() != 0 || report.is_occupied() || report.path() != entry.path());
+      if (is_new || (is_successor && !report.failure().empty())) {  // It failed before it was ever registered.
+        if (entry.mode() == proto::REMOVED) entry.Clear();
         entry.set_state(proto::OUT);
         entry.set_failure(report.failure());
       }

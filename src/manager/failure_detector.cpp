@@ -73,6 +73,10 @@ void FailureDetector::record_listener_outage() {
   }
 }
 
+void FailureDetector::record_refusal(ServerId server, TimePoint start_time) {
+  contacts_.at(server).refusal_time = start_time;
+}
+
 void FailureDetector::judge_probes() {
   const TimePoint now = get_time();
   const Duration down_timeout = state_.get_settings().down_timeout;
@@ -124,7 +128,12 @@ void FailureDetector::advance() {
   std::set<uint64_t> down_domains;
   for (const auto& [id, server] : state_.get_servers()) {
     Contact& contact = contacts_.at(id);
-    if (is_overloaded && contact.deadline > time_) {
+    if (is_overloaded && contact.deadline > time_ && contact.refusal_time < contact.last_time) {
+      // One that this leader has never heard may still be starting.
+      if (is_late(contact) && contact.excuse_time < contact.heartbeat_time) {
+        contact.excuse_time = now;
+        excused_servers_.push_back(id);
+      }
       const TimePoint latest_deadline = contact.last_time + kOverloadTimeoutFactor * down_timeout;
       contact.deadline =
           std::max(contact.deadline, std::min(now + get_heartbeat_interval(state_.get_settings()), latest_deadline));

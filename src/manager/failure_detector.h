@@ -24,6 +24,10 @@ class FailureDetector {
   void record_heartbeat(const proto::Heartbeat::Request& heartbeat);
   // Notes that no heartbeat could have reached the leader until now.
   void record_listener_outage();
+  // Returns the late servers that an assumed overload keeps UP, each once per silence.
+  std::vector<ServerId> take_excused_servers() { return std::exchange(excused_servers_, {}); }
+  // Notes that the host of `server` has refused a connection that began at `start_time`, which no overload explains.
+  void record_refusal(ServerId server, TimePoint start_time);
   // Discounts any stall of the leader, and notices the start and the end of a mass failure.
   void advance();
 
@@ -49,6 +53,8 @@ class FailureDetector {
     TimePoint first_heartbeat_time = TimePoint::max();  // Of the unbroken series that the last one belongs to.
     std::vector<ServerId> unreachable_peers;
     bool is_unreachable = false;
+    TimePoint excuse_time = TimePoint::min();
+    TimePoint refusal_time = TimePoint::min();
   };
 
   // True if the server is UP and has used half of its timeout, without counting the leader's stalls.
@@ -60,6 +66,7 @@ class FailureDetector {
 
   const ManagerState& state_;
   std::map<ServerId, Contact> contacts_;
+  std::vector<ServerId> excused_servers_;
   TimePoint time_;
   const TimePoint start_time_ = time_;
   Duration down_timeout_ = state_.get_settings().down_timeout;  // As of the last advance().

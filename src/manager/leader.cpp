@@ -101,6 +101,7 @@ Task<> Leader::run_control_loop() {
     StateUpdate membership_update(state_);
     for (const Edit& edit : std::exchange(edits_, {})) edit(membership_update);
     controller_.plan_membership(membership_update);
+    for (const ServerId id : controller_.get_detector().take_excused_servers()) scope_.spawn(probe_late_server(id));
     co_await commit(membership_update);
     applied_round_ = started_round_;
     round_applied_.notify_all();
@@ -176,6 +177,15 @@ Task<> Leader::probe_previous_leader() {
   controller_.get_detector().suspect_server(id);
   const auto response = co_await cluster_.get_endpoint().call<proto::DescribeServer>(member->address(), {});
   if (response.is_ok() && server->record->state() == proto::UP) controller_.get_detector().record_contact(id);
+}
+
+// A failure that takes longer may come from a saturated link.
+Task<> Leader::probe_late_server(ServerId id) {
+  const TimePoint start_time = get_time();
+  const std::optional<bool> is_listening =
+      co_await run_with_deadline(cluster_.get_endpoint().probe_listener(state_.find_server(id)->record->address()),
+                                 start_time + timeouts::kStallTimeout);
+  if (is_listening == false) controller_.get_detector().record_refusal(id, start_time);
 }
 
 Task<bool> Leader::wait_until(std::function<bool()> predicate, TimePoint deadline) {

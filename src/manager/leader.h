@@ -61,6 +61,7 @@ class Leader {
   Task<> wait_for_next_round();
   Task<Status> publish_raft_group(proto::RaftGroupRecord record);
   Task<> probe_previous_leader();
+  Task<> probe_late_server(ServerId id);
   // Like Replica::confirm_leadership(), but a confirmation that has just ended counts too.
   Task<Status> confirm_recent_leadership();
   Status check_cluster_size(uint32_t server_count, const ClusterSettings& settings) const;

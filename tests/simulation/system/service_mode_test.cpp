@@ -177,6 +177,24 @@ TEST_F(ServiceModeTest, StatusNamesAServerOnProbation) {
   EXPECT_THAT(format_status(get_status()), testing::ContainsRegex("server 5 .* on probation"));
 }
 
+TEST_F(ServiceModeTest, StatusShowsAnUnusableSuccessorOfARemovedDriveButNotThatDrive) {
+  ASSERT_TRUE(set_mode({5, 1}, proto::DRAINING).is_ok());
+  ASSERT_TRUE(run_procedure(wait_until_drained, ServerOrDrive{5, 1}, 10min).is_ok());
+  ASSERT_TRUE(set_mode({5, 1}, proto::REMOVED).is_ok());
+  SimulatedDrive& drive = *cluster.get_server(5).drives[1];
+  drive.set_failing(true);
+  run_for(10s);
+  EXPECT_THAT(format_status(get_status()), testing::Not(HasSubstr("drive 1 of server 5")));
+
+  cluster.crash_server(5);
+  drive.set_failing(false);
+  drive.restore(SimulatedDrive(SimulatedClusterOptions().drive_size));
+  drive.flip_bit(0);
+  cluster.start_server(5);
+  run_for(10s);
+  EXPECT_THAT(format_status(get_status()), testing::ContainsRegex("drive 1 of server 5 .* is out: .*erase-drive"));
+}
+
 TEST(NewShardTest, IsNotListedWithoutAQuorum) {
   OperationsFixture fixture({.server_count = 8});
   proto::SetSetting::Request request;

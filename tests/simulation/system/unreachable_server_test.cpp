@@ -108,6 +108,32 @@ TEST_P(UnreachableServerTest, AServerWithAnUnreachableDataPortIsRebuiltAndStaysO
   EXPECT_FALSE(cluster.get_status()->servers(id).is_unreachable());
 }
 
+TEST_P(UnreachableServerTest, AServerThatAcceptsNoNewConnectionsIsOutUntilItDoes) {
+  cluster.run_for(5s);
+  for (const bool is_leader : {false, true}) {
+    const ServerId id = (cluster.find_leader(kManagerRaftGroup) + (is_leader ? 0 : 1)) % cluster.get_server_count();
+    const proto::ServerRecord& server = cluster.get_server(id).record;
+    const Address& address = is_leader ? server.address() : server.data_address();
+    cluster.get_simulator().set_connects_blocked(address, true);
+    ASSERT_TRUE(cluster.wait_for_server_state(id, proto::DOWN, 30s));
+    ASSERT_TRUE(cluster.wait_for_server_state(id, proto::OUT, 15s));
+    cluster.expect_full_redundancy();
+    cluster.get_simulator().set_connects_blocked(address, false);
+    ASSERT_TRUE(cluster.wait_for_server_state(id, proto::UP, 10s));
+    ASSERT_TRUE(cluster.wait_until_healthy());
+  }
+}
+
+TEST_P(UnreachableServerTest, AMajorityWhoseProcessesHaveEndedIsDownWithinTheDownTimeout) {
+  const auto& members =
+      cluster.get_administrator().cluster->get_map().get_raft_groups().find(kManagerRaftGroup)->members();
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
+    if (std::ranges::count(members, id, &proto::RaftMember::server_id) == 0) cluster.crash_server(id);
+  }
+  cluster.run_for(2500ms);
+  EXPECT_EQ(count_up_servers(), members.size());
+}
+
 TEST_P(UnreachableServerTest, TwoServersThatReachNoDataPortMarkNoOtherDown) {
   for (const ServerId prober : {3, 4}) {
     for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
