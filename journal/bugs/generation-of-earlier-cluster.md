@@ -9,7 +9,5 @@
   clients ignore the generations of another lineage. Only a map or a recovery command changes a server's lineage. Superseded stores
   are renamed, not deleted.
 - **Cost.** The operator deletes the renamed stores.
-- **Limits.** Clusters from version 0.1.0 all have lineage 0. A rehearsed restore that can reach the real cluster is a real recovery.
 - **Test.** `GenerationTest.ARecoveryOfAnEarlierClusterSupersedesNothing`.
-- **Open.** A rehearsal on fewer servers keeps the real addresses of the others, and its manager calls them. The real cluster then
-  retires all its replicas. `test_a_rehearsed_restore_does_not_supersede_the_real_cluster` is an expected failure.
+- Variants: rehearsal-supersedes-cluster.md and version-1-clusters-share-a-lineage.md.

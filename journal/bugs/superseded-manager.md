@@ -10,9 +10,8 @@
   passes such generations on to the data threads and to clients. `ListGenerations` exchanges them both ways, also with stored peers and
   between the manager's leader and every server that is not up. A recovery announces them to all servers.
 - **Cost.** Every server has a `generations` store. The leader calls each absent server every 8 s.
-- **Limit.** An old quorum that can reach no server which knows of the recovery still runs, and serves servers that have lost their
-  `directory`, cannot read it, or missed the recovery. Nothing tells it from a partition.
+- **Limit.** An old quorum that can reach no server which knows of the recovery still runs, and serves servers that
+  missed the recovery. Nothing tells it from a partition.
 - **Tests.** `GenerationTest.RestartedServersRefuseTheMapOfASupersededManager`, `ReplicasThatAreTheirOwnSeedsFormNoSecondManager`,
   `AManagerThatRanBehindAPartitionWithAllSeedsEnds` and `AClientStopsUsingItsMapOnceAServerKnowsOfALaterManager`.
-- **Open.** Servers without their `generations` store also delete slots for that old quorum: 13 or 14 of 40 synced files were lost in three runs of
-  `test_servers_without_a_generations_store_delete_nothing_for_a_superseded_manager`, an expected failure. No fix was tried.
+- Servers without their `generations` store: see lost-generations-store.md.

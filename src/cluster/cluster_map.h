@@ -86,6 +86,8 @@ class ClusterMap {
   bool add_generation(RaftGroupId raft_group, uint64_t first_term);
   // Returns the first term of the latest generation that is in the map or was added.
   uint64_t get_latest_first_term(RaftGroupId raft_group) const;
+  // The same without the added ones.
+  uint64_t get_published_first_term(RaftGroupId raft_group) const;
   // The added generations that the map does not show yet.
   const FirstTerms& get_unpublished_first_terms() const { return unpublished_first_terms_; }
   // True if the map comes from a generation of the manager that has been replaced.
@@ -102,7 +104,6 @@ class ClusterMap {
   ReplicaUpdate make_replica_update(uint64_t since_epoch) const;
 
  private:
-  uint64_t get_published_first_term(RaftGroupId raft_group) const;
   uint64_t skip_older_generations(uint64_t since_epoch) const { return std::max(since_epoch + 1, first_epoch_) - 1; }
   void retire_older_records();
   void put_setting(const proto::SettingRecord& record);

@@ -6,7 +6,18 @@ namespace dcfs {
 
 std::optional<uint64_t> find_lineage_id(const ClusterMap& map) {
   const proto::RaftGroupRecord* manager = map.get_raft_groups().find(kManagerRaftGroup);
-  return manager == nullptr ? std::nullopt : std::optional(manager->generation().lineage_id());
+  if (manager == nullptr) return std::nullopt;
+  if (manager->generation().lineage_id() != 0) return manager->generation().lineage_id();
+  const proto::DriveRecord* first_drive = map.get_drives().find(1);
+  return first_drive == nullptr ? std::nullopt : std::optional(first_drive->format_id());
+}
+
+bool shares_lineage(const ClusterMap& map, uint64_t drive_lineage_id) {
+  const std::optional<uint64_t> lineage_id = find_lineage_id(map);
+  if (!lineage_id) return false;
+  // Format version 1 marked no drive.
+  if (drive_lineage_id == 0) return map.get_raft_groups().find(kManagerRaftGroup)->generation().lineage_id() == 0;
+  return drive_lineage_id == lineage_id || get_copy_lineage_id(drive_lineage_id) == lineage_id;
 }
 
 bool is_current_generation(const ClusterMap& map, ShardId shard, uint64_t term) {

@@ -122,9 +122,16 @@ Task<Status> Journal::verify_blocks() {
   co_return device_.get_failure();
 }
 
-void Journal::set_lineage_id(uint64_t lineage_id) {
-  superblock_writer_.set_lineage_id(lineage_id);
+void Journal::set_generation_marks(const GenerationMarks& marks) {
+  if (marks == get_generation_marks()) return;
+  superblock_writer_.set_generation_marks(marks);
   batch_committed_.notify_all();
+}
+
+Task<Status> Journal::wait_for_generation_marks() {
+  while (superblock_writer_.get_durable_generation_marks() != get_generation_marks() && device_.get_failure().is_ok())
+    co_await superblock_updated_.wait_until(get_time() + kSuperblockUpdateInterval);
+  co_return device_.get_failure();
 }
 
 void Journal::set_scrub_progress(const ScrubProgress& progress) {
@@ -156,6 +163,7 @@ Task<> Journal::run_superblock_loop() {
   while (true) {
     while (superblock_writer_.is_current(ring_.get_bounds())) co_await batch_committed_.wait();
     if (!(co_await superblock_writer_.update_bounds(ring_.get_bounds())).is_ok()) co_return;
+    superblock_updated_.notify_all();
     co_await sleep_for(kSuperblockUpdateInterval);
   }
 }
@@ -166,6 +174,9 @@ Task<Status> Journal::commit_batch() {
   DCFS_CO_RETURN_IF_ERROR(co_await reclaim_space(blocks.size() + ring_.get_max_batch_size()));
   // The data of a piece is durable before its record can be.
   if (has_put_record(blocks)) DCFS_CO_RETURN_IF_ERROR(co_await device_.sync());
+  // So is the generation of the manager that placed it.
+  if (superblock_writer_.get_durable_generation_marks().manager_first_term != get_generation_marks().manager_first_term)
+    DCFS_CO_RETURN_IF_ERROR(co_await superblock_writer_.update_bounds(ring_.get_bounds()));
   co_return co_await ring_.append_batch(std::move(blocks), [this](const JournalRecord& record, uint32_t position) {
     allocator_.release(index_.apply_record(record, position));
     uncommitted_weight_ -= get_record_weight(record);

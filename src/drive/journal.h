@@ -44,8 +44,9 @@ class Journal {
 
   const ScrubProgress& get_scrub_progress() const { return superblock_writer_.get_scrub_progress(); }
   void set_scrub_progress(const ScrubProgress& progress);
-  uint64_t get_lineage_id() const { return superblock_writer_.get_lineage_id(); }
-  void set_lineage_id(uint64_t lineage_id);
+  const GenerationMarks& get_generation_marks() const { return superblock_writer_.get_generation_marks(); }
+  void set_generation_marks(const GenerationMarks& marks);
+  Task<Status> wait_for_generation_marks();
 
  private:
   Task<> run_commit_loop();
@@ -78,6 +79,7 @@ class Journal {
   std::optional<uint64_t> checked_sequence_;  // Of the block that verify_device() read last.
   Condition work_added_;
   Condition batch_committed_;
+  Condition superblock_updated_;
   TaskScope loops_;
 };
 

@@ -183,8 +183,9 @@ class JournaledPieceStore final : public PieceStore {
   Task<Status> verify_journal() override { return journal_->verify_blocks(); }
   ScrubProgress get_scrub_progress() const override { return journal_->get_scrub_progress(); }
   void set_scrub_progress(const ScrubProgress& progress) override { journal_->set_scrub_progress(progress); }
-  uint64_t get_lineage_id() const override { return journal_->get_lineage_id(); }
-  void set_lineage_id(uint64_t lineage_id) override { journal_->set_lineage_id(lineage_id); }
+  const GenerationMarks& get_generation_marks() const override { return journal_->get_generation_marks(); }
+  void set_generation_marks(const GenerationMarks& marks) override { journal_->set_generation_marks(marks); }
+  Task<Status> wait_for_generation_marks() override { return journal_->wait_for_generation_marks(); }
 
  private:
   // Writes as much as the device has refused, where the next piece would go.

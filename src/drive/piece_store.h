@@ -80,9 +80,11 @@ class PieceStore {
   virtual ScrubProgress get_scrub_progress() const = 0;
   // Stores `progress` in the background.
   virtual void set_scrub_progress(const ScrubProgress& progress) = 0;
-  // Identifies the `dcfs init` that the pieces belong to. 0 on a new drive. It is stored in the background too.
-  virtual uint64_t get_lineage_id() const = 0;
-  virtual void set_lineage_id(uint64_t lineage_id) = 0;
+  virtual const GenerationMarks& get_generation_marks() const = 0;
+  // Stores `marks` in the background. A new `manager_first_term` is durable before any piece that is staged later.
+  virtual void set_generation_marks(const GenerationMarks& marks) = 0;
+  // Returns once they are durable.
+  virtual Task<Status> wait_for_generation_marks() = 0;
 };
 
 }  // namespace dcfs

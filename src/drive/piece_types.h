@@ -62,6 +62,16 @@ struct ScrubProgress {
   bool operator==(const ScrubProgress&) const = default;
 };
 
+// What a drive remembers of its cluster's recoveries, in case the servers lose their directories. 0 on a new drive.
+struct GenerationMarks {
+  uint64_t lineage_id = 0;          // Identifies the `dcfs init` that the pieces belong to.
+  uint64_t manager_first_term = 0;  // Of the latest generation of the manager in that lineage.
+  // The highest of all generations of all Raft groups.
+  uint64_t max_first_term = 0;
+  uint64_t max_id_floor = 0;
+  bool operator==(const GenerationMarks&) const = default;
+};
+
 struct DriveStatistics {
   uint64_t capacity_bytes = 0;  // Available to pieces when the drive is empty.
   uint64_t used_bytes = 0;

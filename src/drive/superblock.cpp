@@ -12,7 +12,7 @@ constexpr std::string_view kMagic = "dcfs drive\r\n";
 constexpr size_t kMaxClusterIdSize = 255;
 constexpr size_t kScrubProgressOffset = 336;  // Beyond the longest cluster id.
 constexpr size_t kBlockCountOffset = 32;
-constexpr size_t kLineageOffset = 360;
+constexpr size_t kGenerationMarksOffset = 360;
 constexpr uint64_t kMinBlockCount = 2 * kMiB / kBlockSize;
 constexpr uint64_t kMaxBlockCount = uint64_t{1} << 40;
 // 102 bytes of journal per block index a drive that is full of 4 KiB pieces, and leave room for compaction.
@@ -53,7 +53,11 @@ Buffer encode_superblock(const Superblock& superblock) {
   scrub_writer.write_integer(superblock.scrub_progress.last_key.slot.slot, 4);
   scrub_writer.write_integer(superblock.scrub_progress.last_key.stripe, 8);
   scrub_writer.write_integer(superblock.scrub_progress.wall_time_ns, 8);
-  ByteWriter(block.get_span().subspan(kLineageOffset)).write_integer(superblock.lineage_id, 8);
+  ByteWriter marks_writer(block.get_span().subspan(kGenerationMarksOffset));
+  marks_writer.write_integer(superblock.generation_marks.lineage_id, 8);
+  marks_writer.write_integer(superblock.generation_marks.manager_first_term, 8);
+  marks_writer.write_integer(superblock.generation_marks.max_first_term, 8);
+  marks_writer.write_integer(superblock.generation_marks.max_id_floor, 8);
   store_block_checksum(block.get_span());
   return block;
 }
@@ -93,7 +97,11 @@ Result<Superblock> decode_superblock(const Buffer& block) {
   superblock.scrub_progress.last_key.slot.slot = scrub_reader.read_integer(4);
   superblock.scrub_progress.last_key.stripe = scrub_reader.read_integer(8);
   superblock.scrub_progress.wall_time_ns = std::max<int64_t>(static_cast<int64_t>(scrub_reader.read_integer(8)), 0);
-  superblock.lineage_id = ByteReader(block.get_span().subspan(kLineageOffset)).read_integer(8);
+  ByteReader marks_reader(block.get_span().subspan(kGenerationMarksOffset));
+  superblock.generation_marks.lineage_id = marks_reader.read_integer(8);
+  superblock.generation_marks.manager_first_term = marks_reader.read_integer(8);
+  superblock.generation_marks.max_first_term = marks_reader.read_integer(8);
+  superblock.generation_marks.max_id_floor = marks_reader.read_integer(8);
   if (!is_valid_geometry(superblock.geometry)) {
     return make_error(ErrorCode::kCorruption, "the superblock has an invalid geometry: {} blocks, {} of them journal",
                       superblock.geometry.block_count, superblock.geometry.journal_block_count);
@@ -220,13 +228,14 @@ Task<Status> SuperblockWriter::verify_copies() {
 Task<Status> SuperblockWriter::write_next_copy(JournalBounds bounds) {
   superblock_.journal_bounds = bounds;
   superblock_.scrub_progress = scrub_progress_;
-  superblock_.lineage_id = lineage_id_;
+  superblock_.generation_marks = generation_marks_;
   const size_t copy_index = ++superblock_.generation % kSuperblockCopyCount;
   const Buffer block = encode_superblock(superblock_);
   const Extent extent{superblock_.geometry.get_superblock_index(copy_index), 1};
   DCFS_CO_RETURN_IF_ERROR(device_.record_status(co_await device_.write({extent}, {block}, TrafficClass::kControl)));
   DCFS_CO_RETURN_IF_ERROR(co_await device_.sync());
   copies_[copy_index] = {block, bounds.tail.sequence};
+  durable_generation_marks_ = superblock_.generation_marks;
   co_return Status();
 }
 

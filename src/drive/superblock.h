@@ -38,7 +38,7 @@ struct Superblock {
   uint64_t generation = 0;  // Grows with each write. Generation g is stored in copy g % 2.
   JournalBounds journal_bounds;
   ScrubProgress scrub_progress;
-  uint64_t lineage_id = 0;
+  GenerationMarks generation_marks;
 };
 
 // Returns the newest valid copy, or an error of PieceStore::read_identity.
@@ -64,15 +64,16 @@ class SuperblockWriter {
   Task<Status> verify_copies();
 
   // The next write stores these.
-  void set_lineage_id(uint64_t lineage_id) { lineage_id_ = lineage_id; }
-  uint64_t get_lineage_id() const { return lineage_id_; }
+  void set_generation_marks(const GenerationMarks& marks) { generation_marks_ = marks; }
+  const GenerationMarks& get_generation_marks() const { return generation_marks_; }
   void set_scrub_progress(const ScrubProgress& progress) { scrub_progress_ = progress; }
   const ScrubProgress& get_scrub_progress() const { return scrub_progress_; }
   // True if the newer copy has `bounds` and the values above.
   bool is_current(const JournalBounds& bounds) const {
     return superblock_.journal_bounds == bounds && superblock_.scrub_progress == scrub_progress_ &&
-           superblock_.lineage_id == lineage_id_;
+           superblock_.generation_marks == generation_marks_;
   }
+  const GenerationMarks& get_durable_generation_marks() const { return durable_generation_marks_; }
 
   const Superblock& get_superblock() const { return superblock_; }
   // No copy needs the journal blocks before this sequence.
@@ -90,7 +91,8 @@ class SuperblockWriter {
   ScheduledDevice& device_;
   Superblock superblock_;
   ScrubProgress scrub_progress_ = superblock_.scrub_progress;
-  uint64_t lineage_id_ = superblock_.lineage_id;
+  GenerationMarks generation_marks_ = superblock_.generation_marks;
+  GenerationMarks durable_generation_marks_ = superblock_.generation_marks;
   std::array<Copy, kSuperblockCopyCount> copies_;
   Semaphore mutex_{1};
 };

@@ -223,7 +223,7 @@ Status Membership::check_identity(const proto::Heartbeat::Request& heartbeat) co
   if (heartbeat.incarnation() == server->state.incarnation()) return {};
   // Two live processes cannot listen on one address, so a new incarnation at the same address is a restart.
   const bool is_up = server->record->state() == proto::UP;
-  const bool has_moved = claimed.address() != server->record->address();
+  const bool has_moved = claimed.address() != server->record->address() && !server->record->address().empty();
   // A delayed heartbeat of a dead process can displace the live one, which returns once the dead one counts as down.
   const bool is_previous = heartbeat.incarnation() == server->state.previous_incarnation();
   if (is_previous ? is_up || has_moved : is_up && has_moved) {
@@ -257,7 +257,7 @@ Status Membership::check_provenance(proto::Heartbeat::Request& heartbeat) const 
   const bool may_be_member = is_recovered || state_.find_server(id) != nullptr;
   for (proto::DriveReport& report : *heartbeat.mutable_drives()) {
     if (report.piece_count() == 0 || find_drive(id, report.format_id())) continue;
-    if (is_recovered && report.lineage_id() == find_lineage_id(state_.get_map())) continue;
+    if (is_recovered && shares_lineage(state_.get_map(), report.lineage_id())) continue;
     if (!may_be_member) {
       return make_error(ErrorCode::kInvalidArgument, "{} has pieces {}",
                         describe_drive(id, report.index(), report.path()), kAdvice);

@@ -30,7 +30,7 @@ ControlServices::ControlServices(RpcEndpoint& endpoint, KeyValueEngine& engine, 
           },
           add_address(std::move(raft_options), server_.address())),
       generations_(cluster_, engine, raft_, server_, seeds),
-      directory_(cluster_, raft_, server_, std::move(seeds)),
+      directory_(cluster_, raft_, generations_, server_, std::move(seeds)),
       disk_monitor_(cluster_, engine, raft_, generations_),
       recovery_(cluster_, raft_, generations_, disk_monitor_, server_),
       service_(endpoint) {}

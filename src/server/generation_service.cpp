@@ -30,7 +30,7 @@ constexpr Duration kMaxContactInterval = 8 * kPollInterval;
 GenerationService::Addresses sample_peers(const ClusterMap& map, ServerId own_id) {
   std::map<uint64_t, const Address*> sample;
   for (const auto& [id, server] : map.get_servers().get_records()) {
-    if (id == own_id || server.mode() == proto::REMOVED) continue;
+    if (id == own_id || server.mode() == proto::REMOVED || server.address().empty()) continue;
     sample[mix_bits(uint64_t{own_id} << 32 | id)] = &server.address();
     if (sample.size() > kStoredPeerCount) sample.erase(sample.begin());
   }
@@ -129,16 +129,29 @@ Task<> GenerationService::query_servers_at_start(std::set<Address> addresses) {
   co_await finished.wait();
 }
 
+void GenerationService::describe_generations(auto& message) const {
+  *message.mutable_generations() = list_generations();
+  *message.mutable_manager_addresses() = list_manager_addresses();
+  if (known_servers_.has_lineage_id()) message.set_lineage_id(known_servers_.lineage_id());
+}
+
+// A server that does not know its lineage cannot tell a peer from the remains of an earlier cluster, unless that peer
+// is in contact with a manager.
+Task<> GenerationService::learn_from_peer(auto message) {
+  if (is_from_other_lineage(message)) message.clear_manager_addresses();
+  if (!known_servers_.has_lineage_id() && message.manager_addresses().empty()) co_return;
+  co_await learn_generations(message.generations(), message.manager_addresses());
+}
+
 Task<bool> GenerationService::query_server(Address address) {
   proto::ListGenerations::Request request;
   request.set_caller_address(server_.address());
-  *request.mutable_generations() = list_generations();
-  *request.mutable_manager_addresses() = list_manager_addresses();
+  describe_generations(request);
   const auto response =
       co_await cluster_.get_endpoint().call<proto::ListGenerations>(std::move(address), request, {kQueryTimeout});
   if (!response.is_ok()) co_return false;
-  co_await learn_generations(response->generations(), response->manager_addresses());
-  co_return response->is_map_current();
+  co_await learn_from_peer(*response);
+  co_return response->is_map_current() && !is_from_other_lineage(*response);
 }
 
 void GenerationService::start() {
@@ -222,7 +235,10 @@ void GenerationService::join_lineage(uint64_t lineage_id) {
   if (known_servers_.has_lineage_id() && known_servers_.lineage_id() == lineage_id) return;
   known_servers_.set_lineage_id(lineage_id);
   is_store_synchronized_ = false;
-  if (std::erase_if(generations_, [&](const auto& entry) { return entry.second.lineage_id() != lineage_id; }) > 0)
+  const size_t erased_count =
+      std::erase_if(generations_, [&](const auto& entry) { return entry.second.lineage_id() != lineage_id; });
+  // Those that format version 1 stored have no lineage, and return from the map.
+  if (erased_count > 0 && !cluster_.get_map().get_unpublished_first_terms().empty())
     DCFS_LOG_ERROR("this server has stored the recoveries of another `dcfs init`: restart it");
 }
 
@@ -277,6 +293,10 @@ std::set<Address> GenerationService::list_known_addresses() const {
   return addresses;
 }
 
+std::optional<uint64_t> GenerationService::find_own_lineage_id() const {
+  return known_servers_.has_lineage_id() ? std::optional(known_servers_.lineage_id()) : std::nullopt;
+}
+
 GenerationService::Addresses GenerationService::list_manager_addresses() const {
   Addresses addresses;
   const proto::RaftGroupRecord* record = cluster_.get_map().get_raft_groups().find(kManagerRaftGroup);
@@ -286,13 +306,13 @@ GenerationService::Addresses GenerationService::list_manager_addresses() const {
 }
 
 Task<Result<proto::ListGenerations::Response>> GenerationService::answer_peer(proto::ListGenerations::Request request) {
-  if (caller_addresses_.size() < kMaxCallerCount) caller_addresses_.insert(request.caller_address());
+  if (caller_addresses_.size() < kMaxCallerCount && !is_from_other_lineage(request))
+    caller_addresses_.insert(request.caller_address());
   // The caller does not wait for the disk.
-  scope_.spawn(learn_generations(request.generations(), request.manager_addresses()));
+  scope_.spawn(learn_from_peer(std::move(request)));
   proto::ListGenerations::Response response;
-  *response.mutable_generations() = list_generations();
+  describe_generations(response);
   response.set_is_map_current(cluster_.is_map_current());
-  *response.mutable_manager_addresses() = list_manager_addresses();
   co_return response;
 }
 

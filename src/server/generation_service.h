@@ -32,6 +32,13 @@ class GenerationService {
   const proto::RaftGeneration* find_generation(RaftGroupId raft_group) const;
   Generations list_generations() const;
   std::set<Address> list_known_addresses() const;
+  // Returns nothing until the server has had a map, or has taken part in a recovery.
+  std::optional<uint64_t> find_own_lineage_id() const;
+  // For a message that has its sender's `lineage_id`.
+  bool is_from_other_lineage(const auto& message) const {
+    return known_servers_.has_lineage_id() && message.has_lineage_id() &&
+           message.lineage_id() != known_servers_.lineage_id();
+  }
 
  private:
   struct ContactSchedule {
@@ -48,6 +55,9 @@ class GenerationService {
   Task<> poll_servers();
   Task<> store_known_servers();
   void contact_absent_servers();
+  // Both take a request or a response of ListGenerations.
+  void describe_generations(auto& message) const;
+  Task<> learn_from_peer(auto message);
   Task<> learn_generations(Generations generations, Addresses manager_addresses);
   void join_lineage(uint64_t lineage_id);
   // Returns false if it is already known, or belongs to another lineage.

@@ -14,10 +14,11 @@ constexpr Duration kRegistrationLifetime = timeouts::kIoErrorDeadline;
 
 }  // namespace
 
-ReplicaDirectory::ReplicaDirectory(ClusterClient& cluster, RaftHost& raft, proto::ServerRecord server,
-                                   std::vector<Address> seeds)
+ReplicaDirectory::ReplicaDirectory(ClusterClient& cluster, RaftHost& raft, const GenerationService& generations,
+                                   proto::ServerRecord server, std::vector<Address> seeds)
     : cluster_(cluster),
       raft_(raft),
+      generations_(generations),
       server_(std::move(server)),
       seeds_(std::move(seeds)),
       service_(cluster.get_endpoint()) {}
@@ -34,6 +35,7 @@ ReplicaDirectory::Exchange::Response ReplicaDirectory::register_replicas(const E
   std::erase_if(registrations_, [now = get_time()](const auto& entry) { return entry.second.expiry < now; });
   std::set<RaftGroupId> raft_groups{kManagerRaftGroup};
   for (const proto::ReplicaLocation& location : request.locations()) {
+    if (generations_.is_from_other_lineage(location)) continue;
     registrations_[{location.raft_group_id(), location.server_id()}] = {location, get_time() + kRegistrationLifetime};
     raft_groups.insert(location.raft_group_id());
   }
@@ -65,6 +67,7 @@ ReplicaDirectory::Exchange::Request ReplicaDirectory::make_request() const {
     location.set_raft_group_id(replica.raft_group_id());
     location.set_server_id(server_.id());
     location.set_address(server_.address());
+    if (const auto lineage_id = generations_.find_own_lineage_id()) location.set_lineage_id(*lineage_id);
   }
   return request;
 }
@@ -77,6 +80,7 @@ Task<> ReplicaDirectory::exchange_with_seed(Address seed, Exchange::Request requ
 
 void ReplicaDirectory::use_locations(const Exchange::Response& response) {
   for (const proto::ReplicaLocation& location : response.locations()) {
+    if (generations_.is_from_other_lineage(location)) continue;
     if (location.raft_group_id() == kManagerRaftGroup) cluster_.suggest_manager_replica(location.address());
     if (raft_.has_other_address(location)) scope_.spawn(verify_location(location));
   }

@@ -4,6 +4,7 @@
 
 #include "cluster/cluster_client.h"
 #include "raft/raft_host.h"
+#include "server/generation_service.h"
 
 namespace dcfs {
 
@@ -11,7 +12,8 @@ namespace dcfs {
 // Servers register such replicas with their first live seed, and get the other servers' registrations in return.
 class ReplicaDirectory {
  public:
-  ReplicaDirectory(ClusterClient& cluster, RaftHost& raft, proto::ServerRecord server, std::vector<Address> seeds);
+  ReplicaDirectory(ClusterClient& cluster, RaftHost& raft, const GenerationService& generations,
+                   proto::ServerRecord server, std::vector<Address> seeds);
 
   // Call it after `raft` has started.
   void start();
@@ -32,6 +34,7 @@ class ReplicaDirectory {
 
   ClusterClient& cluster_;
   RaftHost& raft_;
+  const GenerationService& generations_;
   const proto::ServerRecord server_;
   const std::vector<Address> seeds_;
   std::map<std::pair<RaftGroupId, ServerId>, Registration> registrations_;

@@ -2,6 +2,8 @@
 
 #include "cluster/generation.h"
 #include "common/log.h"
+#include "common/timeouts.h"
+#include "proto/recovery.pb.h"
 #include "storage/map_queries.h"
 
 namespace dcfs::storage {
@@ -71,11 +73,50 @@ Result<std::shared_ptr<LocalDrive>> DriveSet::find_writable_drive(DriveId id) co
     return make_error(ErrorCode::kUnavailable, "{} has failed: {}", describe_drive(cluster_.get_map(), id),
                       failure.get_message());
   }
+  mark_generation(drive->get_store());
   return drive;
 }
 
 bool DriveSet::is_map_current() const {
-  return registration_epoch_ && cluster_.get_map().get_epoch() >= *registration_epoch_;
+  return registration_epoch_ && cluster_.get_map().get_epoch() >= *registration_epoch_ &&
+         find_later_generation() == nullptr;
+}
+
+const GenerationMarks* DriveSet::find_later_generation() const {
+  const ClusterMap& map = cluster_.get_map();
+  for (const auto& [index, state] : states_) {
+    if (!state.drive) continue;
+    const GenerationMarks& marks = state.drive->get_store().get_generation_marks();
+    // A manager's epochs start at its first term.
+    if (marks.manager_first_term > map.get_epoch() && marks.lineage_id == find_lineage_id(map)) return &marks;
+  }
+  return nullptr;
+}
+
+void DriveSet::mark_generation(PieceStore& store) const {
+  const ClusterMap& map = cluster_.get_map();
+  const std::optional<uint64_t> lineage_id = find_lineage_id(map);
+  if (!lineage_id) return;
+  GenerationMarks marks = store.get_generation_marks();
+  marks.lineage_id = *lineage_id;
+  marks.manager_first_term = map.get_published_first_term(kManagerRaftGroup);
+  store.set_generation_marks(marks);
+}
+
+// The server has lost its store of generations. Its control executor passes this one on, which ends the old manager.
+Task<> DriveSet::report_later_generation() {
+  const GenerationMarks* marks = find_later_generation();
+  if (marks == nullptr) co_return;
+  proto::ListGenerations::Request request;
+  request.set_caller_address(options_.server.address());
+  proto::RaftGeneration& generation = *request.add_generations();
+  generation.set_first_term(marks->manager_first_term);
+  generation.set_id_floor(marks->max_id_floor);
+  generation.set_lineage_id(marks->lineage_id);
+  std::ignore = co_await cluster_.call_on_primary([request](ClusterClient& primary) {
+    return primary.get_endpoint().call<proto::ListGenerations>(request.caller_address(), request,
+                                                               {timeouts::kPeerCallTimeout});
+  });
 }
 
 void DriveSet::observe_heartbeat(HeartbeatReply reply) {
@@ -157,8 +198,8 @@ Task<> DriveSet::monitor_drive(uint32_t index) {
 Task<> DriveSet::check_drive(uint32_t index) {
   DriveState& state = states_.at(index);
   PieceStore& store = state.drive->get_store();
-  const std::optional<uint64_t> lineage_id = find_lineage_id(cluster_.get_map());
-  if (lineage_id && is_map_current() && find_drive_id(index)) store.set_lineage_id(*lineage_id);
+  if (is_map_current() && find_drive_id(index)) mark_generation(store);
+  co_await report_later_generation();
   const Status check_status = co_await store.check_device();
   state.failure = store.get_failure();
   if (!check_status.is_ok() || !state.failure.is_ok()) {

@@ -46,6 +46,7 @@ class DriveSet {
 
   // True once the map is at least as new as this incarnation's registration. A drive may have been rolled back while
   // the server was stopped, and until then an older map could admit a write that a lost seal would have refused.
+  // False while one of the drives has served a later generation of the manager.
   bool is_map_current() const;
   void observe_heartbeat(HeartbeatReply reply);
   // Returns a recent time at which the manager's map was no newer than this thread's is now, if one is known.
@@ -64,6 +65,11 @@ class DriveSet {
     std::optional<TimePoint> reopen_time;
   };
 
+  // Returns the marks of a drive whose manager has superseded that of the map, or null.
+  const GenerationMarks* find_later_generation() const;
+  // Requires a current map.
+  void mark_generation(PieceStore& store) const;
+  Task<> report_later_generation();
   Task<> monitor_drive(uint32_t index);
   Task<> check_drive(uint32_t index);
   // Returns false if the failed drive stays open.

@@ -39,11 +39,22 @@ Task<ThreadSurvey> survey_thread(DriveThread& thread) {
     SurveyDrives::Drive& survey = result.drives[index];
     survey.set_index(index);
     survey.set_format_id(state.format_id);
-    survey.set_lineage_id(state.drive->get_store().get_lineage_id());
+    const GenerationMarks& marks = state.drive->get_store().get_generation_marks();
+    survey.set_lineage_id(marks.lineage_id);
+    survey.set_max_first_term(std::max(marks.max_first_term, marks.manager_first_term));
+    survey.set_max_id_floor(marks.max_id_floor);
     survey.set_capacity_bytes(state.drive->get_store().get_statistics().capacity_bytes);
     co_await survey_slots(state.drive, survey, result.last_ids);
   }
   co_return result;
+}
+
+Task<Status> store_drive_floors(std::shared_ptr<LocalDrive> drive, proto::StoreFloors::Request request) {
+  GenerationMarks marks = drive->get_store().get_generation_marks();
+  marks.max_first_term = std::max(marks.max_first_term, request.max_first_term());
+  marks.max_id_floor = std::max(marks.max_id_floor, request.max_id_floor());
+  drive->get_store().set_generation_marks(marks);
+  co_return co_await drive->get_store().wait_for_generation_marks();
 }
 
 }  // namespace
@@ -51,6 +62,21 @@ Task<ThreadSurvey> survey_thread(DriveThread& thread) {
 DriveSurveyService::DriveSurveyService(RpcEndpoint& endpoint, DriveThreads& threads)
     : threads_(threads), service_(endpoint) {
   service_.add_method<SurveyDrives>(Role::kAdministrator, [this](auto, CallContext&) { return survey_drives(); });
+  service_.add_method<proto::StoreFloors>(
+      Role::kAdministrator, [this](auto request, CallContext&) { return store_floors(std::move(request)); });
+}
+
+// A write error shows as the failure of its drive.
+Task<Result<proto::StoreFloors::Response>> DriveSurveyService::store_floors(proto::StoreFloors::Request request) {
+  const auto store_thread_floors = [request](DriveThread& thread) {
+    std::vector<Task<Status>> writes;
+    for (const auto& [index, state] : thread.drives.get_states()) {
+      if (state.drive && state.failure.is_ok()) writes.push_back(store_drive_floors(state.drive, request));
+    }
+    return when_all(std::move(writes));
+  };
+  co_await threads_.call_all(store_thread_floors);
+  co_return proto::StoreFloors::Response();
 }
 
 Task<Result<SurveyDrives::Response>> DriveSurveyService::survey_drives() {

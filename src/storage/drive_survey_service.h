@@ -5,13 +5,14 @@
 
 namespace dcfs::storage {
 
-// Serves SurveyDrives, from which a recovery learns where pieces are and which stripe ids were used.
+// Serves SurveyDrives, from which a recovery learns where pieces are and which ids were used, and StoreFloors.
 class DriveSurveyService {
  public:
   DriveSurveyService(RpcEndpoint& endpoint, DriveThreads& threads);
 
  private:
   Task<Result<proto::SurveyDrives::Response>> survey_drives();
+  Task<Result<proto::StoreFloors::Response>> store_floors(proto::StoreFloors::Request request);
 
   DriveThreads& threads_;
   RpcService service_;

@@ -22,7 +22,7 @@ proto::DriveReport build_drive_report(uint32_t index, const std::string& path, c
     const DriveStatistics statistics = store.get_statistics();
     report.set_capacity_bytes(statistics.capacity_bytes);
     report.set_used_bytes(statistics.used_bytes);
-    report.set_lineage_id(store.get_lineage_id());
+    report.set_lineage_id(store.get_generation_marks().lineage_id);
     report.set_piece_count(statistics.piece_count);
     for (const uint64_t bytes : statistics.read_bytes) report.add_read_bytes(bytes);
     for (const uint64_t bytes : statistics.written_bytes) report.add_written_bytes(bytes);
@@ -40,6 +40,7 @@ proto::DriveReport build_drive_report(uint32_t index, const std::string& path, c
     if (failure.is_ok()) failure = store.get_failure();
   }
   if (!failure.is_ok()) report.set_failure(failure.to_string());
+  report.set_is_occupied(failure.get_code() == ErrorCode::kAlreadyExists);
   return report;
 }
 

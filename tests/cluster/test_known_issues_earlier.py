@@ -332,7 +332,7 @@ def test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_dow
 
 @pytest.mark.xfail(
     strict=False,
-    reason="when most servers hang or lose power at once, the status shows them as up for 10 s instead of 2 s",
+    reason="when most servers hang at once, the status shows them as up for 10 s instead of 2 s",
 )
 def test_a_majority_of_silent_servers_is_down_after_2_seconds(prepare_cluster):
     cluster = prepare_cluster()

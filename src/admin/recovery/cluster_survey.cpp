@@ -64,7 +64,7 @@ ClusterSurvey::ClusterSurvey(RpcEndpoint& endpoint, const std::vector<Address>& 
 }
 
 bool ClusterSurvey::add_address(const Address& address) {
-  const bool is_new = known_addresses_.insert(address).second;
+  const bool is_new = !address.empty() && known_addresses_.insert(address).second;
   if (is_new) addresses_.push_back(address);
   return is_new;
 }
@@ -84,13 +84,25 @@ void ClusterSurvey::add_addresses(const Server& server) {
   }
 }
 
-bool ClusterSurvey::has_server(ServerId id) const {
-  return std::ranges::any_of(servers_, [id](const Server& server) { return server.server().id() == id; });
+void ClusterSurvey::drop_other_addresses() {
+  addresses_.clear();
+  silent_addresses_.clear();
+  for (const Server& server : servers_) addresses_.push_back(server.server().address());
+}
+
+const ClusterSurvey::Server* ClusterSurvey::find_server(ServerId id) const {
+  const auto position = std::ranges::find(servers_, id, [](const Server& server) { return server.server().id(); });
+  return position == servers_.end() ? nullptr : &*position;
 }
 
 // A server can answer under several addresses.
 void ClusterSurvey::add_server(Server server) {
-  if (has_server(server.server().id())) return;
+  if (const Server* known = find_server(server.server().id())) {
+    if (known->server().address() == server.server().address()) return;
+    id_conflict_ = make_error(ErrorCode::kUnavailable, "the servers at {} and {} both have id {}: stop one of them",
+                              known->server().address(), server.server().address(), server.server().id());
+    return;
+  }
   add_addresses(server);
   servers_.push_back(std::move(server));
 }
@@ -100,6 +112,7 @@ Task<Status> ClusterSurvey::refresh() {
   silent_addresses_.clear();
   starting_address_.reset();
   version_mismatch_ = {};
+  id_conflict_ = {};
   Status failure;
   for (size_t index = 0; index < addresses_.size();) {
     std::vector<Task<Result<Server>>> calls;
@@ -208,7 +221,7 @@ Task<Status> ClusterSurvey::check_hidden_replicas(std::set<RaftGroupId> raft_gro
             response->refusing_addresses(0));
       }
       for (const Server& server : response->servers()) {
-        if (has_server(server.server().id())) continue;
+        if (find_server(server.server().id()) != nullptr) continue;
         add_addresses(server);
         DCFS_CO_RETURN_IF_ERROR(check_stopped_replicas(server, raft_groups));
         for (const auto& replica : server.replicas()) {

@@ -25,6 +25,8 @@ class ClusterSurvey {
 
   // Returns true if one of the map's servers is new to the survey.
   bool add_addresses(const ClusterMap& map);
+  // From now on asks only the servers that have answered last, and those that were never named before.
+  void drop_other_addresses();
   // Asks every server again, which invalidates all pointers. Returns an error if none answers.
   Task<Status> refresh();
   // Refreshes until each Raft group below `min_group_count`, or known to a server, either has a leader or has had none
@@ -38,6 +40,8 @@ class ClusterSurvey {
   // In the order of the constructor's addresses, and then of discovery.
   const std::vector<Server>& get_servers() const { return servers_; }
   const std::vector<Address>& get_silent_addresses() const { return silent_addresses_; }
+  // Is an error if two processes have answered with one server id. get_servers() has the first.
+  const Status& get_id_conflict() const { return id_conflict_; }
   // The newest map that a server has. Its epoch is 0 if none has one.
   const ClusterMap& get_map() const { return map_; }
   // The Raft groups are those from 0 to this count - 1.
@@ -56,7 +60,7 @@ class ClusterSurvey {
  private:
   bool add_address(const Address& address);
   void add_addresses(const Server& server);
-  bool has_server(ServerId id) const;
+  const Server* find_server(ServerId id) const;
   void add_server(Server server);
   Task<Status> update_map();
 
@@ -67,6 +71,7 @@ class ClusterSurvey {
   std::vector<Address> silent_addresses_;
   std::optional<Address> starting_address_;  // Of a server that is still opening its replicas.
   Status version_mismatch_;                  // With a server that runs another release.
+  Status id_conflict_;
   ClusterMap map_;
 };
 

@@ -53,6 +53,11 @@ class ManagerRewriter {
   // With no incarnation on record, each server's first heartbeat counts as a restart.
   void add_servers() {
     std::map<ServerId, proto::ServerRecord> servers = sources_.map.get_servers().get_records();
+    for (auto& [id, record] : servers) {
+      if (!sources_.is_copy || sources_.drives.contains(id)) continue;
+      record.clear_address();
+      record.clear_data_address();
+    }
     for (const proto::ServerRecord& reachable : sources_.reachable_servers) {
       proto::ServerRecord& record = servers.try_emplace(reachable.id(), reachable).first->second;
       record.set_address(reachable.address());
@@ -93,7 +98,9 @@ class ManagerRewriter {
   void add_surveyed_drive(ServerId server, const proto::SurveyDrives::Drive& survey) {
     if (!drive_ids_.contains({server, survey.format_id()})) {
       // The pieces of another `dcfs init` have the same ids. The manager will report the drive as failed.
-      if (!survey.slots().empty() && survey.lineage_id() != find_lineage_id(sources_.map)) return;
+      const bool is_related =
+          survey.lineage_id() == sources_.lineage_id || shares_lineage(sources_.map, survey.lineage_id());
+      if (!survey.slots().empty() && !is_related) return;
       proto::DriveRecord record;
       record.set_id(get_delta().drives_size() + 1);
       record.set_server_id(server);

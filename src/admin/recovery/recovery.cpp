@@ -53,6 +53,11 @@ class Recovery {
     if (!lost_groups_.empty() && !survey_.get_silent_addresses().empty()) {
       options_.report(fmt::format("No answer from {}.", fmt::join(survey_.get_silent_addresses(), ", ")));
     }
+    if (is_copy_) {
+      options_.report(
+          "No server that answers has a replica, or both its address and a drive from the backup. So this founds a "
+          "copy, which neither calls nor supersedes the backup's servers.");
+    }
     for (const auto& [id, group] : lost_groups_) {
       options_.report(fmt::format("Recovering {} {}.", describe_raft_group(id), group.source.description));
     }
@@ -112,6 +117,12 @@ class Recovery {
     for (const RaftGroupId id : postponed_shards_) {
       if (get_map().get_raft_groups().find(id) == nullptr) co_return missing_source_;
     }
+    is_copy_ = backup_ != nullptr && is_manager_lost() && !has_original_server(survey_, drives_, get_map());
+    if (is_copy_) {
+      survey_.drop_other_addresses();
+    } else {
+      DCFS_CO_RETURN_IF_ERROR(survey_.get_id_conflict());
+    }
     for (auto& [id, group] : lost_groups_) group.members = choose_members(survey_, get_map(), id);
     co_return co_await survey_.check_hidden_replicas(list_lost_ids());
   }
@@ -157,7 +168,8 @@ class Recovery {
   uint64_t choose_founding_id_floor(const StateSource& source) const {
     const proto::RaftGroupRecord* manager = get_map().get_raft_groups().find(kManagerRaftGroup);
     return choose_id_floor(manager == nullptr ? 0 : manager->generation().id_floor(),
-                           get_backup_age(source).value_or(0s), survey_.get_generation(kManagerRaftGroup).id_floor());
+                           get_backup_age(source).value_or(0s),
+                           std::max(survey_.get_generation(kManagerRaftGroup).id_floor(), find_max_id_floor(drives_)));
   }
 
   std::set<RaftGroupId> list_lost_ids() const {
@@ -218,12 +230,12 @@ class Recovery {
 
   // Every state is complete on its new servers before the first one replaces anything.
   Task<Status> found_groups() {
-    const uint64_t first_term = choose_first_term(survey_, backup_);
+    const uint64_t first_term = choose_first_term(survey_, drives_, backup_);
     DCFS_CO_RETURN_IF_ERROR(co_await lock_.acquire(survey_));
     first_term_ = lock_.reserve_first_term(first_term);
     const std::optional<uint64_t> lineage_id = find_lineage_id(get_map());
     if (!lineage_id) co_return Status(ErrorCode::kUnavailable, "the cluster map has no record of the manager yet");
-    lineage_id_ = *lineage_id;
+    lineage_id_ = is_copy_ || has_drive_of_copy(drives_, get_map()) ? get_copy_lineage_id(*lineage_id) : *lineage_id;
     std::vector<Task<Status>> imports;
     for (auto& [id, group] : lost_groups_) {
       group.import.emplace(cluster_.get_endpoint(), id, group.members);
@@ -303,7 +315,7 @@ class Recovery {
   }
 
   Task<Status> import_manager(LostGroup& group) {
-    ManagerSources sources{*manager_state_, get_map(), {}, drives_};
+    ManagerSources sources{*manager_state_, get_map(), {}, drives_, lineage_id_, is_copy_};
     for (const ClusterSurvey::Server& server : survey_.get_servers())
       sources.reachable_servers.push_back(server.server());
     DCFS_CO_ASSIGN_OR_RETURN(RewrittenManager rewritten, rewrite_manager_state(sources, first_term_));
@@ -334,6 +346,9 @@ class Recovery {
     proto::RaftGroupRecord record = make_record(id, group.members, group.members.front().address());
     if (id == kManagerRaftGroup) {
       *record.mutable_generation() = group.generation;
+      // An init of format version 1 remains one, so that its drives without a lineage are accepted.
+      if (lineage_id_ == find_lineage_id(get_map()))
+        record.mutable_generation()->set_lineage_id(get_map().get_raft_groups().find(id)->generation().lineage_id());
       record.set_awaits_check(true);
     }
     return record;
@@ -359,6 +374,7 @@ class Recovery {
       if (!postponed_shards_.contains(id))
         co_return make_error(ErrorCode::kUnavailable, "{} has elected no leader", describe_raft_group(id));
     }
+    co_await store_floors();
     for (RaftGroupId id = get_raft_group_of_shard(0); id < survey_.get_group_count(); ++id) {
       if (lost_ids.contains(id)) continue;
       proto::RecordRecovery::Request request;
@@ -371,6 +387,22 @@ class Recovery {
                                                                                    timeouts::kRecoveryStepTimeout));
     }
     co_return Status();
+  }
+
+  // It precedes the repair, before which no recovered shard hands out an id. One drive that answers suffices.
+  Task<> store_floors() {
+    proto::StoreFloors::Request request;
+    for (RaftGroupId id = 0; id < survey_.get_group_count(); ++id) {
+      const proto::RaftGeneration generation = survey_.get_generation(id);
+      request.set_max_first_term(std::max(request.max_first_term(), generation.first_term()));
+      request.set_max_id_floor(std::max(request.max_id_floor(), generation.id_floor()));
+    }
+    std::vector<Task<Result<proto::StoreFloors::Response>>> calls;
+    for (const ClusterSurvey::Server& server : survey_.get_servers()) {
+      calls.push_back(cluster_.get_endpoint().call<proto::StoreFloors>(server.server().data_address(), request,
+                                                                       {timeouts::kLongCallTimeout}));
+    }
+    co_await when_all(std::move(calls));
   }
 
   // The manager learns of the new replicas from heartbeats.
@@ -397,6 +429,7 @@ class Recovery {
   DriveSurveys drives_;
   uint64_t first_term_ = 0;
   uint64_t lineage_id_ = 0;
+  bool is_copy_ = false;  // No server of the source's cluster takes part.
 };
 
 }  // namespace

@@ -29,6 +29,11 @@ StateSource make_survivor_source(const ClusterSurvey& survey, RaftGroupId raft_g
                       describe_position(best.state->last_entry()), survivors.size(), loss)};
 }
 
+bool has_drive(const ClusterMap& map, const proto::SurveyDrives::Drive& drive) {
+  return std::ranges::any_of(map.get_drives().get_records(),
+                             [&](const auto& entry) { return entry.second.format_id() == drive.format_id(); });
+}
+
 }  // namespace
 
 Result<StateSource> choose_source(const ClusterSurvey& survey, const BackupReader* backup, RaftGroupId raft_group) {
@@ -77,8 +82,11 @@ std::vector<proto::RaftMember> choose_members(const ClusterSurvey& survey, const
 }
 
 // The clock orders two recoveries of which the second finds no trace of the first.
-uint64_t choose_first_term(const ClusterSurvey& survey, const BackupReader* backup) {
+uint64_t choose_first_term(const ClusterSurvey& survey, const DriveSurveys& drives, const BackupReader* backup) {
   uint64_t highest = survey.get_map().get_epoch();
+  for (const auto& [server, drive_survey] : drives) {
+    for (const auto& drive : drive_survey.drives()) highest = std::max(highest, drive.max_first_term());
+  }
   for (const ClusterSurvey::Server& server : survey.get_servers()) {
     for (const auto& generation : server.generations()) highest = std::max(highest, generation.first_term());
     for (const auto& replica : server.replicas()) {
@@ -95,14 +103,48 @@ uint64_t choose_first_term(const ClusterSurvey& survey, const BackupReader* back
   return std::max<uint64_t>(highest / kTermsPerGeneration + 2, seconds) * kTermsPerGeneration;
 }
 
+uint64_t find_max_id_floor(const DriveSurveys& drives) {
+  uint64_t id_floor = 0;
+  for (const auto& [server, drive_survey] : drives) {
+    for (const auto& drive : drive_survey.drives()) id_floor = std::max(id_floor, drive.max_id_floor());
+  }
+  return id_floor;
+}
+
 uint64_t find_last_counter(const ClusterSurvey& survey, const DriveSurveys& drives, ShardId shard) {
-  uint64_t counter = survey.get_generation(get_raft_group_of_shard(shard)).id_floor();
+  uint64_t counter =
+      std::max(survey.get_generation(get_raft_group_of_shard(shard)).id_floor(), find_max_id_floor(drives));
   for (const auto& [server, drive_survey] : drives) {
     for (const StripeId stripe : drive_survey.last_stripe_ids()) {
       if (get_owner_shard(stripe) == shard) counter = std::max(counter, stripe - make_sharded_id(shard, 0));
     }
   }
   return counter;
+}
+
+bool has_original_server(const ClusterSurvey& survey, const DriveSurveys& drives, const ClusterMap& map) {
+  const uint64_t copy_lineage_id = get_copy_lineage_id(find_lineage_id(map).value_or(0));
+  const auto is_original_replica = [&](const proto::SurveyServer::Replica& replica) {
+    return survey.get_generation(replica.raft_group_id()).lineage_id() != copy_lineage_id;
+  };
+  return std::ranges::any_of(survey.get_servers(), [&](const ClusterSurvey::Server& server) {
+    const proto::ServerRecord* known = map.get_servers().find(server.server().id());
+    const auto is_original_drive = [&](const proto::SurveyDrives::Drive& drive) {
+      if (known == nullptr) return !drive.slots().empty() && shares_lineage(map, drive.lineage_id());
+      return known->address() == server.server().address() && has_drive(map, drive);
+    };
+    return std::ranges::any_of(server.replicas(), is_original_replica) ||
+           std::ranges::any_of(drives.at(server.server().id()).drives(), is_original_drive);
+  });
+}
+
+bool has_drive_of_copy(const DriveSurveys& drives, const ClusterMap& map) {
+  const uint64_t copy_lineage_id = get_copy_lineage_id(find_lineage_id(map).value_or(0));
+  return std::ranges::any_of(drives, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.drives(), [&](const proto::SurveyDrives::Drive& drive) {
+      return drive.lineage_id() == copy_lineage_id && has_drive(map, drive);
+    });
+  });
 }
 
 uint32_t count_raft_groups(const DriveSurveys& drives) {

@@ -23,9 +23,16 @@ Result<StateSource> choose_source(const ClusterSurvey& survey, const BackupReade
 std::vector<proto::RaftMember> choose_members(const ClusterSurvey& survey, const ClusterMap& map,
                                               RaftGroupId raft_group);
 // Returns a term above every term, log index, epoch and version that an earlier generation can have used.
-uint64_t choose_first_term(const ClusterSurvey& survey, const BackupReader* backup);
+uint64_t choose_first_term(const ClusterSurvey& survey, const DriveSurveys& drives, const BackupReader* backup);
+// Returns the highest id floor of any Raft group's generation that a drive has stored.
+uint64_t find_max_id_floor(const DriveSurveys& drives);
 // Returns the highest inode or stripe counter of `shard` that a drive or an earlier recovery shows.
 uint64_t find_last_counter(const ClusterSurvey& survey, const DriveSurveys& drives, ShardId shard);
+// True if a server of the survey belongs to the cluster of `map`: it has a replica, has its address and a drive in
+// `map`, or has pieces and is newer than `map`. Copies of the drives on other machines do not count.
+bool has_original_server(const ClusterSurvey& survey, const DriveSurveys& drives, const ClusterMap& map);
+// True if a drive of `map` has since served a copy of its cluster.
+bool has_drive_of_copy(const DriveSurveys& drives, const ClusterMap& map);
 // Returns the number of Raft groups that the drives' stripe ids imply.
 uint32_t count_raft_groups(const DriveSurveys& drives);
 

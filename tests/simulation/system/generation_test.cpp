@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/service_modes.h"
 #include "simulation/system/recovery_fixture.h"
 
 namespace dcfs {
@@ -161,6 +162,37 @@ TEST(GenerationTest, RestartedServersRefuseTheMapOfASupersededManager) {
   EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
 }
 
+TEST(GenerationTest, ServersWithoutTheirStoreOfGenerationsDeleteNothingForASupersededManager) {
+  RecoveryFixture fixture(RecoveryFixture::make_deployment_options(1, 22));
+  const std::vector<ServerId> lost_servers{0, 1, 2};
+  fixture.crash_servers(lost_servers);
+  ASSERT_OK(fixture.recover_quorum());
+  ASSERT_TRUE(fixture.cluster.wait_until_healthy());
+  // Each drain moves slots to drives for which the superseded group table does not list them.
+  SimulatedClient& client = fixture.cluster.add_rpc_client(Role::kAdministrator);
+  for (const ServerId id : {18, 19, 20, 21}) {
+    ASSERT_OK(fixture.cluster.run(client, [&] { return set_service_mode(*client.cluster, {id}, proto::DRAINING); }));
+    ASSERT_OK(fixture.cluster.run(client, [&] { return wait_until_drained(*client.cluster, {id}, 10min); }));
+  }
+  ASSERT_TRUE(fixture.run_fsck().is_clean());
+  fixture.write_directories("/d", 6);
+
+  const std::vector<ServerId> late_servers = fixture.list_voters(kManagerRaftGroup);
+  std::vector<ServerId> servers = fixture.list_running_servers();
+  fixture.crash_servers(servers);
+  fixture.start_servers(lost_servers);
+  fixture.run_for(5s);
+  ASSERT_TRUE(has_old_manager_replica(fixture));
+  std::erase_if(servers, [&](ServerId id) { return std::ranges::count(late_servers, id) > 0; });
+  fixture.erase_stores(servers, "generations");
+  fixture.run_for(1min);
+  EXPECT_FALSE(has_old_manager_replica(fixture));
+  fixture.start_servers(late_servers);
+  fixture.run_for(30s);
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+  EXPECT_TRUE(fixture.cluster.wait_until_healthy());
+}
+
 TEST(GenerationTest, AClientStopsUsingItsMapOnceAServerKnowsOfALaterManager) {
   RecoveryFixture fixture(RecoveryFixture::make_deployment_options());
   const ClusterMap& map = fixture.writer.get_client().cluster->get_map();
@@ -203,6 +235,72 @@ TEST(GenerationTest, ARecoveryOfAnEarlierClusterSupersedesNothing) {
   ASSERT_TRUE(has_old_manager_replica(fixture));
   fixture.write_directories("/e", 3);
   EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
+// The stores are as format version 1 leaves them: no server knows its lineage, and the generations have none.
+TEST(GenerationTest, ASeedFromAnEarlierClusterSupersedesNothingAtAnUpgrade) {
+  RecoveryFixture fixture(RecoveryFixture::make_deployment_options());
+  fixture.write_directories("/d", 3);
+  const std::vector<ServerId> servers = fixture.list_running_servers();
+  fixture.crash_servers(servers);
+  for (const ServerId id : servers) {
+    SimulatedKeyValueEngine& engine = fixture.cluster.get_server(id).engine;
+    ASSERT_OK(fixture.cluster.run(fixture.cluster.get_administrator(), [&]() -> Task<Status> {
+      DCFS_CO_RETURN_IF_ERROR(co_await engine.delete_store("generations"));
+      if (id != 0) co_return Status();
+      DCFS_CO_ASSIGN_OR_RETURN(const auto store, co_await engine.open_store("generations"));
+      proto::RaftGeneration generation;
+      generation.set_first_term(kTermsPerGeneration);
+      WriteBatch batch;
+      batch.put(std::to_string(kManagerRaftGroup), generation.SerializeAsString());
+      store->write(batch);
+      co_return co_await store->sync();
+    }));
+  }
+  fixture.start_servers(servers);
+  fixture.run_for(30s);
+
+  ASSERT_TRUE(has_old_manager_replica(fixture));
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
+TEST(GenerationTest, InitsOfFormatVersion1HaveDistinctLineages) {
+  std::set<std::optional<uint64_t>> lineage_ids;
+  for (const uint64_t format_id : {11, 22}) {
+    proto::MapDelta delta;
+    delta.add_raft_groups()->set_id(kManagerRaftGroup);
+    delta.add_drives()->set_id(1);
+    delta.mutable_drives(0)->set_format_id(format_id);
+    ClusterMap map;
+    map.apply(delta);
+    lineage_ids.insert(find_lineage_id(map));
+    EXPECT_TRUE(shares_lineage(map, 0));
+  }
+  EXPECT_EQ(lineage_ids.size(), 2);
+}
+
+// Each restore is a copy, because the drives have moved to other machines.
+TEST(GenerationTest, ACopyAcceptsTheServersAndDrivesOfItsOriginal) {
+  RecoveryFixture fixture(RecoveryFixture::make_deployment_options());
+  fixture.write_directories("/d", 3);
+  ASSERT_OK(fixture.back_up());
+  const std::vector<ServerId> moved_servers{0, 1, 2, 3, 4, 5, 6};
+  std::vector<ServerId> late_servers{7, 8, 9, 10, 11};
+  for (int count = 0; count < 3; ++count) late_servers.push_back(fixture.cluster.add_server());
+  fixture.run_for(1min);
+  for (int round = 0; round < 2; ++round) {
+    fixture.crash_servers(fixture.list_running_servers());
+    for (const ServerId id : moved_servers) fixture.cluster.change_address(id);
+    fixture.erase_stores(moved_servers, "");
+    fixture.output.clear();
+    ASSERT_OK(fixture.run_recovery(fixture.make_options(true, moved_servers)));
+    EXPECT_THAT(fixture.output, testing::HasSubstr("founds a copy"));
+    fixture.start_servers(late_servers);
+    fixture.run_for(2min);
+    EXPECT_FALSE(has_old_manager_replica(fixture));
+    EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+    EXPECT_EQ(fixture.run_fsck().unavailable_stripe_count, 0);
+  }
 }
 
 TEST(GenerationTest, AClientThatStaysThroughARestoreDropsWhatTheBackupLacks) {

@@ -2,6 +2,7 @@
 // DCFS_FIRST_SEED and DCFS_SEED_COUNT select the seeds.
 #include <gmock/gmock.h>
 
+#include "admin/service_modes.h"
 #include "cluster/generation.h"
 #include "simulation/system/recovery_fixture.h"
 
@@ -24,6 +25,12 @@ class RandomRecoveryTest : public testing::TestWithParam<uint64_t> {
   std::vector<ServerId> list_all_servers() const {
     std::vector<ServerId> servers(fixture.cluster.get_server_count());
     std::iota(servers.begin(), servers.end(), 0);
+    return servers;
+  }
+
+  std::vector<ServerId> list_stopped_servers() {
+    std::vector<ServerId> servers = list_all_servers();
+    std::erase_if(servers, [&](ServerId id) { return fixture.cluster.get_server(id).is_running(); });
     return servers;
   }
 
@@ -56,16 +63,69 @@ class RandomRecoveryTest : public testing::TestWithParam<uint64_t> {
   }
 
   // They start in three random batches, after a power cut or beside the others.
-  void start_stopped_servers() {
+  void start_stopped_servers(bool erases_generations = false) {
     if (random() % 3 != 0) fixture.crash_servers(fixture.list_running_servers());
-    std::vector<ServerId> stopped = list_all_servers();
-    std::erase_if(stopped, [&](ServerId id) { return fixture.cluster.get_server(id).is_running(); });
     std::array<std::vector<ServerId>, 3> batches;
-    for (const ServerId id : stopped) batches[random() % batches.size()].push_back(id);
+    for (const ServerId id : list_stopped_servers()) batches[random() % batches.size()].push_back(id);
     for (const std::vector<ServerId>& batch : batches) {
-      fixture.start_servers(batch);
+      if (erases_generations) {
+        fixture.erase_stores(batch, "generations");
+      } else {
+        fixture.start_servers(batch);
+      }
       fixture.run_for(draw_duration(40s));
     }
+  }
+
+  // The drain may be refused, and a recovery may revert it.
+  void start_drain() {
+    const ServerId id = random() % fixture.cluster.get_server_count();
+    SimulatedClient& client = fixture.cluster.add_rpc_client(Role::kAdministrator);
+    std::ignore = fixture.cluster.run(client, [&] { return set_service_mode(*client.cluster, {id}, proto::DRAINING); });
+    fixture.cluster.crash_client(client);
+  }
+
+  // The administrator's clock is wrong by up to a month. The backup is used only if a group has no replica left.
+  void recover_with_wrong_clock() {
+    SimulatedClient& client = fixture.cluster.add_unconnected_client(Role::kAdministrator);
+    client.process->step_wall_clock(draw_duration(60 * 24h) - 30 * 24h);
+    Status status;
+    for (const bool uses_backup : {false, true}) {
+      const auto options = fixture.make_options(uses_backup, choose_servers(list_all_servers(), 9));
+      status = fixture.cluster.run(client, [&] { return recovery::recover_metadata(*client.cluster, options); });
+      if (status.get_code() != ErrorCode::kNotFound) break;
+    }
+    fixture.cluster.crash_client(client);
+    ASSERT_TRUE(status.is_ok()) << status.to_string() << fixture.output;
+  }
+
+  // They may form the old groups again, and are stopped afterwards unless the partition heals.
+  void run_lost_servers_behind_partition() {
+    const std::vector<ServerId> lost_servers = list_stopped_servers();
+    Simulator& simulator = fixture.cluster.get_simulator();
+    for (const ServerId lost_id : lost_servers) {
+      const std::string& lost_host = fixture.cluster.get_server(lost_id).host;
+      for (const ServerId id : fixture.list_running_servers()) {
+        simulator.set_link_blocked(lost_host, fixture.cluster.get_server(id).host, true);
+        simulator.set_link_blocked(fixture.cluster.get_server(id).host, lost_host, true);
+      }
+    }
+    fixture.start_servers(lost_servers);
+    fixture.run_for(draw_duration(60s));
+    if (random() % 2 == 0) fixture.crash_servers(lost_servers);
+    simulator.unblock_all_links();
+    fixture.run_for(draw_duration(20s));
+  }
+
+  void expect_whole_cluster() {
+    fixture.run_for(15s);
+    const CheckReport report = fixture.run_fsck();
+    EXPECT_EQ(report.unavailable_stripe_count, 0);
+    ASSERT_TRUE(fixture.cluster.wait_until_healthy(20min)) << fixture.get_status().ShortDebugString();
+    EXPECT_TRUE(fixture.run_fsck().is_clean());
+    fixture.run_for(40s);
+    expect_one_generation_of_each_group();
+    ASSERT_THAT(list_differences(fixture.read_tree(), fixture.expected), testing::IsEmpty()) << fixture.output;
   }
 
   void expect_one_generation_of_each_group() {
@@ -98,14 +158,37 @@ TEST_P(RandomRecoveryTest, NoFileThatIsUnchangedSinceTheBackupOrNewerThanTheReco
     fixture.run_for(draw_duration(30s));
 
     start_stopped_servers();
-    fixture.run_for(15s);
-    const CheckReport report = fixture.run_fsck();
-    EXPECT_EQ(report.unavailable_stripe_count, 0);
-    ASSERT_TRUE(fixture.cluster.wait_until_healthy(20min)) << fixture.get_status().ShortDebugString();
-    EXPECT_TRUE(fixture.run_fsck().is_clean());
-    fixture.run_for(40s);
-    expect_one_generation_of_each_group();
-    ASSERT_THAT(list_differences(fixture.read_tree(), fixture.expected), testing::IsEmpty()) << fixture.output;
+    ASSERT_NO_FATAL_FAILURE(expect_whole_cluster());
+  }
+}
+
+TEST_P(RandomRecoveryTest, NoFileIsLostWithDrainsPartitionsWrongClocksAndLostStores) {
+  for (int round = 0; round < 2; ++round) {
+    SCOPED_TRACE(fmt::format("round {}", round));
+    fixture.write_directories(fmt::format("/before-{}-", round), 3);
+    ASSERT_TRUE(fixture.back_up().is_ok());
+    for (size_t count = random() % 3; count > 0; --count) fixture.cluster.add_server();
+    if (random() % 2 == 0) start_drain();
+    fixture.run_for(draw_duration(20s));
+
+    lose_quorum();
+    fixture.crash_servers(choose_servers(fixture.list_running_servers(), random() % 3));
+    ASSERT_NO_FATAL_FAILURE(recover_with_wrong_clock());
+    fixture.run_for(5s + draw_duration(30s));
+    if (random() % 2 == 0) fixture.run_fsck();
+    fixture.write_directories(fmt::format("/after-{}-", round), 3);
+    if (random() % 2 == 0) run_lost_servers_behind_partition();
+
+    // One of them may have a new address, or a blank drive and directory.
+    for (const ServerId id : choose_servers(list_stopped_servers(), random() % 2)) {
+      if (id >= 5 && random() % 2 == 0) {
+        fixture.cluster.change_address(id);
+      } else {
+        fixture.cluster.wipe_server(id);
+      }
+    }
+    start_stopped_servers(/*erases_generations=*/random() % 2 == 0);
+    ASSERT_NO_FATAL_FAILURE(expect_whole_cluster());
   }
 }
 
