@@ -29,6 +29,11 @@ StateSource make_survivor_source(const ClusterSurvey& survey, RaftGroupId raft_g
                       describe_position(best.state->last_entry()), survivors.size(), loss)};
 }
 
+bool has_any_drive(const DriveSurveys& drives, const auto& predicate) {
+  return std::ranges::any_of(drives,
+                             [&](const auto& entry) { return std::ranges::any_of(entry.second.drives(), predicate); });
+}
+
 bool has_drive(const ClusterMap& map, const proto::SurveyDrives::Drive& drive) {
   return std::ranges::any_of(map.get_drives().get_records(),
                              [&](const auto& entry) { return entry.second.format_id() == drive.format_id(); });
@@ -127,10 +132,12 @@ bool has_original_server(const ClusterSurvey& survey, const DriveSurveys& drives
   const auto is_original_replica = [&](const proto::SurveyServer::Replica& replica) {
     return survey.get_generation(replica.raft_group_id()).lineage_id() != copy_lineage_id;
   };
+  const bool has_known_drive = has_any_drive(drives, [&](const auto& drive) { return has_drive(map, drive); });
   return std::ranges::any_of(survey.get_servers(), [&](const ClusterSurvey::Server& server) {
     const proto::ServerRecord* known = map.get_servers().find(server.server().id());
     const auto is_original_drive = [&](const proto::SurveyDrives::Drive& drive) {
-      if (known == nullptr) return !drive.slots().empty() && shares_lineage(map, drive.lineage_id());
+      if (known == nullptr)
+        return !has_known_drive && !drive.slots().empty() && shares_lineage(map, drive.lineage_id());
       return known->address() == server.server().address() && has_drive(map, drive);
     };
     return std::ranges::any_of(server.replicas(), is_original_replica) ||
@@ -140,11 +147,8 @@ bool has_original_server(const ClusterSurvey& survey, const DriveSurveys& drives
 
 bool has_drive_of_copy(const DriveSurveys& drives, const ClusterMap& map) {
   const uint64_t copy_lineage_id = get_copy_lineage_id(find_lineage_id(map).value_or(0));
-  return std::ranges::any_of(drives, [&](const auto& entry) {
-    return std::ranges::any_of(entry.second.drives(), [&](const proto::SurveyDrives::Drive& drive) {
-      return drive.lineage_id() == copy_lineage_id && has_drive(map, drive);
-    });
-  });
+  return has_any_drive(
+      drives, [&](const auto& drive) { return drive.lineage_id() == copy_lineage_id && has_drive(map, drive); });
 }
 
 uint32_t count_raft_groups(const DriveSurveys& drives) {

@@ -28,8 +28,8 @@ uint64_t choose_first_term(const ClusterSurvey& survey, const DriveSurveys& driv
 uint64_t find_max_id_floor(const DriveSurveys& drives);
 // Returns the highest inode or stripe counter of `shard` that a drive or an earlier recovery shows.
 uint64_t find_last_counter(const ClusterSurvey& survey, const DriveSurveys& drives, ShardId shard);
-// True if a server of the survey belongs to the cluster of `map`: it has a replica, has its address and a drive in
-// `map`, or has pieces and is newer than `map`. Copies of the drives on other machines do not count.
+// True if a server of the survey belongs to the cluster of `map`: it has a replica, or both its address and a drive in
+// `map`. Drives at other addresses may be copies. Without any drive of `map`, a newer server with pieces counts too.
 bool has_original_server(const ClusterSurvey& survey, const DriveSurveys& drives, const ClusterMap& map);
 // True if a drive of `map` has since served a copy of its cluster.
 bool has_drive_of_copy(const DriveSurveys& drives, const ClusterMap& map);
