@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <numeric>
+#include <optional>
+#include <ranges>
 
 #include "client/scope_exit.h"
 #include "common/timeouts.h"
@@ -39,13 +41,16 @@ Task<Status> SpaceCredit::reserve(int64_t raw_bytes, TimePoint deadline) {
   last_use_time_ = get_time();
   const TimePoint start_time = get_time();
   const uint64_t first_call_number = call_count_ + 1;
+  std::optional<Demands::iterator> demand;
+  const client::ScopeExit remove_demand([&] {
+    if (demand) demands_.erase(*demand);
+  });
   while (get_unreserved_bytes() < raw_bytes) {
     // The answer to an earlier call may not reflect a deletion that preceded this write.
-    if (refused_call_number_ >= first_call_number) co_return last_refusal_;
+    if (refused_call_number_ >= first_call_number && raw_bytes >= min_refused_bytes_) co_return last_refusal_;
     if (was_grant_partial_ && last_response_time_ >= deadline)
       co_return Status(ErrorCode::kNoSpace, "no space was freed in time");
-    const auto demand = demands_.insert(raw_bytes);
-    const client::ScopeExit remove_demand([this, demand] { demands_.erase(demand); });
+    if (!demand) demand = demands_.emplace(raw_bytes, TimePoint::max());
     demand_changed_.notify_all();
     if (!co_await credit_changed_.wait_until(std::max(start_time, last_response_time_) +
                                              timeouts::kNoProgressTimeout)) {
@@ -54,7 +59,10 @@ Task<Status> SpaceCredit::reserve(int64_t raw_bytes, TimePoint deadline) {
     }
   }
   reserved_bytes_ += raw_bytes;
-  blocked_time_.reset();
+  if (demand) demands_.erase(*std::exchange(demand, std::nullopt));
+  for (auto entry = demands_.begin(); entry != demands_.end() && entry->first <= raw_bytes; ++entry) {
+    entry->second = TimePoint::max();
+  }
   if (needs_refill()) demand_changed_.notify_all();
   co_return {};
 }
@@ -86,7 +94,10 @@ uint64_t SpaceCredit::estimate_raw_bytes(uint64_t file_bytes) const {
   return get_raw_size(layout, file_bytes);
 }
 
-int64_t SpaceCredit::get_demanded_bytes() const { return std::reduce(demands_.begin(), demands_.end()); }
+int64_t SpaceCredit::get_demanded_bytes() const {
+  const auto sizes = std::views::keys(demands_);
+  return std::reduce(sizes.begin(), sizes.end());
+}
 
 int64_t SpaceCredit::get_max_target_bytes() const {
   int64_t capacity = 0;
@@ -104,10 +115,15 @@ bool SpaceCredit::needs_refill() const {
   return !is_idle() && get_unreserved_bytes() < get_demanded_bytes() + get_spare_target_bytes() / 2;
 }
 
+SpaceCredit::Demands::const_iterator SpaceCredit::find_oldest_demand() const {
+  return std::ranges::min_element(demands_, {}, &Demands::value_type::second);
+}
+
 TimePoint SpaceCredit::get_next_call_time() const {
   if (needs_refill()) {
     if (!was_grant_partial_) return last_call_time_;
-    const Duration blocked_duration = blocked_time_ ? get_time() - *blocked_time_ : 0s;
+    const Duration blocked_duration =
+        demands_.empty() ? 0s : get_time() - std::min(get_time(), find_oldest_demand()->second);
     return last_call_time_ + std::clamp(blocked_duration / 16, kPartialGrantRetryDelay, kRenewalInterval);
   }
   if (counted_bytes_ == 0 && unreported_bytes_ == 0) return TimePoint::max();
@@ -138,7 +154,7 @@ void SpaceCredit::adapt_target() {
 
 proto::AcquireSpaceCredit::Request SpaceCredit::prepare_request() {
   // Credit that suffices for no waiting write may complete another client's.
-  const bool is_blocked = !demands_.empty() && get_unreserved_bytes() < *demands_.begin();
+  const bool is_blocked = !demands_.empty() && get_unreserved_bytes() < demands_.begin()->first;
   if (is_idle() || (is_blocked && was_grant_partial_)) held_bytes_ -= std::max<int64_t>(0, get_unreserved_bytes());
   // The manager learns of an overdraft through `stored_bytes`.
   held_bytes_ = std::max<int64_t>(0, held_bytes_);
@@ -149,11 +165,13 @@ proto::AcquireSpaceCredit::Request SpaceCredit::prepare_request() {
   request.set_stored_bytes(std::exchange(unreported_bytes_, 0));
   request.set_reserved_bytes(reserved_bytes_ + get_demanded_bytes());
   if (is_blocked) {
-    blocked_time_ = blocked_time_.value_or(get_time());
-    request.set_needed_bytes(std::max<int64_t>(0, *demands_.begin() - get_unreserved_bytes()));
-    request.set_blocked_ms((get_time() - *blocked_time_) / 1ms);
-  } else {
-    blocked_time_.reset();
+    for (auto& [raw_bytes, blocked_time] : demands_) blocked_time = std::min(blocked_time, get_time());
+    // The smallest demand may get credit, and the oldest a refusal, so they take turns.
+    const auto oldest = find_oldest_demand();
+    const auto [raw_bytes, blocked_time] = reported_demand_bytes_ < oldest->first ? *oldest : *demands_.begin();
+    reported_demand_bytes_ = raw_bytes;
+    request.set_needed_bytes(std::max<int64_t>(0, raw_bytes - get_unreserved_bytes()));
+    request.set_blocked_ms((get_time() - blocked_time) / 1ms);
   }
   if (needs_refill()) {
     adapt_target();
@@ -179,8 +197,8 @@ Task<> SpaceCredit::exchange_credit() {
   }
   was_grant_partial_ = granted_bytes < request.requested_bytes();
   if (was_grant_partial_ && (response.is_ok() ? response->is_full() : response.get_code() != ErrorCode::kTimeout)) {
-    blocked_time_.reset();
     refused_call_number_ = call_count_;
+    min_refused_bytes_ = response.is_ok() ? reported_demand_bytes_ : 0;
     last_refusal_ = response.is_ok() ? make_error(ErrorCode::kNoSpace, "the cluster is full")
                                      : response.get_status().add_context("cannot reserve space");
   }

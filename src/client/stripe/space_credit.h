@@ -1,7 +1,6 @@
 #pragma once
 
-#include <optional>
-#include <set>
+#include <map>
 
 #include "client/stripe/writable_groups.h"
 #include "cluster/cluster_client.h"
@@ -29,12 +28,17 @@ class SpaceCredit {
   Task<> return_spare_credit();
 
  private:
+  // The waiting reservations by their raw bytes. Each has the time since which none of at least its size has succeeded,
+  // or TimePoint::max() until a call has found the client blocked.
+  using Demands = std::multimap<int64_t, TimePoint>;
+
   int64_t get_unreserved_bytes() const { return held_bytes_ - reserved_bytes_; }
   int64_t get_demanded_bytes() const;
   int64_t get_max_target_bytes() const;
   int64_t get_spare_target_bytes() const;
   bool needs_refill() const;
   bool is_idle() const;
+  Demands::const_iterator find_oldest_demand() const;
   TimePoint get_next_call_time() const;
   Task<> maintain_credit();
   void adapt_target();
@@ -46,20 +50,21 @@ class SpaceCredit {
   WritableGroups groups_;
   uint64_t client_id_;
   int64_t held_bytes_ = 0;  // Raw, granted and not yet stored. Negative if short stripes took more than was reserved.
-  uint64_t counted_bytes_ = 0;      // Raw, what the manager counts as held until the next call.
-  int64_t reserved_bytes_ = 0;      // Raw, for buffered data.
-  int64_t unreported_bytes_ = 0;    // Raw, stored since the last call.
-  std::multiset<int64_t> demands_;  // The raw bytes of each waiting reservation.
-  int64_t target_bytes_;            // The unreserved credit that a refill aims for.
-  int64_t max_spare_bytes_;         // The limit on it that the manager last set.
+  uint64_t counted_bytes_ = 0;    // Raw, what the manager counts as held until the next call.
+  int64_t reserved_bytes_ = 0;    // Raw, for buffered data.
+  int64_t unreported_bytes_ = 0;  // Raw, stored since the last call.
+  Demands demands_;
+  int64_t target_bytes_;     // The unreserved credit that a refill aims for.
+  int64_t max_spare_bytes_;  // The limit on it that the manager last set.
   TimePoint last_use_time_;
   TimePoint last_call_time_;
   TimePoint last_response_time_ = TimePoint::min();
   TimePoint last_refill_time_;
-  std::optional<TimePoint> blocked_time_;  // Since when the credit has sufficed for no waiting write.
+  int64_t reported_demand_bytes_ = 0;  // Of the demand for which the last call was blocked.
   bool was_grant_partial_ = false;
   uint64_t call_count_ = 0;
   uint64_t refused_call_number_ = 0;  // Of the last call that the manager refused.
+  int64_t min_refused_bytes_ = 0;     // That refusal spares smaller reservations.
   Status last_refusal_;
   Condition demand_changed_;
   Condition credit_changed_;

@@ -40,5 +40,29 @@ TEST(SmallWriteCreditTest, WritesThatShareAStripeAreChargedForOne) {
   EXPECT_LT(fixture.get_time() - start_time, 500ms);
 }
 
+TEST(SmallWriteCreditTest, SmallWritesThatSucceedDoNotPostponeTheRefusalOfALargeOne) {
+  for (const Duration interval : {500ms, 0ms}) {
+    SpaceBudgetFixture fixture({.drive_size = 16 * kMiB});
+    const FileHandle log = fixture.client.create("log").handle;
+    const FileHandle checkpoint = fixture.client.create("checkpoint").handle;
+    fixture.fill_to_fraction(0.95);
+    fixture.client.run([&](FileSystem& files) -> Task<> {
+      const TimePoint deadline = get_time() + 30s;
+      int small_write_count = 0;
+      TaskScope small_writes;
+      small_writes.spawn([&]() -> Task<> {
+        for (; get_time() < deadline; ++small_write_count) {
+          EXPECT_EQ((co_await files.write(log, 0, Buffer::copy_from("x"))).get_status().get_message(), "");
+          co_await sleep_for(interval + 1ms);
+        }
+      });
+      EXPECT_EQ((co_await files.write(checkpoint, 0, make_test_data(8 * kMiB, 1))).get_code(), ErrorCode::kNoSpace);
+      EXPECT_LT(get_time(), deadline);
+      co_await small_writes.join();
+      EXPECT_GT(small_write_count, 30);
+    });
+  }
+}
+
 }  // namespace
 }  // namespace dcfs
