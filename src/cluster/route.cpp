@@ -11,8 +11,11 @@ Task<Result<proto::ForwardCall::Response>> forward_call(RpcEndpoint& endpoint, c
   if (request.method_id() == get_method_descriptor<proto::ForwardCall>().id) {
     co_return Status(ErrorCode::kInvalidArgument, "method_id names ForwardCall itself");
   }
-  if (std::ranges::none_of(map.get_servers().get_records(),
-                           [&](const auto& entry) { return entry.second.address() == request.address(); })) {
+  const auto is_destination = [&](const auto& entry) {
+    return entry.second.address() == request.address() ||
+           (caller_role == Role::kServer && entry.second.data_address() == request.address());
+  };
+  if (std::ranges::none_of(map.get_servers().get_records(), is_destination)) {
     co_return make_error(ErrorCode::kUnavailable, "address '{}' is not in the cluster map", request.address());
   }
   const Duration timeout = std::min<Duration>(request.timeout_ms() * 1ms, timeouts::kMaxLongPollDuration * 2);

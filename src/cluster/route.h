@@ -1,11 +1,14 @@
 #pragma once
 
+#include <algorithm>
+#include <limits>
+
 #include "cluster/cluster_map.h"
 #include "runtime/rpc.h"
 
 namespace dcfs {
 
-// How to reach a server's control endpoint. A leader that has a quorum can still be cut off from some of its callers.
+// How to reach an endpoint of a server. A leader that has a quorum can still be cut off from other processes.
 struct Route {
   auto operator<=>(const Route&) const = default;
 
@@ -21,7 +24,7 @@ Task<Result<typename Method::Response>> call_on_route(RpcEndpoint& endpoint, Rou
   forwarded.set_address(route.destination);
   forwarded.set_method_id(get_method_descriptor<Method>().id);
   forwarded.set_message(request.SerializeAsString());
-  forwarded.set_timeout_ms(std::max(timeout, Duration::zero()) / 1ms);
+  forwarded.set_timeout_ms(std::clamp<int64_t>(timeout / 1ms, 0, std::numeric_limits<uint32_t>::max()));
   DCFS_CO_ASSIGN_OR_RETURN(const auto reply,
                            co_await endpoint.call<proto::ForwardCall>(route.relay, std::move(forwarded), {timeout}));
   typename Method::Response response;

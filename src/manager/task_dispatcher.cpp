@@ -16,7 +16,7 @@ constexpr int kRefreshesPerResend = 15;
 }  // namespace
 
 TaskDispatcher::TaskDispatcher(RpcEndpoint& endpoint, const ClusterMap& map, FailureHandler failure_handler)
-    : endpoint_(endpoint), map_(map), failure_handler_(std::move(failure_handler)) {
+    : router_(endpoint, map), failure_handler_(std::move(failure_handler)) {
   scope_.spawn(refresh_workers());
 }
 
@@ -63,9 +63,8 @@ Task<> TaskDispatcher::send_tasks(ServerId worker) {
     const proto::StartGroupTasks::Request request = take_batch(entry);
     Status status;
     for (int attempt = 0; attempt < kMaxCallAttemptCount; ++attempt) {
-      const Address address = map_.get_servers().find(worker)->data_address();
-      status = (co_await endpoint_.call<proto::StartGroupTasks>(address, request, {timeouts::kPeerCallTimeout}))
-                   .get_status();
+      status =
+          (co_await router_.call<proto::StartGroupTasks>(worker, request, timeouts::kPeerCallTimeout)).get_status();
       if (status.is_ok()) break;
       co_await sleep_for(kCallRetryDelay);
     }

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "cluster/cluster_map.h"
+#include "cluster/data_router.h"
 #include "manager/task_sink.h"
 #include "runtime/rpc.h"
 
@@ -42,8 +42,7 @@ class TaskDispatcher : public TaskSink {
   void report_failure(const proto::StartGroupTasks::Request& request, const Status& status);
   Task<> refresh_workers();
 
-  RpcEndpoint& endpoint_;
-  const ClusterMap& map_;
+  DataRouter router_;
   FailureHandler failure_handler_;
   std::map<GroupId, Entry> entries_;
   std::map<ServerId, Worker> workers_;

@@ -102,7 +102,7 @@ class RpcEndpoint {
   Task<bool> probe_accept(Address address);
 
   // Makes a call for a peer that has `caller_role`, with serialized messages. The destination sees the role of this
-  // endpoint, so the method must be one that this endpoint serves and that the peer may call.
+  // endpoint, so unless the peer is a server, the method must be one that this endpoint serves and the peer may call.
   Task<Result<std::string>> forward_call(Address address, MethodId method_id, std::string message, Role caller_role,
                                          CallOptions options);
 

@@ -95,9 +95,8 @@ class DeletionSender {
         stripe.set_id(deletions[index].stripe_id);
         stripe.set_group_id(deletions[index].group_id);
       }
-      const auto response = co_await leadership_.cluster.get_endpoint().call<proto::DeleteStripes>(
-          map_.get_servers().find(server_id)->data_address(), std::move(request),
-          {.timeout = timeouts::kNoProgressTimeout});
+      const auto response = co_await leadership_.data_router.call<proto::DeleteStripes>(server_id, std::move(request),
+                                                                                        timeouts::kNoProgressTimeout);
       if (response.is_ok()) {
         deletions.erase(deletions.begin(), deletions.begin() + static_cast<ptrdiff_t>(count));
       } else {

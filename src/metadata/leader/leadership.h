@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/cluster_client.h"
+#include "cluster/data_router.h"
 #include "metadata/leader/claim_table.h"
 #include "metadata/leader/inode_placer.h"
 #include "metadata/leader/keyed_mutex.h"
@@ -66,6 +67,7 @@ struct Leadership {
   ClusterClient& cluster;
   const ShardId shard_id;
   const uint64_t term;
+  DataRouter data_router{cluster.get_endpoint(), cluster.get_map()};
   bool is_initialized = false;  // The store has a shard record, and on shard 0 the root.
 
   SessionTable sessions{term};

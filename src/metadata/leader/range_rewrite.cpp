@@ -11,13 +11,13 @@ namespace {
 constexpr uint32_t kStripeIdsPerCopy = 4096;
 
 // Any server will do. A random one spreads the traffic and the encoding over the cluster.
-Result<Address> choose_copy_server(const ClusterMap& map) {
+Result<ServerId> choose_copy_server(const ClusterMap& map) {
   std::vector<const proto::ServerRecord*> servers;
   for (const auto& [id, server] : map.get_servers().get_records()) {
     if (server.state() == proto::UP) servers.push_back(&server);
   }
   if (servers.empty()) return make_error(ErrorCode::kUnavailable, "no server is up");
-  return servers[get_random()() % servers.size()]->data_address();
+  return servers[get_random()() % servers.size()]->id();
 }
 
 // How urgent the rewrite of a segment is.
@@ -41,9 +41,9 @@ RewriteGoal get_rewrite_goal(const RewriteContext& context, const std::vector<pr
 }
 
 // A copy takes as long as its share of the drives requires. Its stripe ids stay valid while its server answers.
-Task<Result<proto::CopyExtents::Response>> run_copy(Leadership& leadership, Address server,
+Task<Result<proto::CopyExtents::Response>> run_copy(Leadership& leadership, ServerId server,
                                                     proto::CopyExtents::Request request) {
-  RpcEndpoint& endpoint = leadership.cluster.get_endpoint();
+  DataRouter& router = leadership.data_router;
   const StripeId last_id = request.stripe_ids().first_id() + request.stripe_ids().count() - 1;
   const auto renew_range = [&]() -> Task<Status> {
     const auto grant = leadership.stripe_range_grants.find(last_id);
@@ -51,15 +51,13 @@ Task<Result<proto::CopyExtents::Response>> run_copy(Leadership& leadership, Addr
       co_return make_error(ErrorCode::kRangeClosed, "the copy's stripe ids up to {:#x} have expired", last_id);
     }
     grant->second.time = get_time();
-    co_return (co_await endpoint.call<proto::CopyExtents>(server, {}, {.timeout = timeouts::kCallTimeout}))
-        .get_status();
+    co_return (co_await router.call<proto::CopyExtents>(server, {}, timeouts::kCallTimeout)).get_status();
   };
-  co_return co_await run_with_watchdog(
-      endpoint.call<proto::CopyExtents>(server, std::move(request), {.timeout = Duration::max()}),
-      timeouts::kPeerCallTimeout, renew_range);
+  co_return co_await run_with_watchdog(router.call<proto::CopyExtents>(server, std::move(request), Duration::max()),
+                                       timeouts::kPeerCallTimeout, renew_range);
 }
 
-Task<Result<proto::CopyExtents::Response>> copy_extents(Leadership& leadership,
+Task<Result<proto::CopyExtents::Response>> copy_extents(Leadership& leadership, ServerId server,
                                                         const std::vector<proto::Extent>& sources,
                                                         TrafficClass traffic_class) {
   proto::ShardCommand command;
@@ -69,7 +67,6 @@ Task<Result<proto::CopyExtents::Response>> copy_extents(Leadership& leadership,
   request.mutable_sources()->Add(sources.begin(), sources.end());
   *request.mutable_stripe_ids() = grant.stripe_ids();
   request.set_traffic_class(static_cast<uint32_t>(traffic_class));
-  DCFS_CO_ASSIGN_OR_RETURN(const Address server, choose_copy_server(leadership.cluster.get_map()));
   DCFS_CO_ASSIGN_OR_RETURN(proto::CopyExtents::Response response,
                            co_await run_copy(leadership, server, std::move(request)));
   for (const StripeId stripe_id : response.missing_stripe_ids()) {
@@ -96,7 +93,12 @@ Task<Status> replace_extents(Leadership& leadership, InodeId inode_id, const std
 
 Task<Status> rewrite_extents(Leadership& leadership, InodeId inode_id, const std::vector<proto::Extent>& sources,
                              const TargetLayout& target, RewriteGoal goal) {
-  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await copy_extents(leadership, sources, goal.traffic_class));
+  DCFS_CO_ASSIGN_OR_RETURN(const ServerId server, choose_copy_server(leadership.cluster.get_map()));
+  auto copy_result = co_await copy_extents(leadership, server, sources, goal.traffic_class);
+  if (DataRouter::is_route_failure(copy_result.get_status())) {
+    copy_result = co_await copy_extents(leadership, server, sources, goal.traffic_class);
+  }
+  DCFS_CO_ASSIGN_OR_RETURN(const auto response, std::move(copy_result));
   DCFS_CO_RETURN_IF_ERROR(co_await replace_extents(leadership, inode_id, sources, response));
   if (goal.is_blocked) co_return Status();
   // As a failure this delays the next attempt, which could otherwise repeat the same rewrite forever.

@@ -1,0 +1,53 @@
+#include "simulation/system/space_budget_fixture.h"
+
+namespace dcfs {
+namespace {
+
+// Like an egress rule: the leader of `raft_group` cannot connect to the data port of any server. Returns the leader.
+ServerId block_data_ports_for_leader(SimulatedCluster& cluster, RaftGroupId raft_group) {
+  const ServerId leader = cluster.find_leader(raft_group);
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
+    if (id == leader) continue;
+    cluster.get_simulator().set_address_blocked(cluster.get_server(leader).host,
+                                                cluster.get_server(id).record.data_address(), true);
+  }
+  return leader;
+}
+
+TEST(CutOffLeaderTest, TheManagerStartsARebuildThroughRelays) {
+  SpaceBudgetFixture fixture({.drive_size = 64 * kMiB});
+  fixture.fill_to_fraction(0.2);
+  ASSERT_TRUE(fixture.set_setting("rebuild.grace_period", "3s").is_ok());
+  const ServerId leader = block_data_ports_for_leader(fixture.cluster, kManagerRaftGroup);
+  fixture.cluster.wipe_server(11);
+  ASSERT_TRUE(fixture.cluster.wait_for_server_state(11, proto::OUT));
+  EXPECT_TRUE(fixture.cluster.wait_until_healthy(2min));
+  EXPECT_EQ(fixture.cluster.find_leader(kManagerRaftGroup), leader);
+  fixture.expect_contents();
+}
+
+TEST(CutOffLeaderTest, AShardDeletesPiecesThroughRelays) {
+  SpaceBudgetFixture fixture({.drive_size = 64 * kMiB});
+  fixture.create_file("file", 8 * kMiB);
+  fixture.run_for(1min);
+  block_data_ports_for_leader(fixture.cluster, get_raft_group_of_shard(0));
+  fixture.remove_file("file");
+  EXPECT_TRUE(fixture.cluster.wait_for_status([](const auto& status) { return status.used_raw_bytes() == 0; }, 1min));
+}
+
+TEST(CutOffLeaderTest, AShardCompactsThroughRelays) {
+  SpaceBudgetFixture fixture({.drive_size = 64 * kMiB});
+  ASSERT_TRUE(fixture.set_setting("compaction.quiet_period", "5s").is_ok());
+  block_data_ports_for_leader(fixture.cluster, get_raft_group_of_shard(0));
+  for (int index = 0; index < 8; ++index) {
+    fixture.create_file(std::to_string(index), 100);
+    for (uint64_t offset = 100; offset < 5000; offset += 100)
+      fixture.write_and_sync(std::to_string(index), offset, 100);
+  }
+  fixture.run_for(2min);
+  for (int index = 0; index < 8; ++index) EXPECT_EQ(fixture.list_extents(std::to_string(index)).size(), 1);
+  fixture.expect_contents();
+}
+
+}  // namespace
+}  // namespace dcfs
