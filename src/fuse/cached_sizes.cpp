@@ -56,6 +56,7 @@ Task<> CachedSizes::update(InodeId inode) {
   co_await raise(inode);
   if (const auto size = get_size(inode); size && file->max_size > *size) {
     file->max_size = *size;
+    file->may_exceed_max_size = true;
     file->add_possible_size(*size);
     const Future<bool> may_proceed;
     lowering_tasks_.spawn(lower_size(inode, file, may_proceed));
@@ -63,21 +64,23 @@ Task<> CachedSizes::update(InodeId inode) {
   }
 }
 
-Task<> CachedSizes::raise(InodeId inode) {
+Task<std::optional<uint64_t>> CachedSizes::raise(InodeId inode) {
   const std::shared_ptr<File> file = find_file(inode);
-  if (!file) co_return;
+  if (!file) co_return std::nullopt;
   const Semaphore::Permit lock = co_await file->notification_mutex.acquire();
   while (file->min_size < get_size(inode) && !file->replied_threads.empty()) {
     const pid_t thread = *file->replied_threads.begin();
     co_await wait_until_reply_applied(thread, file->replied_threads);
     file->replied_threads.erase(thread);
   }
-  if (const auto size = get_size(inode); size && file->min_size < *size) {
+  const std::optional<uint64_t> size = get_size(inode);
+  if (size && file->min_size < *size) {
     // The bounds change first, so that the replies during the notification widen them again.
     file->min_size = *size;
     file->add_possible_size(*size);
     co_await notifier_.raise_size(inode, *size);
   }
+  co_return size;
 }
 
 Task<> CachedSizes::lower_size(InodeId inode, std::shared_ptr<File> file, Future<bool> may_proceed) {
@@ -89,22 +92,30 @@ Task<> CachedSizes::lower_size(InodeId inode, std::shared_ptr<File> file, Future
     co_await sleep_for(kLoweringRetryDelay);
   }
   may_proceed.set(true);
+  const std::optional<uint64_t> cached_size = co_await notifier_.read_cached_size(inode);
+  if (cached_size && *cached_size <= file->max_size && lowering_count == file->lowering_count)
+    file->may_exceed_max_size = false;
 }
 
 Task<> CachedSizes::wait_for_notifications(InodeId inode) {
   if (const std::shared_ptr<File> file = find_file(inode)) co_await file->notification_mutex.acquire();
 }
 
-void CachedSizes::prepare_reply(proto::Attributes& attributes) {
+void CachedSizes::prepare_reply(proto::Attributes& attributes, pid_t thread, std::optional<uint64_t> raised_size) {
   if (!S_ISREG(attributes.mode())) return;
-  attributes.set_size(get_size(attributes.inode_id()).value_or(attributes.size()));
+  const uint64_t size =
+      std::min(get_size(attributes.inode_id()).value_or(attributes.size()), raised_size.value_or(UINT64_MAX));
+  attributes.set_size(size);
   std::shared_ptr<File>& file = files_[attributes.inode_id()];
-  if (!file) file = std::make_shared<File>(attributes.size());
-  file->add_possible_size(attributes.size());
+  if (!file) file = std::make_shared<File>(size);
+  if (file->min_size != size || file->max_size != size || file->may_exceed_max_size) {
+    page_truncations_.record_reply(attributes.inode_id(), thread, size);
+  }
+  file->add_possible_size(size);
 }
 
-void CachedSizes::prepare_unconditional_reply(proto::Attributes& attributes) {
-  prepare_reply(attributes);
+void CachedSizes::prepare_unconditional_reply(proto::Attributes& attributes, pid_t thread) {
+  prepare_reply(attributes, thread);
   const std::shared_ptr<File> file = find_file(attributes.inode_id());
   if (!file) return;
   file->min_size = file->max_size = attributes.size();
@@ -122,6 +133,7 @@ void CachedSizes::record_unversioned_reply(InodeId inode, pid_t thread) {
 }
 
 void CachedSizes::record_request(pid_t thread) {
+  page_truncations_.record_request(thread);
   const auto entry = replied_inodes_.extract(thread);
   if (const std::shared_ptr<File> file = entry ? find_file(entry.mapped()) : nullptr)
     file->replied_threads.erase(thread);

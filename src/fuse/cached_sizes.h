@@ -5,6 +5,7 @@
 
 #include "client/file_system.h"
 #include "fuse/kernel_notifier.h"
+#include "fuse/page_truncations.h"
 
 namespace dcfs::fuse {
 
@@ -23,21 +24,23 @@ class CachedSizes {
 
   // Makes the kernel's size equal to get_size(). It can stay larger until this mount's own changes of the file pause.
   Task<> update(InodeId inode);
-  // Makes it at least get_size().
-  Task<> raise(InodeId inode);
+  // Makes it at least get_size(), and returns that value, which can have grown since.
+  Task<std::optional<uint64_t>> raise(InodeId inode);
   // Waits until no notification is in flight that could undo the next reply.
   Task<> wait_for_notifications(InodeId inode);
 
-  // Call it just before each reply with `attributes`. Sets their size to get_size(): a smaller one would make the
-  // kernel drop dirty pages.
-  void prepare_reply(proto::Attributes& attributes);
+  // Call it just before each reply to `thread` with `attributes`. Sets their size to get_size(): a smaller one would
+  // make the kernel drop dirty pages. So can any change of its size, which `raised_size`, from a raise() just before,
+  // avoids.
+  void prepare_reply(proto::Attributes& attributes, pid_t thread, std::optional<uint64_t> raised_size = std::nullopt);
   // The same for SETATTR, whose reply the kernel never discards.
-  void prepare_unconditional_reply(proto::Attributes& attributes);
+  void prepare_unconditional_reply(proto::Attributes& attributes, pid_t thread);
   // Call it just before the reply to SETATTR, LINK or CREATE. The kernel applies their size when `thread` next runs,
   // whatever has happened since, and discards the pages beyond it, even dirty ones. So raise() waits for that.
   void record_unversioned_reply(InodeId inode, pid_t thread);
   // A request shows that its thread has applied such a reply.
   void record_request(pid_t thread);
+  const PageTruncations& get_page_truncations() const { return page_truncations_; }
   // The kernel may set its size to `size`, as after a short read of pages.
   void record_possible_size(InodeId inode, uint64_t size);
   // A write has succeeded, and the kernel believes that it ended at `end`.
@@ -63,7 +66,8 @@ class CachedSizes {
     uint64_t max_append_offset;
     uint64_t reference_count = 0;
     uint64_t lowering_count = 0;
-    std::set<pid_t> replied_threads;  // They may not have applied their unversioned reply yet.
+    bool may_exceed_max_size = false;  // No lowering to it has been confirmed.
+    std::set<pid_t> replied_threads;   // They may not have applied their unversioned reply yet.
     Semaphore update_mutex{1};
     Semaphore notification_mutex{1};
   };
@@ -77,6 +81,7 @@ class CachedSizes {
   std::unordered_map<InodeId, std::shared_ptr<File>> files_;  // The regular files that the kernel has cached.
   std::map<InodeId, uint64_t> overridden_sizes_;
   std::unordered_map<pid_t, InodeId> replied_inodes_;  // By thread, from its unversioned reply until its next request.
+  PageTruncations page_truncations_;
   TaskScope lowering_tasks_;
 };
 

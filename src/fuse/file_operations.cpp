@@ -115,7 +115,7 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
   const pid_t thread_id = request.get_caller().pid;
   if (attributes != nullptr) {
     co_await state_.sizes.wait_for_notifications(inode);
-    state_.add_reference(inode, *attributes);
+    state_.add_reference(inode, *attributes, thread_id);
     state_.sizes.record_unversioned_reply(inode, request.get_caller().pid);
   }
   if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {

@@ -21,10 +21,11 @@ struct MountState {
 
   // Count the kernel's references to a node: one for each reply with an entry. The second returns true if the kernel
   // has evicted a regular file.
-  void add_reference(NodeId node, proto::Attributes& attributes) {
+  void add_reference(NodeId node, proto::Attributes& attributes, pid_t thread,
+                     std::optional<uint64_t> raised_size = std::nullopt) {
     ownerships.add_reference(node, attributes);
     if (node != attributes.inode_id()) return;
-    sizes.prepare_reply(attributes);
+    sizes.prepare_reply(attributes, thread, raised_size);
     sizes.add_reference(node);
   }
   bool remove_references(NodeId node, uint64_t count) {

@@ -50,13 +50,18 @@ NewInode make_new_inode(const Request& request, mode_t mode) {
 Task<> NamespaceOperations::reply_with_entry(Request& request, DirectoryNodes::Location location,
                                              proto::Attributes attributes) {
   NodeId node = attributes.inode_id();
-  if (!is_own_thread(request.get_caller().pid)) co_await state_.ownerships.update(node, attributes);
+  std::optional<uint64_t> raised_size;
+  if (!is_own_thread(request.get_caller().pid)) {
+    co_await state_.ownerships.update(node, attributes);
+    raised_size = co_await state_.sizes.raise(node);
+  }
   if (S_ISDIR(attributes.mode())) node = nodes_.add_reference(node, location, request.get_caller().pid);
-  reply_with_node(request, node, std::move(attributes));
+  reply_with_node(request, node, std::move(attributes), raised_size);
 }
 
-void NamespaceOperations::reply_with_node(Request& request, NodeId node, proto::Attributes attributes) {
-  state_.add_reference(node, attributes);
+void NamespaceOperations::reply_with_node(Request& request, NodeId node, proto::Attributes attributes,
+                                          std::optional<uint64_t> raised_size) {
+  state_.add_reference(node, attributes, request.get_caller().pid, raised_size);
   if (!request.reply_entry(attributes, node)) state_.remove_references(node, 1);
 }
 
@@ -124,8 +129,9 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   // A read from the page cache sends no other request.
   if (file.fh != 0) DCFS_CO_RETURN_IF_ERROR(file_system_.check_readable(file.fh));
   // The caller gets the size even if the kernel discards the reply, and may then touch a mapping up to it.
-  if (!is_notifier) co_await state_.sizes.raise(inode);
-  if (node == inode) state_.sizes.prepare_reply(attributes);
+  std::optional<uint64_t> raised_size;
+  if (!is_notifier) raised_size = co_await state_.sizes.raise(inode);
+  if (node == inode) state_.sizes.prepare_reply(attributes, request.get_caller().pid, raised_size);
   state_.ownerships.record_reply(node, attributes);
   request.reply_attributes(attributes);
   co_return {};
@@ -173,7 +179,7 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
   } while (authorizer.should_repeat(result.get_status()));
   DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, std::move(result));
   co_await state_.sizes.wait_for_notifications(inode);
-  if (node == inode) state_.sizes.prepare_unconditional_reply(attributes);
+  if (node == inode) state_.sizes.prepare_unconditional_reply(attributes, request.get_caller().pid);
   state_.sizes.record_unversioned_reply(node, request.get_caller().pid);
   state_.ownerships.record_unconditional_reply(node, attributes);
   request.reply_attributes(attributes);

@@ -38,7 +38,8 @@ class NamespaceOperations {
 
  private:
   Task<> reply_with_entry(Request& request, DirectoryNodes::Location location, proto::Attributes attributes);
-  void reply_with_node(Request& request, NodeId node, proto::Attributes attributes);
+  void reply_with_node(Request& request, NodeId node, proto::Attributes attributes,
+                       std::optional<uint64_t> raised_size = std::nullopt);
   // For a rename whose target has been found to be the inode of its source.
   Task<Status> reply_with_rename_target(Request& request, DirectoryNodes::Location source,
                                         DirectoryNodes::Location target, proto::Attributes attributes);

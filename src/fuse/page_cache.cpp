@@ -33,7 +33,14 @@ Task<Status> PageCache::write_back(InodeId inode, FileHandle handle, uint64_t of
   // The kernel's size can be too large after another client's truncation.
   const uint64_t length =
       Range{offset, std::min(offset + data.size(), sizes_.get_size(inode).value_or(0))}.get_length();
-  co_return length == 0 ? Status() : co_await file_system_.write_back(handle, offset, data.slice(0, length));
+  client::RangeSet ranges = sizes_.get_page_truncations().exclude_zeroed_ranges(inode, offset, data.slice(0, length));
+  while (!ranges.is_empty()) {
+    const Range range = ranges.find_run(ranges.find_next_begin(0));
+    ranges.remove(range);
+    DCFS_CO_RETURN_IF_ERROR(
+        co_await file_system_.write_back(handle, range.begin, data.slice(range.begin - offset, range.get_length())));
+  }
+  co_return Status();
 }
 
 Task<> PageCache::shut_down() {

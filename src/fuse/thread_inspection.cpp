@@ -79,7 +79,11 @@ ThreadStatus get_thread_status(uint64_t thread_id) {
   // A thread that exits releases its memory before it closes its files.
   if (find_field(status, "\nThreads:") != nullptr && find_field(status, "\nVmSize:") == nullptr) return {kExited};
   if (*state != 'R') return {*state == 'D' ? kUninterruptible : kSleeping};
-  return {kRunnable, std::chrono::nanoseconds(parse_decimal(read_thread_file(thread_id, "schedstat").c_str()))};
+  return {kRunnable, get_thread_cpu_time(thread_id)};
+}
+
+Duration get_thread_cpu_time(uint64_t thread_id) {
+  return std::chrono::nanoseconds(parse_decimal(read_thread_file(thread_id, "schedstat").c_str()));
 }
 
 bool is_thread_killed(uint64_t thread_id) {

@@ -173,3 +173,25 @@ def test_a_direct_read_into_a_mapping_loses_nothing(cluster):
             assert os.preadv(source, [mapping], 0) == len(data)
             mapping.flush()
     assert hash((mount / "target").read_bytes()) == hash(data)
+
+
+@requires_root
+@pytest.mark.parametrize("is_truncated", [False, True])
+def test_a_stat_that_returns_late_zeroes_no_append(mounts, is_truncated):
+    first, second = mounts
+    header = b"h" * 16
+    (first / "file").write_bytes(header)
+    with (
+        open_descriptor(first / "file", os.O_RDWR) as descriptor,
+        open_descriptor(second / "file", os.O_RDWR | os.O_APPEND) as appender,
+        mmap.mmap(descriptor, len(header)) as mapping,
+        repeat_in_child(lambda: None),
+        repeat_in_child(lambda: os.stat(first / "file"), niceness=10),
+        repeat_in_child(lambda: (mapping.__setitem__(0, header[0]), time.sleep(0.001))),
+    ):
+        for count in range(1, 400):
+            if is_truncated and count % 4 == 0:
+                os.ftruncate(appender, len(header))
+            os.write(appender, b"xxxx")
+            time.sleep(0.003)
+            assert b"\0" not in os.pread(appender, BLOCK_SIZE, 0)
