@@ -7,10 +7,11 @@
 
 namespace dcfs::fuse {
 
-// Recognizes the asynchronous writes with RWF_APPEND through one descriptor that lacks O_APPEND.
+// Recognizes the asynchronous appends through one descriptor, and their parts.
 //
-// Their requests equal those of a write at the kernel's cached size, where another client may have appended since. The
-// kernel runs one append at a time on an inode, but sends all of its parts at once.
+// Without O_APPEND, the requests of one with RWF_APPEND equal those of a write at the kernel's cached size, where
+// another client may have appended since. The kernel runs one append at a time on an inode, but sends all of its parts
+// at once.
 class AsynchronousAppends {
  public:
   // A WRITE through the descriptor, from its arrival until its reply.
@@ -25,17 +26,25 @@ class AsynchronousAppends {
     // may start at the cached size. Fails if it probably appends, and would replace data if it does not.
     Task<Result<bool>> detect_append(const Transfer& transfer, Buffer payload, const CachedSizes& sizes,
                                      Semaphore& workers);
+    // The same for an append through O_APPEND, whose earlier parts have ended. It finds only is_later_part().
+    Task<> detect_later_part(const Transfer& transfer, Buffer payload, Semaphore& workers);
     bool is_append() const { return is_append_; }
+    // True if it is within the length of an earlier request's submission.
+    bool is_later_part() const { return is_later_part_; }
     // Fails the later parts of an append, which must not close the gap that this one leaves.
     void record_failure(const Status& status);
 
    private:
+    bool continues_last_append(const Transfer& transfer) const;
+    void record_part(const Transfer& transfer);
+
     AsynchronousAppends& appends_;
     const bool has_max_length_;
     std::optional<Future<bool>> previous_;
     const Future<bool> may_next_proceed_;
     std::multimap<std::pair<uint64_t, uint64_t>, Future<bool>>::iterator entry_;
     bool is_append_ = false;
+    bool is_later_part_ = false;
   };
 
  private:

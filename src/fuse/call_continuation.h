@@ -10,6 +10,7 @@ struct CallContinuation {
   bool may_continue = false;    // The thread's next request may start where this one ends. Requires `thread_id`.
   bool will_continue = false;   // It does so unless the call is aborted. Requires `may_continue`.
   bool has_max_length = false;  // The kernel sends no longer requests, so the call probably continues.
+  bool is_later_part = false;   // Of an append whose earlier request had no `will_continue`.
   ThreadStatus (*get_thread_status)(uint64_t thread_id) = [](uint64_t) { return ThreadStatus(); };
 };
 

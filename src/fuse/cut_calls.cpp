@@ -209,7 +209,7 @@ Task<bool> CutCalls::limit_contended_append(std::unique_ptr<Cut>& cut, Arrival& 
 Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer data, CallContinuation call,
                                                FileWriteOptions options, Caller caller) {
   std::unique_ptr<Cut> cut = co_await take_cut(key, arrival);
-  if (co_await limit_contended_append(cut, arrival)) call.may_continue = call.will_continue;
+  if (!call.is_later_part && co_await limit_contended_append(cut, arrival)) call.may_continue = call.will_continue;
   const bool is_continued = cut->write != nullptr;
   if (!is_continued) {
     DCFS_CO_ASSIGN_OR_RETURN(cut->write, file_system_.start_write(key.handle, cut->hold, std::move(caller)));

@@ -249,12 +249,16 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
     DCFS_CO_ASSIGN_OR_RETURN(const bool has_append_flag,
                              co_await write.detect_append(transfer, payload.data, state_.sizes, inspection_workers_));
     if (has_append_flag) transfer.flags |= O_APPEND;
+  } else if (descriptor_appends && (transfer.flags & O_APPEND)) {
+    const auto pending_request = state_.cut_calls.record_pending_request(transfer.inode, transfer.thread_id);
+    co_await write.detect_later_part(transfer, payload.data, inspection_workers_);
   }
   const bool is_append = (transfer.flags & O_APPEND) != 0;
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle write_handle, co_await get_write_handle(transfer.inode, handle, is_append));
   transfer.extends_watched_file =
       file_system_.is_size_watched(transfer.inode) && transfer.get_end() > file_system_.get_known_size(transfer.inode);
-  const CallContinuation call = co_await begin_transfer(transfer);
+  CallContinuation call = co_await begin_transfer(transfer);
+  call.is_later_part = write.is_later_part();
   {
     // The write-backs need memory and the request queue, which writes that wait with a reservation could both block.
     const auto pending_request = state_.cut_calls.record_pending_request(transfer.inode, transfer.thread_id);

@@ -1,5 +1,6 @@
 #include "fuse/submitted_writes.h"
 
+#include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <linux/io_uring.h>
 #include <sys/syscall.h>
@@ -101,7 +102,8 @@ uint64_t match_write(const Transfer& transfer, const Buffer& payload, const Tran
 
 SubmittedWrites find_submitted_writes(const Transfer& transfer, const Buffer& payload) {
   SubmittedWrites found;
-  for (const TransferCall& call : list_writes(transfer.thread_id)) {
+  for (TransferCall& call : list_writes(transfer.thread_id)) {
+    call.has_append_flag |= (transfer.flags & O_APPEND) != 0;
     const uint64_t length = match_write(transfer, payload, call);
     if (call.has_append_flag) {
       found.max_append_length = std::max(found.max_append_length, length);

@@ -10,7 +10,7 @@ namespace dcfs::fuse {
 // bytes of the request.
 struct SubmittedWrites {
   bool has_positional_write = false;  // One writes these bytes at this offset.
-  uint64_t max_append_length = 0;     // Of those with RWF_APPEND that start with these bytes.
+  uint64_t max_append_length = 0;     // Of the appends that start with these bytes.
 };
 
 // Blocks like get_call_segments(). Finds nothing if the thread cannot be traced.

@@ -4,12 +4,13 @@ import contextlib
 import errno
 import os
 import signal
+import time
 
 import pytest
 from harness import MIB, make_data
 from io_uring import Ring
 from system_calls import open_descriptor, requires_root, run_in_children, transfer_asynchronously
-from test_mapping_races import requires_x86_64
+from test_mapping_races import repeat_in_child, requires_x86_64
 
 pytestmark = [requires_root, requires_x86_64]
 
@@ -88,3 +89,24 @@ def test_an_asynchronous_write_at_an_earlier_size_does_not_append(mounts):
         ring.submit_write(descriptor, record, 4)
         assert ring.wait_for_result() == 4
     assert (first / "log").read_bytes() == b"aaaaaaaabbbb"
+
+
+def test_appends_of_many_vectors_stay_contiguous_beside_stat(mounts):
+    vector_size, vector_count, record_count = 1500, 1000, 30
+    size = vector_size * vector_count
+    (mounts[0] / "log").touch()
+
+    def append_records(mount, letter):
+        with open_descriptor(mount / "log", os.O_WRONLY | os.O_APPEND) as descriptor:
+            for _ in range(record_count):
+                vector = bytearray(letter * vector_size)
+                assert transfer_asynchronously(descriptor, True, vector, 0, repeat_count=vector_count) == size
+
+    with (
+        repeat_in_child(lambda: (os.stat(mounts[0] / "log"), time.sleep(0.002))),
+        repeat_in_child(lambda: (os.stat(mounts[1] / "log"), time.sleep(0.002))),
+    ):
+        run_in_children(append_records, zip(mounts, (b"a", b"b"), strict=True))
+    data = (mounts[0] / "log").read_bytes()
+    counts = [data.count(b"a", start, start + size) for start in range(0, len(data), size)]
+    assert sorted(counts) == [0] * record_count + [size] * record_count

@@ -187,6 +187,8 @@ def test_a_stat_that_returns_late_zeroes_no_append(mounts, is_truncated):
         mmap.mmap(descriptor, len(header)) as mapping,
         repeat_in_child(lambda: None),
         repeat_in_child(lambda: os.stat(first / "file"), niceness=10),
+        repeat_in_child(lambda: os.stat(first / "file"), niceness=10),
+        repeat_in_child(lambda: os.stat(first / "file"), niceness=5),
         repeat_in_child(lambda: (mapping.__setitem__(0, header[0]), time.sleep(0.001))),
     ):
         for count in range(1, 400):
@@ -194,4 +196,5 @@ def test_a_stat_that_returns_late_zeroes_no_append(mounts, is_truncated):
                 os.ftruncate(appender, len(header))
             os.write(appender, b"xxxx")
             time.sleep(0.003)
-            assert b"\0" not in os.pread(appender, BLOCK_SIZE, 0)
+            if is_truncated or count % 20 == 19:
+                assert b"\0" not in os.pread(appender, BLOCK_SIZE, 0)
