@@ -5,12 +5,13 @@ import errno
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import MIB, make_data
 from io_uring import Ring
 from system_calls import open_descriptor, requires_root, run_in_children, transfer_asynchronously
-from test_mapping_races import repeat_in_child, requires_x86_64
+from test_mapping_races import requires_x86_64
 
 pytestmark = [requires_root, requires_x86_64]
 
@@ -96,17 +97,20 @@ def test_appends_of_many_vectors_stay_contiguous_beside_stat(mounts):
     size = vector_size * vector_count
     (mounts[0] / "log").touch()
 
-    def append_records(mount, letter):
-        with open_descriptor(mount / "log", os.O_WRONLY | os.O_APPEND) as descriptor:
-            for _ in range(record_count):
-                vector = bytearray(letter * vector_size)
-                assert transfer_asynchronously(descriptor, True, vector, 0, repeat_count=vector_count) == size
+    def append_records(descriptor, letter):
+        for _ in range(record_count):
+            vector = bytearray(letter * vector_size)
+            assert transfer_asynchronously(descriptor, True, vector, 0, repeat_count=vector_count) == size
 
-    with (
-        repeat_in_child(lambda: (os.stat(mounts[0] / "log"), time.sleep(0.002))),
-        repeat_in_child(lambda: (os.stat(mounts[1] / "log"), time.sleep(0.002))),
-    ):
-        run_in_children(append_records, zip(mounts, (b"a", b"b"), strict=True))
+    def append_beside_stat(mount, letter):
+        with open_descriptor(mount / "log", os.O_WRONLY | os.O_APPEND) as descriptor, ThreadPoolExecutor(1) as pool:
+            appends = pool.submit(append_records, descriptor, letter)
+            while not appends.done():
+                os.fstat(descriptor)
+                time.sleep(0.002)
+            appends.result()
+
+    run_in_children(append_beside_stat, zip(mounts, (b"a", b"b"), strict=True))
     data = (mounts[0] / "log").read_bytes()
     counts = [data.count(b"a", start, start + size) for start in range(0, len(data), size)]
     assert sorted(counts) == [0] * record_count + [size] * record_count
