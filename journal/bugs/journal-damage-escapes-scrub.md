@@ -12,7 +12,7 @@ corrupt piece, which starts a scrub for any small piece whose inline checksums w
 
 **Cost.** 4 bytes of memory per journal block, and one read of the journal per hour.
 
-**Limit.** Damage that arises within the hour before a restart, or while the server is off, still fails the drive.
+Damage that the scrub has not seen is [salvaged at the start](journal-damage-fails-drive-at-start.md).
 
 **Tests.** `LatentDamageTest.TheScrubAndFsckRepairJournalsWithoutFailingADrive`, and `DriveCorruption.VerifyingTheJournalRepairsEveryBlockForBothSuperblocks`,
 `CompactionPassesDamagedJournalBlocks` and `AReadThatMeetsADamagedJournalBlockHasItReplaced`. The last replaces a test that

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "drive/block_encoding.h"
+#include "drive/journal_salvage.h"
 
 namespace dcfs::drive {
 
@@ -44,9 +45,23 @@ bool has_put_record(const std::vector<std::vector<JournalRecord>>& blocks) {
 
 Task<Status> Journal::recover() {
   const Superblock& superblock = superblock_writer_.get_superblock();
-  DCFS_CO_RETURN_IF_ERROR(co_await ring_.replay(
-      superblock.journal_bounds.head_sequence,
-      [this](const JournalRecord& record, uint32_t position) { index_.apply_record(record, position); }));
+  DCFS_CO_ASSIGN_OR_RETURN(damaged_sequences_,
+                           co_await ring_.replay(superblock.journal_bounds.head_sequence,
+                                                 [this](const JournalRecord& record, uint32_t position) {
+                                                   index_.apply_record(record, position);
+                                                 }));
+  damaged_block_count_ = damaged_sequences_.size();
+  if (damaged_block_count_ > 0) {
+    const Status status =
+        co_await check_for_foreign_data(device_, superblock.identity.format_id, superblock.geometry.block_count);
+    if (status.get_code() == ErrorCode::kAlreadyExists) {
+      co_return make_error(ErrorCode::kCorruption, "journal block {} was overwritten", *damaged_sequences_.begin());
+    }
+    DCFS_CO_RETURN_IF_ERROR(status);
+    DCFS_LOG_WARNING("a drive is opened with {} damaged journal blocks, and may lack pieces", damaged_block_count_);
+    remove_overwritten_pieces(index_, ring_);
+    checked_sequence_ = ring_.get_bounds().head_sequence - 1;
+  }
   DCFS_CO_RETURN_IF_ERROR(allocator_.initialize(superblock.geometry.get_data_area(), index_.list_used_extents()));
   // After a crash of the process, the replayed blocks may not be durable yet.
   DCFS_CO_RETURN_IF_ERROR(co_await device_.sync());
@@ -83,7 +98,7 @@ Task<Result<std::optional<std::string>>> Journal::read_inline_checksums(PieceKey
   DCFS_CO_RETURN_IF_ERROR(block.contents);
   if (!block.records) {
     std::optional<std::string> checksums =
-        salvage_inline_checksums({key, location.layout, location.extents}, block.contents->get_string_view());
+        salvage_inline_checksums({key, location.layout, location.extents}, *block.contents);
     if (!checksums) co_return make_error(ErrorCode::kIoError, "journal block {} is damaged", sequence);
     co_return checksums;
   }
@@ -193,7 +208,10 @@ Task<Status> Journal::reclaim_space(uint64_t block_count) {
 
 // Returns once neither superblock copy needs the next `block_count` blocks of the ring.
 Task<Status> Journal::persist_tail(uint64_t block_count) {
-  DCFS_CHECK(ring_.get_used_block_count() + block_count <= ring_.get_capacity());
+  // Only the loss of records that a compaction had just copied can cause this.
+  if (ring_.get_used_block_count() + block_count > ring_.get_capacity()) {
+    co_return make_error(ErrorCode::kCorruption, "the journal has no room to compact {} blocks", block_count);
+  }
   const uint64_t end_sequence = ring_.get_bounds().head_sequence + block_count;
   while (end_sequence > superblock_writer_.get_oldest_tail_sequence() + ring_.get_capacity()) {
     DCFS_CO_RETURN_IF_ERROR(co_await superblock_writer_.update_bounds(ring_.get_bounds()));
@@ -237,8 +255,8 @@ std::deque<JournalRecord> Journal::collect_live_records(std::vector<JournalRing:
       if (auto* put = std::get_if<PutRecord>(&record); put != nullptr && !block.records) {
         // With zeros the piece is corrupt, and is repaired like any other.
         const std::string zeros(get_piece_shape(put->key, put->layout).get_inline_checksum_size(), '\0');
-        const std::string_view contents = block.contents.is_ok() ? block.contents->get_string_view() : "";
-        put->inline_checksums = salvage_inline_checksums(*put, contents).value_or(zeros);
+        put->inline_checksums =
+            block.contents.is_ok() ? salvage_inline_checksums(*put, *block.contents).value_or(zeros) : zeros;
       }
       if (index_.is_live(record, position)) live_records.push_back(std::move(record));
     }

@@ -12,7 +12,8 @@ namespace dcfs::drive {
 // Commits records in batches, applies them to the index once they are durable, and then releases the space that they
 // free. Compacts the ring incrementally, by copying the live records of its oldest blocks to the head.
 //
-// A damaged block would fail the next replay. The index still has its live records, so compaction moves past it.
+// A damaged block would cost the next replay its records. The index still has the live ones, so compaction moves past
+// it.
 class Journal {
  public:
   Journal(ScheduledDevice& device, const Superblock& superblock, PieceIndex& index, ExtentAllocator& allocator)

@@ -155,6 +155,9 @@ uint32_t encode_journal_block(const JournalBlockHeader& header, std::span<const 
   for (const JournalRecord& record : records) {
     std::visit([&](const auto& alternative) { encode_record(writer, alternative); }, record);
   }
+  if (writer.get_remaining_size() >= kBlockSize - kDriveBlockCountOffset) {
+    ByteWriter(block.subspan(kDriveBlockCountOffset)).write_integer(header.drive_block_count, 8);
+  }
   return store_block_checksum(block);
 }
 
@@ -191,14 +194,15 @@ Result<std::vector<JournalRecord>> decode_journal_records(const JournalBlockHead
   return records;
 }
 
-std::optional<std::string> salvage_inline_checksums(const PutRecord& record, std::string_view block) {
-  std::string prefix(get_put_record_size(record.extents.size(), 0), '\0');
-  ByteWriter writer({reinterpret_cast<uint8_t*>(prefix.data()), prefix.size()});
-  encode_record(writer, PutRecord{record.key, record.layout, record.extents});
-  const size_t size = get_piece_shape(record.key, record.layout).get_inline_checksum_size();
-  const size_t offset = block.rfind(prefix);
-  if (offset == std::string_view::npos || offset + prefix.size() + size > block.size()) return std::nullopt;
-  return std::string(block.substr(offset + prefix.size(), size));
+std::vector<PutRecord> find_put_records(std::span<const uint8_t> block) {
+  std::vector<PutRecord> records;
+  for (size_t offset = kJournalHeaderSize; offset < block.size(); ++offset) {
+    if (block[offset] != static_cast<uint8_t>(RecordType::kPut)) continue;
+    ByteReader reader(block.subspan(offset));
+    std::optional<JournalRecord> record = decode_record(reader);
+    if (record && !reader.has_overrun()) records.push_back(std::get<PutRecord>(*std::move(record)));
+  }
+  return records;
 }
 
 }  // namespace dcfs::drive

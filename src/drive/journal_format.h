@@ -50,6 +50,8 @@ using JournalRecord = std::variant<PutRecord, DeleteRecord, SealRecord, ForgetRe
 
 inline constexpr size_t kJournalHeaderSize = 32;
 inline constexpr size_t kJournalPayloadSize = kBlockSize - kJournalHeaderSize;
+// It locates the second superblock of a device that has grown and lost its first.
+inline constexpr size_t kDriveBlockCountOffset = kBlockSize - 8;
 // A record never spans blocks, so it may leave up to its own size unused in the previous block. The weight of a record
 // is its size, doubled above this limit. Each filled block then accounts for a weight of kJournalBlockWeight or more.
 inline constexpr size_t kSmallRecordSize = 256;
@@ -67,6 +69,7 @@ struct JournalBlockHeader {
   uint32_t epoch = 0;           // Differs for each opening of the drive, so that no rewritten block equals a torn one.
   uint16_t index_in_batch = 0;  // The blocks before `sequence - index_in_batch` were durable when this was written.
   uint16_t record_count = 0;
+  uint64_t drive_block_count = 0;  // Stored at kDriveBlockCountOffset, if the records leave room. Not decoded.
 };
 
 // Fills `block`, and returns its checksum. Ignores `header.checksum` and `header.record_count`.
@@ -77,8 +80,7 @@ std::optional<JournalBlockHeader> decode_journal_header(std::span<const uint8_t>
                                                         uint64_t sequence);
 Result<std::vector<JournalRecord>> decode_journal_records(const JournalBlockHeader& header,
                                                           std::span<const uint8_t> block);
-// Searches a damaged `block` for the other fields of `record`, and returns the inline checksums that follow them. They
-// may be wrong, like any stored checksum.
-std::optional<std::string> salvage_inline_checksums(const PutRecord& record, std::string_view block);
+// Returns whatever decodes as a put record at any offset of a damaged `block`.
+std::vector<PutRecord> find_put_records(std::span<const uint8_t> block);
 
 }  // namespace dcfs::drive

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "drive/journal_salvage.h"
 
 namespace dcfs::drive {
 
@@ -19,48 +20,88 @@ std::span<uint8_t> get_block(const Buffer& buffer, uint64_t index) {
   return buffer.get_span().subspan(index * kBlockSize, kBlockSize);
 }
 
-Status make_invalid_block_error(uint64_t sequence) {
-  return make_error(ErrorCode::kCorruption, "journal block {} was durable, but is now invalid", sequence);
-}
-
 }  // namespace
 
 JournalRing::JournalRing(ScheduledDevice& device, const Superblock& superblock)
     : device_(device),
+      geometry_(superblock.geometry),
       area_(superblock.geometry.get_journal_area()),
       format_id_(superblock.identity.format_id),
       epoch_(static_cast<uint32_t>(superblock.generation)),
       tail_(superblock.journal_bounds.tail),
       head_(tail_) {}
 
-Task<Status> JournalRing::replay(uint64_t durable_sequence, RecordVisitor visit_record) {
+Task<Result<std::set<uint64_t>>> JournalRing::replay(uint64_t durable_sequence, RecordVisitor visit_record) {
   const uint64_t chunk_size = kBatchesPerReplayRead * get_max_batch_size();
+  std::set<uint64_t> damaged_sequences;
+  std::deque<Block> blocks;  // From the head.
   // The scan goes one batch beyond the end of the chain, to find the first block of any later batch.
   for (uint64_t sequence = tail_.sequence; sequence <= head_.sequence + get_max_batch_size(); sequence += chunk_size) {
-    DCFS_CO_ASSIGN_OR_RETURN(const std::vector<Block> blocks,
+    DCFS_CO_ASSIGN_OR_RETURN(std::vector<Block> chunk,
                              co_await read_contents(sequence, chunk_size, TrafficClass::kControl));
-    for (const Block& block : blocks) {
-      // Nothing verifies the unused blocks, so a bad sector among them must not fail the drive.
-      if (!block.contents.is_ok() && block.sequence > head_.sequence) continue;
-      DCFS_CO_RETURN_IF_ERROR(block.contents);
-      DCFS_CO_RETURN_IF_ERROR(replay_block(block.sequence, block.contents->get_span(), durable_sequence, visit_record));
+    for (Block& block : chunk) {
+      if (block.contents.is_ok()) {
+        const auto header = decode_journal_header(block.contents->get_span(), format_id_, block.sequence);
+        if (header && header->index_in_batch <= block.sequence) {
+          durable_sequence = std::max(durable_sequence, block.sequence - header->index_in_batch);
+        }
+      }
+      blocks.push_back(std::move(block));
+    }
+    if (durable_sequence > tail_.sequence + get_capacity()) {
+      co_return make_error(ErrorCode::kCorruption, "the journal from block {} to {} exceeds its capacity of {}",
+                           tail_.sequence, durable_sequence, get_capacity());
+    }
+    for (; !blocks.empty(); blocks.pop_front()) {
+      DCFS_CO_ASSIGN_OR_RETURN(const bool is_in_use, co_await replay_block(blocks.front(), durable_sequence,
+                                                                           visit_record, damaged_sequences));
+      if (!is_in_use) break;
     }
     co_await yield_now();
   }
-  co_return head_.sequence < durable_sequence ? make_invalid_block_error(head_.sequence) : Status();
+  // The block at the head may have been acknowledged, and the device may be failing only for a while. Nothing verifies
+  // the unused blocks beyond it, so a bad sector among them must not fail the drive.
+  DCFS_CO_RETURN_IF_ERROR(blocks.front().contents);
+  co_return damaged_sequences;
 }
 
-Status JournalRing::replay_block(uint64_t sequence, std::span<const uint8_t> block, uint64_t& durable_sequence,
-                                 const RecordVisitor& visit_record) {
-  const std::optional<JournalBlockHeader> header = decode_journal_header(block, format_id_, sequence);
-  if (!header) return {};
-  durable_sequence = std::max(durable_sequence, sequence - header->index_in_batch);
-  if (JournalCursor{sequence, header->previous_checksum} != head_) return {};
-  DCFS_ASSIGN_OR_RETURN(const std::vector<JournalRecord> records, decode_journal_records(*header, block));
+Task<Result<bool>> JournalRing::replay_block(const Block& block, uint64_t durable_sequence,
+                                             const RecordVisitor& visit_record, std::set<uint64_t>& damaged_sequences) {
+  const uint64_t sequence = block.sequence;
+  const bool is_durable = sequence < durable_sequence;
+  if (!block.contents.is_ok()) {
+    if (!is_durable) co_return false;
+    // Records are given up only for an error that repeats.
+    DCFS_CO_ASSIGN_OR_RETURN(const std::vector<Block> blocks,
+                             co_await read_contents(sequence, 1, TrafficClass::kControl));
+    if (blocks.front().contents.is_ok()) co_return block.contents.get_status();
+  }
+  const std::optional<JournalBlockHeader> header =
+      block.contents.is_ok() ? decode_journal_header(block.contents->get_span(), format_id_, sequence) : std::nullopt;
+  std::vector<JournalRecord> records;
+  if (header) {
+    if (header->previous_checksum != head_.previous_checksum) {
+      // Otherwise it is left from a torn batch.
+      if (!is_durable && (header->index_in_batch != 0 || !damaged_sequences.contains(sequence - 1))) co_return false;
+      if (checksums_.empty()) {
+        co_return make_error(ErrorCode::kCorruption, "journal block {} does not continue the superblock", sequence);
+      }
+      damaged_sequences.insert(sequence - 1);
+      checksums_.back() = header->previous_checksum;
+    }
+    DCFS_CO_ASSIGN_OR_RETURN(records, decode_journal_records(*header, block.contents->get_span()));
+  } else {
+    if (!is_durable) co_return false;
+    damaged_sequences.insert(sequence);
+    if (block.contents.is_ok()) {
+      DCFS_CO_ASSIGN_OR_RETURN(records,
+                               co_await salvage_put_records(device_, geometry_.get_data_area(), *block.contents));
+    }
+  }
   for (const JournalRecord& record : records) visit_record(record, get_position(sequence));
-  head_ = {sequence + 1, header->checksum};
-  checksums_.push_back(header->checksum);
-  return {};
+  head_ = {sequence + 1, header ? header->checksum : 0};
+  checksums_.push_back(head_.previous_checksum);
+  co_return true;
 }
 
 Task<Status> JournalRing::append_batch(std::vector<std::vector<JournalRecord>> blocks, RecordVisitor visit_record) {
@@ -75,7 +116,8 @@ Task<Status> JournalRing::append_batch(std::vector<std::vector<JournalRecord>> b
                                     .format_id = format_id_,
                                     .sequence = first_sequence + index,
                                     .epoch = epoch_,
-                                    .index_in_batch = static_cast<uint16_t>(index)};
+                                    .index_in_batch = static_cast<uint16_t>(index),
+                                    .drive_block_count = geometry_.block_count};
     checksum = encode_journal_block(header, blocks[index], get_block(batch, index));
     checksums.push_back(checksum);
   }

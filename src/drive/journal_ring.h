@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 
 #include "drive/journal_format.h"
 #include "drive/superblock.h"
@@ -23,9 +24,10 @@ class JournalRing {
 
   JournalRing(ScheduledDevice& device, const Superblock& superblock);
 
-  // Visits every record from the tail, and finds the head. Discards a torn last batch, but returns kCorruption for an
-  // invalid block that the superblock or a later block shows to have been durable.
-  Task<Status> replay(uint64_t durable_sequence, RecordVisitor visit_record);
+  // Visits every record from the tail, and finds the head. Discards a torn last batch. A block is damaged instead if
+  // the superblock or a later block shows it to have been durable. Returns the sequences of those, and visits the put
+  // records that can be salvaged from them.
+  Task<Result<std::set<uint64_t>>> replay(uint64_t durable_sequence, RecordVisitor visit_record);
   // Writes and syncs one batch: at most get_max_batch_size() blocks of records. Then advances the head and visits them.
   Task<Status> append_batch(std::vector<std::vector<JournalRecord>> blocks, RecordVisitor visit_record);
   // An I/O error affects only the blocks that cause it.
@@ -49,10 +51,12 @@ class JournalRing {
   Task<Result<std::vector<Block>>> read_contents(uint64_t first_sequence, uint64_t block_count,
                                                  TrafficClass traffic_class);
   Task<Status> write_when_space_allows(ExtentList extents, Buffer blocks);
-  Status replay_block(uint64_t sequence, std::span<const uint8_t> block, uint64_t& durable_sequence,
-                      const RecordVisitor& visit_record);
+  // Advances the head past `block`, which is at the head. Returns false if the journal may end before it.
+  Task<Result<bool>> replay_block(const Block& block, uint64_t durable_sequence, const RecordVisitor& visit_record,
+                                  std::set<uint64_t>& damaged_sequences);
 
   ScheduledDevice& device_;
+  Geometry geometry_;
   Extent area_;
   uint64_t format_id_;
   uint32_t epoch_;

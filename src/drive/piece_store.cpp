@@ -276,7 +276,7 @@ Task<Result<DriveIdentity>> PieceStore::read_identity(BlockDevice& device) {
 
 Task<Status> PieceStore::check_for_foreign_data(BlockDevice& device, uint64_t format_id) {
   drive::ScheduledDevice scheduled_device(device, 0);
-  co_return co_await drive::check_for_foreign_data(scheduled_device, format_id);
+  co_return co_await drive::check_for_foreign_data(scheduled_device, format_id, scheduled_device.get_block_count());
 }
 
 Task<Status> PieceStore::format(BlockDevice& device, DriveIdentity identity) {
@@ -285,8 +285,13 @@ Task<Status> PieceStore::format(BlockDevice& device, DriveIdentity identity) {
                            drive::create_superblock(std::move(identity), scheduled_device.get_block_count()));
   // Waits for the cancelled writes of an earlier store. Its journal blocks are invalid under the new format id.
   DCFS_CO_RETURN_IF_ERROR(co_await scheduled_device.sync());
-  drive::SuperblockWriter writer(scheduled_device, std::move(superblock));
-  co_return co_await writer.initialize_copies({});
+  drive::SuperblockWriter writer(scheduled_device, superblock);
+  DCFS_CO_RETURN_IF_ERROR(co_await writer.initialize_copies({}));
+  // No drive has format id 0, so this block serves only to locate the second superblock.
+  const Buffer block = Buffer::allocate(kBlockSize);
+  drive::encode_journal_block({.drive_block_count = superblock.geometry.block_count}, {}, block.get_span());
+  const drive::Extent extent{superblock.geometry.get_journal_area().first_block, 1};
+  co_return co_await scheduled_device.write({extent}, {block}, TrafficClass::kControl);
 }
 
 Task<Result<std::unique_ptr<PieceStore>>> PieceStore::open(BlockDevice& device, uint64_t bandwidth) {

@@ -11,9 +11,9 @@
 
 namespace dcfs {
 
-// The pieces and the seals of one drive, with the drive's scheduler and throttle. It stores checksums without
-// interpreting them. Every operation is safe to cancel. After a failed write or sync, or damage to a superblock,
-// get_failure() is set and mutations return it.
+// The pieces and the seals of one drive, with the drive's scheduler and throttle. It verifies checksums only
+// to salvage a damaged journal. Every operation is safe to cancel. After a failed write or sync, or damage to a
+// superblock, get_failure() is set and mutations return it.
 class PieceStore {
  public:
   // Returns the identity on `device`, kNotFound if the device is blank, kUnsupported for a newer format version,
@@ -23,7 +23,8 @@ class PieceStore {
   static Task<Status> check_for_foreign_data(BlockDevice& device, uint64_t format_id);
   // Overwrites `device` with an empty store.
   static Task<Status> format(BlockDevice& device, DriveIdentity identity);
-  // Loads the index. `bandwidth` is the throttle in bytes per second, or 0. `device` must outlive the store.
+  // Loads the index, which lacks the records that damage to the journal has destroyed. `bandwidth` is the throttle in
+  // bytes per second, or 0. `device` must outlive the store.
   static Task<Result<std::unique_ptr<PieceStore>>> open(BlockDevice& device, uint64_t bandwidth);
 
   // Destroy the tasks of all operations first.

@@ -1,8 +1,11 @@
 #include "drive/superblock.h"
 
 #include <algorithm>
+#include <set>
 
 #include "drive/block_encoding.h"
+#include "drive/foreign_signature.h"
+#include "drive/journal_format.h"
 
 namespace dcfs::drive {
 
@@ -143,6 +146,41 @@ Status check_device_size(uint64_t block_count, uint64_t expected_block_count) {
                     block_count * kBlockSize, expected_block_count * kBlockSize);
 }
 
+// The device may have grown. Its journal blocks, and the first copy unless it is wiped, say where it used to end.
+Task<Result<Superblock>> find_second_copy(ScheduledDevice& device) {
+  std::set<uint64_t> tried_counts;
+  for (uint64_t index = 0; index < kBlankCheckBlockCount; ++index) {
+    const Result<Buffer> block = co_await read_blocks(device, {index, 1});
+    if (block.get_code() == ErrorCode::kIoError) continue;
+    DCFS_CO_RETURN_IF_ERROR(block);
+    if (index > 0 && !has_valid_block_checksum(block->get_span())) continue;
+    const uint64_t count =
+        ByteReader(block->get_span().subspan(index == 0 ? kBlockCountOffset : kDriveBlockCountOffset)).read_integer(8);
+    if (count < kMinBlockCount || count >= device.get_block_count() || !tried_counts.insert(count).second) continue;
+    Result<Superblock> copy = co_await read_copy(device, count - 1);
+    if (copy.is_ok() && copy->geometry.block_count == count) co_return copy;
+  }
+  co_return make_error(ErrorCode::kNotFound, "no block locates a second superblock");
+}
+
+// Some programs leave block 0 alone. A torn or damaged journal block is no reason to give up the drive, so only their
+// signatures count.
+Task<Status> check_for_foreign_signature(ScheduledDevice& device) {
+  if (device.is_dedicated()) co_return Status();
+  for (const uint64_t index : list_signature_blocks()) {
+    const Result<Buffer> block = co_await read_blocks(device, {index, 1});
+    if (block.get_code() == ErrorCode::kIoError) continue;
+    DCFS_CO_RETURN_IF_ERROR(block);
+    // Clients determine some bytes of a journal block.
+    if (has_valid_block_checksum(block->get_span())) continue;
+    if (const auto name = find_foreign_signature(index, block->get_string_view())) {
+      co_return make_error(ErrorCode::kAlreadyExists, "the device holds data that is not from dcfs: a signature of {}",
+                           *name);
+    }
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Result<Superblock>> load_superblock(ScheduledDevice& device) {
@@ -155,14 +193,13 @@ Task<Result<Superblock>> load_superblock(ScheduledDevice& device) {
     block_count = first->geometry.block_count;
   }
   Result<Superblock> second = co_await read_copy(device, block_count - 1);
-  if (first.get_code() == ErrorCode::kCorruption && !second.is_ok()) {
-    // The device may have grown. The damaged first copy probably still says where it used to end.
-    DCFS_CO_ASSIGN_OR_RETURN(const Buffer block, co_await read_blocks(device, {0, 1}));
-    const uint64_t old_count = ByteReader(block.get_span().subspan(kBlockCountOffset)).read_integer(8);
-    if (old_count >= kMinBlockCount && old_count < block_count) second = co_await read_copy(device, old_count - 1);
+  if (!first.is_ok() && !second.is_ok() && second.get_code() != ErrorCode::kUnsupported) {
+    Result<Superblock> copy = co_await find_second_copy(device);
+    if (copy.get_code() != ErrorCode::kNotFound) second = std::move(copy);
   }
   if (second.get_code() == ErrorCode::kUnsupported) co_return second;
   if (first.is_ok()) {
+    DCFS_CO_RETURN_IF_ERROR(co_await check_for_foreign_signature(device));
     // The format ids differ after an interrupted format, which writes the first copy first.
     const bool is_second_newer = second.is_ok() && second->identity.format_id == first->identity.format_id &&
                                  second->generation > first->generation;
@@ -170,14 +207,15 @@ Task<Result<Superblock>> load_superblock(ScheduledDevice& device) {
   }
   if (!second.is_ok()) co_return co_await classify_device(device, first.get_status(), second.get_status());
   DCFS_CO_RETURN_IF_ERROR(check_device_size(block_count, second->geometry.block_count));
-  DCFS_CO_RETURN_IF_ERROR(co_await check_for_foreign_data(device, second->identity.format_id));
+  DCFS_CO_RETURN_IF_ERROR(
+      co_await check_for_foreign_data(device, second->identity.format_id, second->geometry.block_count));
   co_return second;
 }
 
-Task<Status> check_for_foreign_data(ScheduledDevice& device, uint64_t format_id) {
+Task<Status> check_for_foreign_data(ScheduledDevice& device, uint64_t format_id, uint64_t drive_block_count) {
   if (device.is_dedicated()) co_return Status();
-  const uint64_t block_count = std::min(
-      {device.get_block_count(), 1 + get_journal_block_count(device.get_block_count()), kForeignCheckBlockCount});
+  const uint64_t block_count =
+      std::min({device.get_block_count(), 1 + get_journal_block_count(drive_block_count), kForeignCheckBlockCount});
   for (uint64_t index = 0; index < block_count; ++index) {
     const Result<Buffer> block = co_await read_blocks(device, {index, 1});
     if (block.get_code() == ErrorCode::kIoError) continue;

@@ -44,8 +44,9 @@ struct Superblock {
 // Returns the newest valid copy, or an error of PieceStore::read_identity.
 Task<Result<Superblock>> load_superblock(ScheduledDevice& device);
 // Returns kAlreadyExists if a device that is not dedicated starts with blocks that dcfs cannot have written. Another
-// program may leave either superblock copy alone. `format_id` is 0 if it is unknown.
-Task<Status> check_for_foreign_data(ScheduledDevice& device, uint64_t format_id);
+// program may leave either superblock copy alone. `format_id` is 0 if it is unknown. `drive_block_count` is the size at
+// its format.
+Task<Status> check_for_foreign_data(ScheduledDevice& device, uint64_t format_id, uint64_t drive_block_count);
 // Returns the superblock of an empty drive of `block_count` blocks.
 Result<Superblock> create_superblock(DriveIdentity identity, uint64_t block_count);
 

@@ -78,12 +78,22 @@ TEST(DriveCorruption, EitherSuperblockSufficesAtAnyTime) {
   }
 }
 
+void expect_one_lost_piece(SimulatedStore& store, uint64_t count, StripeId lost_stripe) {
+  ASSERT_TRUE(is_success(store.reopen()));
+  EXPECT_EQ(store->get_statistics().damaged_journal_block_count, 1);
+  for (StripeId stripe = 0; stripe < count; ++stripe) {
+    EXPECT_EQ(store.verify(make_test_piece(stripe, 1)).get_code(),
+              stripe == lost_stripe ? ErrorCode::kNotFound : ErrorCode::kOk);
+  }
+}
+
+// Test pieces have no valid checksums, so their records are not salvaged.
 TEST(DriveCorruption, LaterBatchProvesThatADamagedBlockWasDurable) {
   SimulatedStore store(kDriveSize);
   write_pieces(store, 5);
   store.crash();
   damage_journal_block(store, 3);
-  EXPECT_EQ(store.reopen().get_code(), ErrorCode::kCorruption);
+  expect_one_lost_piece(store, 5, 3);
 }
 
 TEST(DriveCorruption, SuperblockProvesThatTheLastBatchWasDurable) {
@@ -92,7 +102,7 @@ TEST(DriveCorruption, SuperblockProvesThatTheLastBatchWasDurable) {
   store.simulator.run_for(250ms);
   store.crash();
   damage_journal_block(store, 4);
-  EXPECT_EQ(store.reopen().get_code(), ErrorCode::kCorruption);
+  expect_one_lost_piece(store, 5, 4);
 }
 
 void expect_pieces(SimulatedStore& store, uint64_t count) {
@@ -191,12 +201,11 @@ TEST(DriveCorruption, RandomDamageNeverShrinksTheIndexSilently) {
     store.crash();
     store.drive.restore(snapshot);
     store.drive.corrupt_random_block(seed);
-    const Status status = store.reopen();
-    if (status.get_code() == ErrorCode::kCorruption) {
+    ASSERT_TRUE(is_success(store.reopen())) << "seed " << seed;
+    if (store->get_statistics().damaged_journal_block_count > 0) {
       ++detected_count;
       continue;
     }
-    ASSERT_TRUE(is_success(status));
     ASSERT_EQ(store->get_statistics().piece_count, 200) << "seed " << seed;
   }
   EXPECT_GT(detected_count, 0);

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "drive/block_encoding.h"
 #include "simulation/storage/storage_test.h"
 
 namespace dcfs::storage {
@@ -215,7 +216,14 @@ TEST_F(DriveSetTest, ACorruptDriveThatAwaitsItsSurveyIsUsedOnceItIsErased) {
   commit_stripes(3);
   cluster.run_for(1s);
   cluster.crash_server(0);
-  get_drive(0).flip_bit(kBlockSize + 100);
+  // A journal block that is intact but does not continue the superblock is beyond repair.
+  ASSERT_TRUE(use_device(get_drive(0), [](BlockDevice& device) -> Task<Status> {
+                const Buffer block = Buffer::allocate(kBlockSize);
+                DCFS_CO_RETURN_IF_ERROR(co_await device.read(kBlockSize, block));
+                block.data()[drive::kBlockChecksumSize] ^= 1;
+                drive::store_block_checksum(block.get_span());
+                co_return co_await device.write(kBlockSize, {block});
+              }).is_ok());
   control.reformat_format_ids = {cluster.get_drive_report(0).format_id()};
   restart_server(0);
   cluster.run_for(20s);

@@ -143,6 +143,48 @@ TEST_P(FileDrive, FindsTheSecondSuperblockAfterItHasGrown) {
   EXPECT_TRUE(is_success(run(open_store(0))));
 }
 
+TEST_P(FileDrive, FindsTheSecondSuperblockAfterItHasGrownAndLostTheFirst) {
+  for (const uint64_t piece_count : {0, 3}) {
+    fs::remove(path_);
+    ASSERT_TRUE(is_success(run(open_store(kDriveSize))));
+    for (StripeId stripe = 0; stripe < piece_count; ++stripe) {
+      ASSERT_TRUE(is_success(run(write_test_piece(*store_, make_test_piece(stripe, 1)))));
+    }
+    close_drive();
+    fs::resize_file(path_, 2 * kDriveSize);
+    std::fstream(path_) << std::string(kBlockSize, '\0');
+    ASSERT_TRUE(is_success(run(open_device(0))));
+    ASSERT_TRUE(is_success(run(PieceStore::read_identity(*device_)).get_status()));
+    close_drive();
+    ASSERT_TRUE(is_success(run(open_store(0))));
+    EXPECT_EQ(store_->get_statistics().piece_count, piece_count);
+    close_drive();
+  }
+}
+
+TEST_P(FileDrive, TheFirstSuperblockDoesNotClaimAnotherProgramsData) {
+  ASSERT_TRUE(is_success(run(open_store(kDriveSize))));
+  const auto read_identity_after = [&](uint64_t offset, std::string_view bytes) {
+    close_drive();
+    std::fstream(path_).seekp(static_cast<std::streamoff>(offset)) << bytes;
+    EXPECT_TRUE(is_success(run(open_device(0))));
+    return run(PieceStore::read_identity(*device_)).get_code();
+  };
+  EXPECT_EQ(read_identity_after(2 * kBlockSize + 512, "a torn write"), ErrorCode::kOk);
+  EXPECT_EQ(read_identity_after(kBlockSize, "\xfc\x4e\x2b\xa9"), ErrorCode::kAlreadyExists);
+  EXPECT_EQ(read_identity_after(kBlockSize, "none"), ErrorCode::kOk);
+  EXPECT_EQ(read_identity_after(64 * kKiB + 64, "_BHRfS_M"), ErrorCode::kAlreadyExists);
+}
+
+TEST_P(FileDrive, AJournalThatAnUnknownProgramHasOverwrittenIsNotSalvaged) {
+  ASSERT_TRUE(is_success(run(open_store(kDriveSize))));
+  for (const StripeId stripe : {1, 2})
+    ASSERT_TRUE(is_success(run(write_test_piece(*store_, make_test_piece(stripe, 1)))));
+  close_drive();
+  std::fstream(path_).seekp(kBlockSize) << "the header of an unknown format";
+  EXPECT_EQ(run(open_store(0)).get_code(), ErrorCode::kCorruption);
+}
+
 TEST_P(FileDrive, TheLastSuperblockDoesNotClaimAnotherProgramsData) {
   ASSERT_TRUE(is_success(run(open_store(kDriveSize))));
   ASSERT_TRUE(is_success(run(write_test_piece(*store_, make_test_piece(1, 1)))));

@@ -1,0 +1,100 @@
+#include "drive/journal_salvage.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "codec/stripe_codec.h"
+#include "drive/block_encoding.h"
+
+namespace dcfs::drive {
+namespace {
+
+constexpr uint32_t kReflectedCrc32cPolynomial = 0x82f63b78;
+
+// Returns a copy of `block` in which one wrong byte is corrected, if that explains its checksum. Greater damage looks
+// like that in 1 of 4,000 cases, so the result is not trusted either.
+Buffer correct_one_byte(const Buffer& block) {
+  Buffer copy = Buffer::copy_from(block.get_span());
+  // A CRC is linear. The difference of the checksums is the state of a CRC of the error pattern, which is run
+  // backwards.
+  uint32_t state = ByteReader(block.get_span()).read_integer(kBlockChecksumSize) ^
+                   compute_crc32c(block.get_span().subspan(kBlockChecksumSize));
+  for (size_t offset = block.size(); offset-- > kBlockChecksumSize;) {
+    for (int bit = 0; bit < 8; ++bit) {
+      state = (state >> 31) != 0 ? (state ^ kReflectedCrc32cPolynomial) << 1 | 1 : state << 1;
+    }
+    if (state > UINT8_MAX) continue;
+    copy.data()[offset] ^= state;
+    break;
+  }
+  return copy;
+}
+
+Task<Result<bool>> is_piece_intact(ScheduledDevice& device, Extent data_area, const PutRecord& record) {
+  const auto is_in_data_area = [&](const Extent& extent) {
+    return extent.first_block >= data_area.first_block && extent.get_end_block() <= data_area.get_end_block();
+  };
+  if (!parse_layout(serialize_layout(record.layout)).is_ok() || !std::ranges::all_of(record.extents, is_in_data_area)) {
+    co_return false;
+  }
+  const PieceShape shape = get_piece_shape(record.key, record.layout);
+  const Buffer blocks = Buffer::allocate(shape.get_block_count() * kBlockSize);
+  const Status status = co_await device.read(record.extents, blocks, TrafficClass::kControl);
+  if (status.get_code() == ErrorCode::kIoError) co_return false;
+  DCFS_CO_RETURN_IF_ERROR(status);
+  PieceRange piece{record.layout.get_piece_index(record.key.stripe, record.key.slot.slot), 0,
+                   blocks.slice(0, record.layout.piece_size), record.inline_checksums};
+  if (shape.checksum_block_count > 0) {
+    piece.checksums = blocks.get_string_view().substr(record.layout.piece_size, shape.get_checksum_size());
+  }
+  co_return verify_piece_range(record.key.stripe, record.layout, piece).is_ok();
+}
+
+}  // namespace
+
+std::optional<std::string> salvage_inline_checksums(const PutRecord& record, const Buffer& block) {
+  std::vector<PutRecord> candidates = find_put_records(correct_one_byte(block).get_span());
+  for (PutRecord& candidate : std::views::reverse(candidates)) {
+    if (candidate.key == record.key && candidate.layout == record.layout && candidate.extents == record.extents) {
+      return std::move(candidate.inline_checksums);
+    }
+  }
+  return std::nullopt;
+}
+
+Task<Result<std::vector<JournalRecord>>> salvage_put_records(ScheduledDevice& device, Extent data_area, Buffer block) {
+  std::vector<JournalRecord> records;
+  // An intact block of another sequence or format shows a lost or misdirected write.
+  if (has_valid_block_checksum(block.get_span())) co_return records;
+  for (PutRecord& record : find_put_records(correct_one_byte(block).get_span())) {
+    DCFS_CO_ASSIGN_OR_RETURN(const bool is_intact, co_await is_piece_intact(device, data_area, record));
+    if (is_intact) records.emplace_back(std::move(record));
+  }
+  co_return records;
+}
+
+void remove_overwritten_pieces(PieceIndex& index, const JournalRing& ring) {
+  struct Allocation {
+    Extent extent;
+    PieceKey key;
+    uint64_t sequence = 0;
+  };
+  std::vector<Allocation> allocations;
+  for (const SlotKey slot : index.list_slots()) {
+    for (const PieceEntry& piece : index.list_pieces(slot)) {
+      const PieceKey key{slot, piece.stripe};
+      const PieceLocation location = index.find_location(key).value();
+      const uint64_t sequence = ring.get_sequence(location.journal_position);
+      for (const Extent& extent : location.extents) allocations.push_back({extent, key, sequence});
+    }
+  }
+  std::ranges::sort(allocations, {}, [](const Allocation& allocation) { return allocation.extent.first_block; });
+  for (auto first = allocations.begin(); first != allocations.end(); ++first) {
+    for (auto second = std::next(first);
+         second != allocations.end() && second->extent.first_block < first->extent.get_end_block(); ++second) {
+      index.apply_record(DeleteRecord{first->sequence < second->sequence ? first->key : second->key}, 0);
+    }
+  }
+}
+
+}  // namespace dcfs::drive

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "drive/journal_ring.h"
+#include "drive/piece_index.h"
+
+// What can be saved of a journal that has damaged blocks.
+namespace dcfs::drive {
+
+// Searches a damaged `block` for the other fields of `record`, and returns the inline checksums that follow them. They
+// may be wrong, like any stored checksum.
+std::optional<std::string> salvage_inline_checksums(const PutRecord& record, const Buffer& block);
+
+// Returns the put records in a damaged `block` whose pieces are in `data_area` and match their checksums.
+Task<Result<std::vector<JournalRecord>>> salvage_put_records(ScheduledDevice& device, Extent data_area, Buffer block);
+
+// A piece whose deletion was in a damaged block is back in `index`. Removes those whose blocks a later record has
+// taken.
+void remove_overwritten_pieces(PieceIndex& index, const JournalRing& ring);
+
+}  // namespace dcfs::drive
