@@ -111,6 +111,10 @@ class ShardStateMachine final : public StateMachine {
 template <typename Method>
 metadata::Response<Method> run_call(Leadership& leadership, const typename Method::Request& request) {
   auto result = co_await metadata::handle_request(leadership, request);
+  // The response may let the client open an inode that the record of a dormant session does not list.
+  if (!kIsUrgent<Method> && result.is_ok()) {
+    DCFS_CO_RETURN_IF_ERROR(co_await leadership.resume_session(request.header().session_id()));
+  }
   // A failed store reads as empty, which must never reach a caller as an answer.
   if (Status status = leadership.replica.check_store(); !status.is_ok()) result = std::move(status);
   co_return result;

@@ -64,3 +64,19 @@ def test_recent_stripes_whose_deletion_a_server_missed_are_not_rebuilt(prepare_c
     cluster.run_cluster_command("up")
     cluster.wait_until_healthy()
     assert sum(server["rebuild_write_bytes"] for server in cluster.get_status()["servers"]) == 0
+
+
+@pytest.mark.xfail(
+    strict=True, reason="if a client and a shard's leader crash together, older deleted files are kept for 5 minutes"
+)
+def test_a_client_that_crashes_with_a_shards_leader_keeps_no_other_file(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=5, drive_size="64MiB")
+    mount, crashed_mount = cluster.mount(), cluster.mount()
+    (crashed_mount / "own").touch()
+    (mount / "file").write_bytes(make_data(MIB, 0))
+    cluster.kill_servers(*range(5))
+    cluster.mount_processes[crashed_mount].kill()
+    cluster.run_cluster_command("up")
+    (mount / "file").unlink()
+    wait_until(lambda: cluster.get_status()["stripes"]["total"] == 0, timeout=15)

@@ -50,17 +50,20 @@ Leadership::Leadership(Replica& replica, ClusterClient& cluster)
       shard_id(get_shard_of_raft_group(replica.get_raft_group_id())),
       term(replica.get_term()) {
   std::set<SessionId> placeholder_ids;
+  std::map<SessionId, proto::ExposedInodes> exposed_inodes;
   scan_prefix(get_state(), make_key(Table::kSessions), [&](std::string_view key, std::string_view value) {
     const auto record = parse_record<proto::SessionRecord>(value);
     sessions.mirror(get_key_id(key, 0), record, true);
     if (record.is_placeholder()) placeholder_ids.insert(get_key_id(key, 0));
+    if (record.has_exposed_inodes()) exposed_inodes[get_key_id(key, 0)] = record.exposed_inodes();
   });
   for (const Table table : {Table::kShard, Table::kWriteLeases, Table::kRevocations, Table::kOrphans, Table::kDiscards,
                             Table::kStripeRanges}) {
     scan_prefix(get_state(), make_key(table),
                 [&](std::string_view key, std::string_view value) { mirror_write(key, value); });
   }
-  // What the earlier leaders knew of open inodes is lost. Their marks are below the first entry of this term.
+  // What the earlier leaders knew of open inodes is lost, unless they suspended the session. Their marks are below the
+  // first entry of this term.
   const InodeId last_inode_id = make_sharded_id(shard_id, read_shard_record(get_state()).last_inode_counter());
   for (const auto& [session_id, session] : sessions.get_sessions()) {
     if (placeholder_ids.contains(session_id)) {
@@ -69,6 +72,10 @@ Leadership::Leadership(Replica& replica, ClusterClient& cluster)
     }
     session->last_untracked_inode_id = last_inode_id;
     session->last_sent_mark = session->untracked_mark = std::max<uint64_t>(replica.get_applied_index(), 1) - 1;
+    if (const auto entry = exposed_inodes.find(session_id); entry != exposed_inodes.end()) {
+      session->last_untracked_inode_id = entry->second.last_untracked_id();
+      for (const InodeId inode_id : entry->second.ids()) session->exposures.emplace(inode_id, session->last_sent_mark);
+    }
   }
 }
 
@@ -191,6 +198,16 @@ Task<Status> Leadership::confirm(const proto::RequestHeader& header) {
   }
   const SessionId session_id = header.session_id();
   co_return session_id == 0 || sessions.find(session_id) ? Status() : make_session_closed_error(session_id);
+}
+
+Task<Status> Leadership::resume_session(SessionId session_id) {
+  for (auto session = sessions.find(session_id); session && (session->is_dormant || session->is_becoming_dormant);
+       session = sessions.find(session_id)) {
+    proto::ShardCommand command;
+    command.set_resume_session_id(session_id);
+    DCFS_CO_RETURN_IF_ERROR(co_await propose(std::move(command)));
+  }
+  co_return Status();
 }
 
 proto::LeasedAttributes Leadership::lease_attributes(const proto::Attributes& attributes, SessionId session_id) {

@@ -45,6 +45,8 @@ struct Leadership {
   Task<> wait_for_proposals();
   // Makes later reads of the state linearizable, and refuses a closed session.
   Task<Status> confirm(const proto::RequestHeader& header);
+  // Returns once the session is not dormant.
+  Task<Status> resume_session(SessionId session_id);
 
   // Returns `attributes`, which must be current, with a read lease if the session may have one.
   proto::LeasedAttributes lease_attributes(const proto::Attributes& attributes, SessionId session_id);

@@ -1,6 +1,7 @@
 #include "metadata/leader/maintenance.h"
 
 #include <algorithm>
+#include <ranges>
 #include <unordered_set>
 
 #include "common/timeouts.h"
@@ -17,6 +18,7 @@ constexpr Duration kSessionCheckInterval = 1s;
 constexpr int kBacklogIntervalFactor = 5;
 constexpr int kMaxIdsPerCommand = 512;
 constexpr size_t kMaxSuspendedSessionsPerCommand = 4096;
+constexpr size_t kMaxExposedInodeCount = 16384;  // Of one session, and about that of one command.
 
 // Without progress, the stripes of a pinned range are more likely abandoned than about to be committed.
 bool is_range_pinned(const Leadership& leadership, StripeId last_id, SessionId session_id) {
@@ -98,21 +100,40 @@ Task<> propose_periodically(Leadership& leadership, proto::ShardCommand (*make_n
   }
 }
 
-// Records which sessions are silent, so that a crashed client does not delay every later failover.
+// If there are too many to list, the oldest count as a range.
+proto::ExposedInodes list_exposed_inodes(const Leadership& leadership, SessionId session_id, const Session& session) {
+  std::vector<InodeId> ids = leadership.read_leases.list_leased_inodes(session_id);
+  std::ranges::copy(session.open_inode_ids, std::back_inserter(ids));
+  std::ranges::copy(std::views::keys(session.exposures), std::back_inserter(ids));
+  std::ranges::sort(ids);
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  proto::ExposedInodes inodes;
+  inodes.set_last_untracked_id(
+      std::max(session.last_untracked_inode_id,
+               ids.size() > kMaxExposedInodeCount ? ids[ids.size() - kMaxExposedInodeCount - 1] : 0));
+  inodes.mutable_ids()->Add(std::ranges::upper_bound(ids, inodes.last_untracked_id()), ids.end());
+  return inodes;
+}
+
+// Records which sessions are silent and what they may have open, so that after a failover a crashed client delays no
+// request, and keeps no other file.
 Task<> suspend_silent_sessions(Leadership& leadership) {
   proto::ShardCommand command;
   std::vector<std::shared_ptr<Session>> sessions;
+  size_t inode_count = 0;
   for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
     if (!leadership.sessions.is_silent(*session) || session->is_dormant) continue;
     session->is_becoming_dormant = true;
     sessions.push_back(session);
     command.mutable_suspend_sessions()->add_ids(session_id);
-    if (sessions.size() == kMaxSuspendedSessionsPerCommand) break;
+    inode_count += (*command.add_exposed_inodes() = list_exposed_inodes(leadership, session_id, *session)).ids_size();
+    if (sessions.size() == kMaxSuspendedSessionsPerCommand || inode_count >= kMaxExposedInodeCount) break;
   }
   if (sessions.empty()) co_return;
   // After an error, either nothing was appended or this leadership is over.
-  std::ignore = co_await leadership.propose(std::move(command));
+  const bool is_applied = (co_await leadership.propose(std::move(command))).is_ok();
   for (const std::shared_ptr<Session>& session : sessions) session->is_becoming_dormant = false;
+  if (is_applied && inode_count >= kMaxExposedInodeCount) co_await suspend_silent_sessions(leadership);
 }
 
 void advance_stripe_history(Leadership& leadership) {

@@ -55,6 +55,14 @@ SessionId ReadLeaseTable::find_other_holder(InodeId inode_id, SessionId requeste
   return 0;
 }
 
+std::vector<InodeId> ReadLeaseTable::list_leased_inodes(SessionId session_id) const {
+  std::vector<InodeId> inode_ids;
+  if (const auto entry = inodes_by_session_.find(session_id); entry != inodes_by_session_.end()) {
+    for (const auto& [order, inode_id] : entry->second) inode_ids.push_back(inode_id);
+  }
+  return inode_ids;
+}
+
 void ReadLeaseTable::release(InodeId inode_id, SessionId session_id, Order order) {
   const auto leases = leases_by_inode_.find(inode_id);
   if (leases == leases_by_inode_.end()) return;

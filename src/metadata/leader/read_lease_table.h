@@ -20,6 +20,7 @@ class ReadLeaseTable {
   void recall(InodeId inode_id, SessionId requester_id);
   // Returns 0 if no other session holds a lease.
   SessionId find_other_holder(InodeId inode_id, SessionId requester_id) const;
+  std::vector<InodeId> list_leased_inodes(SessionId session_id) const;
 
   void release(InodeId inode_id, SessionId session_id, Order order);
   // Drops every lease of an expired or closing session, without its answer.

@@ -22,9 +22,7 @@ Task<Result<std::shared_ptr<Session>>> find_session(Leadership& leadership, cons
 Task<Status> extend_session(Leadership& leadership, SessionId session_id, TimePoint receipt_time) {
   while (const std::shared_ptr<Session> session = leadership.sessions.find(session_id)) {
     if (session->is_dormant || session->is_becoming_dormant) {
-      proto::ShardCommand command;
-      command.set_resume_session_id(session_id);
-      DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
+      DCFS_CO_RETURN_IF_ERROR(co_await leadership.resume_session(session_id));
     } else if (session->is_closing || !session->proposed_revocations.empty() ||
                !leadership.sessions.list_overdue_recalls(*session).empty()) {
       co_await session->changed.wait_until(get_time() + timeouts::kSessionRenewalInterval);

@@ -65,7 +65,10 @@ Status apply_operation(Update& update, const Command& command) {
       close_session(update, command.close_session_id());
       break;
     case Command::kSuspendSessions:
-      for (const SessionId id : command.suspend_sessions().ids()) set_session_dormancy(update, id, true);
+      for (int index = 0; index < command.suspend_sessions().ids_size(); ++index) {
+        set_session_dormancy(update, command.suspend_sessions().ids(index), true,
+                             index < command.exposed_inodes_size() ? &command.exposed_inodes(index) : nullptr);
+      }
       break;
     case Command::kResumeSessionId:
       set_session_dormancy(update, command.resume_session_id(), false);

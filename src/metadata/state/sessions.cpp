@@ -61,11 +61,14 @@ void close_session(Update& update, SessionId session_id) {
   update.erase(key);
 }
 
-void set_session_dormancy(Update& update, SessionId session_id, bool is_dormant) {
+void set_session_dormancy(Update& update, SessionId session_id, bool is_dormant,
+                          const proto::ExposedInodes* exposed_inodes) {
   const std::string key = make_key(Table::kSessions, session_id);
   auto session = read_record<proto::SessionRecord>(update.get_state(), key);
   if (!session) return;
   session->set_is_dormant(is_dormant);
+  session->clear_exposed_inodes();
+  if (exposed_inodes != nullptr) *session->mutable_exposed_inodes() = *exposed_inodes;
   update.put(key, *session);
 }
 

@@ -8,7 +8,8 @@ void open_session(Update& update, SessionId session_id, const proto::SessionReco
 // Releases the session's write leases and locks. Its stripe id ranges count as closed from now on.
 void close_session(Update& update, SessionId session_id);
 // Does nothing if the session is closed.
-void set_session_dormancy(Update& update, SessionId session_id, bool is_dormant);
+void set_session_dormancy(Update& update, SessionId session_id, bool is_dormant,
+                          const proto::ExposedInodes* exposed_inodes = nullptr);
 
 // Takes what `revocation` names from the session, and records that for its client. Does nothing if it holds none.
 void apply_revocation(Update& update, SessionId session_id, proto::Revocation revocation);

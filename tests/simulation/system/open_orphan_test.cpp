@@ -135,6 +135,48 @@ TEST_F(OpenOrphanTest, AfterAFailoverACrashedClientKeepsNoLaterFile) {
   EXPECT_TRUE(is_purged(later_inode));
 }
 
+TEST_F(OpenOrphanTest, AfterFailoversAClientThatWasSilentBeforeKeepsOnlyItsOwnFiles) {
+  const InodeId other_inode = write_file("/other", 1000);
+  run_for(2s);
+  const FileHandle handle = holder_.open(inode_, kReadOnly);
+  holder_process_.pause();
+  for (int count = 0; count < 2; ++count) {
+    run_for(10s);
+    crash_leader();
+  }
+  run_for(10s);
+  remove_file("/file");
+  remove_file("/other");
+  run_for(2s);
+  EXPECT_TRUE(is_purged(other_inode));
+  holder_process_.resume();
+  expect_readable(handle);
+  ASSERT_TRUE(holder_.close(handle).is_ok());
+  run_for(3s);
+  EXPECT_TRUE(is_purged(inode_));
+}
+
+TEST_F(OpenOrphanTest, AFileThatASuspendedSessionLooksUpOutlastsAFailover) {
+  SimulatedClient& caller = cluster.get_administrator();
+  const RaftGroupId raft_group = get_raft_group_of_shard(0);
+  proto::OpenSession::Request opening;
+  opening.set_opening_id(1);
+  const auto session =
+      cluster.run(caller, [&] { return caller.cluster->call_leader<proto::OpenSession>(raft_group, opening, 5s); });
+  run_for(10s);
+  proto::GetAttributes::Request request;
+  request.mutable_header()->set_session_id(session->session_id());
+  request.set_inode_id(inode_);
+  ASSERT_TRUE(
+      cluster.run(caller, [&] { return caller.cluster->call_leader<proto::GetAttributes>(raft_group, request, 5s); })
+          .is_ok());
+  crash_leader();
+  run_for(10s);
+  remove_file("/file");
+  run_for(10s);
+  EXPECT_FALSE(is_purged(inode_));
+}
+
 TEST_F(OpenOrphanTest, ACrashedClientWithManyReadLeasesKeepsNoOtherFile) {
   constexpr int kTaskCount = 100;
   constexpr int kFileCountPerTask = 170;

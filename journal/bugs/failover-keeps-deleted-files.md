@@ -1,0 +1,17 @@
+# `ENOSPC` after a full cluster was emptied (partly open)
+
+**Found by** the fault simulation. With 6 servers and the fault "full cluster", 3 of 67 seeds on `f84a806` gave it (1013, 1024, 1050), and in a general sweep 2 of 507.
+
+**Cause.** In each of them a client had crashed, and a shard's leader changed within 5 minutes. What a client may have open was known only to the old leader, so the new
+one kept every deleted file from before its term for 5 minutes. The two real runs with this symptom were not examined.
+
+**Fix.** The command that suspends a silent session, 3 to 4 s after its last renewal, stores the inodes that it may have open. A response to a suspended
+session resumes it first, so the list is never incomplete.
+
+**Cost.** Up to 16,384 inode ids in the record of a suspended session.
+
+**Open.** If the leader changes before the suspension, as when one machine has both, the client may have opened any file in its last moment. Only a log
+entry for each lookup would tell. Purging on a full cluster instead would destroy the open files of a client that is merely paused.
+
+**Tests.** `OpenOrphanTest.AfterFailoversAClientThatWasSilentBeforeKeepsOnlyItsOwnFiles` and `AFileThatASuspendedSessionLooksUpOutlastsAFailover`.
+For the open part, `test_a_client_that_crashes_with_a_shards_leader_keeps_no_other_file`.
