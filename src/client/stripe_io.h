@@ -45,6 +45,8 @@ class StripeReader {
 
  private:
   // Returns whether the map has become as new as those of the servers of `drives`.
+  Task<Result<BufferChain>> read_range(const proto::Stripe& stripe, uint32_t offset, uint32_t length,
+                                       ReadOptions options);
   Task<bool> synchronize_map(std::vector<DriveId> drives);
   Duration get_timeout(StripeId stripe, TimePoint start_time) const;
   bool was_unavailable(StripeId stripe, TimePoint time) const;

@@ -43,8 +43,21 @@ StripeReader::StripeReader(ClusterClient& cluster, std::shared_ptr<DriveMonitor>
       large_read_memory_(memory_limit / 2),
       read_ahead_window_(kMinReadAheadWindowBytes, std::numeric_limits<int64_t>::max()) {}
 
+// An attempt gives up a whole piece for one bad block. Smaller ranges need fewer rows, each of which may be whole.
 Task<Result<BufferChain>> StripeReader::read(proto::Stripe stripe, uint32_t offset, uint32_t length,
                                              ReadOptions options) {
+  Result<BufferChain> data = co_await read_range(stripe, offset, length, options);
+  const uint32_t block_count = divide_round_up(offset + length, kBlockSize) - offset / kBlockSize;
+  if (data.get_code() != ErrorCode::kCorruption || block_count <= 1) co_return data;
+  const uint32_t middle = (offset / kBlockSize + block_count / 2) * kBlockSize;
+  DCFS_CO_ASSIGN_OR_RETURN(BufferChain first, co_await read(stripe, offset, middle - offset, options));
+  DCFS_CO_ASSIGN_OR_RETURN(const BufferChain second, co_await read(stripe, middle, offset + length - middle, options));
+  first.insert(first.end(), second.begin(), second.end());
+  co_return first;
+}
+
+Task<Result<BufferChain>> StripeReader::read_range(const proto::Stripe& stripe, uint32_t offset, uint32_t length,
+                                                   ReadOptions options) {
   const bool is_read_ahead = options.traffic_class == TrafficClass::kReadAhead;
   if (is_read_ahead && options.is_prefetch && was_unavailable(stripe.id(), get_time())) {
     co_return make_error(ErrorCode::kIoError, "stripe {:#x} has too few pieces to be read ahead", stripe.id());

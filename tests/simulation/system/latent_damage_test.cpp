@@ -4,6 +4,7 @@
 #include "admin/file_system_check.h"
 #include "drive/superblock.h"
 #include "simulation/system/operations_fixture.h"
+#include "simulation/system/test_client.h"
 
 namespace dcfs {
 namespace {
@@ -104,6 +105,21 @@ TEST_F(LatentDamageTest, TheScrubAndFsckRepairJournalsWithoutFailingADrive) {
   EXPECT_THAT(list_unreadable_files(), IsEmpty());
 }
 
+TEST_F(LatentDamageTest, JournalsThatAreDamagedWhileAllServersAreOffLoseNothing) {
+  write_files(12, 8 * kMiB);
+  run_for(1min);
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
+    cluster.crash_server(id);
+    damage_oldest_journal_block(id);
+  }
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.start_server(id);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  EXPECT_EQ(get_status().rebuilt_bytes(), 0);
+  EXPECT_THAT(list_unreadable_files(), IsEmpty());
+  EXPECT_TRUE(run_fsck().is_clean());
+  EXPECT_EQ(get_corrupt_piece_count(0), 1);
+}
+
 TEST_F(LatentDamageTest, APieceThatAClientCannotReadIsReportedAndRepaired) {
   write_files(1, 8 * kMiB);
   run_for(1min);
@@ -131,6 +147,21 @@ TEST_F(LatentDamageTest, DamageInDifferentRowsOfFourPiecesIsRepaired) {
   EXPECT_EQ(report.unavailable_stripe_count, 0);
   run_for(10s);
   EXPECT_TRUE(run_fsck().is_clean());
+}
+
+TEST_F(LatentDamageTest, AClientReadsAStripeWithDamageInDifferentRowsOfFourPieces) {
+  write_files(1, 8 * kMiB);
+  run_for(1min);
+  for (const auto& [server, offset] : find_blocks(8 * kMiB, {0, 9 * kCellSize, 18 * kCellSize, 27 * kCellSize})) {
+    get_drive(server).flip_bit(offset);
+    // The repair cannot end before the read does.
+    get_drive(server).set_out_of_space(true);
+  }
+  TestClient reader(cluster);
+  const FileHandle handle = reader.open(reader.lookup("0")->inode_id(), {.is_direct = true});
+  const auto data = reader.run([&](FileSystem& files) { return files.read(handle, 0, 8 * kMiB); });
+  ASSERT_EQ(data.get_status().get_message(), "");
+  EXPECT_TRUE(flatten_chain(*data).get_string_view() == make_test_data(8 * kMiB, 0).get_string_view());
 }
 
 TEST_F(LatentDamageTest, ARebuildUsesTheIntactBlocksOfDamagedSources) {

@@ -1,0 +1,11 @@
+# A read failed if three pieces had bad blocks in different rows
+
+**Found by** the tester of the operator's fixes (a model), from reading. A large read gave `EIO` until the servers had repaired the stripe.
+
+**Cause.** A read gave up a whole piece for one bad block.
+
+**Fix.** A range that fails for corruption is read in halves, down to one block.
+
+**Cost.** A read of a stripe that is really lost makes up to 12 attempts before it fails. Three bad blocks in one Clay codeword can still need the repair.
+
+**Test.** `LatentDamageTest.AClientReadsAStripeWithDamageInDifferentRowsOfFourPieces`.
