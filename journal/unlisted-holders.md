@@ -32,4 +32,4 @@ member has merged its inventory. A holder that fails or is removed is released b
 `OldDiskAfterPowerCutTest` has the race, a holder that returns empty, and holders that never return. The first two fail
 without the rule. Seeds 13243, 3953 and 6352 pass.
 
-The health does not count a stripe that only absent holders have, because no drive reports it.
+No drive reports a stripe that only absent holders have, so [an audit counts it](bugs/stripes-on-absent-holders-not-counted.md).

@@ -7,7 +7,7 @@ dcfs_add_library(simulation dcfs_runtime dcfs_drive dcfs_raft)
 dcfs_add_library(placement dcfs_common)
 dcfs_add_library(cluster dcfs_runtime)
 
-dcfs_add_library(manager dcfs_cluster dcfs_placement dcfs_raft)
+dcfs_add_library(manager dcfs_cluster dcfs_codec dcfs_placement dcfs_raft)
 dcfs_add_library(metadata dcfs_cluster dcfs_codec dcfs_placement dcfs_raft)
 dcfs_add_library(storage dcfs_cluster dcfs_codec dcfs_drive)
 dcfs_add_library(client dcfs_cluster dcfs_codec)

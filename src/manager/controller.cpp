@@ -109,6 +109,27 @@ void Controller::observe_audit(const GroupAudit& audit) {
   if (audit.stripe_count == 0) cleared_groups_.insert(audit.group);
 }
 
+void Controller::observe_missing_stripes(GroupId group, int64_t missing_count) {
+  monitor_.observe_missing_stripes(group, missing_count);
+  if (missing_count == 0) passed_check_epochs_[group] = state_.get_group(group).state.stripe_check_epoch();
+}
+
+void Controller::end_stripe_checks(StateUpdate& update) {
+  for (auto entry = passed_check_epochs_.begin(); entry != passed_check_epochs_.end() && !update.is_full();) {
+    if (update.has_group(entry->first)) {
+      ++entry;
+      continue;
+    }
+    const ManagerState::Group& group = state_.get_group(entry->first);
+    if (group.state.stripe_check_epoch() == entry->second) {
+      proto::GroupState group_state = group.state;
+      group_state.clear_stripe_check_epoch();
+      update.put_group(*group.record, std::move(group_state));
+    }
+    entry = passed_check_epochs_.erase(entry);
+  }
+}
+
 // A failed drive keeps its pieces until its slots are rebuilt, unless it is the only possible destination for them.
 bool Controller::can_spare_failed_drive(GroupId group) const {
   const GroupAssessment& assessment = monitor_.get_assessment(group);
@@ -176,6 +197,7 @@ void Controller::plan_groups(StateUpdate& update) {
     if (update.has_group(group) || !assessment.is_audited || assessment.stripes.unavailable > 0) continue;
     release_unlisted_slots(state_, state_.get_group(group), update);
   }
+  end_stripe_checks(update);
   const bool is_quiet = !planner_.is_rebuilding() && usage_state == RebuildPlanner::UsageState::kComplete;
   maintainer_.plan_changes(rebalancer_.is_balanced(), is_quiet, update);
   if (is_quiet && !maintainer_.is_filling()) rebalancer_.plan_changes(reports_.has_backlog(), update);

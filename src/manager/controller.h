@@ -31,6 +31,7 @@ class Controller {
   // For the status only.
   void observe_slow_drive(DriveId drive);
   void observe_audit(const GroupAudit& audit);
+  void observe_missing_stripes(GroupId group, int64_t missing_count);
   void end_survey(DriveId drive) { membership_.end_survey(drive); }
   // Refuses `request`, or leaves it to the next plan_membership(), which must be applied before the next request.
   Status request_mode(const proto::SetServiceMode::Request& request, bool is_metadata_redundant);
@@ -69,6 +70,7 @@ class Controller {
   bool is_drive_slow(DriveId drive) const;
   bool holds_unavailable_stripes(const ManagerState::Server& server) const;
   RebuildPlanner::UsageState get_usage_state();
+  void end_stripe_checks(StateUpdate& update);
   bool can_spare_failed_drive(GroupId group) const;
   proto::GetClusterStatus::Server describe_server(const ManagerState::Server& server) const;
 
@@ -84,8 +86,9 @@ class Controller {
   ReportTracker reports_;
   std::optional<TimePoint> report_wait_time_;  // Since when some loss has not been fully reported.
   std::map<DriveId, TimePoint> slow_report_times_;
-  uint64_t peak_lost_bytes_ = 0;      // Since none were lost.
-  std::set<GroupId> cleared_groups_;  // An audit has just found no stripes in their hidden slots.
+  uint64_t peak_lost_bytes_ = 0;                     // Since none were lost.
+  std::set<GroupId> cleared_groups_;                 // An audit has just found no stripes in their hidden slots.
+  std::map<GroupId, uint64_t> passed_check_epochs_;  // Of the groups in which no stripe is missing.
 };
 
 }  // namespace dcfs::manager

@@ -34,23 +34,28 @@ bool is_listed(const proto::GroupRecord& record, const proto::SlotAssignment& ho
          });
 }
 
-// Makes the holders members of a retired group, and fills its other slots. Returns false if too few domains are up.
+// Makes the holders members of a retired group, and fills its other slots. A drive that is not up counts as lost
+// there, and so serves only if too few domains are up. Returns false if too few are known.
 bool restore_members(const ManagerState& state, const UnlistedSlots& slots, proto::GroupRecord& record) {
   if (slots.width > state.get_drive_count() || slots.parity_count >= slots.width) return false;
   auto& members = *record.mutable_drive_ids();
   members.Resize(static_cast<int>(slots.width), 0);
   std::set<uint64_t> used_domains;
-  const auto assign_drive = [&](DriveId& member, DriveId id) {
+  const auto assign_drive = [&](DriveId& member, DriveId id, bool must_be_up) {
     if (member != 0) return;
     const ManagerState::Drive& drive = state.get_drive(id);
-    if (drive.is_up() && used_domains.insert(get_failure_domain(*drive.server->record)).second) member = id;
+    if ((drive.is_up() || !must_be_up) && used_domains.insert(get_failure_domain(*drive.server->record)).second)
+      member = id;
   };
   for (const proto::SlotAssignment& holder : slots.holders) {
-    if (holder.slot() < slots.width) assign_drive(members[static_cast<int>(holder.slot())], holder.drive_id());
+    if (holder.slot() < slots.width)
+      assign_drive(members[static_cast<int>(holder.slot())], holder.drive_id(), /*must_be_up=*/true);
   }
-  for (DriveId& member : members) {
-    for (size_t count = 0; member == 0 && count < state.get_drive_count(); ++count) {
-      assign_drive(member, 1 + (record.id() + count) % state.get_drive_count());
+  for (const bool must_be_up : {true, false}) {
+    for (DriveId& member : members) {
+      for (size_t count = 0; member == 0 && count < state.get_drive_count(); ++count) {
+        assign_drive(member, 1 + (record.id() + count) % state.get_drive_count(), must_be_up);
+      }
     }
   }
   record.set_parity_count(slots.parity_count);

@@ -116,6 +116,12 @@ void GroupMonitor::observe_audit(const GroupAudit& audit) {
   }
 }
 
+void GroupMonitor::observe_missing_stripes(GroupId group, int64_t stripe_count) {
+  const auto entry = missing_stripe_counts_.find(group);
+  if (entry == missing_stripe_counts_.end()) return;
+  if (std::exchange(entry->second, stripe_count) != stripe_count) mark_changed(group, true);
+}
+
 void GroupMonitor::mark_changed(GroupId group, bool is_awaited) {
   Group& entry = groups_[group - 1];
   if (is_awaited) {
@@ -155,7 +161,10 @@ void GroupMonitor::assess_group(GroupId group) {
   const std::optional<int64_t> hidden_count =
       entry.assessment.hidden_slots == 0 ? std::nullopt : hidden_stripe_counts_[group];
   entry.assessment.is_audited = hidden_count.has_value();
-  assess_stripes(state_.get_group(group), entry.reports, hidden_count.value_or(0), entry.assessment);
+  const bool awaits_check = state_.get_group(group).state.stripe_check_epoch() != 0;
+  if (!awaits_check) missing_stripe_counts_.erase(group);
+  const int64_t missing_count = awaits_check ? missing_stripe_counts_[group].value_or(0) : 0;
+  assess_stripes(state_.get_group(group), entry.reports, hidden_count.value_or(0) + missing_count, entry.assessment);
   add_to_totals(entry.assessment, 1);
 }
 
@@ -250,7 +259,8 @@ void GroupMonitor::assess_stripes(const ManagerState::Group& group, const std::v
   if (assessment.hidden_slots != 0 && !assessment.is_audited) assessment.health = proto::GetClusterStatus::UNAVAILABLE;
 
   // Reports lag, so a group that looks empty is not redundant either until the task that is due has confirmed it.
-  const bool is_task_due = assessment.unreconciled_slots != 0 || (assessment.out_slots != 0 && group.has_task()) ||
+  const bool is_task_due = assessment.unreconciled_slots != 0 || group.state.stripe_check_epoch() != 0 ||
+                           (assessment.out_slots != 0 && group.has_task()) ||
                            (assessment.has_reachable_holder && assessment.unreachable_slots == 0);
   if (is_task_due) assessment.health = std::max(assessment.health, proto::GetClusterStatus::DEGRADED);
   const Health member_health =

@@ -102,6 +102,10 @@ class GroupMonitor {
   std::vector<GroupAudit> list_audits(size_t max_count) const;
   // Ignores an audit of other slots than are hidden now.
   void observe_audit(const GroupAudit& audit);
+  // By group with a `stripe_check_epoch`: the stripes outside its hidden slots of which no reachable member has a
+  // piece, once they are counted.
+  const std::map<GroupId, std::optional<int64_t>>& get_missing_stripe_counts() const { return missing_stripe_counts_; }
+  void observe_missing_stripes(GroupId group, int64_t stripe_count);
 
   // Assesses a bounded number of changed groups, first those that the listener awaits.
   void assess_changed_groups();
@@ -163,6 +167,7 @@ class GroupMonitor {
   std::vector<GroupId> reported_groups_;  // Only their usage has changed.
   std::vector<GroupId> degraded_groups_;  // The same, but they have an unreachable member or damage.
   std::map<GroupId, std::optional<int64_t>> hidden_stripe_counts_;  // Of the groups with hidden slots.
+  std::map<GroupId, std::optional<int64_t>> missing_stripe_counts_;
   bool defers_reports_ = false;
   Totals totals_;
 };

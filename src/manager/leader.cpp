@@ -70,6 +70,11 @@ Leader::Leader(ClusterClient& cluster, Replica& replica, ManagerState& state)
                              queue_edit(std::move(edit));
                              return wait_for_next_round();
                            }),
+      missing_stripe_auditor_(cluster, state, controller_.get_monitor(),
+                              [this](GroupId group, int64_t missing_count) {
+                                controller_.observe_missing_stripes(group, missing_count);
+                                wake_control_loop();
+                              }),
       surveyor_(cluster, state,
                 {.commit_edit =
                      [this](Edit edit) {

@@ -8,6 +8,7 @@
 #include "manager/controller.h"
 #include "manager/drive_surveyor.h"
 #include "manager/empty_group_auditor.h"
+#include "manager/missing_stripe_auditor.h"
 #include "manager/replica_placer.h"
 #include "manager/shard_statistics.h"
 #include "manager/stripe_auditor.h"
@@ -99,6 +100,7 @@ class Leader {
   ShardStatistics statistics_;
   StripeAuditor auditor_;
   EmptyGroupAuditor empty_group_auditor_;
+  MissingStripeAuditor missing_stripe_auditor_;
   DriveSurveyor surveyor_;
   ReplicaPlacer replica_placer_;
   TaskScope scope_;

@@ -517,7 +517,9 @@ bool Membership::is_drive_full(const proto::DriveReport& report, bool was_full) 
 
 bool Membership::accepts_writes(const ServerPlan& server, const proto::DriveState& drive) const {
   const bool is_avoided = server.state.is_on_probation() && topology_.is_probation_enforced();
-  return server.record.mode() == proto::IN_SERVICE && drive.failure().empty() && !drive.is_full() && !is_avoided;
+  const bool is_in_service = server.record.mode() == proto::IN_SERVICE ||
+                             (server.record.mode() == proto::MAINTENANCE && !topology_.is_maintenance_enforced());
+  return is_in_service && drive.failure().empty() && !drive.is_full() && !is_avoided;
 }
 
 const proto::Heartbeat::Request* Membership::find_heartbeat(ServerId server) const {

@@ -66,10 +66,10 @@ Status check_drain(const ClusterView& view, std::span<const DriveId> drives) {
     if (counts.group_count > 0) max_width = std::max(max_width, shape.width);
   }
   if (remainder.domain_count < max_width) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "{} failure domains would remain, but stripes have up to {} pieces; lower layout.data_pieces first",
-        remainder.domain_count, max_width);
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} failure domains would remain, but stripes have up to {} pieces; lower layout.data_pieces "
+                      "first, and after the compaction replace any metadata backup, which pins them",
+                      remainder.domain_count, max_width);
   }
   return view.space.check_budget(remainder.budget).add_context("on the other drives");
 }

@@ -45,7 +45,11 @@ void Rebalancer::observe_topology() {
 
 void Rebalancer::plan_changes(bool has_report_backlog, StateUpdate& update) {
   const Topology& topology = view_.topology;
-  if (get_time() < next_check_time_ || topology.up_drives.size() < topology.drive_count || update.is_full()) return;
+  // Moves wait for a server that is down, unless full drives leave accepted writes too few failure domains.
+  const bool should_wait =
+      topology.up_drives.size() < topology.drive_count &&
+      (topology.writable_domain_count > topology.parity_count || topology.up_domain_count <= topology.parity_count);
+  if (get_time() < next_check_time_ || should_wait || update.is_full()) return;
   if (!measure_groups()) return;
   std::erase_if(moves_,
                 [&](const auto& move) { return !view_.state.get_group(move.first).state.is_task_rebalancing(); });

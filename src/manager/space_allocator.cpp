@@ -140,7 +140,8 @@ Status SpaceAllocator::refresh() {
   oldest_report_time_ = now;
   for (const DriveId drive : topology_.up_drives) {
     if (get_used_bytes(drive)) oldest_report_time_ = std::min(oldest_report_time_, report_times_[drive]);
-    if (state_.get_drive(drive).server->record->mode() == proto::MAINTENANCE) continue;
+    if (state_.get_drive(drive).server->record->mode() == proto::MAINTENANCE && topology_.is_maintenance_enforced())
+      continue;
     const placement::DriveProperties& properties = topology_.drives[drive - 1];
     const uint64_t used_bytes = get_used_bytes(drive).value_or(mean_fill * properties.capacity_bytes);
     DomainSpace& domain = domains[properties.domain];

@@ -23,19 +23,38 @@ bool is_unlisted_holder(const proto::GroupState& state, const proto::SlotAssignm
   return std::ranges::any_of(state.unlisted_holders(), std::bind_front(is_same_assignment, member));
 }
 
-// Records in `group_state` the members that may have a stripe which a task that starts now cannot list. The shortest
-// stripe has one piece more than the parity count, and an unreconciled member may have lost its piece with an old disk.
-// Returns whether anything was new.
-bool record_unlisted_members(const ManagerState& state, const proto::GroupRecord& record,
-                             proto::GroupState& group_state) {
-  SlotMask unreachable_slots = 0;
-  SlotMask unreconciled_slots = 0;
+struct UnverifiedSlots {
+  SlotMask unreachable = 0;
+  SlotMask unreconciled = 0;
+
+  // The shortest stripe has one piece more than the parity count, and an unreconciled member may have lost its piece
+  // with an old disk.
+  bool can_hide_stripe(const proto::GroupRecord& record) const {
+    return count_slots(unreachable | unreconciled) > record.parity_count();
+  }
+};
+
+UnverifiedSlots get_unverified_slots(const ManagerState& state, const proto::GroupRecord& record,
+                                     const proto::GroupState& group_state) {
+  UnverifiedSlots slots;
   for (int slot = 0; slot < record.drive_ids_size(); ++slot) {
     const ManagerState::Drive& drive = state.get_drive(record.drive_ids(slot));
-    if (!drive.is_up()) unreachable_slots |= get_slot_bit(slot);
-    if (drive.state.restart_epoch() > group_state.complete_epochs(slot)) unreconciled_slots |= get_slot_bit(slot);
+    if (!drive.is_up()) {
+      slots.unreachable |= get_slot_bit(slot);
+    } else if (drive.state.restart_epoch() > group_state.complete_epochs(slot)) {
+      slots.unreconciled |= get_slot_bit(slot);
+    }
   }
-  if (count_slots(unreachable_slots | unreconciled_slots) <= record.parity_count()) return false;
+  return slots;
+}
+
+// Records in `group_state` the members that may have a stripe which a task that starts now cannot list. Returns whether
+// anything was new.
+bool record_unlisted_members(const ManagerState& state, const proto::GroupRecord& record,
+                             proto::GroupState& group_state) {
+  const UnverifiedSlots slots = get_unverified_slots(state, record, group_state);
+  if (!slots.can_hide_stripe(record)) return false;
+  const SlotMask unreachable_slots = slots.unreachable;
   const SlotMask new_slots =
       count_slots(unreachable_slots) > record.parity_count() ? unreachable_slots & ~group_state.unlisted_slots() : 0;
   group_state.set_unlisted_slots(group_state.unlisted_slots() | new_slots);
@@ -154,9 +173,10 @@ TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& 
     goal.replaced_slots |= assessment.probation_slots;
   goal.is_repeatable = (goal.replaced_slots | assessment.unreconciled_slots) == 0;
 
-  const bool is_retirable =
-      group.record->is_closed() && assessment.stripes.total == 0 && unreachable_count <= assessment.parity_count &&
-      assessment.unreachable_slots == assessment.out_slots && group.state.unlisted_holders().empty();
+  const bool is_retirable = group.record->is_closed() && assessment.stripes.total == 0 &&
+                            unreachable_count <= assessment.parity_count &&
+                            assessment.unreachable_slots == assessment.out_slots &&
+                            group.state.unlisted_holders().empty() && group.state.stripe_check_epoch() == 0;
   goal.in_place_slots = group.state.unavailable_stripe_count() > 0 || needs_full_task(group, assessment) || is_retirable
                             ? get_all_slots(assessment.width) & ~assessment.unreachable_slots
                             : assessment.unreconciled_slots | assessment.damaged_slots;
@@ -259,6 +279,10 @@ void replace_task(const ManagerState& state, const ManagerState::Group& group, c
   group_state.set_task_epoch(update.get_epoch());
   group_state.set_is_task_rebalancing(is_rebalancing);
   record_unlisted_members(state, record, group_state);
+  if (const UnverifiedSlots slots = get_unverified_slots(state, record, group_state);
+      slots.unreconciled != 0 && slots.can_hide_stripe(record)) {
+    group_state.set_stripe_check_epoch(update.get_epoch());
+  }
   // An audit could not tell new stripes in the unlisted slots from the lost ones.
   if (group_state.unlisted_slots() != 0) record.set_is_closed(true);
   update.put_group(std::move(record), std::move(group_state));
@@ -292,7 +316,8 @@ void complete_task(const ManagerState& state, const ManagerState::Group& group, 
   };
   former_members.erase(std::remove_if(former_members.begin(), former_members.end(), is_released), former_members.end());
 
-  if (record.is_closed() && is_empty && is_whole && group_state.unlisted_holders().empty()) {
+  if (record.is_closed() && is_empty && is_whole && group_state.unlisted_holders().empty() &&
+      group_state.stripe_check_epoch() == 0) {
     record.set_is_retired(true);
     record.clear_drive_ids();
     group_state.clear_complete_epochs();

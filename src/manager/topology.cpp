@@ -20,12 +20,21 @@ void find_writable_drives(const ManagerState& state, Topology& topology) {
   topology.writable_domain_count = domains.size();
 }
 
+bool is_awaiting_replacement(const ManagerState& state, const ManagerState::Drive& drive) {
+  return drive.record->state() == proto::OUT && !drive.is_leaving() &&
+         std::ranges::none_of(drive.server->drives, [&](DriveId id) {
+           const proto::DriveRecord& other = *state.get_drive(id).record;
+           return other.state() != proto::OUT && other.index() == drive.record->index();
+         });
+}
+
 }  // namespace
 
 Topology compute_topology(const ManagerState& state, std::span<const DriveId> excluded_drives) {
   Topology topology;
   std::set<uint64_t> up_domains;
   std::set<uint64_t> trusted_domains;
+  std::set<uint64_t> unmaintained_domains;
   for (DriveId id = 1; id <= state.get_drive_count(); ++id) {
     const ManagerState::Drive& drive = state.get_drive(id);
     const uint64_t domain = get_failure_domain(*drive.server->record);
@@ -33,6 +42,7 @@ Topology compute_topology(const ManagerState& state, std::span<const DriveId> ex
         drive.record->state() != proto::OUT && !drive.is_leaving() && std::ranges::count(excluded_drives, id) == 0;
     topology.drives.push_back(
         {id, drive.record->server_id(), domain, is_in_service ? drive.record->capacity_bytes() : 0});
+    if (is_awaiting_replacement(state, drive)) topology.impaired_domains.insert(domain);
     if (!is_in_service) continue;
     ++topology.drive_count;
     topology.capacity_bytes += drive.record->capacity_bytes();
@@ -40,11 +50,13 @@ Topology compute_topology(const ManagerState& state, std::span<const DriveId> ex
     if (!drive.is_up()) continue;
     topology.up_drives.push_back(id);
     up_domains.insert(domain);
+    if (drive.server->record->mode() != proto::MAINTENANCE) unmaintained_domains.insert(domain);
     if (!drive.is_on_probation() && !drive.state.is_full()) trusted_domains.insert(domain);
   }
   topology.domain_count = topology.domain_capacities.size();
   topology.up_domain_count = up_domains.size();
   topology.trusted_domain_count = trusted_domains.size();
+  topology.unmaintained_domain_count = unmaintained_domains.size();
 
   const ClusterSettings& settings = state.get_settings();
   topology.parity_count = settings.parity_piece_count;
@@ -62,10 +74,25 @@ Topology compute_topology(const ManagerState& state, std::span<const DriveId> ex
 
 placement::SpaceBudget compute_budget(const Topology& topology, const ClusterSettings& settings) {
   std::vector<uint64_t> capacities;
-  capacities.reserve(topology.domain_count);
-  for (const auto& [domain, capacity] : topology.domain_capacities) capacities.push_back(capacity);
-  return {capacities, static_cast<uint32_t>(settings.data_piece_count),
-          static_cast<uint32_t>(settings.parity_piece_count)};
+  std::vector<uint64_t> impaired_capacities;
+  for (const auto& [domain, capacity] : topology.domain_capacities) {
+    (topology.impaired_domains.contains(domain) ? impaired_capacities : capacities).push_back(capacity);
+  }
+  std::ranges::sort(impaired_capacities, std::greater{});
+  std::ranges::copy(impaired_capacities, std::back_inserter(capacities));
+  const auto make_budget = [&] {
+    return placement::SpaceBudget(capacities, settings.data_piece_count, settings.parity_piece_count);
+  };
+  placement::SpaceBudget budget = make_budget();
+  // In the smallest clusters, the smallest domain bounds the budget. The loss of some of its drives must not leave less
+  // than the loss of all, for which the reserve was kept.
+  if (capacities.size() > 2 * settings.parity_piece_count + 1) return budget;
+  for (size_t count = 0; count < impaired_capacities.size() && capacities.size() > settings.parity_piece_count + 1;
+       ++count) {
+    capacities.pop_back();
+    budget = std::ranges::max(budget, make_budget(), {}, &placement::SpaceBudget::get_total_bytes);
+  }
+  return budget;
 }
 
 std::vector<placement::DriveProperties> list_usable_drives(const Topology& topology) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "manager/manager_state.h"
@@ -17,6 +18,8 @@ struct Topology {
     return trusted_domain_count >= group_width &&
            trusted_domain_count + domain_count - up_domain_count > 2 * parity_count;
   }
+  // Likewise, a server in maintenance that is running takes writes when faults have left few others.
+  bool is_maintenance_enforced() const { return unmaintained_domain_count >= 2 * parity_count; }
 
   std::vector<placement::DriveProperties> drives;  // All of them.
   std::vector<DriveId> up_drives;                  // In service.
@@ -26,12 +29,14 @@ struct Topology {
   uint32_t domain_count = 0;                       // With a drive in service.
   uint32_t up_domain_count = 0;
   uint32_t writable_domain_count = 0;
-  uint32_t trusted_domain_count = 0;  // With a drive that is UP, not full and not on probation.
+  uint32_t trusted_domain_count = 0;       // With a drive that is UP, not full and not on probation.
+  uint32_t unmaintained_domain_count = 0;  // With a drive that is UP and not in maintenance.
   uint32_t writable_width = 0;
   uint32_t group_width = 0;  // Of new groups, if enough domains are writable.
   uint32_t parity_count = 0;
   uint64_t target_group_count = 0;
   std::map<uint64_t, uint64_t> domain_capacities;  // In service.
+  std::set<uint64_t> impaired_domains;             // With a drive that is OUT, and neither leaving nor replaced.
   placement::SpaceBudget budget;
   double fill_limit = 0;  // That of the budget.
 };

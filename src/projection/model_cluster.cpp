@@ -44,6 +44,8 @@ void ModelCluster::run_for(Duration duration) {
       // Every modelled stripe is as wide as its group, so reports cover it.
       for (const GroupAudit& audit : controller_->get_monitor().list_audits(SIZE_MAX))
         controller_->observe_audit(audit);
+      for (const auto& [group, count] : controller_->get_monitor().get_missing_stripe_counts())
+        controller_->observe_missing_stripes(group, 0);
       run_controller();
     });
     // Servers answer a loss as soon as their maps show it.

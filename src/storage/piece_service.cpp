@@ -124,7 +124,7 @@ Task<proto::ProbeDrives::Response> probe_own_drives(DriveThread& thread) {
 }
 
 // Verifies the piece at `index` of `request`, and sets its entries in `response`.
-Task<Status> verify_piece(PieceRepairer& repairer, const proto::VerifyPieces::Request& request, int index,
+Task<Status> verify_piece(DriveThread& thread, const proto::VerifyPieces::Request& request, int index,
                           TrafficClass traffic_class, proto::VerifyPieces::Response& response) {
   const proto::VerifyPieces::Piece& piece = request.pieces(index);
   const proto::Stripe& stripe = piece.stripe();
@@ -134,12 +134,17 @@ Task<Status> verify_piece(PieceRepairer& repairer, const proto::VerifyPieces::Re
                          piece.piece_index(), layout.get_piece_count());
   }
   const PieceKey key{{stripe.group_id(), layout.get_slot(stripe.id(), piece.piece_index())}, stripe.id()};
+  if (request.checks_presence_only()) {
+    DCFS_CO_ASSIGN_OR_RETURN(const auto drive, thread.drives.find_readable_drive(request.drive_id()));
+    if (drive->get_store().find_piece(key)) response.set_outcomes(index, proto::VerifyPieces::INTACT);
+    co_return Status();
+  }
   DCFS_CO_ASSIGN_OR_RETURN(const auto outcome,
-                           co_await repairer.verify_piece(request.drive_id(), key, layout, traffic_class));
+                           co_await thread.repairer.verify_piece(request.drive_id(), key, layout, traffic_class));
   response.set_outcomes(index, outcome);
   if (outcome != proto::VerifyPieces::CORRUPT) co_return Status();
   DCFS_CO_ASSIGN_OR_RETURN(const BlockSet blocks,
-                           co_await repairer.read_intact_blocks(request.drive_id(), key, traffic_class));
+                           co_await thread.repairer.read_intact_blocks(request.drive_id(), key, traffic_class));
   (*response.mutable_intact_blocks())[index] = serialize_block_set(blocks);
   co_return Status();
 }
@@ -152,7 +157,7 @@ Task<Result<proto::VerifyPieces::Response>> verify_on_drive(DriveThread& thread,
   for (int first = 0; first < request.pieces_size(); first += kConcurrentVerificationCount) {
     std::vector<Task<Status>> verifications;
     for (int index = first; index < std::min(first + kConcurrentVerificationCount, request.pieces_size()); ++index) {
-      verifications.push_back(verify_piece(thread.repairer, request, index, traffic_class, response));
+      verifications.push_back(verify_piece(thread, request, index, traffic_class, response));
     }
     for (const Status& status : co_await when_all(std::move(verifications))) DCFS_CO_RETURN_IF_ERROR(status);
   }

@@ -94,6 +94,20 @@ TEST_F(GarbageTest, AnAbortedWriteThatOutlastsTheDelayOfItsCheckIsDeleted) {
   EXPECT_FALSE(has_piece(stripe, {0, 0}));
 }
 
+TEST_F(GarbageTest, DeletionsThatWereMissedDuringAnAbsenceAreFoundWithin5Seconds) {
+  const std::vector<TestStripe> stripes = commit_stripes(2);
+  cluster.run_for(1min);
+  control.stripe_states[stripes[0].id] = proto::ResolveStripes::GARBAGE;
+  restart_server(0);
+  cluster.set_server_state(1, proto::DOWN);
+  cluster.set_server_state(1, proto::UP);
+  cluster.run_for(5s);
+  for (const uint32_t slot : {0, 1}) {
+    EXPECT_FALSE(has_piece(stripes[0], {slot, slot}));
+    EXPECT_TRUE(has_piece(stripes[1], {slot, slot}));
+  }
+}
+
 TEST_F(GarbageTest, DeletionsThatWereMissedAreFoundAfterARestartOrAnAbsence) {
   const std::vector<TestStripe> stripes = commit_stripes(2);
   cluster.run_for(1min);

@@ -39,15 +39,19 @@ class CompactionTest : public testing::Test, protected SpaceFixture {
   }
 };
 
-TEST_F(CompactionTest, SmallAppendsAreMergedAndChangeNoAttribute) {
+class SmallAppendTest : public CompactionTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SmallAppendTest, EachRunOf1024BecomesOneExtentAndChangesNoAttribute) {
   create_file("log", 100);
-  for (int count = 0; count < 1500; ++count) write_and_sync("log", contents["log"].size(), 100);
+  for (int count = 0; count < GetParam(); ++count) write_and_sync("log", contents["log"].size(), 100);
   const proto::Attributes before = *client.lookup("log");
   EXPECT_GT(get_used_bytes(), 100 * get_live_bytes());
   expect_bounded_space_and_no_further_work();
-  EXPECT_LE(list_extents("log").size(), 4);
+  EXPECT_EQ(list_extents("log").size(), divide_round_up(1 + GetParam(), 1024));
   EXPECT_EQ(TestClient(cluster).lookup("log")->DebugString(), before.DebugString());
 }
+
+INSTANTIATE_TEST_SUITE_P(AppendCounts, SmallAppendTest, testing::Values(1023, 1500));
 
 TEST_F(CompactionTest, MostlyDeadStripesAreFreed) {
   create_file("file", 32 * kMiB);

@@ -53,6 +53,30 @@ TEST_F(DriveSurveyTest, TheManagerAdoptsTheSlotsOfServersThatMissedTheRestore) {
   EXPECT_TRUE(run_fsck().is_clean());
 }
 
+TEST(WideGroupSurveyTest, EndsForTheSlotsOfRetiredGroupsThatAreWiderThanTheCluster) {
+  RecoveryFixture fixture(RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/8));
+  SimulatedCluster& cluster = fixture.cluster;
+  for (int index = 0; index < 8; ++index) fixture.write_file(fmt::format("/{}", index), kMiB);
+  for (const ServerId id : {7, 6, 5}) {
+    cluster.crash_server(id);
+    ASSERT_TRUE(cluster.wait_for_server_state(id, proto::OUT));
+    ASSERT_TRUE(cluster.wait_until_healthy());
+  }
+  fixture.run_for(1min);
+  ASSERT_TRUE(fixture.back_up().is_ok());
+  fixture.erase_stores(fixture.list_running_servers(), "");
+  ASSERT_TRUE(fixture.restore().is_ok()) << fixture.output;
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  cluster.crash_server(4);
+  cluster.start_server(7);
+  ASSERT_TRUE(cluster.wait_for_server_state(7, proto::UP));
+  fixture.run_for(1min);
+  ASSERT_FALSE(fixture.get_status().servers(7).drives(0).awaits_survey());
+  fixture.run_fsck();
+  EXPECT_TRUE(cluster.wait_until_healthy());
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
 TEST_F(DriveSurveyTest, InitIsRefusedIfAServerThatItDoesNotListHasPieces) {
   write_directories("/d", 3);
   const std::vector<ServerId> servers = list_running_servers();

@@ -28,10 +28,24 @@ class OldDiskAfterPowerCutTest : public testing::Test, public OperationsFixture 
       if (std::ranges::count(absent_servers, id) == 0) cluster.start_server(id);
     }
     for (const ServerId id : absent_servers) ASSERT_TRUE(cluster.wait_for_server_state(id, proto::OUT));
-    ASSERT_TRUE(cluster.wait_until_healthy());
+    ASSERT_TRUE(cluster.wait_for_status(
+        [](const auto& status) {
+          EXPECT_NE(status.health(), ClusterStatus::HEALTHY);
+          return status.one_piece_lost_count() + status.two_pieces_lost_count() == 0 && !status.is_rebuild_active();
+        },
+        1min));
     unlisted_files = list_unreadable_files();
     ASSERT_FALSE(unlisted_files.empty());
     run_for(30s);
+    expect_unavailable_status();
+  }
+
+  void expect_unavailable_status() {
+    const ClusterStatus::Response status = get_status();
+    EXPECT_EQ(status.health(), ClusterStatus::UNAVAILABLE);
+    EXPECT_EQ(status.unavailable_count(), unlisted_files.size());
+    EXPECT_EQ(status.one_piece_lost_count() + status.two_pieces_lost_count(), 0);
+    EXPECT_EQ(status.stripe_count(), kFileCount);
   }
 
   std::vector<ServerId> list_servers_of_first_file() {
@@ -63,6 +77,7 @@ class OldDiskAfterPowerCutTest : public testing::Test, public OperationsFixture 
     remove_files(indexes);
     EXPECT_TRUE(cluster.wait_for_status([](const auto& status) { return status.used_raw_bytes() == 0; }, 1min));
     EXPECT_EQ(count_former_members(), 0);
+    EXPECT_TRUE(cluster.wait_until_healthy());
   }
 
   std::vector<ServerId> absent_servers;
@@ -102,9 +117,27 @@ TEST_F(OldDiskAfterPowerCutTest, RunsNoTasksForMembersThatNeverReturnAndReleases
     ASSERT_TRUE(call_manager<proto::SetServiceMode>(request).is_ok());
   }
   run_for(10s);
-  EXPECT_EQ(get_status().health(), ClusterStatus::HEALTHY);
+  expect_unavailable_status();
   EXPECT_EQ(list_unreadable_files().size(), unlisted_files.size());
   expect_no_leak();
+}
+
+TEST(OldDisksTest, TheStatusCountsStripesThatNoDriveHas) {
+  OperationsFixture fixture({.server_count = 7});
+  SimulatedCluster& cluster = fixture.cluster;
+  std::vector<SimulatedDrive> old_drives;
+  for (const ServerId id : {0, 1, 2, 3}) old_drives.push_back(*cluster.get_server(id).drives[0]);
+  fixture.write_files(100, 4 * kKiB);
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.crash_server(id);
+  for (ServerId id = 0; id < old_drives.size(); ++id) cluster.get_server(id).drives[0]->restore(old_drives[id]);
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.start_server(id);
+  EXPECT_FALSE(cluster.wait_until_healthy(30s));
+  const uint64_t unavailable_count = fixture.get_status().unavailable_count();
+  const std::vector<size_t> lost_files = fixture.list_unreadable_files();
+  ASSERT_FALSE(lost_files.empty());
+  EXPECT_EQ(unavailable_count, lost_files.size());
+  fixture.remove_files(lost_files);
+  EXPECT_TRUE(cluster.wait_until_healthy());
 }
 
 }  // namespace

@@ -82,8 +82,11 @@ TEST_P(DamagedStoreTest, ReplicasWithDamagedFilesKeepServingUntilEachIsReplaced)
   ASSERT_TRUE(cluster.wait_until_healthy());
   for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.get_server(id).engine.damage_files();
   EXPECT_FALSE(cluster.check_pieces().is_clean());
-  EXPECT_TRUE(cluster.wait_for_status([](const auto& status) { return !status.replica_faults().empty(); }, 3s));
-  EXPECT_EQ(cluster.get_status()->health(), proto::GetClusterStatus::CRITICAL);
+  // The servers report their faults one after another.
+  const auto is_critical = [](const auto& status) {
+    return !status.replica_faults().empty() && status.health() == proto::GetClusterStatus::CRITICAL;
+  };
+  EXPECT_TRUE(cluster.wait_for_status(is_critical, 3s));
   cluster.write_files(2, 100 * kKiB);
   cluster.expect_full_redundancy();
   restart_all_servers(cluster);

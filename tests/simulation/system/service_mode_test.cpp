@@ -53,6 +53,30 @@ class ServiceModeTest : public testing::Test, public OperationsFixture {
   SimulatedClient& operator_ = cluster.add_rpc_client(Role::kAdministrator);
 };
 
+class FiveServerModeTest : public ServiceModeTest {
+ protected:
+  FiveServerModeTest() : ServiceModeTest({.server_count = 5}) {}
+};
+
+TEST_F(FiveServerModeTest, ARunningServerInMaintenanceTakesWritesWhileOthersAreDown) {
+  const auto accepts_writes = [&] {
+    run_for(3s);
+    const auto& drives = cluster.get_administrator().cluster->get_map().get_drives().get_records();
+    return std::ranges::any_of(
+        drives, [](const auto& entry) { return entry.second.server_id() == 0 && entry.second.accepts_writes(); });
+  };
+  ASSERT_EQ(set_mode({0}, proto::MAINTENANCE).get_message(), "");
+  EXPECT_FALSE(accepts_writes());
+  for (const ServerId id : {3, 4}) cluster.crash_server(id);
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  write_files(1, kMiB);
+  EXPECT_LE(cluster.get_simulator().get_time() - start_time, 6s);
+  for (const ServerId id : {3, 4}) cluster.start_server(id);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  EXPECT_FALSE(accepts_writes());
+  EXPECT_TRUE(list_unreadable_files().empty());
+}
+
 TEST_F(ServiceModeTest, DrainFollowsADriveWhoseIndexChanges) {
   for (ServerId id = 0; id < 8; ++id) restart_with_slow_drives(id);
   run_for(5s);

@@ -15,6 +15,8 @@ class FullCluster : public SpaceFixture {
                       .settings = {{"rebuild.grace_period", "5s"}, {"metadata.shards", std::to_string(shard_count)}}}) {
   }
 
+  explicit FullCluster(SimulatedClusterOptions options) : SpaceFixture(std::move(options)) {}
+
   // Each writer keeps `open_file_count` files open at a time, and ends at its first kNoSpace.
   void fill(int client_count, uint64_t file_size, int open_file_count = 1) {
     while (std::ssize(writers_) < client_count) writers_.emplace_back(cluster);
@@ -105,6 +107,45 @@ TEST_P(FullClusterTest, RefusesWritesAndStillDeletesAndRebuilds) {
 
 INSTANTIATE_TEST_SUITE_P(ServerCounts, FullClusterTest, testing::Values(5, 6, 7, 9, 12, 16));
 
+TEST(SpaceTest, OneLostDriveLeavesAsMuchSpaceAsTheLossOfItsServer) {
+  FullCluster fixture({.server_count = 5, .drives_per_server = 2, .drive_size = kDriveSize});
+  const auto get_total_bytes = [&] {
+    return fixture.client.run([](FileSystem& files) { return files.get_capacity(); })->total_bytes();
+  };
+  const uint64_t total_bytes = get_total_bytes();
+  fixture.create_file("file", total_bytes * 55 / 100);
+  fixture.cluster.get_server(4).drives[1]->set_failing(true);
+  fixture.run_for(10s);
+  ASSERT_TRUE(fixture.cluster.wait_until_healthy());
+  EXPECT_EQ(get_total_bytes(), total_bytes);
+  fixture.fill(/*client_count=*/1, 10 * kMiB);
+  EXPECT_GE(fixture.get_live_bytes(), 0.9 * total_bytes);
+  fixture.expect_contents();
+}
+
+TEST(SpaceTest, AcceptedWritesAreStoredAfterThreeDrivesHaveTakenAllOthersWhileAServerIsDown) {
+  SpaceFixture fixture({.server_count = 6, .drive_size = kDriveSize, .settings = {{"rebuild.grace_period", "1h"}}});
+  TestClient writer(fixture.cluster, {.memory_limit = kGiB});
+  const FileHandle handle = writer.create("file").handle;
+  fixture.cluster.crash_server(5);
+  fixture.run_for(5s);
+  const auto set_blocked = [&](bool is_blocked) {
+    for (const ServerId id : {3, 4}) {
+      fixture.cluster.get_simulator().set_link_blocked(writer.get_client().host, fixture.cluster.get_server(id).host,
+                                                       is_blocked);
+    }
+  };
+  set_blocked(true);
+  const std::string data = make_test_string(kMiB, 1);
+  for (uint64_t size = 0; size < 70 * kMiB; size += kMiB) {
+    ASSERT_EQ(writer.write(handle, size, data).get_status().get_message(), "") << size;
+    if (size == 60 * kMiB) ASSERT_EQ(writer.sync(handle).get_message(), "");
+  }
+  fixture.run_for(3s);
+  set_blocked(false);
+  EXPECT_EQ(writer.sync(handle).get_message(), "");
+}
+
 TEST(SpaceTest, ManyClientsShareTheLastSpace) {
   FullCluster fixture(12);
   fixture.fill(/*client_count=*/24, 3 * kMiB);
@@ -153,9 +194,9 @@ TEST(SpaceTest, SpareCreditOfSlowWritersDoesNotFillAnEmptyCluster) {
 }
 
 TEST(SpaceTest, TinyFilesMeetTheLimitInWrite) {
-  FullCluster fixture(12, 8 * kMiB);
+  FullCluster fixture(12, 16 * kMiB);
   fixture.fill(/*client_count=*/3, 10, /*open_file_count=*/500);
-  EXPECT_GE(fixture.get_used_bytes(), 8 * 8 * kMiB);
+  EXPECT_GE(fixture.get_used_bytes(), 8 * 16 * kMiB);
   fixture.expect_contents();
 }
 
@@ -294,7 +335,8 @@ TEST(SpaceTest, AbandonedStripesAreDeletedBeforeTheirRewriteSucceeds) {
 
 // Until the manager notices, the clients write 1+2 stripes in groups of 2+2.
 TEST(SpaceTest, CreditCoversTheNarrowerStripesOfTwoUndetectedFaults) {
-  SpaceFixture fixture({.server_count = 6, .drive_size = kDriveSize});
+  // The used bytes would include both copies of each slot that rebalancing has just moved.
+  SpaceFixture fixture({.server_count = 6, .drive_size = kDriveSize, .settings = {{"rebalance.mode", "off"}}});
   TestClient writer(fixture.cluster, {.memory_limit = kGiB});
   const FileHandle handle = writer.create("file").handle;
   const uint64_t usable_raw_bytes = 6 * kDriveSize * fixture.cluster.get_status()->fill_limit();
