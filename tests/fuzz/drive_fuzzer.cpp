@@ -1,5 +1,6 @@
 // Damages the superblocks and the journal of a drive, and opens it. With recomputed checksums the damage reaches the
-// parsers, and the store may believe anything, but it must still work. Without, it must never return wrong data.
+// parsers, and the store may believe anything, but it must still work. Without, it must never return wrong data,
+// nor lack a piece unless it reports the damage.
 #include "drive/block_encoding.h"
 #include "fuzz/fuzz_support.h"
 #include "simulation/drive/simulated_store.h"
@@ -89,7 +90,11 @@ void run_fuzz_input(FuzzedDataProvider& input) {
 
   if (!store.reopen().is_ok()) return;
   if (!has_valid_checksums) {
-    for (const TestPiece& piece : list_test_pieces()) DCFS_CHECK(store.verify(piece).is_ok());
+    const bool has_found_damage = store->get_statistics().damaged_journal_block_count > 0;
+    for (const TestPiece& piece : list_test_pieces()) {
+      const Status status = store.verify(piece);
+      DCFS_CHECK(status.is_ok() || (has_found_damage && status.get_code() == ErrorCode::kNotFound));
+    }
   }
   const TestPiece new_piece = make_test_piece(100, 4);
   read_and_delete_listed_pieces(store);
