@@ -243,6 +243,8 @@ void GenerationService::join_lineage(uint64_t lineage_id) {
 }
 
 bool GenerationService::add_generation(const proto::RaftGeneration& generation) {
+  const proto::RaftGeneration* known = find_generation(generation.raft_group_id());
+  if (generation.first_term() <= (known == nullptr ? 0 : known->first_term())) return false;
   if (known_servers_.has_lineage_id() && generation.lineage_id() != known_servers_.lineage_id()) {
     if (!std::exchange(has_logged_other_lineage_, true)) {
       DCFS_LOG_WARNING(
@@ -251,8 +253,6 @@ bool GenerationService::add_generation(const proto::RaftGeneration& generation) 
     }
     return false;
   }
-  const auto known = generations_.find(generation.raft_group_id());
-  if (generation.first_term() <= (known == generations_.end() ? 0 : known->second.first_term())) return false;
   generations_[generation.raft_group_id()] = generation;
   cluster_.add_generation(generation);
   raft_.retire_generations(generation.raft_group_id(), generation.first_term());

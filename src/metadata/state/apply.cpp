@@ -145,6 +145,8 @@ proto::Outcome apply_command(ShardId shard_id, uint64_t log_index, const Command
   Update update(shard_id, log_index, command, transaction, observer);
   const uint32_t stored_version = update.get_shard_record().schema_version();
   update.get_shard_record().set_schema_version(std::max(stored_version, update.get_format_version()));
+  // Version 1 kept no record of its backups, and an upgrade begins with one.
+  if (stored_version == 1 && update.get_format_version() > 1) std::ignore = protect_stripes(update, log_index);
   if (stored_version == 0 && shard_id == get_owner_shard(kRootInode)) create_root(update);
   if (stored_version == 0 && command.id_floor() != 0) {
     update.get_shard_record().set_last_inode_counter(command.id_floor());
