@@ -91,6 +91,10 @@ Leader::Leader(ClusterClient& cluster, Replica& replica, ManagerState& state)
                        .record_event = [this](std::string description) {
                          queue_edit([description](StateUpdate& update) { update.add_event(description); });
                        }}) {
+  // The calls to the shards follow this server's copy of the map, which may be from a superseded manager.
+  for (const auto& [id, record] : state.get_map().get_raft_groups().get_records()) {
+    if (id != kManagerRaftGroup && record.has_generation()) cluster.add_generation(record.generation());
+  }
   if (state.get_cluster().is_initialized()) replica_placer_.enable_shards();
   scope_.spawn(probe_previous_leader());
   scope_.spawn(run_control_loop());

@@ -119,7 +119,9 @@ Task<> ReplicaPlacer::supervise_group(RaftGroupId raft_group) {
 
     const TimePoint request_time = get_time();
     const auto status = co_await cluster_.call_leader<proto::GetRaftStatus>(raft_group, request, kReplicaCallTimeout);
-    if (!status.is_ok() || !status->is_membership_committed()) {
+    // The members of a superseded generation would replace those that the map must lead to.
+    if (!status.is_ok() || !status->is_membership_committed() ||
+        status->term() < map_.get_latest_first_term(raft_group)) {
       co_await sleep_for(kReplicaCheckInterval);
       continue;
     }

@@ -193,6 +193,30 @@ TEST(GenerationTest, ServersWithoutTheirStoreOfGenerationsDeleteNothingForASuper
   EXPECT_TRUE(fixture.cluster.wait_until_healthy());
 }
 
+// The new manager's leader first has the old manager's map, which leads to the old shard.
+TEST(GenerationTest, TheManagerDoesNotPublishTheMembersOfASupersededShard) {
+  RecoveryFixture fixture(RecoveryFixture::make_deployment_options(1, 16));
+  fixture.write_directories("/d", 3);
+  ASSERT_OK(fixture.back_up());
+  std::vector<ServerId> lost_servers = fixture.list_voters(get_raft_group_of_shard(0));
+  for (const ServerId id : {0, 1, 2}) {
+    if (std::ranges::count(lost_servers, id) == 0) lost_servers.push_back(id);
+  }
+  fixture.crash_servers(lost_servers);
+  ASSERT_OK(fixture.run_recovery(fixture.make_options(true, fixture.list_running_servers())));
+  fixture.run_for(5s);
+
+  const std::vector<ServerId> servers = fixture.list_running_servers();
+  fixture.crash_servers(servers);
+  fixture.start_servers(lost_servers);
+  fixture.run_for(5s);
+  ASSERT_TRUE(has_old_manager_replica(fixture));
+  fixture.erase_stores(servers, "generations");
+  fixture.run_for(30s);
+  ASSERT_TRUE(fixture.cluster.wait_until_healthy());
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
 TEST(GenerationTest, AClientStopsUsingItsMapOnceAServerKnowsOfALaterManager) {
   RecoveryFixture fixture(RecoveryFixture::make_deployment_options());
   const ClusterMap& map = fixture.writer.get_client().cluster->get_map();
