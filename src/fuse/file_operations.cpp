@@ -372,7 +372,10 @@ Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_in
   open_files_.at(file.fh).flushes.spawn(
       [this, inode, file, result]() -> Task<> { result.set(co_await sync_and_unlock(inode, file)); });
   const Status status = co_await result.wait();
-  if (!status.is_ok() && get_thread_status(request.get_caller().pid).state != ThreadStatus::State::kExited) {
+  // Nobody sees the result of a close in an exit, nor of one by a child before or in its execve(2).
+  const pid_t thread_id = request.get_caller().pid;
+  if (!status.is_ok() && get_thread_status(thread_id).state != ThreadStatus::State::kExited &&
+      get_process_ids(thread_id).process_id == get_process_ids(state_.openers->at({inode, file.fh})).process_id) {
     file_system_.record_seen_loss(file.fh);
   }
   co_return status;

@@ -10,7 +10,7 @@ import subprocess
 import sys
 
 import pytest
-from harness import wait_until
+from harness import run_command, wait_until
 
 
 def get_errno(function, *arguments):
@@ -177,3 +177,25 @@ def test_the_next_fsync_reports_the_lost_writes_of_a_process_that_has_exited(pre
     with open(paused_mount / "file", "wb" if is_truncated else "rb") as file:
         assert get_errno(os.fsync, file) == (0 if is_truncated or size == 20 << 20 else errno.EIO)
         os.fsync(file)
+
+
+def test_a_child_that_closes_an_inherited_descriptor_does_not_hide_a_lost_write(cluster, mounts):
+    paused_mount, mount = mounts
+
+    def lose_write(name):
+        """Returns the descriptor, or None if the mount has committed the write before its pause."""
+        descriptor = os.open(paused_mount / name, os.O_CREAT | os.O_RDWR)
+        os.write(descriptor, b"lost")
+        cluster.mount_processes[paused_mount].send_signal(signal.SIGSTOP)
+        try:
+            is_lost = (mount / name).read_bytes() == b""
+        finally:
+            cluster.mount_processes[paused_mount].send_signal(signal.SIGCONT)
+        return descriptor if is_lost else os.close(descriptor)
+
+    name, descriptor = next((name, descriptor) for name in "abcdefgh" if (descriptor := lose_write(name)))
+    wait_until(lambda: get_errno(os.pread, descriptor, 4, 0) == errno.EIO)
+    run_command("true")
+    with open(paused_mount / name, "r+b") as later_file:
+        assert get_errno(os.fsync, later_file) == errno.EIO
+    assert get_errno(os.close, descriptor) == errno.EIO
