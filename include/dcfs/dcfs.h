@@ -104,6 +104,7 @@ ssize_t dcfs_read(dcfs_file* file, void* buffer, size_t length);
 ssize_t dcfs_write(dcfs_file* file, const void* data, size_t length);
 // `whence` is SEEK_SET, SEEK_CUR or SEEK_END.
 int64_t dcfs_lseek(dcfs_file* file, int64_t offset, int whence);
+// Also commits what other clients have buffered for the file.
 int dcfs_fsync(dcfs_file* file);
 int dcfs_fstat(dcfs_file* file, struct stat* status);
 int dcfs_ftruncate(dcfs_file* file, int64_t size);

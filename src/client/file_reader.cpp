@@ -1,10 +1,48 @@
 #include "client/file_reader.h"
 
+#include <deque>
+#include <span>
+
 #include "client/file_leases.h"
 #include "common/timeouts.h"
 
 namespace dcfs::client {
 namespace {
+
+// Started at once by a read or a read-ahead. Each takes about two blocks of memory, however short it is.
+constexpr size_t kMaxFetchCount = 512;
+
+// Consecutive bytes of one stripe, which may belong to many extents.
+struct StripeRun {
+  StripeLocation location;
+  uint64_t length = 0;
+};
+
+void add_to_runs(std::vector<StripeRun>& runs, const StripeLocation& location, uint64_t length) {
+  if (!runs.empty() && runs.back().location.stripe->id() == location.stripe->id() &&
+      runs.back().location.stripe_offset + runs.back().length == location.stripe_offset) {
+    runs.back().length += length;
+  } else {
+    runs.push_back({location, length});
+  }
+}
+
+// Each short buffer would keep a whole block in memory.
+BufferChain compact_chain(BufferChain chain) {
+  if (chain.size() <= 2 * (get_total_size(chain) / kBlockSize + 1)) return chain;
+  return {flatten_chain(chain)};
+}
+
+// Returns the runs of `snapshot`, whose range it ends with the block in which they reach kMaxFetchCount.
+std::vector<StripeRun> limit_to_runs(ExtentSnapshot& snapshot) {
+  std::vector<StripeRun> runs;
+  Range& range = snapshot.range;
+  snapshot.extents.visit(range, [&](Range part, const StripeLocation& location) {
+    if (runs.size() >= kMaxFetchCount) range.end = std::min(range.end, align_up(part.begin, kBlockSize));
+    if (part.overlaps(range)) add_to_runs(runs, location, part.intersect(range).get_length());
+  });
+  return runs;
+}
 
 void append_chain(BufferChain& chain, BufferChain suffix) {
   chain.insert(chain.end(), std::make_move_iterator(suffix.begin()), std::make_move_iterator(suffix.end()));
@@ -182,23 +220,31 @@ Task<Result<FileReader::Snapshot>> FileReader::take_snapshot(OpenFile& file, Ran
 
 Task<Result<BufferChain>> FileReader::fetch(Handle& handle, const Snapshot& snapshot, CallPrefetcher::Call* direct_call,
                                             TimePoint first_attempt_time, StripeId& failed_stripe) {
-  // All fetches start before any is awaited.
-  std::vector<std::vector<DataCache::Slice>> slices;
-  bool has_to_wait = false;
+  std::vector<StripeRun> runs;
+  for (const auto& [end, source] : snapshot.sources.get_intervals()) {
+    if (source.value.location.stripe) add_to_runs(runs, source.value.location, source.range.get_length());
+  }
   // A stream needs bandwidth, not a low latency, and a restore starts thousands of them at once.
   const bool is_streaming = !snapshot.reaches_end_of_file && handle.read_ahead.is_streaming(snapshot.range);
   const ReadOptions options{.traffic_class = is_streaming ? TrafficClass::kReadAhead : TrafficClass::kClientRead,
                             .inode = handle.file->inode,
                             .first_attempt_time = first_attempt_time};
-  for (const auto& [end, source] : snapshot.sources.get_intervals()) {
-    const StripeLocation& location = source.value.location;
-    if (!location.stripe) continue;
-    const uint64_t length = source.range.get_length();
-    slices.push_back(direct_call != nullptr
-                         ? std::vector{direct_call->read(location, length, first_attempt_time)}
-                         : cache_.read(location, length, handle.file->handles.get_count() > 1, options));
-    has_to_wait |= std::ranges::any_of(slices.back(), [](const auto& slice) { return !slice.fetch.is_ready(); });
-  }
+  // All fetches of a batch start before any is awaited.
+  std::span<const StripeRun> remaining_runs = runs;
+  std::deque<DataCache::Slice> slices;
+  const auto start_batch = [&] {
+    const size_t count = std::min(remaining_runs.size(), kMaxFetchCount);
+    for (const auto& [location, length] : std::exchange(remaining_runs, remaining_runs.subspan(count)).first(count)) {
+      if (direct_call != nullptr) {
+        slices.push_back(direct_call->read(location, length, first_attempt_time));
+      } else {
+        std::ranges::move(cache_.read(location, length, handle.file->handles.get_count() > 1, options),
+                          std::back_inserter(slices));
+      }
+    }
+  };
+  start_batch();
+  const bool has_to_wait = std::ranges::any_of(slices, [](const auto& slice) { return !slice.fetch.is_ready(); });
   if (direct_call != nullptr) {
     prefetch_call(handle.file->inode, *direct_call);
   } else if (!snapshot.reaches_end_of_file) {
@@ -206,34 +252,45 @@ Task<Result<BufferChain>> FileReader::fetch(Handle& handle, const Snapshot& snap
   }
 
   BufferChain data;
+  BufferChain batch_data;
   uint64_t offset = snapshot.range.begin;
-  auto next_slices = slices.begin();
   for (const auto& [end, source] : snapshot.sources.get_intervals()) {
-    append_zeros(data, source.range.begin - std::exchange(offset, end));
+    append_zeros(batch_data, source.range.begin - std::exchange(offset, end));
     if (!source.value.location.stripe) {
-      data.push_back(source.value.data);
+      batch_data.push_back(source.value.data);
       continue;
     }
-    for (const DataCache::Slice& slice : *next_slices++) {
+    for (uint64_t remaining_length = source.range.get_length(); remaining_length > 0;) {
+      if (slices.empty()) {
+        append_chain(data, compact_chain(std::exchange(batch_data, {})));
+        start_batch();
+      }
+      DataCache::Slice& slice = slices.front();
       const Result<BufferChain> fetched = co_await slice.fetch.wait();
       if (!fetched.is_ok()) {
         failed_stripe = source.value.location.stripe->id();
         co_return fetched.get_status();
       }
-      append_chain(data, slice_chain(*fetched, slice.offset, slice.length));
+      const uint64_t length = std::min(remaining_length, slice.length);
+      append_chain(batch_data, slice_chain(*fetched, slice.offset, length));
+      remaining_length -= length;
+      slice.offset += length;
+      slice.length -= length;
+      if (slice.length == 0) slices.pop_front();
     }
   }
-  append_zeros(data, Range{offset, snapshot.range.end}.get_length());
+  append_zeros(batch_data, Range{offset, snapshot.range.end}.get_length());
+  append_chain(data, compact_chain(std::move(batch_data)));
   co_return data;
 }
 
 void FileReader::prefetch_call(InodeId inode, CallPrefetcher::Call& call) {
   for (Range request; !(request = call.take_expected_request()).is_empty();) {
-    const auto committed = metadata_.find_cached_extents(inode, request);
+    auto committed = metadata_.find_cached_extents(inode, request);
     if (!committed) return;
-    committed->extents.visit(committed->range, [&](Range part, const StripeLocation& location) {
-      call.prefetch(inode, location, part.get_length());
-    });
+    const std::vector<StripeRun> runs = limit_to_runs(*committed);
+    for (const auto& [location, length] : runs) call.prefetch(inode, location, length);
+    if (runs.size() >= kMaxFetchCount) return;
   }
 }
 
@@ -241,11 +298,10 @@ void FileReader::read_ahead(Handle& handle, Range range, bool had_to_wait) {
   const Range ahead = handle.read_ahead.record_read(range, had_to_wait, cache_.get_prefetch_room());
   if (ahead.is_empty()) return;
   // Only leased extents are used: asking for more would recall the leases of writers that the reader may never meet.
-  const auto committed = metadata_.find_cached_extents(handle.file->inode, ahead);
+  auto committed = metadata_.find_cached_extents(handle.file->inode, ahead);
   if (!committed) return;
-  committed->extents.visit(committed->range, [&](Range part, const StripeLocation& location) {
-    cache_.prefetch(handle.file->inode, location, part.get_length());
-  });
+  for (const auto& [location, length] : limit_to_runs(*committed))
+    cache_.prefetch(handle.file->inode, location, length);
   handle.read_ahead.record_prefetch(committed->range.end);
 }
 

@@ -61,6 +61,7 @@ struct FileSystem::Components : client::SessionObserver {
   std::vector<proto::LockWaitChain> list_lock_wait_chains(ShardId shard) const override {
     return locks.list_wait_chains(shard);
   }
+  TimePoint get_earliest_lookup_time() const override { return files.get_earliest_lookup_time(); }
   Task<> wait_for_lease_users(ShardId shard, uint64_t term) override { return files.wait_for_read_holds(shard, term); }
   Task<bool> wait_for_dropped_pages(ShardId shard, TimePoint deadline) override {
     return files.get_pages().wait_for_shard_invalidation(shard, deadline);
@@ -288,7 +289,12 @@ bool FileSystem::is_delaying_requests() const { return components_->write_schedu
 Task<> FileSystem::wait_for_write_admission() { return components_->write_scheduler.wait_for_admission(); }
 
 Task<Status> FileSystem::sync(FileHandle handle) {
-  const Status status = co_await flush(handle);
+  DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
+  Status status = co_await flush(handle);
+  // A lease on the whole file excludes other writers.
+  if (status.is_ok() && !(state->file->session.is_valid() && state->file->leases.covers(kWholeFile))) {
+    status = co_await components_->metadata.commit_remote_writes(state->file->inode);
+  }
   const Status earlier_loss = components_->files.take_earlier_loss(handle);
   record_seen_loss(handle);
   co_return status.is_ok() ? earlier_loss : status;

@@ -87,10 +87,11 @@ class FileSystem {
   Task<> wait_for_write_admission();
   // True if requests may be queued behind that wait, and will advance.
   bool is_delaying_requests() const;
-  // Makes the file's writes so far durable. Once writes to the file have been lost, it and reads fail for good on the
-  // handles that were open. If nobody has seen that error, it fails once on a later handle too.
+  // Makes all clients' writes to the file so far durable. Once writes to the file have been lost, it and reads fail for
+  // good on the handles that were open. If nobody has seen that error, it fails once on a later handle too.
   Task<Status> sync(FileHandle handle);
-  // The same for each close of a descriptor. It ignores a loss from before the handle, and does not count as seen.
+  // The same for this client's writes, at each close of a descriptor. It ignores a loss from before the handle, and
+  // does not count as seen.
   Task<Status> flush(FileHandle handle);
   // Tells that an application has seen the result of flush().
   void record_seen_loss(FileHandle handle);

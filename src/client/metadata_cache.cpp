@@ -9,7 +9,7 @@ constexpr uint64_t kBytesPerEntry = 128;
 constexpr uint64_t kBytesPerExtent = 224;
 
 uint64_t estimate_size(const InodeContents& contents) {
-  return contents.entries.size() * kBytesPerEntry +
+  return contents.entries.size() * kBytesPerEntry + contents.name_bytes +
          (contents.extents.get_interval_count() + contents.covered.get_run_count()) * kBytesPerExtent;
 }
 
@@ -25,9 +25,9 @@ void assign_extents(ExtentMap& map, const google::protobuf::RepeatedPtrField<pro
 
 void InodeContents::set_entry(const std::string& name, InodeId inode) {
   if (inode == 0 && has_all_entries) {
-    entries.erase(name);
-  } else {
-    entries[name] = inode;
+    name_bytes -= entries.erase(name) * name.size();
+  } else if (entries.insert_or_assign(name, inode).second) {
+    name_bytes += name.size();
   }
 }
 

@@ -34,6 +34,7 @@ struct InodeContents {
   std::unordered_map<std::string, InodeId> entries;  // 0 marks an absent name.
   std::string listed_through;                        // `entries` has all names up to this one, in listing order.
   bool has_all_entries = false;
+  uint64_t name_bytes = 0;  // Of `entries`.
   ExtentMap extents;
   RangeSet covered;  // Where a gap in `extents` is a hole.
 

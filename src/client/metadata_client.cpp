@@ -112,6 +112,16 @@ bool MetadataClient::may_have_old_link_count(const proto::Attributes& cached) co
   return !S_ISDIR(cached.mode()) && (link_changes_.contains(cached.inode_id()) || link_changes_.contains(std::nullopt));
 }
 
+Task<Status> MetadataClient::commit_remote_writes(InodeId inode) {
+  if (cache_.find(inode) != nullptr) co_return Status();
+  const MetadataCache::Request pending(cache_, inode);
+  proto::GetAttributes::Request request;
+  request.set_inode_id(inode);
+  const auto response = co_await pending.get_session().query<proto::GetAttributes>(request);
+  if (response.is_ok()) cache_.insert(pending, response->inode());
+  co_return response.get_code() == ErrorCode::kStaleInode ? Status() : response.get_status();
+}
+
 Task<Result<proto::Attributes>> MetadataClient::read_attributes(proto::GetAttributes::Request request,
                                                                 Duration timeout) {
   while (true) {

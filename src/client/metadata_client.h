@@ -34,6 +34,8 @@ class MetadataClient {
   Task<Result<proto::Attributes>> lookup(InodeId directory, const std::string& name, RemoteWrites remote_writes);
   Task<Result<proto::Attributes>> get_attributes(InodeId inode, RemoteWrites remote_writes = RemoteWrites::kIncluded,
                                                  Duration timeout = kOperationTimeout);
+  // Returns once the other clients have committed the writes that they have buffered, or are fenced.
+  Task<Status> commit_remote_writes(InodeId inode);
   Task<Result<DirectoryPage>> read_directory(InodeId directory, const std::string& after_name,
                                              uint32_t max_entry_count = kEntriesPerPage);
   // Like get_attributes(), and afterwards the session has a read lease or a size watch on the file.

@@ -4,12 +4,15 @@
 
 #include "client/file_attributes.h"
 #include "client/file_leases.h"
+#include "client/scope_exit.h"
 #include "cluster/ownership.h"
 
 namespace dcfs::client {
 namespace {
 
 constexpr size_t kMaxRecentLookupCount = 256;
+// From the reply to a lookup until the open of the same system call.
+constexpr Duration kMaxOpenDelay = 100ms;
 
 Task<Status> sync_handle(std::shared_ptr<Handle> handle) {
   DCFS_CO_RETURN_IF_ERROR(handle->write_error);
@@ -38,11 +41,12 @@ void OpenFileTable::set_kernel_cache(KernelCache* kernel) {
 
 Task<Result<proto::Attributes>> OpenFileTable::lookup(InodeId directory, std::string name, RemoteWrites remote_writes) {
   const TimePoint start_time = get_time();
+  const ScopeExit end_lookup([this, entry = running_lookups_.insert(start_time)] { running_lookups_.erase(entry); });
   Result<proto::Attributes> attributes =
       co_await overlay_attributes(co_await context_.metadata.lookup(directory, name, remote_writes));
   if (attributes.is_ok() && S_ISREG(attributes->mode())) {
     if (recent_lookups_.size() == kMaxRecentLookupCount) recent_lookups_.pop_front();
-    recent_lookups_.emplace_back(attributes->inode_id(), start_time);
+    recent_lookups_.push_back({attributes->inode_id(), start_time, get_time()});
   }
   co_return attributes;
 }
@@ -69,7 +73,7 @@ Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags, pro
   // From here on renewals list the inode, so it is not purged if it still has a link below, or has only just lost it.
   const std::shared_ptr<OpenFile> file = get_file(inode);
   const bool is_retained = std::ranges::any_of(recent_lookups_, [&](const auto& lookup) {
-    return lookup.first == inode && file->session.delays_purges_since(lookup.second);
+    return lookup.inode == inode && file->session.delays_purges_since(lookup.start_time);
   });
   if (file->handles.get_count() == 0 && !is_retained) {
     DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
@@ -263,6 +267,15 @@ void OpenFileTable::handle_fencing(ShardId shard, const std::vector<InodeId>& in
   for (const InodeId inode : inodes_with_lost_locks) {
     if (const std::shared_ptr<OpenFile> file = find_file(inode)) fail_handles_after_lock_loss(*file);
   }
+}
+
+TimePoint OpenFileTable::get_earliest_lookup_time() const {
+  TimePoint time = running_lookups_.empty() ? TimePoint::max() : *running_lookups_.begin();
+  const TimePoint min_end_time = get_time() - kMaxOpenDelay;
+  for (const FinishedLookup& lookup : recent_lookups_) {
+    if (lookup.end_time > min_end_time) time = std::min(time, lookup.start_time);
+  }
+  return time;
 }
 
 std::vector<InodeId> OpenFileTable::list_inodes(ShardId shard) const {

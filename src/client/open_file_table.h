@@ -46,11 +46,18 @@ class OpenFileTable {
   void handle_read_lease_loss(ShardId shard);
   void handle_revocation(const proto::Revocation& revocation);
   void handle_fencing(ShardId shard, const std::vector<InodeId>& inodes_with_lost_locks);
+  TimePoint get_earliest_lookup_time() const;
   std::vector<InodeId> list_inodes(ShardId shard) const;
   // Waits for the end of the read holds on the shard's files that began before `term`.
   Task<> wait_for_read_holds(ShardId shard, uint64_t term);
 
  private:
+  struct FinishedLookup {
+    InodeId inode = 0;
+    TimePoint start_time;
+    TimePoint end_time;
+  };
+
   static constexpr uint64_t kMaxParallelRefreshCount = 16;
 
   Task<Result<FileHandle>> open_handle(std::shared_ptr<OpenFile> file, OpenFlags flags);
@@ -64,7 +71,8 @@ class OpenFileTable {
   UnseenLosses unseen_losses_;
   std::map<InodeId, std::weak_ptr<OpenFile>> files_;
   std::map<FileHandle, std::shared_ptr<Handle>> handles_;
-  std::deque<std::pair<InodeId, TimePoint>> recent_lookups_;  // With their start times.
+  std::multiset<TimePoint> running_lookups_;  // Their start times.
+  std::deque<FinishedLookup> recent_lookups_;
   FileHandle last_handle_ = 0;
   Semaphore refreshes_{kMaxParallelRefreshCount};
   TaskScope tasks_;

@@ -49,10 +49,13 @@ void PendingRequests::abandon(proto::RequestHeader& header) {
   header.mutable_deadline()->set_is_abandoned(true);
 }
 
-void PendingRequests::describe(proto::RenewSession::Request& renewal, uint64_t revocation_index) {
+void PendingRequests::describe(proto::RenewSession::Request& renewal, uint64_t revocation_index,
+                               TimePoint lookup_time) {
+  lookup_time = std::max(lookup_time, get_time() - timeouts::kSessionTerm);
+  while (reports_.size() > 1 && reports_[1].receipt_time < lookup_time) reports_.pop_front();
   renewal.set_acknowledged_revocation_index(requests_.empty() ? revocation_index
                                                               : requests_.begin()->second.revocation_index);
-  renewal.set_orphan_mark(leader_.orphan_mark);
+  renewal.set_orphan_mark(reports_.front().orphan_mark);
   renewal.clear_request_deadlines();
   for (auto& [id, request] : requests_) {
     renewal.set_orphan_mark(std::min(renewal.orphan_mark(), request.max_orphan_mark));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -28,7 +29,9 @@ class PendingRequests {
     TimePoint receipt_time;
   };
 
-  void observe_leader(const LeaderReport& report) { leader_ = report; }
+  void observe_leader(const LeaderReport& report) { leader_ = reports_.emplace_back(report); }
+  // True if no renewal so far allows the purge of an inode that had a link at `time`.
+  bool delays_purges_since(TimePoint time) const { return !reports_.empty() && reports_.front().receipt_time < time; }
 
   // Gives `header` a new request id. If `opens_inode`, no inode that is unlinked from now on is purged until erase().
   void add(proto::RequestHeader& header, uint64_t revocation_index, bool opens_inode);
@@ -42,8 +45,9 @@ class PendingRequests {
   // Returns the time from which no leader logs the request, unless its deadline is extended.
   TimePoint get_expiry_time(uint64_t request_id) const { return requests_.at(request_id).expiry_time; }
 
-  // `revocation_index` is that of the latest revocation that the client has applied.
-  void describe(proto::RenewSession::Request& renewal, uint64_t revocation_index);
+  // `revocation_index` is that of the latest revocation that the client has applied. The renewal keeps
+  // delays_purges_since(lookup_time) true, for up to a session's term.
+  void describe(proto::RenewSession::Request& renewal, uint64_t revocation_index, TimePoint lookup_time);
   // Call it once `renewal` is answered. Returns true if it had deadlines for an earlier leader.
   bool confirm_renewal(const proto::RenewSession::Request& renewal);
 
@@ -60,6 +64,7 @@ class PendingRequests {
   proto::RequestDeadline extend_deadline(Request& request, TimePoint horizon) const;
 
   LeaderReport leader_;
+  std::deque<LeaderReport> reports_;  // From the one whose orphan mark the latest renewal has echoed.
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Request> requests_;
 };

@@ -190,14 +190,13 @@ Task<> ShardSession::renew_session() {
 }
 
 void ShardSession::describe_client_state(proto::RenewSession::Request& request) {
-  last_listing_time_ = get_time();
   is_listing_due_ = false;
   const std::vector<InodeId> open_inodes = observer_.list_open_inodes(shard_);
   request.mutable_open_inode_ids()->Assign(open_inodes.begin(), open_inodes.end());
   if (observer_.watches_sizes()) request.set_listing_number(++listing_count_);
   std::erase_if(listed_inodes_, [&](InodeId inode) { return !std::ranges::binary_search(open_inodes, inode); });
   request.set_renewal_number(request.renewal_number() + 1);
-  pending_requests_.describe(request, revocation_index_);
+  pending_requests_.describe(request, revocation_index_, observer_.get_earliest_lookup_time());
   const std::vector<proto::LockWaitChain> chains = observer_.list_lock_wait_chains(shard_);
   request.mutable_lock_wait_chains()->Assign(chains.begin(), chains.end());
   request.set_write_progress_count(observer_.get_write_progress_count());

@@ -36,6 +36,8 @@ class SessionObserver {
   // In ascending order.
   virtual std::vector<InodeId> list_open_inodes(ShardId shard) const = 0;
   virtual std::vector<proto::LockWaitChain> list_lock_wait_chains(ShardId /*shard*/) const { return {}; }
+  // Returns the start of the earliest lookup whose result may be about to be opened, or TimePoint::max().
+  virtual TimePoint get_earliest_lookup_time() const { return TimePoint::max(); }
   virtual bool watches_sizes() const { return false; }
   // Increases while the client's writes to the drives advance.
   virtual uint64_t get_write_progress_count() const = 0;
@@ -78,7 +80,7 @@ class ShardSession {
   // Changes whenever all read leases are dropped, which includes those in responses still in flight.
   uint64_t get_cache_generation() const { return cache_generation_; }
   // True if an inode that had a link at `time` cannot be purged before the next renewal, which lists the open inodes.
-  bool delays_purges_since(TimePoint time) const { return is_valid() && last_listing_time_ < time; }
+  bool delays_purges_since(TimePoint time) const { return is_valid() && pending_requests_.delays_purges_since(time); }
   uint64_t get_term() const { return term_; }
   TimePoint get_expiry_time() const { return valid_until_; }
   // For `watch_listing` in a request.
@@ -280,7 +282,6 @@ class ShardSession {
   TimePoint valid_until_ = TimePoint::min();
   TimePoint last_timeout_time_ = TimePoint::min();
   TimePoint last_answer_time_ = TimePoint::min();  // Of a leader whose log advances.
-  TimePoint last_listing_time_ = TimePoint::max();
   std::vector<InodeId> listed_inodes_;  // Open by both the last answered renewal and the one in flight. Ascending.
   bool is_listing_due_ = false;         // The next renewal does not wait for its interval.
   Status last_error_;

@@ -73,6 +73,11 @@ Task<> WritePipeline::pace_writer(uint64_t bytes) {
   co_await context_.scheduler.pace_writer(std::exchange(unpaced_bytes_, 0));
 }
 
+Task<Status> WritePipeline::wait_for_backlog() {
+  const ShardSession::Pin pin = context_.stripe_ids.pin_ranges(inode_);
+  co_return co_await context_.scheduler.wait_for_backlog();
+}
+
 void WritePipeline::seal() {
   unregister_buffer();
   if (!buffer_.get_fragments().is_empty()) {

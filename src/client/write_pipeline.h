@@ -36,6 +36,8 @@ class WritePipeline {
   void insert(uint64_t offset, const Buffer& data, WriteReservation reservation);
   // Delays the acknowledgement of a write of `bytes` while too much is buffered.
   Task<> pace_writer(uint64_t bytes);
+  // WriteScheduler::wait_for_backlog().
+  Task<Status> wait_for_backlog();
   // Starts to store everything that is buffered.
   void seal();
   // Releases the write leases up to `order` with the last commit. Nothing may be inserted while is_releasing().

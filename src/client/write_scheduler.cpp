@@ -156,6 +156,19 @@ Task<> WriteScheduler::pace_writer(uint64_t bytes) {
   expected_writes_.push_back({get_time() + kExpectedWriteLifetime, {expected_, bytes}});
 }
 
+Task<Status> WriteScheduler::wait_for_backlog() {
+  const TimePoint start = get_time();
+  const Semaphore::Permit turn = co_await pacing_turn_.acquire();
+  while (backlog_.bytes > kMaxBacklogBytes) {
+    if (Status status = check_progress(start); !status.is_ok()) {
+      stall_time_ = get_time();
+      co_return status;
+    }
+    co_await room_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+  }
+  co_return Status();
+}
+
 bool WriteScheduler::may_release_writer(uint64_t bytes) {
   consume_expected_writes(0);
   // The rest of the memory is for parity, and for the first writes of new writers.

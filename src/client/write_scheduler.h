@@ -85,6 +85,8 @@ class WriteScheduler {
   // Call it after buffering `bytes`, and before acknowledging them. Waits, in arrival order, until there is room for as
   // many again. If nothing progresses it returns too, and reserve() then fails until something does.
   Task<> pace_writer(uint64_t bytes);
+  // Like pace_writer(), for a writer that has reserved its memory already. Fails if nothing progresses.
+  Task<Status> wait_for_backlog();
   // Waits while too many bytes wait in reserve().
   Task<> wait_for_admission();
   // Whether requests may be queued behind wait_for_admission(), and stripes in flight will let them advance.

@@ -16,6 +16,7 @@
 #include "client/scope_exit.h"
 #include "common/buffer_pool.h"
 #include "common/log.h"
+#include "library/heap_exhaustion.h"
 
 namespace dcfs::library {
 namespace {
@@ -142,6 +143,8 @@ Connection::Connection(Identity identity, std::unique_ptr<ClientRuntime> runtime
 Result<std::shared_ptr<Connection>> Connection::create(const std::filesystem::path& config_path) {
   static std::once_flag fork_handlers_installed;
   std::call_once(fork_handlers_installed, install_fork_handlers);
+  static std::once_flag new_handler_installed;
+  std::call_once(new_handler_installed, install_new_handler);
   check_free_descriptor();
   DCFS_ASSIGN_OR_RETURN(Identity identity, Identity::read_from_process());
   ProcessState& state = get_process_state();

@@ -52,9 +52,11 @@ Task<Status> ControlServices::start() {
   service_.add_method<proto::WatchMap>(
       Role::kClient, [this](proto::WatchMap::Request request, CallContext&) { return watch_map(std::move(request)); });
   service_.add_method<proto::ForwardCall>(
-      Role::kClient, [this](proto::ForwardCall::Request request, CallContext& context) {
+      Role::kClient,
+      [this](proto::ForwardCall::Request request, CallContext& context) {
         return forward_call(cluster_.get_endpoint(), cluster_.get_map(), std::move(request), context.caller_role);
-      });
+      },
+      OnCancellation::kStop);
   service_.add_method<proto::DescribeServer>(
       Role::kClient,
       [this](proto::DescribeServer::Request, CallContext&) -> Task<Result<proto::DescribeServer::Response>> {

@@ -1,11 +1,8 @@
 """Open bugs of the library."""
 
-import time
-from concurrent.futures import ThreadPoolExecutor
-
 import pytest
-from harness import MIB, import_package, run_command
-from library_programs import compile_program, run_python
+from library_programs import run_python
+from test_library_resources import exhaust_heap
 
 
 @pytest.mark.xfail(
@@ -35,51 +32,6 @@ with dcfs.Client().open_raw("/lock", os.O_CREAT | os.O_RDWR) as file:
     run_python(cluster, source)
 
 
-@pytest.mark.xfail(strict=True, reason="an allocation that fails on a thread of libdcfs aborts the process")
-def test_a_client_survives_an_exhausted_heap(cluster, tmp_path):
-    source = r"""
-#include <malloc.h>
-#include <sys/resource.h>
-#include <unistd.h>
-
-#include <cstdlib>
-
-#include "dcfs/dcfs.hpp"
-
-int main(int, char** arguments) {
-  mallopt(M_ARENA_MAX, 1);
-  const dcfs::Client client(arguments[1]);
-  rlimit limit{4096, RLIM_INFINITY};
-  setrlimit(RLIMIT_DATA, &limit);
-  for (int round = 0; round < 300; ++round, usleep(10'000)) {
-    for (size_t size = 1024; size > 0; size -= 8) {
-      while (void* volatile block = std::malloc(size)) static_cast<void>(block);
-    }
-  }
-  limit.rlim_cur = RLIM_INFINITY;
-  setrlimit(RLIMIT_DATA, &limit);
-  client.stat("/");
-}
-"""
-    run_command(compile_program(source, tmp_path), cluster.config, timeout=60)
-
-
-@pytest.mark.xfail(strict=True, reason="another client's stat waits until a long libdcfs append is stored entirely")
-def test_a_long_append_delays_another_client_by_at_most_20_seconds(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create("--drive-bandwidth", "1MiB")
-    package = import_package()
-    with (
-        package.Client(cluster.config) as writer,
-        package.Client(cluster.config) as reader,
-        writer.open("/log", "ab", buffering=0) as file,
-        ThreadPoolExecutor(1) as pool,
-    ):
-        append = pool.submit(file.write, bytes(320 * MIB))
-        size = 0
-        while size < 320 * MIB:
-            start_time = time.monotonic()
-            size = reader.stat("/log").st_size
-            assert time.monotonic() - start_time < 20
-            if append.done():
-                append.result()
+@pytest.mark.xfail(strict=False, reason="a heap that stays exhausted for 25 s aborts the process")
+def test_a_client_survives_a_heap_that_stays_exhausted(cluster, tmp_path):
+    exhaust_heap(cluster, tmp_path, duration_seconds=30)

@@ -10,7 +10,7 @@ import threading
 import time
 
 import pytest
-from harness import MIB, import_package, make_data, run_command
+from harness import MIB, make_data, run_command
 from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import (
     BLOCK_SIZE,
@@ -28,18 +28,11 @@ from system_calls import (
     try_lock,
 )
 from test_cached_names import check_link_count_during_removal
+from test_limits import mount_with_small_memory
 from test_mapping_races import repeat_in_child, requires_x86_64
 from test_mappings import repeat_for
-from test_security import get_resident_bytes
 
 pytestmark = requires_root
-
-
-def mount_with_small_memory(cluster):
-    """Returns the mount point, and a function that tells whether the mount has stayed within its promise."""
-    cluster.config.write_text(f'{cluster.config.read_text()}memory_limit = "64MiB"\n')
-    mount = cluster.mount()
-    return mount, lambda: get_resident_bytes(cluster.mount_processes[mount].pid, "VmHWM") <= 128 * MIB
 
 
 @pytest.mark.xfail(
@@ -141,7 +134,7 @@ def test_getcwd_follows_a_rename_by_another_mount(mounts):
     assert run_in_child(get_renamed_directory) == str(second / "new")
 
 
-@pytest.mark.xfail(strict=False, reason="st_blocks stays too high after a hole over more than 1,024 extents")
+@pytest.mark.xfail(strict=False, reason="st_blocks is too high until the extents of a large hole are erased")
 def test_st_blocks_follows_a_large_hole(cluster):
     with open_descriptor(cluster.mount() / "file", os.O_RDWR | os.O_CREAT) as descriptor:
         for index in range(4000):
@@ -171,16 +164,6 @@ def test_listings_stay_within_the_memory_limit(cluster):
             for _ in range(2000):
                 next(stream)
         assert is_within_limit()
-
-
-@pytest.mark.xfail(strict=False, reason="a read fetches all of its small extents at once, outside memory_limit")
-def test_a_fragmented_read_stays_within_the_memory_limit(cluster):
-    with import_package().Client(cluster.config) as client, client.open_raw("/file", os.O_WRONLY | os.O_CREAT) as file:
-        for row in range(100_000):
-            file.pwrite(b"data", row * 8)
-    mount, is_within_limit = mount_with_small_memory(cluster)
-    assert (mount / "file").read_bytes().count(b"data") == 100_000
-    assert is_within_limit()
 
 
 @pytest.mark.xfail(strict=False, reason="a mount shows a directory's old link count during its own rmdir")

@@ -10,8 +10,8 @@ from pathlib import Path
 
 import pytest
 from c_library import Completion, ReadRequest, connect_client, load_library, open_file
-from harness import KIB, MIB, import_package, make_data, wait_until
-from library_programs import run_python, write_file
+from harness import KIB, MIB, import_package, make_data, run_command, wait_until
+from library_programs import compile_program, run_python, write_file
 from system_calls import NOBODY, requires_root
 
 MAX_QUEUE_DEPTH = 65536
@@ -133,3 +133,35 @@ def test_a_queue_of_the_maximum_depth_completes_every_read(cluster, client):
         buffer[index * size : (index + 1) * size] == data[offset : offset + size]
         for index, offset in enumerate(offsets)
     )
+
+
+def exhaust_heap(cluster, tmp_path, duration_seconds):
+    source = r"""
+#include <malloc.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <cstdlib>
+
+#include "dcfs/dcfs.hpp"
+
+int main(int, char** arguments) {
+  mallopt(M_ARENA_MAX, 1);
+  const dcfs::Client client(arguments[1]);
+  rlimit limit{4096, RLIM_INFINITY};
+  setrlimit(RLIMIT_DATA, &limit);
+  for (int round = 0; round < 100 * std::atoi(arguments[2]); ++round, usleep(10'000)) {
+    for (size_t size = 1024; size > 0; size -= 8) {
+      while (void* volatile block = std::malloc(size)) static_cast<void>(block);
+    }
+  }
+  limit.rlim_cur = RLIM_INFINITY;
+  setrlimit(RLIMIT_DATA, &limit);
+  client.stat("/");
+}
+"""
+    run_command(compile_program(source, tmp_path), cluster.config, str(duration_seconds), timeout=120)
+
+
+def test_a_client_survives_an_exhausted_heap(cluster, tmp_path):
+    exhaust_heap(cluster, tmp_path, duration_seconds=3)

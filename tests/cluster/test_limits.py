@@ -6,6 +6,7 @@ import shutil
 
 from harness import DCFS, KIB, MIB, import_package, run_command
 from system_calls import NOBODY, expect_errno, open_descriptor, requires_root
+from test_security import get_resident_bytes
 
 MAX_FILE_SIZE = 1 << 62
 
@@ -80,3 +81,19 @@ def test_root_directory_belongs_to_the_user_who_creates_the_cluster(prepare_clus
     mount = cluster.mount()
     assert (mount.stat().st_uid, mount.stat().st_gid) == (NOBODY, NOBODY)
     run_command("sh", "-c", "mkdir directory && echo text > directory/file", user=NOBODY, group=NOBODY, cwd=mount)
+
+
+def mount_with_small_memory(cluster):
+    """Returns the mount point, and a function that tells whether the mount has stayed within its promise."""
+    cluster.config.write_text(f'{cluster.config.read_text()}memory_limit = "64MiB"\n')
+    mount = cluster.mount()
+    return mount, lambda: get_resident_bytes(cluster.mount_processes[mount].pid, "VmHWM") <= 128 * MIB
+
+
+def test_a_fragmented_read_stays_within_the_memory_limit(cluster):
+    with import_package().Client(cluster.config) as client, client.open_raw("/file", os.O_WRONLY | os.O_CREAT) as file:
+        for row in range(100_000):
+            file.pwrite(b"data", row * 8)
+    mount, is_within_limit = mount_with_small_memory(cluster)
+    assert (mount / "file").read_bytes().count(b"data") == 100_000
+    assert is_within_limit()

@@ -112,7 +112,10 @@ void Leadership::mirror_write(std::string_view key, std::optional<std::string_vi
       break;
     case Table::kDiscards:
       discarding_inode_ids.erase(id);
-      if (value) discarding_inode_ids.insert(id);
+      if (value) {
+        discarding_inode_ids.insert(id);
+        read_leases.recall(id, /*requester_id=*/0);
+      }
       break;
     case Table::kStripeRanges:
       stripe_range_grants.erase(id);
@@ -212,7 +215,9 @@ Task<Status> Leadership::resume_session(SessionId session_id) {
 
 proto::LeasedAttributes Leadership::lease_attributes(const proto::Attributes& attributes, SessionId session_id) {
   const InodeId inode_id = attributes.inode_id();
-  const bool is_changing = claims.has_pending_change(inode_id) || write_leases.has_other_holder(inode_id, session_id);
+  // The erasure of discarded extents lowers `allocated_bytes` without a new version.
+  const bool is_changing = claims.has_pending_change(inode_id) || discarding_inode_ids.contains(inode_id) ||
+                           write_leases.has_other_holder(inode_id, session_id);
   auto order = is_changing ? std::nullopt : read_leases.grant(inode_id, session_id);
   if (!order) return expose_attributes(attributes, session_id);
   proto::LeasedAttributes result;

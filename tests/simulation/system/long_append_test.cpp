@@ -41,5 +41,49 @@ TEST_F(LongAppendTest, AnotherAppendWaitsForAllOfItAndFencesNobody) {
   EXPECT_TRUE(simulator_.run_until([&] { return writer_.is_idle(); }, 10s));
 }
 
+// libdcfs passes an append as one request.
+class WholeAppendTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kLength = 128 * kMiB + 5;
+
+  WholeAppendTest() {
+    simulator_.set_link_capacity(writer_.get_client().host, {.bandwidth = 4 * kMiB, .queue_bytes = 64 * kKiB});
+    EXPECT_TRUE(writer_.write(file_.handle, 0, "head").is_ok());
+  }
+
+  void start_append(Duration timeout) {
+    writer_.spawn([this, timeout](FileSystem& files) -> Task<> {
+      std::ignore = co_await run_with_deadline(files.write(file_.handle, 0, data_), get_time() + timeout);
+      EXPECT_TRUE((co_await files.close(file_.handle)).is_ok());
+    });
+    simulator_.run_for(1s);
+  }
+
+  void expect_whole_append() {
+    const FileHandle handle = other_.open(inode_, kAppending);
+    EXPECT_EQ(*other_.write(handle, 0, "tail"), 4 + kLength);
+    EXPECT_TRUE(other_.read(handle, 4, kLength) == data_.get_string_view());
+  }
+
+  SimulatedCluster cluster_;
+  Simulator& simulator_ = cluster_.get_simulator();
+  TestClient writer_{cluster_};
+  TestClient other_{cluster_};
+  const CreatedFile file_ = writer_.create("log", kAppending);
+  const InodeId inode_ = file_.attributes.inode_id();
+  const Buffer data_ = make_test_data(kLength, 1);
+};
+
+TEST_F(WholeAppendTest, AttributesWaitOnlyForAPart) {
+  start_append(10min);
+  EXPECT_LT(other_.get_attributes(inode_).size(), kLength / 2);
+  expect_whole_append();
+}
+
+TEST_F(WholeAppendTest, ACancelledCallLeavesNoPart) {
+  start_append(500ms);
+  expect_whole_append();
+}
+
 }  // namespace
 }  // namespace dcfs

@@ -1,4 +1,6 @@
 // When an unlinked file is purged, and what keeps it for a client that may have it open.
+#include <deque>
+
 #include "simulation/system/recovery_fixture.h"
 
 namespace dcfs {
@@ -31,6 +33,40 @@ class OpenOrphanTest : public testing::Test, public RecoveryFixture {
   const InodeId inode_ = write_file("/file", 1000);
   const std::string contents_ = expected.at("/file");
 };
+
+TEST_F(OpenOrphanTest, AFileThatIsReplacedAllTheTimeOpensOverASlowNetwork) {
+  std::deque<TestClient> publishers;
+  bool is_publishing = true;
+  for (int index = 0; index < 4; ++index) {
+    publishers.emplace_back(cluster).spawn([&is_publishing, index](FileSystem& files) -> Task<> {
+      proto::Rename::Request request;
+      request.set_source_directory_id(kRootInode);
+      request.set_source_name(std::to_string(index));
+      request.set_target_directory_id(kRootInode);
+      request.set_target_name("file");
+      while (is_publishing) {
+        const NewInode inode{.mode = S_IFREG | 0644};
+        EXPECT_TRUE((co_await files.create_inode(kRootInode, request.source_name(), inode)).is_ok());
+        EXPECT_TRUE((co_await files.rename(request)).is_ok());
+      }
+    });
+  }
+  cluster.get_simulator().set_network_delay(20ms, 50ms);
+  ASSERT_TRUE(holder_.lookup("file").is_ok());
+  for (int index = 0; index < 300; ++index) {
+    const auto handle = holder_.run([](FileSystem& files) -> Task<Result<FileHandle>> {
+      DCFS_CO_ASSIGN_OR_RETURN(const auto found, co_await files.lookup(kRootInode, "file", RemoteWrites::kIgnored));
+      co_return co_await files.open(found.inode_id(), kReadOnly);
+    });
+    EXPECT_EQ(handle.get_status().get_message(), "");
+    if (!handle.is_ok()) continue;
+    if (index % 10 == 0) run_for(2s);
+    EXPECT_TRUE(holder_.run([&](FileSystem& files) { return files.read(*handle, 0, 1); }).is_ok());
+    EXPECT_TRUE(holder_.close(*handle).is_ok());
+  }
+  is_publishing = false;
+  run_for(10s);
+}
 
 TEST_F(OpenOrphanTest, AFileOutlastsAPauseRightAfterItsOpen) {
   const FileHandle handle = holder_.open(inode_, kReadOnly);
