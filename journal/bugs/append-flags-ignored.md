@@ -16,7 +16,8 @@
   queues. One counts if its buffer has the request's bytes. If none is found after an append through the same descriptor, a write at the true end
   appends, and one before it fails with `EIO`. The parts of an append run in order.
 - **Rejected.** An error for every uninspected write at an earlier size. It would fail plain io_uring writes to a file that several mounts extend.
-- **Cost.** Each asynchronous write at a possible end of the file reads the process's memory map and its entries.
+- **Cost.** Each asynchronous write at a possible end of the file reads the process's memory map and its entries. On a loaded machine, fio's
+  extending io_uring writes fell from 7,500 to 1,000 a second at 4 KiB, and from about 570 to 250 at 1 MiB. Writes below the size pay nothing.
 - **Still open.** A mount that may not trace the caller sees no flag, and neither does any mount if the entry of a descriptor's first append is gone:
   `test_appends_with_the_flag_overwrite_nothing_on_mounts_that_cannot_trace`. The request then equals that of a write at that offset.
 - **Tests.** `test_asynchronous_appends.py`. Four of its five cases fail without the fix, and the fifth checks that other writes do not append.

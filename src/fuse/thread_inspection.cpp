@@ -1,6 +1,7 @@
 #include "fuse/thread_inspection.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -230,12 +231,19 @@ std::optional<std::vector<iovec>> get_call_segments(uint64_t thread_id, const Tr
 bool may_access_memory(uint64_t thread_id, uint64_t address, bool is_written) {
   std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
   if (!maps) return true;
-  // The lines ascend, and start like "7f00-7f80 rw-p".
+  // The lines ascend, and start like "7f00-7f80 rw-p 1000", where the last number is the offset in the file.
   for (std::string line; std::getline(maps, line);) {
     char* position = line.data();
     const uint64_t begin = std::strtoull(position, &position, 16);
     const uint64_t end = std::strtoull(position + 1, &position, 16);
-    if (address < end) return address >= begin && (is_written ? position[2] == 'w' : position[1] == 'r');
+    if (address >= end) continue;
+    if (address < begin || (is_written ? position[2] != 'w' : position[1] != 'r')) return false;
+    // A fault beyond the end of a mapped file fails. It uses the cached size too.
+    const uint64_t offset = std::strtoull(position + std::size("rw-p"), nullptr, 16) + address - begin;
+    const std::string path = fmt::format("/proc/{}/map_files/{:x}-{:x}", thread_id, begin, end);
+    struct statx file{};
+    return ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE, &file) != 0 ||
+           !S_ISREG(file.stx_mode) || offset < align_up(file.stx_size, getpagesize());
   }
   return false;
 }

@@ -259,3 +259,20 @@ def test_a_write_that_ends_at_the_file_size_limit_is_complete(paths, flags):
             assert paths[1].stat().st_size == limit
 
     run_in_child(write_beyond_limit)
+
+
+@requires_root
+def test_a_write_that_stops_at_the_end_of_a_mapped_file_stores_its_short_count(cluster, tmp_path):
+    mount = cluster.mount()
+    for size in (MIB - BLOCK_SIZE, MIB):  # The limit of a request depends on the kernel.
+        with (
+            open(tmp_path / "buffer", "w+b") as source,
+            open_descriptor(mount / "file", os.O_WRONLY | os.O_CREAT) as target,
+        ):
+            source.truncate(2 * MIB)
+            with mmap.mmap(source.fileno(), 0) as mapping:
+                source.truncate(size)
+                os.ftruncate(target, 0)
+                count = os.pwrite(target, mapping, 100)
+            os.fsync(target)
+            assert os.fstat(target).st_size == 100 + count

@@ -88,23 +88,6 @@ def test_a_cut_off_mount_shows_no_old_byte_of_a_huge_mapping(prepare_cluster):
         assert os.pread(copy.fileno(), 1, 0) == b"n"
 
 
-@pytest.mark.xfail(strict=False, reason="a write whose buffer maps a file beyond its end loses the block at the cut")
-def test_a_write_that_stops_at_the_end_of_a_mapped_file_stores_its_short_count(cluster, tmp_path):
-    mount = cluster.mount()
-    for size in (MIB - BLOCK_SIZE, MIB):  # The limit of a request depends on the kernel.
-        with (
-            open(tmp_path / "buffer", "w+b") as source,
-            open_descriptor(mount / "file", os.O_WRONLY | os.O_CREAT) as target,
-        ):
-            source.truncate(2 * MIB)
-            with mmap.mmap(source.fileno(), 0) as mapping:
-                source.truncate(size)
-                os.ftruncate(target, 0)
-                count = os.pwrite(target, mapping, 100)
-            os.fsync(target)
-            assert os.fstat(target).st_size == 100 + count
-
-
 @pytest.mark.xfail(strict=True, reason="a lock on a directory is local to its mount")
 def test_a_lock_on_a_directory_excludes_other_mounts(mounts):
     with open_descriptor(mounts[0], os.O_RDONLY) as first, open_descriptor(mounts[1], os.O_RDONLY) as second:
@@ -223,3 +206,28 @@ def test_a_truncation_beside_a_write_and_a_recall_is_visible_when_it_returns(mou
             with contextlib.suppress(InterruptedError):
                 os.ftruncate(descriptor, size)
                 assert os.fstat(reader).st_size == size
+
+
+@pytest.mark.xfail(strict=False, reason="truncations, appends, sendfile and mappings stall each other for 2 s")
+def test_truncations_appends_and_mappings_do_not_stall_each_other(mounts):
+    first, second = mounts
+    (first / "file").write_bytes(bytes(5000))
+
+    def access_mapping(path, mode, access):
+        with open(path, mode) as file, mmap.mmap(file.fileno(), 5000, access=access) as mapping:
+            mapping[-1] if access == mmap.ACCESS_READ else mapping.write_byte(1)
+
+    with (
+        open_descriptor(second / "file", os.O_WRONLY | os.O_APPEND) as descriptor,
+        open_descriptor(first / "file", os.O_WRONLY) as writer,
+        open_descriptor("/proc/self/exe", os.O_RDONLY) as source,
+        repeat_in_child(lambda: (os.ftruncate(descriptor, 5000), time.sleep(0.03))),
+        repeat_in_child(lambda: os.sendfile(writer, source, 0, 4097) and os.lseek(writer, 0, os.SEEK_SET)),
+        repeat_in_child(lambda: access_mapping(second / "file", "rb", mmap.ACCESS_READ)),
+        repeat_in_child(lambda: access_mapping(first / "file", "r+b", mmap.ACCESS_WRITE)),
+    ):
+        for _ in repeat_for(20):
+            start_time = time.monotonic()
+            os.write(descriptor, b"x" * 100)
+            assert time.monotonic() - start_time < 1.9
+            time.sleep(0.003)
