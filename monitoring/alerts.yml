@@ -43,7 +43,7 @@ groups:
       - alert: DcfsRebuildStalled
         expr: >-
           min_over_time(dcfs_rebuild_remaining_bytes[10m]) > 0 and increase(dcfs_rebuilt_bytes_total[10m]) == 0
-          unless on (job, instance) (dcfs_server_mode == 1 and dcfs_server_state < 2)
+          unless on (job, instance) (dcfs_server_mode == 1 and dcfs_server_state == 1)
         for: 10m
         labels: {severity: critical}
         annotations:
@@ -52,7 +52,7 @@ groups:
       - alert: DcfsMetadataUnderReplicated
         expr: >-
           dcfs_metadata_fully_replicated == 0
-          unless on (job, instance) (dcfs_server_mode == 1 and dcfs_server_state < 2)
+          unless on (job, instance) (dcfs_server_mode == 1 and dcfs_server_state == 1)
         for: 15m
         labels: {severity: warning}
         annotations:

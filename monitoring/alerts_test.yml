@@ -44,6 +44,20 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{}', value: 2}]
 
+  - name: A server that is back but was left in maintenance silences nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="dcfs"}', values: 1x30}
+      - {series: 'dcfs_server_mode{server="1"}', values: 1x30}
+      - {series: 'dcfs_server_state{server="1"}', values: 0x30}
+      - {series: dcfs_metadata_fully_replicated, values: 0x30}
+      - {series: dcfs_rebuild_remaining_bytes, values: 9x30}
+      - {series: dcfs_rebuilt_bytes_total, values: 5x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname=~"DcfsRebuildStalled|DcfsMetadataUnderReplicated"})
+        eval_time: 30m
+        exp_samples: [{labels: '{}', value: 2}]
+
   - name: Each fault has its alert, and the drives of a lost server have none
     interval: 1m
     input_series:
