@@ -349,7 +349,9 @@ Status Leader::check_cluster_size(uint32_t server_count, const ClusterSettings& 
   return {};
 }
 
+// Each change of a setting or of a mode is checked against a state that includes the previous one.
 Leader::Answer<proto::SetSetting> Leader::handle(proto::SetSetting::Request request) {
+  const Semaphore::Permit lock = co_await change_lock_.acquire();
   ClusterSettings settings = state_.get_settings();
   DCFS_CO_RETURN_IF_ERROR(apply_setting(settings, request.key(), request.value()));
   if (settings.parity_piece_count > state_.get_settings().parity_piece_count) {
@@ -364,18 +366,15 @@ Leader::Answer<proto::SetSetting> Leader::handle(proto::SetSetting::Request requ
   co_return proto::SetSetting::Response();
 }
 
-// Each change is checked against a state that includes the previous one.
 Leader::Answer<proto::SetServiceMode> Leader::handle(proto::SetServiceMode::Request request) {
   const auto is_metadata_redundant = [&] {
     return replica_placer_.get_summary(find_maintenance_domain(state_, request.server_id())).is_fully_replicated();
   };
   // A new leader has yet to see the replicas.
   if (request.mode() == proto::MAINTENANCE) co_await wait_until(is_metadata_redundant, get_report_deadline());
-  while (is_changing_mode_) co_await sleep_for(kPollInterval);
+  const Semaphore::Permit lock = co_await change_lock_.acquire();
   DCFS_CO_RETURN_IF_ERROR(controller_.request_mode(request, is_metadata_redundant()));
-  is_changing_mode_ = true;
   co_await wait_for_next_round();
-  is_changing_mode_ = false;
   co_return proto::SetServiceMode::Response();
 }
 

@@ -80,7 +80,6 @@ class Leader {
   uint64_t started_round_ = 0;
   uint64_t applied_round_ = 0;
   bool has_work_ = false;
-  bool is_changing_mode_ = false;
   std::set<std::pair<ServerId, Address>> refused_processes_;
   proto::ClientStatistics client_statistics_;
   std::deque<uint64_t> recent_report_ids_;
@@ -89,6 +88,7 @@ class Leader {
   TimePoint planning_deadline_ = TimePoint::max();  // The control loop plans again by then.
   TimePoint confirmation_time_ = TimePoint::min();
   std::optional<Future<Status>> pending_confirmation_;
+  Semaphore change_lock_{1};
   // Each admits one costly call per turn of the executor.
   Semaphore report_lock_{1};
   Semaphore delta_lock_{1};

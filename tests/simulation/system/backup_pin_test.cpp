@@ -39,6 +39,16 @@ class BackupPinTest : public testing::Test, public RecoveryFixture {
   }
 };
 
+TEST_F(BackupPinTest, ABackupThroughASymbolicLinkReplacesItsTarget) {
+  const std::filesystem::path target = directory.get_path() / "target";
+  std::filesystem::create_symlink(target.filename(), backup_path);
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(back_up().is_ok());
+    EXPECT_TRUE(std::filesystem::is_symlink(backup_path));
+    EXPECT_TRUE(std::filesystem::is_regular_file(target));
+  }
+}
+
 TEST_F(BackupPinTest, ACompactedFileSurvivesRebuildsAndRepeatedRestores) {
   write_fragmented_file("log");
   ASSERT_TRUE(back_up().is_ok());

@@ -219,6 +219,25 @@ TEST_F(ServiceModeTest, StatusShowsAnUnusableSuccessorOfARemovedDriveButNotThatD
   EXPECT_THAT(format_status(get_status()), testing::ContainsRegex("drive 1 of server 5 .* is out: .*erase-drive"));
 }
 
+// Three parity pieces need all seven servers.
+TEST(ConcurrentChangeTest, ADrainAndACodeChangeAreCheckedAgainstEachOther) {
+  SimulatedCluster cluster({.server_count = 7, .settings = {{"layout.data_pieces", "2"}}});
+  SimulatedClient& client = cluster.add_rpc_client(Role::kAdministrator);
+  const auto set_parity = [&]() -> Task<Status> {
+    proto::SetSetting::Request request;
+    request.set_key("layout.parity_pieces");
+    request.set_value("3");
+    co_return (co_await client.cluster->call_leader<proto::SetSetting>(kManagerRaftGroup, request, 10s)).get_status();
+  };
+  const std::vector<Status> statuses = cluster.run(client, [&] {
+    std::vector<Task<Status>> changes;
+    changes.push_back(set_parity());
+    changes.push_back(set_service_mode(*client.cluster, {6}, proto::DRAINING));
+    return when_all(std::move(changes));
+  });
+  EXPECT_EQ(std::ranges::count_if(statuses, &Status::is_ok), 1);
+}
+
 TEST(NewShardTest, IsNotListedWithoutAQuorum) {
   OperationsFixture fixture({.server_count = 8});
   proto::SetSetting::Request request;
