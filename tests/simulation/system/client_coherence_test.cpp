@@ -338,7 +338,7 @@ TEST_P(ClientCoherenceTest, ReadersNeverMissAFileThatIsReplacedByRename) {
   run_with_faults_until_idle(kRootInode);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ClientCoherenceTest, testing::Range<uint64_t>(1, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, ClientCoherenceTest, testing::Range<uint64_t>(1, 5));
 
 TEST(StalledReadTest, ACutReadKeepsItsBlockAlthoughItsExtentsArriveAfterTheHoldTimedOut) {
   constexpr uint64_t kCutOffset = 1000;

@@ -276,7 +276,7 @@ TEST_F(RebuildPlannerTest, CountsShortStripesByTheirSlots) {
 }
 
 TEST(RandomFaultTest, KeepsDomainsDistinctAndReturnsToFullRedundancy) {
-  for (uint64_t seed = 0; seed < 24; ++seed) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     const uint32_t server_count = 5 + seed % 12;
