@@ -1,6 +1,7 @@
 #include "simulation/simulated_transport.h"
 
 #include "runtime/task_scope.h"
+#include "runtime/tcp/handshake_scheduler.h"
 
 namespace dcfs {
 namespace {
@@ -22,6 +23,23 @@ BufferChain copy_payload(const BufferChain& payload) {
   return copy.empty() ? BufferChain() : BufferChain{copy};
 }
 
+// Spends the processor time of handshakes as the TCP transport does: one at a time, between the process's other work.
+class HandshakeProcessor {
+ public:
+  explicit HandshakeProcessor(SimulatedProcess& process) : process_(process) {}
+
+  Task<> run_handshake() {
+    if (process_.get_cpu_costs().per_handshake == 0s) co_return;
+    if (!scheduler_) scheduler_.emplace();
+    const tcp::HandshakeScheduler::HandshakeId id = co_await scheduler_->start_handshake();
+    co_await scheduler_->run_step(id, [this] { process_.consume_cpu(process_.get_cpu_costs().per_handshake); });
+  }
+
+ private:
+  SimulatedProcess& process_;
+  std::optional<tcp::HandshakeScheduler> scheduler_;  // Needs a current executor.
+};
+
 class SimulatedConnection : public Connection {
  public:
   SimulatedConnection(SimulatedNetwork& network, SimulatedProcess& process, Role peer_role, TrafficClass traffic_class,
@@ -42,10 +60,7 @@ class SimulatedConnection : public Connection {
   }
 
   // The first frame that a client receives stands for the server's side of the handshake.
-  void confirm_handshake() {
-    process_->consume_cpu(process_->get_cpu_costs().per_handshake);
-    network_.send_segment(*outbound_, Frame(), process_->get_simulated_time());
-  }
+  void confirm_handshake() { network_.send_segment(*outbound_, Frame(), process_->get_simulated_time()); }
 
   DeliveryState get_delivery_state() const override {
     if (is_backing_off()) return DeliveryState::kStalled;
@@ -125,10 +140,11 @@ class SimulatedConnection : public Connection {
 
 class SimulatedListener : public Listener {
  public:
-  SimulatedListener(SimulatedNetwork& network, SimulatedProcess& process, Address address, Role role,
-                    AcceptFunction on_accept)
+  SimulatedListener(SimulatedNetwork& network, SimulatedProcess& process, HandshakeProcessor& handshakes,
+                    Address address, Role role, AcceptFunction on_accept)
       : network_(network),
         process_(process),
+        handshakes_(handshakes),
         address_(std::move(address)),
         role_(role),
         on_accept_(std::move(on_accept)) {
@@ -151,6 +167,7 @@ class SimulatedListener : public Listener {
     while (true) {
       while (backlog_.empty()) co_await backlog_grew_.wait();
       for (auto& connection : std::exchange(backlog_, {})) {
+        co_await handshakes_.run_handshake();
         connection->confirm_handshake();
         on_accept_(std::move(connection));
       }
@@ -159,6 +176,7 @@ class SimulatedListener : public Listener {
 
   SimulatedNetwork& network_;
   SimulatedProcess& process_;
+  HandshakeProcessor& handshakes_;
   Address address_;
   Role role_;
   AcceptFunction on_accept_;
@@ -200,7 +218,7 @@ class SimulatedTransport : public Transport {
         co_return Status(ErrorCode::kTimeout, "the host stopped answering during the handshake");
     }
     DCFS_CO_RETURN_IF_ERROR(co_await connection->receive());
-    process_.consume_cpu(process_.get_cpu_costs().per_handshake);
+    co_await handshakes_.run_handshake();
     co_return std::move(connection);
   }
 
@@ -215,13 +233,14 @@ class SimulatedTransport : public Transport {
 
   Result<std::unique_ptr<Listener>> listen(const Address& address, Listener::AcceptFunction on_accept) override {
     if (network_.get_listeners().contains(address)) return make_system_error(EADDRINUSE, "cannot listen on " + address);
-    return {std::make_unique<SimulatedListener>(network_, process_, address, role_, std::move(on_accept))};
+    return {std::make_unique<SimulatedListener>(network_, process_, handshakes_, address, role_, std::move(on_accept))};
   }
 
  private:
   SimulatedNetwork& network_;
   SimulatedProcess& process_;
   Role role_;
+  HandshakeProcessor handshakes_{process_};
 };
 
 }  // namespace

@@ -28,7 +28,6 @@ struct Options {
   uint32_t job_count = 1;
   RunOptions run;
   bool check_determinism = false;
-  std::set<uint64_t> unavailable_seeds;  // Expected to fail P3, for a known issue. Every other check counts.
 };
 
 // Returns whether the seed passed.
@@ -36,11 +35,6 @@ bool run_seed(uint64_t seed, const Options& options) {
   RunReport report = run_simulation(seed, options.run);
   if (options.check_determinism && run_simulation(seed, options.run).trace_hash != report.trace_hash) {
     report.failures.emplace_back("a second run had another trace hash");
-  }
-  if (options.unavailable_seeds.contains(seed)) {
-    const size_t count =
-        std::erase_if(report.failures, [](const std::string& text) { return text.starts_with("P3:"); });
-    fmt::print("seed {} is an expected failure of P3, and has {} violations of it\n", seed, count);
   }
   std::string text = fmt::format("seed {} {}: {} operations, {} fault events, {} simulated, trace hash {:016x}\n", seed,
                                  report.failures.empty() ? "passed" : "FAILED", report.operation_count,
@@ -104,7 +98,6 @@ int main(int argc, char** argv) {
       ->delimiter(',')
       ->check(CLI::IsMember(dcfs::faults::FaultInjector::list_fault_names()));
   app.add_flag("--check-determinism", options.check_determinism, "Run each seed twice and compare the traces");
-  app.add_option("--expect-unavailable", options.unavailable_seeds, "Seeds whose violations of P3 are a known issue");
   CLI11_PARSE(app, argc, argv);
 
   dcfs::configure_logging(dcfs::LogLevel::kError);
