@@ -361,7 +361,13 @@ Task<Status> FileSystem::release_locks(InodeId inode, uint64_t owner, bool is_fl
 }
 
 Task<Result<proto::GetCapacity::Response>> FileSystem::get_capacity() {
-  return components_->cluster.call_leader<proto::GetCapacity>(kManagerRaftGroup, {}, client::kOperationTimeout);
+  ClusterClient& cluster = components_->cluster;
+  for (Duration timeout = client::kOperationTimeout;;) {
+    auto response = co_await cluster.call_leader<proto::GetCapacity>(kManagerRaftGroup, {}, timeout);
+    const TimePoint deadline = cluster.get_last_election_wait_time() + client::kOperationTimeout;
+    if (response.get_code() != ErrorCode::kTimeout || get_time() >= deadline) co_return response;
+    timeout = deadline - get_time();
+  }
 }
 
 Task<Result<std::vector<proto::Extent>>> FileSystem::list_extents(InodeId inode) {

@@ -60,7 +60,8 @@ Task<Status> ShardSession::wait_for_renewal(Timeout timeout, bool accepts_late_r
 
 Duration ShardSession::get_remaining_time(Timeout timeout, TimePoint last_progress_time) const {
   const TimePoint now = get_time();
-  return std::max({timeout.start_time, last_progress_time, context_.stall_detector.get_last_stall_end()}) +
+  return std::max({timeout.start_time, last_progress_time, context_.stall_detector.get_last_stall_end(),
+                   context_.cluster.get_last_election_wait_time()}) +
          timeout.duration - now;
 }
 

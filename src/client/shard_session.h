@@ -58,7 +58,7 @@ struct SessionContext {
 // Keeps a session with one shard: opens it on demand, renews it, receives its recalls, and closes it when it is idle.
 //
 // Timeouts measure the shard's silence. While it answers renewals, a call waits for as long as it takes, as for a slow
-// holder of a lease. Time in which this process did not run is not counted.
+// holder of a lease. Time in which this process did not run, or an election waited for a voter, is not counted.
 class ShardSession {
  public:
   // Has its effect until the last copy is destroyed. Must not outlive the session.

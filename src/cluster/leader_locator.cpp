@@ -91,6 +91,11 @@ Task<bool> LeaderLocator::wait_for_change(RaftGroupId raft_group, Route route, T
   co_return true;
 }
 
+bool LeaderLocator::is_election_waiting(RaftGroupId raft_group) const {
+  const auto group = groups_.find(raft_group);
+  return group != groups_.end() && get_time() < group->second.last_election_wait_time + kSearchDuration;
+}
+
 void LeaderLocator::start_search(RaftGroupId raft_group, bool ask_leader_first) {
   if (std::exchange(groups_[raft_group].is_searching, true)) return;
   searches_.spawn(run_search(raft_group, ask_leader_first));
@@ -213,6 +218,7 @@ Task<std::optional<Route>> LeaderLocator::query_replica(RaftGroupId raft_group, 
   if (status.is_ok()) group.answering_replicas.insert(route.destination);
   if (!status.is_ok() || status->term() < std::max(group.leader_term, group.first_term)) co_return std::nullopt;
   group.last_replica_response_time = get_time();
+  if (status->is_election_waiting()) last_election_wait_time_ = group.last_election_wait_time = get_time();
   if (!status->leader_address().empty()) group.last_leader_report_time = get_time();
   if (!status->leader_address().empty() || group.reported_members.empty()) {
     group.reported_members.clear();

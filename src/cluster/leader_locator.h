@@ -35,6 +35,9 @@ class LeaderLocator {
   Task<> search_leader(RaftGroupId raft_group, TimePoint deadline);
   // Returns once the route to the leader differs from `route`. Returns false if `deadline` passed first.
   Task<bool> wait_for_change(RaftGroupId raft_group, Route route, TimePoint deadline);
+  // When a search last found that an election waits for a voter. See GetRaftStatus::Response::is_election_waiting.
+  TimePoint get_last_election_wait_time() const { return last_election_wait_time_; }
+  bool is_election_waiting(RaftGroupId raft_group) const;
 
  private:
   struct Group {
@@ -45,7 +48,8 @@ class LeaderLocator {
     TimePoint last_response_time;
     std::vector<Address> reported_members;  // Can be newer than the map.
     TimePoint last_replica_response_time;
-    TimePoint last_leader_report_time;     // When a replica last named a leader.
+    TimePoint last_leader_report_time;  // When a replica last named a leader.
+    TimePoint last_election_wait_time = TimePoint::min();
     uint32_t failed_search_count = 0;      // Consecutive.
     std::set<Address> answering_replicas;  // Since the last search began.
     uint64_t indirect_round_count = 0;     // Since the leader was last found.
@@ -74,6 +78,7 @@ class LeaderLocator {
   Address map_server_;
   const size_t relay_offset_ = get_random()();
   std::map<RaftGroupId, Group> groups_;
+  TimePoint last_election_wait_time_ = TimePoint::min();
   TaskScope searches_;
 };
 

@@ -23,9 +23,6 @@ constexpr Duration kListeningVoterTimeout = 20s;
 // A replica that no quorum answers for this long counts as unreachable, although it hears the candidates.
 constexpr Duration kMaxVetoDuration = 2 * kDeferralDuration;
 
-static_assert(kListeningVoterTimeout + timeouts::kFailoverTime + timeouts::kSessionTerm < timeouts::kNoProgressTimeout,
-              "a paused voter must not make calls fail");
-
 }  // namespace
 
 RaftCore::RaftCore(ReplicaIdentity identity, RaftStorage& storage, uint64_t seed, TimePoint now)
@@ -495,7 +492,7 @@ Status RaftCore::transfer_leadership(ReplicaId replica_id, TimePoint now) {
   return {};
 }
 
-proto::GetRaftStatus::Response RaftCore::get_status() const {
+proto::GetRaftStatus::Response RaftCore::get_status(TimePoint now) const {
   const Membership& membership = storage_.get_membership();
   proto::GetRaftStatus::Response status;
   status.set_replica_id(identity_.replica_id);
@@ -504,6 +501,8 @@ proto::GetRaftStatus::Response RaftCore::get_status() const {
   *status.mutable_members() = membership.members();
   status.set_membership_index(storage_.get_membership_index());
   status.set_is_membership_committed(storage_.get_membership_index() <= get_commit_index());
+  status.set_is_election_waiting(election_ && now < listening_voter_deadline_ &&
+                                 election_->get_outcome(now) == Election::Outcome::kAwaitingVetoes);
   for (const auto& member : membership.members()) {
     if (leader_ && leader_->is_current(member.replica_id())) status.add_current_replica_ids(member.replica_id());
     if (leader_ && leader_->is_stalled(member.replica_id())) status.add_stalled_replica_ids(member.replica_id());

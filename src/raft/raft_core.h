@@ -46,7 +46,7 @@ class RaftCore {
   // While it is set, this replica does not count its own vote or its own log. See MemberAddresses::is_unconfirmed.
   void set_has_unconfirmed_address(bool value) { has_unconfirmed_address_ = value; }
   // Leaves `leader_address` empty.
-  proto::GetRaftStatus::Response get_status() const;
+  proto::GetRaftStatus::Response get_status(TimePoint now) const;
 
   // These two require a leader. The first returns the index of the entry that it appended.
   Result<uint64_t> change_membership(const proto::ChangeMembership::Request& request);

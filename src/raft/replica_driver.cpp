@@ -50,7 +50,7 @@ Status ReplicaDriver::check_store() const {
 }
 
 proto::GetRaftStatus::Response ReplicaDriver::get_status() const {
-  proto::GetRaftStatus::Response status = core_.get_status();
+  proto::GetRaftStatus::Response status = core_.get_status(get_time());
   if (const auto* leader = find_member(storage_->get_membership(), core_.get_leader_id())) {
     status.set_leader_address(is_leader() && !options_.address.empty() ? options_.address
                                                                        : addresses_.get_address(*leader));

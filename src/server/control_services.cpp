@@ -100,9 +100,10 @@ Task<Result<proto::WatchMap::Response>> ControlServices::watch_map(proto::WatchM
   for (const auto& [raft_group, first_term] : map.get_unpublished_first_terms()) {
     if (const auto* generation = generations_.find_generation(raft_group)) *response.add_generations() = *generation;
   }
+  response.set_is_election_waiting(cluster_.is_manager_election_waiting());
   if (cluster_.is_map_current() || (has_changes && !map.is_superseded())) {
     *response.mutable_delta() = map.make_delta(request.since_epoch());
-  } else if (response.generations().empty()) {
+  } else if (response.generations().empty() && !response.is_election_waiting()) {
     const Status cause = co_await cluster_.wait_for_map(0s);
     co_return make_error(ErrorCode::kUnavailable, "server {} has no contact with the manager{}{}", server_.id(),
                          cause.is_ok() ? "" : ": ", cause.get_message());

@@ -52,8 +52,11 @@ Task<Status> SpaceCredit::reserve(int64_t raw_bytes, TimePoint deadline) {
       co_return Status(ErrorCode::kNoSpace, "no space was freed in time");
     if (!demand) demand = demands_.emplace(raw_bytes, TimePoint::max());
     demand_changed_.notify_all();
-    if (!co_await credit_changed_.wait_until(std::max(start_time, last_response_time_) +
-                                             timeouts::kNoProgressTimeout)) {
+    const auto get_timeout_time = [&] {
+      return std::max({start_time, last_response_time_, cluster_.get_last_election_wait_time()}) +
+             timeouts::kNoProgressTimeout;
+    };
+    if (!co_await credit_changed_.wait_until(get_timeout_time()) && get_time() >= get_timeout_time()) {
       co_return make_error(ErrorCode::kTimeout, "cannot reserve {} raw bytes: the manager has not answered for {}",
                            raw_bytes, format_duration(timeouts::kNoProgressTimeout));
     }

@@ -72,7 +72,7 @@ struct Leadership {
   DataRouter data_router{cluster.get_endpoint(), cluster.get_map()};
   bool is_initialized = false;  // The store has a shard record, and on shard 0 the root.
 
-  SessionTable sessions{term};
+  SessionTable sessions{term, cluster};
   InodeSignals signals;
   ReadLeaseTable read_leases{sessions, signals};
   WriteLeaseTable write_leases{sessions, signals};

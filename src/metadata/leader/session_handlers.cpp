@@ -149,8 +149,9 @@ Response<proto::RenewSession> handle_request(Leadership& leadership, const proto
   }
   list_recalls(leadership, session_id, *session, request.last_recall(), *response.mutable_recalls());
   response.set_is_log_stalled(is_log_stalled(leadership));
-  response.set_is_other_shard_unreachable(get_time() <
-                                          leadership.last_shard_timeout_time + timeouts::kNoProgressTimeout);
+  const TimePoint cutoff_time = get_time() - timeouts::kNoProgressTimeout;
+  response.set_is_other_shard_unreachable(leadership.last_shard_timeout_time > cutoff_time &&
+                                          leadership.cluster.get_last_election_wait_time() <= cutoff_time);
   co_return response;
 }
 

@@ -38,7 +38,8 @@ void Session::record_confirmation(uint64_t sequence) {
   call_confirmed.notify_all();
 }
 
-SessionTable::SessionTable(uint64_t term) : term_(term), inherited_lease_expiry_(get_time() + kSessionTerm) {}
+SessionTable::SessionTable(uint64_t term, const ClusterClient& cluster)
+    : term_(term), cluster_(cluster), inherited_lease_expiry_(get_time() + kSessionTerm) {}
 
 void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& record, bool is_inherited) {
   std::shared_ptr<Session>& session = sessions_[session_id];
@@ -94,9 +95,13 @@ Duration SessionTable::get_silence(const Session& session) const {
   return now - std::max(session.last_renewal_time, stall_detector_.get_last_stall_end());
 }
 
+TimePoint SessionTable::get_last_write_stall_end() const {
+  return std::max(stall_detector_.get_last_stall_end(), cluster_.get_last_election_wait_time());
+}
+
 Duration SessionTable::get_time_without_write_progress(const Session& session) const {
   const TimePoint now = get_time();
-  return now - std::max(session.last_write_progress_time, stall_detector_.get_last_stall_end());
+  return now - std::max(session.last_write_progress_time, get_last_write_stall_end());
 }
 
 bool SessionTable::is_silent(const Session& session) const { return get_silence(session) >= kSessionTerm; }
@@ -107,7 +112,7 @@ std::vector<proto::Recall> SessionTable::list_overdue_recalls(const Session& ses
   std::vector<proto::Recall> recalls;
   const TimePoint cutoff_time = get_time() - timeouts::kRecallProgressTimeout;
   for (const auto& [sequence, pending] : session.recalls) {
-    if (std::max(pending.time, stall_detector_.get_last_stall_end()) > cutoff_time) break;
+    if (std::max(pending.time, get_last_write_stall_end()) > cutoff_time) break;
     if (!pending.is_optional && pending.last_progress_time <= cutoff_time) recalls.push_back(pending.recall);
   }
   return recalls;

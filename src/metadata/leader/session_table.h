@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/cluster_client.h"
 #include "cluster/stall_detector.h"
 #include "common/ids.h"
 #include "metadata/range.h"
@@ -81,7 +82,7 @@ struct Session {
 // The leader's view of the replicated sessions, and the source of lease orders.
 class SessionTable {
  public:
-  explicit SessionTable(uint64_t term);
+  SessionTable(uint64_t term, const ClusterClient& cluster);
 
   // Adds or updates a session. An inherited one may hold read leases from an earlier leader, unless it is dormant.
   void mirror(SessionId session_id, const proto::SessionRecord& record, bool is_inherited);
@@ -130,7 +131,11 @@ class SessionTable {
   uint64_t add_confirmation_request(SessionId session_id, uint64_t request_id);
 
  private:
+  // No client can write while the manager's election waits, because the drives open only under a manager.
+  TimePoint get_last_write_stall_end() const;
+
   uint64_t term_;
+  const ClusterClient& cluster_;
   uint64_t last_sequence_ = 0;
   std::map<SessionId, std::shared_ptr<Session>> sessions_;
   std::set<SessionId> unacknowledged_ids_;
