@@ -18,6 +18,11 @@ constexpr int kMaxAppendsInFlight = 8;
 constexpr int kMaxHeartbeatsInFlight = 8;
 constexpr uint64_t kMaxAppendBytes = 512 * kKiB;
 constexpr int kMaxAppendEntryCount = 2048;
+// The log that a follower may lack, in units of RaftOptions::retained_bytes.
+constexpr uint64_t kMaxRetentionFactor = 32;
+// The further log that it may lack for each byte of its snapshot. A follower that is fast enough to catch up needs no
+// more, because appends have at most this many times as much in flight as a snapshot.
+constexpr uint64_t kRetainedBytesPerSnapshotByte = kMaxAppendsInFlight * kMaxAppendBytes / kMiB;
 // A follower counts as lagging for this many ticks for each one in which it lags, and for at most 10 s afterwards.
 constexpr int kLagScorePerTick = 10;
 constexpr int kMaxLagScore = 10s / timeouts::kRaftHeartbeatInterval;
@@ -104,13 +109,13 @@ bool Leader::is_unreachable() const {
 bool Leader::has_listener_outage() const { return unreachable_tick_count_ > kTimeoutTickCount; }
 
 // A disk is slow if it lacks what a quorum had synced a tick ago, so disks that are all slow do not count.
-void Leader::measure_lag(TimePoint now, Duration cpu_time) {
+void Leader::measure_lag(TimePoint now, ThreadTimes times) {
   const uint64_t commit_index = recent_commit_indexes_.back() > first_index_ ? recent_commit_indexes_.back() : 0;
   const bool has_slow_disk =
       storage_.get_durable_point().last_index < commit_index && get_commit_index() >= last_tick_index_;
   is_quorum_late_ = confirmed_round_ < last_tick_round_;
   unreachable_tick_count_ = is_unreachable() ? std::min(unreachable_tick_count_ + 1, kAbsenceTickCount) : 0;
-  slowness_.record_tick(has_slow_disk || is_quorum_late_ || unreachable_tick_count_ > 0, now, cpu_time);
+  slowness_.record_tick(has_slow_disk || is_quorum_late_ || unreachable_tick_count_ > 0, now, times);
   for (auto& [follower_id, follower] : followers_) {
     const bool is_late = follower.confirmed_round < last_tick_confirmed_round_ || follower.match_index < commit_index;
     if (follower.recovery != Recovery::kComplete) continue;
@@ -120,15 +125,16 @@ void Leader::measure_lag(TimePoint now, Duration cpu_time) {
   last_tick_index_ = storage_.get_last_index();
 }
 
-bool Leader::tick(TimePoint now, Duration cpu_time) {
+bool Leader::tick(TimePoint now, ThreadTimes times) {
   update_confirmed_round();
-  measure_lag(now, cpu_time);
+  measure_lag(now, times);
   last_tick_round_ = start_round();
   for (auto& [follower_id, follower] : followers_) {
     follower.is_heartbeat_due = true;
     follower.silent_tick_count = std::min(follower.silent_tick_count + 1, kAbsenceTickCount);
     follower.stalled_tick_count =
         is_current(follower_id) ? 0 : std::min(follower.stalled_tick_count + 1, kStallTickCount);
+    if (is_current(follower_id)) follower.snapshot_bytes = 0;
     if (follower.recovery == Recovery::kDelayed && now >= follower.recovery_time) {
       follower.recovery = Recovery::kConfirming;
       follower.recovery_round = round_;
@@ -152,6 +158,7 @@ void Leader::collect_follower_requests(const proto::RaftMember& member, uint64_t
   if (follower.mode == Mode::kSnapshotNeeded) {
     follower.mode = Mode::kSendingSnapshot;
     follower.next_index = storage_.get_applied_index() + 1;
+    follower.snapshot_bytes = 0;
     outbox.snapshot_destinations.push_back(member);
   }
   if (follower.next_index <= storage_.get_base_index()) start_probing(follower, storage_.get_base_index() + 1);
@@ -287,9 +294,11 @@ void Leader::start_probing(Follower& follower, uint64_t next_index) {
   follower.is_heartbeat_due = true;
 }
 
-void Leader::record_snapshot_progress(ReplicaId follower_id) {
+void Leader::record_snapshot_progress(ReplicaId follower_id, uint64_t byte_count) {
   const auto position = followers_.find(follower_id);
-  if (position != followers_.end()) position->second.stalled_tick_count = 0;
+  if (position == followers_.end()) return;
+  position->second.stalled_tick_count = 0;
+  position->second.snapshot_bytes += byte_count;
 }
 
 void Leader::handle_snapshot_result(ReplicaId follower_id, bool is_installed) {
@@ -345,10 +354,16 @@ bool Leader::is_dispensable() const {
   return voter_count >= get_quorum_size(membership);
 }
 
-uint64_t Leader::get_needed_index() const {
+uint64_t Leader::get_needed_index(const RaftOptions& options) const {
   uint64_t index = storage_.get_last_index();
   for (const auto& [follower_id, follower] : followers_) {
-    if (is_responsive(follower)) index = std::min(index, follower.next_index - 1);
+    // Appends in flight may have to be repeated.
+    const bool has_match = follower.match_index >= storage_.get_base_index();
+    const uint64_t follower_index = has_match ? follower.match_index : follower.next_index - 1;
+    if (!is_responsive(follower) || follower_index < storage_.get_base_index() || follower_index >= index) continue;
+    const uint64_t max_bytes =
+        kMaxRetentionFactor * options.retained_bytes + kRetainedBytesPerSnapshotByte * follower.snapshot_bytes;
+    if (storage_.count_bytes_after(follower_index) <= max_bytes) index = follower_index;
   }
   return index;
 }

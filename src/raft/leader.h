@@ -27,7 +27,7 @@ class Leader {
   uint64_t get_confirmed_round() const { return confirmed_round_; }
 
   // Call it every timeouts::kRaftHeartbeatInterval. Returns false once no quorum has responded for an election timeout.
-  bool tick(TimePoint now, Duration cpu_time);
+  bool tick(TimePoint now, ThreadTimes times);
   void collect_requests(uint64_t commit_index, Outbox& outbox);
   // Asks `follower_id` to campaign, if it has been sent the whole log. Returns whether it did.
   bool send_transfer(ReplicaId follower_id, uint64_t commit_index, Outbox& outbox);
@@ -36,7 +36,7 @@ class Leader {
 
   // `response` is null if the call failed.
   void handle_append_result(const AppendTicket& ticket, const Append::Response* response, TimePoint now);
-  void record_snapshot_progress(ReplicaId follower_id);
+  void record_snapshot_progress(ReplicaId follower_id, uint64_t byte_count);
   void handle_snapshot_result(ReplicaId follower_id, bool is_installed);
 
   // Whether the member responds, has recovered and holds everything that was committed a moment ago.
@@ -53,8 +53,8 @@ class Leader {
   std::optional<ReplicaId> choose_successor() const;
   // Whether the followers that answered recently form a quorum without this replica.
   bool is_dispensable() const;
-  // Responsive followers still need the entries after this index.
-  uint64_t get_needed_index() const;
+  // Responsive followers still need the entries after this index, except for those that are too far behind.
+  uint64_t get_needed_index(const RaftOptions& options) const;
 
  private:
   enum class Mode : uint8_t { kProbing, kReplicating, kSnapshotNeeded, kSendingSnapshot };
@@ -69,6 +69,7 @@ class Leader {
     Mode mode = Mode::kProbing;
     uint64_t next_index = 0;
     uint64_t match_index = 0;
+    uint64_t snapshot_bytes = 0;  // Received in its latest snapshot. 0 once it is current.
 
     uint64_t sent_sequence = 0;
     uint64_t received_sequence = 0;
@@ -98,7 +99,7 @@ class Leader {
   uint64_t get_quorum_value(uint64_t own_value, uint64_t (*get_value)(const Follower&)) const;
   void update_confirmed_round();
   bool is_unreachable() const;
-  void measure_lag(TimePoint now, Duration cpu_time);
+  void measure_lag(TimePoint now, ThreadTimes times);
 
   void collect_follower_requests(const proto::RaftMember& member, uint64_t commit_index, Outbox& outbox);
   Append::Request& add_request(const proto::RaftMember& member, uint64_t commit_index, bool has_entries,

@@ -359,7 +359,7 @@ void RaftCore::poll_leader(TimePoint now, Outbox& outbox) {
   const bool is_tick = now >= next_tick_time_;
   if (is_tick) {
     next_tick_time_ = now + timeouts::kRaftHeartbeatInterval;
-    if (!leader_->tick(now, cpu_time_)) {
+    if (!leader_->tick(now, thread_times_)) {
       if (leader_->is_dispensable()) yield_end_time_ = now + kYieldDuration;
       return resign_leadership(now);
     }

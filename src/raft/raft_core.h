@@ -41,8 +41,8 @@ class RaftCore {
   bool has_diverged() const { return has_diverged_; }
   // 0 if it is unknown.
   ReplicaId get_leader_id() const { return leader_id_; }
-  // The processor time that the thread has used for its load. Set it before a poll at or after the deadline.
-  void set_cpu_time(Duration cpu_time) { cpu_time_ = cpu_time; }
+  // Set them before a poll at or after the deadline.
+  void set_thread_times(ThreadTimes times) { thread_times_ = times; }
   // While it is set, this replica does not count its own vote or its own log. See MemberAddresses::is_unconfirmed.
   void set_has_unconfirmed_address(bool value) { has_unconfirmed_address_ = value; }
   // Leaves `leader_address` empty.
@@ -87,7 +87,7 @@ class RaftCore {
   ReplicaIdentity identity_;
   RaftStorage& storage_;
   std::mt19937_64 random_;
-  Duration cpu_time_{};
+  ThreadTimes thread_times_;
   BootId boot_id_;
   RollbackDetector detector_;
   bool is_recovering_ = true;

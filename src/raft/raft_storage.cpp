@@ -24,9 +24,6 @@ constexpr uint64_t kMaxIndexOrTerm = uint64_t{1} << 62;
 constexpr int kMaxTermGapCount = 64;
 constexpr uint64_t kMaxCachedBytes = 4 * kMiB;
 constexpr uint64_t kMaxCachedEntryCount = 4096;
-// How far the log may exceed RaftOptions::retained_bytes for the sake of a follower that is catching up. It must hold
-// every entry that arrives during a snapshot, or the follower needs another one.
-constexpr uint64_t kMaxRetentionFactor = 32;
 
 // Big-endian, so that keys sort by index.
 std::string encode_integer(uint64_t value) {
@@ -223,16 +220,15 @@ void RaftStorage::truncate_log(uint64_t last_index, WriteBatch& batch) {
 }
 
 void RaftStorage::compact_log(const RaftOptions& options, uint64_t needed_index) {
-  const auto exceeds_retention = [&](uint64_t base_index, uint64_t factor) {
-    return applied_index_ - base_index > factor * options.retained_entry_count ||
-           get_end_offset(applied_index_) - get_end_offset(base_index) > factor * options.retained_bytes;
+  const auto exceeds_retention = [&](uint64_t base_index, uint64_t last_index, uint64_t factor) {
+    return last_index - base_index > factor * options.retained_entry_count ||
+           get_end_offset(last_index) - get_end_offset(base_index) > factor * options.retained_bytes;
   };
   // Compacting in large steps keeps the number of range tombstones small.
-  if (!exceeds_retention(get_base_index(), 2)) return;
   uint64_t index = get_base_index();
-  const bool is_too_long = get_end_offset(applied_index_) - base_offset_ > kMaxRetentionFactor * options.retained_bytes;
-  if (!is_too_long && exceeds_retention(std::clamp(needed_index, index, applied_index_), 1)) return;
-  while (exceeds_retention(index, 1)) ++index;
+  const uint64_t max_index = std::clamp(needed_index, index, applied_index_);
+  if (!exceeds_retention(index, applied_index_, 2) || !exceeds_retention(index, max_index, 1)) return;
+  while (index < max_index && exceeds_retention(index, applied_index_, 1)) ++index;
 
   write_state();
   proto::RaftLogBase base = describe_prefix(index);

@@ -59,7 +59,7 @@ class RaftStorage {
   std::shared_ptr<const Entry> read_entry(uint64_t index) const;
   // Replaces the entries from `first_index` on, which must not be applied.
   void write_entries(uint64_t first_index, std::vector<Entry> entries);
-  // Discards old applied entries. Keeps those after `needed_index` too, unless the log has become very long.
+  // Discards old applied entries. Keeps those after `needed_index` too.
   void compact_log(const RaftOptions& options, uint64_t needed_index);
 
   // The latest membership in the log, committed or not. It has no members in a replica that has received none.

@@ -103,7 +103,7 @@ void ReplicaDriver::run_step() {
   addresses_.observe_membership(storage_->get_membership());
   core_.set_has_unconfirmed_address(has_unconfirmed_address(identity_.replica_id));
   const TimePoint now = get_time();
-  if (now >= core_.get_deadline()) core_.set_cpu_time(measure_load());
+  if (now >= core_.get_deadline()) core_.set_thread_times({measure_load(), Executor::get_current().get_wakeup_delay()});
   send_requests(core_.poll(now));
   if (storage_->needs_sync()) sync_requested_.notify_all();
   if (!is_serving()) stop_serving();
@@ -116,7 +116,7 @@ void ReplicaDriver::run_step() {
     start_serving();
   }
   const Leader* leader = core_.get_leader();
-  storage_->compact_log(options_, leader != nullptr ? leader->get_needed_index() : storage_->get_last_index());
+  storage_->compact_log(options_, leader != nullptr ? leader->get_needed_index(options_) : storage_->get_last_index());
   if (!storage_->get_status().is_ok()) request_step();
 }
 
@@ -241,8 +241,8 @@ Task<> ReplicaDriver::send_append_request(OutgoingRequest<Append, AppendTicket> 
 
 Task<> ReplicaDriver::send_snapshot(std::unique_ptr<SnapshotSender> sender, proto::RaftMember destination,
                                     uint64_t term) {
-  const Status status = co_await sender->send(endpoint_, addresses_.get_address(destination), [&] {
-    if (core_.is_leader()) core_.get_leader()->record_snapshot_progress(destination.replica_id());
+  const Status status = co_await sender->send(endpoint_, addresses_.get_address(destination), [&](uint64_t byte_count) {
+    if (core_.is_leader()) core_.get_leader()->record_snapshot_progress(destination.replica_id(), byte_count);
   });
   DCFS_LOG_INFO("Raft group {}: snapshot for replica {} ended: {}", identity_.raft_group_id, destination.replica_id(),
                 status.to_string());

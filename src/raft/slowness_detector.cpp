@@ -16,28 +16,34 @@ constexpr int kRecoveryDivisor = 2;
 constexpr size_t kPromptHandoverCount = 2;
 constexpr int kBackoffFactor = 8;
 constexpr size_t kMaxBackoffCount = 3;
+constexpr Duration kMaxStarvedDuration = 3 * kMaxSlowDuration;
 // A leader that is not slow for this long shows that the group as a whole is not.
 constexpr Duration kBackoffResetDuration = 3s;
 
 }  // namespace
 
-void SlownessDetector::record_tick(bool is_slow, TimePoint now, Duration cpu_time) {
-  const bool is_loaded = cpu_time - std::exchange(last_cpu_time_, cpu_time) > (now - last_tick_time_) / 2;
+void SlownessDetector::record_tick(bool is_slow, TimePoint now, ThreadTimes times) {
+  const ThreadTimes last_times = std::exchange(last_times_, times);
+  const bool is_loaded = times.cpu_time - last_times.cpu_time > (now - last_tick_time_) / 2;
+  const bool is_starved = times.wakeup_delay - last_times.wakeup_delay > (now - last_tick_time_) / 2;
   const Duration elapsed = std::min(now - std::exchange(last_tick_time_, now), kMaxTickWeight);
   if (!is_loaded && (is_slow || elapsed > 2 * timeouts::kRaftHeartbeatInterval)) {
     slow_duration_ += elapsed;
+    if (is_starved) starved_duration_ += elapsed;
     last_slow_time_ = now;
     return;
   }
   slow_duration_ = std::max(slow_duration_ - elapsed / kRecoveryDivisor, Duration::zero());
+  starved_duration_ = std::min(starved_duration_, slow_duration_);
   if (now < last_slow_time_ + kBackoffResetDuration) return;
-  slow_duration_ = {};
+  slow_duration_ = starved_duration_ = {};
   slow_predecessors_.clear();
 }
 
 bool SlownessDetector::should_hand_over() const {
   Duration limit = kMaxSlowDuration;
   for (size_t count = kPromptHandoverCount; count <= slow_predecessors_.size(); ++count) limit *= kBackoffFactor;
+  if (starved_duration_ >= kMaxStarvedDuration) limit = kMaxStarvedDuration;
   return last_slow_time_ == last_tick_time_ && slow_duration_ >= std::max(limit, handover_cost_);
 }
 

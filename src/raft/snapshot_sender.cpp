@@ -14,15 +14,17 @@ SnapshotSender::SnapshotSender(RaftStorage& storage, proto::RaftRequestHeader he
   next_chunk_.set_transfer_id(get_random()());
 }
 
-Task<Status> SnapshotSender::send(RpcEndpoint& endpoint, Address address, std::function<void()> on_chunk_stored) {
+Task<Status> SnapshotSender::send(RpcEndpoint& endpoint, Address address,
+                                  std::function<void(uint64_t byte_count)> on_chunk_stored) {
   for (bool is_last = false; !is_last;) {
     proto::InstallRaftSnapshot::Request chunk = read_chunk();
     // A failed scan looks like the end of the keys.
     DCFS_CO_RETURN_IF_ERROR(storage_.get_status());
     is_last = chunk.is_last();
+    const uint64_t byte_count = chunk.ByteSizeLong();
     DCFS_CO_RETURN_IF_ERROR(co_await endpoint.call<proto::InstallRaftSnapshot>(
         address, std::move(chunk), {.timeout = timeouts::kLongCallTimeout}));
-    on_chunk_stored();
+    on_chunk_stored(byte_count);
   }
   co_return Status();
 }

@@ -12,7 +12,7 @@ class SnapshotSender {
   SnapshotSender(RaftStorage& storage, proto::RaftRequestHeader header, uint64_t chunk_bytes);
 
   // Returns once the follower has durably installed the snapshot.
-  Task<Status> send(RpcEndpoint& endpoint, Address address, std::function<void()> on_chunk_stored);
+  Task<Status> send(RpcEndpoint& endpoint, Address address, std::function<void(uint64_t byte_count)> on_chunk_stored);
 
  private:
   proto::InstallRaftSnapshot::Request read_chunk();

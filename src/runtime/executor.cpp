@@ -51,7 +51,10 @@ Executor::Activation::~Activation() { current_executor = previous_; }
 
 void Executor::run_turn() {
   TimePoint now = get_time();
-  if (turn_due_time_ < now) limiter_.record_delay(now - turn_due_time_, now);
+  if (turn_due_time_ < now) {
+    limiter_.record_delay(now - turn_due_time_, now);
+    wakeup_delay_ += now - turn_due_time_;
+  }
   turn_deadline_ = now + kMaxTurnDuration;
   while (!timers_.empty() && timers_.begin()->deadline_ <= now) {
     timers_.begin()->has_expired_ = true;

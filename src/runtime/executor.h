@@ -31,6 +31,8 @@ class Executor {
   bool is_yield_due() const { return get_time() >= turn_deadline_; }
   // See BackgroundLimiter.
   void record_read_stage(Duration duration) { limiter_.record_read_stage(duration); }
+  // The total time by which turns have started late, because the thread was not scheduled. Its own work adds nothing.
+  Duration get_wakeup_delay() const { return wakeup_delay_; }
 
   // Monotonic. Advances while the process is stopped.
   virtual TimePoint get_time() const = 0;
@@ -81,6 +83,7 @@ class Executor {
   TrafficClass traffic_class_ = TrafficClass::kControl;
   TimePoint turn_deadline_;
   TimePoint turn_due_time_ = TimePoint::max();  // When the next turn starts if nothing delays the thread.
+  Duration wakeup_delay_{};
   IntrusiveMultiset<Waiter> timers_;
 };
 

@@ -7,8 +7,6 @@
 namespace dcfs::raft {
 namespace {
 
-// Small enough that compaction and snapshots of several chunks are common.
-const RaftOptions kOptions{.retained_entry_count = 20, .snapshot_chunk_bytes = 40};
 constexpr uint64_t kKeyCount = 16;
 constexpr int kCallersPerKind = 2;
 
@@ -84,8 +82,8 @@ class RaftCluster::CheckedStateMachine : public StateMachine {
   TaskScope tasks_;
 };
 
-RaftCluster::RaftCluster(uint64_t seed)
-    : simulator_(seed), administrator_(&simulator_.create_process("administrator")) {
+RaftCluster::RaftCluster(uint64_t seed, RaftOptions options)
+    : options_(std::move(options)), simulator_(seed), administrator_(&simulator_.create_process("administrator")) {
   administrator_->run_function([&] {
     administrator_transport_ = administrator_->create_transport(Role::kServer);
     administrator_endpoint_ = std::make_unique<RpcEndpoint>(*administrator_transport_);
@@ -123,7 +121,7 @@ void RaftCluster::start_server(ServerId server_id) {
     const auto factory = [this, server_id](Replica& replica) {
       return std::make_unique<CheckedStateMachine>(*this, server_id, replica);
     };
-    server.host = std::make_unique<RaftHost>(server_id, *server.endpoint, server.engine, factory, kOptions);
+    server.host = std::make_unique<RaftHost>(server_id, *server.endpoint, server.engine, factory, options_);
     server.tasks = std::make_unique<TaskScope>();
     server.tasks->spawn([&server]() -> Task<> { EXPECT_TRUE((co_await server.host->start()).is_ok()); });
   });

@@ -26,7 +26,10 @@ class RaftCluster {
   static constexpr ServerId kVoterCount = 5;
   static constexpr ServerId kServerCount = 7;
 
-  explicit RaftCluster(uint64_t seed);
+  // Small enough that compaction and snapshots of several chunks are common.
+  static inline const RaftOptions kDefaultOptions{.retained_entry_count = 20, .snapshot_chunk_bytes = 40};
+
+  explicit RaftCluster(uint64_t seed, RaftOptions options = kDefaultOptions);
   ~RaftCluster();
 
   Simulator& get_simulator() { return simulator_; }
@@ -107,6 +110,7 @@ class RaftCluster {
   Status run_operation(ServerId server_id, Task<Status> (RaftCluster::*operation)(Replica&), Duration timeout);
   Status change_membership(ServerId leader, proto::ChangeMembership::Request request);
 
+  const RaftOptions options_;
   Simulator simulator_;
   History history_;
   bool is_workload_enabled_ = false;

@@ -103,6 +103,25 @@ TEST(SlowGroupTest, TwoReplicasThatStallTogetherDoNotHandOverBackAndForth) {
   }
 }
 
+TEST(SlowGroupTest, EachOfSixLeadersThatAreStarvedInTurnHandsOver) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    RaftCluster cluster(seed);
+    Simulator& simulator = cluster.get_simulator();
+    cluster.set_workload_enabled(true);
+    for (int turn = 0; turn < 6; ++turn) {
+      const ServerId leader = cluster.find_leader().value();
+      const TimePoint deadline = simulator.get_time() + 4s;
+      while (cluster.find_leader().value_or(leader) == leader) {
+        ASSERT_LT(simulator.get_time(), deadline) << "seed " << seed << ", turn " << turn;
+        cluster.get_process(leader).pause();
+        simulator.run_for(250ms);
+        cluster.get_process(leader).resume();
+        simulator.run_for(20ms);
+      }
+    }
+  }
+}
+
 TEST(SlowGroupTest, ALeaderThatIsLateBecauseOfItsLoadDoesNotHandOver) {
   RaftCluster cluster(1);
   SimulatedProcess& leader = cluster.get_process(cluster.find_leader().value());
