@@ -26,6 +26,7 @@ constexpr uint64_t kRetainedBytesPerSnapshotByte = kMaxAppendsInFlight * kMaxApp
 // A follower counts as lagging for this many ticks for each one in which it lags, and for at most 10 s afterwards.
 constexpr int kLagScorePerTick = 10;
 constexpr int kMaxLagScore = 10s / timeouts::kRaftHeartbeatInterval;
+constexpr int kMaxHighLatencyTickCount = kTimeoutTickCount / 2;
 
 }  // namespace
 
@@ -108,6 +109,14 @@ bool Leader::is_unreachable() const {
 
 bool Leader::has_listener_outage() const { return unreachable_tick_count_ > kTimeoutTickCount; }
 
+Duration Leader::get_quorum_latency() const {
+  static constexpr Duration kMaxLatency = timeouts::kRaftHeartbeatInterval;
+  const uint64_t margin = get_quorum_value(kMaxLatency.count(), [](const Follower& follower) -> uint64_t {
+    return std::max(kMaxLatency - follower.tick_latency.value_or(kMaxLatency), Duration::zero()).count();
+  });
+  return kMaxLatency - Duration(margin);
+}
+
 // A disk is slow if it lacks what a quorum had synced a tick ago, so disks that are all slow do not count.
 void Leader::measure_lag(TimePoint now, ThreadTimes times) {
   const uint64_t commit_index = recent_commit_indexes_.back() > first_index_ ? recent_commit_indexes_.back() : 0;
@@ -115,9 +124,14 @@ void Leader::measure_lag(TimePoint now, ThreadTimes times) {
       storage_.get_durable_point().last_index < commit_index && get_commit_index() >= last_tick_index_;
   is_quorum_late_ = confirmed_round_ < last_tick_round_;
   unreachable_tick_count_ = is_unreachable() ? std::min(unreachable_tick_count_ + 1, kAbsenceTickCount) : 0;
-  slowness_.record_tick(has_slow_disk || is_quorum_late_ || unreachable_tick_count_ > 0, now, times);
+  const Duration quorum_latency = get_quorum_latency();
+  slowness_.record_tick(has_slow_disk || is_quorum_late_ || unreachable_tick_count_ > 0, quorum_latency, now, times);
   for (auto& [follower_id, follower] : followers_) {
     const bool is_late = follower.confirmed_round < last_tick_confirmed_round_ || follower.match_index < commit_index;
+    const std::optional<Duration> latency = std::exchange(follower.tick_latency, std::nullopt);
+    follower.high_latency_tick_count = latency && is_markedly_slower(*latency, quorum_latency)
+                                           ? std::min(follower.high_latency_tick_count + 1, kMaxHighLatencyTickCount)
+                                           : 0;
     if (follower.recovery != Recovery::kComplete) continue;
     follower.lag_score = std::clamp(follower.lag_score + (is_late ? kLagScorePerTick : -1), 0, kMaxLagScore);
   }
@@ -128,6 +142,7 @@ void Leader::measure_lag(TimePoint now, ThreadTimes times) {
 bool Leader::tick(TimePoint now, ThreadTimes times) {
   update_confirmed_round();
   measure_lag(now, times);
+  last_tick_time_ = now;
   last_tick_round_ = start_round();
   for (auto& [follower_id, follower] : followers_) {
     follower.is_heartbeat_due = true;
@@ -220,6 +235,7 @@ void Leader::offer_leadership(ReplicaId follower_id, uint64_t commit_index, Outb
   const proto::RaftMember& member = *find_member(storage_.get_membership(), follower_id);
   Append::Request& request = add_request(member, commit_index, /*has_entries=*/false, outbox);
   for (const ReplicaId id : slowness_.list_slow_leaders(identity_.replica_id)) request.add_slow_leader_ids(id);
+  request.set_probe_timeout_us(slowness_.get_probe_timeout().value_or(0s) / 1us);
   // The next offer goes to another follower, because this one may be cut off from the rest.
   ++followers_.at(follower_id).offer_count;
 }
@@ -256,6 +272,8 @@ void Leader::handle_append_result(const AppendTicket& ticket, const Append::Resp
   }
   if (follower.recovery >= Recovery::kCatchingUp) {
     follower.confirmed_round = std::max(follower.confirmed_round, ticket.round);
+    if (!follower.tick_latency && last_tick_round_ > 0 && ticket.round >= last_tick_round_)
+      follower.tick_latency = now - last_tick_time_;
   }
 }
 
@@ -328,12 +346,14 @@ bool Leader::is_stalled(ReplicaId replica_id) const {
 
 bool Leader::is_lagging(ReplicaId replica_id) const {
   const auto position = followers_.find(replica_id);
-  return position != followers_.end() && (position->second.lag_score > 0 || is_quorum_late_);
+  if (position == followers_.end()) return false;
+  const Follower& follower = position->second;
+  return follower.lag_score > 0 || follower.high_latency_tick_count == kMaxHighLatencyTickCount || is_quorum_late_;
 }
 
 std::optional<ReplicaId> Leader::choose_successor() const {
   const Membership& membership = storage_.get_membership();
-  if (!slowness_.should_hand_over() && is_voter(membership, identity_.replica_id)) return std::nullopt;
+  if (!slowness_.get_probe_timeout() && is_voter(membership, identity_.replica_id)) return std::nullopt;
   // A leader cannot see the lag of a follower that stalls at the same times, so a handover is the stronger evidence.
   const auto get_rank = [&](ReplicaId id) {
     return std::tuple(followers_.at(id).offer_count, slowness_.get_predecessor_rank(id), followers_.at(id).lag_score);

@@ -49,7 +49,8 @@ class Leader {
   bool is_lagging(ReplicaId replica_id) const;
   void set_has_unconfirmed_address(bool value) { has_unconfirmed_address_ = value; }
   void set_handover_cost(Duration cost) { slowness_.set_handover_cost(cost); }
-  // Returns the voter to hand over to, if this leader is too slow or is no longer a voter.
+  bool is_too_slow() const { return slowness_.is_too_slow(); }
+  // Returns the voter to hand over to, if this leader is slow or is no longer a voter.
   std::optional<ReplicaId> choose_successor() const;
   // Whether the followers that answered recently form a quorum without this replica.
   bool is_dispensable() const;
@@ -77,6 +78,8 @@ class Leader {
     uint64_t sent_round = 0;
     uint64_t confirmed_round = 0;
     int lag_score = 0;  // Rises in each tick in which the follower lags, and falls slowly in the others.
+    std::optional<Duration> tick_latency;  // Of its answer to the latest tick.
+    int high_latency_tick_count = 0;       // In a row, compared with a quorum.
     uint64_t offer_count = 0;
     int appends_in_flight = 0;
     int heartbeats_in_flight = 0;
@@ -99,6 +102,8 @@ class Leader {
   uint64_t get_quorum_value(uint64_t own_value, uint64_t (*get_value)(const Follower&)) const;
   void update_confirmed_round();
   bool is_unreachable() const;
+  // Returns the time that a quorum took to answer the latest tick, or one heartbeat interval if it has not.
+  Duration get_quorum_latency() const;
   void measure_lag(TimePoint now, ThreadTimes times);
 
   void collect_follower_requests(const proto::RaftMember& member, uint64_t commit_index, Outbox& outbox);
@@ -121,6 +126,7 @@ class Leader {
   uint64_t confirmed_round_ = 0;
   int unconfirmed_tick_count_ = 0;
   int unreachable_tick_count_ = 0;
+  TimePoint last_tick_time_;
   uint64_t last_tick_round_ = 0;
   uint64_t last_tick_confirmed_round_ = 0;
   uint64_t last_tick_index_ = 0;

@@ -279,13 +279,13 @@ void RaftCore::record_own_vote(TimePoint now) {
   election_->record_vote(identity_.replica_id, make_response_header(), decision, now, now);
 }
 
-void RaftCore::start_probe(TimePoint now) {
+void RaftCore::start_probe(Duration timeout, TimePoint now) {
   if (election_ || is_recovering_) return;
   election_.emplace(Election::Kind::kProbe, storage_.get_membership(), detector_, TimePoint::min());
   record_own_vote(now);
   ++election_id_;
   next_tick_time_ = now;
-  probe_deadline_ = now + timeouts::kRaftHeartbeatInterval;
+  probe_deadline_ = now + timeout;
 }
 
 void RaftCore::poll_probe(TimePoint now, Outbox& outbox) {
@@ -381,7 +381,7 @@ void RaftCore::poll_leader(TimePoint now, Outbox& outbox) {
   // A slow leader stays until it is replaced. If the whole group is slow, no election could succeed.
   if (!is_tick || !successor_id) return;
   leader_->offer_leadership(*successor_id, commit_index_, outbox);
-  if (leader_->is_dispensable()) yield_end_time_ = now + kYieldDuration;
+  if (leader_->is_too_slow() && leader_->is_dispensable()) yield_end_time_ = now + kYieldDuration;
 }
 
 bool RaftCore::accept_leader(const proto::RaftRequestHeader& header, TimePoint now) {
@@ -423,7 +423,7 @@ Result<Append::Response> RaftCore::handle_append_request(Append::Request request
   *response.mutable_header() = make_response_header();
   if (response.is_accepted()) {
     if (!is_probing()) slow_leader_ids_.assign(request.slow_leader_ids().begin(), request.slow_leader_ids().end());
-    if (!request.slow_leader_ids().empty()) start_probe(now);
+    if (!request.slow_leader_ids().empty()) start_probe(request.probe_timeout_us() * 1us, now);
     if (request.should_campaign()) start_election(Election::Kind::kTransfer, now);
   }
   return response;

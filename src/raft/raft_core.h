@@ -74,7 +74,7 @@ class RaftCore {
   void start_election(Election::Kind kind, TimePoint now, uint64_t min_term = 0);
   bool is_probing() const { return election_ && election_->get_kind() == Election::Kind::kProbe; }
   void record_own_vote(TimePoint now);
-  void start_probe(TimePoint now);
+  void start_probe(Duration timeout, TimePoint now);
   void poll_probe(TimePoint now, Outbox& outbox);
   void poll_election(TimePoint now, Outbox& outbox);
   void request_votes(TimePoint now, Outbox& outbox);

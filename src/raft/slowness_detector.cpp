@@ -22,10 +22,11 @@ constexpr Duration kBackoffResetDuration = 3s;
 
 }  // namespace
 
-void SlownessDetector::record_tick(bool is_slow, TimePoint now, ThreadTimes times) {
+void SlownessDetector::record_tick(bool is_slow, Duration quorum_latency, TimePoint now, ThreadTimes times) {
   const ThreadTimes last_times = std::exchange(last_times_, times);
   const bool is_loaded = times.cpu_time - last_times.cpu_time > (now - last_tick_time_) / 2;
   const bool is_starved = times.wakeup_delay - last_times.wakeup_delay > (now - last_tick_time_) / 2;
+  latency_.record_tick(quorum_latency, is_loaded);
   const Duration elapsed = std::min(now - std::exchange(last_tick_time_, now), kMaxTickWeight);
   if (!is_loaded && (is_slow || elapsed > 2 * timeouts::kRaftHeartbeatInterval)) {
     slow_duration_ += elapsed;
@@ -40,11 +41,15 @@ void SlownessDetector::record_tick(bool is_slow, TimePoint now, ThreadTimes time
   slow_predecessors_.clear();
 }
 
-bool SlownessDetector::should_hand_over() const {
+bool SlownessDetector::is_too_slow() const {
   Duration limit = kMaxSlowDuration;
   for (size_t count = kPromptHandoverCount; count <= slow_predecessors_.size(); ++count) limit *= kBackoffFactor;
   if (starved_duration_ >= kMaxStarvedDuration) limit = kMaxStarvedDuration;
   return last_slow_time_ == last_tick_time_ && slow_duration_ >= std::max(limit, handover_cost_);
+}
+
+std::optional<Duration> SlownessDetector::get_probe_timeout() const {
+  return is_too_slow() ? timeouts::kRaftHeartbeatInterval : latency_.get_probe_timeout(handover_cost_);
 }
 
 size_t SlownessDetector::get_predecessor_rank(ReplicaId replica_id) const {
@@ -52,7 +57,7 @@ size_t SlownessDetector::get_predecessor_rank(ReplicaId replica_id) const {
 }
 
 std::vector<ReplicaId> SlownessDetector::list_slow_leaders(ReplicaId leader_id) const {
-  std::vector<ReplicaId> leader_ids = slow_predecessors_;
+  std::vector<ReplicaId> leader_ids = is_too_slow() ? slow_predecessors_ : latency_.get_slow_predecessors();
   leader_ids.push_back(leader_id);
   if (leader_ids.size() >= kPromptHandoverCount + kMaxBackoffCount) leader_ids.erase(leader_ids.begin());
   return leader_ids;

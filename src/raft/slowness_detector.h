@@ -1,6 +1,6 @@
 #pragma once
 
-#include "raft/protocol.h"
+#include "raft/latency_detector.h"
 
 namespace dcfs::raft {
 
@@ -19,20 +19,26 @@ class SlownessDetector {
  public:
   // `slow_predecessors` are the leaders in a row that handed over because they were slow, oldest first.
   SlownessDetector(std::vector<ReplicaId> slow_predecessors, TimePoint now)
-      : slow_predecessors_(std::move(slow_predecessors)), last_tick_time_(now), last_slow_time_(now) {}
+      : latency_(slow_predecessors),
+        slow_predecessors_(std::move(slow_predecessors)),
+        last_tick_time_(now),
+        last_slow_time_(now) {}
 
   // Call it at each of the leader's ticks. A tick that is late counts as slow too.
   // A tick in which `times.cpu_time` rose by over half of the elapsed time never does: the load would follow
   // the leadership, and the handover would add to it.
-  void record_tick(bool is_slow, TimePoint now, ThreadTimes times);
+  void record_tick(bool is_slow, Duration quorum_latency, TimePoint now, ThreadTimes times);
   void set_handover_cost(Duration cost) { handover_cost_ = cost; }
-  bool should_hand_over() const;
+  bool is_too_slow() const;
+  // Returns the time within which a quorum must answer a successor, or nothing if the leader should stay.
+  std::optional<Duration> get_probe_timeout() const;
   // Returns 0 unless `replica_id` is a slow predecessor, and the highest value for the most recent one.
   size_t get_predecessor_rank(ReplicaId replica_id) const;
   // Returns the `slow_predecessors` of the replica that `leader_id` hands over to.
   std::vector<ReplicaId> list_slow_leaders(ReplicaId leader_id) const;
 
  private:
+  LatencyDetector latency_;
   std::vector<ReplicaId> slow_predecessors_;
   Duration handover_cost_{};
   TimePoint last_tick_time_;

@@ -62,6 +62,47 @@ TEST_P(SlowLeaderTest, StaysThroughABriefSlowdown) {
   if (std::get<Slowness>(GetParam()) != Slowness::kLoss) EXPECT_EQ(cluster.get_leader_term(), term);
 }
 
+TEST(SlowGroupTest, ALeaderWhoseQuorumAnswersLateButWithinEachIntervalHandsOverToAFastReplica) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    RaftCluster cluster(seed);
+    Simulator& simulator = cluster.get_simulator();
+    cluster.set_workload_enabled(true);
+    const ServerId leader = cluster.find_leader().value();
+    const std::set<ServerId> slow_servers = {leader, RaftCluster::list_followers(leader).front()};
+    for (const ServerId id : slow_servers) {
+      simulator.set_host_conditions(cluster.get_process(id).get_host(), {.extra_delay = 12ms + seed * 1ms});
+    }
+    simulator.run_for(4s);
+    const ServerId successor = cluster.find_leader().value();
+    ASSERT_FALSE(slow_servers.contains(successor)) << "seed " << seed;
+    EXPECT_EQ(cluster.transfer_leadership(successor, get_founding_replica_id(leader)).get_code(),
+              ErrorCode::kUnavailable)
+        << "seed " << seed;
+  }
+}
+
+TEST(SlowGroupTest, ALeaderStaysIfNoOtherReplicaHasAMuchLowerLatency) {
+  RaftCluster cluster(1);
+  const uint64_t term = cluster.get_leader_term();
+  cluster.get_simulator().set_network_delay(10ms, 35ms);
+  cluster.get_simulator().run_for(5min);
+  EXPECT_EQ(cluster.get_leader_term(), term);
+}
+
+TEST(SlowGroupTest, HandoversEndIfTheLatencyFollowsTheLeadership) {
+  RaftCluster cluster(1);
+  Simulator& simulator = cluster.get_simulator();
+  const uint64_t term = cluster.get_leader_term();
+  for (int round = 0; round < 600; ++round) {
+    for (ServerId id = 0; id < RaftCluster::kVoterCount; ++id) {
+      simulator.set_host_conditions(cluster.get_process(id).get_host(),
+                                    {.extra_delay = cluster.find_leader() == id ? 25ms : 0ms});
+    }
+    simulator.run_for(100ms);
+  }
+  EXPECT_EQ(cluster.get_leader_term(), term + 2);
+}
+
 TEST(SlowGroupTest, HandoversBecomeRareIfEveryReplicaIsSlow) {
   RaftCluster cluster(1);
   const uint64_t term = cluster.get_leader_term();
