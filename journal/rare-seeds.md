@@ -102,8 +102,8 @@ The five-server hour ran in its original form (two drives of 1.5 GiB, seed 302) 
 | --- | --- | --- | --- |
 | 703473, 707442, 711856 | `4abe504` | Operations of 5.8 to 6.1 s | A server needs 3.5 to 5 ms per message. Its shard leader stayed for seconds. [That cause is fixed](bugs/slow-processor-keeps-leading.md); these seeds were not replayed. |
 | 703386 | `4abe504` | A write of 6.0 s, with two servers cut off soon after a full cluster was emptied | Not diagnosed |
-| 169, in CI | `f4ae3b6` | A read of 15 s; on `5ef3ecf` also a rename with `EIO` | Handshakes on a very slow processor freeze a server for 52 s after a power cut. It accepts connections, so [the election waits 20 s for it](bugs/election-passes-over-slow-voter.md). A wait within P3's bound would bring back that loss of metadata, so the seed is an expected failure of P3 alone. |
 | 156; 1024 with 6 servers and "full cluster" | `5ef3ecf`; `58705bd` | `ENOSPC` after a full cluster was emptied | Seed 1024: [a crashed client and a failover](bugs/failover-keeps-deleted-files.md). Seed 156 passes since the fix for [late heartbeats](bugs/enospc-on-late-heartbeats.md), which also changed its timing. |
+| 169, in CI | `f4ae3b6` | A read of 15 s; on `5ef3ecf` also a rename with `EIO` | [The `EIO` is fixed, and the delay stays](bugs/election-wait-ends-in-eio.md) |
 | 315961 | `080f66a` | A read of 6.2 s | Its stripe was deleted after it had read one piece, and the other holders were down, so it did not fetch the extents again |
 | 401489 | As `43ba339`, 6 servers, "full cluster" | `EIO` after a power cut | Drives of 132 KiB/s took over 10 s to open |
 | 1030307, 1019247 | `4c5bbe1` | A read of 3.4 s; a write of 6.4 s | Not diagnosed |

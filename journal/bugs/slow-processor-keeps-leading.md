@@ -5,5 +5,4 @@
 - **Cause.** A leader that uses over half of a core never counts as slow, because its load would follow the leadership. A slow processor looks the same.
 - **Fix.** The endpoint keeps the shortest recent time to send a control request. Above 0.5 ms, processor time does not count as load.
 - **Cost.** Two clock reads for each batch of control requests.
-- **Still open.** A leader whose quorum answers within 100 ms stays, and the fifth handover in a row waits for 7 minutes: `test_each_of_four_leaders_that_are_starved_in_turn_hands_over`.
 - **Test.** `ALeaderThatIsLateBecauseOfItsSlowProcessorHandsOver`.

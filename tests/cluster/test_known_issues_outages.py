@@ -17,27 +17,6 @@ def cluster(prepare_cluster):
     return cluster
 
 
-def count_leaderships(cluster, server_id):
-    """Returns 1 while the server leads shard 0, and otherwise 0."""
-    lines = (cluster.directory / f"logs/server-{server_id}.log").read_text().splitlines()
-    return sum(("leads term" in line) - ("stops leading" in line) for line in lines if "Raft group 1: replica" in line)
-
-
-@pytest.mark.xfail(
-    strict=False, reason="a leader that turns slow within 3 s of two handovers for slowness stays for 6.4 s or more"
-)
-def test_each_of_four_leaders_that_are_starved_in_turn_hands_over(cluster):
-    for _ in range(4):
-        wait_until(lambda: any(count_leaderships(cluster, server_id) for server_id in range(5)))
-        leader = next(server_id for server_id in range(5) if count_leaderships(cluster, server_id))
-        deadline = time.monotonic() + 5
-        while count_leaderships(cluster, leader):
-            assert time.monotonic() < deadline
-            for signal_number, duration in ((signal.SIGSTOP, 0.25), (signal.SIGCONT, 0.02)):
-                cluster.signal_server(leader, signal_number)
-                time.sleep(duration)
-
-
 @pytest.mark.xfail(
     strict=False,
     reason="with two replicas rolled back and a third absent, a change from the last 100 ms is lost without a report",

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "simulation/raft/raft_cluster.h"
@@ -161,6 +162,21 @@ TEST(SlowGroupTest, EachOfSixLeadersThatAreStarvedInTurnHandsOver) {
       }
     }
   }
+}
+
+// Expected to fail. The third cannot tell a slow link from one that its leadership saturates, and backs off.
+TEST(SlowGroupKnownIssueTest, EachOfThreeLeadersWhoseLinksTurnSlowInTurnHandsOver) {
+  RaftCluster cluster(1);
+  Simulator& simulator = cluster.get_simulator();
+  const auto slow_down_leader = [&] {
+    const ServerId leader = cluster.find_leader().value();
+    simulator.set_host_conditions(cluster.get_process(leader).get_host(), {.extra_delay = 150ms});
+    const bool is_replaced = simulator.run_until([&] { return cluster.find_leader().value_or(leader) != leader; }, 5s);
+    simulator.set_host_conditions(cluster.get_process(leader).get_host(), {});
+    return is_replaced;
+  };
+  for (int turn = 0; turn < 2; ++turn) ASSERT_TRUE(slow_down_leader());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(slow_down_leader()), "slow_down_leader");
 }
 
 TEST(SlowGroupTest, ALeaderThatIsLateBecauseOfItsLoadDoesNotHandOver) {

@@ -37,7 +37,7 @@ class PausedVoterTest : public testing::TestWithParam<RaftGroupId> {
   // Each call has its own client, so that it is the only one that waits.
   TestClient& add_client() { return clients.emplace_back(cluster); }
 
-  static void expect_success(TestClient& client, const std::string& call_name, auto function) {
+  static void expect_success(TestClient& client, const std::string& call_name, const auto& function) {
     client.spawn([=](FileSystem& files) -> Task<> {
       const auto result = co_await function(files);
       EXPECT_TRUE(result.is_ok()) << call_name << ": " << result.to_string();
