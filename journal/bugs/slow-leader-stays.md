@@ -7,3 +7,4 @@
 - **Cost.** A group that is starved as a whole can change its leader every 2.4 s, if probes succeed. One whose round trips all exceed 20 ms sends a probe every 100 ms.
 - **Still open.** The third leader in a row with a slow link or disk backs off: `SlowGroupKnownIssueTest`. It cannot tell that from a link or disk that its leadership saturates, and each handover drops all read leases, which adds load.
 - **Test.** `ALeaderWhoseQuorumAnswersLateButWithinEachIntervalHandsOverToAFastReplica`. `EachOfSixLeadersThatAreStarvedInTurnHandsOver` replaces an expected failure on real processes, with the same stalls and a limit of 4 s instead of 5 s.
+  `NoRequestForTheMapTimesOutInTheLeadersQueue` relied on a starved leader that stays. Its followers are now starved too.

@@ -78,7 +78,8 @@ TEST_F(LargeClusterTest, ClientsShareOneRateOfStatisticsReports) {
 
 TEST_F(LargeClusterTest, NoRequestForTheMapTimesOutInTheLeadersQueue) {
   SimulatedServer& leader = cluster.get_server(cluster.find_leader(kManagerRaftGroup));
-  leader.process->set_turn_interval(20ms);
+  // The leader would hand over to a follower that is fast.
+  for (ServerId id = 0; id < kManagerReplicaCount; ++id) cluster.get_server(id).process->set_turn_interval(20ms);
   SimulatedClient& client = cluster.add_rpc_client();
   int timeout_count = 0;
   cluster.run(client, [&]() -> Task<> {
