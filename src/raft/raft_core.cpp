@@ -41,11 +41,21 @@ RaftCore::RaftCore(ReplicaIdentity identity, RaftStorage& storage, uint64_t seed
 
 Outbox RaftCore::poll(TimePoint now) {
   Outbox outbox;
-  if (!leader_ && !election_ && now >= election_deadline_) start_election(Election::Kind::kPreVote, now);
+  if (!leader_ && !election_ && now >= election_deadline_) handle_election_timeout(now);
   if (is_probing()) poll_probe(now, outbox);
   if (election_ && !is_probing()) poll_election(now, outbox);
   if (leader_) poll_leader(now, outbox);
   return outbox;
+}
+
+// A timer that is late shows that this process has stalled. If the leader stalled with it, its heartbeats resume now.
+void RaftCore::handle_election_timeout(TimePoint now) {
+  const bool has_stalled = now > election_deadline_ + timeouts::kRaftHeartbeatInterval;
+  if (leader_id_ != 0 && has_stalled && std::exchange(may_postpone_election_, false)) {
+    election_deadline_ = now + timeouts::kRaftHeartbeatInterval + choose_duration(kMinShortTimeout, kMaxShortTimeout);
+  } else {
+    start_election(Election::Kind::kPreVote, now);
+  }
 }
 
 TimePoint RaftCore::get_deadline() const {
@@ -391,6 +401,7 @@ bool RaftCore::accept_leader(const proto::RaftRequestHeader& header, TimePoint n
   voted_boot_id_ = boot_id_;
   leader_id_ = header.source_replica_id();
   leader_contact_time_ = now;
+  may_postpone_election_ = true;
   listening_voter_deadline_.reset();
   last_veto_time_ = TimePoint::min();
   reset_election_timer(now);

@@ -56,6 +56,7 @@ class RaftCore {
   Duration choose_duration(Duration minimum, Duration maximum);
   void reset_election_timer(TimePoint now);
   void shorten_election_timer(TimePoint now);
+  void handle_election_timeout(TimePoint now);
   void advance_term(uint64_t term, TimePoint now);
   void become_follower(TimePoint now);
   void resign_leadership(TimePoint now);
@@ -100,6 +101,7 @@ class RaftCore {
   std::optional<BootId> voted_boot_id_;
   ReplicaId leader_id_ = 0;
   TimePoint leader_contact_time_;
+  bool may_postpone_election_ = false;  // Once after each contact.
   TimePoint candidate_support_deadline_ = TimePoint::min();
   TimePoint deferral_end_time_ = TimePoint::min();  // A recovering replica does not campaign before then.
   TimePoint yield_end_time_ = TimePoint::min();     // Until then, a former leader stops after the pre-vote.

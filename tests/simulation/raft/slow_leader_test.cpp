@@ -104,6 +104,21 @@ TEST(SlowGroupTest, HandoversEndIfTheLatencyFollowsTheLeadership) {
   EXPECT_EQ(cluster.get_leader_term(), term + 2);
 }
 
+TEST(SlowGroupTest, ALeaderStaysThroughAStallOfTheWholeGroup) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    RaftCluster cluster(seed);
+    const uint64_t term = cluster.get_leader_term();
+    const ServerId leader = cluster.find_leader().value();
+    for (ServerId id = 0; id < RaftCluster::kVoterCount; ++id) cluster.get_process(id).pause();
+    cluster.get_simulator().run_for(2s);
+    for (const ServerId id : RaftCluster::list_followers(leader)) cluster.get_process(id).resume();
+    cluster.get_simulator().run_for(50ms);
+    cluster.get_process(leader).resume();
+    cluster.get_simulator().run_for(2s);
+    EXPECT_EQ(cluster.get_leader_term(), term) << "seed " << seed;
+  }
+}
+
 TEST(SlowGroupTest, HandoversBecomeRareIfEveryReplicaIsSlow) {
   RaftCluster cluster(1);
   const uint64_t term = cluster.get_leader_term();
