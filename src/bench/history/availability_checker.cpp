@@ -53,16 +53,6 @@ std::map<std::pair<ClientId, uint64_t>, TimePoint> find_open_times(const History
 
 Duration get_latency_limit(const History& history, const Operation& operation, const LatencyLimits& limits) {
   const Duration limit = operation.is_file_complete ? limits.read : limits.other;
-  const bool is_near_outage = std::ranges::any_of(history.outages, [&](const Outage& outage) {
-    // A client that has crashed holds up the others only until its leases have ended.
-    const TimePoint end_time =
-        outage.end_time == TimePoint::max() ? outage.start_time + kRecoveryTime : outage.end_time;
-    return outage.start_time <= operation.end_time && end_time >= operation.start_time - limit;
-  });
-  if (!is_near_outage) return limits.healthy_time + limit;
-  const auto fault_count = std::ranges::count_if(history.fault_times, [&](TimePoint time) {
-    return time >= operation.start_time - limit && time <= operation.end_time;
-  });
   const auto client_fault_count = std::ranges::count_if(history.outages, [&](const Outage& outage) {
     return outage.client && !operation.is_file_complete && outage.start_time <= operation.end_time &&
            outage.start_time >= operation.start_time - limits.client_fault_delay;
@@ -72,8 +62,7 @@ Duration get_latency_limit(const History& history, const Operation& operation, c
     const bool overlaps = outage.start_time <= operation.end_time && outage.end_time >= operation.start_time;
     if (overlaps && !operation.is_file_complete) recall_delay += outage.recall_delay;
   }
-  return limits.healthy_time + recall_delay + limit * std::max<int64_t>(fault_count, 1) +
-         limits.client_fault_delay * client_fault_count;
+  return limits.healthy_time + recall_delay + limit + limits.client_fault_delay * client_fault_count;
 }
 
 // Returns the time from which the latency of `operation` counts: the end of the last outage that delayed it.

@@ -110,7 +110,6 @@ struct History {
   InodeId root_directory = kRootInode;  // Empty when the history starts. Inode ids are never reused.
   std::deque<Operation> operations;     // In any order.
   std::vector<Outage> outages;
-  std::vector<TimePoint> fault_times;  // When a fault began or ended. Simultaneous faults are listed once.
 };
 
 struct Violation {

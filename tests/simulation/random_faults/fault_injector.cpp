@@ -126,7 +126,6 @@ void FaultInjector::record_fault(std::string_view description) {
   const TimePoint now = simulator_.get_time();
   fault_events_.push_back(fmt::format("{} fault: {}", history::format_time(now), description));
   DCFS_LOG_INFO("{}", fault_events_.back());
-  if (history_.fault_times.empty() || history_.fault_times.back() != now) history_.fault_times.push_back(now);
 }
 
 // From too short to be noticed until well after the grace period.

@@ -255,14 +255,12 @@ TEST_F(HistoryCheckerTest, AClientFaultAddsItsDelayToTheLimit) {
   EXPECT_EQ(check_availability(history, {}).size(), 1);
 }
 
-TEST_F(HistoryCheckerTest, EachFaultAllowsOneMoreLatencyLimitOnlyNearAnOutage) {
+TEST_F(HistoryCheckerTest, TheLatencyLimitAppliesOnceHoweverManyOutagesOfOtherClientsOverlap) {
   add(1, 0, 8000, {.type = kSync});
-  history.fault_times = {TimePoint(1s)};
-  expect_violation("latency");
-  history.fault_times.emplace_back(4s);
   expect_violation("latency");
   history.outages.push_back({.client = 2, .start_time = TimePoint(4s), .end_time = TimePoint(6s)});
-  expect_clean();
+  history.outages.push_back({.client = 3, .start_time = TimePoint(1s), .end_time = TimePoint(2s)});
+  expect_violation("latency");
 }
 
 }  // namespace
