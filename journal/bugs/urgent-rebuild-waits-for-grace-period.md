@@ -8,5 +8,6 @@
   preempts fetches.
 - **Cost.** Preempted fetches are repeated.
 - **Still open.** A group that lacks more members than parity covers still waits:
-  `test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_down`.
+  `test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_down`. No fix was built. Swapping such a group's members out at once closes it, and
+  delays the return of its wide stripes after every staggered power cut.
 - **Tests.** `UrgentRebuildTest`, `GroupTaskTest.SuspensionPreemptsRunningFetchesWhichLaterStartAgain`.

@@ -68,6 +68,7 @@ TEST(WideGroupSurveyTest, EndsForTheSlotsOfRetiredGroupsThatAreWiderThanTheClust
   ASSERT_TRUE(fixture.restore().is_ok()) << fixture.output;
   ASSERT_TRUE(cluster.wait_until_healthy());
   cluster.crash_server(4);
+  ASSERT_TRUE(cluster.wait_for_server_state(4, proto::OUT));
   cluster.start_server(7);
   ASSERT_TRUE(cluster.wait_for_server_state(7, proto::UP));
   fixture.run_for(1min);
