@@ -11,5 +11,7 @@
 - **Still open.** `getcwd`: `test_getcwd_follows_a_rename_by_another_mount`. When `fuse_dentry_revalidate` fails, `lookup_fast` (fs/namei.c) unhashes the entry with
   `d_invalidate`, and `getcwd` (fs/d_path.c) then returns `ENOENT` without a request. Only a lookup of the new name hashes it again. One by the mount before its reply
   is undone by that `d_invalidate`, and one after it races with the caller. No notification moves an entry.
+- **Regression**, found by the tester of the fixes (a model). The lookup that replaced a private node counted as a failed move, so `getcwd` kept the old path for good:
+  `test_getcwd_follows_a_move_whose_first_lookup_was_in_mkdir`.
 - **Result.** No `ESTALE` in 6,043 calls. The first test fails only in some runs without the fix.
 - **Tests.** `test_mkdir_finds_directories_that_keep_moving`, `test_a_former_parent_is_found_in_its_former_child`.

@@ -7,7 +7,9 @@
   background request kept its preconditions on the mode.
 - **Fix.** The kernel asks for `security.capability` before each truncation. The mount then writes back the writable pages, and delays new ones until the
   truncation's reply. An invalidation that was replaced no longer causes an early answer. A truncation that was answered is repeated without preconditions.
-- **Cost.** `fallocate`, `chown` and `getcap` ask for that attribute too. They now drop the writable pages, and delay faults for about 15 ms.
+- **Cost.** That request inspects its thread if the file is open, and faults wait for truncations. A mount that may not trace the caller, and io_uring, keep the early answer.
+- **Regression**, found by the tester of the fixes (a model). Without the inspection, `fallocate`, which asks for that attribute too, took 250 ms and starved page faults:
+  `test_an_allocation_drops_no_mapped_page`.
 - **Still open.** If the truncation waits for the inode's lock, the lock's owner may wait for a delayed page, so the delay ends. The early answer remains for
   that: `test_a_truncation_beside_a_write_and_a_recall_is_visible_when_it_returns`. The kernel does not repeat `ftruncate` after any error, and
   `fuse_dev_do_write` refuses `ERESTARTSYS`. The repetition without preconditions is reached only in that case, and has no test of its own.

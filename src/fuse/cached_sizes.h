@@ -40,7 +40,7 @@ class CachedSizes {
   void record_unversioned_reply(InodeId inode, pid_t thread);
   // A request shows that its thread has applied such a reply.
   void record_request(pid_t thread);
-  const PageTruncations& get_page_truncations() const { return page_truncations_; }
+  PageTruncations& get_page_truncations() { return page_truncations_; }
   // The kernel may set its size to `size`, as after a short read of pages.
   void record_possible_size(InodeId inode, uint64_t size);
   // A write has succeeded, and the kernel believes that it ended at `end`.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 #include <climits>
+#include <span>
 
 namespace dcfs::fuse {
 namespace {
@@ -28,6 +29,17 @@ constexpr auto kCreatingCallNumbers = std::to_array<int64_t>({
     SYS_mknod,
     SYS_symlink,
     SYS_link,
+#endif
+});
+constexpr auto kTruncatingCallNumbers = std::to_array<int64_t>({
+    SYS_truncate,
+    SYS_ftruncate,
+    SYS_openat,
+    SYS_openat2,
+    SYS_open_by_handle_at,
+#ifdef SYS_open
+    SYS_open,
+    SYS_creat,
 #endif
 });
 
@@ -83,6 +95,17 @@ Task<std::optional<bool>> inspect_call(Transfer transfer, uint64_t max_length, S
   });
 }
 
+Task<bool> is_in_call(uint64_t thread_id, std::span<const int64_t> numbers, Semaphore& workers) {
+  const TimePoint deadline = get_time() + kSleepTimeout;
+  const auto get_call = [thread_id] { return get_system_call(thread_id); };
+  Result<SystemCall> call = co_await run_on_worker(workers, get_call);
+  while (call.get_code() == ErrorCode::kUnavailable && get_time() < deadline) {
+    co_await sleep_for(kMaxRetryDelay);
+    call = co_await run_on_worker(workers, get_call);
+  }
+  co_return call.is_ok() && !call->is_in_io_uring_worker && std::ranges::count(numbers, call->number) > 0;
+}
+
 }  // namespace
 
 Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, Semaphore& workers) {
@@ -105,14 +128,11 @@ Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, 
 }
 
 Task<bool> is_creating_name(uint64_t thread_id, Semaphore& workers) {
-  const TimePoint deadline = get_time() + kSleepTimeout;
-  const auto get_call = [thread_id] { return get_system_call(thread_id); };
-  Result<SystemCall> call = co_await run_on_worker(workers, get_call);
-  while (call.get_code() == ErrorCode::kUnavailable && get_time() < deadline) {
-    co_await sleep_for(kMaxRetryDelay);
-    call = co_await run_on_worker(workers, get_call);
-  }
-  co_return call.is_ok() && !call->is_in_io_uring_worker && std::ranges::count(kCreatingCallNumbers, call->number) > 0;
+  return is_in_call(thread_id, kCreatingCallNumbers, workers);
+}
+
+Task<bool> may_be_truncating(uint64_t thread_id, Semaphore& workers) {
+  return is_in_call(thread_id, kTruncatingCallNumbers, workers);
 }
 
 Task<std::optional<bool>> inspect_append_flag(Transfer& transfer, Semaphore& workers) {

@@ -30,6 +30,12 @@ bool DirectoryNodes::may_need_move(InodeId directory, NodeId parent) const {
 NodeId DirectoryNodes::add_reference(InodeId directory, const Location& location, pid_t thread) {
   const bool is_repeating = repeating_threads_.erase(thread) > 0;
   NodeId id = get_shared_node(directory);
+  // The kernel only drops the private alias and this reference, and then repeats the lookup.
+  if (private_aliases_.erase(location) > 0 && nodes_.contains(id)) {
+    ++nodes_.at(id).reference_count;
+    if (is_repeating) repeating_threads_.insert(thread);
+    return id;
+  }
   if (may_need_move(directory, location.parent) &&
       (!nodes_.at(id).moving_threads.insert(thread).second || is_repeating || is_ancestor(id, location.parent))) {
     id = aliases_[directory] = kAliasFlag | ++alias_count_;
@@ -48,12 +54,22 @@ NodeId DirectoryNodes::add_private_alias(InodeId inode) {
   return id;
 }
 
+NodeId DirectoryNodes::add_private_alias(InodeId directory, const Location& location) {
+  const NodeId id = add_private_alias(directory);
+  nodes_.at(id).location = location;
+  return private_aliases_[location] = id;
+}
+
 void DirectoryNodes::remove_references(NodeId node, uint64_t count) {
   const auto entry = nodes_.find(node);
   if (entry == nodes_.end()) return;
   entry->second.reference_count -= std::min(count, entry->second.reference_count);
   if (entry->second.reference_count > 0) return;
   clear_location(node);
+  if (const auto alias = private_aliases_.find(entry->second.location);
+      alias != private_aliases_.end() && alias->second == node) {
+    private_aliases_.erase(alias);
+  }
   if (const auto alias = aliases_.find(entry->second.inode); alias != aliases_.end() && alias->second == node) {
     aliases_.erase(alias);
   }

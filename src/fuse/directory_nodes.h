@@ -38,6 +38,8 @@ class DirectoryNodes {
   void remove_references(NodeId node, uint64_t count);
   // Returns a node for an inode of any type that no other reply names, and counts the kernel's reference to it.
   NodeId add_private_alias(InodeId inode);
+  // The same for a directory that the kernel keeps at `location` until its next lookup.
+  NodeId add_private_alias(InodeId directory, const Location& location);
 
   // A request for the node itself shows that the thread's lookup of it has succeeded.
   void record_use(NodeId node, pid_t thread);
@@ -62,6 +64,7 @@ class DirectoryNodes {
   std::unordered_map<NodeId, Node> nodes_;
   std::unordered_map<InodeId, NodeId> aliases_;  // The latest of each directory that has one.
   std::map<Location, NodeId> nodes_by_location_;
+  std::map<Location, NodeId> private_aliases_;
   uint64_t alias_count_ = 0;
   // The threads that have just got an alias. No repetition is left for the next directory that they look up, which may
   // have to move too: a child of the alias, or the target of a rename.

@@ -99,12 +99,16 @@ Task<bool> KernelNotifier::try_lower_size(InodeId inode, const uint64_t& max_siz
 
 Task<bool> KernelNotifier::try_refresh_attributes(InodeId inode, std::function<bool(const struct statx&)> is_expected) {
   const auto progress = std::make_shared<JobProgress>();
-  start_job(*threads_, progress, [path = mount_point_, inode](int device) {
+  start_job(*threads_, progress, [progress, path = mount_point_, inode](int device) {
     invalidate_attributes(device, inode);
+    progress->thread_id = ::gettid();
     read_attributes(path, inode, AT_STATX_FORCE_SYNC);
   });
   for (bool is_running = true; is_running;) {
     is_running = progress->is_running && !co_await progress->finished.wait_until(get_time() + kSizeCheckInterval);
+    // It has then had its effect, and the read of that page may wait for the caller.
+    if (const pid_t thread_id = progress->thread_id; thread_id != 0 && is_waiting_for_page(thread_id))
+      is_running = false;
     if (is_expected(co_await read_cached_attributes(inode))) co_return true;
   }
   co_return false;

@@ -79,7 +79,7 @@ Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std
   // The kernel's move of an entry fails while another such call has locked the old parent, and these keep no entry.
   if (S_ISDIR(attributes->mode()) && nodes_.may_need_move(attributes->inode_id(), directory) &&
       co_await is_creating_name(request.get_caller().pid, inspection_workers_)) {
-    reply_with_node(request, nodes_.add_private_alias(attributes->inode_id()), *attributes);
+    reply_with_node(request, nodes_.add_private_alias(attributes->inode_id(), location), *attributes);
     co_return {};
   }
   co_await reply_with_entry(request, location, *attributes);

@@ -21,6 +21,7 @@ Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint
   // The kernel zeroes the part of a page that is beyond its size.
   co_await sizes_.raise(inode);
   if (get_total_size(data) < length) sizes_.record_possible_size(inode, offset + get_total_size(data));
+  sizes_.get_page_truncations().record_page_read(inode, {offset, offset + get_total_size(data)});
   co_return data;
 }
 

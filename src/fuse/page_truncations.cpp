@@ -29,13 +29,22 @@ bool PageTruncations::is_applied(pid_t thread, const Reply& reply) {
          get_thread_cpu_time(thread) - reply.cpu_time > kMaxCpuTime;
 }
 
+void PageTruncations::record_page_read(InodeId inode, Range range) {
+  std::erase_if(replies_, [&](const auto& entry) {
+    return entry.second.inode == inode && is_applied(entry.first, entry.second);
+  });
+  for (auto& [thread, reply] : replies_) {
+    reply.has_later_bytes |= reply.inode == inode && range.overlaps({reply.size, reply.size + 1});
+  }
+}
+
 client::RangeSet PageTruncations::exclude_zeroed_ranges(InodeId inode, uint64_t offset, const Buffer& data) const {
   const Range written{offset, offset + data.size()};
   client::RangeSet ranges;
   ranges.add(written);
   for (const auto& [thread, reply] : replies_) {
     const Range tail = written.intersect({reply.size, align_up(reply.size, getpagesize())});
-    if (reply.inode != inode || tail.is_empty()) continue;
+    if (reply.inode != inode || !reply.has_later_bytes || tail.is_empty()) continue;
     const std::string_view bytes = data.get_string_view().substr(tail.begin - offset, tail.get_length());
     if (bytes.find_first_not_of('\0') == std::string_view::npos && !is_applied(thread, reply)) ranges.remove(tail);
   }

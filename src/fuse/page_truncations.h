@@ -21,6 +21,9 @@ class PageTruncations {
   void record_reply(InodeId inode, pid_t thread, uint64_t size);
   // A request shows that its thread has finished with its last reply.
   void record_request(pid_t thread) { replies_.erase(thread); }
+  // Call it just before the reply to a read of pages. Only a page that is read before the thread has finished is at
+  // risk.
+  void record_page_read(InodeId inode, Range range);
   // Returns the ranges of a write-back, without those that such a thread may have zeroed.
   client::RangeSet exclude_zeroed_ranges(InodeId inode, uint64_t offset, const Buffer& data) const;
 
@@ -28,7 +31,8 @@ class PageTruncations {
   struct Reply {
     InodeId inode = 0;
     uint64_t size = 0;
-    Duration cpu_time{};  // Of its thread.
+    Duration cpu_time{};           // Of its thread.
+    bool has_later_bytes = false;  // The page has been read with bytes beyond `size`.
   };
 
   static bool is_applied(pid_t thread, const Reply& reply);

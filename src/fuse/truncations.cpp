@@ -1,5 +1,6 @@
 #include "fuse/truncations.h"
 
+#include "fuse/call_classifier.h"
 #include "fuse/call_end_detector.h"
 
 namespace dcfs::fuse {
@@ -14,14 +15,14 @@ ThreadStatus get_status_ignoring_lock_wait(uint64_t thread_id) {
 }  // namespace
 
 Task<> Truncations::prepare(InodeId inode, pid_t thread) {
-  if (!sizes_.get_size(inode)) co_return;
+  if (!sizes_.get_size(inode) || !co_await may_be_truncating(thread, inspection_workers_)) co_return;
   const std::shared_ptr<void> block = file_system_.block_writable_pages(inode);
   co_await file_system_.write_back_pages(inode);
   preparations_[{inode, thread}] = block;
   tasks_.spawn(expire_preparation(inode, thread, block));
 }
 
-// Other calls ask for that attribute too, and a truncation can fail before its request.
+// A truncation can fail before its request.
 Task<> Truncations::expire_preparation(InodeId inode, pid_t thread, std::weak_ptr<void> block) {
   CallEndDetector detector(
       {.thread_id = static_cast<uint64_t>(thread), .get_thread_status = get_status_ignoring_lock_wait}, 0);

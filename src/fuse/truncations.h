@@ -19,7 +19,8 @@ class Truncations {
   Truncations(FileSystem& file_system, Channel& channel, CachedSizes& sizes)
       : file_system_(file_system), channel_(channel), sizes_(sizes) {}
 
-  // For a request of `thread` for security.capability. Drops the file's writable pages, and delays new ones.
+  // For a request of `thread` for security.capability. If it is in a truncation, drops the file's writable pages, and
+  // delays new ones.
   Task<> prepare(InodeId inode, pid_t thread);
   // For a SETATTR with a size. New writable pages stay delayed until the result is destroyed.
   std::shared_ptr<void> begin_request(InodeId inode, pid_t thread);
@@ -51,6 +52,7 @@ class Truncations {
   std::map<InodeId, uint64_t> request_numbers_;  // The kernel sends one request at a time for a file.
   uint64_t request_count_ = 0;
   std::map<InodeId, Background> background_;
+  Semaphore inspection_workers_{1};
   Condition changed_;
   TaskScope tasks_;
 };

@@ -7,7 +7,14 @@ import time
 
 from harness import run_command, wait_until
 from networked_cluster import NetworkedCluster, enter_namespace
-from system_calls import RENAME_EXCHANGE, open_descriptor, rename_with_flags, requires_root, run_in_children
+from system_calls import (
+    RENAME_EXCHANGE,
+    open_descriptor,
+    rename_with_flags,
+    requires_root,
+    run_in_child,
+    run_in_children,
+)
 from test_mapping_races import repeat_in_child
 
 pytestmark = requires_root
@@ -80,3 +87,18 @@ def check_link_count_during_removal(prepare_cluster, remove, removed_name, check
 
 def test_the_link_count_never_goes_back_during_an_unlink(prepare_cluster):
     check_link_count_during_removal(prepare_cluster, os.unlink, "directory/removed", "kept", 1)
+
+
+def test_getcwd_follows_a_move_whose_first_lookup_was_in_mkdir(mounts):
+    first, second = mounts
+    (first / "queued/job").mkdir(parents=True)
+    (first / "running").mkdir()
+
+    def get_moved_directory():
+        os.chdir(first / "queued/job")
+        (second / "queued/job").rename(second / "running/job")
+        (first / "running/job/output").mkdir()
+        assert os.listdir(first / "running/job") == ["output"]
+        return os.getcwd()
+
+    assert run_in_child(get_moved_directory) == str(first / "running/job")

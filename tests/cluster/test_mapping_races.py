@@ -6,10 +6,14 @@ import mmap
 import multiprocessing
 import os
 import platform
+import resource
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
-from harness import MIB, make_data
+from harness import MIB, make_data, run_command, wait_until
 from system_calls import BLOCK_SIZE, LIBC, open_descriptor, requires_root, transfer_asynchronously
 from test_mappings import repeat_for
 
@@ -198,3 +202,85 @@ def test_a_stat_that_returns_late_zeroes_no_append(mounts, is_truncated):
             time.sleep(0.003)
             if is_truncated or count % 20 == 19:
                 assert b"\0" not in os.pread(appender, BLOCK_SIZE, 0)
+
+
+def test_a_store_of_zeros_after_a_truncation_is_written(mounts):
+    first, second = mounts
+    (first / "file").write_bytes(b"h" * BLOCK_SIZE)
+    with (
+        open_descriptor(first / "file", os.O_RDWR) as descriptor,
+        mmap.mmap(descriptor, 0) as mapping,
+        ThreadPoolExecutor(1) as pool,
+    ):
+
+        def append_record():
+            with open(pipe_writer, "wb"):
+                wait_until(lambda: "pipe" in Path(f"/proc/self/task/{thread_id}/wchan").read_text())
+                os.pwrite(descriptor, b"record", 100)
+                assert mapping[100:106] == b"record"
+
+        thread_id, (pipe_reader, pipe_writer) = threading.get_native_id(), os.pipe()
+        os.ftruncate(descriptor, 100)
+        append = pool.submit(append_record)
+        with open(pipe_reader, "rb") as pipe:
+            pipe.read()
+        append.result()
+        mapping[100:106] = bytes(6)
+        mapping.flush()
+    assert (second / "file").read_bytes() == b"h" * 100 + bytes(6)
+
+
+@requires_root
+def test_an_allocation_drops_no_mapped_page(cluster):
+    with open_descriptor(cluster.mount() / "file", os.O_CREAT | os.O_RDWR) as descriptor:
+        os.ftruncate(descriptor, BLOCK_SIZE)
+        with mmap.mmap(descriptor, 0) as mapping:
+
+            def count_major_faults(offset):
+                mapping[0] = 1
+                os.posix_fallocate(descriptor, offset, BLOCK_SIZE)
+                initial_count = resource.getrusage(resource.RUSAGE_THREAD).ru_majflt
+                mapping[0] = 2
+                return resource.getrusage(resource.RUSAGE_THREAD).ru_majflt - initial_count
+
+            # A late renewal of the session drops pages too.
+            assert any(count_major_faults(index * BLOCK_SIZE) == 0 for index in range(1, 6))
+
+
+@requires_root
+def test_remote_truncations_of_appended_and_mapped_files_do_not_deadlock(mounts):
+    first, second = mounts
+    header_size = 1000
+
+    def append_record(path):
+        with open(path, "ab", buffering=0) as file:
+            for _ in range(20):
+                file.write(b"x" * 100)
+                time.sleep(0.002)
+
+    def store_header(path):
+        with open(path, "r+b", buffering=0) as file, mmap.mmap(file.fileno(), header_size) as mapping:
+            mapping[0] = 1
+
+    def truncate_file(path):
+        os.truncate(second / path.name, header_size)
+        time.sleep(0.005)
+
+    def repeat(function, path):
+        for _ in repeat_for(20):
+            function(path)
+            time.sleep(0.002)
+
+    processes = []
+    for path in (first / name for name in "abcdef"):
+        path.write_bytes(bytes(header_size))
+        for function in (append_record, store_header, store_header, truncate_file):
+            processes.append(multiprocessing.get_context("fork").Process(target=repeat, args=(function, path)))
+            processes[-1].start()
+    deadline = time.monotonic() + 120
+    for process in processes:
+        process.join(max(deadline - time.monotonic(), 0))
+    exit_codes = {process.exitcode for process in processes}
+    if None in exit_codes:
+        run_command("umount", "--no-canonicalize", "--force", first, check=False)
+    assert exit_codes == {0}

@@ -200,7 +200,7 @@ TEST_F(KernelCacheTest, AReadOfPagesWithManyExtentsDoesNotStallAWriter) {
   });
   const TimePoint start_time = simulator_.get_time();
   while (!mount.is_idle() && simulator_.get_time() < start_time + 4s) {
-    ASSERT_TRUE(writer_.write(file.handle, 0, "y").is_ok());
+    ASSERT_TRUE(writer_.write(file.handle, kLength - 2 * kBlockSize, "y").is_ok());
     simulator_.run_for(200us);
   }
   EXPECT_LT(simulator_.get_time() - start_time, 4s);
