@@ -26,11 +26,16 @@ class PausedVoterTest : public testing::TestWithParam<RaftGroupId> {
     for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.crash_server(id);
   }
 
-  void restore_power() {
+  // The servers of the group's other replicas start after `replica_delay`.
+  void restore_power(Duration replica_delay = 0s) {
+    const auto members = cluster.get_administrator().cluster->get_map().get_raft_groups().find(GetParam())->members();
     cluster.start_server(voter);
     cluster.get_server(voter).process->pause();
     for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
-      if (id != voter) cluster.begin_server_start(id);
+      if (id == voter) continue;
+      const bool has_replica = std::ranges::count(members, id, &proto::RaftMember::server_id) > 0;
+      cluster.get_simulator().schedule_event(cluster.get_now() + (has_replica ? replica_delay : 0s),
+                                             [this, id] { cluster.begin_server_start(id); });
     }
   }
 
@@ -118,7 +123,7 @@ TEST_P(PausedVoterTest, AWriterKeepsItsRecalledLeaseAndItsBufferedWrites) {
   const FileHandle read_handle = reader.open(file.attributes.inode_id(), kReadOnly);
   ASSERT_TRUE(writer.write(file.handle, 0, "buffered").is_ok());
   cut_power();
-  restore_power();
+  restore_power(/*replica_delay=*/8s);
   EXPECT_EQ(reader.read(read_handle, 0, kBlockSize), "buffered");
   EXPECT_TRUE(writer.sync(file.handle).is_ok());
 }
