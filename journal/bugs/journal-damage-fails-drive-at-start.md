@@ -5,12 +5,12 @@ drives, while the servers were off or in the hour before, lost every stripe on t
 
 **Cause.** A replay treated any invalid block below the head as the end of the drive.
 
-**Fix.** It continues after the block. One wrong byte is corrected by running the CRC backwards. The block is then searched for put records at
-every offset, and each is kept only if its piece matches its checksums, so a wrong correction does no harm. Deletions and seals in it are dropped,
+**Fix.** It continues after the block. One wrong byte is corrected by running the CRC backwards. Its put records are kept if their
+encoding has the block's checksum, and their pieces match their own. Deletions and seals in it are dropped,
 as with an old disk. A piece that returns that way yields to any later record that has its blocks. The block is then replaced like one that the scrub finds.
 A block that is unreadable at the head still fails the start, so a device that fails for a while loses no record.
 
-**Cost.** A block that is wholly lost costs its pieces on that drive. On a block device, garbage without the format id in the first 4 MiB
+**Cost.** A block with more than one wrong byte in its used part costs its pieces on that drive. On a block device, garbage without the format id in the first 4 MiB
 still fails the drive, because it may be another program's header.
 
 **Tests.** `JournalSalvage`, `LatentDamageTest.JournalsThatAreDamagedWhileAllServersAreOffLoseNothing` and

@@ -19,6 +19,11 @@ Buffer correct_one_byte(const Buffer& block) {
   // backwards.
   uint32_t state = ByteReader(block.get_span()).read_integer(kBlockChecksumSize) ^
                    compute_crc32c(block.get_span().subspan(kBlockChecksumSize));
+  for (int shift = 0; shift < 32; shift += 8) {
+    if ((state & ~(uint32_t{UINT8_MAX} << shift)) != 0) continue;
+    store_block_checksum(copy.get_span());
+    return copy;
+  }
   for (size_t offset = block.size(); offset-- > kBlockChecksumSize;) {
     for (int bit = 0; bit < 8; ++bit) {
       state = (state >> 31) != 0 ? (state ^ kReflectedCrc32cPolynomial) << 1 | 1 : state << 1;
@@ -28,6 +33,27 @@ Buffer correct_one_byte(const Buffer& block) {
     break;
   }
   return copy;
+}
+
+// Returns the records of `block` if their encoding has its stored checksum, whatever its unused bytes are.
+std::vector<JournalRecord> decode_confirmed_records(const Buffer& block, uint64_t drive_block_count) {
+  ByteReader reader(block.get_span());
+  const uint64_t stored_checksum = reader.read_integer(kBlockChecksumSize);
+  reader.read_bytes(kBlockChecksumSize);
+  const uint64_t format_id = reader.read_integer(8);
+  const uint64_t sequence = reader.read_integer(8);
+  const Buffer copy = Buffer::copy_from(block.get_span());
+  store_block_checksum(copy.get_span());
+  JournalBlockHeader header =
+      decode_journal_header(copy.get_span(), format_id, sequence).value_or(JournalBlockHeader());
+  Result<std::vector<JournalRecord>> records = decode_journal_records(header, copy.get_span());
+  if (!records.is_ok()) return {};
+  // Older programs did not store the block count.
+  for (const uint64_t count : {drive_block_count, uint64_t{0}}) {
+    header.drive_block_count = count;
+    if (encode_journal_block(header, *records, copy.get_span()) == stored_checksum) return *std::move(records);
+  }
+  return {};
 }
 
 Task<Result<bool>> is_piece_intact(ScheduledDevice& device, Extent data_area, const PutRecord& record) {
@@ -66,9 +92,15 @@ Task<Result<std::vector<JournalRecord>>> salvage_put_records(ScheduledDevice& de
   std::vector<JournalRecord> records;
   // An intact block of another sequence or format shows a lost or misdirected write.
   if (has_valid_block_checksum(block.get_span())) co_return records;
-  for (PutRecord& record : find_put_records(correct_one_byte(block).get_span())) {
-    DCFS_CO_ASSIGN_OR_RETURN(const bool is_intact, co_await is_piece_intact(device, data_area, record));
-    if (is_intact) records.emplace_back(std::move(record));
+  // The checksums of a piece do not cover its group or its layout, so the block's checksum has to confirm the records.
+  const uint64_t drive_block_count = data_area.get_end_block() + 1;
+  std::vector<JournalRecord> candidates = decode_confirmed_records(block, drive_block_count);
+  if (candidates.empty()) candidates = decode_confirmed_records(correct_one_byte(block), drive_block_count);
+  for (JournalRecord& record : candidates) {
+    const auto* put = std::get_if<PutRecord>(&record);
+    if (put == nullptr) continue;
+    DCFS_CO_ASSIGN_OR_RETURN(const bool is_intact, co_await is_piece_intact(device, data_area, *put));
+    if (is_intact) records.push_back(std::move(record));
   }
   co_return records;
 }

@@ -10,7 +10,8 @@ namespace dcfs::drive {
 // may be wrong, like any stored checksum.
 std::optional<std::string> salvage_inline_checksums(const PutRecord& record, const Buffer& block);
 
-// Returns the put records in a damaged `block` whose pieces are in `data_area` and match their checksums.
+// Returns the put records of a damaged `block` whose pieces are in `data_area` and match their checksums. Returns none
+// unless the damage is one byte, or only in unused bytes.
 Task<Result<std::vector<JournalRecord>>> salvage_put_records(ScheduledDevice& device, Extent data_area, Buffer block);
 
 // A piece whose deletion was in a damaged block is back in `index`. Removes those whose blocks a later record has

@@ -68,6 +68,24 @@ TEST(JournalSalvage, OneWrongByteAnywhereInABlockLosesNoPiece) {
   }
 }
 
+TEST(JournalSalvage, TwoWrongBytesNeverGiveAPieceAnotherKeyOrLayout) {
+  SimulatedStore store(kDriveSize);
+  ASSERT_TRUE(is_success(store.run(write_valid_piece(*store, 0))));
+  close_store(store);
+  const SimulatedDrive snapshot = store.drive;
+  const ValidPiece piece(0);
+  for (uint64_t first = 32; first < 70; ++first) {
+    for (const uint64_t second : {first + 1, uint64_t{8}, uint64_t{1000}}) {
+      store.crash();
+      store.drive.restore(snapshot);
+      for (const uint64_t offset : {first, second}) store.drive.flip_bit(get_journal_offset(0) + offset);
+      ASSERT_TRUE(is_success(store.reopen()));
+      if (store->get_statistics().piece_count == 0) continue;
+      ASSERT_TRUE(store->find_piece(piece.key) == piece.layout) << "offsets " << first << " and " << second;
+    }
+  }
+}
+
 TEST(JournalSalvage, APieceWhoseDeletionIsLostYieldsToTheOneThatHasItsBlocks) {
   SimulatedStore store(kDriveSize);
   ASSERT_TRUE(is_success(store.run(write_valid_piece(*store, 0))));
