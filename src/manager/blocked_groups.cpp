@@ -40,4 +40,10 @@ proto::ListBlockedGroups::Response select_blocked_groups(const ClusterView& view
   return response;
 }
 
+bool may_lack_rebuild_space(const ClusterView& view) {
+  return view.monitor.get_totals().lost_bytes + view.monitor.get_totals().leaving_bytes > 0 &&
+         std::ranges::any_of(view.topology.up_drives,
+                             [&](DriveId drive) { return view.state.get_drive(drive).state.is_full(); });
+}
+
 }  // namespace dcfs::manager

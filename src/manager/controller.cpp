@@ -192,6 +192,9 @@ void Controller::plan_groups(StateUpdate& update) {
   if (!assess_groups() || !state_.get_cluster().is_initialized()) return;
   const RebuildPlanner::UsageState usage_state = get_usage_state();
   planner_.plan_changes(usage_state, update);
+  if (const uint64_t moved_bytes = planner_.take_moved_bytes(); moved_bytes > 0 || rebalancer_.is_active()) {
+    space_.observe_moves(moved_bytes);
+  }
   for (const GroupId group : std::exchange(cleared_groups_, {})) {
     const GroupAssessment& assessment = monitor_.get_assessment(group);
     if (update.has_group(group) || !assessment.is_audited || assessment.stripes.unavailable > 0) continue;
@@ -201,6 +204,15 @@ void Controller::plan_groups(StateUpdate& update) {
   const bool is_quiet = !planner_.is_rebuilding() && usage_state == RebuildPlanner::UsageState::kComplete;
   maintainer_.plan_changes(rebalancer_.is_balanced(), is_quiet, update);
   if (is_quiet && !maintainer_.is_filling()) rebalancer_.plan_changes(reports_.has_backlog(), update);
+}
+
+// Copies on the few drives that have room would be narrower than the budget assumes, and use up that room. So they wait
+// while the rebalancer, which needs all drives up and no rebuild, may still free the others.
+proto::ListBlockedGroups::Response Controller::list_blocked_groups() {
+  const bool can_rebalance = topology_.up_drives.size() == topology_.drive_count && !planner_.is_rebuilding();
+  const bool may_get_room = can_rebalance && (!rebalancer_.is_balanced() || space_.has_recent_moves());
+  if (may_get_room && topology_.writable_width < topology_.group_width && may_lack_rebuild_space(get_view())) return {};
+  return select_blocked_groups(get_view(), planner_.get_blocked_groups());
 }
 
 TimePoint Controller::get_next_deadline() const {

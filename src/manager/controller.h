@@ -52,9 +52,7 @@ class Controller {
   bool are_counts_exact() const;
   bool has_group_table() const { return state_.get_group_count() > 0 && !maintainer_.is_filling(); }
 
-  proto::ListBlockedGroups::Response list_blocked_groups() {
-    return select_blocked_groups(get_view(), planner_.get_blocked_groups());
-  }
+  proto::ListBlockedGroups::Response list_blocked_groups();
 
   const Topology& get_topology() const { return topology_; }
   const GroupMonitor& get_monitor() const { return monitor_; }

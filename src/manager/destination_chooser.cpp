@@ -32,6 +32,14 @@ std::set<DriveId> select_slow_drives(std::span<const DriveId> drives, const std:
   return slow_drives;
 }
 
+// Short stripes fill the slots unevenly. A slot has at most one piece of each stripe, as many bytes as one parity
+// piece.
+int64_t get_max_replaced_slot_bytes(const GroupAssessment& assessment) {
+  const int64_t parity_bytes = assessment.slot_bytes * assessment.width - assessment.data_bytes;
+  return std::max(assessment.slot_bytes,
+                  std::min(parity_bytes / assessment.parity_count, assessment.lost_bytes + assessment.leaving_bytes));
+}
+
 }  // namespace
 
 int64_t get_slot_cost(const GroupAssessment& assessment) {
@@ -117,7 +125,8 @@ std::optional<DriveId> DestinationChooser::choose_drive(GroupId group, std::span
         view_.state.get_drive(drive).is_on_probation())
       return true;
     if (std::ranges::count(members, drive) > 0) return true;
-    return std::cmp_greater(reserved_bytes_[drive] + assessment.slot_bytes, view_.space.get_rebuild_room(drive));
+    return std::cmp_greater(reserved_bytes_[drive] + get_max_replaced_slot_bytes(assessment),
+                            view_.space.get_rebuild_room(drive));
   };
   const auto is_avoided = [&](DriveId drive) {
     return std::ranges::find(avoided, drive, &proto::SlotAssignment::drive_id) != avoided.end();

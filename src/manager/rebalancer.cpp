@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "manager/blocked_groups.h"
 #include "manager/group_coverage.h"
 #include "manager/membership.h"
 #include "manager/task_rules.h"
@@ -67,7 +68,9 @@ void Rebalancer::plan_changes(bool has_report_backlog, StateUpdate& update) {
   const bool are_sizes_outdated = has_report_backlog && is_growing && !has_new_drives;
   const bool is_uneven =
       std::ranges::any_of(destinations, is_underfull) || !list_drives_above(mean_fill + tolerance).empty();
-  if (view_.state.get_settings().is_rebalancing_enabled && (is_active_ || (is_uneven && !are_sizes_outdated))) {
+  // The budget assumes even drives, so the moves that free the reserve are part of a rebuild, whatever the setting.
+  const bool is_enabled = view_.state.get_settings().is_rebalancing_enabled || may_lack_rebuild_space(view_);
+  if (is_enabled && (is_active_ || (is_uneven && !are_sizes_outdated))) {
     start_moves(destinations, mean_fill, update);
   }
 
@@ -82,15 +85,16 @@ void Rebalancer::plan_changes(bool has_report_backlog, StateUpdate& update) {
 }
 
 // An open group counts one piece more than it holds, so that the memberships of a nearly empty cluster even out too.
+// Only bytes count while a rebuild lacks space, because empty groups would make a drive with room look full.
 bool Rebalancer::measure_groups() {
   if (measured_count_ == 0) sizes_.set_drives(list_usable_drives(view_.topology));
-  const auto piece_size = static_cast<int64_t>(view_.state.get_settings().piece_size);
+  const int64_t open_group_bytes = may_lack_rebuild_space(view_) ? 0 : view_.state.get_settings().piece_size;
   const GroupId end = std::min(view_.state.get_group_count(), measured_count_ + kMeasurementBatchSize);
   while (measured_count_ < end) {
     const proto::GroupRecord& record = *view_.state.get_group(++measured_count_).record;
     const GroupAssessment& assessment = view_.monitor.get_assessment(record.id());
     sizes_.set_group(record.id(), list_future_members(record, list_destinations(record)),
-                     assessment.slot_bytes + (assessment.is_open ? piece_size : 0));
+                     assessment.slot_bytes + (assessment.is_open ? open_group_bytes : 0));
   }
   return measured_count_ == view_.state.get_group_count();
 }

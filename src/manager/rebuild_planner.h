@@ -34,6 +34,8 @@ class RebuildPlanner {
 
   // The monitor must be current, and `update` must be applied before the next call.
   void plan_changes(UsageState usage_state, StateUpdate& update);
+  // Returns the bytes of the rebalancing tasks that have succeeded since the last call.
+  uint64_t take_moved_bytes() { return std::exchange(moved_bytes_, 0); }
   // Returns when plan_changes() is due even if nothing is observed.
   TimePoint get_next_deadline() const;
 
@@ -99,6 +101,7 @@ class RebuildPlanner {
   std::set<std::pair<TimePoint, GroupId>> delay_ends_;
   std::set<GroupId> blocked_groups_;  // Some slot has no possible destination.
   TimePoint blocked_retry_time_;
+  uint64_t moved_bytes_ = 0;
   std::optional<RebuildStart> rebuild_start_;
 };
 

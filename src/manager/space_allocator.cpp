@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/slot_retention.h"
 #include "common/timeouts.h"
 #include "runtime/executor.h"
 
@@ -54,6 +55,20 @@ void SpaceAllocator::observe_drive(DriveId drive, uint64_t used_bytes) {
 
 void SpaceAllocator::observe_server_return() { last_return_time_ = get_time(); }
 
+void SpaceAllocator::observe_moves(uint64_t moved_bytes) {
+  last_move_time_ = get_time();
+  std::erase_if(recent_moves_, [&](const RecentStore& move) { return move.expiry <= last_move_time_; });
+  if (moved_bytes == 0) return;
+  recent_moves_.push_back({moved_bytes, last_move_time_ + kSlotDeletionDelay});
+  // The heartbeats of the destinations may not show them yet.
+  record_recent_store(moved_bytes);
+}
+
+bool SpaceAllocator::has_recent_moves() const {
+  const Duration report_delay = get_max_report_delay(state_.get_settings());
+  return last_move_time_ > get_time() - (kSlotDeletionDelay + 2 * kSlotScanInterval + 2 * report_delay);
+}
+
 std::optional<uint64_t> SpaceAllocator::get_used_bytes(DriveId drive) const {
   return drive < used_bytes_.size() ? used_bytes_[drive] : std::nullopt;
 }
@@ -83,7 +98,11 @@ double SpaceAllocator::compute_mean_fill() const {
 double SpaceAllocator::sum_stored_bytes() const {
   double capacity_bytes = 0;
   for (const DriveId drive : topology_.up_drives) capacity_bytes += topology_.drives[drive - 1].capacity_bytes;
-  return compute_mean_fill() * capacity_bytes + monitor_.get_totals().lost_bytes + monitor_.get_totals().leaving_bytes;
+  double used_bytes = compute_mean_fill() * capacity_bytes;
+  for (const RecentStore& move : recent_moves_) {
+    if (move.expiry > get_time()) used_bytes -= move.bytes;
+  }
+  return std::max(0.0, used_bytes) + monitor_.get_totals().lost_bytes + monitor_.get_totals().leaving_bytes;
 }
 
 std::vector<placement::ShapeUsage> SpaceAllocator::list_shapes(double raw_bytes) const {
@@ -249,6 +268,8 @@ Status SpaceAllocator::check_blocked_request(const proto::AcquireSpaceCredit::Re
   const Duration report_delay = get_max_report_delay(state_.get_settings());
   if (last_compaction_time_ > now - 2 * report_delay && blocked_duration < kBlockedWriteTimeout) return {};
   if (last_return_time_ > now - kGarbageSweepTime && blocked_duration < kBlockedWriteTimeout) return {};
+  // A slot counts twice while it moves, and from its entry's expiry in `recent_moves_` until its source deletes it.
+  if (has_recent_moves() && blocked_duration < kBlockedWriteTimeout) return {};
   // A server whose heartbeat is late may have deletions to catch up on. It soon reports, or is down.
   if (oldest_report_time_ < now - report_delay) last_late_report_time_ = now;
   if (last_late_report_time_ > now - report_delay && blocked_duration < kBlockedWriteTimeout) return {};

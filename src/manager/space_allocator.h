@@ -25,6 +25,11 @@ class SpaceAllocator {
   void observe_drive(DriveId drive, uint64_t used_bytes);
   // Notes that a server has returned or restarted. It soon deletes the pieces whose deletion it missed.
   void observe_server_return();
+  // Notes that slots are moving to even out the drives, and that `moved_bytes` have just arrived. Their sources keep
+  // them for some time.
+  void observe_moves(uint64_t moved_bytes);
+  // True until the heartbeats show that the sources have deleted them.
+  bool has_recent_moves() const;
   // Returns nothing until the drive has reported to this leader.
   std::optional<uint64_t> get_used_bytes(DriveId drive) const;
   // Returns the mean used fraction of the drives that are up, or if that is higher, the fraction that enough failure
@@ -66,7 +71,8 @@ class SpaceAllocator {
   void record_recent_store(uint64_t bytes);
   // Returns the mean used fraction of the drives that are up and have reported.
   double compute_mean_fill() const;
-  // Includes the bytes that a rebuild or a drain has yet to move to the drives in service.
+  // Includes the bytes that a rebuild or a drain has yet to move to the drives in service, and not the old copies of
+  // `recent_moves_`.
   double sum_stored_bytes() const;
   // Slot reports lag behind the heartbeats. The part of `raw_bytes` that they lack counts as just written.
   std::vector<placement::ShapeUsage> list_shapes(double raw_bytes) const;
@@ -84,6 +90,7 @@ class SpaceAllocator {
   std::vector<TimePoint> report_times_;              // Likewise.
   std::map<uint64_t, Credit> credits_;               // By client id.
   std::deque<RecentStore> recent_stores_;            // Until heartbeats are sure to include them.
+  std::deque<RecentStore> recent_moves_;             // Until their sources may delete them.
   uint64_t credit_bytes_ = 0;
   uint64_t silent_credit_bytes_ = 0;
   uint64_t recently_stored_bytes_ = 0;
@@ -99,6 +106,7 @@ class SpaceAllocator {
   TimePoint last_compaction_time_ = TimePoint::min();  // When one was last seen to be pending, like a deletion below.
   TimePoint last_deletion_time_ = TimePoint::min();
   TimePoint last_late_report_time_ = TimePoint::min();  // When one was last seen to be overdue.
+  TimePoint last_move_time_ = TimePoint::min();
   TimePoint last_return_time_ = TimePoint::min();
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "manager/blocked_groups.h"
 #include "placement/table_shape.h"
 #include "runtime/executor.h"
 
@@ -15,6 +16,30 @@ constexpr uint64_t kMinWritableGroupCount = 16;
 constexpr uint64_t kMinWritableMembershipsPerDrive = 4;
 constexpr size_t kSweepBatchSize = 16384;
 constexpr Duration kSweepInterval = 5s;
+
+// The budget may count on any width up to that of the groups before a loss, which exceeds that of new groups after it.
+// Returns the widest that full drives leave for the copies of blocked groups, or 0 if the usual groups are as wide.
+uint32_t get_restriping_width(const ClusterView& view) {
+  const Topology& topology = view.topology;
+  if (topology.writable_domain_count == topology.up_domain_count || !may_lack_rebuild_space(view)) return 0;
+  uint32_t width = 0;
+  for (const auto& [shape, counts] : view.monitor.get_totals().shapes) {
+    if (shape.parity_count == topology.parity_count && counts.open_count + counts.stripe_count > 0)
+      width = std::max(width, shape.width);
+  }
+  const uint32_t code_width = view.state.get_settings().data_piece_count + topology.parity_count;
+  width = std::min({width, code_width, topology.writable_domain_count});
+  return width > topology.writable_width ? width : 0;
+}
+
+uint64_t count_writable_groups(const ClusterView& view, uint32_t min_width) {
+  uint64_t group_count = 0;
+  for (const auto& [shape, counts] : view.monitor.get_totals().shapes) {
+    if (shape.parity_count == view.topology.parity_count && shape.width >= min_width)
+      group_count += counts.writable_count;
+  }
+  return group_count;
+}
 
 }  // namespace
 
@@ -31,7 +56,12 @@ void TableMaintainer::plan_changes(bool is_balanced, bool is_usage_known, StateU
   const uint64_t min_writable_count = std::max(
       kMinWritableGroupCount, kMinWritableMembershipsPerDrive * topology.writable_drives.size() / topology.group_width);
 
-  if (is_filling_) {
+  const uint32_t restriping_width = get_restriping_width(view_);
+  const uint64_t restriping_count = count_writable_groups(view_, restriping_width);
+
+  if (restriping_width > 0 && restriping_count < min_writable_count) {
+    create_groups(min_writable_count - restriping_count, restriping_width, update);
+  } else if (is_filling_) {
     create_groups(topology.target_group_count - group_counts.full_width_count, topology.group_width, update);
   } else if (has_enough_domains && group_counts.writable_count < min_writable_count) {
     create_groups(min_writable_count - group_counts.writable_count, group_counts.writable_width, update);

@@ -1,13 +1,11 @@
 #include "storage/slot_cleaner.h"
 
+#include "cluster/slot_retention.h"
 #include "common/log.h"
 
 namespace dcfs::storage {
 namespace {
 
-// Readers with an old map still find the pieces, and so does a task that is retried on the same destination.
-constexpr Duration kDeletionDelay = 10s;
-constexpr Duration kScanInterval = 2s;
 // Bounds how long a task's inventory can wait for a deletion.
 constexpr size_t kDeletionBatchSize = 16384;
 
@@ -20,7 +18,7 @@ SlotCleaner::SlotCleaner(ClusterClient& cluster, DriveSet& drives) : cluster_(cl
 // It scans even if the map is unchanged, because a write that was admitted before a change can end long after it.
 Task<> SlotCleaner::clean_slots() {
   while (true) {
-    co_await sleep_for(kScanInterval);
+    co_await sleep_for(kSlotScanInterval);
     for (const DriveId id : drives_.list_drive_ids()) {
       find_obsolete_slots(id);
       co_await delete_due_slots(id);
@@ -42,7 +40,7 @@ void SlotCleaner::find_obsolete_slots(DriveId id) {
   if (!drive.is_ok()) return;
   for (const SlotKey slot : (*drive)->get_usage().list_slots()) {
     if (!is_obsolete({id, slot})) continue;
-    due_times_[id][slot] = previous_due_times.try_emplace(slot, get_time() + kDeletionDelay).first->second;
+    due_times_[id][slot] = previous_due_times.try_emplace(slot, get_time() + kSlotDeletionDelay).first->second;
   }
 }
 

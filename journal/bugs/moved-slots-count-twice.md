@@ -1,0 +1,14 @@
+# Moved slots counted twice, and caused ENOSPC
+
+**Found by** the operator tester (a model).
+
+**Symptom.** Writes to a full cluster that had just got a server failed with `ENOSPC`. Seconds later 7% were available.
+
+**Cause.** A source keeps a moved slot for 10 to 14 s, and the stored bytes were the sum over all drives.
+
+**Fix.** `SpaceAllocator` subtracts the bytes of rebalancing tasks for the 10 s in which their sources keep them. A slot still counts twice
+during its copy and for up to 4 s before its deletion, so a blocked write also waits while slots move and for 16 s after.
+
+**Cost.** On a full cluster that is rebalancing, `ENOSPC` takes up to 26 s. If the moves outlast that, it can come early by those remaining bytes.
+
+**Test.** `GrowingClusterTest`.
