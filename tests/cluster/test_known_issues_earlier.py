@@ -279,6 +279,21 @@ def create_slow_cluster(prepare_cluster):
     return cluster
 
 
+@pytest.mark.xfail(strict=False, reason="fsync waits for everything that other clients have buffered for the file")
+def test_an_fsync_beside_another_mounts_stream_takes_at_most_5_seconds(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "512KiB", servers=6)
+    first, second = cluster.mount(), cluster.mount()
+    with (
+        open_descriptor(first / "file", os.O_WRONLY | os.O_CREAT) as header,
+        open_descriptor(second / "file", os.O_WRONLY) as stream,
+    ):
+        os.pwrite(stream, bytes(16 * MIB), MIB)
+        os.pwrite(header, b"header", 0)
+        duration = measure_duration(os.fsync, header)
+    assert duration < 5
+
+
 @pytest.mark.xfail(strict=False, reason="`ls -l` waits for a commit of each file that another mount is writing")
 def test_a_listing_of_files_that_are_being_written_takes_at_most_5_seconds(prepare_cluster):
     cluster = create_slow_cluster(prepare_cluster)
