@@ -3,20 +3,27 @@
 #include <algorithm>
 
 namespace dcfs {
+namespace {
+
+std::optional<uint64_t> find_first_format_id(const ClusterMap& map) {
+  const proto::DriveRecord* first_drive = map.get_drives().find(1);
+  return first_drive == nullptr ? std::nullopt : std::optional(first_drive->format_id());
+}
+
+}  // namespace
 
 std::optional<uint64_t> find_lineage_id(const ClusterMap& map) {
   const proto::RaftGroupRecord* manager = map.get_raft_groups().find(kManagerRaftGroup);
   if (manager == nullptr) return std::nullopt;
   if (manager->generation().lineage_id() != 0) return manager->generation().lineage_id();
-  const proto::DriveRecord* first_drive = map.get_drives().find(1);
-  return first_drive == nullptr ? std::nullopt : std::optional(first_drive->format_id());
+  return find_first_format_id(map);
 }
 
 bool shares_lineage(const ClusterMap& map, uint64_t drive_lineage_id) {
   const std::optional<uint64_t> lineage_id = find_lineage_id(map);
   if (!lineage_id) return false;
-  // Format version 1 marked no drive.
-  if (drive_lineage_id == 0) return map.get_raft_groups().find(kManagerRaftGroup)->generation().lineage_id() == 0;
+  // Format version 1 marked no drive. Only its inits have the lineage that this stands for.
+  if (drive_lineage_id == 0) drive_lineage_id = find_first_format_id(map).value_or(0);
   return drive_lineage_id == lineage_id || get_copy_lineage_id(drive_lineage_id) == lineage_id;
 }
 

@@ -346,9 +346,6 @@ class Recovery {
     proto::RaftGroupRecord record = make_record(id, group.members, group.members.front().address());
     if (id == kManagerRaftGroup) {
       *record.mutable_generation() = group.generation;
-      // An init of format version 1 remains one, so that its drives without a lineage are accepted.
-      if (lineage_id_ == find_lineage_id(get_map()))
-        record.mutable_generation()->set_lineage_id(get_map().get_raft_groups().find(id)->generation().lineage_id());
       record.set_awaits_check(true);
     }
     return record;

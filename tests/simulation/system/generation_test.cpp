@@ -303,6 +303,18 @@ TEST(GenerationTest, InitsOfFormatVersion1HaveDistinctLineages) {
   EXPECT_EQ(lineage_ids.size(), 2);
 }
 
+TEST(GenerationTest, OnlyACopyOfAnInitOfFormatVersion1AcceptsDrivesWithoutALineage) {
+  for (const uint64_t original_lineage_id : {11, 22}) {
+    proto::MapDelta delta;
+    delta.add_raft_groups()->mutable_generation()->set_lineage_id(get_copy_lineage_id(original_lineage_id));
+    delta.add_drives()->set_id(1);
+    delta.mutable_drives(0)->set_format_id(11);
+    ClusterMap map;
+    map.apply(delta);
+    EXPECT_EQ(shares_lineage(map, 0), original_lineage_id == 11);
+  }
+}
+
 // Each restore is a copy, because the drives have moved to other machines.
 TEST(GenerationTest, ACopyAcceptsTheServersAndDrivesOfItsOriginal) {
   RecoveryFixture fixture(RecoveryFixture::make_deployment_options());
