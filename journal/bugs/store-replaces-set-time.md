@@ -5,5 +5,5 @@
 - **Cause.** A store gets its time at its write-back, and `utimes` committed only the buffered writes.
 - **Fix.** The mount writes back the writable pages before it sets the time. `stat` alone still shows a store's time only from its write-back, because
   the kernel reports no store. docs/posix.md said that only of other mounts, and now says it of all.
-- **Cost.** Those pages are read again.
+- **Cost.** Those pages are read again. A device that is [reading into them](read-into-mapping-loses-bytes.md) meanwhile loses its bytes.
 - **Test.** `test_an_earlier_store_does_not_replace_a_time_that_was_set`.

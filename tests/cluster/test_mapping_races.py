@@ -254,13 +254,20 @@ def test_remote_truncations_of_appended_and_mapped_files_do_not_deadlock(mounts)
 
     def append_record(path):
         with open(path, "ab", buffering=0) as file:
-            for _ in range(20):
+            for _ in repeat_for(20):
                 file.write(b"x" * 100)
                 time.sleep(0.002)
 
     def store_header(path):
         with open(path, "r+b", buffering=0) as file, mmap.mmap(file.fileno(), header_size) as mapping:
             mapping[0] = 1
+
+    def load_header(path):
+        with (
+            open(path, "rb", buffering=0) as file,
+            mmap.mmap(file.fileno(), header_size, prot=mmap.PROT_READ) as mapping,
+        ):
+            assert mapping[1] == 0
 
     def truncate_file(path):
         os.truncate(second / path.name, header_size)
@@ -274,7 +281,8 @@ def test_remote_truncations_of_appended_and_mapped_files_do_not_deadlock(mounts)
     processes = []
     for path in (first / name for name in "abcdef"):
         path.write_bytes(bytes(header_size))
-        for function in (append_record, store_header, store_header, truncate_file):
+        access_header = store_header if path.name < "c" else load_header
+        for function in (append_record, access_header, access_header, truncate_file):
             processes.append(multiprocessing.get_context("fork").Process(target=repeat, args=(function, path)))
             processes[-1].start()
     deadline = time.monotonic() + 120

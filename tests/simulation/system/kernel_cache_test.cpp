@@ -194,16 +194,18 @@ TEST_F(KernelCacheTest, AReadOfPagesWithManyExtentsDoesNotStallAWriter) {
   for (uint64_t index = 0; index < kExtentCount; ++index)
     ASSERT_TRUE(writer_.write(file.handle, index * 16, "x").is_ok());
   ASSERT_TRUE(writer_.sync(file.handle).is_ok());
-  SimulatedMount mount(cluster_, file.attributes.inode_id(), kReadOnly);
-  mount.spawn([&mount](FileSystem& files) -> Task<> {
-    EXPECT_TRUE((co_await files.read_pages(mount.handle, 0, align_down(kLength, kBlockSize))).is_ok());
-  });
-  const TimePoint start_time = simulator_.get_time();
-  while (!mount.is_idle() && simulator_.get_time() < start_time + 4s) {
+  for (Duration delay = 100us; delay < 50ms; delay *= 2) {
+    SimulatedMount mount(cluster_, file.attributes.inode_id(), kReadOnly);
+    const TimePoint start_time = simulator_.get_time();
+    mount.spawn([&mount](FileSystem& files) -> Task<> {
+      EXPECT_TRUE((co_await files.read_pages(mount.handle, 0, align_down(kLength, kBlockSize))).is_ok());
+    });
+    simulator_.run_for(delay);
     ASSERT_TRUE(writer_.write(file.handle, kLength - 2 * kBlockSize, "y").is_ok());
-    simulator_.run_for(200us);
+    ASSERT_TRUE(simulator_.run_until([&] { return mount.is_idle(); }, 1min));
+    EXPECT_LT(simulator_.get_time() - start_time, 4s);
+    ASSERT_TRUE(writer_.sync(file.handle).is_ok());
   }
-  EXPECT_LT(simulator_.get_time() - start_time, 4s);
 }
 
 TEST_F(KernelCacheTest, ReadOnlyMappingsShareAContendedFile) {
