@@ -6,4 +6,4 @@
   size, and the hold of a write that cannot be inspected, such as `sendfile`'s, while its thread waits for a lock.
 - **Also** io_uring appends of two mounts beside `utimes` on one, found by the tester of the fixes: the append's hold waits while its thread waits for the inode's lock.
 - **Not fixed.** The thread's state does not tell which page or lock it waits for, and ending either wait early can lose stores or tear a block.
-- **Test.** `test_truncations_appends_and_mappings_do_not_stall_each_other`, an expected failure.
+- **Tests.** `test_truncations_appends_and_mappings_do_not_stall_each_other` and `test_utimes_stalls_no_asynchronous_append`, expected failures.

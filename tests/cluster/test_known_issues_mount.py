@@ -11,6 +11,7 @@ import time
 
 import pytest
 from harness import MIB, make_data, run_command
+from io_uring import Ring
 from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import (
     BLOCK_SIZE,
@@ -231,3 +232,37 @@ def test_truncations_appends_and_mappings_do_not_stall_each_other(mounts):
             os.write(descriptor, b"x" * 100)
             assert time.monotonic() - start_time < 1.9
             time.sleep(0.003)
+
+
+@requires_x86_64
+@pytest.mark.xfail(strict=False, reason="io_uring appends of two mounts stall for 2 s beside utimes")
+def test_utimes_stalls_no_asynchronous_append(mounts):
+    (mounts[0] / "log").touch()
+
+    def measure_longest_append(mount):
+        ring, record, durations = Ring(4), bytearray(BLOCK_SIZE), []
+        with open_descriptor(mount / "log", os.O_WRONLY | os.O_APPEND) as descriptor:
+            for _ in repeat_for(4):
+                start_time = time.monotonic()
+                ring.submit_write(descriptor, record, 0)
+                assert ring.wait_for_result() == len(record)
+                durations.append(time.monotonic() - start_time)
+        return max(durations)
+
+    with repeat_in_child(lambda: (os.utime(mounts[0] / "log"), time.sleep(0.003))):
+        assert max(run_in_children(measure_longest_append, zip(mounts))) < 1.9
+
+
+@pytest.mark.xfail(strict=False, reason="utimes drops the mapped pages that a device is reading into")
+def test_a_read_from_a_local_disk_into_a_mapping_survives_utimes(cluster, tmp_path):
+    data, path = make_data(128 * MIB, seed=1), cluster.mount() / "target"
+    (tmp_path / "source").write_bytes(data)
+    with (
+        open_descriptor(path, os.O_RDWR | os.O_CREAT) as target,
+        open_descriptor(tmp_path / "source", os.O_RDONLY | os.O_DIRECT) as source,
+    ):
+        os.ftruncate(target, len(data))
+        with repeat_in_child(lambda: (os.utime(target), time.sleep(0.002))), mmap.mmap(target, 0) as mapping:
+            assert os.preadv(source, [mapping], 0) == len(data)
+            mapping.flush()
+    assert hash(path.read_bytes()) == hash(data)
