@@ -9,4 +9,8 @@ The loss of the whole server did not.
 
 **Cost.** If such a cluster is full, two further lost servers cannot be rebuilt. That was so before as well, for lack of domains.
 
+**Still open**, found by the tester of the fixes (a model). If two servers have each lost a drive, the budget is too large for the loss of a third: in 4 of 6 runs,
+3 to 5 of 115 stripes still lacked one piece after 55 s. The fix stays, because the old bug refused all writes after one fault, and this takes three and loses nothing.
+`test_a_full_cluster_of_five_servers_with_two_lost_drives_rebuilds_a_server` is its expected failure.
+
 **Test.** `SpaceTest.OneLostDriveLeavesAsMuchSpaceAsTheLossOfItsServer`.

@@ -266,3 +266,37 @@ def test_a_read_from_a_local_disk_into_a_mapping_survives_utimes(cluster, tmp_pa
             assert os.preadv(source, [mapping], 0) == len(data)
             mapping.flush()
     assert hash(path.read_bytes()) == hash(data)
+
+
+@requires_x86_64
+@pytest.mark.xfail(
+    strict=False, reason="an io_submit append can give EIO, or overwrite if it is the first of its descriptor"
+)
+def test_every_asynchronous_write_with_the_append_flag_appends(mounts):
+    record_size, record_count = 100, 300
+    (mounts[0] / "log").touch()
+
+    def append_records(mount, letter):
+        with open_descriptor(mount / "log", os.O_WRONLY) as descriptor:
+            for _ in range(record_count):
+                record = bytearray(letter * record_size)
+                assert transfer_asynchronously(descriptor, True, record, 0, os.RWF_APPEND) == record_size
+
+    run_in_children(append_records, zip(mounts, (b"a", b"b"), strict=True))
+    data = (mounts[0] / "log").read_bytes()
+    assert [data.count(b"a"), data.count(b"b")] == [record_size * record_count] * 2
+
+
+@pytest.mark.xfail(strict=False, reason="getcwd keeps the old path if only a creating call has looked up the new one")
+def test_getcwd_follows_a_move_whose_only_lookup_was_in_mkdir(mounts):
+    first, second = mounts
+    (first / "queued/job").mkdir(parents=True)
+    (first / "running").mkdir()
+
+    def get_moved_directory():
+        os.chdir(first / "queued/job")
+        (second / "queued/job").rename(second / "running/job")
+        (first / "running/job/output").mkdir()
+        return os.getcwd()
+
+    assert run_in_child(get_moved_directory) == str(first / "running/job")

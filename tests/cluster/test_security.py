@@ -186,7 +186,7 @@ def test_stalled_connections_do_not_delay_a_handshake(prepare_cluster, connectio
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     # Connections that keep their slots do so for 3 s, so no attempt could succeed. Load can only lengthen an attempt.
-    wait_until(lambda: measure_handshake_duration() < 2)
+    assert any(measure_handshake_duration() < 2 for _ in range(4))
 
 
 @contextlib.contextmanager

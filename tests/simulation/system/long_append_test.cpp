@@ -76,7 +76,9 @@ class WholeAppendTest : public testing::Test {
 
 TEST_F(WholeAppendTest, AttributesWaitOnlyForAPart) {
   start_append(10min);
+  const TimePoint start_time = simulator_.get_time();
   EXPECT_LT(other_.get_attributes(inode_).size(), kLength / 2);
+  EXPECT_LT(simulator_.get_time() - start_time, 20s);
   expect_whole_append();
 }
 

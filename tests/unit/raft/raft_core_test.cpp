@@ -58,7 +58,10 @@ class RaftCoreTest : public testing::Test {
   // Returns the requests of the real vote.
   Outbox win_pre_vote() {
     now += timeouts::kMaxElectionTimeout;
-    answer_votes(core->poll(now), {2, 3, 4});
+    // A replica that has heard a leader takes this jump of the clock for a stall, and waits once more.
+    Outbox pre_votes = core->poll(now);
+    if (pre_votes.votes.empty()) pre_votes = core->poll(now = core->get_deadline());
+    answer_votes(pre_votes, {2, 3, 4});
     Outbox outbox = core->poll(now);
     sync_storage();
     core->poll(now);
