@@ -1,10 +1,14 @@
 #include "cluster/data_router.h"
 
+#include <algorithm>
+
+#include "common/timeouts.h"
+#include "proto/rpc.pb.h"
+
 namespace dcfs {
 namespace {
 
-// Each return to a direct route that is still broken costs the timeout of one call.
-constexpr Duration kRelayDuration = 5min;
+constexpr size_t kMaxRelayCount = 8;
 
 }  // namespace
 
@@ -13,23 +17,27 @@ bool DataRouter::is_route_failure(const Status& status) {
   return code == ErrorCode::kTimeout || code == ErrorCode::kUnreachable || code == ErrorCode::kUnavailable;
 }
 
-Route DataRouter::get_route(ServerId server) {
-  Route route{map_.get_servers().find(server)->data_address(), ""};
-  const auto relay = relays_.find(server);
-  if (relay != relays_.end() && get_time() < relay->second.expiry_time) route.relay = relay->second.address;
-  return route;
-}
-
-void DataRouter::replace_route(ServerId server, const Route& failed_route) {
-  if (get_route(server) != failed_route) return;
-  relays_.erase(server);
-  if (!failed_route.relay.empty()) return;
-  std::vector<const Address*> candidates;
-  for (const auto& [id, record] : map_.get_servers().get_records()) {
-    if (record.state() == proto::UP && id != server) candidates.push_back(&record.address());
+Task<Address> DataRouter::find_relay(ServerId server, Address destination) {
+  const auto ping_through = [&](const Address& relay) {
+    return call_on_route<proto::Ping>(endpoint_, {destination, relay}, {}, timeouts::kStallTimeout);
+  };
+  const Status direct_status = (co_await ping_through("")).get_status();
+  if (direct_status.is_ok()) {
+    unreached_servers_.erase(server);
+    co_return Address();
   }
-  if (candidates.empty()) return;
-  relays_[server] = {*candidates[get_random()() % candidates.size()], get_time() + kRelayDuration};
+  std::vector<Address> relays;
+  for (const auto& [id, record] : map_.get_servers().get_records()) {
+    if (record.state() == proto::UP) relays.push_back(record.address());
+  }
+  std::ranges::shuffle(relays, get_random());
+  relays.resize(std::min(relays.size(), kMaxRelayCount));
+  std::vector<Task<Result<proto::Ping::Response>>> pings;
+  pings.reserve(relays.size());
+  for (const Address& relay : relays) pings.push_back(ping_through(relay));
+  const auto responses = co_await when_all(std::move(pings));
+  const auto answer = std::ranges::find_if(responses, [](const auto& response) { return response.is_ok(); });
+  co_return answer == responses.end() ? Address() : relays[answer - responses.begin()];
 }
 
 }  // namespace dcfs

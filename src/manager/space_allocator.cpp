@@ -268,12 +268,14 @@ Status SpaceAllocator::check_blocked_request(const proto::AcquireSpaceCredit::Re
   const Duration report_delay = get_max_report_delay(state_.get_settings());
   if (last_compaction_time_ > now - 2 * report_delay && blocked_duration < kBlockedWriteTimeout) return {};
   if (last_return_time_ > now - kGarbageSweepTime && blocked_duration < kBlockedWriteTimeout) return {};
-  // A slot counts twice while it moves, and from its entry's expiry in `recent_moves_` until its source deletes it.
-  if (has_recent_moves() && blocked_duration < kBlockedWriteTimeout) return {};
+  // A slot counts twice while it moves.
+  if (last_move_time_ > now - 2 * report_delay && blocked_duration < kBlockedWriteTimeout) return {};
   // A server whose heartbeat is late may have deletions to catch up on. It soon reports, or is down.
   if (oldest_report_time_ < now - report_delay) last_late_report_time_ = now;
   if (last_late_report_time_ > now - report_delay && blocked_duration < kBlockedWriteTimeout) return {};
-  const bool may_get_space = last_deletion_time_ > now - report_delay || free_bytes_ >= request.needed_bytes();
+  // A moved slot also counts twice from its entry's expiry in `recent_moves_` until its source deletes it.
+  const bool may_get_space =
+      last_deletion_time_ > now - report_delay || has_recent_moves() || free_bytes_ >= request.needed_bytes();
   const Duration timeout = may_get_space ? std::max(kFreedSpaceTimeout, report_delay) : report_delay;
   if (blocked_duration < std::min(timeout, kBlockedWriteTimeout)) return {};
   free_bytes_at_refusal_ = std::min(free_bytes_, get_nearly_full_bytes());

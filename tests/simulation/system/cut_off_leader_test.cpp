@@ -14,6 +14,18 @@ ServerId block_data_ports_for_leader(SimulatedCluster& cluster, RaftGroupId raft
   return leader;
 }
 
+void block_relays_without_replicas(SimulatedCluster& cluster, ServerId leader) {
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
+    const SimulatedServer& server = cluster.get_server(id);
+    if (!server.control->list_replicas().empty()) continue;
+    cluster.get_simulator().set_address_blocked(cluster.get_server(leader).host, server.record.address(), true);
+  }
+}
+
+bool wait_until_empty(SimulatedCluster& cluster, Duration timeout) {
+  return cluster.wait_for_status([](const auto& status) { return status.used_raw_bytes() == 0; }, timeout);
+}
+
 TEST(CutOffLeaderTest, TheManagerStartsARebuildThroughRelays) {
   SpaceBudgetFixture fixture({.drive_size = 64 * kMiB});
   fixture.fill_to_fraction(0.2);
@@ -32,7 +44,32 @@ TEST(CutOffLeaderTest, AShardDeletesPiecesThroughRelays) {
   fixture.run_for(1min);
   block_data_ports_for_leader(fixture.cluster, get_raft_group_of_shard(0));
   fixture.remove_file("file");
-  EXPECT_TRUE(fixture.cluster.wait_for_status([](const auto& status) { return status.used_raw_bytes() == 0; }, 1min));
+  EXPECT_TRUE(wait_until_empty(fixture.cluster, 1min));
+}
+
+TEST(CutOffLeaderTest, AShardAvoidsRelaysThatItCannotReach) {
+  SpaceBudgetFixture fixture({.drive_size = 64 * kMiB});
+  fixture.create_file("file", 8 * kMiB);
+  fixture.run_for(1min);
+  block_relays_without_replicas(fixture.cluster,
+                                block_data_ports_for_leader(fixture.cluster, get_raft_group_of_shard(0)));
+  fixture.remove_file("file");
+  EXPECT_TRUE(wait_until_empty(fixture.cluster, 35s));
+}
+
+TEST(CutOffLeaderTest, AShardNeedsNoRelayOnceTheDirectRouteWorksAgain) {
+  SpaceBudgetFixture fixture({.drive_size = 64 * kMiB});
+  fixture.create_file("first", 8 * kMiB);
+  const ServerId leader = block_data_ports_for_leader(fixture.cluster, get_raft_group_of_shard(0));
+  fixture.remove_file("first");
+  fixture.run_for(1min);
+  ASSERT_TRUE(wait_until_empty(fixture.cluster, 1min));
+  fixture.cluster.get_simulator().unblock_all_links();
+  fixture.create_file("second", 8 * kMiB);
+  fixture.run_for(1min);
+  block_relays_without_replicas(fixture.cluster, leader);
+  fixture.remove_file("second");
+  EXPECT_TRUE(wait_until_empty(fixture.cluster, 5s));
 }
 
 TEST(CutOffLeaderTest, AShardCompactsThroughRelays) {
