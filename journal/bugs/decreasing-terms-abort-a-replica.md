@@ -19,3 +19,4 @@ snapshot. The fuzzers' tests now run a fixed set of pseudo-random inputs, `tests
 | rpc | 8 | 79,043 | 80,052 |
 
 **Tests.** `RaftCoreTest.TermGapsAreListedInADamagedLogWhoseTermsDecrease`. Without the fix, `raft_store_fuzzer` failed in three of three runs, on the same input.
+With it, guided runs of 10 minutes found nothing: 601,411 inputs for frames, 81,300 for drives, 236,042 for Raft stores and 258 for RPCs.

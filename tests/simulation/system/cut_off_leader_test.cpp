@@ -14,10 +14,12 @@ ServerId block_data_ports_for_leader(SimulatedCluster& cluster, RaftGroupId raft
   return leader;
 }
 
-void block_relays_without_replicas(SimulatedCluster& cluster, ServerId leader) {
+void block_relays_outside_shard(SimulatedCluster& cluster, ServerId leader) {
   for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
     const SimulatedServer& server = cluster.get_server(id);
-    if (!server.control->list_replicas().empty()) continue;
+    if (std::ranges::count(server.control->list_replicas(), get_raft_group_of_shard(0),
+                           &proto::ReplicaReport::raft_group_id) > 0)
+      continue;
     cluster.get_simulator().set_address_blocked(cluster.get_server(leader).host, server.record.address(), true);
   }
 }
@@ -51,8 +53,7 @@ TEST(CutOffLeaderTest, AShardAvoidsRelaysThatItCannotReach) {
   SpaceBudgetFixture fixture({.drive_size = 64 * kMiB});
   fixture.create_file("file", 8 * kMiB);
   fixture.run_for(1min);
-  block_relays_without_replicas(fixture.cluster,
-                                block_data_ports_for_leader(fixture.cluster, get_raft_group_of_shard(0)));
+  block_relays_outside_shard(fixture.cluster, block_data_ports_for_leader(fixture.cluster, get_raft_group_of_shard(0)));
   fixture.remove_file("file");
   EXPECT_TRUE(wait_until_empty(fixture.cluster, 35s));
 }
@@ -67,7 +68,7 @@ TEST(CutOffLeaderTest, AShardNeedsNoRelayOnceTheDirectRouteWorksAgain) {
   fixture.cluster.get_simulator().unblock_all_links();
   fixture.create_file("second", 8 * kMiB);
   fixture.run_for(1min);
-  block_relays_without_replicas(fixture.cluster, leader);
+  block_relays_outside_shard(fixture.cluster, leader);
   fixture.remove_file("second");
   EXPECT_TRUE(wait_until_empty(fixture.cluster, 5s));
 }
