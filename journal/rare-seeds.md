@@ -109,10 +109,10 @@ The five-server hour ran in its original form (two drives of 1.5 GiB, seed 302) 
 | 1030307, 1019247 | `4c5bbe1` | A read of 3.4 s; a write of 6.4 s | Not diagnosed |
 | 1012917 | `4c5bbe1` | Two creates got `EIO` after 1.6 s, when their shard had not answered for 12.5 s | Not diagnosed |
 | 1045353 | `4c5bbe1` | `fsck` found one corrupt piece in a healthy cluster | Not diagnosed |
-| 81, in CI; 4000060, 4000081, 4000178, 4000199 | `b5fe2a2` | Operations of 5.8 to 8.3 s, and one of 25.9 s behind a writer without drives | [A failover restarts the wait for a faulty client](bugs/failovers-restart-lease-wait.md). For 4000081 and 4000199 that is inferred from the faults alone. |
-| 4000094 | `b5fe2a2` | Operations of 12.9 s after a power cut | They ended with the fault of a very slow processor, as [the election's wait](bugs/election-wait-ends-in-eio.md) would |
-| 4000097 | `b5fe2a2` | A lookup of 29 s behind a writer without drives | Its lease was revoked 25 s after the call began. Not diagnosed further. |
+| 81, in CI; 4000060, 4000081, 4000178, 4000199 | `66db480` | Operations of 5.8 to 8.3 s, and one of 25.9 s behind a writer without drives | [A failover restarts the wait for a faulty client](bugs/failovers-restart-lease-wait.md). For 4000081 and 4000199 that is inferred from the faults alone. |
+| 4000094 | `66db480` | Operations of 12.9 s after a power cut | They ended with the fault of a very slow processor, as [the election's wait](bugs/election-wait-ends-in-eio.md) would |
+| 4000097 | `66db480` | A lookup of 29 s behind a writer without drives | Its lease was revoked 25 s after the call began. Not diagnosed further. |
 
-The sweep of `b5fe2a2` had 230 seeds from 4,000,001, on a shared machine, and those six failures. P3's bound counts only once in it, which the earlier sweeps did not require near outages.
+The sweep of `66db480` had 230 seeds from 4,000,001, on a shared machine, and those six failures. P3's bound counts only once in it, which the earlier sweeps did not require near outages.
 
 The sweep of `4c5bbe1` was stopped after 19,869 of 20,064 seeds, and had only those four failures.
