@@ -460,3 +460,9 @@ Result<std::unique_ptr<KeyValueEngine>> open_rocksdb_engine(const fs::path& dire
 }
 
 }  // namespace dcfs
+
+#if __has_feature(thread_sanitizer)
+// The RocksDB library is not instrumented, so ThreadSanitizer sees its calls of memcpy and memcmp, but neither its
+// atomic operations nor the guards of its static variables. It would report accesses that those order as races.
+extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.so"; }
+#endif
