@@ -12,3 +12,6 @@ an idle 32-core machine, alternately before and after them. Each run loses a ser
 | Longest read, s | 0.46 | 0.51 |
 
 No run had a wrong byte, a failed call or a false `down`.
+
+`large-1000` ran three times at cf51f90, with the same result. The rebuild took 67 to 71 s, and the longest read 2.3 to 3.3 s. The reader p99 ratio
+was 1.92 to 2.82, against 3.20 in the one earlier run, and still misses its goal of 1.5, so the benchmark calls those runs not valid.
