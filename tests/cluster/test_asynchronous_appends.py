@@ -49,16 +49,16 @@ def test_asynchronous_writes_with_the_append_flag_overwrite_no_append(mounts, wr
         with open_descriptor(mounts[index % 2] / "log", os.O_WRONLY) as descriptor:
             record = bytearray([index]) * lengths[index]
             record_count = 60 if len(record) < MIB else 10
-            # The first append through a descriptor is a known issue if the file grows meanwhile.
-            with lock:
+            # The first io_submit append through a descriptor is a known issue if the file grows meanwhile.
+            with lock if write is write_with_io_submit else contextlib.nullcontext():
                 results = [write(descriptor, record, 0, os.RWF_APPEND)]
             barrier.wait()
             results += [write(descriptor, record, 0, os.RWF_APPEND) for _ in range(record_count - 1)]
         assert set(results) <= {len(record), -errno.EIO}
+        assert len(record) in results[1:]
         return results.count(len(record))
 
     counts = run_in_children(append_records, [[index] for index in range(len(lengths))])
-    assert min(counts) > 0
     data, offset = (mounts[0] / "log").read_bytes(), 0
     assert [data.count(index) / length for index, length in enumerate(lengths)] == counts
     while offset < len(data):
