@@ -1,20 +1,23 @@
-# sync and syncfs commit nothing (open)
+# sync and syncfs committed nothing (open before Linux 6.18, and without root)
 
 **Found by** an audit of the system calls, by a model.
 
-**Symptom.** `sync` and `syncfs` succeed while writes to open files are buffered. A crash of the client within about a second loses them.
+**Symptom.** `sync` and `syncfs` succeeded while writes to open files were buffered. A crash of the client within about a second lost them.
 
-**Cause.** The kernel sends `FUSE_SYNCFS` only to virtiofs and, from Linux 6.18, to `fuseblk` mounts.
+**Cause.** The kernel sends `FUSE_SYNCFS` only to virtiofs and, from Linux 6.18, to `fuseblk` mounts (`fuse_fill_super_common`).
 
-**What was tried.**
+**Fix.** There, a mount by root is a `fuseblk` mount on an empty loop device, which clears itself. It writes back the stores to mappings, which the kernel
+only starts, and commits all files. `syncfs` reports a loss that no other call has reported, once. The source in the mount table stays the configuration file,
+because `mount -a` compares it: a thread with a root directory of its own mounts a device node of that name.
 
-- A pending kernel change lets a privileged mount ask for the request with the flag `FUSE_HAS_SYNCFS`. A probe of `FUSE_INIT` on Linux 7.3
-  shows protocol 7.46 without that flag, so code for it could not be tested. That is the fix, once a kernel offers it.
+**Cost.** The type is `fuseblk.dcfs`, and each mount uses a loop device. `sync` on the host, and the last `umount` (`FUSE_DESTROY`), wait for a paused mount.
 
-**What was rejected without a trial.**
+**Still open** on older kernels, for other users, and without `/dev/loop-control`:
+`test_syncfs_commits_buffered_writes_on_a_mount_without_a_block_device`. No request reaches such a mount, so it cannot give an error either.
 
-- A `fuseblk` mount needs root and a block device for each mount, and changes the mount's type and source.
-- `sync` waits for dirty pages, so the mount could keep one of its own dirty. That needs an open file, which makes `umount` fail.
+- `FUSE_HAS_SYNCFS` (protocol 7.47) will make the loop device unnecessary for root. Linux 7.3 offers 7.46, so code for it could not be tested.
+- A dirty page of the mount's own does not help: `sync_inodes_sb` does not wait for a superblock with `SB_I_NO_DATA_INTEGRITY`, which FUSE sets. An inode
+  becomes dirty only with the write-back cache, under which the kernel ignores the sizes in replies.
 - Committing each write before it returns is the mount option `sync`.
 
-**Test.** `test_syncfs_commits_buffered_writes`, an expected failure.
+**Tests.** `tests/cluster/test_syncfs.py`.

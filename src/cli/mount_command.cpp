@@ -31,7 +31,7 @@ Status check_mount_point(const std::filesystem::path& path) {
 
 Status run_mount(const std::filesystem::path& config_path, const MountArguments& arguments) {
   // `mount -a` recognizes a mounted entry of fstab by its source.
-  DCFS_ASSIGN_OR_RETURN(const std::string fuse_options,
+  DCFS_ASSIGN_OR_RETURN(const fuse::KernelOptions fuse_options,
                         fuse::convert_mount_options(std::filesystem::absolute(config_path), arguments.options));
   DCFS_RETURN_IF_ERROR(check_mount_point(arguments.mount_point));
   if (!arguments.is_foreground) {

@@ -252,6 +252,10 @@ Task<> FileSystem::write_back_pages(InodeId inode) {
   return pages.wait_for_invalidations(inode);
 }
 
+bool FileSystem::has_writable_pages(InodeId inode) const {
+  return !components_->files.get_pages().get_writable_pages(inode).is_empty();
+}
+
 bool FileSystem::is_waiting_for_write_backs(InodeId inode) const {
   return components_->files.get_pages().is_waiting_for_write_backs(inode);
 }
@@ -305,6 +309,12 @@ Task<Status> FileSystem::flush(FileHandle handle) {
   Status status = co_await components_->files.sync(handle);
   record_operation(*components_->statistics.mutable_syncs(), get_time() - start_time, 0, !status.is_ok());
   co_return status;
+}
+
+Task<Status> FileSystem::sync_all(bool is_seen) {
+  const Status status = co_await components_->files.sync_all();
+  const Status loss = components_->files.check_unseen_losses(is_seen);
+  co_return status.is_ok() ? loss : status;
 }
 
 void FileSystem::record_seen_loss(FileHandle handle) {

@@ -93,6 +93,9 @@ class FileSystem {
   // The same for this client's writes, at each close of a descriptor. It ignores a loss from before the handle, and
   // does not count as seen.
   Task<Status> flush(FileHandle handle);
+  // Makes this client's writes to all files durable. Fails while writes through an open handle do, and for each loss
+  // that nobody has seen, until a call whose result `is_seen`. A later sync() of that file still reports it.
+  Task<Status> sync_all(bool is_seen);
   // Tells that an application has seen the result of flush().
   void record_seen_loss(FileHandle handle);
   // Syncs, then frees the handle whatever the result.
@@ -111,6 +114,8 @@ class FileSystem {
   // The same for all pages that may be dirty, of one file or of all.
   Task<> write_back_pages(InodeId inode);
   Task<> write_back_all_pages();
+  // True if the kernel may have dirty pages of the file.
+  bool has_writable_pages(InodeId inode) const;
   // True while an invalidation needs write-backs of the file.
   bool is_waiting_for_write_backs(InodeId inode) const;
   // Until the result is destroyed, read_pages() delays the further pages of the file that could become dirty.

@@ -49,7 +49,7 @@ Task<Status> OpenFile::sync() {
 
 void OpenFile::record_loss(const Status& cause) {
   handles.fail_reads_and_writes(cause);
-  unseen_losses[inode] = cause;
+  unseen_losses[inode] = {cause};
 }
 
 bool OpenFile::needs_recovery_check() const {

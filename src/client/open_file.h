@@ -13,8 +13,12 @@
 
 namespace dcfs::client {
 
-// By inode, the loss of writes that no application has been told of.
-using UnseenLosses = std::map<InodeId, Status>;
+// A loss of writes that no call on their file has reported.
+struct UnseenLoss {
+  Status cause;
+  bool is_reported_by_sync_all = false;
+};
+using UnseenLosses = std::map<InodeId, UnseenLoss>;
 
 // The state that all handles of one file share on a client. The operations on it are in file_reader, file_write,
 // file_pages, file_attributes and file_leases. They keep two invariants: data enters `pipeline` only under a valid

@@ -109,7 +109,7 @@ Task<Result<FileHandle>> OpenFileTable::open_handle(std::shared_ptr<OpenFile> fi
     handle->write_error = handle->read_error = {};
   }
   if (const auto loss = unseen_losses_.find(file->inode); loss != unseen_losses_.end()) {
-    handle->earlier_loss = loss->second;
+    handle->earlier_loss = loss->second.cause;
   }
   handles_[++last_handle_] = std::move(handle);
   co_return last_handle_;
@@ -153,6 +153,15 @@ Task<Status> OpenFileTable::sync_all() {
   for (const Status& status : co_await when_all(std::move(syncs))) DCFS_CO_RETURN_IF_ERROR(status);
   for (const auto& [id, handle] : handles_) DCFS_CO_RETURN_IF_ERROR(handle->write_error);
   co_return Status();
+}
+
+Status OpenFileTable::check_unseen_losses(bool is_seen) {
+  Status status;
+  for (auto& [inode, loss] : unseen_losses_) {
+    if (!loss.is_reported_by_sync_all) status = loss.cause;
+    loss.is_reported_by_sync_all |= is_seen;
+  }
+  return status;
 }
 
 Task<Result<proto::Attributes>> OpenFileTable::get_attributes(InodeId inode, RemoteWrites remote_writes) {

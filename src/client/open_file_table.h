@@ -31,6 +31,8 @@ class OpenFileTable {
   Status take_earlier_loss(FileHandle id);
   Task<Status> close(FileHandle id);
   Task<Status> sync_all();
+  // Returns a loss that no call with `is_seen` has covered.
+  Status check_unseen_losses(bool is_seen);
 
   Task<Result<proto::Attributes>> get_attributes(InodeId inode, RemoteWrites remote_writes);
   Task<Result<proto::Attributes>> set_attributes(const proto::SetAttributes::Request& request, MutationGuard guard);

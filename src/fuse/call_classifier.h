@@ -45,6 +45,8 @@ Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, 
 Task<bool> is_creating_name(uint64_t thread_id, Semaphore& workers);
 // The same for truncate(2), ftruncate(2) and open(2).
 Task<bool> may_be_truncating(uint64_t thread_id, Semaphore& workers);
+// The same for syncfs(2).
+Task<bool> is_in_syncfs(uint64_t thread_id, Semaphore& workers);
 
 // A WRITE has the flags of the descriptor, but not those of pwritev2(2). Returns whether its call appends, unless the
 // arguments of the call are unavailable.

@@ -2,6 +2,7 @@
 
 #include <linux/fuse.h>
 #include <poll.h>
+#include <sys/mount.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -9,6 +10,8 @@
 #include <cstring>
 #include <fstream>
 
+#include "common/log.h"
+#include "fuse/block_mount.h"
 #include "runtime/executor.h"
 
 namespace dcfs::fuse {
@@ -46,12 +49,17 @@ Channel::~Channel() {
   worker_descriptor_.reset();
   // libfuse unmounts by path. Once the connection has ended, it only frees memory.
   pollfd connection{.fd = get_descriptor()};
-  if (::poll(&connection, 1, 0) != 0 || mount_point_.leads_to_mount()) fuse_session_unmount(session_);
+  const bool is_connected = ::poll(&connection, 1, 0) == 0;
+  if (!is_block_mount_ && (!is_connected || mount_point_.leads_to_mount())) fuse_session_unmount(session_);
   fuse_session_destroy(session_);
+  // The end of a block mount waits for the reply to DESTROY, unless the connection is closed.
+  if (is_block_mount_ && is_connected && mount_point_.leads_to_mount()) {
+    ::umount2(mount_point_.get_path().c_str(), MNT_DETACH);
+  }
 }
 
 Result<std::unique_ptr<Channel>> Channel::mount(const std::filesystem::path& mount_point,
-                                                const std::string& fuse_options, fuse_lowlevel_ops operations,
+                                                const KernelOptions& fuse_options, fuse_lowlevel_ops operations,
                                                 void* context) {
   operations.init = [](void* channel, fuse_conn_info* connection) {
     static_cast<Channel*>(channel)->negotiate_features(*connection);
@@ -66,22 +74,16 @@ Result<std::unique_ptr<Channel>> Channel::mount(const std::filesystem::path& mou
   return channel;
 }
 
-Status Channel::start_session(const std::filesystem::path& mount_point, const std::string& fuse_options,
+Status Channel::start_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options,
                               const fuse_lowlevel_ops& operations) {
   std::string program = "dcfs";
-  std::string options = fmt::format("-o{},max_read={}", fuse_options, max_io_size_);
+  std::string options = fmt::format("-o{},max_read={}", fuse_options.libfuse_options, max_io_size_);
   std::array argument_values{program.data(), options.data()};
   fuse_args arguments{.argc = argument_values.size(), .argv = argument_values.data(), .allocated = 0};
   session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
   fuse_opt_free_args(&arguments);
-  if (session_ == nullptr || fuse_session_mount(session_, mount_point.c_str()) != 0) {
-    return make_error(
-        ErrorCode::kIoError,
-        "cannot mount at {}: it needs access to /dev/fuse. A user other than root also needs fusermount3, "
-        "write access to the directory, and for allow_other the line user_allow_other in /etc/fuse.conf",
-        mount_point.string());
-  }
-
+  if (session_ == nullptr) return make_error(ErrorCode::kIoError, "cannot create a FUSE session with {}", options);
+  DCFS_RETURN_IF_ERROR(mount_session(mount_point, fuse_options));
   mount_point_ = MountPoint(mount_point);
 
   fuse_custom_io io{};
@@ -97,6 +99,21 @@ Status Channel::start_session(const std::filesystem::path& mount_point, const st
     return make_system_error(errno, "cannot configure /dev/fuse");
   }
   return {};
+}
+
+Status Channel::mount_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options) {
+  Result<UniqueDescriptor> connection = mount_on_loop_device(mount_point, fuse_options, max_io_size_);
+  is_block_mount_ = connection.is_ok();
+  if (!is_block_mount_) {
+    DCFS_LOG_INFO("sync and syncfs will commit nothing on this mount: {}", connection.get_status().get_message());
+  }
+  // libfuse takes such a path for the descriptor of an existing mount.
+  const std::string path = is_block_mount_ ? fmt::format("/dev/fd/{}", connection->release()) : mount_point.string();
+  if (fuse_session_mount(session_, path.c_str()) == 0) return {};
+  return make_error(ErrorCode::kIoError,
+                    "cannot mount at {}: it needs access to /dev/fuse. A user other than root also needs fusermount3, "
+                    "write access to the directory, and for allow_other the line user_allow_other in /etc/fuse.conf",
+                    mount_point.string());
 }
 
 // Without FUSE_CAP_ATOMIC_O_TRUNC, a truncating open sends SETATTR, whose reply says what size the kernel must cache.
@@ -144,9 +161,13 @@ Result<size_t> Channel::dispatch_request() {
     return make_system_error(errno, "cannot read from /dev/fuse");
   }
   request.size = size;
-  if (const auto* header = static_cast<const fuse_in_header*>(request.mem); header->opcode == FUSE_INIT) {
+  if (auto* header = static_cast<fuse_in_header*>(request.mem); header->opcode == FUSE_INIT) {
     const auto& init = *reinterpret_cast<const fuse_init_in*>(header + 1);
     can_map_direct_io_files_ = (init.flags & FUSE_INIT_EXT) && (init.flags2 & kAllowSharedMmapFlag);
+  } else if (header->opcode == FUSE_SYNCFS) {
+    header->opcode = FUSE_FSYNCDIR;
+    request.size = header->len = sizeof(fuse_in_header) + sizeof(fuse_fsync_in);
+    std::memset(header + 1, 0, sizeof(fuse_fsync_in));
   }
   fuse_session_process_buf(session_, &request);
   return size;

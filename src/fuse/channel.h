@@ -5,6 +5,7 @@
 
 #include "common/files.h"
 #include "common/units.h"
+#include "fuse/mount_options.h"
 #include "fuse/mount_point.h"
 #include "fuse/request.h"
 #include "runtime/synchronization.h"
@@ -14,7 +15,7 @@ namespace dcfs::fuse {
 // The connection to the kernel: a mounted libfuse session that is read without blocking, into Buffers.
 //
 // libfuse 3.14 cannot ask for some features that the mount needs, so the channel adds them to its INIT and OPEN
-// replies.
+// replies. Nor does it know SYNCFS, which the callbacks get as an FSYNCDIR of the handle 0.
 class Channel {
  public:
   // The payload of the WRITE request that is being dispatched.
@@ -25,7 +26,7 @@ class Channel {
 
   // The callbacks in `operations` get `context` from get_context().
   static Result<std::unique_ptr<Channel>> mount(const std::filesystem::path& mount_point,
-                                                const std::string& fuse_options, fuse_lowlevel_ops operations,
+                                                const KernelOptions& fuse_options, fuse_lowlevel_ops operations,
                                                 void* context);
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
@@ -59,8 +60,9 @@ class Channel {
   enum class ReplyKind : uint8_t { kOther, kInit, kOpen, kDeferred };
 
   explicit Channel(void* context);
-  Status start_session(const std::filesystem::path& mount_point, const std::string& fuse_options,
+  Status start_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options,
                        const fuse_lowlevel_ops& operations);
+  Status mount_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options);
   void negotiate_features(fuse_conn_info& connection);
   ssize_t write_reply(std::span<iovec> segments);
   void amend_reply(ReplyKind kind, iovec reply) const;
@@ -70,6 +72,7 @@ class Channel {
   uint32_t max_io_size_;  // The kernel cuts larger read and write calls into requests of this size.
   fuse_session* session_ = nullptr;
   MountPoint mount_point_;
+  bool is_block_mount_ = false;
   Buffer receive_buffer_;
   ReplyKind next_reply_kind_ = ReplyKind::kOther;
   uint64_t deferred_request_id_ = 0;

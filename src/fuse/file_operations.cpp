@@ -8,6 +8,7 @@
 #include "fuse/authorizer.h"
 #include "fuse/caller.h"
 #include "fuse/range_copy.h"
+#include "fuse/thread_inspection.h"
 
 namespace dcfs::fuse {
 
@@ -16,7 +17,8 @@ namespace {
 // Bounds the race with other mounts that keep creating and removing one name.
 constexpr int kMaxCreateAttemptCount = 16;
 constexpr size_t kMinOffloadedReplySize = 256 * kKiB;
-constexpr int kExecuteFlag = 040;  // The kernel's __FMODE_EXEC.
+constexpr FileHandle kNotifierHandle = 0;  // Of the descriptors of KernelNotifier, which transfer nothing.
+constexpr int kExecuteFlag = 040;          // The kernel's __FMODE_EXEC.
 
 OpenFlags convert_kernel_flags(int flags) {
   OpenFlags result = convert_open_flags(flags);
@@ -43,6 +45,12 @@ Task<Status> FileOperations::open(Request& request, NodeId node, fuse_file_info 
   // An alias of a file is only for a rename. The kernel resolves the path again.
   const InodeId inode = state_.nodes.get_inode(node);
   if (node != inode) co_return make_error(ErrorCode::kStaleInode, "node {:#x} is an alias", node);
+  if (is_own_thread(request.get_caller().pid)) {
+    file.fh = kNotifierHandle;
+    file.direct_io = file.keep_cache = file.noflush = true;
+    channel_.reply_open(request, file);
+    co_return {};
+  }
   const int access = file.flags & kExecuteFlag ? X_OK : get_required_access(file.flags);
   DCFS_CO_RETURN_IF_ERROR(co_await Authorizer(file_system_, state_, request).check_open(node, access));
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await open_inode(request, inode, file.flags));
@@ -119,6 +127,7 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
     state_.sizes.record_unversioned_reply(inode, request.get_caller().pid);
   }
   if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {
+    open_files_[handle].inode = inode;
     open_files_[handle].flags = flags;
     locks_.record_open(inode, handle, thread_id);
     if (flags.is_writable) state_.truncation_guard.add_writable_handle(inode);
@@ -365,7 +374,23 @@ Task<Status> FileOperations::sync(Request& request, InodeId inode, int, fuse_fil
   co_return co_await file_system_.sync(file.fh);
 }
 
+Task<Status> FileOperations::sync_all(Request& request) {
+  std::set<InodeId> inodes;
+  for (const auto& [handle, open_file] : open_files_) {
+    if (open_file.flags.is_writable) inodes.insert(open_file.inode);
+  }
+  // The kernel only starts the write-backs of a FUSE mount.
+  for (const InodeId inode : inodes) {
+    state_.cut_calls.end_call(inode, request.get_caller().pid);
+    co_await state_.pages.write_back_stores(inode);
+    co_await state_.truncations.wait_for_background(inode);
+  }
+  // sync(2) ignores the result.
+  co_return co_await file_system_.sync_all(co_await is_in_syncfs(request.get_caller().pid, inspection_workers_));
+}
+
 Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_info file) {
+  if (file.fh == kNotifierHandle) co_return {};
   state_.cut_calls.end_call(inode, request.get_caller().pid);
   // The locks must be released even if the request is cancelled.
   const Future<Status> result;
@@ -394,6 +419,7 @@ Task<Status> FileOperations::sync_and_unlock(InodeId inode, fuse_file_info file)
 }
 
 Task<Status> FileOperations::release(Request&, InodeId inode, fuse_file_info file) {
+  if (file.fh == kNotifierHandle) co_return {};
   co_await open_files_.at(file.fh).flushes.join();
   mapped_handles_.erase(file.fh);
   if (open_files_.at(file.fh).flags.is_writable) state_.truncation_guard.remove_writable_handle(inode);

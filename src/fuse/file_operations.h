@@ -27,6 +27,8 @@ class FileOperations {
   Task<Status> allocate(Request& request, InodeId inode, int mode, off_t offset, off_t length, fuse_file_info file);
   Task<Status> seek(Request& request, InodeId inode, off_t offset, int whence, fuse_file_info file);
   Task<Status> sync(Request& request, InodeId inode, int is_data_only, fuse_file_info file);
+  // sync(2) and syncfs(2).
+  Task<Status> sync_all(Request& request);
   // Each close of a descriptor.
   Task<Status> flush(Request& request, InodeId inode, fuse_file_info file);
   // After the last descriptor and mapping are gone. The application does not wait for it.
@@ -34,6 +36,7 @@ class FileOperations {
 
  private:
   struct OpenFile {
+    InodeId inode = 0;
     OpenFlags flags;
     // A handle with the opposite of `flags.is_append`, for F_SETFL and pwritev2().
     std::optional<FileHandle> second_handle;

@@ -25,7 +25,8 @@ void raise_kernel_read_ahead(const std::filesystem::path& mount_point) {
   // This also waits for the reply to INIT, which would reset the size.
   struct stat status{};
   if (stat(mount_point.c_str(), &status) != 0) return;
-  std::ofstream(fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(status.st_dev), minor(status.st_dev)))
+  std::ofstream(fmt::format("/sys/class/bdi/{}:{}{}/read_ahead_kb", major(status.st_dev), minor(status.st_dev),
+                            major(status.st_dev) == 0 ? "" : "-fuseblk"))
       << kPageCacheReadAheadSize / kKiB;
 }
 

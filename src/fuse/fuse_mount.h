@@ -4,13 +4,14 @@
 #include <functional>
 
 #include "client/file_system.h"
+#include "fuse/mount_options.h"
 #include "runtime/event_loop.h"
 
 namespace dcfs {
 
 struct MountOptions {
   std::filesystem::path mount_point;
-  std::string fuse_options;  // From fuse::convert_mount_options().
+  fuse::KernelOptions fuse_options;
   // Called on the calling thread once the mount is in place.
   std::function<void()> on_mounted;
 };

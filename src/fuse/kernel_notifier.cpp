@@ -29,15 +29,20 @@ void invalidate_attributes(int device, InodeId inode) {
   send_notification(device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = inode, .off = -1});
 }
 
-// Calls statx(2) with `sync_flag` on the inode. Returns zeros on failure.
-struct statx read_attributes(const MountPoint& mount_point, InodeId inode, int sync_flag) {
-  if (!mount_point.leads_to_mount()) return {};
+// The descriptor is invalid on failure.
+UniqueDescriptor open_inode(const MountPoint& mount_point, InodeId inode, int flags) {
+  if (!mount_point.leads_to_mount()) return UniqueDescriptor();
   // A file_handle with the node id and the generation.
   std::array<uint32_t, 5> handle{3 * sizeof(uint32_t), kNodeHandleType, static_cast<uint32_t>(inode >> 32),
                                  static_cast<uint32_t>(inode), 0};
   const UniqueDescriptor root(::open(mount_point.get_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  const UniqueDescriptor file(
-      ::open_by_handle_at(root.get(), reinterpret_cast<file_handle*>(handle.data()), O_PATH | O_CLOEXEC));
+  return UniqueDescriptor(
+      ::open_by_handle_at(root.get(), reinterpret_cast<file_handle*>(handle.data()), flags | O_CLOEXEC));
+}
+
+// Calls statx(2) with `sync_flag` on the inode. Returns zeros on failure.
+struct statx read_attributes(const MountPoint& mount_point, InodeId inode, int sync_flag) {
+  const UniqueDescriptor file = open_inode(mount_point, inode, O_PATH);
   struct statx status{};
   std::ignore = ::statx(file.get(), "", AT_EMPTY_PATH | sync_flag, STATX_BASIC_STATS, &status);
   return status;
@@ -65,6 +70,18 @@ Task<> KernelNotifier::invalidate_pages(InodeId inode, Range range) {
       .off = static_cast<int64_t>(std::min(range.begin, kMaxFileSize)),
       .len = range.end > kMaxFileSize ? 0 : static_cast<int64_t>(range.get_length())};
   return threads_->run([arguments](int device) { send_notification(device, FUSE_NOTIFY_INVAL_INODE, arguments); });
+}
+
+// Unlike fsync(2), it takes no lock of the inode.
+Task<bool> KernelNotifier::try_write_back_pages(InodeId inode) {
+  const auto is_written = std::make_shared<bool>(false);
+  co_await threads_->run([path = mount_point_, inode, is_written](int) {
+    const UniqueDescriptor file = open_inode(path, inode, O_RDONLY | O_NONBLOCK);
+    *is_written =
+        ::sync_file_range(file.get(), 0, 0,
+                          SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) == 0;
+  });
+  co_return *is_written;
 }
 
 // The kernel locks the parent of an entry before it finds that it is no directory.

@@ -18,6 +18,10 @@ class KernelNotifier {
   // Unmaps the pages that overlap `range`, writes back the dirty ones, and drops them. Waits for each page's lock.
   Task<> invalidate_pages(InodeId inode, Range range);
 
+  // Writes back the dirty pages and keeps them, because a device may be reading into them. It opens the file, from a
+  // thread of this process. Returns false on failure, as without CAP_DAC_READ_SEARCH.
+  Task<bool> try_write_back_pages(InodeId inode);
+
   // Takes and releases the inode's lock, and then calls `on_completion`. Recent kernels skip the lock.
   void probe_inode_lock(InodeId inode, std::function<void()> on_completion);
 

@@ -1,5 +1,6 @@
 #include "fuse/mount_options.h"
 
+#include <sys/mount.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,8 +12,26 @@
 namespace dcfs::fuse {
 namespace {
 
-constexpr auto kKernelOptions = std::to_array<std::string_view>(
-    {"ro", "rw", "exec", "noexec", "suid", "nosuid", "dev", "nodev", "sync", "async", "dirsync", "allow_other"});
+struct KernelOption {
+  std::string_view name;
+  uint64_t set_flags = 0;
+  uint64_t cleared_flags = 0;
+};
+
+constexpr auto kKernelOptions = std::to_array<KernelOption>({
+    {"ro", MS_RDONLY},
+    {"rw", 0, MS_RDONLY},
+    {"exec", 0, MS_NOEXEC},
+    {"noexec", MS_NOEXEC},
+    {"suid", 0, MS_NOSUID},
+    {"nosuid", MS_NOSUID},
+    {"dev", 0, MS_NODEV},
+    {"nodev", MS_NODEV},
+    {"sync", MS_SYNCHRONOUS},
+    {"async", 0, MS_SYNCHRONOUS},
+    {"dirsync", MS_DIRSYNC},
+    {"allow_other"},
+});
 // Reads never update the access time, so those options make no difference.
 constexpr auto kIgnoredOptions = std::to_array<std::string_view>(
     {"defaults",   "auto",     "noauto",     "nofail",      "_netdev",  "user",      "users",
@@ -25,23 +44,27 @@ bool is_ignored(std::string_view option) {
 }
 
 Status make_unknown_option_error(std::string_view option) {
-  std::vector<std::string_view> names(kKernelOptions.begin(), kKernelOptions.end());
+  std::vector<std::string_view> names(kKernelOptions.size());
+  std::ranges::transform(kKernelOptions, names.begin(), &KernelOption::name);
   names.insert(names.end(), kIgnoredOptions.begin(), kIgnoredOptions.end());
   return make_error(ErrorCode::kInvalidArgument, "unknown mount option '{}'; {}", option, suggest_name(option, names));
 }
 
 }  // namespace
 
-Result<std::string> convert_mount_options(const std::string& source, const std::vector<std::string>& options) {
+Result<KernelOptions> convert_mount_options(const std::string& source, const std::vector<std::string>& options) {
   const std::string escaped_source = boost::replace_all_copy(boost::replace_all_copy(source, "\\", "\\\\"), ",", "\\,");
   std::string text = fmt::format("fsname={},subtype=dcfs,default_permissions,noatime{}", escaped_source,
                                  geteuid() == 0 ? ",allow_other" : "");
+  uint64_t flags = MS_NOSUID | MS_NODEV | MS_NOATIME;
   for (const std::string& option : options) {
     if (is_ignored(option)) continue;
-    if (std::ranges::count(kKernelOptions, option) == 0) return make_unknown_option_error(option);
+    const auto* known = std::ranges::find(kKernelOptions, option, &KernelOption::name);
+    if (known == kKernelOptions.end()) return make_unknown_option_error(option);
+    flags = (flags | known->set_flags) & ~known->cleared_flags;
     text += "," + option;
   }
-  return text;
+  return KernelOptions{source, std::move(text), flags};
 }
 
 }  // namespace dcfs::fuse

@@ -7,8 +7,14 @@
 
 namespace dcfs::fuse {
 
-// Converts the options of mount(8) to the argument of libfuse's -o. `source` is shown in the mount table. Options that
-// only concern mount(8) or systemd are dropped, and an unknown one is an error.
-Result<std::string> convert_mount_options(const std::string& source, const std::vector<std::string>& options);
+struct KernelOptions {
+  std::string source;           // For the mount table.
+  std::string libfuse_options;  // The argument of libfuse's -o.
+  uint64_t mount_flags = 0;     // The same options for mount(2).
+};
+
+// Converts the options of mount(8). Those that only concern mount(8) or systemd are dropped, and an unknown one is an
+// error.
+Result<KernelOptions> convert_mount_options(const std::string& source, const std::vector<std::string>& options);
 
 }  // namespace dcfs::fuse

@@ -126,6 +126,10 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   }
   DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, std::move(result));
   if (!is_notifier) co_await state_.ownerships.update(node, attributes);
+  // Another time would make the kernel drop the pages.
+  if (const auto cached = is_notifier ? state_.ownerships.find_as_removed(node) : std::nullopt) {
+    attributes.set_modification_time_ns(cached->modification_time_ns());
+  }
   // A read from the page cache sends no other request.
   if (file.fh != 0) DCFS_CO_RETURN_IF_ERROR(file_system_.check_readable(file.fh));
   // The caller gets the size even if the kernel discards the reply, and may then touch a mapping up to it.
@@ -166,7 +170,7 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
   if (changes.has_modification_time_ns() && !changes.has_size()) {
     // A later write-back of earlier stores would replace the time.
     const auto inode_lock = state_.pages.record_locking_request(inode);
-    co_await file_system_.write_back_pages(inode);
+    co_await state_.pages.write_back_stores(inode);
   }
   Authorizer authorizer(file_system_, state_, request);
   Result<proto::Attributes> result = proto::Attributes();

@@ -44,6 +44,12 @@ Task<Status> PageCache::write_back(InodeId inode, FileHandle handle, uint64_t of
   co_return Status();
 }
 
+Task<> PageCache::write_back_stores(InodeId inode) {
+  if (!file_system_.has_writable_pages(inode)) co_return;
+  if (!co_await notifier_.try_write_back_pages(inode)) co_return co_await file_system_.write_back_pages(inode);
+  co_await wait_for_write_backs(inode);
+}
+
 Task<> PageCache::shut_down() {
   is_shut_down_ = true;
   return file_system_.write_back_all_pages();

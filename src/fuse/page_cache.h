@@ -18,6 +18,9 @@ class PageCache : public KernelCache {
   Task<Result<BufferChain>> read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length);
   Task<Status> write_back(InodeId inode, FileHandle handle, uint64_t offset, Buffer data);
 
+  // Makes the stores so far buffered writes. It drops the pages only if it cannot do that otherwise.
+  Task<> write_back_stores(InodeId inode);
+
   // Refuses further reads, and waits for the write-back of all dirty pages.
   Task<> shut_down();
 

@@ -41,7 +41,7 @@ RequestServer& get_server(fuse_req_t request) { return *static_cast<RequestServe
 
 Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_system,
                                                             const std::filesystem::path& mount_point,
-                                                            const std::string& fuse_options) {
+                                                            const KernelOptions& fuse_options) {
   std::unique_ptr<RequestServer> server(new RequestServer(file_system));
   DCFS_ASSIGN_OR_RETURN(server->channel_, Channel::mount(mount_point, fuse_options, make_callbacks(), server.get()));
   DCFS_ASSIGN_OR_RETURN(auto threads, NotifierThreads::create(server->channel_->get_descriptor()));
@@ -140,7 +140,10 @@ fuse_lowlevel_ops RequestServer::make_callbacks() {
 
   callbacks.opendir = start_operation<kDirectories, &DirectoryOperations::open>;
   callbacks.readdir = start_operation<kDirectories, &DirectoryOperations::read>;
-  callbacks.fsyncdir = start_operation<kDirectories, &DirectoryOperations::sync>;
+  callbacks.fsyncdir = [](fuse_req_t request, NodeId node, int is_data_only, fuse_file_info* file) {
+    if (file->fh == 0) return start_operation<kFiles, &FileOperations::sync_all>(request);
+    start_operation<kDirectories, &DirectoryOperations::sync>(request, node, is_data_only, file);
+  };
   callbacks.releasedir = start_operation<kDirectories, &DirectoryOperations::release>;
 
   callbacks.getlk = start_operation<kLocks, &LockOperations::test_record_lock>;

@@ -12,7 +12,7 @@ namespace dcfs::fuse {
 class RequestServer {
  public:
   static Result<std::unique_ptr<RequestServer>> mount(FileSystem& file_system, const std::filesystem::path& mount_point,
-                                                      const std::string& fuse_options);
+                                                      const KernelOptions& fuse_options);
 
   // Returns when the file system is unmounted, or after stop().
   Task<Status> serve();

@@ -5,6 +5,7 @@ import ctypes
 import fcntl
 import multiprocessing
 import os
+import re
 import struct
 import traceback
 
@@ -20,6 +21,8 @@ FALLOC_FL_KEEP_SIZE = 1
 FALLOC_FL_PUNCH_HOLE = 2
 IOCB_CMD_PREADV = 7
 LOCK_FORMAT = "hhqqi4x"
+# Whether a mount by root gets sync(2) and syncfs(2).
+HAS_SYNCFS = [int(number) for number in re.findall(r"\d+", os.uname().release)[:2]] >= [6, 18]
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="changes the user id")
 
 
@@ -48,6 +51,11 @@ def find_torn_block(data):
 def rename_with_flags(source, target, flags):
     if LIBC.renameat2(AT_FDCWD, os.fsencode(source), AT_FDCWD, os.fsencode(target), flags) != 0:
         raise OSError(ctypes.get_errno(), "renameat2")
+
+
+def sync_file_system(descriptor):
+    if LIBC.syncfs(descriptor) != 0:
+        raise OSError(ctypes.get_errno(), "syncfs")
 
 
 def allocate_range(descriptor, mode, offset, length):

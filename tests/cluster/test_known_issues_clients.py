@@ -1,29 +1,23 @@
 """Open bugs of mounts as clients."""
 
 import contextlib
-import ctypes
 import fcntl
 import mmap
 import os
 import time
 
 import pytest
-from harness import kill_processes
 from networked_cluster import NetworkedCluster, configure_network
+from system_calls import requires_root
 from test_lock_loss import take_lock_during_pause
+from test_syncfs import check_syncfs_commits
 
 
-@pytest.mark.xfail(
-    strict=False, reason="the kernel passes no syncfs to the mount, so a crash within a second of it loses writes"
-)
-def test_syncfs_commits_buffered_writes(cluster, mounts):
-    descriptor = os.open(mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
-    os.write(descriptor, b"data")
-    assert ctypes.CDLL(None).syncfs(descriptor) == 0
-    kill_processes([cluster.mount_processes[mounts[0]].pid])
-    with contextlib.suppress(OSError):
-        os.close(descriptor)
-    assert (mounts[1] / "file").read_bytes() == b"data"
+@requires_root
+@pytest.mark.xfail(strict=False, reason="the kernel passes no syncfs to a mount that cannot use a block device")
+def test_syncfs_commits_buffered_writes_on_a_mount_without_a_block_device(cluster):
+    cluster.client_command = ["setpriv", "--bounding-set=-mknod", *cluster.client_command]
+    check_syncfs_commits(cluster, (cluster.mount(), cluster.mount()), is_mapped=False)
 
 
 @pytest.mark.xfail(strict=True, reason="a process that has lost a lock can still store to a mapping of another file")

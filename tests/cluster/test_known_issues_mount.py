@@ -253,21 +253,6 @@ def test_utimes_stalls_no_asynchronous_append(mounts):
         assert max(run_in_children(measure_longest_append, zip(mounts))) < 1.9
 
 
-@pytest.mark.xfail(strict=False, reason="utimes drops the mapped pages that a device is reading into")
-def test_a_read_from_a_local_disk_into_a_mapping_survives_utimes(cluster, tmp_path):
-    data, path = make_data(128 * MIB, seed=1), cluster.mount() / "target"
-    (tmp_path / "source").write_bytes(data)
-    with (
-        open_descriptor(path, os.O_RDWR | os.O_CREAT) as target,
-        open_descriptor(tmp_path / "source", os.O_RDONLY | os.O_DIRECT) as source,
-    ):
-        os.ftruncate(target, len(data))
-        with repeat_in_child(lambda: (os.utime(target), time.sleep(0.002))), mmap.mmap(target, 0) as mapping:
-            assert os.preadv(source, [mapping], 0) == len(data)
-            mapping.flush()
-    assert hash(path.read_bytes()) == hash(data)
-
-
 @requires_x86_64
 @pytest.mark.xfail(
     strict=False, reason="an io_submit append can give EIO, or overwrite if it is the first of its descriptor"
@@ -300,3 +285,13 @@ def test_getcwd_follows_a_move_whose_only_lookup_was_in_mkdir(mounts):
         return os.getcwd()
 
     assert run_in_child(get_moved_directory) == str(first / "running/job")
+
+
+@pytest.mark.xfail(strict=False, reason="a store changes the modification time only at its write-back")
+def test_stat_shows_the_time_of_a_store(cluster):
+    with open_descriptor(cluster.mount() / "file", os.O_CREAT | os.O_RDWR) as descriptor:
+        os.ftruncate(descriptor, BLOCK_SIZE)
+        os.utime(descriptor, (1000, 1000))
+        with mmap.mmap(descriptor, 0) as mapping:
+            mapping[0] = 1
+            assert os.fstat(descriptor).st_mtime != 1000

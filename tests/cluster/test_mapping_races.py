@@ -292,3 +292,18 @@ def test_remote_truncations_of_appended_and_mapped_files_do_not_deadlock(mounts)
     if None in exit_codes:
         run_command("umount", "--no-canonicalize", "--force", first, check=False)
     assert exit_codes == {0}
+
+
+@requires_root
+def test_a_read_from_a_local_disk_into_a_mapping_survives_utimes(cluster, tmp_path):
+    data, path = make_data(128 * MIB, seed=1), cluster.mount() / "target"
+    (tmp_path / "source").write_bytes(data)
+    with (
+        open_descriptor(path, os.O_RDWR | os.O_CREAT) as target,
+        open_descriptor(tmp_path / "source", os.O_RDONLY | os.O_DIRECT) as source,
+    ):
+        os.ftruncate(target, len(data))
+        with repeat_in_child(lambda: (os.utime(target), time.sleep(0.002))), mmap.mmap(target, 0) as mapping:
+            assert os.preadv(source, [mapping], 0) == len(data)
+            mapping.flush()
+    assert hash(path.read_bytes()) == hash(data)

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import BUILD_DIRECTORY, REPOSITORY, run_command, run_dcfs
-from system_calls import expect_errno, requires_root
+from system_calls import HAS_SYNCFS, expect_errno, requires_root
 
 
 @pytest.fixture(scope="module")
@@ -90,10 +90,15 @@ def test_mount_helper_applies_the_options_of_fstab(prefix, cluster):
     assert refusal.returncode == 32 and "did you mean 'noexec'" in refusal.stderr
     assert run_helper(f"ro,noexec,noatime,_netdev,nofail,x-systemd.automount,log={log}").returncode == 0
     try:
-        assert run_command("findmnt", "-no", "SOURCE,FSTYPE", mount_point).stdout.split() == [str(config), "fuse.dcfs"]
+        expected = [str(config), "fuseblk.dcfs" if HAS_SYNCFS else "fuse.dcfs"]
+        assert run_command("findmnt", "-no", "SOURCE,FSTYPE", mount_point).stdout.split() == expected
         assert os.statvfs(mount_point).f_flag & os.ST_NOEXEC
         assert (mount_point / "file").read_text() == "text"
         with expect_errno(errno.EROFS):
             (mount_point / "file").write_text("other")
+        assert run_helper(f"rw,remount,_netdev,nofail,x-systemd.automount,log={log}").returncode == 0
+        (mount_point / "file").write_text("other")
+        assert run_helper("ro,remount").returncode == 0
+        assert os.statvfs(mount_point).f_flag & (os.ST_RDONLY | os.ST_NOSUID) == os.ST_RDONLY | os.ST_NOSUID
     finally:
         run_command("umount", mount_point)

@@ -1,0 +1,76 @@
+"""syncfs(2). sync(2) sends the same request, but would also wait for the paused mounts of other tests."""
+
+import contextlib
+import errno
+import mmap
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from harness import MIB, kill_processes, make_data, run_command, wait_until
+from system_calls import HAS_SYNCFS, expect_errno, open_descriptor, requires_root, sync_file_system
+
+pytestmark = [requires_root, pytest.mark.skipif(not HAS_SYNCFS, reason="needs Linux 6.18")]
+
+
+def check_syncfs_commits(cluster, mounts, is_mapped):
+    data = make_data(MIB, seed=1)
+    with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+        for name in "ab":
+            descriptor = stack.enter_context(open_descriptor(mounts[0] / name, os.O_RDWR | os.O_CREAT))
+            if is_mapped:
+                os.ftruncate(descriptor, len(data))
+                stack.enter_context(mmap.mmap(descriptor, 0)).write(data)
+            else:
+                os.write(descriptor, data)
+        with open_descriptor(mounts[0], os.O_RDONLY) as directory:
+            sync_file_system(directory)
+        kill_processes([cluster.mount_processes[mounts[0]].pid])
+    assert cluster.mount_processes[mounts[0]].wait(30) == -signal.SIGKILL
+    assert [hash((mounts[1] / name).read_bytes()) for name in "ab"] == [hash(data)] * 2
+
+
+@pytest.mark.parametrize("is_mapped", [False, True])
+def test_syncfs_commits_buffered_writes_and_stores(cluster, mounts, is_mapped):
+    check_syncfs_commits(cluster, mounts, is_mapped)
+
+
+def test_syncfs_reports_the_lost_writes_of_a_process_that_has_exited_once(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "1MiB", servers=6)
+    paused_mount, mount = cluster.mount(), cluster.mount()
+    script = (
+        "import os, sys; os.write(os.open(sys.argv[1], os.O_CREAT | os.O_WRONLY), bytes(20 << 20)); print(); input()"
+    )
+    command = [sys.executable, "-uc", script, paused_mount / "file"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+        writer.stdout.readline()
+        cluster.mount_processes[paused_mount].send_signal(signal.SIGSTOP)
+        try:
+            is_lost = (mount / "file").stat().st_size < 20 * MIB
+        finally:
+            cluster.mount_processes[paused_mount].send_signal(signal.SIGCONT)
+        writer.communicate(b"\n")
+    with open_descriptor(paused_mount, os.O_RDONLY) as directory:
+        with expect_errno(errno.EIO) if is_lost else contextlib.nullcontext():
+            sync_file_system(directory)
+        # The kernel releases the writer's handle asynchronously.
+        wait_until(lambda: run_command("sync", "--file-system", paused_mount, check=False).returncode == 0)
+    with open(paused_mount / "file", "rb") as file, expect_errno(errno.EIO) if is_lost else contextlib.nullcontext():
+        os.fsync(file)
+
+
+def test_the_loop_device_of_a_mount_ends_with_it(cluster):
+    mount = cluster.mount()
+    device = mount.stat().st_dev
+    directory = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}")
+    assert (directory / "loop/backing_file").read_text().startswith("/memfd:dcfs-mount")
+    # It changes at each detachment, even if another test takes the device at once.
+    sequence_number = (directory / "diskseq").read_text()
+    cluster.mount_processes[mount].terminate()
+    assert cluster.mount_processes[mount].wait(30) == 0
+    assert not mount.is_mount()
+    wait_until(lambda: (directory / "diskseq").read_text() != sequence_number)
