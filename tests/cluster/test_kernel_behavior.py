@@ -44,7 +44,8 @@ def delay_releases(mount, control_directory):
     """Queues the mount's background requests in the kernel, as 256 asynchronous reads in progress would."""
     run_command("mount", "-t", "fusectl", "fusectl", control_directory)
     try:
-        limit = control_directory / str(os.minor(mount.stat().st_dev)) / "max_background"
+        device = mount.stat().st_dev
+        limit = control_directory / str(os.major(device) << 20 | os.minor(device)) / "max_background"
         previous_limit = limit.read_text()
         limit.write_text("0")
         try:
