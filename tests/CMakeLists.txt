@@ -24,12 +24,10 @@ if(DCFS_SANITIZERS)
 else()
   set(seeds_per_test 10)
 endif()
-# In this seed, a call waits for a paused client anew after each of two failovers (README.md, known issues).
-set(expected_failures --expect-slow 81)
 foreach(index RANGE 19)
   math(EXPR first_seed "1 + ${index} * ${seeds_per_test}")
   add_test(NAME RandomFaults.KeepEveryPromise/${first_seed}
-           COMMAND fault_simulation --first-seed ${first_seed} --seed-count ${seeds_per_test} ${expected_failures})
+           COMMAND fault_simulation --first-seed ${first_seed} --seed-count ${seeds_per_test})
 endforeach()
 add_test(NAME RandomFaults.ASeedReplaysExactly COMMAND fault_simulation --check-determinism --seed-count 2 --jobs 2)
 get_directory_property(fault_simulation_tests TESTS)

@@ -73,13 +73,14 @@ class ShardStateMachine final : public StateMachine {
   }
 
   std::string apply(uint64_t log_index, std::string_view command, KeyValueTransaction& transaction) override {
-    const proto::Outcome outcome = metadata::apply_command(
-        shard_id_, log_index, metadata::parse_record<proto::ShardCommand>(command), transaction, observer_);
-    return outcome.SerializeAsString();
+    const auto parsed_command = metadata::parse_record<proto::ShardCommand>(command);
+    late_sessions_.observe_command(parsed_command);
+    return metadata::apply_command(shard_id_, log_index, parsed_command, transaction, observer_).SerializeAsString();
   }
 
   void start_leadership() override {
-    leadership_ = std::make_unique<Leadership>(replica_, cluster_);
+    leadership_ = std::make_unique<Leadership>(replica_, cluster_,
+                                               late_sessions_.get_late_sessions(replica_.get_preceding_term()));
     observer_ = std::bind_front(&Leadership::mirror_write, leadership_.get());
     metadata::recover_prepared_transactions(*leadership_);
     metadata::recover_decisions(*leadership_);
@@ -104,6 +105,7 @@ class ShardStateMachine final : public StateMachine {
   ClusterClient& cluster_;
   LeadershipMap& leaderships_;
   ShardId shard_id_;
+  metadata::LateSessionTracker late_sessions_;
   std::unique_ptr<Leadership> leadership_;
   metadata::WriteObserver observer_;
 };

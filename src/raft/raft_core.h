@@ -34,6 +34,7 @@ class RaftCore {
 
   // Returns null unless this replica leads.
   Leader* get_leader() { return leader_ ? &*leader_ : nullptr; }
+  const Leader* get_leader() const { return leader_ ? &*leader_ : nullptr; }
   bool is_leader() const { return leader_.has_value(); }
   uint64_t get_commit_index() const { return std::max(commit_index_, storage_.get_applied_index()); }
   // True once a leader has turned out to lack an entry that this replica holds as committed. The store has then

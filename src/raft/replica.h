@@ -18,6 +18,9 @@ class Replica {
 
   virtual RaftGroupId get_raft_group_id() const = 0;
   virtual uint64_t get_term() const = 0;
+  // For start_leadership(): the term of the log's last entry before this term, or 0 if that is compacted. No leader has
+  // served between the two terms.
+  virtual uint64_t get_preceding_term() const = 0;
   virtual uint64_t get_applied_index() const = 0;
   // The applied state. A reply that depends on it needs propose() or confirm_leadership() first, and check_store()
   // after the reads.

@@ -325,6 +325,11 @@ Status ReplicaDriver::check_ready_for_transfer() const {
   return make_error(ErrorCode::kUnavailable, "Raft group {} postpones a change of leader", identity_.raft_group_id);
 }
 
+uint64_t ReplicaDriver::get_preceding_term() const {
+  const uint64_t index = core_.get_leader()->get_first_index() - 1;
+  return index < storage_->get_base_index() ? 0 : storage_->get_entry_term(index);
+}
+
 // Does nothing until this replica leads and has applied the first entry of its term.
 void ReplicaDriver::start_serving() {
   const Leader* leader = core_.get_leader();

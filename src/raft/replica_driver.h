@@ -29,6 +29,7 @@ class ReplicaDriver final : public Replica {
 
   RaftGroupId get_raft_group_id() const override { return identity_.raft_group_id; }
   uint64_t get_term() const override { return storage_->get_term(); }
+  uint64_t get_preceding_term() const override;
   uint64_t get_applied_index() const override { return storage_->get_applied_index(); }
   const KeyValueReader& get_state() const override { return storage_->get_state(); }
   Status check_store() const override;

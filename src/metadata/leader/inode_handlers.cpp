@@ -48,6 +48,7 @@ void record_commit_progress(Leadership& leadership, const proto::Commit::Request
   const std::shared_ptr<Session> session = leadership.sessions.find(request.header().session_id());
   if (!session) return;
   session->last_write_progress_time = get_time();
+  session->inherited_recall_stall = 0s;
   // Skipping the recent recalls keeps the commits that answer a burst of them from each visiting all.
   for (auto& [sequence, pending] : session->recalls) {
     if (pending.time > get_time() - timeouts::kProgressCheckInterval) break;

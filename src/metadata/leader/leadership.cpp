@@ -44,7 +44,7 @@ Task<> confirm_call(Leadership& leadership, const proto::RequestHeader& header) 
 
 }  // namespace
 
-Leadership::Leadership(Replica& replica, ClusterClient& cluster)
+Leadership::Leadership(Replica& replica, ClusterClient& cluster, const LateSessions& late_sessions)
     : replica(replica),
       cluster(cluster),
       shard_id(get_shard_of_raft_group(replica.get_raft_group_id())),
@@ -53,7 +53,7 @@ Leadership::Leadership(Replica& replica, ClusterClient& cluster)
   std::map<SessionId, proto::ExposedInodes> exposed_inodes;
   scan_prefix(get_state(), make_key(Table::kSessions), [&](std::string_view key, std::string_view value) {
     const auto record = parse_record<proto::SessionRecord>(value);
-    sessions.mirror(get_key_id(key, 0), record, true);
+    sessions.inherit(get_key_id(key, 0), record, late_sessions);
     if (record.is_placeholder()) placeholder_ids.insert(get_key_id(key, 0));
     if (record.has_exposed_inodes()) exposed_inodes[get_key_id(key, 0)] = record.exposed_inodes();
   });
@@ -88,7 +88,7 @@ void Leadership::mirror_write(std::string_view key, std::optional<std::string_vi
     case Table::kSessions:
       if (value) {
         const auto record = parse_record<proto::SessionRecord>(*value);
-        sessions.mirror(id, record, false);
+        sessions.mirror(id, record);
         if (record.is_placeholder()) expose_orphans(*this, sessions.get(id));
       } else {
         read_leases.revoke_all(id);
@@ -178,6 +178,11 @@ Status Leadership::check_deadline(const proto::RequestHeader& header) const {
   }
   if (session->cancelled_request_ids.contains(header.request_id())) {
     return make_error(ErrorCode::kUnavailable, "the call of request {} was cancelled", header.request_id());
+  }
+  // One slow renewal makes the deadline long, and the request's claims must not outlast the session's leases. A client
+  // whose renewals are all that late needs the whole time.
+  if (sessions.is_silent(*session) && !session->was_silent_before_renewal) {
+    return make_error(ErrorCode::kUnavailable, "the session of request {} is silent", header.request_id());
   }
   for (const proto::RequestDeadline* deadline : {&header.deadline(), &renewed}) {
     if (deadline->term() == term && get_time().time_since_epoch() / 1ns < deadline->time_ns()) return {};

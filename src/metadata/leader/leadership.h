@@ -31,7 +31,7 @@ struct StripeRangeGrant {
 // cancelled only when the whole leadership ends, and a claim always outlasts the proposal that it protects.
 struct Leadership {
   // Loads the tables that mirror the store.
-  Leadership(Replica& replica, ClusterClient& cluster);
+  Leadership(Replica& replica, ClusterClient& cluster, const LateSessions& late_sessions);
 
   // Keeps the tables equal to the applied state. Called for every write to the store.
   void mirror_write(std::string_view key, std::optional<std::string_view> value);

@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = 250ms;
 constexpr Duration kSessionCheckInterval = 1s;
+constexpr Duration kMinRecordedSilence = timeouts::kSessionRenewalInterval * 3 / 2;
+constexpr Duration kMinRecordedStall = 2 * timeouts::kSessionRenewalInterval;
 // A backlog, such as a deleted checkpoint, gets one command per this multiple of the processor time that it took.
 // Telling the servers and compacting the store cost about as much again, so a deletion takes under half a core.
 constexpr int kBacklogIntervalFactor = 5;
@@ -136,6 +138,43 @@ Task<> suspend_silent_sessions(Leadership& leadership) {
   if (is_applied && inode_count >= kMaxExposedInodeCount) co_await suspend_silent_sessions(leadership);
 }
 
+proto::ShardCommand::LateSessions mark_late_sessions(Leadership& leadership) {
+  proto::ShardCommand::LateSessions record;
+  record.set_term(leadership.term);
+  for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
+    if (session->is_dormant) continue;
+    if (const Duration stall = leadership.sessions.get_write_recall_stall(*session); stall >= kMinRecordedStall) {
+      (*record.mutable_recall_stalls_ns())[session_id] = stall / 1ns;
+    }
+    const Duration silence = leadership.sessions.get_silence(*session);
+    if (silence < kMinRecordedSilence) continue;
+    session->is_recorded_as_late = true;
+    auto& late_session = *record.add_sessions();
+    late_session.set_id(session_id);
+    late_session.set_remaining_time_ns((session->expiry - get_time()) / 1ns);
+    late_session.set_silence_ns(silence / 1ns);
+  }
+  return record;
+}
+
+// Tells the other replicas for how long this leader has waited for sessions. See LateSessionTracker.
+Task<> record_late_sessions(Leadership& leadership) {
+  for (bool has_recorded_stalls = false;; co_await sleep_for(kMaintenanceInterval)) {
+    proto::ShardCommand command;
+    const auto& record = *command.mutable_record_late_sessions() = mark_late_sessions(leadership);
+    const bool has_stalls = !record.recall_stalls_ns().empty();
+    if (record.sessions().empty() && !has_stalls && !has_recorded_stalls) continue;
+    if ((co_await leadership.propose(std::move(command))).is_ok()) has_recorded_stalls = has_stalls;
+  }
+}
+
+Task<> revoke_leases_periodically(Leadership& leadership) {
+  while (true) {
+    co_await sleep_for(kMaintenanceInterval);
+    revoke_overdue_leases(leadership);
+  }
+}
+
 void advance_stripe_history(Leadership& leadership) {
   const proto::ShardRecord shard = read_shard_record(leadership.get_state());
   const auto& grants = leadership.stripe_range_grants;
@@ -148,7 +187,6 @@ Task<> maintain_tables(Leadership& leadership) {
   while (true) {
     co_await sleep_for(kSessionCheckInterval);
     close_absent_sessions(leadership);
-    revoke_overdue_leases(leadership);
     leadership.read_leases.trim();
     leadership.inode_placer.trim();
     advance_stripe_history(leadership);
@@ -160,6 +198,8 @@ Task<> maintain_tables(Leadership& leadership) {
 
 void start_maintenance(Leadership& leadership) {
   leadership.scope.spawn(maintain_tables(leadership));
+  leadership.scope.spawn(record_late_sessions(leadership));
+  leadership.scope.spawn(revoke_leases_periodically(leadership));
   leadership.scope.spawn(report_revocations(leadership));
   for (const auto make_next_command : {make_range_closure, make_purge, make_discard, make_session_closure}) {
     leadership.scope.spawn(propose_periodically(leadership, make_next_command));

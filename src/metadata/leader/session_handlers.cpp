@@ -18,17 +18,29 @@ Task<Result<std::shared_ptr<Session>>> find_session(Leadership& leadership, cons
   co_return make_session_closed_error(header.session_id());
 }
 
+// The session is not recorded again meanwhile, because it is not silent while a renewal runs.
+Task<Status> resume_late_session(Leadership& leadership, SessionId session_id, Session& session) {
+  proto::ShardCommand command;
+  command.set_resume_session_id(session_id);
+  ++session.running_renewal_count;
+  const Status status = (co_await leadership.propose(std::move(command))).get_status();
+  --session.running_renewal_count;
+  if (status.is_ok()) session.is_recorded_as_late = false;
+  co_return status;
+}
+
 // `receipt_time` precedes the confirmation of leadership, and so the start of any later leader's term.
 Task<Status> extend_session(Leadership& leadership, SessionId session_id, TimePoint receipt_time) {
   while (const std::shared_ptr<Session> session = leadership.sessions.find(session_id)) {
-    if (session->is_dormant || session->is_becoming_dormant) {
+    if (session->is_recorded_as_late) {
+      DCFS_CO_RETURN_IF_ERROR(co_await resume_late_session(leadership, session_id, *session));
+    } else if (session->is_dormant || session->is_becoming_dormant) {
       DCFS_CO_RETURN_IF_ERROR(co_await leadership.resume_session(session_id));
     } else if (session->is_closing || !session->proposed_revocations.empty() ||
                !leadership.sessions.list_overdue_recalls(*session).empty()) {
       co_await session->changed.wait_until(get_time() + timeouts::kSessionRenewalInterval);
     } else {
-      session->expiry = std::max(session->expiry, receipt_time + timeouts::kSessionTerm);
-      session->last_renewal_time = get_time();
+      leadership.sessions.extend(session_id, receipt_time);
       co_return Status();
     }
   }
@@ -44,6 +56,8 @@ Task<Status> confirm_renewal(Leadership& leadership, const Session& session, con
 
 void record_client_state(Session& session, const proto::RenewSession::Request& request) {
   if (request.write_progress_count() > session.write_progress_count) {
+    // The first count that a leader receives may be as old as the inherited stall.
+    if (session.write_progress_count > 0) session.inherited_recall_stall = 0s;
     session.write_progress_count = request.write_progress_count();
     session.last_write_progress_time = get_time();
     for (auto& [sequence, pending] : session.recalls) {
@@ -131,6 +145,7 @@ Response<proto::RenewSession> handle_request(Leadership& leadership, const proto
   DCFS_CO_ASSIGN_OR_RETURN(const auto session, co_await find_session(leadership, request.header()));
   record_client_state(*session, request);
   leadership.size_watches.apply_renewal(request, request.acknowledged_term() >= leadership.term);
+  session->was_silent_before_renewal = leadership.sessions.is_silent(*session);
   ++session->running_renewal_count;
   const Status status = co_await confirm_renewal(leadership, *session, request.header());
   --session->running_renewal_count;

@@ -1,6 +1,7 @@
 #include "metadata/leader/session_table.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/timeouts.h"
 
@@ -11,6 +12,9 @@ using timeouts::kSessionTerm;
 
 constexpr Duration kMinAbsence = 5min;
 constexpr Duration kMinRenewalBatchInterval = timeouts::kSessionRenewalInterval / 50;
+// The earlier leader may have caused the silence, so a client has the rest of a term to find the new one.
+constexpr Duration kMaxInheritedSilence = kSessionTerm - timeouts::kFailoverTime;
+constexpr Duration kMaxInheritedRecallStall = timeouts::kRecallProgressTimeout - timeouts::kFailoverTime;
 constexpr size_t kMaxExposureCount = 16384;
 
 }  // namespace
@@ -41,7 +45,7 @@ void Session::record_confirmation(uint64_t sequence) {
 SessionTable::SessionTable(uint64_t term, const ClusterClient& cluster)
     : term_(term), cluster_(cluster), inherited_lease_expiry_(get_time() + kSessionTerm) {}
 
-void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& record, bool is_inherited) {
+void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& record) {
   std::shared_ptr<Session>& session = sessions_[session_id];
   if (!session) {
     session = std::make_shared<Session>();
@@ -52,7 +56,34 @@ void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& reco
   }
   session->is_dormant = record.is_dormant();
   if (record.is_closing()) session->is_closing = session->has_unfinished_closure = true;
-  if (is_inherited && !record.is_dormant()) unacknowledged_ids_.insert(session_id);
+}
+
+void SessionTable::inherit(SessionId session_id, const proto::SessionRecord& record,
+                           const LateSessions& late_sessions) {
+  mirror(session_id, record);
+  Session& session = get(session_id);
+  if (const auto entry = late_sessions.recall_stalls.find(session_id); entry != late_sessions.recall_stalls.end()) {
+    session.inherited_recall_stall = std::min(entry->second, kMaxInheritedRecallStall);
+  }
+  const auto entry = late_sessions.unrenewed.find(session_id);
+  if (!record.is_dormant() && entry == late_sessions.unrenewed.end()) {
+    unacknowledged_ids_.insert(session_id);
+    return;
+  }
+  const auto late = record.is_dormant() ? LateSessions::Unrenewed{start_time_, kSessionTerm} : entry->second;
+  session.expiry = late.expiry;
+  // A silent session must have expired.
+  session.last_renewal_time =
+      std::max(session.last_renewal_time - std::min(late.silence, kMaxInheritedSilence), late.expiry - kSessionTerm);
+  if (!session.is_expired()) late_session_expiries_.emplace(session_id, late.expiry);
+}
+
+void SessionTable::extend(SessionId session_id, TimePoint receipt_time) {
+  Session& session = get(session_id);
+  // The client may use its old leases until it acknowledges the term.
+  if (late_session_expiries_.erase(session_id) > 0 && !session.is_expired()) unacknowledged_ids_.insert(session_id);
+  session.expiry = std::max(session.expiry, receipt_time + kSessionTerm);
+  session.last_renewal_time = get_time();
 }
 
 void SessionTable::remove(SessionId session_id) {
@@ -92,7 +123,8 @@ Duration SessionTable::get_silence(const Session& session) const {
   if (session.running_renewal_count > 0) return 0s;
   // The clock is read first, so that a stall within this function is not counted.
   const TimePoint now = get_time();
-  return now - std::max(session.last_renewal_time, stall_detector_.get_last_stall_end());
+  const TimePoint stall_end = stall_detector_.get_last_stall_end();
+  return now - std::max(session.last_renewal_time, stall_end == initial_stall_end_ ? TimePoint::min() : stall_end);
 }
 
 TimePoint SessionTable::get_last_write_stall_end() const {
@@ -108,12 +140,30 @@ bool SessionTable::is_silent(const Session& session) const { return get_silence(
 
 bool SessionTable::is_absent(const Session& session) const { return get_silence(session) >= kMinAbsence; }
 
+// The calls that waited at the earlier leader arrive soon after the failover. A later recall starts a new wait.
+Duration SessionTable::get_recall_stall(const Session& session, const PendingRecall& pending) const {
+  if (pending.is_optional) return 0s;
+  const TimePoint now = get_time();
+  const TimePoint stall_end = get_last_write_stall_end();
+  const bool continues_wait = pending.recall.has_write_range() && stall_end == initial_stall_end_ &&
+                              pending.time < start_time_ + timeouts::kCallTimeout;
+  return now - std::max(pending.last_progress_time, stall_end) + (continues_wait ? session.inherited_recall_stall : 0s);
+}
+
+Duration SessionTable::get_write_recall_stall(const Session& session) const {
+  Duration stall{};
+  for (const auto& [sequence, pending] : session.recalls) {
+    if (pending.recall.has_write_range()) stall = std::max(stall, get_recall_stall(session, pending));
+  }
+  return stall;
+}
+
 std::vector<proto::Recall> SessionTable::list_overdue_recalls(const Session& session) const {
   std::vector<proto::Recall> recalls;
-  const TimePoint cutoff_time = get_time() - timeouts::kRecallProgressTimeout;
+  const TimePoint cutoff_time = get_time() - timeouts::kRecallProgressTimeout + session.inherited_recall_stall;
   for (const auto& [sequence, pending] : session.recalls) {
-    if (std::max(pending.time, get_last_write_stall_end()) > cutoff_time) break;
-    if (!pending.is_optional && pending.last_progress_time <= cutoff_time) recalls.push_back(pending.recall);
+    if (pending.time > cutoff_time) break;
+    if (get_recall_stall(session, pending) >= timeouts::kRecallProgressTimeout) recalls.push_back(pending.recall);
   }
   return recalls;
 }
@@ -126,12 +176,19 @@ Task<> SessionTable::wait_for_renewal_batch(const Session& session) {
 }
 
 void SessionTable::acknowledge_term(SessionId session_id) {
-  if (unacknowledged_ids_.erase(session_id) > 0 && unacknowledged_ids_.empty()) all_acknowledged_.notify_all();
+  const size_t erased_count = unacknowledged_ids_.erase(session_id) + late_session_expiries_.erase(session_id);
+  if (erased_count > 0 && unacknowledged_ids_.empty()) all_acknowledged_.notify_all();
 }
 
 Task<> SessionTable::wait_for_inherited_leases() {
-  while (!unacknowledged_ids_.empty() && get_time() < inherited_lease_expiry_) {
-    co_await all_acknowledged_.wait_until(inherited_lease_expiry_);
+  while (get_time() < inherited_lease_expiry_) {
+    TimePoint expiry = inherited_lease_expiry_;
+    if (unacknowledged_ids_.empty()) {
+      if (late_session_expiries_.empty()) co_return;
+      expiry = std::ranges::max(std::views::values(late_session_expiries_));
+      if (get_time() >= expiry) co_return;
+    }
+    co_await all_acknowledged_.wait_until(expiry);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "cluster/cluster_client.h"
 #include "cluster/stall_detector.h"
 #include "common/ids.h"
+#include "metadata/leader/late_session_tracker.h"
 #include "metadata/range.h"
 #include "proto/metadata_state.pb.h"
 #include "runtime/synchronization.h"
@@ -43,9 +44,11 @@ struct Session {
   TimePoint expiry;
   TimePoint last_renewal_time;  // When the leader finished with a renewal.
   uint32_t running_renewal_count = 0;
+  bool was_silent_before_renewal = false;
   bool is_closing = false;
   bool has_unfinished_closure = false;  // Its record is closing, and needs further commands.
-  // While either is set, the next leader may not wait for this session, so it must not be renewed.
+  // While any of these is set, the next leader may not wait a whole term for this session, so it must not be renewed.
+  bool is_recorded_as_late = false;
   bool is_dormant = false;
   bool is_becoming_dormant = false;
 
@@ -60,6 +63,7 @@ struct Session {
   StripeId first_pinned_stripe_id = 0;
   uint64_t write_progress_count = 0;
   TimePoint last_write_progress_time;
+  Duration inherited_recall_stall{};  // From earlier leaders, until its writes progress.
   uint64_t renewal_number = 0;
   google::protobuf::Map<uint64_t, proto::RequestDeadline> request_deadlines;
   google::protobuf::RepeatedPtrField<proto::LockWaitChain> lock_wait_chains;
@@ -84,8 +88,12 @@ class SessionTable {
  public:
   SessionTable(uint64_t term, const ClusterClient& cluster);
 
-  // Adds or updates a session. An inherited one may hold read leases from an earlier leader, unless it is dormant.
-  void mirror(SessionId session_id, const proto::SessionRecord& record, bool is_inherited);
+  // Adds or updates a session.
+  void mirror(SessionId session_id, const proto::SessionRecord& record);
+  // Adds a session of an earlier term. It may hold read leases from that term, unless it is dormant.
+  void inherit(SessionId session_id, const proto::SessionRecord& record, const LateSessions& late_sessions);
+  // `receipt_time` is that of the renewal.
+  void extend(SessionId session_id, TimePoint receipt_time);
   void remove(SessionId session_id);
   // Call it for each request to transfer the leadership. Returns true if a session has missed a renewal and is not
   // dormant yet, unless the requests have been repeated for so long that all such sessions of the first are dormant.
@@ -102,13 +110,15 @@ class SessionTable {
   // No renewal could have arrived until now, which counts like a stall of the leader.
   void record_listener_outage() { stall_detector_.record_stall(); }
   // These count only the time for which the client is responsible: none from before the leader's own last stall, and
-  // none that a renewal spent in the leader.
+  // none that a renewal spent in the leader. Silence includes a part of that which earlier leaders have logged.
   Duration get_silence(const Session& session) const;
   Duration get_time_without_write_progress(const Session& session) const;
   // True if the session has been silent for a whole term, and so has expired as well.
   bool is_silent(const Session& session) const;
   // True after minutes of silence. The session then no longer keeps unlinked files from being purged.
   bool is_absent(const Session& session) const;
+  // Returns the longest time for which a recall of the session's write leases has waited without progress.
+  Duration get_write_recall_stall(const Session& session) const;
   // Returns the recalls that the client neither answers nor works on.
   std::vector<proto::Recall> list_overdue_recalls(const Session& session) const;
 
@@ -133,12 +143,15 @@ class SessionTable {
  private:
   // No client can write while the manager's election waits, because the drives open only under a manager.
   TimePoint get_last_write_stall_end() const;
+  Duration get_recall_stall(const Session& session, const PendingRecall& pending) const;
 
   uint64_t term_;
   const ClusterClient& cluster_;
   uint64_t last_sequence_ = 0;
   std::map<SessionId, std::shared_ptr<Session>> sessions_;
+  // The inherited sessions that have not acknowledged the term. Those with a known expiry are only in the second.
   std::set<SessionId> unacknowledged_ids_;
+  std::map<SessionId, TimePoint> late_session_expiries_;
   const TimePoint start_time_ = get_time();
   TimePoint inherited_lease_expiry_;
   TimePoint renewal_batch_time_ = TimePoint::min();
@@ -146,6 +159,7 @@ class SessionTable {
   TimePoint transfer_deadline_;
   Condition all_acknowledged_;
   StallDetector stall_detector_;
+  const TimePoint initial_stall_end_ = stall_detector_.get_last_stall_end();
 };
 
 }  // namespace dcfs::metadata

@@ -109,6 +109,7 @@ Status apply_operation(Update& update, const Command& command) {
         open_session(update, command.placeholder_session_id(), make_session_record(command));
       }
       break;
+    case Command::kRecordLateSessions:
     case Command::OPERATION_NOT_SET:
       break;
   }

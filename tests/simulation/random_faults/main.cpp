@@ -28,7 +28,6 @@ struct Options {
   uint32_t job_count = 1;
   RunOptions run;
   bool check_determinism = false;
-  std::set<uint64_t> slow_seeds;  // Expected to exceed a latency limit, for a known issue. Every other check counts.
 };
 
 // Returns whether the seed passed.
@@ -36,11 +35,6 @@ bool run_seed(uint64_t seed, const Options& options) {
   RunReport report = run_simulation(seed, options.run);
   if (options.check_determinism && run_simulation(seed, options.run).trace_hash != report.trace_hash) {
     report.failures.emplace_back("a second run had another trace hash");
-  }
-  if (options.slow_seeds.contains(seed)) {
-    const size_t count =
-        std::erase_if(report.failures, [](const std::string& text) { return text.starts_with("P3: a latency of"); });
-    fmt::print("seed {} is expected to exceed a latency limit, and does so {} times\n", seed, count);
   }
   std::string text = fmt::format("seed {} {}: {} operations, {} fault events, {} simulated, trace hash {:016x}\n", seed,
                                  report.failures.empty() ? "passed" : "FAILED", report.operation_count,
@@ -104,7 +98,6 @@ int main(int argc, char** argv) {
       ->delimiter(',')
       ->check(CLI::IsMember(dcfs::faults::FaultInjector::list_fault_names()));
   app.add_flag("--check-determinism", options.check_determinism, "Run each seed twice and compare the traces");
-  app.add_option("--expect-slow", options.slow_seeds, "Seeds whose excess latency is a known issue");
   CLI11_PARSE(app, argc, argv);
 
   dcfs::configure_logging(dcfs::LogLevel::kError);

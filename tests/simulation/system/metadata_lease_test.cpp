@@ -1,6 +1,7 @@
 #include <set>
 
 #include "codec/stripe_layout.h"
+#include "metadata/leader/late_session_tracker.h"
 #include "proto/storage.pb.h"
 #include "simulation/system/metadata_fixture.h"
 
@@ -239,6 +240,142 @@ TEST_F(MetadataLeaseTest, AFailoverWaitsForAnExpiredSessionOnlyIfItWasRenewedSin
   EXPECT_LT(time_failover("after expiry"), 2s);
   ASSERT_TRUE(second.call<proto::RenewSession>(kRootInode, {}).is_ok());
   EXPECT_GE(time_failover("after renewal"), 3s);
+}
+
+class LateSessionTest : public MetadataLeaseTest {
+ protected:
+  // Returns a time before the last renewal.
+  TimePoint stop_renewals() {
+    second.answers_recalls = second.is_renewing = false;
+    const TimePoint renewal_time = get_simulated_time();
+    EXPECT_TRUE(second.call<proto::RenewSession>(kRootInode, {}).is_ok());
+    return renewal_time;
+  }
+
+  // Returns once the next leader serves.
+  void crash_leader() {
+    cluster.crash_server(cluster.find_leader(get_raft_group_of_shard(0)));
+    EXPECT_TRUE(first.call<proto::GetShardStatistics>(kRootInode, {}).is_ok());
+  }
+};
+
+TEST_F(LateSessionTest, AFailoverDoesNotProlongTheReadLeasesOfASilentSession) {
+  const TimePoint renewal_time = stop_renewals();
+  get_simulator().run_for(1500ms);
+  crash_leader();
+  EXPECT_TRUE(first.wait(start_create(first, "new")).is_ok());
+  EXPECT_GE(get_simulated_time() - renewal_time, 3s);
+  EXPECT_LT(get_simulated_time() - renewal_time, 3300ms);
+}
+
+TEST_F(LateSessionTest, ASecondFailoverDoesNotRestartTheWaitForReadLeases) {
+  const TimePoint renewal_time = stop_renewals();
+  crash_leader();
+  const TimePoint election_time = get_simulated_time();
+  get_simulator().run_for(1500ms);
+  crash_leader();
+  EXPECT_TRUE(first.wait(start_create(first, "new")).is_ok());
+  EXPECT_GE(get_simulated_time() - renewal_time, 3s);
+  EXPECT_LT(get_simulated_time() - election_time, 3300ms);
+}
+
+TEST_F(LateSessionTest, ASessionThatIsRenewedLateKeepsItsReadLeasesForAWholeTerm) {
+  stop_renewals();
+  get_simulator().run_for(2s);
+  const TimePoint renewal_time = stop_renewals();
+  crash_leader();
+  EXPECT_TRUE(first.wait(start_create(first, "new")).is_ok());
+  EXPECT_GE(get_simulated_time() - renewal_time, 3s);
+}
+
+// The second leader has not recorded the session, so it logs nothing for its renewal.
+TEST_F(LateSessionTest, TheRecordOfAnEarlierTermIsIgnored) {
+  LateSessionTracker tracker;
+  proto::ShardCommand command;
+  command.mutable_record_late_sessions()->set_term(5);
+  command.mutable_record_late_sessions()->add_sessions()->set_id(1);
+  cluster.get_server(0).process->run_function([&] { tracker.observe_command(command); });
+  EXPECT_EQ(tracker.get_late_sessions(5).unrenewed.size(), 1);
+  EXPECT_EQ(tracker.get_late_sessions(6).unrenewed.size(), 0);
+}
+
+TEST_F(LateSessionTest, ARenewalThatDoesNotAcknowledgeTheTermKeepsTheInheritedReadLeases) {
+  stop_renewals();
+  get_simulator().run_for(1200ms);
+  crash_leader();
+  const TimePoint election_time = get_simulated_time();
+  stop_renewals();
+  EXPECT_TRUE(first.wait(start_create(first, "new")).is_ok());
+  EXPECT_GE(get_simulated_time() - election_time, 2500ms);
+}
+
+TEST_F(LateSessionTest, AWriterThatWasSilentBeforeAFailoverHasOnlyTheTimeToFindTheNewLeader) {
+  ASSERT_TRUE(second.wait(start_acquire(second)).is_ok());
+  stop_renewals();
+  get_simulator().run_for(2500ms);
+  crash_leader();
+  const TimePoint election_time = get_simulated_time();
+  EXPECT_TRUE(first.wait(start_get_extents(first, {0, kMiB})).is_ok());
+  EXPECT_GE(get_simulated_time() - election_time, 1200ms);
+  EXPECT_LT(get_simulated_time() - election_time, 1700ms);
+}
+
+TEST_F(LateSessionTest, AFailoverDoesNotRestartTheWaitForARecallWithoutProgress) {
+  ASSERT_TRUE(second.wait(start_acquire(second)).is_ok());
+  second.answers_recalls = false;
+  const TimePoint start_time = get_simulated_time();
+  const auto read = start_get_extents(first, {0, kMiB});
+  get_simulator().run_for(12s);
+  crash_leader();
+  EXPECT_TRUE(first.wait(read).is_ok());
+  EXPECT_GE(get_simulated_time() - start_time, 22s);
+  EXPECT_LT(get_simulated_time() - start_time, 25s);
+}
+
+TEST_F(LateSessionTest, ACommitAfterAFailoverRestartsTheWaitForARecall) {
+  ASSERT_TRUE(second.wait(start_acquire(second)).is_ok());
+  second.answers_recalls = false;
+  const auto read = start_get_extents(first, {0, kMiB});
+  get_simulator().run_for(15s);
+  crash_leader();
+  EXPECT_TRUE(second.wait(start_commit(second, allocate_stripe_id(second))).is_ok());
+  get_simulator().run_for(19s);
+  EXPECT_FALSE(read.is_ready());
+}
+
+TEST_F(LateSessionTest, ARecallThatWasAnsweredBeforeAFailoverDoesNotShortenTheNext) {
+  ASSERT_TRUE(second.wait(start_acquire(second)).is_ok());
+  second.answers_recalls = false;
+  const auto first_read = start_get_extents(first, {0, kMiB});
+  get_simulator().run_for(15s);
+  second.release_recalled_leases();
+  EXPECT_TRUE(first.wait(first_read).is_ok());
+  ASSERT_TRUE(second.wait(start_acquire(second)).is_ok());
+  get_simulator().run_for(1s);
+  crash_leader();
+  const auto second_read = start_get_extents(first, {0, kMiB});
+  get_simulator().run_for(19s);
+  EXPECT_FALSE(second_read.is_ready());
+}
+
+// The deadline is that of a client whose last renewal took 6 s.
+TEST_F(LateSessionTest, AChangeWithALongDeadlineBlocksOthersOnlyUntilItsSessionIsSilent) {
+  const TimePoint renewal_time = stop_renewals();
+  const auto renewal = second.call<proto::RenewSession>(kRootInode, {});
+  proto::Remove::Request request = make_remove(kRootInode, "file", /*is_directory=*/false);
+  proto::RequestDeadline& deadline = *request.mutable_header()->mutable_deadline();
+  deadline.set_term(renewal->term());
+  deadline.set_time_ns(renewal->leader_time_ns() + 15s / 1ns);
+  deadline.set_confirmation_time_ns(renewal->leader_time_ns() + 100ms / 1ns);
+  // The removal waits for this lease until it needs a confirmation, which never comes.
+  ASSERT_TRUE(first.get_attributes(kRootInode)->inode().has_read_lease());
+  first.answers_recalls = false;
+  second.start<proto::Remove>(kRootInode, request);
+  get_simulator().run_for(200ms);
+  first.answers_recalls = true;
+  first.release_recalled_leases();
+  EXPECT_EQ(first.wait(start_create(first, "file")).get_code(), ErrorCode::kAlreadyExists);
+  EXPECT_LT(get_simulated_time() - renewal_time, 3300ms);
 }
 
 TEST_F(MetadataLeaseTest, ALeaderWithoutAQuorumAnswersOnlyReadsThatItCanLease) {
