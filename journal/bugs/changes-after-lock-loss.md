@@ -16,7 +16,11 @@ have the file open. The locking process alone would miss shell scripts, where `f
 **Cost.** The changes of a lock holder wait while the lock's shard is unreachable, or a round trip takes over 1.3 s. The mount reads `/proc`
 for each lock, and for each change while a lost lock is open.
 
-**Open.** The kernel reports no store to a page, and a write-back names no process. So stores to a mapping of another file still succeed, and so
-do accesses to a page of the locked file that another descriptor has cached: `test_a_process_that_has_lost_a_lock_changes_no_mapped_file`.
+**Mappings of other files.** The loss of a lock drops the mount's writable pages. A read of pages names the faulting thread, and through an `O_RDWR` descriptor it now
+fails like a change: `test_a_process_that_has_lost_a_lock_changes_no_mapped_file`. The cost is that the holder's loads through such a descriptor raise `SIGBUS` too.
+
+**Open.** `fuse_page_mkwrite` and `filemap_map_pages` send no request, and a write-back names no storing process. So the holder can still use a page that
+another process has loaded since, or one from before its mount learnt of the loss:
+`test_a_process_that_has_lost_a_lock_changes_no_page_that_another_process_has_loaded`.
 
 **Tests.** `LossTest`, `tests/cluster/test_lock_loss.py`. `ARevokedLockCostsNoWritesAndNoOtherLock` now expects `EIO` for the other file until the close.

@@ -6,10 +6,11 @@
 
 **Cause.** The mount required the descriptor's mount id in the caller's `mountinfo`, and the descriptor's opener among the caller's ancestors.
 
-**Fix.** The mount's own `mountinfo` counts too. A process that has the file open is a holder unless another handle of the file, opened by it
-or by an ancestor, explains its descriptor. `/proc` does not tell which handle a descriptor has.
+**Fix.** The mount's own `mountinfo` counts too. A process that has the file open is a holder unless other handles of the file, opened by it
+or by an ancestor, explain its descriptors. `/proc` does not tell which handle a descriptor has, so the mount counts the distinct ones with `kcmp`. The first
+fix did not count, and missed a job that had opened its lock file again.
 
 **Cost.** While a lost lock is open, a detached process with another inherited descriptor of that file gets `EIO` too. A detached job is still
-missed if it, or a running ancestor, holds a second open of the locked file.
+missed if a running ancestor holds a second open of the locked file that the job has not inherited.
 
 **Test.** `test_a_detached_job_that_has_inherited_a_lost_lock_changes_nothing`.

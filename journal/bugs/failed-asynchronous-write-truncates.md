@@ -9,5 +9,6 @@
   `test_an_asynchronous_write_that_is_refused_does_not_extend_the_file`.
 - **Tests.** `test_a_failed_asynchronous_write_keeps_the_data_of_another_mount`. It fails the write with `EFBIG` and `EFAULT`, with and
   without `O_DIRECT`.
-- **Why it stays open.** `fuse_aio_complete` (fs/fuse/file.c) reports the error of any part for the whole call. A short count needs a reply of 0 to exactly the
-  later parts of a call, which a request does not identify. No fix was tried.
+- **Why it stays open.** `fuse_aio_complete` (fs/fuse/file.c) reports the error of any part for the whole call. A short count is
+  impossible too: `fuse_get_res_by_io` turns it into `EIO` for a write. The kernel's truncation after the failure is the only undo. It cannot be trusted, because another
+  client may have appended since the last part, and a request has no call id with which to reserve the space of all parts first. write(2) leaves the range of a failed direct write undefined.

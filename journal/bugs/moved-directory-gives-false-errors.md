@@ -13,6 +13,7 @@
   is undone by that `d_invalidate`, and one after it races with the caller. No notification moves an entry.
 - **Regression**, found by the tester of the fixes (a model). The lookup that replaced a private node counted as a failed move, so `getcwd` kept the old path for good:
   `test_getcwd_follows_a_move_whose_first_lookup_was_in_mkdir`.
-  It still keeps the old path until a call that creates no name looks up the new one: `test_getcwd_follows_a_move_whose_only_lookup_was_in_mkdir`. That is a cost of this fix.
+  It also kept the old path after a `mkdir` below the new one. The mount now reads the call's path, and only its last name gets a private node:
+  `test_getcwd_follows_a_move_whose_only_lookup_was_in_mkdir`.
 - **Result.** No `ESTALE` in 6,043 calls. The first test fails only in some runs without the fix.
 - **Tests.** `test_mkdir_finds_directories_that_keep_moving`, `test_a_former_parent_is_found_in_its_former_child`.

@@ -128,10 +128,14 @@ Task<bool> CachedPages::wait_for_shard_invalidation(ShardId shard, TimePoint dea
   co_return true;
 }
 
+void CachedPages::start_invalidation_of_writable_pages() {
+  for (const auto& [inode, file] : files_) start_invalidation(inode, kWholeFile, LeaseKind::kWrite);
+}
+
 Task<> CachedPages::invalidate_all_writable_pages() {
+  start_invalidation_of_writable_pages();
   std::vector<InodeId> inodes;
   for (const auto& [inode, file] : files_) {
-    start_invalidation(inode, kWholeFile, LeaseKind::kWrite);
     if (!file.writable_pages.is_empty()) inodes.push_back(inode);
   }
   for (const InodeId inode : inodes) co_await wait_for_invalidations(inode);

@@ -71,6 +71,8 @@ class CachedPages {
   void invalidate_shard(ShardId shard, LeaseKind lease);
   // Returns false if the invalidations up to the last invalidate_shard() have not ended at `deadline`.
   Task<bool> wait_for_shard_invalidation(ShardId shard, TimePoint deadline);
+  // Both drop the pages of all files that were read under a write lease.
+  void start_invalidation_of_writable_pages();
   Task<> invalidate_all_writable_pages();
   // The write leases are lost: starts to drop their pages, which are no longer writable.
   void discard_writable_pages(InodeId inode);

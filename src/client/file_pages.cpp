@@ -1,6 +1,7 @@
 #include "client/file_pages.h"
 
 #include "client/file_leases.h"
+#include "common/timeouts.h"
 
 namespace dcfs::client {
 namespace {
@@ -37,7 +38,8 @@ Task<Result<WriteReservation>> reserve_for_write_back(OpenFile& file, uint64_t l
 
 // The hold only ensures progress. If it times out, a conflicting operation outdates the attempt.
 Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
-                                            std::function<Task<Result<BufferChain>>(RangeHold*)> read_contents) {
+                                            std::function<Task<Result<BufferChain>>(RangeHold*)> read_contents,
+                                            MutationGuard guard) {
   CachedPages::Read read(file.pages, file.inode, range);
   for (bool needs_write_lease = false;;) {
     RangeHold hold;
@@ -46,6 +48,14 @@ Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
     if (lease == LeaseKind::kWrite && file.pages.is_blocked(file.inode)) {
       hold.release();
       co_await file.pages.wait_until_unblocked(file.inode);
+      continue;
+    }
+    DCFS_CO_ASSIGN_OR_RETURN(const TimePoint expiry_time,
+                             guard ? guard(get_time()) : Result<TimePoint>(TimePoint::max()));
+    if (get_time() >= expiry_time) {
+      // The next renewal of another session tells whether the caller still has its locks.
+      hold.release();
+      co_await sleep_for(timeouts::kRetryDelay);
       continue;
     }
     read.begin_attempt(lease);

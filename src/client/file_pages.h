@@ -8,9 +8,10 @@
 namespace dcfs::client {
 
 // FileSystem::read_pages(). `read_contents` returns the bytes of `range`. Its argument is the `read_lease_hold` of
-// FileReader::read().
+// FileReader::read(). `guard` is optional.
 Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
-                                            std::function<Task<Result<BufferChain>>(RangeHold*)> read_contents);
+                                            std::function<Task<Result<BufferChain>>(RangeHold*)> read_contents,
+                                            MutationGuard guard);
 // FileSystem::write_back().
 Task<Status> write_back_pages(OpenFile& file, uint64_t offset, Buffer data);
 

@@ -219,13 +219,17 @@ Task<Result<std::optional<uint64_t>>> FileSystem::seek(FileHandle handle, uint64
 
 void FileSystem::set_kernel_cache(KernelCache* kernel) { components_->files.set_kernel_cache(kernel); }
 
-Task<Result<BufferChain>> FileSystem::read_pages(FileHandle handle, uint64_t offset, uint64_t length) {
+Task<Result<BufferChain>> FileSystem::read_pages(FileHandle handle, uint64_t offset, uint64_t length,
+                                                 std::optional<Caller> caller) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto state, components_->files.get_handle(handle));
   const TimePoint start_time = get_time();
   const auto read_contents = [&](client::RangeHold* hold) {
     return components_->reader.read(*state, offset, length, {}, hold);
   };
-  auto data = co_await client::read_leased_pages(*state->file, {offset, offset + length}, read_contents);
+  client::MutationGuard guard;
+  if (caller && state->flags.may_dirty_pages) guard = components_->make_guard(*std::move(caller));
+  auto data =
+      co_await client::read_leased_pages(*state->file, {offset, offset + length}, read_contents, std::move(guard));
   record_operation(*components_->statistics.mutable_reads(), get_time() - start_time,
                    data.is_ok() ? get_total_size(*data) : 0, !data.is_ok());
   co_return data;

@@ -104,8 +104,10 @@ class FileSystem {
   // For a mount: keeps `kernel` coherent from now on. Call it before any file is open, and with null before `kernel` is
   // destroyed, once no read_pages() is in progress.
   void set_kernel_cache(KernelCache* kernel);
-  // Reads whole pages into the kernel's cache, where they stay until KernelCache::invalidate_pages().
-  Task<Result<BufferChain>> read_pages(FileHandle handle, uint64_t offset, uint64_t length);
+  // Reads whole pages into the kernel's cache, where they stay until KernelCache::invalidate_pages(). If `caller`
+  // could store to them through `handle`, it fails like a change.
+  Task<Result<BufferChain>> read_pages(FileHandle handle, uint64_t offset, uint64_t length,
+                                       std::optional<Caller> caller = std::nullopt);
   // Buffers dirty pages, up to the end of the file, under the write lease that they were read under. If that lease was
   // lost, so are the stores, and the file's writable handles fail.
   Task<Status> write_back(FileHandle handle, uint64_t offset, Buffer data);

@@ -24,10 +24,9 @@ Task<Status> sync_file(std::shared_ptr<OpenFile> file) { co_return co_await file
 
 // The current handles may rely on the lock.
 void fail_handles_after_lock_loss(OpenFile& file) {
-  // Their mappings must fault.
-  for (const LeaseKind kind : {LeaseKind::kRead, LeaseKind::kWrite}) {
-    file.pages.start_invalidation(file.inode, kWholeFile, kind);
-  }
+  // Their mappings must fault, and so must the holder's stores to any other file.
+  file.pages.start_invalidation(file.inode, kWholeFile, LeaseKind::kRead);
+  file.pages.start_invalidation_of_writable_pages();
   file.handles.fail_reads_and_writes(
       make_error(ErrorCode::kIoError, "a lock on inode {} was lost with the session", file.inode));
 }

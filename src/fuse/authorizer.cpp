@@ -11,8 +11,10 @@ namespace {
 
 Identity read_identity(const Request& request, const proto::Attributes& inode) {
   const fuse_ctx& caller = request.get_caller();
-  // A caller outside the PID namespace has no entry in /proc.
-  if (caller.uid == 0 && caller.pid == 0) return {caller.uid, {caller.gid}, Identity::kAllCapabilities};
+  // A caller outside the PID namespace has no entry in /proc. Nor does that show the credentials which the kernel
+  // substitutes for a thread's, such as those of an overlay's creator.
+  if (caller.uid == 0 && (caller.pid == 0 || get_file_system_user_id(caller.pid).value_or(0) != 0))
+    return {caller.uid, {caller.gid}, Identity::kAllCapabilities};
   return {caller.uid, request.list_caller_groups(), get_capabilities(caller.pid, inode.user_id(), inode.group_id())};
 }
 

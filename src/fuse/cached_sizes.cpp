@@ -64,7 +64,7 @@ Task<> CachedSizes::update(InodeId inode) {
   }
 }
 
-Task<std::optional<uint64_t>> CachedSizes::raise(InodeId inode) {
+Task<std::optional<uint64_t>> CachedSizes::raise(InodeId inode, bool precedes_reply) {
   const std::shared_ptr<File> file = find_file(inode);
   if (!file) co_return std::nullopt;
   const Semaphore::Permit lock = co_await file->notification_mutex.acquire();
@@ -75,10 +75,11 @@ Task<std::optional<uint64_t>> CachedSizes::raise(InodeId inode) {
   }
   const std::optional<uint64_t> size = get_size(inode);
   if (size && file->min_size < *size) {
+    const bool keeps_replies = precedes_reply && (file->max_size > *size || file->may_exceed_max_size);
     // The bounds change first, so that the replies during the notification widen them again.
-    file->min_size = *size;
+    if (!keeps_replies) file->min_size = *size;
     file->add_possible_size(*size);
-    co_await notifier_.raise_size(inode, *size);
+    co_await notifier_.raise_size(inode, *size, keeps_replies);
   }
   co_return size;
 }
@@ -123,13 +124,20 @@ void CachedSizes::prepare_unconditional_reply(proto::Attributes& attributes, pid
   file->min_append_offset = file->max_append_offset = attributes.size();
 }
 
-void CachedSizes::record_unversioned_reply(InodeId inode, pid_t thread) {
+void CachedSizes::record_unversioned_reply(InodeId inode, pid_t thread, bool holds_inode_lock) {
   const std::shared_ptr<File> file = find_file(inode);
   if (!file) return;
   std::erase_if(file->replied_threads, [thread](pid_t other) { return other != thread && has_applied_reply(other); });
+  if (holds_inode_lock) record_locking_request(inode);
   file->replied_threads.insert(thread);
+  if (holds_inode_lock) file->locking_thread = thread;
   if (replied_inodes_.size() == kMaxRepliedThreadCount) replied_inodes_.clear();
   replied_inodes_[thread] = inode;
+}
+
+void CachedSizes::record_locking_request(InodeId inode) {
+  const std::shared_ptr<File> file = find_file(inode);
+  if (file && file->locking_thread != 0) file->replied_threads.erase(std::exchange(file->locking_thread, 0));
 }
 
 void CachedSizes::record_request(pid_t thread) {

@@ -24,8 +24,9 @@ class CachedSizes {
 
   // Makes the kernel's size equal to get_size(). It can stay larger until this mount's own changes of the file pause.
   Task<> update(InodeId inode);
-  // Makes it at least get_size(), and returns that value, which can have grown since.
-  Task<std::optional<uint64_t>> raise(InodeId inode);
+  // Makes it at least get_size(), and returns that value, which can have grown since. If it `precedes_reply` to a
+  // request for attributes, that reply can still lower a larger size.
+  Task<std::optional<uint64_t>> raise(InodeId inode, bool precedes_reply = false);
   // Waits until no notification is in flight that could undo the next reply.
   Task<> wait_for_notifications(InodeId inode);
 
@@ -37,7 +38,9 @@ class CachedSizes {
   void prepare_unconditional_reply(proto::Attributes& attributes, pid_t thread);
   // Call it just before the reply to SETATTR, LINK or CREATE. The kernel applies their size when `thread` next runs,
   // whatever has happened since, and discards the pages beyond it, even dirty ones. So raise() waits for that.
-  void record_unversioned_reply(InodeId inode, pid_t thread);
+  void record_unversioned_reply(InodeId inode, pid_t thread, bool holds_inode_lock);
+  // A request for which the kernel has locked the inode shows that the replies under that lock have been applied.
+  void record_locking_request(InodeId inode);
   // A request shows that its thread has applied such a reply.
   void record_request(pid_t thread);
   PageTruncations& get_page_truncations() { return page_truncations_; }
@@ -68,6 +71,7 @@ class CachedSizes {
     uint64_t lowering_count = 0;
     bool may_exceed_max_size = false;  // No lowering to it has been confirmed.
     std::set<pid_t> replied_threads;   // They may not have applied their unversioned reply yet.
+    pid_t locking_thread = 0;          // The one of them that keeps the inode locked until then.
     Semaphore update_mutex{1};
     Semaphore notification_mutex{1};
   };

@@ -19,16 +19,21 @@ constexpr Duration kMaxCpuTimeBeforeSleep = 5ms;
 constexpr Duration kMinRetryDelay = 10us;
 constexpr Duration kMaxRetryDelay = 1ms;
 
-constexpr auto kCreatingCallNumbers = std::to_array<int64_t>({
-    SYS_mkdirat,
-    SYS_mknodat,
-    SYS_symlinkat,
-    SYS_linkat,
+struct CreatingCall {
+  int64_t number;
+  size_t new_path_index;  // Among its arguments.
+};
+
+constexpr auto kCreatingCalls = std::to_array<CreatingCall>({
+    {SYS_mkdirat, 1},
+    {SYS_mknodat, 1},
+    {SYS_symlinkat, 2},
+    {SYS_linkat, 3},
 #ifdef SYS_mkdir
-    SYS_mkdir,
-    SYS_mknod,
-    SYS_symlink,
-    SYS_link,
+    {SYS_mkdir, 0},
+    {SYS_mknod, 0},
+    {SYS_symlink, 1},
+    {SYS_link, 1},
 #endif
 });
 constexpr auto kTruncatingCallNumbers = std::to_array<int64_t>({
@@ -95,7 +100,8 @@ Task<std::optional<bool>> inspect_call(Transfer transfer, uint64_t max_length, S
   });
 }
 
-Task<bool> is_in_call(uint64_t thread_id, std::span<const int64_t> numbers, Semaphore& workers) {
+// Returns the call of a thread that has sent a synchronous request, if it can be inspected.
+Task<std::optional<SystemCall>> wait_for_system_call(uint64_t thread_id, Semaphore& workers) {
   const TimePoint deadline = get_time() + kSleepTimeout;
   const auto get_call = [thread_id] { return get_system_call(thread_id); };
   Result<SystemCall> call = co_await run_on_worker(workers, get_call);
@@ -103,7 +109,12 @@ Task<bool> is_in_call(uint64_t thread_id, std::span<const int64_t> numbers, Sema
     co_await sleep_for(kMaxRetryDelay);
     call = co_await run_on_worker(workers, get_call);
   }
-  co_return call.is_ok() && !call->is_in_io_uring_worker && std::ranges::count(numbers, call->number) > 0;
+  co_return call.is_ok() && !call->is_in_io_uring_worker ? std::optional(*call) : std::nullopt;
+}
+
+Task<bool> is_in_call(uint64_t thread_id, std::span<const int64_t> numbers, Semaphore& workers) {
+  const std::optional<SystemCall> call = co_await wait_for_system_call(thread_id, workers);
+  co_return call&& std::ranges::count(numbers, call->number) > 0;
 }
 
 }  // namespace
@@ -127,8 +138,16 @@ Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, 
   }
 }
 
-Task<bool> is_creating_name(uint64_t thread_id, Semaphore& workers) {
-  return is_in_call(thread_id, kCreatingCallNumbers, workers);
+Task<bool> is_creating_name(uint64_t thread_id, std::string name, Semaphore& workers) {
+  const std::optional<SystemCall> call = co_await wait_for_system_call(thread_id, workers);
+  if (!call) co_return false;
+  const auto* creating = std::ranges::find(kCreatingCalls, call->number, &CreatingCall::number);
+  if (creating == kCreatingCalls.end()) co_return false;
+  const uint64_t address = call->arguments[creating->new_path_index];
+  std::string path =
+      co_await run_on_worker(workers, [thread_id, address] { return read_thread_path(thread_id, address); });
+  path.erase(path.find_last_not_of('/') + 1);
+  co_return ('/' + path).ends_with('/' + name);
 }
 
 Task<bool> may_be_truncating(uint64_t thread_id, Semaphore& workers) {
@@ -157,7 +176,8 @@ Task<std::optional<bool>> inspect_append_flag(Transfer& transfer, Semaphore& wor
 Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length, Semaphore& workers) {
   CallContinuation call{.thread_id = transfer.thread_id,
                         .has_max_length = transfer.length == max_length,
-                        .get_thread_status = get_thread_status};
+                        .get_thread_status = get_thread_status,
+                        .is_thread_killed = is_thread_killed};
   const bool ends_inside_block = transfer.get_end() % kBlockSize != 0;
   // The parts of an append must stay adjacent even if the cut is on a block boundary.
   const bool is_append = transfer.is_write && (transfer.flags & O_APPEND) != 0;

@@ -12,6 +12,7 @@ struct CallContinuation {
   bool has_max_length = false;  // The kernel sends no longer requests, so the call probably continues.
   bool is_later_part = false;   // Of an append whose earlier request had no `will_continue`.
   ThreadStatus (*get_thread_status)(uint64_t thread_id) = [](uint64_t) { return ThreadStatus(); };
+  bool (*is_thread_killed)(uint64_t thread_id) = [](uint64_t) { return false; };
 };
 
 }  // namespace dcfs::fuse

@@ -21,10 +21,11 @@ class LockMatcher {
       }
     }
     if (process_ids_.front() == holder.process_id) return true;
-    if (!open_inodes_) open_inodes_ = list_open_fuse_inodes(thread_id_);
-    if (!open_inodes_->contains(holder.inode)) return false;
+    if (!open_file_counts_) open_file_counts_ = count_open_fuse_files(thread_id_);
+    if (!open_file_counts_->contains(holder.inode)) return false;
     // The opener of an inherited descriptor is no ancestor after its exit, nor is the sender of a passed one.
-    return is_in_ancestry(holder.opener_process_id) || !has_opener_in_ancestry(holder.inode);
+    return is_in_ancestry(holder.opener_process_id) ||
+           open_file_counts_->at(holder.inode) > count_opens_in_ancestry(holder.inode);
   }
 
  private:
@@ -32,15 +33,16 @@ class LockMatcher {
     return process_id != 0 && std::ranges::count(process_ids_, process_id) > 0;
   }
 
-  bool has_opener_in_ancestry(InodeId inode) const {
-    return std::any_of(openers_->lower_bound({inode, 0}), openers_->lower_bound({inode + 1, 0}),
-                       [this](const auto& entry) { return is_in_ancestry(get_process_ids(entry.second).process_id); });
+  size_t count_opens_in_ancestry(InodeId inode) const {
+    return std::count_if(
+        openers_->lower_bound({inode, 0}), openers_->lower_bound({inode + 1, 0}),
+        [this](const auto& entry) { return is_in_ancestry(get_process_ids(entry.second).process_id); });
   }
 
   uint64_t thread_id_;
   std::shared_ptr<const OpenerThreadIds> openers_;
   std::vector<uint32_t> process_ids_;  // Of the thread, and then of its ancestors.
-  std::optional<std::set<InodeId>> open_inodes_;
+  std::optional<std::map<InodeId, size_t>> open_file_counts_;
 };
 
 }  // namespace

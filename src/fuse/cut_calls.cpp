@@ -38,9 +38,11 @@ CutCalls::Cut::~Cut() {
   if (!write) return;
   if (has_unannounced_size) write->start_announcement();
   if (data.empty() && !hold.is_active()) return;
-  if (!call.will_continue && hold.is_active()) {
+  // An append has no old bytes to mix with, and the known size includes `data`.
+  if ((!call.will_continue || write->is_append()) && hold.is_active()) {
     write->insert(offset - data.size(), data);
-  } else if (call.get_thread_status(call.thread_id).state != ThreadStatus::State::kExited) {
+  } else if (!call.is_thread_killed(call.thread_id) &&
+             call.get_thread_status(call.thread_id).state != ThreadStatus::State::kExited) {
     write->record_loss(
         make_error(ErrorCode::kIoError, "a write of thread {} was aborted inside a block", call.thread_id));
   }
@@ -293,12 +295,21 @@ void CutCalls::store_cut(const Key& key, std::unique_ptr<Cut> cut, Arrival& arri
   stored = std::move(cut);
 }
 
+// The parts of an asynchronous write that has released the lock may still be in the mount.
+bool CutCalls::is_blocked_by_exclusive_request(const Key& key) const {
+  return key.is_write && !latest_arrivals_.contains({key.inode, key.thread_id}) &&
+         std::any_of(exclusive_requests_.lower_bound({key.inode, 0}),
+                     exclusive_requests_.lower_bound({key.inode + 1, 0}),
+                     [&](const auto& entry) { return entry.second != key.thread_id; });
+}
+
 Task<> CutCalls::erase_cut_after_call(Key key, uint64_t request_id, CallContinuation call, uint64_t length) {
   CallEndDetector detector(call, length);
   do {
     co_await detector.wait_for_check();
     if (const auto entry = cuts_.find(key); entry == cuts_.end() || entry->second->request_id != request_id) co_return;
-  } while (!detector.check_call_ended(file_system_.is_delaying_requests() ||
+  } while (!is_blocked_by_exclusive_request(key) &&
+           !detector.check_call_ended(file_system_.is_delaying_requests() ||
                                       pending_requests_.contains({key.inode, key.thread_id})));
   cuts_.erase(key);
 }

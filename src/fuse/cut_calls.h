@@ -71,6 +71,12 @@ class CutCalls {
     return client::ScopeExit(
         [this, entry = pending_requests_.emplace(inode, thread_id)] { pending_requests_.erase(entry); });
   }
+  // Spans a request that waits for the holds of writes while the kernel has locked `inode` exclusively for it. No other
+  // thread's write can continue before its reply.
+  auto record_exclusive_request(InodeId inode, uint64_t thread_id) {
+    return client::ScopeExit(
+        [this, entry = exclusive_requests_.emplace(inode, thread_id)] { exclusive_requests_.erase(entry); });
+  }
   // Tells that the thread's last read or write of `inode` does not continue.
   void end_call(InodeId inode, uint64_t thread_id);
   // For a mount that reads no further request: writes the last bytes of the calls that now return a short count.
@@ -92,6 +98,7 @@ class CutCalls {
   Task<std::unique_ptr<Cut>> take_cut(const Key& key, Arrival& arrival);
   // Leaves `cut` for the next request.
   void store_cut(const Key& key, std::unique_ptr<Cut> cut, Arrival& arrival);
+  bool is_blocked_by_exclusive_request(const Key& key) const;
   Task<> erase_cut_after_call(Key key, uint64_t request_id, CallContinuation call, uint64_t length);
   Task<Result<uint64_t>> write_request(Key key, Arrival& arrival, Buffer data, CallContinuation call,
                                        FileWriteOptions options, Caller caller);
@@ -104,6 +111,7 @@ class CutCalls {
   std::map<std::pair<InodeId, uint64_t>, Arrival*> latest_arrivals_;  // By thread id, while in progress.
   std::map<Key, std::unique_ptr<Cut>> cuts_;                          // Those between two requests.
   std::multiset<std::pair<InodeId, uint64_t>> pending_requests_;      // With their thread ids.
+  std::multiset<std::pair<InodeId, uint64_t>> exclusive_requests_;    // Likewise.
   uint64_t last_request_id_ = 0;
   TaskScope timers_;
 };

@@ -124,7 +124,7 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
   if (attributes != nullptr) {
     co_await state_.sizes.wait_for_notifications(inode);
     state_.add_reference(inode, *attributes, thread_id);
-    state_.sizes.record_unversioned_reply(inode, request.get_caller().pid);
+    state_.sizes.record_unversioned_reply(inode, request.get_caller().pid, /*holds_inode_lock=*/false);
   }
   if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {
     open_files_[handle].inode = inode;
@@ -160,9 +160,10 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
   }
   const std::optional<uint64_t> known_size = state_.sizes.get_size(inode);
   const CallContinuation call = reads_pages ? CallContinuation() : co_await begin_transfer(transfer);
-  DCFS_CO_ASSIGN_OR_RETURN(const BufferChain data,
-                           co_await (reads_pages ? state_.pages.read(inode, file.fh, offset, length)
-                                                 : state_.cut_calls.read(file.fh, offset, length, call, &*arrival)));
+  DCFS_CO_ASSIGN_OR_RETURN(
+      const BufferChain data,
+      co_await (reads_pages ? state_.pages.read(inode, file.fh, offset, length, make_caller(request, state_.openers))
+                            : state_.cut_calls.read(file.fh, offset, length, call, &*arrival)));
   arrival.reset();
   const uint64_t end = transfer.offset + get_total_size(data);
   if (!reads_pages && end < transfer.get_end() && end < known_size && end < state_.sizes.get_size(inode)) {
@@ -187,6 +188,7 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
                                    fuse_file_info file) {
   const size_t length = payload.data.size();
   if (file.writepage) {
+    request.forbid_cancellation();
     DCFS_CO_RETURN_IF_ERROR(co_await state_.pages.write_back(inode, file.fh, offset, std::move(payload.data)));
     fuse_reply_write(request.release(), length);
     co_return {};
@@ -275,6 +277,10 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
   }
   // The kernel locks the inode for a whole write call, and exclusively for an append.
   state_.cut_calls.end_other_appends(transfer.inode, transfer.thread_id);
+  // An asynchronous append can have released the lock.
+  const bool is_exclusive = is_append && transfer.call && transfer.call->is_ok() && (*transfer.call)->is_write;
+  const auto exclusive_request =
+      state_.cut_calls.record_exclusive_request(is_exclusive ? transfer.inode : 0, transfer.thread_id);
   const FileWriteOptions options{.is_synchronous = (transfer.flags & O_DSYNC) != 0,
                                  .must_clear_set_id = payload.must_clear_set_id};
   DCFS_CO_ASSIGN_OR_RETURN(const uint64_t offset,
@@ -340,6 +346,7 @@ Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode,
   if (!(mode & FALLOC_FL_PUNCH_HOLE))
     DCFS_CO_RETURN_IF_ERROR(co_await check_allocation(file_system_, inode, offset, length));
   if (mode == FALLOC_FL_KEEP_SIZE) co_return {};
+  const auto exclusive_request = state_.cut_calls.record_exclusive_request(inode, request.get_caller().pid);
   proto::SetAttributes::Request changes;
   changes.set_inode_id(inode);
   changes.set_clear_set_id_bits(request.get_caller().uid != 0);
@@ -370,6 +377,7 @@ Task<Status> FileOperations::seek(Request& request, InodeId inode, off_t offset,
 Task<Status> FileOperations::sync(Request& request, InodeId inode, int, fuse_file_info file) {
   state_.cut_calls.end_call(inode, request.get_caller().pid);
   const auto inode_lock = state_.pages.record_locking_request(inode);
+  const auto exclusive_request = state_.cut_calls.record_exclusive_request(inode, request.get_caller().pid);
   co_await state_.truncations.wait_for_background(inode);
   co_return co_await file_system_.sync(file.fh);
 }
@@ -418,7 +426,8 @@ Task<Status> FileOperations::sync_and_unlock(InodeId inode, fuse_file_info file)
   co_return sync_status.is_ok() ? unlock_status : sync_status;
 }
 
-Task<Status> FileOperations::release(Request&, InodeId inode, fuse_file_info file) {
+Task<Status> FileOperations::release(Request& request, InodeId inode, fuse_file_info file) {
+  request.forbid_cancellation();
   if (file.fh == kNotifierHandle) co_return {};
   co_await open_files_.at(file.fh).flushes.join();
   mapped_handles_.erase(file.fh);

@@ -93,10 +93,10 @@ void KernelNotifier::probe_inode_lock(InodeId inode, std::function<void()> on_co
   threads_->start(probe, std::move(on_completion));
 }
 
-Task<> KernelNotifier::raise_size(InodeId inode, uint64_t size) {
+Task<> KernelNotifier::raise_size(InodeId inode, uint64_t size, bool keeps_replies) {
   const auto progress = std::make_shared<JobProgress>();
-  start_job(*threads_, progress, [progress, inode, size](int device) {
-    invalidate_attributes(device, inode);
+  start_job(*threads_, progress, [progress, inode, size, keeps_replies](int device) {
+    if (!keeps_replies) invalidate_attributes(device, inode);
     progress->thread_id = ::gettid();
     // Only a STORE of at least one byte raises the size, and it does so before it copies. That byte must not replace
     // one in a mapped page, so its source address is null and the copy fails.

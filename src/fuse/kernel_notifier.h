@@ -26,8 +26,8 @@ class KernelNotifier {
   void probe_inode_lock(InodeId inode, std::function<void()> on_completion);
 
   // These three wait for no page. The kernel discards the replies to the LOOKUP and GETATTR requests in progress.
-  // Makes the cached size at least `size`.
-  Task<> raise_size(InodeId inode, uint64_t size);
+  // Makes the cached size at least `size`. If it `keeps_replies`, they are discarded only if that changes the size.
+  Task<> raise_size(InodeId inode, uint64_t size, bool keeps_replies = false);
   // Makes the kernel send GETATTR, from a thread of this process. Returns whether its cached attributes then satisfy
   // `is_expected`. Without CAP_DAC_READ_SEARCH it does nothing, and they appear to be all zeros.
   Task<bool> try_refresh_attributes(InodeId inode, std::function<bool(const struct statx&)> is_expected);

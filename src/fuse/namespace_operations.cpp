@@ -78,7 +78,7 @@ Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std
   }
   // The kernel's move of an entry fails while another such call has locked the old parent, and these keep no entry.
   if (S_ISDIR(attributes->mode()) && nodes_.may_need_move(attributes->inode_id(), directory) &&
-      co_await is_creating_name(request.get_caller().pid, inspection_workers_)) {
+      co_await is_creating_name(request.get_caller().pid, location.name, inspection_workers_)) {
     reply_with_node(request, nodes_.add_private_alias(attributes->inode_id(), location), *attributes);
     co_return {};
   }
@@ -134,7 +134,7 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   if (file.fh != 0) DCFS_CO_RETURN_IF_ERROR(file_system_.check_readable(file.fh));
   // The caller gets the size even if the kernel discards the reply, and may then touch a mapping up to it.
   std::optional<uint64_t> raised_size;
-  if (!is_notifier) raised_size = co_await state_.sizes.raise(inode);
+  if (!is_notifier) raised_size = co_await state_.sizes.raise(inode, /*precedes_reply=*/true);
   if (node == inode) state_.sizes.prepare_reply(attributes, request.get_caller().pid, raised_size);
   state_.ownerships.record_reply(node, attributes);
   request.reply_attributes(attributes);
@@ -167,6 +167,8 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
     changes.set_modification_time_ns(get_time_value(values.st_mtim, FUSE_SET_ATTR_MTIME_NOW));
   state_.cut_calls.end_call(inode, request.get_caller().pid);
   if (changes.has_size() && node != inode) co_return make_error(ErrorCode::kStaleInode, "node {:#x} is an alias", node);
+  state_.sizes.record_locking_request(node);
+  const auto exclusive_request = state_.cut_calls.record_exclusive_request(node, request.get_caller().pid);
   if (changes.has_modification_time_ns() && !changes.has_size()) {
     // A later write-back of earlier stores would replace the time.
     const auto inode_lock = state_.pages.record_locking_request(inode);
@@ -184,7 +186,7 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
   DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, std::move(result));
   co_await state_.sizes.wait_for_notifications(inode);
   if (node == inode) state_.sizes.prepare_unconditional_reply(attributes, request.get_caller().pid);
-  state_.sizes.record_unversioned_reply(node, request.get_caller().pid);
+  state_.sizes.record_unversioned_reply(node, request.get_caller().pid, /*holds_inode_lock=*/true);
   state_.ownerships.record_unconditional_reply(node, attributes);
   request.reply_attributes(attributes);
   co_return {};
@@ -243,7 +245,7 @@ Task<Status> NamespaceOperations::create_link(Request& request, NodeId node, Nod
     if (authorizer.should_repeat(attributes.get_status())) continue;
     DCFS_CO_RETURN_IF_ERROR(attributes);
     co_await state_.sizes.wait_for_notifications(attributes->inode_id());
-    state_.sizes.record_unversioned_reply(attributes->inode_id(), request.get_caller().pid);
+    state_.sizes.record_unversioned_reply(attributes->inode_id(), request.get_caller().pid, /*holds_inode_lock=*/false);
     reply_with_node(request, attributes->inode_id(), *attributes);
     co_return {};
   }

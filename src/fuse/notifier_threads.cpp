@@ -112,17 +112,23 @@ Result<std::unique_ptr<NotifierThreads>> NotifierThreads::create(int device) {
   DCFS_RETURN_IF_ERROR(create_pipe(threads->completion_reader_, threads->completion_writer_));
   DCFS_RETURN_IF_ERROR(
       spawn_request_drain({threads->device_.get(), lifetime_reader.get(), threads->completion_reader_.get()}));
+  while (threads->thread_count_ < kBaseThreadCount) DCFS_RETURN_IF_ERROR(threads->add_thread());
   threads->tasks_.spawn(threads->receive_completions());
   threads->tasks_.spawn(threads->add_threads_while_all_are_blocked());
   return threads;
 }
 
-void NotifierThreads::add_thread() {
+Status NotifierThreads::add_thread() {
+  try {
+    std::thread([queue = queue_, device = device_.get(), writer = completion_writer_.get()] {
+      keep_only_descriptors({STDERR_FILENO, device, writer});
+      queue->run_jobs(device, writer);
+    }).detach();
+  } catch (const std::system_error& error) {
+    return make_system_error(error.code().value(), "cannot start a thread");
+  }
   ++thread_count_;
-  std::thread([queue = queue_, device = device_.get(), writer = completion_writer_.get()] {
-    keep_only_descriptors({STDERR_FILENO, device, writer});
-    queue->run_jobs(device, writer);
-  }).detach();
+  return {};
 }
 
 Task<> NotifierThreads::add_threads_while_all_are_blocked() {
@@ -130,13 +136,13 @@ Task<> NotifierThreads::add_threads_while_all_are_blocked() {
     while (thread_count_ >= completion_handlers_.size()) co_await job_queued_.wait();
     const uint64_t completed_count = last_job_id_ - completion_handlers_.size();
     co_await sleep_for(kBlockedTime * thread_count_ / kBaseThreadCount);
-    if (completed_count == last_job_id_ - completion_handlers_.size()) add_thread();
+    // At the limit of threads, the next iteration repeats the attempt.
+    if (completed_count == last_job_id_ - completion_handlers_.size()) std::ignore = add_thread();
   }
 }
 
 void NotifierThreads::start(Job job, std::function<void()> on_completion) {
   completion_handlers_[++last_job_id_] = std::move(on_completion);
-  if (thread_count_ < std::min(completion_handlers_.size(), kBaseThreadCount)) add_thread();
   if (thread_count_ < completion_handlers_.size()) job_queued_.notify_all();
   const std::scoped_lock lock(queue_->mutex);
   queue_->jobs.emplace_back(last_job_id_, std::move(job));

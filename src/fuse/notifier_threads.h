@@ -38,7 +38,7 @@ class NotifierThreads {
   struct Queue;
 
   NotifierThreads();
-  void add_thread();
+  Status add_thread();
   Task<> add_threads_while_all_are_blocked();
   Task<> receive_completions();
 

@@ -15,8 +15,10 @@ PageCache::PageCache(FileSystem& file_system, Channel& channel, KernelNotifier& 
   file_system.set_kernel_cache(this);
 }
 
-Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length) {
-  DCFS_CO_ASSIGN_OR_RETURN(BufferChain data, co_await file_system_.read_pages(handle, offset, length));
+Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length,
+                                          Caller caller) {
+  DCFS_CO_ASSIGN_OR_RETURN(BufferChain data,
+                           co_await file_system_.read_pages(handle, offset, length, std::move(caller)));
   if (is_shut_down_) co_return Status(ErrorCode::kShutDown, "the mount is stopping");
   // The kernel zeroes the part of a page that is beyond its size.
   co_await sizes_.raise(inode);

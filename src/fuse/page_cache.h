@@ -15,7 +15,7 @@ class PageCache : public KernelCache {
   PageCache& operator=(const PageCache&) = delete;
   ~PageCache() override { file_system_.set_kernel_cache(nullptr); }
 
-  Task<Result<BufferChain>> read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length);
+  Task<Result<BufferChain>> read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length, Caller caller);
   Task<Status> write_back(InodeId inode, FileHandle handle, uint64_t offset, Buffer data);
 
   // Makes the stores so far buffered writes. It drops the pages only if it cannot do that otherwise.
@@ -26,6 +26,7 @@ class PageCache : public KernelCache {
 
   // Spans a request for which the kernel has locked the inode without blocking its write-backs.
   auto record_locking_request(InodeId inode) {
+    sizes_.record_locking_request(inode);
     changed_.notify_all();
     return client::ScopeExit([this, entry = locked_inodes_.insert(inode)] { locked_inodes_.erase(entry); });
   }

@@ -22,7 +22,8 @@ namespace dcfs::fuse {
 class Request {
  public:
   explicit Request(fuse_req_t request) : request_(request) {}
-  Request(Request&& other) noexcept : request_(std::exchange(other.request_, nullptr)) {}
+  Request(Request&& other) noexcept
+      : request_(std::exchange(other.request_, nullptr)), may_be_cancelled_(other.may_be_cancelled_) {}
   ~Request();
 
   fuse_req_t get_native() const { return request_; }
@@ -31,6 +32,9 @@ class Request {
   std::vector<gid_t> list_caller_groups() const;
   bool is_interrupted() const { return fuse_req_interrupted(request_) != 0; }
   bool has_reply() const { return request_ == nullptr; }
+  // For a request that the kernel makes for all users of a file, and does not repeat. Its caller is any of them.
+  void forbid_cancellation() { may_be_cancelled_ = false; }
+  bool may_be_cancelled() const { return may_be_cancelled_; }
 
   // For libfuse's other reply functions.
   fuse_req_t release() { return std::exchange(request_, nullptr); }
@@ -44,6 +48,7 @@ class Request {
 
  private:
   fuse_req_t request_;
+  bool may_be_cancelled_ = true;
 };
 
 fuse_entry_param make_entry(const proto::Attributes& attributes);

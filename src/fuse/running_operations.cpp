@@ -56,7 +56,7 @@ Task<> RunningOperations::cancel_operations_of_killed_threads() {
     if (inspects_threads) last_inspection_time = now;
     std::erase_if(cancellation_times_, [&](const auto& entry) { return now >= entry.second + kSlowOperationTime; });
     operations_.remove_if([&](Operation& operation) {
-      if (operation.request.has_reply()) return false;
+      if (operation.request.has_reply() || !operation.request.may_be_cancelled()) return false;
       const pid_t thread_id = operation.request.get_caller().pid;
       const Duration duration = now - operation.start_time;
       const bool is_slow = cancellation_times_.contains(thread_id) ? duration >= kFollowingOperationTime

@@ -1,6 +1,7 @@
 #include "fuse/thread_inspection.h"
 
 #include <fcntl.h>
+#include <linux/kcmp.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -11,6 +12,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <set>
 #include <sstream>
 
 #include "common/files.h"
@@ -121,6 +123,15 @@ uint64_t get_capabilities(uint64_t thread_id, uint32_t user_id, uint32_t group_i
   return applies ? capabilities : 0;
 }
 
+std::optional<uint32_t> get_file_system_user_id(uint64_t thread_id) {
+  const std::string status = read_thread_file(thread_id, "status");
+  const char* field = find_field(status, "\nUid:");
+  uint32_t id = 0;
+  // It follows the real, the effective and the saved id.
+  if (field == nullptr || !(std::istringstream(field) >> id >> id >> id >> id)) return std::nullopt;
+  return id;
+}
+
 ProcessIds get_process_ids(uint64_t thread_id) {
   const std::string status = read_thread_file(thread_id, "status");
   const char* process_id = find_field(status, "\nTgid:");
@@ -129,7 +140,7 @@ ProcessIds get_process_ids(uint64_t thread_id) {
   return {static_cast<uint32_t>(parse_decimal(process_id)), static_cast<uint32_t>(parse_decimal(parent_id))};
 }
 
-std::set<InodeId> list_open_fuse_inodes(uint64_t thread_id) {
+std::map<InodeId, size_t> count_open_fuse_files(uint64_t thread_id) {
   std::set<uint64_t> mount_ids;
   // A descriptor keeps the mount id of its open, which the thread no longer lists after unshare(2) or chroot(2).
   for (const uint64_t id : {thread_id, static_cast<uint64_t>(::getpid())}) {
@@ -138,18 +149,25 @@ std::set<InodeId> list_open_fuse_inodes(uint64_t thread_id) {
       if (find_field(line, " - fuse") != nullptr) mount_ids.insert(parse_decimal(line.c_str()));
     }
   }
-  std::set<InodeId> inodes;
+  std::map<InodeId, size_t> counts;
+  std::map<std::pair<InodeId, uint64_t>, std::vector<uint64_t>> distinct_descriptors;  // By inode and mount id.
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", thread_id), error), end; entry != end;
        entry.increment(error)) {
     const std::string text = read_thread_file(thread_id, "fdinfo/" + entry->path().filename().string());
     const char* mount_id = find_field(text, "\nmnt_id:");
     const char* inode = find_field(text, "\nino:");
-    if (mount_id != nullptr && inode != nullptr && mount_ids.contains(parse_decimal(mount_id))) {
-      inodes.insert(parse_decimal(inode));
-    }
+    if (mount_id == nullptr || inode == nullptr || !mount_ids.contains(parse_decimal(mount_id))) continue;
+    const uint64_t descriptor = parse_decimal(entry->path().filename().c_str());
+    std::vector<uint64_t>& others = distinct_descriptors[{parse_decimal(inode), parse_decimal(mount_id)}];
+    const auto is_distinct = [&](uint64_t other) {
+      return ::syscall(SYS_kcmp, thread_id, thread_id, KCMP_FILE, descriptor, other) > 0;
+    };
+    if (std::ranges::all_of(others, is_distinct)) others.push_back(descriptor);
+    size_t& count = counts[parse_decimal(inode)];
+    count = std::max(count, others.size());
   }
-  return inodes;
+  return counts;
 }
 
 std::optional<uint64_t> get_file_size_limit(uint64_t thread_id) {
@@ -216,6 +234,18 @@ bool read_thread_memory(uint64_t thread_id, const std::vector<iovec>& segments, 
   const ssize_t size =
       ::process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, segments.data(), segments.size(), 0);
   return std::cmp_equal(size, local.iov_len);
+}
+
+// The page after its end may be unmapped.
+std::string read_thread_path(uint64_t thread_id, uint64_t address) {
+  std::string path;
+  while (path.size() < PATH_MAX && path.find('\0') == std::string::npos) {
+    const uint64_t begin = address + path.size();
+    std::string part(align_up(begin + 1, getpagesize()) - begin, '\0');
+    if (!read_thread_memory(thread_id, {{std::bit_cast<void*>(begin), part.size()}}, part.data())) return {};
+    path += part;
+  }
+  return path.substr(0, path.find('\0'));
 }
 
 std::optional<std::vector<iovec>> get_call_segments(uint64_t thread_id, const TransferCall& call) {

@@ -3,8 +3,8 @@
 #include <sys/uio.h>
 
 #include <array>
+#include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "common/ids.h"
@@ -36,6 +36,9 @@ bool is_waiting_for_page(uint64_t thread_id);
 // has none unless both are mapped there.
 uint64_t get_capabilities(uint64_t thread_id, uint32_t user_id, uint32_t group_id);
 
+// Returns the thread's own id for permission checks, unless it has exited.
+std::optional<uint32_t> get_file_system_user_id(uint64_t thread_id);
+
 // Both are 0 for a thread that has exited, or that is outside the mount's PID namespace.
 struct ProcessIds {
   uint32_t process_id = 0;
@@ -43,8 +46,9 @@ struct ProcessIds {
 };
 
 ProcessIds get_process_ids(uint64_t thread_id);
-// Returns the inode numbers of the thread's descriptors on FUSE mounts. Needs the right to read its descriptor table.
-std::set<InodeId> list_open_fuse_inodes(uint64_t thread_id);
+// Returns, by inode number, the most open file descriptions that the thread has on one FUSE mount. Needs the right to
+// read its descriptor table.
+std::map<InodeId, size_t> count_open_fuse_files(uint64_t thread_id);
 
 // Returns RLIMIT_FSIZE, if there is one.
 std::optional<uint64_t> get_file_size_limit(uint64_t thread_id);
@@ -81,6 +85,8 @@ Result<TransferCall> get_transfer_call(uint64_t thread_id);
 bool is_in_description_lock_call(uint64_t thread_id);
 // Copies `segments` of the thread's memory to `target`. Returns false unless all are readable.
 bool read_thread_memory(uint64_t thread_id, const std::vector<iovec>& segments, void* target);
+// Returns the path at `address`, or an empty string.
+std::string read_thread_path(uint64_t thread_id, uint64_t address);
 // Returns the buffers of the call. Looks at the thread's memory if the call is vectored.
 std::optional<std::vector<iovec>> get_call_segments(uint64_t thread_id, const TransferCall& call);
 // False if the thread's memory map shows that the kernel cannot read `address`, or cannot write it.

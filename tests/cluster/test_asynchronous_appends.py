@@ -12,7 +12,7 @@ import pytest
 from harness import MIB, make_data
 from io_uring import Ring
 from system_calls import open_descriptor, requires_root, run_in_children, transfer_asynchronously
-from test_mapping_races import requires_x86_64
+from test_mapping_races import repeat_in_child, requires_x86_64
 
 pytestmark = [requires_root, requires_x86_64]
 
@@ -121,3 +121,24 @@ def test_appends_of_many_vectors_stay_contiguous_beside_stat(mounts):
     data = (mounts[0] / "log").read_bytes()
     counts = [data.count(b"a", start, start + size) for start in range(0, len(data), size)]
     assert sorted(counts) == [0] * record_count + [size] * record_count
+
+
+@pytest.mark.parametrize("call", [os.utime, os.fsync])
+def test_a_call_that_locks_the_inode_stalls_no_asynchronous_append(mounts, call):
+    (mounts[0] / "log").touch()
+
+    def count_stalled_appends(mount):
+        ring, record, durations = Ring(4), bytearray(4096), []
+        with open_descriptor(mount / "log", os.O_WRONLY | os.O_APPEND) as descriptor:
+            for _ in range(40):
+                start_time = time.monotonic()
+                ring.submit_write(descriptor, record, 0)
+                assert ring.wait_for_result() == len(record)
+                durations.append(time.monotonic() - start_time)
+        return sum(duration >= 1.9 for duration in durations)
+
+    with (
+        open_descriptor(mounts[0] / "log", os.O_WRONLY) as descriptor,
+        repeat_in_child(lambda: (call(descriptor), time.sleep(0.003))),
+    ):
+        assert run_in_children(count_stalled_appends, zip(mounts)) == [0, 0]

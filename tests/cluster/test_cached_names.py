@@ -102,3 +102,17 @@ def test_getcwd_follows_a_move_whose_first_lookup_was_in_mkdir(mounts):
         return os.getcwd()
 
     assert run_in_child(get_moved_directory) == str(first / "running/job")
+
+
+def test_getcwd_follows_a_move_whose_only_lookup_was_in_mkdir(mounts):
+    first, second = mounts
+    (first / "queued/job").mkdir(parents=True)
+    (first / "running").mkdir()
+
+    def get_moved_directory():
+        os.chdir(first / "queued/job")
+        (second / "queued/job").rename(second / "running/job")
+        (first / "running/job/output").mkdir()
+        return os.getcwd()
+
+    assert run_in_child(get_moved_directory) == str(first / "running/job")

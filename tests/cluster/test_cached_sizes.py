@@ -11,6 +11,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from harness import MIB, make_data, wait_until
 from system_calls import (
     BLOCK_SIZE,
@@ -195,3 +196,17 @@ def test_a_thread_in_its_next_call_after_an_attribute_change_delays_no_extension
 
     # A mount that waits for the thread takes 2 s each time. Load can delay only some of the attempts.
     assert any(measure_extension(index) < 1.9 for index in range(5))
+
+
+@requires_root
+@pytest.mark.parametrize("flags", [0, os.O_APPEND])
+def test_seek_end_follows_a_truncation_and_a_write_on_an_unprivileged_mount(cluster, flags):
+    first = cluster.mount()
+    cluster.client_command = ["setpriv", "--bounding-set=-dac_read_search", *cluster.client_command]
+    second = cluster.mount()
+    (first / "file").write_bytes(bytes(100_000))
+    with open_descriptor(second / "file", os.O_WRONLY | flags) as descriptor:
+        os.truncate(first / "file", 0)
+        for size in (6, 12):
+            os.write(descriptor, b"record")
+            assert os.lseek(descriptor, 0, os.SEEK_END) == size

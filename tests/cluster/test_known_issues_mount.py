@@ -11,7 +11,6 @@ import time
 
 import pytest
 from harness import MIB, make_data, run_command
-from io_uring import Ring
 from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import (
     BLOCK_SIZE,
@@ -235,25 +234,6 @@ def test_truncations_appends_and_mappings_do_not_stall_each_other(mounts):
 
 
 @requires_x86_64
-@pytest.mark.xfail(strict=False, reason="io_uring appends of two mounts stall for 2 s beside utimes")
-def test_utimes_stalls_no_asynchronous_append(mounts):
-    (mounts[0] / "log").touch()
-
-    def measure_longest_append(mount):
-        ring, record, durations = Ring(4), bytearray(BLOCK_SIZE), []
-        with open_descriptor(mount / "log", os.O_WRONLY | os.O_APPEND) as descriptor:
-            for _ in repeat_for(4):
-                start_time = time.monotonic()
-                ring.submit_write(descriptor, record, 0)
-                assert ring.wait_for_result() == len(record)
-                durations.append(time.monotonic() - start_time)
-        return max(durations)
-
-    with repeat_in_child(lambda: (os.utime(mounts[0] / "log"), time.sleep(0.003))):
-        assert max(run_in_children(measure_longest_append, zip(mounts))) < 1.9
-
-
-@requires_x86_64
 @pytest.mark.xfail(
     strict=False, reason="an io_submit append can give EIO, or overwrite if it is the first of its descriptor"
 )
@@ -270,21 +250,6 @@ def test_every_asynchronous_write_with_the_append_flag_appends(mounts):
     run_in_children(append_records, zip(mounts, (b"a", b"b"), strict=True))
     data = (mounts[0] / "log").read_bytes()
     assert [data.count(b"a"), data.count(b"b")] == [record_size * record_count] * 2
-
-
-@pytest.mark.xfail(strict=False, reason="getcwd keeps the old path if only a creating call has looked up the new one")
-def test_getcwd_follows_a_move_whose_only_lookup_was_in_mkdir(mounts):
-    first, second = mounts
-    (first / "queued/job").mkdir(parents=True)
-    (first / "running").mkdir()
-
-    def get_moved_directory():
-        os.chdir(first / "queued/job")
-        (second / "queued/job").rename(second / "running/job")
-        (first / "running/job/output").mkdir()
-        return os.getcwd()
-
-    assert run_in_child(get_moved_directory) == str(first / "running/job")
 
 
 @pytest.mark.xfail(strict=False, reason="a store changes the modification time only at its write-back")

@@ -97,3 +97,17 @@ def test_a_fragmented_read_stays_within_the_memory_limit(cluster):
     mount, is_within_limit = mount_with_small_memory(cluster)
     assert (mount / "file").read_bytes().count(b"data") == 100_000
     assert is_within_limit()
+
+
+@requires_root
+def test_a_mount_that_can_start_no_thread_follows_another_mount(cluster):
+    first, stack_size = cluster.mount(), 512 * MIB
+    cluster.client_command = ["prlimit", f"--stack={stack_size}", *cluster.client_command]
+    second = cluster.mount()
+    # Root ignores RLIMIT_NPROC, so this leaves no room for a further stack.
+    pid = cluster.mount_processes[second].pid
+    run_command("prlimit", f"--pid={pid}", f"--as={get_resident_bytes(pid, 'VmSize') + stack_size - MIB}")
+    (first / "file").touch()
+    with open(second / "file", "rb") as reader:
+        (first / "file").write_bytes(b"data")
+        assert reader.read() == b"data"

@@ -84,17 +84,25 @@ def test_the_commands_of_a_shell_that_has_lost_a_lock_change_nothing(cluster):
         "setsid --fork",
     ],
 )
-def test_a_detached_job_that_has_inherited_a_lost_lock_changes_nothing(cluster, launcher):
+@pytest.mark.parametrize("preparation", ["true", "exec 8<lock"])
+def test_a_detached_job_that_has_inherited_a_lost_lock_changes_nothing(cluster, launcher, preparation):
     paused_mount, mount = cluster.mount(), cluster.mount()
     (mount / "journal").touch()
-    command = ["flock", "lock", *launcher.split(), "bash", "-c", "echo locked; read; rm journal; echo $?"]
+    command = [
+        "flock",
+        "lock",
+        *launcher.split(),
+        "bash",
+        "-c",
+        f"{preparation}; echo locked; read; rm journal; echo $?",
+    ]
     with subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job:
         assert job.stdout.readline() == "locked\n"
         if launcher == "setsid --fork":
             job.wait()
         with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
             # A process with its own handle of the file has lost nothing.
-            subprocess.run(["bash", "-ec", "exec 9<lock; mkdir unrelated"], cwd=paused_mount, check=True)
+            subprocess.run(["bash", "-ec", "exec 9<lock 8<&9; mkdir unrelated"], cwd=paused_mount, check=True)
             assert job.communicate("\n")[0] == "1\n"
     assert (mount / "journal").exists()
 
@@ -199,3 +207,20 @@ def test_a_child_that_closes_an_inherited_descriptor_does_not_hide_a_lost_write(
     with open(paused_mount / name, "r+b") as later_file:
         assert get_errno(os.fsync, later_file) == errno.EIO
     assert get_errno(os.close, descriptor) == errno.EIO
+
+
+def test_a_process_that_has_lost_a_lock_changes_no_mapped_file(cluster, mounts):
+    paused_mount, mount = mounts
+    for name in ("lock", "mapped"):
+        (mount / name).write_bytes(b"old")
+    with (
+        open(paused_mount / "lock", "rb") as lock_file,
+        open(paused_mount / "mapped", "r+b") as file,
+        mmap.mmap(file.fileno(), 0) as mapping,
+        open("/dev/zero", "rb", buffering=0) as zeros,
+    ):
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"), contextlib.suppress(OSError):
+            zeros.readinto(mapping)  # A page fault that fails gives EFAULT here, not SIGBUS.
+            mapping.flush()
+    assert (mount / "mapped").read_bytes() == b"old"

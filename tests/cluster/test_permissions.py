@@ -248,3 +248,23 @@ def test_an_attribute_name_needs_a_known_namespace_and_a_suffix(cluster):
         os.setxattr(mount, "user.", b"value")
     with import_package().Client(cluster.config) as client, expect_errno(errno.EINVAL):
         client.setxattr("/", "user.", b"value")
+
+
+def test_an_owner_reaches_its_directory_through_an_overlay_after_a_chmod_on_another_mount(cluster, mounts):
+    first, second = mounts
+    merged = cluster.directory / "merged"
+    for directory in (first / "image/home", first / "empty", merged):
+        directory.mkdir(parents=True)
+    (first / "image/home/file").touch()
+    os.chown(first / "image/home", USER, USER)
+    (second / "image/home").chmod(0o700)
+
+    def list_as_owner():
+        switch_user(USER, USER)
+        return os.listdir(merged / "home")
+
+    run_command("mount", "-t", "overlay", "overlay", "-o", f"lowerdir={first}/image:{first}/empty", merged)
+    try:
+        assert run_in_child(list_as_owner) == ["file"]
+    finally:
+        run_command("umount", merged)

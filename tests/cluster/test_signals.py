@@ -1,12 +1,14 @@
 """Signals to the programs that use a mount, and to the processes of dcfs."""
 
+import contextlib
 import fcntl
+import mmap
 import multiprocessing
 import os
 import signal
 import time
 
-from harness import wait_until
+from harness import MIB, wait_until
 from system_calls import open_descriptor, try_lock
 
 
@@ -76,3 +78,67 @@ def test_an_abort_leaves_a_backtrace(cluster):
     assert process.wait(30) == -signal.SIGABRT
     logs = [cluster.directory / "logs" / name for name in ("mount-0.log", "server-0.log")]
     wait_until(lambda: all("SIGABRT; backtrace:" in log.read_text() and "(main+" in log.read_text() for log in logs))
+
+
+@contextlib.contextmanager
+def kill_during_outage(cluster, function):
+    """Kills a child after it has called `function`, while the servers are paused. It stays a zombie in the block."""
+    context = multiprocessing.get_context("fork")
+    is_ready, server_ids = context.Event(), range(len(cluster.get_servers()))
+    process = context.Process(target=lambda: (function(), is_ready.set(), signal.pause()))
+    process.start()
+    try:
+        assert is_ready.wait(60)
+        for server_id in server_ids:
+            cluster.signal_server(server_id, signal.SIGSTOP)
+        process.kill()
+        time.sleep(2.5)  # The mount cancels the requests of a killed thread after at most 2 s.
+    finally:
+        for server_id in server_ids:
+            cluster.signal_server(server_id, signal.SIGCONT)
+        process.kill()
+    yield
+    process.join()
+
+
+def test_a_killed_process_keeps_its_stores_to_a_mapping(cluster, mounts):
+    (mounts[1] / "file").write_bytes(bytes(MIB))
+
+    def store():
+        mapping = mmap.mmap(os.open(mounts[0] / "file", os.O_RDWR), 0)
+        mapping.write(b"s" * MIB)
+        return mapping
+
+    with kill_during_outage(cluster, store):
+        assert (mounts[1] / "file").read_bytes().count(b"s") == MIB
+
+
+def test_a_killed_writer_releases_its_flock(cluster, mounts):
+    def lock_and_write():
+        descriptor = os.open(mounts[0] / "file", os.O_CREAT | os.O_WRONLY)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        os.write(descriptor, b"data")
+
+    with kill_during_outage(cluster, lock_and_write), open_descriptor(mounts[1] / "file", os.O_RDONLY) as descriptor:
+        wait_until(lambda: try_lock(lambda: fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)), timeout=30)
+
+
+def test_a_writer_that_is_killed_while_it_waits_fails_no_other_descriptor(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "1MiB", servers=6)
+    with open_descriptor(cluster.mount() / "file", os.O_CREAT | os.O_RDWR) as descriptor:
+        writer = multiprocessing.get_context("fork").Process(target=os.pwrite, args=(descriptor, bytes(128 * MIB), 1))
+        writer.start()
+        wait_until(lambda: os.fstat(descriptor).st_size > MIB)
+        server_ids = range(6)
+        try:
+            for server_id in server_ids:
+                cluster.signal_server(server_id, signal.SIGSTOP)
+            time.sleep(0.5)  # The writer reaches the limit of buffered bytes.
+            writer.kill()
+            writer.join()
+        finally:
+            for server_id in server_ids:
+                cluster.signal_server(server_id, signal.SIGCONT)
+        assert os.pwrite(descriptor, b"s", 0) == 1
+        os.fsync(descriptor)

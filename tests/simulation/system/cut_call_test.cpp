@@ -225,6 +225,15 @@ TEST_F(DelayedCallTest, AnAbortedWriteLeavesWholeBlocksAndFailsTheHandleUnlessIt
   EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), mixed_data_);
 }
 
+TEST_F(DelayedCallTest, TheAppendOfAKilledThreadKeepsTheSizeThatItHasReached) {
+  const InodeId inode = file_.attributes.inode_id();
+  const FileHandle appender = client_.open(inode, kAppending);
+  const std::string head = new_data_.substr(0, kCutOffset);
+  ASSERT_TRUE(client_.write(appender, kFileSize, head, set_thread_state<ThreadStatus::State::kExited>(kContinuingPart))
+                  .is_ok());
+  EXPECT_EQ(other_client_.read(other_handle_, 0, 2 * kFileSize), old_data_ + head);
+}
+
 TEST_F(DelayedCallTest, AHoldLastsWhileItsThreadIsDescheduled) {
   ASSERT_TRUE(write_head(set_thread_state<ThreadStatus::State::kRunnable>(kUncertainPart)).is_ok());
   start_other_read();

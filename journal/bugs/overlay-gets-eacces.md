@@ -1,0 +1,7 @@
+# An owner got `EACCES` through an overlay
+
+- **Found by** the client tester (a model).
+- **Symptom.** After another mount's `chmod 0700` of a directory in an overlay's lower layer, its owner could not enter it through the overlay.
+- **Cause.** The mount repeated the kernel's check with the request's user, the overlay's creator, but with the capabilities that `/proc` shows for the calling thread.
+- **Fix.** A request of user 0 whose thread has another user has all capabilities. The kernel has still checked the true ones against its cached mode.
+- **Test.** `test_an_owner_reaches_its_directory_through_an_overlay_after_a_chmod_on_another_mount`.
