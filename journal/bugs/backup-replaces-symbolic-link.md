@@ -5,4 +5,4 @@
 - **Cause.** The file is renamed into place, and a rename does not follow its destination.
 - **Fix.** The command follows the link first, even if the target does not exist yet.
 - **Cost.** None.
-- **Test.** `ABackupThroughASymbolicLinkReplacesItsTarget`.
+- **Test.** `ABackupThroughASymbolicLinkReplacesItsTarget`. A FIFO was refused all along: `ABackupDoesNotReplaceAFifo`.

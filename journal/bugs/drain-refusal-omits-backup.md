@@ -6,4 +6,4 @@
 
 **Fix.** The refusal and docs/operations.md say to back up again. The refusal itself is right.
 
-**Test.** None: only a message changed.
+**Test.** `ADrainThatPinnedWideStripesPreventSaysSoAndSucceedsAfterTheNextBackup`.

@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include "admin/recovery/backup.h"
 #include "admin/recovery/remote_export.h"
+#include "admin/service_modes.h"
 #include "proto/storage.pb.h"
 #include "simulation/system/recovery_fixture.h"
 
@@ -181,6 +183,32 @@ TEST_F(BackupPinTest, FsckReportsLostPinnedStripesUntilTheNextBackup) {
   EXPECT_FALSE(report.is_clean());
   ASSERT_TRUE(back_up().is_ok());
   EXPECT_TRUE(run_fsck().is_clean());
+}
+
+TEST_F(BackupPinTest, ABackupDoesNotReplaceAFifo) {
+  ASSERT_EQ(::mkfifo(backup_path.c_str(), 0600), 0);
+  EXPECT_THAT(back_up().get_message(), testing::HasSubstr("is not a regular file"));
+  EXPECT_TRUE(std::filesystem::is_fifo(backup_path));
+}
+
+TEST_F(BackupPinTest, ADrainThatPinnedWideStripesPreventSaysSoAndSucceedsAfterTheNextBackup) {
+  SimulatedClient& client = cluster.add_rpc_client(Role::kAdministrator);
+  const auto drain_server = [&](ServerId id) {
+    return cluster.run(client, [&] { return set_service_mode(*client.cluster, {id, {}}, proto::DRAINING); });
+  };
+  write_file("/file", 2 * kMiB);
+  ASSERT_TRUE(back_up().is_ok());
+  proto::SetSetting::Request request;
+  request.set_key("layout.data_pieces");
+  request.set_value("3");
+  const auto set_code = [&] { return client.cluster->call_leader<proto::SetSetting>(kManagerRaftGroup, request, 10s); };
+  ASSERT_TRUE(cluster.run(client, set_code).is_ok());
+  run_for(3min);
+  for (const ServerId id : {10, 11}) ASSERT_EQ(drain_server(id).get_message(), "");
+  EXPECT_THAT(drain_server(9).get_message(), testing::HasSubstr("replace any metadata backup, which pins them"));
+  ASSERT_TRUE(back_up().is_ok());
+  run_for(3min);
+  EXPECT_EQ(drain_server(9).get_message(), "");
 }
 
 }  // namespace

@@ -59,8 +59,10 @@ class RaftCoreTest : public testing::Test {
   Outbox win_pre_vote() {
     now += timeouts::kMaxElectionTimeout;
     // A replica that has heard a leader takes this jump of the clock for a stall, and waits once more.
+    const bool knows_leader = core->get_leader_id() != 0;
     Outbox pre_votes = core->poll(now);
-    if (pre_votes.votes.empty()) pre_votes = core->poll(now = core->get_deadline());
+    if (knows_leader && pre_votes.votes.empty()) pre_votes = core->poll(now = core->get_deadline());
+    EXPECT_FALSE(pre_votes.votes.empty());
     answer_votes(pre_votes, {2, 3, 4});
     Outbox outbox = core->poll(now);
     sync_storage();
