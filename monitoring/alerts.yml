@@ -40,9 +40,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The cluster is full, or too few failure domains are up for writes.
+      # Restriping rebuilds no piece. It writes in a rebuild's traffic class, and lowers the remaining bytes.
       - alert: DcfsRebuildStalled
         expr: >-
           min_over_time(dcfs_rebuild_remaining_bytes[10m]) > 0 and increase(dcfs_rebuilt_bytes_total[10m]) == 0
+          unless on (job, instance) (delta(dcfs_rebuild_remaining_bytes[10m]) < 0
+          and on (job, instance) increase(dcfs_server_written_bytes_total{class=~".*_rebuild"}[10m]) > 0)
           unless on (job, instance) (dcfs_server_mode == 1 and dcfs_server_state == 1)
         for: 10m
         labels: {severity: critical}

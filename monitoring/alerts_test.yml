@@ -58,6 +58,25 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{}', value: 2}]
 
+  - name: Restriping is progress, but neither deletions nor repeated writes alone are
+    interval: 1m
+    input_series:
+      - {series: 'dcfs_rebuild_remaining_bytes{instance="restriping"}', values: 900-1x30}
+      - {series: 'dcfs_rebuilt_bytes_total{instance="restriping"}', values: 5x30}
+      - {series: 'dcfs_server_written_bytes_total{instance="restriping", class="gentle_rebuild"}', values: 0+9x30}
+      - {series: 'dcfs_rebuild_remaining_bytes{instance="deleting"}', values: 900-1x30}
+      - {series: 'dcfs_rebuilt_bytes_total{instance="deleting"}', values: 5x30}
+      - {series: 'dcfs_server_written_bytes_total{instance="deleting", class="client_write"}', values: 0+9x30}
+      - {series: 'dcfs_rebuild_remaining_bytes{instance="failing"}', values: 900x30}
+      - {series: 'dcfs_rebuilt_bytes_total{instance="failing"}', values: 5x30}
+      - {series: 'dcfs_server_written_bytes_total{instance="failing", class="urgent_rebuild"}', values: 0+9x30}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing", alertname="DcfsRebuildStalled"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{instance="deleting"}', value: 1}
+          - {labels: '{instance="failing"}', value: 1}
+
   - name: Each fault has its alert, and the drives of a lost server have none
     interval: 1m
     input_series:

@@ -156,7 +156,8 @@ std::string describe_rebuild(const ClusterStatus& status) {
     if (server.record().state() != proto::DOWN) continue;
     if (next_out == nullptr || server.remaining_grace_ms() < next_out->remaining_grace_ms()) next_out = &server;
   }
-  if (next_out == nullptr) return remaining_size + " waiting for a source, or a destination with space";
+  if (next_out == nullptr)
+    return remaining_size + " without a source or a destination; the shards rewrite those stripes if space permits";
   return fmt::format("{} waiting; starts in {} s unless server {} returns", remaining_size,
                      divide_round_up(next_out->remaining_grace_ms(), 1000), next_out->record().id());
 }
