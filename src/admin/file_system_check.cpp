@@ -11,6 +11,7 @@
 #include "admin/stripe_verifier.h"
 #include "cluster/generation.h"
 #include "common/timeouts.h"
+#include "manager/stripe_lister.h"
 
 namespace dcfs {
 namespace {
@@ -56,40 +57,30 @@ class Checker {
     }
   }
 
-  Task<Result<proto::ListStripes::Response>> list_stripes(ShardId shard, StripeId after, uint32_t max_count) {
-    proto::ListStripes::Request request;
-    request.mutable_header()->set_shard_id(shard);
-    request.set_after_stripe_id(after);
-    request.set_max_entry_count(max_count);
-    return cluster_.call_leader<proto::ListStripes>(get_raft_group_of_shard(shard), request,
-                                                    timeouts::kLongCallTimeout);
-  }
-
   Task<Status> check_shard(ShardId shard) {
     DCFS_CO_ASSIGN_OR_RETURN(const auto statistics, co_await recovery::fetch_shard_statistics(cluster_, shard));
     if (statistics.awaits_repair()) co_return Status(ErrorCode::kUnavailable, describe_unfinished_recovery(shard));
-    for (StripeId after = 0;;) {
-      DCFS_CO_ASSIGN_OR_RETURN(const auto page, co_await list_stripes(shard, after, kStripesPerPage));
+    manager::StripeLister lister(cluster_, shard, kStripesPerPage);
+    while (true) {
+      DCFS_CO_ASSIGN_OR_RETURN(const auto page, co_await lister.fetch_next_page());
       if (page.entries().empty()) co_return Status();
-      after = page.entries().rbegin()->stripe().id();
       std::vector<CheckedStripe> stripes;
       for (const auto& entry : page.entries()) {
         DCFS_CO_ASSIGN_OR_RETURN(const StripeLayout layout, parse_layout(entry.stripe().layout()));
         stripes.push_back({.entry = entry, .layout = layout});
       }
       co_await verifier_.verify_stripes(stripes);
-      for (const CheckedStripe& stripe : stripes) DCFS_CO_RETURN_IF_ERROR(co_await record_stripe(stripe));
+      for (const CheckedStripe& stripe : stripes) DCFS_CO_RETURN_IF_ERROR(co_await record_stripe(lister, stripe));
     }
   }
 
-  Task<Status> record_stripe(const CheckedStripe& checked) {
+  Task<Status> record_stripe(manager::StripeLister& lister, const CheckedStripe& checked) {
     const proto::Stripe& stripe = checked.entry.stripe();
     const size_t missing_count = checked.count_pieces(PieceState::kMissing);
     bool is_pinned = checked.entry.is_pinned();
     if (missing_count > 0 || checked.verdict == CheckedStripe::Verdict::kUnavailable) {
       // The stripe may have been deleted or compacted since it was listed.
-      DCFS_CO_ASSIGN_OR_RETURN(const auto page,
-                               co_await list_stripes(get_owner_shard(stripe.id()), stripe.id() - 1, 1));
+      DCFS_CO_ASSIGN_OR_RETURN(const auto page, co_await lister.fetch_page(stripe.id() - 1, 1));
       if (page.entries().empty() || page.entries(0).stripe().id() != stripe.id()) co_return Status();
       is_pinned = page.entries(0).is_pinned();
     }

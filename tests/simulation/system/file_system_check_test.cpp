@@ -108,5 +108,34 @@ TEST(FileSystemCheckTest, EveryLinkOfAnUnavailableFileIsNamed) {
   EXPECT_EQ(fixture.run_fsck().unavailable_stripe_count, 0);
 }
 
+TEST(FileSystemCheckTest, EndsBesideAWriterAndVerifiesEveryEarlierStripe) {
+  SimulatedClusterOptions options = RecoveryFixture::make_cluster_options(1);
+  options.drive_bandwidth = 256 * kKiB;
+  RecoveryFixture fixture(options);
+  fixture.write_directories("/directory-", 3);
+  const uint64_t earlier_stripe_count = fixture.run_fsck().stripe_count;
+  SimulatedClient& writer = fixture.cluster.add_client();
+  writer.process->run_function([&] {
+    writer.scope->spawn([&]() -> Task<> {
+      for (int index = 0;; ++index) {
+        const Buffer data = make_test_data(64 * kKiB, index);
+        EXPECT_TRUE((co_await write_file(*writer.file_system, kRootInode, std::to_string(index), data)).is_ok());
+      }
+    });
+  });
+  SimulatedClient& client = fixture.cluster.add_unconnected_client(Role::kAdministrator);
+  ASSERT_TRUE(fixture.cluster.run(client, [&] { return client.cluster->wait_for_map(1min); }).is_ok());
+  std::optional<CheckReport> report;
+  client.process->run_function([&] {
+    client.scope->spawn([&]() -> Task<> { report = co_await check_file_system(*client.cluster, *client.file_system); });
+  });
+  const bool has_ended = fixture.cluster.get_simulator().run_until([&] { return report.has_value(); }, 1min);
+  fixture.cluster.crash_client(client);
+  fixture.cluster.crash_client(writer);
+  ASSERT_TRUE(has_ended);
+  EXPECT_TRUE(report->is_clean());
+  EXPECT_GT(report->stripe_count, earlier_stripe_count);
+}
+
 }  // namespace
 }  // namespace dcfs
