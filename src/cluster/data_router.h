@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/drive_call.h"
 #include "cluster/route.h"
 
 namespace dcfs {
@@ -20,6 +21,22 @@ class DataRouter {
     auto response = co_await call_on_route<Method>(endpoint_, route, std::move(request), timeout);
     if (is_route_failure(response.get_status())) unreached_servers_.insert(server);
     co_return response;
+  }
+
+  // Like dcfs::call_drive(), for a method without a payload. The router's map must be that of `cluster`.
+  template <typename Method>
+  Task<Result<typename Method::Response>> call_drive(ClusterClient& cluster, DriveId drive,
+                                                     typename Method::Request request, Duration timeout) {
+    const proto::ServerRecord* server = map_.find_server_of_drive(drive);
+    const bool is_up = server != nullptr && server->state() == proto::UP;
+    if (is_up && unreached_servers_.contains(server->id())) {
+      auto routed_call = call<Method>(server->id(), std::move(request), timeout);
+      co_return co_await run_until_server_leaves(cluster, *server, server->data_address(), std::move(routed_call));
+    }
+    auto reply = co_await dcfs::call_drive<Method>(cluster, drive, std::move(request), {}, {timeout});
+    if (reply.is_ok()) co_return std::move(reply->response);
+    if (is_up && is_route_failure(reply.get_status())) unreached_servers_.insert(server->id());
+    co_return reply.get_status();
   }
 
   // True if a repetition of the call would search for a route.

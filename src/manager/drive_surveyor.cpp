@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <set>
 
-#include "cluster/drive_call.h"
 #include "common/timeouts.h"
 #include "manager/task_rules.h"
 #include "proto/recovery.pb.h"
@@ -138,9 +137,9 @@ Task<> DriveSurveyor::run_surveys() {
 }
 
 Task<bool> DriveSurveyor::survey_servers(std::span<const DriveId> drives) {
-  std::vector<Task<Result<Reply<proto::SurveyDrives>>>> calls;
+  std::vector<Task<Result<proto::SurveyDrives::Response>>> calls;
   for (const DriveId drive : drives) {
-    calls.push_back(call_drive<proto::SurveyDrives>(cluster_, drive, {}, {}, {kSurveyTimeout}));
+    calls.push_back(router_.call_drive<proto::SurveyDrives>(cluster_, drive, {}, kSurveyTimeout));
   }
   const auto replies = co_await when_all(std::move(calls));
 
@@ -150,7 +149,7 @@ Task<bool> DriveSurveyor::survey_servers(std::span<const DriveId> drives) {
   for (size_t index = 0; index < drives.size(); ++index) {
     is_complete &= replies[index].is_ok();
     if (!replies[index].is_ok()) continue;
-    const auto& surveys = replies[index]->response.drives();
+    const auto& surveys = replies[index]->drives();
     for (const DriveId id : state_.get_drive(drives[index]).server->drives) {
       const ManagerState::Drive& drive = state_.get_drive(id);
       const auto survey = std::ranges::find(surveys, drive.record->format_id(), &proto::SurveyDrives::Drive::format_id);

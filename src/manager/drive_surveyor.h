@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "cluster/cluster_client.h"
+#include "cluster/data_router.h"
 #include "manager/manager_state.h"
 
 namespace dcfs::manager {
@@ -28,6 +28,7 @@ class DriveSurveyor {
   ClusterClient& cluster_;
   const ManagerState& state_;
   const Callbacks callbacks_;
+  DataRouter router_{cluster_.get_endpoint(), cluster_.get_map()};
   TaskScope scope_;
 };
 

@@ -13,10 +13,16 @@ class LeaderSpreader {
 
   // Moves the leadership off a server that is not in service, and returns true if it has done so.
   Task<bool> evict_leader(RaftGroupId raft_group, const RaftStatus& status);
+  // Moves the leadership off a server that cannot reach a failed learner, to one that can. Returns true if it has done
+  // so.
+  Task<bool> evict_cut_off_leader(RaftGroupId raft_group, const RaftStatus& status);
   // Moves the leadership off a server that leads another group, if some replica's server leads none.
   Task<> spread_leader(RaftGroupId raft_group, const RaftStatus& status);
 
  private:
+  // Returns the voters in service that have caught up.
+  std::vector<proto::RaftMember> list_successors(RaftGroupId raft_group, const RaftStatus& status) const;
+  Task<bool> can_reach(Address source, Address destination);
   Task<Status> transfer_leadership(RaftGroupId raft_group, ReplicaId successor);
 
   ClusterClient& cluster_;

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "cluster/drive_call.h"
 #include "common/timeouts.h"
+#include "manager/stripe_lister.h"
 #include "proto/storage.pb.h"
 
 namespace dcfs::manager {
@@ -39,13 +39,10 @@ Task<> MissingStripeAuditor::run_audits() {
 }
 
 Task<Status> MissingStripeAuditor::audit_shard(ShardId shard, Audits& audits) {
-  proto::ListStripes::Request request;
-  request.mutable_header()->set_shard_id(shard);
+  StripeLister lister(cluster_, shard);
   while (true) {
-    DCFS_CO_ASSIGN_OR_RETURN(const auto page, co_await cluster_.call_leader<proto::ListStripes>(
-                                                  get_raft_group_of_shard(shard), request, timeouts::kLongCallTimeout));
+    DCFS_CO_ASSIGN_OR_RETURN(const auto page, co_await lister.fetch_next_page());
     if (page.entries().empty()) co_return Status();
-    request.set_after_stripe_id(page.entries().rbegin()->stripe().id());
     std::vector<Candidate> candidates = select_candidates(page, audits);
     co_await remove_present_stripes(candidates);
     if (!candidates.empty()) DCFS_CO_RETURN_IF_ERROR(co_await count_referenced_stripes(shard, candidates, audits));
@@ -94,11 +91,11 @@ Task<> MissingStripeAuditor::find_pieces(DriveId drive, uint32_t piece_index, st
     piece.set_piece_index(piece_index);
   }
   const auto reply =
-      co_await call_drive<proto::VerifyPieces>(cluster_, drive, std::move(request), {}, {timeouts::kCallTimeout});
-  const bool is_answered = reply.is_ok() && reply->response.outcomes_size() == std::ssize(candidates);
+      co_await router_.call_drive<proto::VerifyPieces>(cluster_, drive, std::move(request), timeouts::kCallTimeout);
+  const bool is_answered = reply.is_ok() && reply->outcomes_size() == std::ssize(candidates);
   for (int index = 0; index < std::ssize(candidates); ++index) {
     candidates[index]->is_uncertain |= !is_answered;
-    candidates[index]->is_found = is_answered && reply->response.outcomes(index) != proto::VerifyPieces::MISSING;
+    candidates[index]->is_found = is_answered && reply->outcomes(index) != proto::VerifyPieces::MISSING;
   }
 }
 

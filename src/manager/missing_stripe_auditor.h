@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/data_router.h"
 #include "codec/stripe_layout.h"
 #include "manager/stripe_auditor.h"
 #include "proto/metadata.pb.h"
@@ -45,6 +46,7 @@ class MissingStripeAuditor {
   const ManagerState& state_;
   const GroupMonitor& monitor_;
   const Listener listener_;
+  DataRouter router_{cluster_.get_endpoint(), cluster_.get_map()};
   TaskScope scope_;
 };
 

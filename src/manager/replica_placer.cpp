@@ -128,6 +128,7 @@ Task<> ReplicaPlacer::supervise_group(RaftGroupId raft_group) {
     monitor_.observe_members(raft_group, *status, request_time);
     const Status published = co_await publish_status(raft_group, *status);
     if (published.is_ok() && co_await spreader_.evict_leader(raft_group, *status)) continue;
+    if (published.is_ok() && co_await spreader_.evict_cut_off_leader(raft_group, *status)) continue;
     const Result<bool> changed = published.is_ok() ? co_await repairer_.repair_group(raft_group, *status) : published;
     if (!changed.is_ok()) DCFS_LOG_DEBUG("Raft group {}: {}", raft_group, changed.get_status().to_string());
     if (changed.is_ok() && *changed) continue;

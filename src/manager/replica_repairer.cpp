@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "cluster/data_router.h"
 #include "manager/replica_selection.h"
 
 namespace dcfs::manager {
@@ -138,9 +139,14 @@ Task<Status> ReplicaRepairer::add_learner(RaftGroupId raft_group, const RaftStat
   request.set_replica_id(learner.replica_id());
   request.set_server_id(learner.server_id());
   request.set_previous_membership_index(status.membership_index());
-  co_return (
-      co_await cluster_.get_endpoint().call<proto::CreateReplica>(learner.address(), request, {kReplicaCallTimeout}))
-      .get_status();
+  const auto create_replica = [&](Address relay) {
+    return call_on_route<proto::CreateReplica>(cluster_.get_endpoint(), {learner.address(), std::move(relay)}, request,
+                                               kReplicaCallTimeout);
+  };
+  const Status direct_status = (co_await create_replica("")).get_status();
+  if (!DataRouter::is_route_failure(direct_status)) co_return direct_status;
+  // The learner needs a link only to the group's leader.
+  co_return (co_await create_replica(map_.get_raft_groups().find(raft_group)->leader_address())).get_status();
 }
 
 Task<Status> ReplicaRepairer::change_membership(RaftGroupId raft_group, const RaftStatus& status,

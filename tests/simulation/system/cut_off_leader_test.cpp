@@ -1,3 +1,4 @@
+#include "admin/service_modes.h"
 #include "simulation/system/space_budget_fixture.h"
 
 namespace dcfs {
@@ -85,6 +86,44 @@ TEST(CutOffLeaderTest, AShardCompactsThroughRelays) {
   fixture.run_for(2min);
   for (int index = 0; index < 8; ++index) EXPECT_EQ(fixture.list_extents(std::to_string(index)).size(), 1);
   fixture.expect_contents();
+}
+
+TEST(CutOffLeaderTest, TheManagerSearchesForMissingStripesThroughRelays) {
+  SpaceBudgetFixture fixture(
+      {.server_count = 14, .drives_per_server = 3, .drive_size = 64 * kMiB, .settings = {{"metadata.shards", "1"}}});
+  SimulatedCluster& cluster = fixture.cluster;
+  fixture.create_file("file", 8 * kMiB);
+  const ServerId leader = block_data_ports_for_leader(cluster, kManagerRaftGroup);
+  const auto status = *cluster.get_status();
+  std::vector<ServerId> restarted_servers;
+  for (ServerId id = 0; restarted_servers.size() < 3; ++id) {
+    if (std::ranges::count(status.replica_servers(), id) == 0) restarted_servers.push_back(id);
+  }
+  for (int index = 0; index < 20; ++index) fixture.create_file(std::to_string(index), 100);
+  for (const ServerId id : restarted_servers) cluster.crash_server(id);
+  fixture.run_for(5s);
+  for (const ServerId id : restarted_servers) cluster.begin_server_start(id);
+  fixture.run_for(5s);
+  EXPECT_TRUE(cluster.wait_until_healthy(3min));
+  EXPECT_EQ(cluster.find_leader(kManagerRaftGroup), leader);
+}
+
+TEST(CutOffLeaderTest, AShardLeaderWithoutALinkToTheManagersLeaderEntersMaintenance) {
+  SpaceBudgetFixture fixture({.drive_size = 64 * kMiB});
+  SimulatedCluster& cluster = fixture.cluster;
+  fixture.run_for(1min);
+  const ServerId shard_leader = cluster.find_leader(get_raft_group_of_shard(0));
+  const std::string& shard_host = cluster.get_server(shard_leader).host;
+  const std::string& manager_host = cluster.get_server(cluster.find_leader(kManagerRaftGroup)).host;
+  ASSERT_NE(shard_host, manager_host);
+  cluster.get_simulator().set_link_blocked(shard_host, manager_host, true);
+  cluster.get_simulator().set_link_blocked(manager_host, shard_host, true);
+  fixture.run_for(3min);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  ASSERT_EQ(cluster.find_leader(get_raft_group_of_shard(0)), shard_leader);
+  SimulatedClient& client = cluster.add_rpc_client(Role::kAdministrator);
+  EXPECT_EQ(cluster.run(client, [&] { return enter_maintenance(*client.cluster, shard_leader, 1min); }).get_message(),
+            "");
 }
 
 }  // namespace

@@ -53,6 +53,24 @@ TEST_F(DriveSurveyTest, TheManagerAdoptsTheSlotsOfServersThatMissedTheRestore) {
   EXPECT_TRUE(run_fsck().is_clean());
 }
 
+TEST(CutOffSurveyTest, TheManagerSurveysALateServerThroughRelays) {
+  RecoveryFixture fixture;
+  SimulatedCluster& cluster = fixture.cluster;
+  fixture.write_directories("/directory-", 3);
+  ASSERT_TRUE(fixture.back_up().is_ok());
+  fixture.erase_stores(fixture.list_running_servers(), "");
+  cluster.crash_server(11);
+  ASSERT_TRUE(fixture.restore().is_ok()) << fixture.output;
+  fixture.run_for(1min);
+  const ServerId leader = cluster.find_leader(kManagerRaftGroup);
+  cluster.get_simulator().set_address_blocked(cluster.get_server(leader).host,
+                                              cluster.get_server(11).record.data_address(), true);
+  cluster.start_server(11);
+  ASSERT_TRUE(cluster.wait_for_server_state(11, proto::UP));
+  EXPECT_TRUE(cluster.wait_until_healthy(5min));
+  EXPECT_EQ(cluster.find_leader(kManagerRaftGroup), leader);
+}
+
 TEST(WideGroupSurveyTest, EndsForTheSlotsOfRetiredGroupsThatAreWiderThanTheCluster) {
   RecoveryFixture fixture(RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/8));
   SimulatedCluster& cluster = fixture.cluster;

@@ -184,5 +184,33 @@ TEST(DownTimeoutTest, ALoweredTimeoutAppliesToAServerThatIsAlreadySilent) {
   EXPECT_TRUE(cluster.wait_for_server_state(id, proto::DOWN, 5s));
 }
 
+// The parameter is the Raft group whose leader has no link to the only server that can take a replica.
+class CutOffSpareTest : public testing::TestWithParam<RaftGroupId> {};
+
+INSTANTIATE_TEST_SUITE_P(RaftGroups, CutOffSpareTest, testing::Values(kManagerRaftGroup, kShard));
+
+TEST_P(CutOffSpareTest, ALostReplicaIsReplaced) {
+  ClusterWithFiles cluster(make_options(5));
+  cluster.write_files(2, 100 * kKiB);
+  const ServerId spare = cluster.add_server();
+  cluster.run_for(1min);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  const std::array leaders{cluster.find_leader(kManagerRaftGroup), cluster.find_leader(kShard)};
+  ASSERT_NE(leaders[0], leaders[1]);
+  const std::string& leader_host = cluster.get_server(leaders.at(GetParam())).host;
+  cluster.get_simulator().set_link_blocked(leader_host, cluster.get_server(spare).host, true);
+  cluster.get_simulator().set_link_blocked(cluster.get_server(spare).host, leader_host, true);
+  cluster.run_for(30s);
+  ServerId lost_id = 0;
+  while (std::ranges::count(leaders, lost_id) > 0) ++lost_id;
+  cluster.crash_server(lost_id);
+  ASSERT_TRUE(cluster.wait_for_server_state(lost_id, proto::OUT));
+  ASSERT_TRUE(cluster.wait_for_status([](const auto& status) { return status.is_metadata_fully_replicated(); }, 2min));
+  for (const RaftGroupId raft_group : {kManagerRaftGroup, kShard})
+    EXPECT_EQ(std::ranges::count(list_member_servers(cluster, raft_group), spare), 1);
+  EXPECT_FALSE(
+      cluster.wait_for_status([](const auto& status) { return !status.is_metadata_fully_replicated(); }, 2min));
+}
+
 }  // namespace
 }  // namespace dcfs
