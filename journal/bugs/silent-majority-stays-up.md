@@ -6,5 +6,6 @@
 - **Fix.** It then connects to each late server. One whose host refuses gets no extra time.
 - **Cost.** One TCP connection per late server and silence.
 - **Test.** `AMajorityWhoseProcessesHaveEndedIsDownWithinTheDownTimeout`.
+- **Second fix.** While the assumed overload keeps a server up beyond its timeout, the health is at best `degraded` and the counts are inexact. It was `healthy`. `SilentMajorityTest` shows it.
 - **Open.** Servers that hang or have lost power answer like those behind a saturated link: not at all. Marking them down would bring back
   the false failures under overload. `test_a_majority_of_silent_servers_is_down_after_2_seconds` now pauses them, and is an expected failure.

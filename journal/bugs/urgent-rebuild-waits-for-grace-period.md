@@ -7,7 +7,9 @@
 - **Fix.** Such a group gets its task at once ([local-faults.md](../local-faults.md#waiting-for-members-that-are-down)), and a suspension
   preempts fetches.
 - **Cost.** Preempted fetches are repeated.
-- **Still open.** A group that lacks more members than parity covers still waits:
-  `test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_down`. No fix was built. Swapping such a group's members out at once closes it, and
-  delays the return of its wide stripes after every staggered power cut.
-- **Tests.** `UrgentRebuildTest`, `GroupTaskTest.SuspensionPreemptsRunningFetchesWhichLaterStartAgain`.
+- **With three or more down**, a group that lacks more members than parity covers still waited, for 10 minutes with four down, even after the unavailable files were deleted
+  (the operator tester, a model). Swapping its members out would close it, and delay the return of its wide stripes after every staggered power cut. So the
+  manager lists it as blocked, and the shards rewrite only its stripes that have exactly no spare piece.
+- **Cost of that.** Such stripes are rewritten during a staggered start too. One that shares its 8 MiB segment with an unavailable stripe still waits, because the copy would fail.
+- **Tests.** `UrgentRebuildTest`, `DeferredStripeTest`, `test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_down`,
+  `GroupTaskTest.SuspensionPreemptsRunningFetchesWhichLaterStartAgain`. `StartsOnceOneOfThreeLostServersReturns` required waiting stripes after 10 s. It now requires that the status counts them first, and that none is left by then.

@@ -87,8 +87,8 @@ void add_cluster_faults(const ClusterStatus& status, FaultCollector& faults) {
   }
   if (status.deferred_stripe_count() > 0) {
     faults.add(Severity::kWarning,
-               "{} stripes with no spare piece wait for the grace period: their groups lack more members than parity "
-               "covers, and replacing those would delay the return of unavailable stripes",
+               "{} stripes with no spare piece are in groups that lack more members than parity covers; the shards "
+               "rewrite them, except those next to an unavailable stripe in their file",
                status.deferred_stripe_count());
   }
   if (status.has_last_client_error_age_ms()) {
@@ -102,7 +102,9 @@ void add_cluster_faults(const ClusterStatus& status, FaultCollector& faults) {
   }
   for (const std::string& fault : status.replica_faults()) faults.add(Severity::kFailure, "{}", fault);
   if (status.is_counting_stripes()) {
-    faults.add(Severity::kNotice, "some servers have yet to report their slots, so the stripe counts may be too low");
+    faults.add(Severity::kNotice,
+               "some servers are silent or have yet to report their slots, or the search for stripes without a piece "
+               "has not ended, so the stripe counts may be too low and the health too good");
   }
 }
 

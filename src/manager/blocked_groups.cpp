@@ -37,6 +37,16 @@ proto::ListBlockedGroups::Response select_blocked_groups(const ClusterView& view
     entry.set_traffic_class(static_cast<uint32_t>(goal.traffic_class));
     entry.set_has_out_member(assessment.out_slots != 0);
   }
+  // A task for one of these would delay the return of its unavailable stripes, and a rewrite does not.
+  sample.clear();
+  std::ranges::sample(view.monitor.get_deferred_groups(), std::back_inserter(sample), kMaxListedGroupCount,
+                      get_random());
+  for (const GroupId id : sample) {
+    proto::ListBlockedGroups::Group& entry = *response.add_groups();
+    entry.set_group_id(id);
+    entry.set_slot_mask(view.monitor.get_assessment(id).unreachable_slots);
+    entry.set_traffic_class(static_cast<uint32_t>(TrafficClass::kUrgentRebuild));
+  }
   return response;
 }
 

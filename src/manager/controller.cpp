@@ -111,22 +111,26 @@ void Controller::observe_audit(const GroupAudit& audit) {
 
 void Controller::observe_missing_stripes(GroupId group, int64_t missing_count) {
   monitor_.observe_missing_stripes(group, missing_count);
-  if (missing_count == 0) passed_check_epochs_[group] = state_.get_group(group).state.stripe_check_epoch();
+  stripe_checks_[group] = {state_.get_group(group).state.stripe_check_epoch(), static_cast<uint64_t>(missing_count)};
 }
 
-void Controller::end_stripe_checks(StateUpdate& update) {
-  for (auto entry = passed_check_epochs_.begin(); entry != passed_check_epochs_.end() && !update.is_full();) {
+// A check that has passed ends. The count of any other is stored, for the next leader to report until it has its own.
+void Controller::store_stripe_checks(StateUpdate& update) {
+  for (auto entry = stripe_checks_.begin(); entry != stripe_checks_.end() && !update.is_full();) {
     if (update.has_group(entry->first)) {
       ++entry;
       continue;
     }
     const ManagerState::Group& group = state_.get_group(entry->first);
-    if (group.state.stripe_check_epoch() == entry->second) {
+    const auto [epoch, missing_count] = entry->second;
+    if (group.state.stripe_check_epoch() == epoch &&
+        (missing_count == 0 || missing_count != group.state.missing_stripe_count())) {
       proto::GroupState group_state = group.state;
-      group_state.clear_stripe_check_epoch();
+      group_state.set_missing_stripe_count(missing_count);
+      if (missing_count == 0) group_state.clear_stripe_check_epoch();
       update.put_group(*group.record, std::move(group_state));
     }
-    entry = passed_check_epochs_.erase(entry);
+    entry = stripe_checks_.erase(entry);
   }
 }
 
@@ -200,7 +204,7 @@ void Controller::plan_groups(StateUpdate& update) {
     if (update.has_group(group) || !assessment.is_audited || assessment.stripes.unavailable > 0) continue;
     release_unlisted_slots(state_, state_.get_group(group), update);
   }
-  end_stripe_checks(update);
+  store_stripe_checks(update);
   const bool is_quiet = !planner_.is_rebuilding() && usage_state == RebuildPlanner::UsageState::kComplete;
   maintainer_.plan_changes(rebalancer_.is_balanced(), is_quiet, update);
   if (is_quiet && !maintainer_.is_filling()) rebalancer_.plan_changes(reports_.has_backlog(), update);
@@ -246,9 +250,10 @@ proto::GetClusterStatus::Response Controller::describe_cluster() {
   const GroupMonitor::Totals& totals = monitor_.get_totals();
   proto::GetClusterStatus::Response status;
   const bool are_losses_counted = reports_.are_losses_reported() && !monitor_.has_loss_backlog();
-  status.set_is_counting_stripes(!are_losses_counted || !reports_.are_reports_complete());
+  status.set_is_counting_stripes(!are_losses_counted || !reports_.are_reports_complete() ||
+                                 totals.uncounted_group_count > 0 || membership_.get_detector().has_overdue_server());
   status.set_health(monitor_.get_worst_health(/*assumes_full_groups=*/!are_losses_counted));
-  // An unreported slot may have damaged pieces.
+  // An unreported slot may have damaged pieces, and a silent server may be lost.
   if (status.is_counting_stripes()) status.set_health(std::max(status.health(), proto::GetClusterStatus::DEGRADED));
   if (const auto capacity = space_.get_capacity(); capacity.is_ok()) {
     status.set_usable_bytes(capacity->total_bytes());

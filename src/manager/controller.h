@@ -61,6 +61,11 @@ class Controller {
   SpaceAllocator& get_space() { return space_; }
 
  private:
+  struct StripeCheck {
+    uint64_t epoch = 0;
+    uint64_t missing_count = 0;
+  };
+
   ClusterView get_view() { return {state_, topology_, monitor_, space_, table_}; }
   void observe_change(const proto::StateChange& change);
   Status check_reports();
@@ -68,7 +73,7 @@ class Controller {
   bool is_drive_slow(DriveId drive) const;
   bool holds_unavailable_stripes(const ManagerState::Server& server) const;
   RebuildPlanner::UsageState get_usage_state();
-  void end_stripe_checks(StateUpdate& update);
+  void store_stripe_checks(StateUpdate& update);
   bool can_spare_failed_drive(GroupId group) const;
   proto::GetClusterStatus::Server describe_server(const ManagerState::Server& server) const;
 
@@ -84,9 +89,9 @@ class Controller {
   ReportTracker reports_;
   std::optional<TimePoint> report_wait_time_;  // Since when some loss has not been fully reported.
   std::map<DriveId, TimePoint> slow_report_times_;
-  uint64_t peak_lost_bytes_ = 0;                     // Since none were lost.
-  std::set<GroupId> cleared_groups_;                 // An audit has just found no stripes in their hidden slots.
-  std::map<GroupId, uint64_t> passed_check_epochs_;  // Of the groups in which no stripe is missing.
+  uint64_t peak_lost_bytes_ = 0;                  // Since none were lost.
+  std::set<GroupId> cleared_groups_;              // An audit has just found no stripes in their hidden slots.
+  std::map<GroupId, StripeCheck> stripe_checks_;  // Those whose results are not stored yet.
 };
 
 }  // namespace dcfs::manager

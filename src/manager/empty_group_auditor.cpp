@@ -34,16 +34,19 @@ Task<Status> EmptyGroupAuditor::count_lost_stripes() {
     if (record.generation().first_term() != 0)
       generations[id] = {record.generation().first_term(), record.awaits_check()};
   }
-  if (lost_stripe_count_ == 0 && generations == audited_generations_) co_return Status();
+  if (state_.get_cluster().retired_stripe_count() == 0 && generations == audited_generations_) co_return Status();
   std::vector<GroupAudit> audits;
-  int64_t stripe_count = 0;
+  uint64_t stripe_count = 0;
   for (GroupId id = 1; id <= state_.get_group_count(); ++id) {
     if (state_.get_group(id).record->is_retired()) audits.push_back({id, kAllSlots});
     if (audits.empty() || (audits.size() < kMaxGroupsPerAudit && id < state_.get_group_count())) continue;
     DCFS_CO_RETURN_IF_ERROR(co_await auditor_.count_stripes(audits));
     for (const GroupAudit& audit : std::exchange(audits, {})) stripe_count += audit.stripe_count;
   }
-  lost_stripe_count_ = stripe_count;
+  if (stripe_count != state_.get_cluster().retired_stripe_count()) {
+    co_await commit_edit_(
+        [stripe_count](StateUpdate& update) { update.edit_cluster().set_retired_stripe_count(stripe_count); });
+  }
   audited_generations_ = std::move(generations);
   co_return Status();
 }

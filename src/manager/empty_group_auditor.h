@@ -5,7 +5,8 @@
 namespace dcfs::manager {
 
 // Asks the shards about the groups in which no drive reports a stripe:
-// - A recovered shard can refer to stripes in groups that have retired since its source. Those are lost.
+// - A recovered shard can refer to stripes in groups that have retired since its source. Those are lost, and
+//   counted in the cluster's `retired_stripe_count`.
 // - A closed group cannot retire while an absent unlisted holder may have a stripe, unless no shard refers to one.
 class EmptyGroupAuditor {
  public:
@@ -14,9 +15,6 @@ class EmptyGroupAuditor {
 
   EmptyGroupAuditor(const ManagerState& state, const GroupMonitor& monitor, StripeAuditor& auditor,
                     EditCommitter commit_edit);
-
-  // The referenced stripes in retired groups, as of the last audit.
-  int64_t get_lost_stripe_count() const { return lost_stripe_count_; }
 
  private:
   Task<> run_audits();
@@ -28,7 +26,6 @@ class EmptyGroupAuditor {
   const GroupMonitor& monitor_;
   StripeAuditor& auditor_;
   const EditCommitter commit_edit_;
-  int64_t lost_stripe_count_ = 0;
   // The first term and `awaits_check` of each recovered Raft group, at the last audit of the retired groups.
   std::map<RaftGroupId, std::pair<uint64_t, bool>> audited_generations_;
   TaskScope scope_;

@@ -44,6 +44,7 @@ void FailureDetector::suspect_server(ServerId server) {
 void FailureDetector::record_contact(ServerId server) {
   Contact& contact = contacts_[server];
   contact.last_time = get_time();
+  contact.excused_duration = 0s;
   contact.deadline = contact.last_time + state_.get_settings().down_timeout;
 }
 
@@ -135,8 +136,9 @@ void FailureDetector::advance() {
         excused_servers_.push_back(id);
       }
       const TimePoint latest_deadline = contact.last_time + kOverloadTimeoutFactor * down_timeout;
-      contact.deadline =
+      const TimePoint deadline =
           std::max(contact.deadline, std::min(now + get_heartbeat_interval(state_.get_settings()), latest_deadline));
+      contact.excused_duration += deadline - std::exchange(contact.deadline, deadline);
     }
     if (contact.deadline <= now && server.record->state() != proto::OUT) {
       down_domains.insert(get_failure_domain(*server.record));
@@ -193,6 +195,12 @@ TimePoint FailureDetector::get_out_time(ServerId server) const {
   const TimePoint latest_time = contact.last_time + std::max(grace_period, kMassFailureDelay);
   if (is_mass_failure_) return latest_time;
   return std::min(latest_time, std::max(contact.last_time, last_mass_failure_time_) + grace_period);
+}
+
+bool FailureDetector::has_overdue_server() const {
+  return std::ranges::any_of(contacts_, [&](const auto& entry) {
+    return entry.second.deadline > time_ && entry.second.deadline - entry.second.excused_duration <= time_;
+  });
 }
 
 Duration FailureDetector::get_silence(ServerId server) const { return get_time() - contacts_.at(server).last_time; }

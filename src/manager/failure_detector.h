@@ -35,6 +35,8 @@ class FailureDetector {
   proto::Availability get_expected_state(ServerId server) const;
   // True if the server's heartbeats do not count, because its peers cannot call it.
   bool is_unreachable(ServerId server) const { return contacts_.at(server).is_unreachable; }
+  // True if some server that would be DOWN by now is still UP, because of an assumed overload.
+  bool has_overdue_server() const;
   Duration get_silence(ServerId server) const;
   // Returns when the server becomes OUT if it stays silent.
   TimePoint get_out_time(ServerId server) const;
@@ -54,6 +56,7 @@ class FailureDetector {
     std::vector<ServerId> unreachable_peers;
     bool is_unreachable = false;
     TimePoint excuse_time = TimePoint::min();
+    Duration excused_duration = 0s;  // The part of the time until `deadline` that an assumed overload has added.
     TimePoint refusal_time = TimePoint::min();
   };
 

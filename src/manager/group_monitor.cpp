@@ -38,6 +38,12 @@ void count_stripes(int64_t stripe_count, uint32_t lost_count, GroupAssessment& a
   assessment.health = std::max(assessment.health, get_health(lost_count, assessment.parity_count));
 }
 
+int64_t count_deferred_stripes(const GroupAssessment& assessment) {
+  const bool is_deferred =
+      std::popcount(assessment.unreachable_slots) > assessment.parity_count && assessment.out_slots == 0;
+  return is_deferred ? assessment.stripes.without_spare : 0;
+}
+
 }  // namespace
 
 Health get_health(uint32_t lost_count, uint32_t tolerated_count) {
@@ -163,9 +169,16 @@ void GroupMonitor::assess_group(GroupId group) {
   entry.assessment.is_audited = hidden_count.has_value();
   const bool awaits_check = state_.get_group(group).state.stripe_check_epoch() != 0;
   if (!awaits_check) missing_stripe_counts_.erase(group);
-  const int64_t missing_count = awaits_check ? missing_stripe_counts_[group].value_or(0) : 0;
+  entry.assessment.awaits_stripe_count = awaits_check && !missing_stripe_counts_[group].has_value();
+  const auto stored_count = static_cast<int64_t>(state_.get_group(group).state.missing_stripe_count());
+  const int64_t missing_count = awaits_check ? missing_stripe_counts_[group].value_or(stored_count) : 0;
   assess_stripes(state_.get_group(group), entry.reports, hidden_count.value_or(0) + missing_count, entry.assessment);
   add_to_totals(entry.assessment, 1);
+  if (count_deferred_stripes(entry.assessment) > 0) {
+    deferred_groups_.insert(group);
+  } else {
+    deferred_groups_.erase(group);
+  }
 }
 
 GroupAssessment GroupMonitor::assess_members(const ManagerState::Group& group) const {
@@ -276,10 +289,9 @@ void GroupMonitor::add_to_totals(const GroupAssessment& assessment, int sign) {
   totals_.stripes.unavailable += sign * assessment.stripes.unavailable;
   totals_.lost_bytes += sign * assessment.lost_bytes;
   totals_.leaving_bytes += sign * assessment.leaving_bytes;
-  if (std::popcount(assessment.unreachable_slots) > assessment.parity_count && assessment.out_slots == 0) {
-    totals_.deferred_stripe_count += sign * assessment.stripes.without_spare;
-  }
+  totals_.deferred_stripe_count += sign * count_deferred_stripes(assessment);
   if (assessment.hidden_slots != 0 && !assessment.is_audited) totals_.unaudited_group_count += sign;
+  if (assessment.awaits_stripe_count) totals_.uncounted_group_count += sign;
   totals_.group_counts_by_health[assessment.health] += sign;
   totals_.group_counts_by_full_group_health[assessment.full_group_health] += sign;
   ShapeCounts& counts = totals_.shapes[{assessment.width, assessment.parity_count}];

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "manager/manager_state.h"
@@ -37,6 +38,7 @@ struct GroupAssessment {
   // Slots that can hold whole stripes which no reachable drive reports. Only an audit of the shards counts those.
   SlotMask hidden_slots = 0;
   bool is_audited = false;            // `stripes` includes an audit of `hidden_slots`.
+  bool awaits_stripe_count = false;   // It has a `stripe_check_epoch`, and this leader has not counted its stripes yet.
   bool has_reachable_holder = false;  // One of the group's unlisted holders is up, so a task can list its stripes.
   bool has_failed_holder = false;     // One has failed outside the unlisted slots, so a task can release it.
   uint8_t width = 0;
@@ -84,6 +86,7 @@ class GroupMonitor {
     // Readable stripes without a spare piece, in groups that have lost more members than they have parity pieces.
     int64_t deferred_stripe_count = 0;
     int64_t unaudited_group_count = 0;
+    int64_t uncounted_group_count = 0;  // With `awaits_stripe_count`.
     std::array<int64_t, proto::GetClusterStatus::Health_ARRAYSIZE> group_counts_by_health{};
     std::array<int64_t, proto::GetClusterStatus::Health_ARRAYSIZE> group_counts_by_full_group_health{};
     std::map<Shape, ShapeCounts> shapes;
@@ -121,6 +124,8 @@ class GroupMonitor {
   }
 
   const GroupAssessment& get_assessment(GroupId group) const { return groups_[group - 1].assessment; }
+  // The groups that have stripes in Totals::deferred_stripe_count.
+  const std::set<GroupId>& get_deferred_groups() const { return deferred_groups_; }
   const Totals& get_totals() const { return totals_; }
   // With `assumes_full_groups`, a group counts as holding stripes whatever the reports say.
   Health get_worst_health(bool assumes_full_groups = false) const;
@@ -168,6 +173,7 @@ class GroupMonitor {
   std::vector<GroupId> degraded_groups_;  // The same, but they have an unreachable member or damage.
   std::map<GroupId, std::optional<int64_t>> hidden_stripe_counts_;  // Of the groups with hidden slots.
   std::map<GroupId, std::optional<int64_t>> missing_stripe_counts_;
+  std::set<GroupId> deferred_groups_;
   bool defers_reports_ = false;
   Totals totals_;
 };

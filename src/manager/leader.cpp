@@ -393,7 +393,7 @@ Leader::Answer<proto::GetClusterStatus> Leader::handle(proto::GetClusterStatus::
 
   // Nothing suspends from here on, so every part of the reply reflects the same epoch.
   proto::GetClusterStatus::Response status = controller_.describe_cluster();
-  if (const int64_t lost_count = empty_group_auditor_.get_lost_stripe_count(); lost_count > 0) {
+  if (const uint64_t lost_count = state_.get_cluster().retired_stripe_count(); lost_count > 0) {
     status.set_stripe_count(status.stripe_count() + lost_count);
     status.set_unavailable_count(status.unavailable_count() + lost_count);
     status.set_health(proto::GetClusterStatus::UNAVAILABLE);

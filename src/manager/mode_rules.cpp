@@ -82,6 +82,18 @@ Status check_no_replicas(const ManagerState& state, ServerId server) {
   return {};
 }
 
+std::string_view advise_on_listed_drive(const ManagerState& state, const ManagerState::Drive& drive) {
+  if (drive.record->state() != proto::OUT) return "drain it first";
+  const auto awaits_rebuild = [&](GroupId id) {
+    const ManagerState::Group& group = state.get_group(id);
+    return group.has_task() || std::ranges::count(group.record->drive_ids(), drive.record->id()) > 0;
+  };
+  if (std::ranges::any_of(drive.groups, awaits_rebuild))
+    return "wait for the rebuild, or give up its pieces with --force";
+  return "its slots are rebuilt, but it may have pieces that no other drive has: bring it back, or give them up with "
+         "--force, which loses no file if `dcfs fsck` names none";
+}
+
 Status check_no_groups(const ManagerState& state, std::span<const DriveId> drives, bool is_forced) {
   for (const DriveId id : drives) {
     const ManagerState::Drive& drive = state.get_drive(id);
@@ -93,8 +105,7 @@ Status check_no_groups(const ManagerState& state, std::span<const DriveId> drive
     }
     if (drive.groups.empty() || (is_forced && is_out)) continue;
     return make_error(ErrorCode::kInvalidArgument, "{} placement groups list {}; {}", drive.groups.size(),
-                      describe_drive(*drive.record),
-                      is_out ? "wait for the rebuild, or give up its pieces with --force" : "drain it first");
+                      describe_drive(*drive.record), advise_on_listed_drive(state, drive));
   }
   return {};
 }

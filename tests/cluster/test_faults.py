@@ -468,3 +468,16 @@ def test_a_server_starts_whichever_block_of_its_raft_tables_is_damaged(prepare_c
         cluster.kill_servers(victim["id"])
     cluster.run_cluster_command("start", "--server", victim["id"])
     wait_until_clean(cluster)
+
+
+def test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_down(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "metadata.shards=1", servers=14)
+    mount = cluster.mount()
+    for index in range(100):
+        (mount / f"file-{index}").write_bytes(make_data(4 * KIB, index))
+    server_ids = sorted(set(range(14)) - set(cluster.list_leaders_first()))[:3]
+    cluster.kill_servers(*server_ids)
+    for server_id in server_ids:
+        cluster.wait_for_state(server_id, "down")
+    wait_until(lambda: cluster.get_status()["stripes"]["two_pieces_lost"] == 0, timeout=20)

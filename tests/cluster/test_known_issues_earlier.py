@@ -330,22 +330,6 @@ def test_a_full_cluster_refuses_a_write_within_4_seconds_after_a_server_returns(
 
 
 @pytest.mark.xfail(
-    strict=False, reason="while three servers are down, the stripes that have no spare piece wait for the grace period"
-)
-def test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_down(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create("--set", "metadata.shards=1", servers=14)
-    mount = cluster.mount()
-    for index in range(100):
-        (mount / f"file-{index}").write_bytes(make_data(4 * KIB, index))
-    server_ids = sorted(set(range(14)) - set(cluster.list_leaders_first()))[:3]
-    cluster.kill_servers(*server_ids)
-    for server_id in server_ids:
-        cluster.wait_for_state(server_id, "down")
-    wait_until(lambda: cluster.get_status()["stripes"]["two_pieces_lost"] == 0, timeout=20)
-
-
-@pytest.mark.xfail(
     strict=False,
     reason="when most servers hang at once, the status shows them as up for 10 s instead of 2 s",
 )

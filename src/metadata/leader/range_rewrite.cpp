@@ -1,5 +1,7 @@
 #include "metadata/leader/range_rewrite.h"
 
+#include <bit>
+
 #include "common/timeouts.h"
 #include "metadata/leader/recall.h"
 #include "runtime/watchdog.h"
@@ -18,6 +20,26 @@ Result<ServerId> choose_copy_server(const ClusterMap& map) {
   }
   if (servers.empty()) return make_error(ErrorCode::kUnavailable, "no server is up");
   return servers[get_random()() % servers.size()]->id();
+}
+
+// Returns the slots of the stripe's group whose drives are not up.
+uint32_t get_unreachable_slots(const ClusterMap& map, const proto::Stripe& stripe) {
+  proto::GroupRecord group;
+  if (!map.get_groups().load(stripe.group_id(), group)) return 0;
+  uint32_t slots = 0;
+  for (int slot = 0; slot < group.drive_ids_size(); ++slot) {
+    const proto::DriveRecord* drive = map.get_drives().find(group.drive_ids(slot));
+    if (drive != nullptr && drive->state() != proto::UP) slots |= uint32_t{1} << slot;
+  }
+  return slots;
+}
+
+// It is negative if the stripe cannot be read. A stripe with an invalid layout has none.
+int count_spare_pieces(const proto::Stripe& stripe, uint32_t unreachable_slots) {
+  const Result<StripeLayout> layout = parse_layout(stripe.layout());
+  if (!layout.is_ok()) return 0;
+  return static_cast<int>(layout->parity_count) -
+         std::popcount(get_slot_mask(stripe.id(), *layout) & unreachable_slots);
 }
 
 // How urgent the rewrite of a segment is.
@@ -122,7 +144,11 @@ const proto::ListBlockedGroups::Group* RewriteContext::find_blocked_group(const 
   if (position == blocked_groups.end()) return nullptr;
   const Result<StripeLayout> layout = parse_layout(stripe.layout());
   const bool is_affected = layout.is_ok() && (get_slot_mask(stripe.id(), *layout) & position->second.slot_mask()) != 0;
-  return is_affected ? &position->second : nullptr;
+  if (!is_affected) return nullptr;
+  // Such a group waits for a member. Only the stripes that the next loss would destroy cannot wait with it.
+  const uint32_t unreachable_slots = get_unreachable_slots(leadership.cluster.get_map(), stripe);
+  const bool awaits_member = std::cmp_greater(std::popcount(unreachable_slots), layout->parity_count);
+  return !awaits_member || count_spare_pieces(stripe, unreachable_slots) == 0 ? &position->second : nullptr;
 }
 
 Task<Status> compact_range(RewriteContext& context, InodeId inode_id, Range range) {
@@ -142,7 +168,14 @@ Task<Status> compact_range(RewriteContext& context, InodeId inode_id, Range rang
     const std::vector<proto::Extent> extents = list_segment_extents(leadership.get_state(), inode_id, *offset);
     offset = extents.empty() ? (segment_index + 1) * kSegmentSize : Range::from_proto(extents.back()).end;
     const RewriteGoal goal = get_rewrite_goal(context, extents);
-    if (goal.is_blocked || should_rewrite(leadership.get_state(), extents, *target)) {
+    const auto is_unreadable = [&](const proto::Extent& extent) {
+      return count_spare_pieces(extent.stripe(), get_unreachable_slots(map, extent.stripe())) < 0;
+    };
+    if (goal.is_blocked && std::ranges::any_of(extents, is_unreadable)) {
+      // Its copy would fail only after a timeout, for which the other urgent ones would wait.
+      if (first_failure.is_ok())
+        first_failure = make_error(ErrorCode::kUnavailable, "inode {} has an unavailable stripe", inode_id);
+    } else if (goal.is_blocked || should_rewrite(leadership.get_state(), extents, *target)) {
       uint64_t live_bytes = 0;
       for (const proto::Extent& extent : extents) live_bytes += extent.length();
       Status status =

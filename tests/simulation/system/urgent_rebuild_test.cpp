@@ -30,9 +30,13 @@ class UrgentRebuildTest : public testing::Test, public OperationsFixture {
 TEST_F(UrgentRebuildTest, StartsOnceOneOfThreeLostServersReturns) {
   write_files(300, 4 * kKiB);
   for (const ServerId id : {13, 14, 15}) cluster.crash_server(id);
-  run_for(10s);
-  EXPECT_GT(get_status().deferred_stripe_count(), 0);
-  EXPECT_EQ(get_status().deferred_stripe_count(), get_status().two_pieces_lost_count());
+  const TimePoint return_time = cluster.get_simulator().get_time() + 10s;
+  const auto has_only_deferred_stripes = [](const ClusterStatus::Response& status) {
+    return status.deferred_stripe_count() > 0 && status.deferred_stripe_count() == status.two_pieces_lost_count();
+  };
+  EXPECT_TRUE(cluster.wait_for_status(has_only_deferred_stripes, 10s));
+  run_for(return_time - cluster.get_simulator().get_time());
+  EXPECT_EQ(get_status().two_pieces_lost_count(), 0);
   cluster.start_server(13);
   expect_a_spare_for_every_stripe();
 }
@@ -41,6 +45,31 @@ TEST_F(UrgentRebuildTest, StartsAfterAPowerCutFromWhichTwoServersDoNotReturn) {
   for (ServerId id = 0; id < 16; ++id) cluster.crash_server(id);
   for (ServerId id = 0; id < 14; ++id) cluster.start_server(id);
   expect_a_spare_for_every_stripe();
+}
+
+// The parameter is the number of servers that are down, which is more than the parity count.
+class DeferredStripeTest : public UrgentRebuildTest, public testing::WithParamInterface<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(DownCounts, DeferredStripeTest, testing::Values(3, 4));
+
+TEST_P(DeferredStripeTest, ReadableStripesGetASpareAtOnceAndTheOthersReturnWithOneServer) {
+  write_files(300, 4 * kKiB);
+  const ClusterStatus::Response initial_status = get_status();
+  std::vector<ServerId> down_servers;
+  for (ServerId id = 0; down_servers.size() < GetParam(); ++id) {
+    if (std::ranges::count(initial_status.replica_servers(), id) == 0) down_servers.push_back(id);
+  }
+  for (const ServerId id : down_servers) cluster.crash_server(id);
+  ASSERT_TRUE(cluster.wait_for_status([](const auto& status) { return status.deferred_stripe_count() > 0; }, 5s));
+  EXPECT_TRUE(cluster.wait_for_status([](const auto& status) { return status.two_pieces_lost_count() == 0; }, 15s))
+      << get_status().two_pieces_lost_count();
+  const ClusterStatus::Response status = get_status();
+  EXPECT_GT(status.one_piece_lost_count(), 0);
+  EXPECT_GT(status.unavailable_count(), 0);
+  EXPECT_EQ(list_unreadable_files().size(), status.unavailable_count());
+
+  for (size_t index = 2; index < down_servers.size(); ++index) cluster.start_server(down_servers[index]);
+  EXPECT_TRUE(list_unreadable_files().empty());
 }
 
 }  // namespace
