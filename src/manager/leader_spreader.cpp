@@ -24,20 +24,13 @@ Task<bool> LeaderSpreader::evict_cut_off_leader(RaftGroupId raft_group, const Ra
     return member.is_learner() && monitor_.get_member_state(raft_group, member) >= ReplicaMonitor::MemberState::kDown &&
            map_.get_servers().find(member.server_id())->state() == proto::UP;
   });
-  if (learner == status.members().end() ||
-      co_await can_reach(map_.get_raft_groups().find(raft_group)->leader_address(), learner->address())) {
-    co_return false;
-  }
-  std::vector<proto::RaftMember> successors = list_successors(raft_group, status);
-  // spread_leader() could otherwise move another group's leadership to the server that is cut off.
-  std::ranges::partition(successors, [&](const proto::RaftMember& member) {
-    return std::ranges::none_of(map_.get_raft_groups().get_records(),
-                                [&](const auto& entry) { return entry.second.leader_address() == member.address(); });
-  });
-  for (const proto::RaftMember& successor : successors) {
+  const Address leader_address = map_.get_raft_groups().find(raft_group)->leader_address();
+  if (learner == status.members().end() || co_await can_reach(leader_address, learner->address())) co_return false;
+  for (const proto::RaftMember& successor : list_successors(raft_group, status)) {
     if (successor.replica_id() == status.replica_id() || !co_await can_reach(successor.address(), learner->address()))
       continue;
     if (!(co_await transfer_leadership(raft_group, successor.replica_id())).is_ok()) continue;
+    cut_links_[leader_address] = learner->address();
     co_await sleep_for(kReplicaCheckInterval);
     co_return true;
   }
@@ -56,6 +49,9 @@ Task<> LeaderSpreader::spread_leader(RaftGroupId raft_group, const RaftStatus& s
   for (const auto& member : status.members()) {
     if (member.is_learner() || !is_in_service(map_, member.server_id()) || lowest_led_groups.contains(member.address()))
       continue;
+    if (const auto link = cut_links_.find(member.address()); link != cut_links_.end()) {
+      if (!co_await can_reach(link->first, link->second)) continue;
+    }
     // The leader refuses a successor that is slow.
     if ((co_await transfer_leadership(raft_group, member.replica_id())).get_code() != ErrorCode::kUnavailable)
       co_return;

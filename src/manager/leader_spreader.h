@@ -28,6 +28,7 @@ class LeaderSpreader {
   ClusterClient& cluster_;
   const ClusterMap& map_;
   const ReplicaMonitor& monitor_;
+  std::map<Address, Address> cut_links_;  // From each leader that was evicted to the learner that it could not reach.
 };
 
 }  // namespace dcfs::manager

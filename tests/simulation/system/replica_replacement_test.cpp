@@ -212,5 +212,21 @@ TEST_P(CutOffSpareTest, ALostReplicaIsReplaced) {
       cluster.wait_for_status([](const auto& status) { return !status.is_metadata_fully_replicated(); }, 2min));
 }
 
+// Five servers have five groups to lead, so the spreading of leaders tends to give one to the server that is cut off.
+TEST(ReplicaReplacementTest, RedundancyReturnsForGoodWhileTwoOfFiveServersHaveNoLink) {
+  SimulatedClusterOptions options = make_options(5);
+  options.settings["metadata.shards"] = "4";
+  ClusterWithFiles cluster(options);
+  cluster.run_for(2min);
+  const ServerId manager_leader = cluster.find_leader(kManagerRaftGroup);
+  const std::string& first_host = cluster.get_server((manager_leader + 1) % 5).host;
+  const std::string& second_host = cluster.get_server((manager_leader + 2) % 5).host;
+  cluster.get_simulator().set_link_blocked(first_host, second_host, true);
+  cluster.get_simulator().set_link_blocked(second_host, first_host, true);
+  cluster.run_for(3min);
+  EXPECT_FALSE(
+      cluster.wait_for_status([](const auto& status) { return !status.is_metadata_fully_replicated(); }, 3min));
+}
+
 }  // namespace
 }  // namespace dcfs
