@@ -17,3 +17,5 @@
   `test_getcwd_follows_a_move_whose_only_lookup_was_in_mkdir`.
 - **Result.** No `ESTALE` in 6,043 calls. The first test fails only in some runs without the fix.
 - **Tests.** `test_mkdir_finds_directories_that_keep_moving`, `test_a_former_parent_is_found_in_its_former_child`.
+- **Renames**, found by the history tester (a model): 14 of 13,726 gave `ESTALE`. A rename between directories holds the mutex that a move of an entry needs, and its one
+  repetition could meet another moved directory. Its last names now get a new node at the first attempt: `test_rename_moves_directories_that_keep_moving`.

@@ -12,6 +12,10 @@ because `mount -a` compares it: a thread with a root directory of its own mounts
 
 **Cost.** The type is `fuseblk.dcfs`, and each mount uses a loop device. `sync` on the host, and the last `umount` (`FUSE_DESTROY`), wait for a paused mount.
 
+**Regression**, found by the tester of the fixes (a model). A killed mount that was the last user of its mount namespace, as in a container, left an unkillable
+process: `do_exit` ended the mount, which sent `FUSE_DESTROY`, before it closed `/dev/fuse`. Each descriptor table with the device now holds the namespace too, so the
+mount ends after the connection: `test_a_killed_mount_that_ends_its_mount_namespace_exits`.
+
 **Still open** on older kernels, for other users, and without `/dev/loop-control`:
 `test_syncfs_commits_buffered_writes_on_a_mount_without_a_block_device`. No request reaches such a mount, so it cannot give an error either.
 

@@ -87,4 +87,9 @@ Result<UniqueDescriptor> mount_on_loop_device(const std::filesystem::path& mount
   return connection;
 }
 
+// An exit releases its namespaces before its files, and the mounts of a namespace that a file releases after them all.
+UniqueDescriptor pin_mount_namespace() {
+  return UniqueDescriptor(::open("/proc/thread-self/ns/mnt", O_RDONLY | O_CLOEXEC));
+}
+
 }  // namespace dcfs::fuse

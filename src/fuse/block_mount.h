@@ -13,4 +13,8 @@ namespace dcfs::fuse {
 Result<UniqueDescriptor> mount_on_loop_device(const std::filesystem::path& mount_point, const KernelOptions& options,
                                               uint32_t max_read_size);
 
+// Each descriptor table with a descriptor of such a mount's connection needs one of these too. An exit would otherwise
+// end the mount namespace before the connection, and wait forever for its own reply to DESTROY.
+UniqueDescriptor pin_mount_namespace();
+
 }  // namespace dcfs::fuse

@@ -100,6 +100,33 @@ Task<std::optional<bool>> inspect_call(Transfer transfer, uint64_t max_length, S
   });
 }
 
+// Returns the path at `address` as its directory and its last name.
+std::pair<std::string, std::string> read_split_path(uint64_t thread_id, uint64_t address) {
+  std::string path = read_thread_path(thread_id, address);
+  path.erase(path.find_last_not_of('/') + 1);
+  const size_t name_index = path.rfind('/') + 1;
+  return {path.substr(0, name_index), path.substr(name_index)};
+}
+
+LookupPurpose find_lookup_purpose(uint64_t thread_id, const SystemCall& call, const std::string& name) {
+  std::array<uint64_t, 6> arguments = call.arguments;
+  if (const auto* creating = std::ranges::find(kCreatingCalls, call.number, &CreatingCall::number);
+      creating != kCreatingCalls.end()) {
+    const bool is_last = read_split_path(thread_id, arguments[creating->new_path_index]).second == name;
+    return is_last ? LookupPurpose::kCreation : LookupPurpose::kOther;
+  }
+  bool is_rename = call.number == SYS_renameat2;
+#ifdef SYS_rename
+  if (call.number == SYS_rename) arguments = {0, arguments[0], 0, arguments[1]};
+  is_rename |= call.number == SYS_rename || call.number == SYS_renameat;
+#endif
+  if (!is_rename) return LookupPurpose::kOther;
+  const auto source = read_split_path(thread_id, arguments[1]);
+  const auto target = read_split_path(thread_id, arguments[3]);
+  const bool is_move = static_cast<int>(arguments[0]) != static_cast<int>(arguments[2]) || source.first != target.first;
+  return is_move && (source.second == name || target.second == name) ? LookupPurpose::kMove : LookupPurpose::kOther;
+}
+
 // Returns the call of a thread that has sent a synchronous request, if it can be inspected.
 Task<std::optional<SystemCall>> wait_for_system_call(uint64_t thread_id, Semaphore& workers) {
   const TimePoint deadline = get_time() + kSleepTimeout;
@@ -138,20 +165,20 @@ Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, 
   }
 }
 
-Task<bool> is_creating_name(uint64_t thread_id, std::string name, Semaphore& workers) {
+Task<LookupPurpose> inspect_lookup(uint64_t thread_id, std::string name, Semaphore& workers) {
   const std::optional<SystemCall> call = co_await wait_for_system_call(thread_id, workers);
-  if (!call) co_return false;
-  const auto* creating = std::ranges::find(kCreatingCalls, call->number, &CreatingCall::number);
-  if (creating == kCreatingCalls.end()) co_return false;
-  const uint64_t address = call->arguments[creating->new_path_index];
-  std::string path =
-      co_await run_on_worker(workers, [thread_id, address] { return read_thread_path(thread_id, address); });
-  path.erase(path.find_last_not_of('/') + 1);
-  co_return ('/' + path).ends_with('/' + name);
+  if (!call) co_return LookupPurpose::kOther;
+  co_return co_await run_on_worker(
+      workers, [thread_id, call = *call, name] { return find_lookup_purpose(thread_id, call, name); });
 }
 
 Task<bool> may_be_truncating(uint64_t thread_id, Semaphore& workers) {
   return is_in_call(thread_id, kTruncatingCallNumbers, workers);
+}
+
+Task<bool> is_submitting_io(uint64_t thread_id, Semaphore& workers) {
+  static constexpr std::array<int64_t, 2> kNumbers{SYS_io_submit, SYS_io_uring_enter};
+  return is_in_call(thread_id, kNumbers, workers);
 }
 
 Task<bool> is_in_syncfs(uint64_t thread_id, Semaphore& workers) {

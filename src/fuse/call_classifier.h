@@ -41,11 +41,18 @@ Task<std::invoke_result_t<Function>> run_on_worker(Semaphore& workers, Function 
 // Returns the call in which the thread of `transfer` sleeps. Unless it `expects_sleep`, it hardly waits with O_DIRECT.
 Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, Semaphore& workers);
 
-// True if the thread of a synchronous request is known to be in mkdir(2), mknod(2), symlink(2) or link(2), with a new
-// path that ends in `name`.
-Task<bool> is_creating_name(uint64_t thread_id, std::string name, Semaphore& workers);
-// True if it is known to be in truncate(2), ftruncate(2) or open(2).
+enum class LookupPurpose : uint8_t {
+  kOther,
+  kCreation,  // The last name of the new path of mkdir(2), mknod(2), symlink(2) or link(2).
+  kMove,      // The last name of either path of a rename(2) between two directories.
+};
+
+// Tells why the thread of a LOOKUP looks up `name`, as far as the arguments of its call show that.
+Task<LookupPurpose> inspect_lookup(uint64_t thread_id, std::string name, Semaphore& workers);
+// True if the thread of a synchronous request is known to be in truncate(2), ftruncate(2) or open(2).
 Task<bool> may_be_truncating(uint64_t thread_id, Semaphore& workers);
+// The same for io_submit(2) and io_uring_enter(2).
+Task<bool> is_submitting_io(uint64_t thread_id, Semaphore& workers);
 // The same for syncfs(2).
 Task<bool> is_in_syncfs(uint64_t thread_id, Semaphore& workers);
 

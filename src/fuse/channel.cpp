@@ -40,7 +40,8 @@ uint32_t choose_max_page_count() {
 // With one page to spare, the byte limit cuts a call before the page limit can, whatever the alignment of the caller's
 // buffer. A call at a block-aligned offset is therefore cut only on block boundaries.
 Channel::Channel(void* context)
-    : context_(context),
+    : mount_namespace_(pin_mount_namespace()),
+      context_(context),
       max_page_count_(choose_max_page_count()),
       max_io_size_((max_page_count_ - 1) * getpagesize()) {}
 

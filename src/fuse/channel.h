@@ -67,6 +67,7 @@ class Channel {
   ssize_t write_reply(std::span<iovec> segments);
   void amend_reply(ReplyKind kind, iovec reply) const;
 
+  const UniqueDescriptor mount_namespace_;
   void* context_;
   uint32_t max_page_count_;
   uint32_t max_io_size_;  // The kernel cuts larger read and write calls into requests of this size.

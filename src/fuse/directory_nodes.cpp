@@ -39,8 +39,7 @@ NodeId DirectoryNodes::add_reference(InodeId directory, const Location& location
   if (may_need_move(directory, location.parent) &&
       (!nodes_.at(id).moving_threads.insert(thread).second || is_repeating || is_ancestor(id, location.parent))) {
     id = aliases_[directory] = kAliasFlag | ++alias_count_;
-    if (repeating_threads_.size() == kMaxRepeatingThreadCount) repeating_threads_.clear();
-    repeating_threads_.insert(thread);
+    forbid_move(thread);
   }
   nodes_[id].inode = directory;
   ++nodes_[id].reference_count;
@@ -74,6 +73,11 @@ void DirectoryNodes::remove_references(NodeId node, uint64_t count) {
     aliases_.erase(alias);
   }
   nodes_.erase(entry);
+}
+
+void DirectoryNodes::forbid_move(pid_t thread) {
+  if (repeating_threads_.size() == kMaxRepeatingThreadCount) repeating_threads_.clear();
+  repeating_threads_.insert(thread);
 }
 
 void DirectoryNodes::record_use(NodeId node, pid_t thread) {

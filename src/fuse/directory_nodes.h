@@ -41,6 +41,8 @@ class DirectoryNodes {
   // The same for a directory that the kernel keeps at `location` until its next lookup.
   NodeId add_private_alias(InodeId directory, const Location& location);
 
+  // Tells that the kernel cannot move an entry for the next reply to `thread`, which then gets an alias at once.
+  void forbid_move(pid_t thread);
   // A request for the node itself shows that the thread's lookup of it has succeeded.
   void record_use(NodeId node, pid_t thread);
   // Follows a successful rename through this mount.

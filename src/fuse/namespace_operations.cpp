@@ -76,9 +76,13 @@ Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std
   if (source && source->inode == attributes->inode_id()) {
     co_return co_await reply_with_rename_target(request, source->location, location, *attributes);
   }
+  LookupPurpose purpose = LookupPurpose::kOther;
+  if (S_ISDIR(attributes->mode()) && nodes_.may_need_move(attributes->inode_id(), directory)) {
+    purpose = co_await inspect_lookup(request.get_caller().pid, location.name, inspection_workers_);
+  }
+  if (purpose == LookupPurpose::kMove) nodes_.forbid_move(request.get_caller().pid);
   // The kernel's move of an entry fails while another such call has locked the old parent, and these keep no entry.
-  if (S_ISDIR(attributes->mode()) && nodes_.may_need_move(attributes->inode_id(), directory) &&
-      co_await is_creating_name(request.get_caller().pid, location.name, inspection_workers_)) {
+  if (purpose == LookupPurpose::kCreation) {
     reply_with_node(request, nodes_.add_private_alias(attributes->inode_id(), location), *attributes);
     co_return {};
   }
@@ -149,8 +153,8 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
   const InodeId inode = nodes_.get_inode(node);
   const std::shared_ptr<void> page_block =
       field_mask & FUSE_SET_ATTR_SIZE ? state_.truncations.begin_request(inode, request.get_caller().pid) : nullptr;
-  const Status guard_status = state_.truncation_guard.check_attribute_change(
-      inode, request.get_caller().pid, (field_mask & FUSE_SET_ATTR_SIZE) && file.fh != 0);
+  const Status guard_status = co_await state_.truncation_guard.check_attribute_change(
+      inode, request.get_caller().pid, (field_mask & FUSE_SET_ATTR_SIZE) && file.fh != 0, inspection_workers_);
   if (!guard_status.is_ok()) {
     state_.sizes.record_failed_write(inode);
     co_return guard_status;

@@ -16,6 +16,7 @@
 #include <span>
 #include <thread>
 
+#include "fuse/block_mount.h"
 #include "runtime/event_loop.h"
 
 namespace dcfs::fuse {
@@ -27,7 +28,7 @@ constexpr size_t kDrainBufferSize = 2 * kMiB;
 constexpr size_t kBaseThreadCount = 8;
 constexpr Duration kBlockedTime = 1ms;
 
-// Gives the calling thread its own descriptor table, with only `kept` in it.
+// Gives the calling thread its own descriptor table, with only `kept` and its mount namespace in it.
 void keep_only_descriptors(const std::set<int>& kept) {
   DCFS_CHECK(::close_range(*kept.rbegin() + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) == 0);
   int first = 0;
@@ -35,6 +36,7 @@ void keep_only_descriptors(const std::set<int>& kept) {
     if (first < descriptor) ::close_range(first, descriptor - 1, 0);
     first = descriptor + 1;
   }
+  pin_mount_namespace().release();  // It ends with the table.
 }
 
 Status create_pipe(UniqueDescriptor& reader, UniqueDescriptor& writer) {

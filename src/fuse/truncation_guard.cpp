@@ -1,6 +1,7 @@
 #include "fuse/truncation_guard.h"
 
 #include "cluster/ownership.h"
+#include "fuse/call_classifier.h"
 
 namespace dcfs::fuse {
 
@@ -13,12 +14,16 @@ void TruncationGuard::record_attribute_read(InodeId inode, pid_t thread, std::st
   if (file != files_.end() && name == kCapabilitiesAttribute) file->second.announced_threads.insert(thread);
 }
 
-Status TruncationGuard::check_attribute_change(InodeId inode, pid_t thread, bool truncates_through_handle) {
+Task<Status> TruncationGuard::check_attribute_change(InodeId inode, pid_t thread, bool truncates_through_handle,
+                                                     Semaphore& workers) {
   const auto file = files_.find(inode);
-  if (file == files_.end() || file->second.announced_threads.erase(thread) > 0 || !truncates_through_handle) return {};
-  return make_error(ErrorCode::kIoError,
-                    "refused the kernel's truncation of inode {:#x} after a failed asynchronous write of thread {}",
-                    inode, thread);
+  if (file == files_.end()) co_return {};
+  const bool is_announced = file->second.announced_threads.erase(thread) > 0;
+  // An earlier call may have read the attribute. io_uring truncates only on its workers.
+  if (!truncates_through_handle || (is_announced && !co_await is_submitting_io(thread, workers))) co_return {};
+  co_return make_error(ErrorCode::kIoError,
+                       "refused the kernel's truncation of inode {:#x} after a failed asynchronous write of thread {}",
+                       inode, thread);
 }
 
 }  // namespace dcfs::fuse

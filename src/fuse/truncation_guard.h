@@ -23,7 +23,7 @@ class TruncationGuard {
   // For a write or an allocation.
   void record_write(InodeId inode, pid_t thread) { files_.at(inode).announced_threads.erase(thread); }
   // For every SETATTR.
-  Status check_attribute_change(InodeId inode, pid_t thread, bool truncates_through_handle);
+  Task<Status> check_attribute_change(InodeId inode, pid_t thread, bool truncates_through_handle, Semaphore& workers);
 
  private:
   struct File {

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import threading
 import time
 
@@ -41,6 +42,22 @@ def test_mkdir_finds_directories_that_keep_moving(mounts):
 
     with repeat_in_child(lambda: rename_with_flags(first / "x/name", first / "y/name", RENAME_EXCHANGE)):
         run_in_children(create_repeatedly, [[second / parent / "name"] for parent in "xy"])
+
+
+@requires_root
+def test_rename_moves_directories_that_keep_moving(mounts):
+    first, second = mounts
+    for parent in "xy":
+        for name in "abc":
+            (first / parent / name).mkdir(parents=True)
+
+    def exchange_repeatedly(mount, seed):
+        generator = random.Random(seed)
+        for _ in range(300):
+            paths = [mount / parent / generator.choice("abc") for parent in "xy"]
+            rename_with_flags(*paths, RENAME_EXCHANGE)
+
+    run_in_children(exchange_repeatedly, [[first, 1], [second, 2]])
 
 
 def test_a_former_parent_is_found_in_its_former_child(mounts):

@@ -82,6 +82,19 @@ def test_a_failed_asynchronous_write_keeps_the_data_of_another_mount(mounts):
             assert (second / name).read_bytes() == data[:100]
 
 
+@requires_root
+def test_a_failed_asynchronous_write_truncates_nothing_after_a_read_of_the_capabilities(cluster):
+    unreadable = mmap.mmap(-1, BLOCK_SIZE)
+    assert LIBC.mprotect(ctypes.byref(ctypes.c_char.from_buffer(unreadable)), BLOCK_SIZE, 0) == 0
+    with open_descriptor(cluster.mount() / "file", os.O_CREAT | os.O_WRONLY | os.O_DIRECT) as descriptor:
+        os.utime(descriptor, (1000, 1000))
+        with expect_errno(errno.ENODATA):
+            os.getxattr(descriptor, "security.capability")
+        assert transfer_asynchronously(descriptor, True, unreadable, MIB) == -errno.EFAULT
+        # A truncation to the same size loses only the appends that race with it, but always sets the time.
+        assert os.fstat(descriptor).st_mtime == 1000
+
+
 def test_seek_to_the_end_sees_each_append_while_other_processes_call_stat(mounts):
     first, second = mounts
     with (

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import mmap
 import os
+import select
 import signal
 import subprocess
 import sys
@@ -74,3 +75,36 @@ def test_the_loop_device_of_a_mount_ends_with_it(cluster):
     assert cluster.mount_processes[mount].wait(30) == 0
     assert not mount.is_mount()
     wait_until(lambda: (directory / "diskseq").read_text() != sequence_number)
+
+
+def test_a_killed_mount_that_ends_its_mount_namespace_exits(cluster, tmp_path):
+    mount = cluster.directory / "private"
+    mount.mkdir()
+    command = [
+        "unshare",
+        "--mount",
+        *cluster.client_command,
+        "mount",
+        "--foreground",
+        "--config",
+        cluster.config,
+        mount,
+    ]
+    with subprocess.Popen(command) as process, contextlib.ExitStack() as stack:
+        stack.callback(process.kill)
+        path = Path(f"/proc/{process.pid}/root{mount}")
+        wait_until(lambda: path.stat().st_dev != mount.stat().st_dev)
+        (path / "file").touch()
+        device = path.stat().st_dev
+        run_command("mount", "-t", "fusectl", "fusectl", tmp_path)
+        stack.callback(run_command, "umount", "--lazy", tmp_path)
+        abort_path = tmp_path / str(os.major(device) << 20 | os.minor(device)) / "abort"
+        # After a failure, nothing else ends the processes.
+        stack.callback(os.write, stack.enter_context(open_descriptor(abort_path, os.O_WRONLY)), b"1")
+        (drain_pid,) = "".join(
+            file.read_text() for file in Path(f"/proc/{process.pid}/task").glob("*/children")
+        ).split()
+        stack.callback(os.close, drain := os.pidfd_open(int(drain_pid)))
+        process.kill()
+        assert process.wait(60) == -signal.SIGKILL
+        assert select.select([drain], [], [], 60)[0]
