@@ -54,7 +54,7 @@ void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& reco
     session->expiry = get_time() + kSessionTerm;
     session->last_renewal_time = session->last_write_progress_time = get_time();
   }
-  session->is_dormant = record.is_dormant();
+  if (!std::exchange(session->is_dormant, record.is_dormant())) session->suspension_time = get_time();
   if (record.is_closing()) session->is_closing = session->has_unfinished_closure = true;
 }
 
@@ -62,6 +62,10 @@ void SessionTable::inherit(SessionId session_id, const proto::SessionRecord& rec
                            const LateSessions& late_sessions) {
   mirror(session_id, record);
   Session& session = get(session_id);
+  if (const auto entry = late_sessions.suspension_times.find(session_id);
+      entry != late_sessions.suspension_times.end()) {
+    session.suspension_time = entry->second;
+  }
   if (const auto entry = late_sessions.recall_stalls.find(session_id); entry != late_sessions.recall_stalls.end()) {
     session.inherited_recall_stall = std::min(entry->second, kMaxInheritedRecallStall);
   }
@@ -138,7 +142,11 @@ Duration SessionTable::get_time_without_write_progress(const Session& session) c
 
 bool SessionTable::is_silent(const Session& session) const { return get_silence(session) >= kSessionTerm; }
 
-bool SessionTable::is_absent(const Session& session) const { return get_silence(session) >= kMinAbsence; }
+// Failovers and stalls restart the silence, and may be more frequent than kMinAbsence.
+bool SessionTable::is_absent(const Session& session) const {
+  const bool is_long_dormant = session.is_dormant && get_time() >= session.suspension_time + kMinAbsence;
+  return get_silence(session) >= (is_long_dormant ? timeouts::kNoProgressTimeout : kMinAbsence);
+}
 
 // The calls that waited at the earlier leader arrive soon after the failover. A later recall starts a new wait.
 Duration SessionTable::get_recall_stall(const Session& session, const PendingRecall& pending) const {

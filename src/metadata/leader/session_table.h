@@ -51,6 +51,7 @@ struct Session {
   bool is_recorded_as_late = false;
   bool is_dormant = false;
   bool is_becoming_dormant = false;
+  TimePoint suspension_time;  // While it is dormant: it has been so since this time, or longer.
 
   uint64_t revocation_count = 0;  // Of its read leases.
   std::map<RevocationKey, proto::Revocation> revocations;
@@ -115,7 +116,8 @@ class SessionTable {
   Duration get_time_without_write_progress(const Session& session) const;
   // True if the session has been silent for a whole term, and so has expired as well.
   bool is_silent(const Session& session) const;
-  // True after minutes of silence. The session then no longer keeps unlinked files from being purged.
+  // True after minutes without a renewal, of which the last part is silence. The session then no longer keeps unlinked
+  // files from being purged.
   bool is_absent(const Session& session) const;
   // Returns the longest time for which a recall of the session's write leases has waited without progress.
   Duration get_write_recall_stall(const Session& session) const;

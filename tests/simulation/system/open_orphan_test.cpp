@@ -136,7 +136,7 @@ TEST_F(OpenOrphanTest, AFileOutlastsTheRecoveryOfItsShard) {
 }
 
 TEST_F(OpenOrphanTest, ACrashedClientKeepsOnlyTheFilesThatItKnewAndOnlyForFiveMinutes) {
-  run_for(15s);  // Until the manager has spread the leaders. A new one would count the absence anew.
+  run_for(15s);  // Until the manager has spread the leaders.
   const InodeId unknown_inode = write_file("/unknown", 1000);
   holder_.open(inode_, kReadOnly);
   cluster.crash_client(holder_.get_client());
@@ -148,6 +148,39 @@ TEST_F(OpenOrphanTest, ACrashedClientKeepsOnlyTheFilesThatItKnewAndOnlyForFiveMi
   EXPECT_FALSE(is_purged(inode_));
   run_for(10s);
   EXPECT_TRUE(is_purged(inode_));
+}
+
+TEST_F(OpenOrphanTest, FailoversAndStallsDoNotRestartTheFiveMinutes) {
+  run_for(15s);
+  holder_.open(inode_, kReadOnly);
+  cluster.crash_client(holder_.get_client());
+  remove_file("/file");
+  for (int count = 0; count < 2; ++count) {
+    run_for(100s);
+    crash_leader();
+  }
+  run_for(40s);
+  SimulatedProcess& leader = *cluster.get_server(cluster.find_leader(get_raft_group_of_shard(0))).process;
+  leader.pause();
+  run_for(2s);
+  leader.resume();
+  run_for(50s);
+  EXPECT_FALSE(is_purged(inode_));
+  run_for(15s);
+  EXPECT_TRUE(is_purged(inode_));
+}
+
+TEST_F(OpenOrphanTest, APausedClientHasTimeToReturnAfterALongPauseOfAllServers) {
+  const FileHandle handle = holder_.open(inode_, kReadOnly);
+  remove_file("/file");
+  holder_process_.pause();
+  run_for(10s);
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.get_server(id).process->pause();
+  run_for(6min);
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.get_server(id).process->resume();
+  run_for(20s);
+  holder_process_.resume();
+  expect_readable(handle);
 }
 
 TEST_F(OpenOrphanTest, TheSpaceOfACrashedWritersFileReturnsFiveMinutesAfterTheCrash) {
