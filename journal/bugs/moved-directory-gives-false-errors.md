@@ -19,3 +19,4 @@
 - **Tests.** `test_mkdir_finds_directories_that_keep_moving`, `test_a_former_parent_is_found_in_its_former_child`.
 - **Renames**, found by the history tester (a model): 14 of 13,726 gave `ESTALE`. A rename between directories holds the mutex that a move of an entry needs, and its one
   repetition could meet another moved directory. Its last names now get a new node at the first attempt: `test_rename_moves_directories_that_keep_moving`.
+  That left 1 of 14,080, because an exchange with a private node was recorded as a move of the node that had been there before. After both fixes, none of 129,000 failed.

@@ -45,6 +45,8 @@ class DirectoryNodes {
   void forbid_move(pid_t thread);
   // A request for the node itself shows that the thread's lookup of it has succeeded.
   void record_use(NodeId node, pid_t thread);
+  // Tells that the entry at `location` is now a private alias, so that a rename of it moves no other node.
+  void record_replacement(const Location& location) { nodes_by_location_.erase(location); }
   // Follows a successful rename through this mount.
   void record_rename(const Location& source, const Location& target, bool is_exchange, pid_t thread);
 

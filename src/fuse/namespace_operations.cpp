@@ -109,6 +109,7 @@ Task<Status> NamespaceOperations::reply_with_rename_target(Request& request, Dir
       co_return {};
     }
   }
+  nodes_.record_replacement(target);
   const NodeId alias = nodes_.add_private_alias(attributes.inode_id());
   reply_with_node(request, alias, std::move(attributes));
   co_return {};
