@@ -4,13 +4,13 @@
 #include <utility>
 
 #include "client/file_leases.h"
-#include "client/scope_exit.h"
 #include "common/timeouts.h"
 
 namespace dcfs::client {
 namespace {
 
-constexpr uint64_t kAppendPartSize = 16 * kMiB;
+// A longer append is stored before it takes the lease, because other clients would wait for all of it.
+constexpr uint64_t kMaxBufferedAppendSize = 16 * kMiB;
 
 Status check_file_size(uint64_t offset, uint64_t length) {
   if (offset <= kMaxFileSize && length <= kMaxFileSize - offset) return {};
@@ -55,10 +55,16 @@ Task<Result<uint64_t>> FileWrite::run(uint64_t offset, Buffer data, FileWriteOpt
   DCFS_CO_RETURN_IF_ERROR(check_writable());
   if (length == 0) co_return offset;
   DCFS_CO_RETURN_IF_ERROR(co_await reserve(length));
+  std::optional<WritePipeline::StoredWrite> stored;
+  if (is_append() && length > kMaxBufferedAppendSize) {
+    DCFS_CO_ASSIGN_OR_RETURN(stored, co_await file_.pipeline.store_ahead(data, std::move(reservation_)));
+  }
   DCFS_CO_ASSIGN_OR_RETURN(offset, co_await acquire_range(offset, length, options, /*may_keep_hold=*/false));
   // The payload must not stay in memory after its commit.
-  if (is_append() && length > kAppendPartSize) {
-    DCFS_CO_RETURN_IF_ERROR(co_await insert_in_parts(offset, std::exchange(data, {})));
+  if (stored) {
+    file_.pipeline.insert_stored(offset, std::exchange(data, {}), *std::move(stored));
+    record_written_end(offset + length);
+    options.is_synchronous = true;  // Its memory is no longer counted, so it must not outlast the call.
   } else {
     insert(offset, std::exchange(data, {}));
   }
@@ -148,23 +154,6 @@ void FileWrite::insert(uint64_t offset, const Buffer& data) {
   hold_.has_partial_block = (offset + data.size()) % kBlockSize != 0;
   unpaced_bytes_ += data.size();
   record_written_end(offset + data.size());
-}
-
-Task<Status> FileWrite::insert_in_parts(uint64_t offset, Buffer data) {
-  const auto may_insert = [this] { return hold_.is_active() && handle_->write_error.is_ok(); };
-  // Not even a cancelled call leaves a part of its data.
-  const ScopeExit insert_rest([&] {
-    if (may_insert()) insert(offset, data);
-  });
-  while (data.size() > kAppendPartSize && may_insert()) {
-    const uint64_t length = kAppendPartSize - offset % kBlockSize;
-    insert(offset, data.slice(0, length));
-    offset += length;
-    data = data.slice(length, data.size() - length);
-    keep_hold(offset, /*has_pending_data=*/true, /*is_call_unfinished=*/true);
-    if (!(co_await file_.pipeline.wait_for_backlog()).is_ok()) break;
-  }
-  co_return handle_->write_error;
 }
 
 void FileWrite::keep_hold(uint64_t end, bool has_pending_data, bool is_call_unfinished) {

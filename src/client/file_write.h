@@ -52,8 +52,6 @@ class FileWrite {
   // Returns at a moment at which `range` is prepared, the file has no privileges to clear, and the guard holds.
   Task<Status> authorize_range(Range range, FileWriteOptions options);
   Task<Status> prepare_range(Range range);
-  // Like insert(), at the pace of the drives, so that another client's request to commit waits for only a part.
-  Task<Status> insert_in_parts(uint64_t offset, Buffer data);
   void record_written_end(uint64_t end);
 
   const std::shared_ptr<Handle> handle_;

@@ -11,6 +11,8 @@ namespace {
 constexpr uint64_t kMinPacedBytes = 256 * kKiB;
 // A commit takes no further batch once it has this many extents.
 constexpr int kExtentsPerCommit = 1024;
+// Keeps the commit of one write well below the size limit of a log entry.
+constexpr uint64_t kMaxStripesPerWrite = 32768;
 // Full stripes that nobody waits for share one commit, which costs the shard several times as much as a stripe.
 constexpr Duration kStreamCommitInterval = 1s;
 
@@ -29,6 +31,12 @@ BufferChain collect_data(const FragmentMap& fragments) {
   return data;
 }
 
+uint64_t sum_raw_bytes(const std::vector<StripeWriter::StoredStripe>& stripes) {
+  uint64_t raw_bytes = 0;
+  for (const StripeWriter::StoredStripe& stored : stripes) raw_bytes += stored.raw_bytes;
+  return raw_bytes;
+}
+
 }  // namespace
 
 WritePipeline::WritePipeline(WriteContext context, InodeId inode, LossHandler handle_loss)
@@ -39,16 +47,14 @@ WritePipeline::~WritePipeline() { unregister_buffer(); }
 void WritePipeline::insert(uint64_t offset, const Buffer& data, WriteReservation reservation) {
   DCFS_CHECK(!is_releasing());
   if (data.empty()) return;
-  modification_time_ns_ = Executor::get_current().get_wall_time();
-  // Whatever the clocks show, the write is later than every change that this client knows of.
-  change_time_ns_ = std::max({modification_time_ns_, change_time_ns_, committed_change_time_ns_ + 1});
+  record_write_time();
   const bool replaces_writes = buffer_.get_fragments().overlaps({offset, offset + data.size()});
   buffer_.insert(offset, data, std::move(reservation));
 
   const uint64_t last_offset = offset + data.size() - 1;
   const uint64_t stripe_size = context_.scheduler.get_full_stripe_size();
   while (auto stripe = buffer_.take_full_stripe(last_offset, stripe_size)) {
-    add_batch(std::move(*stripe));
+    start_store(add_batch(std::move(*stripe)));
     // If only the rest of this write is left, the buffer is as young as the write. Earlier writes that it has replaced
     // are durable only with all of it.
     const FragmentMap& rest = buffer_.get_fragments();
@@ -73,15 +79,64 @@ Task<> WritePipeline::pace_writer(uint64_t bytes) {
   co_await context_.scheduler.pace_writer(std::exchange(unpaced_bytes_, 0));
 }
 
-Task<Status> WritePipeline::wait_for_backlog() {
-  const ShardSession::Pin pin = context_.stripe_ids.pin_ranges(inode_);
-  co_return co_await context_.scheduler.wait_for_backlog();
+Task<Result<WritePipeline::StoredWrite>> WritePipeline::store_ahead(Buffer data, WriteReservation reservation) {
+  const uint64_t stripe_size = context_.scheduler.get_full_stripe_size();
+  if (data.size() > kMaxStripesPerWrite * stripe_size) {
+    co_return make_error(ErrorCode::kFileTooLarge, "an append of {} bytes exceeds {} stripes of {} bytes", data.size(),
+                         kMaxStripesPerWrite, stripe_size);
+  }
+  StoredWrite write{.stripes = {}, .stripe_id_pin = context_.stripe_ids.pin_ranges(inode_)};
+  std::deque<std::optional<StoreResult>> results;
+  TaskScope stores;
+  for (uint64_t offset = 0; offset < data.size(); offset += stripe_size) {
+    DCFS_CO_RETURN_IF_ERROR(co_await context_.scheduler.wait_for_backlog());
+    const uint64_t length = std::min(stripe_size, data.size() - offset);
+    WriteReservation part;
+    reservation.transfer(part, length);
+    stores.spawn(store_part(data.slice(offset, length), std::move(part), results.emplace_back()),
+                 TrafficClass::kClientWrite);
+  }
+  const TimePoint start = get_time();
+  for (const std::optional<StoreResult>& result : results) {
+    while (!result) {
+      DCFS_CO_RETURN_IF_ERROR(context_.sessions.get_session(inode_).check_reachable(start));
+      DCFS_CO_RETURN_IF_ERROR(context_.scheduler.check_progress(start));
+      co_await progressed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+    }
+    DCFS_CO_RETURN_IF_ERROR(*result);
+    write.stripes.insert(write.stripes.end(), (*result)->begin(), (*result)->end());
+  }
+  co_return write;
+}
+
+Task<> WritePipeline::store_part(Buffer data, WriteReservation reservation, std::optional<StoreResult>& result) {
+  const ByteCharge sealed_charge = context_.scheduler.charge_sealed(data.size());
+  BufferChain chain{std::move(data)};
+  result = co_await store_data(std::move(chain));
+  if (result->is_ok()) reservation.consume_space(sum_raw_bytes(**result));
+  progressed_.notify_all();
+}
+
+void WritePipeline::insert_stored(uint64_t offset, Buffer data, StoredWrite write) {
+  DCFS_CHECK(!is_releasing());
+  seal();
+  record_write_time();
+  const Range range{offset, offset + data.size()};
+  FragmentMap fragments;
+  fragments.assign(range, {std::move(data), std::make_shared<WriteReservation>()});
+  Batch& batch = add_batch(std::move(fragments));
+  batch.sealed_charge = context_.scheduler.charge_sealed(range.get_length());
+  batch.stripe_id_pin = std::move(write.stripe_id_pin);
+  batch.extents = make_extents(list_runs(batch.fragments), write.stripes);
+  start_commits();
 }
 
 void WritePipeline::seal() {
   unregister_buffer();
   if (!buffer_.get_fragments().is_empty()) {
-    for (FragmentMap& part : buffer_.take_all(context_.scheduler.get_full_stripe_size())) add_batch(std::move(part));
+    for (FragmentMap& part : buffer_.take_all(context_.scheduler.get_full_stripe_size())) {
+      start_store(add_batch(std::move(part)));
+    }
   }
   urgent_batch_count_ = finished_batch_count_ + batches_.size();
   commit_requested_.notify_all();
@@ -174,7 +229,13 @@ void WritePipeline::record_own_change(const proto::Attributes& attributes) {
                       context_.sessions.get_session(inode_).get_term()};
 }
 
-void WritePipeline::add_batch(FragmentMap fragments) {
+void WritePipeline::record_write_time() {
+  modification_time_ns_ = Executor::get_current().get_wall_time();
+  // Whatever the clocks show, the write is later than every change that this client knows of.
+  change_time_ns_ = std::max({modification_time_ns_, change_time_ns_, committed_change_time_ns_ + 1});
+}
+
+WritePipeline::Batch& WritePipeline::add_batch(FragmentMap fragments) {
   Batch& batch = batches_.emplace_back();
   batch.fragments = std::move(fragments);
   for (const auto& [end, fragment] : batch.fragments.get_intervals()) {
@@ -182,7 +243,12 @@ void WritePipeline::add_batch(FragmentMap fragments) {
   }
   batch.change_time_ns = change_time_ns_;
   batch.modification_time_ns = modification_time_ns_;
-  start_store(batch);
+  return batch;
+}
+
+Task<WritePipeline::StoreResult> WritePipeline::store_data(BufferChain data) {
+  const auto on_abandoned = std::bind_front(&WritePipeline::report_abandoned_stripe, this);
+  return context_.scheduler.store(inode_, std::move(data), on_abandoned);
 }
 
 void WritePipeline::start_store(Batch& batch) {
@@ -190,17 +256,13 @@ void WritePipeline::start_store(Batch& batch) {
   batch.sealed_charge = context_.scheduler.charge_sealed(get_total_size(data));
   batch.extents.reset();
   batch.stripe_id_pin = context_.stripe_ids.pin_ranges(inode_);
-  const auto on_abandoned = std::bind_front(&WritePipeline::report_abandoned_stripe, this);
-  store_tasks_.spawn(finish_store(batch, context_.scheduler.store(inode_, std::move(data), on_abandoned)),
-                     TrafficClass::kClientWrite);
+  store_tasks_.spawn(finish_store(batch, store_data(std::move(data))), TrafficClass::kClientWrite);
 }
 
-Task<> WritePipeline::finish_store(Batch& batch, Task<Result<std::vector<StripeWriter::StoredStripe>>> store) {
-  const auto stripes = co_await store;
+Task<> WritePipeline::finish_store(Batch& batch, Task<StoreResult> store) {
+  const StoreResult stripes = co_await store;
   if (stripes.is_ok()) {
-    uint64_t raw_bytes = 0;
-    for (const StripeWriter::StoredStripe& stored : *stripes) raw_bytes += stored.raw_bytes;
-    batch.space.consume_space(raw_bytes);
+    batch.space.consume_space(sum_raw_bytes(*stripes));
     batch.extents = make_extents(list_runs(batch.fragments), *stripes);
   } else {
     batch.extents = stripes.get_status();

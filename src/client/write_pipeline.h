@@ -30,14 +30,22 @@ class WritePipeline {
     uint64_t term = 0;
   };
 
+  // Stripes that have no file offset yet.
+  struct StoredWrite {
+    std::vector<StripeWriter::StoredStripe> stripes;
+    ShardSession::Pin stripe_id_pin;
+  };
+
   WritePipeline(WriteContext context, InodeId inode, LossHandler handle_loss);
   ~WritePipeline();
 
   void insert(uint64_t offset, const Buffer& data, WriteReservation reservation);
   // Delays the acknowledgement of a write of `bytes` while too much is buffered.
   Task<> pace_writer(uint64_t bytes);
-  // WriteScheduler::wait_for_backlog().
-  Task<Status> wait_for_backlog();
+  // Stores `data`, for which `reservation` was made, at the pace of the drives. It needs no lease, and changes no file.
+  Task<Result<StoredWrite>> store_ahead(Buffer data, WriteReservation reservation);
+  // Like insert(), for the result of store_ahead(). One commit takes all of `data`.
+  void insert_stored(uint64_t offset, Buffer data, StoredWrite write);
   // Starts to store everything that is buffered.
   void seal();
   // Releases the write leases up to `order` with the last commit. Nothing may be inserted while is_releasing().
@@ -83,9 +91,14 @@ class WritePipeline {
     std::optional<Result<std::vector<proto::Extent>>> extents;  // Set once it is stored, or has failed.
   };
 
-  void add_batch(FragmentMap fragments);
+  using StoreResult = Result<std::vector<StripeWriter::StoredStripe>>;
+
+  void record_write_time();
+  Batch& add_batch(FragmentMap fragments);
+  Task<StoreResult> store_data(BufferChain data);
   void start_store(Batch& batch);
-  Task<> finish_store(Batch& batch, Task<Result<std::vector<StripeWriter::StoredStripe>>> store);
+  Task<> finish_store(Batch& batch, Task<StoreResult> store);
+  Task<> store_part(Buffer data, WriteReservation reservation, std::optional<StoreResult>& result);
   void report_abandoned_stripe(const proto::Stripe& stripe);
   bool is_commit_ready() const;
   bool may_delay_commit() const;
