@@ -64,7 +64,8 @@ struct FileWriteOptions {
   bool must_clear_set_id = false;  // The writer lacks CAP_FSETID.
 };
 
-// Whether attributes must reflect what other clients have buffered, which makes those clients commit it.
+// Whether attributes must reflect what other clients have buffered, which makes those clients commit it. With kIgnored,
+// link counts and times can also omit a change of an entry that this client has in flight.
 enum class RemoteWrites : uint8_t { kIncluded, kIgnored };
 
 struct CreatedFile {

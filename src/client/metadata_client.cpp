@@ -107,9 +107,10 @@ Task<Result<proto::Attributes>> MetadataClient::watch_size(InodeId inode, Durati
   return read_attributes(std::move(request), timeout);
 }
 
-// Each path walk needs the attributes of its directories, which must not wait for a mutation at the shard.
-bool MetadataClient::may_have_old_link_count(const proto::Attributes& cached) const {
-  return !S_ISDIR(cached.mode()) && (link_changes_.contains(cached.inode_id()) || link_changes_.contains(std::nullopt));
+bool MetadataClient::may_be_changing(const proto::Attributes& cached) const {
+  if (changing_inodes_.contains(cached.inode_id())) return true;
+  return S_ISDIR(cached.mode()) ? parents_of_unknown_inodes_.contains(cached.parent_id())
+                                : !parents_of_unknown_inodes_.empty();
 }
 
 Task<Status> MetadataClient::commit_remote_writes(InodeId inode) {
@@ -126,7 +127,7 @@ Task<Result<proto::Attributes>> MetadataClient::read_attributes(proto::GetAttrib
                                                                 Duration timeout) {
   while (true) {
     const auto* cached = cache_.find(request.inode_id());
-    if (cached != nullptr && (request.ignores_buffered_writes() || !may_have_old_link_count(cached->attributes))) {
+    if (cached != nullptr && (request.ignores_buffered_writes() || !may_be_changing(cached->attributes))) {
       co_return cached->attributes;
     }
     const MetadataCache::Request pending(cache_, request.inode_id());
@@ -234,6 +235,7 @@ Task<Result<MetadataClient::CreatedInode>> MetadataClient::create_inode(InodeId 
   request.set_acquire_write_lease(acquire_write_lease);
   *request.mutable_preconditions() = inode.preconditions;
 
+  const auto change = record_entry_change(directory, /*inode=*/0);
   const MetadataCache::Bypass bypass(cache_, directory, name);
   const MetadataCache::Request pending(cache_, directory);
   ShardSession& session = pending.get_session();
@@ -260,7 +262,7 @@ Task<Result<proto::Attributes>> MetadataClient::link(InodeId inode, InodeId dire
   request.set_name(name);
   request.set_inode_id(inode);
   *request.mutable_preconditions() = preconditions;
-  const auto link_change = record_link_change(inode);
+  const auto change = record_entry_change(directory, inode);
   const MetadataCache::Bypass bypass(cache_, directory, name);
   DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await sessions_.get_session(directory).mutate<proto::Link>(
                                                     std::move(request), kOperationTimeout, std::move(guard)));
@@ -278,7 +280,7 @@ Task<Status> MetadataClient::remove(InodeId directory, const std::string& name, 
   request.set_name(name);
   request.set_is_directory(is_directory);
   *request.mutable_preconditions() = preconditions;
-  const auto link_change = record_link_change(cache_.find_entry(directory, name));
+  const auto change = record_entry_change(directory, cache_.find_entry(directory, name));
   const MetadataCache::Bypass bypass(cache_, directory, name);
   DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await sessions_.get_session(directory).mutate<proto::Remove>(
                                                     std::move(request), kOperationTimeout, std::move(guard)));
@@ -287,7 +289,10 @@ Task<Status> MetadataClient::remove(InodeId directory, const std::string& name, 
 }
 
 Task<Status> MetadataClient::rename(const proto::Rename::Request& request, MutationGuard guard) {
-  const auto link_change = record_link_change(cache_.find_entry(request.target_directory_id(), request.target_name()));
+  const InodeId source = request.source_directory_id();
+  const InodeId target = request.target_directory_id();
+  const auto source_change = record_entry_change(source, cache_.find_entry(source, request.source_name()));
+  const auto target_change = record_entry_change(target, cache_.find_entry(target, request.target_name()));
   const MetadataCache::Bypass source_bypass(cache_, request.source_directory_id(), request.source_name());
   const MetadataCache::Bypass target_bypass(cache_, request.target_directory_id(), request.target_name());
   ShardSession& session = sessions_.get_session(request.source_directory_id());

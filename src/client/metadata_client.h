@@ -69,19 +69,26 @@ class MetadataClient {
  private:
   static constexpr uint32_t kEntriesPerPage = 1024;
 
-  // Spans a mutation that can change the link count of `inode`, or of an unknown one. The shard does not recall this
-  // client's own lease, so another client can see the new count before the response has arrived here.
-  auto record_link_change(std::optional<InodeId> inode) {
-    return ScopeExit([this, entry = link_changes_.insert(inode)] { link_changes_.erase(entry); });
+  // Spans a change of an entry in `directory` that affects `inode`, which is 0 for none and unset if it is unknown. The
+  // shard does not recall this client's own leases, so another client can see the new link counts and times before the
+  // response has arrived here.
+  auto record_entry_change(InodeId directory, std::optional<InodeId> inode) {
+    std::multiset<InodeId>& ids = inode ? changing_inodes_ : parents_of_unknown_inodes_;
+    return ScopeExit(
+        [this, &ids, first = changing_inodes_.insert(directory), second = ids.insert(inode.value_or(directory))] {
+          changing_inodes_.erase(first);
+          ids.erase(second);
+        });
   }
-  bool may_have_old_link_count(const proto::Attributes& cached) const;
+  bool may_be_changing(const proto::Attributes& cached) const;
   Task<Result<proto::Attributes>> read_attributes(proto::GetAttributes::Request request, Duration timeout);
   Task<> prefetch_entries(InodeId directory);
   Task<Result<proto::Attributes>> lookup_once(InodeId directory, const std::string& name, RemoteWrites remote_writes);
 
   SessionTable& sessions_;
   MetadataCache& cache_;
-  std::multiset<std::optional<InodeId>> link_changes_;
+  std::multiset<InodeId> changing_inodes_;
+  std::multiset<InodeId> parents_of_unknown_inodes_;
   // The latest run of lookups that missed the cache, all in one directory.
   InodeId missed_directory_ = 0;
   uint32_t miss_count_ = 0;

@@ -59,6 +59,8 @@ Status check_rename_names(const ResolvedPath& source, const ResolvedPath& target
 Task<Result<proto::Attributes>> PathOperations::get_attributes(std::string_view path, LastSymlink last_symlink) {
   DCFS_CO_ASSIGN_OR_RETURN(ResolvedPath entry, co_await resolve(path, last_symlink));
   DCFS_CO_RETURN_IF_ERROR(entry.check_inode());
+  // The walk does not need the current link counts and times of its directories.
+  if (entry.name.empty() || entry.name == ".") co_return co_await file_system_.get_attributes(entry.inode->inode_id());
   co_return *std::move(entry.inode);
 }
 
@@ -206,7 +208,8 @@ Task<Status> PathOperations::check_rename_ancestry(const ResolvedPath& source, c
             moved == &source || is_exchange ? ErrorCode::kInvalidArgument : ErrorCode::kDirectoryNotEmpty,
             "'{}' is an ancestor of '{}'", moved->name, other->name);
       }
-      DCFS_CO_ASSIGN_OR_RETURN(ancestor, co_await file_system_.get_attributes(ancestor.parent_id()));
+      DCFS_CO_ASSIGN_OR_RETURN(ancestor,
+                               co_await file_system_.get_attributes(ancestor.parent_id(), RemoteWrites::kIgnored));
     }
   }
   co_return {};
