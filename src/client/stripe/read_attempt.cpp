@@ -1,6 +1,7 @@
 #include "client/stripe/read_attempt.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "common/timeouts.h"
 #include "proto/storage.pb.h"
@@ -87,6 +88,11 @@ bool ReadAttempt::have_members_changed() const {
 
 Status ReadAttempt::check_failures() const {
   const auto has_failed = [](const Piece& piece) { return !piece.failure.is_ok(); };
+  const auto is_corrupt = [](const Piece& piece) { return piece.failure.get_code() == ErrorCode::kCorruption; };
+  if (parameters_.may_split && std::ranges::any_of(pieces_, is_corrupt) &&
+      std::ranges::count_if(pieces_, std::bind_front(&ReadAttempt::is_unavailable, this)) > layout_.parity_count) {
+    return {ErrorCode::kCorruption, "too few pieces are available without a bad block"};
+  }
   const bool is_overdue = monitor_.is_overdue(progress_time_, parameters_.no_progress_timeout);
   const bool has_blocks = get_piece_mask(assembler_.get_received_blocks()) != 0;
   // A silent server must not delay the news that the stripe was deleted.

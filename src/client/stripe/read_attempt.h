@@ -21,6 +21,7 @@ class ReadAttempt {
     std::vector<CellRange> cells;
     ReadOptions options;
     Duration no_progress_timeout{};
+    bool may_split = false;  // After kCorruption, the caller reads the parts of the range.
   };
   struct DamagedPiece {
     uint32_t piece_index = 0;
@@ -34,7 +35,8 @@ class ReadAttempt {
               const Parameters& parameters, TimePoint& progress_time, Semaphore::Permit& memory);
 
   // Returns kStaleVersion if the group's members changed, kNotFound if the servers lack the stripe, kCorruption if too
-  // many pieces are damaged, and kUnavailable if another attempt may succeed.
+  // many pieces are damaged or a part of the range may avoid a bad block, and kUnavailable if another attempt may
+  // succeed.
   Task<Result<BufferChain>> run();
   std::vector<DamagedPiece> get_damaged_pieces() const;
 

@@ -12,6 +12,10 @@ namespace {
 constexpr uint64_t kMinReadAheadWindowBytes = 16 * kMiB;
 constexpr uint32_t kMaxSmallReadBytes = 256 * kKiB;
 
+uint32_t count_blocks(uint32_t offset, uint32_t length) {
+  return divide_round_up(offset + length, kBlockSize) - offset / kBlockSize;
+}
+
 Result<ReadAttempt::Parameters> make_parameters(const proto::Stripe& stripe, uint32_t offset, uint32_t length,
                                                 ReadOptions options, Duration timeout) {
   DCFS_ASSIGN_OR_RETURN(const StripeLayout layout, parse_layout(stripe.layout()));
@@ -19,7 +23,8 @@ Result<ReadAttempt::Parameters> make_parameters(const proto::Stripe& stripe, uin
     return make_error(ErrorCode::kInvalidArgument, "offset {} and length {} exceed the {} bytes of stripe {:#x}",
                       offset, length, layout.get_capacity(), stripe.id());
   }
-  return ReadAttempt::Parameters{stripe.id(), layout, layout.map_range(offset, length), options, timeout};
+  return ReadAttempt::Parameters{stripe.id(), layout,  layout.map_range(offset, length),
+                                 options,     timeout, count_blocks(offset, length) > 1};
 }
 
 Status check_group(const proto::GroupRecord* group, const StripeLayout& layout) {
@@ -47,7 +52,7 @@ StripeReader::StripeReader(ClusterClient& cluster, std::shared_ptr<DriveMonitor>
 Task<Result<BufferChain>> StripeReader::read(proto::Stripe stripe, uint32_t offset, uint32_t length,
                                              ReadOptions options) {
   Result<BufferChain> data = co_await read_range(stripe, offset, length, options);
-  const uint32_t block_count = divide_round_up(offset + length, kBlockSize) - offset / kBlockSize;
+  const uint32_t block_count = count_blocks(offset, length);
   if (data.get_code() != ErrorCode::kCorruption || block_count <= 1) co_return data;
   const uint32_t middle = (offset / kBlockSize + block_count / 2) * kBlockSize;
   DCFS_CO_ASSIGN_OR_RETURN(BufferChain first, co_await read(stripe, offset, middle - offset, options));

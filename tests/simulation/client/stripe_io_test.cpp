@@ -243,6 +243,21 @@ TEST_F(StripeIo, DamagedPiecesAreReportedOnce) {
   EXPECT_EQ(take_total(&MockPieceServer::reported_piece_count), 2);
 }
 
+TEST_F(StripeIo, AReadSurvivesALostServerAndBadBlocksInDifferentRowsOfTwoPieces) {
+  for (const bool is_down : {true, false}) {
+    const proto::Stripe stripe = write_stripe(kMiB);
+    corrupt_piece(stripe, 1);
+    std::string& checksums = get_holder(stripe, 2).pieces.at(stripe.id()).checksums;
+    checksums.back() ^= 1;
+    const ServerId id = find_holder(stripe, 0);
+    if (is_down) take_down(id);
+    servers_.get_process(id).pause();
+    EXPECT_LT(time_read(stripe, 0, kMiB), 2s);
+    servers_.get_process(id).resume();
+    servers_.set_drive_state(id, proto::UP);
+  }
+}
+
 TEST_F(StripeIo, ThreeFaultsAreAnIoErrorButIntactPiecesStayReadable) {
   const proto::Stripe stripe = write_stripe(kMiB);
   take_down(find_holder(stripe, 0));
