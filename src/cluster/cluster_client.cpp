@@ -221,7 +221,11 @@ Task<Result<proto::MapDelta>> ClusterClient::fetch_delta(const std::optional<Add
     for (const proto::RaftGeneration& generation : response.generations()) {
       if (generation.lineage_id() == find_lineage_id(map_)) add_generation(generation);
     }
-    if (response.is_election_waiting()) last_reported_election_wait_time_ = get_time();
+    if (response.is_election_waiting()) {
+      reported_election_wait_.record_report();
+    } else if (response.has_delta()) {
+      reported_election_wait_.record_leader();
+    }
     if (!response.has_delta())
       co_return make_error(ErrorCode::kUnavailable, "the server at {} has no contact with the manager", *server);
     co_return std::move(*response.mutable_delta());

@@ -58,7 +58,7 @@ class ClusterClient {
   // After a power cut, an election can wait for a paused voter for most of timeouts::kNoProgressTimeout. It ends in a
   // bounded time, so timeouts that fail a call or revoke a lease count from when this executor last knew of one.
   TimePoint get_last_election_wait_time() const {
-    return std::max(locator_.get_last_election_wait_time(), last_reported_election_wait_time_);
+    return std::max(locator_.get_last_election_wait_time(), reported_election_wait_.get_last_time());
   }
   // By this executor's own searches, so that servers do not keep repeating each other's reports.
   bool is_manager_election_waiting() const { return locator_.is_election_waiting(kManagerRaftGroup); }
@@ -117,7 +117,7 @@ class ClusterClient {
   Condition verification_requested_;
   std::optional<Address> faster_map_server_;
   TimePoint map_current_until_;
-  TimePoint last_reported_election_wait_time_ = TimePoint::min();  // By a source of the map.
+  ElectionWait reported_election_wait_;  // By a source of the map.
   Status last_map_error_;
   const uint32_t map_server_offset_ = get_random()();
   uint64_t map_server_step_ = 0;

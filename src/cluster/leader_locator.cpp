@@ -69,7 +69,9 @@ Route LeaderLocator::get_leader(RaftGroupId raft_group) {
 
 void LeaderLocator::record_response(RaftGroupId raft_group, const Route& route) {
   Group& group = groups_[raft_group];
-  if (group.leader == route) group.last_response_time = get_time();
+  if (group.leader != route) return;
+  group.last_response_time = get_time();
+  group.election_wait.record_leader();
 }
 
 void LeaderLocator::verify_leader(RaftGroupId raft_group, Duration silence) {
@@ -93,7 +95,7 @@ Task<bool> LeaderLocator::wait_for_change(RaftGroupId raft_group, Route route, T
 
 bool LeaderLocator::is_election_waiting(RaftGroupId raft_group) const {
   const auto group = groups_.find(raft_group);
-  return group != groups_.end() && get_time() < group->second.last_election_wait_time + kSearchDuration;
+  return group != groups_.end() && get_time() < group->second.election_wait.get_last_time() + kSearchDuration;
 }
 
 void LeaderLocator::start_search(RaftGroupId raft_group, bool ask_leader_first) {
@@ -212,13 +214,17 @@ Task<std::optional<Route>> LeaderLocator::query_replica(RaftGroupId raft_group, 
   const TimePoint send_time = get_time();
   const auto status =
       co_await call_on_route<proto::GetRaftStatus>(endpoint_, route, request, timeouts::kNoProgressTimeout);
-  // So late an answer may be outdated, and its route is no better than the present one.
-  if (get_time() > send_time + kSearchDuration) co_return std::nullopt;
   Group& group = groups_[raft_group];
+  // So late an answer may be outdated, and its route is no better than the present one. But on a slow link all answers
+  // are late, so one from another leader counts unless the presumed leader has answered meanwhile.
+  const bool replaces_leader = status.is_ok() && status->is_leader() && route.destination != group.leader.destination &&
+                               group.last_response_time < send_time;
+  if (get_time() > send_time + kSearchDuration && !replaces_leader) co_return std::nullopt;
   if (status.is_ok()) group.answering_replicas.insert(route.destination);
   if (!status.is_ok() || status->term() < std::max(group.leader_term, group.first_term)) co_return std::nullopt;
   group.last_replica_response_time = get_time();
-  if (status->is_election_waiting()) last_election_wait_time_ = group.last_election_wait_time = get_time();
+  if (status->is_election_waiting()) group.election_wait.record_report();
+  last_election_wait_time_ = std::max(last_election_wait_time_, group.election_wait.get_last_time());
   if (!status->leader_address().empty()) group.last_leader_report_time = get_time();
   if (!status->leader_address().empty() || group.reported_members.empty()) {
     group.reported_members.clear();
@@ -234,6 +240,7 @@ Task<std::optional<Route>> LeaderLocator::query_replica(RaftGroupId raft_group, 
   if (group.is_found && !route.relay.empty() && status->term() == group.leader_term) co_return route;
   group.leader = {status->leader_address().empty() ? route.destination : status->leader_address(), route.relay};
   group.leader_term = status->term();
+  group.election_wait.record_leader();
   group.last_response_time = get_time();
   group.changed.notify_all();
   co_return route;

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "cluster/election_wait.h"
 #include "cluster/route.h"
 #include "runtime/rpc.h"
 
@@ -49,7 +50,7 @@ class LeaderLocator {
     std::vector<Address> reported_members;  // Can be newer than the map.
     TimePoint last_replica_response_time;
     TimePoint last_leader_report_time;  // When a replica last named a leader.
-    TimePoint last_election_wait_time = TimePoint::min();
+    ElectionWait election_wait;
     uint32_t failed_search_count = 0;      // Consecutive.
     std::set<Address> answering_replicas;  // Since the last search began.
     uint64_t indirect_round_count = 0;     // Since the leader was last found.

@@ -141,5 +141,23 @@ TEST_P(PausedVoterTest, CallsFailInTimeIfTheQuorumIsLostDuringTheElection) {
   EXPECT_TRUE(wait_until_idle(30s));
 }
 
+TEST_P(PausedVoterTest, CandidatesThatKeepRestartingPostponeAnErrorOnlyOnce) {
+  TestClient& client = add_client();
+  cut_power();
+  restore_power();
+  client.spawn([](FileSystem& files) -> Task<> {
+    std::ignore = co_await write_file(files, kRootInode, "file", make_test_data(kFileSize, 0));
+  });
+  for (int round = 0; round < 5; ++round) {
+    cluster.run_for(11s);
+    for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
+      if (id == voter) continue;
+      cluster.crash_server(id);
+      cluster.begin_server_start(id);
+    }
+  }
+  EXPECT_TRUE(client.is_idle());
+}
+
 }  // namespace
 }  // namespace dcfs
