@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "metadata/leader/call_confirmation.h"
 #include "metadata/leader/compactor.h"
 #include "metadata/leader/coordinator.h"
 #include "metadata/leader/handlers.h"
@@ -111,7 +112,10 @@ class ShardStateMachine final : public StateMachine {
 };
 
 template <typename Method>
-metadata::Response<Method> run_call(Leadership& leadership, const typename Method::Request& request) {
+metadata::Response<Method> run_call(Leadership& leadership, typename Method::Request& request) {
+  if constexpr (kIsChange<Method> && !std::same_as<Method, proto::SetLock>) {
+    if (request.header().has_deadline()) co_await metadata::confirm_late_arrival(leadership, *request.mutable_header());
+  }
   auto result = co_await metadata::handle_request(leadership, request);
   // The response may let the client open an inode that the record of a dormant session does not list.
   if (!kIsUrgent<Method> && result.is_ok()) {

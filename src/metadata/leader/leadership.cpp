@@ -2,7 +2,7 @@
 
 #include <sys/stat.h>
 
-#include "common/timeouts.h"
+#include "metadata/leader/call_confirmation.h"
 #include "metadata/leader/recovery_rules.h"
 #include "metadata/state/sessions.h"
 
@@ -12,34 +12,6 @@ namespace {
 // A placeholder session keeps only the files that are unlinked already.
 void expose_orphans(const Leadership& leadership, Session& placeholder) {
   for (const auto& [inode_id, orphan] : leadership.orphans) placeholder.exposures.emplace(inode_id, 0);
-}
-
-// Returns once the client has answered, or the request has no current deadline.
-Task<> request_confirmation(Leadership& leadership, const proto::RequestHeader& header) {
-  const std::shared_ptr<Session> session = leadership.sessions.find(header.session_id());
-  const uint64_t sequence = leadership.sessions.add_confirmation_request(header.session_id(), header.request_id());
-  while (session->recalls.contains(sequence) && leadership.sessions.find(header.session_id()) &&
-         leadership.check_deadline(header).is_ok()) {
-    co_await session->call_confirmed.wait_until(get_time() + timeouts::kMaxConfirmationAge);
-  }
-  session->recalls.erase(sequence);
-}
-
-// A client that was killed while it is cut off cannot withdraw its request, and others may rely on its end already.
-// So a request that has waited is logged only after a prompt answer of its client.
-Task<> confirm_call(Leadership& leadership, const proto::RequestHeader& header) {
-  const proto::RequestDeadline& deadline = header.deadline();
-  if (deadline.term() == leadership.term && get_time().time_since_epoch() / 1ns < deadline.confirmation_time_ns()) {
-    co_return;
-  }
-  Duration last_round_trip_time = 0s;
-  while (leadership.sessions.find(header.session_id()) && leadership.check_deadline(header).is_ok()) {
-    const TimePoint start_time = get_time();
-    co_await request_confirmation(leadership, header);
-    const Duration round_trip_time = get_time() - start_time;
-    if (round_trip_time < 2 * last_round_trip_time + timeouts::kMaxConfirmationAge) co_return;
-    last_round_trip_time = round_trip_time;
-  }
 }
 
 }  // namespace

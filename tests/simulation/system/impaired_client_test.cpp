@@ -1,0 +1,124 @@
+// A client whose link is slow, lossy or partly cut.
+#include "simulation/system/test_client.h"
+
+namespace dcfs {
+namespace {
+
+class ImpairedClientTest : public testing::Test {
+ protected:
+  Task<Status> set_permissions(FileSystem& files, uint32_t permissions) const {
+    proto::SetAttributes::Request request;
+    request.set_inode_id(inode_);
+    request.set_permissions(permissions);
+    co_return (co_await files.set_attributes(request)).get_status();
+  }
+
+  void set_conditions(HostConditions conditions) {
+    simulator_.set_host_conditions(impaired_.get_client().host, conditions);
+  }
+
+  SimulatedCluster cluster_{{.settings = {{"metadata.shards", "1"}}}};
+  Simulator& simulator_ = cluster_.get_simulator();
+  TestClient impaired_{cluster_};
+  TestClient other_{cluster_};
+  const InodeId inode_ = other_.create("file", kReadOnly).attributes.inode_id();
+  const ServerId leader_ = cluster_.find_leader(get_raft_group_of_shard(0));
+};
+
+TEST_F(ImpairedClientTest, AClientWithARoundTripOfOverASecondFindsANewLeader) {
+  set_conditions({.extra_delay = 550ms});
+  simulator_.run_for(10s);
+  ASSERT_TRUE(impaired_.lookup("file").is_ok());
+  cluster_.crash_server(leader_);
+  const Status status = impaired_.run([&](FileSystem& files) { return set_permissions(files, 0600); });
+  EXPECT_TRUE(status.is_ok()) << status.to_string();
+}
+
+TEST_F(ImpairedClientTest, TheChangesOfALossyClientDoNotDelayAReader) {
+  const FileHandle handle = other_.open(inode_, kWritable);
+  ASSERT_TRUE(other_.write(handle, 0, "data").is_ok());
+  ASSERT_TRUE(other_.close(handle).is_ok());
+  const FileHandle read_handle = other_.open(inode_, kReadOnly);
+  set_conditions({.loss_percent = 25});
+  uint32_t change_count = 0;
+  impaired_.spawn([&](FileSystem& files) -> Task<> {
+    while (true) change_count += (co_await set_permissions(files, 0600 + change_count % 2)).is_ok();
+  });
+  Duration longest_duration{};
+  for (const TimePoint end_time = simulator_.get_time() + 60s; simulator_.get_time() < end_time;) {
+    const TimePoint start_time = simulator_.get_time();
+    ASSERT_EQ(other_.read(read_handle, 0, 4), "data");
+    longest_duration = std::max(longest_duration, simulator_.get_time() - start_time);
+    simulator_.run_for(20ms);
+  }
+  cluster_.crash_client(impaired_.get_client());
+  EXPECT_GT(change_count, 20);
+  EXPECT_LT(longest_duration, 150ms) << format_duration(longest_duration);
+}
+
+// Its client makes the calls of a session by hand.
+class ManualSessionTest : public ImpairedClientTest {
+ protected:
+  template <typename Method>
+  Task<Result<typename Method::Response>> call(typename Method::Request request) {
+    if (session_) request.mutable_header()->set_session_id(session_->session_id());
+    return call_on_route<Method>(*client_.endpoint, route_, std::move(request), 20s);
+  }
+
+  void start_removal(bool needs_confirmation) {
+    proto::OpenSession::Request opening;
+    opening.set_opening_id(1);
+    session_ = *cluster_.run(client_, [&] { return call<proto::OpenSession>(opening); });
+    proto::Remove::Request removal;
+    removal.set_directory_id(kRootInode);
+    removal.set_name("file");
+    removal.mutable_header()->set_request_id(1);
+    proto::RequestDeadline& deadline = *removal.mutable_header()->mutable_deadline();
+    deadline.set_term(session_->term());
+    deadline.set_time_ns(session_->leader_time_ns() + 1min / 1ns);
+    if (!needs_confirmation) deadline.set_confirmation_time_ns(deadline.time_ns());
+    client_.process->run_function([&] {
+      client_.scope->spawn([this, removal]() -> Task<> { std::ignore = co_await call<proto::Remove>(removal); });
+    });
+  }
+
+  SimulatedClient& client_ = cluster_.add_rpc_client(Role::kClient);
+  Route route_{cluster_.get_server(leader_).record.address()};
+  std::optional<proto::OpenSession::Response> session_;
+};
+
+// The removal waits for the read lease of the paused client.
+TEST_F(ManualSessionTest, ARelayCancelsTheCallOfAClientWhoseConnectionCloses) {
+  route_.relay = cluster_.get_server((leader_ + 1) % cluster_.get_server_count()).record.address();
+  ASSERT_TRUE(impaired_.lookup("file").is_ok());
+  impaired_.get_client().process->pause();
+  start_removal(/*needs_confirmation=*/false);
+  simulator_.run_for(200ms);
+  ASSERT_EQ(client_.scope->get_task_count(), 1);
+  cluster_.crash_client(client_);
+  simulator_.reset_connections(client_.host);
+  simulator_.run_for(10s);
+  EXPECT_TRUE(other_.lookup("file").is_ok());
+}
+
+TEST_F(ManualSessionTest, ALeaderRepeatsAConfirmationRequestWhoseAnswerIsLost) {
+  start_removal(/*needs_confirmation=*/true);
+  proto::WaitForRecalls::Request poll;
+  poll.set_wait_ms(10'000);
+  poll.mutable_after()->set_term(session_->term());
+  proto::Recall recall;
+  for (int count = 0; count < 2; ++count) {
+    const auto response = cluster_.run(client_, [&] { return call<proto::WaitForRecalls>(poll); });
+    ASSERT_EQ(response->recalls_size(), 1);
+    recall = response->recalls(0);
+    *poll.mutable_after() = recall.order();
+  }
+  proto::ReleaseLeases::Request answer;
+  *answer.add_releases() = recall;
+  ASSERT_TRUE(cluster_.run(client_, [&] { return call<proto::ReleaseLeases>(answer); }).is_ok());
+  simulator_.run_for(100ms);
+  EXPECT_EQ(other_.lookup("file").get_code(), ErrorCode::kNotFound);
+}
+
+}  // namespace
+}  // namespace dcfs
