@@ -88,7 +88,7 @@ class Transfer:
     ) -> None:
         callback = NoOpCallback() if callback is None else callback
         if self.is_single_directory(source, target):
-            transfer_directory(source, target, self.recursive, callback, **options, **self.get_depth_option())
+            transfer_directory(source, target, self.recursive, callback, **options)
             return
         pairs = self.list_pairs(source, target)
         callback.set_size(len(pairs))
@@ -106,9 +106,10 @@ class Transfer:
     def is_single_directory(self, source: Any, target: Any) -> bool:
         """That case is left to fsspec, whose versions differ in whether an existing `target` gets a subdirectory.
 
-        They all mistake a path with brackets for a pattern.
+        They all mistake a path with brackets for a pattern. With `maxdepth`, they give the only file the name of
+        `target`, or ignore the depth.
         """
-        if not all(isinstance(path, str | os.PathLike) for path in (source, target)):
+        if self.maxdepth is not None or not all(isinstance(path, str | os.PathLike) for path in (source, target)):
             return False
         return not has_magic(self.source_file_system._strip_protocol(source)) and self.source_file_system.isdir(source)
 
@@ -141,7 +142,11 @@ class Transfer:
             depth = depth and depth - 1
             if depth == 0 or file_system.info(root)["islink"]:
                 return []
-        return sorted(file_system._list_tree(root, depth))
+        return sorted(
+            path
+            for path in file_system._list_tree(root, depth)
+            if len(PurePosixPath(path).relative_to(root).parts) != depth or not file_system.isdir(path)
+        )
 
     def _match_sources(self, source: Any, is_paired: bool = False) -> list[str]:
         """Keeps the order and the duplicates of a list."""

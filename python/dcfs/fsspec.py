@@ -375,7 +375,7 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         ignores_missing_sources = recursive if on_error is None else on_error != "raise"
         transfer = Transfer(self, self, recursive, maxdepth, ignores_missing_sources)
         if transfer.is_single_directory(path1, path2):
-            super().copy(path1, path2, recursive, on_error=on_error, **options, **transfer.get_depth_option())
+            super().copy(path1, path2, recursive, on_error=on_error, **options)
             return
         for source, target in transfer.list_pairs(path1, path2):
             try:

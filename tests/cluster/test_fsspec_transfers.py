@@ -59,6 +59,21 @@ def test_each_source_reaches_its_own_target(file_system, tmp_path, method_name):
     assert not target_system.exists(f"{tmp_path}/refused")
 
 
+@pytest.mark.parametrize("method_name", ["copy", "get", "put"])
+def test_maxdepth_changes_no_target(file_system, tmp_path, method_name):
+    local = fsspec.filesystem("file")
+    source_system = local if method_name == "put" else file_system
+    target_system = local if method_name == "get" else file_system
+    source, transfer = f"{tmp_path}/source", getattr(file_system, method_name)
+    source_system.makedirs(f"{source}/a/b")
+    source_system.pipe({f"{source}/1": b"1", f"{source}/a/b/3": b"3"})
+    for maxdepth, expected in (1, {"1": "1"}), (2, {"1": "1"}), (3, {"1": "1", "a/b/3": "3"}):
+        target = f"{tmp_path}/target-{maxdepth}"
+        transfer(source, target, recursive=True, maxdepth=maxdepth)
+        assert read_tree(target_system, target) == expected
+        assert target_system.exists(f"{target}/a") == (maxdepth > 1)
+
+
 def test_copy_overwrites_none_of_its_sources(file_system):
     file_system.pipe({"/a": b"a", "/b": b"b"})
     with pytest.raises(ValueError, match="also another source or target"):
