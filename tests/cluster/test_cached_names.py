@@ -106,6 +106,10 @@ def test_the_link_count_never_goes_back_during_an_unlink(prepare_cluster):
     check_link_count_during_removal(prepare_cluster, os.unlink, "directory/removed", "kept", 1)
 
 
+def test_the_link_count_of_a_directory_never_goes_back_during_an_rmdir(prepare_cluster):
+    check_link_count_during_removal(prepare_cluster, os.rmdir, "directory/subdirectory", "directory", 2)
+
+
 def test_getcwd_follows_a_move_whose_first_lookup_was_in_mkdir(mounts):
     first, second = mounts
     (first / "queued/job").mkdir(parents=True)

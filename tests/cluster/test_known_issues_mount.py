@@ -14,10 +14,7 @@ from harness import MIB, make_data, run_command
 from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import (
     BLOCK_SIZE,
-    FALLOC_FL_KEEP_SIZE,
-    FALLOC_FL_PUNCH_HOLE,
     LOCK_FORMAT,
-    allocate_range,
     open_descriptor,
     pack_lock,
     requires_root,
@@ -27,7 +24,6 @@ from system_calls import (
     transfer_asynchronously,
     try_lock,
 )
-from test_cached_names import check_link_count_during_removal
 from test_limits import mount_with_small_memory
 from test_mapping_races import repeat_in_child, requires_x86_64
 from test_mappings import repeat_for
@@ -117,16 +113,6 @@ def test_getcwd_follows_a_rename_by_another_mount(mounts):
     assert run_in_child(get_renamed_directory) == str(second / "new")
 
 
-@pytest.mark.xfail(strict=False, reason="st_blocks is too high until the extents of a large hole are erased")
-def test_st_blocks_follows_a_large_hole(cluster):
-    with open_descriptor(cluster.mount() / "file", os.O_RDWR | os.O_CREAT) as descriptor:
-        for index in range(4000):
-            os.pwrite(descriptor, b"x" * BLOCK_SIZE, 2 * index * BLOCK_SIZE)
-        os.fsync(descriptor)
-        allocate_range(descriptor, FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, 0, 8000 * BLOCK_SIZE)
-        assert os.fstat(descriptor).st_blocks == 0
-
-
 @pytest.mark.xfail(strict=True, reason="a mount that was unmounted lazily no longer lowers the kernel's cached sizes")
 def test_a_detached_mount_follows_a_truncation(mounts):
     first, second = mounts
@@ -147,11 +133,6 @@ def test_listings_stay_within_the_memory_limit(cluster):
             for _ in range(2000):
                 next(stream)
         assert is_within_limit()
-
-
-@pytest.mark.xfail(strict=False, reason="a mount shows a directory's old link count during its own rmdir")
-def test_the_link_count_of_a_directory_never_goes_back_during_an_rmdir(prepare_cluster):
-    check_link_count_during_removal(prepare_cluster, os.rmdir, "directory/subdirectory", "directory", 2)
 
 
 @requires_x86_64

@@ -17,10 +17,13 @@ import pytest
 from harness import MIB, make_data, run_command, wait_until
 from system_calls import (
     BLOCK_SIZE,
+    FALLOC_FL_KEEP_SIZE,
+    FALLOC_FL_PUNCH_HOLE,
     LIBC,
     NOBODY,
     RENAME_EXCHANGE,
     RENAME_NOREPLACE,
+    allocate_range,
     expect_errno,
     open_descriptor,
     pack_lock,
@@ -289,3 +292,12 @@ def test_termination_unmounts_and_commits_buffered_writes(cluster):
         os.close(descriptor)
     assert not first.is_mount()
     assert (second / "file").read_bytes() == b"contents"
+
+
+def test_st_blocks_follows_a_large_hole(cluster):
+    with open_descriptor(cluster.mount() / "file", os.O_RDWR | os.O_CREAT) as descriptor:
+        for index in range(4000):
+            os.pwrite(descriptor, b"x" * BLOCK_SIZE, 2 * index * BLOCK_SIZE)
+        os.fsync(descriptor)
+        allocate_range(descriptor, FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE, 0, 8000 * BLOCK_SIZE)
+        assert os.fstat(descriptor).st_blocks == 0

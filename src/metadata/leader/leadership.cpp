@@ -84,6 +84,7 @@ void Leadership::mirror_write(std::string_view key, std::optional<std::string_vi
       break;
     case Table::kDiscards:
       discarding_inode_ids.erase(id);
+      allocation_counts.erase(id);
       if (value) {
         discarding_inode_ids.insert(id);
         read_leases.recall(id, /*requester_id=*/0);

@@ -27,6 +27,11 @@ struct StripeRangeGrant {
   TimePoint time;
 };
 
+struct AllocationCount {
+  uint64_t version = 0;
+  uint64_t byte_count = 0;
+};
+
 // What a shard's leader keeps in memory for one term. Every request and background task runs in `scope`, so it is
 // cancelled only when the whole leadership ends, and a claim always outlasts the proposal that it protects.
 struct Leadership {
@@ -83,6 +88,7 @@ struct Leadership {
 
   std::map<InodeId, proto::OrphanRecord> orphans;
   std::set<InodeId> discarding_inode_ids;
+  std::map<InodeId, AllocationCount> allocation_counts;      // Of some of these.
   std::map<StripeId, StripeRangeGrant> stripe_range_grants;  // By the last id of the range.
   StripeHistory stripe_history;
   TimePoint next_lookup_time;  // For the pacing of garbage checks.

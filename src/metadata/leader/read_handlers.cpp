@@ -1,6 +1,7 @@
 // A read takes a claim, and then reads the state and grants its leases without suspending.
 #include <sys/stat.h>
 
+#include "metadata/leader/allocation_count.h"
 #include "metadata/leader/handlers.h"
 #include "metadata/leader/namespace_plan.h"
 #include "metadata/leader/participant.h"
@@ -17,7 +18,7 @@ constexpr uint32_t kMaxEntriesPerResponse = 2048;
 
 // Returns nothing if the attributes cannot be had without waiting.
 std::optional<proto::LeasedAttributes> lease_child(Leadership& leadership, InodeId inode_id, SessionId session_id) {
-  if (get_owner_shard(inode_id) != leadership.shard_id ||
+  if (get_owner_shard(inode_id) != leadership.shard_id || leadership.discarding_inode_ids.contains(inode_id) ||
       leadership.claims.has_claim(inode_id, ClaimMode::kExclusive) ||
       leadership.claims.has_claim(inode_id, ClaimMode::kPreparedEntries) ||
       leadership.write_leases.has_other_holder(inode_id, session_id)) {
@@ -85,10 +86,14 @@ Response<proto::GetAttributes> read_state(Leadership& leadership, const proto::G
   if (!request.ignores_buffered_writes() && leadership.write_leases.has_other_holder(request.inode_id(), session_id)) {
     co_await wait_for_buffered_writes(leadership, request.inode_id());
   }
+  if (!request.ignores_buffered_writes() && leadership.discarding_inode_ids.contains(request.inode_id())) {
+    co_await count_allocated_bytes(leadership, request.inode_id());
+  }
   const Claim claim = co_await claim_for_attributes(leadership, request.inode_id());
   DCFS_CO_ASSIGN_OR_RETURN(const auto inode, read_inode(leadership.get_state(), request.inode_id()));
   proto::GetAttributes::Response response;
   *response.mutable_inode() = leadership.lease_attributes(inode.attributes(), session_id);
+  correct_allocated_bytes(leadership, *response.mutable_inode()->mutable_attributes());
   co_return response;
 }
 
