@@ -88,6 +88,12 @@ Status ClientRuntime::disconnect_file_system() {
   return loop_.run_task([&] { return stop_file_system(); });
 }
 
+void ClientRuntime::set_pausing(bool is_pausing) {
+  loop_.run_task([&]() -> Task<> {
+    if (file_system_) co_await file_system_->set_pausing(is_pausing);
+  });
+}
+
 Task<Status> ClientRuntime::start_file_system() {
   DCFS_CO_RETURN_IF_ERROR(co_await cluster_->wait_for_map(kMapTimeout));
   FileSystemOptions options = config_.file_system;

@@ -29,6 +29,8 @@ class ClientRuntime {
   void open_write_connections();
   // Commits the buffered writes and closes the sessions. Only the first call has an effect.
   Status disconnect_file_system();
+  // FileSystem::set_pausing(), if there is a file system client.
+  void set_pausing(bool is_pausing);
   // connect_file_system() and disconnect_file_system() for a caller on the loop, which may cancel them.
   Task<Status> start_file_system();
   Task<Status> stop_file_system();

@@ -49,6 +49,9 @@ struct FileSystem::Components : client::SessionObserver {
     metadata_cache.drop_shard(shard);
     files.handle_read_lease_loss(shard);
   }
+  bool has_locks_or_writers(ShardId shard) const override {
+    return locks.has_owners(shard) || files.has_writers(shard);
+  }
   bool watches_sizes() const override { return files.has_kernel_cache(); }
   void handle_revocation(const proto::Revocation& revocation) override {
     if (revocation.kind() == proto::Revocation::WRITE_LEASES || locks.drop_inode(revocation.inode_id())) {
@@ -107,6 +110,8 @@ Task<Status> FileSystem::disconnect() {
   co_await components_->space_credit.return_spare_credit();
   co_return sync_status.is_ok() ? close_status : sync_status;
 }
+
+Task<> FileSystem::set_pausing(bool is_pausing) { return components_->sessions.set_pausing(is_pausing); }
 
 Task<Result<proto::Attributes>> FileSystem::lookup(InodeId directory, std::string name, RemoteWrites remote_writes) {
   return components_->files.lookup(directory, std::move(name), remote_writes);

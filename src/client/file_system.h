@@ -41,6 +41,9 @@ class FileSystem {
   Task<Status> connect(Duration timeout);
   // Commits buffered writes and closes the sessions.
   Task<Status> disconnect();
+  // Tells the shards on which the client has locks or writers that its executor is about to pause, or has resumed. They
+  // revoke nothing during such a pause, for a limited time. A shard that does not answer delays it only briefly.
+  Task<> set_pausing(bool is_pausing);
 
   Task<Result<proto::Attributes>> lookup(InodeId directory, std::string name,
                                          RemoteWrites remote_writes = RemoteWrites::kIncluded);

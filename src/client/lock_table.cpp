@@ -87,6 +87,11 @@ Task<Status> LockTable::wait_for_process_lock(proto::SetLock::Request request, u
   co_return make_error(ErrorCode::kInterrupted, "a signal ended the wait for a lock");
 }
 
+bool LockTable::has_owners(ShardId shard) const {
+  const auto entry = owners_.lower_bound({make_sharded_id(shard, 0), 0, false});
+  return entry != owners_.end() && get_owner_shard(std::get<0>(entry->first)) == shard;
+}
+
 std::vector<proto::LockWaitChain> LockTable::list_wait_chains(ShardId shard) const {
   if (waits_.get_chains().empty()) return {};
   std::set<uint64_t> holders;

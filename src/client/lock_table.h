@@ -22,6 +22,8 @@ class LockTable {
   // FileSystem::wait_for_process_lock().
   Task<Status> wait_for_process_lock(proto::SetLock::Request request, uint32_t opener_process_id,
                                      std::function<bool()> is_interrupted);
+  // True if a lock on `shard` is held or requested.
+  bool has_owners(ShardId shard) const;
   // Returns those whose owner holds a record lock on `shard`.
   std::vector<proto::LockWaitChain> list_wait_chains(ShardId shard) const;
   // For a close. It starts with the call, and after an error or a cancellation it continues in the background, before

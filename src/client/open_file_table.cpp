@@ -81,8 +81,10 @@ Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags, pro
     if (!S_ISREG(attributes.mode())) {
       co_return make_error(ErrorCode::kInvalidArgument, "inode {} is not a regular file", inode);
     }
-    if (attributes.link_count() == 0 && !flags.may_be_unlinked) {
-      co_return make_error(ErrorCode::kStaleInode, "inode {} was unlinked", inode);
+    if (attributes.link_count() == 0) {
+      if (!flags.may_be_unlinked) co_return make_error(ErrorCode::kStaleInode, "inode {} was unlinked", inode);
+      // A purge waits only for a renewal after the unlink, and the other client may close the file at any time.
+      DCFS_CO_RETURN_IF_ERROR(co_await file->session.wait_until_listed(inode));
     }
   }
   if (flags.truncate) {
@@ -293,6 +295,13 @@ std::vector<InodeId> OpenFileTable::list_inodes(ShardId shard) const {
     inodes.push_back(position->first);
   }
   return inodes;
+}
+
+bool OpenFileTable::has_writers(ShardId shard) const {
+  return std::ranges::any_of(list_inodes(shard), [this](InodeId inode) {
+    const std::shared_ptr<OpenFile> file = find_file(inode);
+    return !file->pipeline.is_empty() || file->handles.has_open_handle_with(&OpenFlags::is_writable);
+  });
 }
 
 Task<> OpenFileTable::wait_for_read_holds(ShardId shard, uint64_t term) {

@@ -50,6 +50,8 @@ class OpenFileTable {
   void handle_fencing(ShardId shard, const std::vector<InodeId>& inodes_with_lost_locks);
   TimePoint get_earliest_lookup_time() const;
   std::vector<InodeId> list_inodes(ShardId shard) const;
+  // True if a file of `shard` has uncommitted writes or a writable handle.
+  bool has_writers(ShardId shard) const;
   // Waits for the end of the read holds on the shard's files that began before `term`.
   Task<> wait_for_read_holds(ShardId shard, uint64_t term);
 

@@ -39,6 +39,25 @@ Task<Status> ShardSession::wait_until_valid(TimePoint deadline) {
   return wait_for_renewal({now, std::min(deadline - now, kNoTimeout)}, /*accepts_late_renewal=*/false);
 }
 
+Task<Status> ShardSession::wait_until_listed(InodeId inode) {
+  const TimePoint start_time = get_time();
+  while (!std::ranges::binary_search(listed_inodes_, inode)) {
+    DCFS_CO_RETURN_IF_ERROR(check_reachable(start_time));
+    request_renewal();
+    co_await validity_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+  }
+  co_return Status();
+}
+
+Task<> ShardSession::set_pausing(bool is_pausing) {
+  is_pausing = is_pausing && is_valid() && observer_.has_locks_or_writers(shard_);
+  if (std::exchange(is_pausing_, is_pausing) == is_pausing) co_return;
+  request_renewal();
+  const TimePoint deadline = get_time() + timeouts::kStallTimeout;
+  while (is_pause_announced_ != is_pausing && co_await validity_changed_.wait_until(deadline)) {
+  }
+}
+
 Task<Status> ShardSession::wait_for_renewal(Timeout timeout, bool accepts_late_renewal) {
   // After a failed request the kernel at once repeats it, or sends one that has waited for the same lock. Its system
   // call has used up its timeout, so it waits only as long as a shard that has just returned needs to answer.
@@ -182,6 +201,7 @@ Task<> ShardSession::renew_session() {
     pending_requests_.observe_leader(
         {response->term(), response->leader_time_ns(), response->orphan_mark(), send_time, get_time()});
     is_listing_due_ |= pending_requests_.confirm_renewal(request);
+    is_pause_announced_ = request.is_pausing();
     is_other_shard_unreachable_ = response->is_other_shard_unreachable();
     if (!response->is_log_stalled()) last_answer_time_ = get_time();
     extend_validity(send_time);
@@ -200,6 +220,7 @@ void ShardSession::describe_client_state(proto::RenewSession::Request& request) 
   pending_requests_.describe(request, revocation_index_, observer_.get_earliest_lookup_time());
   const std::vector<proto::LockWaitChain> chains = observer_.list_lock_wait_chains(shard_);
   request.mutable_lock_wait_chains()->Assign(chains.begin(), chains.end());
+  request.set_is_pausing(is_pausing_);
   request.set_write_progress_count(observer_.get_write_progress_count());
   request.set_first_pinned_stripe_id(write_pins_.empty() ? 0 : std::ranges::min(write_pins_ | std::views::values));
   request.clear_storing_inode_ids();
@@ -321,6 +342,10 @@ proto::RequestHeader ShardSession::make_header() const {
 void ShardSession::abandon_request(proto::RequestHeader& header) {
   if (!header.has_deadline() || header.deadline().is_abandoned()) return;
   pending_requests_.abandon(header);
+  request_renewal();
+}
+
+void ShardSession::request_renewal() {
   is_listing_due_ = true;
   renewal_needed_.notify_all();
 }
@@ -353,6 +378,12 @@ ShardSession& SessionTable::get_session(InodeId inode) {
   ShardSession& session = sessions_.try_emplace(shard, context_, shard).first->second;
   session.record_use();
   return session;
+}
+
+Task<> SessionTable::set_pausing(bool is_pausing) {
+  TaskScope calls;
+  for (auto& [shard, session] : sessions_) calls.spawn(session.set_pausing(is_pausing));
+  co_await calls.join();
 }
 
 Task<Status> SessionTable::close_all() {

@@ -38,6 +38,8 @@ class SessionObserver {
   virtual std::vector<proto::LockWaitChain> list_lock_wait_chains(ShardId /*shard*/) const { return {}; }
   // Returns the start of the earliest lookup whose result may be about to be opened, or TimePoint::max().
   virtual TimePoint get_earliest_lookup_time() const { return TimePoint::max(); }
+  // False if a revocation could cost the client nothing.
+  virtual bool has_locks_or_writers(ShardId /*shard*/) const { return true; }
   virtual bool watches_sizes() const { return false; }
   // Increases while the client's writes to the drives advance.
   virtual uint64_t get_write_progress_count() const = 0;
@@ -93,6 +95,10 @@ class ShardSession {
   Task<Status> wait_until_open() {
     return wait_for_renewal({get_time(), kOperationTimeout}, /*accepts_late_renewal=*/true);
   }
+  // Waits until the shard knows that `inode`, which must stay open meanwhile, is open.
+  Task<Status> wait_until_listed(InodeId inode);
+  // FileSystem::set_pausing().
+  Task<> set_pausing(bool is_pausing);
   // Returns an error if the shard has been silent for kOperationTimeout, all of it after `start`.
   Status check_reachable(TimePoint start) const;
   // Drops the read leases if `term` is new.
@@ -251,6 +257,7 @@ class ShardSession {
   Task<> send_releases();
   Task<Status> end_incarnation();
   void mark_fenced();
+  void request_renewal();
   void extend_validity(TimePoint send_time);
   // A late renewal does not make the session valid, but shows that it was open after `timeout.start_time`.
   Task<Status> wait_for_renewal(Timeout timeout, bool accepts_late_renewal);
@@ -284,6 +291,8 @@ class ShardSession {
   TimePoint last_answer_time_ = TimePoint::min();  // Of a leader whose log advances.
   std::vector<InodeId> listed_inodes_;  // Open by both the last answered renewal and the one in flight. Ascending.
   bool is_listing_due_ = false;         // The next renewal does not wait for its interval.
+  bool is_pausing_ = false;
+  bool is_pause_announced_ = false;  // By the last answered renewal.
   Status last_error_;
   bool is_other_shard_unreachable_ = false;
   bool is_closed_ = false;
@@ -312,6 +321,7 @@ class SessionTable {
 
   // Returns the session with the shard that owns `inode`. It lives as long as the table.
   ShardSession& get_session(InodeId inode);
+  Task<> set_pausing(bool is_pausing);
   Task<Status> close_all();
 
  private:

@@ -3,6 +3,7 @@
 #include "dcfs/dcfs.h"
 #include "library/directory.h"
 #include "library/file.h"
+#include "library/heap_exhaustion.h"
 #include "library/read_queue.h"
 
 // The definitions of the C API's opaque types, and what its functions share.
@@ -52,6 +53,7 @@ template <typename Object, typename Function>
 auto call_on_object(const Object* object, Function function) -> decltype(convert_result(function())) try {
   if (object == nullptr) return convert_result(Status(ErrorCode::kBadHandle, "the handle is NULL"));
   if (const Status status = object->get_connection().check_usable(); !status.is_ok()) return convert_result(status);
+  const BlockingCall call;
   return convert_result(function());
 } catch (const std::exception&) {
   return convert_exception();

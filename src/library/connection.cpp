@@ -68,20 +68,30 @@ ProcessState& get_process_state() {
 
 // A lock that another thread holds at the fork would stay locked in the child, and hang a new client there.
 void prepare_fork() {
+  const BlockingCall call;
   ProcessState& state = get_process_state();
   state.mutex.lock();
-  if (!state.is_exiting) state.pause.emplace(state.runtimes);
+  if (state.is_exiting) return;
+  // The fork of a large process outlasts a session's term, and glibc blocks every allocation meanwhile.
+  for (ClientRuntime* runtime : state.runtimes) runtime->set_pausing(true);
+  state.pause.emplace(state.runtimes);
 }
 
 void resume_after_fork() {
+  const BlockingCall call;
   ProcessState& state = get_process_state();
-  if (!state.is_exiting) state.pause.reset();
+  if (!state.is_exiting) {
+    state.pause.reset();
+    // It waits for the shards, because the parent of a daemon ends at once, and its locks must not outlast a term.
+    for (ClientRuntime* runtime : state.runtimes) runtime->set_pausing(false);
+  }
   state.mutex.unlock();
 }
 
 void reset_forked_child() {
   ProcessState& state = get_process_state();
   ++state.generation;
+  BlockingCall::forget_all();
   // Otherwise the servers would see the parent's connections as open for as long as the child lives.
   for (ClientRuntime* runtime : state.runtimes) {
     for (Executor* executor : runtime->list_executors())
@@ -141,6 +151,7 @@ Connection::Connection(Identity identity, std::unique_ptr<ClientRuntime> runtime
       runtime_(std::move(runtime)) {}
 
 Result<std::shared_ptr<Connection>> Connection::create(const std::filesystem::path& config_path) {
+  const BlockingCall call;
   static std::once_flag fork_handlers_installed;
   std::call_once(fork_handlers_installed, install_fork_handlers);
   static std::once_flag new_handler_installed;
@@ -178,6 +189,7 @@ void Connection::destroy(Connection* connection) {
 
 // Leaves the loops paused, because the libraries that they use are about to be torn down.
 void Connection::disconnect_all() {
+  const BlockingCall call;
   ProcessState& state = get_process_state();
   const std::lock_guard lock(state.mutex);
   if (state.is_exiting.exchange(true)) return;

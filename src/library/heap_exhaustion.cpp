@@ -19,6 +19,7 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration kAllocationRetryDelay = 10ms;
 
 std::atomic<std::new_handler> previous_handler = nullptr;
+std::atomic<int> blocking_call_count = 0;
 std::atomic<Clock::time_point> first_failure_time;
 std::atomic<Clock::time_point> last_failure_time;
 
@@ -32,8 +33,9 @@ bool is_client_thread() {
 void handle_allocation_failure() {
   if (is_client_thread()) {
     const Clock::time_point now = Clock::now();
-    if (last_failure_time.exchange(now) < now - timeouts::kProgressCheckInterval) first_failure_time = now;
-    // The thread that could free memory may be waiting for this one.
+    if (last_failure_time.exchange(now) < now - timeouts::kProgressCheckInterval || blocking_call_count == 0) {
+      first_failure_time = now;
+    }
     if (now < first_failure_time.load() + timeouts::kNoProgressTimeout) {
       return std::this_thread::sleep_for(kAllocationRetryDelay);
     }
@@ -44,6 +46,12 @@ void handle_allocation_failure() {
 }
 
 }  // namespace
+
+BlockingCall::BlockingCall() { ++blocking_call_count; }
+
+BlockingCall::~BlockingCall() { --blocking_call_count; }
+
+void BlockingCall::forget_all() { blocking_call_count = 0; }
 
 void install_new_handler() { previous_handler = std::set_new_handler(handle_allocation_failure); }
 

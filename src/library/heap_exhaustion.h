@@ -6,4 +6,17 @@ namespace dcfs::library {
 // std::bad_alloc, and a pause loses less than an abort. For other threads the previous new-handler stays in effect.
 void install_new_handler();
 
+// Spans a call in which a thread of the application may wait for a client. That thread may be the only one that could
+// free memory, so a client waits for memory without a limit only while there is no such call.
+class BlockingCall {
+ public:
+  BlockingCall();
+  BlockingCall(const BlockingCall&) = delete;
+  BlockingCall& operator=(const BlockingCall&) = delete;
+  ~BlockingCall();
+
+  // For a forked child, which lacks the other threads.
+  static void forget_all();
+};
+
 }  // namespace dcfs::library

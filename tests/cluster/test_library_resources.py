@@ -135,19 +135,31 @@ def test_a_queue_of_the_maximum_depth_completes_every_read(cluster, client):
     )
 
 
-def exhaust_heap(cluster, tmp_path, duration_seconds):
+def exhaust_heap(cluster, tmp_path, duration_seconds, has_waiting_call=False):
     source = r"""
+#include <fcntl.h>
 #include <malloc.h>
+#include <sys/file.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include <cstdlib>
+#include <thread>
 
 #include "dcfs/dcfs.hpp"
 
 int main(int, char** arguments) {
   mallopt(M_ARENA_MAX, 1);
   const dcfs::Client client(arguments[1]);
+  if (std::atoi(arguments[3]) != 0) {
+    dcfs_client* other = nullptr;
+    dcfs_file* files[2];
+    if (dcfs_connect(arguments[1], &other) != 0) return 1;
+    for (dcfs_file*& file : files) dcfs_open(other, "/lock", O_CREAT | O_RDWR, 0600, &file);
+    if (dcfs_flock(files[0], LOCK_EX) != 0) return 1;
+    std::thread(dcfs_flock, files[1], LOCK_EX).detach();
+    sleep(1);
+  }
   rlimit limit{4096, RLIM_INFINITY};
   setrlimit(RLIMIT_DATA, &limit);
   for (int round = 0; round < 100 * std::atoi(arguments[2]); ++round, usleep(10'000)) {
@@ -160,8 +172,42 @@ int main(int, char** arguments) {
   client.stat("/");
 }
 """
-    run_command(compile_program(source, tmp_path), cluster.config, str(duration_seconds), timeout=120)
+    run_command(
+        compile_program(source, tmp_path),
+        cluster.config,
+        str(duration_seconds),
+        str(int(has_waiting_call)),
+        timeout=120,
+    )
 
 
 def test_a_client_survives_an_exhausted_heap(cluster, tmp_path):
     exhaust_heap(cluster, tmp_path, duration_seconds=3)
+
+
+def test_a_client_survives_a_heap_that_stays_exhausted(cluster, tmp_path):
+    exhaust_heap(cluster, tmp_path, duration_seconds=30)
+
+
+def test_a_slow_fork_keeps_the_locks_of_the_parent(cluster):
+    # A fork handler that runs after those of libdcfs stands in for copying the page tables of 70 GiB.
+    source = """
+import ctypes, dcfs, fcntl, os, subprocess, sys
+
+CONTENDER = '''
+import contextlib, dcfs, fcntl, time
+file = dcfs.Client().open_raw("/lock")
+for _ in range(50):
+    with contextlib.suppress(BlockingIOError):
+        file.flock(fcntl.LOCK_EX | fcntl.LOCK_NB)
+    time.sleep(0.1)
+'''
+handler = ctypes.CFUNCTYPE(None)(lambda: subprocess.run([sys.executable, "-c", CONTENDER]).check_returncode())
+ctypes.CDLL(None)["__register_atfork"](handler, None, None, None)
+with dcfs.Client().open_raw("/lock", os.O_CREAT | os.O_RDWR) as file:
+    file.flock(fcntl.LOCK_EX)
+    if os.fork() == 0:
+        os._exit(0)
+    file.write(b"record")
+"""
+    run_python(cluster, source)

@@ -8,6 +8,8 @@ namespace {
 
 constexpr int kMaxRecallsPerResponse = 4096;
 constexpr size_t kMaxHostNameLength = 255;
+// An announced pause delays other clients no longer than a recall that makes no progress.
+constexpr Duration kMaxPauseDuration = timeouts::kRecallProgressTimeout - timeouts::kSessionTerm;
 
 // Only a confirmed leader may say that a session is closed: a deposed one has not seen the newest sessions.
 Task<Result<std::shared_ptr<Session>>> find_session(Leadership& leadership, const proto::RequestHeader& header) {
@@ -69,6 +71,7 @@ void record_client_state(Session& session, const proto::RenewSession::Request& r
   }
   if (request.renewal_number() < session.renewal_number) return;
   session.renewal_number = request.renewal_number();
+  session.pause_end_time = request.is_pausing() ? get_time() + kMaxPauseDuration : TimePoint::min();
   session.request_deadlines = request.request_deadlines();
   session.lock_wait_chains = request.lock_wait_chains();
   if (request.orphan_mark() < session.orphan_mark) return;

@@ -124,7 +124,7 @@ bool SessionTable::postpone_transfer() {
 }
 
 Duration SessionTable::get_silence(const Session& session) const {
-  if (session.running_renewal_count > 0) return 0s;
+  if (session.running_renewal_count > 0 || get_time() < session.pause_end_time) return 0s;
   // The clock is read first, so that a stall within this function is not counted.
   const TimePoint now = get_time();
   const TimePoint stall_end = stall_detector_.get_last_stall_end();

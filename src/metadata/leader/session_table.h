@@ -66,6 +66,7 @@ struct Session {
   TimePoint last_write_progress_time;
   Duration inherited_recall_stall{};  // From earlier leaders, until its writes progress.
   uint64_t renewal_number = 0;
+  TimePoint pause_end_time = TimePoint::min();  // Until then, its silence is announced.
   google::protobuf::Map<uint64_t, proto::RequestDeadline> request_deadlines;
   google::protobuf::RepeatedPtrField<proto::LockWaitChain> lock_wait_chains;
 

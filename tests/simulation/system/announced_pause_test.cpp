@@ -1,0 +1,59 @@
+// A client that announces a pause, as libdcfs does for a fork.
+#include "simulation/system/test_client.h"
+
+namespace dcfs {
+namespace {
+
+class AnnouncedPauseTest : public testing::Test {
+ protected:
+  void set_pausing(bool is_pausing) {
+    holder_.run([&](FileSystem& files) { return files.set_pausing(is_pausing); });
+  }
+
+  // Returns how long the other client waits for the holder's write.
+  Duration measure_attribute_delay() {
+    const TimePoint start_time = simulator_.get_time();
+    other_.get_attributes(file_.attributes.inode_id());
+    return simulator_.get_time() - start_time;
+  }
+
+  SimulatedCluster cluster_;
+  Simulator& simulator_ = cluster_.get_simulator();
+  TestClient holder_{cluster_};
+  TestClient other_{cluster_};
+  const CreatedFile file_ = holder_.create("file");
+  const Result<uint64_t> write_result_ = holder_.write(file_.handle, 0, "data");
+};
+
+TEST_F(AnnouncedPauseTest, ItKeepsItsBufferedWrites) {
+  set_pausing(true);
+  holder_.get_client().process->pause();
+  simulator_.schedule_event(simulator_.get_time() + 15s, [this] { holder_.get_client().process->resume(); });
+  EXPECT_EQ(other_.get_attributes(file_.attributes.inode_id()).size(), 4);
+  set_pausing(false);
+  EXPECT_TRUE(holder_.close(file_.handle).is_ok());
+}
+
+TEST_F(AnnouncedPauseTest, ACrashInItDelaysOthersForALimitedTime) {
+  set_pausing(true);
+  cluster_.crash_client(holder_.get_client());
+  EXPECT_LT(measure_attribute_delay(), 21s);
+}
+
+TEST_F(AnnouncedPauseTest, ACrashRightAfterItDelaysOthersForOneTerm) {
+  set_pausing(true);
+  set_pausing(false);
+  cluster_.crash_client(holder_.get_client());
+  EXPECT_LT(measure_attribute_delay(), 3100ms);
+}
+
+TEST_F(AnnouncedPauseTest, AnOutageDelaysItOnlyBriefly) {
+  simulator_.set_host_isolated(holder_.get_client().host, true);
+  const TimePoint start_time = simulator_.get_time();
+  set_pausing(true);
+  set_pausing(false);
+  EXPECT_LT(simulator_.get_time() - start_time, 1s);
+}
+
+}  // namespace
+}  // namespace dcfs
