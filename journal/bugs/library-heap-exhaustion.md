@@ -8,7 +8,11 @@
 
 **Fix:** A new-handler makes such a thread wait until the application has freed memory. To the cluster that is a pause.
 
-**Open:** After 25 s it still aborts, because the thread that could free memory may be waiting for the client. Catching the exception
-in the loop would continue with half-updated state, and could commit wrong data. An application that sets its own new-handler later replaces this one.
+It first gave up after 25 s in any case. It now waits without a limit while no call is in progress.
 
-**Tests:** `test_a_client_survives_an_exhausted_heap`. The open case: `test_a_client_survives_a_heap_that_stays_exhausted`.
+**Open:** If a call is in progress for 25 s of that time it still aborts, because the thread that could free memory may be that caller. Catching the exception
+in the loop would continue with half-updated state, and could commit wrong data. Stopping the loop for good and returning `ENOMEM` was designed but not built: the
+loop allocates under mutexes that callers need, such as a read queue's, so the abort would become a hang. An application that sets its own new-handler later replaces this one.
+
+**Tests:** `test_a_client_survives_an_exhausted_heap`, `test_a_client_survives_a_heap_that_stays_exhausted`. The open case:
+`test_a_client_survives_a_heap_that_stays_exhausted_during_a_call`.

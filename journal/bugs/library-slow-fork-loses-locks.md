@@ -1,4 +1,4 @@
-# A slow `fork` loses the parent's locks (open)
+# A slow `fork` lost the parent's locks
 
 **Found by:** the tester of client leads (a model).
 
@@ -10,7 +10,10 @@
 **Tried:** Leaving the event loops running cannot help, because glibc holds the locks of `malloc` throughout. In a C program with
 25 GiB mapped, a thread that only allocated stalled for all of the fork's 0.65 s.
 
-**Remaining option:** The client could ask its shards for a longer term before each `fork`. A client that died in the `fork`
-would then delay others by that term instead of 3 s.
+**Fix:** Before a `fork`, a client that has locks or writable files announces a pause in a renewal, and after it withdraws that. Meanwhile the shard
+does not count it as silent, for up to 17 s. The client's own lease still ends after 2.8 s, so no safety argument changes.
 
-**Test:** `tests/cluster/test_known_issues_library.py`: `test_a_slow_fork_keeps_the_locks_of_the_parent`, expected to fail.
+**Cost:** Two renewals for such a `fork`, and up to 1 s in an outage. A process that is killed inside its `fork` delays others by up to 17 s instead of 3 s.
+`RenewSession` has a new field, which 0.2.0 ignores. A new leader does not know of the pause.
+
+**Tests:** `AnnouncedPauseTest`, `test_a_slow_fork_keeps_the_locks_of_the_parent`.

@@ -1,10 +1,8 @@
-# A client showed an old link count during its own `unlink`
+# A client showed old link counts and times during its own change of an entry
 
 - **Found by** the metadata tester (a model).
-- **Symptom.** While the response was delayed, another mount saw 1 link, and the first mount then saw 2.
+- **Symptom.** While the response was delayed, another mount saw 1 link, and the first mount then saw 2. The same held for the link count and times of the directory, and for the change time of a renamed file.
 - **Cause.** The shard does not recall the requester's own lease, and the client bypassed its cache only for the name.
-- **Fix.** During a link, removal or rename, `stat` of the affected file asks the shard. If the name is not cached, that of every file does.
-- **Cost.** A round trip for each such `stat`.
-- **Still open.** The attributes of directories stay cached, because every path walk needs them, and would wait behind a stalled change:
-  `test_the_link_count_of_a_directory_never_goes_back_during_an_rmdir`.
-- **Test.** `test_the_link_count_never_goes_back_during_an_unlink`.
+- **Fix.** During a creation, link, removal or rename, `stat` of the directories and of the affected inodes asks the shard. If a name is not cached, that of every file and of the directory's subdirectories does.
+- **Cost.** A round trip for each such `stat`, and on a mount for each path walk through such a directory. The shard answers it without waiting for a change that is stalled or in doubt. The walks of libdcfs stay cached.
+- **Tests.** `OwnChangeTest`, `test_the_link_count_never_goes_back_during_an_unlink`, `test_the_link_count_of_a_directory_never_goes_back_during_an_rmdir`.

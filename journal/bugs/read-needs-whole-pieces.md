@@ -4,8 +4,9 @@
 
 **Cause.** A read gave up a whole piece for one bad block.
 
-**Fix.** A range that fails for corruption is read in halves, down to one block.
+**Fix.** A range that fails for corruption is read in halves, down to one block. The tester of the history fixes (a model) then saw, from reading, that it
+still waited 18 s and failed if one of the three pieces was on a lost or paused server. A bad block now splits the range whenever too few pieces are available.
 
 **Cost.** A read of a stripe that is really lost makes up to 12 attempts before it fails. Three bad blocks in one Clay codeword can still need the repair.
 
-**Test.** `LatentDamageTest.AClientReadsAStripeWithDamageInDifferentRowsOfFourPieces`.
+**Test.** `LatentDamageTest.AClientReadsAStripeWithDamageInDifferentRowsOfFourPieces`, `StripeIo.AReadSurvivesALostServerAndBadBlocksInDifferentRowsOfTwoPieces`.
