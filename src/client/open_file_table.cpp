@@ -6,6 +6,7 @@
 #include "client/file_leases.h"
 #include "client/scope_exit.h"
 #include "cluster/ownership.h"
+#include "common/timeouts.h"
 
 namespace dcfs::client {
 namespace {
@@ -306,9 +307,11 @@ bool OpenFileTable::has_writers(ShardId shard) const {
 
 Task<> OpenFileTable::wait_for_read_holds(ShardId shard, uint64_t term) {
   const auto is_old_read = [term](const HeldRange& hold) { return hold.lease_term < term; };
+  // The session is not renewed meanwhile. A read whose hold ends is repeated.
+  const TimePoint deadline = get_time() + timeouts::kSessionRenewalInterval;
   for (const InodeId inode : list_inodes(shard)) {
     const std::shared_ptr<OpenFile> file = find_file(inode);
-    if (file && file->holds.contains(is_old_read)) co_await file->holds.wait_for_existing(is_old_read);
+    if (file && file->holds.contains(is_old_read)) co_await file->holds.end_by_deadline(is_old_read, deadline);
   }
 }
 

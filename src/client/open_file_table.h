@@ -52,7 +52,7 @@ class OpenFileTable {
   std::vector<InodeId> list_inodes(ShardId shard) const;
   // True if a file of `shard` has uncommitted writes or a writable handle.
   bool has_writers(ShardId shard) const;
-  // Waits for the end of the read holds on the shard's files that began before `term`.
+  // Waits briefly for the read holds on the shard's files that began before `term`, and ends those that remain.
   Task<> wait_for_read_holds(ShardId shard, uint64_t term);
 
  private:

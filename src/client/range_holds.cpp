@@ -65,4 +65,12 @@ Task<> RangeHolds::wait_for_existing(Predicate predicate) {
   }
 }
 
+Task<> RangeHolds::end_by_deadline(Predicate predicate, TimePoint deadline) {
+  while (contains(predicate) && get_time() < deadline) co_await released_.wait_until(deadline);
+  for (auto hold = std::ranges::find_if(holds_, predicate); hold != holds_.end();
+       hold = std::ranges::find_if(holds_, predicate)) {
+    hold->release();
+  }
+}
+
 }  // namespace dcfs::client

@@ -69,6 +69,8 @@ class RangeHolds {
   uint64_t get_written_end() const;
   // Waits for the end of the holds that now exist and satisfy `predicate`. Later ones cannot starve the caller.
   Task<> wait_for_existing(Predicate predicate);
+  // Waits until no hold satisfies `predicate`, and ends those that still do at `deadline`.
+  Task<> end_by_deadline(Predicate predicate, TimePoint deadline);
 
  private:
   friend RangeHold;

@@ -34,6 +34,31 @@ TEST_F(ImpairedClientTest, AClientWithARoundTripOfOverASecondFindsANewLeader) {
   EXPECT_TRUE(status.is_ok()) << status.to_string();
 }
 
+// The read ends inside a block, and may be a part of a larger call, so it holds that block while it waits.
+TEST_F(ImpairedClientTest, ASlowReadCostsItsClientNoLeaseInAFailover) {
+  const std::string data = make_test_string(500'000, 1);
+  const FileHandle write_handle = other_.open(inode_, kWritable);
+  ASSERT_TRUE(other_.write(write_handle, 0, data).is_ok());
+  ASSERT_TRUE(other_.close(write_handle).is_ok());
+  simulator_.run_for(2s);
+  const FileHandle read_handle = impaired_.open(inode_, kReadOnly);
+  const CreatedFile log = impaired_.create("log");
+  cluster_.set_drives_reachable(impaired_.get_client(), false);
+  ASSERT_TRUE(impaired_.write(log.handle, 0, "record").is_ok());
+  impaired_.spawn([&](FileSystem&) -> Task<> {
+    const CallContinuation call{.thread_id = 1, .may_continue = true};
+    const Result<BufferChain> result = co_await impaired_.get_cut_calls().read(read_handle, 0, 400'000, call);
+    EXPECT_TRUE(result.is_ok() && flatten_chain(*result).get_string_view() == data.substr(0, 400'000));
+  });
+  simulator_.run_for(10ms);
+  cluster_.crash_server(leader_);
+  simulator_.schedule_event(simulator_.get_time() + 8s,
+                            [this] { cluster_.set_drives_reachable(impaired_.get_client(), true); });
+  EXPECT_EQ(other_.get_attributes(log.attributes.inode_id()).size(), 6);
+  EXPECT_TRUE(impaired_.close(log.handle).is_ok());
+  EXPECT_TRUE(simulator_.run_until([&] { return impaired_.is_idle(); }, 10s));
+}
+
 TEST_F(ImpairedClientTest, TheChangesOfALossyClientDoNotDelayAReader) {
   const FileHandle handle = other_.open(inode_, kWritable);
   ASSERT_TRUE(other_.write(handle, 0, "data").is_ok());
