@@ -14,15 +14,11 @@ constexpr Duration kRangeLifetime = timeouts::kStripeRangeLifetime / 2;
 Task<Result<StripeId>> StripeIdAllocator::allocate_id(InodeId inode) {
   ShardSession& session = sessions_.get_session(inode);
   IdRange& range = ranges_[get_owner_shard(inode)];
-  const auto is_usable = [&] {
-    return range.next_id < range.end_id && range.incarnation == session.get_incarnation() &&
-           get_time() < range.expiry_time;
-  };
   // A caller that skips ids to start its stripe in a certain slot needs consecutive ones. Callers that took turns at
   // the mutex could each get only the ids that the other needs, forever.
-  if (is_usable()) co_return range.next_id++;
+  if (range.is_usable(session)) co_return range.next_id++;
   const Semaphore::Permit lock = co_await range.mutex.acquire();
-  if (!is_usable()) {
+  if (!range.is_usable(session)) {
     const uint64_t incarnation = session.get_incarnation();
     proto::AllocateStripeIds::Request request;
     request.set_count(kIdsPerRange);
@@ -35,6 +31,18 @@ Task<Result<StripeId>> StripeIdAllocator::allocate_id(InodeId inode) {
     range.expiry_time = get_time() + kRangeLifetime;
   }
   co_return range.next_id++;
+}
+
+Task<Result<StripeId>> StripeIdAllocator::try_allocate_id(InodeId inode) {
+  const ShardSession& session = sessions_.get_session(inode);
+  if (IdRange& range = ranges_[get_owner_shard(inode)]; range.is_usable(session)) co_return range.next_id++;
+  const Future<Result<StripeId>> id;
+  TaskScope scope;
+  if (session.is_valid()) scope.spawn([&]() -> Task<> { id.set(co_await allocate_id(inode)); });
+  while (session.is_valid()) {
+    if (auto result = co_await run_with_deadline(id.wait(), session.get_expiry_time())) co_return *std::move(result);
+  }
+  co_return make_error(ErrorCode::kWouldBlock, "the session with shard {} has expired", get_owner_shard(inode));
 }
 
 ShardSession::Pin StripeIdAllocator::pin_ranges(InodeId inode) {

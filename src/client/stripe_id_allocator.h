@@ -13,6 +13,8 @@ class StripeIdAllocator {
 
   // Returns an unused id for a stripe of `inode`.
   Task<Result<StripeId>> allocate_id(InodeId inode);
+  // Like allocate_id(), but returns kWouldBlock instead of waiting while the session is not valid.
+  Task<Result<StripeId>> try_allocate_id(InodeId inode);
   // Keeps the ids that are allocated for `inode` from now on valid for a commit, however slow their stripes are.
   ShardSession::Pin pin_ranges(InodeId inode);
   // Stops using the range of `stripe`, which may have been closed.
@@ -20,6 +22,10 @@ class StripeIdAllocator {
 
  private:
   struct IdRange {
+    bool is_usable(const ShardSession& session) const {
+      return next_id < end_id && incarnation == session.get_incarnation() && get_time() < expiry_time;
+    }
+
     StripeId first_id = 0;
     StripeId next_id = 0;
     StripeId end_id = 0;

@@ -110,7 +110,7 @@ Task<Result<WritePipeline::StoredWrite>> WritePipeline::store_ahead(Buffer data,
 }
 
 Task<> WritePipeline::store_part(Buffer data, WriteReservation reservation, std::optional<StoreResult>& result) {
-  const ByteCharge sealed_charge = context_.scheduler.charge_sealed(data.size());
+  const ByteCharge sealed_charge = context_.scheduler.charge_sealed(context_.sessions.get_session(inode_), data.size());
   BufferChain chain{std::move(data)};
   result = co_await store_data(std::move(chain));
   if (result->is_ok()) reservation.consume_space(sum_raw_bytes(**result));
@@ -125,7 +125,7 @@ void WritePipeline::insert_stored(uint64_t offset, Buffer data, StoredWrite writ
   FragmentMap fragments;
   fragments.assign(range, {std::move(data), std::make_shared<WriteReservation>()});
   Batch& batch = add_batch(std::move(fragments));
-  batch.sealed_charge = context_.scheduler.charge_sealed(range.get_length());
+  batch.sealed_charge = context_.scheduler.charge_sealed(context_.sessions.get_session(inode_), range.get_length());
   batch.stripe_id_pin = std::move(write.stripe_id_pin);
   batch.extents = make_extents(list_runs(batch.fragments), write.stripes);
   start_commits();
@@ -253,7 +253,7 @@ Task<WritePipeline::StoreResult> WritePipeline::store_data(BufferChain data) {
 
 void WritePipeline::start_store(Batch& batch) {
   BufferChain data = collect_data(batch.fragments);
-  batch.sealed_charge = context_.scheduler.charge_sealed(get_total_size(data));
+  batch.sealed_charge = context_.scheduler.charge_sealed(context_.sessions.get_session(inode_), get_total_size(data));
   batch.extents.reset();
   batch.stripe_id_pin = context_.stripe_ids.pin_ranges(inode_);
   store_tasks_.spawn(finish_store(batch, store_data(std::move(data))), TrafficClass::kClientWrite);

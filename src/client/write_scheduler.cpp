@@ -123,7 +123,7 @@ Task<> WriteScheduler::wait_for_admission() {
 
 bool WriteScheduler::is_delaying_requests() const {
   // Without stripes in flight, the memory belongs to writes that may themselves be waiting for a hold.
-  return unadmitted_.bytes >= kMaxUnadmittedBytes ? sealed_.bytes > 0 : get_time() < queue_drain_deadline_;
+  return unadmitted_.bytes >= kMaxUnadmittedBytes ? count_sealed_bytes() > 0 : get_time() < queue_drain_deadline_;
 }
 
 Task<Status> WriteScheduler::wait_for_memory(uint64_t bytes, TimePoint start) {
@@ -136,7 +136,7 @@ Task<Status> WriteScheduler::wait_for_memory(uint64_t bytes, TimePoint start) {
 
 bool WriteScheduler::make_memory_available(uint64_t bytes, uint64_t limit) {
   if (memory_.bytes == 0 || memory_.bytes + bytes <= limit) return true;
-  while (sealed_.bytes < limit / 2 && !unsealed_files_.empty()) seal_oldest_file();
+  while (count_draining_bytes() < limit / 2 && !unsealed_files_.empty()) seal_oldest_file();
   return false;
 }
 
@@ -175,7 +175,8 @@ bool WriteScheduler::may_release_writer(uint64_t bytes) {
   const uint64_t limit = std::min(memory_limit_ / 3 + 2 * window_.get_size(), memory_limit_ / 4 * 3);
   const bool has_memory = make_memory_available(expected_.bytes + bytes, limit);
   // Without sealed data, waiting would free nothing.
-  return (has_memory || sealed_.bytes + expected_.bytes == 0) && backlog_.bytes + expected_.bytes <= kMaxBacklogBytes;
+  return (has_memory || count_draining_bytes() + expected_.bytes == 0) &&
+         backlog_.bytes + expected_.bytes <= kMaxBacklogBytes;
 }
 
 void WriteScheduler::consume_expected_writes(uint64_t bytes) {
@@ -188,7 +189,25 @@ void WriteScheduler::consume_expected_writes(uint64_t bytes) {
 }
 
 TimePoint WriteScheduler::get_progress_time() const {
-  return std::max(writer_.get_progress().time, sealed_.last_decrease_time);
+  TimePoint time = writer_.get_progress().time;
+  for (const auto& [session, sealed] : sealed_) time = std::max(time, sealed.last_decrease_time);
+  return time;
+}
+
+ByteCharge WriteScheduler::charge_sealed(const ShardSession& session, uint64_t bytes) {
+  return {sealed_.try_emplace(&session, ByteCharge::Counter{room_changed_}).first->second, bytes};
+}
+
+uint64_t WriteScheduler::count_sealed_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [session, sealed] : sealed_) bytes += sealed.bytes;
+  return bytes;
+}
+
+uint64_t WriteScheduler::count_draining_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [session, sealed] : sealed_) bytes += sealed.bytes > 0 && session->is_valid() ? sealed.bytes : 0;
+  return bytes;
 }
 
 Status WriteScheduler::check_progress(TimePoint start) const {
@@ -206,7 +225,17 @@ Status WriteScheduler::make_stall_error() const {
 Task<Result<std::vector<StripeWriter::StoredStripe>>> WriteScheduler::store(
     InodeId inode, BufferChain data, StripeWriter::AbandonedStripeHandler on_abandoned) {
   ByteCharge backlog(backlog_, std::max<uint64_t>(get_total_size(data), kMinStripeCost));
-  return store_in_window(inode, std::move(data), std::move(on_abandoned), std::move(backlog));
+  return store_with_ids(inode, std::move(data), std::move(on_abandoned), std::move(backlog));
+}
+
+// A stripe whose shard does not answer waits outside the window and the backlog, which the files of other shards need.
+Task<Result<std::vector<StripeWriter::StoredStripe>>> WriteScheduler::store_with_ids(
+    InodeId inode, BufferChain data, StripeWriter::AbandonedStripeHandler on_abandoned, ByteCharge backlog) {
+  for (const uint64_t cost = backlog.get_bytes();; backlog = {backlog_, cost}) {
+    auto stripes = co_await store_in_window(inode, data, on_abandoned, std::move(backlog));
+    if (stripes.get_code() != ErrorCode::kWouldBlock) co_return stripes;
+    DCFS_CO_RETURN_IF_ERROR(co_await stripe_ids_.allocate_id(inode));
+  }
 }
 
 Task<Result<std::vector<StripeWriter::StoredStripe>>> WriteScheduler::store_in_window(
@@ -220,7 +249,7 @@ Task<Result<std::vector<StripeWriter::StoredStripe>>> WriteScheduler::store_in_w
     if (!is_small && queue_latency) window_.record_completion(cost, *queue_latency);
     slot = {};
   };
-  const auto allocate_id = [this, inode] { return stripe_ids_.allocate_id(inode); };
+  const auto allocate_id = [this, inode] { return stripe_ids_.try_allocate_id(inode); };
   StripeWriter::Handlers handlers{std::move(on_abandoned), leave_window};
   co_return co_await writer_.write(std::move(data), allocate_id, TrafficClass::kClientWrite, std::move(handlers));
 }

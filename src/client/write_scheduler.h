@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <list>
+#include <map>
 
 #include "client/stripe/space_credit.h"
 #include "client/stripe_id_allocator.h"
@@ -98,9 +99,9 @@ class WriteScheduler {
   Status check_progress(TimePoint start) const;
 
   // True while stored data may wait for its commit without delaying any write.
-  bool has_spare_memory() const { return sealed_.bytes < memory_limit_ / 4; }
-  // Counts sealed data until it is committed.
-  ByteCharge charge_sealed(uint64_t bytes) { return {sealed_, bytes}; }
+  bool has_spare_memory() const { return count_sealed_bytes() < memory_limit_ / 4; }
+  // Counts sealed data until it is committed through `session`.
+  ByteCharge charge_sealed(const ShardSession& session, uint64_t bytes);
   // Stores `data` once the window has room. It counts as backlog from this call, not from the start of the task.
   Task<Result<std::vector<StripeWriter::StoredStripe>>> store(InodeId inode, BufferChain data,
                                                               StripeWriter::AbandonedStripeHandler on_abandoned);
@@ -116,11 +117,17 @@ class WriteScheduler {
     ByteCharge charge;
   };
 
+  Task<Result<std::vector<StripeWriter::StoredStripe>>> store_with_ids(
+      InodeId inode, BufferChain data, StripeWriter::AbandonedStripeHandler on_abandoned, ByteCharge backlog);
+  // Returns kWouldBlock if it lacks a stripe id while the session is not valid.
   Task<Result<std::vector<StripeWriter::StoredStripe>>> store_in_window(
       InodeId inode, BufferChain data, StripeWriter::AbandonedStripeHandler on_abandoned, ByteCharge backlog);
   Task<Status> wait_for_memory(uint64_t bytes, TimePoint start);
   // Whether `bytes` more fit under `limit`. If not, seals partial stripes unless those in flight will free enough.
   bool make_memory_available(uint64_t bytes, uint64_t limit);
+  uint64_t count_sealed_bytes() const;
+  // Omits the shards that do not answer, for whose commits the writers of other shards must not wait.
+  uint64_t count_draining_bytes() const;
   bool may_release_writer(uint64_t bytes);
   void consume_expected_writes(uint64_t bytes);
   TimePoint get_progress_time() const;
@@ -135,7 +142,7 @@ class WriteScheduler {
 
   Condition room_changed_;
   ByteCharge::Counter memory_{room_changed_};
-  ByteCharge::Counter sealed_{room_changed_};
+  std::map<const ShardSession*, ByteCharge::Counter> sealed_;
   ByteCharge::Counter backlog_{room_changed_};  // Sealed, and waiting for the window.
   Semaphore admission_{1};
   Condition admitted_;
