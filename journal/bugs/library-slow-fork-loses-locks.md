@@ -11,9 +11,10 @@
 25 GiB mapped, a thread that only allocated stalled for all of the fork's 0.65 s.
 
 **Fix:** Before a `fork`, a client that has locks or writable files announces a pause in a renewal, and after it withdraws that. Meanwhile the shard
-does not count it as silent, for up to 17 s. The client's own lease still ends after 2.8 s, so no safety argument changes.
+does not count it as silent, for up to 17 s. The client's own lease still ends after 2.8 s, so no safety argument changes. It first releases the write leases
+that cover no buffered write, because the `open` of a lock file would otherwise wait for the `fork`.
 
-**Cost:** Two renewals for such a `fork`, and up to 1 s in an outage. A process that is killed inside its `fork` delays others by up to 17 s instead of 3 s.
+**Cost:** Two renewals and those releases for such a `fork`, and up to 1 s in an outage. A process that is killed inside its `fork` delays others by up to 17 s instead of 3 s.
 `RenewSession` has a new field, which 0.2.0 ignores. A new leader does not know of the pause.
 
 **Tests:** `AnnouncedPauseTest`, `test_a_slow_fork_keeps_the_locks_of_the_parent`.

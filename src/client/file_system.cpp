@@ -6,6 +6,7 @@
 #include "client/lock_table.h"
 #include "client/open_file_table.h"
 #include "cluster/client_statistics.h"
+#include "common/timeouts.h"
 
 namespace dcfs {
 namespace {
@@ -111,7 +112,12 @@ Task<Status> FileSystem::disconnect() {
   co_return sync_status.is_ok() ? close_status : sync_status;
 }
 
-Task<> FileSystem::set_pausing(bool is_pausing) { return components_->sessions.set_pausing(is_pausing); }
+Task<> FileSystem::set_pausing(bool is_pausing) {
+  // A lease that stays only delays other clients until the pause has ended.
+  if (is_pausing)
+    co_await run_with_deadline(components_->files.release_clean_leases(), get_time() + timeouts::kStallTimeout);
+  co_await components_->sessions.set_pausing(is_pausing);
+}
 
 Task<Result<proto::Attributes>> FileSystem::lookup(InodeId directory, std::string name, RemoteWrites remote_writes) {
   return components_->files.lookup(directory, std::move(name), remote_writes);

@@ -298,6 +298,24 @@ std::vector<InodeId> OpenFileTable::list_inodes(ShardId shard) const {
   return inodes;
 }
 
+Task<Status> OpenFileTable::release_clean_leases() {
+  std::vector<std::shared_ptr<OpenFile>> releasing_files;
+  for (const auto& [inode, entry] : files_) {
+    std::shared_ptr<OpenFile> file = entry.lock();
+    if (!file->session.is_valid() || !file->pipeline.is_empty() || file->holds.contains(is_any_hold) ||
+        file->leases.is_acquiring() || pages_.overlaps(inode, kWholeFile, LeaseKind::kWrite)) {
+      continue;
+    }
+    if (const auto order = file->leases.release_all()) {
+      file->pipeline.seal_and_release(*order);
+      tasks_.spawn([file] { return drain_writes(*file); });
+      releasing_files.push_back(std::move(file));
+    }
+  }
+  for (const auto& file : releasing_files) DCFS_CO_RETURN_IF_ERROR(co_await file->pipeline.wait_for_release());
+  co_return Status();
+}
+
 bool OpenFileTable::has_writers(ShardId shard) const {
   return std::ranges::any_of(list_inodes(shard), [this](InodeId inode) {
     const std::shared_ptr<OpenFile> file = find_file(inode);

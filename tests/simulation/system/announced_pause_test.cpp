@@ -34,6 +34,17 @@ TEST_F(AnnouncedPauseTest, ItKeepsItsBufferedWrites) {
   EXPECT_TRUE(holder_.close(file_.handle).is_ok());
 }
 
+TEST_F(AnnouncedPauseTest, AFileWithoutBufferedWritesDelaysNobody) {
+  ASSERT_TRUE(holder_.sync(file_.handle).is_ok());
+  set_pausing(true);
+  holder_.get_client().process->pause();
+  EXPECT_LT(measure_attribute_delay(), 100ms);
+  holder_.get_client().process->resume();
+  set_pausing(false);
+  EXPECT_TRUE(holder_.write(file_.handle, 4, "more").is_ok());
+  EXPECT_EQ(other_.get_attributes(file_.attributes.inode_id()).size(), 8);
+}
+
 TEST_F(AnnouncedPauseTest, ACrashInItDelaysOthersForALimitedTime) {
   set_pausing(true);
   cluster_.crash_client(holder_.get_client());

@@ -18,7 +18,7 @@ class LostShardTest : public testing::TestWithParam<bool> {
     }
     std::vector<ServerId> ids;
     for (const auto& member : groups.find(get_raft_group_of_shard(1))->members()) ids.push_back(member.server_id());
-    std::ranges::stable_sort(ids, {}, [&](ServerId id) { return replica_counts[id]; });
+    std::ranges::sort(ids, {}, [&](ServerId id) { return std::pair(replica_counts[id], id); });
     ids.resize(3);
     return ids;
   }
