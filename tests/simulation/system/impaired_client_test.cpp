@@ -128,6 +128,11 @@ TEST_F(ManualSessionTest, ARelayCancelsTheCallOfAClientWhoseConnectionCloses) {
 
 TEST_F(ManualSessionTest, ALeaderRepeatsAConfirmationRequestWhoseAnswerIsLost) {
   start_removal(/*needs_confirmation=*/true);
+  client_.process->run_function([&] {
+    client_.scope->spawn([this]() -> Task<> {
+      for (;; co_await sleep_for(500ms)) std::ignore = co_await call<proto::RenewSession>({});
+    });
+  });
   proto::WaitForRecalls::Request poll;
   poll.set_wait_ms(10'000);
   poll.mutable_after()->set_term(session_->term());
