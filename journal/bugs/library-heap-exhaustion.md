@@ -8,7 +8,8 @@
 
 **Fix:** A new-handler makes such a thread wait until the application has freed memory. To the cluster that is a pause.
 
-It first gave up after 25 s in any case. It now waits without a limit while no call is in progress.
+It first gave up after 25 s in any case. It now waits without a limit while no call is in progress. The client tester (a model) saw from reading that
+the buffer pool threw without calling the handler, which it now does: `BufferPoolTest.AFailedAllocationCallsTheNewHandlerWithoutTheLock`.
 
 **Open:** If a call is in progress for 25 s of that time it still aborts, because the thread that could free memory may be that caller. Catching the exception
 in the loop would continue with half-updated state, and could commit wrong data. Stopping the loop for good and returning `ENOMEM` was designed but not built: the

@@ -5,4 +5,4 @@
 - **Cause.** The shard learned of the child's open only at its next renewal, and a purge waits only for renewals after the unlink.
 - **Fix.** The open of a file without a link waits until a renewal has listed it.
 - **Cost.** One renewal for such an open.
-- **Test.** `OpenOrphanTest.AFileThatIsReopenedAfterItsUnlinkOutlastsItsFirstHolder`.
+- **Test.** `OpenOrphanTest.AFileThatIsReopenedAfterItsUnlinkOutlastsItsEarlierHolder`.

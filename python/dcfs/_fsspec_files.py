@@ -78,6 +78,7 @@ class TransactionFile(io.BufferedWriter):
 
     def __init__(self, client: Client, path: str) -> None:
         self._client = client
+        self._process_id = os.getpid()
         self._path = path
         self._temporary_path = posixpath.join(posixpath.dirname(path), f".dcfs-transaction-{uuid.uuid4().hex}.tmp")
         self._has_failed = self._is_prepared = self._is_finished = False
@@ -112,6 +113,8 @@ class TransactionFile(io.BufferedWriter):
 
     def prepare(self) -> None:
         """Does all of commit() but the rename."""
+        if os.getpid() != self._process_id:
+            raise ChildProcessError(errno.ECHILD, "a forked child cannot commit a file of its parent", self._path)
         if self._is_prepared or self._is_finished:
             return
         self.ignore_current_exception()
@@ -153,7 +156,7 @@ class TransactionFile(io.BufferedWriter):
             self._is_finished = True
 
     def discard(self) -> None:
-        if self._is_finished:
+        if self._is_finished or os.getpid() != self._process_id:
             return
         self._is_finished = True
         with contextlib.suppress(OSError):

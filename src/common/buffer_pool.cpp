@@ -40,8 +40,19 @@ void BufferPool::visit_pages(uint8_t* begin, size_t size, const auto& visitor) {
 }
 
 uint8_t* BufferPool::allocate(size_t size) {
-  const std::lock_guard lock(mutex_);
-  if (free_by_size_.empty() || free_by_size_.rbegin()->first < size) add_region(size);
+  std::unique_lock lock(mutex_);
+  while (free_by_size_.empty() || free_by_size_.rbegin()->first < size) {
+    try {
+      add_region(size);
+    } catch (const std::bad_alloc&) {
+      // Like operator new. The handler may wait for other threads to release their buffers.
+      const std::new_handler handler = std::get_new_handler();
+      if (handler == nullptr) throw;
+      lock.unlock();
+      handler();
+      lock.lock();
+    }
+  }
   const auto [free_size, allocation] = *free_by_size_.lower_bound({size, nullptr});
   erase_free_range(allocation, free_size);
   if (free_size > size) insert_free_range(allocation + size, free_size - size);

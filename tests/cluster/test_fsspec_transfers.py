@@ -122,6 +122,19 @@ def test_a_transaction_commits_unclosed_wrappers_and_files_written_in_an_error_h
     assert file_system.cat("/default") == b"default"
 
 
+@pytest.mark.parametrize("commits", [False, True])
+def test_a_forked_child_cannot_end_the_transaction_of_its_parent(file_system, commits):
+    def end_transaction():
+        with pytest.raises(ChildProcessError) if commits else contextlib.nullcontext():
+            file_system.transaction.complete(commit=commits)
+
+    with file_system.transaction:
+        file_system.pipe("/file", b"data")
+        run_in_child(end_transaction)
+        assert not file_system.exists("/file")
+    assert file_system.cat("/file") == b"data"
+
+
 def test_a_nested_transaction_is_refused_and_leaves_the_outer_one_intact(file_system):
     with file_system.transaction:
         file_system.pipe("/first", b"1")

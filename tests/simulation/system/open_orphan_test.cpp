@@ -34,22 +34,18 @@ class OpenOrphanTest : public testing::Test, public RecoveryFixture {
   const std::string contents_ = expected.at("/file");
 };
 
-TEST_F(OpenOrphanTest, AFileThatIsReopenedAfterItsUnlinkOutlastsItsFirstHolder) {
-  const FileHandle first_handle = holder_.open(inode_, kReadOnly);
+TEST_F(OpenOrphanTest, AFileThatIsReopenedAfterItsUnlinkOutlastsItsEarlierHolder) {
+  std::deque<TestClient> holders{holder_};
+  FileHandle handle = holder_.open(inode_, kReadOnly);
   ASSERT_TRUE(holder_.remove("file").is_ok());
-  // The holders take turns, at every phase of their renewals.
-  TestClient other(cluster);
-  FileHandle handle = first_handle;
+  // Each new holder connects at another phase of the previous one's renewals.
   for (int round = 0; round < 10; ++round) {
-    cluster.get_simulator().run_for(1s + round * 50ms);
-    const FileHandle other_handle = other.open(inode_, {.may_be_unlinked = true});
-    ASSERT_TRUE(holder_.close(handle).is_ok());
-    cluster.get_simulator().run_for(1s + round * 50ms);
+    cluster.get_simulator().run_for(2s + round * 50ms);
     ASSERT_FALSE(is_purged(inode_));
-    handle = holder_.open(inode_, {.may_be_unlinked = true});
-    ASSERT_TRUE(other.close(other_handle).is_ok());
+    const FileHandle new_handle = holders.emplace_back(cluster).open(inode_, {.may_be_unlinked = true});
+    ASSERT_TRUE(holders[round].close(std::exchange(handle, new_handle)).is_ok());
   }
-  expect_readable(handle);
+  EXPECT_EQ(holders.back().read(handle, 0, kMiB), contents_);
 }
 
 TEST_F(OpenOrphanTest, AFileThatIsReplacedAllTheTimeOpensOverASlowNetwork) {

@@ -80,6 +80,17 @@ TEST(BufferPoolTest, FreedNeighboursServeALargerAllocation) {
   EXPECT_EQ(pool.allocate(768 * kKiB), allocations[1]);
 }
 
+TEST(BufferPoolTest, AFailedAllocationCallsTheNewHandlerWithoutTheLock) {
+  static BufferPool pool(4 * kMiB);
+  static int call_count = 0;
+  std::set_new_handler([] {
+    EXPECT_EQ(pool.get_cached_bytes(), 0);
+    if (++call_count % 2 == 0) std::set_new_handler(nullptr);
+  });
+  EXPECT_THROW(pool.allocate(size_t{1} << 60), std::bad_alloc);
+  EXPECT_EQ(call_count, 2);
+}
+
 TEST(BufferPoolTest, ReturnsOnlyUnusedPagesToTheKernel) {
   constexpr size_t kMaxCachedBytes = 2 * BufferPool::kHugePageSize;
   BufferPool pool(kMaxCachedBytes);
