@@ -60,6 +60,7 @@ struct FileSystem::Components : client::SessionObserver {
     }
   }
   uint64_t get_write_progress_count() const override { return write_scheduler.get_progress_count(); }
+  bool has_queued_writes() const override { return write_scheduler.has_queued_writes(); }
   void handle_fencing(ShardId shard) override { files.handle_fencing(shard, locks.drop_shard(shard)); }
   std::vector<InodeId> list_open_inodes(ShardId shard) const override { return files.list_inodes(shard); }
   std::vector<proto::LockWaitChain> list_lock_wait_chains(ShardId shard) const override {

@@ -223,10 +223,12 @@ void ShardSession::describe_client_state(proto::RenewSession::Request& request) 
   request.set_is_pausing(is_pausing_);
   request.set_write_progress_count(observer_.get_write_progress_count());
   request.set_first_pinned_stripe_id(write_pins_.empty() ? 0 : std::ranges::min(write_pins_ | std::views::values));
-  request.clear_storing_inode_ids();
+  std::set<InodeId> storing_inodes;
   for (auto pin = write_pins_.begin(); pin != write_pins_.end(); pin = write_pins_.upper_bound(pin->first)) {
-    request.add_storing_inode_ids(pin->first);
+    storing_inodes.insert(pin->first);
   }
+  if (observer_.has_queued_writes()) storing_inodes.insert(open_inodes.begin(), open_inodes.end());
+  request.mutable_storing_inode_ids()->Assign(storing_inodes.begin(), storing_inodes.end());
   *request.mutable_last_recall() = last_recall_;
 }
 

@@ -43,6 +43,8 @@ class SessionObserver {
   virtual bool watches_sizes() const { return false; }
   // Increases while the client's writes to the drives advance.
   virtual uint64_t get_write_progress_count() const = 0;
+  // True while the write-backs and calls that a recall waits for may be queued behind the writes of other files.
+  virtual bool has_queued_writes() const { return false; }
   // Waits until no operation in progress relies on a read lease from before `term`.
   virtual Task<> wait_for_lease_users(ShardId shard, uint64_t term) = 0;
   // Returns false if a kernel still has pages of the dropped read leases at `deadline`.

@@ -92,6 +92,8 @@ class WriteScheduler {
   Task<> wait_for_admission();
   // Whether requests may be queued behind wait_for_admission(), and stripes in flight will let them advance.
   bool is_delaying_requests() const;
+  // The same, or writes wait for memory.
+  bool has_queued_writes() const { return unadmitted_.bytes > 0 || is_delaying_requests(); }
   // Advances while this client's stripes do, even if they only wait in queues.
   uint64_t get_progress_count() const { return writer_.get_progress().count; }
   // Fails if no buffered write has progressed for timeouts::kNoProgressTimeout, all of it after `start`: with kNoSpace

@@ -51,8 +51,10 @@ class SimulatedMount : public TestClient, public KernelCache {
       co_await sleep_for(get_random()() % 1000 * 1us);
       Page& page = pages_.at(offset / kBlockSize);
       const Semaphore::Permit lock = co_await page.mutex.acquire();
-      if (std::exchange(page.is_dirty, false))
+      if (std::exchange(page.is_dirty, false)) {
+        co_await get_file_system().wait_for_write_admission();
         std::ignore = co_await get_file_system().write_back(handle, offset, page.data);
+      }
       page.data = {};
     }
   }
@@ -121,6 +123,23 @@ TEST_F(KernelCacheTest, ContendedPagesLoseNoStoreAndShowNoOldOneThroughTwoFailov
   for (uint64_t page = 0; page < kPageCount; ++page) {
     EXPECT_EQ(writer_.read(file_.handle, page * kBlockSize, kWriterCount), std::string(kWriterCount, kIncrementCount));
   }
+}
+
+TEST_F(KernelCacheTest, AWriteBackThatQueuesBehindTheWritesOfOtherFilesKeepsItsLease) {
+  SimulatedMount mount(cluster_, inode_, kMappable);
+  mount.run_access(0, 's');
+  const FileHandle other_handle = mount.create("other").handle;
+  simulator_.set_link_capacity(mount.get_client().host, {.bandwidth = kMiB, .queue_bytes = 64 * kKiB});
+  const Buffer data = make_test_data(kMiB, 1);
+  for (uint64_t index = 0; index < 120; ++index) {
+    mount.spawn([&, index](FileSystem& files) -> Task<> {
+      EXPECT_TRUE((co_await files.write(other_handle, index * kMiB, data)).is_ok());
+    });
+  }
+  simulator_.run_for(100ms);
+  const TimePoint start_time = simulator_.get_time();
+  EXPECT_EQ(writer_.read(file_.handle, 0, 1), "s");
+  EXPECT_GT(simulator_.get_time() - start_time, 25s);
 }
 
 TEST_F(KernelCacheTest, ACutOffMountDropsItsPagesAndKeepsStoresThatNobodyNeeded) {
