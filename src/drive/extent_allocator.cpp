@@ -12,6 +12,9 @@ ExtentAllocator::Pin::~Pin() {
 }
 
 Status ExtentAllocator::initialize(Extent area, ExtentList used_extents) {
+  free_by_position_.clear();
+  free_by_size_.clear();
+  free_block_count_ = 0;
   std::ranges::sort(used_extents, {}, &Extent::first_block);
   uint64_t next_block = area.first_block;
   for (const Extent& extent : used_extents) {

@@ -22,7 +22,8 @@ class ExtentAllocator {
     ExtentList deferred_extents;  // Freed on destruction.
   };
 
-  // Frees all of `area` except `used_extents`. Returns kCorruption if those overlap or leave `area`.
+  // Frees all of `area` except `used_extents`. Returns kCorruption if those overlap or leave `area`, and can then be
+  // called again.
   Status initialize(Extent area, ExtentList used_extents);
 
   // Returns one extent if possible. Returns kNoSpace only if fewer than `block_count` blocks are free.

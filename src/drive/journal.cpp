@@ -50,19 +50,26 @@ Task<Status> Journal::recover() {
                                                  [this](const JournalRecord& record, uint32_t position) {
                                                    index_.apply_record(record, position);
                                                  }));
-  damaged_block_count_ = damaged_sequences_.size();
-  if (damaged_block_count_ > 0) {
+  const Extent data_area = superblock.geometry.get_data_area();
+  if (!damaged_sequences_.empty()) {
     const Status status =
         co_await check_for_foreign_data(device_, superblock.identity.format_id, superblock.geometry.block_count);
     if (status.get_code() == ErrorCode::kAlreadyExists) {
       co_return make_error(ErrorCode::kCorruption, "journal block {} was overwritten", *damaged_sequences_.begin());
     }
     DCFS_CO_RETURN_IF_ERROR(status);
-    DCFS_LOG_WARNING("a drive is opened with {} damaged journal blocks, and may lack pieces", damaged_block_count_);
-    remove_overwritten_pieces(index_, ring_);
     checked_sequence_ = ring_.get_bounds().head_sequence - 1;
   }
-  DCFS_CO_RETURN_IF_ERROR(allocator_.initialize(superblock.geometry.get_data_area(), index_.list_used_extents()));
+  // A block that an earlier replay could not read may be readable again, and list extents that have since been reused.
+  std::set<uint64_t> outdated_sequences;
+  if (!allocator_.initialize(data_area, index_.list_used_extents()).is_ok()) {
+    outdated_sequences = remove_overwritten_pieces(index_, ring_);
+    DCFS_CO_RETURN_IF_ERROR(allocator_.initialize(data_area, index_.list_used_extents()));
+  }
+  if (damaged_sequences_.empty()) damaged_sequences_ = std::move(outdated_sequences);
+  damaged_block_count_ = damaged_sequences_.size();
+  if (damaged_block_count_ > 0)
+    DCFS_LOG_WARNING("a drive is opened with {} damaged journal blocks, and may lack pieces", damaged_block_count_);
   // After a crash of the process, the replayed blocks may not be durable yet.
   DCFS_CO_RETURN_IF_ERROR(co_await device_.sync());
   DCFS_CO_RETURN_IF_ERROR(co_await superblock_writer_.initialize_copies(ring_.get_bounds()));

@@ -12,6 +12,8 @@ namespace {
 constexpr uint64_t kMaxBatchSize = 64;
 constexpr uint64_t kMinBatchesPerRing = 16;
 constexpr uint64_t kBatchesPerReplayRead = 4;
+// Stands for the checksum of a block that a replay found damaged. A later replay may find that block intact.
+constexpr uint32_t kUnknownChecksum = 0;
 constexpr Duration kSpaceRetryDelay = 1s;
 // A drive that commits nothing cannot be reconciled and frees no space, so in the end it is rebuilt.
 constexpr Duration kSpaceTimeout = 10min;
@@ -34,6 +36,7 @@ JournalRing::JournalRing(ScheduledDevice& device, const Superblock& superblock)
 Task<Result<std::set<uint64_t>>> JournalRing::replay(uint64_t durable_sequence, RecordVisitor visit_record) {
   const uint64_t chunk_size = kBatchesPerReplayRead * get_max_batch_size();
   std::set<uint64_t> damaged_sequences;
+  std::vector<uint64_t> unreadable_sequences;
   std::deque<Block> blocks;  // From the head.
   // The scan goes one batch beyond the end of the chain, to find the first block of any later batch.
   for (uint64_t sequence = tail_.sequence; sequence <= head_.sequence + get_max_batch_size(); sequence += chunk_size) {
@@ -56,13 +59,23 @@ Task<Result<std::set<uint64_t>>> JournalRing::replay(uint64_t durable_sequence, 
       DCFS_CO_ASSIGN_OR_RETURN(const bool is_in_use, co_await replay_block(blocks.front(), durable_sequence,
                                                                            visit_record, damaged_sequences));
       if (!is_in_use) break;
+      if (!blocks.front().contents.is_ok()) unreadable_sequences.push_back(blocks.front().sequence);
     }
     co_await yield_now();
   }
   // The block at the head may have been acknowledged, and the device may be failing only for a while. Nothing verifies
   // the unused blocks beyond it, so a bad sector among them must not fail the drive.
   DCFS_CO_RETURN_IF_ERROR(blocks.front().contents);
+  // A burst of errors may have ended just before the head was read.
+  for (const uint64_t sequence : unreadable_sequences) DCFS_CO_RETURN_IF_ERROR(co_await confirm_unreadable(sequence));
   co_return damaged_sequences;
+}
+
+Task<Status> JournalRing::confirm_unreadable(uint64_t sequence) {
+  DCFS_CO_ASSIGN_OR_RETURN(const std::vector<Block> blocks,
+                           co_await read_contents(sequence, 1, TrafficClass::kControl));
+  if (!blocks.front().contents.is_ok()) co_return Status();
+  co_return make_error(ErrorCode::kIoError, "journal block {} had a transient read error", sequence);
 }
 
 Task<Result<bool>> JournalRing::replay_block(const Block& block, uint64_t durable_sequence,
@@ -71,23 +84,24 @@ Task<Result<bool>> JournalRing::replay_block(const Block& block, uint64_t durabl
   const bool is_durable = sequence < durable_sequence;
   if (!block.contents.is_ok()) {
     if (!is_durable) co_return false;
-    // Records are given up only for an error that repeats.
-    DCFS_CO_ASSIGN_OR_RETURN(const std::vector<Block> blocks,
-                             co_await read_contents(sequence, 1, TrafficClass::kControl));
-    if (blocks.front().contents.is_ok()) co_return block.contents.get_status();
+    DCFS_CO_RETURN_IF_ERROR(co_await confirm_unreadable(sequence));
   }
   const std::optional<JournalBlockHeader> header =
       block.contents.is_ok() ? decode_journal_header(block.contents->get_span(), format_id_, sequence) : std::nullopt;
   std::vector<JournalRecord> records;
   if (header) {
     if (header->previous_checksum != head_.previous_checksum) {
+      const bool follows_damage =
+          damaged_sequences.contains(sequence - 1) || header->previous_checksum == kUnknownChecksum;
       // Otherwise it is left from a torn batch.
-      if (!is_durable && (header->index_in_batch != 0 || !damaged_sequences.contains(sequence - 1))) co_return false;
-      if (checksums_.empty()) {
+      if (!is_durable && (header->index_in_batch != 0 || !follows_damage)) co_return false;
+      if (!checksums_.empty()) {
+        damaged_sequences.insert(sequence - 1);
+        checksums_.back() = header->previous_checksum;
+      } else if (sequence == 0 ||
+                 (tail_.previous_checksum != kUnknownChecksum && header->previous_checksum != kUnknownChecksum)) {
         co_return make_error(ErrorCode::kCorruption, "journal block {} does not continue the superblock", sequence);
       }
-      damaged_sequences.insert(sequence - 1);
-      checksums_.back() = header->previous_checksum;
     }
     DCFS_CO_ASSIGN_OR_RETURN(records, decode_journal_records(*header, block.contents->get_span()));
   } else {
@@ -99,7 +113,7 @@ Task<Result<bool>> JournalRing::replay_block(const Block& block, uint64_t durabl
     }
   }
   for (const JournalRecord& record : records) visit_record(record, get_position(sequence));
-  head_ = {sequence + 1, header ? header->checksum : 0};
+  head_ = {sequence + 1, header ? header->checksum : kUnknownChecksum};
   checksums_.push_back(head_.previous_checksum);
   co_return true;
 }

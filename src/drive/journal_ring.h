@@ -51,6 +51,8 @@ class JournalRing {
   Task<Result<std::vector<Block>>> read_contents(uint64_t first_sequence, uint64_t block_count,
                                                  TrafficClass traffic_class);
   Task<Status> write_when_space_allows(ExtentList extents, Buffer blocks);
+  // Returns kIoError if the block can be read now: records are given up only for an error that persists.
+  Task<Status> confirm_unreadable(uint64_t sequence);
   // Advances the head past `block`, which is at the head. Returns false if the journal may end before it.
   Task<Result<bool>> replay_block(const Block& block, uint64_t durable_sequence, const RecordVisitor& visit_record,
                                   std::set<uint64_t>& damaged_sequences);

@@ -56,7 +56,8 @@ std::vector<JournalRecord> decode_confirmed_records(const Buffer& block, uint64_
   return {};
 }
 
-Task<Result<bool>> is_piece_intact(ScheduledDevice& device, Extent data_area, const PutRecord& record) {
+// A read error says nothing about the piece.
+Task<Result<bool>> may_piece_be_intact(ScheduledDevice& device, Extent data_area, const PutRecord& record) {
   const auto is_in_data_area = [&](const Extent& extent) {
     return extent.first_block >= data_area.first_block && extent.get_end_block() <= data_area.get_end_block();
   };
@@ -66,7 +67,7 @@ Task<Result<bool>> is_piece_intact(ScheduledDevice& device, Extent data_area, co
   const PieceShape shape = get_piece_shape(record.key, record.layout);
   const Buffer blocks = Buffer::allocate(shape.get_block_count() * kBlockSize);
   const Status status = co_await device.read(record.extents, blocks, TrafficClass::kControl);
-  if (status.get_code() == ErrorCode::kIoError) co_return false;
+  if (status.get_code() == ErrorCode::kIoError) co_return true;
   DCFS_CO_RETURN_IF_ERROR(status);
   PieceRange piece{record.layout.get_piece_index(record.key.stripe, record.key.slot.slot), 0,
                    blocks.slice(0, record.layout.piece_size), record.inline_checksums};
@@ -99,13 +100,13 @@ Task<Result<std::vector<JournalRecord>>> salvage_put_records(ScheduledDevice& de
   for (JournalRecord& record : candidates) {
     const auto* put = std::get_if<PutRecord>(&record);
     if (put == nullptr) continue;
-    DCFS_CO_ASSIGN_OR_RETURN(const bool is_intact, co_await is_piece_intact(device, data_area, *put));
-    if (is_intact) records.push_back(std::move(record));
+    DCFS_CO_ASSIGN_OR_RETURN(const bool may_be_intact, co_await may_piece_be_intact(device, data_area, *put));
+    if (may_be_intact) records.push_back(std::move(record));
   }
   co_return records;
 }
 
-void remove_overwritten_pieces(PieceIndex& index, const JournalRing& ring) {
+std::set<uint64_t> remove_overwritten_pieces(PieceIndex& index, const JournalRing& ring) {
   struct Allocation {
     Extent extent;
     PieceKey key;
@@ -121,12 +122,16 @@ void remove_overwritten_pieces(PieceIndex& index, const JournalRing& ring) {
     }
   }
   std::ranges::sort(allocations, {}, [](const Allocation& allocation) { return allocation.extent.first_block; });
+  std::set<uint64_t> sequences;
   for (auto first = allocations.begin(); first != allocations.end(); ++first) {
     for (auto second = std::next(first);
          second != allocations.end() && second->extent.first_block < first->extent.get_end_block(); ++second) {
-      index.apply_record(DeleteRecord{first->sequence < second->sequence ? first->key : second->key}, 0);
+      const Allocation& older = first->sequence < second->sequence ? *first : *second;
+      index.apply_record(DeleteRecord{older.key}, 0);
+      sequences.insert(older.sequence);
     }
   }
+  return sequences;
 }
 
 }  // namespace dcfs::drive

@@ -10,12 +10,13 @@ namespace dcfs::drive {
 // may be wrong, like any stored checksum.
 std::optional<std::string> salvage_inline_checksums(const PutRecord& record, const Buffer& block);
 
-// Returns the put records of a damaged `block` whose pieces are in `data_area` and match their checksums. Returns none
-// unless the damage is one byte, or only in unused bytes.
+// Returns the put records of a damaged `block` whose pieces are in `data_area` and, if readable, match their checksums.
+// Returns none unless the damage is one byte, or only in unused bytes.
 Task<Result<std::vector<JournalRecord>>> salvage_put_records(ScheduledDevice& device, Extent data_area, Buffer block);
 
-// A piece whose deletion was in a damaged block is back in `index`. Removes those whose blocks a later record has
-// taken.
-void remove_overwritten_pieces(PieceIndex& index, const JournalRing& ring);
+// A piece is back in `index` if its deletion is in a damaged block, or if its record was in a block that only an
+// earlier replay found damaged. Removes those whose blocks a later record has taken, and returns the sequences of their
+// records.
+std::set<uint64_t> remove_overwritten_pieces(PieceIndex& index, const JournalRing& ring);
 
 }  // namespace dcfs::drive

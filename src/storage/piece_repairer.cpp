@@ -42,16 +42,15 @@ Task<Result<proto::VerifyPieces::Outcome>> PieceRepairer::verify_piece(DriveId i
   DCFS_CO_ASSIGN_OR_RETURN(const auto drive, drives_.find_readable_drive(id));
   PieceStore& store = drive->get_store();
   Status status;
-  if (const auto layout = store.find_piece(key)) {
-    status = co_await read_and_verify(store, key, *layout, traffic_class);
+  if (store.find_piece(key) == expected_layout) {
+    status = co_await read_and_verify(store, key, expected_layout, traffic_class);
     if (status.is_ok()) co_return proto::VerifyPieces::INTACT;
   }
   // The failure of the whole drive is not repaired piece by piece.
   DCFS_CO_RETURN_IF_ERROR(store.get_failure());
 
-  const auto layout = store.find_piece(key);
-  if (!layout || status.get_code() == ErrorCode::kNotFound) {
-    queue_repair(id, key, layout.value_or(expected_layout));
+  if (store.find_piece(key) != expected_layout || status.get_code() == ErrorCode::kNotFound) {
+    queue_repair(id, key, expected_layout);
     co_return proto::VerifyPieces::MISSING;
   }
   record_damage(id, *drive, key, status, origin);
@@ -104,7 +103,7 @@ Task<> PieceRepairer::run_repair(DriveId id, PieceKey key, StripeLayout layout) 
 
 Task<Status> PieceRepairer::repair_piece(DriveId id, PieceKey key, StripeLayout layout) {
   if (!is_member(cluster_.get_map(), {id, key.slot})) co_return Status();
-  if (!needs_repair(id, key)) {
+  if (!needs_repair(id, key, layout)) {
     // Most reports of a missing piece come from a reader that raced with a deletion.
     if (co_await resolve_stripe(cluster_, key.stripe) != proto::ResolveStripes::REFERENCED) co_return Status();
     DCFS_CO_ASSIGN_OR_RETURN(const auto drive, drives_.find_writable_drive(id));
@@ -122,7 +121,7 @@ Task<Status> PieceRepairer::repair_piece(DriveId id, PieceKey key, StripeLayout 
 }
 
 Task<Status> PieceRepairer::rebuild_piece(DriveId id, PieceKey key, StripeLayout layout) {
-  if (!needs_repair(id, key)) co_return Status();
+  if (!needs_repair(id, key, layout)) co_return Status();
   const proto::GroupRecord& group = *cluster_.get_map().get_groups().find(key.slot.group);
   const uint32_t target_index = layout.get_piece_index(key.stripe, key.slot.slot);
   FetchRequest request{group.id(), key.stripe, layout, {}, {target_index}, TrafficClass::kGentleRebuild};
@@ -138,16 +137,17 @@ Task<Status> PieceRepairer::rebuild_piece(DriveId id, PieceKey key, StripeLayout
 
   DCFS_CO_ASSIGN_OR_RETURN(const auto drive, drives_.find_writable_drive(id));
   co_await drive->wait_for_piece(key);
-  if (!needs_repair(id, key)) co_return Status();
+  if (!needs_repair(id, key, layout)) co_return Status();
   DCFS_CO_RETURN_IF_ERROR(co_await drive->write_piece(
       key, layout, {std::move(pieces[0].data), std::move(pieces[0].checksums)}, TrafficClass::kGentleRebuild));
   drive->get_usage().get_corruption().repaired_bytes += layout.piece_size;
   co_return Status();
 }
 
-bool PieceRepairer::needs_repair(DriveId id, const PieceKey& key) const {
+bool PieceRepairer::needs_repair(DriveId id, const PieceKey& key, const StripeLayout& layout) const {
   const auto drive = drives_.find_writable_drive(id);
-  return drive.is_ok() && (*drive)->get_usage().is_damaged(key) && is_member(cluster_.get_map(), {id, key.slot});
+  if (!drive.is_ok() || !is_member(cluster_.get_map(), {id, key.slot})) return false;
+  return (*drive)->get_usage().is_damaged(key) || (*drive)->get_store().find_piece(key).value_or(layout) != layout;
 }
 
 }  // namespace dcfs::storage

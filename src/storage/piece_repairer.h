@@ -19,7 +19,7 @@ class PieceRepairer {
   PieceRepairer(ClusterClient& cluster, DriveSet& drives, SourceLoadTracker& loads, double share);
 
   // Reads the whole piece, and queues a repair if it is bad. A corrupt one also requests a scrub of its drive.
-  // `expected_layout` is used only if the piece is missing.
+  // One with another layout than `expected_layout` is missing, as it is for a read.
   Task<Result<proto::VerifyPieces::Outcome>> verify_piece(DriveId id, PieceKey key, StripeLayout expected_layout,
                                                           TrafficClass traffic_class, Origin origin = Origin::kReader);
   // Treats a stored piece as corrupt because of `error`, and queues its repair.
@@ -34,8 +34,9 @@ class PieceRepairer {
   Task<> run_repair(DriveId id, PieceKey key, StripeLayout layout);
   Task<Status> repair_piece(DriveId id, PieceKey key, StripeLayout layout);
   Task<Status> rebuild_piece(DriveId id, PieceKey key, StripeLayout layout);
-  // True if the drive is the slot's member and the piece is marked as damaged.
-  bool needs_repair(DriveId id, const PieceKey& key) const;
+  // True if the drive is the slot's member and the piece is marked as damaged, or has another layout than `layout`.
+  // In that case `layout` may be the wrong one, but then the other members have no sources for a repair.
+  bool needs_repair(DriveId id, const PieceKey& key, const StripeLayout& layout) const;
 
   ClusterClient& cluster_;
   DriveSet& drives_;

@@ -136,7 +136,7 @@ Task<Status> verify_piece(DriveThread& thread, const proto::VerifyPieces::Reques
   const PieceKey key{{stripe.group_id(), layout.get_slot(stripe.id(), piece.piece_index())}, stripe.id()};
   if (request.checks_presence_only()) {
     DCFS_CO_ASSIGN_OR_RETURN(const auto drive, thread.drives.find_readable_drive(request.drive_id()));
-    if (drive->get_store().find_piece(key)) response.set_outcomes(index, proto::VerifyPieces::INTACT);
+    if (drive->get_store().find_piece(key) == layout) response.set_outcomes(index, proto::VerifyPieces::INTACT);
     co_return Status();
   }
   DCFS_CO_ASSIGN_OR_RETURN(const auto outcome,

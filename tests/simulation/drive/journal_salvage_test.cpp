@@ -108,6 +108,83 @@ TEST(JournalSalvage, AJournalThatIsUnreadableForAWhileLosesNothing) {
   EXPECT_EQ(store.reopen().get_code(), ErrorCode::kIoError);
 }
 
+// The burst consists of `length` reads from read number `first`. One block also has a wrong byte, and is salvaged.
+TEST(JournalSalvage, ABurstOfReadErrorsDuringAReplayLosesNothing) {
+  constexpr StripeId kStripeCount = 40;
+  SimulatedStore store(kDriveSize);
+  for (StripeId stripe = 0; stripe < kStripeCount; ++stripe)
+    ASSERT_TRUE(is_success(store.run(write_valid_piece(*store, stripe))));
+  close_store(store);
+  store.drive.flip_bit(get_journal_offset(35) + 40);
+  const SimulatedDrive snapshot = store.drive;
+  for (int first = 2; first < 8; ++first) {
+    for (int length = 1; length < 80; ++length) {
+      store.crash();
+      store.drive.restore(snapshot);
+      store.should_fail_read = [=, index = 0](uint64_t, uint64_t) mutable {
+        ++index;
+        return index > first && index <= first + length;
+      };
+      const Status status = store.reopen();
+      ASSERT_TRUE(status.is_ok() || status.get_code() == ErrorCode::kIoError) << status.to_string();
+      close_store(store);
+      store.should_fail_read = {};
+      ASSERT_TRUE(is_success(store.reopen()));
+      ASSERT_EQ(store->get_statistics().piece_count, kStripeCount) << "first " << first << ", length " << length;
+    }
+  }
+}
+
+// In each opening other journal blocks are unreadable, and a crash can come before the tail has passed them.
+TEST(JournalSalvage, BlocksThatAreUnreadableInOneOpeningCostNoOtherPieceInTheNext) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    SimulatedStore store(kDriveSize, seed);
+    std::mt19937_64 random(seed);
+    std::set<StripeId> stripes;
+    StripeId next_stripe = 0;
+    const auto add_pieces = [&](uint64_t count) {
+      for (; count > 0; --count) {
+        ASSERT_TRUE(is_success(store.run(write_valid_piece(*store, next_stripe))));
+        stripes.insert(next_stripe++);
+      }
+    };
+    add_pieces(10 + random() % 20);  // Too few for a compaction, so each record is at the position of its stripe id.
+    close_store(store);
+    const uint64_t first_position = random() % next_stripe;
+    const uint64_t end_position = std::min(next_stripe, first_position + 1 + random() % 4);
+    for (StripeId stripe = first_position; stripe < end_position; ++stripe) stripes.erase(stripe);
+    store.should_fail_read = [=](uint64_t offset, uint64_t end_offset) {
+      return offset < get_journal_offset(end_position) && end_offset > get_journal_offset(first_position);
+    };
+    ASSERT_TRUE(is_success(store.reopen())) << "seed " << seed;
+    add_pieces(random() % 4);
+    store.should_fail_read = {};
+    for (int count = 0; count < 2; ++count) {
+      ASSERT_TRUE(is_success(store.reopen())) << "seed " << seed;
+      for (const StripeId stripe : stripes) ASSERT_TRUE(ValidPiece(stripe).is_stored_in(store)) << "seed " << seed;
+      add_pieces(2);
+    }
+  }
+}
+
+TEST(JournalSalvage, TheCommitAfterALastBlockThatIsUnreadableInOneOpeningSurvivesACrash) {
+  SimulatedStore store(kDriveSize);
+  // The first step of the compaction finds no live record, so the commit directly follows the unreadable block.
+  for (StripeId stripe = 0; stripe < 10; ++stripe) {
+    ASSERT_TRUE(is_success(store.run(write_valid_piece(*store, stripe))));
+    ASSERT_TRUE(is_success(store.run(store->delete_pieces({ValidPiece(stripe).key}))));
+  }
+  close_store(store);
+  store.should_fail_read = [](uint64_t offset, uint64_t end_offset) {
+    return offset <= get_journal_offset(19) && end_offset > get_journal_offset(19);
+  };
+  ASSERT_TRUE(is_success(store.reopen()));
+  ASSERT_TRUE(is_success(store.run(store->seal_group(1, 5))));
+  store.should_fail_read = {};
+  ASSERT_TRUE(is_success(store.reopen()));
+  EXPECT_EQ(store->get_sealed_version(1), 5);
+}
+
 TEST(JournalSalvage, DamageBesideTheRecordsLosesNoPieceThroughDeletionsAndPowerLosses) {
   for (uint64_t seed = 0; seed < 30; ++seed) {
     SimulatedStore store(kDriveSize, seed);

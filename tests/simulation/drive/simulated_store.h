@@ -1,6 +1,7 @@
 #pragma once
 
 #include "drive/superblock.h"
+#include "simulation/drive/read_error_device.h"
 #include "simulation/simulated_drive.h"
 #include "simulation/simulator.h"
 #include "support/test_pieces.h"
@@ -63,11 +64,13 @@ class SimulatedStore {
   Simulator simulator;
   SimulatedDrive drive;
   const drive::Geometry geometry;
+  ReadErrorDevice::Predicate should_fail_read;  // Takes effect at the next opening.
 
  private:
   BlockDevice& restart() {
     crash();
     device_ = drive.open_device();
+    if (should_fail_read) device_ = std::make_unique<ReadErrorDevice>(std::move(device_), should_fail_read);
     return *device_;
   }
 

@@ -169,6 +169,30 @@ TEST_F(RepairTest, AReportWithTheWrongLayoutStoresNoTruncatedPiece) {
   EXPECT_EQ(cluster.get_piece_count(group, {4, 4}), 0);
 }
 
+// The checksums of a piece do not cover its cell size.
+TEST_F(RepairTest, APieceWithAnotherLayoutThanItsStripeIsRepaired) {
+  const TestStripe stripe = cluster.commit_stripe(group);
+  cluster.delete_stripe(stripe, 4);
+  TestStripe other = stripe;
+  other.layout.cell_size *= 2;
+  ASSERT_EQ(cluster.write_piece(other, 4).get_message(), "");
+  EXPECT_EQ(*cluster.verify_piece(stripe, {4, 4}), proto::VerifyPieces::MISSING);
+  cluster.run_for(1s);
+  EXPECT_EQ(*cluster.verify_piece(other, {4, 4}), proto::VerifyPieces::MISSING);
+  EXPECT_EQ(*cluster.verify_piece(stripe, {4, 4}), proto::VerifyPieces::INTACT);
+  expect_pieces({stripe}, {4, 4});
+}
+
+TEST_F(RepairTest, AReportWithTheWrongLayoutDoesNotMakeAPieceDamaged) {
+  const TestStripe stripe = cluster.commit_stripe(group);
+  TestStripe other = stripe;
+  other.layout.cell_size *= 2;
+  ASSERT_TRUE(cluster.verify_piece(other, {4, 4}).is_ok());
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_usage(group, {4, 4}).damaged_piece_count(), 0);
+  EXPECT_EQ(*cluster.verify_piece(stripe, {4, 4}), proto::VerifyPieces::INTACT);
+}
+
 TEST_F(RepairTest, ACorruptPieceStaysAndIsReportedUntilATaskCanRepairIt) {
   const TestStripe stripe = cluster.commit_stripe(group);
   cluster.crash_server(0);
