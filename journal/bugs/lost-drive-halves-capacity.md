@@ -9,8 +9,9 @@ The loss of the whole server did not.
 
 **Cost.** If such a cluster is full, two further lost servers cannot be rebuilt. That was so before as well, for lack of domains.
 
-**Still open**, found by the tester of the fixes (a model). If two servers have each lost a drive, the budget is too large for the loss of a third: in 4 of 6 runs,
-3 to 5 of 115 stripes still lacked one piece after 55 s. The fix stays, because the old bug refused all writes after one fault, and this takes three and loses nothing.
-`test_a_full_cluster_of_five_servers_with_two_lost_drives_rebuilds_a_server` is its expected failure.
+**A regression**, found by the tester of the fixes (a model). If two servers had each lost a drive, the loss of a third left 3 to 5 of 115 stripes without one piece.
+The data fits, but only with each stripe on exactly one small survivor. The small ones were at 99% and the others at 87%, which is less than the tenth above the mean that
+starts the rebalancer. It now needs no such deviation while a rebuild lacks space. 4 of 10 simulated seeds failed before, and none of 12 after; they take up to 25 s.
 
-**Test.** `SpaceTest.OneLostDriveLeavesAsMuchSpaceAsTheLossOfItsServer`.
+**Tests.** `SpaceTest.OneLostDriveLeavesAsMuchSpaceAsTheLossOfItsServer`, `SpaceReserveTest.AFullClusterOfFiveServersWithTwoLostDrivesRebuildsAServer`
+and `test_a_full_cluster_of_five_servers_with_two_lost_drives_rebuilds_a_server`.

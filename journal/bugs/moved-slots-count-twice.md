@@ -14,4 +14,6 @@ The first version waited for 16 s after the last move. Filling a cluster can sta
 
 **Cost.** On a full cluster that is rebalancing, `ENOSPC` takes up to 26 s. If the moves outlast that, it can come early by those remaining bytes.
 
-**Test.** `GrowingClusterTest`.
+Slots that moved off a server on probation still counted twice, which a reviewer (a model) found by reading. Every move off a drive that is up and in service is now subtracted.
+
+**Tests.** `GrowingClusterTest` and `SpaceReserveTest.SlotsThatHaveMovedOffAServerOnProbationCountOnce`.

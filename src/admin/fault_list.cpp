@@ -119,6 +119,10 @@ void add_drive_faults(ServerId server_id, const proto::GetClusterStatus::Drive& 
                format_state(drive.state()), drive.failure());
     return;
   }
+  if (drive.lacks_underlying_space()) {
+    faults.add(Severity::kFailure,
+               "{} takes no data, because the file system or pool below it is full; free space there", name);
+  }
   if (drive.awaits_survey()) {
     faults.add(Severity::kWarning,
                "{} may have pieces that the recovered group table does not list yet; if that lasts, start every server",

@@ -161,7 +161,7 @@ class JournaledPieceStore final : public PieceStore {
     DriveStatistics statistics = device_.get_statistics();
     statistics.capacity_bytes = capacity_bytes_;
     statistics.used_bytes = capacity_bytes_ - allocator_.get_free_block_count() * kBlockSize;
-    if (refused_block_count_ > 0 || journal_->is_waiting_for_space()) statistics.used_bytes = capacity_bytes_;
+    statistics.lacks_underlying_space = refused_block_count_ > 0 || journal_->is_waiting_for_space();
     statistics.piece_count = index_.get_piece_count();
     statistics.damaged_journal_block_count = journal_->get_damaged_block_count();
     return statistics;

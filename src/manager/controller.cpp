@@ -65,7 +65,7 @@ Result<proto::Heartbeat::Response> Controller::answer_heartbeat(const proto::Hea
   for (const proto::DriveReport& report : heartbeat.drives()) {
     const std::optional<DriveId> drive = membership_.find_drive(id, report.format_id());
     if (!drive || !report.failure().empty()) continue;
-    space_.observe_drive(*drive, report.used_bytes());
+    space_.observe_drive(*drive, report);
     planner_.observe_bandwidth(*drive, report.bandwidth());
   }
   for (const proto::TaskProgress& progress : heartbeat.started_tasks()) planner_.observe_progress(progress);
@@ -341,6 +341,7 @@ proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::
         entry.set_failure(report.failure());
       }
       entry.set_path(report.path());
+      entry.set_lacks_underlying_space(report.has_stored_bytes());
       *entry.mutable_read_bytes() = report.read_bytes();
       *entry.mutable_written_bytes() = report.written_bytes();
     }

@@ -417,16 +417,18 @@ bool Membership::has_room_on_probation(ServerId server, const StateUpdate& updat
   return servers.size() <= std::max(kMinProbationLimit, state_.get_servers().size() / kServersPerProbation);
 }
 
-// A failed drive is out at once, so each failure counts as a whole grace period.
-void Membership::plan_drive_probation(const ManagerState::Drive& drive, bool has_failed, proto::DriveState& state,
-                                      StateUpdate& update) const {
-  const double score =
+// A failed drive is out at once, so each failure counts as a whole grace period. One that cannot read back its writes
+// is not failed, because its other pieces may be needed. Probation moves them.
+void Membership::plan_drive_probation(const ManagerState::Drive& drive, bool has_failed, bool has_unreadable_writes,
+                                      proto::DriveState& state, StateUpdate& update) const {
+  double score =
       std::min(get_downtime_score(drive, state_.get_settings()) + (has_failed ? 1 : 0), 2 * kMaxReformatScore);
+  if (has_unreadable_writes) score = std::max(score, kProbationStartScore);
   state.set_downtime_ms(to_milliseconds(score * get_downtime_unit(state_.get_settings())));
   if (state.is_on_probation() && state.failure().empty() && score <= kProbationEndScore) {
     state.set_is_on_probation(false);
     update.add_event(fmt::format("{} is stable: its probation ends", describe_drive(*drive.record)));
-  } else if (!state.is_on_probation() && has_failed && score >= kProbationStartScore &&
+  } else if (!state.is_on_probation() && (has_failed || has_unreadable_writes) && score >= kProbationStartScore &&
              has_room_on_probation(drive.record->server_id(), update)) {
     state.set_is_on_probation(true);
     update.add_event(
@@ -444,7 +446,8 @@ void Membership::plan_existing_drive(const ServerPlan& server, const ManagerStat
   if (surveyed_drives_.contains(record.id())) record.set_awaits_survey(false);
   const proto::Heartbeat::Request* heartbeat =
       record.mode() == proto::REMOVED ? nullptr : find_heartbeat(record.server_id());
-  if (const proto::DriveReport* report = heartbeat ? find_working_report(*heartbeat, record.format_id()) : nullptr) {
+  const proto::DriveReport* report = heartbeat ? find_working_report(*heartbeat, record.format_id()) : nullptr;
+  if (report != nullptr) {
     if (had_failed)
       update.add_event(
           fmt::format("drive {} of server {} is back at {}", report->index(), record.server_id(), report->path()));
@@ -452,6 +455,8 @@ void Membership::plan_existing_drive(const ServerPlan& server, const ManagerStat
     const bool is_returning = record.state() == proto::OUT && server.record.state() == proto::UP;
     if (had_failed || is_returning || server.has_restarted) state.set_restart_epoch(update.get_epoch());
     state.clear_failure();
+    if (report->has_stored_bytes() && !state.is_full())
+      update.add_event(fmt::format("{} takes no data: the storage below it is full", describe_drive(record)));
     state.set_is_full(is_drive_full(*report, state.is_full()));
     record.set_index(report->index());
     record.set_path(report->path());
@@ -466,7 +471,7 @@ void Membership::plan_existing_drive(const ServerPlan& server, const ManagerStat
   }
   // A drive that is gone after a restart was replaced by the operator.
   const bool has_failed = heartbeat != nullptr && !had_failed && !state.failure().empty() && !server.has_restarted;
-  plan_drive_probation(drive, has_failed, state, update);
+  plan_drive_probation(drive, has_failed, report != nullptr && report->has_unreadable_writes(), state, update);
   record.set_state(state.failure().empty() ? server.record.state() : proto::OUT);
   if (record.state() != proto::UP) state.clear_is_newer_than_outage();
   record.set_accepts_writes(accepts_writes(server, state) && record.mode() == proto::IN_SERVICE);

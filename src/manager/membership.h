@@ -62,8 +62,8 @@ class Membership {
                        StateUpdate& update) const;
   void plan_probation(ServerPlan& plan, double downtime_score, StateUpdate& update) const;
   // Sets the drive's downtime as of now. `has_failed` means in this update.
-  void plan_drive_probation(const ManagerState::Drive& drive, bool has_failed, proto::DriveState& state,
-                            StateUpdate& update) const;
+  void plan_drive_probation(const ManagerState::Drive& drive, bool has_failed, bool has_unreadable_writes,
+                            proto::DriveState& state, StateUpdate& update) const;
   // True unless too many other servers are on probation, or have a drive that is.
   bool has_room_on_probation(ServerId server, const StateUpdate& update) const;
   void plan_existing_drive(const ServerPlan& server, const ManagerState::Drive& drive, StateUpdate& update) const;

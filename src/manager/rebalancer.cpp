@@ -62,15 +62,17 @@ void Rebalancer::plan_changes(bool has_report_backlog, StateUpdate& update) {
   const bool is_growing = total_fill > (1 + kRapidGrowth) * std::exchange(last_total_fill_, total_fill);
   const DriveId drive_count = view_.state.get_drive_count();
   const bool has_new_drives = std::exchange(last_drive_count_, drive_count) != drive_count;
+  // The budget assumes even drives, so the moves that free the reserve are part of a rebuild, whatever the setting and
+  // however small the deviation.
+  const bool lacks_rebuild_space = may_lack_rebuild_space(view_);
   const double tolerance = (is_growing && !has_new_drives ? kRapidGrowthStartDeviation : kStartDeviation) * mean_fill;
   const auto is_underfull = [&](DriveId drive) { return sizes_.get_fill(drive) < mean_fill - tolerance; };
   // The drives that have had their turn to report would look overfull.
   const bool are_sizes_outdated = has_report_backlog && is_growing && !has_new_drives;
   const bool is_uneven =
       std::ranges::any_of(destinations, is_underfull) || !list_drives_above(mean_fill + tolerance).empty();
-  // The budget assumes even drives, so the moves that free the reserve are part of a rebuild, whatever the setting.
-  const bool is_enabled = view_.state.get_settings().is_rebalancing_enabled || may_lack_rebuild_space(view_);
-  if (is_enabled && (is_active_ || (is_uneven && !are_sizes_outdated))) {
+  const bool is_enabled = view_.state.get_settings().is_rebalancing_enabled;
+  if (lacks_rebuild_space || (is_enabled && (is_active_ || (is_uneven && !are_sizes_outdated)))) {
     start_moves(destinations, mean_fill, update);
   }
 

@@ -126,7 +126,9 @@ void RebuildPlanner::finish_task(const proto::GroupTaskResult& result, StateUpda
     if (result.unavailable_stripe_count() > group.state.unavailable_stripe_count()) {
       update.add_event(fmt::format("group {} has {} unavailable stripes", id, result.unavailable_stripe_count()));
     }
-    if (group.state.is_task_rebalancing()) moved_bytes_ += result.copied_bytes();
+    const GroupAssessment& assessment = view_.monitor.get_assessment(id);
+    if (replaced_slots != 0 && (replaced_slots & (assessment.unreachable_slots | assessment.leaving_slots)) == 0)
+      moved_bytes_ += result.copied_bytes();
     complete_task(view_.state, group, result, update);
     // A repetition achieves nothing in these cases until one of the group's drives changes, which ends the delay.
     const bool awaits_drive = result.unavailable_stripe_count() > 0 ||

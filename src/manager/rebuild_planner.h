@@ -34,7 +34,7 @@ class RebuildPlanner {
 
   // The monitor must be current, and `update` must be applied before the next call.
   void plan_changes(UsageState usage_state, StateUpdate& update);
-  // Returns the bytes of the rebalancing tasks that have succeeded since the last call.
+  // Returns the bytes that tasks have moved off drives that are up and in service since the last call.
   uint64_t take_moved_bytes() { return std::exchange(moved_bytes_, 0); }
   // Returns when plan_changes() is due even if nothing is observed.
   TimePoint get_next_deadline() const;

@@ -45,7 +45,13 @@ SpaceAllocator::SpaceAllocator(const ManagerState& state, const Topology& topolo
       declaration_deadline_(state.get_cluster().is_initialized() ? get_time() + kCreditRenewalInterval
                                                                  : TimePoint::min()) {}
 
-void SpaceAllocator::observe_drive(DriveId drive, uint64_t used_bytes) {
+void SpaceAllocator::observe_drive(DriveId drive, const proto::DriveReport& report) {
+  const uint64_t used_bytes = report.has_stored_bytes() ? report.stored_bytes() : report.used_bytes();
+  if (report.has_stored_bytes()) {
+    exhausted_drives_.insert(drive);
+  } else {
+    exhausted_drives_.erase(drive);
+  }
   if (drive >= used_bytes_.size()) used_bytes_.resize(drive + 1);
   report_times_.resize(used_bytes_.size());
   report_times_[drive] = get_time();
@@ -79,6 +85,7 @@ double SpaceAllocator::get_reference_fill() {
 }
 
 uint64_t SpaceAllocator::get_rebuild_room(DriveId drive) const {
+  if (exhausted_drives_.contains(drive)) return 0;
   return subtract_saturating(kMaxRebuildFill * state_.get_drive(drive).record->capacity_bytes(),
                              get_used_bytes(drive).value_or(0));
 }
@@ -162,7 +169,9 @@ Status SpaceAllocator::refresh() {
     if (state_.get_drive(drive).server->record->mode() == proto::MAINTENANCE && topology_.is_maintenance_enforced())
       continue;
     const placement::DriveProperties& properties = topology_.drives[drive - 1];
-    const uint64_t used_bytes = get_used_bytes(drive).value_or(mean_fill * properties.capacity_bytes);
+    const uint64_t used_bytes = exhausted_drives_.contains(drive)
+                                    ? properties.capacity_bytes
+                                    : get_used_bytes(drive).value_or(mean_fill * properties.capacity_bytes);
     DomainSpace& domain = domains[properties.domain];
     domain.capacity_bytes += properties.capacity_bytes;
     domain.used_bytes += used_bytes;

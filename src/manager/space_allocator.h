@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "manager/group_monitor.h"
@@ -22,10 +23,10 @@ class SpaceAllocator {
 
   // Call it when the topology changes, which can lower the budget.
   void observe_topology() { next_refresh_time_ = TimePoint::min(); }
-  void observe_drive(DriveId drive, uint64_t used_bytes);
+  void observe_drive(DriveId drive, const proto::DriveReport& report);
   // Notes that a server has returned or restarted. It soon deletes the pieces whose deletion it missed.
   void observe_server_return();
-  // Notes that slots are moving to even out the drives, and that `moved_bytes` have just arrived. Their sources keep
+  // Notes that slots are moving between drives in service, and that `moved_bytes` have just arrived. Their sources keep
   // them for some time.
   void observe_moves(uint64_t moved_bytes);
   // True until the heartbeats show that the sources have deleted them.
@@ -88,9 +89,10 @@ class SpaceAllocator {
   const TimePoint declaration_deadline_;  // By then the clients have declared what an earlier leader granted.
   std::vector<std::optional<uint64_t>> used_bytes_;  // By drive id.
   std::vector<TimePoint> report_times_;              // Likewise.
-  std::map<uint64_t, Credit> credits_;               // By client id.
-  std::deque<RecentStore> recent_stores_;            // Until heartbeats are sure to include them.
-  std::deque<RecentStore> recent_moves_;             // Until their sources may delete them.
+  std::set<DriveId> exhausted_drives_;     // The storage below them is full, so their free bytes are unusable.
+  std::map<uint64_t, Credit> credits_;     // By client id.
+  std::deque<RecentStore> recent_stores_;  // Until heartbeats are sure to include them.
+  std::deque<RecentStore> recent_moves_;   // Until their sources may delete them.
   uint64_t credit_bytes_ = 0;
   uint64_t silent_credit_bytes_ = 0;
   uint64_t recently_stored_bytes_ = 0;

@@ -35,7 +35,9 @@ class SimulatedDrive::Device final : public BlockDevice {
     DCFS_CO_RETURN_IF_ERROR(
         co_await complete_at(draw_completion_time(destination.size()), offset + destination.size()));
     for (uint64_t position = 0; position < destination.size(); position += kBlockSize) {
-      if (drive_.unreadable_blocks_.contains((offset + position) / kBlockSize)) {
+      if (drive_.unreadable_blocks_.contains((offset + position) / kBlockSize) ||
+          (offset + position >= drive_.unreadable_range_.first &&
+           offset + position < drive_.unreadable_range_.second)) {
         co_return make_error(ErrorCode::kIoError, "the simulated drive cannot read offset {}", offset + position);
       }
       std::memcpy(destination.data() + position, drive_.get_block((offset + position) / kBlockSize).data(), kBlockSize);

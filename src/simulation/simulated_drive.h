@@ -43,6 +43,8 @@ class SimulatedDrive {
   void flip_bit(uint64_t offset);
   // Makes reads of the block at `offset` fail with kIoError until it is written again.
   void make_block_unreadable(uint64_t offset) { unreadable_blocks_.insert(offset / kBlockSize); }
+  // Makes reads that touch the bytes from `offset` to `end_offset` fail with kIoError, also after a write.
+  void set_unreadable_range(uint64_t offset, uint64_t end_offset) { unreadable_range_ = {offset, end_offset}; }
 
  private:
   class Device;
@@ -59,6 +61,7 @@ class SimulatedDrive {
   std::map<uint64_t, Buffer> blocks_;                  // By block index. The buffers are immutable.
   std::map<uint64_t, UnsyncedWrite> unsynced_writes_;  // By write number.
   std::set<uint64_t> unreadable_blocks_;
+  std::pair<uint64_t, uint64_t> unreadable_range_;
   uint64_t next_write_number_ = 0;
   bool is_failing_ = false;
   bool is_out_of_space_ = false;

@@ -21,7 +21,8 @@ proto::DriveReport build_drive_report(uint32_t index, const std::string& path, c
     const PieceStore& store = state.drive->get_store();
     const DriveStatistics statistics = store.get_statistics();
     report.set_capacity_bytes(statistics.capacity_bytes);
-    report.set_used_bytes(statistics.used_bytes);
+    report.set_used_bytes(statistics.lacks_underlying_space ? statistics.capacity_bytes : statistics.used_bytes);
+    if (statistics.lacks_underlying_space) report.set_stored_bytes(statistics.used_bytes);
     report.set_lineage_id(store.get_generation_marks().lineage_id);
     report.set_piece_count(statistics.piece_count);
     for (const uint64_t bytes : statistics.read_bytes) report.add_read_bytes(bytes);
@@ -32,6 +33,7 @@ proto::DriveReport build_drive_report(uint32_t index, const std::string& path, c
     const CorruptionState& corruption = state.drive->get_usage().get_corruption();
     report.set_corrupt_piece_count(corruption.corrupt_piece_count);
     report.set_has_corrupt_pieces(corruption.corrupt_piece_count > 0 && state.drive->get_usage().has_damage());
+    report.set_has_unreadable_writes(corruption.has_failed_read_back && state.drive->get_usage().has_damage());
     report.set_repaired_bytes(corruption.repaired_bytes);
     // The manager must first learn of the pieces that the scrub could not repair.
     const bool has_unreported_damage =

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/log.h"
+
 namespace dcfs::storage {
 
 // Reserves pieces from its admission until its destruction, which brings their usage up to date.
@@ -22,18 +24,20 @@ class LocalDrive::Mutation {
       if (const auto layout = drive_.store_->find_piece(key); is_committed_ || layout != old_layout) {
         drive_.usage_->replace_piece(key, old_layout, layout);
       }
-      if (is_committed_) drive_.usage_->set_damaged(key, false);
+      if (is_committed_) drive_.usage_->set_damaged(key, is_damaged_);
       drive_.mutation_numbers_.erase(key);
     }
     drive_.mutation_ended_.notify_all();
   }
 
   void mark_committed() { is_committed_ = true; }
+  void mark_damaged() { is_damaged_ = true; }
 
  private:
   LocalDrive& drive_;
   std::vector<std::pair<PieceKey, std::optional<StripeLayout>>> old_layouts_;
   bool is_committed_ = false;
+  bool is_damaged_ = false;
 };
 
 LocalDrive::LocalDrive(std::unique_ptr<BlockDevice> device, std::unique_ptr<PieceStore> store)
@@ -77,8 +81,27 @@ Task<> LocalDrive::wait_for_slot(SlotKey slot) {
 Task<Status> LocalDrive::write_piece(PieceKey key, StripeLayout layout, StoredRange piece, IoOrigin origin) {
   DCFS_CHECK(!mutation_numbers_.contains(key));
   auto mutation = std::make_unique<Mutation>(*this, std::vector{key});
+  const bool needs_read_back =
+      usage_->get_corruption().has_failed_read_back || (usage_->is_damaged(key) && store_->find_piece(key));
+  Task<Status> commit =
+      needs_read_back ? commit_and_read_back(*mutation, key, piece, origin) : store_->wait_for_commit();
   DCFS_CO_RETURN_IF_ERROR(co_await store_->stage_piece(key, layout, std::move(piece), origin));
-  co_return co_await commit_mutation(std::move(mutation), store_->wait_for_commit());
+  co_return co_await commit_mutation(std::move(mutation), std::move(commit));
+}
+
+Task<Status> LocalDrive::commit_and_read_back(Mutation& mutation, PieceKey key, StoredRange piece, IoOrigin origin) {
+  DCFS_CO_RETURN_IF_ERROR(co_await store_->wait_for_commit());
+  const Result<StoredRange> stored = co_await store_->read_piece(key, 0, piece.data.size(), origin);
+  if (stored.is_ok() && stored->checksums == piece.checksums &&
+      stored->data.get_string_view() == piece.data.get_string_view()) {
+    co_return Status();
+  }
+  mutation.mark_damaged();
+  if (!std::exchange(usage_->get_corruption().has_failed_read_back, true)) {
+    DCFS_LOG_WARNING("a drive cannot read back the piece of stripe {} that it has just written: {}", key.stripe,
+                     stored.is_ok() ? "its bytes differ" : stored.get_status().to_string());
+  }
+  co_return Status();
 }
 
 Task<Status> LocalDrive::delete_pieces(std::vector<PieceKey> keys) {

@@ -38,7 +38,8 @@ class LocalDrive {
   // Returns when the mutations in `slot` that were admitted before this call have ended.
   Task<> wait_for_slot(SlotKey slot);
 
-  // Stores or replaces a piece, which is then no longer damaged. `key` must have no mutation.
+  // Stores or replaces a piece, which is then no longer damaged. `key` must have no mutation. The replacement of a
+  // corrupt piece is read back, and stays damaged if that fails.
   Task<Status> write_piece(PieceKey key, StripeLayout layout, StoredRange piece, IoOrigin origin);
   // Deletes the pieces and forgets their damage. Skips those that have a mutation.
   Task<Status> delete_pieces(std::vector<PieceKey> keys);
@@ -46,6 +47,8 @@ class LocalDrive {
  private:
   class Mutation;
 
+  // Waits for the commit of the staged `piece`, and marks `mutation` as damaged unless the drive returns that piece.
+  Task<Status> commit_and_read_back(Mutation& mutation, PieceKey key, StoredRange piece, IoOrigin origin);
   // Runs `operation` to its end even if the caller is cancelled, and then ends `mutation`.
   Task<Status> commit_mutation(std::unique_ptr<Mutation> mutation, Task<Status> operation);
 

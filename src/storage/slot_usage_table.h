@@ -20,6 +20,7 @@ struct CorruptionState {
   // A reader has found a corrupt piece since the scrub began, perhaps where the scrub had already been.
   bool needs_another_pass = false;
   uint64_t damaged_journal_block_count = 0;  // As far as `corrupt_piece_count` includes them.
+  bool has_failed_read_back = false;         // Every later write is then read back too.
 };
 
 enum class ReportPriority {

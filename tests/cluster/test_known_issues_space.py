@@ -4,7 +4,6 @@ import contextlib
 import os
 import signal
 import time
-from pathlib import Path
 
 import pytest
 from harness import MIB, make_data, wait_until
@@ -68,7 +67,7 @@ def test_recent_stripes_whose_deletion_a_server_missed_are_not_rebuilt(prepare_c
 
 
 @pytest.mark.xfail(
-    strict=False, reason="if a client and a shard's leader crash together, older deleted files are kept for 5 minutes"
+    strict=True, reason="if a client and a shard's leader crash together, older deleted files are kept for 5 minutes"
 )
 def test_a_client_that_crashes_with_a_shards_leader_keeps_no_other_file(prepare_cluster):
     cluster = prepare_cluster()
@@ -80,7 +79,13 @@ def test_a_client_that_crashes_with_a_shards_leader_keeps_no_other_file(prepare_
     cluster.mount_processes[crashed_mount].kill()
     cluster.run_cluster_command("up")
     (mount / "file").unlink()
-    wait_until(lambda: cluster.get_status()["stripes"]["total"] == 0, timeout=15)
+
+    def is_empty():
+        status = cluster.get_status()
+        # A status is healthy only once its counts include the reports of all servers.
+        return status["health"] == "healthy" and status["stripes"]["total"] == 0
+
+    wait_until(is_empty, timeout=15)
 
 
 @pytest.mark.xfail(strict=True, reason="a seventh domain makes the budget charge the narrowing of all wide stripes")
@@ -99,30 +104,3 @@ def test_a_small_seventh_server_lowers_no_available_space_in_a_shrunken_cluster(
     cluster.run_cluster_command("add", "--servers", 1, "--drive-size", "64MiB")
     wait_until(lambda: cluster.get_status()["capacity"]["usable_bytes"] > old_total_bytes)
     assert cluster.get_status()["capacity"]["available_bytes"] > 64 * MIB
-
-
-@pytest.mark.xfail(
-    strict=False, reason="five servers, of which two have lost a drive, keep too small a rebuild reserve"
-)
-def test_a_full_cluster_of_five_servers_with_two_lost_drives_rebuilds_a_server(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create("--set", "rebuild.grace_period=3s", servers=5, drives=2, drive_size="64MiB")
-    for server in cluster.get_servers()[:2]:
-        drive = Path(server["drives"][0])
-        drive.unlink()
-        drive.mkdir()  # Otherwise the server creates a new drive file.
-    wait_until(lambda: all(server["drives"][0]["state"] != "up" for server in cluster.get_status()["servers"][:2]))
-    cluster.wait_until_healthy()
-    mount = cluster.mount()
-    with pytest.raises(OSError, match="No space left"):
-        for index in range(1000):
-            (mount / str(index)).write_bytes(bytes(2 * MIB))
-    cluster.wait_until_healthy()
-    cluster.kill_servers(3)
-    cluster.wait_for_state(3, "out")
-
-    def count_degraded_stripes():
-        stripes = cluster.get_status()["stripes"]
-        return stripes["one_piece_lost"] + stripes["two_pieces_lost"]
-
-    wait_until(lambda: count_degraded_stripes() == 0, timeout=30)

@@ -6,6 +6,7 @@ import os
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from harness import KIB, MIB, kill_processes, make_data, wait_until
@@ -192,3 +193,27 @@ def test_fallocate_refuses_more_than_is_available(prepare_cluster):
         assert os.fstat(second.fileno()).st_size == 0
         first.truncate(0)
         os.posix_fallocate(second.fileno(), 0, total_bytes // 2)
+
+
+def test_a_full_cluster_of_five_servers_with_two_lost_drives_rebuilds_a_server(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "rebuild.grace_period=3s", servers=5, drives=2, drive_size="64MiB")
+    for server in cluster.get_servers()[:2]:
+        drive = Path(server["drives"][0])
+        drive.unlink()
+        drive.mkdir()  # Otherwise the server creates a new drive file.
+    wait_until(lambda: all(server["drives"][0]["state"] != "up" for server in cluster.get_status()["servers"][:2]))
+    cluster.wait_until_healthy()
+    mount = cluster.mount()
+    with pytest.raises(OSError, match="No space left"):
+        for index in range(1000):
+            (mount / str(index)).write_bytes(bytes(2 * MIB))
+    cluster.wait_until_healthy()
+    cluster.kill_servers(3)
+    cluster.wait_for_state(3, "out")
+
+    def count_degraded_stripes():
+        stripes = cluster.get_status()["stripes"]
+        return stripes["one_piece_lost"] + stripes["two_pieces_lost"]
+
+    wait_until(lambda: count_degraded_stripes() == 0, timeout=120)

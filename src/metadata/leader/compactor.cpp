@@ -1,5 +1,6 @@
 #include "metadata/leader/compactor.h"
 
+#include "cluster/generation.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "metadata/leader/range_rewrite.h"
@@ -84,6 +85,7 @@ Task<> drain_compaction_queue(RewriteContext& context) {
   RecordProcessor passes(leadership, Table::kCompactions, [&](InodeId id) { return run_pass(context, id); });
   while (true) {
     co_await sleep_for(kQueueScanInterval);
+    if (is_garbage_collection_off(leadership.cluster.get_map())) continue;
     const Duration quiet_period = std::exchange(leadership.is_compaction_expedited, false)
                                       ? 0s
                                       : leadership.cluster.get_map().get_settings().compaction_quiet_period;
@@ -156,7 +158,8 @@ Task<> maintain_stripe_shapes(RewriteContext& context) {
     co_await sleep_for(kShapeCheckInterval);
     const std::optional<TargetLayout> target = choose_target_layout(leadership.cluster.get_map());
     // A target counts once it has lasted for an interval, in which the manager creates groups for it.
-    if (std::exchange(previous_target, target) != target || !target) {
+    if (std::exchange(previous_target, target) != target || !target ||
+        is_garbage_collection_off(leadership.cluster.get_map())) {
       failure_count = 0;
       continue;
     }
@@ -218,6 +221,7 @@ Task<> run_compaction(Leadership& leadership) {
 void start_compaction(Leadership& leadership) { leadership.scope.spawn(run_compaction(leadership)); }
 
 bool expedite_compaction(Leadership& leadership) {
+  if (is_garbage_collection_off(leadership.cluster.get_map())) return false;
   bool has_pending_file = false;
   size_t record_count = 0;
   leadership.get_state().scan(make_key(Table::kCompactions, InodeId{0}),

@@ -1,5 +1,6 @@
 #include "metadata/leader/copy_budget.h"
 
+#include "cluster/generation.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "metadata/leader/handlers.h"
@@ -15,6 +16,8 @@ constexpr double kMarginFraction = 0.02;
 
 Task<Status> CopyBudget::run_copy(const std::vector<proto::Extent>& sources, uint64_t raw_bytes, Purpose purpose,
                                   Task<Status> copy) {
+  if (purpose == Purpose::kEfficiency && is_garbage_collection_off(leadership_.cluster.get_map()))
+    co_return make_error(ErrorCode::kUnavailable, "garbage collection is off, so a copy would free no space");
   if (purpose == Purpose::kEfficiency && !is_protected(sources)) co_return co_await copy;
   std::optional<Status> admission;
   while (!(admission = co_await try_admit_copy(sources, raw_bytes, purpose))) co_await sleep_for(timeouts::kRetryDelay);

@@ -51,6 +51,33 @@ TEST_F(BackupPinTest, ABackupThroughASymbolicLinkReplacesItsTarget) {
   }
 }
 
+TEST_F(BackupPinTest, CompactionAndCodeChangesWaitWhileGarbageCollectionIsOff) {
+  ASSERT_TRUE(back_up().is_ok());
+  expect_complete_restore();
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  write_file("/large", 256 * kKiB);
+  write_fragmented_file("log");
+  run_for(1s);
+  const uint64_t used_bytes = get_status().used_raw_bytes();
+  const uint64_t stripe_count = get_status().stripe_count();
+  proto::SetSetting::Request request;
+  request.set_key("layout.parity_pieces");
+  request.set_value("3");
+  SimulatedClient& administrator = cluster.add_rpc_client(Role::kAdministrator);
+  const auto set_code = [&] {
+    return administrator.cluster->call_leader<proto::SetSetting>(kManagerRaftGroup, request, 10s);
+  };
+  ASSERT_EQ(cluster.run(administrator, set_code).get_status().get_message(), "");
+  run_for(3min);
+  ASSERT_TRUE(get_status().is_garbage_collection_off());
+  EXPECT_EQ(get_status().used_raw_bytes(), used_bytes);
+
+  EXPECT_TRUE(run_fsck().is_clean());
+  EXPECT_LT(count_stripes_after_compaction(), stripe_count);
+  const auto status = get_status();
+  for (const auto& code : status.stored_codes()) EXPECT_EQ(code.parity_count(), 3);
+}
+
 TEST_F(BackupPinTest, ACompactedFileSurvivesRebuildsAndRepeatedRestores) {
   write_fragmented_file("log");
   ASSERT_TRUE(back_up().is_ok());

@@ -32,6 +32,16 @@ TEST_F(DriveSpaceTest, AFullFileSystemBelowTheDrivesGivesNoSpaceAndFailsNone) {
   EXPECT_TRUE(list_unreadable_files().empty());
 }
 
+TEST_F(DriveSpaceTest, AFullFileSystemBelowTwoDrivesIsAFaultOfThoseAndTakesNoOtherSpace) {
+  write_files(70, 8 * kMiB);
+  for (const ServerId id : {5, 6}) cluster.get_server(id).drives[0]->set_out_of_space(true);
+  write_files(6, 8 * kMiB);
+  const ClusterStatus::Response status = get_status();
+  EXPECT_FALSE(status.is_full());
+  for (ServerId id = 0; id < 7; ++id) EXPECT_EQ(status.servers(id).drives(0).lacks_underlying_space(), id >= 5) << id;
+  EXPECT_TRUE(list_unreadable_files().empty());
+}
+
 TEST_F(DriveSpaceTest, AServerThatWasCutOffAcrossAShardFailoverDropsItsGarbage) {
   proto::SetSetting::Request request;
   request.set_key("rebuild.grace_period");

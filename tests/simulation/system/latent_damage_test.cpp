@@ -105,6 +105,24 @@ TEST_F(LatentDamageTest, TheScrubAndFsckRepairJournalsWithoutFailingADrive) {
   EXPECT_THAT(list_unreadable_files(), IsEmpty());
 }
 
+TEST_F(LatentDamageTest, ADriveThatCannotReadBackItsRepairsIsEmptiedBeforeTheClusterIsHealthy) {
+  write_files(12, 8 * kMiB);
+  const drive::Extent area = drive::create_superblock({"", 0, 1}, kDriveSize / kBlockSize)->geometry.get_data_area();
+  get_drive(11).set_unreadable_range(area.first_block * kBlockSize, area.get_end_block() * kBlockSize);
+  EXPECT_GT(run_fsck().corrupt_piece_count, 0);
+  run_for(2s);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  EXPECT_TRUE(get_status().servers(11).drives(0).is_on_probation());
+  EXPECT_TRUE(run_fsck().is_clean());
+  // The probation ends, and the drive gets slots again. Their pieces are read back too.
+  run_for(10min);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  write_files(4, 8 * kMiB);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  for (const ServerId id : {0, 1}) cluster.crash_server(id);
+  EXPECT_THAT(list_unreadable_files(), IsEmpty());
+}
+
 TEST_F(LatentDamageTest, JournalsThatAreDamagedWhileAllServersAreOffLoseNothing) {
   write_files(12, 8 * kMiB);
   run_for(1min);

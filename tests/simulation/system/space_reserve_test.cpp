@@ -32,6 +32,41 @@ TEST(SpaceReserveTest, SlotsMoveToMakeRoomForARebuildAlthoughRebalancingIsOff) {
   fixture.expect_contents();
 }
 
+// Each stripe must end on both large survivors and one small one, but the drives differ by less than a tenth.
+TEST(SpaceReserveTest, AFullClusterOfFiveServersWithTwoLostDrivesRebuildsAServer) {
+  for (const uint64_t seed : {3, 4, 5}) {
+    SpaceBudgetFixture fixture({.seed = seed, .server_count = 5, .drives_per_server = 2, .drive_size = 2 * kDriveSize});
+    for (const ServerId id : {0, 1}) fixture.cluster.get_server(id).drives[0]->set_failing(true);
+    fixture.run_for(10s);
+    ASSERT_TRUE(fixture.cluster.wait_until_healthy());
+    fixture.fill_until_refused();
+    fixture.cluster.wipe_server(3);
+    ASSERT_TRUE(fixture.cluster.wait_for_server_state(3, proto::OUT));
+    const auto is_rebuilt = [](const proto::GetClusterStatus::Response& status) {
+      return !status.is_counting_stripes() && status.one_piece_lost_count() + status.two_pieces_lost_count() == 0;
+    };
+    EXPECT_TRUE(fixture.cluster.wait_for_status(is_rebuilt, 2min)) << "seed " << seed;
+    fixture.expect_contents();
+  }
+}
+
+TEST(SpaceReserveTest, SlotsThatHaveMovedOffAServerOnProbationCountOnce) {
+  SpaceBudgetFixture fixture({.drive_size = 2 * kDriveSize, .settings = {{"rebuild.grace_period", "10s"}}});
+  fixture.fill_to_fraction(0.8);
+  const uint64_t available_bytes = fixture.get_capacity().available_bytes();
+  while (!fixture.cluster.get_status()->servers(11).is_on_probation()) {
+    fixture.cluster.crash_server(11);
+    fixture.run_for(9s);
+    fixture.cluster.start_server(11);
+    fixture.run_for(1s);
+  }
+  fixture.run_for(3s);
+  const auto status = fixture.cluster.get_status();
+  ASSERT_GT(status->copied_bytes(), 16 * kMiB);
+  ASSERT_GT(status->servers(11).drives(0).used_bytes(), 16 * kMiB);
+  EXPECT_NEAR(status->available_bytes(), available_bytes, 4 * kMiB);
+}
+
 // The parameter is the bandwidth of a drive. With the lower one, the moves outlast the wait of a blocked write.
 class GrowingClusterTest : public testing::TestWithParam<uint64_t> {};
 

@@ -1,0 +1,11 @@
+# Compaction used the rebuild reserve while garbage collection was off
+
+**Found by** the operator tester (a model), by reading. Reproduced in simulation: a code change after a restore doubled the used space.
+
+**Cause.** Copies take no credit because they free their sources, but from a recovery until `fsck` no piece is deleted.
+
+**Fix.** Copies that restore no redundancy wait until garbage collection is on. A blocked write does not wait for them meanwhile.
+
+**Cost.** Small writes stay uncompacted, and a code change stays unfinished, for that time.
+
+**Test.** `BackupPinTest.CompactionAndCodeChangesWaitWhileGarbageCollectionIsOff`.

@@ -1,0 +1,15 @@
+# A drive that could write but not read its pieces stayed healthy
+
+**Found by** the operator tester (a model). Five runs of `fsck` found the same corrupt pieces, the status was `healthy`, and two more losses made 5 of 12 files unreadable.
+
+**Cause.** A repair cleared the damage when its write committed. Only a failed write, sync or superblock check counted against a drive.
+
+**Fix.** The replacement of a corrupt piece is read back, and stays damaged if that fails. The drive then reads back every write, and the manager puts it on
+probation, which moves its slots. Failing the drive was rejected: one `fsck` could take down three drives whose other pieces are needed.
+
+**Cost.** One read for each repair of a corrupt piece. One optional field in the heartbeat. Where probation has no effect, the cluster stays `degraded` and repeats the repairs.
+
+**Limits.** The drive forgets at a restart that it must read back. A small bad range that is not remapped passes unnoticed, because the repair is written elsewhere.
+The next piece in that range is corrupt until a reader or the scrub finds it.
+
+**Test.** `LatentDamageTest.ADriveThatCannotReadBackItsRepairsIsEmptiedBeforeTheClusterIsHealthy`.
