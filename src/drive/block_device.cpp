@@ -76,6 +76,14 @@ class FileDevice final : public BlockDevice {
     co_return result < 0 ? make_file_error(static_cast<int>(-result), "sync") : Status();
   }
 
+  Task<Status> allocate(uint64_t offset, uint64_t length) override {
+    return change_allocation(FileOperation::Kind::kAllocate, offset, length);
+  }
+
+  Task<Status> discard(uint64_t offset, uint64_t length) override {
+    return change_allocation(FileOperation::Kind::kDiscard, offset, length);
+  }
+
   Status check_identity() override {
     DCFS_ASSIGN_OR_RETURN(const uint64_t size, read_size());
     if (size >= size_) return {};
@@ -134,6 +142,15 @@ class FileDevice final : public BlockDevice {
     ring_->start_operation(shared_operation);
     const CancellationGuard guard{*this, shared_operation};
     co_return co_await shared_operation->result.wait();
+  }
+
+  // Not every file system supports it, and a write reports any other error.
+  Task<Status> change_allocation(FileOperation::Kind kind, uint64_t offset, uint64_t length) {
+    if (is_block_device_) co_return Status();
+    const int64_t result = co_await execute({.kind = kind, .offset = offset, .length = length});
+    if (result != -ENOSPC && result != -EDQUOT) co_return Status();
+    co_return Status(ErrorCode::kNoSpace,
+                     make_file_error(static_cast<int>(-result), "allocate space for").get_message());
   }
 
   Task<Status> transfer(FileOperation::Kind kind, uint64_t offset, BufferChain buffers) {

@@ -14,6 +14,11 @@ struct Signature {
 };
 
 constexpr Signature kSignatures[] = {
+    {"Linux RAID 1.1", 0, "\xfc\x4e\x2b\xa9"},
+    {"Ceph BlueStore", 0, "bluestore block device"},
+    {"LVM", 512, "LABELONE"},
+    {"swap space", 4 * kKiB - 10, "SWAPSPACE2"},
+    {"a hibernation image", 4 * kKiB - 10, "S1SUSPEND"},
     {"Linux RAID 1.2", 4 * kKiB, "\xfc\x4e\x2b\xa9"},
     {"bcache", 4 * kKiB + 24, "\xc6\x85\x73\xf6\x4e\x1a\x45\xca"},
     {"bcachefs", 4 * kKiB + 24, "\xc6\x85\x73\xf6\x66\xce\x90\xa9"},

@@ -5,7 +5,7 @@
 #include <set>
 #include <string_view>
 
-// The formats whose header is not in the first block of a device, but within its first 256 KiB.
+// The formats that overwrite little of a drive: only its first block, or others within its first 256 KiB.
 namespace dcfs::drive {
 
 // Returns the indexes of the blocks that can hold a signature.

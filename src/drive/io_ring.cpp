@@ -1,5 +1,6 @@
 #include "drive/io_ring.h"
 
+#include <fcntl.h>
 #include <liburing.h>
 #include <sys/file.h>
 
@@ -30,6 +31,13 @@ void prepare_entry(io_uring_sqe* entry, int descriptor, const FileOperation& ope
       break;
     case FileOperation::Kind::kSync:
       io_uring_prep_fsync(entry, descriptor, IORING_FSYNC_DATASYNC);
+      break;
+    case FileOperation::Kind::kAllocate:
+    case FileOperation::Kind::kDiscard:
+      io_uring_prep_fallocate(
+          entry, descriptor,
+          FALLOC_FL_KEEP_SIZE | (operation.kind == FileOperation::Kind::kDiscard ? FALLOC_FL_PUNCH_HOLE : 0),
+          static_cast<off_t>(operation.offset), static_cast<off_t>(operation.length));
       break;
   }
 }

@@ -16,7 +16,7 @@ namespace dcfs::drive {
 
 // One system call on a file. The ring shares it, and with it the buffers, until the kernel has completed it.
 struct FileOperation {
-  enum class Kind { kRead, kWrite, kSync };
+  enum class Kind { kRead, kWrite, kSync, kAllocate, kDiscard };
 
   Kind kind = Kind::kSync;
   uint64_t offset = 0;
@@ -24,6 +24,7 @@ struct FileOperation {
   std::vector<iovec> vectors;  // Point into `buffers`.
   Future<int64_t> result;      // A byte count, or a negated errno.
   TimePoint start_time = get_time();
+  uint64_t length = 0;  // For kAllocate and kDiscard.
 };
 
 // An open file with its own io_uring, so that a file that hangs delays no other. It does not limit the operations in

@@ -40,6 +40,7 @@ class Journal {
   Task<Status> verify_device();
   // Reads every block that a replay needs, and returns once it needs no damaged one.
   Task<Status> verify_blocks();
+  Task<Status> reserve_blocks() { return ring_.reserve_blocks(); }
   bool is_waiting_for_space() const { return ring_.is_waiting_for_space(); }
   uint64_t get_damaged_block_count() const { return damaged_block_count_; }
 

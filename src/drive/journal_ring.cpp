@@ -14,6 +14,8 @@ constexpr uint64_t kMinBatchesPerRing = 16;
 constexpr uint64_t kBatchesPerReplayRead = 4;
 // Stands for the checksum of a block that a replay found damaged. A later replay may find that block intact.
 constexpr uint32_t kUnknownChecksum = 0;
+// For a batch of deletions and the compaction that makes room for it. After its first lap, the whole ring is allocated.
+constexpr uint64_t kMinReservedBlockCount = 2 * kMaxBatchSize;
 constexpr Duration kSpaceRetryDelay = 1s;
 // A drive that commits nothing cannot be reconciled and frees no space, so in the end it is rebuilt.
 constexpr Duration kSpaceTimeout = 10min;
@@ -144,6 +146,20 @@ Task<Status> JournalRing::append_batch(std::vector<std::vector<JournalRecord>> b
   for (size_t index = 0; index < blocks.size(); ++index) {
     for (const JournalRecord& record : blocks[index]) visit_record(record, get_position(first_sequence + index));
   }
+  co_return Status();
+}
+
+Task<Status> JournalRing::reserve_blocks() {
+  const auto has_reserve = [this] {
+    return reserved_end_sequence_ >= std::min(head_.sequence + kMinReservedBlockCount, get_capacity()) ||
+           head_.sequence >= get_capacity();
+  };
+  if (has_reserve()) co_return Status();
+  const Semaphore::Permit lock = co_await reservation_mutex_.acquire();
+  if (has_reserve()) co_return Status();
+  const uint64_t end_sequence = std::min(head_.sequence + 2 * kMinReservedBlockCount, get_capacity());
+  DCFS_CO_RETURN_IF_ERROR(co_await device_.allocate(get_extents(head_.sequence, end_sequence - head_.sequence)));
+  reserved_end_sequence_ = end_sequence;
   co_return Status();
 }
 

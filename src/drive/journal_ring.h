@@ -33,6 +33,9 @@ class JournalRing {
   // An I/O error affects only the blocks that cause it.
   Task<Result<std::vector<Block>>> read_blocks(uint64_t first_sequence, uint64_t block_count,
                                                TrafficClass traffic_class);
+  // Allocates the space below the next blocks of a sparse file, so that deletions can commit when its file system is
+  // full. Returns kNoSpace if it already is.
+  Task<Status> reserve_blocks();
   // Discards the oldest blocks.
   void advance_tail(uint64_t block_count);
 
@@ -66,6 +69,8 @@ class JournalRing {
   JournalCursor head_;
   std::deque<uint32_t> checksums_;  // Of the blocks from the tail to the head.
   bool is_waiting_for_space_ = false;
+  uint64_t reserved_end_sequence_ = 0;
+  Semaphore reservation_mutex_{1};
 };
 
 }  // namespace dcfs::drive

@@ -85,8 +85,10 @@ class JournaledPieceStore final : public PieceStore {
     // Until the journal takes the extents over, an error or a cancellation frees them.
     const auto pin = allocator_.pin_allocation(extents);
     pin->deferred_extents = extents;
-    const Status status = co_await device_.write(extents, encode_piece(shape, piece), origin, pin);
+    Status status = co_await journal_->reserve_blocks();
+    if (status.is_ok()) status = co_await device_.write(extents, encode_piece(shape, piece), origin, pin);
     if (status.get_code() == ErrorCode::kNoSpace) {
+      has_lacked_space_ = true;
       if (refused_block_count_ == 0) DCFS_LOG_WARNING("{}; the drive counts as full meanwhile", status.get_message());
       refused_block_count_ = std::max<uint64_t>(refused_block_count_, shape.get_block_count());
     }
@@ -120,13 +122,17 @@ class JournaledPieceStore final : public PieceStore {
 
   Task<Status> delete_pieces(std::vector<PieceKey> keys) override {
     size_t deletion_count = 0;
+    std::vector<std::shared_ptr<ExtentAllocator::Pin>> pins;  // Of the extents to discard.
     for (const PieceKey& key : keys) {
       if (!index_.find_layout(key)) continue;
+      if (has_lacked_space_) pins.push_back(allocator_.pin_allocation(index_.find_location(key)->extents));
       DCFS_CO_RETURN_IF_ERROR(journal_->append_record(DeleteRecord{key}));
       if (++deletion_count % kMaxQueuedDeletionsPerCall == 0)
         DCFS_CO_RETURN_IF_ERROR(co_await journal_->wait_for_commit());
     }
-    co_return co_await journal_->wait_for_commit();
+    DCFS_CO_RETURN_IF_ERROR(co_await journal_->wait_for_commit());
+    if (!pins.empty()) discards_.spawn(discard_extents(std::move(pins)));
+    co_return Status();
   }
 
   Task<Status> seal_group(GroupId group, uint64_t version) override {
@@ -188,8 +194,18 @@ class JournaledPieceStore final : public PieceStore {
   Task<Status> wait_for_generation_marks() override { return journal_->wait_for_generation_marks(); }
 
  private:
+  // It runs in the background, so that no cancellation frees an extent whose discard is in flight.
+  Task<> discard_extents(std::vector<std::shared_ptr<ExtentAllocator::Pin>> pins) {
+    for (auto& pin : pins) {
+      // Any other owner is a read. A discard that fails only leaves the space allocated.
+      if (pin.use_count() == 1) std::ignore = co_await device_.discard(pin->deferred_extents);
+      pin.reset();
+    }
+  }
+
   // Writes as much as the device has refused, where the next piece would go.
   Task<> probe_space() {
+    if (!(co_await journal_->reserve_blocks()).is_ok()) co_return;
     const Result<ExtentList> extents = allocator_.allocate(refused_block_count_);
     if (extents.is_ok()) {
       const auto pin = allocator_.pin_allocation(*extents);
@@ -250,6 +266,7 @@ class JournaledPieceStore final : public PieceStore {
   DriveIdentity identity_;
   uint64_t capacity_bytes_ = 0;
   uint64_t refused_block_count_ = 0;  // Not 0 while the storage below the device is full.
+  bool has_lacked_space_ = false;     // Deletions then return their space to that storage, where the journal needs it.
   PieceIndex index_;
   std::map<GroupId, SealRequest> requested_seals_;  // Overrides the index until a caller has seen the commit.
   uint64_t seal_record_count_ = 0;
@@ -257,6 +274,7 @@ class JournaledPieceStore final : public PieceStore {
   ExtentAllocator allocator_;  // Declared before the device, whose writes hold pins.
   ScheduledDevice device_;
   std::optional<Journal> journal_;
+  TaskScope discards_;
 };
 
 }  // namespace

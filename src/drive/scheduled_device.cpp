@@ -68,6 +68,16 @@ Task<Status> ScheduledDevice::sync() {
   co_return record_status(co_await run_with_timeout(device_.sync()));
 }
 
+Task<Status> ScheduledDevice::change_allocation(ExtentList extents,
+                                                Task<Status> (BlockDevice::*change)(uint64_t, uint64_t)) {
+  for (const Extent& extent : extents) {
+    DCFS_CO_RETURN_IF_ERROR(failure_);
+    DCFS_CO_RETURN_IF_ERROR(
+        co_await run_with_timeout((device_.*change)(extent.first_block * kBlockSize, extent.block_count * kBlockSize)));
+  }
+  co_return Status();
+}
+
 Status ScheduledDevice::record_status(const Status& status) {
   if (failure_.is_ok() && !status.is_ok()) {
     // A failure must not look like a drive that is merely full.

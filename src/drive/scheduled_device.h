@@ -25,6 +25,9 @@ class ScheduledDevice {
   // kNoSpace does not set the failure.
   Task<Status> write(ExtentList extents, BufferChain source, IoOrigin origin, std::shared_ptr<void> pin = nullptr);
   Task<Status> sync();
+  // Like those of BlockDevice. Their errors do not set the failure.
+  Task<Status> allocate(ExtentList extents) { return change_allocation(std::move(extents), &BlockDevice::allocate); }
+  Task<Status> discard(ExtentList extents) { return change_allocation(std::move(extents), &BlockDevice::discard); }
   Status check_identity() { return record_status(device_.check_identity()); }
 
   // Makes `status` the failure if it is the first error, and returns the failure. Writes and syncs then return it.
@@ -53,6 +56,7 @@ class ScheduledDevice {
   Task<Status> read_exactly(ExtentList extents, Buffer destination, IoOrigin origin);
   Task<Status> transfer(ExtentList extents, IoOrigin origin, IoScheduler::Direction direction,
                         ExtentFunction transfer_extent);
+  Task<Status> change_allocation(ExtentList extents, Task<Status> (BlockDevice::*change)(uint64_t, uint64_t));
   Task<Status> run_with_timeout(Task<Status> operation);
 
   BlockDevice& device_;

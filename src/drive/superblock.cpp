@@ -163,6 +163,14 @@ Task<Result<Superblock>> find_second_copy(ScheduledDevice& device) {
   co_return make_error(ErrorCode::kNotFound, "no block locates a second superblock");
 }
 
+Status check_signature(uint64_t block_index, const Buffer& block) {
+  // Clients determine some bytes of a journal block.
+  if (has_valid_block_checksum(block.get_span())) return {};
+  const auto name = find_foreign_signature(block_index, block.get_string_view());
+  if (!name) return {};
+  return make_error(ErrorCode::kAlreadyExists, "the device holds data that is not from dcfs: a signature of {}", *name);
+}
+
 // Some programs leave block 0 alone. A torn or damaged journal block is no reason to give up the drive, so only their
 // signatures count.
 Task<Status> check_for_foreign_signature(ScheduledDevice& device) {
@@ -171,12 +179,7 @@ Task<Status> check_for_foreign_signature(ScheduledDevice& device) {
     const Result<Buffer> block = co_await read_blocks(device, {index, 1});
     if (block.get_code() == ErrorCode::kIoError) continue;
     DCFS_CO_RETURN_IF_ERROR(block);
-    // Clients determine some bytes of a journal block.
-    if (has_valid_block_checksum(block->get_span())) continue;
-    if (const auto name = find_foreign_signature(index, block->get_string_view())) {
-      co_return make_error(ErrorCode::kAlreadyExists, "the device holds data that is not from dcfs: a signature of {}",
-                           *name);
-    }
+    DCFS_CO_RETURN_IF_ERROR(check_signature(index, *block));
   }
   co_return Status();
 }
@@ -223,6 +226,7 @@ Task<Status> check_for_foreign_data(ScheduledDevice& device, uint64_t format_id,
     if (index == 0 && block->get_string_view().substr(kPartitionSignatureOffset).starts_with(kPartitionSignature)) {
       co_return make_foreign_data_error();
     }
+    if (index == 0) DCFS_CO_RETURN_IF_ERROR(check_signature(index, *block));
     // A journal block with a few flipped bits still has the format id.
     const bool has_format_id =
         format_id != 0 && ByteReader(block->get_span().subspan(kJournalFormatIdOffset)).read_integer(8) == format_id;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "drive/superblock.h"
+#include "simulation/drive/quota_device.h"
 #include "simulation/drive/read_error_device.h"
 #include "simulation/simulated_drive.h"
 #include "simulation/simulator.h"
@@ -64,13 +65,16 @@ class SimulatedStore {
   Simulator simulator;
   SimulatedDrive drive;
   const drive::Geometry geometry;
-  ReadErrorDevice::Predicate should_fail_read;  // Takes effect at the next opening.
+  // These take effect at the next opening.
+  ReadErrorDevice::Predicate should_fail_read;
+  std::optional<QuotaDevice::Quota> quota;
 
  private:
   BlockDevice& restart() {
     crash();
     device_ = drive.open_device();
     if (should_fail_read) device_ = std::make_unique<ReadErrorDevice>(std::move(device_), should_fail_read);
+    if (quota) device_ = std::make_unique<QuotaDevice>(std::move(device_), *quota);
     return *device_;
   }
 

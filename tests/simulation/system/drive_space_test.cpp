@@ -1,5 +1,8 @@
 // The space on the drives follows what the storage below them has, and what is deleted.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/system/operations_fixture.h"
+#include "simulation/system/test_client.h"
 
 namespace dcfs {
 namespace {
@@ -40,6 +43,16 @@ TEST_F(DriveSpaceTest, AFullFileSystemBelowTwoDrivesIsAFaultOfThoseAndTakesNoOth
   EXPECT_FALSE(status.is_full());
   for (ServerId id = 0; id < 7; ++id) EXPECT_EQ(status.servers(id).drives(0).lacks_underlying_space(), id >= 5) << id;
   EXPECT_TRUE(list_unreadable_files().empty());
+}
+
+// A known issue in README.md: credit assumes the full size of the drives.
+TEST_F(DriveSpaceTest, AWriteThatAFullFileSystemCannotStoreIsRefusedBeforeItsSync) {
+  TestClient client(cluster);
+  const FileHandle handle = client.create("file").handle;
+  set_out_of_space(true);
+  const bool is_accepted = client.write(handle, 0, make_test_string(kMiB, 1)).is_ok();
+  const bool has_sync_failed = is_accepted && client.sync(handle).to_errno() == ENOSPC;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_sync_failed), "has_sync_failed");
 }
 
 TEST_F(DriveSpaceTest, AServerThatWasCutOffAcrossAShardFailoverDropsItsGarbage) {

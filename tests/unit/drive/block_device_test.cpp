@@ -85,6 +85,20 @@ TEST_P(FileDrive, FormattingLeavesALargeFileSparse) {
   EXPECT_LT(file.st_blocks * 512, 8 * kMiB);
 }
 
+TEST_P(FileDrive, AllocatesAndDiscardsTheSpaceOfARange) {
+  ASSERT_TRUE(is_success(run(open_device(kDriveSize))));
+  const auto get_allocated_bytes = [&] {
+    struct stat file{};
+    EXPECT_EQ(stat(path_.c_str(), &file), 0);
+    EXPECT_EQ(file.st_size, kDriveSize);
+    return static_cast<uint64_t>(file.st_blocks) * 512;
+  };
+  ASSERT_TRUE(is_success(run(device_->allocate(kMiB, kMiB))));
+  EXPECT_GE(get_allocated_bytes(), kMiB);
+  ASSERT_TRUE(is_success(run(device_->discard(kMiB, kMiB))));
+  EXPECT_LT(get_allocated_bytes(), kMiB / 2);
+}
+
 TEST_P(FileDrive, OpeningIsExclusiveAndCreatesOnlyOnRequest) {
   EXPECT_EQ(run(open_device(0)).get_code(), ErrorCode::kNotFound);
   ASSERT_TRUE(is_success(run(open_device(kDriveSize))));
@@ -195,6 +209,10 @@ TEST_P(FileDrive, TheLastSuperblockDoesNotClaimAnotherProgramsData) {
     return run(PieceStore::read_identity(*device_)).get_code();
   };
   EXPECT_EQ(read_identity_after(0, "damage to the first copy"), ErrorCode::kOk);
+  for (const auto& [offset, magic] : {std::pair(0, "\xfc\x4e\x2b\xa9"), {512, "LABELONE"}, {4086, "SWAPSPACE2"}}) {
+    EXPECT_EQ(read_identity_after(offset, magic), ErrorCode::kAlreadyExists) << offset;
+    EXPECT_EQ(read_identity_after(offset, "none"), ErrorCode::kOk) << offset;
+  }
   EXPECT_EQ(read_identity_after(kBlockSize + 100, "damage to the journal"), ErrorCode::kOk);
   EXPECT_EQ(read_identity_after(kMiB + kKiB, "the first partition"), ErrorCode::kAlreadyExists);
 }

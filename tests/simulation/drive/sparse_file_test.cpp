@@ -1,0 +1,40 @@
+// A drive file is larger than the free space of its file system.
+#include <deque>
+
+#include "simulation/drive/simulated_store.h"
+
+namespace dcfs {
+namespace {
+
+// The rounds take several times the blocks that the journal reserves, and stay within its first lap.
+TEST(SparseFile, AFullFileSystemDelaysNoCommitAndDeletionsMakeRoom) {
+  SimulatedStore store(kGiB);
+  store.quota = {.max_block_count = 32 * kMiB / kBlockSize};
+  ASSERT_TRUE(is_success(store.reopen()));
+  std::deque<TestPiece> pieces;
+  StripeId next_stripe = 0;
+  for (int round = 0; round < 40; ++round) {
+    const size_t old_count = pieces.size();
+    const TimePoint start_time = store.get_time();
+    Status status;
+    while (status.is_ok()) {
+      const TestPiece piece = make_test_piece(next_stripe++, 32);
+      status = store.write(piece);
+      if (status.is_ok()) pieces.push_back(piece);
+    }
+    ASSERT_EQ(status.get_code(), ErrorCode::kNoSpace) << status.to_string();
+    ASSERT_GT(pieces.size(), old_count) << "round " << round;
+    ASSERT_TRUE(store->get_statistics().lacks_underlying_space);
+    for (int count = 0; count < 10; ++count, pieces.pop_front())
+      ASSERT_TRUE(is_success(store.run(store->delete_pieces({pieces.front().key}))));
+    ASSERT_LT(store.get_time() - start_time, 1s);
+    store.simulator.run_for(1s);
+    ASSERT_TRUE(is_success(store.run(store->check_device())));
+    ASSERT_FALSE(store->get_statistics().lacks_underlying_space);
+  }
+  ASSERT_TRUE(is_success(store.reopen()));
+  for (const TestPiece& piece : pieces) ASSERT_TRUE(is_success(store.verify(piece)));
+}
+
+}  // namespace
+}  // namespace dcfs
