@@ -77,16 +77,26 @@ Task<Result<uint64_t>> FileWrite::run(uint64_t offset, Buffer data, FileWriteOpt
   co_return offset;
 }
 
-Task<Status> FileWrite::reserve(uint64_t length) {
+Task<Status> FileWrite::reserve(uint64_t length, std::optional<uint64_t> held_length) {
   DCFS_CO_RETURN_IF_ERROR(check_writable());
   // A hold delays recalls, so waiting for compaction to free space would cost the lease and the buffered writes.
   const TimePoint space_deadline =
       hold_.is_active() ? get_time() + timeouts::kRecallProgressTimeout / 2 : TimePoint::max();
-  DCFS_CO_ASSIGN_OR_RETURN(WriteReservation added, co_await file_.context.scheduler.reserve(length, space_deadline));
-  added.transfer(reservation_, length);
+  WriteScheduler& scheduler = file_.context.scheduler;
+  WriteReservation added;
+  if (held_length) {
+    scheduler.charge_memory(*held_length, added);
+  } else {
+    DCFS_CO_RETURN_IF_ERROR(co_await scheduler.admit(length, added));
+  }
+  DCFS_CO_RETURN_IF_ERROR(co_await scheduler.reserve_space(length, space_deadline, added));
+  added.get_memory().transfer(reservation_.get_memory(), held_length.value_or(length));
+  added.transfer_space(reservation_, length);
   DCFS_CO_RETURN_IF_ERROR(co_await file_.session.wait_until_valid(get_time() + kOperationTimeout));
   co_return check_writable();
 }
+
+Task<Status> FileWrite::admit(uint64_t length) { return file_.context.scheduler.admit(length, reservation_); }
 
 Task<Result<uint64_t>> FileWrite::acquire_range(uint64_t offset, uint64_t length, FileWriteOptions options,
                                                 bool may_keep_hold) {

@@ -26,7 +26,10 @@ class FileWrite {
   Task<Result<uint64_t>> run(uint64_t offset, Buffer data, FileWriteOptions options);
 
   // Reserves memory and space for `length` more bytes, and returns while the session is valid.
-  Task<Status> reserve(uint64_t length);
+  // With `held_length`, it waits for no memory, whose owners may be waiting for the hold. Only that many bytes have
+  // memory then, and the others need admit() after the hold's release.
+  Task<Status> reserve(uint64_t length, std::optional<uint64_t> held_length = std::nullopt);
+  Task<Status> admit(uint64_t length);
   // Leases and holds `length` bytes at `offset`, or for an append the end of the file. Returns their offset. An active
   // hold is reused, and must cover them. `may_keep_hold` makes it wait for the writes that are queued.
   Task<Result<uint64_t>> acquire_range(uint64_t offset, uint64_t length, FileWriteOptions options, bool may_keep_hold);

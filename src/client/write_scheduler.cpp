@@ -87,24 +87,32 @@ WriteScheduler::WriteScheduler(StripeWriter& writer, SpaceCredit& credit, Stripe
 }
 
 Task<Result<WriteReservation>> WriteScheduler::reserve(uint64_t bytes, TimePoint space_deadline) {
+  WriteReservation reservation;
+  DCFS_CO_RETURN_IF_ERROR(co_await admit(bytes, reservation));
+  DCFS_CO_RETURN_IF_ERROR(co_await reserve_space(bytes, space_deadline, reservation));
+  co_return reservation;
+}
+
+Task<Status> WriteScheduler::admit(uint64_t bytes, WriteReservation& reservation) {
   const TimePoint start = get_time();
   consume_expected_writes(bytes);
   if (stall_time_ > get_progress_time()) co_return make_stall_error();
-  WriteReservation reservation;
-  {
-    const ByteCharge unadmitted(unadmitted_, bytes);
-    const Semaphore::Permit turn = co_await admission_.acquire();
-    DCFS_CO_RETURN_IF_ERROR(co_await wait_for_memory(bytes, start));
-    reservation.memory_ = {memory_, bytes};
-  }
+  const ByteCharge unadmitted(unadmitted_, bytes);
+  const Semaphore::Permit turn = co_await admission_.acquire();
+  DCFS_CO_RETURN_IF_ERROR(co_await wait_for_memory(bytes, start));
+  charge_memory(bytes, reservation);
+  co_return Status();
+}
+
+Task<Status> WriteScheduler::reserve_space(uint64_t bytes, TimePoint deadline, WriteReservation& reservation) {
   const uint64_t raw_bytes = credit_.estimate_raw_bytes(bytes);
-  const Status credit_status = co_await credit_.reserve(raw_bytes, space_deadline);
+  const Status credit_status = co_await credit_.reserve(raw_bytes, deadline);
   if (is_outcome_unknown(credit_status.get_code())) co_return Status(ErrorCode::kIoError, credit_status.to_string());
   DCFS_CO_RETURN_IF_ERROR(credit_status);
   reservation.credit_ = &credit_;
   reservation.space_bytes_ = bytes;
   reservation.raw_bytes_ = raw_bytes;
-  co_return reservation;
+  co_return Status();
 }
 
 Task<WriteReservation> WriteScheduler::reserve_memory(uint64_t bytes) {

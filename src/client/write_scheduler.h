@@ -81,6 +81,13 @@ class WriteScheduler {
   uint64_t get_full_stripe_size() const { return writer_.get_full_stripe_size(); }
   // Waits until `bytes` more may be buffered. More than the memory limit is admitted once nothing else is buffered.
   Task<Result<WriteReservation>> reserve(uint64_t bytes, TimePoint space_deadline = TimePoint::max());
+  // The two steps of reserve(). The first adds to `reservation`.
+  Task<Status> admit(uint64_t bytes, WriteReservation& reservation);
+  Task<Status> reserve_space(uint64_t bytes, TimePoint deadline, WriteReservation& reservation);
+  // Like admit(), at once and beyond the limit.
+  void charge_memory(uint64_t bytes, WriteReservation& reservation) {
+    ByteCharge(memory_, bytes).transfer(reservation.memory_, bytes);
+  }
   // For data that cannot be refused: takes no space credit, and waits for memory without a timeout.
   Task<WriteReservation> reserve_memory(uint64_t bytes);
   // Call it after buffering `bytes`, and before acknowledging them. Waits, in arrival order, until there is room for as

@@ -216,7 +216,11 @@ Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer
   if (!is_continued) {
     DCFS_CO_ASSIGN_OR_RETURN(cut->write, file_system_.start_write(key.handle, cut->hold, std::move(caller)));
   }
-  const Status reservation_status = co_await cut->write->reserve(data.size());
+  const uint64_t block_rest = is_continued ? align_up(cut->offset, kBlockSize) - cut->offset : 0;
+  std::optional<uint64_t> held_length;
+  if (block_rest > 0 && !cut->write->is_append() && cut->hold.is_active())
+    held_length = std::min<uint64_t>(block_rest, data.size());
+  const Status reservation_status = co_await cut->write->reserve(data.size(), held_length);
   if (!reservation_status.is_ok()) {
     if (!is_continued || reservation_status.get_code() != ErrorCode::kNoSpace) {
       cut->keep_acknowledged_data();
@@ -228,7 +232,6 @@ Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer
   }
 
   const uint64_t length = data.size();
-  const uint64_t block_rest = is_continued ? align_up(cut->offset, kBlockSize) - cut->offset : 0;
   if (!cut->write->is_append() && cut->hold.is_active() && length < block_rest) {
     call.will_continue = false;  // The block stays held, because it may have bytes of a call that has returned.
   }
@@ -241,8 +244,11 @@ Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer
     co_return offset;
   }
   if (head_length < length) {
-    const auto rest =
-        co_await cut->write_part(data.slice(head_length, length - head_length), options, /*ends_request=*/true);
+    Status rest = held_length ? co_await cut->write->admit(length - head_length) : Status();
+    if (rest.is_ok()) {
+      rest = (co_await cut->write_part(data.slice(head_length, length - head_length), options, /*ends_request=*/true))
+                 .get_status();
+    }
     if (!rest.is_ok() && !cut->write->is_synchronous(options)) arrival.written_length_ = head_length;
     DCFS_CO_RETURN_IF_ERROR(rest);
   }
@@ -295,9 +301,10 @@ void CutCalls::store_cut(const Key& key, std::unique_ptr<Cut> cut, Arrival& arri
   stored = std::move(cut);
 }
 
-// The parts of an asynchronous write that has released the lock may still be in the mount.
-bool CutCalls::is_blocked_by_exclusive_request(const Key& key) const {
-  return key.is_write && !latest_arrivals_.contains({key.inode, key.thread_id}) &&
+// The parts of an asynchronous write that has released the lock may still be in the mount, or in the kernel's queues.
+bool CutCalls::is_blocked_by_exclusive_request(const Key& key, const CallContinuation& call) const {
+  return key.is_write && !call.has_max_length && !file_system_.is_delaying_requests() &&
+         !latest_arrivals_.contains({key.inode, key.thread_id}) &&
          std::any_of(exclusive_requests_.lower_bound({key.inode, 0}),
                      exclusive_requests_.lower_bound({key.inode + 1, 0}),
                      [&](const auto& entry) { return entry.second != key.thread_id; });
@@ -308,7 +315,7 @@ Task<> CutCalls::erase_cut_after_call(Key key, uint64_t request_id, CallContinua
   do {
     co_await detector.wait_for_check();
     if (const auto entry = cuts_.find(key); entry == cuts_.end() || entry->second->request_id != request_id) co_return;
-  } while (!is_blocked_by_exclusive_request(key) &&
+  } while (!is_blocked_by_exclusive_request(key, call) &&
            !detector.check_call_ended(file_system_.is_delaying_requests() ||
                                       pending_requests_.contains({key.inode, key.thread_id})));
   cuts_.erase(key);

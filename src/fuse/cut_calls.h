@@ -98,7 +98,7 @@ class CutCalls {
   Task<std::unique_ptr<Cut>> take_cut(const Key& key, Arrival& arrival);
   // Leaves `cut` for the next request.
   void store_cut(const Key& key, std::unique_ptr<Cut> cut, Arrival& arrival);
-  bool is_blocked_by_exclusive_request(const Key& key) const;
+  bool is_blocked_by_exclusive_request(const Key& key, const CallContinuation& call) const;
   Task<> erase_cut_after_call(Key key, uint64_t request_id, CallContinuation call, uint64_t length);
   Task<Result<uint64_t>> write_request(Key key, Arrival& arrival, Buffer data, CallContinuation call,
                                        FileWriteOptions options, Caller caller);

@@ -243,6 +243,21 @@ TEST_F(DelayedCallTest, AHoldLastsWhileItsThreadIsDescheduled) {
   EXPECT_EQ(other_result_, new_data_);
 }
 
+TEST_F(DelayedCallTest, AHeldBlockIsCompletedWhileAWriteThatWaitsForItHasAllMemory) {
+  ASSERT_TRUE(write_head(set_thread_state<ThreadStatus::State::kRunnable>(kUncertainPart)).is_ok());
+  const std::string large_data = make_test_string(32 * kMiB, 3);
+  client_.spawn([&](FileSystem& files) -> Task<> {
+    EXPECT_TRUE((co_await files.write(file_.handle, kBlockSize, Buffer::copy_from(large_data))).is_ok());
+  });
+  cluster_.get_simulator().run_for(1s);
+  const std::string rest = make_test_string(kFileSize - kCutOffset + kBlockSize, 4);
+  EXPECT_TRUE(client_.write(file_.handle, kCutOffset, rest, kLastPart).is_ok());
+  cluster_.get_simulator().run_for(1min);
+  EXPECT_TRUE(client_.is_idle());
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize),
+            new_data_.substr(0, kBlockSize) + large_data.substr(0, kBlockSize));
+}
+
 TEST_F(DelayedCallTest, AHoldEndsOnceItsThreadComputes) {
   CallContinuation call = kUncertainPart;
   call.get_thread_status = [](uint64_t) {
