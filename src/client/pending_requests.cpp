@@ -15,6 +15,12 @@ static_assert(timeouts::add_clock_drift(kMaxDeadlineDelay) < timeouts::kNoProgre
 
 }  // namespace
 
+void PendingRequests::observe_leader(const LeaderReport& report) {
+  leader_ = reports_.emplace_back(report);
+  std::shift_left(round_trip_times_.begin(), round_trip_times_.end(), 1);
+  round_trip_times_.back() = report.receipt_time - report.send_time;
+}
+
 void PendingRequests::add(proto::RequestHeader& header, uint64_t revocation_index, bool opens_inode) {
   Request& request = requests_[++last_request_id_];
   request.revocation_index = revocation_index;
@@ -30,7 +36,9 @@ void PendingRequests::set_deadline(proto::RequestHeader& header, MutationGuard g
   request.guard = std::move(guard);
   *header.mutable_deadline() = extend_deadline(request, get_time() + timeouts::kClientLeaseDuration / 2);
   const Duration elapsed_time = get_time() - leader_.receipt_time;
-  const Duration delay = elapsed_time + 2 * (leader_.receipt_time - leader_.send_time) + timeouts::kMaxConfirmationAge;
+  // A single round trip may include a partition, a pause or a failover. One that is too short costs only a
+  // confirmation.
+  const Duration delay = elapsed_time + 2 * std::ranges::min(round_trip_times_) + timeouts::kMaxConfirmationAge;
   header.mutable_deadline()->set_confirmation_time_ns(leader_.time_ns + delay / 1ns);
 }
 

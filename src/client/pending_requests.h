@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <map>
@@ -29,7 +30,7 @@ class PendingRequests {
     TimePoint receipt_time;
   };
 
-  void observe_leader(const LeaderReport& report) { leader_ = reports_.emplace_back(report); }
+  void observe_leader(const LeaderReport& report);
   // True if no renewal so far allows the purge of an inode that had a link at `time`.
   bool delays_purges_since(TimePoint time) const { return !reports_.empty() && reports_.front().receipt_time < time; }
 
@@ -64,7 +65,8 @@ class PendingRequests {
   proto::RequestDeadline extend_deadline(Request& request, TimePoint horizon) const;
 
   LeaderReport leader_;
-  std::deque<LeaderReport> reports_;  // From the one whose orphan mark the latest renewal has echoed.
+  std::deque<LeaderReport> reports_;            // From the one whose orphan mark the latest renewal has echoed.
+  std::array<Duration, 3> round_trip_times_{};  // Of the latest reports.
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Request> requests_;
 };

@@ -33,9 +33,11 @@ Task<std::optional<TimePoint>> wait_for_prompt_answer(Leadership& leadership, co
       timeout *= 2;
       continue;
     }
-    const TimePoint expiry_time = start_time + 2 * last_round_trip_time + timeouts::kMaxConfirmationAge;
+    const Duration round_trip_time = get_time() - start_time;
+    const TimePoint expiry_time =
+        start_time + 2 * std::min(last_round_trip_time, round_trip_time) + timeouts::kMaxConfirmationAge;
     if (get_time() < expiry_time) co_return expiry_time;
-    last_round_trip_time = get_time() - start_time;
+    last_round_trip_time = round_trip_time;
   }
   co_return std::nullopt;
 }

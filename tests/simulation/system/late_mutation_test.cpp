@@ -109,6 +109,31 @@ TEST_F(LateMutationTest, AChangeThatWaitsAtTheShardEndsWithAClientThatCrashesInA
   EXPECT_EQ(other_.get_attributes(inode_).size(), 0);
 }
 
+// With some of these durations, the removal waits for the renewal that was in flight during the first partition.
+TEST_F(LateMutationTest, OneLongRoundTripDoesNotExemptAChangeFromItsConfirmation) {
+  for (Duration partition_duration = 2200ms; partition_duration < 3400ms; partition_duration += 100ms) {
+    TestClient caller(cluster_);
+    TestClient reader(cluster_);
+    simulator_.run_for(2s);
+    ASSERT_TRUE(reader.lookup("file").is_ok());
+    ASSERT_TRUE(caller.lookup("file").is_ok());
+    simulator_.run_for(2s);
+    const std::string host = caller.get_client().host;
+    simulator_.set_host_isolated(host, true);
+    simulator_.run_for(partition_duration);
+    reader.get_client().process->pause();
+    caller.spawn([](FileSystem& files) -> Task<> {
+      std::ignore = co_await files.remove(kRootInode, "file", /*is_directory=*/false);
+    });
+    simulator_.set_host_isolated(host, false);
+    simulator_.run_for(1s);
+    simulator_.set_host_isolated(host, true);
+    cluster_.crash_client(caller.get_client());
+    simulator_.run_for(10s);
+    ASSERT_TRUE(other_.lookup("file").is_ok()) << format_duration(partition_duration);
+  }
+}
+
 TEST_F(LateMutationTest, ARemovalThatWaitsAtTheShardEndsWithACallThatIsCancelledInAPartition) {
   TestClient reader(cluster_);
   ASSERT_TRUE(reader.lookup("file").is_ok());
