@@ -66,6 +66,12 @@ std::shared_ptr<ExtentAllocator::Pin> ExtentAllocator::pin_allocation(const Exte
   return pin;
 }
 
+ExtentList ExtentAllocator::list_free_extents() const {
+  ExtentList extents;
+  for (const auto& [first_block, block_count] : free_by_position_) extents.push_back({first_block, block_count});
+  return extents;
+}
+
 void ExtentAllocator::free_extent(Extent extent) {
   if (const auto next = free_by_position_.find(extent.get_end_block()); next != free_by_position_.end()) {
     extent.block_count += next->second;

@@ -32,6 +32,7 @@ class ExtentAllocator {
   void release(ExtentList extents);
   std::shared_ptr<Pin> pin_allocation(const ExtentList& extents);
 
+  ExtentList list_free_extents() const;
   uint64_t get_free_block_count() const { return free_block_count_; }
 
  private:

@@ -156,10 +156,13 @@ Task<Status> JournalRing::reserve_blocks() {
   };
   if (has_reserve()) co_return Status();
   const Semaphore::Permit lock = co_await reservation_mutex_.acquire();
-  if (has_reserve()) co_return Status();
-  const uint64_t end_sequence = std::min(head_.sequence + 2 * kMinReservedBlockCount, get_capacity());
-  DCFS_CO_RETURN_IF_ERROR(co_await device_.allocate(get_extents(head_.sequence, end_sequence - head_.sequence)));
-  reserved_end_sequence_ = end_sequence;
+  // In steps, because on tmpfs a failure frees the earlier reservations in its range too.
+  while (!has_reserve()) {
+    const uint64_t first_sequence = std::max(reserved_end_sequence_, head_.sequence);
+    const uint64_t block_count = std::min(kMaxBatchSize, get_capacity() - first_sequence);
+    DCFS_CO_RETURN_IF_ERROR(co_await device_.allocate(get_extents(first_sequence, block_count)));
+    reserved_end_sequence_ = first_sequence + block_count;
+  }
   co_return Status();
 }
 

@@ -80,6 +80,7 @@ class JournaledPieceStore final : public PieceStore {
   Task<Status> stage_piece(PieceKey key, StripeLayout layout, StoredRange piece, IoOrigin origin) override {
     DCFS_CO_RETURN_IF_ERROR(get_failure());
     DCFS_CO_RETURN_IF_ERROR(validate_piece(key, layout, piece));
+    if (is_discarding_) co_return make_error(ErrorCode::kNoSpace, "the storage below the drive is full");
     const PieceShape shape = get_piece_shape(key, layout);
     DCFS_CO_ASSIGN_OR_RETURN(const ExtentList extents, allocator_.allocate(shape.get_block_count()));
     // Until the journal takes the extents over, an error or a cancellation frees them.
@@ -88,7 +89,6 @@ class JournaledPieceStore final : public PieceStore {
     Status status = co_await journal_->reserve_blocks();
     if (status.is_ok()) status = co_await device_.write(extents, encode_piece(shape, piece), origin, pin);
     if (status.get_code() == ErrorCode::kNoSpace) {
-      has_lacked_space_ = true;
       if (refused_block_count_ == 0) DCFS_LOG_WARNING("{}; the drive counts as full meanwhile", status.get_message());
       refused_block_count_ = std::max<uint64_t>(refused_block_count_, shape.get_block_count());
     }
@@ -122,16 +122,14 @@ class JournaledPieceStore final : public PieceStore {
 
   Task<Status> delete_pieces(std::vector<PieceKey> keys) override {
     size_t deletion_count = 0;
-    std::vector<std::shared_ptr<ExtentAllocator::Pin>> pins;  // Of the extents to discard.
     for (const PieceKey& key : keys) {
       if (!index_.find_layout(key)) continue;
-      if (has_lacked_space_) pins.push_back(allocator_.pin_allocation(index_.find_location(key)->extents));
       DCFS_CO_RETURN_IF_ERROR(journal_->append_record(DeleteRecord{key}));
       if (++deletion_count % kMaxQueuedDeletionsPerCall == 0)
         DCFS_CO_RETURN_IF_ERROR(co_await journal_->wait_for_commit());
     }
     DCFS_CO_RETURN_IF_ERROR(co_await journal_->wait_for_commit());
-    if (!pins.empty()) discards_.spawn(discard_extents(std::move(pins)));
+    may_have_allocated_free_extents_ = true;
     co_return Status();
   }
 
@@ -167,7 +165,7 @@ class JournaledPieceStore final : public PieceStore {
     DriveStatistics statistics = device_.get_statistics();
     statistics.capacity_bytes = capacity_bytes_;
     statistics.used_bytes = capacity_bytes_ - allocator_.get_free_block_count() * kBlockSize;
-    statistics.lacks_underlying_space = refused_block_count_ > 0 || journal_->is_waiting_for_space();
+    statistics.lacks_underlying_space = lacks_underlying_space();
     statistics.piece_count = index_.get_piece_count();
     statistics.damaged_journal_block_count = journal_->get_damaged_block_count();
     return statistics;
@@ -183,7 +181,13 @@ class JournaledPieceStore final : public PieceStore {
   Status get_failure() const override { return device_.get_failure(); }
   Task<Status> check_device() override {
     DCFS_CO_RETURN_IF_ERROR(co_await journal_->verify_device());
-    if (refused_block_count_ > 0) co_await probe_space();
+    if (is_discarding_ || !lacks_underlying_space()) co_return Status();
+    if (std::exchange(may_have_allocated_free_extents_, false)) {
+      is_discarding_ = true;
+      discards_.spawn(discard_free_extents());
+    } else if (refused_block_count_ > 0) {
+      co_await probe_space();
+    }
     co_return Status();
   }
   Task<Status> verify_journal() override { return journal_->verify_blocks(); }
@@ -194,18 +198,20 @@ class JournaledPieceStore final : public PieceStore {
   Task<Status> wait_for_generation_marks() override { return journal_->wait_for_generation_marks(); }
 
  private:
-  // It runs in the background, so that no cancellation frees an extent whose discard is in flight.
-  Task<> discard_extents(std::vector<std::shared_ptr<ExtentAllocator::Pin>> pins) {
-    for (auto& pin : pins) {
-      // Any other owner is a read. A discard that fails only leaves the space allocated.
-      if (pin.use_count() == 1) std::ignore = co_await device_.discard(pin->deferred_extents);
-      pin.reset();
-    }
+  bool lacks_underlying_space() const {
+    return refused_block_count_ > 0 || is_discarding_ || journal_->is_waiting_for_space();
+  }
+
+  // Returns their space to the storage below the device, where the journal or another drive needs it. It runs in the
+  // background, so that no cancellation ends `is_discarding_` while a discard is in flight.
+  Task<> discard_free_extents() {
+    std::ignore = co_await device_.discard(allocator_.list_free_extents());  // An error only leaves space allocated.
+    is_discarding_ = false;
   }
 
   // Writes as much as the device has refused, where the next piece would go.
   Task<> probe_space() {
-    if (!(co_await journal_->reserve_blocks()).is_ok()) co_return;
+    if (!(co_await journal_->reserve_blocks()).is_ok() || is_discarding_) co_return;
     const Result<ExtentList> extents = allocator_.allocate(refused_block_count_);
     if (extents.is_ok()) {
       const auto pin = allocator_.pin_allocation(*extents);
@@ -265,8 +271,9 @@ class JournaledPieceStore final : public PieceStore {
 
   DriveIdentity identity_;
   uint64_t capacity_bytes_ = 0;
-  uint64_t refused_block_count_ = 0;  // Not 0 while the storage below the device is full.
-  bool has_lacked_space_ = false;     // Deletions then return their space to that storage, where the journal needs it.
+  uint64_t refused_block_count_ = 0;             // Not 0 while the storage below the device is full.
+  bool may_have_allocated_free_extents_ = true;  // In that storage.
+  bool is_discarding_ = false;                   // No extent is allocated meanwhile.
   PieceIndex index_;
   std::map<GroupId, SealRequest> requested_seals_;  // Overrides the index until a caller has seen the commit.
   uint64_t seal_record_count_ = 0;

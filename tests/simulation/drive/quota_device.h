@@ -36,9 +36,10 @@ class QuotaDevice final : public BlockDevice {
     co_return Status();
   }
   Task<Status> discard(uint64_t offset, uint64_t length) override {
-    DCFS_CO_RETURN_IF_ERROR(co_await device_->write(offset, {Buffer::allocate_zeroed(length)}));
-    for (uint64_t block = offset / kBlockSize; block < (offset + length) / kBlockSize; ++block)
-      quota_.allocated_blocks.erase(block);
+    for (uint64_t position = offset; position < offset + length; position += kBlockSize) {
+      if (quota_.allocated_blocks.erase(position / kBlockSize) > 0)
+        DCFS_CO_RETURN_IF_ERROR(co_await device_->write(position, {Buffer::allocate_zeroed(kBlockSize)}));
+    }
     co_return Status();
   }
   Status check_identity() override { return device_->check_identity(); }

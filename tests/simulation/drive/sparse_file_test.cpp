@@ -6,6 +6,34 @@
 namespace dcfs {
 namespace {
 
+void run_checks(SimulatedStore& store) {
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(is_success(store.run(store->check_device())));
+    store.simulator.run_for(1s);
+  }
+}
+
+TEST(SparseFile, ExtentsThatWereFreedBeforeTheFileSystemWasFullMakeRoomForTheJournal) {
+  SimulatedStore store(kGiB);
+  store.quota = {.max_block_count = kGiB / kBlockSize};
+  ASSERT_TRUE(is_success(store.reopen()));
+  std::vector<PieceKey> keys;
+  for (StripeId stripe = 1000; stripe < 1032; ++stripe) {
+    const TestPiece piece = make_test_piece(stripe, 32);
+    ASSERT_TRUE(is_success(store.write(piece)));
+    keys.push_back(piece.key);
+  }
+  ASSERT_TRUE(is_success(store.run(store->delete_pieces(keys))));
+  store.quota->max_block_count = store.quota->allocated_blocks.size();
+  ASSERT_TRUE(is_success(store.reopen()));
+  for (StripeId stripe = 1; stripe < 300; ++stripe) {
+    if (store.write(make_test_piece(stripe, 1)).is_ok()) continue;
+    run_checks(store);
+    ASSERT_TRUE(is_success(store.write(make_test_piece(stripe, 1)))) << "stripe " << stripe;
+  }
+  for (StripeId stripe = 1; stripe < 300; ++stripe) ASSERT_TRUE(is_success(store.verify(make_test_piece(stripe, 1))));
+}
+
 // The rounds take several times the blocks that the journal reserves, and stay within its first lap.
 TEST(SparseFile, AFullFileSystemDelaysNoCommitAndDeletionsMakeRoom) {
   SimulatedStore store(kGiB);
@@ -28,8 +56,7 @@ TEST(SparseFile, AFullFileSystemDelaysNoCommitAndDeletionsMakeRoom) {
     for (int count = 0; count < 10; ++count, pieces.pop_front())
       ASSERT_TRUE(is_success(store.run(store->delete_pieces({pieces.front().key}))));
     ASSERT_LT(store.get_time() - start_time, 1s);
-    store.simulator.run_for(1s);
-    ASSERT_TRUE(is_success(store.run(store->check_device())));
+    run_checks(store);
     ASSERT_FALSE(store->get_statistics().lacks_underlying_space);
   }
   ASSERT_TRUE(is_success(store.reopen()));
