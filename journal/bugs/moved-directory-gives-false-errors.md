@@ -20,3 +20,6 @@
 - **Renames**, found by the history tester (a model): 14 of 13,726 gave `ESTALE`. A rename between directories holds the mutex that a move of an entry needs, and its one
   repetition could meet another moved directory. Its last names now get a new node at the first attempt: `test_rename_moves_directories_that_keep_moving`.
   That left 1 of 14,080, because an exchange with a private node was recorded as a move of the node that had been there before. After both fixes, none of 129,000 failed.
+- **A known name**, found by the tester of the mount's fixes (a model). After `mv latest previous; mv run latest` on another mount, `getcwd` and `..` inside `run` never
+  followed, and `../result` was created in the old parent. The lookup after the revalidation of the old entry was taken for the repetition of a failed move. The kernel's
+  FORGET of the first reply now tells them apart: `test_getcwd_follows_a_move_to_a_name_that_the_mount_has_seen`.

@@ -37,7 +37,7 @@ NodeId DirectoryNodes::add_reference(InodeId directory, const Location& location
     return id;
   }
   if (may_need_move(directory, location.parent) &&
-      (!nodes_.at(id).moving_threads.insert(thread).second || is_repeating || is_ancestor(id, location.parent))) {
+      (!record_move_attempt(nodes_.at(id), thread) || is_repeating || is_ancestor(id, location.parent))) {
     id = aliases_[directory] = kAliasFlag | ++alias_count_;
     forbid_move(thread);
   }
@@ -45,6 +45,14 @@ NodeId DirectoryNodes::add_reference(InodeId directory, const Location& location
   ++nodes_[id].reference_count;
   set_location(id, location);
   return id;
+}
+
+bool DirectoryNodes::record_move_attempt(Node& node, pid_t thread) {
+  if (node.moving_threads.empty()) node.dropped_reply_count = 0;
+  if (node.moving_threads.insert(thread).second) return true;
+  if (node.dropped_reply_count == 0) return false;
+  --node.dropped_reply_count;
+  return true;
 }
 
 NodeId DirectoryNodes::add_private_alias(InodeId inode) {
@@ -63,7 +71,11 @@ void DirectoryNodes::remove_references(NodeId node, uint64_t count) {
   const auto entry = nodes_.find(node);
   if (entry == nodes_.end()) return;
   entry->second.reference_count -= std::min(count, entry->second.reference_count);
-  if (entry->second.reference_count > 0) return;
+  if (entry->second.reference_count > 0) {
+    // The kernel keeps the reference of a failed move, but returns that of a revalidation which found another node.
+    ++entry->second.dropped_reply_count;
+    return;
+  }
   clear_location(node);
   if (const auto alias = private_aliases_.find(entry->second.location);
       alias != private_aliases_.end() && alias->second == node) {

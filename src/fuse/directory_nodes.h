@@ -57,8 +57,12 @@ class DirectoryNodes {
     Location location;  // Of the last lookup or rename.
     // The threads that found it under a new parent, while it is unknown whether the kernel has moved its entry there.
     std::set<pid_t> moving_threads;
+    // Their replies that only made the kernel drop another entry of that name, and look it up again.
+    size_t dropped_reply_count = 0;
   };
 
+  // Returns false if an earlier attempt of `thread` may have failed.
+  static bool record_move_attempt(Node& node, pid_t thread);
   NodeId get_shared_node(InodeId directory) const;
   // The kernel refuses to move an entry below itself, and does not repeat that call.
   bool is_ancestor(NodeId ancestor, NodeId node) const;

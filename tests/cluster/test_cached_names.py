@@ -6,6 +6,7 @@ import random
 import threading
 import time
 
+import pytest
 from harness import run_command, wait_until
 from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import (
@@ -137,3 +138,21 @@ def test_getcwd_follows_a_move_whose_only_lookup_was_in_mkdir(mounts):
         return os.getcwd()
 
     assert run_in_child(get_moved_directory) == str(first / "running/job")
+
+
+@pytest.mark.parametrize("create", [os.mkdir, os.mknod])
+def test_getcwd_follows_a_move_to_a_name_that_the_mount_has_seen(mounts, create):
+    first, second = mounts
+    (second / "staging/run").mkdir(parents=True)
+    (second / "published").mkdir()
+    create(second / "published/latest")
+
+    def get_moved_directory():
+        os.stat(first / "published/latest")
+        os.chdir(first / "staging/run")
+        (second / "published/latest").rename(second / "published/previous")
+        (second / "staging/run").rename(second / "published/latest")
+        os.stat(first / "published/latest")
+        return os.getcwd()
+
+    assert run_in_child(get_moved_directory) == str(first / "published/latest")
