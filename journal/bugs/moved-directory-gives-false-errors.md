@@ -23,3 +23,7 @@
 - **A known name**, found by the tester of the mount's fixes (a model). After `mv latest previous; mv run latest` on another mount, `getcwd` and `..` inside `run` never
   followed, and `../result` was created in the old parent. The lookup after the revalidation of the old entry was taken for the repetition of a failed move. The kernel's
   FORGET of the first reply now tells them apart: `test_getcwd_follows_a_move_to_a_name_that_the_mount_has_seen`.
+  **Cost:** such a name now gets a real attempt to move, which can fail twice. Under constant exchanges beside local `mkdir` calls, `ESTALE` rose from 1 of 6,333 other calls to 10 of 12,478:
+  `test_stat_finds_directories_that_keep_moving`, an expected failure. A false error was preferred to a file in the wrong directory.
+- **Open.** `lock_rename` finds the ancestors in the kernel's own tree, so a descriptor of a directory that has moved gives `EINVAL` before any RENAME:
+  `test_a_former_parent_can_be_moved_into_its_former_child`.

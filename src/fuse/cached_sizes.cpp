@@ -86,16 +86,30 @@ Task<std::optional<uint64_t>> CachedSizes::raise(InodeId inode, bool precedes_re
 
 Task<> CachedSizes::lower_size(InodeId inode, std::shared_ptr<File> file, Future<bool> may_proceed) {
   const uint64_t lowering_count = ++file->lowering_count;
+  ++file->running_lowering_count;
   for (int attempt = 1; lowering_count == file->lowering_count; ++attempt) {
     if (co_await notifier_.try_lower_size(inode, file->max_size)) break;
+    ++file->lowering_attempt_count;
+    file->lowering_attempt_ended.notify_all();
     if (attempt < kAwaitedLoweringAttemptCount) continue;
     may_proceed.set(true);
     co_await sleep_for(kLoweringRetryDelay);
   }
+  --file->running_lowering_count;
+  file->lowering_attempt_ended.notify_all();
   may_proceed.set(true);
   const std::optional<uint64_t> cached_size = co_await notifier_.read_cached_size(inode);
   if (cached_size && *cached_size <= file->max_size && lowering_count == file->lowering_count)
     file->may_exceed_max_size = false;
+}
+
+Task<> CachedSizes::wait_for_lowering(InodeId inode) {
+  const std::shared_ptr<File> file = find_file(inode);
+  if (!file) co_return;
+  const uint64_t max_attempt_count = file->lowering_attempt_count + kAwaitedLoweringAttemptCount;
+  while (file->running_lowering_count > 0 && file->lowering_attempt_count < max_attempt_count) {
+    co_await file->lowering_attempt_ended.wait();
+  }
 }
 
 Task<> CachedSizes::wait_for_notifications(InodeId inode) {

@@ -27,6 +27,8 @@ class CachedSizes {
   // Makes it at least get_size(), and returns that value, which can have grown since. If it `precedes_reply` to a
   // request for attributes, that reply can still lower a larger size.
   Task<std::optional<uint64_t>> raise(InodeId inode, bool precedes_reply = false);
+  // Waits for a lowering that continues in the background, unless its next attempts fail too.
+  Task<> wait_for_lowering(InodeId inode);
   // Waits until no notification is in flight that could undo the next reply.
   Task<> wait_for_notifications(InodeId inode);
 
@@ -69,6 +71,9 @@ class CachedSizes {
     uint64_t max_append_offset;
     uint64_t reference_count = 0;
     uint64_t lowering_count = 0;
+    uint64_t running_lowering_count = 0;
+    uint64_t lowering_attempt_count = 0;
+    Condition lowering_attempt_ended;
     bool may_exceed_max_size = false;  // No lowering to it has been confirmed.
     std::set<pid_t> replied_threads;   // They may not have applied their unversioned reply yet.
     pid_t locking_thread = 0;          // The one of them that keeps the inode locked until then.

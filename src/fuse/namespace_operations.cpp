@@ -135,6 +135,8 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   if (const auto cached = is_notifier ? state_.ownerships.find_as_removed(node) : std::nullopt) {
     attributes.set_modification_time_ns(cached->modification_time_ns());
   }
+  // Each attempt makes the kernel discard this reply, and SEEK_END then uses the cached size. It excludes writes.
+  if (file.fh != 0) co_await state_.sizes.wait_for_lowering(inode);
   // A read from the page cache sends no other request.
   if (file.fh != 0) DCFS_CO_RETURN_IF_ERROR(file_system_.check_readable(file.fh));
   // The caller gets the size even if the kernel discards the reply, and may then touch a mapping up to it.

@@ -15,8 +15,10 @@ from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import (
     BLOCK_SIZE,
     LOCK_FORMAT,
+    RENAME_EXCHANGE,
     open_descriptor,
     pack_lock,
+    rename_with_flags,
     requires_root,
     run_in_child,
     run_in_children,
@@ -265,3 +267,25 @@ def test_a_file_can_be_linked_while_its_other_links_are_removed(prepare_cluster)
                 time.sleep(0.0002)
 
     run_concurrently(lambda: link_and_unlink("a"), lambda: link_and_unlink("c"), read_attributes)
+
+
+@pytest.mark.xfail(strict=True, reason="the kernel checks a rename against the old path of a directory's descriptor")
+def test_a_former_parent_can_be_moved_into_its_former_child(mounts):
+    first, second = mounts
+    (first / "parent/child").mkdir(parents=True)
+    with open_descriptor(second / "parent/child", os.O_RDONLY) as child:
+        (first / "parent/child").rename(first / "child")
+        os.rename(second / "parent", "parent", dst_dir_fd=child)
+
+
+@pytest.mark.xfail(strict=False, reason="the kernel repeats a call only once if it cannot move a directory's entry")
+def test_stat_finds_directories_that_keep_moving(mounts):
+    first, second = mounts
+    for parent in "xy":
+        (first / parent / "name").mkdir(parents=True)
+    with (
+        repeat_in_child(lambda: rename_with_flags(first / "x/name", first / "y/name", RENAME_EXCHANGE)),
+        repeat_in_child(lambda: [(second / parent / "name").mkdir(exist_ok=True) for parent in "xy"]),
+    ):
+        for count in repeat_for(10):
+            (second / "xy"[count % 2] / "name").stat()

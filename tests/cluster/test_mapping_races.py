@@ -307,3 +307,17 @@ def test_a_read_from_a_local_disk_into_a_mapping_survives_utimes(cluster, tmp_pa
             assert os.preadv(source, [mapping], 0) == len(data)
             mapping.flush()
     assert hash(path.read_bytes()) == hash(data)
+
+
+@requires_root
+def test_seek_end_follows_a_truncation_beside_local_writers(mounts):
+    first, second = mounts
+    with (
+        open_descriptor(second / "file", os.O_CREAT | os.O_WRONLY) as other,
+        open_descriptor(first / "file", os.O_RDWR) as descriptor,
+        repeat_in_child(lambda: os.pwrite(descriptor, b"x", 0)),
+        repeat_in_child(lambda: os.pwrite(descriptor, b"x", 0)),
+    ):
+        for size in [100_000, 10] * 150:
+            os.ftruncate(other, size)
+            assert os.lseek(descriptor, 0, os.SEEK_END) == size
