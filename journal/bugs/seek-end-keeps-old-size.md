@@ -9,4 +9,4 @@
 - **Test.** `test_seek_end_follows_a_truncation_and_a_write_on_an_unprivileged_mount`.
 - **Variant**, found by the tester of the mount's fixes (a model). On root's mount, local writes made the lowering continue in the background, and its attempts discarded the
   reply for `SEEK_END`: 11 of 798 seeks were wrong. That request now waits for the lowering, which succeeds because the seek excludes writes. None of 3,644 was wrong then:
-  `test_seek_end_follows_a_truncation_beside_local_writers`. A cached read waits for up to eight attempts too.
+  `test_seek_end_follows_a_truncation_beside_local_writers`, which failed in 1 of 3 runs without the fix. A cached read waits for up to eight attempts too.

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import mmap
 import os
+import random
 import struct
 import termios
 import threading
@@ -281,11 +282,19 @@ def test_a_former_parent_can_be_moved_into_its_former_child(mounts):
 @pytest.mark.xfail(strict=False, reason="the kernel repeats a call only once if it cannot move a directory's entry")
 def test_stat_finds_directories_that_keep_moving(mounts):
     first, second = mounts
-    for parent in "xy":
-        (first / parent / "name").mkdir(parents=True)
-    with (
-        repeat_in_child(lambda: rename_with_flags(first / "x/name", first / "y/name", RENAME_EXCHANGE)),
-        repeat_in_child(lambda: [(second / parent / "name").mkdir(exist_ok=True) for parent in "xy"]),
-    ):
-        for count in repeat_for(10):
-            (second / "xy"[count % 2] / "name").stat()
+    for name in ("x/a", "x/b", "y/a", "y/b"):
+        (first / name).mkdir(parents=True)
+
+    def call_repeatedly(index):
+        generator = random.Random(index)
+        for _ in repeat_for(10):
+            names = [f"{parent}/{generator.choice('ab')}" for parent in generator.sample("xy", 2)]
+            if index == 0:
+                rename_with_flags(first / names[0], first / names[1], RENAME_EXCHANGE)
+            elif index < 3:
+                with contextlib.suppress(FileExistsError):
+                    (second / names[0]).mkdir()
+            else:
+                (second / names[0]).stat()
+
+    run_in_children(call_repeatedly, zip(range(6)))
