@@ -8,12 +8,7 @@
 namespace dcfs::metadata {
 
 void LateSessionTracker::observe_command(const proto::ShardCommand& command) {
-  for (const SessionId session_id : command.suspend_sessions().ids()) suspension_times_.emplace(session_id, get_time());
-  if (command.has_close_session_id()) suspension_times_.erase(command.close_session_id());
-  if (command.has_resume_session_id()) {
-    suspension_times_.erase(command.resume_session_id());
-    sessions_.unrenewed.erase(command.resume_session_id());
-  }
+  if (command.has_resume_session_id()) sessions_.unrenewed.erase(command.resume_session_id());
   if (!command.has_record_late_sessions()) return;
   const proto::ShardCommand::LateSessions& record = command.record_late_sessions();
   if (std::exchange(term_, record.term()) != record.term()) sessions_ = {};
@@ -31,9 +26,7 @@ void LateSessionTracker::observe_command(const proto::ShardCommand& command) {
 }
 
 LateSessions LateSessionTracker::get_late_sessions(uint64_t preceding_term) const {
-  LateSessions sessions = term_ == preceding_term ? sessions_ : LateSessions();
-  sessions.suspension_times = suspension_times_;
-  return sessions;
+  return term_ == preceding_term ? sessions_ : LateSessions();
 }
 
 }  // namespace dcfs::metadata

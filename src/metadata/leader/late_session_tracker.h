@@ -17,8 +17,7 @@ struct LateSessions {
   };
 
   std::map<SessionId, Unrenewed> unrenewed;
-  std::map<SessionId, Duration> recall_stalls;      // The longest time without progress of any recall of a write lease.
-  std::map<SessionId, TimePoint> suspension_times;  // Of dormant sessions: when this replica applied that command.
+  std::map<SessionId, Duration> recall_stalls;  // The longest time without progress of any recall of a write lease.
 };
 
 // Follows the applied commands on every replica, so that a new leader continues its predecessor's waits. A replica
@@ -27,14 +26,13 @@ struct LateSessions {
 class LateSessionTracker {
  public:
   void observe_command(const proto::ShardCommand& command);
-  // Returns only the suspensions unless the leader of `preceding_term` recorded the other sessions. Any other leader
-  // may have renewed them without a log entry.
+  // Returns nothing unless the leader of `preceding_term` recorded the sessions. Any other may have renewed them
+  // without a log entry.
   LateSessions get_late_sessions(uint64_t preceding_term) const;
 
  private:
   uint64_t term_ = 0;
-  LateSessions sessions_;  // Without `suspension_times`.
-  std::map<SessionId, TimePoint> suspension_times_;
+  LateSessions sessions_;
 };
 
 }  // namespace dcfs::metadata

@@ -110,6 +110,7 @@ proto::ExposedInodes list_exposed_inodes(const Leadership& leadership, SessionId
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   proto::ExposedInodes inodes;
+  inodes.set_absence_seconds(session.absence / 1s);
   inodes.set_last_untracked_id(
       std::max(session.last_untracked_inode_id,
                ids.size() > kMaxExposedInodeCount ? ids[ids.size() - kMaxExposedInodeCount - 1] : 0));
@@ -117,14 +118,14 @@ proto::ExposedInodes list_exposed_inodes(const Leadership& leadership, SessionId
   return inodes;
 }
 
-// Records which sessions are silent and what they may have open, so that after a failover a crashed client delays no
-// request, and keeps no other file.
+// Records which sessions are silent, for how long, and what they may have open, so that after a failover a crashed
+// client delays no request, and keeps no other file.
 Task<> suspend_silent_sessions(Leadership& leadership) {
   proto::ShardCommand command;
   std::vector<std::shared_ptr<Session>> sessions;
   size_t inode_count = 0;
   for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
-    if (!leadership.sessions.is_silent(*session) || session->is_dormant) continue;
+    if (!leadership.sessions.needs_suspension(*session)) continue;
     session->is_becoming_dormant = true;
     sessions.push_back(session);
     command.mutable_suspend_sessions()->add_ids(session_id);
@@ -186,6 +187,7 @@ void advance_stripe_history(Leadership& leadership) {
 Task<> maintain_tables(Leadership& leadership) {
   while (true) {
     co_await sleep_for(kSessionCheckInterval);
+    leadership.sessions.advance_absences(kSessionCheckInterval);
     close_absent_sessions(leadership);
     leadership.read_leases.trim();
     leadership.inode_placer.trim();

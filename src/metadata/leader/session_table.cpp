@@ -11,6 +11,7 @@ namespace {
 using timeouts::kSessionTerm;
 
 constexpr Duration kMinAbsence = 5min;
+constexpr Duration kMaxUnstoredAbsence = 5s;
 constexpr Duration kMinRenewalBatchInterval = timeouts::kSessionRenewalInterval / 50;
 // The earlier leader may have caused the silence, so a client has the rest of a term to find the new one.
 constexpr Duration kMaxInheritedSilence = kSessionTerm - timeouts::kFailoverTime;
@@ -54,7 +55,8 @@ void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& reco
     session->expiry = get_time() + kSessionTerm;
     session->last_renewal_time = session->last_write_progress_time = get_time();
   }
-  if (!std::exchange(session->is_dormant, record.is_dormant())) session->suspension_time = get_time();
+  session->is_dormant = record.is_dormant();
+  session->stored_absence = record.exposed_inodes().absence_seconds() * 1s;
   if (record.is_closing()) session->is_closing = session->has_unfinished_closure = true;
 }
 
@@ -62,10 +64,7 @@ void SessionTable::inherit(SessionId session_id, const proto::SessionRecord& rec
                            const LateSessions& late_sessions) {
   mirror(session_id, record);
   Session& session = get(session_id);
-  if (const auto entry = late_sessions.suspension_times.find(session_id);
-      entry != late_sessions.suspension_times.end()) {
-    session.suspension_time = entry->second;
-  }
+  session.absence = session.stored_absence;
   if (const auto entry = late_sessions.recall_stalls.find(session_id); entry != late_sessions.recall_stalls.end()) {
     session.inherited_recall_stall = std::min(entry->second, kMaxInheritedRecallStall);
   }
@@ -88,6 +87,7 @@ void SessionTable::extend(SessionId session_id, TimePoint receipt_time) {
   if (late_session_expiries_.erase(session_id) > 0 && !session.is_expired()) unacknowledged_ids_.insert(session_id);
   session.expiry = std::max(session.expiry, receipt_time + kSessionTerm);
   session.last_renewal_time = get_time();
+  session.absence = 0s;
 }
 
 void SessionTable::remove(SessionId session_id) {
@@ -144,8 +144,19 @@ bool SessionTable::is_silent(const Session& session) const { return get_silence(
 
 // Failovers and stalls restart the silence, and may be more frequent than kMinAbsence.
 bool SessionTable::is_absent(const Session& session) const {
-  const bool is_long_dormant = session.is_dormant && get_time() >= session.suspension_time + kMinAbsence;
-  return get_silence(session) >= (is_long_dormant ? timeouts::kNoProgressTimeout : kMinAbsence);
+  return get_silence(session) >= (session.absence >= kMinAbsence ? kSessionTerm : kMinAbsence);
+}
+
+void SessionTable::advance_absences(Duration interval) {
+  for (const auto& [session_id, session] : sessions_) {
+    if (is_silent(*session)) session->absence += interval;
+  }
+}
+
+bool SessionTable::needs_suspension(const Session& session) const {
+  const bool is_record_outdated =
+      session.stored_absence < kMinAbsence && session.absence >= session.stored_absence + kMaxUnstoredAbsence;
+  return is_silent(session) && (!session.is_dormant || is_record_outdated);
 }
 
 // The calls that waited at the earlier leader arrive soon after the failover. A later recall starts a new wait.

@@ -51,7 +51,9 @@ struct Session {
   bool is_recorded_as_late = false;
   bool is_dormant = false;
   bool is_becoming_dormant = false;
-  TimePoint suspension_time;  // While it is dormant: it has been so since this time, or longer.
+  // The time for which it has been silent since its last renewal, summed over all leaders and without their stalls.
+  Duration absence{};
+  Duration stored_absence{};
 
   uint64_t revocation_count = 0;  // Of its read leases.
   std::map<RevocationKey, proto::Revocation> revocations;
@@ -117,9 +119,12 @@ class SessionTable {
   Duration get_time_without_write_progress(const Session& session) const;
   // True if the session has been silent for a whole term, and so has expired as well.
   bool is_silent(const Session& session) const;
-  // True after minutes without a renewal, of which the last part is silence. The session then no longer keeps unlinked
-  // files from being purged.
+  // True after minutes of silence. The session then no longer keeps unlinked files from being purged.
   bool is_absent(const Session& session) const;
+  // Call it at most once per `interval`.
+  void advance_absences(Duration interval);
+  // True if the session is silent, and its record lacks that or much of its absence.
+  bool needs_suspension(const Session& session) const;
   // Returns the longest time for which a recall of the session's write leases has waited without progress.
   Duration get_write_recall_stall(const Session& session) const;
   // Returns the recalls that the client neither answers nor works on.

@@ -180,7 +180,20 @@ TEST_F(OpenOrphanTest, FailoversAndStallsDoNotRestartTheFiveMinutes) {
   leader.resume();
   run_for(50s);
   EXPECT_FALSE(is_purged(inode_));
-  run_for(15s);
+  run_for(35s);
+  EXPECT_TRUE(is_purged(inode_));
+}
+
+TEST_F(OpenOrphanTest, RestartsOfAllServersDoNotRestartTheFiveMinutes) {
+  holder_.open(inode_, kReadOnly);
+  cluster.crash_client(holder_.get_client());
+  remove_file("/file");
+  for (int count = 0; count < 6; ++count) {
+    EXPECT_FALSE(is_purged(inode_));
+    for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.crash_server(id);
+    for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.begin_server_start(id);
+    run_for(59s);
+  }
   EXPECT_TRUE(is_purged(inode_));
 }
 
@@ -192,7 +205,7 @@ TEST_F(OpenOrphanTest, APausedClientHasTimeToReturnAfterALongPauseOfAllServers) 
   for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.get_server(id).process->pause();
   run_for(6min);
   for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.get_server(id).process->resume();
-  run_for(20s);
+  run_for(4min);
   holder_process_.resume();
   expect_readable(handle);
 }
