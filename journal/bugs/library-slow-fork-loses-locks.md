@@ -12,7 +12,8 @@
 
 **Fix:** Before a `fork`, a client that has locks or writable files announces a pause in a renewal, and after it withdraws that. Meanwhile the shard
 does not count it as silent, for up to 17 s. The client's own lease still ends after 2.8 s, so no safety argument changes. It first releases the write leases
-that cover no buffered write, because the `open` of a lock file would otherwise wait for the `fork`.
+that cover no buffered write, because the `open` of a lock file would otherwise wait for the `fork`. The tester of the client fixes (a model) then lost a recalled write in
+two forks of 11 s, because its commit did not fit between them. A `fork` now waits up to 0.5 s for the commits that are due.
 
 **Cost:** Two renewals and those releases for such a `fork`, and up to 1 s in an outage. A process that is killed inside its `fork` delays others by up to 17 s instead of 3 s.
 `RenewSession` has a new field, which 0.2.0 ignores. A new leader does not know of the pause.

@@ -164,7 +164,8 @@ class Transfer:
     def _resolve_target(self, source: str, target: str, is_entry: bool) -> str:
         path = self.target_file_system._strip_protocol(target)
         is_entry = is_entry or (target.endswith("/") and not self.source_file_system.isdir(source))
-        return posixpath.join(path, posixpath.basename(source)) if is_entry else str(path)
+        name = posixpath.basename(source)
+        return posixpath.join(path, name) if is_entry and name not in (".", "..") else str(path)
 
     def _pair_lists(self, source: Any, targets: list[str]) -> list[tuple[str, str]]:
         sources = self._match_sources(source, is_paired=True)

@@ -114,9 +114,12 @@ Task<Status> FileSystem::disconnect() {
 }
 
 Task<> FileSystem::set_pausing(bool is_pausing) {
-  // A lease that stays only delays other clients until the pause has ended.
-  if (is_pausing)
-    co_await run_with_deadline(components_->files.release_clean_leases(), get_time() + timeouts::kStallTimeout);
+  if (is_pausing) {
+    // A write or a lease that remains only delays other clients until the pause has ended.
+    const TimePoint deadline = get_time() + timeouts::kStallTimeout;
+    co_await run_with_deadline(components_->files.finish_flushes(), deadline);
+    co_await run_with_deadline(components_->files.release_clean_leases(), deadline);
+  }
   co_await components_->sessions.set_pausing(is_pausing);
 }
 

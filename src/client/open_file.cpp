@@ -27,7 +27,7 @@ OpenFile::OpenFile(WriteContext write_context, CachedPages& cached_pages, Unseen
 bool OpenFile::may_overlay_writes() const {
   if (needs_recovery_check()) return false;
   if (pipeline.is_empty() && !holds.contains(is_write_hold)) return true;
-  return session.is_valid() && !pipeline.is_releasing();
+  return session.is_valid() && !pipeline.is_release_sent();
 }
 
 Task<Status> OpenFile::wait_until_overlay_allowed() {

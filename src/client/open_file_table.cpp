@@ -298,6 +298,16 @@ std::vector<InodeId> OpenFileTable::list_inodes(ShardId shard) const {
   return inodes;
 }
 
+Task<Status> OpenFileTable::finish_flushes() {
+  std::vector<Task<Status>> syncs;
+  for (const auto& [inode, entry] : files_) {
+    std::shared_ptr<OpenFile> file = entry.lock();
+    if (file->session.is_valid() && file->pipeline.is_flushing()) syncs.push_back(sync_file(std::move(file)));
+  }
+  for (const Status& status : co_await when_all(std::move(syncs))) DCFS_CO_RETURN_IF_ERROR(status);
+  co_return Status();
+}
+
 Task<Status> OpenFileTable::release_clean_leases() {
   std::vector<std::shared_ptr<OpenFile>> releasing_files;
   for (const auto& [inode, entry] : files_) {

@@ -50,6 +50,8 @@ class OpenFileTable {
   void handle_fencing(ShardId shard, const std::vector<InodeId>& inodes_with_lost_locks);
   TimePoint get_earliest_lookup_time() const;
   std::vector<InodeId> list_inodes(ShardId shard) const;
+  // Waits for the commits that are due, such as for a recall, whose time runs on during a pause.
+  Task<Status> finish_flushes();
   // Releases the write leases that cover no uncommitted write, so that no other client waits for them during a pause.
   Task<Status> release_clean_leases();
   // True if a file of `shard` has uncommitted writes or a writable handle.

@@ -181,7 +181,7 @@ void WritePipeline::discard_unstored_writes(const Status& cause) {
 
 void WritePipeline::abort(const Status& cause) {
   commit_task_.cancel();
-  is_committing_ = false;
+  is_committing_ = is_release_sent_ = false;
   release_.reset();
   discard(cause);
 }
@@ -282,8 +282,8 @@ bool WritePipeline::is_commit_ready() const {
 }
 
 bool WritePipeline::may_delay_commit() const {
-  return get_time() < next_commit_time_ && finished_batch_count_ >= urgent_batch_count_ && !is_releasing() &&
-         abandoned_stripes_.empty() && context_.scheduler.has_spare_memory();
+  return get_time() < next_commit_time_ && !is_flushing() && !is_releasing() && abandoned_stripes_.empty() &&
+         context_.scheduler.has_spare_memory();
 }
 
 void WritePipeline::start_commits() {
@@ -320,7 +320,9 @@ Task<Status> WritePipeline::commit_stored_batches() {
   }
   if (release_ && batch_count == batches_.size()) *request.mutable_release_write_leases() = *release_;
 
+  is_release_sent_ = request.has_release_write_leases();
   const auto changes = co_await context_.metadata.commit(request);
+  is_release_sent_ = false;
   if (changes.get_code() == ErrorCode::kRangeClosed) {
     store_again(batch_count);
     co_return Status();

@@ -62,6 +62,10 @@ class WritePipeline {
 
   bool is_empty() const { return batches_.empty() && buffer_.get_fragments().is_empty(); }
   bool is_releasing() const { return release_.has_value(); }
+  // True while the commit with that release is in flight, so that another client may have the leases already.
+  bool is_release_sent() const { return is_release_sent_; }
+  // True until the writes that seal() has sealed are committed.
+  bool is_flushing() const { return finished_batch_count_ < urgent_batch_count_; }
   bool overlaps(Range range) const;
   // Returns the newest uncommitted data in `range`.
   FragmentMap get_fragments(Range range) const;
@@ -127,6 +131,7 @@ class WritePipeline {
   std::optional<proto::LeaseOrder> release_;
   std::vector<proto::Stripe> abandoned_stripes_;  // Since the last commit.
   bool is_committing_ = false;
+  bool is_release_sent_ = false;
   uint64_t urgent_batch_count_ = 0;  // The commits up to this many finished batches are not delayed.
   TimePoint next_commit_time_ = TimePoint::min();
 

@@ -74,6 +74,15 @@ def test_maxdepth_changes_no_target(file_system, tmp_path, method_name):
         assert target_system.exists(f"{target}/a") == (maxdepth > 1)
 
 
+@pytest.mark.parametrize("is_list", [False, True])
+def test_a_source_that_ends_in_two_dots_stays_inside_its_target(file_system, is_list):
+    file_system.makedirs("/data/run")
+    file_system.makedirs("/local/output")
+    file_system.pipe({"/data/notes": b"copied", "/local/notes": b"kept"})
+    file_system.copy(["/data/run/.."] if is_list else "/data/run/..", "/local/output/", recursive=True, maxdepth=9)
+    assert read_tree(file_system, "/local") == {"notes": "kept", "output/notes": "copied"}
+
+
 def test_copy_overwrites_none_of_its_sources(file_system):
     file_system.pipe({"/a": b"a", "/b": b"b"})
     with pytest.raises(ValueError, match="also another source or target"):

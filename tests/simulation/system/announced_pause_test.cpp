@@ -34,6 +34,26 @@ TEST_F(AnnouncedPauseTest, ItKeepsItsBufferedWrites) {
   EXPECT_TRUE(holder_.close(file_.handle).is_ok());
 }
 
+TEST_F(AnnouncedPauseTest, ConsecutiveOnesLeaveTimeToAnswerARecall) {
+  set_pausing(true);
+  other_.spawn([inode = file_.attributes.inode_id()](FileSystem& files) -> Task<> {
+    EXPECT_EQ((co_await files.get_attributes(inode))->size(), 4);
+  });
+  // The drives are slower than the shard, so the commit does not fit between two renewals.
+  for (ServerId id = 0; id < cluster_.get_server_count(); ++id) {
+    cluster_.set_limits(cluster_.get_server(id), {.drive_speed = {.bandwidth = 64 * kKiB}});
+  }
+  for (int count = 0; count < 3; ++count) {
+    holder_.get_client().process->pause();
+    simulator_.run_for(11s);
+    holder_.get_client().process->resume();
+    set_pausing(false);
+    set_pausing(true);
+  }
+  EXPECT_TRUE(other_.is_idle());
+  EXPECT_TRUE(holder_.close(file_.handle).is_ok());
+}
+
 TEST_F(AnnouncedPauseTest, AFileWithoutBufferedWritesDelaysNobody) {
   ASSERT_TRUE(holder_.sync(file_.handle).is_ok());
   set_pausing(true);

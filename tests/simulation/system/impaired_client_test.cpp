@@ -59,6 +59,17 @@ TEST_F(ImpairedClientTest, ASlowReadCostsItsClientNoLeaseInAFailover) {
   EXPECT_TRUE(simulator_.run_until([&] { return impaired_.is_idle(); }, 10s));
 }
 
+TEST_F(ImpairedClientTest, AFileWhoseCloseHasFailedCanBeFoundAndRemoved) {
+  const FileHandle handle = impaired_.open(inode_, kWritable);
+  cluster_.set_drives_reachable(impaired_.get_client(), false);
+  ASSERT_TRUE(impaired_.write(handle, 0, "data").is_ok());
+  ASSERT_EQ(impaired_.close(handle).get_code(), ErrorCode::kIoError);
+  const Result<proto::Attributes> attributes = impaired_.lookup("file");
+  ASSERT_EQ(attributes.get_code(), ErrorCode::kOk);
+  EXPECT_EQ(attributes->size(), 4);
+  EXPECT_TRUE(impaired_.remove("file").is_ok());
+}
+
 TEST_F(ImpairedClientTest, TheChangesOfALossyClientDoNotDelayAReader) {
   const FileHandle handle = other_.open(inode_, kWritable);
   ASSERT_TRUE(other_.write(handle, 0, "data").is_ok());

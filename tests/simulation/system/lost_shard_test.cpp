@@ -64,5 +64,15 @@ TEST_P(LostShardTest, ItsBufferedWritesBlockNoOtherFileAndAreKept) {
   EXPECT_TRUE(reader.read(reader.open(lost_.attributes.inode_id(), kReadOnly), 16 * kMiB, kMiB) == part_);
 }
 
+TEST_P(LostShardTest, ItsBufferedWritesDoNotBlockAnAppendAboveTheMemoryLimit) {
+  const FileHandle handle = client_.open(healthy_.attributes.inode_id(), kAppending);
+  ASSERT_TRUE(write_parts(GetParam() ? lost_.handle : healthy_.handle, 1).is_ok());
+  for (const ServerId id : choose_servers()) cluster_.crash_server(id);
+  ASSERT_TRUE(client_.write(lost_.handle, 0, "kept").is_ok());
+  const Result<uint64_t> result = client_.write(handle, 0, std::string(64 * kMiB, 'x'));
+  ASSERT_EQ(result.get_code(), ErrorCode::kIoError) << "the known issue is fixed: expect success";
+  GTEST_SKIP() << "expected failure: " << result.get_status().to_string();
+}
+
 }  // namespace
 }  // namespace dcfs
