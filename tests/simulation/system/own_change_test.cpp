@@ -7,7 +7,7 @@ namespace {
 class OwnChangeTest : public testing::Test {
  protected:
   // Lets `change` reach the shard, but not its response the caller. Each of `inodes` must look alike on both clients.
-  void expect_no_old_attributes(const std::vector<InodeId>& inodes, auto change, bool caches_names = true) {
+  void expect_no_old_attributes(const std::vector<InodeId>& inodes, const auto& change, bool caches_names = true) {
     if (caches_names) {
       for (const char* name : {"child", "file", "new"}) std::ignore = caller_.lookup(name, source_);
       std::ignore = caller_.lookup("new", target_);
