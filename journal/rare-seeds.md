@@ -109,9 +109,14 @@ The five-server hour ran in its original form (two drives of 1.5 GiB, seed 302) 
 | 1030307, 1019247 | `4c5bbe1` | A read of 3.4 s; a write of 6.4 s | Not diagnosed |
 | 1012917 | `4c5bbe1` | Two creates got `EIO` after 1.6 s, when their shard had not answered for 12.5 s | Not diagnosed |
 | 1045353 | `4c5bbe1` | `fsck` found one corrupt piece in a healthy cluster | Not diagnosed |
-| 81, in CI; 4000060, 4000081, 4000178, 4000199 | `66db480` | Operations of 5.8 to 8.3 s, and one of 25.9 s behind a writer without drives | [A failover restarts the wait for a faulty client](bugs/failovers-restart-lease-wait.md). For 4000081 and 4000199 that is inferred from the faults alone. |
+| 81, in CI; 4000060, 4000081, 4000178, 4000199 | `66db480` | Operations of 5.8 to 8.3 s, and one of 25.9 s behind a writer without drives | [A failover restarted the wait for a faulty client](bugs/failovers-restart-lease-wait.md), which is fixed. For 4000081 and 4000199 that is inferred from the faults alone. |
+| 6000029, 6000505 | `0bfca80` | Operations of up to 10.2 s after a power cut | [The election waited](bugs/election-wait-ends-in-eio.md) for a voter with a very slow processor, or with stores that need 4.4 s for each request |
+| 61 | Before `0bfca80` | A rename of 6.1 s | It waited 3 s for a crashed client. A drain then moved the leadership 0.6 s after another had crashed, too soon for the leader to have logged that. |
 | 4000094 | `66db480` | Operations of 12.9 s after a power cut | They ended with the fault of a very slow processor, as [the election's wait](bugs/election-wait-ends-in-eio.md) would |
 | 4000097 | `66db480` | A lookup of 29 s behind a writer without drives | Its lease was revoked 25 s after the call began. Not diagnosed further. |
+
+The sweep of `0bfca80` had 513 seeds from 6,000,001, and 382 from 7,000,001 with frequent client pauses and isolations, crashes, leader stalls and partial partitions.
+Only the two above failed. Just before that fix, 2 of 121 seeds from 5,000,001 had, both with a faulty client beside faults of servers.
 
 The sweep of `66db480` had 230 seeds from 4,000,001, on a shared machine, and those six failures. P3's bound counts only once in it, which the earlier sweeps did not require near outages.
 
