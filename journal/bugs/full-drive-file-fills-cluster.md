@@ -4,8 +4,10 @@
 
 **Cause.** Such a drive reported all its capacity as used, and the budget charged that as stored data, beside the reserve for losing the same drive.
 
-**Fix.** It also reports what it stores. The budget charges that, and only placement treats the drive as full. The status lists it as a fault, and an event records it.
+**Fix.** It also reports what it stores. The available space is the larger of the old figure and what the loss of such drives would leave. The status lists the drive as a fault, and an event records it.
+
+The first version charged only the stored bytes. The tester of the storage fixes (a model) found that twelve servers then used up their reserve, and could not rebuild one more loss.
 
 **Cost.** One optional field in the heartbeat, and one in the status.
 
-**Test.** `DriveSpaceTest.AFullFileSystemBelowTwoDrivesIsAFaultOfThoseAndTakesNoOtherSpace`.
+**Test.** `ExhaustedDriveTest`.

@@ -17,4 +17,5 @@ Other seeds of the test showed two more causes:
 
 **Cost.** Slots can move with `rebalance.mode=off`. Redundancy returns only after those moves. Narrow copies pause for 3 s after any drive changes.
 
-**Test.** `SpaceReserveTest.SlotsMoveToMakeRoomForARebuildAlthoughRebalancingIsOff`.
+**Test.** `UnbalancedGrowthTest`. Its seed 3 fails without the bound of a slot. The wait of narrow copies has no test of its own: none of 8 seeds fails without it,
+now that the rebalancer starts at any deviation.

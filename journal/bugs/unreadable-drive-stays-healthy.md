@@ -6,6 +6,7 @@
 
 **Fix.** The replacement of a corrupt piece is read back, and stays damaged if that fails. The drive then reads back every write, and the manager puts it on
 probation, which moves its slots. Failing the drive was rejected: one `fsck` could take down three drives whose other pieces are needed.
+In the first version the probation of the emptied drive expired, and it got slots again, as the tester of the storage fixes (a model) found. It now lasts while the last read-back has failed.
 
 **Cost.** One read for each repair of a corrupt piece. One optional field in the heartbeat. Where probation has no effect, the cluster stays `degraded` and repeats the repairs.
 

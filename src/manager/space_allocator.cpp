@@ -112,6 +112,27 @@ double SpaceAllocator::sum_stored_bytes() const {
   return std::max(0.0, used_bytes) + monitor_.get_totals().lost_bytes + monitor_.get_totals().leaving_bytes;
 }
 
+double SpaceAllocator::sum_unusable_bytes() const {
+  double unusable_bytes = 0;
+  for (const DriveId drive : exhausted_drives_) {
+    if (std::ranges::binary_search(topology_.up_drives, drive))
+      unusable_bytes += subtract_saturating(topology_.drives[drive - 1].capacity_bytes, *get_used_bytes(drive));
+  }
+  return unusable_bytes;
+}
+
+// Exhausted drives leave at least as much as their loss would, for which the reserve was kept.
+double SpaceAllocator::compute_budgeted_free_bytes() const {
+  const double stored_bytes = sum_stored_bytes();
+  const double unusable_bytes = sum_unusable_bytes();
+  const std::vector<placement::ShapeUsage> shapes = list_shapes(stored_bytes);
+  const double free_bytes = topology_.budget.get_free_bytes(stored_bytes + unusable_bytes, shapes);
+  if (unusable_bytes == 0) return free_bytes;
+  Topology others = compute_topology(state_, std::vector(exhausted_drives_.begin(), exhausted_drives_.end()));
+  for (const DriveId drive : exhausted_drives_) others.impaired_domains.insert(others.drives[drive - 1].domain);
+  return std::max(free_bytes, compute_budget(others, state_.get_settings()).get_free_bytes(stored_bytes, shapes));
+}
+
 std::vector<placement::ShapeUsage> SpaceAllocator::list_shapes(double raw_bytes) const {
   std::vector<placement::ShapeUsage> shapes;
   for (const auto& [shape, counts] : monitor_.get_totals().shapes) {
@@ -135,7 +156,7 @@ GroupMonitor::Shape SpaceAllocator::get_write_shape() const {
 }
 
 Status SpaceAllocator::check_budget(const placement::SpaceBudget& budget) const {
-  double raw_bytes = sum_stored_bytes();
+  double raw_bytes = sum_stored_bytes() + sum_unusable_bytes();
   for (const auto& [client, credit] : credits_) raw_bytes += credit.reserved_bytes;
   const std::vector<placement::ShapeUsage> shapes = list_shapes(raw_bytes);
   const double free_bytes = budget.get_free_bytes(raw_bytes, shapes);
@@ -188,9 +209,8 @@ Status SpaceAllocator::refresh() {
   std::ranges::sort(domain_fills);
   reference_fill_ = std::max(mean_fill, width == 0 ? 0 : domain_fills[width - 1]);
   data_fraction_ = get_data_fraction(get_write_shape());
-  const double stored_bytes = sum_stored_bytes();
-  const double free_file_bytes = std::min(topology_.budget.get_free_bytes(stored_bytes, list_shapes(stored_bytes)),
-                                          topology_.budget.get_writable_bytes(domain_free_bytes));
+  const double free_file_bytes =
+      std::min(compute_budgeted_free_bytes(), topology_.budget.get_writable_bytes(domain_free_bytes));
   free_bytes_ = std::max(0.0, free_file_bytes / data_fraction_);
   if (free_bytes_ > free_bytes_at_refusal_) free_bytes_at_refusal_ = 0;
   // A task can end before a heartbeat shows its pieces on the destination.

@@ -75,6 +75,10 @@ class SpaceAllocator {
   // Includes the bytes that a rebuild or a drain has yet to move to the drives in service, and not the old copies of
   // `recent_moves_`.
   double sum_stored_bytes() const;
+  // Returns the free bytes of `exhausted_drives_`.
+  double sum_unusable_bytes() const;
+  // Returns the file bytes that may be added beside the rebuild reserve.
+  double compute_budgeted_free_bytes() const;
   // Slot reports lag behind the heartbeats. The part of `raw_bytes` that they lack counts as just written.
   std::vector<placement::ShapeUsage> list_shapes(double raw_bytes) const;
   // Returns the shape with the least overhead that clients may write. After a change, groups of the old one stay open

@@ -33,7 +33,8 @@ proto::DriveReport build_drive_report(uint32_t index, const std::string& path, c
     const CorruptionState& corruption = state.drive->get_usage().get_corruption();
     report.set_corrupt_piece_count(corruption.corrupt_piece_count);
     report.set_has_corrupt_pieces(corruption.corrupt_piece_count > 0 && state.drive->get_usage().has_damage());
-    report.set_has_unreadable_writes(corruption.has_failed_read_back && state.drive->get_usage().has_damage());
+    report.set_has_unreadable_writes(corruption.has_last_read_back_failed ||
+                                     (corruption.has_failed_read_back && state.drive->get_usage().has_damage()));
     report.set_repaired_bytes(corruption.repaired_bytes);
     // The manager must first learn of the pieces that the scrub could not repair.
     const bool has_unreported_damage =

@@ -92,10 +92,10 @@ Task<Status> LocalDrive::write_piece(PieceKey key, StripeLayout layout, StoredRa
 Task<Status> LocalDrive::commit_and_read_back(Mutation& mutation, PieceKey key, StoredRange piece, IoOrigin origin) {
   DCFS_CO_RETURN_IF_ERROR(co_await store_->wait_for_commit());
   const Result<StoredRange> stored = co_await store_->read_piece(key, 0, piece.data.size(), origin);
-  if (stored.is_ok() && stored->checksums == piece.checksums &&
-      stored->data.get_string_view() == piece.data.get_string_view()) {
-    co_return Status();
-  }
+  const bool is_intact = stored.is_ok() && stored->checksums == piece.checksums &&
+                         stored->data.get_string_view() == piece.data.get_string_view();
+  usage_->get_corruption().has_last_read_back_failed = !is_intact;
+  if (is_intact) co_return Status();
   mutation.mark_damaged();
   if (!std::exchange(usage_->get_corruption().has_failed_read_back, true)) {
     DCFS_LOG_WARNING("a drive cannot read back the piece of stripe {} that it has just written: {}", key.stripe,

@@ -21,6 +21,7 @@ struct CorruptionState {
   bool needs_another_pass = false;
   uint64_t damaged_journal_block_count = 0;  // As far as `corrupt_piece_count` includes them.
   bool has_failed_read_back = false;         // Every later write is then read back too.
+  bool has_last_read_back_failed = false;
 };
 
 enum class ReportPriority {

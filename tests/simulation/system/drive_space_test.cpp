@@ -2,7 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "simulation/system/operations_fixture.h"
-#include "simulation/system/test_client.h"
+#include "simulation/system/space_budget_fixture.h"
 
 namespace dcfs {
 namespace {
@@ -35,14 +35,31 @@ TEST_F(DriveSpaceTest, AFullFileSystemBelowTheDrivesGivesNoSpaceAndFailsNone) {
   EXPECT_TRUE(list_unreadable_files().empty());
 }
 
-TEST_F(DriveSpaceTest, AFullFileSystemBelowTwoDrivesIsAFaultOfThoseAndTakesNoOtherSpace) {
-  write_files(70, 8 * kMiB);
-  for (const ServerId id : {5, 6}) cluster.get_server(id).drives[0]->set_out_of_space(true);
-  write_files(6, 8 * kMiB);
-  const ClusterStatus::Response status = get_status();
-  EXPECT_FALSE(status.is_full());
-  for (ServerId id = 0; id < 7; ++id) EXPECT_EQ(status.servers(id).drives(0).lacks_underlying_space(), id >= 5) << id;
-  EXPECT_TRUE(list_unreadable_files().empty());
+// Writes until the status shows that the first drive of each server lacks space.
+void exhaust_drives(SpaceBudgetFixture& fixture, const std::vector<ServerId>& ids) {
+  for (const ServerId id : ids) fixture.cluster.get_server(id).drives[0]->set_out_of_space(true);
+  for (const ServerId id : ids) {
+    while (!fixture.cluster.get_status()->servers(id).drives(0).lacks_underlying_space()) {
+      ASSERT_EQ(fixture.add_file().get_message(), "");
+      fixture.run_for(5s);
+    }
+  }
+}
+
+TEST(ExhaustedDriveTest, TwoOfFiveLeaveAsMuchSpaceAsTheirLoss) {
+  SpaceBudgetFixture fixture({.server_count = 5, .drive_size = 64 * kMiB});
+  fixture.fill_to_fraction(0.5);
+  exhaust_drives(fixture, {3, 4});
+  fixture.fill_to_fraction(0.85);
+  fixture.expect_contents();
+}
+
+TEST(ExhaustedDriveTest, TheirFreeBytesAreNoRebuildReserve) {
+  SpaceBudgetFixture fixture({.drive_size = 64 * kMiB});
+  exhaust_drives(fixture, {10, 11});
+  fixture.fill_until_refused();
+  EXPECT_TRUE(fixture.lose_server_and_wait_for_stripes(0, 5min)) << fixture.cluster.get_status()->DebugString();
+  fixture.expect_contents();
 }
 
 // A known issue in README.md: credit assumes the full size of the drives.

@@ -114,9 +114,11 @@ TEST_F(LatentDamageTest, ADriveThatCannotReadBackItsRepairsIsEmptiedBeforeTheClu
   ASSERT_TRUE(cluster.wait_until_healthy());
   EXPECT_TRUE(get_status().servers(11).drives(0).is_on_probation());
   EXPECT_TRUE(run_fsck().is_clean());
-  // The probation ends, and the drive gets slots again. Their pieces are read back too.
-  run_for(10min);
-  ASSERT_TRUE(cluster.wait_until_healthy());
+  const auto is_degraded = [](const ClusterStatus::Response& status) {
+    return status.health() != ClusterStatus::HEALTHY;
+  };
+  EXPECT_FALSE(cluster.wait_for_status(is_degraded, 6min));
+  EXPECT_EQ(get_status().servers(11).drives(0).used_bytes(), 0);
   write_files(4, 8 * kMiB);
   ASSERT_TRUE(cluster.wait_until_healthy());
   for (const ServerId id : {0, 1}) cluster.crash_server(id);

@@ -47,6 +47,16 @@ class SpaceBudgetFixture : public SpaceFixture {
     return cluster.wait_until_healthy(timeout);
   }
 
+  // Likewise for one server, but only the stripes count: the metadata may lack domains, or an empty group a member.
+  bool lose_server_and_wait_for_stripes(ServerId id, Duration timeout) {
+    cluster.wipe_server(id);
+    EXPECT_TRUE(cluster.wait_for_server_state(id, proto::OUT));
+    const auto is_rebuilt = [](const proto::GetClusterStatus::Response& status) {
+      return !status.is_counting_stripes() && status.one_piece_lost_count() + status.two_pieces_lost_count() == 0;
+    };
+    return cluster.wait_for_status(is_rebuilt, timeout);
+  }
+
   Status set_setting(const std::string& key, const std::string& value) {
     proto::SetSetting::Request request;
     request.set_key(key);

@@ -20,8 +20,11 @@ TEST_P(SmallSurvivorTest, AFullClusterIsRestripedAtTheWidthOfItsBudget) {
 
 INSTANTIATE_TEST_SUITE_P(ServerCounts, SmallSurvivorTest, testing::Values(7, 8));
 
-TEST(SpaceReserveTest, SlotsMoveToMakeRoomForARebuildAlthoughRebalancingIsOff) {
-  SpaceBudgetFixture fixture({.drive_size = kDriveSize, .settings = {{"rebalance.mode", "off"}}});
+// The parameter is the seed. With 3, a destination has room for the mean slot of a group but not for the lost one.
+class UnbalancedGrowthTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(UnbalancedGrowthTest, SlotsMoveToMakeRoomForARebuildAlthoughRebalancingIsOff) {
+  SpaceBudgetFixture fixture({.seed = GetParam(), .drive_size = kDriveSize, .settings = {{"rebalance.mode", "off"}}});
   fixture.fill_to_fraction(0.95);
   for (int count = 0; count < 4; ++count) fixture.cluster.add_server();
   fixture.run_for(15s);
@@ -32,6 +35,8 @@ TEST(SpaceReserveTest, SlotsMoveToMakeRoomForARebuildAlthoughRebalancingIsOff) {
   fixture.expect_contents();
 }
 
+INSTANTIATE_TEST_SUITE_P(Seeds, UnbalancedGrowthTest, testing::Values(1, 3));
+
 // Each stripe must end on both large survivors and one small one, but the drives differ by less than a tenth.
 TEST(SpaceReserveTest, AFullClusterOfFiveServersWithTwoLostDrivesRebuildsAServer) {
   for (const uint64_t seed : {3, 4, 5}) {
@@ -40,12 +45,7 @@ TEST(SpaceReserveTest, AFullClusterOfFiveServersWithTwoLostDrivesRebuildsAServer
     fixture.run_for(10s);
     ASSERT_TRUE(fixture.cluster.wait_until_healthy());
     fixture.fill_until_refused();
-    fixture.cluster.wipe_server(3);
-    ASSERT_TRUE(fixture.cluster.wait_for_server_state(3, proto::OUT));
-    const auto is_rebuilt = [](const proto::GetClusterStatus::Response& status) {
-      return !status.is_counting_stripes() && status.one_piece_lost_count() + status.two_pieces_lost_count() == 0;
-    };
-    EXPECT_TRUE(fixture.cluster.wait_for_status(is_rebuilt, 2min)) << "seed " << seed;
+    EXPECT_TRUE(fixture.lose_server_and_wait_for_stripes(3, 2min)) << "seed " << seed;
     fixture.expect_contents();
   }
 }
