@@ -85,7 +85,7 @@ Task<Status> FileWrite::reserve(uint64_t length, std::optional<uint64_t> held_le
   WriteScheduler& scheduler = file_.context.scheduler;
   WriteReservation added;
   if (held_length) {
-    scheduler.charge_memory(*held_length, added);
+    DCFS_CO_RETURN_IF_ERROR(scheduler.admit_at_once(*held_length, added));
   } else {
     DCFS_CO_RETURN_IF_ERROR(co_await scheduler.admit(length, added));
   }

@@ -100,8 +100,15 @@ Task<Status> WriteScheduler::admit(uint64_t bytes, WriteReservation& reservation
   const ByteCharge unadmitted(unadmitted_, bytes);
   const Semaphore::Permit turn = co_await admission_.acquire();
   DCFS_CO_RETURN_IF_ERROR(co_await wait_for_memory(bytes, start));
-  charge_memory(bytes, reservation);
+  ByteCharge(memory_, bytes).transfer(reservation.memory_, bytes);
   co_return Status();
+}
+
+Status WriteScheduler::admit_at_once(uint64_t bytes, WriteReservation& reservation) {
+  consume_expected_writes(bytes);
+  if (stall_time_ > get_progress_time()) return make_stall_error();
+  ByteCharge(memory_, bytes).transfer(reservation.memory_, bytes);
+  return {};
 }
 
 Task<Status> WriteScheduler::reserve_space(uint64_t bytes, TimePoint deadline, WriteReservation& reservation) {

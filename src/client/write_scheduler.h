@@ -84,10 +84,8 @@ class WriteScheduler {
   // The two steps of reserve(). The first adds to `reservation`.
   Task<Status> admit(uint64_t bytes, WriteReservation& reservation);
   Task<Status> reserve_space(uint64_t bytes, TimePoint deadline, WriteReservation& reservation);
-  // Like admit(), at once and beyond the limit.
-  void charge_memory(uint64_t bytes, WriteReservation& reservation) {
-    ByteCharge(memory_, bytes).transfer(reservation.memory_, bytes);
-  }
+  // Like admit(), beyond the limit.
+  Status admit_at_once(uint64_t bytes, WriteReservation& reservation);
   // For data that cannot be refused: takes no space credit, and waits for memory without a timeout.
   Task<WriteReservation> reserve_memory(uint64_t bytes);
   // Call it after buffering `bytes`, and before acknowledging them. Waits, in arrival order, until there is room for as

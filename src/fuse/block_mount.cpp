@@ -72,8 +72,8 @@ Result<UniqueDescriptor> mount_on_loop_device(const std::filesystem::path& mount
   DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor target, open_descriptor(mount_point, O_PATH));
   DCFS_ASSIGN_OR_RETURN(UniqueDescriptor connection, open_descriptor("/dev/fuse", O_RDWR));
   const std::string data =
-      fmt::format("fd={},rootmode={:o},user_id=0,group_id={},default_permissions,allow_other,max_read={}",
-                  connection.get(), S_IFDIR, ::getgid(), max_read_size);
+      fmt::format("fd={},rootmode={:o},user_id=0,group_id={},default_permissions,allow_other,max_read={},blksize={}",
+                  connection.get(), S_IFDIR, ::getgid(), max_read_size, ::getpagesize());
   // The source must be a path of the block device, but `mount -a` recognizes an entry of fstab by it.
   const auto mount_with_source = [&]() -> Status {
     DCFS_RETURN_IF_ERROR(enter_root_with_device(options.source, loop_device.get()));

@@ -218,8 +218,12 @@ Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer
   }
   const uint64_t block_rest = is_continued ? align_up(cut->offset, kBlockSize) - cut->offset : 0;
   std::optional<uint64_t> held_length;
-  if (block_rest > 0 && !cut->write->is_append() && cut->hold.is_active())
+  if (cut->hold.is_active() && cut->write->is_append()) {
+    // Only the parts of such a call are paced, which then bounds its memory.
+    if (cut->hold.is_call_unfinished) held_length = data.size();
+  } else if (cut->hold.is_active() && block_rest > 0) {
     held_length = std::min<uint64_t>(block_rest, data.size());
+  }
   const Status reservation_status = co_await cut->write->reserve(data.size(), held_length);
   if (!reservation_status.is_ok()) {
     if (!is_continued || reservation_status.get_code() != ErrorCode::kNoSpace) {
@@ -244,7 +248,7 @@ Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer
     co_return offset;
   }
   if (head_length < length) {
-    Status rest = held_length ? co_await cut->write->admit(length - head_length) : Status();
+    Status rest = held_length.value_or(length) < length ? co_await cut->write->admit(length - head_length) : Status();
     if (rest.is_ok()) {
       rest = (co_await cut->write_part(data.slice(head_length, length - head_length), options, /*ends_request=*/true))
                  .get_status();

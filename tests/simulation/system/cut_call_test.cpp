@@ -258,6 +258,20 @@ TEST_F(DelayedCallTest, AHeldBlockIsCompletedWhileAWriteThatWaitsForItHasAllMemo
             new_data_.substr(0, kBlockSize) + large_data.substr(0, kBlockSize));
 }
 
+TEST_F(DelayedCallTest, AnAppendContinuesWhileAWriteThatWaitsForItNeedsAllMemory) {
+  const FileHandle appender = client_.open(file_.attributes.inode_id(), kAppending);
+  ASSERT_TRUE(client_.write(appender, kFileSize, new_data_.substr(0, kCutOffset), kContinuingPart).is_ok());
+  client_.spawn([&](FileSystem& files) -> Task<> {
+    const Buffer data = Buffer::copy_from(make_test_string(32 * kMiB, 3));
+    EXPECT_TRUE((co_await files.write(file_.handle, 2 * kFileSize, data)).is_ok());
+  });
+  cluster_.get_simulator().run_for(1s);
+  EXPECT_TRUE(client_.write(appender, kFileSize + kCutOffset, new_data_.substr(kCutOffset), kLastPart).is_ok());
+  cluster_.get_simulator().run_for(1min);
+  EXPECT_TRUE(client_.is_idle());
+  EXPECT_EQ(other_client_.read(other_handle_, 0, 2 * kFileSize), old_data_ + new_data_);
+}
+
 TEST_F(DelayedCallTest, AHoldEndsOnceItsThreadComputes) {
   CallContinuation call = kUncertainPart;
   call.get_thread_status = [](uint64_t) {
