@@ -116,6 +116,7 @@ def test_a_file_that_was_compacted_after_the_backup_is_restored(cluster):
     erase_stores(cluster, list_replica_stores(cluster, 1))
     cluster.run_client_command("metadata restore", backup_path)
     assert (cluster.mount() / "log").read_bytes() == b"".join(make_data(100, index) for index in range(20))
+    finish_recovery(cluster)  # Compaction waits for garbage collection.
     wait_until(lambda: len(cluster.locate("/log")) == 1)
     wait_until(lambda: cluster.get_status()["capacity"]["pinned_raw_bytes"] == 20 * 3 * 4 * KIB)
     cluster.run_client_command("metadata release-backup")
