@@ -63,7 +63,6 @@ Result<std::vector<proto::RaftMember>> choose_founders(const std::vector<Descrip
     if (!domains.insert(get_failure_domain(server)).second || founders.size() == get_raft_replica_count(settings))
       continue;
     auto& founder = founders.emplace_back();
-    founder.set_replica_id(founders.size());
     founder.set_server_id(server.id());
     founder.set_address(server.address());
   }
@@ -83,8 +82,8 @@ Task<bool> has_manager_history(RpcEndpoint& endpoint, const std::vector<Descript
 }
 
 // A new manager would know none of the pieces and replicas. Servers that the caller does not list may have them too.
-Task<Status> check_servers_are_empty(RpcEndpoint& endpoint, const std::vector<Address>& addresses,
-                                     const std::vector<Description>& descriptions) {
+Task<Result<recovery::DriveSurveys>> survey_empty_servers(RpcEndpoint& endpoint, const std::vector<Address>& addresses,
+                                                          const std::vector<Description>& descriptions) {
   constexpr std::string_view kAdvice = "run `dcfs metadata recover-quorum`, or `dcfs metadata restore`";
   recovery::ClusterSurvey cluster_survey(endpoint, addresses);
   DCFS_CO_RETURN_IF_ERROR(co_await cluster_survey.refresh());
@@ -108,7 +107,19 @@ Task<Status> check_servers_are_empty(RpcEndpoint& endpoint, const std::vector<Ad
                            server.server().id(), describe_raft_group(replica.raft_group_id()), kAdvice);
     }
   }
-  co_return Status();
+  co_return surveys;
+}
+
+// Raft tells its members from the replicas of an earlier `dcfs init` only by their ids. So those depend on the
+// founders' drives, which a repeated or concurrent attempt shares, and an earlier cluster either lacks or has marked.
+void assign_replica_ids(const recovery::DriveSurveys& surveys, std::vector<proto::RaftMember>& founders) {
+  uint64_t hash = 0;
+  for (const proto::RaftMember& founder : founders) {
+    for (const proto::SurveyDrives::Drive& drive : surveys.at(founder.server_id()).drives())
+      hash += mix_bits(drive.format_id() + drive.lineage_id());
+  }
+  ReplicaId replica_id = hash >> 32;
+  for (proto::RaftMember& founder : founders) founder.set_replica_id(++replica_id);
 }
 
 Task<Status> found_manager(RpcEndpoint& endpoint, const std::vector<proto::RaftMember>& founders) {
@@ -171,9 +182,10 @@ Task<Status> initialize_cluster(ClusterClient& cluster, std::vector<Address> add
   RpcEndpoint& endpoint = cluster.get_endpoint();
   DCFS_CO_ASSIGN_OR_RETURN(const ClusterSettings parsed_settings, parse_settings(settings));
   DCFS_CO_ASSIGN_OR_RETURN(const auto descriptions, co_await describe_servers(endpoint, addresses));
-  DCFS_CO_ASSIGN_OR_RETURN(const auto founders, choose_founders(descriptions, parsed_settings));
+  DCFS_CO_ASSIGN_OR_RETURN(auto founders, choose_founders(descriptions, parsed_settings));
   if (!co_await has_manager_history(endpoint, descriptions)) {
-    DCFS_CO_RETURN_IF_ERROR(co_await check_servers_are_empty(endpoint, addresses, descriptions));
+    DCFS_CO_ASSIGN_OR_RETURN(const auto surveys, co_await survey_empty_servers(endpoint, addresses, descriptions));
+    assign_replica_ids(surveys, founders);
     DCFS_CO_RETURN_IF_ERROR(co_await found_manager(endpoint, founders));
   }
 

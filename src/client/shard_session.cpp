@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "cluster/generation.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 
@@ -30,7 +31,10 @@ bool is_outcome_unknown(ErrorCode code) {
 }
 
 ShardSession::ShardSession(const SessionContext& context, ShardId shard)
-    : context_(context), shard_(shard), observer_(context.observer) {
+    : context_(context),
+      shard_(shard),
+      observer_(context.observer),
+      lineage_id_(find_lineage_id(context.cluster.get_map())) {
   tasks_.spawn(run());
 }
 
@@ -68,6 +72,7 @@ Task<Status> ShardSession::wait_for_renewal(Timeout timeout, bool accepts_late_r
   }
   while (!is_valid() && !(accepts_late_renewal && valid_until_ >= timeout.start_time + kClientLeaseDuration)) {
     if (is_closed_) co_return make_error(ErrorCode::kIoError, "the client has disconnected from shard {}", shard_);
+    DCFS_CO_RETURN_IF_ERROR(refusal_);
     const Duration remaining_time = get_remaining_time(timeout, last_answer_time_);
     if (remaining_time <= 0s) co_return record_timeout(last_error_);
     record_use();
@@ -132,6 +137,7 @@ Task<> ShardSession::run() {
   while (true) {
     while (!is_requested_ && observer_.list_open_inodes(shard_).empty()) co_await renewal_needed_.wait();
     co_await open_session();
+    if (!refusal_.is_ok()) co_return;
     is_requested_ = false;
     incarnation_tasks_.spawn(poll_recalls());
     incarnation_tasks_.spawn(send_releases());
@@ -145,6 +151,7 @@ Task<> ShardSession::open_session() {
   proto::OpenSession::Request request;
   *request.mutable_header() = make_header();
   request.set_host_name(context_.host_name);
+  if (lineage_id_) request.set_lineage_id(*lineage_id_);
   while (request.opening_id() == 0) request.set_opening_id(get_random()());
   while (true) {
     const std::vector<InodeId> open_inodes = observer_.list_open_inodes(shard_);
@@ -161,6 +168,12 @@ Task<> ShardSession::open_session() {
       co_return;
     }
     last_error_ = response.get_status();
+    if (response.get_code() == ErrorCode::kInvalidArgument) {
+      refusal_ = make_error(ErrorCode::kIoError, "shard {} refuses a session: {}", shard_, last_error_.get_message());
+      DCFS_LOG_ERROR("{}", refusal_.get_message());
+      validity_changed_.notify_all();
+      co_return;
+    }
     co_await sleep_for(kSessionRenewalInterval);
   }
 }

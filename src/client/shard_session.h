@@ -278,6 +278,7 @@ class ShardSession {
   const SessionContext& context_;
   const ShardId shard_;
   SessionObserver& observer_;
+  const std::optional<uint64_t> lineage_id_;
 
   SessionId id_ = 0;  // 0 between sessions.
   uint64_t incarnation_ = 0;
@@ -296,6 +297,7 @@ class ShardSession {
   bool is_pausing_ = false;
   bool is_pause_announced_ = false;  // By the last answered renewal.
   Status last_error_;
+  Status refusal_;  // By a shard of another lineage. It is final.
   bool is_other_shard_unreachable_ = false;
   bool is_closed_ = false;
   bool is_requested_ = false;  // Someone has waited for the next incarnation.

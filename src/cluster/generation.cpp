@@ -19,12 +19,20 @@ std::optional<uint64_t> find_lineage_id(const ClusterMap& map) {
   return find_first_format_id(map);
 }
 
+bool descends_from(uint64_t lineage_id, uint64_t original_lineage_id) {
+  // Each copy takes a recovery, and the ids last for about that many.
+  constexpr int kMaxCopyDepth = 1000;
+  for (int depth = 0; depth < kMaxCopyDepth && original_lineage_id != lineage_id; ++depth)
+    original_lineage_id = get_copy_lineage_id(original_lineage_id);
+  return original_lineage_id == lineage_id;
+}
+
 bool shares_lineage(const ClusterMap& map, uint64_t drive_lineage_id) {
   const std::optional<uint64_t> lineage_id = find_lineage_id(map);
   if (!lineage_id) return false;
   // Format version 1 marked no drive. Only its inits have the lineage that this stands for.
   if (drive_lineage_id == 0) drive_lineage_id = find_first_format_id(map).value_or(0);
-  return drive_lineage_id == lineage_id || get_copy_lineage_id(drive_lineage_id) == lineage_id;
+  return descends_from(*lineage_id, drive_lineage_id);
 }
 
 bool is_current_generation(const ClusterMap& map, ShardId shard, uint64_t term) {

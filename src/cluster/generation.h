@@ -18,6 +18,8 @@ constexpr uint64_t get_first_term(uint64_t term) { return term - term % kTermsPe
 std::optional<uint64_t> find_lineage_id(const ClusterMap& map);
 // Returns the lineage of a copy: a restore that finds no server of the original, and must not supersede it.
 constexpr uint64_t get_copy_lineage_id(uint64_t original_lineage_id) { return mix_bits(original_lineage_id + 1); }
+// True if `lineage_id` is `original_lineage_id`, or that of a copy of it, of a copy of that copy, and so on.
+bool descends_from(uint64_t lineage_id, uint64_t original_lineage_id);
 // True if the pieces of a drive that has `drive_lineage_id` belong to the cluster of `map`, or to its original.
 bool shares_lineage(const ClusterMap& map, uint64_t drive_lineage_id);
 // True if a leader of `shard` in `term` belongs to the latest generation that `map` knows of.

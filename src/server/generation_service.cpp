@@ -1,5 +1,7 @@
 #include "server/generation_service.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <algorithm>
 #include <bit>
 #include <ranges>
@@ -155,6 +157,8 @@ Task<bool> GenerationService::query_server(Address address) {
 }
 
 void GenerationService::start() {
+  for (const RaftHost::HostedReplica& replica : raft_.list_replicas())
+    loaded_replica_ids_.push_back(replica.replica_id);
   scope_.spawn(follow_map());
   scope_.spawn(poll_servers());
   scope_.spawn(store_known_servers());
@@ -225,7 +229,7 @@ Task<> GenerationService::store_known_servers() {
     *servers.mutable_manager_addresses() = list_manager_addresses();
     if (servers.manager_addresses().empty() || cluster_.get_map().get_shard_count() == 0) continue;
     *servers.mutable_peer_addresses() = sample_peers(cluster_.get_map(), server_.id());
-    if (servers.SerializeAsString() == known_servers_.SerializeAsString()) continue;
+    if (google::protobuf::util::MessageDifferencer::Equals(servers, known_servers_)) continue;
     known_servers_ = std::move(servers);
     co_await write_store();
   }
@@ -233,6 +237,10 @@ Task<> GenerationService::store_known_servers() {
 
 void GenerationService::join_lineage(uint64_t lineage_id) {
   if (known_servers_.has_lineage_id() && known_servers_.lineage_id() == lineage_id) return;
+  if (known_servers_.has_lineage_id()) {
+    for (const ReplicaId replica_id : loaded_replica_ids_)
+      known_servers_.mutable_replica_lineage_ids()->insert({replica_id, known_servers_.lineage_id()});
+  }
   known_servers_.set_lineage_id(lineage_id);
   is_store_synchronized_ = false;
   const size_t erased_count =
@@ -295,6 +303,11 @@ std::set<Address> GenerationService::list_known_addresses() const {
 
 std::optional<uint64_t> GenerationService::find_own_lineage_id() const {
   return known_servers_.has_lineage_id() ? std::optional(known_servers_.lineage_id()) : std::nullopt;
+}
+
+std::optional<uint64_t> GenerationService::find_replica_lineage_id(ReplicaId replica_id) const {
+  const auto entry = known_servers_.replica_lineage_ids().find(replica_id);
+  return entry == known_servers_.replica_lineage_ids().end() ? find_own_lineage_id() : entry->second;
 }
 
 GenerationService::Addresses GenerationService::list_manager_addresses() const {

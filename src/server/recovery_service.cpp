@@ -38,7 +38,11 @@ void RecoveryService::start() {
 RecoveryService::Answer<proto::SurveyServer> RecoveryService::handle(proto::SurveyServer::Request /*request*/) {
   proto::SurveyServer::Response response;
   *response.mutable_server() = server_;
-  for (proto::SurveyServer::Replica& replica : raft_.survey_replicas()) *response.add_replicas() = std::move(replica);
+  for (proto::SurveyServer::Replica& replica : raft_.survey_replicas()) {
+    if (const auto lineage_id = generations_.find_replica_lineage_id(replica.status().replica_id()))
+      replica.set_lineage_id(*lineage_id);
+    *response.add_replicas() = std::move(replica);
+  }
   for (const auto& replica : raft_.collect_stopped_replicas()) response.add_stopped_raft_groups(replica.raft_group_id);
   response.set_metadata_disk_fault(disk_monitor_.get_fault());
   *response.mutable_generations() = generations_.list_generations();

@@ -7,6 +7,7 @@
 
 #include "admin/bootstrap.h"
 #include "admin/recovery/group_import.h"
+#include "admin/recovery/lineage_check.h"
 #include "admin/recovery/manager_rewriter.h"
 #include "admin/recovery/recovery_lock.h"
 #include "admin/recovery/recovery_plan.h"
@@ -33,6 +34,16 @@ proto::RaftGroupRecord make_record(RaftGroupId id, const auto& members, const Ad
   record.mutable_members()->Assign(members.begin(), members.end());
   record.set_leader_address(leader_address);
   return record;
+}
+
+Result<std::optional<uint64_t>> read_lineage_id(const BackupReader* backup) {
+  if (backup == nullptr) return std::optional<uint64_t>();
+  MemoryStore store;
+  for (BackupReader::Cursor cursor = backup->get_start(kManagerRaftGroup);;) {
+    DCFS_ASSIGN_OR_RETURN(const std::optional<proto::StatePage> page, backup->read_page(kManagerRaftGroup, cursor));
+    if (!page) return find_lineage_id(manager::ManagerState(store).get_map());
+    store.add_page(*page);
+  }
 }
 
 class Recovery {
@@ -98,6 +109,7 @@ class Recovery {
   // The manager's state and the drives can reveal further servers and shards, which are then surveyed too.
   Task<Status> plan_recovery() {
     if (backup_ != nullptr) group_count_ = backup_->get_header().groups_size();
+    DCFS_CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> backup_lineage_id, read_lineage_id(backup_));
     for (bool has_news = true; has_news;) {
       DCFS_CO_ASSIGN_OR_RETURN(const auto lost_ids, co_await survey_.find_lost_groups(group_count_));
       group_count_ = std::max(group_count_, survey_.get_group_count());
@@ -105,11 +117,13 @@ class Recovery {
       postponed_shards_.clear();
       missing_source_ = {};
       if (lost_ids.empty()) co_return Status();
+      DCFS_CO_RETURN_IF_ERROR(check_single_lineage(survey_, backup_lineage_id));
       for (const auto& server : survey_.get_servers())
         DCFS_CO_RETURN_IF_ERROR(check_stopped_replicas(server, lost_ids));
       DCFS_CO_RETURN_IF_ERROR(choose_sources(lost_ids));
       DCFS_CO_RETURN_IF_ERROR(co_await (is_manager_lost() ? load_manager_state() : check_manager_agrees()));
       DCFS_CO_ASSIGN_OR_RETURN(drives_, co_await survey_.survey_drives());
+      DCFS_CO_RETURN_IF_ERROR(check_drive_lineages(drives_, get_map()));
       const uint32_t implied_count = std::max(count_raft_groups(drives_), 1 + count_possible_shards());
       has_news = survey_.add_addresses(get_map()) || implied_count > group_count_;
       group_count_ = std::max(group_count_, implied_count);

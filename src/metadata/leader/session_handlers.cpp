@@ -1,3 +1,4 @@
+#include "cluster/generation.h"
 #include "common/timeouts.h"
 #include "metadata/leader/handlers.h"
 #include "metadata/leader/mutation.h"
@@ -126,6 +127,11 @@ bool is_log_stalled(const Leadership& leadership) {
 Response<proto::OpenSession> handle_request(Leadership& leadership, const proto::OpenSession::Request& request) {
   const TimePoint receipt_time = get_time();
   if (request.opening_id() == 0) co_return make_error(ErrorCode::kInvalidArgument, "opening_id is 0");
+  if (const auto lineage_id = find_lineage_id(leadership.cluster.get_map());
+      lineage_id && request.has_lineage_id() && !descends_from(*lineage_id, request.lineage_id())) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the client has connected to the cluster of another `dcfs init`: mount or connect again");
+  }
   if (read_shard_record(leadership.get_state()).awaits_repair()) {
     co_return make_error(ErrorCode::kUnavailable, "the recovery of shard {} has not finished", leadership.shard_id);
   }

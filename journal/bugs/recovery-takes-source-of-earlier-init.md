@@ -1,0 +1,11 @@
+# A recovery took a replica or a backup of an earlier `init` as its source
+
+- **Found by** the operator tester (a model).
+- **Symptom.** After a lost quorum, `recover-quorum` preferred a trial cluster's replica, and `restore` its backup, to two current replicas. All files were lost, and some names read another file's bytes.
+- **Cause.** Sources were ordered by term and index across lineages. The backup was compared only by cluster id, which outlasts an `init`.
+- **Fix.** Before it chooses a source, a recovery requires one lineage of all replicas, stored generations and the running servers' map. The backup must have that lineage, or that of its original.
+  A drive of the source's map with pieces of another lineage is refused too. A server that changes its lineage stores the previous one for the replicas that it had, because a refused server still follows the map.
+  A copy of a copy now accepts the late drives of the first original.
+- **Cost.** The operator must stop the other lineage's server. `restore` loads the manager's state from every backup. `KnownServers` and `SurveyServer` have an optional field each.
+- **Limit.** A directory whose server changed its lineage under 0.2.0 has no such record.
+- **Tests.** `EarlierReplicaTest`, `EarlierBackupTest`, `ReusedDriveTest`.

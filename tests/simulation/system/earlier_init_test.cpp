@@ -1,0 +1,159 @@
+// A trial cluster was erased and initialized again, with the same credentials and addresses. What is left of it must
+// not reach the data of the present one.
+#include <gmock/gmock.h>
+
+#include "admin/bootstrap.h"
+#include "simulation/system/recovery_fixture.h"
+
+namespace dcfs {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr RaftGroupId kRootShard = get_raft_group_of_shard(0);
+
+// Its terms are above those of a new cluster, because it was restarted.
+struct TrialRemains {
+  TrialRemains() {
+    RecoveryFixture trial(2);
+    trial.write_directories("/trial-", 3);
+    const std::vector<ServerId> servers = trial.list_running_servers();
+    trial.crash_servers(servers);
+    trial.start_servers(servers);
+    EXPECT_TRUE(trial.cluster.wait_until_healthy());
+    EXPECT_TRUE(trial.back_up().is_ok());
+    std::filesystem::copy_file(trial.backup_path, backup_path);
+    const std::array voters{trial.list_voters(kManagerRaftGroup).back(), trial.list_voters(kRootShard).back()};
+    trial.crash_servers(servers);
+    for (const ServerId id : voters) directories.push_back(trial.cluster.get_server(id).engine);
+  }
+
+  const raft::TemporaryDirectory directory;
+  const std::filesystem::path backup_path = directory.get_path() / "backup";
+  std::vector<SimulatedKeyValueEngine> directories;  // By Raft group: that of a server with a replica of it.
+};
+
+class EarlierInitTest : public testing::Test, public TrialRemains, public RecoveryFixture {
+ protected:
+  EarlierInitTest() { write_directories("/production-", 3); }
+
+  // Returns a stopped server with the trial's replica of `raft_group`.
+  ServerId add_trial_server(RaftGroupId raft_group) {
+    const ServerId id = cluster.add_server();
+    cluster.crash_server(id);
+    cluster.get_server(id).engine.restore(directories.at(raft_group));
+    return id;
+  }
+
+  void lose_quorum(RaftGroupId raft_group) {
+    std::vector<ServerId> voters = list_voters(raft_group);
+    voters.resize(3);
+    erase_stores(voters, fmt::format("{}-", raft_group));
+    run_for(5s);
+  }
+
+  Status recover_on_running_servers() { return run_recovery(make_options(false, list_running_servers())); }
+
+  void expect_production_files() { EXPECT_THAT(list_differences(read_tree(), expected), IsEmpty()) << output; }
+};
+
+TEST_F(EarlierInitTest, ItsReplicaOfTheManagerWinsNoElectionAfterAPowerCut) {
+  const ServerId trial_server = add_trial_server(kManagerRaftGroup);
+  const std::vector<ServerId> servers = list_running_servers();
+  crash_servers(servers);
+  start_servers({trial_server, 0, 1, 2, 3});
+  run_for(10s);
+  for (const ServerId id : servers) {
+    if (id > 3) cluster.start_server(id);
+  }
+  run_for(10s);
+  cluster.crash_server(trial_server);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  expect_production_files();
+}
+
+// The parameters are the Raft group that loses its quorum, and whether the trial's server has seen the present map.
+class EarlierReplicaTest : public EarlierInitTest, public testing::WithParamInterface<std::tuple<RaftGroupId, bool>> {};
+
+INSTANTIATE_TEST_SUITE_P(Cases, EarlierReplicaTest,
+                         testing::Combine(testing::Values(kManagerRaftGroup, kRootShard), testing::Bool()));
+
+TEST_P(EarlierReplicaTest, IsNoSourceOfARecovery) {
+  const auto [raft_group, has_seen_map] = GetParam();
+  const ServerId trial_server = add_trial_server(raft_group);
+  if (has_seen_map) {
+    cluster.start_server(trial_server);
+    run_for(10s);
+    cluster.crash_server(trial_server);
+  }
+  lose_quorum(raft_group);
+  cluster.start_server(trial_server);
+  run_for(5s);
+  EXPECT_THAT(recover_on_running_servers().get_message(),
+              testing::AllOf(HasSubstr("different `dcfs init`"), HasSubstr(fmt::format("server {}", trial_server))));
+  cluster.crash_server(trial_server);
+  ASSERT_EQ(recover_on_running_servers().get_message(), "");
+  expect_production_files();
+}
+
+class EarlierBackupTest : public EarlierInitTest, public testing::WithParamInterface<RaftGroupId> {};
+
+INSTANTIATE_TEST_SUITE_P(RaftGroups, EarlierBackupTest, testing::Values(kManagerRaftGroup, kRootShard));
+
+TEST_P(EarlierBackupTest, IsRefused) {
+  lose_quorum(GetParam());
+  recovery::RecoveryOptions options = make_options(true);
+  options.backup_path = TrialRemains::backup_path;
+  EXPECT_THAT(run_recovery(options).get_message(),
+              testing::AllOf(HasSubstr("different `dcfs init`"), HasSubstr("the backup")));
+  ASSERT_EQ(recover_quorum().get_message(), "");
+  expect_production_files();
+}
+
+void erase_and_initialize(RecoveryFixture& fixture, bool erases_drives) {
+  SimulatedCluster& cluster = fixture.cluster;
+  const std::vector<ServerId> servers = fixture.list_running_servers();
+  fixture.crash_servers(servers);
+  std::vector<Address> addresses;
+  for (const ServerId id : servers) {
+    if (erases_drives) cluster.wipe_server(id);
+    addresses.push_back(cluster.get_server(id).record.address());
+  }
+  fixture.erase_stores(servers, "");
+  SimulatedClient& client = cluster.add_unconnected_client(Role::kAdministrator);
+  const auto initialize = [&] { return initialize_cluster(*client.cluster, addresses, {}, 1min); };
+  ASSERT_EQ(cluster.run(client, initialize).get_message(), "");
+}
+
+TEST(ReusedDriveTest, ABackupOfTheEarlierInitIsRefusedWithoutAnyReplica) {
+  RecoveryFixture fixture;
+  ASSERT_TRUE(fixture.back_up().is_ok());
+  ASSERT_NO_FATAL_FAILURE(erase_and_initialize(fixture, /*erases_drives=*/false));
+  TestClient writer(fixture.cluster);
+  const auto write = [](FileSystem& files) { return write_file(files, kRootInode, "file", make_test_data(kMiB, 1)); };
+  ASSERT_TRUE(writer.run(write).is_ok());
+  fixture.erase_stores(fixture.list_running_servers(), "");
+  EXPECT_THAT(fixture.restore().get_message(), HasSubstr("pieces of another `dcfs init`"));
+}
+
+TEST(EarlierClientTest, ItsDescriptorsChangeNoFileOfThePresentCluster) {
+  RecoveryFixture fixture;
+  const InodeId trial_inode = fixture.write_file("/trial", 100);
+  const auto handle = fixture.writer.open(trial_inode, kWritable);
+  ASSERT_NO_FATAL_FAILURE(erase_and_initialize(fixture, /*erases_drives=*/true));
+  TestClient writer(fixture.cluster);
+  const Buffer data = make_test_data(kKiB, 1);
+  const auto inode = writer.run([&](FileSystem& files) { return write_file(files, kRootInode, "production", data); });
+  ASSERT_EQ(*inode, trial_inode);
+  fixture.run_for(30s);
+
+  const TimePoint start_time = fixture.cluster.get_simulator().get_time();
+  EXPECT_EQ(fixture.writer.write(handle, 0, "trial").get_status().to_errno(), EIO);
+  EXPECT_THAT(fixture.writer.remove("production").get_message(), HasSubstr("another `dcfs init`"));
+  EXPECT_LT(fixture.cluster.get_simulator().get_time() - start_time, 1s);
+  EXPECT_TRUE(fixture.read_tree() == (Tree{{"/production", std::string(data.get_string_view())}}));
+}
+
+}  // namespace
+}  // namespace dcfs
