@@ -7,4 +7,7 @@
 - **Cost.** After a power cut, a paused server delays the election by 20 s. A replica syncs once more after each burst of commits.
 - **Failed attempt.** Waiting for any voter that accepts a connection also waited for one behind a lossy link, for many seconds. Now nearly all probes must succeed without a retransmission.
 - **Still open.** A dead voter cannot be told from one that starts late, so three faults can lose entries. The report is missing if they were committed in the last 100 ms, which `test_a_change_from_just_before_a_triple_fault_is_kept_or_reported` shows.
+- **What a report of those would take** (analysis only; not built). The returning replica sees the same log whether its last entries were committed with two replicas that were rolled back since, or
+  were never replicated. The second case is ordinary after a power cut with one late server, so reporting every such suffix would stop garbage collection within the tolerated faults.
+  The commit index would have to be durable on a quorum before each reply: a second round trip and sync for every metadata change, and the change would still be lost.
 - **Test.** `PassedOverVoterTest`.

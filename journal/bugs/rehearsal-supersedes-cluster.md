@@ -10,4 +10,5 @@
 - **Options.** A flag for rehearsals would leave the default unsafe. Drives alone cannot decide, because a rehearsal may use copies of them.
 - **Cost.** If a real restore runs on blank servers only, old servers that return with a quorum stay a separate cluster until they reach one of their `servers`.
 - **Limit.** If real servers answer during the command while their manager has no quorum, and no id is taken twice, the other machines count as replacements.
+  The command sees exactly what it sees in a real restore after the five seeds were replaced, so only a flag could tell them apart.
 - **Tests.** `test_a_rehearsed_restore_does_not_supersede_the_real_cluster`, `GenerationTest.ACopyAcceptsTheServersAndDrivesOfItsOriginal`.

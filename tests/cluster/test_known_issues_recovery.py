@@ -5,7 +5,7 @@ import time
 
 import pytest
 from harness import make_data, wait_until
-from test_metadata_recovery import MANAGER, back_up, list_replica_stores
+from test_metadata_recovery import MANAGER, back_up, erase_stores, list_replica_stores
 
 
 def list_replica_server_ids(cluster, raft_group):
@@ -54,3 +54,20 @@ def test_deleting_the_unavailable_files_restores_health_although_pinned_stripes_
     wait_until(lambda: not list_unavailable_paths(cluster), timeout=20)
     poll_condition(lambda: cluster.get_status()["health"] == "healthy", timeout=20)
     assert cluster.get_status()["health"] == "healthy"
+
+
+@pytest.mark.xfail(
+    strict=False, reason="a file that was deleted just before the backup is unavailable for 5 minutes after a restore"
+)
+def test_a_file_that_was_deleted_before_the_backup_is_not_unavailable_after_a_restore(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "metadata.shards=1", servers=5, drive_size="64MiB")
+    path = cluster.mount() / "deleted"
+    path.write_bytes(make_data(100000, 0))
+    with open(path, "rb"):
+        path.unlink()
+        backup_path = back_up(cluster)
+    wait_until(lambda: cluster.get_status()["capacity"]["used_raw_bytes"] == 0)
+    erase_stores(cluster, list_replica_stores(cluster, 1))
+    cluster.run_client_command("metadata restore", backup_path)
+    assert not list_unavailable_paths(cluster)
