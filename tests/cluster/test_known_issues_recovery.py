@@ -4,7 +4,7 @@ import json
 import time
 
 import pytest
-from harness import make_data, wait_until
+from harness import make_data, run_command, wait_until
 from test_metadata_recovery import MANAGER, back_up, erase_stores, list_replica_stores
 
 
@@ -62,12 +62,15 @@ def test_deleting_the_unavailable_files_restores_health_although_pinned_stripes_
 def test_a_file_that_was_deleted_before_the_backup_is_not_unavailable_after_a_restore(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create("--set", "metadata.shards=1", servers=5, drive_size="64MiB")
-    path = cluster.mount() / "deleted"
+    mount = cluster.mount()
+    path = mount / "deleted"
     path.write_bytes(make_data(100000, 0))
     with open(path, "rb"):
         path.unlink()
         backup_path = back_up(cluster)
     wait_until(lambda: cluster.get_status()["capacity"]["used_raw_bytes"] == 0)
+    run_command("fusermount3", "-u", mount)
+    cluster.mount_processes[mount].wait(60)
     erase_stores(cluster, list_replica_stores(cluster, 1))
     cluster.run_client_command("metadata restore", backup_path)
     assert not list_unavailable_paths(cluster)
