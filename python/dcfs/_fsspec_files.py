@@ -179,6 +179,12 @@ class FileTransaction(Transaction):  # type: ignore[misc]
         if self.fs._intrans:
             raise RuntimeError("a transaction is already active on this file system, and transactions cannot be nested")
         super().start()
+        self._process_id = os.getpid()
+
+    def check_process(self, path: str) -> None:
+        """Refuses `path` in a forked child, because the parent would never commit it."""
+        if self.fs._intrans and os.getpid() != self._process_id:
+            raise ChildProcessError(errno.ECHILD, "a forked child cannot write in the transaction of its parent", path)
 
     def complete(self, commit: bool = True) -> None:
         files = list(self.files)

@@ -490,6 +490,7 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
             return file
         if mode != "wb":
             raise ValueError(f"mode is {mode!r}, but a transaction supports only 'rb' and 'wb'")
+        self.transaction.check_process(path)
         return TransactionFile(self.client, path)
 
 

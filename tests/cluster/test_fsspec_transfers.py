@@ -144,6 +144,18 @@ def test_a_forked_child_cannot_end_the_transaction_of_its_parent(file_system, co
     assert file_system.cat("/file") == b"data"
 
 
+def test_a_forked_child_cannot_write_in_the_transaction_of_its_parent(file_system):
+    def write_files():
+        with pytest.raises(ChildProcessError, match="/refused"):
+            file_system.pipe("/refused", b"1")
+        with file_system.open("/immediate", "wb", autocommit=True) as file:
+            file.write(b"2")
+
+    with file_system.transaction:
+        run_in_child(write_files)
+    assert file_system.client.listdir("/") == ["immediate"]
+
+
 def test_a_nested_transaction_is_refused_and_leaves_the_outer_one_intact(file_system):
     with file_system.transaction:
         file_system.pipe("/first", b"1")
