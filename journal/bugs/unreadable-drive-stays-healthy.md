@@ -7,10 +7,11 @@
 **Fix.** The replacement of a corrupt piece is read back, and stays damaged if that fails. The drive then reads back every write, and the manager puts it on
 probation, which moves its slots. Failing the drive was rejected: one `fsck` could take down three drives whose other pieces are needed.
 In the first version the probation of the emptied drive expired, and it got slots again, as the tester of the storage fixes (a model) found. It now lasts while the last read-back has failed.
+A restart ended it too, and the refilled drive was `healthy`. A used drive that is opened empty therefore reads back its first write.
 
 **Cost.** One read for each repair of a corrupt piece. One optional field in the heartbeat. Where probation has no effect, the cluster stays `degraded` and repeats the repairs.
 
-**Limits.** The drive forgets at a restart that it must read back. A small bad range that is not remapped passes unnoticed, because the repair is written elsewhere.
+**Limits.** A client's write is acknowledged even if its read-back fails, and is then a damaged piece. A small bad range that is not remapped passes unnoticed, because the repair is written elsewhere.
 The next piece in that range is corrupt until a reader or the scrub finds it.
 
 **Test.** `LatentDamageTest.ADriveThatCannotReadBackItsRepairsIsEmptiedBeforeTheClusterIsHealthy`.

@@ -45,6 +45,7 @@ LocalDrive::LocalDrive(std::unique_ptr<BlockDevice> device, std::unique_ptr<Piec
   for (const SlotKey slot : store_->list_slots()) {
     for (const PieceEntry& piece : store_->list_pieces(slot)) usage_->add_piece({slot, piece.stripe}, piece.layout);
   }
+  is_unverified_ = store_->get_statistics().piece_count == 0 && store_->get_generation_marks().lineage_id != 0;
 }
 
 void LocalDrive::count_journal_damage() {
@@ -81,8 +82,8 @@ Task<> LocalDrive::wait_for_slot(SlotKey slot) {
 Task<Status> LocalDrive::write_piece(PieceKey key, StripeLayout layout, StoredRange piece, IoOrigin origin) {
   DCFS_CHECK(!mutation_numbers_.contains(key));
   auto mutation = std::make_unique<Mutation>(*this, std::vector{key});
-  const bool needs_read_back =
-      usage_->get_corruption().has_failed_read_back || (usage_->is_damaged(key) && store_->find_piece(key));
+  const bool needs_read_back = is_unverified_ || usage_->get_corruption().has_failed_read_back ||
+                               (usage_->is_damaged(key) && store_->find_piece(key));
   Task<Status> commit =
       needs_read_back ? commit_and_read_back(*mutation, key, piece, origin) : store_->wait_for_commit();
   DCFS_CO_RETURN_IF_ERROR(co_await store_->stage_piece(key, layout, std::move(piece), origin));
@@ -94,6 +95,7 @@ Task<Status> LocalDrive::commit_and_read_back(Mutation& mutation, PieceKey key, 
   const Result<StoredRange> stored = co_await store_->read_piece(key, 0, piece.data.size(), origin);
   const bool is_intact = stored.is_ok() && stored->checksums == piece.checksums &&
                          stored->data.get_string_view() == piece.data.get_string_view();
+  is_unverified_ = false;
   usage_->get_corruption().has_last_read_back_failed = !is_intact;
   if (is_intact) co_return Status();
   mutation.mark_damaged();

@@ -57,6 +57,9 @@ class LocalDrive {
   const std::shared_ptr<SlotUsageTable> usage_ = std::make_shared<SlotUsageTable>();
   std::map<PieceKey, uint64_t> mutation_numbers_;  // Of the running mutations.
   uint64_t mutation_count_ = 0;
+  // It has served before and was opened empty, perhaps because it could not read its pieces. No scrub would show that,
+  // so its first write is read back.
+  bool is_unverified_ = false;
   Condition mutation_ended_;
   TaskScope scope_;
 };

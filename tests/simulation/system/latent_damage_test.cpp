@@ -119,6 +119,10 @@ TEST_F(LatentDamageTest, ADriveThatCannotReadBackItsRepairsIsEmptiedBeforeTheClu
   };
   EXPECT_FALSE(cluster.wait_for_status(is_degraded, 6min));
   EXPECT_EQ(get_status().servers(11).drives(0).used_bytes(), 0);
+  // A restart ends the probation, and slots move back.
+  cluster.crash_server(11);
+  cluster.start_server(11);
+  run_for(4min);
   write_files(4, 8 * kMiB);
   ASSERT_TRUE(cluster.wait_until_healthy());
   for (const ServerId id : {0, 1}) cluster.crash_server(id);
