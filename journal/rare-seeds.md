@@ -108,7 +108,7 @@ The five-server hour ran in its original form (two drives of 1.5 GiB, seed 302) 
 | 401489 | As `43ba339`, 6 servers, "full cluster" | `EIO` after a power cut | Drives of 132 KiB/s took over 10 s to open |
 | 1030307, 1019247 | `4c5bbe1` | A read of 3.4 s; a write of 6.4 s | Not diagnosed |
 | 1012917 | `4c5bbe1` | Two creates got `EIO` after 1.6 s, when their shard had not answered for 12.5 s | Not diagnosed |
-| 1045353 | `4c5bbe1` | `fsck` found one corrupt piece in a healthy cluster | Not diagnosed |
+| 1045353 | `4c5bbe1` | `fsck` found one corrupt piece in a healthy cluster | Not diagnosed. That commit was squashed, so the seed cannot be replayed. A scrub that [missed pieces across restarts](bugs/scrub-misses-pieces-across-restarts.md) would fit, but nothing shows it. |
 | 81, in CI; 4000060, 4000081, 4000178, 4000199 | `66db480` | Operations of 5.8 to 8.3 s, and one of 25.9 s behind a writer without drives | [A failover restarted the wait for a faulty client](bugs/failovers-restart-lease-wait.md), which is fixed. For 4000081 and 4000199 that is inferred from the faults alone. |
 | 6000029, 6000505 | `0bfca80` | Operations of up to 10.2 s after a power cut | [The election waited](bugs/election-wait-ends-in-eio.md) for a voter with a very slow processor, or with stores that need 4.4 s for each request |
 | 61 | Before `0bfca80` | A rename of 6.1 s | It waited 3 s for a crashed client. A drain then moved the leadership 0.6 s after another had crashed, too soon for the leader to have logged that. |
