@@ -6,6 +6,8 @@
 - **Fix.** Before it chooses a source, a recovery requires one lineage of all replicas, stored generations and the running servers' map. The backup must have that lineage, or that of its original.
   A drive of the source's map with pieces of another lineage is refused too. A server that changes its lineage stores the previous one for the replicas that it had, because a refused server still follows the map.
   A copy of a copy now accepts the late drives of the first original.
+- **The first fix** marked only replicas from before the process. The tester of the fixes (a model) kept a trial's server running, whose replica was then adopted. The server now
+  notes its replicas with each map of its own lineage. Such a server still applies the new cluster's deltas to its old map, and needs a restart.
 - **Cost.** The operator must stop the other lineage's server. `restore` loads the manager's state from every backup. `KnownServers` and `SurveyServer` have an optional field each.
 - **Limit.** A directory whose server changed its lineage under 0.2.0 has no such record.
-- **Tests.** `EarlierReplicaTest`, `EarlierBackupTest`, `ReusedDriveTest`.
+- **Tests.** `EarlierReplicaTest`, `EarlierBackupTest`, `ReusedDriveTest`, `LineageChangeTest`.

@@ -22,7 +22,7 @@ Task<bool> LeaderSpreader::evict_leader(RaftGroupId raft_group, const RaftStatus
 Task<bool> LeaderSpreader::evict_cut_off_leader(RaftGroupId raft_group, const RaftStatus& status) {
   const auto learner = std::ranges::find_if(status.members(), [&](const proto::RaftMember& member) {
     return member.is_learner() && monitor_.get_member_state(raft_group, member) >= ReplicaMonitor::MemberState::kDown &&
-           map_.get_servers().find(member.server_id())->state() == proto::UP;
+           is_server_up(map_, member.server_id());
   });
   const Address leader_address = map_.get_raft_groups().find(raft_group)->leader_address();
   if (learner == status.members().end() || co_await can_reach(leader_address, learner->address())) co_return false;

@@ -115,7 +115,13 @@ std::optional<std::string> ReplicaMonitor::describe_fault(RaftGroupId raft_group
 ReplicaMonitor::MemberState ReplicaMonitor::get_member_state(RaftGroupId raft_group,
                                                              const proto::RaftMember& member) const {
   const auto* server = map_.get_servers().find(member.server_id());
-  if (server == nullptr) return MemberState::kHealthy;  // A founding member that has yet to register.
+  if (server == nullptr) {
+    // A founding member has yet to register, but a recovered manager may never hear of a server that it has forgotten.
+    const Duration silence = get_time() - start_time_;
+    if (map_.get_latest_first_term(kManagerRaftGroup) == 0 || silence < map_.get_settings().down_timeout)
+      return MemberState::kHealthy;
+    return silence < map_.get_settings().grace_period ? MemberState::kDown : MemberState::kLost;
+  }
   if (server->state() == proto::OUT) return MemberState::kLost;
   if (server->state() == proto::DOWN)
     return server->mode() == proto::DRAINING ? MemberState::kLost : MemberState::kDown;

@@ -68,8 +68,7 @@ Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const R
   const auto remove_member = [&](const proto::RaftMember& member) -> Task<Result<bool>> {
     request.set_remove_replica_id(member.replica_id());
     const std::optional<std::string> fault = monitor_.describe_fault(raft_group, member);
-    if (get_state(member) >= MemberState::kDamaged &&
-        map_.get_servers().find(member.server_id())->state() == proto::UP) {
+    if (get_state(member) >= MemberState::kDamaged && is_server_up(map_, member.server_id())) {
       monitor_.record_failure(member.server_id());
     }
     DCFS_CO_RETURN_IF_ERROR(co_await change_membership(raft_group, status, request));

@@ -12,6 +12,11 @@ bool is_in_service(const ClusterMap& map, ServerId server) {
   return record == nullptr || record->mode() == proto::IN_SERVICE;
 }
 
+bool is_server_up(const ClusterMap& map, ServerId server) {
+  const auto* record = map.get_servers().find(server);
+  return record != nullptr && record->state() == proto::UP;
+}
+
 std::vector<proto::RaftMember> select_one_per_domain(const ClusterMap& map, std::vector<proto::RaftMember> members) {
   std::set<uint64_t> domains;
   std::vector<proto::RaftMember> selected;

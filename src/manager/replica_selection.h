@@ -14,6 +14,8 @@ bool has_replica(const auto& members, ReplicaId replica) {
 
 // True also for a founding member that has yet to register.
 bool is_in_service(const ClusterMap& map, ServerId server);
+// False for a server that `map` does not have.
+bool is_server_up(const ClusterMap& map, ServerId server);
 
 // Returns `members` without those whose failure domain has an earlier one.
 std::vector<proto::RaftMember> select_one_per_domain(const ClusterMap& map, std::vector<proto::RaftMember> members);

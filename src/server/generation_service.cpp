@@ -157,8 +157,7 @@ Task<bool> GenerationService::query_server(Address address) {
 }
 
 void GenerationService::start() {
-  for (const RaftHost::HostedReplica& replica : raft_.list_replicas())
-    loaded_replica_ids_.push_back(replica.replica_id);
+  settled_replicas_ = raft_.list_replicas();
   scope_.spawn(follow_map());
   scope_.spawn(poll_servers());
   scope_.spawn(store_known_servers());
@@ -176,6 +175,7 @@ Task<> GenerationService::follow_map() {
       return true;
     });
     co_await adopt_generations(std::move(generations));
+    if (lineage_id && lineage_id == find_own_lineage_id()) settled_replicas_ = raft_.list_replicas();
   }
 }
 
@@ -238,8 +238,8 @@ Task<> GenerationService::store_known_servers() {
 void GenerationService::join_lineage(uint64_t lineage_id) {
   if (known_servers_.has_lineage_id() && known_servers_.lineage_id() == lineage_id) return;
   if (known_servers_.has_lineage_id()) {
-    for (const ReplicaId replica_id : loaded_replica_ids_)
-      known_servers_.mutable_replica_lineage_ids()->insert({replica_id, known_servers_.lineage_id()});
+    for (const RaftHost::HostedReplica& replica : settled_replicas_)
+      known_servers_.mutable_replica_lineage_ids()->insert({replica.replica_id, known_servers_.lineage_id()});
   }
   known_servers_.set_lineage_id(lineage_id);
   is_store_synchronized_ = false;

@@ -34,7 +34,7 @@ class GenerationService {
   std::set<Address> list_known_addresses() const;
   // Returns nothing until the server has had a map, or has taken part in a recovery.
   std::optional<uint64_t> find_own_lineage_id() const;
-  // Like find_own_lineage_id(), but a replica keeps the lineage that the server had when it loaded that replica.
+  // Like find_own_lineage_id(), but a replica keeps its lineage when the server joins another.
   std::optional<uint64_t> find_replica_lineage_id(ReplicaId replica_id) const;
   // For a message that has its sender's `lineage_id`.
   bool is_from_other_lineage(const auto& message) const {
@@ -75,7 +75,8 @@ class GenerationService {
   std::vector<Address> seeds_;  // Without this server.
   std::map<RaftGroupId, proto::RaftGeneration> generations_;
   proto::KnownServers known_servers_;
-  std::vector<ReplicaId> loaded_replica_ids_;  // Those from before this process.
+  // The replicas as of the start or the last map. A later one may belong to a lineage that the server has yet to join.
+  std::vector<RaftHost::HostedReplica> settled_replicas_;
   std::set<Address> caller_addresses_;
   std::map<ServerId, ContactSchedule> contact_schedules_;  // While this server leads the manager.
   Semaphore store_mutex_{1};

@@ -173,5 +173,30 @@ TEST_F(DriveSurveyTest, ADrainedOrRemovedDriveThatIsWipedDoesNotReturnToService)
   EXPECT_EQ(get_status().servers(4).drives(0).mode(), proto::REMOVED);
 }
 
+TEST(UnknownServerTest, ARecoveredManagerReplacesItsReplicas) {
+  SimulatedClusterOptions options = RecoveryFixture::make_cluster_options(1);
+  options.server_count = 5;
+  RecoveryFixture fixture(options);
+  SimulatedCluster& cluster = fixture.cluster;
+  fixture.write_directories("/d", 3);
+  ASSERT_TRUE(fixture.back_up().is_ok());
+  // The added server takes over the replicas of server 0.
+  const ServerId added_server = cluster.add_server();
+  cluster.crash_server(0);
+  ASSERT_TRUE(cluster.wait_for_server_state(0, proto::OUT));
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  cluster.start_server(0);
+  fixture.run_for(10s);
+  ASSERT_EQ(std::ranges::count(fixture.list_voters(get_raft_group_of_shard(0)), added_server), 1);
+
+  cluster.crash_server(added_server);
+  fixture.erase_stores(fixture.list_running_servers(), "0-");
+  ASSERT_TRUE(fixture.run_recovery(fixture.make_options(true, fixture.list_running_servers())).is_ok());
+  fixture.run_for(1min);
+  EXPECT_TRUE(fixture.get_status().is_metadata_fully_replicated());
+  EXPECT_THAT(fixture.get_status().replica_servers(), testing::ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
 }  // namespace
 }  // namespace dcfs

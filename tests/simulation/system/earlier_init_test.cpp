@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/bootstrap.h"
+#include "cluster/generation.h"
 #include "simulation/system/recovery_fixture.h"
 
 namespace dcfs {
@@ -153,6 +154,24 @@ TEST(EarlierClientTest, ItsDescriptorsChangeNoFileOfThePresentCluster) {
   EXPECT_THAT(fixture.writer.remove("production").get_message(), HasSubstr("another `dcfs init`"));
   EXPECT_LT(fixture.cluster.get_simulator().get_time() - start_time, 1s);
   EXPECT_TRUE(fixture.read_tree() == (Tree{{"/production", std::string(data.get_string_view())}}));
+}
+
+TEST(LineageChangeTest, AReplicaThatThisProcessCreatedKeepsItsLineage) {
+  RecoveryFixture fixture;
+  SimulatedClient& client = fixture.cluster.get_administrator();
+  const Address address = fixture.cluster.get_server(fixture.list_voters(kRootShard).front()).record.address();
+  const uint64_t lineage_id = *find_lineage_id(client.cluster->get_map());
+  proto::AnnounceGenerations::Request request;
+  proto::RaftGeneration& generation = *request.add_generations();
+  generation.set_raft_group_id(RecoveryFixture::kGroupCount);
+  generation.set_first_term(kTermsPerGeneration);
+  generation.set_lineage_id(lineage_id + 1);
+  const auto announce = [&] { return client.endpoint->call<proto::AnnounceGenerations>(address, request); };
+  ASSERT_TRUE(fixture.cluster.run(client, announce).is_ok());
+  const auto survey =
+      fixture.cluster.run(client, [&] { return client.endpoint->call<proto::SurveyServer>(address, {}); });
+  ASSERT_FALSE(survey->replicas().empty());
+  for (const auto& replica : survey->replicas()) EXPECT_EQ(replica.lineage_id(), lineage_id);
 }
 
 }  // namespace
