@@ -19,6 +19,9 @@ for each lock, and for each change while a lost lock is open.
 **Mappings of other files.** The loss of a lock drops the mount's writable pages. A read of pages names the faulting thread, and through an `O_RDWR` descriptor it now
 fails like a change: `test_a_process_that_has_lost_a_lock_changes_no_mapped_file`. The cost is that the holder's loads through such a descriptor raise `SIGBUS` too.
 
+The tester of the late fixes (a model) got round that by loading the page through an `O_RDONLY` mapping first. The check now applies to each page that is read under the
+write lease, whichever handle loads it: `test_a_process_that_has_lost_a_lock_changes_no_page_that_it_loads_through_a_read_only_mapping`. So those loads raise `SIGBUS` too.
+
 **Open.** `fuse_page_mkwrite` and `filemap_map_pages` send no request, and a write-back names no storing process. So the holder can still use a page that
 another process has loaded since, or one from before its mount learnt of the loss:
 `test_a_process_that_has_lost_a_lock_changes_no_page_that_another_process_has_loaded`.

@@ -11,6 +11,8 @@ or by an ancestor, explain its descriptors. `/proc` does not tell which handle a
 fix did not count, and missed a job that had opened its lock file again.
 
 **Cost.** While a lost lock is open, a detached process with another inherited descriptor of that file gets `EIO` too. A detached job is still
-missed if a running ancestor holds a second open of the locked file that the job has not inherited.
+missed if a running ancestor holds a second open of the locked file that the job has not inherited. Both have expected failures:
+`test_a_detached_job_with_another_descriptor_of_a_file_with_a_lost_lock_is_no_holder` and
+`test_a_job_with_a_lost_lock_changes_nothing_although_its_ancestor_has_the_file_open`.
 
 **Test.** `test_a_detached_job_that_has_inherited_a_lost_lock_changes_nothing`.

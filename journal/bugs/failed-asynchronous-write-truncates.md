@@ -15,4 +15,4 @@
 - **Variant**, found by the client tester (a model). An earlier `getxattr` of `security.capability` passed for the start of an `ftruncate`, if the write failed before
   its first request. The guard now also refuses a thread that is in `io_submit` or `io_uring_enter`:
   `test_a_failed_asynchronous_write_truncates_nothing_after_a_read_of_the_capabilities`. A mount that may not trace the caller cannot tell, nor can any mount
-  if one worker of io_uring runs both operations.
+  if one worker of io_uring runs both operations. `test_a_failed_asynchronous_write_truncates_nothing_on_a_mount_that_cannot_trace` is the expected failure.

@@ -6,6 +6,7 @@
 - **Fix.** Such a part reserves its space, completes the block beyond the memory limit, releases the hold, and only then waits for the memory of its rest.
 - **Cost.** Under 4 KiB above the limit for each such call.
 - **Appends.** The same tester showed it with a large `O_APPEND` write too. Its later parts now take their memory at once, and pacing bounds it: one part for each call.
-- **Open**, by reading. An append that cannot be inspected is not paced, so it still waits for memory with its hold. And while 32 MiB wait for memory, the mount
+- **Open.** An append that cannot be inspected is not paced, so it still waits for memory with its hold:
+  `AnUninspectedAppendContinuesWhileAWriteThatWaitsForItNeedsAllMemory`, an expected failure. And, by reading, while 32 MiB wait for memory, the mount
   reads no request, so the next part may not arrive before the hold ends.
 - **Tests.** `AHeldBlockIsCompletedWhileAWriteThatWaitsForItHasAllMemory`, `AnAppendContinuesWhileAWriteThatWaitsForItNeedsAllMemory`.

@@ -50,8 +50,10 @@ Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
       co_await file.pages.wait_until_unblocked(file.inode);
       continue;
     }
-    DCFS_CO_ASSIGN_OR_RETURN(const TimePoint expiry_time,
-                             guard ? guard(get_time()) : Result<TimePoint>(TimePoint::max()));
+    // Any mapping can store to a page under the write lease without a request, whichever handle has loaded it.
+    DCFS_CO_ASSIGN_OR_RETURN(const TimePoint expiry_time, guard&& lease == LeaseKind::kWrite
+                                                              ? guard(get_time())
+                                                              : Result<TimePoint>(TimePoint::max()));
     if (get_time() >= expiry_time) {
       // The next renewal of another session tells whether the caller still has its locks.
       hold.release();

@@ -242,7 +242,7 @@ Task<Result<BufferChain>> FileSystem::read_pages(FileHandle handle, uint64_t off
     return components_->reader.read(*state, offset, length, {}, hold);
   };
   client::MutationGuard guard;
-  if (caller && state->flags.may_dirty_pages) guard = components_->make_guard(*std::move(caller));
+  if (caller) guard = components_->make_guard(*std::move(caller));
   auto data =
       co_await client::read_leased_pages(*state->file, {offset, offset + length}, read_contents, std::move(guard));
   record_operation(*components_->statistics.mutable_reads(), get_time() - start_time,

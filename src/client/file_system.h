@@ -107,8 +107,8 @@ class FileSystem {
   // For a mount: keeps `kernel` coherent from now on. Call it before any file is open, and with null before `kernel` is
   // destroyed, once no read_pages() is in progress.
   void set_kernel_cache(KernelCache* kernel);
-  // Reads whole pages into the kernel's cache, where they stay until KernelCache::invalidate_pages(). If `caller`
-  // could store to them through `handle`, it fails like a change.
+  // Reads whole pages into the kernel's cache, where they stay until KernelCache::invalidate_pages(). If they could
+  // become dirty, it fails like a change by `caller`.
   Task<Result<BufferChain>> read_pages(FileHandle handle, uint64_t offset, uint64_t length,
                                        std::optional<Caller> caller = std::nullopt);
   // Buffers dirty pages, up to the end of the file, under the write lease that they were read under. If that lease was

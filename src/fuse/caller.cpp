@@ -10,7 +10,7 @@ namespace {
 // Inspects the thread at its first use, which most requests never reach.
 class LockMatcher {
  public:
-  LockMatcher(uint64_t thread_id, std::shared_ptr<const OpenerThreadIds> openers)
+  LockMatcher(uint64_t thread_id, std::shared_ptr<const OpenerProcessIds> openers)
       : thread_id_(thread_id), openers_(std::move(openers)) {}
 
   bool operator()(const LockHolder& holder) {
@@ -34,20 +34,19 @@ class LockMatcher {
   }
 
   size_t count_opens_in_ancestry(InodeId inode) const {
-    return std::count_if(
-        openers_->lower_bound({inode, 0}), openers_->lower_bound({inode + 1, 0}),
-        [this](const auto& entry) { return is_in_ancestry(get_process_ids(entry.second).process_id); });
+    return std::count_if(openers_->lower_bound({inode, 0}), openers_->lower_bound({inode + 1, 0}),
+                         [this](const auto& entry) { return is_in_ancestry(entry.second); });
   }
 
   uint64_t thread_id_;
-  std::shared_ptr<const OpenerThreadIds> openers_;
+  std::shared_ptr<const OpenerProcessIds> openers_;
   std::vector<uint32_t> process_ids_;  // Of the thread, and then of its ancestors.
   std::optional<std::map<InodeId, size_t>> open_file_counts_;
 };
 
 }  // namespace
 
-Caller make_caller(const Request& request, std::shared_ptr<const OpenerThreadIds> openers, FileHandle handle) {
+Caller make_caller(const Request& request, std::shared_ptr<const OpenerProcessIds> openers, FileHandle handle) {
   return {.holds_lock = LockMatcher(request.get_caller().pid, std::move(openers)), .handle = handle};
 }
 

@@ -121,6 +121,7 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
   });
   co_await state_.sizes.update(inode);
   const pid_t thread_id = request.get_caller().pid;
+  const uint32_t process_id = get_process_ids(thread_id).process_id;  // The thread can exit after the reply.
   if (attributes != nullptr) {
     co_await state_.sizes.wait_for_notifications(inode);
     state_.add_reference(inode, *attributes, thread_id);
@@ -129,7 +130,7 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
   if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {
     open_files_[handle].inode = inode;
     open_files_[handle].flags = flags;
-    locks_.record_open(inode, handle, thread_id);
+    locks_.record_open(inode, handle, process_id);
     if (flags.is_writable) state_.truncation_guard.add_writable_handle(inode);
     co_return {};
   }
@@ -408,7 +409,7 @@ Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_in
   // Nobody sees the result of a close in an exit, nor of one by a child before or in its execve(2).
   const pid_t thread_id = request.get_caller().pid;
   if (!status.is_ok() && get_thread_status(thread_id).state != ThreadStatus::State::kExited &&
-      get_process_ids(thread_id).process_id == get_process_ids(state_.openers->at({inode, file.fh})).process_id) {
+      get_process_ids(thread_id).process_id == state_.openers->at({inode, file.fh})) {
     file_system_.record_seen_loss(file.fh);
   }
   co_return status;

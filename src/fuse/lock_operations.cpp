@@ -69,7 +69,7 @@ Task<Status> LockOperations::set_file_lock(Request& request, InodeId inode, fuse
 Task<Status> LockOperations::acquire_lock(Request& request, FileHandle handle, proto::SetLock::Request change,
                                           bool should_wait) {
   change.set_wait_ms(should_wait ? kWaitSliceMilliseconds : 0);
-  const uint32_t opener_id = get_process_ids(opener_thread_ids_->at({change.inode_id(), handle})).process_id;
+  const uint32_t opener_id = opener_process_ids_->at({change.inode_id(), handle});
   while (true) {
     DCFS_CO_ASSIGN_OR_RETURN(const auto conflict, co_await file_system_.set_lock(change, opener_id));
     if (!conflict) co_return {};
@@ -91,7 +91,7 @@ Task<Status> LockOperations::release_process_locks(InodeId inode, const fuse_fil
 }
 
 Task<Status> LockOperations::release_open_file_locks(InodeId inode, const fuse_file_info& file) {
-  opener_thread_ids_->erase({inode, file.fh});
+  opener_process_ids_->erase({inode, file.fh});
   std::vector<Task<Status>> releases;
   releases.push_back(file_system_.release_locks(inode, /*owner=*/file.fh, /*is_flock=*/true));
   if (const auto owners = record_lock_owners_.extract({inode, file.fh})) {

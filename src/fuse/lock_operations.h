@@ -24,10 +24,10 @@ class LockOperations {
                                int should_wait);
   Task<Status> set_file_lock(Request& request, InodeId inode, fuse_file_info file, int operation);
 
-  void record_open(InodeId inode, FileHandle handle, pid_t thread_id) {
-    (*opener_thread_ids_)[{inode, handle}] = thread_id;
+  void record_open(InodeId inode, FileHandle handle, uint32_t process_id) {
+    (*opener_process_ids_)[{inode, handle}] = process_id;
   }
-  std::shared_ptr<const OpenerThreadIds> get_openers() const { return opener_thread_ids_; }
+  std::shared_ptr<const OpenerProcessIds> get_openers() const { return opener_process_ids_; }
   // Delays the record locks of `owner` until the result is destroyed.
   auto begin_release(InodeId inode, uint64_t owner) {
     return client::ScopeExit([this, entry = releasing_owners_.emplace(inode, owner)] {
@@ -49,7 +49,7 @@ class LockOperations {
   // not say which locks are open file description locks: their owner is the one that is left at the last close.
   std::map<std::pair<InodeId, FileHandle>, std::set<uint64_t>> record_lock_owners_;
   std::multiset<std::pair<InodeId, uint64_t>> releasing_owners_;
-  std::shared_ptr<OpenerThreadIds> opener_thread_ids_ = std::make_shared<OpenerThreadIds>();
+  std::shared_ptr<OpenerProcessIds> opener_process_ids_ = std::make_shared<OpenerProcessIds>();
   Condition owner_released_;
 };
 

@@ -34,7 +34,7 @@ struct MountState {
     return sizes.remove_references(node, count);
   }
 
-  std::shared_ptr<const OpenerThreadIds> openers;
+  std::shared_ptr<const OpenerProcessIds> openers;
   DirectoryNodes nodes;
   RenameDetector renames;
   KernelNotifier notifier;

@@ -158,6 +158,10 @@ std::map<InodeId, size_t> count_open_fuse_files(uint64_t thread_id) {
     const char* mount_id = find_field(text, "\nmnt_id:");
     const char* inode = find_field(text, "\nino:");
     if (mount_id == nullptr || inode == nullptr || !mount_ids.contains(parse_decimal(mount_id))) continue;
+    // Such a descriptor has no file handle and no lock.
+    if (const char* flags = find_field(text, "\nflags:");
+        flags != nullptr && (std::strtoul(flags, nullptr, 8) & O_PATH))
+      continue;
     const uint64_t descriptor = parse_decimal(entry->path().filename().c_str());
     std::vector<uint64_t>& others = distinct_descriptors[{parse_decimal(inode), parse_decimal(mount_id)}];
     const auto is_distinct = [&](uint64_t other) {

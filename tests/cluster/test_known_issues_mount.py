@@ -1,11 +1,16 @@
 """Open bugs in what a mount and its kernel answer."""
 
 import contextlib
+import ctypes
+import errno
 import fcntl
 import mmap
 import os
 import random
+import signal
 import struct
+import subprocess
+import sys
 import termios
 import threading
 import time
@@ -15,8 +20,10 @@ from harness import MIB, make_data, run_command
 from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import (
     BLOCK_SIZE,
+    LIBC,
     LOCK_FORMAT,
     RENAME_EXCHANGE,
+    expect_errno,
     open_descriptor,
     pack_lock,
     rename_with_flags,
@@ -28,8 +35,10 @@ from system_calls import (
     try_lock,
 )
 from test_limits import mount_with_small_memory
+from test_lock_loss import take_lock_during_pause
 from test_mapping_races import repeat_in_child, requires_x86_64
 from test_mappings import repeat_for, run_concurrently
+from test_space import fill
 
 pytestmark = requires_root
 
@@ -298,3 +307,113 @@ def test_stat_finds_directories_that_keep_moving(mounts):
                 (second / names[0]).stat()
 
     run_in_children(call_repeatedly, zip(range(6)))
+
+
+@requires_x86_64
+@pytest.mark.xfail(strict=True, reason="a mount that cannot trace takes a failed write's truncation for the caller's")
+def test_a_failed_asynchronous_write_truncates_nothing_on_a_mount_that_cannot_trace(cluster):
+    cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace", *cluster.client_command]
+    unreadable = mmap.mmap(-1, BLOCK_SIZE)
+    assert LIBC.mprotect(ctypes.byref(ctypes.c_char.from_buffer(unreadable)), BLOCK_SIZE, 0) == 0
+    with open_descriptor(cluster.mount() / "file", os.O_CREAT | os.O_WRONLY | os.O_DIRECT) as descriptor:
+        os.utime(descriptor, (1000, 1000))
+        with expect_errno(errno.ENODATA):
+            os.getxattr(descriptor, "security.capability")
+        assert transfer_asynchronously(descriptor, True, unreadable, MIB) == -errno.EFAULT
+        # A truncation to the same size loses only the appends that race with it, but always sets the time.
+        assert os.fstat(descriptor).st_mtime == 1000
+
+
+# It becomes the parent of the job, whose lock was opened by a process that has exited.
+SUBREAPER_SCRIPT = """
+import ctypes, os, subprocess
+
+PR_SET_CHILD_SUBREAPER = 36
+assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
+os.open("lock", os.O_RDONLY)
+subprocess.run(["flock", "lock", "setsid", "--fork", "bash", "-c", "read; rm journal"], check=True)
+print("locked", flush=True)
+os.wait()
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="an ancestor's separate open passes for the origin of an inherited descriptor")
+def test_a_job_with_a_lost_lock_changes_nothing_although_its_ancestor_has_the_file_open(cluster, mounts):
+    paused_mount, mount = mounts
+    for name in ("lock", "journal"):
+        (mount / name).touch()
+    command = [sys.executable, "-c", SUBREAPER_SCRIPT]
+    with subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job:
+        assert job.stdout.readline() == "locked\n"
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
+            job.communicate("\n")
+    assert (mount / "journal").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="the mount opens a mapped file to write its pages back")
+def test_utimes_keeps_the_write_lease_of_a_mapped_file(cluster):
+    path = cluster.mount() / "file"
+
+    def get_lease_after_utimes():
+        signal.signal(signal.SIGIO, signal.SIG_IGN)
+        with open_descriptor(path, os.O_CREAT | os.O_RDWR) as descriptor:
+            os.ftruncate(descriptor, BLOCK_SIZE)
+            with mmap.mmap(descriptor, 0) as mapping:
+                mapping[0] = 1
+                fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+                os.utime(descriptor)
+                return fcntl.fcntl(descriptor, fcntl.F_GETLEASE)
+
+    assert run_in_child(get_lease_after_utimes) == fcntl.F_WRLCK
+
+
+@pytest.mark.xfail(strict=True, reason="a descriptor whose opener has exited passes for that of a lost lock")
+def test_a_detached_job_with_another_descriptor_of_a_file_with_a_lost_lock_is_no_holder(cluster, mounts):
+    paused_mount, mount = mounts
+    (mount / "lock").touch()
+    command = ["bash", "-c", "exec 9<lock; setsid --fork bash -c 'read; mkdir unrelated'"]
+    with (
+        subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job,
+        open(paused_mount / "lock", "rb") as lock_file,
+    ):
+        job.wait()
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
+            job.communicate(b"\n")
+    assert (mount / "unrelated").exists()
+
+
+@pytest.mark.xfail(strict=True, reason="a second lookup without a GETATTR passes for the repetition of a failed move")
+def test_getcwd_follows_a_move_whose_first_lookup_was_in_readlink(mounts):
+    first, second = mounts
+    (first / "running/job").mkdir(parents=True)
+    (first / "finished").mkdir()
+
+    def get_moved_directory():
+        os.chdir(first / "running/job")
+        (second / "running/job").rename(second / "finished/job")
+        with expect_errno(errno.EINVAL):
+            os.readlink(first / "finished/job")
+        os.listdir(first / "finished/job")
+        return os.getcwd()
+
+    assert run_in_child(get_moved_directory) == str(first / "finished/job")
+
+
+@requires_x86_64
+@pytest.mark.xfail(strict=False, reason="the part before the one that gets ENOSPC keeps its bytes in the cut block")
+def test_an_asynchronous_write_that_fills_the_cluster_tears_no_block(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=6, drive_size="64MiB")
+    mount, length = cluster.mount(), 48 * MIB
+    (mount / "spare").write_bytes(bytes(16 * MIB))
+    with open_descriptor(mount / "file", os.O_CREAT | os.O_WRONLY | os.O_DIRECT) as descriptor:
+        os.ftruncate(descriptor, 2 * length)
+        fill([mount], "large", 10 * MIB)
+        (mount / "spare").unlink()
+        with mmap.mmap(-1, length) as buffer:
+            buffer[:] = b"n" * length
+            transfer_asynchronously(descriptor, True, buffer, 512)
+    data = (mount / "file").read_bytes()
+    counts = {data.count(b"n", start, start + BLOCK_SIZE) for start in range(BLOCK_SIZE, length, BLOCK_SIZE)}
+    assert counts <= {0, BLOCK_SIZE}

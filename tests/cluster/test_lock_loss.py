@@ -107,6 +107,30 @@ def test_a_detached_job_that_has_inherited_a_lost_lock_changes_nothing(cluster, 
     assert (mount / "journal").exists()
 
 
+BYSTANDER_SCRIPT = """
+import os, sys, threading, time
+
+thread = threading.Thread(target=os.open, args=("lock", getattr(os, sys.argv[1])))
+thread.start()
+thread.join()
+while len(os.listdir("/proc/self/task")) > 1:
+    time.sleep(0.001)
+os.mkdir(sys.argv[1])
+"""
+
+
+def test_a_process_with_its_own_descriptor_of_a_file_with_a_lost_lock_is_no_holder(cluster, mounts):
+    paused_mount, mount = mounts
+    (mount / "lock").touch()
+    command = ["flock", "lock", "bash", "-c", "echo locked; read"]
+    with subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job:
+        assert job.stdout.readline() == "locked\n"
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
+            for flag in ("O_RDONLY", "O_PATH"):
+                subprocess.run([sys.executable, "-c", BYSTANDER_SCRIPT, flag], cwd=paused_mount)
+    assert sorted(os.listdir(mount)) == ["O_PATH", "O_RDONLY", "lock"]
+
+
 def test_a_cached_read_fails_after_the_loss_of_a_lock(cluster):
     paused_mount, mount = cluster.mount(), cluster.mount()
     path = paused_mount / "file"
@@ -222,5 +246,26 @@ def test_a_process_that_has_lost_a_lock_changes_no_mapped_file(cluster, mounts):
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         with take_lock_during_pause(cluster, paused_mount, mount / "lock"), contextlib.suppress(OSError):
             zeros.readinto(mapping)  # A page fault that fails gives EFAULT here, not SIGBUS.
+            mapping.flush()
+    assert (mount / "mapped").read_bytes() == b"old"
+
+
+def test_a_process_that_has_lost_a_lock_changes_no_page_that_it_loads_through_a_read_only_mapping(cluster, mounts):
+    paused_mount, mount = mounts
+    for name in ("lock", "mapped"):
+        (mount / name).write_bytes(b"old")
+    with (
+        open(paused_mount / "lock", "rb") as lock_file,
+        open(paused_mount / "mapped", "rb") as read_only_file,
+        mmap.mmap(read_only_file.fileno(), 0, prot=mmap.PROT_READ) as read_only_mapping,
+        open(paused_mount / "mapped", "r+b") as file,
+        mmap.mmap(file.fileno(), 0) as mapping,
+        open("/dev/zero", "rb", buffering=0) as zeros,
+        open(os.memfd_create("copy"), "wb", buffering=0) as copy,
+    ):
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"), contextlib.suppress(OSError):
+            copy.write(read_only_mapping)  # A page fault that fails gives EFAULT here, not SIGBUS.
+            zeros.readinto(mapping)
             mapping.flush()
     assert (mount / "mapped").read_bytes() == b"old"

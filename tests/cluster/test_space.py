@@ -217,3 +217,17 @@ def test_a_full_cluster_of_five_servers_with_two_lost_drives_rebuilds_a_server(p
         return stripes["one_piece_lost"] + stripes["two_pieces_lost"]
 
     wait_until(lambda: count_degraded_stripes() == 0, timeout=120)
+
+
+@pytest.mark.parametrize("flags", [0, os.O_DSYNC, os.O_APPEND], ids=["buffered", "synchronous", "append"])
+def test_a_vectored_write_that_fills_the_cluster_stores_exactly_its_short_count(prepare_cluster, flags):
+    cluster = prepare_cluster()
+    cluster.create(servers=5, drive_size="64MiB")
+    writer, reader = cluster.mount(), cluster.mount()
+    vectors = [PATTERN[index : index + 300 * KIB + 1] for index in range(1024)]
+    with open(os.open(writer / "file", os.O_CREAT | os.O_WRONLY | flags), "wb", buffering=0) as file:
+        file.write(b"head")
+        count = os.writev(file.fileno(), vectors)
+        os.fsync(file.fileno())
+    assert 0 < count < sum(map(len, vectors))
+    assert hash((reader / "file").read_bytes()) == hash(b"head" + b"".join(vectors)[:count])

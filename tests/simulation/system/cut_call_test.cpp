@@ -1,4 +1,6 @@
 // Calls that reach the client as several requests, with long delays between or within them.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/system/test_client.h"
 
 namespace dcfs {
@@ -270,6 +272,20 @@ TEST_F(DelayedCallTest, AnAppendContinuesWhileAWriteThatWaitsForItNeedsAllMemory
   cluster_.get_simulator().run_for(1min);
   EXPECT_TRUE(client_.is_idle());
   EXPECT_EQ(other_client_.read(other_handle_, 0, 2 * kFileSize), old_data_ + new_data_);
+}
+
+// Expected to fail. Such an append is not paced, so its next part waits for memory while it holds the file.
+TEST_F(DelayedCallTest, AnUninspectedAppendContinuesWhileAWriteThatWaitsForItNeedsAllMemory) {
+  const FileHandle appender = client_.open(file_.attributes.inode_id(), kAppending);
+  const CallContinuation call = set_thread_state<ThreadStatus::State::kRunnable>(kUncertainPart);
+  ASSERT_TRUE(client_.write(appender, kFileSize, new_data_.substr(0, kCutOffset), call).is_ok());
+  client_.spawn([&](FileSystem& files) -> Task<> {
+    std::ignore = co_await files.write(file_.handle, 2 * kFileSize, Buffer::copy_from(make_test_string(32 * kMiB, 3)));
+  });
+  cluster_.get_simulator().run_for(1s);
+  const bool is_appended =
+      client_.write(appender, kFileSize + kCutOffset, new_data_.substr(kCutOffset), kLastPart).is_ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_appended), "is_appended");
 }
 
 TEST_F(DelayedCallTest, AHoldEndsOnceItsThreadComputes) {
