@@ -5,3 +5,7 @@
 - **Cause.** The mount repeated the kernel's check with the request's user, the overlay's creator, but with the capabilities that `/proc` shows for the calling thread.
 - **Fix.** A request of user 0 whose thread has another user has all capabilities. The kernel has still checked the true ones against its cached mode.
 - **Test.** `test_an_owner_reaches_its_directory_through_an_overlay_after_a_chmod_on_another_mount`.
+
+**Open** for rootless containers, found by the tester of the late fixes (a model). Substituted credentials are recognized only for user 0. No fix was tried: another creator
+must not get all capabilities, so the kernel would have to repeat its own check.
+`test_an_owner_reaches_its_directory_through_a_rootless_overlay_after_a_chmod_on_another_mount` is the expected failure.

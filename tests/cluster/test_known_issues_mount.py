@@ -14,6 +14,7 @@ import sys
 import termios
 import threading
 import time
+from pathlib import Path
 
 import pytest
 from harness import MIB, make_data, run_command
@@ -417,3 +418,58 @@ def test_an_asynchronous_write_that_fills_the_cluster_tears_no_block(prepare_clu
     data = (mount / "file").read_bytes()
     counts = {data.count(b"n", start, start + BLOCK_SIZE) for start in range(BLOCK_SIZE, length, BLOCK_SIZE)}
     assert counts <= {0, BLOCK_SIZE}
+
+
+@pytest.mark.xfail(strict=True, reason="the kernel keeps separate locks for each node of a moved directory")
+def test_the_lock_of_a_moved_directory_excludes_others_on_its_mount(mounts):
+    first, second = mounts
+    for name in ("incoming/job", "queued", "running"):
+        (first / name).mkdir(parents=True)
+    with open_descriptor(first / "incoming/job", os.O_RDONLY) as holder:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        (second / "incoming/job").rename(second / "queued/job")
+        (first / "queued/job").rename(first / "running/job")
+        with open_descriptor(first / "running/job", os.O_RDONLY) as other, expect_errno(errno.EAGAIN):
+            fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@requires_x86_64
+@pytest.mark.xfail(strict=False, reason="each asynchronous call makes the kernel discard the replies with a new size")
+def test_seek_end_follows_a_truncation_beside_asynchronous_readers(mounts):
+    first, second = mounts
+    with (
+        open_descriptor(second / "file", os.O_CREAT | os.O_WRONLY) as other,
+        open_descriptor(first / "file", os.O_RDONLY | os.O_DIRECT) as reader,
+        open_descriptor(first / "file", os.O_RDONLY) as descriptor,
+        repeat_in_child(lambda: transfer_asynchronously(reader, False, bytearray(4), 0, request_count=1000)),
+        repeat_in_child(lambda: transfer_asynchronously(reader, False, bytearray(4), 0, request_count=1000)),
+    ):
+        for count in repeat_for(10):
+            size = (100_000, 5000)[count % 2]
+            os.ftruncate(other, size)
+            assert os.lseek(descriptor, 0, os.SEEK_END) == size
+
+
+@pytest.mark.xfail(strict=True, reason="a mount recognizes the credentials of an overlay's creator only for user 0")
+def test_an_owner_reaches_its_directory_through_a_rootless_overlay_after_a_chmod_on_another_mount(cluster, mounts):
+    first, second = mounts
+    creator_id, owner_id = 1000, 100_001  # They are 0 and 1 in the namespace.
+    merged = cluster.directory / "merged"
+    for directory in (first / "image/home", first / "empty", merged):
+        directory.mkdir(parents=True)
+    (first / "image/home/file").touch()
+    os.chown(first / "image/home", owner_id, owner_id)
+    (second / "image/home").chmod(0o700)
+    script = (
+        f"echo; read; mount -t overlay overlay -o lowerdir={first}/image:{first}/empty,userxattr {merged};"
+        f"setpriv --reuid=1 --regid=1 --clear-groups stat {merged}/home/file"
+    )
+    command = ["unshare", "--user", "--mount", "bash", "-ec", script]
+    with subprocess.Popen(
+        command, cwd="/", user=creator_id, group=creator_id, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as container:
+        container.stdout.readline()
+        for name in ("uid_map", "gid_map"):
+            Path(f"/proc/{container.pid}/{name}").write_text(f"0 {creator_id} 1\n1 {owner_id} 1\n")
+        container.communicate(b"\n")
+    assert container.returncode == 0

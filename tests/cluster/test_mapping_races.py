@@ -312,12 +312,19 @@ def test_a_read_from_a_local_disk_into_a_mapping_survives_utimes(cluster, tmp_pa
 @requires_root
 def test_seek_end_follows_a_truncation_beside_local_writers(mounts):
     first, second = mounts
+
+    def write_and_sleep():
+        os.pwrite(descriptor, b"x", 0)
+        time.sleep(0.0002)
+
     with (
         open_descriptor(second / "file", os.O_CREAT | os.O_WRONLY) as other,
         open_descriptor(first / "file", os.O_RDWR) as descriptor,
-        repeat_in_child(lambda: os.pwrite(descriptor, b"x", 0)),
-        repeat_in_child(lambda: os.pwrite(descriptor, b"x", 0)),
+        repeat_in_child(write_and_sleep),
+        repeat_in_child(write_and_sleep),
     ):
         for size in [100_000, 10] * 150:
+            if size > 10:
+                os.pwrite(other, b"y", 5000)  # It moves the write lease between the mounts.
             os.ftruncate(other, size)
             assert os.lseek(descriptor, 0, os.SEEK_END) == size

@@ -283,9 +283,14 @@ TEST_F(DelayedCallTest, AnUninspectedAppendContinuesWhileAWriteThatWaitsForItNee
     std::ignore = co_await files.write(file_.handle, 2 * kFileSize, Buffer::copy_from(make_test_string(32 * kMiB, 3)));
   });
   cluster_.get_simulator().run_for(1s);
-  const bool is_appended =
-      client_.write(appender, kFileSize + kCutOffset, new_data_.substr(kCutOffset), kLastPart).is_ok();
+  bool is_appended = false;
+  client_.spawn([&](FileSystem&) -> Task<> {
+    const Buffer rest = Buffer::copy_from(new_data_.substr(kCutOffset));
+    is_appended = (co_await client_.get_cut_calls().write(appender, kFileSize + kCutOffset, rest, kLastPart)).is_ok();
+  });
+  cluster_.get_simulator().run_for(10s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_appended), "is_appended");
+  EXPECT_TRUE(cluster_.get_simulator().run_until([&] { return client_.is_idle(); }, 2min));
 }
 
 TEST_F(DelayedCallTest, AHoldEndsOnceItsThreadComputes) {
