@@ -15,3 +15,4 @@
   raises the kernel's attribute version, without the inode's lock, so that every reply is discarded. No fix was tried, for lack of time. One would delay the file's
   READ and WRITE replies until the size is lowered. `test_seek_end_follows_a_truncation_beside_asynchronous_readers` is the expected failure.
   The same readers make `sendfile` and `copy_file_range` return zeros beyond a fifth of the truncations, and hide a remote `chmod` from `access` and from the kernel's check of an `open`.
+  Their expected failures are `test_sendfile_follows_a_truncation_beside_asynchronous_readers` and `test_access_follows_a_chmod_beside_asynchronous_readers`.
