@@ -11,8 +11,4 @@
   reply for `SEEK_END`: 11 of 798 seeks were wrong. That request now waits for the lowering, which succeeds because the seek excludes writes. None of 3,644 was wrong then:
   `test_seek_end_follows_a_truncation_beside_local_writers`, which failed in 1 of 3 runs without the fix. A cached read waits for up to eight attempts too.
   That test missed the bug in most runs, so it now also moves the write lease, and its writers sleep. Without the fix, two runs had 3 and 6 wrong seeks, against none before.
-- **Open**, found by the tester of the late fixes (a model). Beside `io_submit` readers, 95% of the seeks after a shrink are wrong. Presumably each completed asynchronous call
-  raises the kernel's attribute version, without the inode's lock, so that every reply is discarded. No fix was tried, for lack of time. One would delay the file's
-  READ and WRITE replies until the size is lowered. `test_seek_end_follows_a_truncation_beside_asynchronous_readers` is the expected failure.
-  The same readers make `sendfile` and `copy_file_range` return zeros beyond a fifth of the truncations, and hide a remote `chmod` from `access` and from the kernel's check of an `open`.
-  Their expected failures are `test_sendfile_follows_a_truncation_beside_asynchronous_readers` and `test_access_follows_a_chmod_beside_asynchronous_readers`.
+- **Variant** beside asynchronous readers: see [asynchronous-readers-keep-old-attributes.md](asynchronous-readers-keep-old-attributes.md).

@@ -87,14 +87,18 @@ Task<std::optional<uint64_t>> CachedSizes::raise(InodeId inode, bool precedes_re
 Task<> CachedSizes::lower_size(InodeId inode, std::shared_ptr<File> file, Future<bool> may_proceed) {
   const uint64_t lowering_count = ++file->lowering_count;
   ++file->running_lowering_count;
+  std::shared_ptr<void> delay;
   for (int attempt = 1; lowering_count == file->lowering_count; ++attempt) {
     if (co_await notifier_.try_lower_size(inode, file->max_size)) break;
+    if (attempt == 1) delay = notifier_.get_read_reply_delays().begin_delay(inode);
     ++file->lowering_attempt_count;
     file->lowering_attempt_ended.notify_all();
     if (attempt < kAwaitedLoweringAttemptCount) continue;
+    delay.reset();
     may_proceed.set(true);
     co_await sleep_for(kLoweringRetryDelay);
   }
+  delay.reset();
   --file->running_lowering_count;
   file->lowering_attempt_ended.notify_all();
   may_proceed.set(true);
@@ -105,7 +109,8 @@ Task<> CachedSizes::lower_size(InodeId inode, std::shared_ptr<File> file, Future
 
 Task<> CachedSizes::wait_for_lowering(InodeId inode) {
   const std::shared_ptr<File> file = find_file(inode);
-  if (!file) co_return;
+  if (!file || file->running_lowering_count == 0) co_return;
+  const std::shared_ptr<void> delay = notifier_.get_read_reply_delays().begin_delay(inode);
   const uint64_t max_attempt_count = file->lowering_attempt_count + kAwaitedLoweringAttemptCount;
   while (file->running_lowering_count > 0 && file->lowering_attempt_count < max_attempt_count) {
     co_await file->lowering_attempt_ended.wait();

@@ -175,6 +175,11 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
     const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
     co_await mapped_read->store(transfer, data, inspection_workers_);
   }
+  // A read of pages makes the kernel discard no reply, and a refresh may wait for its locked page.
+  if (ReadReplyDelays& delays = state_.notifier.get_read_reply_delays(); !reads_pages && delays.is_delayed(inode)) {
+    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+    co_await delays.wait_for_delay_end(inode);
+  }
   // A lone reader waits for the copy in any case, and would only lose a wake-up to the worker.
   if (active_read_count_ > 1 && get_total_size(data) >= kMinOffloadedReplySize) {
     const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);

@@ -6,6 +6,7 @@
 #include "common/ids.h"
 #include "fuse/mount_point.h"
 #include "fuse/notifier_threads.h"
+#include "fuse/read_reply_delays.h"
 
 namespace dcfs::fuse {
 
@@ -35,12 +36,14 @@ class KernelNotifier {
   Task<bool> try_lower_size(InodeId inode, const uint64_t& max_size);
   // Returns nothing if the size cannot be read.
   Task<std::optional<uint64_t>> read_cached_size(InodeId inode);
+  ReadReplyDelays& get_read_reply_delays() { return read_reply_delays_; }
 
  private:
   Task<struct statx> read_cached_attributes(InodeId inode);
 
   const std::unique_ptr<NotifierThreads> threads_;
   const MountPoint mount_point_;
+  ReadReplyDelays read_reply_delays_;
 };
 
 }  // namespace dcfs::fuse

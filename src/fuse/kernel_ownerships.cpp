@@ -49,7 +49,9 @@ Task<> KernelOwnerships::update(NodeId node, const proto::Attributes& attributes
     updated_nodes_.erase(node);
     update_finished_.notify_all();
   });
+  std::shared_ptr<void> delay;
   for (int attempt = 0; attempt < kMaxUpdateAttemptCount && nodes_.contains(node); ++attempt) {
+    if (attempt == 1) delay = notifier_.get_read_reply_delays().begin_delay(node);
     const bool is_current = co_await notifier_.try_refresh_attributes(node, [&](const struct statx& cached) {
       return nodes_.contains(node) && nodes_.at(node).has_ownership(cached.stx_mode, cached.stx_uid, cached.stx_gid);
     });

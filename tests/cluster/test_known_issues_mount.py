@@ -37,7 +37,7 @@ from system_calls import (
 )
 from test_limits import mount_with_small_memory
 from test_lock_loss import take_lock_during_pause
-from test_mapping_races import repeat_in_child, requires_x86_64
+from test_mapping_races import repeat_in_child, requires_x86_64, run_asynchronous_readers
 from test_mappings import repeat_for, run_concurrently
 from test_space import fill
 
@@ -433,51 +433,21 @@ def test_the_lock_of_a_moved_directory_excludes_others_on_its_mount(mounts):
             fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-@pytest.fixture
-def asynchronously_read_file(mounts):
-    """Descriptors of one file: on a mount that keeps reading it with io_submit(2), and on another."""
-    first, second = mounts
+@requires_x86_64
+@pytest.mark.xfail(strict=False, reason="each asynchronous call makes the kernel discard the replies with a new size")
+def test_seek_end_follows_a_truncation_beside_asynchronous_readers_on_an_unprivileged_mount(cluster):
+    second = cluster.mount()
+    cluster.client_command = ["setpriv", "--bounding-set=-dac_read_search", *cluster.client_command]
+    first = cluster.mount()
     with (
         open_descriptor(second / "file", os.O_CREAT | os.O_WRONLY) as other,
-        open_descriptor(first / "file", os.O_RDONLY | os.O_DIRECT) as reader,
         open_descriptor(first / "file", os.O_RDONLY) as descriptor,
-        repeat_in_child(lambda: transfer_asynchronously(reader, False, bytearray(4), 0, request_count=1000)),
-        repeat_in_child(lambda: transfer_asynchronously(reader, False, bytearray(4), 0, request_count=1000)),
+        run_asynchronous_readers(first / "file"),
     ):
-        yield descriptor, other
-
-
-@requires_x86_64
-@pytest.mark.xfail(strict=False, reason="each asynchronous call makes the kernel discard the replies with a new size")
-def test_seek_end_follows_a_truncation_beside_asynchronous_readers(asynchronously_read_file):
-    descriptor, other = asynchronously_read_file
-    for count in repeat_for(10):
-        size = (100_000, 5000)[count % 2]
-        os.ftruncate(other, size)
-        assert os.lseek(descriptor, 0, os.SEEK_END) == size
-
-
-@requires_x86_64
-@pytest.mark.xfail(strict=False, reason="each asynchronous call makes the kernel discard the replies with a new size")
-def test_sendfile_follows_a_truncation_beside_asynchronous_readers(asynchronously_read_file):
-    descriptor, other = asynchronously_read_file
-    with open_descriptor("/dev/null", os.O_WRONLY) as target:
         for count in repeat_for(10):
             size = (100_000, 5000)[count % 2]
             os.ftruncate(other, size)
-            assert os.sendfile(target, descriptor, 0, MIB) == size
-
-
-@requires_x86_64
-@pytest.mark.xfail(strict=False, reason="each asynchronous call makes the kernel discard the replies with a new mode")
-def test_access_follows_a_chmod_beside_asynchronous_readers(mounts, asynchronously_read_file):
-    _, other = asynchronously_read_file
-    os.pwrite(other, bytes(5000), 0)
-    os.fsync(other)
-    for count in repeat_for(10):
-        is_executable = count % 2 == 0
-        os.fchmod(other, 0o755 if is_executable else 0o644)
-        assert os.access(mounts[0] / "file", os.X_OK) == is_executable
+            assert os.lseek(descriptor, 0, os.SEEK_END) == size
 
 
 @pytest.mark.xfail(strict=True, reason="a mount recognizes the credentials of an overlay's creator only for user 0")

@@ -7,6 +7,7 @@ import multiprocessing
 import os
 import platform
 import resource
+import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -328,3 +329,55 @@ def test_seek_end_follows_a_truncation_beside_local_writers(mounts):
                 os.pwrite(other, b"y", 5000)  # It moves the write lease between the mounts.
             os.ftruncate(other, size)
             assert os.lseek(descriptor, 0, os.SEEK_END) == size
+
+
+@contextlib.contextmanager
+def run_asynchronous_readers(path):
+    """Two processes keep 32 reads of the file in flight each. Unlike a batch, they never pause."""
+    io_setup, io_getevents, io_submit, depth = 206, 208, 209, 32
+    with open_descriptor(path, os.O_RDONLY | os.O_DIRECT) as descriptor:
+        buffer, events = ctypes.create_string_buffer(BLOCK_SIZE), ctypes.create_string_buffer(32 * depth)
+        request = ctypes.create_string_buffer(
+            struct.pack("20xIQQ24x", descriptor, ctypes.addressof(buffer), BLOCK_SIZE)
+        )
+        pointers = (ctypes.c_void_p * depth)(*[ctypes.addressof(request)] * depth)
+
+        def read_forever():
+            context, count = ctypes.c_ulong(), depth
+            assert LIBC.syscall(io_setup, depth, ctypes.byref(context)) == 0
+            while True:
+                assert LIBC.syscall(io_submit, context, ctypes.c_long(count), pointers) == count
+                count = LIBC.syscall(io_getevents, context, ctypes.c_long(1), ctypes.c_long(depth), events, None)
+
+        with repeat_in_child(read_forever), repeat_in_child(read_forever):
+            yield
+
+
+@requires_root
+@requires_x86_64
+def test_a_truncation_is_visible_beside_asynchronous_readers(mounts):
+    first, second = mounts
+    (second / "file").write_bytes(bytes(5000))
+    with (
+        open_descriptor(second / "file", os.O_WRONLY) as other,
+        open_descriptor(first / "file", os.O_RDONLY) as descriptor,
+        open_descriptor("/dev/null", os.O_WRONLY) as sink,
+        run_asynchronous_readers(first / "file"),
+    ):
+        for size in [100_000, 5000] * 15:
+            os.ftruncate(other, size)
+            assert os.lseek(descriptor, 0, os.SEEK_END) == size
+        for size in [100_000, 5000] * 15:
+            os.ftruncate(other, size)
+            assert os.sendfile(sink, descriptor, 0, MIB) == size
+
+
+@requires_root
+@requires_x86_64
+def test_a_chmod_is_visible_beside_asynchronous_readers(mounts):
+    first, second = mounts
+    (second / "file").write_bytes(bytes(5000))
+    with run_asynchronous_readers(first / "file"):
+        for mode in [0o755, 0o644] * 30:
+            (second / "file").chmod(mode)
+            assert os.access(first / "file", os.X_OK) == (mode == 0o755)

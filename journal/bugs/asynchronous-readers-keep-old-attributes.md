@@ -1,0 +1,15 @@
+# Asynchronous readers hid another client's truncation and `chmod`
+
+- **Found by** the tester of the late fixes (a model). 0.2.0 has it too.
+- **Symptom.** Beside `io_submit` readers, 95% of the seeks to the end after a remote shrink were wrong, `sendfile` and `copy_file_range` returned zeros beyond the new end,
+  and `access` and `open` used the old mode.
+- **Cause.** Each completed asynchronous call raises the kernel's attribute version, without the inode's lock (from memory of `fuse_aio_complete`; the fix's effect agrees).
+  So the kernel discarded the replies of all eight attempts to lower the size or refresh the mode.
+- **Fix.** After one failed attempt, `ReadReplyDelays` delays the replies to the inode's direct reads until the awaited attempts end. Reads of pages are never delayed,
+  because an attempt can wait for a locked page. Writes are not either: a delayed one would itself spoil the attempts.
+- **Cost.** A direct read waits for those attempts, also if writes spoil them. It waits at most 250 ms, which breaks a cycle through a recall. If every attempt takes longer, the bug can return.
+- **Tests.** `test_a_truncation_is_visible_beside_asynchronous_readers` and `test_a_chmod_is_visible_beside_asynchronous_readers`. Both failed without the fix.
+  With asynchronous writers instead, none of 298 seeks was wrong on root's mount.
+- **Open** without `CAP_DAC_READ_SEARCH`, where 158 of 163 seeks after a shrink were still wrong. Such a mount cannot repeat a GETATTR, and the kernel takes the version
+  before it sends the caller's, so a delay that begins at its arrival is too late. Untried: delay from the recall until the next GETATTR, which may never come.
+  `test_seek_end_follows_a_truncation_beside_asynchronous_readers_on_an_unprivileged_mount` is the expected failure.
