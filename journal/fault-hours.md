@@ -59,6 +59,14 @@ Between 22,671 and 34,398 calls failed in each run, all on mounts that were kill
 they overlapped a client fault or followed an outage within 5 s. Passing rounds keep no history, so I could not examine them singly.
 The 8.44 s may have been close to its limit of 8.5 s. Reads of files that are being written are held to the longer limit.
 
+## Five servers on 0.2.0
+
+The run with two drives of 1.5 GiB and seed 302 was repeated on cf51f90, on a loaded machine. It had no violation for 40 minutes. Then the cluster was full, with
+2.76 GiB of stripes and 8 MB of named files: each failover had restarted the wait for crashed clients, so deleted files were not purged. That wait is now stored.
+
+On the full cluster, the checker also reported a torn block and a corrupt cell. Both fit short counts of vectored writes, which the recorder logs as `EIO` and
+the checker does not model. `test_a_vectored_write_that_fills_the_cluster_stores_exactly_its_short_count` finds exactly the returned bytes.
+
 ## Latency with two failed leaders
 
 `test_latency.py`, one run each on a heavily loaded host. Seconds beyond the healthy median:

@@ -9,3 +9,4 @@
 **Cost.** Small writes stay uncompacted, and a code change stays unfinished, for that time.
 
 **Test.** `BackupPinTest.CompactionAndCodeChangesWaitWhileGarbageCollectionIsOff`.
+`test_a_file_that_was_compacted_after_the_backup_is_restored` now finishes the recovery before it waits for compaction. A reviewer (a model) found it as strict.

@@ -15,3 +15,5 @@ starts the rebalancer. It now needs no such deviation while a rebuild lacks spac
 
 **Tests.** `SpaceTest.OneLostDriveLeavesAsMuchSpaceAsTheLossOfItsServer`, `SpaceReserveTest.AFullClusterOfFiveServersWithTwoLostDrivesRebuildsAServer`
 and `test_a_full_cluster_of_five_servers_with_two_lost_drives_rebuilds_a_server`.
+The latter waited for 30 s as an expected failure, and now waits for 120 s. The bug was a rebuild that never ends, and no promise limits the time of this one, which needs
+moves first. Whole runs of the test took 27 to 43 s on a loaded machine. A reviewer (a model) found the limit weaker, and asked for this reason.

@@ -11,3 +11,4 @@
   waited for its hold. The page fault of a call that does continue looks the same in `wchan`.
 - **Not fixed.** The thread's state does not tell which page or lock it waits for, and ending either wait early can lose stores or tear a block.
 - **Tests.** `test_truncations_appends_and_mappings_do_not_stall_each_other`, an expected failure.
+  `test_a_call_that_locks_the_inode_stalls_no_asynchronous_append` replaces the expected failure for `utimes`. It has the same limit of 1.9 s, but makes 40 appends instead of running for 4 s.

@@ -21,8 +21,9 @@ FALLOC_FL_KEEP_SIZE = 1
 FALLOC_FL_PUNCH_HOLE = 2
 IOCB_CMD_PREADV = 7
 LOCK_FORMAT = "hhqqi4x"
+KERNEL_VERSION = [int(number) for number in re.findall(r"\d+", os.uname().release)[:2]]
 # Whether a mount by root gets sync(2) and syncfs(2).
-HAS_SYNCFS = [int(number) for number in re.findall(r"\d+", os.uname().release)[:2]] >= [6, 18]
+HAS_SYNCFS = KERNEL_VERSION >= [6, 18] and os.access("/dev/loop-control", os.W_OK)
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="changes the user id")
 
 

@@ -190,6 +190,8 @@ def test_a_client_survives_a_heap_that_stays_exhausted(cluster, tmp_path):
 
 
 def test_a_slow_fork_keeps_the_locks_of_the_parent(cluster):
+    # The manager spreads the leaders once after its start, and a new leader does not know of a fork in progress.
+    wait_until(lambda: len(cluster.get_status()["metadata"]["leader_servers"]) == 3)
     # A fork handler that runs after those of libdcfs stands in for copying the page tables of 70 GiB.
     source = """
 import ctypes, dcfs, fcntl, os, subprocess, sys

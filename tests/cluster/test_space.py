@@ -200,8 +200,10 @@ def test_a_full_cluster_of_five_servers_with_two_lost_drives_rebuilds_a_server(p
     cluster.create("--set", "rebuild.grace_period=3s", servers=5, drives=2, drive_size="64MiB")
     for server in cluster.get_servers()[:2]:
         drive = Path(server["drives"][0])
-        drive.unlink()
-        drive.mkdir()  # Otherwise the server creates a new drive file.
+        # The replacement is atomic, because the server would create a missing drive file again.
+        link = drive.with_suffix(".link")
+        link.symlink_to(drive.parent)
+        link.replace(drive)
     wait_until(lambda: all(server["drives"][0]["state"] != "up" for server in cluster.get_status()["servers"][:2]))
     cluster.wait_until_healthy()
     mount = cluster.mount()
