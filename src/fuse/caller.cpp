@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fuse/mount_state.h"
 #include "fuse/thread_inspection.h"
 
 namespace dcfs::fuse {
@@ -10,8 +11,8 @@ namespace {
 // Inspects the thread at its first use, which most requests never reach.
 class LockMatcher {
  public:
-  LockMatcher(uint64_t thread_id, std::shared_ptr<const OpenerProcessIds> openers)
-      : thread_id_(thread_id), openers_(std::move(openers)) {}
+  LockMatcher(uint64_t thread_id, const MountState& state)
+      : thread_id_(thread_id), device_(state.device), openers_(state.openers) {}
 
   bool operator()(const LockHolder& holder) {
     if (process_ids_.empty()) {
@@ -21,7 +22,7 @@ class LockMatcher {
       }
     }
     if (process_ids_.front() == holder.process_id) return true;
-    if (!open_file_counts_) open_file_counts_ = count_open_fuse_files(thread_id_);
+    if (!open_file_counts_) open_file_counts_ = count_open_fuse_files(thread_id_, device_);
     if (!open_file_counts_->contains(holder.inode)) return false;
     // The opener of an inherited descriptor is no ancestor after its exit, nor is the sender of a passed one.
     return is_in_ancestry(holder.opener_process_id) ||
@@ -39,6 +40,7 @@ class LockMatcher {
   }
 
   uint64_t thread_id_;
+  dev_t device_;
   std::shared_ptr<const OpenerProcessIds> openers_;
   std::vector<uint32_t> process_ids_;  // Of the thread, and then of its ancestors.
   std::optional<std::map<InodeId, size_t>> open_file_counts_;
@@ -46,8 +48,8 @@ class LockMatcher {
 
 }  // namespace
 
-Caller make_caller(const Request& request, std::shared_ptr<const OpenerProcessIds> openers, FileHandle handle) {
-  return {.holds_lock = LockMatcher(request.get_caller().pid, std::move(openers)), .handle = handle};
+Caller make_caller(const Request& request, const MountState& state, FileHandle handle) {
+  return {.holds_lock = LockMatcher(request.get_caller().pid, state), .handle = handle};
 }
 
 }  // namespace dcfs::fuse

@@ -8,12 +8,14 @@
 
 namespace dcfs::fuse {
 
+struct MountState;
+
 // By inode and file handle, the process that has opened it. Its thread may have exited since.
 using OpenerProcessIds = std::map<std::pair<InodeId, FileHandle>, uint32_t>;
 
 // Describes the thread of `request`. A lock is its own if its process has set it, or may have inherited the lock's
 // descriptor, as with flock(1). That holds for each process that has the file open, unless other handles that it or
 // its ancestors have opened account for all of its descriptors.
-Caller make_caller(const Request& request, std::shared_ptr<const OpenerProcessIds> openers, FileHandle handle = 0);
+Caller make_caller(const Request& request, const MountState& state, FileHandle handle = 0);
 
 }  // namespace dcfs::fuse

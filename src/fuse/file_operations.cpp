@@ -68,7 +68,7 @@ Task<Status> FileOperations::create(Request& request, NodeId directory, std::str
       NewInode inode = make_new_inode(request, mode);
       inode.preconditions = authorizer.get_preconditions();
       created = co_await file_system_.create_file(parent, name, std::move(inode), convert_kernel_flags(file.flags),
-                                                  make_caller(request, state_.openers));
+                                                  make_caller(request, state_));
     } while (authorizer.should_repeat(created.get_status()));
     // Another mount has created the name since the kernel looked it up.
     if (created.get_code() == ErrorCode::kAlreadyExists && !(file.flags & O_EXCL)) {
@@ -89,7 +89,7 @@ Task<Result<FileHandle>> FileOperations::open_inode(const Request& request, Inod
                                                     proto::Preconditions preconditions) {
   OpenFlags open_flags = convert_kernel_flags(flags);
   open_flags.must_clear_set_id = request.get_caller().uid != 0;
-  return file_system_.open(inode, open_flags, std::move(preconditions), make_caller(request, state_.openers));
+  return file_system_.open(inode, open_flags, std::move(preconditions), make_caller(request, state_));
 }
 
 Task<Result<CreatedFile>> FileOperations::open_existing_entry(const Request& request, InodeId directory,
@@ -163,7 +163,7 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
   const CallContinuation call = reads_pages ? CallContinuation() : co_await begin_transfer(transfer);
   DCFS_CO_ASSIGN_OR_RETURN(
       const BufferChain data,
-      co_await (reads_pages ? state_.pages.read(inode, file.fh, offset, length, make_caller(request, state_.openers))
+      co_await (reads_pages ? state_.pages.read(inode, file.fh, offset, length, make_caller(request, state_))
                             : state_.cut_calls.read(file.fh, offset, length, call, &*arrival)));
   arrival.reset();
   const uint64_t end = transfer.offset + get_total_size(data);
@@ -220,7 +220,7 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
     if (open_file.failed_append_count != failed_append_count) co_return open_file.last_append_error;
   }
   if (const Status status = co_await write_part(file.fh, transfer, std::move(payload), arrival, write,
-                                                make_caller(request, state_.openers, file.fh));
+                                                make_caller(request, state_, file.fh));
       !status.is_ok()) {
     state_.sizes.record_failed_write(inode);
     write.record_failure(status);
@@ -326,7 +326,7 @@ Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, 
                            co_await get_write_handle(target_inode, target.fh, /*is_append=*/false));
   const RangeCopy copy{source.fh,    static_cast<uint64_t>(source_offset),
                        write_handle, static_cast<uint64_t>(target_offset),
-                       length,       make_caller(request, state_.openers, target.fh)};
+                       length,       make_caller(request, state_, target.fh)};
   if (!should_copy_in_client(copy, state_.sizes.get_size(target_inode).value_or(0))) {
     co_return Status(ErrorCode::kUnsupported, "the kernel copies this range itself");
   }
@@ -361,7 +361,7 @@ Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode,
     changes.mutable_punch_hole()->set_begin(offset);
     changes.mutable_punch_hole()->set_end(offset + length);
   }
-  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.set_attributes(changes, make_caller(request, state_.openers, file.fh)));
+  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.set_attributes(changes, make_caller(request, state_, file.fh)));
   // Otherwise the kernel would drop the pages beyond its size, even dirty ones.
   co_await state_.sizes.raise(inode);
   state_.sizes.record_write(inode, changes.minimum_size());

@@ -16,6 +16,7 @@ class MountPoint {
   explicit MountPoint(std::filesystem::path path) : path_(std::move(path)), device_(read_device()) {}
 
   const std::filesystem::path& get_path() const { return path_; }
+  dev_t get_device() const { return device_; }
   // Sends no request to the file system.
   bool leads_to_mount() const { return device_ != 0 && read_device() == device_; }
 

@@ -12,7 +12,8 @@ namespace dcfs::fuse {
 // What the operations of one mount share to keep the kernel's view of the inodes coherent.
 struct MountState {
   MountState(FileSystem& file_system, Channel& channel, std::unique_ptr<NotifierThreads> threads)
-      : notifier(std::move(threads), channel.get_mount_point()),
+      : device(channel.get_mount_point().get_device()),
+        notifier(std::move(threads), channel.get_mount_point()),
         sizes(file_system, notifier),
         ownerships(notifier),
         truncations(file_system, channel, sizes),
@@ -34,6 +35,7 @@ struct MountState {
     return sizes.remove_references(node, count);
   }
 
+  const dev_t device;
   std::shared_ptr<const OpenerProcessIds> openers;
   DirectoryNodes nodes;
   RenameDetector renames;

@@ -186,9 +186,9 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
   do {
     proto::SetAttributes::Request authorized = changes;
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_changes(node, authorized, field_mask, file.fh != 0));
-    result = co_await (changes.has_size()
-                           ? state_.truncations.truncate(authorized, make_caller(request, state_.openers, file.fh))
-                           : file_system_.set_attributes(authorized, make_caller(request, state_.openers)));
+    result =
+        co_await (changes.has_size() ? state_.truncations.truncate(authorized, make_caller(request, state_, file.fh))
+                                     : file_system_.set_attributes(authorized, make_caller(request, state_)));
   } while (authorizer.should_repeat(result.get_status()));
   DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, std::move(result));
   co_await state_.sizes.wait_for_notifications(inode);
@@ -235,8 +235,8 @@ Task<Status> NamespaceOperations::create_inode(Request& request, NodeId director
   for (Authorizer authorizer(file_system_, state_, request);;) {
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_access(directory, W_OK | X_OK));
     inode.preconditions = authorizer.get_preconditions();
-    const auto attributes = co_await file_system_.create_inode(nodes_.get_inode(directory), name, inode,
-                                                               make_caller(request, state_.openers));
+    const auto attributes =
+        co_await file_system_.create_inode(nodes_.get_inode(directory), name, inode, make_caller(request, state_));
     if (authorizer.should_repeat(attributes.get_status())) continue;
     if (attributes.is_ok()) co_await reply_with_entry(request, {directory, name}, *attributes);
     co_return attributes.get_status();
@@ -246,9 +246,8 @@ Task<Status> NamespaceOperations::create_inode(Request& request, NodeId director
 Task<Status> NamespaceOperations::create_link(Request& request, NodeId node, NodeId directory, std::string name) {
   for (Authorizer authorizer(file_system_, state_, request);;) {
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_access(directory, W_OK | X_OK));
-    const auto attributes =
-        co_await file_system_.link(nodes_.get_inode(node), nodes_.get_inode(directory), name,
-                                   authorizer.get_preconditions(), make_caller(request, state_.openers));
+    const auto attributes = co_await file_system_.link(nodes_.get_inode(node), nodes_.get_inode(directory), name,
+                                                       authorizer.get_preconditions(), make_caller(request, state_));
     if (authorizer.should_repeat(attributes.get_status())) continue;
     DCFS_CO_RETURN_IF_ERROR(attributes);
     co_await state_.sizes.wait_for_notifications(attributes->inode_id());
@@ -270,9 +269,8 @@ Task<Status> NamespaceOperations::remove_entry(Request& request, NodeId director
                                                bool is_directory) {
   for (Authorizer authorizer(file_system_, state_, request);;) {
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_removal(directory, name));
-    const Status status =
-        co_await file_system_.remove(nodes_.get_inode(directory), name, is_directory, authorizer.get_preconditions(),
-                                     make_caller(request, state_.openers));
+    const Status status = co_await file_system_.remove(nodes_.get_inode(directory), name, is_directory,
+                                                       authorizer.get_preconditions(), make_caller(request, state_));
     if (!authorizer.should_repeat(status)) co_return status;
   }
 }
@@ -300,7 +298,7 @@ Task<Status> NamespaceOperations::rename(Request& request, NodeId source_directo
   for (Authorizer authorizer(file_system_, state_, request);;) {
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_rename(source, target, rename.exchange()));
     *rename.mutable_preconditions() = authorizer.get_preconditions();
-    const Status status = co_await file_system_.rename(rename, make_caller(request, state_.openers));
+    const Status status = co_await file_system_.rename(rename, make_caller(request, state_));
     if (status.is_ok()) nodes_.record_rename(source, target, rename.exchange(), request.get_caller().pid);
     if (!authorizer.should_repeat(status)) co_return status;
   }
@@ -342,7 +340,7 @@ Task<Status> NamespaceOperations::set_extended_attribute(Request& request, NodeI
   for (Authorizer authorizer(file_system_, state_, request);;) {
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_extended_attribute(node, change.name(), W_OK));
     *change.mutable_preconditions() = authorizer.get_preconditions();
-    const Status status = co_await file_system_.set_extended_attribute(change, make_caller(request, state_.openers));
+    const Status status = co_await file_system_.set_extended_attribute(change, make_caller(request, state_));
     if (!authorizer.should_repeat(status)) co_return status;
   }
 }

@@ -4,6 +4,7 @@
 #include <linux/kcmp.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <array>
@@ -140,13 +141,18 @@ ProcessIds get_process_ids(uint64_t thread_id) {
   return {static_cast<uint32_t>(parse_decimal(process_id)), static_cast<uint32_t>(parse_decimal(parent_id))};
 }
 
-std::map<InodeId, size_t> count_open_fuse_files(uint64_t thread_id) {
+std::map<InodeId, size_t> count_open_fuse_files(uint64_t thread_id, dev_t device) {
+  const std::string device_number = fmt::format("{}:{}", major(device), minor(device));
   std::set<uint64_t> mount_ids;
   // A descriptor keeps the mount id of its open, which the thread no longer lists after unshare(2) or chroot(2).
   for (const uint64_t id : {thread_id, static_cast<uint64_t>(::getpid())}) {
     std::ifstream mounts(fmt::format("/proc/{}/mountinfo", id));
     for (std::string line; std::getline(mounts, line);) {
-      if (find_field(line, " - fuse") != nullptr) mount_ids.insert(parse_decimal(line.c_str()));
+      uint64_t mount_id = 0;
+      uint64_t parent_mount_id = 0;
+      std::string number;
+      std::istringstream(line) >> mount_id >> parent_mount_id >> number;
+      if (number == device_number) mount_ids.insert(mount_id);
     }
   }
   std::map<InodeId, size_t> counts;

@@ -46,9 +46,9 @@ struct ProcessIds {
 };
 
 ProcessIds get_process_ids(uint64_t thread_id);
-// Returns, by inode number, the most open file descriptions that the thread has on one FUSE mount. Needs the right to
-// read its descriptor table.
-std::map<InodeId, size_t> count_open_fuse_files(uint64_t thread_id);
+// Returns, by inode number, the most open file descriptions that the thread has on one mount of the file system
+// `device`. Needs the right to read its descriptor table.
+std::map<InodeId, size_t> count_open_fuse_files(uint64_t thread_id, dev_t device);
 
 // Returns RLIMIT_FSIZE, if there is one.
 std::optional<uint64_t> get_file_size_limit(uint64_t thread_id);

@@ -131,6 +131,17 @@ def test_a_process_with_its_own_descriptor_of_a_file_with_a_lost_lock_is_no_hold
     assert sorted(os.listdir(mount)) == ["O_PATH", "O_RDONLY", "lock"]
 
 
+def test_a_process_that_has_a_file_with_a_lost_lock_open_on_another_mount_is_no_holder(cluster, mounts):
+    paused_mount, mount = mounts
+    (mount / "lock").touch()
+    command = ["flock", "lock", "bash", "-c", "echo locked; read"]
+    with subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job:
+        assert job.stdout.readline() == "locked\n"
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"), open(mount / "lock", "rb") as file:
+            subprocess.run(["mkdir", paused_mount / "directory"], stdin=file)
+    assert (mount / "directory").exists()
+
+
 def test_a_cached_read_fails_after_the_loss_of_a_lock(cluster):
     paused_mount, mount = cluster.mount(), cluster.mount()
     path = paused_mount / "file"
