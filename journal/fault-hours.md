@@ -64,7 +64,10 @@ The 8.44 s may have been close to its limit of 8.5 s. Reads of files that are be
 The run with two drives of 1.5 GiB and seed 302 was repeated on cf51f90, on a loaded machine. It had no violation for 40 minutes. Then the cluster was full, with
 2.76 GiB of stripes and 8 MB of named files: each failover had restarted the wait for crashed clients, so deleted files were not purged. That wait is now stored.
 
-On the full cluster, the checker also reported a torn block and a corrupt cell. Both fit short counts of vectored writes, which the recorder logs as `EIO` and
+With that fix (e10fdd7), the retained files were purged after 21 minutes, and then grew again, to 1.8 GiB at 39 minutes. The only violation until then was at 38 minutes:
+eight writes waited for up to 9.9 s, beside one server's rollback. A wait for space credit would fit, but I did not examine it.
+
+On the full cluster of the first run, the checker also reported a torn block and a corrupt cell. Both fit short counts of vectored writes, which the recorder logs as `EIO` and
 the checker does not model. `test_a_vectored_write_that_fills_the_cluster_stores_exactly_its_short_count` finds exactly the returned bytes.
 
 ## Latency with two failed leaders

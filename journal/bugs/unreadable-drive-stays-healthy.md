@@ -14,4 +14,7 @@ A restart ended it too, and the refilled drive was `healthy`. A used drive that 
 **Limits.** A client's write is acknowledged even if its read-back fails, and is then a damaged piece. A small bad range that is not remapped passes unnoticed, because the repair is written elsewhere.
 The next piece in that range is corrupt until a reader or the scrub finds it.
 
+**Open**, found by the tester of the last fixes (a model). If the server restarts while the drive still has pieces, or returns after the grace period, no write is read back.
+The drive is refilled, and two losses made 4 and 6 of 20 files give `EIO`. Reading back the first write of every used drive should fix that; it was not tried, for lack of time.
+
 **Test.** `LatentDamageTest.ADriveThatCannotReadBackItsRepairsIsEmptiedBeforeTheClusterIsHealthy`.
