@@ -129,6 +129,27 @@ TEST_F(LatentDamageTest, ADriveThatCannotReadBackItsRepairsIsEmptiedBeforeTheClu
   EXPECT_THAT(list_unreadable_files(), IsEmpty());
 }
 
+// A known issue in README.md: a drive that is opened with pieces reads back no write.
+TEST_F(LatentDamageTest, AnUnreadableDriveIsNotRefilledAfterARestartDuringItsProbation) {
+  write_files(12, 8 * kMiB);
+  const drive::Extent area = drive::create_superblock({"", 0, 1}, kDriveSize / kBlockSize)->geometry.get_data_area();
+  get_drive(11).set_unreadable_range(area.first_block * kBlockSize, area.get_end_block() * kBlockSize);
+  EXPECT_GT(run_fsck().corrupt_piece_count, 0);
+  run_for(2s);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  ASSERT_TRUE(get_status().servers(11).drives(0).is_on_probation());
+  ASSERT_GT(get_status().servers(11).drives(0).used_bytes(), 0);
+  cluster.crash_server(11);
+  cluster.start_server(11);
+  run_for(10min);
+  write_files(4, 8 * kMiB);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  for (const ServerId id : {0, 1}) cluster.crash_server(id);
+  const size_t unreadable_file_count = list_unreadable_files().size();
+  ASSERT_GT(unreadable_file_count, 0) << "the known issue is fixed: expect no unreadable file";
+  GTEST_SKIP() << "expected failure: " << unreadable_file_count << " files are unreadable";
+}
+
 TEST_F(LatentDamageTest, JournalsThatAreDamagedWhileAllServersAreOffLoseNothing) {
   write_files(12, 8 * kMiB);
   run_for(1min);
