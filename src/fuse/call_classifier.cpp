@@ -1,6 +1,7 @@
 #include "fuse/call_classifier.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -108,23 +109,22 @@ std::pair<std::string, std::string> read_split_path(uint64_t thread_id, uint64_t
   return {path.substr(0, name_index), path.substr(name_index)};
 }
 
-LookupPurpose find_lookup_purpose(uint64_t thread_id, const SystemCall& call, const std::string& name) {
+bool is_transient_lookup(uint64_t thread_id, const SystemCall& call, const std::string& name) {
   std::array<uint64_t, 6> arguments = call.arguments;
   if (const auto* creating = std::ranges::find(kCreatingCalls, call.number, &CreatingCall::number);
       creating != kCreatingCalls.end()) {
-    const bool is_last = read_split_path(thread_id, arguments[creating->new_path_index]).second == name;
-    return is_last ? LookupPurpose::kCreation : LookupPurpose::kOther;
+    return read_split_path(thread_id, arguments[creating->new_path_index]).second == name;
   }
   bool is_rename = call.number == SYS_renameat2;
 #ifdef SYS_rename
   if (call.number == SYS_rename) arguments = {0, arguments[0], 0, arguments[1]};
   is_rename |= call.number == SYS_rename || call.number == SYS_renameat;
 #endif
-  if (!is_rename) return LookupPurpose::kOther;
+  if (!is_rename) return false;
   const auto source = read_split_path(thread_id, arguments[1]);
   const auto target = read_split_path(thread_id, arguments[3]);
   const bool is_move = static_cast<int>(arguments[0]) != static_cast<int>(arguments[2]) || source.first != target.first;
-  return is_move && (source.second == name || target.second == name) ? LookupPurpose::kMove : LookupPurpose::kOther;
+  return is_move && (source.second == name || target.second == name);
 }
 
 // Returns the call of a thread that has sent a synchronous request, if it can be inspected.
@@ -165,11 +165,14 @@ Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, 
   }
 }
 
-Task<LookupPurpose> inspect_lookup(uint64_t thread_id, std::string name, Semaphore& workers) {
+Task<DirectoryNodes::Lookup> inspect_lookup(pid_t thread_id, std::string name, Semaphore& workers) {
+  DirectoryNodes::Lookup lookup{.thread = thread_id};
   const std::optional<SystemCall> call = co_await wait_for_system_call(thread_id, workers);
-  if (!call) co_return LookupPurpose::kOther;
-  co_return co_await run_on_worker(
-      workers, [thread_id, call = *call, name] { return find_lookup_purpose(thread_id, call, name); });
+  if (!call) co_return lookup;
+  lookup.call_hash = std::hash<std::string>()(fmt::format("{} {}", call->number, fmt::join(call->arguments, " ")));
+  lookup.is_transient = co_await run_on_worker(
+      workers, [thread_id, call = *call, name] { return is_transient_lookup(thread_id, call, name); });
+  co_return lookup;
 }
 
 Task<bool> may_be_truncating(uint64_t thread_id, Semaphore& workers) {

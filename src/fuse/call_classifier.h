@@ -4,6 +4,7 @@
 
 #include "common/ids.h"
 #include "fuse/call_continuation.h"
+#include "fuse/directory_nodes.h"
 #include "runtime/executor.h"
 #include "runtime/synchronization.h"
 #include "runtime/task.h"
@@ -41,14 +42,10 @@ Task<std::invoke_result_t<Function>> run_on_worker(Semaphore& workers, Function 
 // Returns the call in which the thread of `transfer` sleeps. Unless it `expects_sleep`, it hardly waits with O_DIRECT.
 Task<Result<TransferCall>> wait_for_call(Transfer transfer, bool expects_sleep, Semaphore& workers);
 
-enum class LookupPurpose : uint8_t {
-  kOther,
-  kCreation,  // The last name of the new path of mkdir(2), mknod(2), symlink(2) or link(2).
-  kMove,      // The last name of either path of a rename(2) between two directories.
-};
-
-// Tells why the thread of a LOOKUP looks up `name`, as far as the arguments of its call show that.
-Task<LookupPurpose> inspect_lookup(uint64_t thread_id, std::string name, Semaphore& workers);
+// Describes the call for which a thread looks up `name`, as far as its arguments show that. A transient lookup is of
+// the last name of the new path of mkdir(2), mknod(2), symlink(2) or link(2), or of either path of a rename(2) between
+// two directories.
+Task<DirectoryNodes::Lookup> inspect_lookup(pid_t thread_id, std::string name, Semaphore& workers);
 // True if the thread of a synchronous request is known to be in truncate(2), ftruncate(2) or open(2).
 Task<bool> may_be_truncating(uint64_t thread_id, Semaphore& workers);
 // The same for io_submit(2) and io_uring_enter(2).

@@ -7,8 +7,8 @@ namespace {
 
 // No shard id reaches this bit of an inode id.
 constexpr NodeId kAliasFlag = NodeId{1} << 63;
-// A thread that exits after its repeated lookup leaves its entry behind.
-constexpr size_t kMaxRepeatingThreadCount = 65536;
+// A thread that exits after its lookup leaves its entry behind.
+constexpr size_t kMaxReplyCount = 65536;
 
 }  // namespace
 
@@ -24,35 +24,79 @@ NodeId DirectoryNodes::get_shared_node(InodeId directory) const {
 
 bool DirectoryNodes::may_need_move(InodeId directory, NodeId parent) const {
   const auto entry = nodes_.find(get_shared_node(directory));
-  return entry != nodes_.end() && (entry->second.location.parent != parent || !entry->second.moving_threads.empty());
+  return entry != nodes_.end() && (entry->second.location.parent != parent || !entry->second.is_location_confirmed);
 }
 
-NodeId DirectoryNodes::add_reference(InodeId directory, const Location& location, pid_t thread) {
-  const bool is_repeating = repeating_threads_.erase(thread) > 0;
-  NodeId id = get_shared_node(directory);
-  // The kernel only drops the private alias and this reference, and then repeats the lookup.
-  if (private_aliases_.erase(location) > 0 && nodes_.contains(id)) {
-    ++nodes_.at(id).reference_count;
-    if (is_repeating) repeating_threads_.insert(thread);
-    return id;
+NodeId DirectoryNodes::add_reference(InodeId directory, const Location& location, const Lookup& lookup) {
+  using enum ReplyKind;
+  const std::optional<Reply> previous = take_previous_reply(lookup.thread, location);
+  Reply reply{.kind = choose_reply_kind(directory, location, lookup, previous),
+              .location = location,
+              .call_hash = lookup.call_hash,
+              .node = get_shared_node(directory),
+              .shared_node = get_shared_node(directory)};
+  if (reply.kind == kSharedAlias || reply.kind == kPrivateAlias) {
+    if (const auto entry = nodes_by_location_.extract(location)) {
+      const bool was_moved = entry.mapped() == reply.node || (previous && entry.mapped() == previous->node);
+      if (was_moved && !nodes_.at(entry.mapped()).is_location_confirmed) reply.displaced_node = entry.mapped();
+    }
+    reply.node = kAliasFlag | ++alias_count_;
+    if (reply.kind == kSharedAlias) aliases_[directory] = reply.node;
   }
-  if (may_need_move(directory, location.parent) &&
-      (!record_move_attempt(nodes_.at(id), thread) || is_repeating || is_ancestor(id, location.parent))) {
-    id = aliases_[directory] = kAliasFlag | ++alias_count_;
-    forbid_move(thread);
+  Node& node = nodes_[reply.node];
+  node.inode = directory;
+  ++node.reference_count;
+  if (reply.kind == kMove) node.is_location_confirmed = false;
+  set_location(reply.node, location);
+  if (reply.kind != kUnmoved) {
+    if (replies_.size() == kMaxReplyCount) replies_.clear();
+    replies_[lookup.thread] = reply;
   }
-  nodes_[id].inode = directory;
-  ++nodes_[id].reference_count;
-  set_location(id, location);
-  return id;
+  return reply.node;
 }
 
-bool DirectoryNodes::record_move_attempt(Node& node, pid_t thread) {
-  if (node.moving_threads.empty()) node.dropped_reply_count = 0;
-  if (node.moving_threads.insert(thread).second) return true;
-  if (node.dropped_reply_count == 0) return false;
-  --node.dropped_reply_count;
-  return true;
+std::optional<DirectoryNodes::Reply> DirectoryNodes::take_previous_reply(pid_t thread, const Location& location) {
+  const auto entry = replies_.find(thread);
+  if (entry == replies_.end()) return std::nullopt;
+  const bool is_same_name = entry->second.location == location;
+  // A repetition looks up the earlier names of its path first.
+  if (entry->second.kind == ReplyKind::kMove && !is_same_name) return std::nullopt;
+  const Reply reply = std::move(replies_.extract(entry).mapped());
+  const bool was_dropped = is_same_name && reply.is_latest_request;
+  if (reply.kind == ReplyKind::kMove) return was_dropped ? std::nullopt : std::optional(reply);
+  if (!was_dropped) return is_same_name ? std::nullopt : std::optional(reply);
+  if (reply.displaced_node == 0) return reply;
+  // A failed move leaves no entry, so the alias was unnecessary. A lookup of the same node restores its entry.
+  confirm_location(reply.displaced_node, location);
+  if (const auto shared = nodes_.find(reply.shared_node);
+      reply.kind == ReplyKind::kSharedAlias && shared != nodes_.end()) {
+    aliases_[shared->second.inode] = reply.shared_node;
+  }
+  return std::nullopt;
+}
+
+DirectoryNodes::ReplyKind DirectoryNodes::choose_reply_kind(InodeId directory, const Location& location,
+                                                            const Lookup& lookup,
+                                                            const std::optional<Reply>& previous) const {
+  using enum ReplyKind;
+  if (!may_need_move(directory, location.parent)) return kUnmoved;
+  if (lookup.is_transient) return kPrivateAlias;
+  const NodeId node = get_shared_node(directory);
+  if (is_ancestor(node, location.parent)) return kSharedAlias;
+  if (!previous || previous->call_hash != lookup.call_hash) return kMove;
+  // No repetition is left for the next directory of the call: a child of the alias, or the target of a rename.
+  if (previous->kind == kSharedAlias) return kSharedAlias;
+  if (previous->kind == kPrivateAlias) {
+    return previous->location == location || previous->node == location.parent ? kPrivateAlias : kMove;
+  }
+  if (previous->node == node && nodes_.at(node).location == location) return kSharedAlias;
+  // The name has changed again. This may also be a later call with equal arguments, so the directory keeps its node.
+  return lookup.call_hash != 0 ? kPrivateAlias : kMove;
+}
+
+void DirectoryNodes::confirm_location(NodeId node, const Location& location) {
+  const auto entry = nodes_.find(node);
+  if (entry != nodes_.end() && entry->second.location == location) entry->second.is_location_confirmed = true;
 }
 
 NodeId DirectoryNodes::add_private_alias(InodeId inode) {
@@ -61,48 +105,34 @@ NodeId DirectoryNodes::add_private_alias(InodeId inode) {
   return id;
 }
 
-NodeId DirectoryNodes::add_private_alias(InodeId directory, const Location& location) {
-  const NodeId id = add_private_alias(directory);
-  nodes_.at(id).location = location;
-  return private_aliases_[location] = id;
-}
-
 void DirectoryNodes::remove_references(NodeId node, uint64_t count) {
   const auto entry = nodes_.find(node);
   if (entry == nodes_.end()) return;
   entry->second.reference_count -= std::min(count, entry->second.reference_count);
-  if (entry->second.reference_count > 0) {
-    // The kernel keeps the reference of a failed move, but returns that of a revalidation which found another node.
-    ++entry->second.dropped_reply_count;
-    return;
-  }
+  if (entry->second.reference_count > 0) return;
   clear_location(node);
-  if (const auto alias = private_aliases_.find(entry->second.location);
-      alias != private_aliases_.end() && alias->second == node) {
-    private_aliases_.erase(alias);
-  }
   if (const auto alias = aliases_.find(entry->second.inode); alias != aliases_.end() && alias->second == node) {
     aliases_.erase(alias);
   }
   nodes_.erase(entry);
 }
 
-void DirectoryNodes::forbid_move(pid_t thread) {
-  if (repeating_threads_.size() == kMaxRepeatingThreadCount) repeating_threads_.clear();
-  repeating_threads_.insert(thread);
-}
-
 void DirectoryNodes::record_use(NodeId node, pid_t thread) {
-  const auto entry = nodes_.find(node);
-  if (entry != nodes_.end() && entry->second.moving_threads.contains(thread)) entry->second.moving_threads.clear();
+  const auto entry = replies_.find(thread);
+  if (entry == replies_.end()) return;
+  Reply& reply = entry->second;
+  reply.is_latest_request = false;
+  if (reply.kind != ReplyKind::kMove || reply.node != node) return;
+  confirm_location(node, reply.location);
+  replies_.erase(entry);
 }
 
 void DirectoryNodes::record_rename(const Location& source, const Location& target, bool is_exchange, pid_t thread) {
-  repeating_threads_.erase(thread);
+  replies_.erase(thread);
   const auto source_entry = nodes_by_location_.extract(source);
   const auto target_entry = nodes_by_location_.extract(target);
   const auto move_node = [this](NodeId node, const Location& location) {
-    nodes_.at(node).moving_threads.clear();
+    nodes_.at(node).is_location_confirmed = true;
     set_location(node, location);
   };
   if (source_entry) move_node(source_entry.mapped(), target);

@@ -3,7 +3,7 @@
 #include <sys/types.h>
 
 #include <map>
-#include <set>
+#include <optional>
 #include <string>
 #include <unordered_map>
 
@@ -17,9 +17,10 @@ using NodeId = uint64_t;
 // Tracks where the kernel has cached each directory.
 //
 // The kernel keeps one entry per directory node, and moves it when a lookup finds the node under another parent. It
-// cannot do that during a rename between directories, and then repeats the system call once before it returns ESTALE.
-// The repeated lookup therefore gets an alias: a new node for the same inode. Other lookups keep the node, so that the
-// processes inside the directory see its new path.
+// cannot do that during a rename between directories or a change of the old parent, and then repeats the system call
+// once before it returns ESTALE. The repeated lookup therefore gets an alias: a new node for the same inode. A shared
+// alias replaces the node in all later replies, and a private one lasts until the next lookup of its name. Other
+// lookups keep the node, so that the processes inside the directory see its new path, and its locks stay in force.
 class DirectoryNodes {
  public:
   struct Location {
@@ -29,21 +30,23 @@ class DirectoryNodes {
     auto operator<=>(const Location&) const = default;
   };
 
+  struct Lookup {
+    pid_t thread = 0;
+    size_t call_hash = 0;       // Of the number and the arguments of its system call, or 0 if those are unknown.
+    bool is_transient = false;  // The call keeps no reference to the entry, and may prevent its move.
+  };
+
   InodeId get_inode(NodeId node) const;
   // True unless the kernel has no entry of `directory`, or certainly has it under `parent`.
   bool may_need_move(InodeId directory, NodeId parent) const;
 
-  // Returns the node for a reply to `thread` that names `directory`, and counts the kernel's reference to it.
-  NodeId add_reference(InodeId directory, const Location& location, pid_t thread);
+  // Returns the node for a reply that names `directory`, and counts the kernel's reference to it.
+  NodeId add_reference(InodeId directory, const Location& location, const Lookup& lookup);
   void remove_references(NodeId node, uint64_t count);
   // Returns a node for an inode of any type that no other reply names, and counts the kernel's reference to it.
   NodeId add_private_alias(InodeId inode);
-  // The same for a directory that the kernel keeps at `location` until its next lookup.
-  NodeId add_private_alias(InodeId directory, const Location& location);
 
-  // Tells that the kernel cannot move an entry for the next reply to `thread`, which then gets an alias at once.
-  void forbid_move(pid_t thread);
-  // A request for the node itself shows that the thread's lookup of it has succeeded.
+  // Call it for each GETATTR. One for the node that `thread` was to move shows that the move has succeeded.
   void record_use(NodeId node, pid_t thread);
   // Tells that the entry at `location` is now a private alias, so that a rename of it moves no other node.
   void record_replacement(const Location& location) { nodes_by_location_.erase(location); }
@@ -55,14 +58,28 @@ class DirectoryNodes {
     InodeId inode = 0;
     uint64_t reference_count = 0;
     Location location;  // Of the last lookup or rename.
-    // The threads that found it under a new parent, while it is unknown whether the kernel has moved its entry there.
-    std::set<pid_t> moving_threads;
-    // Their replies that only made the kernel drop another entry of that name, and look it up again.
-    size_t dropped_reply_count = 0;
+    bool is_location_confirmed = true;  // False while it is unknown whether the kernel has moved its entry there.
+  };
+  enum class ReplyKind : uint8_t { kUnmoved, kMove, kSharedAlias, kPrivateAlias };
+  // A reply with a directory that may have needed a move.
+  struct Reply {
+    ReplyKind kind = ReplyKind::kUnmoved;
+    Location location;
+    size_t call_hash = 0;
+    NodeId node = 0;
+    NodeId shared_node = 0;  // Of the directory before this reply.
+    // For an alias, the node whose unconfirmed entry it would invalidate, or 0.
+    NodeId displaced_node = 0;
+    // A path walk sends GETATTR before each LOOKUP. So a second lookup of the name without one shows that this reply
+    // went to a revalidation, and that the kernel has dropped it together with the entry of another node.
+    bool is_latest_request = true;
   };
 
-  // Returns false if an earlier attempt of `thread` may have failed.
-  static bool record_move_attempt(Node& node, pid_t thread);
+  // Returns the earlier reply to `thread` that bears on its lookup of `location`.
+  std::optional<Reply> take_previous_reply(pid_t thread, const Location& location);
+  ReplyKind choose_reply_kind(InodeId directory, const Location& location, const Lookup& lookup,
+                              const std::optional<Reply>& previous) const;
+  void confirm_location(NodeId node, const Location& location);
   NodeId get_shared_node(InodeId directory) const;
   // The kernel refuses to move an entry below itself, and does not repeat that call.
   bool is_ancestor(NodeId ancestor, NodeId node) const;
@@ -70,13 +87,10 @@ class DirectoryNodes {
   void clear_location(NodeId node);
 
   std::unordered_map<NodeId, Node> nodes_;
-  std::unordered_map<InodeId, NodeId> aliases_;  // The latest of each directory that has one.
+  std::unordered_map<InodeId, NodeId> aliases_;  // The shared one of each directory that has one.
   std::map<Location, NodeId> nodes_by_location_;
-  std::map<Location, NodeId> private_aliases_;
   uint64_t alias_count_ = 0;
-  // The threads that have just got an alias. No repetition is left for the next directory that they look up, which may
-  // have to move too: a child of the alias, or the target of a rename.
-  std::set<pid_t> repeating_threads_;
+  std::unordered_map<pid_t, Reply> replies_;  // The latest to each thread.
 };
 
 }  // namespace dcfs::fuse

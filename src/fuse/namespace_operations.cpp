@@ -48,14 +48,14 @@ NewInode make_new_inode(const Request& request, mode_t mode) {
 }
 
 Task<> NamespaceOperations::reply_with_entry(Request& request, DirectoryNodes::Location location,
-                                             proto::Attributes attributes) {
+                                             proto::Attributes attributes, DirectoryNodes::Lookup lookup) {
   NodeId node = attributes.inode_id();
   std::optional<uint64_t> raised_size;
   if (!is_own_thread(request.get_caller().pid)) {
     co_await state_.ownerships.update(node, attributes);
     raised_size = co_await state_.sizes.raise(node);
   }
-  if (S_ISDIR(attributes.mode())) node = nodes_.add_reference(node, location, request.get_caller().pid);
+  if (S_ISDIR(attributes.mode())) node = nodes_.add_reference(node, location, lookup);
   reply_with_node(request, node, std::move(attributes), raised_size);
 }
 
@@ -76,17 +76,11 @@ Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std
   if (source && source->inode == attributes->inode_id()) {
     co_return co_await reply_with_rename_target(request, source->location, location, *attributes);
   }
-  LookupPurpose purpose = LookupPurpose::kOther;
+  DirectoryNodes::Lookup lookup{.thread = request.get_caller().pid};
   if (S_ISDIR(attributes->mode()) && nodes_.may_need_move(attributes->inode_id(), directory)) {
-    purpose = co_await inspect_lookup(request.get_caller().pid, location.name, inspection_workers_);
+    lookup = co_await inspect_lookup(lookup.thread, location.name, inspection_workers_);
   }
-  if (purpose == LookupPurpose::kMove) nodes_.forbid_move(request.get_caller().pid);
-  // The kernel's move of an entry fails while another such call has locked the old parent, and these keep no entry.
-  if (purpose == LookupPurpose::kCreation) {
-    reply_with_node(request, nodes_.add_private_alias(attributes->inode_id(), location), *attributes);
-    co_return {};
-  }
-  co_await reply_with_entry(request, location, *attributes);
+  co_await reply_with_entry(request, location, *attributes, lookup);
   co_return {};
 }
 
@@ -105,7 +99,7 @@ Task<Status> NamespaceOperations::reply_with_rename_target(Request& request, Dir
     check.mutable_preconditions()->set_source_inode_id(attributes.inode_id());
     check.mutable_preconditions()->set_target_inode_id(attributes.inode_id());
     if ((co_await file_system_.rename(std::move(check))).is_ok()) {
-      co_await reply_with_entry(request, target, attributes);
+      co_await reply_with_entry(request, target, attributes, {request.get_caller().pid});
       co_return {};
     }
   }
@@ -238,7 +232,7 @@ Task<Status> NamespaceOperations::create_inode(Request& request, NodeId director
     const auto attributes =
         co_await file_system_.create_inode(nodes_.get_inode(directory), name, inode, make_caller(request, state_));
     if (authorizer.should_repeat(attributes.get_status())) continue;
-    if (attributes.is_ok()) co_await reply_with_entry(request, {directory, name}, *attributes);
+    if (attributes.is_ok()) co_await reply_with_entry(request, {directory, name}, *attributes, {request.get_caller().pid});
     co_return attributes.get_status();
   }
 }

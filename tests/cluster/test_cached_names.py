@@ -1,6 +1,8 @@
 """Inodes and names that a mount or its kernel still has after a removal or a move."""
 
 import contextlib
+import errno
+import fcntl
 import os
 import random
 import threading
@@ -11,6 +13,7 @@ from harness import run_command, wait_until
 from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import (
     RENAME_EXCHANGE,
+    expect_errno,
     open_descriptor,
     rename_with_flags,
     requires_root,
@@ -156,3 +159,81 @@ def test_getcwd_follows_a_move_to_a_name_that_the_mount_has_seen(mounts, create)
         return os.getcwd()
 
     assert run_in_child(get_moved_directory) == str(first / "published/latest")
+
+
+def test_the_lock_of_a_moved_directory_excludes_others_on_its_mount(mounts):
+    first, second = mounts
+    for name in ("incoming/job", "queued", "running"):
+        (first / name).mkdir(parents=True)
+    with open_descriptor(first / "incoming/job", os.O_RDONLY) as holder:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        (second / "incoming/job").rename(second / "queued/job")
+        (first / "queued/job").rename(first / "running/job")
+        with open_descriptor(first / "running/job", os.O_RDONLY) as other, expect_errno(errno.EAGAIN):
+            fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_getcwd_follows_a_move_whose_first_lookup_was_in_rename(mounts):
+    first, second = mounts
+    for name in ("incoming/job", "queued", "running"):
+        (first / name).mkdir(parents=True)
+
+    def get_moved_directory():
+        os.chdir(first / "incoming/job")
+        (second / "incoming/job").rename(second / "queued/job")
+        (first / "queued/job").rename(first / "running/job")
+        os.stat(first / "running/job")
+        return os.getcwd()
+
+    assert run_in_child(get_moved_directory) == str(first / "running/job")
+
+
+def read_link(path):
+    with expect_errno(errno.EINVAL):
+        os.readlink(path)
+
+
+def create_existing_directory(path):
+    with expect_errno(errno.EEXIST):
+        os.mkdir(path)
+
+
+@pytest.mark.parametrize("can_trace", [True, False])
+def test_getcwd_follows_a_move_whose_first_lookup_was_in_readlink(cluster, can_trace):
+    second = cluster.mount()
+    if not can_trace:
+        cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace", *cluster.client_command]
+    first = cluster.mount()
+
+    def follow_moves(root, next_call):
+        os.chdir(first / root / "0/job")
+        for index in range(1, 4):
+            (second / root / f"{index - 1}/job").rename(second / root / f"{index}/job")
+            path = first / root / f"{index}/job"
+            read_link(path)
+            # Without a further call, the next move begins before anything has confirmed this one.
+            for _ in range(index - 1):
+                next_call(path)
+                assert os.getcwd() == str(path)
+
+    for next_call in (os.listdir, read_link, create_existing_directory):
+        for name in ("0/job", "1", "2", "3"):
+            (second / next_call.__name__ / name).mkdir(parents=True)
+        run_in_child(follow_moves, next_call.__name__, next_call)
+
+
+def test_getcwd_follows_moves_to_one_name_that_only_readlink_looks_up(mounts):
+    first, second = mounts
+    (second / "published").mkdir()
+
+    def follow_moves():
+        path = bytes(first / "published/latest")
+        for index in range(3):
+            (second / f"staging/{index}").mkdir(parents=True)
+            os.chdir(first / f"staging/{index}")
+            (second / f"staging/{index}").rename(second / "published/latest")
+            read_link(path)
+            assert os.getcwdb() == path
+            (second / "published/latest").rename(second / f"published/{index}")
+
+    run_in_child(follow_moves)

@@ -384,23 +384,6 @@ def test_a_detached_job_with_another_descriptor_of_a_file_with_a_lost_lock_is_no
     assert (mount / "unrelated").exists()
 
 
-@pytest.mark.xfail(strict=True, reason="a second lookup without a GETATTR passes for the repetition of a failed move")
-def test_getcwd_follows_a_move_whose_first_lookup_was_in_readlink(mounts):
-    first, second = mounts
-    (first / "running/job").mkdir(parents=True)
-    (first / "finished").mkdir()
-
-    def get_moved_directory():
-        os.chdir(first / "running/job")
-        (second / "running/job").rename(second / "finished/job")
-        with expect_errno(errno.EINVAL):
-            os.readlink(first / "finished/job")
-        os.listdir(first / "finished/job")
-        return os.getcwd()
-
-    assert run_in_child(get_moved_directory) == str(first / "finished/job")
-
-
 @requires_x86_64
 @pytest.mark.xfail(strict=False, reason="the part before the one that gets ENOSPC keeps its bytes in the cut block")
 def test_an_asynchronous_write_that_fills_the_cluster_tears_no_block(prepare_cluster):
@@ -418,19 +401,6 @@ def test_an_asynchronous_write_that_fills_the_cluster_tears_no_block(prepare_clu
     data = (mount / "file").read_bytes()
     counts = {data.count(b"n", start, start + BLOCK_SIZE) for start in range(BLOCK_SIZE, length, BLOCK_SIZE)}
     assert counts <= {0, BLOCK_SIZE}
-
-
-@pytest.mark.xfail(strict=True, reason="the kernel keeps separate locks for each node of a moved directory")
-def test_the_lock_of_a_moved_directory_excludes_others_on_its_mount(mounts):
-    first, second = mounts
-    for name in ("incoming/job", "queued", "running"):
-        (first / name).mkdir(parents=True)
-    with open_descriptor(first / "incoming/job", os.O_RDONLY) as holder:
-        fcntl.flock(holder, fcntl.LOCK_EX)
-        (second / "incoming/job").rename(second / "queued/job")
-        (first / "queued/job").rename(first / "running/job")
-        with open_descriptor(first / "running/job", os.O_RDONLY) as other, expect_errno(errno.EAGAIN):
-            fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
 @requires_x86_64
