@@ -12,9 +12,12 @@ namespace {
 Identity read_identity(const Request& request, const proto::Attributes& inode) {
   const fuse_ctx& caller = request.get_caller();
   // A caller outside the PID namespace has no entry in /proc. Nor does that show the credentials which the kernel
-  // substitutes for a thread's, such as those of an overlay's creator.
-  if (caller.uid == 0 && (caller.pid == 0 || get_file_system_user_id(caller.pid).value_or(0) != 0))
-    return {caller.uid, {caller.gid}, Identity::kAllCapabilities};
+  // substitutes for a thread's, such as those of an overlay's creator, who is root or the root of a user namespace.
+  const bool is_substituted = get_file_system_user_id(caller.pid).value_or(caller.uid) != caller.uid;
+  const bool is_root = caller.uid == 0 ? caller.pid == 0 || is_substituted
+                                       : is_substituted && get_root_user_id(caller.pid) == caller.uid &&
+                                             are_owners_mapped(caller.pid, inode.user_id(), inode.group_id());
+  if (is_root) return {caller.uid, {caller.gid}, Identity::kAllCapabilities};
   return {caller.uid, request.list_caller_groups(), get_capabilities(caller.pid, inode.user_id(), inode.group_id())};
 }
 

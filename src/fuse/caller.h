@@ -15,7 +15,8 @@ using OpenerProcessIds = std::map<std::pair<InodeId, FileHandle>, uint32_t>;
 
 // Describes the thread of `request`. A lock is its own if its process has set it, or may have inherited the lock's
 // descriptor, as with flock(1). That holds for each process that has the file open, unless other handles that it or
-// its ancestors have opened account for all of its descriptors.
+// its ancestors have opened account for all of its descriptors, or the lock's opener still has it and shares none of
+// them.
 Caller make_caller(const Request& request, const MountState& state, FileHandle handle = 0);
 
 }  // namespace dcfs::fuse

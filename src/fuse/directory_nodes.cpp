@@ -1,6 +1,7 @@
 #include "fuse/directory_nodes.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace dcfs::fuse {
 namespace {
@@ -36,18 +37,18 @@ NodeId DirectoryNodes::add_reference(InodeId directory, const Location& location
               .node = get_shared_node(directory),
               .shared_node = get_shared_node(directory)};
   if (reply.kind == kSharedAlias || reply.kind == kPrivateAlias) {
-    if (const auto entry = nodes_by_location_.extract(location)) {
-      const bool was_moved = entry.mapped() == reply.node || (previous && entry.mapped() == previous->node);
-      if (was_moved && !nodes_.at(entry.mapped()).is_location_confirmed) reply.displaced_node = entry.mapped();
-    }
+    if (previous && previous->kind == kMove && is_latest_move(*previous->move)) reply.move = previous->move;
     reply.node = kAliasFlag | ++alias_count_;
     if (reply.kind == kSharedAlias) aliases_[directory] = reply.node;
   }
   Node& node = nodes_[reply.node];
   node.inode = directory;
   ++node.reference_count;
-  if (reply.kind == kMove) node.is_location_confirmed = false;
   set_location(reply.node, location);
+  if (reply.kind == kMove) {
+    node.is_location_confirmed = false;
+    reply.move = {reply.node, node.location_version};
+  }
   if (reply.kind != kUnmoved) {
     if (replies_.size() == kMaxReplyCount) replies_.clear();
     replies_[lookup.thread] = reply;
@@ -65,9 +66,9 @@ std::optional<DirectoryNodes::Reply> DirectoryNodes::take_previous_reply(pid_t t
   const bool was_dropped = is_same_name && reply.is_latest_request;
   if (reply.kind == ReplyKind::kMove) return was_dropped ? std::nullopt : std::optional(reply);
   if (!was_dropped) return is_same_name ? std::nullopt : std::optional(reply);
-  if (reply.displaced_node == 0) return reply;
+  if (!reply.move) return reply;
   // A failed move leaves no entry, so the alias was unnecessary. A lookup of the same node restores its entry.
-  confirm_location(reply.displaced_node, location);
+  confirm_move(*reply.move);
   if (const auto shared = nodes_.find(reply.shared_node);
       reply.kind == ReplyKind::kSharedAlias && shared != nodes_.end()) {
     aliases_[shared->second.inode] = reply.shared_node;
@@ -94,9 +95,18 @@ DirectoryNodes::ReplyKind DirectoryNodes::choose_reply_kind(InodeId directory, c
   return lookup.call_hash != 0 ? kPrivateAlias : kMove;
 }
 
-void DirectoryNodes::confirm_location(NodeId node, const Location& location) {
-  const auto entry = nodes_.find(node);
-  if (entry != nodes_.end() && entry->second.location == location) entry->second.is_location_confirmed = true;
+bool DirectoryNodes::is_latest_move(const Move& move) const {
+  const auto entry = nodes_.find(move.node);
+  if (entry == nodes_.end() || entry->second.location_version != move.location_version) return false;
+  const auto latest = nodes_by_location_.find(entry->second.location);
+  return latest != nodes_by_location_.end() && latest->second == move.node;
+}
+
+void DirectoryNodes::confirm_move(const Move& move) {
+  const auto entry = nodes_.find(move.node);
+  if (entry != nodes_.end() && entry->second.location_version == move.location_version) {
+    entry->second.is_location_confirmed = true;
+  }
 }
 
 NodeId DirectoryNodes::add_private_alias(InodeId inode) {
@@ -123,7 +133,7 @@ void DirectoryNodes::record_use(NodeId node, pid_t thread) {
   Reply& reply = entry->second;
   reply.is_latest_request = false;
   if (reply.kind != ReplyKind::kMove || reply.node != node) return;
-  confirm_location(node, reply.location);
+  confirm_move(*reply.move);
   replies_.erase(entry);
 }
 
@@ -131,12 +141,8 @@ void DirectoryNodes::record_rename(const Location& source, const Location& targe
   replies_.erase(thread);
   const auto source_entry = nodes_by_location_.extract(source);
   const auto target_entry = nodes_by_location_.extract(target);
-  const auto move_node = [this](NodeId node, const Location& location) {
-    nodes_.at(node).is_location_confirmed = true;
-    set_location(node, location);
-  };
-  if (source_entry) move_node(source_entry.mapped(), target);
-  if (target_entry && is_exchange) move_node(target_entry.mapped(), source);
+  if (source_entry) set_location(source_entry.mapped(), target);
+  if (target_entry && is_exchange) set_location(target_entry.mapped(), source);
 }
 
 // Locations that the kernel has not taken can form a cycle.
@@ -154,7 +160,7 @@ void DirectoryNodes::set_location(NodeId node, const Location& location) {
     clear_location(node);
     current = location;
   }
-  nodes_by_location_[location] = node;
+  if (std::exchange(nodes_by_location_[location], node) != node) nodes_.at(node).location_version = ++version_count_;
 }
 
 void DirectoryNodes::clear_location(NodeId node) {

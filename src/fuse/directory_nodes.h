@@ -57,8 +57,13 @@ class DirectoryNodes {
   struct Node {
     InodeId inode = 0;
     uint64_t reference_count = 0;
-    Location location;  // Of the last lookup or rename.
+    Location location;                  // Of the last lookup or rename.
+    uint64_t location_version = 0;      // Changes whenever it becomes the latest node of a name.
     bool is_location_confirmed = true;  // False while it is unknown whether the kernel has moved its entry there.
+  };
+  struct Move {
+    NodeId node = 0;
+    uint64_t location_version = 0;
   };
   enum class ReplyKind : uint8_t { kUnmoved, kMove, kSharedAlias, kPrivateAlias };
   // A reply with a directory that may have needed a move.
@@ -68,8 +73,8 @@ class DirectoryNodes {
     size_t call_hash = 0;
     NodeId node = 0;
     NodeId shared_node = 0;  // Of the directory before this reply.
-    // For an alias, the node whose unconfirmed entry it would invalidate, or 0.
-    NodeId displaced_node = 0;
+    // The thread's own move. An alias keeps it if the kernel can have no other entry of that name.
+    std::optional<Move> move;
     // A path walk sends GETATTR before each LOOKUP. So a second lookup of the name without one shows that this reply
     // went to a revalidation, and that the kernel has dropped it together with the entry of another node.
     bool is_latest_request = true;
@@ -79,7 +84,9 @@ class DirectoryNodes {
   std::optional<Reply> take_previous_reply(pid_t thread, const Location& location);
   ReplyKind choose_reply_kind(InodeId directory, const Location& location, const Lookup& lookup,
                               const std::optional<Reply>& previous) const;
-  void confirm_location(NodeId node, const Location& location);
+  // True if no reply or rename has since given the node another name, or its name another node.
+  bool is_latest_move(const Move& move) const;
+  void confirm_move(const Move& move);
   NodeId get_shared_node(InodeId directory) const;
   // The kernel refuses to move an entry below itself, and does not repeat that call.
   bool is_ancestor(NodeId ancestor, NodeId node) const;
@@ -90,6 +97,7 @@ class DirectoryNodes {
   std::unordered_map<InodeId, NodeId> aliases_;  // The shared one of each directory that has one.
   std::map<Location, NodeId> nodes_by_location_;
   uint64_t alias_count_ = 0;
+  uint64_t version_count_ = 0;
   std::unordered_map<pid_t, Reply> replies_;  // The latest to each thread.
 };
 

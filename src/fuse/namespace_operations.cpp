@@ -232,7 +232,8 @@ Task<Status> NamespaceOperations::create_inode(Request& request, NodeId director
     const auto attributes =
         co_await file_system_.create_inode(nodes_.get_inode(directory), name, inode, make_caller(request, state_));
     if (authorizer.should_repeat(attributes.get_status())) continue;
-    if (attributes.is_ok()) co_await reply_with_entry(request, {directory, name}, *attributes, {request.get_caller().pid});
+    if (attributes.is_ok())
+      co_await reply_with_entry(request, {directory, name}, *attributes, {request.get_caller().pid});
     co_return attributes.get_status();
   }
 }

@@ -37,7 +37,8 @@ class NamespaceOperations {
   Task<Status> remove_extended_attribute(Request& request, NodeId node, std::string name);
 
  private:
-  Task<> reply_with_entry(Request& request, DirectoryNodes::Location location, proto::Attributes attributes, DirectoryNodes::Lookup lookup);
+  Task<> reply_with_entry(Request& request, DirectoryNodes::Location location, proto::Attributes attributes,
+                          DirectoryNodes::Lookup lookup);
   void reply_with_node(Request& request, NodeId node, proto::Attributes attributes,
                        std::optional<uint64_t> raised_size = std::nullopt);
   // For a rename whose target has been found to be the inode of its source.

@@ -13,6 +13,7 @@
 #include <cstdlib>
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <set>
 #include <sstream>
 
@@ -119,9 +120,21 @@ uint64_t get_capabilities(uint64_t thread_id, uint32_t user_id, uint32_t group_i
   for (std::string line; std::getline(status, line);) {
     if (line.starts_with("CapEff:")) capabilities = std::strtoull(find_field(line, ":"), nullptr, 16);
   }
-  const bool applies =
-      capabilities != 0 && is_id_mapped(thread_id, "uid_map", user_id) && is_id_mapped(thread_id, "gid_map", group_id);
-  return applies ? capabilities : 0;
+  return capabilities != 0 && are_owners_mapped(thread_id, user_id, group_id) ? capabilities : 0;
+}
+
+bool are_owners_mapped(uint64_t thread_id, uint32_t user_id, uint32_t group_id) {
+  return is_id_mapped(thread_id, "uid_map", user_id) && is_id_mapped(thread_id, "gid_map", group_id);
+}
+
+std::optional<uint32_t> get_root_user_id(uint64_t thread_id) {
+  const std::string text = read_thread_file(thread_id, "uid_map");
+  if (text == read_thread_file(::getpid(), "uid_map")) return 0;
+  std::istringstream lines(text);
+  for (uint32_t inner_id = 0, first_id = 0, count = 0; lines >> inner_id >> first_id >> count;) {
+    if (inner_id == 0) return first_id;
+  }
+  return std::nullopt;
 }
 
 std::optional<uint32_t> get_file_system_user_id(uint64_t thread_id) {
@@ -141,7 +154,11 @@ ProcessIds get_process_ids(uint64_t thread_id) {
   return {static_cast<uint32_t>(parse_decimal(process_id)), static_cast<uint32_t>(parse_decimal(parent_id))};
 }
 
-std::map<InodeId, size_t> count_open_fuse_files(uint64_t thread_id, dev_t device) {
+bool ThreadDescriptor::shares_description(const ThreadDescriptor& other) const {
+  return ::syscall(SYS_kcmp, thread_id, other.thread_id, KCMP_FILE, number, other.number) <= 0;
+}
+
+std::map<InodeId, std::vector<ThreadDescriptor>> list_open_fuse_files(uint64_t thread_id, dev_t device) {
   const std::string device_number = fmt::format("{}:{}", major(device), minor(device));
   std::set<uint64_t> mount_ids;
   // A descriptor keeps the mount id of its open, which the thread no longer lists after unshare(2) or chroot(2).
@@ -155,8 +172,7 @@ std::map<InodeId, size_t> count_open_fuse_files(uint64_t thread_id, dev_t device
       if (number == device_number) mount_ids.insert(mount_id);
     }
   }
-  std::map<InodeId, size_t> counts;
-  std::map<std::pair<InodeId, uint64_t>, std::vector<uint64_t>> distinct_descriptors;  // By inode and mount id.
+  std::map<InodeId, std::vector<ThreadDescriptor>> files;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", thread_id), error), end; entry != end;
        entry.increment(error)) {
@@ -168,16 +184,13 @@ std::map<InodeId, size_t> count_open_fuse_files(uint64_t thread_id, dev_t device
     if (const char* flags = find_field(text, "\nflags:");
         flags != nullptr && (std::strtoul(flags, nullptr, 8) & O_PATH))
       continue;
-    const uint64_t descriptor = parse_decimal(entry->path().filename().c_str());
-    std::vector<uint64_t>& others = distinct_descriptors[{parse_decimal(inode), parse_decimal(mount_id)}];
-    const auto is_distinct = [&](uint64_t other) {
-      return ::syscall(SYS_kcmp, thread_id, thread_id, KCMP_FILE, descriptor, other) > 0;
-    };
-    if (std::ranges::all_of(others, is_distinct)) others.push_back(descriptor);
-    size_t& count = counts[parse_decimal(inode)];
-    count = std::max(count, others.size());
+    const ThreadDescriptor descriptor{thread_id, parse_decimal(entry->path().filename().c_str())};
+    std::vector<ThreadDescriptor>& others = files[parse_decimal(inode)];
+    if (std::ranges::none_of(others, std::bind_front(&ThreadDescriptor::shares_description, descriptor))) {
+      others.push_back(descriptor);
+    }
   }
-  return counts;
+  return files;
 }
 
 std::optional<uint64_t> get_file_size_limit(uint64_t thread_id) {

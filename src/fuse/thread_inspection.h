@@ -39,6 +39,11 @@ uint64_t get_capabilities(uint64_t thread_id, uint32_t user_id, uint32_t group_i
 // Returns the thread's own id for permission checks, unless it has exited.
 std::optional<uint32_t> get_file_system_user_id(uint64_t thread_id);
 
+// Returns the id that user 0 of the thread's user namespace has for the mount, if there is one.
+std::optional<uint32_t> get_root_user_id(uint64_t thread_id);
+// True if the thread's user namespace maps both ids, so that its capabilities apply to an inode of these owners.
+bool are_owners_mapped(uint64_t thread_id, uint32_t user_id, uint32_t group_id);
+
 // Both are 0 for a thread that has exited, or that is outside the mount's PID namespace.
 struct ProcessIds {
   uint32_t process_id = 0;
@@ -46,9 +51,18 @@ struct ProcessIds {
 };
 
 ProcessIds get_process_ids(uint64_t thread_id);
-// Returns, by inode number, the most open file descriptions that the thread has on one mount of the file system
+
+struct ThreadDescriptor {
+  // Also true if the mount may not compare them.
+  bool shares_description(const ThreadDescriptor& other) const;
+
+  uint64_t thread_id = 0;
+  uint64_t number = 0;
+};
+
+// Returns, by inode number, one descriptor for each open file description that the thread has on the file system
 // `device`. Needs the right to read its descriptor table.
-std::map<InodeId, size_t> count_open_fuse_files(uint64_t thread_id, dev_t device);
+std::map<InodeId, std::vector<ThreadDescriptor>> list_open_fuse_files(uint64_t thread_id, dev_t device);
 
 // Returns RLIMIT_FSIZE, if there is one.
 std::optional<uint64_t> get_file_size_limit(uint64_t thread_id);

@@ -9,12 +9,9 @@ import os
 import random
 import signal
 import struct
-import subprocess
-import sys
 import termios
 import threading
 import time
-from pathlib import Path
 
 import pytest
 from harness import MIB, make_data, run_command
@@ -36,7 +33,6 @@ from system_calls import (
     try_lock,
 )
 from test_limits import mount_with_small_memory
-from test_lock_loss import take_lock_during_pause
 from test_mapping_races import repeat_in_child, requires_x86_64, run_asynchronous_readers
 from test_mappings import repeat_for, run_concurrently
 from test_space import fill
@@ -325,32 +321,6 @@ def test_a_failed_asynchronous_write_truncates_nothing_on_a_mount_that_cannot_tr
         assert os.fstat(descriptor).st_mtime == 1000
 
 
-# It becomes the parent of the job, whose lock was opened by a process that has exited.
-SUBREAPER_SCRIPT = """
-import ctypes, os, subprocess
-
-PR_SET_CHILD_SUBREAPER = 36
-assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
-os.open("lock", os.O_RDONLY)
-subprocess.run(["flock", "lock", "setsid", "--fork", "bash", "-c", "read; rm journal"], check=True)
-print("locked", flush=True)
-os.wait()
-"""
-
-
-@pytest.mark.xfail(strict=True, reason="an ancestor's separate open passes for the origin of an inherited descriptor")
-def test_a_job_with_a_lost_lock_changes_nothing_although_its_ancestor_has_the_file_open(cluster, mounts):
-    paused_mount, mount = mounts
-    for name in ("lock", "journal"):
-        (mount / name).touch()
-    command = [sys.executable, "-c", SUBREAPER_SCRIPT]
-    with subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job:
-        assert job.stdout.readline() == "locked\n"
-        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
-            job.communicate("\n")
-    assert (mount / "journal").exists()
-
-
 @pytest.mark.xfail(strict=True, reason="the mount opens a mapped file to write its pages back")
 def test_utimes_keeps_the_write_lease_of_a_mapped_file(cluster):
     path = cluster.mount() / "file"
@@ -366,22 +336,6 @@ def test_utimes_keeps_the_write_lease_of_a_mapped_file(cluster):
                 return fcntl.fcntl(descriptor, fcntl.F_GETLEASE)
 
     assert run_in_child(get_lease_after_utimes) == fcntl.F_WRLCK
-
-
-@pytest.mark.xfail(strict=True, reason="a descriptor whose opener has exited passes for that of a lost lock")
-def test_a_detached_job_with_another_descriptor_of_a_file_with_a_lost_lock_is_no_holder(cluster, mounts):
-    paused_mount, mount = mounts
-    (mount / "lock").touch()
-    command = ["bash", "-c", "exec 9<lock; setsid --fork bash -c 'read; mkdir unrelated'"]
-    with (
-        subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job,
-        open(paused_mount / "lock", "rb") as lock_file,
-    ):
-        job.wait()
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
-            job.communicate(b"\n")
-    assert (mount / "unrelated").exists()
 
 
 @requires_x86_64
@@ -418,28 +372,3 @@ def test_seek_end_follows_a_truncation_beside_asynchronous_readers_on_an_unprivi
             size = (100_000, 5000)[count % 2]
             os.ftruncate(other, size)
             assert os.lseek(descriptor, 0, os.SEEK_END) == size
-
-
-@pytest.mark.xfail(strict=True, reason="a mount recognizes the credentials of an overlay's creator only for user 0")
-def test_an_owner_reaches_its_directory_through_a_rootless_overlay_after_a_chmod_on_another_mount(cluster, mounts):
-    first, second = mounts
-    creator_id, owner_id = 1000, 100_001  # They are 0 and 1 in the namespace.
-    merged = cluster.directory / "merged"
-    for directory in (first / "image/home", first / "empty", merged):
-        directory.mkdir(parents=True)
-    (first / "image/home/file").touch()
-    os.chown(first / "image/home", owner_id, owner_id)
-    (second / "image/home").chmod(0o700)
-    script = (
-        f"echo; read; mount -t overlay overlay -o lowerdir={first}/image:{first}/empty,userxattr {merged};"
-        f"setpriv --reuid=1 --regid=1 --clear-groups stat {merged}/home/file"
-    )
-    command = ["unshare", "--user", "--mount", "bash", "-ec", script]
-    with subprocess.Popen(
-        command, cwd="/", user=creator_id, group=creator_id, stdin=subprocess.PIPE, stdout=subprocess.PIPE
-    ) as container:
-        container.stdout.readline()
-        for name in ("uid_map", "gid_map"):
-            Path(f"/proc/{container.pid}/{name}").write_text(f"0 {creator_id} 1\n1 {owner_id} 1\n")
-        container.communicate(b"\n")
-    assert container.returncode == 0

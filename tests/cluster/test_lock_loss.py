@@ -280,3 +280,43 @@ def test_a_process_that_has_lost_a_lock_changes_no_page_that_it_loads_through_a_
             zeros.readinto(mapping)
             mapping.flush()
     assert (mount / "mapped").read_bytes() == b"old"
+
+
+# It becomes the parent of the job, whose lock was opened by a process that has exited.
+SUBREAPER_SCRIPT = """
+import ctypes, os, subprocess
+
+PR_SET_CHILD_SUBREAPER = 36
+assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
+os.open("lock", os.O_RDONLY)
+subprocess.run(["flock", "lock", "setsid", "--fork", "bash", "-c", "read; rm journal"], check=True)
+print("locked", flush=True)
+os.wait()
+"""
+
+
+def test_a_job_with_a_lost_lock_changes_nothing_although_its_ancestor_has_the_file_open(cluster, mounts):
+    paused_mount, mount = mounts
+    for name in ("lock", "journal"):
+        (mount / name).touch()
+    command = [sys.executable, "-c", SUBREAPER_SCRIPT]
+    with subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job:
+        assert job.stdout.readline() == "locked\n"
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
+            job.communicate("\n")
+    assert (mount / "journal").exists()
+
+
+def test_a_detached_job_with_another_descriptor_of_a_file_with_a_lost_lock_is_no_holder(cluster, mounts):
+    paused_mount, mount = mounts
+    (mount / "lock").touch()
+    command = ["bash", "-c", "exec 9<lock; setsid --fork bash -c 'read; mkdir unrelated'"]
+    with (
+        subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job,
+        open(paused_mount / "lock", "rb") as lock_file,
+    ):
+        job.wait()
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
+            job.communicate(b"\n")
+    assert (mount / "unrelated").exists()

@@ -7,7 +7,9 @@ import os
 import shutil
 import stat
 import struct
+import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from harness import import_package, run_command
@@ -268,3 +270,27 @@ def test_an_owner_reaches_its_directory_through_an_overlay_after_a_chmod_on_anot
         assert run_in_child(list_as_owner) == ["file"]
     finally:
         run_command("umount", merged)
+
+
+def test_an_owner_reaches_its_directory_through_a_rootless_overlay_after_a_chmod_on_another_mount(cluster, mounts):
+    first, second = mounts
+    creator_id, owner_id = 1000, 100_001  # They are 0 and 1 in the namespace.
+    merged = cluster.directory / "merged"
+    for directory in (first / "image/home", first / "empty", merged):
+        directory.mkdir(parents=True)
+    (first / "image/home/file").touch()
+    os.chown(first / "image/home", owner_id, owner_id)
+    (second / "image/home").chmod(0o700)
+    script = (
+        f"echo; read; mount -t overlay overlay -o lowerdir={first}/image:{first}/empty,userxattr {merged};"
+        f"setpriv --reuid=1 --regid=1 --clear-groups stat {merged}/home/file"
+    )
+    command = ["unshare", "--user", "--mount", "bash", "-ec", script]
+    with subprocess.Popen(
+        command, cwd="/", user=creator_id, group=creator_id, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as container:
+        container.stdout.readline()
+        for name in ("uid_map", "gid_map"):
+            Path(f"/proc/{container.pid}/{name}").write_text(f"0 {creator_id} 1\n1 {owner_id} 1\n")
+        container.communicate(b"\n")
+    assert container.returncode == 0
