@@ -26,4 +26,8 @@ write lease, whichever handle loads it: `test_a_process_that_has_lost_a_lock_cha
 another process has loaded since, or one from before its mount learnt of the loss:
 `test_a_process_that_has_lost_a_lock_changes_no_page_that_another_process_has_loaded`.
 
+No fix was built, because the kernel leaves only ones that hurt others. `do_shared_fault` and `wp_page_shared` (mm/memory.c) make a cached page writable after
+`fuse_page_mkwrite` (fs/fuse/file.c), which only waits for a write-back. The page has one dirty bit for all processes, and a paused mount cannot unmap it. Failing the
+write-back would discard the stores of processes that have lost nothing, and refusing their reads of pages would kill them with `SIGBUS`.
+
 **Tests.** `LossTest`, `tests/cluster/test_lock_loss.py`. `ARevokedLockCostsNoWritesAndNoOtherLock` now expects `EIO` for the other file until the close.

@@ -25,5 +25,8 @@
   FORGET of the first reply now tells them apart: `test_getcwd_follows_a_move_to_a_name_that_the_mount_has_seen`.
   **Cost:** such a name now gets a real attempt to move, which can fail twice. Under constant exchanges beside local `mkdir` calls, `ESTALE` rose from 1 of 6,333 other calls to 10 of 12,478:
   `test_stat_finds_directories_that_keep_moving`, an expected failure. A false error was preferred to a file in the wrong directory.
+  The repetition of the same call at the same name now gets a private alias even if it finds another directory, and a second LOOKUP without a GETATTR has replaced the FORGET
+  as the signal. In a test with six local callers, `ESTALE` in `stat` and listings fell from 18 of 3,453 to 9 of 13,082; with a local renamer as well, from 28 of 6,639 to 26 of 26,408.
+  The rest is not explained. By reading, the kernel applies concurrent replies in any order, so the mount can be wrong about the entry's parent and miss the first failure.
 - **Open.** `lock_rename` finds the ancestors in the kernel's own tree, so a descriptor of a directory that has moved gives `EINVAL` before any RENAME:
   `test_a_former_parent_can_be_moved_into_its_former_child`.

@@ -1,7 +1,13 @@
-# A moved directory can be locked twice on one mount (open)
+# A moved directory could be locked twice on one mount (partly open)
 
-- **Found by** the tester of the late fixes (a model). 0.2.0 has it too.
-- **Symptom.** After another mount has moved a locked directory, and this mount has first met the new name in a rename, a second exclusive `flock` succeeds.
-- **Cause.** The directory gets an alias, which is a second inode for the kernel. The kernel keeps the locks of a directory itself, for each inode.
-- **Why it stays open.** No request tells the mount of such a lock, and without the alias that rename gives `ESTALE`. No fix was tried.
-- **Test.** `test_the_lock_of_a_moved_directory_excludes_others_on_its_mount`, an expected failure.
+- **Found by** the tester of the late fixes (a model). 0.2.0 and 0.2.1 have it.
+- **Symptom.** After another mount had moved a locked directory, and this mount had first met the new name in a rename or in `realpath`, a second exclusive `flock` succeeded.
+- **Cause.** The directory got an alias for all later lookups, which is a second inode for the kernel. The kernel keeps the locks of a directory itself, for each inode.
+- **Fix.** The alias of a rename is private, so the next lookup moves the original node. A mount that may not trace the caller withdraws the alias when the rename
+  succeeds. For `realpath`, see realpath-detaches-working-directory.md.
+- **Cost.** The first lookup after such a rename is sent twice.
+- **Test.** `test_the_lock_of_a_moved_directory_excludes_others_on_its_mount`, `test_getcwd_follows_a_move_whose_first_lookup_was_in_rename`.
+- **Open.** The repetition of a call whose move has failed still gets a shared alias. `__d_unalias` (fs/dcache.c) only tries the rename mutex and the old parent's lock, and
+  the kernel repeats the call once. No request tells the mount of a directory's lock (locks-that-the-kernel-answers.md). Two designs were rejected without being built.
+  A private alias there would make every call fail once for as long as renames keep the mutex busy, and `inotify_add_watch` and `connect` do not repeat. Refusing `opendir` on
+  the alias would fail plain listings. `test_the_lock_of_a_moved_directory_survives_a_failed_rename_on_a_mount_that_cannot_trace` is the expected failure.

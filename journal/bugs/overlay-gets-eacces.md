@@ -6,6 +6,6 @@
 - **Fix.** A request of user 0 whose thread has another user has all capabilities. The kernel has still checked the true ones against its cached mode.
 - **Test.** `test_an_owner_reaches_its_directory_through_an_overlay_after_a_chmod_on_another_mount`.
 
-**Open** for rootless containers, found by the tester of the late fixes (a model). Substituted credentials are recognized only for user 0. No fix was tried: another creator
-must not get all capabilities, so the kernel would have to repeat its own check.
-`test_an_owner_reaches_its_directory_through_a_rootless_overlay_after_a_chmod_on_another_mount` is the expected failure.
+**Rootless containers**, found by the tester of the late fixes (a model). Substituted credentials were recognized only for user 0. The root of the thread's user namespace now
+counts too, for inodes whose owners that namespace maps. That user has those capabilities anyway when it enters the namespace.
+`test_an_owner_reaches_its_directory_through_a_rootless_overlay_after_a_chmod_on_another_mount` is the test.

@@ -34,12 +34,14 @@ NodeId DirectoryNodes::add_reference(InodeId directory, const Location& location
   Reply reply{.kind = choose_reply_kind(directory, location, lookup, previous),
               .location = location,
               .call_hash = lookup.call_hash,
-              .node = get_shared_node(directory),
-              .shared_node = get_shared_node(directory)};
+              .node = get_shared_node(directory)};
   if (reply.kind == kSharedAlias || reply.kind == kPrivateAlias) {
     if (previous && previous->kind == kMove && is_latest_move(*previous->move)) reply.move = previous->move;
     reply.node = kAliasFlag | ++alias_count_;
-    if (reply.kind == kSharedAlias) aliases_[directory] = reply.node;
+    if (reply.kind == kSharedAlias) {
+      reply.replaced_node = nodes_[reply.node].replaced_node = get_shared_node(directory);
+      aliases_[directory] = reply.node;
+    }
   }
   Node& node = nodes_[reply.node];
   node.inode = directory;
@@ -62,17 +64,14 @@ std::optional<DirectoryNodes::Reply> DirectoryNodes::take_previous_reply(pid_t t
   const bool is_same_name = entry->second.location == location;
   // A repetition looks up the earlier names of its path first.
   if (entry->second.kind == ReplyKind::kMove && !is_same_name) return std::nullopt;
-  const Reply reply = std::move(replies_.extract(entry).mapped());
+  Reply reply = std::move(replies_.extract(entry).mapped());
   const bool was_dropped = is_same_name && reply.is_latest_request;
   if (reply.kind == ReplyKind::kMove) return was_dropped ? std::nullopt : std::optional(reply);
   if (!was_dropped) return is_same_name ? std::nullopt : std::optional(reply);
   if (!reply.move) return reply;
   // A failed move leaves no entry, so the alias was unnecessary. A lookup of the same node restores its entry.
   confirm_move(*reply.move);
-  if (const auto shared = nodes_.find(reply.shared_node);
-      reply.kind == ReplyKind::kSharedAlias && shared != nodes_.end()) {
-    aliases_[shared->second.inode] = reply.shared_node;
-  }
+  restore_shared_node(reply.replaced_node);
   return std::nullopt;
 }
 
@@ -93,6 +92,10 @@ DirectoryNodes::ReplyKind DirectoryNodes::choose_reply_kind(InodeId directory, c
   if (previous->node == node && nodes_.at(node).location == location) return kSharedAlias;
   // The name has changed again. This may also be a later call with equal arguments, so the directory keeps its node.
   return lookup.call_hash != 0 ? kPrivateAlias : kMove;
+}
+
+void DirectoryNodes::restore_shared_node(NodeId node) {
+  if (const auto entry = nodes_.find(node); entry != nodes_.end()) aliases_[entry->second.inode] = node;
 }
 
 bool DirectoryNodes::is_latest_move(const Move& move) const {
@@ -141,8 +144,14 @@ void DirectoryNodes::record_rename(const Location& source, const Location& targe
   replies_.erase(thread);
   const auto source_entry = nodes_by_location_.extract(source);
   const auto target_entry = nodes_by_location_.extract(target);
-  if (source_entry) set_location(source_entry.mapped(), target);
-  if (target_entry && is_exchange) set_location(target_entry.mapped(), source);
+  const auto move_node = [this](NodeId id, const Location& location) {
+    // An alias that only this rename has used need not outlast it.
+    const Node& node = nodes_.at(id);
+    if (node.reference_count == 1 && get_shared_node(node.inode) == id) restore_shared_node(node.replaced_node);
+    set_location(id, location);
+  };
+  if (source_entry) move_node(source_entry.mapped(), target);
+  if (target_entry && is_exchange) move_node(target_entry.mapped(), source);
 }
 
 // Locations that the kernel has not taken can form a cycle.

@@ -57,6 +57,7 @@ class DirectoryNodes {
   struct Node {
     InodeId inode = 0;
     uint64_t reference_count = 0;
+    NodeId replaced_node = 0;           // Of a shared alias.
     Location location;                  // Of the last lookup or rename.
     uint64_t location_version = 0;      // Changes whenever it becomes the latest node of a name.
     bool is_location_confirmed = true;  // False while it is unknown whether the kernel has moved its entry there.
@@ -72,7 +73,7 @@ class DirectoryNodes {
     Location location;
     size_t call_hash = 0;
     NodeId node = 0;
-    NodeId shared_node = 0;  // Of the directory before this reply.
+    NodeId replaced_node = 0;  // Outlasts the alias, which the kernel forgets when it drops this reply.
     // The thread's own move. An alias keeps it if the kernel can have no other entry of that name.
     std::optional<Move> move;
     // A path walk sends GETATTR before each LOOKUP. So a second lookup of the name without one shows that this reply
@@ -87,6 +88,8 @@ class DirectoryNodes {
   // True if no reply or rename has since given the node another name, or its name another node.
   bool is_latest_move(const Move& move) const;
   void confirm_move(const Move& move);
+  // Withdraws the alias that has replaced `node`, if the kernel still has that.
+  void restore_shared_node(NodeId node);
   NodeId get_shared_node(InodeId directory) const;
   // The kernel refuses to move an entry below itself, and does not repeat that call.
   bool is_ancestor(NodeId ancestor, NodeId node) const;

@@ -161,8 +161,17 @@ def test_getcwd_follows_a_move_to_a_name_that_the_mount_has_seen(mounts, create)
     assert run_in_child(get_moved_directory) == str(first / "published/latest")
 
 
-def test_the_lock_of_a_moved_directory_excludes_others_on_its_mount(mounts):
-    first, second = mounts
+def mount_twice(cluster, can_trace):
+    """`can_trace` applies to the first mount."""
+    second = cluster.mount()
+    if not can_trace:
+        cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace", *cluster.client_command]
+    return cluster.mount(), second
+
+
+@pytest.mark.parametrize("can_trace", [True, False])
+def test_the_lock_of_a_moved_directory_excludes_others_on_its_mount(cluster, can_trace):
+    first, second = mount_twice(cluster, can_trace)
     for name in ("incoming/job", "queued", "running"):
         (first / name).mkdir(parents=True)
     with open_descriptor(first / "incoming/job", os.O_RDONLY) as holder:
@@ -200,10 +209,7 @@ def create_existing_directory(path):
 
 @pytest.mark.parametrize("can_trace", [True, False])
 def test_getcwd_follows_a_move_whose_first_lookup_was_in_readlink(cluster, can_trace):
-    second = cluster.mount()
-    if not can_trace:
-        cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace", *cluster.client_command]
-    first = cluster.mount()
+    first, second = mount_twice(cluster, can_trace)
 
     def follow_moves(root, next_call):
         os.chdir(first / root / "0/job")

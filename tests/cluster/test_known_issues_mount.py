@@ -9,6 +9,7 @@ import os
 import random
 import signal
 import struct
+import subprocess
 import termios
 import threading
 import time
@@ -32,7 +33,9 @@ from system_calls import (
     transfer_asynchronously,
     try_lock,
 )
+from test_cached_names import mount_twice
 from test_limits import mount_with_small_memory
+from test_lock_loss import take_lock_during_pause
 from test_mapping_races import repeat_in_child, requires_x86_64, run_asynchronous_readers
 from test_mappings import repeat_for, run_concurrently
 from test_space import fill
@@ -372,3 +375,34 @@ def test_seek_end_follows_a_truncation_beside_asynchronous_readers_on_an_unprivi
             size = (100_000, 5000)[count % 2]
             os.ftruncate(other, size)
             assert os.lseek(descriptor, 0, os.SEEK_END) == size
+
+
+@pytest.mark.xfail(strict=True, reason="of two descriptors whose openers have exited, either passes for the lock's")
+def test_a_detached_job_is_no_holder_of_the_lost_lock_of_another_detached_job(cluster, mounts):
+    paused_mount, mount = mounts
+    command = ["bash", "-c", "exec 9>lock; $0; setsid --fork bash -c 'read; mkdir unrelated'"]
+    options = {"cwd": paused_mount, "stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with (
+        subprocess.Popen([*command, "true"], **options) as job,
+        subprocess.Popen([*command, "flock 9"], **options) as holder,
+    ):
+        job.wait()
+        holder.wait()
+        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
+            job.communicate(b"\n")
+        is_created = (mount / "unrelated").exists()
+    assert is_created
+
+
+@pytest.mark.xfail(strict=True, reason="the repetition of a rename that cannot be inspected gets a second node")
+def test_the_lock_of_a_moved_directory_survives_a_failed_rename_on_a_mount_that_cannot_trace(cluster):
+    first, second = mount_twice(cluster, can_trace=False)
+    for name in ("incoming/job", "queued", "running/job/output"):
+        (first / name).mkdir(parents=True)
+    with open_descriptor(first / "incoming/job", os.O_RDONLY) as holder:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        (second / "incoming/job").rename(second / "queued/job")
+        with expect_errno(errno.ENOTEMPTY):
+            (first / "queued/job").rename(first / "running/job")
+        with open_descriptor(first / "queued/job", os.O_RDONLY) as other, expect_errno(errno.EAGAIN):
+            fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
