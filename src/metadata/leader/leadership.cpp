@@ -14,6 +14,13 @@ void expose_orphans(const Leadership& leadership, Session& placeholder) {
   for (const auto& [inode_id, orphan] : leadership.orphans) placeholder.exposures.emplace(inode_id, 0);
 }
 
+void inherit_exposures(Session& session, uint64_t orphan_mark,
+                       const google::protobuf::RepeatedField<uint64_t>& inode_ids) {
+  session.inherited_orphan_mark = orphan_mark;
+  session.exposures.clear();
+  for (const InodeId inode_id : inode_ids) session.exposures.emplace(inode_id, session.last_sent_mark);
+}
+
 }  // namespace
 
 Leadership::Leadership(Replica& replica, ClusterClient& cluster, const LateSessions& late_sessions)
@@ -46,7 +53,16 @@ Leadership::Leadership(Replica& replica, ClusterClient& cluster, const LateSessi
     session->last_sent_mark = session->untracked_mark = std::max<uint64_t>(replica.get_applied_index(), 1) - 1;
     if (const auto entry = exposed_inodes.find(session_id); entry != exposed_inodes.end()) {
       session->last_untracked_inode_id = entry->second.last_untracked_id();
-      for (const InodeId inode_id : entry->second.ids()) session->exposures.emplace(inode_id, session->last_sent_mark);
+      inherit_exposures(*session, entry->second.orphan_mark(), entry->second.ids());
+    }
+  }
+  for (const auto& [dormant_id, inodes] : exposed_inodes) {
+    const proto::OpenOrphans& others = inodes.other_sessions();
+    for (const SessionId session_id : others.session_ids()) {
+      const std::shared_ptr<Session> session = sessions.find(session_id);
+      if (session && !exposed_inodes.contains(session_id) && others.mark() > session->inherited_orphan_mark) {
+        inherit_exposures(*session, others.mark(), others.inode_ids());
+      }
     }
   }
 }

@@ -61,7 +61,7 @@ proto::ShardCommand make_purge(const Leadership& leadership) {
     if (orphan.log_index() > lowest_mark || open_inode_ids.contains(inode_id) ||
         leadership.write_leases.has_silent_holder(inode_id) ||
         std::ranges::any_of(silent_sessions,
-                            [&](const Session* session) { return session->may_have_opened(inode_id); })) {
+                            [&](const Session* session) { return session->may_have_opened(inode_id, orphan); })) {
       continue;
     }
     command.mutable_purge_orphans()->add_ids(inode_id);
@@ -111,11 +111,46 @@ proto::ExposedInodes list_exposed_inodes(const Leadership& leadership, SessionId
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   proto::ExposedInodes inodes;
   inodes.set_absence_seconds(session.absence / 1s);
-  inodes.set_last_untracked_id(
-      std::max(session.last_untracked_inode_id,
-               ids.size() > kMaxExposedInodeCount ? ids[ids.size() - kMaxExposedInodeCount - 1] : 0));
-  inodes.mutable_ids()->Add(std::ranges::upper_bound(ids, inodes.last_untracked_id()), ids.end());
+  if (ids.size() <= kMaxExposedInodeCount) {
+    inodes.set_orphan_mark(session.get_known_orphan_mark());
+    inodes.set_last_untracked_id(session.last_untracked_inode_id);
+    inodes.mutable_ids()->Add(ids.begin(), ids.end());
+  } else {
+    inodes.set_last_untracked_id(
+        std::max(session.last_untracked_inode_id, ids[ids.size() - kMaxExposedInodeCount - 1]));
+    inodes.mutable_ids()->Add(std::ranges::upper_bound(ids, inodes.last_untracked_id()), ids.end());
+  }
   return inodes;
+}
+
+// Without this, a client that crashes together with the leader would keep every orphan that is left from an earlier
+// crash, and frequent crashes would keep all of them for ever.
+void describe_other_sessions(const Leadership& leadership, proto::ExposedInodes& record) {
+  proto::OpenOrphans others;
+  uint64_t mark = std::numeric_limits<uint64_t>::max();
+  std::unordered_set<InodeId> inode_ids;
+  for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
+    // Also those of a dormant session, because a child process may open them.
+    inode_ids.insert(session->open_inode_ids.begin(), session->open_inode_ids.end());
+    if (session->is_dormant || session->is_becoming_dormant || session->get_known_orphan_mark() == 0) continue;
+    others.add_session_ids(session_id);
+    mark = std::min(mark, session->get_known_orphan_mark());
+    for (const auto& [inode_id, exposure_mark] : session->exposures) inode_ids.insert(inode_id);
+  }
+  bool has_closed_orphan = false;
+  for (const auto& [inode_id, orphan] : leadership.orphans) {
+    if (orphan.log_index() > mark) continue;
+    if (inode_ids.contains(inode_id)) {
+      others.add_inode_ids(inode_id);
+    } else {
+      has_closed_orphan = true;
+    }
+  }
+  if (others.session_ids().empty() || !has_closed_orphan ||
+      std::cmp_greater(others.inode_ids_size(), kMaxExposedInodeCount))
+    return;
+  others.set_mark(mark);
+  *record.mutable_other_sessions() = std::move(others);
 }
 
 // Records which sessions are silent, for how long, and what they may have open, so that after a failover a crashed
@@ -133,6 +168,7 @@ Task<> suspend_silent_sessions(Leadership& leadership) {
     if (sessions.size() == kMaxSuspendedSessionsPerCommand || inode_count >= kMaxExposedInodeCount) break;
   }
   if (sessions.empty()) co_return;
+  describe_other_sessions(leadership, *command.mutable_exposed_inodes(0));
   // After an error, either nothing was appended or this leadership is over.
   const bool is_applied = (co_await leadership.propose(std::move(command))).is_ok();
   for (const std::shared_ptr<Session>& session : sessions) session->is_becoming_dormant = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -34,9 +35,12 @@ struct Session {
   void record_open_inodes(const google::protobuf::RepeatedField<uint64_t>& inode_ids, uint64_t mark);
   // Takes the answer to the recall `sequence` from add_confirmation_request().
   void record_confirmation(uint64_t sequence);
-  // True if the client may have opened the inode since it made its latest list.
-  bool may_have_opened(InodeId inode_id) const {
-    return inode_id <= last_untracked_inode_id || exposures.contains(inode_id);
+  // An inode that was unlinked up to this log index is open only if it is in `open_inode_ids` or `exposures`.
+  uint64_t get_known_orphan_mark() const { return std::max(orphan_mark, inherited_orphan_mark); }
+  // True if the client may have opened the unlinked inode since it made its latest list.
+  bool may_have_opened(InodeId inode_id, const proto::OrphanRecord& orphan) const {
+    return exposures.contains(inode_id) ||
+           (inode_id <= last_untracked_inode_id && orphan.log_index() > get_known_orphan_mark());
   }
 
   std::string host_name;
@@ -81,6 +85,7 @@ struct Session {
   // The inodes up to this id count as exposed at `untracked_mark`.
   InodeId last_untracked_inode_id = 0;
   uint64_t untracked_mark = 0;
+  uint64_t inherited_orphan_mark = 0;  // What an earlier leader has stored. The list of that time is in `exposures`.
 
   std::map<uint64_t, PendingRecall> recalls;  // By the sequence of their order.
   Condition call_confirmed;

@@ -22,6 +22,11 @@ class OpenOrphanTest : public testing::Test, public RecoveryFixture {
 
   void crash_leader() { cluster.crash_server(cluster.find_leader(get_raft_group_of_shard(0))); }
 
+  void restart_all_servers() {
+    for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.crash_server(id);
+    for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.begin_server_start(id);
+  }
+
   void expect_readable(FileHandle handle) {
     const auto data = holder_.run([&](FileSystem& files) { return files.read(handle, 0, kMiB); });
     ASSERT_EQ(data.get_status().get_message(), "");
@@ -190,8 +195,7 @@ TEST_F(OpenOrphanTest, RestartsOfAllServersDoNotRestartTheFiveMinutes) {
   remove_file("/file");
   for (int count = 0; count < 6; ++count) {
     EXPECT_FALSE(is_purged(inode_));
-    for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.crash_server(id);
-    for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.begin_server_start(id);
+    restart_all_servers();
     run_for(59s);
   }
   EXPECT_TRUE(is_purged(inode_));
@@ -250,6 +254,70 @@ TEST_F(OpenOrphanTest, AfterFailoversAClientThatWasSilentBeforeKeepsOnlyItsOwnFi
   ASSERT_TRUE(holder_.close(handle).is_ok());
   run_for(3s);
   EXPECT_TRUE(is_purged(inode_));
+}
+
+TEST_F(OpenOrphanTest, ClientsThatCrashWithAllServersDoNotKeepTheOrphansOfEarlierCrashes) {
+  cluster.crash_client(holder_.get_client());
+  restart_all_servers();
+  remove_file("/file");
+  for (int count = 0; count < 6; ++count) {
+    EXPECT_FALSE(is_purged(inode_));
+    TestClient client(cluster);
+    EXPECT_FALSE(client.lookup("absent").is_ok());
+    run_for(50s);
+    cluster.crash_client(client.get_client());
+    restart_all_servers();
+    run_for(9s);
+  }
+  run_for(10s);
+  EXPECT_TRUE(is_purged(inode_));
+}
+
+TEST_F(OpenOrphanTest, AClientThatPausesAtAFailoverKeepsItsFilesBeyondTheTimeOfACrashedClient) {
+  const InodeId closed_inode = write_file("/closed", 1000);
+  const InodeId late_inode = write_file("/late", 1000);
+  const FileHandle handle = holder_.open(inode_, kReadOnly);
+  TestClient crashed(cluster);
+  for (const InodeId inode : {inode_, closed_inode, late_inode}) crashed.open(inode, kReadOnly);
+  cluster.crash_client(crashed.get_client());
+  remove_file("/file");
+  remove_file("/closed");
+  run_for(4min);
+  const FileHandle late_handle = holder_.open(late_inode, kReadOnly);
+  holder_process_.pause();
+  restart_all_servers();
+  remove_file("/late");
+  for (int count = 0; count < 2; ++count) {
+    run_for(1min);
+    restart_all_servers();
+  }
+  run_for(1min);
+  EXPECT_TRUE(is_purged(closed_inode));
+  EXPECT_FALSE(is_purged(late_inode));
+  holder_process_.resume();
+  expect_readable(handle);
+  EXPECT_EQ(holder_.read(late_handle, 0, kMiB).size(), 1000);
+}
+
+TEST_F(OpenOrphanTest, AClientThatReturnsAndPausesAgainAtAFailoverKeepsItsFile) {
+  const InodeId other_inode = write_file("/other", 1000);
+  const FileHandle handle = holder_.open(inode_, kReadOnly);
+  TestClient crashed(cluster);
+  crashed.open(other_inode, kReadOnly);
+  holder_process_.pause();
+  run_for(2s);
+  cluster.crash_client(crashed.get_client());
+  remove_file("/file");
+  remove_file("/other");
+  run_for(1min);
+  holder_process_.resume();
+  expect_readable(handle);
+  holder_process_.pause();
+  restart_all_servers();
+  run_for(1min);
+  holder_process_.resume();
+  EXPECT_FALSE(is_purged(inode_));
+  expect_readable(handle);
 }
 
 TEST_F(OpenOrphanTest, AFileThatASuspendedSessionLooksUpOutlastsAFailover) {
