@@ -108,10 +108,13 @@ bool SystemCallRecorder::record_write(Operation& operation, const RecordedFile& 
   history::fill_write_data(operation.write_id, buffer);
   const std::vector<iovec> vectors = split_buffer(buffer, shape.vector_count);
   return time_call(operation, [&]() -> ssize_t {
-    errno = EIO;  // For a short write.
     const ssize_t size = ::pwritev(file.descriptor.get(), vectors.data(), static_cast<int>(vectors.size()),
                                    static_cast<off_t>(operation.offset));
-    return std::cmp_equal(size, buffer.size()) ? size : -1;
+    if (size < 0 || std::cmp_equal(size, buffer.size())) return size;
+    operation.size = size;
+    operation.error_message = fmt::format("a short count of {} bytes", size);
+    errno = EIO;
+    return -1;
   });
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "bench/history/write_pattern.h"
+
 namespace dcfs::history {
 namespace {
 
@@ -27,8 +29,24 @@ Mutation make_mutation(const Operation& operation, uint64_t begin, uint64_t end)
           .is_definite = operation.has_succeeded()};
 }
 
+// Ignores the cells that a short count excludes.
 bool overlaps(const Mutation& write, const DataRun& run) {
-  return write.begin < run.get_end() && run.offset < write.end;
+  const uint64_t short_count = write.operation->size;
+  const uint64_t end = short_count == 0 ? write.end : write.begin + align_down(short_count, kCellSize);
+  return write.begin < run.get_end() && run.offset < end;
+}
+
+// True if a short count ends inside each cell of `run`, so that it has the bytes of two writes.
+bool is_cut_by_short_writes(const FileHistory& file, const DataRun& run, const Operation& read) {
+  std::set<uint64_t> cell_offsets;
+  for (const auto& [id, write] : file.writes) {
+    const uint64_t end = write.begin + write.operation->size;
+    if (end % kCellSize != 0 && end > run.offset && end <= run.get_end() &&
+        write.operation->start_time <= read.end_time) {
+      cell_offsets.insert(align_down(end, kCellSize));
+    }
+  }
+  return cell_offsets.size() == divide_round_up(run.length, kCellSize);
 }
 
 // `run` shows inside the range of `write`, of which the same block shows another part. So it must be the later one.
@@ -47,13 +65,15 @@ bool may_follow(const FileHistory& file, const Operation& read, const DataRun& r
          });
 }
 
-// Cuts the result of `read` at block boundaries. Bytes after the end of the file count as zeros.
+// Cuts the result of `read` at block boundaries. Bytes after the end of the file count as zeros, and
+// the cells that a short count has cut are omitted.
 std::map<uint64_t, std::vector<DataRun>> split_into_blocks(const Operation& read) {
   std::vector<DataRun> runs = read.runs;
   const uint64_t end = read.get_read_end();
   runs.push_back({.offset = end, .length = std::min(align_up(end, kBlockSize), read.offset + read.length) - end});
   std::map<uint64_t, std::vector<DataRun>> blocks;
   for (const DataRun& run : runs) {
+    if (run.write_id == DataRun::kGarbage) continue;
     for (DataRun part = run; part.offset < run.get_end(); part.offset += part.length) {
       part.length = std::min(run.get_end(), align_down(part.offset, kBlockSize) + kBlockSize) - part.offset;
       blocks[align_down(part.offset, kBlockSize)].push_back(part);
@@ -97,6 +117,7 @@ std::optional<Violation> resolve_sources(FileHistory& file) {
       if (run.write_id == DataRun::kZeros) continue;
       const auto position = file.writes.find(run.write_id);
       if (position == file.writes.end()) {
+        if (run.write_id == DataRun::kGarbage && is_cut_by_short_writes(file, run, *read)) continue;
         return make_violation("P1", fmt::format("bytes [{}, {}) are corrupt", run.offset, run.get_end()), {read});
       }
       Mutation& write = position->second;

@@ -22,7 +22,7 @@ using WriteId = uint32_t;
 enum class OperationType {
   // On the regular file `inode`.
   kOpen,
-  kWrite,     // `length` bytes at `offset`, through `handle`.
+  kWrite,     // `length` bytes at `offset`, through `handle`. A short count is a failure, and the result `size`.
   kAppend,    // The same, but `offset` is a result.
   kSync,      // fsync or close of `handle`.
   kTruncate,  // To `size`.

@@ -104,6 +104,30 @@ TEST_F(HistoryCheckerTest, AHalfWrittenBlockIsTorn) {
   expect_violation("torn");
 }
 
+TEST_F(HistoryCheckerTest, AShortWriteMayEndInsideABlockButOnlyAtItsCount) {
+  add_write(1, 0, 1, 1);
+  add_crash(2);
+  Operation& write = add(2, 2, 3, {.type = kWrite, .error = EIO, .write_id = 2, .length = kBlockSize});
+  write.size = kBlockSize / 2;
+  add_read(3, 4, 5, {2, 1});
+  expect_clean();
+  write.size += kCellSize;
+  expect_violation("torn");
+}
+
+TEST_F(HistoryCheckerTest, AShortWriteMayMixOnlyTheCellOfItsCount) {
+  add_write(1, 0, 1, 1);
+  add_crash(2);
+  Operation& write = add(2, 2, 3, {.type = kWrite, .error = EIO, .write_id = 2, .length = kBlockSize});
+  write.size = 2 * kCellSize + 5;
+  add(3, 4, 5, {.type = kRead, .length = kBlockSize}).runs = {{0, 2 * kCellSize, 2},
+                                                              {2 * kCellSize, kCellSize, DataRun::kGarbage},
+                                                              {3 * kCellSize, kBlockSize - 3 * kCellSize, 1}};
+  expect_clean();
+  write.size += kCellSize;
+  expect_violation("corrupt");
+}
+
 TEST_F(HistoryCheckerTest, GarbageIsCorruption) {
   add_write(1, 0, 1, 1);
   add_read(2, 3, 4, {1, DataRun::kGarbage});
