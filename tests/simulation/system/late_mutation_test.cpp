@@ -134,6 +134,31 @@ TEST_F(LateMutationTest, OneLongRoundTripDoesNotExemptAChangeFromItsConfirmation
   }
 }
 
+// The removal arrives late, so the leader asks at once. The first answer takes 1.2 s, and the second is prompt.
+TEST_F(LateMutationTest, OneSlowAnswerDoesNotExemptALateChangeFromItsNextConfirmation) {
+  TestClient reader(cluster_);
+  simulator_.run_for(15s);
+  ASSERT_TRUE(reader.lookup("file").is_ok());
+  ASSERT_TRUE(caller_.lookup("file").is_ok());
+  simulator_.run_for(2s);
+  reader.get_client().process->pause();
+  simulator_.set_network_delay(100ms, 100ms);
+  caller_.spawn([](FileSystem& files) -> Task<> {
+    std::ignore = co_await files.remove(kRootInode, "file", /*is_directory=*/false);
+  });
+  simulator_.run_for(100us);
+  simulator_.set_network_delay(200us, 200us);
+  caller_.get_client().process->pause();
+  simulator_.run_for(1300ms);
+  caller_.get_client().process->resume();
+  simulator_.run_for(700ms);
+  ASSERT_FALSE(caller_.is_idle());
+  set_isolated(true);
+  cluster_.crash_client(caller_.get_client());
+  simulator_.run_for(30s);
+  EXPECT_TRUE(other_.lookup("file").is_ok());
+}
+
 TEST_F(LateMutationTest, ARemovalThatWaitsAtTheShardEndsWithACallThatIsCancelledInAPartition) {
   TestClient reader(cluster_);
   ASSERT_TRUE(reader.lookup("file").is_ok());
