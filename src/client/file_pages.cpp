@@ -28,10 +28,11 @@ Task<Result<LeaseKind>> lease_and_hold_pages(OpenFile& file, RangeHold& hold, Ra
 // The kernel repeats no write-back, so an outage must not fail it. It then goes without space credit.
 Task<Result<WriteReservation>> reserve_for_write_back(OpenFile& file, uint64_t length) {
   if (file.session.is_valid()) {
-    Result<WriteReservation> reservation = co_await file.context.scheduler.reserve(length);
-    if (reservation.get_code() != ErrorCode::kIoError) co_return reservation;
+    Result<WriteReservation> reservation = co_await file.context.scheduler.reserve(file.session, length);
+    const ErrorCode code = reservation.get_code();
+    if (code != ErrorCode::kIoError && code != ErrorCode::kWouldBlock) co_return reservation;
   }
-  co_return co_await file.context.scheduler.reserve_memory(length);
+  co_return co_await file.context.scheduler.reserve_memory(file.session, length);
 }
 
 }  // namespace

@@ -85,9 +85,11 @@ Task<Status> FileWrite::reserve(uint64_t length, std::optional<uint64_t> held_le
   WriteScheduler& scheduler = file_.context.scheduler;
   WriteReservation added;
   if (held_length) {
-    DCFS_CO_RETURN_IF_ERROR(scheduler.admit_at_once(*held_length, added));
+    DCFS_CO_RETURN_IF_ERROR(scheduler.admit_at_once(file_.session, *held_length, added));
+  } else if (hold_.is_active() && is_append()) {
+    DCFS_CO_RETURN_IF_ERROR(co_await scheduler.admit_holder(file_.session, length, added));
   } else {
-    DCFS_CO_RETURN_IF_ERROR(co_await scheduler.admit(length, added));
+    DCFS_CO_RETURN_IF_ERROR(co_await scheduler.admit(file_.session, length, added));
   }
   DCFS_CO_RETURN_IF_ERROR(co_await scheduler.reserve_space(length, space_deadline, added));
   added.get_memory().transfer(reservation_.get_memory(), held_length.value_or(length));
@@ -96,7 +98,9 @@ Task<Status> FileWrite::reserve(uint64_t length, std::optional<uint64_t> held_le
   co_return check_writable();
 }
 
-Task<Status> FileWrite::admit(uint64_t length) { return file_.context.scheduler.admit(length, reservation_); }
+Task<Status> FileWrite::admit(uint64_t length) {
+  return file_.context.scheduler.admit(file_.session, length, reservation_);
+}
 
 Task<Result<uint64_t>> FileWrite::acquire_range(uint64_t offset, uint64_t length, FileWriteOptions options,
                                                 bool may_keep_hold) {

@@ -12,12 +12,28 @@ constexpr uint64_t kMinWindowBytes = 8 * kMiB;  // One full stripe.
 // Enough sealed data to refill the window without a gap. More would only delay sync and recalls.
 constexpr uint64_t kMaxBacklogBytes = 16 * kMiB;
 constexpr uint64_t kMaxUnadmittedBytes = 32 * kMiB;
+// The files of valid sessions get this fraction of the memory limit, whatever expired sessions keep.
+constexpr uint64_t kGuaranteedShareDivisor = 8;
 // A request queue that advances for this long without waiting for admission counts as drained.
 constexpr Duration kQueueDrainTime = 200ms;
 // A released writer that sends nothing for this long has finished.
 constexpr Duration kExpectedWriteLifetime = kQueueDrainTime / 4;
 // What a small stripe counts for in the window, which thereby bounds the number of requests as well.
 constexpr uint64_t kMinStripeCost = 64 * kKiB;
+
+using SessionCounters = std::map<const ShardSession*, ByteCharge::Counter>;
+
+uint64_t sum_bytes(const SessionCounters& counters) {
+  uint64_t bytes = 0;
+  for (const auto& [session, counter] : counters) bytes += counter.bytes;
+  return bytes;
+}
+
+uint64_t sum_bytes_of_valid_sessions(const SessionCounters& counters) {
+  uint64_t bytes = 0;
+  for (const auto& [session, counter] : counters) bytes += counter.bytes > 0 && session->is_valid() ? counter.bytes : 0;
+  return bytes;
+}
 
 }  // namespace
 
@@ -86,28 +102,50 @@ WriteScheduler::WriteScheduler(StripeWriter& writer, SpaceCredit& credit, Stripe
   tasks_.spawn(seal_old_data());
 }
 
-Task<Result<WriteReservation>> WriteScheduler::reserve(uint64_t bytes, TimePoint space_deadline) {
+Task<Result<WriteReservation>> WriteScheduler::reserve(const ShardSession& session, uint64_t bytes) {
   WriteReservation reservation;
-  DCFS_CO_RETURN_IF_ERROR(co_await admit(bytes, reservation));
-  DCFS_CO_RETURN_IF_ERROR(co_await reserve_space(bytes, space_deadline, reservation));
+  consume_expected_writes(bytes);
+  DCFS_CO_RETURN_IF_ERROR(co_await try_admit(session, bytes, get_time(), reservation));
+  DCFS_CO_RETURN_IF_ERROR(co_await reserve_space(bytes, TimePoint::max(), reservation));
   co_return reservation;
 }
 
-Task<Status> WriteScheduler::admit(uint64_t bytes, WriteReservation& reservation) {
+// A writer whose shard does not answer waits outside the queue, which the writers of other shards need.
+Task<Status> WriteScheduler::admit(ShardSession& session, uint64_t bytes, WriteReservation& reservation) {
   const TimePoint start = get_time();
   consume_expected_writes(bytes);
+  while (true) {
+    const Status status = co_await try_admit(session, bytes, start, reservation);
+    if (status.get_code() != ErrorCode::kWouldBlock) co_return status;
+    const ByteCharge unadmitted(unadmitted_, bytes);
+    DCFS_CO_RETURN_IF_ERROR(co_await session.wait_until_valid(get_time() + kOperationTimeout));
+  }
+}
+
+Task<Status> WriteScheduler::try_admit(const ShardSession& session, uint64_t bytes, TimePoint start,
+                                       WriteReservation& reservation) {
   if (stall_time_ > get_progress_time()) co_return make_stall_error();
   const ByteCharge unadmitted(unadmitted_, bytes);
   const Semaphore::Permit turn = co_await admission_.acquire();
-  DCFS_CO_RETURN_IF_ERROR(co_await wait_for_memory(bytes, start));
-  ByteCharge(memory_, bytes).transfer(reservation.memory_, bytes);
+  DCFS_CO_RETURN_IF_ERROR(co_await wait_for_memory(session, bytes, start));
+  charge_memory(session, bytes).transfer(reservation.memory_, bytes);
   co_return Status();
 }
 
-Status WriteScheduler::admit_at_once(uint64_t bytes, WriteReservation& reservation) {
+Task<Status> WriteScheduler::admit_holder(const ShardSession& session, uint64_t bytes, WriteReservation& reservation) {
+  const TimePoint start = get_time();
+  while (stall_time_ <= get_progress_time() && !make_memory_available(bytes, memory_limit_) &&
+         count_draining_bytes() > 0) {
+    DCFS_CO_RETURN_IF_ERROR(check_progress(start));
+    co_await room_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+  }
+  co_return admit_at_once(session, bytes, reservation);
+}
+
+Status WriteScheduler::admit_at_once(const ShardSession& session, uint64_t bytes, WriteReservation& reservation) {
   consume_expected_writes(bytes);
   if (stall_time_ > get_progress_time()) return make_stall_error();
-  ByteCharge(memory_, bytes).transfer(reservation.memory_, bytes);
+  charge_memory(session, bytes).transfer(reservation.memory_, bytes);
   return {};
 }
 
@@ -122,10 +160,12 @@ Task<Status> WriteScheduler::reserve_space(uint64_t bytes, TimePoint deadline, W
   co_return Status();
 }
 
-Task<WriteReservation> WriteScheduler::reserve_memory(uint64_t bytes) {
-  while (!(co_await wait_for_memory(bytes, get_time())).is_ok()) co_await memory_.decreased.wait();
+Task<WriteReservation> WriteScheduler::reserve_memory(const ShardSession& session, uint64_t bytes) {
+  while (!(co_await wait_for_memory(session, bytes, get_time())).is_ok()) {
+    co_await room_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+  }
   WriteReservation reservation;
-  reservation.memory_ = {memory_, bytes};
+  reservation.memory_ = charge_memory(session, bytes);
   co_return reservation;
 }
 
@@ -141,16 +181,23 @@ bool WriteScheduler::is_delaying_requests() const {
   return unadmitted_.bytes >= kMaxUnadmittedBytes ? count_sealed_bytes() > 0 : get_time() < queue_drain_deadline_;
 }
 
-Task<Status> WriteScheduler::wait_for_memory(uint64_t bytes, TimePoint start) {
+Task<Status> WriteScheduler::wait_for_memory(const ShardSession& session, uint64_t bytes, TimePoint start) {
   while (!make_memory_available(bytes, memory_limit_)) {
+    if (!session.is_valid()) co_return Status(ErrorCode::kWouldBlock, "the session has expired");
+    const uint64_t used_bytes = sum_bytes_of_valid_sessions(memory_);
+    if (used_bytes == 0 || used_bytes + bytes <= memory_limit_ / kGuaranteedShareDivisor) break;
     DCFS_CO_RETURN_IF_ERROR(check_progress(start));
     co_await room_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
   }
   co_return Status();
 }
 
+ByteCharge WriteScheduler::charge_memory(const ShardSession& session, uint64_t bytes) {
+  return {memory_.try_emplace(&session, ByteCharge::Counter{room_changed_}).first->second, bytes};
+}
+
 bool WriteScheduler::make_memory_available(uint64_t bytes, uint64_t limit) {
-  if (memory_.bytes == 0 || memory_.bytes + bytes <= limit) return true;
+  if (const uint64_t used_bytes = sum_bytes(memory_); used_bytes == 0 || used_bytes + bytes <= limit) return true;
   while (count_draining_bytes() < limit / 2 && !unsealed_files_.empty()) seal_oldest_file();
   return false;
 }
@@ -213,17 +260,9 @@ ByteCharge WriteScheduler::charge_sealed(const ShardSession& session, uint64_t b
   return {sealed_.try_emplace(&session, ByteCharge::Counter{room_changed_}).first->second, bytes};
 }
 
-uint64_t WriteScheduler::count_sealed_bytes() const {
-  uint64_t bytes = 0;
-  for (const auto& [session, sealed] : sealed_) bytes += sealed.bytes;
-  return bytes;
-}
+uint64_t WriteScheduler::count_sealed_bytes() const { return sum_bytes(sealed_); }
 
-uint64_t WriteScheduler::count_draining_bytes() const {
-  uint64_t bytes = 0;
-  for (const auto& [session, sealed] : sealed_) bytes += sealed.bytes > 0 && session->is_valid() ? sealed.bytes : 0;
-  return bytes;
-}
+uint64_t WriteScheduler::count_draining_bytes() const { return sum_bytes_of_valid_sessions(sealed_); }
 
 Status WriteScheduler::check_progress(TimePoint start) const {
   const TimePoint progress_time = std::max(start, get_progress_time());
@@ -233,7 +272,7 @@ Status WriteScheduler::check_progress(TimePoint start) const {
 Status WriteScheduler::make_stall_error() const {
   const Status& cause = writer_.get_progress().last_failure;
   const ErrorCode code = cause.get_code() == ErrorCode::kNoSpace ? ErrorCode::kNoSpace : ErrorCode::kIoError;
-  return make_error(code, "{} of buffered writes made no progress for {}{}{}", format_size(memory_.bytes),
+  return make_error(code, "{} of buffered writes made no progress for {}{}{}", format_size(sum_bytes(memory_)),
                     format_duration(timeouts::kNoProgressTimeout), cause.is_ok() ? "" : ": ", cause.get_message());
 }
 

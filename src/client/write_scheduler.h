@@ -79,15 +79,18 @@ class WriteScheduler {
   WriteScheduler(StripeWriter& writer, SpaceCredit& credit, StripeIdAllocator& stripe_ids, uint64_t memory_limit);
 
   uint64_t get_full_stripe_size() const { return writer_.get_full_stripe_size(); }
-  // Waits until `bytes` more may be buffered. More than the memory limit is admitted once nothing else is buffered.
-  Task<Result<WriteReservation>> reserve(uint64_t bytes, TimePoint space_deadline = TimePoint::max());
-  // The two steps of reserve(). The first adds to `reservation`.
-  Task<Status> admit(uint64_t bytes, WriteReservation& reservation);
+  // Waits until `bytes` more may be buffered for a file of `session`, and adds them to `reservation`. More than the
+  // memory limit is admitted once only expired sessions have buffered data.
+  Task<Status> admit(ShardSession& session, uint64_t bytes, WriteReservation& reservation);
   Task<Status> reserve_space(uint64_t bytes, TimePoint deadline, WriteReservation& reservation);
+  // Both steps, but returns kWouldBlock instead of waiting for `session`.
+  Task<Result<WriteReservation>> reserve(const ShardSession& session, uint64_t bytes);
   // Like admit(), beyond the limit.
-  Status admit_at_once(uint64_t bytes, WriteReservation& reservation);
+  Status admit_at_once(const ShardSession& session, uint64_t bytes, WriteReservation& reservation);
+  // Like admit(), for a writer whose hold other writers may be waiting for. It waits only for sealed data.
+  Task<Status> admit_holder(const ShardSession& session, uint64_t bytes, WriteReservation& reservation);
   // For data that cannot be refused: takes no space credit, and waits for memory without a timeout.
-  Task<WriteReservation> reserve_memory(uint64_t bytes);
+  Task<WriteReservation> reserve_memory(const ShardSession& session, uint64_t bytes);
   // Call it after buffering `bytes`, and before acknowledging them. Waits, in arrival order, until there is room for as
   // many again. If nothing progresses it returns too, and reserve() then fails until something does.
   Task<> pace_writer(uint64_t bytes);
@@ -129,7 +132,10 @@ class WriteScheduler {
   // Returns kWouldBlock if it lacks a stripe id while the session is not valid.
   Task<Result<std::vector<StripeWriter::StoredStripe>>> store_in_window(
       InodeId inode, BufferChain data, StripeWriter::AbandonedStripeHandler on_abandoned, ByteCharge backlog);
-  Task<Status> wait_for_memory(uint64_t bytes, TimePoint start);
+  // These two return kWouldBlock if the memory is lacking while `session` is not valid.
+  Task<Status> try_admit(const ShardSession& session, uint64_t bytes, TimePoint start, WriteReservation& reservation);
+  Task<Status> wait_for_memory(const ShardSession& session, uint64_t bytes, TimePoint start);
+  ByteCharge charge_memory(const ShardSession& session, uint64_t bytes);
   // Whether `bytes` more fit under `limit`. If not, seals partial stripes unless those in flight will free enough.
   bool make_memory_available(uint64_t bytes, uint64_t limit);
   uint64_t count_sealed_bytes() const;
@@ -148,7 +154,7 @@ class WriteScheduler {
   const uint64_t memory_limit_;
 
   Condition room_changed_;
-  ByteCharge::Counter memory_{room_changed_};
+  std::map<const ShardSession*, ByteCharge::Counter> memory_;
   std::map<const ShardSession*, ByteCharge::Counter> sealed_;
   ByteCharge::Counter backlog_{room_changed_};  // Sealed, and waiting for the window.
   Semaphore admission_{1};

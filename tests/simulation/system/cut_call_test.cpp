@@ -1,5 +1,4 @@
 // Calls that reach the client as several requests, with long delays between or within them.
-#include <gtest/gtest-spi.h>
 
 #include "simulation/system/test_client.h"
 
@@ -274,13 +273,13 @@ TEST_F(DelayedCallTest, AnAppendContinuesWhileAWriteThatWaitsForItNeedsAllMemory
   EXPECT_EQ(other_client_.read(other_handle_, 0, 2 * kFileSize), old_data_ + new_data_);
 }
 
-// Expected to fail. Such an append is not paced, so its next part waits for memory while it holds the file.
 TEST_F(DelayedCallTest, AnUninspectedAppendContinuesWhileAWriteThatWaitsForItNeedsAllMemory) {
   const FileHandle appender = client_.open(file_.attributes.inode_id(), kAppending);
   const CallContinuation call = set_thread_state<ThreadStatus::State::kRunnable>(kUncertainPart);
   ASSERT_TRUE(client_.write(appender, kFileSize, new_data_.substr(0, kCutOffset), call).is_ok());
   client_.spawn([&](FileSystem& files) -> Task<> {
-    std::ignore = co_await files.write(file_.handle, 2 * kFileSize, Buffer::copy_from(make_test_string(32 * kMiB, 3)));
+    const Buffer data = Buffer::copy_from(make_test_string(32 * kMiB, 3));
+    EXPECT_TRUE((co_await files.write(file_.handle, 2 * kFileSize, data)).is_ok());
   });
   cluster_.get_simulator().run_for(1s);
   bool is_appended = false;
@@ -289,8 +288,9 @@ TEST_F(DelayedCallTest, AnUninspectedAppendContinuesWhileAWriteThatWaitsForItNee
     is_appended = (co_await client_.get_cut_calls().write(appender, kFileSize + kCutOffset, rest, kLastPart)).is_ok();
   });
   cluster_.get_simulator().run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_appended), "is_appended");
+  EXPECT_TRUE(is_appended);
   EXPECT_TRUE(cluster_.get_simulator().run_until([&] { return client_.is_idle(); }, 2min));
+  EXPECT_EQ(other_client_.read(other_handle_, 0, 2 * kFileSize), old_data_ + new_data_);
 }
 
 TEST_F(DelayedCallTest, AHoldEndsOnceItsThreadComputes) {

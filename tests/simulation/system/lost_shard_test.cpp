@@ -69,9 +69,33 @@ TEST_P(LostShardTest, ItsBufferedWritesDoNotBlockAnAppendAboveTheMemoryLimit) {
   ASSERT_TRUE(write_parts(GetParam() ? lost_.handle : healthy_.handle, 1).is_ok());
   for (const ServerId id : choose_servers()) cluster_.crash_server(id);
   ASSERT_TRUE(client_.write(lost_.handle, 0, "kept").is_ok());
-  const Result<uint64_t> result = client_.write(handle, 0, std::string(64 * kMiB, 'x'));
-  ASSERT_EQ(result.get_code(), ErrorCode::kIoError) << "the known issue is fixed: expect success";
-  GTEST_SKIP() << "expected failure: " << result.get_status().to_string();
+  EXPECT_EQ(client_.write(handle, 0, std::string(64 * kMiB, 'x')).get_status().get_message(), "");
+  EXPECT_EQ(client_.get_attributes(healthy_.attributes.inode_id()).size(), (GetParam() ? 64 : 65) * kMiB);
+}
+
+TEST_P(LostShardTest, WritesThatHaveAllMemoryOrWaitForItBlockNoOtherFile) {
+  ASSERT_TRUE(write_parts(GetParam() ? lost_.handle : healthy_.handle, 1).is_ok());
+  const std::vector<ServerId> server_ids = choose_servers();
+  for (const ServerId id : server_ids) cluster_.crash_server(id);
+  constexpr uint64_t kWriterCount = 70;
+  for (uint64_t index = 0; index < kWriterCount; ++index) {
+    client_.spawn([this, index](FileSystem& files) -> Task<> {
+      const auto result = co_await files.write(lost_.handle, index * kMiB, Buffer::copy_from(part_));
+      EXPECT_EQ(result.get_status().get_message(), "");
+    });
+  }
+  cluster_.get_simulator().run_for(1s);
+
+  const TimePoint start_time = cluster_.get_simulator().get_time();
+  EXPECT_EQ(write_parts(healthy_.handle, 16).get_message(), "");
+  EXPECT_LT(cluster_.get_simulator().get_time() - start_time, 5s);
+  EXPECT_FALSE(client_.is_idle());
+
+  for (const ServerId id : server_ids) cluster_.start_server(id);
+  ASSERT_TRUE(cluster_.get_simulator().run_until([&] { return client_.is_idle(); }, 1min));
+  EXPECT_EQ(client_.sync(lost_.handle).get_message(), "");
+  TestClient reader(cluster_);
+  EXPECT_EQ(reader.get_attributes(lost_.attributes.inode_id()).size(), kWriterCount * kMiB);
 }
 
 }  // namespace
