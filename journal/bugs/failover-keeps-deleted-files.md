@@ -11,7 +11,8 @@ session resumes it first, so the list is never incomplete.
 **Cost.** Up to 16,384 inode ids in the record of a suspended session.
 
 **Open.** If the leader changes before the suspension, as when one machine has both, the client may have opened any file in its last moment. Only a log
-entry for each lookup would tell. Purging on a full cluster instead would destroy the open files of a client that is merely paused.
+entry for each lookup would tell. Purging on a full cluster instead would destroy the open files of a client that is merely paused. Neither was built.
+Such a client at least no longer [inherits the orphans of earlier ones](crashed-clients-inherit-orphans.md), so the space that it keeps is bounded.
 
 **Tests.** `OpenOrphanTest.AfterFailoversAClientThatWasSilentBeforeKeepsOnlyItsOwnFiles` and `AFileThatASuspendedSessionLooksUpOutlastsAFailover`.
 For the open part, `test_a_client_that_crashes_with_a_shards_leader_keeps_no_other_file`.

@@ -5,7 +5,8 @@
 - **Cause.** Its stripes waited for ids inside the window and the backlog, or for their commit as sealed data. Other writers waited for those to drain, and then recorded a stall.
 - **Fix.** A stripe that lacks an id leaves the window and the backlog once its session has expired, and nobody waits for the sealed data of an expired session.
 - **Cost.** Other files wait for up to 2.8 s. The kept writes still take their memory, so the other files have less.
-- **Open.** The tester of the client fixes (a model) found that other files still get `EIO` if such writes take all the memory for writes, or an append needs all of it. Admitting writes
-  beyond the limit would unbound a mount's memory in every outage. Making writers wait for their session before they take memory would stop a mount's request queue after 32 MiB, which is sooner than today.
-  The expected failure is `ItsBufferedWritesDoNotBlockAnAppendAboveTheMemoryLimit`.
+- **Memory.** The tester of the client fixes (a model) found that other files still got `EIO` if such writes took all the memory for writes, or an append needed all of it.
+  Memory is now counted by session. Valid sessions get an eighth of it, or one write, whatever expired ones keep, and a writer that lacks memory leaves the queue while its session is expired.
+  That can exceed the limit by as much.
+- **Open.** A mount still reads no request while 32 MiB wait for memory, for up to 25 s. Nothing was tried: reading on would take 1 MiB for each waiting thread in every outage.
 - **Test.** `LostShardTest`.
