@@ -203,4 +203,5 @@ PYBIND11_MODULE(_native, module) {
   dcfs::python::define_client(module);
   // Keeps the GIL, so that daemon threads do not run into ESHUTDOWN meanwhile.
   module.def("disconnect_all", dcfs_internal_disconnect_all);
+  module.def("disconnect_all_after_finalization", [] { Py_AtExit(dcfs_internal_disconnect_all); });
 }

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import errno
 import io
 import multiprocessing
 import operator
@@ -28,6 +29,15 @@ def _format_mode(flags: int) -> str:
     return kind + ("b+" if access == os.O_RDWR else "b")
 
 
+def _may_be_daemonic() -> bool:
+    """The parent of a daemonic process ends it with SIGTERM, as `with multiprocessing.Pool()` does.
+
+    A spawned worker imports the main module and unpickles its arguments before it knows whether it is one.
+    """
+    process = multiprocessing.current_process()
+    return process.daemon or hasattr(process, "_inheriting")
+
+
 class File(io.RawIOBase):
     """An unbuffered binary file. Reads are short only at the end of the file, and writes never. Thread-safe.
 
@@ -38,8 +48,7 @@ class File(io.RawIOBase):
     def __init__(self, connection: Connection, path: str | bytes, flags: int, mode: int) -> None:
         self._is_readable = flags & os.O_ACCMODE != os.O_WRONLY
         self._is_writable = flags & os.O_ACCMODE != os.O_RDONLY
-        # The parent of a daemonic process ends it with SIGTERM, as `with multiprocessing.Pool()` does.
-        self._syncs_on_flush = self._is_writable and multiprocessing.current_process().daemon
+        self._syncs_on_flush = self._is_writable and _may_be_daemonic()
         self.name = os.fsdecode(path)
         self.mode = _format_mode(flags)
         try:
@@ -96,8 +105,12 @@ class File(io.RawIOBase):
     def flush(self) -> None:
         if self._native.is_closed:
             raise ValueError("I/O operation on closed file")
-        if self._syncs_on_flush:
-            self._native.sync()
+        try:
+            if self._syncs_on_flush and _may_be_daemonic():
+                self._native.sync()
+        except OSError as error:
+            if error.errno != errno.ESHUTDOWN:  # A worker flushes its standard streams again after the final commit.
+                raise
 
     def fsync(self) -> None:
         """Makes the writes so far durable. close() does so too."""

@@ -6,6 +6,7 @@ the name of the target directory, or take an existing name with brackets for a p
 
 import errno
 import functools
+import inspect
 import os
 import posixpath
 import re
@@ -15,15 +16,22 @@ from glob import has_magic
 from pathlib import PurePosixPath
 from typing import Any
 
+from fsspec import AbstractFileSystem
 from fsspec.callbacks import NoOpCallback
 from fsspec.implementations import local
 
 # Older versions put a directory into an existing target only in put(), and whether or not it has a trailing slash.
 _HAS_CP_SEMANTICS = hasattr(local, "trailing_sep")
+_HAS_GLOB_DEPTH = "maxdepth" in inspect.signature(AbstractFileSystem.glob).parameters
 
 
 def list_paths(paths: Any) -> list[str]:
     return [os.fspath(path) for path in ([paths] if isinstance(paths, str | os.PathLike) else paths)]
+
+
+def convert_to_plain_path(path: str | os.PathLike[str]) -> str:
+    """Keeps a trailing slash. fsspec flattens a source of another type, and shortens "dcfs:///" to "dcfs:"."""
+    return re.sub(r"^dcfs:///*", "/", os.fspath(path))
 
 
 def remove_nested_paths(paths: list[str]) -> list[str]:
@@ -31,7 +39,7 @@ def remove_nested_paths(paths: list[str]) -> list[str]:
     return [path for path in paths if path_set.isdisjoint(PurePosixPath(path).parents)]
 
 
-def match_pattern(file_system: Any, pattern: str, **options: Any) -> list[str]:
+def match_pattern(file_system: Any, pattern: str, maxdepth: int | None = None) -> list[str]:
     """Like glob(), but a name that exists is taken literally, in any component of `pattern`."""
     path = file_system._strip_protocol(pattern)
     if not has_magic(path) or file_system.lexists(path):
@@ -40,7 +48,10 @@ def match_pattern(file_system: Any, pattern: str, **options: Any) -> list[str]:
     prefix = next(filter(file_system.lexists, literal_parents), "")
     # Older versions of glob() cannot escape a character.
     wildcard_path = re.sub(r"[*\[]", "?", prefix) + str(PurePosixPath(path)).removeprefix(prefix)
-    matches = file_system.glob(wildcard_path, detail=True, **options)
+    matches = file_system.glob(wildcard_path, detail=True, **({"maxdepth": maxdepth} if _HAS_GLOB_DEPTH else {}))
+    if maxdepth is not None and "**" in wildcard_path:
+        max_slash_count = wildcard_path.partition("**")[0].count("/") + maxdepth - 1
+        matches = {match: details for match, details in matches.items() if match.count("/") <= max_slash_count}
     return [
         match
         for match, details in matches.items()
@@ -88,7 +99,9 @@ class Transfer:
     ) -> None:
         callback = NoOpCallback() if callback is None else callback
         if self.is_single_directory(source, target):
-            transfer_directory(source, target, self.recursive, callback, **options)
+            transfer_directory(
+                convert_to_plain_path(source), convert_to_plain_path(target), self.recursive, callback, **options
+            )
             return
         pairs = self.list_pairs(source, target)
         callback.set_size(len(pairs))
@@ -99,9 +112,6 @@ class Transfer:
             else:
                 callback.branch(*pair, options)
                 transfer_file(*pair, **options)
-
-    def get_depth_option(self) -> dict[str, int]:
-        return {} if self.maxdepth is None else {"maxdepth": self.maxdepth}
 
     def is_single_directory(self, source: Any, target: Any) -> bool:
         """That case is left to fsspec, whose versions differ in whether an existing `target` gets a subdirectory.
@@ -152,7 +162,7 @@ class Transfer:
         """Keeps the order and the duplicates of a list."""
         file_system, sources = self.source_file_system, []
         for pattern in list_paths(source):
-            matches = match_pattern(file_system, pattern, **self.get_depth_option())
+            matches = match_pattern(file_system, pattern, self.maxdepth)
             existing_matches: list[str] = sorted(filter(file_system.exists, matches))
             if not existing_matches and not self.ignores_missing_sources:
                 raise FileNotFoundError(errno.ENOENT, "no path matches", pattern)

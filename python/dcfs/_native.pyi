@@ -1,6 +1,7 @@
 from collections.abc import Callable
 
 def disconnect_all() -> None: ...
+def disconnect_all_after_finalization() -> None: ...
 
 class File:
     is_closed: bool

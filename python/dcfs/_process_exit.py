@@ -75,10 +75,12 @@ def _is_forked_worker() -> bool:
 def _handle_exit() -> None:
     if not _is_forked_worker():
         return  # The process runs its atexit handlers, and ends with exit(), where libdcfs commits.
-    if _list_running_threads():
-        _start_finishing_thread()
-    else:
-        _finish_worker()
+    # A worker prints its exception after its finalizers, and sys.stderr may be a dcfs file.
+    if _list_running_threads() or sys.exception() is not None:
+        with contextlib.suppress(RuntimeError):  # The limit of threads has been reached.
+            _start_finishing_thread()
+            return
+    _finish_worker()
 
 
 class _FinalFlush:
@@ -88,6 +90,9 @@ class _FinalFlush:
     """
 
     def __del__(self) -> None:
+        # The interpreter then ends with SIGINT, not exit(). Otherwise a program that embeds it may go on using libdcfs.
+        if isinstance(getattr(sys, "last_value", None), KeyboardInterrupt):
+            _native.disconnect_all_after_finalization()
         _flush_files()
 
 

@@ -26,6 +26,7 @@ from dcfs._fsspec_mapper import register_mapper
 from dcfs._fsspec_transfers import (
     LocalFiles,
     Transfer,
+    convert_to_plain_path,
     list_paths,
     make_entry_identifier,
     match_pattern,
@@ -281,7 +282,7 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         """
         paths: set[str] = set()
         for pattern in list_paths(path):
-            matches = match_pattern(self, pattern, **({} if maxdepth is None else {"maxdepth": maxdepth}))
+            matches = match_pattern(self, pattern, maxdepth)
             if not recursive:
                 paths.update(matches)
                 continue
@@ -375,7 +376,9 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         ignores_missing_sources = recursive if on_error is None else on_error != "raise"
         transfer = Transfer(self, self, recursive, maxdepth, ignores_missing_sources)
         if transfer.is_single_directory(path1, path2):
-            super().copy(path1, path2, recursive, on_error=on_error, **options)
+            super().copy(
+                convert_to_plain_path(path1), convert_to_plain_path(path2), recursive, on_error=on_error, **options
+            )
             return
         for source, target in transfer.list_pairs(path1, path2):
             try:

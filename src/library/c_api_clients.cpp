@@ -69,6 +69,7 @@ Status connect_client(const char* config_path, dcfs_client** client) {
 }  // namespace
 
 int dcfs::library::convert_result(const Status& status) {
+  if (status.get_code() == ErrorCode::kShutDown) Connection::wait_for_disconnection();
   return status.is_ok() ? 0 : record_error(status.to_errno(), status.get_message());
 }
 

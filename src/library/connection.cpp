@@ -12,6 +12,7 @@
 #include <mutex>
 #include <set>
 #include <system_error>
+#include <thread>
 
 #include "client/scope_exit.h"
 #include "common/buffer_pool.h"
@@ -53,6 +54,7 @@ class LoopPause {
 struct ProcessState {
   std::atomic<uint64_t> generation = 0;  // The number of forks that led to this process.
   std::atomic<bool> is_exiting = false;
+  std::atomic<std::thread::id> exiting_thread;
   // Also held while a runtime is created or destroyed, which takes locks in OpenSSL and Protobuf.
   std::mutex mutex;
   std::set<ClientRuntime*> runtimes;
@@ -124,6 +126,13 @@ void reserve_memory(FileSystemOptions& options) {
   reserve_buffer_memory(limit.rlim_cur == RLIM_INFINITY ? kMinMemoryLimit : 2 * options.memory_limit);
 }
 
+// An application that uses Protobuf too shares its state, and may free that with ShutdownProtobufLibrary().
+void install_protobuf_shutdown_handler() {
+  // The handlers run in reverse order, and this call registers those of the descriptors.
+  std::ignore = proto::Attributes::descriptor();
+  google::protobuf::internal::OnShutdownRun([](const void*) { Connection::disconnect_all(); }, nullptr);
+}
+
 // The caller holds the mutex of the ProcessState.
 Result<std::unique_ptr<ClientRuntime>> start_runtime(const std::filesystem::path& config_path) {
   // The new threads inherit the mask. The application's signals belong to its own threads.
@@ -140,6 +149,8 @@ Result<std::unique_ptr<ClientRuntime>> start_runtime(const std::filesystem::path
   // After OpenSSL has registered its own handler, so that this one runs first.
   static const int exit_handler_result = std::atexit(Connection::disconnect_all);
   DCFS_CHECK(exit_handler_result == 0);
+  static std::once_flag protobuf_handler_installed;
+  std::call_once(protobuf_handler_installed, install_protobuf_shutdown_handler);
   return runtime;
 }
 
@@ -192,7 +203,9 @@ void Connection::disconnect_all() {
   const BlockingCall call;
   ProcessState& state = get_process_state();
   const std::lock_guard lock(state.mutex);
-  if (state.is_exiting.exchange(true)) return;
+  if (state.is_exiting) return;
+  state.exiting_thread = std::this_thread::get_id();
+  state.is_exiting = true;
   // First, so that no write is acknowledged after the last commit has begun.
   for (Connection* connection : state.connections) {
     connection->runtime_->get_loop().run_function([&] { connection->cancel_calls(); });
@@ -202,6 +215,12 @@ void Connection::disconnect_all() {
     if (!status.is_ok()) DCFS_LOG_ERROR("at exit: {}", status.get_message());
   }
   state.pause.emplace(state.runtimes);
+}
+
+void Connection::wait_for_disconnection() {
+  ProcessState& state = get_process_state();
+  // A signal handler can make a call on the exiting thread.
+  if (state.exiting_thread != std::this_thread::get_id()) const std::lock_guard lock(state.mutex);
 }
 
 void Connection::cancel_calls() {

@@ -16,6 +16,8 @@ class Connection {
   static Result<std::shared_ptr<Connection>> create(const std::filesystem::path& config_path);
   // Ends the calls in progress with kShutDown, commits the writes of all connections, and stops their loops.
   static void disconnect_all();
+  // Waits for a disconnect_all() in progress. A thread that gets kShutDown before that may end the process.
+  static void wait_for_disconnection();
 
   // Fails in a forked child and after exit(), where the event loop does not run. Nothing else may be called then, and
   // no object that belongs to the loop may be destroyed. The last reference to the connection leaks it.

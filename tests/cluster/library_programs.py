@@ -14,10 +14,10 @@ def run_python(cluster, source, *arguments, **options):
     return run_command(sys.executable, path, *arguments, env=environment, timeout=120, **options)
 
 
-def compile_program(source, directory):
+def compile_program(source, directory, *extra_flags):
     program = directory / "program"
     flags = [f"-I{REPOSITORY}/include", f"-L{LIBRARY.parent}", "-ldcfs", f"-Wl,-rpath,{LIBRARY.parent}"]
-    run_command("clang++-19", "-std=c++20", "-xc++", "-", "-o", program, *flags, input=source)
+    run_command("clang++-19", "-std=c++20", "-xc++", "-", "-o", program, *flags, *extra_flags, input=source)
     return program
 
 

@@ -222,3 +222,36 @@ def test_mv_refuses_a_source_with_two_targets(file_system):
     with pytest.raises(ValueError, match="twice"):
         file_system.mv(["/a", "/a"], ["/b", "/c"])
     assert file_system.ls("/") == ["/a"]
+
+
+@pytest.mark.parametrize("method_name", ["copy", "get", "put"])
+def test_a_pattern_takes_maxdepth(file_system, tmp_path, method_name):
+    local = fsspec.filesystem("file")
+    source_system = local if method_name == "put" else file_system
+    target_system = local if method_name == "get" else file_system
+    source, transfer = f"{tmp_path}/source", getattr(file_system, method_name)
+    source_system.makedirs(f"{source}/a/b")
+    source_system.pipe({f"{source}/1": b"1", f"{source}/a/2": b"2", f"{source}/a/b/3": b"3"})
+    for index, (pattern, recursive) in enumerate([("*", True), ("**", False)]):
+        transfer(f"{source}/{pattern}", f"{tmp_path}/{index}", recursive=recursive, maxdepth=2)
+        assert read_tree(target_system, f"{tmp_path}/{index}") == {"1": "1", "a/2": "2"}
+
+
+@pytest.mark.parametrize("method_name", ["copy", "get", "put"])
+def test_fsspec_gets_the_paths_of_a_directory_as_strings(file_system, tmp_path, monkeypatch, method_name):
+    """From 2023 on, it flattens the tree of any other source."""
+    calls = []
+    monkeypatch.setattr(fsspec.AbstractFileSystem, method_name, lambda _, *arguments, **__: calls.append(arguments[:2]))
+    file_system.makedirs(tmp_path)
+    getattr(file_system, method_name)(tmp_path, tmp_path / "target", recursive=True)
+    assert calls == [(str(tmp_path), f"{tmp_path}/target")]
+
+
+@pytest.mark.parametrize("method_name", ["copy", "put"])
+def test_the_url_of_the_root_is_a_target(file_system, tmp_path, method_name):
+    source_system = fsspec.filesystem("file") if method_name == "put" else file_system
+    source_system.makedirs(f"{tmp_path}/data")
+    source_system.pipe_file(f"{tmp_path}/data/shard", b"1")
+    getattr(file_system, method_name)(f"{tmp_path}/data", "dcfs:///", recursive=True)
+    assert file_system.exists("/data/shard") or file_system.exists("/shard")
+    assert not file_system.exists("/dcfs:")

@@ -3,6 +3,7 @@
 import bz2
 import gzip
 import lzma
+import signal
 
 import pytest
 from harness import DCFS, MIB, import_package, run_command
@@ -248,3 +249,106 @@ else:
     }
     contents = {path: decode(read_file(client, path)) for path, decode in decoders.items()}
     assert contents == dict.fromkeys(decoders, b"contents"), result.stderr
+
+
+FATAL_ERROR_PROGRAM = r"""
+#include <unistd.h>
+
+#include <latch>
+#include <thread>
+
+#include "dcfs/dcfs.hpp"
+
+int main(int, char** arguments) {
+  const auto* client = new dcfs::Client(arguments[1]);
+  const auto* output = new dcfs::File(client->open("/output", O_WRONLY | O_CREAT));
+  auto* started = new std::latch(1);
+  std::thread([=] {
+    try {
+      client->stat("/");
+      started->count_down();
+      while (true) client->stat("/");
+    } catch (const dcfs::Error&) {
+      _exit(0);
+    }
+  }).detach();
+  started->wait();
+  output->write(std::vector<std::byte>(100'000));
+}
+"""
+
+
+def test_exit_commits_before_another_thread_can_end_the_process_on_its_error(cluster, client, tmp_path):
+    run_command(compile_program(FATAL_ERROR_PROGRAM, tmp_path), cluster.config, timeout=60)
+    assert client.stat("/output").st_size == 100_000
+
+
+PROTOBUF_SHUTDOWN_PROGRAM = r"""
+#include <google/protobuf/stubs/common.h>
+
+#include "dcfs/dcfs.hpp"
+
+int main(int, char** arguments) {
+  const dcfs::Client client(arguments[1]);
+  const dcfs::File output = client.open("/output", O_WRONLY | O_CREAT);
+  output.write(std::vector<std::byte>(1000));
+  google::protobuf::ShutdownProtobufLibrary();
+}
+"""
+
+
+def test_the_shutdown_of_protobuf_commits_open_files(cluster, client, tmp_path):
+    run_command(compile_program(PROTOBUF_SHUTDOWN_PROGRAM, tmp_path, "-lprotobuf"), cluster.config, timeout=60)
+    assert client.stat("/output").st_size == 1000
+
+
+@pytest.mark.parametrize("start_method", ["forkserver", "spawn"])
+def test_flush_commits_a_file_that_a_pool_worker_has_opened_at_its_import(cluster, client, start_method):
+    source = """
+import dcfs, multiprocessing, sys
+log = dcfs.Client().open("/log", "a")
+
+def write_record(text):
+    print(text, end="", file=log, flush=True)
+
+if __name__ == "__main__":
+    context = multiprocessing.get_context(sys.argv[1])
+    context.set_forkserver_preload([])
+    with context.Pool(1) as pool:
+        pool.map(write_record, "pool")
+"""
+    run_python(cluster, source, start_method)
+    assert read_file(client, "/log") == b"pool"
+
+
+def test_the_standard_error_file_of_a_worker_gets_the_cause_of_its_exit(cluster):
+    source = """
+import dcfs, multiprocessing, sys
+
+def run_worker(error):
+    sys.stderr = client.open("/log", "w")
+    print("started", file=sys.stderr)
+    if error:
+        raise error
+
+client = dcfs.Client()
+for is_daemonic in False, True:
+    for error in None, RuntimeError("cause"), SystemExit("cause"):
+        worker = multiprocessing.get_context("fork").Process(target=run_worker, args=[error], daemon=is_daemonic)
+        worker.start()
+        worker.join()
+        print(worker.exitcode, client.open("/log", "r").read().split()[-1])
+"""
+    assert run_python(cluster, source).stdout.splitlines() == ["0 started", "1 cause", "1 cause"] * 2
+
+
+def test_a_keyboard_interrupt_commits_a_file_that_a_daemon_thread_refers_to(cluster, client):
+    source = """
+import dcfs, threading
+log = dcfs.Client().open("/log", "w")
+threading.Thread(target=lambda log: threading.Event().wait(), args=[log], daemon=True).start()
+log.write("contents")
+raise KeyboardInterrupt
+"""
+    assert run_python(cluster, source, check=False).returncode == -signal.SIGINT
+    assert read_file(client, "/log") == b"contents"
