@@ -32,6 +32,8 @@ Result<Identity> Identity::read_from_process() {
     return make_system_error(errno, "cannot read the supplementary groups");
   }
   DCFS_ASSIGN_OR_RETURN(identity.umask_, read_umask());
+  // Older kernels show it only to root, and Debian sets it.
+  identity.protects_symlinks_ = std::ifstream("/proc/sys/fs/protected_symlinks").get() != '0';
   return identity;
 }
 
@@ -70,6 +72,15 @@ Status Identity::check_link_source(const proto::Attributes& inode) const {
   const bool is_safe =
       S_ISREG(inode.mode()) && get_set_id_bits(inode.mode()) == 0 && check_access(inode, R_OK | W_OK).is_ok();
   return is_safe ? Status() : check_owner(inode);
+}
+
+Status Identity::check_symlink(const proto::Attributes& directory, const proto::Attributes& symlink) const {
+  const bool is_shared = (directory.mode() & S_ISVTX) && (directory.mode() & S_IWOTH);
+  const bool is_trusted = symlink.user_id() == user_id_ || symlink.user_id() == directory.user_id();
+  if (!protects_symlinks_ || !is_shared || is_trusted) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "fs.protected_symlinks forbids following a link of user {} in a sticky directory of user {}",
+                    symlink.user_id(), directory.user_id());
 }
 
 Status Identity::check_user_attribute_access(const proto::Attributes& inode, int access) const {

@@ -29,6 +29,8 @@ class Identity {
   Status check_owner(const proto::Attributes& inode) const;
   // The rule of fs.protected_hardlinks.
   Status check_link_source(const proto::Attributes& inode) const;
+  // The rule of fs.protected_symlinks, for the last component of a path, if read_from_process() has found it set.
+  Status check_symlink(const proto::Attributes& directory, const proto::Attributes& symlink) const;
   // `access` is R_OK or W_OK, for an extended attribute in the "user" namespace.
   Status check_user_attribute_access(const proto::Attributes& inode, int access) const;
   // True if this user may remove or replace only the entries of own inodes in `directory`.
@@ -49,6 +51,7 @@ class Identity {
   std::vector<gid_t> group_ids_;
   uint64_t capabilities_;
   uint32_t umask_ = 0;
+  bool protects_symlinks_ = false;
   bool is_unrestricted_ = false;  // The capabilities are all, and hold for every inode.
 };
 

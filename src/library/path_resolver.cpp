@@ -65,6 +65,7 @@ Task<Result<ResolvedPath>> resolve_path(FileSystem& file_system, const Identity&
       if (++symlink_count > kMaxSymlinkCount) {
         co_return make_error(ErrorCode::kSymlinkLoop, "the path has more than {} symbolic links", kMaxSymlinkCount);
       }
+      if (is_last) DCFS_CO_RETURN_IF_ERROR(identity.check_symlink(step.directory, *step.inode));
       rest.insert(0, step.inode->symlink_target());
       if (rest.starts_with('/')) {
         DCFS_CO_ASSIGN_OR_RETURN(step.directory,

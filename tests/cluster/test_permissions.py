@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 from harness import import_package, run_command
 from system_calls import (
+    LIBC,
     allocate_range,
     expect_errno,
     open_descriptor,
@@ -25,6 +26,7 @@ from system_calls import (
 
 pytestmark = requires_root
 
+CLONE_NEWNS = 0x20000
 USER, OTHER_USER, GROUP = 1000, 1001, 2000
 CAPABILITIES = "security.capability"
 NET_RAW_CAPABILITY = struct.pack("<5I", 0x02000001, 1 << 13, 0, 0, 0)
@@ -294,3 +296,29 @@ def test_an_owner_reaches_its_directory_through_a_rootless_overlay_after_a_chmod
             Path(f"/proc/{container.pid}/{name}").write_text(f"0 {creator_id} 1\n1 {owner_id} 1\n")
         container.communicate(b"\n")
     assert container.returncode == 0
+
+
+@pytest.mark.parametrize("is_protected", [False, True])
+def test_the_library_follows_the_symlink_protection_of_its_host(cluster, tmp_path, is_protected):
+    mount = cluster.mount()
+    (mount / "file").touch()
+    for name, mode in ("sticky", 0o1777), ("plain", 0o777):
+        (mount / name).mkdir()
+        (mount / name).chmod(mode)
+        for link_name, target, owner in ("own", "../file", 0), ("other", "../file", USER), ("parent", "..", USER):
+            (mount / name / link_name).symlink_to(target)
+            os.lchown(mount / name / link_name, owner, owner)
+    (tmp_path / "setting").write_text(f"{is_protected:d}\n")
+
+    def open_links():
+        assert LIBC.unshare(CLONE_NEWNS) == 0
+        run_command("mount", "--make-rprivate", "/")
+        run_command("mount", "--bind", tmp_path / "setting", "/proc/sys/fs/protected_symlinks")
+        with import_package().Client(cluster.config) as client:
+            for path in "/sticky/own", "/plain/other", "/sticky/parent/file":
+                client.open(path, "wb").close()
+            assert client.lstat("/sticky/other").st_uid == USER
+            with expect_errno(errno.EACCES) if is_protected else contextlib.nullcontext():
+                client.open("/sticky/other", "wb").close()
+
+    run_in_child(open_links)
