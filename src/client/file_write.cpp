@@ -102,6 +102,11 @@ Task<Status> FileWrite::admit(uint64_t length) {
   return file_.context.scheduler.admit(file_.session, length, reservation_);
 }
 
+Status FileWrite::admit_at_once(uint64_t length) {
+  DCFS_RETURN_IF_ERROR(check_writable());
+  return file_.context.scheduler.admit_at_once(length, reservation_);
+}
+
 Task<Result<uint64_t>> FileWrite::acquire_range(uint64_t offset, uint64_t length, FileWriteOptions options,
                                                 bool may_keep_hold) {
   DCFS_CO_RETURN_IF_ERROR(check_file_size(is_append() && !hold_.is_active() ? 0 : offset, length));

@@ -30,6 +30,8 @@ class FileWrite {
   // memory then, and the others need admit() after the hold's release.
   Task<Status> reserve(uint64_t length, std::optional<uint64_t> held_length = std::nullopt);
   Task<Status> admit(uint64_t length);
+  // Like admit(), beyond the limit, for bytes of a held block that reserve() has refused.
+  Status admit_at_once(uint64_t length);
   // Leases and holds `length` bytes at `offset`, or for an append the end of the file. Returns their offset. An active
   // hold is reused, and must cover them. `may_keep_hold` makes it wait for the writes that are queued.
   Task<Result<uint64_t>> acquire_range(uint64_t offset, uint64_t length, FileWriteOptions options, bool may_keep_hold);

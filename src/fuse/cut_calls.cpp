@@ -19,6 +19,9 @@ struct CutCalls::Cut {
   Task<Status> finish_request(FileWriteOptions options);
   // The call ends with a short count that includes `data`. Keeps those bytes, if that is possible without the shard.
   void keep_acknowledged_data();
+  // Adds `head`, of a request that has failed with `status`, to the held block, if that request probably belongs to the
+  // same call. It takes no space credit, because that block has some. Returns whether it did.
+  bool try_extend_held_block(const Buffer& head, const Status& status);
 
   uint64_t offset = 0;      // Where the next request starts.
   Buffer data;              // Of a write: its unbuffered bytes before `offset`. Of a read: the bytes from `offset`.
@@ -29,6 +32,7 @@ struct CutCalls::Cut {
   uint64_t request_id = 0;
   uint64_t request_length = 0;
   bool has_unannounced_size = false;
+  bool is_asynchronous = false;
   client::RangeHold hold;
   std::unique_ptr<client::FileWrite> write;
 };
@@ -89,13 +93,32 @@ void CutCalls::Cut::keep_acknowledged_data() {
   call.will_continue = false;
 }
 
+bool CutCalls::Cut::try_extend_held_block(const Buffer& head, const Status& status) {
+  // Another synchronous request would have to report these bytes, and only kNoSpace still lets them become durable.
+  const bool is_same_call = is_asynchronous || (call.has_max_length && status.get_code() == ErrorCode::kNoSpace);
+  if (!is_same_call || call.will_continue || !hold.is_active() || write->is_append() ||
+      !write->admit_at_once(head.size()).is_ok()) {
+    return false;
+  }
+  data = flatten_chain({data, head});
+  offset += head.size();
+  has_unannounced_size = true;
+  return true;
+}
+
 CutCalls::Arrival::Arrival(CutCalls& calls, InodeId inode, uint64_t thread_id, Range range, bool is_write)
     : calls_(calls), caller_(inode, thread_id), id_(++calls.last_request_id_), range_(range), is_write_(is_write) {
   Arrival* const latest = std::exchange(calls.latest_arrivals_[caller_], this);
+  const auto failed_part = calls.failed_parts_.extract(caller_);
   if (range.begin % kBlockSize == 0) return;
+  if (failed_part && failed_part.mapped().end == range.begin) {
+    previous_failure_ = failed_part.mapped().status;
+    is_asynchronous_ = failed_part.mapped().is_asynchronous;
+  }
   if (latest != nullptr && latest->is_write_ == is_write && latest->range_.end == range.begin) {
     previous_ = latest;
     latest->next_ = this;
+    is_asynchronous_ = latest->is_asynchronous_ = true;
     return;
   }
   // A later request of the thread must not end the cut before this one has used it. Appends run in order anyway.
@@ -191,7 +214,30 @@ Task<Result<uint64_t>> CutCalls::write(FileHandle handle, uint64_t offset, Buffe
   const Result<uint64_t> result =
       co_await write_request(key, *arrival, std::move(data), call, options, std::move(caller));
   file_system_.record_write(start_time, length, result.get_status());
+  if (!result.is_ok()) record_failed_part(*arrival, call, result.get_status());
   co_return result;
+}
+
+void CutCalls::record_failed_part(Arrival& arrival, const CallContinuation& call, const Status& status) {
+  if (arrival.has_stored_end_ || !call.may_continue || call.will_continue) return;
+  if (arrival.next_ != nullptr) {
+    arrival.next_->previous_failure_ = status;
+  } else if (const auto latest = latest_arrivals_.find(arrival.caller_);
+             latest != latest_arrivals_.end() && latest->second == &arrival &&
+             (arrival.is_asynchronous_ || call.has_max_length)) {
+    failed_parts_[arrival.caller_] = {arrival.range_.end, arrival.id_, arrival.is_asynchronous_, status};
+    timers_.spawn(erase_failed_part_after_call(arrival.caller_, arrival.id_, call, arrival.range_.get_length()));
+  }
+}
+
+Task<> CutCalls::erase_failed_part_after_call(std::pair<InodeId, uint64_t> caller, uint64_t request_id,
+                                              CallContinuation call, uint64_t length) {
+  CallEndDetector detector(call, length);
+  do {
+    co_await detector.wait_for_check();
+    if (!failed_parts_.contains(caller) || failed_parts_.at(caller).request_id != request_id) co_return;
+  } while (!detector.check_call_ended(file_system_.is_delaying_requests()));
+  failed_parts_.erase(caller);
 }
 
 Task<bool> CutCalls::limit_contended_append(std::unique_ptr<Cut>& cut, Arrival& arrival) {
@@ -216,6 +262,15 @@ Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer
   if (!is_continued) {
     DCFS_CO_ASSIGN_OR_RETURN(cut->write, file_system_.start_write(key.handle, cut->hold, std::move(caller)));
   }
+  cut->is_asynchronous = arrival.is_asynchronous_ |= cut->is_asynchronous;
+  Status failure = is_continued || cut->write->is_append() ? Status() : arrival.previous_failure_;
+  if (!failure.is_ok()) {
+    // The first block must stay old. The others are written, or the failure would pass on through all further calls.
+    const uint64_t skipped_length = align_up(cut->offset, kBlockSize) - cut->offset;
+    if (!call.may_continue || data.size() <= skipped_length) co_return failure;
+    cut->offset += skipped_length;
+    data = data.slice(skipped_length, data.size() - skipped_length);
+  }
   const uint64_t block_rest = is_continued ? align_up(cut->offset, kBlockSize) - cut->offset : 0;
   std::optional<uint64_t> held_length;
   if (cut->hold.is_active() && cut->write->is_append()) {
@@ -224,14 +279,19 @@ Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer
   } else if (cut->hold.is_active() && block_rest > 0) {
     held_length = std::min<uint64_t>(block_rest, data.size());
   }
-  const Status reservation_status = co_await cut->write->reserve(data.size(), held_length);
-  if (!reservation_status.is_ok()) {
-    if (!is_continued || reservation_status.get_code() != ErrorCode::kNoSpace) {
+  uint64_t short_length = 0;
+  if (const Status status = co_await cut->write->reserve(data.size(), held_length); !status.is_ok()) {
+    if (held_length && cut->try_extend_held_block(data.slice(0, *held_length), status)) short_length = *held_length;
+    arrival.has_stored_end_ = short_length == data.size();
+    if (!is_continued || status.get_code() != ErrorCode::kNoSpace) {
       cut->keep_acknowledged_data();
-      co_return reservation_status;
+      co_return status;
     }
-    // The call returns the length of its earlier requests, and their bytes do have space.
-    call.may_continue = call.will_continue = false;
+    if (!arrival.has_stored_end_) {
+      // The call returns the length of its earlier requests, and their bytes do have space.
+      call.may_continue = call.will_continue = false;
+      failure = status;
+    }
     data = {};
   }
 
@@ -256,15 +316,18 @@ Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer
     if (!rest.is_ok() && !cut->write->is_synchronous(options)) arrival.written_length_ = head_length;
     DCFS_CO_RETURN_IF_ERROR(rest);
   }
+  arrival.has_stored_end_ = cut->offset == arrival.range_.end;
   data = {};  // The payload must not stay in memory after its commit.
   if (const Status status = co_await cut->finish_request(options); !status.is_ok()) {
     // The call's result excludes this request, so dropping its bytes loses nothing.
     if (call.will_continue && cut->data.size() <= length && !cut->hold.is_active()) cut->data = {};
     co_return status;
   }
-  DCFS_CO_RETURN_IF_ERROR(reservation_status);
   if (call.will_continue || cut->hold.is_active()) store_cut(key, std::move(cut), arrival);
-  co_return offset;
+  // The kernel would turn a short count of an asynchronous call into EIO.
+  if (!arrival.is_asynchronous_) arrival.written_length_ = short_length;
+  DCFS_CO_RETURN_IF_ERROR(failure);
+  co_return *offset - short_length;
 }
 
 Task<std::unique_ptr<CutCalls::Cut>> CutCalls::take_cut(const Key& key, Arrival& arrival) {

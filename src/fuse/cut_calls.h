@@ -50,6 +50,10 @@ class CutCalls {
     Condition previous_finished_;
     std::unique_ptr<Cut> cut_;
     uint64_t written_length_ = 0;
+    bool is_asynchronous_ =
+        false;                     // It, or a request that it continues, was in progress together with an adjacent one.
+    bool has_stored_end_ = false;  // Of a write: its bytes in its last block are buffered, or in a cut.
+    Status previous_failure_;      // Of the write that ended where this one starts, and did not store its end.
   };
 
   // Returns the size of a file that the kernel has cached, if that can be read.
@@ -94,6 +98,14 @@ class CutCalls {
     auto operator<=>(const Key&) const = default;
   };
 
+  // A write that has not stored its bytes in the block at which its call may have been cut.
+  struct FailedPart {
+    uint64_t end = 0;
+    uint64_t request_id = 0;
+    bool is_asynchronous = false;
+    Status status;
+  };
+
   // Removes and returns the cut that the request continues, or else returns a new one.
   Task<std::unique_ptr<Cut>> take_cut(const Key& key, Arrival& arrival);
   // Leaves `cut` for the next request.
@@ -102,6 +114,10 @@ class CutCalls {
   Task<> erase_cut_after_call(Key key, uint64_t request_id, CallContinuation call, uint64_t length);
   Task<Result<uint64_t>> write_request(Key key, Arrival& arrival, Buffer data, CallContinuation call,
                                        FileWriteOptions options, Caller caller);
+  // Keeps the next part of an asynchronous call, which the kernel sends all the same, from writing half a block.
+  void record_failed_part(Arrival& arrival, const CallContinuation& call, const Status& status);
+  Task<> erase_failed_part_after_call(std::pair<InodeId, uint64_t> caller, uint64_t request_id, CallContinuation call,
+                                      uint64_t length);
   // Lets those who wait for an append that cannot be inspected go first. Replaces `cut` if the request starts another
   // call. Returns true if that is unknown, and the request counts as the last of its call.
   Task<bool> limit_contended_append(std::unique_ptr<Cut>& cut, Arrival& arrival);
@@ -110,6 +126,7 @@ class CutCalls {
   const KernelSizeReader read_kernel_size_;
   std::map<std::pair<InodeId, uint64_t>, Arrival*> latest_arrivals_;  // By thread id, while in progress.
   std::map<Key, std::unique_ptr<Cut>> cuts_;                          // Those between two requests.
+  std::map<std::pair<InodeId, uint64_t>, FailedPart> failed_parts_;   // By thread id, until its next request.
   std::multiset<std::pair<InodeId, uint64_t>> pending_requests_;      // With their thread ids.
   std::multiset<std::pair<InodeId, uint64_t>> exclusive_requests_;    // Likewise.
   uint64_t last_request_id_ = 0;

@@ -342,25 +342,6 @@ def test_utimes_keeps_the_write_lease_of_a_mapped_file(cluster):
 
 
 @requires_x86_64
-@pytest.mark.xfail(strict=False, reason="the part before the one that gets ENOSPC keeps its bytes in the cut block")
-def test_an_asynchronous_write_that_fills_the_cluster_tears_no_block(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create(servers=6, drive_size="64MiB")
-    mount, length = cluster.mount(), 48 * MIB
-    (mount / "spare").write_bytes(bytes(16 * MIB))
-    with open_descriptor(mount / "file", os.O_CREAT | os.O_WRONLY | os.O_DIRECT) as descriptor:
-        os.ftruncate(descriptor, 2 * length)
-        fill([mount], "large", 10 * MIB)
-        (mount / "spare").unlink()
-        with mmap.mmap(-1, length) as buffer:
-            buffer[:] = b"n" * length
-            transfer_asynchronously(descriptor, True, buffer, 512)
-    data = (mount / "file").read_bytes()
-    counts = {data.count(b"n", start, start + BLOCK_SIZE) for start in range(BLOCK_SIZE, length, BLOCK_SIZE)}
-    assert counts <= {0, BLOCK_SIZE}
-
-
-@requires_x86_64
 @pytest.mark.xfail(strict=False, reason="each asynchronous call makes the kernel discard the replies with a new size")
 def test_seek_end_follows_a_truncation_beside_asynchronous_readers_on_an_unprivileged_mount(cluster):
     second = cluster.mount()

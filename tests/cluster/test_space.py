@@ -2,6 +2,7 @@
 
 import errno
 import itertools
+import mmap
 import os
 import random
 import time
@@ -10,6 +11,8 @@ from pathlib import Path
 
 import pytest
 from harness import KIB, MIB, kill_processes, make_data, wait_until
+from system_calls import BLOCK_SIZE, open_descriptor, transfer_asynchronously
+from test_mapping_races import requires_x86_64
 
 MAX_CALL_SECONDS = 10
 MAX_RAW_BYTES_PER_LIVE_BYTE = 1.7  # See docs/space.md.
@@ -233,3 +236,21 @@ def test_a_vectored_write_that_fills_the_cluster_stores_exactly_its_short_count(
         os.fsync(file.fileno())
     assert 0 < count < sum(map(len, vectors))
     assert hash((reader / "file").read_bytes()) == hash(b"head" + b"".join(vectors)[:count])
+
+
+@requires_x86_64
+def test_an_asynchronous_write_that_fills_the_cluster_tears_no_block(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=6, drive_size="64MiB")
+    mount, length = cluster.mount(), 48 * MIB
+    (mount / "spare").write_bytes(bytes(16 * MIB))
+    with open_descriptor(mount / "file", os.O_CREAT | os.O_WRONLY | os.O_DIRECT) as descriptor:
+        os.ftruncate(descriptor, 2 * length)
+        fill([mount], "large", 10 * MIB)
+        (mount / "spare").unlink()
+        with mmap.mmap(-1, length) as buffer:
+            buffer[:] = b"n" * length
+            transfer_asynchronously(descriptor, True, buffer, 512)
+    data = (mount / "file").read_bytes()
+    counts = {data.count(b"n", start, start + BLOCK_SIZE) for start in range(BLOCK_SIZE, length, BLOCK_SIZE)}
+    assert counts <= {0, BLOCK_SIZE}

@@ -82,6 +82,85 @@ TEST(CutWriteTest, TheCutBlockHasSpaceIfTheClusterFillsBetweenTwoRequests) {
   EXPECT_EQ(client.read(handle, 0, kMiB), head);
 }
 
+// The cluster has room for a few blocks, but not for a request of kRefusedLength.
+class RefusedPartTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kRefusedLength = 16 * kMiB;
+  static constexpr CallContinuation kLongestPart{.thread_id = 1, .may_continue = true, .has_max_length = true};
+
+  RefusedPartTest() {
+    const FileHandle filler = client_.create("filler", kAppending).handle;
+    while (client_.write(filler, 0, std::string(4 * kMiB, 'f')).is_ok()) {
+    }
+    EXPECT_TRUE(client_.sync(filler).is_ok());
+  }
+
+  // Sends the requests between `offsets` at once. Returns the error and the short count of each.
+  std::vector<std::pair<ErrorCode, uint64_t>> write_parts(std::vector<uint64_t> offsets, CallContinuation call) {
+    std::vector<std::pair<ErrorCode, uint64_t>> results(offsets.size() - 1);
+    client_.run([&](FileSystem&) -> Task<bool> {
+      TaskScope requests;
+      for (size_t index = 0; index < results.size(); ++index) {
+        requests.spawn([&, index]() -> Task<> {
+          const Range range{offsets[index], offsets[index + 1]};
+          fuse::CutCalls& calls = client_.get_cut_calls();
+          fuse::CutCalls::Arrival arrival(calls, file_.attributes.inode_id(), call.thread_id, range, true);
+          co_await sleep_for(1ms);
+          const Result<uint64_t> result = co_await calls.write(
+              file_.handle, range.begin, Buffer::copy_from(std::string(range.get_length(), 'n')), call, {}, &arrival);
+          results[index] = {result.get_code(), arrival.get_written_length()};
+        });
+      }
+      co_await requests.join();
+      co_return true;
+    });
+    return results;
+  }
+  // Returns the length of the new data in each of `block_count` blocks from `offset`.
+  std::vector<uint64_t> count_new_bytes(uint64_t offset, uint64_t block_count) {
+    std::vector<uint64_t> counts(block_count);
+    for (uint64_t index = 0; index < block_count; ++index)
+      counts[index] = std::ranges::count(client_.read(file_.handle, offset + index * kBlockSize, kBlockSize), 'n');
+    return counts;
+  }
+
+  static constexpr std::pair<ErrorCode, uint64_t> kWritten{ErrorCode::kOk, 0};
+  static constexpr std::pair<ErrorCode, uint64_t> kRefused{ErrorCode::kNoSpace, 0};
+  SimulatedCluster cluster_{{.server_count = 5, .drive_size = 64 * kMiB}};
+  TestClient client_{cluster_};
+  const CreatedFile file_ = client_.create("file");
+};
+
+TEST_F(RefusedPartTest, AnAsynchronousWriteLeavesWholeBlocksOnBothSides) {
+  constexpr uint64_t kEnd = kRefusedLength + 100;
+  EXPECT_EQ(write_parts({0, kCutOffset, kEnd, kEnd + kBlockSize, kRefusedLength + 3 * kBlockSize}, kUncertainPart),
+            (std::vector{kWritten, kRefused, kRefused, kWritten}));
+  EXPECT_TRUE(client_.sync(file_.handle).is_ok());
+  EXPECT_EQ(count_new_bytes(0, 3), (std::vector<uint64_t>{kBlockSize, kBlockSize, 0}));
+  EXPECT_EQ(count_new_bytes(kRefusedLength, 3), (std::vector<uint64_t>{0, kBlockSize, kBlockSize}));
+}
+
+TEST_F(RefusedPartTest, PartsThatArriveOneAfterAnotherLeaveWholeBlocks) {
+  constexpr uint64_t kEnd = kRefusedLength + 100;
+  EXPECT_EQ(write_parts({0, kCutOffset}, kLongestPart).front(), kWritten);
+  EXPECT_EQ(write_parts({kCutOffset, kEnd}, kLongestPart).front(),
+            std::pair(ErrorCode::kNoSpace, kFileSize - kCutOffset));
+  EXPECT_EQ(write_parts({kEnd, kRefusedLength + kBlockSize}, kLastPart).front(), kRefused);
+  EXPECT_TRUE(client_.sync(file_.handle).is_ok());
+  EXPECT_EQ(client_.read(file_.handle, 0, 2 * kRefusedLength), std::string(kFileSize, 'n'));
+}
+
+TEST_F(RefusedPartTest, ASeparateCallIsNeitherStoredInPartNorRefusedForAnother) {
+  constexpr uint64_t kEnd = kRefusedLength + 100;
+  EXPECT_EQ(write_parts({0, kCutOffset}, kUncertainPart).front(), kWritten);
+  EXPECT_EQ(write_parts({kCutOffset, kEnd}, kUncertainPart).front(), kRefused);
+  EXPECT_EQ(write_parts({kEnd, kEnd + 1}, kLastPart).front(), kWritten);
+  EXPECT_EQ(count_new_bytes(kBlockSize, 1).front(), kCutOffset - kBlockSize);
+  EXPECT_EQ(write_parts({kCutOffset, kEnd}, kLongestPart).front(), kRefused);
+  cluster_.get_simulator().run_for(1s);
+  EXPECT_EQ(write_parts({kEnd, kEnd + 1}, kLastPart).front(), kWritten);
+}
+
 TEST_F(DelayedCallTest, AContinuingWriteHidesItsCutBlockAndDelaysNobody) {
   ASSERT_TRUE(write_head(kContinuingPart).is_ok());
   EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), mixed_data_);
