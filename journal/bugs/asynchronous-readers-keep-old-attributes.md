@@ -10,6 +10,4 @@
 - **Cost.** A direct read waits for those attempts, also if writes spoil them. It waits at most 250 ms, which breaks a cycle through a recall. If every attempt takes longer, the bug can return.
 - **Tests.** `test_a_truncation_is_visible_beside_asynchronous_readers` and `test_a_chmod_is_visible_beside_asynchronous_readers`. Both failed without the fix.
   With asynchronous writers instead, none of 298 seeks was wrong on root's mount.
-- **Open** without `CAP_DAC_READ_SEARCH`, where 158 of 163 seeks after a shrink were still wrong. Such a mount cannot repeat a GETATTR, and the kernel takes the version
-  before it sends the caller's, so a delay that begins at its arrival is too late. Untried: delay from the recall until the next GETATTR, which may never come.
-  `test_seek_end_follows_a_truncation_beside_asynchronous_readers_on_an_unprivileged_mount` is the expected failure.
+- **Variant** without `CAP_DAC_READ_SEARCH`, where 158 of 163 seeks after a shrink were still wrong: see [user-mount-cannot-open-its-files.md](user-mount-cannot-open-its-files.md).

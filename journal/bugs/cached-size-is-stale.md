@@ -8,7 +8,7 @@
   ([kernel-cache.md](../kernel-cache.md#sizes)).
 - **Cost.** An append to a file that is open on another mount takes 751 µs instead of 79. Eight mounts extend one file at about half the
   speed.
-- **Still open.** Paused and unprivileged mounts, and concurrent changes: see [the limits of a
+- **Still open.** Paused mounts, [some unprivileged ones](user-mount-cannot-open-its-files.md), and concurrent changes: see [the limits of a
   mount](../../docs/guarantees.md#limits-of-a-mount) and `tests/cluster/test_known_issues_earlier.py`.
 - **Tests.** `test_the_cached_size_follows_every_change_of_another_mount`,
   `test_the_position_after_an_append_includes_the_earlier_append_of_another_mount`,

@@ -104,7 +104,7 @@ Task<Status> FileWrite::admit(uint64_t length) {
 
 Status FileWrite::admit_at_once(uint64_t length) {
   DCFS_RETURN_IF_ERROR(check_writable());
-  return file_.context.scheduler.admit_at_once(length, reservation_);
+  return file_.context.scheduler.admit_at_once(file_.session, length, reservation_);
 }
 
 Task<Result<uint64_t>> FileWrite::acquire_range(uint64_t offset, uint64_t length, FileWriteOptions options,

@@ -404,7 +404,8 @@ Task<Status> FileOperations::sync_all(Request& request) {
 }
 
 Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_info file) {
-  if (file.fh == kNotifierHandle) co_return {};
+  // KernelNotifier can also have duplicated a descriptor.
+  if (file.fh == kNotifierHandle || is_own_thread(request.get_caller().pid)) co_return {};
   state_.cut_calls.end_call(inode, request.get_caller().pid);
   // The locks must be released even if the request is cancelled.
   const Future<Status> result;

@@ -14,7 +14,7 @@ namespace {
 
 // The kernel changes a size first and then locks pages, so a call that has not returned may have had its effect.
 constexpr Duration kSizeCheckInterval = 200us;
-constexpr int kNodeHandleType = 0x81;  // FILEID_INO64_GEN
+constexpr Duration kWriteCheckInterval = 5ms;
 
 template <typename Arguments>
 void send_notification(int device, fuse_notify_code code, Arguments arguments, iovec payload = {}) {
@@ -29,20 +29,9 @@ void invalidate_attributes(int device, InodeId inode) {
   send_notification(device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = inode, .off = -1});
 }
 
-// The descriptor is invalid on failure.
-UniqueDescriptor open_inode(const MountPoint& mount_point, InodeId inode, int flags) {
-  if (!mount_point.leads_to_mount()) return UniqueDescriptor();
-  // A file_handle with the node id and the generation.
-  std::array<uint32_t, 5> handle{3 * sizeof(uint32_t), kNodeHandleType, static_cast<uint32_t>(inode >> 32),
-                                 static_cast<uint32_t>(inode), 0};
-  const UniqueDescriptor root(::open(mount_point.get_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return UniqueDescriptor(
-      ::open_by_handle_at(root.get(), reinterpret_cast<file_handle*>(handle.data()), flags | O_CLOEXEC));
-}
-
 // Calls statx(2) with `sync_flag` on the inode. Returns zeros on failure.
-struct statx read_attributes(const MountPoint& mount_point, InodeId inode, int sync_flag) {
-  const UniqueDescriptor file = open_inode(mount_point, inode, O_PATH);
+struct statx read_attributes(const InodeOpener& opener, int sync_flag) {
+  const UniqueDescriptor file = opener.open(O_PATH);
   struct statx status{};
   std::ignore = ::statx(file.get(), "", AT_EMPTY_PATH | sync_flag, STATX_BASIC_STATS, &status);
   return status;
@@ -74,14 +63,18 @@ Task<> KernelNotifier::invalidate_pages(InodeId inode, Range range) {
 
 // Unlike fsync(2), it takes no lock of the inode.
 Task<bool> KernelNotifier::try_write_back_pages(InodeId inode) {
-  const auto is_written = std::make_shared<bool>(false);
-  co_await threads_->run([path = mount_point_, inode, is_written](int) {
-    const UniqueDescriptor file = open_inode(path, inode, O_RDONLY | O_NONBLOCK);
+  const auto progress = std::make_shared<JobProgress>();
+  const auto is_written = std::make_shared<std::atomic<bool>>(false);
+  start_job(*threads_, progress, [opener = make_opener(inode), is_written](int) {
+    UniqueDescriptor file = opener.duplicate_leased_descriptor();
+    if (file.get() < 0) file = opener.open(O_RDONLY | O_NONBLOCK);
     *is_written =
         ::sync_file_range(file.get(), 0, 0,
                           SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) == 0;
   });
-  co_return *is_written;
+  // The close of a duplicate waits for the inode's lock, which the caller's request may hold.
+  while (progress->is_running && !*is_written) co_await progress->finished.wait_until(get_time() + kWriteCheckInterval);
+  co_return is_written->load();
 }
 
 // The kernel locks the parent of an entry before it finds that it is no directory.
@@ -116,10 +109,10 @@ Task<bool> KernelNotifier::try_lower_size(InodeId inode, const uint64_t& max_siz
 
 Task<bool> KernelNotifier::try_refresh_attributes(InodeId inode, std::function<bool(const struct statx&)> is_expected) {
   const auto progress = std::make_shared<JobProgress>();
-  start_job(*threads_, progress, [progress, path = mount_point_, inode](int device) {
+  start_job(*threads_, progress, [progress, opener = make_opener(inode), inode](int device) {
     invalidate_attributes(device, inode);
     progress->thread_id = ::gettid();
-    read_attributes(path, inode, AT_STATX_FORCE_SYNC);
+    read_attributes(opener, AT_STATX_FORCE_SYNC);
   });
   for (bool is_running = true; is_running;) {
     is_running = progress->is_running && !co_await progress->finished.wait_until(get_time() + kSizeCheckInterval);
@@ -140,8 +133,15 @@ Task<std::optional<uint64_t>> KernelNotifier::read_cached_size(InodeId inode) {
 Task<struct statx> KernelNotifier::read_cached_attributes(InodeId inode) {
   const auto cached = std::make_shared<struct statx>();
   co_await threads_->run(
-      [path = mount_point_, inode, cached](int) { *cached = read_attributes(path, inode, AT_STATX_DONT_SYNC); });
+      [opener = make_opener(inode), cached](int) { *cached = read_attributes(opener, AT_STATX_DONT_SYNC); });
   co_return *cached;
+}
+
+InodeOpener KernelNotifier::make_opener(InodeId inode) const {
+  std::vector<uint32_t> process_ids;
+  for (auto entry = openers_->lower_bound({inode, 0}); entry != openers_->lower_bound({inode + 1, 0}); ++entry)
+    process_ids.push_back(entry->second);
+  return {mount_point_, inode, std::move(process_ids), opener_hint_};
 }
 
 }  // namespace dcfs::fuse

@@ -4,7 +4,8 @@
 
 #include "cluster/file_range.h"
 #include "common/ids.h"
-#include "fuse/mount_point.h"
+#include "fuse/caller.h"
+#include "fuse/inode_opener.h"
 #include "fuse/notifier_threads.h"
 #include "fuse/read_reply_delays.h"
 
@@ -13,14 +14,15 @@ namespace dcfs::fuse {
 // The ways to change what the kernel has cached of a file. Each does nothing if the kernel has evicted the inode.
 class KernelNotifier {
  public:
-  KernelNotifier(std::unique_ptr<NotifierThreads> threads, MountPoint mount_point)
-      : threads_(std::move(threads)), mount_point_(std::move(mount_point)) {}
+  KernelNotifier(std::unique_ptr<NotifierThreads> threads, MountPoint mount_point,
+                 std::shared_ptr<const OpenerProcessIds> openers)
+      : threads_(std::move(threads)), mount_point_(std::move(mount_point)), openers_(std::move(openers)) {}
 
   // Unmaps the pages that overlap `range`, writes back the dirty ones, and drops them. Waits for each page's lock.
   Task<> invalidate_pages(InodeId inode, Range range);
 
   // Writes back the dirty pages and keeps them, because a device may be reading into them. It opens the file, from a
-  // thread of this process. Returns false on failure, as without CAP_DAC_READ_SEARCH.
+  // thread of this process. Returns false on failure.
   Task<bool> try_write_back_pages(InodeId inode);
 
   // Takes and releases the inode's lock, and then calls `on_completion`. Recent kernels skip the lock.
@@ -30,7 +32,7 @@ class KernelNotifier {
   // Makes the cached size at least `size`. If it `keeps_replies`, they are discarded only if that changes the size.
   Task<> raise_size(InodeId inode, uint64_t size, bool keeps_replies = false);
   // Makes the kernel send GETATTR, from a thread of this process. Returns whether its cached attributes then satisfy
-  // `is_expected`. Without CAP_DAC_READ_SEARCH it does nothing, and they appear to be all zeros.
+  // `is_expected`. If InodeOpener fails, it does nothing, and they appear to be all zeros.
   Task<bool> try_refresh_attributes(InodeId inode, std::function<bool(const struct statx&)> is_expected);
   // The same for a cached size of at most `max_size`, which may change meanwhile.
   Task<bool> try_lower_size(InodeId inode, const uint64_t& max_size);
@@ -40,9 +42,12 @@ class KernelNotifier {
 
  private:
   Task<struct statx> read_cached_attributes(InodeId inode);
+  InodeOpener make_opener(InodeId inode) const;
 
   const std::unique_ptr<NotifierThreads> threads_;
   const MountPoint mount_point_;
+  const std::shared_ptr<const OpenerProcessIds> openers_;
+  const std::shared_ptr<InodeOpener::Hint> opener_hint_ = std::make_shared<InodeOpener::Hint>();
   ReadReplyDelays read_reply_delays_;
 };
 

@@ -11,9 +11,11 @@ namespace dcfs::fuse {
 
 // What the operations of one mount share to keep the kernel's view of the inodes coherent.
 struct MountState {
-  MountState(FileSystem& file_system, Channel& channel, std::unique_ptr<NotifierThreads> threads)
+  MountState(FileSystem& file_system, Channel& channel, std::unique_ptr<NotifierThreads> threads,
+             std::shared_ptr<const OpenerProcessIds> opener_ids)
       : device(channel.get_mount_point().get_device()),
-        notifier(std::move(threads), channel.get_mount_point()),
+        openers(std::move(opener_ids)),
+        notifier(std::move(threads), channel.get_mount_point(), openers),
         sizes(file_system, notifier),
         ownerships(notifier),
         truncations(file_system, channel, sizes),

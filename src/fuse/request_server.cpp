@@ -45,10 +45,10 @@ Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_sys
   std::unique_ptr<RequestServer> server(new RequestServer(file_system));
   DCFS_ASSIGN_OR_RETURN(server->channel_, Channel::mount(mount_point, fuse_options, make_callbacks(), server.get()));
   DCFS_ASSIGN_OR_RETURN(auto threads, NotifierThreads::create(server->channel_->get_descriptor()));
-  MountState& state = server->state_.emplace(file_system, *server->channel_, std::move(threads));
+  MountState& state =
+      server->state_.emplace(file_system, *server->channel_, std::move(threads), server->locks_.get_openers());
   server->names_.emplace(file_system, state);
   server->directories_.emplace(file_system, state);
-  state.openers = server->locks_.get_openers();
   server->files_.emplace(file_system, *server->channel_, server->locks_, state);
   return server;
 }

@@ -55,6 +55,10 @@ std::string read_thread_file(uint64_t thread_id, std::string_view name) {
   return {text.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))};
 }
 
+std::string read_descriptor_info(ProcessDescriptor descriptor) {
+  return read_thread_file(descriptor.process_id, fmt::format("fdinfo/{}", descriptor.number));
+}
+
 // Returns the text after `label`, or null.
 const char* find_field(const std::string& text, std::string_view label) {
   const size_t position = text.find(label);
@@ -191,6 +195,27 @@ std::map<InodeId, std::vector<ThreadDescriptor>> list_open_fuse_files(uint64_t t
     }
   }
   return files;
+}
+
+bool has_inode_number(ProcessDescriptor descriptor, InodeId inode) {
+  const std::string text = read_descriptor_info(descriptor);
+  const char* number = find_field(text, "\nino:");
+  return number != nullptr && parse_decimal(number) == inode;
+}
+
+std::vector<ProcessDescriptor> find_descriptors(uint32_t process_id, InodeId inode) {
+  std::vector<ProcessDescriptor> descriptors;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", process_id), error), end; entry != end;
+       entry.increment(error)) {
+    const ProcessDescriptor descriptor{process_id, static_cast<int>(parse_decimal(entry->path().filename().c_str()))};
+    if (has_inode_number(descriptor, inode)) descriptors.push_back(descriptor);
+  }
+  return descriptors;
+}
+
+bool has_lease(ProcessDescriptor descriptor) {
+  return find_field(read_descriptor_info(descriptor), " LEASE ") != nullptr;
 }
 
 std::optional<uint64_t> get_file_size_limit(uint64_t thread_id) {

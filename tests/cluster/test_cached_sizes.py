@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import MIB, make_data, wait_until
+from harness import DCFS, MIB, make_data, run_command, wait_until
 from system_calls import (
     BLOCK_SIZE,
     expect_errno,
@@ -200,9 +200,10 @@ def test_a_thread_in_its_next_call_after_an_attribute_change_delays_no_extension
 
 @requires_root
 @pytest.mark.parametrize("flags", [0, os.O_APPEND])
-def test_seek_end_follows_a_truncation_and_a_write_on_an_unprivileged_mount(cluster, flags):
+@pytest.mark.parametrize("capabilities", ["-dac_read_search", "-dac_read_search,-sys_ptrace"])
+def test_seek_end_follows_a_truncation_and_a_write_on_an_unprivileged_mount(cluster, flags, capabilities):
     first = cluster.mount()
-    cluster.client_command = ["setpriv", "--bounding-set=-dac_read_search", *cluster.client_command]
+    cluster.client_command = ["setpriv", f"--bounding-set={capabilities}", *cluster.client_command]
     second = cluster.mount()
     (first / "file").write_bytes(bytes(100_000))
     with open_descriptor(second / "file", os.O_WRONLY | flags) as descriptor:
@@ -210,3 +211,24 @@ def test_seek_end_follows_a_truncation_and_a_write_on_an_unprivileged_mount(clus
         for size in (6, 12):
             os.write(descriptor, b"record")
             assert os.lseek(descriptor, 0, os.SEEK_END) == size
+
+
+@requires_root
+def test_a_detached_mount_follows_a_truncation(mounts):
+    first, second = mounts
+    (first / "file").write_bytes(bytes(10_000))
+    with open_descriptor(second / "file", os.O_RDONLY) as descriptor:
+        run_command("fusermount3", "-uz", second)
+        os.truncate(first / "file", 10)
+        assert struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4))) == (10,)
+
+
+@requires_root
+def test_the_cached_size_of_an_unprivileged_mount_follows_a_truncation(cluster):
+    first = cluster.mount()
+    cluster.client_command = ["setpriv", "--bounding-set=-dac_read_search", "--inh-caps=-dac_read_search", DCFS]
+    second = cluster.mount()
+    (first / "file").write_bytes(bytes(100))
+    with open_descriptor(second / "file", os.O_RDONLY) as reader:
+        os.truncate(first / "file", 10)
+        assert get_cached_size(reader) == 10

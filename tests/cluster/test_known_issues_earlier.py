@@ -10,11 +10,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from harness import DCFS, KIB, MIB, kill_processes, make_data, run_command, wait_until
+from harness import KIB, MIB, kill_processes, make_data, run_command, wait_until
 from system_calls import (
     find_torn_block,
     open_descriptor,
-    requires_root,
     run_in_children,
     transfer_asynchronously,
 )
@@ -102,20 +101,6 @@ def test_an_asynchronous_read_on_a_paused_mount_sees_an_extension(cluster, mount
             return transfer_asynchronously(reader, False, bytearray(100), 3)
 
         assert call_after_write_during_pause(cluster, second, first / "file", b"old new", read_extension) == 4
-
-
-@requires_root
-@pytest.mark.xfail(
-    strict=True, reason="a mount without CAP_DAC_READ_SEARCH keeps its cached size after another mount's truncation"
-)
-def test_the_cached_size_of_an_unprivileged_mount_follows_a_truncation(cluster):
-    first = cluster.mount()
-    cluster.client_command = ["setpriv", "--bounding-set=-dac_read_search", "--inh-caps=-dac_read_search", DCFS]
-    second = cluster.mount()
-    (first / "file").write_bytes(bytes(100))
-    with open_descriptor(second / "file", os.O_RDONLY) as reader:
-        os.truncate(first / "file", 10)
-        assert get_cached_size(reader) == 10
 
 
 @pytest.mark.xfail(

@@ -7,10 +7,8 @@ import fcntl
 import mmap
 import os
 import random
-import signal
 import struct
 import subprocess
-import termios
 import threading
 import time
 
@@ -34,11 +32,11 @@ from system_calls import (
     try_lock,
 )
 from test_cached_names import mount_twice
+from test_cached_sizes import get_cached_size
 from test_limits import mount_with_small_memory
 from test_lock_loss import take_lock_during_pause
-from test_mapping_races import repeat_in_child, requires_x86_64, run_asynchronous_readers
+from test_mapping_races import get_lease_after_write_backs, repeat_in_child, requires_x86_64
 from test_mappings import repeat_for, run_concurrently
-from test_space import fill
 
 pytestmark = requires_root
 
@@ -123,16 +121,6 @@ def test_getcwd_follows_a_rename_by_another_mount(mounts):
         return os.getcwd()
 
     assert run_in_child(get_renamed_directory) == str(second / "new")
-
-
-@pytest.mark.xfail(strict=True, reason="a mount that was unmounted lazily no longer lowers the kernel's cached sizes")
-def test_a_detached_mount_follows_a_truncation(mounts):
-    first, second = mounts
-    (first / "file").write_bytes(bytes(10_000))
-    with open_descriptor(second / "file", os.O_RDONLY) as descriptor:
-        run_command("fusermount3", "-uz", second)
-        os.truncate(first / "file", 10)
-        assert struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4))) == (10,)
 
 
 @pytest.mark.xfail(strict=True, reason="each open directory stream keeps its names outside memory_limit")
@@ -324,40 +312,6 @@ def test_a_failed_asynchronous_write_truncates_nothing_on_a_mount_that_cannot_tr
         assert os.fstat(descriptor).st_mtime == 1000
 
 
-@pytest.mark.xfail(strict=True, reason="the mount opens a mapped file to write its pages back")
-def test_utimes_keeps_the_write_lease_of_a_mapped_file(cluster):
-    path = cluster.mount() / "file"
-
-    def get_lease_after_utimes():
-        signal.signal(signal.SIGIO, signal.SIG_IGN)
-        with open_descriptor(path, os.O_CREAT | os.O_RDWR) as descriptor:
-            os.ftruncate(descriptor, BLOCK_SIZE)
-            with mmap.mmap(descriptor, 0) as mapping:
-                mapping[0] = 1
-                fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-                os.utime(descriptor)
-                return fcntl.fcntl(descriptor, fcntl.F_GETLEASE)
-
-    assert run_in_child(get_lease_after_utimes) == fcntl.F_WRLCK
-
-
-@requires_x86_64
-@pytest.mark.xfail(strict=False, reason="each asynchronous call makes the kernel discard the replies with a new size")
-def test_seek_end_follows_a_truncation_beside_asynchronous_readers_on_an_unprivileged_mount(cluster):
-    second = cluster.mount()
-    cluster.client_command = ["setpriv", "--bounding-set=-dac_read_search", *cluster.client_command]
-    first = cluster.mount()
-    with (
-        open_descriptor(second / "file", os.O_CREAT | os.O_WRONLY) as other,
-        open_descriptor(first / "file", os.O_RDONLY) as descriptor,
-        run_asynchronous_readers(first / "file"),
-    ):
-        for count in repeat_for(10):
-            size = (100_000, 5000)[count % 2]
-            os.ftruncate(other, size)
-            assert os.lseek(descriptor, 0, os.SEEK_END) == size
-
-
 @pytest.mark.xfail(strict=True, reason="of two descriptors whose openers have exited, either passes for the lock's")
 def test_a_detached_job_is_no_holder_of_the_lost_lock_of_another_detached_job(cluster, mounts):
     paused_mount, mount = mounts
@@ -387,3 +341,21 @@ def test_the_lock_of_a_moved_directory_survives_a_failed_rename_on_a_mount_that_
             (first / "queued/job").rename(first / "running/job")
         with open_descriptor(first / "queued/job", os.O_RDONLY) as other, expect_errno(errno.EAGAIN):
             fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+@pytest.mark.xfail(strict=True, reason="a mount that can open neither handles nor descriptors lowers no cached size")
+def test_the_cached_size_follows_a_truncation_on_a_mount_that_cannot_read_descriptors(cluster):
+    first = cluster.mount()
+    cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace,-dac_read_search", *cluster.client_command]
+    second = cluster.mount()
+    (first / "file").write_bytes(bytes(100))
+    with open_descriptor(second / "file", os.O_RDONLY) as reader:
+        os.truncate(first / "file", 10)
+        assert get_cached_size(reader) == 10
+
+
+@pytest.mark.xfail(strict=True, reason="a mount that cannot trace opens a mapped file to write its pages back")
+def test_utimes_keeps_a_write_lease_on_a_mount_that_cannot_trace(cluster):
+    cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace", *cluster.client_command]
+    path = cluster.mount() / "file"
+    assert run_in_child(lambda: get_lease_after_write_backs(path)) == fcntl.F_WRLCK

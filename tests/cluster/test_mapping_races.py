@@ -2,11 +2,13 @@
 
 import contextlib
 import ctypes
+import fcntl
 import mmap
 import multiprocessing
 import os
 import platform
 import resource
+import signal
 import struct
 import threading
 import time
@@ -15,7 +17,7 @@ from pathlib import Path
 
 import pytest
 from harness import MIB, make_data, run_command, wait_until
-from system_calls import BLOCK_SIZE, LIBC, open_descriptor, requires_root, transfer_asynchronously
+from system_calls import BLOCK_SIZE, LIBC, open_descriptor, requires_root, run_in_child, transfer_asynchronously
 from test_mappings import repeat_for
 
 requires_x86_64 = pytest.mark.skipif(platform.machine() != "x86_64", reason="uses the system call numbers of x86-64")
@@ -296,7 +298,9 @@ def test_remote_truncations_of_appended_and_mapped_files_do_not_deadlock(mounts)
 
 
 @requires_root
-def test_a_read_from_a_local_disk_into_a_mapping_survives_utimes(cluster, tmp_path):
+@pytest.mark.parametrize("prefix", [[], ["setpriv", "--bounding-set=-dac_read_search"]], ids=["root", "unprivileged"])
+def test_a_read_from_a_local_disk_into_a_mapping_survives_utimes(cluster, tmp_path, prefix):
+    cluster.client_command = [*prefix, *cluster.client_command]
     data, path = make_data(128 * MIB, seed=1), cluster.mount() / "target"
     (tmp_path / "source").write_bytes(data)
     with (
@@ -381,3 +385,39 @@ def test_a_chmod_is_visible_beside_asynchronous_readers(mounts):
         for mode in [0o755, 0o644] * 30:
             (second / "file").chmod(mode)
             assert os.access(first / "file", os.X_OK) == (mode == 0o755)
+
+
+@requires_root
+@requires_x86_64
+def test_seek_end_follows_a_truncation_beside_asynchronous_readers_on_an_unprivileged_mount(cluster):
+    second = cluster.mount()
+    cluster.client_command = ["setpriv", "--bounding-set=-dac_read_search", *cluster.client_command]
+    first = cluster.mount()
+    with (
+        open_descriptor(second / "file", os.O_CREAT | os.O_WRONLY) as other,
+        open_descriptor(first / "file", os.O_RDONLY) as descriptor,
+        run_asynchronous_readers(first / "file"),
+    ):
+        for count in repeat_for(10):
+            size = (100_000, 5000)[count % 2]
+            os.ftruncate(other, size)
+            assert os.lseek(descriptor, 0, os.SEEK_END) == size
+
+
+def get_lease_after_write_backs(path):
+    signal.signal(signal.SIGIO, signal.SIG_IGN)
+    with open_descriptor(path, os.O_CREAT | os.O_RDWR) as descriptor:
+        os.ftruncate(descriptor, BLOCK_SIZE)
+        with mmap.mmap(descriptor, 0) as mapping:
+            mapping[0] = 1
+            fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            os.utime(descriptor, (1000, 1000))
+            assert LIBC.syncfs(descriptor) == 0
+            return fcntl.fcntl(descriptor, fcntl.F_GETLEASE)
+
+
+@requires_root
+def test_utimes_keeps_the_write_lease_of_a_mapped_file(cluster):
+    path = cluster.mount() / "file"
+    assert run_in_child(lambda: get_lease_after_write_backs(path)) == fcntl.F_WRLCK
+    assert (path.stat().st_mtime, path.read_bytes()[0]) == (1000, 1)

@@ -1,0 +1,15 @@
+# A user's mount kept old sizes and modes
+
+- **Found by** the client tester and the tester of the late fixes (models).
+- **Symptom.** After another client's shrink, `sendfile` padded with zeros and `FIONREAD` gave the old size. Beside asynchronous readers so did `SEEK_END`. `utimes` dropped
+  mapped pages. A mount that was unmounted lazily had the same faults.
+- **Cause.** All of these need a call of the mount on its own file, and `open_by_handle_at` needs `CAP_DAC_READ_SEARCH` and a path to the mount.
+- **Fix.** `InodeOpener` then opens `/proc/PID/fd/N` of a process that has opened the file. That needs only `PTRACE_MODE_READ`, which Yama does not restrict, and sends no request.
+  In the tester's script, with a dumpable process, none of 312 seeks was wrong.
+- **Rejected.** A hidden name that the mount looks up. A lookup takes the directory's lock, whose owner may wait for the client that waits for the size, and its reply changes
+  the attributes that the mount wants to read. It was not built.
+- **Cost.** Such a mount reads the openers' `fdinfo` once for each file, and its shrinks now take as long as on root's mount.
+- **Still open** if no opener still has the file and is dumpable: `test_the_cached_size_follows_a_truncation_on_a_mount_that_cannot_read_descriptors`. The tester's script
+  changes its user without an `execve`, so it is such a case. Nothing else lowers the size: fs/fuse has no notification for that, and `fuse_read_update_size` needs a read of a page.
+- **Tests.** `test_the_cached_size_of_an_unprivileged_mount_follows_a_truncation`, `test_a_detached_mount_follows_a_truncation` and
+  `test_seek_end_follows_a_truncation_beside_asynchronous_readers_on_an_unprivileged_mount`, which were expected failures.

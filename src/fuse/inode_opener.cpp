@@ -1,0 +1,73 @@
+#include "fuse/inode_opener.h"
+
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <set>
+
+namespace dcfs::fuse {
+namespace {
+
+constexpr int kNodeHandleType = 0x81;  // FILEID_INO64_GEN
+
+}  // namespace
+
+UniqueDescriptor InodeOpener::open(int flags) const {
+  if (UniqueDescriptor file = open_by_handle(flags); file.get() >= 0) return file;
+  UniqueDescriptor link = search_openers();
+  if (link.get() < 0 || flags == O_PATH) return link;
+  return UniqueDescriptor(::open(fmt::format("/proc/thread-self/fd/{}", link.get()).c_str(), flags | O_CLOEXEC));
+}
+
+UniqueDescriptor InodeOpener::duplicate_leased_descriptor() const {
+  // A write lease excludes other opens.
+  if (opener_process_ids_.size() != 1) return UniqueDescriptor();
+  for (const ProcessDescriptor descriptor : find_descriptors(opener_process_ids_.front(), inode_)) {
+    if (!has_lease(descriptor) || try_open_link(descriptor).get() < 0) continue;
+    const UniqueDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, descriptor.process_id, 0)));
+    UniqueDescriptor file(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), descriptor.number, 0)));
+    if (is_inode(file)) return file;
+  }
+  return UniqueDescriptor();
+}
+
+UniqueDescriptor InodeOpener::open_by_handle(int flags) const {
+  if (!mount_point_.leads_to_mount()) return UniqueDescriptor();
+  // A file_handle with the node id and the generation.
+  std::array<uint32_t, 5> handle{3 * sizeof(uint32_t), kNodeHandleType, static_cast<uint32_t>(inode_ >> 32),
+                                 static_cast<uint32_t>(inode_), 0};
+  const UniqueDescriptor root(::open(mount_point_.get_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return UniqueDescriptor(
+      ::open_by_handle_at(root.get(), reinterpret_cast<file_handle*>(handle.data()), flags | O_CLOEXEC));
+}
+
+UniqueDescriptor InodeOpener::search_openers() const {
+  if (opener_process_ids_.empty()) return UniqueDescriptor();
+  if (UniqueDescriptor link = try_open_link(hint_->load()); link.get() >= 0) return link;
+  for (const uint32_t process_id : std::set(opener_process_ids_.begin(), opener_process_ids_.end())) {
+    for (const ProcessDescriptor descriptor : find_descriptors(process_id, inode_)) {
+      UniqueDescriptor link = try_open_link(descriptor);
+      if (link.get() < 0) continue;
+      hint_->store(descriptor);
+      return link;
+    }
+  }
+  return UniqueDescriptor();
+}
+
+// The process can reuse the number at any time, so the result is checked.
+UniqueDescriptor InodeOpener::try_open_link(ProcessDescriptor descriptor) const {
+  if (!has_inode_number(descriptor, inode_)) return UniqueDescriptor();
+  const std::string path = fmt::format("/proc/{}/fd/{}", descriptor.process_id, descriptor.number);
+  UniqueDescriptor link(::open(path.c_str(), O_PATH | O_CLOEXEC));
+  return is_inode(link) ? std::move(link) : UniqueDescriptor();
+}
+
+bool InodeOpener::is_inode(const UniqueDescriptor& file) const {
+  struct statx status{};
+  return ::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) == 0 &&
+         makedev(status.stx_dev_major, status.stx_dev_minor) == mount_point_.get_device() && status.stx_ino == inode_;
+}
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <vector>
+
+#include "common/files.h"
+#include "common/ids.h"
+#include "fuse/mount_point.h"
+#include "fuse/thread_inspection.h"
+
+namespace dcfs::fuse {
+
+// Gets descriptors of one of this mount's own inodes, without a lookup. Its calls can wait for the mount's replies.
+//
+// A file handle needs CAP_DAC_READ_SEARCH, and a mount point that still leads to the mount. Otherwise it goes through a
+// descriptor that one of the file's openers still has, which needs the right to read that process's descriptor table.
+class InodeOpener {
+ public:
+  // The result of the last search, which spares the next one. The threads of a mount share it.
+  using Hint = std::atomic<ProcessDescriptor>;
+
+  InodeOpener(MountPoint mount_point, InodeId inode, std::vector<uint32_t> opener_process_ids,
+              std::shared_ptr<Hint> hint)
+      : mount_point_(std::move(mount_point)),
+        inode_(inode),
+        opener_process_ids_(std::move(opener_process_ids)),
+        hint_(std::move(hint)) {}
+
+  // The results of both are invalid on failure.
+  UniqueDescriptor open(int flags) const;
+  // If the file has a lease from F_SETLEASE, which open() could break, duplicates the descriptor of its holder. Closing
+  // the result waits for the inode's lock.
+  UniqueDescriptor duplicate_leased_descriptor() const;
+
+ private:
+  UniqueDescriptor open_by_handle(int flags) const;
+  // These two return a descriptor with O_PATH.
+  UniqueDescriptor search_openers() const;
+  UniqueDescriptor try_open_link(ProcessDescriptor descriptor) const;
+  bool is_inode(const UniqueDescriptor& file) const;
+
+  MountPoint mount_point_;
+  InodeId inode_;
+  std::vector<uint32_t> opener_process_ids_;  // One for each handle.
+  std::shared_ptr<Hint> hint_;
+};
+
+}  // namespace dcfs::fuse
