@@ -13,4 +13,8 @@
 - **Still open.** If the truncation waits for the inode's lock, the lock's owner may wait for a delayed page, so the delay ends. The early answer remains for
   that: `test_a_truncation_beside_a_write_and_a_recall_is_visible_when_it_returns`. The kernel does not repeat `ftruncate` after any error, and
   `fuse_dev_do_write` refuses `ERESTARTSYS`. The repetition without preconditions is reached only in that case, and has no test of its own.
+- **Tried** for that: `EINTR` in place of the early answer. It is honest only for a truncation that has not been sent, because one that was sent can still take effect. A build with counters
+  ran the expected failure's workload: 53 of 104 truncations were answered early, 51 of them unsent, and 31 were then missed by the other mount's `fstat`. So half of the calls would
+  fail, and the bug would remain for the others. It was not built further. **Untried:** delaying the early answer until the request has reached the shard, where later reads queue behind it.
+  That only narrows the bug, because a page read can hold the file's mutex while it waits for the recall, and the watchers learn of the size later.
 - **Tests.** `test_a_truncation_during_a_recall_is_visible_when_it_returns`, `test_a_truncation_during_a_recall_survives_a_change_of_mode`.
