@@ -18,6 +18,7 @@
 #include "common/buffer_pool.h"
 #include "common/log.h"
 #include "library/heap_exhaustion.h"
+#include "runtime/tcp/socket_address.h"
 
 namespace dcfs::library {
 namespace {
@@ -105,8 +106,9 @@ void reset_forked_child() {
 }
 
 void install_fork_handlers() {
-  // Handlers that prepare a fork run in reverse order, and a loop can pause only while the pool is not locked.
+  // Handlers that prepare a fork run in reverse order, and a loop can pause only while these two hold no lock.
   protect_buffer_pool_from_fork();
+  tcp::protect_resolvers_from_fork();
   DCFS_CHECK(pthread_atfork(prepare_fork, resume_after_fork, reset_forked_child) == 0);
 }
 

@@ -213,3 +213,50 @@ with dcfs.Client().open_raw("/lock", os.O_CREAT | os.O_RDWR) as file:
     file.write(b"record")
 """
     run_python(cluster, source)
+
+
+# The resolver stalls an event loop just before it reads the known hosts, and then blocks a lookup for good.
+FORK_DURING_LOOKUP_PROGRAM = r"""
+#include <dlfcn.h>
+#include <netdb.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <chrono>
+#include <cstdio>
+#include <thread>
+
+#include "dcfs/dcfs.hpp"
+
+std::atomic<bool> stalls_loop, blocks_lookup;
+
+extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo* hints, addrinfo** result) {
+  const bool is_numeric = hints->ai_flags & AI_NUMERICHOST;
+  if ((is_numeric ? stalls_loop : blocks_lookup).exchange(false)) is_numeric ? sleep(1) : pause();
+  return reinterpret_cast<decltype(getaddrinfo)*>(dlsym(RTLD_NEXT, "getaddrinfo"))(host, service, hints, result);
+}
+
+int main(int, char** arguments) {
+  const dcfs::Client client(arguments[1]);
+  for (std::atomic<bool>* trigger : {&stalls_loop, &blocks_lookup}) {
+    *trigger = true;
+    std::thread([=] {
+      dcfs_client* other = nullptr;
+      dcfs_connect(arguments[1], &other);
+    }).detach();
+    while (*trigger) usleep(1000);
+    const auto start_time = std::chrono::steady_clock::now();
+    if (fork() == 0) _exit(0);
+    std::printf("%f\n", std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
+  }
+  std::fflush(stdout);
+  _exit(0);
+}
+"""
+
+
+def test_fork_returns_during_the_lookup_of_a_host_name_and_first_waits_for_it(cluster, tmp_path):
+    config = cluster.config.with_name("named.toml")
+    config.write_text(cluster.config.read_text().replace("127.0.0.1:", "localhost:"))
+    output = run_command(compile_program(FORK_DURING_LOOKUP_PROGRAM, tmp_path), config, timeout=60).stdout
+    assert float(output.split()[1]) >= 0.5

@@ -4,9 +4,12 @@
 #include <resolv.h>
 
 #include <charconv>
+#include <condition_variable>
 #include <cstring>
 #include <mutex>
 #include <utility>
+
+#include "common/timeouts.h"
 
 namespace dcfs::tcp {
 namespace {
@@ -39,15 +42,39 @@ class KnownHosts {
     return position == addresses_.end() ? std::nullopt : std::optional(position->second);
   }
 
+  // Delays fork() meanwhile.
+  Result<SocketAddress> run_lookup(const AddressResolver::LookupFunction& look_up, const std::string& host) {
+    std::unique_lock lock(mutex_);
+    ++lookup_count_;
+    lock.unlock();
+    Result<SocketAddress> address = look_up(host);
+    lock.lock();
+    --lookup_count_;
+    lookup_ended_.notify_all();
+    return address;
+  }
+
  private:
-  // A child process must not inherit the mutex in its locked state.
   KnownHosts() {
-    const auto unlock = [] { get_instance().mutex_.unlock(); };
-    pthread_atfork([] { get_instance().mutex_.lock(); }, unlock, unlock);
+    const auto reset_child = [] {
+      get_instance().lookup_count_ = 0;
+      get_instance().mutex_.unlock();
+    };
+    pthread_atfork([] { get_instance().prepare_fork(); }, [] { get_instance().mutex_.unlock(); }, reset_child);
+  }
+
+  // A child process must inherit neither the mutex nor a lock of glibc's resolver in its locked state. A lookup that
+  // outlasts the timeout waits for a name server, and holds no lock meanwhile.
+  void prepare_fork() {
+    std::unique_lock lock(mutex_);
+    lookup_ended_.wait_for(lock, timeouts::kStallTimeout, [this] { return lookup_count_ == 0; });
+    std::ignore = lock.release();
   }
 
   std::mutex mutex_;
   std::map<std::string, SocketAddress> addresses_;
+  size_t lookup_count_ = 0;
+  std::condition_variable lookup_ended_;
 };
 
 Result<HostAndPort> split_address(std::string_view address) {
@@ -87,6 +114,8 @@ Result<SocketAddress> query_resolver(const std::string& host, int flags) {
 
 }  // namespace
 
+void protect_resolvers_from_fork() { KnownHosts::get_instance(); }
+
 // glibc waits 5 s for a silent name server before it asks the next, in every lookup, which is longer than any call
 // waits. So the first attempt has the shortest timeout that it supports. `_res` belongs to the calling thread.
 Result<SocketAddress> look_up_host(const std::string& host) {
@@ -123,7 +152,8 @@ Task<Result<SocketAddress>> AddressResolver::resolve_address(Address address) {
 Task<> AddressResolver::run_lookup(std::string host) {
   const Semaphore::Permit permit = co_await lookup_slots_.acquire();
   const auto result = std::make_shared<Result<SocketAddress>>(SocketAddress());
-  co_await run_blocking([result, host, look_up = look_up_] { *result = look_up(host); });
+  co_await run_blocking(
+      [result, host, look_up = look_up_] { *result = KnownHosts::get_instance().run_lookup(look_up, host); });
   if (result->is_ok()) KnownHosts::get_instance().set_address(host, **result);
   pending_lookups_.extract(host).mapped().set(*result);
 }

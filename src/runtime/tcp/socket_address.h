@@ -20,6 +20,9 @@ struct SocketAddress {
 Result<SocketAddress> resolve_address_blocking(const Address& address);
 // Asks the system's resolver, and blocks. The result has no port.
 Result<SocketAddress> look_up_host(const std::string& host);
+// Registers the fork handlers that the first lookup would. They block the event loops that resolve a name, so call it
+// before registering a handler that waits for those.
+void protect_resolvers_from_fork();
 
 // Resolves host names on worker threads. If a lookup fails or is slow, the result is the last address that any resolver
 // of this process has found for the host.
