@@ -184,7 +184,7 @@ Response<proto::SetLock> handle_request(Leadership& leadership, const proto::Set
       *response.mutable_conflict() = held->lock();
     co_return response;
   }
-  co_await wait_for_creation(leadership, request.inode_id());
+  DCFS_CO_RETURN_IF_ERROR(co_await wait_for_creation(leadership, request.inode_id()));
   const TimePoint deadline = get_time() + std::min<Duration>(request.wait_ms() * 1ms, timeouts::kMaxLongPollDuration);
   DCFS_CO_ASSIGN_OR_RETURN(const proto::Outcome outcome,
                            co_await run_mutation(leadership, request.header(), [&]() -> Task<Result<proto::Outcome>> {

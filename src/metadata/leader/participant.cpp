@@ -52,10 +52,6 @@ Task<> resolve_transaction(Leadership& leadership, proto::TransactionId id, uint
   }
 }
 
-Task<Result<Claim>> claim_all_entries(Leadership& leadership, InodeId inode_id) {
-  return leadership.claims.acquire_unless_in_doubt(inode_id, ClaimMode::kRead, {}, {.reads_all_entries = true});
-}
-
 void hold_until_finished(Leadership& leadership, const proto::PreparedRecord& record, std::vector<Claim> claims) {
   if (record.change().has_new_inode()) {
     // The coordinator publishes the entry before the inode exists here.
@@ -79,25 +75,30 @@ void recover_prepared_transactions(Leadership& leadership) {
   });
 }
 
-Task<Claim> claim_for_listing(Leadership& leadership, InodeId directory_id) {
+Task<Result<Claim>> claim_for_query(Leadership& leadership, InodeId inode_id, DirectoryAccess access) {
+  const TimePoint deadline = get_time() + timeouts::kLongCallTimeout;
   while (true) {
-    if (auto claim = co_await claim_all_entries(leadership, directory_id); claim.is_ok()) co_return *std::move(claim);
+    Result<Claim> claim = co_await leadership.claims.acquire_unless_in_doubt(inode_id, ClaimMode::kRead, {}, access);
+    if (claim.is_ok() || get_time() >= deadline) co_return std::move(claim);
     co_await sleep_for(timeouts::kMinSilenceTimeout);
   }
 }
 
 // Every path through a directory needs its attributes. A rename into it returns only once it has finished here, so the
 // attributes from before one that is in doubt are not outdated.
-Task<Claim> claim_for_attributes(Leadership& leadership, InodeId inode_id) {
-  if (auto claim = co_await claim_all_entries(leadership, inode_id); claim.is_ok()) co_return *std::move(claim);
-  co_return co_await leadership.claims.acquire(inode_id, ClaimMode::kRead);
+Task<Result<Claim>> claim_for_attributes(Leadership& leadership, InodeId inode_id) {
+  Result<Claim> claim =
+      co_await leadership.claims.acquire_unless_in_doubt(inode_id, ClaimMode::kRead, {}, {.reads_all_entries = true});
+  if (claim.is_ok()) co_return std::move(claim);
+  co_return co_await claim_for_query(leadership, inode_id);
 }
 
-Task<> wait_for_creation(Leadership& leadership, InodeId inode_id) {
+Task<Status> wait_for_creation(Leadership& leadership, InodeId inode_id) {
   if (leadership.claims.has_claim(inode_id, ClaimMode::kExclusive) &&
       !read_inode(leadership.get_state(), inode_id).is_ok()) {
-    const Claim claim = co_await leadership.claims.acquire(inode_id, ClaimMode::kRead);
+    DCFS_CO_RETURN_IF_ERROR(co_await claim_for_query(leadership, inode_id));
   }
+  co_return {};
 }
 
 Response<proto::PrepareTransaction> handle_request(Leadership& leadership,

@@ -6,11 +6,12 @@ namespace dcfs::metadata {
 
 // Claims the inodes of the transactions that an earlier leader prepared. Must precede every request.
 void recover_prepared_transactions(Leadership& leadership);
-// Waits until no change of an entry is prepared.
-Task<Claim> claim_for_listing(Leadership& leadership, InodeId directory_id);
-// The same, but it does not wait for changes of entries whose coordinator is silent.
-Task<Claim> claim_for_attributes(Leadership& leadership, InodeId inode_id);
+// Returns a read claim. Behind a transaction that is in doubt, it returns kUnavailable once the caller's attempt has
+// timed out. Otherwise abandoned requests would accumulate, and use up the admission of their connection.
+Task<Result<Claim>> claim_for_query(Leadership& leadership, InodeId inode_id, DirectoryAccess access = {});
+// The same, but it waits for all changes of entries, except those whose coordinator is silent.
+Task<Result<Claim>> claim_for_attributes(Leadership& leadership, InodeId inode_id);
 // Waits while the inode's creation is only prepared. For the requests whose claims do not wait for transactions.
-Task<> wait_for_creation(Leadership& leadership, InodeId inode_id);
+Task<Status> wait_for_creation(Leadership& leadership, InodeId inode_id);
 
 }  // namespace dcfs::metadata

@@ -67,8 +67,8 @@ Task<> wait_for_listing_turn(Leadership& leadership) {
 Response<proto::Lookup> read_state(Leadership& leadership, const proto::Lookup::Request& request) {
   const SessionId session_id = request.header().session_id();
   DCFS_CO_RETURN_IF_ERROR(check_name(request.name()));
-  const Claim claim = co_await leadership.claims.acquire(request.directory_id(), ClaimMode::kRead,
-                                                         DirectoryAccess::for_name(request.name()));
+  DCFS_CO_ASSIGN_OR_RETURN(const Claim claim, co_await claim_for_query(leadership, request.directory_id(),
+                                                                       DirectoryAccess::for_name(request.name())));
   DCFS_CO_ASSIGN_OR_RETURN(const auto directory, read_directory(leadership.get_state(), request.directory_id()));
   proto::Lookup::Response response;
   *response.mutable_directory() = leadership.lease_attributes(directory.attributes(), session_id);
@@ -89,7 +89,7 @@ Response<proto::GetAttributes> read_state(Leadership& leadership, const proto::G
   if (!request.ignores_buffered_writes() && leadership.discarding_inode_ids.contains(request.inode_id())) {
     co_await count_allocated_bytes(leadership, request.inode_id());
   }
-  const Claim claim = co_await claim_for_attributes(leadership, request.inode_id());
+  DCFS_CO_ASSIGN_OR_RETURN(const Claim claim, co_await claim_for_attributes(leadership, request.inode_id()));
   DCFS_CO_ASSIGN_OR_RETURN(const auto inode, read_inode(leadership.get_state(), request.inode_id()));
   proto::GetAttributes::Response response;
   *response.mutable_inode() = leadership.lease_attributes(inode.attributes(), session_id);
@@ -119,7 +119,7 @@ Response<proto::GetExtents> read_state(Leadership& leadership, const proto::GetE
   const SessionId session_id = request.header().session_id();
   const Range range = Range::from_proto(request.range());
   DCFS_CO_RETURN_IF_ERROR(check_range(request.range()));
-  co_await wait_for_creation(leadership, request.inode_id());
+  DCFS_CO_RETURN_IF_ERROR(co_await wait_for_creation(leadership, request.inode_id()));
   if (request.needs_read_lease()) co_return co_await read_extents_with_lease(leadership, request);
   // The range to claim depends on the size, which a truncation can reduce until the claim is admitted.
   std::optional<Claim> claim;
@@ -146,7 +146,8 @@ Response<proto::ReadDirectory> read_state(Leadership& leadership, const proto::R
   const SessionId session_id = request.header().session_id();
   const InodeId directory_id = request.directory_id();
   co_await wait_for_listing_turn(leadership);
-  const Claim claim = co_await claim_for_listing(leadership, directory_id);
+  DCFS_CO_ASSIGN_OR_RETURN(const Claim claim,
+                           co_await claim_for_query(leadership, directory_id, {.reads_all_entries = true}));
   DCFS_CO_ASSIGN_OR_RETURN(const auto directory, read_directory(leadership.get_state(), directory_id));
   proto::ReadDirectory::Response response;
   *response.mutable_directory() = leadership.lease_attributes(directory.attributes(), session_id);
@@ -237,7 +238,7 @@ Response<proto::GetExtendedAttributes> handle_request(Leadership& leadership,
                                                       const proto::GetExtendedAttributes::Request& request) {
   const InodeId inode_id = request.inode_id();
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
-  const Claim claim = co_await leadership.claims.acquire(inode_id, ClaimMode::kRead);
+  DCFS_CO_ASSIGN_OR_RETURN(const Claim claim, co_await claim_for_query(leadership, inode_id));
   const KeyValueReader& state = leadership.get_state();
   DCFS_CO_RETURN_IF_ERROR(read_inode(state, inode_id));
   proto::GetExtendedAttributes::Response response;

@@ -126,6 +126,23 @@ TEST_F(DirectoryInDoubtTest, AWaitingRemovalBlocksNoOtherName) {
   EXPECT_FALSE(removed.is_ready());
 }
 
+// A handler outlives its cancelled call, and keeps its admission.
+TEST_F(DirectoryInDoubtTest, TheLeaderEndsALookupOfThatNameAndAListing) {
+  SimulatedClient& caller = cluster.get_administrator();
+  const auto call_once = [&]<typename Method>(Method::Request request) {
+    request.mutable_header()->set_shard_id(get_owner_shard(directory_id));
+    return cluster.run(caller, [&] {
+      const Route leader = caller.cluster->get_leader_route(get_raft_group_of_shard(request.header().shard_id()));
+      return call_on_route<Method>(caller.cluster->get_endpoint(), leader, request, 1min);
+    });
+  };
+  proto::ReadDirectory::Request listing;
+  listing.set_directory_id(directory_id);
+  EXPECT_EQ(call_once.operator()<proto::ReadDirectory>(listing).get_code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(call_once.operator()<proto::Lookup>(make_lookup(directory_id, "pending")).get_code(),
+            ErrorCode::kUnavailable);
+}
+
 TEST_F(DirectoryInDoubtTest, AWaitingMoveBlocksNoOtherName) {
   const auto moved = second.start<proto::Rename>(parent_id, make_rename(parent_id, "in", kRootInode, "out"));
   expect_other_names_usable();
