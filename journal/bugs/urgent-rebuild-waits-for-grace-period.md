@@ -10,6 +10,7 @@
 - **With three or more down**, a group that lacks more members than parity covers still waited, for 10 minutes with four down, even after the unavailable files were deleted
   (the operator tester, a model). Swapping its members out would close it, and delay the return of its wide stripes after every staggered power cut. So the
   manager lists it as blocked, and the shards rewrite only its stripes that have exactly no spare piece.
-- **Cost of that.** Such stripes are rewritten during a staggered start too. One that shares its 8 MiB segment with an unavailable stripe still waits, because the copy would fail.
+- **Cost of that.** Such stripes are rewritten during a staggered start too. One that shared its 8 MiB segment with an unavailable stripe still waited, because the copy would have failed.
+  The copy now leaves the unavailable extents out (`AnUnavailableStripeHoldsBackNoOtherOfItsSegment`).
 - **Tests.** `UrgentRebuildTest`, `DeferredStripeTest`, `test_stripes_without_a_spare_are_rebuilt_at_once_while_three_servers_are_down`,
   `GroupTaskTest.SuspensionPreemptsRunningFetchesWhichLaterStartAgain`. `StartsOnceOneOfThreeLostServersReturns` required waiting stripes after 10 s. It now requires that the status counts them first, and that none is left by then.

@@ -1,6 +1,7 @@
 #include "metadata/leader/range_rewrite.h"
 
 #include <bit>
+#include <set>
 
 #include "common/timeouts.h"
 #include "metadata/leader/recall.h"
@@ -98,6 +99,23 @@ Task<Result<proto::CopyExtents::Response>> copy_extents(Leadership& leadership, 
   co_return response;
 }
 
+// A precondition of the command ReplaceExtents. A stored extent never becomes pending again.
+Task<Status> store_pending_sources(Leadership& leadership, InodeId inode_id,
+                                   const std::vector<proto::Extent>& sources) {
+  std::set<StripeId> source_ids;
+  for (const proto::Extent& source : sources) source_ids.insert(source.stripe().id());
+  const auto is_source = [&](const proto::PendingExtent& pending) {
+    return source_ids.contains(pending.extent().stripe().id());
+  };
+  while (true) {
+    const Result<proto::InodeRecord> inode = read_inode(leadership.get_state(), inode_id);
+    if (!inode.is_ok() || std::ranges::none_of(inode->pending_extents(), is_source)) co_return Status();
+    proto::ShardCommand command;
+    command.set_continue_discard_inode_id(inode_id);
+    DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
+  }
+}
+
 // The file's bytes stay the same, so a reader with the old extents would still be right: it would find their stripes
 // deleted and ask again. The recall spares it that delay. Write leases are unaffected.
 Task<Status> replace_extents(Leadership& leadership, InodeId inode_id, const std::vector<proto::Extent>& sources,
@@ -115,6 +133,7 @@ Task<Status> replace_extents(Leadership& leadership, InodeId inode_id, const std
 
 Task<Status> rewrite_extents(Leadership& leadership, InodeId inode_id, const std::vector<proto::Extent>& sources,
                              const TargetLayout& target, RewriteGoal goal) {
+  DCFS_CO_RETURN_IF_ERROR(co_await store_pending_sources(leadership, inode_id, sources));
   DCFS_CO_ASSIGN_OR_RETURN(const ServerId server, choose_copy_server(leadership.cluster.get_map()));
   auto copy_result = co_await copy_extents(leadership, server, sources, goal.traffic_class);
   if (DataRouter::is_route_failure(copy_result.get_status())) {
@@ -165,17 +184,18 @@ Task<Status> compact_range(RewriteContext& context, InodeId inode_id, Range rang
     if (std::exchange(target_epoch, map.get_epoch()) != map.get_epoch()) target = choose_target_layout(map);
     if (!target) co_return make_error(ErrorCode::kUnavailable, "too few failure domains accept writes");
 
-    const std::vector<proto::Extent> extents = list_segment_extents(leadership.get_state(), inode_id, *offset);
+    std::vector<proto::Extent> extents = list_segment_extents(leadership.get_state(), inode_id, *offset);
     offset = extents.empty() ? (segment_index + 1) * kSegmentSize : Range::from_proto(extents.back()).end;
-    const RewriteGoal goal = get_rewrite_goal(context, extents);
     const auto is_unreadable = [&](const proto::Extent& extent) {
       return count_spare_pieces(extent.stripe(), get_unreachable_slots(map, extent.stripe())) < 0;
     };
-    if (goal.is_blocked && std::ranges::any_of(extents, is_unreadable)) {
-      // Its copy would fail only after a timeout, for which the other urgent ones would wait.
-      if (first_failure.is_ok())
-        first_failure = make_error(ErrorCode::kUnavailable, "inode {} has an unavailable stripe", inode_id);
-    } else if (goal.is_blocked || should_rewrite(leadership.get_state(), extents, *target)) {
+    // An unavailable stripe would fail the copy of those that cannot wait for it.
+    if (get_rewrite_goal(context, extents).is_blocked && std::erase_if(extents, is_unreadable) > 0 &&
+        first_failure.is_ok()) {
+      first_failure = make_error(ErrorCode::kUnavailable, "inode {} has an unavailable stripe", inode_id);
+    }
+    const RewriteGoal goal = get_rewrite_goal(context, extents);
+    if (goal.is_blocked || should_rewrite(leadership.get_state(), extents, *target)) {
       uint64_t live_bytes = 0;
       for (const proto::Extent& extent : extents) live_bytes += extent.length();
       Status status =

@@ -143,7 +143,9 @@ Status commit_extents(Update& update, const proto::Commit::Request& request) {
 
 Status replace_extents(Update& update, const proto::ShardCommand::ReplaceExtents& command) {
   DCFS_ASSIGN_OR_RETURN(proto::InodeRecord inode, read_regular_file(update.get_state(), command.inode_id()));
-  // These lie outside the inode's discarded ranges, so unfinished discards do not matter.
+  // The inode's record is not stored, so it must not change. These extents lie outside its discarded ranges, and the
+  // leader has made sure that no source is pending. No copy becomes pending: together they erase at most one extent
+  // for each copy and each source, which the budget covers.
   const Extents extents = clip_to_unchanged_bytes(update, inode, command);
   DCFS_ASSIGN_OR_RETURN(const StripeRecords stripes, collect_stripes(update, command.inode_id(), extents));
   write_extents(update, inode, stripes, extents);

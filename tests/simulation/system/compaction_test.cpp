@@ -72,6 +72,32 @@ TEST_F(CompactionTest, RandomOverwritesStayWithinTheBound) {
   }
 }
 
+TEST_F(CompactionTest, AnOverwriteWhoseCoveredExtentsAreNotErasedYetSurvives) {
+  const auto create_fragmented_file = [&](const std::string& name, uint64_t extent_count, uint64_t stride) {
+    create_file(name, 1);
+    contents[name].resize(extent_count * stride + 1);
+    for (uint64_t offset = stride; offset < contents[name].size(); offset += stride) {
+      ASSERT_TRUE(client.write(handles[name], offset, "x").is_ok());
+      contents[name][offset] = 'x';
+    }
+    ASSERT_TRUE(client.sync(handles[name]).is_ok());
+  };
+  create_fragmented_file("old", 100'000, 2);
+  create_fragmented_file("file", 8192, 512);
+  // The erasure of the older file's extents comes first, and now outlasts the quiet period.
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
+    cluster.set_limits(cluster.get_server(id), {.store_syncs_per_second = 8});
+  }
+  remove_file("old");
+  run_for(2s);
+  write_and_sync("file", 256 * kKiB, 3 * kMiB);
+  write_and_sync("file", kMiB, 2 * kMiB);
+  expect_bounded_space_and_no_further_work();
+  remove_file("file");
+  run_for(kSettlingTime);
+  EXPECT_EQ(get_used_bytes(), 0);
+}
+
 TEST_F(CompactionTest, HolesStayHoles) {
   create_file("sparse", 1000);
   for (uint64_t index = 1; index < 200; ++index) write_and_sync("sparse", index * 10'000, 1000);

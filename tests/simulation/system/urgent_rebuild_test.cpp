@@ -1,4 +1,5 @@
 #include "simulation/system/operations_fixture.h"
+#include "simulation/system/test_client.h"
 
 namespace dcfs {
 namespace {
@@ -48,18 +49,24 @@ TEST_F(UrgentRebuildTest, StartsAfterAPowerCutFromWhichTwoServersDoNotReturn) {
 }
 
 // The parameter is the number of servers that are down, which is more than the parity count.
-class DeferredStripeTest : public UrgentRebuildTest, public testing::WithParamInterface<size_t> {};
+class DeferredStripeTest : public UrgentRebuildTest, public testing::WithParamInterface<size_t> {
+ protected:
+  std::vector<ServerId> crash_servers_without_replicas(size_t server_count) {
+    const ClusterStatus::Response initial_status = get_status();
+    std::vector<ServerId> down_servers;
+    for (ServerId id = 0; down_servers.size() < server_count; ++id) {
+      if (std::ranges::count(initial_status.replica_servers(), id) == 0) down_servers.push_back(id);
+    }
+    for (const ServerId id : down_servers) cluster.crash_server(id);
+    return down_servers;
+  }
+};
 
 INSTANTIATE_TEST_SUITE_P(DownCounts, DeferredStripeTest, testing::Values(3, 4));
 
 TEST_P(DeferredStripeTest, ReadableStripesGetASpareAtOnceAndTheOthersReturnWithOneServer) {
   write_files(300, 4 * kKiB);
-  const ClusterStatus::Response initial_status = get_status();
-  std::vector<ServerId> down_servers;
-  for (ServerId id = 0; down_servers.size() < GetParam(); ++id) {
-    if (std::ranges::count(initial_status.replica_servers(), id) == 0) down_servers.push_back(id);
-  }
-  for (const ServerId id : down_servers) cluster.crash_server(id);
+  const std::vector<ServerId> down_servers = crash_servers_without_replicas(GetParam());
   ASSERT_TRUE(cluster.wait_for_status([](const auto& status) { return status.deferred_stripe_count() > 0; }, 5s));
   EXPECT_TRUE(cluster.wait_for_status([](const auto& status) { return status.two_pieces_lost_count() == 0; }, 15s))
       << get_status().two_pieces_lost_count();
@@ -70,6 +77,32 @@ TEST_P(DeferredStripeTest, ReadableStripesGetASpareAtOnceAndTheOthersReturnWithO
 
   for (size_t index = 2; index < down_servers.size(); ++index) cluster.start_server(down_servers[index]);
   EXPECT_TRUE(list_unreadable_files().empty());
+}
+
+TEST_P(DeferredStripeTest, AnUnavailableStripeHoldsBackNoOtherOfItsSegment) {
+  // Holes keep compaction from joining the stripes.
+  constexpr uint64_t kStride = 32 * kKiB;
+  constexpr uint64_t kStripeCount = 200;
+  TestClient client(cluster);
+  const FileHandle handle = client.create("file").handle;
+  std::string contents;
+  for (uint64_t index = 0; index < kStripeCount; ++index) {
+    contents.resize(index * kStride);
+    contents += make_test_string(16 * kKiB, index);
+    ASSERT_TRUE(client.write(handle, index * kStride, contents.substr(index * kStride)).is_ok());
+    ASSERT_TRUE(client.sync(handle).is_ok());
+  }
+  const std::vector<ServerId> down_servers = crash_servers_without_replicas(GetParam());
+  ASSERT_TRUE(cluster.wait_for_status([](const auto& status) { return status.deferred_stripe_count() > 0; }, 5s));
+  EXPECT_TRUE(cluster.wait_for_status([](const auto& status) { return status.two_pieces_lost_count() == 0; }, 15s))
+      << get_status().two_pieces_lost_count();
+  EXPECT_GT(get_status().unavailable_count(), list_unreadable_files().size());
+
+  for (size_t index = 2; index < down_servers.size(); ++index) cluster.start_server(down_servers[index]);
+  TestClient reader(cluster);
+  const auto data = reader.run([](FileSystem& files) { return read_file(files, kRootInode, "file"); });
+  ASSERT_EQ(data.get_status().get_message(), "");
+  EXPECT_TRUE(data->get_string_view() == contents);
 }
 
 }  // namespace
