@@ -7,14 +7,17 @@
 **Fix.** The replacement of a corrupt piece is read back, and stays damaged if that fails. The drive then reads back every write, and the manager puts it on
 probation, which moves its slots. Failing the drive was rejected: one `fsck` could take down three drives whose other pieces are needed.
 In the first version the probation of the emptied drive expired, and it got slots again, as the tester of the storage fixes (a model) found. It now lasts while the last read-back has failed.
-A restart ended it too, and the refilled drive was `healthy`. A used drive that is opened empty therefore reads back its first write.
+A restart ended it too, and the refilled drive was `healthy`. A used drive therefore reads back its first write.
+That first applied only to one that was opened empty. The tester of the last fixes (a model) restarted the server while the drive still had pieces: it was refilled, and two losses made 4 of 20 files give `EIO`.
 
-**Cost.** One read for each repair of a corrupt piece. One optional field in the heartbeat. Where probation has no effect, the cluster stays `degraded` and repeats the repairs.
+A small bad range that is not remapped passed unnoticed, because the repair is written elsewhere, and corrupted the next piece there (found by reading, and then reproduced).
+An open drive now remembers the blocks of its corrupt pieces, and reads back each piece that it writes to them.
 
-**Limits.** A client's write is acknowledged even if its read-back fails, and is then a damaged piece. A small bad range that is not remapped passes unnoticed, because the repair is written elsewhere.
-The next piece in that range is corrupt until a reader or the scrub finds it.
+**Cost.** One read for each repair of a corrupt piece, for each later piece in its blocks, and for the first writes after a start. One optional field in the heartbeat. Where probation has no effect, the cluster stays `degraded` and repeats the repairs.
 
-**Open**, found by the tester of the last fixes (a model). If the server restarts while the drive still has pieces, or returns after the grace period, no write is read back.
-The drive is refilled, and two losses made 4 and 6 of 20 files give `EIO`. Reading back the first write of every used drive should fix that; it was not tried, for lack of time.
+**Limits.** A client's write is acknowledged even if its read-back fails, and is then a damaged piece. A restart forgets the bad blocks, so a drive that can read its first write
+can get corrupt pieces again, which readers and the scrub find. Storing the blocks would change the drive format.
+The probation of an emptied drive lasts until its server restarts, even if the fault has ended, and counts towards the limit of probations. That was left as it is: the status says to replace the drive.
 
-**Test.** `LatentDamageTest.ADriveThatCannotReadBackItsRepairsIsEmptiedBeforeTheClusterIsHealthy`.
+**Tests.** `LatentDamageTest`: `ADriveThatCannotReadBackItsRepairsIsEmptiedBeforeTheClusterIsHealthy`, `AnUnreadableDriveIsNotRefilledAfterARestartDuringItsProbation` and
+`ABadRangeThatIsNotRemappedLeavesNoNewPieceCorrupt`.

@@ -157,6 +157,9 @@ class JournaledPieceStore final : public PieceStore {
   }
 
   std::optional<StripeLayout> find_piece(const PieceKey& key) const override { return index_.find_layout(key); }
+  ExtentList list_extents(const PieceKey& key) const override {
+    return index_.find_location(key).value_or(PieceLocation()).extents;
+  }
   std::vector<SlotKey> list_slots() const override { return index_.list_slots(); }
   std::vector<PieceEntry> list_pieces(SlotKey slot) const override { return index_.list_pieces(slot); }
   const DriveIdentity& get_identity() const override { return identity_; }

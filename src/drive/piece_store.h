@@ -6,6 +6,7 @@
 
 #include "codec/block_set.h"
 #include "drive/block_device.h"
+#include "drive/extent.h"
 #include "drive/piece_types.h"
 #include "runtime/traffic_class.h"
 
@@ -56,6 +57,8 @@ class PieceStore {
   virtual Task<Status> forget_group(GroupId group) = 0;
 
   virtual std::optional<StripeLayout> find_piece(const PieceKey& key) const = 0;
+  // Returns the device blocks of a piece, or none if there is no such piece.
+  virtual drive::ExtentList list_extents(const PieceKey& key) const = 0;
   // Returns the slots that hold pieces, in ascending order.
   virtual std::vector<SlotKey> list_slots() const = 0;
   // Returns the pieces of `slot` in ascending order of stripe id.

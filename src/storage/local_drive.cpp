@@ -5,6 +5,13 @@
 #include "common/log.h"
 
 namespace dcfs::storage {
+namespace {
+
+auto to_interval(const drive::Extent& extent) {
+  return boost::icl::interval<uint64_t>::right_open(extent.first_block, extent.get_end_block());
+}
+
+}  // namespace
 
 // Reserves pieces from its admission until its destruction, which brings their usage up to date.
 class LocalDrive::Mutation {
@@ -14,6 +21,9 @@ class LocalDrive::Mutation {
     for (const PieceKey& key : keys) {
       drive_.mutation_numbers_.emplace(key, drive_.mutation_count_);
       old_layouts_.emplace_back(key, drive_.store_->find_piece(key));
+      if (!drive_.usage_->is_damaged(key)) continue;
+      for (const drive::Extent& extent : drive_.store_->list_extents(key))
+        drive_.suspect_blocks_ += to_interval(extent);
     }
   }
   Mutation(const Mutation&) = delete;
@@ -45,7 +55,7 @@ LocalDrive::LocalDrive(std::unique_ptr<BlockDevice> device, std::unique_ptr<Piec
   for (const SlotKey slot : store_->list_slots()) {
     for (const PieceEntry& piece : store_->list_pieces(slot)) usage_->add_piece({slot, piece.stripe}, piece.layout);
   }
-  is_unverified_ = store_->get_statistics().piece_count == 0 && store_->get_generation_marks().lineage_id != 0;
+  is_unverified_ = store_->get_generation_marks().lineage_id != 0;
 }
 
 void LocalDrive::count_journal_damage() {
@@ -82,16 +92,22 @@ Task<> LocalDrive::wait_for_slot(SlotKey slot) {
 Task<Status> LocalDrive::write_piece(PieceKey key, StripeLayout layout, StoredRange piece, IoOrigin origin) {
   DCFS_CHECK(!mutation_numbers_.contains(key));
   auto mutation = std::make_unique<Mutation>(*this, std::vector{key});
-  const bool needs_read_back = is_unverified_ || usage_->get_corruption().has_failed_read_back ||
-                               (usage_->is_damaged(key) && store_->find_piece(key));
-  Task<Status> commit =
-      needs_read_back ? commit_and_read_back(*mutation, key, piece, origin) : store_->wait_for_commit();
+  const bool is_suspect = is_unverified_ || usage_->get_corruption().has_failed_read_back ||
+                          (usage_->is_damaged(key) && store_->find_piece(key));
+  Task<Status> commit = is_suspect || !suspect_blocks_.empty()
+                            ? commit_and_read_back(*mutation, key, piece, is_suspect, origin)
+                            : store_->wait_for_commit();
   DCFS_CO_RETURN_IF_ERROR(co_await store_->stage_piece(key, layout, std::move(piece), origin));
   co_return co_await commit_mutation(std::move(mutation), std::move(commit));
 }
 
-Task<Status> LocalDrive::commit_and_read_back(Mutation& mutation, PieceKey key, StoredRange piece, IoOrigin origin) {
+Task<Status> LocalDrive::commit_and_read_back(Mutation& mutation, PieceKey key, StoredRange piece, bool is_suspect,
+                                              IoOrigin origin) {
   DCFS_CO_RETURN_IF_ERROR(co_await store_->wait_for_commit());
+  const auto has_suspect_block = [&](const drive::Extent& extent) {
+    return boost::icl::intersects(suspect_blocks_, to_interval(extent));
+  };
+  if (!is_suspect && std::ranges::none_of(store_->list_extents(key), has_suspect_block)) co_return Status();
   const Result<StoredRange> stored = co_await store_->read_piece(key, 0, piece.data.size(), origin);
   const bool is_intact = stored.is_ok() && stored->checksums == piece.checksums &&
                          stored->data.get_string_view() == piece.data.get_string_view();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/icl/interval_set.hpp>
 #include <map>
 #include <memory>
 
@@ -39,7 +40,7 @@ class LocalDrive {
   Task<> wait_for_slot(SlotKey slot);
 
   // Stores or replaces a piece, which is then no longer damaged. `key` must have no mutation. The replacement of a
-  // corrupt piece is read back, and stays damaged if that fails.
+  // corrupt piece is read back, like any piece in the blocks of an earlier one, and is damaged if that fails.
   Task<Status> write_piece(PieceKey key, StripeLayout layout, StoredRange piece, IoOrigin origin);
   // Deletes the pieces and forgets their damage. Skips those that have a mutation.
   Task<Status> delete_pieces(std::vector<PieceKey> keys);
@@ -47,8 +48,10 @@ class LocalDrive {
  private:
   class Mutation;
 
-  // Waits for the commit of the staged `piece`, and marks `mutation` as damaged unless the drive returns that piece.
-  Task<Status> commit_and_read_back(Mutation& mutation, PieceKey key, StoredRange piece, IoOrigin origin);
+  // Waits for the commit of the staged `piece`. If `is_suspect` or it has a suspect block, marks `mutation` as damaged
+  // unless the drive returns that piece.
+  Task<Status> commit_and_read_back(Mutation& mutation, PieceKey key, StoredRange piece, bool is_suspect,
+                                    IoOrigin origin);
   // Runs `operation` to its end even if the caller is cancelled, and then ends `mutation`.
   Task<Status> commit_mutation(std::unique_ptr<Mutation> mutation, Task<Status> operation);
 
@@ -57,9 +60,10 @@ class LocalDrive {
   const std::shared_ptr<SlotUsageTable> usage_ = std::make_shared<SlotUsageTable>();
   std::map<PieceKey, uint64_t> mutation_numbers_;  // Of the running mutations.
   uint64_t mutation_count_ = 0;
-  // It has served before and was opened empty, perhaps because it could not read its pieces. No scrub would show that,
-  // so its first write is read back.
+  // It has served before, and may have been unable to read its writes then. So its first write is read back.
   bool is_unverified_ = false;
+  // Those that corrupt pieces had. A drive may not remap a bad block when it is written again.
+  boost::icl::interval_set<uint64_t> suspect_blocks_;
   Condition mutation_ended_;
   TaskScope scope_;
 };

@@ -129,7 +129,6 @@ TEST_F(LatentDamageTest, ADriveThatCannotReadBackItsRepairsIsEmptiedBeforeTheClu
   EXPECT_THAT(list_unreadable_files(), IsEmpty());
 }
 
-// A known issue in README.md: a drive that is opened with pieces reads back no write.
 TEST_F(LatentDamageTest, AnUnreadableDriveIsNotRefilledAfterARestartDuringItsProbation) {
   write_files(12, 8 * kMiB);
   const drive::Extent area = drive::create_superblock({"", 0, 1}, kDriveSize / kBlockSize)->geometry.get_data_area();
@@ -145,9 +144,19 @@ TEST_F(LatentDamageTest, AnUnreadableDriveIsNotRefilledAfterARestartDuringItsPro
   write_files(4, 8 * kMiB);
   ASSERT_TRUE(cluster.wait_until_healthy());
   for (const ServerId id : {0, 1}) cluster.crash_server(id);
-  const size_t unreadable_file_count = list_unreadable_files().size();
-  ASSERT_GT(unreadable_file_count, 0) << "the known issue is fixed: expect no unreadable file";
-  GTEST_SKIP() << "expected failure: " << unreadable_file_count << " files are unreadable";
+  EXPECT_THAT(list_unreadable_files(), IsEmpty());
+}
+
+TEST_F(LatentDamageTest, ABadRangeThatIsNotRemappedLeavesNoNewPieceCorrupt) {
+  write_files(12, 8 * kMiB);
+  const drive::Extent area = drive::create_superblock({"", 0, 1}, kDriveSize / kBlockSize)->geometry.get_data_area();
+  get_drive(11).set_unreadable_range(area.first_block * kBlockSize, (area.first_block + 1) * kBlockSize);
+  EXPECT_EQ(run_fsck().corrupt_piece_count, 1);
+  run_for(10s);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  write_files(4, 8 * kMiB);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  EXPECT_EQ(run_fsck().corrupt_piece_count, 0);
 }
 
 TEST_F(LatentDamageTest, JournalsThatAreDamagedWhileAllServersAreOffLoseNothing) {
