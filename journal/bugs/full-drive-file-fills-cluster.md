@@ -8,6 +8,9 @@
 
 The first version charged only the stored bytes. The tester of the storage fixes (a model) found that twelve servers then used up their reserve, and could not rebuild one more loss.
 
+The check before a drain or a code change had its own copy of the old figure (a lead of the tester of the last fixes, a model). It charged such a drive's free bytes even for
+the drain of that drive, and refused it. Both now use one function.
+
 **Cost.** One optional field in the heartbeat, and one in the status.
 
 **Test.** `ExhaustedDriveTest`.

@@ -155,7 +155,7 @@ Status Controller::check_code(const ClusterSettings& settings) {
     return {};
   }
   DCFS_RETURN_IF_ERROR(check_reports());
-  return space_.check_budget(compute_budget(topology_, settings))
+  return space_.check_budget(topology_, settings)
       .add_context(fmt::format("with the code {}+{}", settings.data_piece_count, settings.parity_piece_count));
 }
 

@@ -71,7 +71,7 @@ Status check_drain(const ClusterView& view, std::span<const DriveId> drives) {
                       "first, and after the compaction replace any metadata backup, which pins them",
                       remainder.domain_count, max_width);
   }
-  return view.space.check_budget(remainder.budget).add_context("on the other drives");
+  return view.space.check_budget(remainder, view.state.get_settings()).add_context("on the other drives");
 }
 
 Status check_no_replicas(const ManagerState& state, ServerId server) {

@@ -112,25 +112,29 @@ double SpaceAllocator::sum_stored_bytes() const {
   return std::max(0.0, used_bytes) + monitor_.get_totals().lost_bytes + monitor_.get_totals().leaving_bytes;
 }
 
-double SpaceAllocator::sum_unusable_bytes() const {
+double SpaceAllocator::sum_unusable_bytes(const Topology& topology) const {
   double unusable_bytes = 0;
   for (const DriveId drive : exhausted_drives_) {
-    if (std::ranges::binary_search(topology_.up_drives, drive))
-      unusable_bytes += subtract_saturating(topology_.drives[drive - 1].capacity_bytes, *get_used_bytes(drive));
+    if (std::ranges::binary_search(topology.up_drives, drive))
+      unusable_bytes += subtract_saturating(topology.drives[drive - 1].capacity_bytes, *get_used_bytes(drive));
   }
   return unusable_bytes;
 }
 
 // Exhausted drives leave at least as much as their loss would, for which the reserve was kept.
-double SpaceAllocator::compute_budgeted_free_bytes() const {
-  const double stored_bytes = sum_stored_bytes();
-  const double unusable_bytes = sum_unusable_bytes();
+double SpaceAllocator::compute_budgeted_free_bytes(const Topology& topology, const ClusterSettings& settings,
+                                                   double stored_bytes) const {
+  const double unusable_bytes = sum_unusable_bytes(topology);
   const std::vector<placement::ShapeUsage> shapes = list_shapes(stored_bytes);
-  const double free_bytes = topology_.budget.get_free_bytes(stored_bytes + unusable_bytes, shapes);
+  const double free_bytes = compute_budget(topology, settings).get_free_bytes(stored_bytes + unusable_bytes, shapes);
   if (unusable_bytes == 0) return free_bytes;
-  Topology others = compute_topology(state_, std::vector(exhausted_drives_.begin(), exhausted_drives_.end()));
+  std::vector excluded_drives(exhausted_drives_.begin(), exhausted_drives_.end());
+  for (const placement::DriveProperties& drive : topology.drives) {
+    if (drive.capacity_bytes != topology_.drives[drive.id - 1].capacity_bytes) excluded_drives.push_back(drive.id);
+  }
+  Topology others = compute_topology(state_, excluded_drives);
   for (const DriveId drive : exhausted_drives_) others.impaired_domains.insert(others.drives[drive - 1].domain);
-  return std::max(free_bytes, compute_budget(others, state_.get_settings()).get_free_bytes(stored_bytes, shapes));
+  return std::max(free_bytes, compute_budget(others, settings).get_free_bytes(stored_bytes, shapes));
 }
 
 std::vector<placement::ShapeUsage> SpaceAllocator::list_shapes(double raw_bytes) const {
@@ -155,15 +159,14 @@ GroupMonitor::Shape SpaceAllocator::get_write_shape() const {
   return write_shape;
 }
 
-Status SpaceAllocator::check_budget(const placement::SpaceBudget& budget) const {
-  double raw_bytes = sum_stored_bytes() + sum_unusable_bytes();
+Status SpaceAllocator::check_budget(const Topology& topology, const ClusterSettings& settings) const {
+  double raw_bytes = sum_stored_bytes();
   for (const auto& [client, credit] : credits_) raw_bytes += credit.reserved_bytes;
-  const std::vector<placement::ShapeUsage> shapes = list_shapes(raw_bytes);
-  const double free_bytes = budget.get_free_bytes(raw_bytes, shapes);
-  if (free_bytes >= std::min(0.0, topology_.budget.get_free_bytes(raw_bytes, shapes))) return {};
+  const double free_bytes = compute_budgeted_free_bytes(topology, settings, raw_bytes);
+  if (free_bytes >= std::min(0.0, compute_budgeted_free_bytes(topology_, state_.get_settings(), raw_bytes))) return {};
   return make_error(ErrorCode::kNoSpace,
                     "only {} of files would fit beside the rebuild reserve, which is {} too little",
-                    format_size(budget.get_total_bytes()), format_size(-free_bytes));
+                    format_size(compute_budget(topology, settings).get_total_bytes()), format_size(-free_bytes));
 }
 
 Status SpaceAllocator::refresh() {
@@ -210,7 +213,8 @@ Status SpaceAllocator::refresh() {
   reference_fill_ = std::max(mean_fill, width == 0 ? 0 : domain_fills[width - 1]);
   data_fraction_ = get_data_fraction(get_write_shape());
   const double free_file_bytes =
-      std::min(compute_budgeted_free_bytes(), topology_.budget.get_writable_bytes(domain_free_bytes));
+      std::min(compute_budgeted_free_bytes(topology_, state_.get_settings(), sum_stored_bytes()),
+               topology_.budget.get_writable_bytes(domain_free_bytes));
   free_bytes_ = std::max(0.0, free_file_bytes / data_fraction_);
   if (free_bytes_ > free_bytes_at_refusal_) free_bytes_at_refusal_ = 0;
   // A task can end before a heartbeat shows its pieces on the destination.

@@ -40,8 +40,9 @@ class SpaceAllocator {
   // Returns the raw bytes that a rebuild may still write to `drive`, which includes its reserve.
   uint64_t get_rebuild_room(DriveId drive) const;
 
-  // Returns kNoSpace if what is stored or has credit would not fit in `budget`, and fits better in the present one.
-  Status check_budget(const placement::SpaceBudget& budget) const;
+  // Returns kNoSpace if what is stored or has credit would not fit in the budget of `topology` and `settings`, and
+  // fits better in the present one.
+  Status check_budget(const Topology& topology, const ClusterSettings& settings) const;
 
   // These return kUnavailable while too few drives have reported.
   Result<proto::AcquireSpaceCredit::Response> acquire_credit(const proto::AcquireSpaceCredit::Request& request);
@@ -75,10 +76,11 @@ class SpaceAllocator {
   // Includes the bytes that a rebuild or a drain has yet to move to the drives in service, and not the old copies of
   // `recent_moves_`.
   double sum_stored_bytes() const;
-  // Returns the free bytes of `exhausted_drives_`.
-  double sum_unusable_bytes() const;
-  // Returns the file bytes that may be added beside the rebuild reserve.
-  double compute_budgeted_free_bytes() const;
+  // Returns the free bytes of those `exhausted_drives_` that are in service in `topology`.
+  double sum_unusable_bytes(const Topology& topology) const;
+  // Returns the file bytes that may be added to the raw `stored_bytes` beside the rebuild reserve.
+  double compute_budgeted_free_bytes(const Topology& topology, const ClusterSettings& settings,
+                                     double stored_bytes) const;
   // Slot reports lag behind the heartbeats. The part of `raw_bytes` that they lack counts as just written.
   std::vector<placement::ShapeUsage> list_shapes(double raw_bytes) const;
   // Returns the shape with the least overhead that clients may write. After a change, groups of the old one stay open

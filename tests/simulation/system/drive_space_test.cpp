@@ -62,6 +62,17 @@ TEST(ExhaustedDriveTest, TheirFreeBytesAreNoRebuildReserve) {
   fixture.expect_contents();
 }
 
+TEST(ExhaustedDriveTest, DrainingOneChargesNoneOfItsFreeBytes) {
+  SpaceBudgetFixture fixture({.server_count = 7, .drive_size = 64 * kMiB});
+  exhaust_drives(fixture, {6});
+  while (fixture.get_live_bytes() < 120 * kMiB) ASSERT_EQ(fixture.add_file().get_message(), "");
+  fixture.run_for(30s);
+  ASSERT_EQ(fixture.start_drain(6).get_message(), "");
+  const auto is_drained = [](const auto& status) { return status.servers(6).drives(0).used_bytes() == 0; };
+  EXPECT_TRUE(fixture.cluster.wait_for_status(is_drained, 5min));
+  fixture.expect_contents();
+}
+
 // A known issue in README.md: credit assumes the full size of the drives.
 TEST_F(DriveSpaceTest, AWriteThatAFullFileSystemCannotStoreIsRefusedBeforeItsSync) {
   TestClient client(cluster);
