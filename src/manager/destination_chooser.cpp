@@ -115,6 +115,17 @@ Destinations DestinationChooser::choose_destinations(GroupId group, const TaskGo
   return destinations;
 }
 
+void DestinationChooser::choose_random_worker(GroupId group, Destinations& destinations) const {
+  const std::vector<DriveId> members = list_future_members(*view_.state.get_group(group).record, destinations);
+  std::vector<uint32_t> slots;
+  for (uint32_t slot = 0; slot < members.size(); ++slot) {
+    if (view_.state.get_drive(members[slot]).is_up()) slots.push_back(slot);
+  }
+  const uint32_t worker_slot = slots.at(get_random()() % slots.size());
+  std::erase_if(destinations, [&](const auto& destination) { return destination.slot() == worker_slot; });
+  destinations.insert(destinations.begin(), make_assignment(worker_slot, members[worker_slot]));
+}
+
 std::optional<DriveId> DestinationChooser::choose_drive(GroupId group, std::span<const DriveId> other_members,
                                                         const Destinations& avoided) {
   const GroupAssessment& assessment = view_.monitor.get_assessment(group);

@@ -250,7 +250,8 @@ void RebuildPlanner::plan_task(GroupId id, StateUpdate& update) {
   const Destinations running = list_destinations(*group.record);
   Destinations preferred = running;
   Destinations avoided;
-  if (const auto delay = delays_.find(id); delay != delays_.end() && !group.has_task()) {
+  const auto delay = delays_.find(id);
+  if (delay != delays_.end() && !group.has_task()) {
     const bool is_exhausted = delay->second.failure_count % kMaxFailuresPerDestination == 0;
     (is_exhausted ? avoided : preferred) = delay->second.failed_destinations;
   }
@@ -268,7 +269,11 @@ void RebuildPlanner::plan_task(GroupId id, StateUpdate& update) {
     const bool is_repeatable = replaced_slots == 0 && view_.monitor.get_assessment(id).unreconciled_slots == 0;
     if (is_repeatable && is_delayed(id, {.is_repeatable = true})) destinations.clear();
   }
-  if (!destinations.empty()) return start_task(id, goal, destinations, update);
+  if (!destinations.empty()) {
+    if (delay != delays_.end() && delay->second.failure_count >= kMaxFailuresPerDestination)
+      chooser_.choose_random_worker(id, destinations);
+    return start_task(id, goal, destinations, update);
+  }
   if (group.has_task()) cancel_task(group, update);
   forget_task(id);
 }

@@ -110,6 +110,12 @@ bool can_ignore_other_slots(const ManagerState& state, const proto::GroupRecord&
          });
 }
 
+bool replaces_unreachable_member(const ManagerState& state, const proto::GroupRecord& record) {
+  return std::ranges::any_of(record.task_destinations(), [&](const proto::SlotAssignment& destination) {
+    return !state.get_drive(record.drive_ids(destination.slot())).is_up();
+  });
+}
+
 // True if a task on every member may find stripes that the members lack, or lets a former member delete its pieces.
 bool needs_full_task(const ManagerState::Group& group, const GroupAssessment& assessment) {
   if (assessment.has_reachable_holder || assessment.has_failed_holder) return true;
@@ -244,7 +250,11 @@ proto::GroupTask describe_task(const ManagerState& state, const ManagerState::Gr
 
 Status check_task_result(const ManagerState& state, const ManagerState::Group& group,
                          const proto::GroupTaskResult& result) {
-  if (!result.failure().empty()) return {ErrorCode::kUnavailable, result.failure()};
+  // Redundancy does not wait for a shard. The replaced member stays a former one, which makes later tasks ask again.
+  if (!result.failure().empty() &&
+      !(result.has_undecided_stripes() && replaces_unreachable_member(state, *group.record))) {
+    return {ErrorCode::kUnavailable, result.failure()};
+  }
   const auto& destinations = group.record->task_destinations();
   if (result.usage_size() != destinations.size() || result.destination_incarnations_size() != destinations.size()) {
     return make_error(ErrorCode::kInvalidArgument, "the result does not describe all {} destinations",
@@ -293,7 +303,8 @@ void complete_task(const ManagerState& state, const ManagerState::Group& group, 
   proto::GroupRecord record = *group.record;
   proto::GroupState group_state = group.state;
   group_state.set_unlisted_slots(get_remaining_unlisted_slots(group, result));
-  const bool is_empty = result.unavailable_stripe_count() == 0 &&
+  const bool may_lack_stripes = result.unavailable_stripe_count() > 0 || result.has_undecided_stripes();
+  const bool is_empty = !may_lack_stripes &&
                         std::ranges::all_of(result.usage(), [](const auto& usage) { return usage.classes().empty(); });
   const bool covers_all_slots = record.task_destinations_size() == record.drive_ids_size() ||
                                 (is_empty && record.is_closed() && can_ignore_other_slots(state, record, result));
@@ -302,14 +313,13 @@ void complete_task(const ManagerState& state, const ManagerState::Group& group, 
   auto& former_members = *record.mutable_former_members();
   for (const proto::SlotAssignment& destination : record.task_destinations()) {
     const proto::SlotAssignment member = make_assignment(destination.slot(), record.drive_ids(destination.slot()));
-    if (member.drive_id() != destination.drive_id() &&
-        (result.unavailable_stripe_count() > 0 || is_unlisted_holder(group_state, member))) {
+    if (member.drive_id() != destination.drive_id() && (may_lack_stripes || is_unlisted_holder(group_state, member))) {
       *former_members.Add() = member;
     }
     record.set_drive_ids(destination.slot(), destination.drive_id());
     group_state.set_complete_epochs(destination.slot(), group_state.task_epoch());
   }
-  const bool is_whole = covers_all_slots && result.unavailable_stripe_count() == 0 && group_state.unlisted_slots() == 0;
+  const bool is_whole = covers_all_slots && !may_lack_stripes && group_state.unlisted_slots() == 0;
   const auto is_released = [&](const proto::SlotAssignment& member) {
     return (is_whole && !is_unlisted_holder(group_state, member)) ||
            record.drive_ids(member.slot()) == member.drive_id();
@@ -325,7 +335,8 @@ void complete_task(const ManagerState& state, const ManagerState::Group& group, 
   record.set_version(record.version() + 1);
   record.clear_task_destinations();
   group_state.set_is_task_rebalancing(false);
-  group_state.set_unavailable_stripe_count(result.unavailable_stripe_count());
+  group_state.set_unavailable_stripe_count(std::max(
+      result.unavailable_stripe_count(), result.has_undecided_stripes() ? group_state.unavailable_stripe_count() : 0));
   update.put_group(std::move(record), std::move(group_state));
 }
 

@@ -59,9 +59,13 @@ Task<Status> GroupTaskRun::run_phases() {
   }
   remove_infeasible_jobs();
   DCFS_CO_RETURN_IF_ERROR(co_await transfer_stripes());
-  DCFS_CO_RETURN_IF_ERROR(co_await resolve_incomplete_stripes());
+  DCFS_CO_ASSIGN_OR_RETURN(const std::optional<StripeId> undecided_stripe, co_await resolve_incomplete_stripes());
   co_await count_unconfirmed_reconstructions();
-  co_return co_await describe_destinations();
+  DCFS_CO_RETURN_IF_ERROR(co_await describe_destinations());
+  if (!undecided_stripe) co_return Status();
+  result_.set_has_undecided_stripes(true);
+  co_return make_error(ErrorCode::kUnavailable, "shard {} did not resolve the incomplete stripe {}",
+                       get_owner_shard(*undecided_stripe), *undecided_stripe);
 }
 
 void GroupTaskRun::remove_infeasible_jobs() {
@@ -208,22 +212,23 @@ Task<Status> GroupTaskRun::store_piece(PieceWrite write) {
 }
 
 // Most are aborted writes, or stripes that are being deleted. Closing their ranges rules out a later commit.
-Task<Status> GroupTaskRun::resolve_incomplete_stripes() {
+Task<Result<std::optional<StripeId>>> GroupTaskRun::resolve_incomplete_stripes() {
   std::vector<StripeId> stripes;
   stripes.reserve(incomplete_stripes_.size());
   for (const IncompleteStripe& incomplete : incomplete_stripes_) stripes.push_back(incomplete.stripe);
   const std::vector<StripeState> stripe_states =
       co_await resolve_stripes(environment_.cluster, stripes, OpenRanges::kClose);
+  std::optional<StripeId> undecided_stripe;
   for (size_t index = 0; index < stripes.size(); ++index) {
     if (stripe_states[index] == proto::ResolveStripes::GARBAGE) continue;
     DCFS_CO_RETURN_IF_ERROR(incomplete_stripes_[index].transient_error);
-    if (stripe_states[index] != proto::ResolveStripes::REFERENCED) {
-      co_return make_error(ErrorCode::kUnavailable, "shard {} did not resolve the incomplete stripe {}",
-                           get_owner_shard(stripes[index]), stripes[index]);
+    if (stripe_states[index] == proto::ResolveStripes::REFERENCED) {
+      result_.set_unavailable_stripe_count(result_.unavailable_stripe_count() + 1);
+    } else {
+      undecided_stripe = stripes[index];
     }
-    result_.set_unavailable_stripe_count(result_.unavailable_stripe_count() + 1);
   }
-  co_return Status();
+  co_return undecided_stripe;
 }
 
 Task<Status> GroupTaskRun::describe_destinations() {

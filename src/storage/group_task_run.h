@@ -58,7 +58,8 @@ class GroupTaskRun : private TransferScheduler::Queue {
   void count_stored_pieces(const StripeJob& job);
   Task<> count_unconfirmed_reconstructions();
   Task<Status> store_piece(PieceWrite write);
-  Task<Status> resolve_incomplete_stripes();
+  // Counts the unavailable ones. Returns one that its shard did not resolve, if any.
+  Task<Result<std::optional<StripeId>>> resolve_incomplete_stripes();
   Task<Status> describe_destinations();
 
   const TaskEnvironment& environment_;

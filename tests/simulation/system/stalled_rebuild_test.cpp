@@ -1,0 +1,113 @@
+// A rebuild ends although a further fault lasts.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "simulation/system/operations_fixture.h"
+
+namespace dcfs {
+namespace {
+
+using testing::IsEmpty;
+
+class StalledRebuildFixture : public OperationsFixture {
+ public:
+  using OperationsFixture::OperationsFixture;
+
+  const ClusterMap& get_map() { return cluster.get_administrator().cluster->get_map(); }
+
+  // Counts the groups that have from one to `parity_count` members on `servers`.
+  size_t count_rebuildable_groups(const std::set<ServerId>& servers) {
+    size_t group_count = 0;
+    for (const auto& [id, group] : get_map().get_groups().get_records()) {
+      const uint32_t member_count = std::ranges::count_if(group.drive_ids(), [&](DriveId drive) {
+        return servers.contains(get_map().find_server_of_drive(drive)->id());
+      });
+      group_count += member_count > 0 && member_count <= group.parity_count();
+    }
+    return group_count;
+  }
+
+  bool wait_for_rebuild(const std::set<ServerId>& servers, Duration timeout) {
+    return cluster.wait_for_status([&](const auto&) { return count_rebuildable_groups(servers) == 0; }, timeout);
+  }
+
+  void cut_link(ServerId left, ServerId right) {
+    cluster.get_simulator().set_link_blocked(cluster.get_server(left).host, cluster.get_server(right).host, true);
+    cluster.get_simulator().set_link_blocked(cluster.get_server(right).host, cluster.get_server(left).host, true);
+  }
+};
+
+TEST(StalledRebuildTest, AShardWithoutAQuorumHoldsBackNoLostSlot) {
+  StalledRebuildFixture fixture({.server_count = 16, .settings = {{"metadata.shards", "1"}}});
+  SimulatedCluster& cluster = fixture.cluster;
+  fixture.write_files(40, kMiB);
+  const auto list_replica_servers = [&](RaftGroupId group) {
+    std::set<ServerId> servers;
+    for (const auto& member : fixture.get_map().get_raft_groups().find(group)->members())
+      servers.insert(member.server_id());
+    return servers;
+  };
+  const std::set<ServerId> manager_servers = list_replica_servers(kManagerRaftGroup);
+  const std::set<ServerId> shard_servers = list_replica_servers(get_raft_group_of_shard(0));
+  std::set<ServerId> lost_servers;
+  for (const ServerId id : shard_servers) {
+    if (!manager_servers.contains(id) && lost_servers.size() < 3) lost_servers.insert(id);
+  }
+  ASSERT_EQ(lost_servers.size(), 3);
+  ServerId stale_server = 0;
+  while (manager_servers.contains(stale_server) || shard_servers.contains(stale_server)) ++stale_server;
+
+  // Only the shard can tell that the pieces which this server keeps are garbage.
+  cluster.crash_server(stale_server);
+  fixture.remove_files({0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19});
+  fixture.run_for(4s);
+  for (const ServerId id : lost_servers) cluster.crash_server(id);
+  cluster.start_server(stale_server);
+  EXPECT_TRUE(fixture.wait_for_rebuild(lost_servers, 3min)) << fixture.count_rebuildable_groups(lost_servers);
+
+  for (const ServerId id : lost_servers) cluster.start_server(id);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  fixture.run_for(30s);
+  for (const auto& [id, group] : fixture.get_map().get_groups().get_records())
+    EXPECT_EQ(group.former_members_size(), 0) << id;
+  for (const ServerId id : {0, 1}) cluster.crash_server(id);
+  EXPECT_THAT(fixture.list_unreadable_files(), IsEmpty());
+}
+
+// The parameter is the seed.
+class PartitionedWorkerTest : public testing::TestWithParam<uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PartitionedWorkerTest, testing::Values(1, 2));
+
+TEST_P(PartitionedWorkerTest, TheOnlyDestinationNeedNotReachTheMembers) {
+  StalledRebuildFixture fixture({.seed = GetParam(), .settings = {{"metadata.shards", "1"}}});
+  fixture.write_files(40, kMiB);
+  // Eleven servers remain for groups of ten.
+  fixture.cluster.wipe_server(11);
+  ASSERT_TRUE(fixture.wait_for_rebuild({11}, 1min));
+  for (const ServerId id : {7, 8}) fixture.cut_link(9, id);
+  fixture.cluster.wipe_server(10);
+  EXPECT_TRUE(fixture.wait_for_rebuild({10}, 5min)) << fixture.count_rebuildable_groups({10});
+  fixture.cluster.get_simulator().unblock_all_links();
+  for (const ServerId id : {0, 1}) fixture.cluster.crash_server(id);
+  EXPECT_THAT(fixture.list_unreadable_files(), IsEmpty());
+}
+
+// A known issue in README.md: each restart of a member replaces its groups' tasks, whose reads start again. Without the
+// restarts this rebuild takes 100 s.
+TEST(StalledRebuildTest, ASourceThatRestartsFasterThanAPieceIsReadHoldsBackNoLostSlot) {
+  StalledRebuildFixture fixture({.server_count = 14, .settings = {{"metadata.shards", "1"}}});
+  SimulatedCluster& cluster = fixture.cluster;
+  fixture.write_files(30, 8 * kMiB);
+  for (ServerId id = 0; id < 14; ++id) cluster.get_server(id).drives[0]->set_speed({.bandwidth = 256 * kKiB});
+  cluster.wipe_server(13);
+  const TimePoint deadline = cluster.get_simulator().get_time() + 5min;
+  while (!fixture.wait_for_rebuild({13}, 3s) && cluster.get_simulator().get_time() < deadline) {
+    cluster.crash_server(12);
+    cluster.start_server(12);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fixture.count_rebuildable_groups({13}), 0), "count_rebuildable_groups");
+}
+
+}  // namespace
+}  // namespace dcfs
