@@ -9,7 +9,6 @@
 - **The first fix** marked only replicas from before the process. The tester of the fixes (a model) kept a trial's server running, whose replica was then adopted. The server now
   notes its replicas with each map of its own lineage. Such a server still applies the new cluster's deltas to its old map, and needs a restart.
 - **Cost.** The operator must stop the other lineage's server. `restore` loads the manager's state from every backup. `KnownServers` and `SurveyServer` have an optional field each.
-- **Limit.** A directory whose server changed its lineage under 0.2.0 has no such record. So after an accidental `init` under 0.2.0 and an upgrade, `restore` refuses the cluster's own backup
-  (the tester of the fixes, a model). `recover-quorum` kept every file. That regression stays, because the loss that the check prevents is worse. From reading: if a cluster has moved twice,
-  a backup from before the first move is refused too while replicas survive. With every directory lost and the earlier drives replaced, an earlier `init`'s backup is not refused.
+- **Regressions**, both fixed: [restore-refuses-own-backup.md](restore-refuses-own-backup.md) and [backup-from-before-two-moves.md](backup-from-before-two-moves.md).
+- **Limit.** With every directory lost and the earlier drives replaced, an earlier `init`'s backup is not refused. Nothing was tried: nothing is then left to compare it with.
 - **Tests.** `EarlierReplicaTest`, `EarlierBackupTest`, `ReusedDriveTest`, `LineageChangeTest`.

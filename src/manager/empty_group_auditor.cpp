@@ -1,6 +1,7 @@
 #include "manager/empty_group_auditor.h"
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/generation.h"
 
@@ -19,8 +20,11 @@ EmptyGroupAuditor::EmptyGroupAuditor(const ManagerState& state, const GroupMonit
 
 Task<> EmptyGroupAuditor::run_audits() {
   Duration last_duration = 0s;
+  Duration previous_duration = 0s;
   while (true) {
-    co_await sleep_for(get_audit_pause(last_duration));
+    // One of the two may include a wait for a shard's leader.
+    co_await sleep_for(get_audit_pause(std::min(last_duration, std::exchange(previous_duration, last_duration))));
+    co_await release_unsurveyed_holders();
     const TimePoint start_time = get_time();
     const bool is_complete = (co_await count_lost_stripes()).is_ok() && (co_await release_absent_holders()).is_ok();
     last_duration = is_complete ? get_time() - start_time : 0s;
@@ -59,6 +63,46 @@ bool EmptyGroupAuditor::waits_only_for_absent_holders(GroupId id) const {
   return !group.state.unlisted_holders().empty() && group.record->is_closed() && !group.has_task() &&
          group.state.unlisted_slots() == 0 && monitor_.get_assessment(id).stripes.total == 0 &&
          std::ranges::all_of(group.state.unlisted_holders(), is_out);
+}
+
+// Garbage collection is on only after an fsck that needed none of their pieces. Should such a drive return, its survey
+// lists it again.
+std::vector<proto::SlotAssignment> EmptyGroupAuditor::list_needed_holders(GroupId id) const {
+  const ManagerState::Group& group = state_.get_group(id);
+  const bool is_settled =
+      !group.has_task() && group.state.unlisted_slots() == 0 && group.state.stripe_check_epoch() == 0;
+  std::vector<proto::SlotAssignment> holders(group.state.unlisted_holders().begin(),
+                                             group.state.unlisted_holders().end());
+  std::erase_if(holders, [&](const proto::SlotAssignment& holder) {
+    const proto::DriveRecord& drive = *state_.get_drive(holder.drive_id()).record;
+    return is_settled && drive.state() == proto::OUT && drive.awaits_survey();
+  });
+  return holders;
+}
+
+Task<> EmptyGroupAuditor::release_unsurveyed_holders() {
+  if (is_garbage_collection_off(state_.get_map())) co_return;
+  const auto has_unneeded_holder = [this](GroupId id) {
+    return std::ssize(list_needed_holders(id)) < state_.get_group(id).state.unlisted_holders_size();
+  };
+  std::set<GroupId> groups;
+  for (DriveId id = 1; id <= state_.get_drive_count(); ++id) {
+    const ManagerState::Drive& drive = state_.get_drive(id);
+    if (drive.record->awaits_survey() && drive.record->state() == proto::OUT)
+      std::ranges::copy_if(drive.groups, std::inserter(groups, groups.end()), has_unneeded_holder);
+  }
+  if (groups.empty()) co_return;
+  co_await commit_edit_([this, groups, has_unneeded_holder](StateUpdate& update) {
+    if (is_garbage_collection_off(state_.get_map())) return;
+    for (const GroupId id : groups) {
+      if (update.is_full() || update.has_group(id) || !has_unneeded_holder(id)) continue;
+      const ManagerState::Group& group = state_.get_group(id);
+      const std::vector<proto::SlotAssignment> holders = list_needed_holders(id);
+      proto::GroupState group_state = group.state;
+      group_state.mutable_unlisted_holders()->Assign(holders.begin(), holders.end());
+      update.put_group(*group.record, std::move(group_state));
+    }
+  });
 }
 
 Task<Status> EmptyGroupAuditor::release_absent_holders() {

@@ -8,6 +8,7 @@ namespace dcfs::manager {
 // - A recovered shard can refer to stripes in groups that have retired since its source. Those are lost, and
 //   counted in the cluster's `retired_stripe_count`.
 // - A closed group cannot retire while an absent unlisted holder may have a stripe, unless no shard refers to one.
+// It also releases the unlisted holders that have been absent since a recovery, once fsck has passed without them.
 class EmptyGroupAuditor {
  public:
   // Returns once the edit has run and its update is applied.
@@ -20,6 +21,8 @@ class EmptyGroupAuditor {
   Task<> run_audits();
   Task<Status> count_lost_stripes();
   Task<Status> release_absent_holders();
+  Task<> release_unsurveyed_holders();
+  std::vector<proto::SlotAssignment> list_needed_holders(GroupId id) const;
   bool waits_only_for_absent_holders(GroupId id) const;
 
   const ManagerState& state_;

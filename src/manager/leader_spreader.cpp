@@ -30,7 +30,7 @@ Task<bool> LeaderSpreader::evict_cut_off_leader(RaftGroupId raft_group, const Ra
     if (successor.replica_id() == status.replica_id() || !co_await can_reach(successor.address(), learner->address()))
       continue;
     if (!(co_await transfer_leadership(raft_group, successor.replica_id())).is_ok()) continue;
-    cut_links_[leader_address] = learner->address();
+    cut_links_[leader_address] = learner->server_id();
     co_await sleep_for(kReplicaCheckInterval);
     co_return true;
   }
@@ -49,8 +49,9 @@ Task<> LeaderSpreader::spread_leader(RaftGroupId raft_group, const RaftStatus& s
   for (const auto& member : status.members()) {
     if (member.is_learner() || !is_in_service(map_, member.server_id()) || lowest_led_groups.contains(member.address()))
       continue;
-    if (const auto link = cut_links_.find(member.address()); link != cut_links_.end()) {
-      if (!co_await can_reach(link->first, link->second)) continue;
+    if (const auto link = cut_links_.find(member.address());
+        link != cut_links_.end() && is_server_up(map_, link->second)) {
+      if (!co_await can_reach(link->first, map_.get_servers().find(link->second)->address())) continue;
     }
     // The leader refuses a successor that is slow.
     if ((co_await transfer_leadership(raft_group, member.replica_id())).get_code() != ErrorCode::kUnavailable)

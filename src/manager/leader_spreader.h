@@ -28,7 +28,8 @@ class LeaderSpreader {
   ClusterClient& cluster_;
   const ClusterMap& map_;
   const ReplicaMonitor& monitor_;
-  std::map<Address, Address> cut_links_;  // From each leader that was evicted to the learner that it could not reach.
+  // From each leader that was evicted to the server of the learner that it could not reach.
+  std::map<Address, ServerId> cut_links_;
 };
 
 }  // namespace dcfs::manager

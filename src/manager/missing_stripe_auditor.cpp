@@ -16,7 +16,7 @@ MissingStripeAuditor::MissingStripeAuditor(ClusterClient& cluster, const Manager
 
 Task<> MissingStripeAuditor::run_audits() {
   TimePoint repeat_time = TimePoint::min();
-  Duration shortest_duration = Duration::max();  // The others include waits for shard leaders.
+  AuditPacer pacer;
   while (true) {
     co_await sleep_for(timeouts::kRetryDelay);
     const auto& counts = monitor_.get_missing_stripe_counts();
@@ -29,8 +29,7 @@ Task<> MissingStripeAuditor::run_audits() {
     std::vector<Task<Status>> scans;
     for (ShardId shard = state_.get_map().get_shard_count(); shard-- > 0;) scans.push_back(audit_shard(shard, audits));
     if (!std::ranges::all_of(co_await when_all(std::move(scans)), &Status::is_ok)) continue;
-    shortest_duration = std::min(shortest_duration, get_time() - start_time);
-    repeat_time = get_time() + get_audit_pause(shortest_duration);
+    repeat_time = get_time() + pacer.record_audit(get_time() - start_time);
     for (const auto& [group, audit] : audits) {
       if (state_.get_group(group).state.stripe_check_epoch() == audit.check_epoch)
         listener_(group, audit.missing_count);

@@ -13,7 +13,7 @@ StripeAuditor::StripeAuditor(ClusterClient& cluster, const ClusterMap& map, cons
 
 Task<> StripeAuditor::run_audits() {
   TimePoint repeat_time = TimePoint::min();
-  Duration shortest_duration = Duration::max();  // The others include waits for shard leaders.
+  AuditPacer pacer;
   while (true) {
     co_await sleep_for(timeouts::kRetryDelay);
     if (monitor_.get_totals().unaudited_group_count == 0 && get_time() < repeat_time) continue;
@@ -21,8 +21,7 @@ Task<> StripeAuditor::run_audits() {
     const TimePoint start_time = get_time();
     if (audits.empty() || !(co_await count_stripes(audits)).is_ok()) continue;
     for (const GroupAudit& audit : audits) listener_(audit);
-    shortest_duration = std::min(shortest_duration, get_time() - start_time);
-    repeat_time = get_time() + get_audit_pause(shortest_duration);
+    repeat_time = get_time() + pacer.record_audit(get_time() - start_time);
   }
 }
 

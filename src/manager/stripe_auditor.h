@@ -10,6 +10,20 @@ inline constexpr size_t kMaxGroupsPerAudit = 16384;
 // Audits are repeated to notice deletions. Returns the pause after one that took `audit_duration`.
 inline Duration get_audit_pause(Duration audit_duration) { return 1s + 10 * audit_duration; }
 
+// Paces audits by the shortest one, because the others include waits for shard leaders. The first may include one too.
+class AuditPacer {
+ public:
+  // Returns the pause after an audit that took `audit_duration`.
+  Duration record_audit(Duration audit_duration) {
+    const bool is_first = !shortest_duration_;
+    shortest_duration_ = std::min(shortest_duration_.value_or(audit_duration), audit_duration);
+    return get_audit_pause(is_first ? 0s : *shortest_duration_);
+  }
+
+ private:
+  std::optional<Duration> shortest_duration_;
+};
+
 // Asks the shards how many stripes lie entirely in hidden slots, which no reachable drive can report. An audit scans
 // every stripe record, so it runs only while some group has lost more members than it has parity pieces.
 class StripeAuditor {

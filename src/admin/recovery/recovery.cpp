@@ -36,14 +36,21 @@ proto::RaftGroupRecord make_record(RaftGroupId id, const auto& members, const Ad
   return record;
 }
 
-Result<std::optional<uint64_t>> read_lineage_id(const BackupReader* backup) {
-  if (backup == nullptr) return std::optional<uint64_t>();
+struct BackupLineage {
+  std::optional<uint64_t> id;
+  ReplicaLineages replicas;
+};
+
+Result<BackupLineage> read_lineage(const BackupReader* backup) {
+  if (backup == nullptr) return BackupLineage();
   MemoryStore store;
   for (BackupReader::Cursor cursor = backup->get_start(kManagerRaftGroup);;) {
     DCFS_ASSIGN_OR_RETURN(const std::optional<proto::StatePage> page, backup->read_page(kManagerRaftGroup, cursor));
-    if (!page) return find_lineage_id(manager::ManagerState(store).get_map());
+    if (!page) break;
     store.add_page(*page);
   }
+  const manager::ManagerState state(store);
+  return BackupLineage{find_lineage_id(state.get_map()), list_shard_lineages(state.get_map())};
 }
 
 class Recovery {
@@ -109,7 +116,7 @@ class Recovery {
   // The manager's state and the drives can reveal further servers and shards, which are then surveyed too.
   Task<Status> plan_recovery() {
     if (backup_ != nullptr) group_count_ = backup_->get_header().groups_size();
-    DCFS_CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> backup_lineage_id, read_lineage_id(backup_));
+    DCFS_CO_ASSIGN_OR_RETURN(const BackupLineage backup_lineage, read_lineage(backup_));
     for (bool has_news = true; has_news;) {
       DCFS_CO_ASSIGN_OR_RETURN(const auto lost_ids, co_await survey_.find_lost_groups(group_count_));
       group_count_ = std::max(group_count_, survey_.get_group_count());
@@ -117,7 +124,7 @@ class Recovery {
       postponed_shards_.clear();
       missing_source_ = {};
       if (lost_ids.empty()) co_return Status();
-      DCFS_CO_RETURN_IF_ERROR(check_single_lineage(survey_, backup_lineage_id));
+      DCFS_CO_RETURN_IF_ERROR(co_await check_lineages(backup_lineage, lost_ids.contains(kManagerRaftGroup)));
       for (const auto& server : survey_.get_servers())
         DCFS_CO_RETURN_IF_ERROR(check_stopped_replicas(server, lost_ids));
       DCFS_CO_RETURN_IF_ERROR(choose_sources(lost_ids));
@@ -139,6 +146,14 @@ class Recovery {
     }
     for (auto& [id, group] : lost_groups_) group.members = choose_members(survey_, get_map(), id);
     co_return co_await survey_.check_hidden_replicas(list_lost_ids());
+  }
+
+  Task<Status> check_lineages(BackupLineage backup_lineage, bool has_lost_manager) {
+    ReplicaLineages known_lineages = list_shard_lineages(survey_.get_map());
+    if (has_lost_manager) known_lineages.merge(co_await read_survivor_lineages(cluster_.get_endpoint(), survey_));
+    known_lineages.merge(backup_lineage.replicas);
+    DCFS_CO_ASSIGN_OR_RETURN(surveyed_lineage_id_, find_single_lineage(survey_, known_lineages, backup_lineage.id));
+    co_return Status();
   }
 
   // No shard can be repaired while one has no source. The manager is recovered even so, for the shards that work.
@@ -227,12 +242,7 @@ class Recovery {
   Task<Status> read_source(RaftGroupId id, PageVisitor visitor) {
     const StateSource& source = lost_groups_.at(id).source;
     if (source.kind == StateSource::Kind::kSurvivor) {
-      DCFS_CO_ASSIGN_OR_RETURN(const RemoteExport survivor,
-                               co_await open_export(cluster_.get_endpoint(), {source.survivor_address}, id,
-                                                    proto::OpenStateExport::SURVIVOR));
-      const Status status = co_await survivor.visit_pages(std::move(visitor));
-      co_await survivor.close();
-      co_return status;
+      co_return co_await read_survivor(cluster_.get_endpoint(), source.survivor_address, id, std::move(visitor));
     }
     if (source.kind == StateSource::Kind::kNone) co_return Status();
     for (BackupReader::Cursor cursor = backup_->get_start(id);;) {
@@ -247,9 +257,9 @@ class Recovery {
     const uint64_t first_term = choose_first_term(survey_, drives_, backup_);
     DCFS_CO_RETURN_IF_ERROR(co_await lock_.acquire(survey_));
     first_term_ = lock_.reserve_first_term(first_term);
-    const std::optional<uint64_t> lineage_id = find_lineage_id(get_map());
-    if (!lineage_id) co_return Status(ErrorCode::kUnavailable, "the cluster map has no record of the manager yet");
-    lineage_id_ = is_copy_ || has_drive_of_copy(drives_, get_map()) ? get_copy_lineage_id(*lineage_id) : *lineage_id;
+    if (!find_lineage_id(get_map()))
+      co_return Status(ErrorCode::kUnavailable, "the cluster map has no record of the manager yet");
+    lineage_id_ = choose_lineage_id(drives_, get_map(), surveyed_lineage_id_, is_copy_);
     std::vector<Task<Status>> imports;
     for (auto& [id, group] : lost_groups_) {
       group.import.emplace(cluster_.get_endpoint(), id, group.members);
@@ -439,6 +449,7 @@ class Recovery {
   std::optional<manager::ManagerState> manager_state_;  // Set if the manager is lost.
   DriveSurveys drives_;
   uint64_t first_term_ = 0;
+  std::optional<uint64_t> surveyed_lineage_id_;
   uint64_t lineage_id_ = 0;
   bool is_copy_ = false;  // No server of the source's cluster takes part.
 };

@@ -130,7 +130,7 @@ uint64_t find_last_counter(const ClusterSurvey& survey, const DriveSurveys& driv
 bool has_original_server(const ClusterSurvey& survey, const DriveSurveys& drives, const ClusterMap& map) {
   const uint64_t copy_lineage_id = get_copy_lineage_id(find_lineage_id(map).value_or(0));
   const auto is_original_replica = [&](const proto::SurveyServer::Replica& replica) {
-    return survey.get_generation(replica.raft_group_id()).lineage_id() != copy_lineage_id;
+    return !descends_from(survey.get_generation(replica.raft_group_id()).lineage_id(), copy_lineage_id);
   };
   const bool has_known_drive = has_any_drive(drives, [&](const auto& drive) { return has_drive(map, drive); });
   return std::ranges::any_of(survey.get_servers(), [&](const ClusterSurvey::Server& server) {
@@ -145,10 +145,18 @@ bool has_original_server(const ClusterSurvey& survey, const DriveSurveys& drives
   });
 }
 
-bool has_drive_of_copy(const DriveSurveys& drives, const ClusterMap& map) {
-  const uint64_t copy_lineage_id = get_copy_lineage_id(find_lineage_id(map).value_or(0));
-  return has_any_drive(
-      drives, [&](const auto& drive) { return drive.lineage_id() == copy_lineage_id && has_drive(map, drive); });
+uint64_t choose_lineage_id(const DriveSurveys& drives, const ClusterMap& map,
+                           std::optional<uint64_t> surveyed_lineage_id, bool is_copy) {
+  uint64_t lineage_id = find_lineage_id(map).value_or(0);
+  if (is_copy) lineage_id = get_copy_lineage_id(lineage_id);
+  if (surveyed_lineage_id && descends_from(*surveyed_lineage_id, lineage_id)) lineage_id = *surveyed_lineage_id;
+  for (const auto& [server, survey] : drives) {
+    for (const proto::SurveyDrives::Drive& drive : survey.drives()) {
+      if (descends_from(drive.lineage_id(), lineage_id) && (is_copy || has_drive(map, drive)))
+        lineage_id = drive.lineage_id();
+    }
+  }
+  return lineage_id;
 }
 
 uint32_t count_raft_groups(const DriveSurveys& drives) {

@@ -31,8 +31,10 @@ uint64_t find_last_counter(const ClusterSurvey& survey, const DriveSurveys& driv
 // True if a server of the survey belongs to the cluster of `map`: it has a replica, or both its address and a drive in
 // `map`. Drives at other addresses may be copies. Without any drive of `map`, a newer server with pieces counts too.
 bool has_original_server(const ClusterSurvey& survey, const DriveSurveys& drives, const ClusterMap& map);
-// True if a drive of `map` has since served a copy of its cluster.
-bool has_drive_of_copy(const DriveSurveys& drives, const ClusterMap& map);
+// Returns the lineage of the new generations: that of `map` or, with `is_copy`, of its copy, unless the servers or the
+// drives have since served a later copy.
+uint64_t choose_lineage_id(const DriveSurveys& drives, const ClusterMap& map,
+                           std::optional<uint64_t> surveyed_lineage_id, bool is_copy);
 // Returns the number of Raft groups that the drives' stripe ids imply.
 uint32_t count_raft_groups(const DriveSurveys& drives);
 

@@ -108,6 +108,14 @@ Task<Result<RemoteExport>> open_export(RpcEndpoint& endpoint, Route route, RaftG
   co_return RemoteExport{&endpoint, std::move(route), raft_group, response->export_id(), response->position()};
 }
 
+Task<Status> read_survivor(RpcEndpoint& endpoint, Address address, RaftGroupId raft_group, PageVisitor visitor) {
+  DCFS_CO_ASSIGN_OR_RETURN(const RemoteExport survivor,
+                           co_await open_export(endpoint, {address}, raft_group, proto::OpenStateExport::SURVIVOR));
+  const Status status = co_await survivor.visit_pages(std::move(visitor));
+  co_await survivor.close();
+  co_return status;
+}
+
 Task<Result<std::vector<RemoteExport>>> open_consistent_exports(
     ClusterClient& cluster, std::function<Task<Status>(const std::vector<RemoteExport>&)> accept) {
   for (int attempt_count = 1;; ++attempt_count) {

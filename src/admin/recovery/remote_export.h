@@ -23,6 +23,8 @@ struct RemoteExport {
 
 Task<Result<RemoteExport>> open_export(RpcEndpoint& endpoint, Route route, RaftGroupId raft_group,
                                        proto::OpenStateExport::Kind kind);
+// Visits the state of the replica at `address` as it would be if its whole log were committed.
+Task<Status> read_survivor(RpcEndpoint& endpoint, Address address, RaftGroupId raft_group, PageVisitor visitor);
 // Exports the manager, at index 0, and every shard, all as of one instant. Clients wait for about two round trips.
 // If `accept` returns an error for the exports, it tries again with new ones.
 Task<Result<std::vector<RemoteExport>>> open_consistent_exports(

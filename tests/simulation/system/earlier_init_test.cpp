@@ -112,6 +112,42 @@ TEST_P(EarlierBackupTest, IsRefused) {
   expect_production_files();
 }
 
+// A server of 0.2.0 joined the lineage of any map, and did not store that of the replicas which it had.
+void overwrite_lineage_id(RecoveryFixture& fixture, ServerId id, uint64_t lineage_id) {
+  SimulatedKeyValueEngine& engine = fixture.cluster.get_server(id).engine;
+  const Status status = fixture.cluster.run(fixture.cluster.get_administrator(), [&]() -> Task<Status> {
+    DCFS_CO_ASSIGN_OR_RETURN(const auto store, co_await engine.open_store("generations"));
+    proto::KnownServers servers;
+    servers.set_lineage_id(lineage_id);
+    WriteBatch batch;
+    batch.put("k", servers.SerializeAsString());
+    store->write(batch);
+    co_return co_await store->sync();
+  });
+  ASSERT_EQ(status.get_message(), "");
+}
+
+TEST(UnrecordedLineageTest, OwnReplicasAreSourcesAlthoughTheirServersFollowedAnAccidentalInit) {
+  RecoveryFixture fixture(RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/5));
+  ASSERT_TRUE(fixture.back_up().is_ok());
+  fixture.write_directories("/d", 3);
+  fixture.run_for(1s);
+  fixture.crash_servers({3, 4});
+  fixture.erase_stores({0, 1, 2}, "");
+  for (const ServerId id : {3, 4}) overwrite_lineage_id(fixture, id, 1);
+  fixture.start_servers({3, 4});
+  ASSERT_EQ(fixture.run_recovery(fixture.make_options(true, fixture.list_running_servers())).get_message(), "");
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
+TEST_F(EarlierInitTest, ItsReplicaOfTheManagerIsNoSourceAlthoughItsServerHasJoinedThePresentLineage) {
+  const ServerId trial_server = add_trial_server(kManagerRaftGroup);
+  overwrite_lineage_id(*this, trial_server, *find_lineage_id(cluster.get_administrator().cluster->get_map()));
+  lose_quorum(kManagerRaftGroup);
+  cluster.start_server(trial_server);
+  EXPECT_THAT(recover_on_running_servers().get_message(), HasSubstr("different `dcfs init`"));
+}
+
 void erase_and_initialize(RecoveryFixture& fixture, bool erases_drives) {
   SimulatedCluster& cluster = fixture.cluster;
   const std::vector<ServerId> servers = fixture.list_running_servers();

@@ -54,5 +54,56 @@ TEST(EmptyGroupTest, StatusCountsRestoredStripesInRetiredGroups) {
   EXPECT_TRUE(cluster.wait_until_healthy(10min));
 }
 
+class AbsentHolderTest : public testing::Test, public RecoveryFixture {
+ protected:
+  static constexpr ServerId kDrainedServer = 11;
+
+  Status set_mode(proto::ServiceMode mode) {
+    SimulatedClient& client = cluster.add_rpc_client(Role::kAdministrator);
+    return cluster.run(client, [&]() -> Task<Status> {
+      DCFS_CO_RETURN_IF_ERROR(co_await set_service_mode(*client.cluster, {kDrainedServer, {}}, mode));
+      co_return co_await wait_until_drained(*client.cluster, {kDrainedServer, {}}, 2min);
+    });
+  }
+};
+
+TEST_F(AbsentHolderTest, AServerThatWasRemovedSinceTheBackupCanBeDrainedAndRemovedAgain) {
+  write_directories("/d", 6);
+  ASSERT_TRUE(back_up().is_ok());
+  for (const auto mode : {proto::DRAINING, proto::REMOVED}) ASSERT_EQ(set_mode(mode).get_message(), "");
+  cluster.wipe_server(kDrainedServer);
+  erase_stores(list_running_servers(), "");
+  ASSERT_EQ(restore().get_message(), "");
+  ASSERT_TRUE(cluster.wait_for_server_state(kDrainedServer, proto::OUT));
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  EXPECT_NE(set_mode(proto::REMOVED).get_message(), "");
+  ASSERT_TRUE(run_fsck().is_clean());
+  for (const auto mode : {proto::DRAINING, proto::REMOVED}) EXPECT_EQ(set_mode(mode).get_message(), "");
+  EXPECT_THAT(list_differences(read_tree(), expected), testing::IsEmpty());
+}
+
+// The parameter is the time for which the shard is without a replica.
+class AuditPauseTest : public testing::TestWithParam<int>, public RecoveryFixture {};
+
+INSTANTIATE_TEST_SUITE_P(OutageSeconds, AuditPauseTest, testing::Range(0, 10, 2));
+
+TEST_P(AuditPauseTest, HealthReturnsSoonAfterTheLastUnavailableFileIsDeleted) {
+  write_file("/file", 2 * kMiB);
+  ASSERT_TRUE(back_up().is_ok());
+  remove_file("/file");
+  ASSERT_TRUE(cluster.wait_for_status([](const auto& status) { return status.used_raw_bytes() == 0; }, 1min));
+  run_for(5s);
+  erase_stores(list_running_servers(), fmt::format("{}-", get_raft_group_of_shard(0)));
+  run_for(GetParam() * 1s);
+  ASSERT_EQ(restore().get_message(), "");
+  ASSERT_GT(run_fsck().unavailable_stripe_count, 0);
+  ASSERT_TRUE(cluster.wait_for_status([](const auto& status) { return status.unavailable_count() > 0; }, 1min));
+  run_for(2s);
+  remove_file("/file");
+  run_for(5s);
+  ASSERT_EQ(run_fsck().unavailable_stripe_count, 0);
+  EXPECT_TRUE(cluster.wait_until_healthy(10s));
+}
+
 }  // namespace
 }  // namespace dcfs

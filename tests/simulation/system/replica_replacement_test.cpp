@@ -212,6 +212,29 @@ TEST_P(CutOffSpareTest, ALostReplicaIsReplaced) {
       cluster.wait_for_status([](const auto& status) { return !status.is_metadata_fully_replicated(); }, 2min));
 }
 
+TEST(ReplicaReplacementTest, ALeaderThatWasCutOffFromALearnerLeadsAgainOnceThatServerIsGone) {
+  SimulatedClusterOptions options = make_options(5);
+  options.settings["metadata.shards"] = "4";
+  ClusterWithFiles cluster(options);
+  cluster.run_for(2min);
+  const ServerId manager_leader = cluster.find_leader(kManagerRaftGroup);
+  const ServerId evicted_id = (manager_leader + 1) % 5;
+  const ServerId lost_id = (manager_leader + 2) % 5;
+  const ServerId spare = cluster.add_server();
+  cluster.get_simulator().set_link_blocked(cluster.get_server(evicted_id).host, cluster.get_server(spare).host, true);
+  cluster.get_simulator().set_link_blocked(cluster.get_server(spare).host, cluster.get_server(evicted_id).host, true);
+  const auto is_leading = [&](const auto& status) {
+    return std::ranges::count(status.leader_servers(), evicted_id) > 0;
+  };
+  ASSERT_TRUE(is_leading(*cluster.get_status()));
+  cluster.crash_server(lost_id);
+  ASSERT_TRUE(cluster.wait_for_status(std::not_fn(is_leading), 2min));
+  cluster.crash_server(spare);
+  cluster.start_server(lost_id);
+  EXPECT_TRUE(cluster.wait_for_status(is_leading, 3min));
+  EXPECT_EQ(cluster.find_leader(kManagerRaftGroup), manager_leader);
+}
+
 // Five servers have five groups to lead, so the spreading of leaders tends to give one to the server that is cut off.
 TEST(ReplicaReplacementTest, RedundancyReturnsForGoodWhileTwoOfFiveServersHaveNoLink) {
   SimulatedClusterOptions options = make_options(5);

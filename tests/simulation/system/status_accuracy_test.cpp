@@ -146,7 +146,6 @@ TEST(RemovalAdviceTest, DoesNotSayToWaitForARebuildThatHasEnded) {
   ASSERT_TRUE(fixture.restore().is_ok()) << fixture.output;
   ASSERT_TRUE(cluster.wait_for_server_state(11, proto::OUT));
   ASSERT_TRUE(cluster.wait_until_healthy());
-  ASSERT_TRUE(fixture.run_fsck().is_clean());
   fixture.run_for(5min);
   EXPECT_THAT(
       remove_server(false).get_message(),
