@@ -9,4 +9,5 @@
   Memory is now counted by session. Valid sessions get an eighth of it, or one write, whatever expired ones keep, and a writer that lacks memory leaves the queue while its session is expired.
   That can exceed the limit by as much.
 - **Open.** A mount still reads no request while 32 MiB wait for memory, for up to 25 s. Nothing was tried: reading on would take 1 MiB for each waiting thread in every outage.
+  The expected failure is `WritesThatWaitForMemoryDoNotStopTheRequestsOfAMount`.
 - **Test.** `LostShardTest`.

@@ -12,8 +12,9 @@ constexpr uint64_t kMinWindowBytes = 8 * kMiB;  // One full stripe.
 // Enough sealed data to refill the window without a gap. More would only delay sync and recalls.
 constexpr uint64_t kMaxBacklogBytes = 16 * kMiB;
 constexpr uint64_t kMaxUnadmittedBytes = 32 * kMiB;
-// The files of valid sessions get this fraction of the memory limit, whatever expired sessions keep.
-constexpr uint64_t kGuaranteedShareDivisor = 8;
+// The fraction of the memory limit that may be used beyond it: by writes that wait for admission, and by the files of
+// valid sessions while expired ones keep the rest.
+constexpr uint64_t kExcessMemoryDivisor = 8;
 // A request queue that advances for this long without waiting for admission counts as drained.
 constexpr Duration kQueueDrainTime = 200ms;
 // A released writer that sends nothing for this long has finished.
@@ -170,22 +171,28 @@ Task<WriteReservation> WriteScheduler::reserve_memory(const ShardSession& sessio
 }
 
 Task<> WriteScheduler::wait_for_admission() {
-  while (unadmitted_.bytes >= kMaxUnadmittedBytes) {
-    co_await admitted_.wait();
+  while (is_admission_queue_full()) {
+    co_await room_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
     queue_drain_deadline_ = get_time() + kQueueDrainTime;
   }
 }
 
+// Without draining data, the memory may be freed only by a later request, so a small limit must not stop them sooner.
+bool WriteScheduler::is_admission_queue_full() const {
+  return unadmitted_.bytes >= kMaxUnadmittedBytes ||
+         (unadmitted_.bytes >= memory_limit_ / kExcessMemoryDivisor && count_draining_bytes() > 0);
+}
+
 bool WriteScheduler::is_delaying_requests() const {
   // Without stripes in flight, the memory belongs to writes that may themselves be waiting for a hold.
-  return unadmitted_.bytes >= kMaxUnadmittedBytes ? count_sealed_bytes() > 0 : get_time() < queue_drain_deadline_;
+  return is_admission_queue_full() ? count_sealed_bytes() > 0 : get_time() < queue_drain_deadline_;
 }
 
 Task<Status> WriteScheduler::wait_for_memory(const ShardSession& session, uint64_t bytes, TimePoint start) {
   while (!make_memory_available(bytes, memory_limit_)) {
     if (!session.is_valid()) co_return Status(ErrorCode::kWouldBlock, "the session has expired");
     const uint64_t used_bytes = sum_bytes_of_valid_sessions(memory_);
-    if (used_bytes == 0 || used_bytes + bytes <= memory_limit_ / kGuaranteedShareDivisor) break;
+    if (used_bytes == 0 || used_bytes + bytes <= memory_limit_ / kExcessMemoryDivisor) break;
     DCFS_CO_RETURN_IF_ERROR(check_progress(start));
     co_await room_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
   }

@@ -141,6 +141,7 @@ class WriteScheduler {
   uint64_t count_sealed_bytes() const;
   // Omits the shards that do not answer, for whose commits the writers of other shards must not wait.
   uint64_t count_draining_bytes() const;
+  bool is_admission_queue_full() const;
   bool may_release_writer(uint64_t bytes);
   void consume_expected_writes(uint64_t bytes);
   TimePoint get_progress_time() const;
@@ -158,8 +159,7 @@ class WriteScheduler {
   std::map<const ShardSession*, ByteCharge::Counter> sealed_;
   ByteCharge::Counter backlog_{room_changed_};  // Sealed, and waiting for the window.
   Semaphore admission_{1};
-  Condition admitted_;
-  ByteCharge::Counter unadmitted_{admitted_};
+  ByteCharge::Counter unadmitted_{room_changed_};
   TimePoint queue_drain_deadline_ = TimePoint::min();
 
   Semaphore pacing_turn_{1};

@@ -19,10 +19,10 @@ from system_calls import (
 )
 from test_cached_sizes import get_cached_size
 from test_cut_calls import FILE_SIZE, OFFSET, StallingBuffer, read_blocks
+from test_limits import create_slow_cluster, run_writers
 from test_mapping_races import repeat_in_child, requires_x86_64
 from test_mappings import map_file, repeat_for
 from test_metadata_recovery import back_up
-from test_security import get_resident_bytes
 from test_space import fill, get_used_bytes
 
 
@@ -237,33 +237,6 @@ def test_a_loss_under_high_load_delays_reads_by_at_most_2_seconds(prepare_cluste
         assert measure_longest_read(descriptor, 25) < healthy_duration + 2
 
 
-@contextlib.contextmanager
-def run_writers(directory, writer_count, duration):
-    """Each writer appends to its own file in `directory` until the block ends, for at most `duration` seconds."""
-    data, deadline = make_data(MIB, 1), time.monotonic() + duration
-
-    def write_file(index):
-        with open_descriptor(directory / f"file-{index}", os.O_CREAT | os.O_WRONLY) as descriptor:
-            while time.monotonic() < deadline:
-                os.write(descriptor, data)
-
-    with ThreadPoolExecutor(writer_count) as pool:
-        writers = [pool.submit(write_file, index) for index in range(writer_count)]
-        try:
-            yield writers
-        finally:
-            deadline = 0
-    for writer in writers:
-        writer.result()
-
-
-def create_slow_cluster(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create("--drive-bandwidth", "2MiB")
-    cluster.config.write_text(f'{cluster.config.read_text()}memory_limit = "64MiB"\n')
-    return cluster
-
-
 @pytest.mark.xfail(strict=False, reason="fsync waits for everything that other clients have buffered for the file")
 def test_an_fsync_beside_another_mounts_stream_takes_at_most_5_seconds(prepare_cluster):
     cluster = prepare_cluster()
@@ -287,17 +260,6 @@ def test_a_listing_of_files_that_are_being_written_takes_at_most_5_seconds(prepa
         time.sleep(3)  # The writers fill the mount's memory.
         duration = measure_duration(run_command, "ls", "-l", second)
     assert duration < 5
-
-
-@pytest.mark.xfail(
-    strict=False, reason="a mount exceeds memory_limit by up to 32 MiB more when many writers start at once"
-)
-def test_many_writers_keep_a_mount_within_its_memory_limit(prepare_cluster):
-    cluster = create_slow_cluster(prepare_cluster)
-    mount = cluster.mount()
-    with run_writers(mount, 128, duration=5) as writers:
-        wait(writers)
-    assert get_resident_bytes(cluster.mount_processes[mount].pid, "VmHWM") < (64 + 24) * MIB
 
 
 @pytest.mark.xfail(strict=False, reason="on a full cluster, ENOSPC takes up to 15 s after a server has returned")

@@ -1,10 +1,13 @@
 """The stated limits give the proper errno, and a cluster belongs to the user who creates it."""
 
+import contextlib
 import errno
 import os
 import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
-from harness import DCFS, KIB, MIB, import_package, run_command
+from harness import DCFS, KIB, MIB, import_package, make_data, run_command
 from system_calls import NOBODY, expect_errno, open_descriptor, requires_root
 from test_security import get_resident_bytes
 
@@ -97,6 +100,41 @@ def test_a_fragmented_read_stays_within_the_memory_limit(cluster):
     mount, is_within_limit = mount_with_small_memory(cluster)
     assert (mount / "file").read_bytes().count(b"data") == 100_000
     assert is_within_limit()
+
+
+@contextlib.contextmanager
+def run_writers(directory, writer_count, duration):
+    """Each writer appends to its own file in `directory` until the block ends, for at most `duration` seconds."""
+    data, deadline = make_data(MIB, 1), time.monotonic() + duration
+
+    def write_file(index):
+        with open_descriptor(directory / f"file-{index}", os.O_CREAT | os.O_WRONLY) as descriptor:
+            while time.monotonic() < deadline:
+                os.write(descriptor, data)
+
+    with ThreadPoolExecutor(writer_count) as pool:
+        writers = [pool.submit(write_file, index) for index in range(writer_count)]
+        try:
+            yield writers
+        finally:
+            deadline = 0
+    for writer in writers:
+        writer.result()
+
+
+def create_slow_cluster(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "2MiB")
+    cluster.config.write_text(f'{cluster.config.read_text()}memory_limit = "64MiB"\n')
+    return cluster
+
+
+def test_many_writers_keep_a_mount_within_its_memory_limit(prepare_cluster):
+    cluster = create_slow_cluster(prepare_cluster)
+    mount = cluster.mount()
+    with run_writers(mount, 128, duration=5) as writers:
+        wait(writers)
+    assert get_resident_bytes(cluster.mount_processes[mount].pid, "VmHWM") < (64 + 24) * MIB
 
 
 @requires_root

@@ -1,4 +1,6 @@
 // The files of other shards, while one shard has no quorum.
+#include <gtest/gtest-spi.h>
+
 #include <map>
 
 #include "simulation/system/test_client.h"
@@ -96,6 +98,26 @@ TEST_P(LostShardTest, WritesThatHaveAllMemoryOrWaitForItBlockNoOtherFile) {
   EXPECT_EQ(client_.sync(lost_.handle).get_message(), "");
   TestClient reader(cluster_);
   EXPECT_EQ(reader.get_attributes(lost_.attributes.inode_id()).size(), kWriterCount * kMiB);
+}
+
+// Expected to fail. A mount reads its next request only after wait_for_write_admission().
+TEST_P(LostShardTest, WritesThatWaitForMemoryDoNotStopTheRequestsOfAMount) {
+  ASSERT_TRUE(write_parts(GetParam() ? lost_.handle : healthy_.handle, 1).is_ok());
+  for (const ServerId id : choose_servers()) cluster_.crash_server(id);
+  for (uint64_t index = 0; index < 100; ++index) {
+    client_.spawn([this, index](FileSystem& files) -> Task<> {
+      std::ignore = co_await files.write(lost_.handle, index * kMiB, Buffer::copy_from(part_));
+    });
+  }
+  bool is_reading_requests = false;
+  client_.spawn([&](FileSystem& files) -> Task<> {
+    co_await sleep_for(1s);
+    co_await files.wait_for_write_admission();
+    is_reading_requests = true;
+  });
+  cluster_.get_simulator().run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reading_requests), "is_reading_requests");
+  EXPECT_TRUE(cluster_.get_simulator().run_until([&] { return client_.is_idle(); }, 25s));
 }
 
 }  // namespace
