@@ -59,6 +59,12 @@ Task<Result<uint64_t>> FileWrite::run(uint64_t offset, Buffer data, FileWriteOpt
   if (is_append() && length > kMaxBufferedAppendSize) {
     DCFS_CO_ASSIGN_OR_RETURN(stored, co_await file_.pipeline.store_ahead(data, std::move(reservation_)));
   }
+  // Otherwise a refused commit would store it again under the lease. Only once, so that repeated stalls let it end.
+  if (stored && stored->may_be_expired) {
+    stored.reset();
+    DCFS_CO_RETURN_IF_ERROR(co_await reserve(length));
+    DCFS_CO_ASSIGN_OR_RETURN(stored, co_await file_.pipeline.store_ahead(data, std::move(reservation_)));
+  }
   DCFS_CO_ASSIGN_OR_RETURN(offset, co_await acquire_range(offset, length, options, /*may_keep_hold=*/false));
   // The payload must not stay in memory after its commit.
   if (stored) {

@@ -15,6 +15,9 @@ constexpr int kExtentsPerCommit = 1024;
 constexpr uint64_t kMaxStripesPerWrite = 32768;
 // Full stripes that nobody waits for share one commit, which costs the shard several times as much as a stripe.
 constexpr Duration kStreamCommitInterval = 1s;
+// A pin lasts for at least this long after a check that found progress and a valid session.
+constexpr Duration kMinPinLifetime =
+    timeouts::kStripeRangeLifetime - timeouts::kSessionTerm - timeouts::kProgressCheckInterval;
 
 std::vector<FileRun> list_runs(const FragmentMap& fragments) {
   std::vector<FileRun> runs;
@@ -87,7 +90,9 @@ Task<Result<WritePipeline::StoredWrite>> WritePipeline::store_ahead(Buffer data,
   }
   StoredWrite write{.stripes = {}, .stripe_id_pin = context_.stripe_ids.pin_ranges(inode_)};
   std::deque<std::optional<StoreResult>> results;
+  TimePoint progress_time = get_time();
   TaskScope stores;
+  stores.spawn(track_reported_progress(progress_time));
   for (uint64_t offset = 0; offset < data.size(); offset += stripe_size) {
     DCFS_CO_RETURN_IF_ERROR(co_await context_.scheduler.wait_for_backlog());
     const uint64_t length = std::min(stripe_size, data.size() - offset);
@@ -106,7 +111,17 @@ Task<Result<WritePipeline::StoredWrite>> WritePipeline::store_ahead(Buffer data,
     DCFS_CO_RETURN_IF_ERROR(*result);
     write.stripes.insert(write.stripes.end(), (*result)->begin(), (*result)->end());
   }
+  write.may_be_expired = get_time() >= progress_time + kMinPinLifetime;
   co_return write;
+}
+
+Task<> WritePipeline::track_reported_progress(TimePoint& time) {
+  for (uint64_t count = context_.scheduler.get_progress_count(); get_time() < time + kMinPinLifetime;
+       co_await sleep_for(timeouts::kProgressCheckInterval)) {
+    if (!context_.sessions.get_session(inode_).is_valid() || context_.scheduler.get_progress_count() == count) continue;
+    count = context_.scheduler.get_progress_count();
+    time = get_time();
+  }
 }
 
 Task<> WritePipeline::store_part(Buffer data, WriteReservation reservation, std::optional<StoreResult>& result) {

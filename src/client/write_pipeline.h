@@ -34,6 +34,7 @@ class WritePipeline {
   struct StoredWrite {
     std::vector<StripeWriter::StoredStripe> stripes;
     ShardSession::Pin stripe_id_pin;
+    bool may_be_expired = false;  // It has stalled for so long that the shard may have closed its stripe id ranges.
   };
 
   WritePipeline(WriteContext context, InodeId inode, LossHandler handle_loss);
@@ -103,6 +104,8 @@ class WritePipeline {
   void start_store(Batch& batch);
   Task<> finish_store(Batch& batch, Task<StoreResult> store);
   Task<> store_part(Buffer data, WriteReservation reservation, std::optional<StoreResult>& result);
+  // Advances `time` while the shard learns of progress, but not once the pins may have lapsed.
+  Task<> track_reported_progress(TimePoint& time);
   void report_abandoned_stripe(const proto::Stripe& stripe);
   bool is_commit_ready() const;
   bool may_delay_commit() const;

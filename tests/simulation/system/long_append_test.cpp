@@ -98,6 +98,20 @@ TEST_F(WholeAppendTest, NoClientSeesAPartOrWaitsForIt) {
   expect_contents("head" + data_string_);
 }
 
+TEST_F(WholeAppendTest, AfterAPauseItIsStoredAgainWithoutDelayingOthers) {
+  start_append(10min);
+  simulator_.run_for(5s);
+  writer_.get_client().process->pause();
+  simulator_.run_for(23s);
+  writer_.get_client().process->resume();
+  for (; !writer_.is_idle(); simulator_.run_for(500ms)) {
+    const TimePoint start_time = simulator_.get_time();
+    other_.get_attributes(inode_);
+    ASSERT_LT(simulator_.get_time() - start_time, 5s);
+  }
+  expect_contents("head" + data_string_);
+}
+
 TEST_F(WholeAppendTest, AConcurrentAppendGoesFirst) {
   start_append(10min);
   expect_contents("head");
