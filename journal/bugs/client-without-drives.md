@@ -15,3 +15,4 @@ and a call has no timeout while its shard answers.
 `test_a_writer_without_drives_delays_others_like_one_that_is_cut_off`. A shorter limit was not tried. It would turn every stall of the drives that
 lasts as long into lost writes. A writer that gives up once every data port is silent for 3 s was considered and rejected too: it cannot tell its own cut from an outage of the
 data network, or from connections that recover late after a partition, so any `stat` would then destroy writes that are kept today.
+Relaying its pieces through the control ports would keep both promises, but is a new data path. None of the three was built.
