@@ -86,6 +86,10 @@ void KernelNotifier::probe_inode_lock(InodeId inode, std::function<void()> on_co
   threads_->start(probe, std::move(on_completion));
 }
 
+Task<> KernelNotifier::discard_attribute_replies(InodeId inode) {
+  return threads_->run([inode](int device) { invalidate_attributes(device, inode); });
+}
+
 Task<> KernelNotifier::raise_size(InodeId inode, uint64_t size, bool keeps_replies) {
   const auto progress = std::make_shared<JobProgress>();
   start_job(*threads_, progress, [progress, inode, size, keeps_replies](int device) {

@@ -28,6 +28,8 @@ class KernelNotifier {
   // Takes and releases the inode's lock, and then calls `on_completion`. Recent kernels skip the lock.
   void probe_inode_lock(InodeId inode, std::function<void()> on_completion);
 
+  // Makes the kernel discard the replies to the LOOKUP and GETATTR requests in progress.
+  Task<> discard_attribute_replies(InodeId inode);
   // These three wait for no page. The kernel discards the replies to the LOOKUP and GETATTR requests in progress.
   // Makes the cached size at least `size`. If it `keeps_replies`, they are discarded only if that changes the size.
   Task<> raise_size(InodeId inode, uint64_t size, bool keeps_replies = false);

@@ -50,6 +50,9 @@ NewInode make_new_inode(const Request& request, mode_t mode) {
 Task<> NamespaceOperations::reply_with_entry(Request& request, DirectoryNodes::Location location,
                                              proto::Attributes attributes, DirectoryNodes::Lookup lookup) {
   NodeId node = attributes.inode_id();
+  if (const auto count = link_removals_.find_required_count(attributes, request.get_caller().pid)) {
+    attributes.set_link_count(*count);
+  }
   std::optional<uint64_t> raised_size;
   if (!is_own_thread(request.get_caller().pid)) {
     co_await state_.ownerships.update(node, attributes);
@@ -72,6 +75,7 @@ Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std
   const DirectoryNodes::Location location{directory, std::move(name)};
   const auto source =
       state_.renames.record_lookup(request.get_caller().pid, location, attributes.is_ok() ? attributes->inode_id() : 0);
+  link_removals_.record_lookup(request.get_caller().pid, attributes);
   DCFS_CO_RETURN_IF_ERROR(attributes);
   if (source && source->inode == attributes->inode_id()) {
     co_return co_await reply_with_rename_target(request, source->location, location, *attributes);
@@ -124,6 +128,14 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
     if (auto removed = state_.ownerships.find_as_removed(node)) result = *std::move(removed);
   }
   DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, std::move(result));
+  if (const auto count = link_removals_.find_required_count(attributes, request.get_caller().pid)) {
+    // Only stat(2) shows the count, which it takes from the reply even if the kernel discards that.
+    if (is_notifier || file.fh != 0) {
+      attributes.set_link_count(*count);
+    } else {
+      co_await state_.notifier.discard_attribute_replies(inode);
+    }
+  }
   if (!is_notifier) co_await state_.ownerships.update(node, attributes);
   // Another time would make the kernel drop the pages.
   if (const auto cached = is_notifier ? state_.ownerships.find_as_removed(node) : std::nullopt) {
@@ -262,6 +274,7 @@ Task<Status> NamespaceOperations::remove_directory(Request& request, NodeId dire
 
 Task<Status> NamespaceOperations::remove_entry(Request& request, NodeId directory, std::string name,
                                                bool is_directory) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto removal, co_await link_removals_.begin_removal(request.get_caller().pid));
   for (Authorizer authorizer(file_system_, state_, request);;) {
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_removal(directory, name));
     const Status status = co_await file_system_.remove(nodes_.get_inode(directory), name, is_directory,
@@ -290,6 +303,10 @@ Task<Status> NamespaceOperations::rename(Request& request, NodeId source_directo
   proto::Rename::Request rename = make_rename(source, target);
   rename.set_no_replace(flags & RENAME_NOREPLACE);
   rename.set_exchange(flags & RENAME_EXCHANGE);
+  std::shared_ptr<void> removal;
+  if (!rename.exchange()) {
+    DCFS_CO_ASSIGN_OR_RETURN(removal, co_await link_removals_.begin_removal(request.get_caller().pid));
+  }
   for (Authorizer authorizer(file_system_, state_, request);;) {
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_rename(source, target, rename.exchange()));
     *rename.mutable_preconditions() = authorizer.get_preconditions();

@@ -2,6 +2,7 @@
 
 #include "client/file_system.h"
 #include "fuse/directory_nodes.h"
+#include "fuse/link_removals.h"
 #include "fuse/mount_state.h"
 
 namespace dcfs::fuse {
@@ -13,7 +14,7 @@ namespace dcfs::fuse {
 class NamespaceOperations {
  public:
   NamespaceOperations(FileSystem& file_system, MountState& state)
-      : file_system_(file_system), state_(state), nodes_(state.nodes) {}
+      : file_system_(file_system), state_(state), nodes_(state.nodes), link_removals_(file_system) {}
 
   Task<Status> lookup(Request& request, NodeId directory, std::string name);
   Task<Status> get_attributes(Request& request, NodeId node, fuse_file_info file);
@@ -52,6 +53,7 @@ class NamespaceOperations {
   FileSystem& file_system_;
   MountState& state_;
   DirectoryNodes& nodes_;
+  LinkRemovals link_removals_;
   Semaphore inspection_workers_{1};
 };
 

@@ -1,10 +1,12 @@
 """Inodes and names that a mount or its kernel still has after a removal or a move."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import os
 import random
+import struct
 import threading
 import time
 
@@ -12,6 +14,7 @@ import pytest
 from harness import run_command, wait_until
 from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import (
+    LIBC,
     RENAME_EXCHANGE,
     expect_errno,
     open_descriptor,
@@ -21,8 +24,11 @@ from system_calls import (
     run_in_children,
 )
 from test_mapping_races import repeat_in_child
+from test_mappings import repeat_for, run_concurrently
 
 pytestmark = requires_root
+
+AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_NLINK = 0x1000, 0x4000, 4
 
 
 def test_a_removed_fifo_stays_usable(cluster):
@@ -243,3 +249,44 @@ def test_getcwd_follows_moves_to_one_name_that_only_readlink_looks_up(mounts):
             (second / "published/latest").rename(second / f"published/{index}")
 
     run_in_child(follow_moves)
+
+
+def get_cached_link_count(descriptor):
+    """link(2) is refused if this is 0."""
+    status = ctypes.create_string_buffer(256)
+    assert LIBC.statx(descriptor, b"", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK, status) == 0
+    return struct.unpack_from("I", status, 16)[0]
+
+
+def test_a_file_can_be_linked_while_its_other_links_are_removed(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "metadata.shards=3", servers=6)
+    mount = cluster.mount()
+    for name in "abc":
+        (mount / name).mkdir()
+    path = mount / "a" / "file"
+    path.touch()
+
+    # A busy processor delays the kernel's handling of the reply to an unlink.
+    processors = {min(os.sched_getaffinity(0))}
+
+    def occupy_processor():
+        os.sched_setaffinity(0, processors)
+        for _ in repeat_for(4):
+            pass
+
+    def link_and_unlink(directory):
+        os.sched_setaffinity(0, processors)
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        for _ in repeat_for(4):
+            os.link(path, mount / directory / "link")
+            os.unlink(mount / directory / "link")
+            assert get_cached_link_count(descriptor) > 0
+
+    def read_attributes():
+        for _ in repeat_for(4):
+            os.fstat(descriptor)
+            time.sleep(0.0002)
+
+    with open_descriptor(path, os.O_RDONLY) as descriptor:
+        run_concurrently(lambda: link_and_unlink("a"), lambda: link_and_unlink("c"), read_attributes, occupy_processor)

@@ -36,7 +36,7 @@ from test_cached_sizes import get_cached_size
 from test_limits import mount_with_small_memory
 from test_lock_loss import take_lock_during_pause
 from test_mapping_races import get_lease_after_write_backs, repeat_in_child, requires_x86_64
-from test_mappings import repeat_for, run_concurrently
+from test_mappings import repeat_for
 
 pytestmark = requires_root
 
@@ -241,30 +241,6 @@ def test_stat_shows_the_time_of_a_store(cluster):
         with mmap.mmap(descriptor, 0) as mapping:
             mapping[0] = 1
             assert os.fstat(descriptor).st_mtime != 1000
-
-
-@pytest.mark.xfail(strict=False, reason="the kernel subtracts an unlink from a link count that already includes it")
-def test_a_file_can_be_linked_while_its_other_links_are_removed(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create("--set", "metadata.shards=3", servers=6)
-    mount = cluster.mount()
-    for name in "abc":
-        (mount / name).mkdir()
-    path = mount / "a" / "file"
-    path.touch()
-
-    def link_and_unlink(directory):
-        for _ in repeat_for(4):
-            os.link(path, mount / directory / "link")
-            os.unlink(mount / directory / "link")
-
-    def read_attributes():
-        with open_descriptor(path, os.O_RDONLY) as descriptor:
-            for _ in repeat_for(4):
-                os.fstat(descriptor)
-                time.sleep(0.0002)
-
-    run_concurrently(lambda: link_and_unlink("a"), lambda: link_and_unlink("c"), read_attributes)
 
 
 @pytest.mark.xfail(strict=True, reason="the kernel checks a rename against the old path of a directory's descriptor")
