@@ -15,5 +15,7 @@ the buffer pool threw without calling the handler, which it now does: `BufferPoo
 in the loop would continue with half-updated state, and could commit wrong data. Stopping the loop for good and returning `ENOMEM` was designed but not built: the
 loop allocates under mutexes that callers need, such as a read queue's, so the abort would become a hang. An application that sets its own new-handler later replaces this one.
 
+Nothing further was built. Waiting without a limit would pass the open test, whose memory is freed by another thread, but would hang a single-threaded job for good.
+
 **Tests:** `test_a_client_survives_an_exhausted_heap`, `test_a_client_survives_a_heap_that_stays_exhausted`. The open case:
 `test_a_client_survives_a_heap_that_stays_exhausted_during_a_call`.

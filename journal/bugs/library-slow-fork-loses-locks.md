@@ -19,3 +19,7 @@ two forks of 11 s, because its commit did not fit between them. A `fork` now wai
 `RenewSession` has a new field, which 0.2.0 ignores. A new leader does not know of the pause.
 
 **Tests:** `AnnouncedPauseTest`, `test_a_slow_fork_keeps_the_locks_of_the_parent`.
+
+**Open:** a `fork` of over 17 s, and one that meets a failover. No fix was tried for either. A longer limit would let a process that dies in its `fork` block others beyond the 25 s
+after which their calls fail. A new leader could learn of the pause only from the log, which would cost each `fork` two commits on each shard. The holder gets `EIO` in both cases.
+Expected failures: `ItKeepsItsBufferedWritesFor22Seconds` and `ItKeepsItsBufferedWritesThroughAFailover`.

@@ -70,7 +70,7 @@ Task<Status> DirectoryOperations::load_page(Listing& listing, InodeId inode, uin
   DCFS_CO_ASSIGN_OR_RETURN(const DirectoryPage loaded, co_await file_system_.read_directory(inode, after_name));
   page.reserve(page.size() + loaded.entries.size());
   for (const proto::ReadDirectory::Entry& entry : loaded.entries) {
-    page.push_back({listing.positions.add_name(entry.name()), entry.inode_id(), entry.file_type()});
+    page.push_back({listing.positions.add_name(entry.name(), name_chunks_), entry.inode_id(), entry.file_type()});
   }
   if (position == 0) {
     listing.loaded_entry_count = loaded.entries.size();

@@ -40,6 +40,7 @@ class DirectoryOperations {
 
   FileSystem& file_system_;
   MountState& state_;
+  NameChunkPool name_chunks_;
   std::map<uint64_t, std::shared_ptr<Listing>> listings_;
   uint64_t next_handle_ = 1;
 };

@@ -1,14 +1,21 @@
 #include "fuse/directory_positions.h"
 
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
 namespace dcfs::fuse {
 
-uint64_t DirectoryPositions::add_name(std::string_view name) {
-  const auto entry = std::ranges::partition_point(
-      name_ends_, [&](const size_t& end) { return get_ordered_name(&end - name_ends_.data()) < name; });
-  const size_t index = entry - name_ends_.begin();
-  if (index == name_ends_.size()) name_ends_.push_back(ordered_names_.append(name).size());
+uint64_t DirectoryPositions::add_name(std::string_view name, NameChunkPool& pool) {
+  const auto indexes = std::views::iota(size_t{0}, get_ordered_count());
+  const size_t index =
+      std::ranges::lower_bound(indexes, name, {}, [this](size_t other) { return get_ordered_name(other); }) -
+      indexes.begin();
+  if (index == get_ordered_count()) {
+    last_chunk_.add_name(name);
+    if (last_chunk_.name_ends.size() == kNamesPerChunk)
+      full_chunks_.push_back(pool.share_chunk(std::exchange(last_chunk_, {})));
+  }
   if (get_ordered_name(index) == name) return kFirstPosition + index;
 
   if (const auto inserted = inserted_positions_.find(name); inserted != inserted_positions_.end()) {
@@ -30,8 +37,9 @@ std::optional<std::string_view> DirectoryPositions::find_name(uint64_t position)
 }
 
 std::string_view DirectoryPositions::get_ordered_name(size_t index) const {
-  const size_t begin = index == 0 ? 0 : name_ends_[index - 1];
-  return std::string_view(ordered_names_).substr(begin, name_ends_[index] - begin);
+  const size_t chunk_index = index / kNamesPerChunk;
+  return (chunk_index < full_chunks_.size() ? *full_chunks_[chunk_index] : last_chunk_)
+      .get_name(index % kNamesPerChunk);
 }
 
 }  // namespace dcfs::fuse

@@ -33,7 +33,7 @@ from system_calls import (
 )
 from test_cached_names import mount_twice
 from test_cached_sizes import get_cached_size
-from test_limits import mount_with_small_memory
+from test_limits import check_memory_of_listings
 from test_lock_loss import take_lock_during_pause
 from test_mapping_races import get_lease_after_write_backs, repeat_in_child, requires_x86_64
 from test_mappings import repeat_for
@@ -121,18 +121,6 @@ def test_getcwd_follows_a_rename_by_another_mount(mounts):
         return os.getcwd()
 
     assert run_in_child(get_renamed_directory) == str(second / "new")
-
-
-@pytest.mark.xfail(strict=True, reason="each open directory stream keeps its names outside memory_limit")
-def test_listings_stay_within_the_memory_limit(cluster):
-    mount, is_within_limit = mount_with_small_memory(cluster)
-    run_in_children(lambda child: [os.mknod(mount / f"{child}-{i:0250}") for i in range(250)], [[c] for c in range(8)])
-    with contextlib.ExitStack() as stack:
-        for _ in range(300):
-            stream = stack.enter_context(os.scandir(mount))
-            for _ in range(2000):
-                next(stream)
-        assert is_within_limit()
 
 
 @requires_x86_64
@@ -335,3 +323,8 @@ def test_utimes_keeps_a_write_lease_on_a_mount_that_cannot_trace(cluster):
     cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace", *cluster.client_command]
     path = cluster.mount() / "file"
     assert run_in_child(lambda: get_lease_after_write_backs(path)) == fcntl.F_WRLCK
+
+
+@pytest.mark.xfail(strict=False, reason="streams share their names only up to the first one that differs")
+def test_listings_of_a_changing_directory_stay_within_the_memory_limit(cluster):
+    check_memory_of_listings(cluster, is_directory_changing=True)

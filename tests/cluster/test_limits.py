@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from harness import DCFS, KIB, MIB, import_package, make_data, run_command
-from system_calls import NOBODY, expect_errno, open_descriptor, requires_root
+from system_calls import NOBODY, expect_errno, open_descriptor, requires_root, run_in_children
 from test_security import get_resident_bytes
 
 MAX_FILE_SIZE = 1 << 62
@@ -149,3 +149,20 @@ def test_a_mount_that_can_start_no_thread_follows_another_mount(cluster):
     with open(second / "file", "rb") as reader:
         (first / "file").write_bytes(b"data")
         assert reader.read() == b"data"
+
+
+def check_memory_of_listings(cluster, is_directory_changing):
+    mount, is_within_limit = mount_with_small_memory(cluster)
+    run_in_children(lambda child: [os.mknod(mount / f"{child}-{i:0250}") for i in range(250)], [[c] for c in range(8)])
+    with contextlib.ExitStack() as stack:
+        for index in range(300):
+            if is_directory_changing:
+                os.mknod(mount / f"{index % 8}-{index * 37 % 250:0250}-{index}")
+            stream = stack.enter_context(os.scandir(mount))
+            for _ in range(2000):
+                next(stream)
+        assert is_within_limit()
+
+
+def test_listings_stay_within_the_memory_limit(cluster):
+    check_memory_of_listings(cluster, is_directory_changing=False)

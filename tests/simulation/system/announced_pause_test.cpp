@@ -1,4 +1,6 @@
 // A client that announces a pause, as libdcfs does for a fork.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/system/test_client.h"
 
 namespace dcfs {
@@ -32,6 +34,27 @@ TEST_F(AnnouncedPauseTest, ItKeepsItsBufferedWrites) {
   EXPECT_EQ(other_.get_attributes(file_.attributes.inode_id()).size(), 4);
   set_pausing(false);
   EXPECT_TRUE(holder_.close(file_.handle).is_ok());
+}
+
+// Expected to fail. The shard cannot tell a longer pause from a crash.
+TEST_F(AnnouncedPauseTest, ItKeepsItsBufferedWritesFor22Seconds) {
+  set_pausing(true);
+  holder_.get_client().process->pause();
+  simulator_.schedule_event(simulator_.get_time() + 22s, [this] { holder_.get_client().process->resume(); });
+  const uint64_t size = other_.get_attributes(file_.attributes.inode_id()).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(size, 4), "size");
+  simulator_.run_for(22s);
+}
+
+// Expected to fail. Only the leader knows of the pause.
+TEST_F(AnnouncedPauseTest, ItKeepsItsBufferedWritesThroughAFailover) {
+  set_pausing(true);
+  holder_.get_client().process->pause();
+  simulator_.schedule_event(simulator_.get_time() + 15s, [this] { holder_.get_client().process->resume(); });
+  cluster_.crash_server(cluster_.find_leader(get_raft_group_of_shard(get_owner_shard(file_.attributes.inode_id()))));
+  const uint64_t size = other_.get_attributes(file_.attributes.inode_id()).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(size, 4), "size");
+  simulator_.run_for(15s);
 }
 
 TEST_F(AnnouncedPauseTest, ConsecutiveOnesLeaveTimeToAnswerARecall) {
