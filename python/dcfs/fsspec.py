@@ -415,8 +415,21 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         if not self.isdir(rpath):
             self._open(rpath).close()  # fsspec 2022 truncates the local file before it opens the source.
             if isinstance(lpath, str | os.PathLike):
+                self._check_distinct_files(lpath, rpath)
                 os.makedirs(os.path.dirname(lpath) or ".", exist_ok=True)
         super().get_file(rpath, lpath, *arguments, **options)
+
+    def put_file(self, lpath: Any, rpath: str, *arguments: Any, **options: Any) -> None:
+        self._check_distinct_files(lpath, rpath)
+        super().put_file(lpath, rpath, *arguments, **options)
+
+    def _check_distinct_files(self, lpath: Any, rpath: str) -> None:
+        """`lpath` may be `rpath` on a mount, and opening the target would then truncate the source."""
+        if not os.path.isfile(lpath) or (status := self._find_status(rpath)) is None:
+            return
+        local_status = os.stat(lpath)
+        if (local_status.st_ino, local_status.st_ctime_ns) == (status.st_ino, status.st_ctime_ns):
+            raise shutil.SameFileError(f"{lpath} and {rpath} are the same file")
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         if self.isdir(path1):

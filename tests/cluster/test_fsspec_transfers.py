@@ -5,6 +5,7 @@ import gzip
 import importlib
 import itertools
 import os
+import shutil
 
 import fsspec
 import pytest
@@ -255,3 +256,12 @@ def test_the_url_of_the_root_is_a_target(file_system, tmp_path, method_name):
     getattr(file_system, method_name)(f"{tmp_path}/data", "dcfs:///", recursive=True)
     assert file_system.exists("/data/shard") or file_system.exists("/shard")
     assert not file_system.exists("/dcfs:")
+
+
+@pytest.mark.parametrize("method_name", ["get", "put"])
+def test_a_transfer_between_a_file_and_its_path_on_a_mount_is_refused(cluster, file_system, method_name):
+    file_system.pipe_file("/file", b"contents")
+    paths = ["/file", str(cluster.mount() / "file")]
+    with pytest.raises(shutil.SameFileError):
+        getattr(file_system, method_name)(*(paths if method_name == "get" else reversed(paths)))
+    assert file_system.cat_file("/file") == b"contents"
