@@ -7,8 +7,11 @@
 - **Fixed:** io_uring appends of two mounts beside `utimes` or `fsync` on one, found by the tester of the fixes. Both waits were for a thread that waited for the
   inode's lock. A request under that lock now ends them: it shows that an earlier SETATTR has been applied, and that no other write can continue.
   `test_a_call_that_locks_the_inode_stalls_no_asynchronous_append`.
-- **Measured** afterwards, from the kernel's stacks in four runs: the `sendfile` thread always waited in `invalidate_inode_pages2_range` for a page of its own target, whose read
-  waited for its hold. The page fault of a call that does continue looks the same in `wchan`.
-- **Not fixed.** The thread's state does not tell which page or lock it waits for, and ending either wait early can lose stores or tear a block.
+- **Fixed:** a page fault or `sendfile` after an unaligned `sendfile` or `copy_file_range` to that file, which took 2 s even in a single thread. The thread waited for a page whose read waited
+  for its own hold, and that looked like a page fault of the call. While others wait for a hold, the mount now reads the thread's system call. A fault outside any call ends the hold. So does
+  a splice while the held block's page is being read, because `fuse_direct_io` would wait for that page before the next part. That costs a read of `/proc` every 5 ms of such a wait.
+  `test_the_cached_pages_of_a_file_do_not_wait_for_the_end_of_an_earlier_sendfile`, whose three cases failed without the fix.
+- **Not fixed:** mounts that may not trace the caller, and the wait for a reply to be applied. The thread's state does not tell whether `truncate_pagecache` has passed the pages that a larger
+  size would expose, and ending that wait early can lose stores. The expected failure still fails in about half of its runs, instead of in each.
 - **Tests.** `test_truncations_appends_and_mappings_do_not_stall_each_other`, an expected failure.
   `test_a_call_that_locks_the_inode_stalls_no_asynchronous_append` replaces the expected failure for `utimes`. It has the same limit of 1.9 s, but makes 40 appends instead of running for 4 s.

@@ -28,14 +28,14 @@ Task<> CallEndDetector::wait_for_check() {
   return sleep_for(was_in_call_ ? kCheckInterval : std::max(first_delay, 2 * kCheckInterval));
 }
 
-bool CallEndDetector::check_call_ended(bool are_requests_delayed) {
+bool CallEndDetector::check_call_ended(bool are_requests_delayed, bool is_wait_futile) {
   using enum ThreadStatus::State;
   const Duration gap = get_time() - reply_time_;
   const ThreadStatus thread = call_.get_thread_status(call_.thread_id);
   if (thread.state == kRunnable && !initial_cpu_time_) initial_cpu_time_ = thread.cpu_time;
   const bool is_stalled =
       (thread.state == kRunnable && thread.cpu_time - kMaxComputingGap < initial_cpu_time_) ||
-      (thread.state == kUninterruptible && (call_.has_max_length || gap < kMaxUninterruptibleGap)) ||
+      (thread.state == kUninterruptible && !is_wait_futile && (call_.has_max_length || gap < kMaxUninterruptibleGap)) ||
       (thread.state != kExited && call_.will_continue);
   const bool is_in_call = (is_stalled && gap < kMaxGap) || (are_requests_delayed && gap < kMaxGap / 2);
   // It takes two checks in a row. At the first, the thread may sleep because it has just queued its next request, or

@@ -16,7 +16,8 @@ class CallEndDetector {
   // Sleeps until the next check is due.
   Task<> wait_for_check();
   // `are_requests_delayed` tells that the mount itself may be delaying the last reply or the next request.
-  bool check_call_ended(bool are_requests_delayed);
+  // `is_wait_futile` tells that an uninterruptible sleep of the thread will be followed by no further request.
+  bool check_call_ended(bool are_requests_delayed, bool is_wait_futile = false);
 
  private:
   const CallContinuation call_;

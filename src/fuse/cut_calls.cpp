@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/file_write.h"
+#include "fuse/call_classifier.h"
 #include "fuse/call_end_detector.h"
 
 namespace dcfs::fuse {
@@ -377,14 +378,34 @@ bool CutCalls::is_blocked_by_exclusive_request(const Key& key, const CallContinu
                      [&](const auto& entry) { return entry.second != key.thread_id; });
 }
 
+Task<bool> CutCalls::is_wait_futile(Key key, CallContinuation call) {
+  const auto entry = cuts_.find(key);
+  // An inspection that blocks must not prolong the other holds.
+  if (entry == cuts_.end() || call.get_wait_site == nullptr || call.will_continue ||
+      inspection_workers_.get_used_units() > 0 || entry->second->hold.get_contended_duration() <= Duration::zero() ||
+      call.get_thread_status(call.thread_id).state != ThreadStatus::State::kUninterruptible) {
+    co_return false;
+  }
+  // The next part of a splice first drops the page of the cut block, and so waits for a read of it.
+  const bool blocks_own_page =
+      key.is_write && std::any_of(page_reads_.lower_bound(key.inode), page_reads_.upper_bound(key.inode),
+                                  [&](const auto& read) { return read.second.overlaps(entry->second->hold.range); });
+  const WaitSite site =
+      co_await run_on_worker(inspection_workers_, [call] { return call.get_wait_site(call.thread_id); });
+  co_return site == WaitSite::kPageFault || (site == WaitSite::kSplice && blocks_own_page);
+}
+
 Task<> CutCalls::erase_cut_after_call(Key key, uint64_t request_id, CallContinuation call, uint64_t length) {
   CallEndDetector detector(call, length);
+  bool is_futile = false;
   do {
     co_await detector.wait_for_check();
+    is_futile = co_await is_wait_futile(key, call);
     if (const auto entry = cuts_.find(key); entry == cuts_.end() || entry->second->request_id != request_id) co_return;
-  } while (!is_blocked_by_exclusive_request(key, call) &&
-           !detector.check_call_ended(file_system_.is_delaying_requests() ||
-                                      pending_requests_.contains({key.inode, key.thread_id})));
+  } while (
+      !is_blocked_by_exclusive_request(key, call) &&
+      !detector.check_call_ended(
+          file_system_.is_delaying_requests() || pending_requests_.contains({key.inode, key.thread_id}), is_futile));
   cuts_.erase(key);
 }
 

@@ -81,6 +81,10 @@ class CutCalls {
     return client::ScopeExit(
         [this, entry = exclusive_requests_.emplace(inode, thread_id)] { exclusive_requests_.erase(entry); });
   }
+  // Spans a read into the page cache, whose pages are locked until its reply.
+  auto record_page_read(InodeId inode, Range range) {
+    return client::ScopeExit([this, entry = page_reads_.emplace(inode, range)] { page_reads_.erase(entry); });
+  }
   // Tells that the thread's last read or write of `inode` does not continue.
   void end_call(InodeId inode, uint64_t thread_id);
   // For a mount that reads no further request: writes the last bytes of the calls that now return a short count.
@@ -111,6 +115,8 @@ class CutCalls {
   // Leaves `cut` for the next request.
   void store_cut(const Key& key, std::unique_ptr<Cut> cut, Arrival& arrival);
   bool is_blocked_by_exclusive_request(const Key& key, const CallContinuation& call) const;
+  // True if others wait for the hold of the cut, and its thread sleeps outside its call, or for one of them.
+  Task<bool> is_wait_futile(Key key, CallContinuation call);
   Task<> erase_cut_after_call(Key key, uint64_t request_id, CallContinuation call, uint64_t length);
   Task<Result<uint64_t>> write_request(Key key, Arrival& arrival, Buffer data, CallContinuation call,
                                        FileWriteOptions options, Caller caller);
@@ -129,6 +135,8 @@ class CutCalls {
   std::map<std::pair<InodeId, uint64_t>, FailedPart> failed_parts_;   // By thread id, until its next request.
   std::multiset<std::pair<InodeId, uint64_t>> pending_requests_;      // With their thread ids.
   std::multiset<std::pair<InodeId, uint64_t>> exclusive_requests_;    // Likewise.
+  std::multimap<InodeId, Range> page_reads_;
+  Semaphore inspection_workers_{1};
   uint64_t last_request_id_ = 0;
   TaskScope timers_;
 };

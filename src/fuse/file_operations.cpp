@@ -150,6 +150,8 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
   // Only a read into the page cache has no lock owner. It can block an invalidation until PageCache knows of it.
   const bool reads_pages = file.lock_owner == 0;
   if (reads_pages && open_files_.at(file.fh).flags.may_dirty_pages) mapped_handles_.insert(file.fh);
+  const auto page_read =
+      state_.cut_calls.record_page_read(reads_pages ? inode : 0, {transfer.offset, transfer.get_end()});
   std::optional<CutCalls::Arrival> arrival;
   std::optional<MappedBuffers::Read> mapped_read;
   file_system_.set_direct_reads(file.fh, (file.flags & O_DIRECT) != 0);  // F_SETFL can have changed it.

@@ -240,6 +240,16 @@ Result<SystemCall> get_system_call(uint64_t thread_id) {
   return call;
 }
 
+WaitSite get_wait_site(uint64_t thread_id) {
+  const Result<SystemCall> call = get_system_call(thread_id);
+  if (!call.is_ok()) return WaitSite::kUnknown;
+  // Only the stack pointer and the program counter follow that number, and a worker of io_uring has none.
+  if (call->number == -1) return call->arguments[1] != 0 ? WaitSite::kPageFault : WaitSite::kUnknown;
+  const bool is_splice =
+      call->number == SYS_sendfile || call->number == SYS_splice || call->number == SYS_copy_file_range;
+  return is_splice && !call->is_in_io_uring_worker ? WaitSite::kSplice : WaitSite::kUnknown;
+}
+
 Result<TransferCall> get_transfer_call(uint64_t thread_id) {
   DCFS_ASSIGN_OR_RETURN(const SystemCall call, get_system_call(thread_id));
   const std::array<uint64_t, 6>& registers = call.arguments;

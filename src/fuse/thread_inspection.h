@@ -84,6 +84,13 @@ struct SystemCall {
   bool is_in_io_uring_worker = false;  // The other fields are then meaningless.
 };
 
+// Where a thread sleeps.
+enum class WaitSite : uint8_t {
+  kUnknown,
+  kPageFault,  // Outside any system call.
+  kSplice,     // sendfile(2), splice(2) or copy_file_range(2).
+};
+
 // A call of the read(2) or write(2) family.
 struct TransferCall {
   bool is_write = false;
@@ -106,6 +113,7 @@ std::vector<iovec> slice_segments(const std::vector<iovec>& segments, uint64_t s
 Result<SystemCall> get_system_call(uint64_t thread_id);
 // The same, with an error for a call of another family.
 Result<TransferCall> get_transfer_call(uint64_t thread_id);
+WaitSite get_wait_site(uint64_t thread_id);
 // True if the thread sleeps in fcntl(2) with F_OFD_SETLK or F_OFD_SETLKW.
 bool is_in_description_lock_call(uint64_t thread_id);
 // Copies `segments` of the thread's memory to `target`. Returns false unless all are readable.

@@ -421,3 +421,24 @@ def test_utimes_keeps_the_write_lease_of_a_mapped_file(cluster):
     path = cluster.mount() / "file"
     assert run_in_child(lambda: get_lease_after_write_backs(path)) == fcntl.F_WRLCK
     assert (path.stat().st_mtime, path.read_bytes()[0]) == (1000, 1)
+
+
+@requires_root
+@pytest.mark.parametrize("access", ["fault", "remote_fault", "sendfile"])
+def test_the_cached_pages_of_a_file_do_not_wait_for_the_end_of_an_earlier_sendfile(mounts, access):
+    def measure_access(name):
+        (mounts[0] / name).write_bytes(bytes(BLOCK_SIZE))
+        with (
+            open_descriptor(mounts[0] / name, os.O_WRONLY) as writer,
+            open_descriptor(mounts[access == "remote_fault"] / name, os.O_RDONLY) as reader,
+            open_descriptor("/proc/self/exe", os.O_RDONLY) as source,
+            open_descriptor("/dev/null", os.O_WRONLY) as sink,
+            mmap.mmap(reader, 0, prot=mmap.PROT_READ) as mapping,
+        ):
+            os.sendfile(writer, source, 0, 1000)
+            start_time = time.monotonic()
+            assert os.sendfile(sink, reader, 0, 1) == 1 if access == "sendfile" else mapping[:4] == b"\x7fELF"
+            return time.monotonic() - start_time
+
+    # A mount that waits for the thread takes 2 s each time. Load can delay only some of the attempts.
+    assert any(measure_access(f"file{index}") < 1.9 for index in range(5))
