@@ -326,9 +326,14 @@ Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, 
   }
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle write_handle,
                            co_await get_write_handle(target_inode, target.fh, /*is_append=*/false));
-  const RangeCopy copy{source.fh,    static_cast<uint64_t>(source_offset),
-                       write_handle, static_cast<uint64_t>(target_offset),
-                       length,       make_caller(request, state_, target.fh)};
+  const auto may_get_store = [this, target_inode](uint64_t offset) {
+    const auto is_target = [&](FileHandle handle) { return open_files_.at(handle).inode == target_inode; };
+    return offset < state_.sizes.get_size(target_inode) &&
+           (file_system_.has_writable_pages(target_inode) || std::ranges::any_of(mapped_handles_, is_target));
+  };
+  const RangeCopy copy{
+      source.fh, static_cast<uint64_t>(source_offset),    write_handle, static_cast<uint64_t>(target_offset),
+      length,    make_caller(request, state_, target.fh), may_get_store};
   if (!should_copy_in_client(copy, state_.sizes.get_size(target_inode).value_or(0))) {
     co_return Status(ErrorCode::kUnsupported, "the kernel copies this range itself");
   }

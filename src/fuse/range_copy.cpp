@@ -13,6 +13,14 @@ constexpr uint64_t kPartSize = kMiB;
 Task<Result<uint64_t>> copy_part(FileSystem& file_system, RangeCopy copy, uint64_t offset, FileWriteOptions options) {
   DCFS_CO_ASSIGN_OR_RETURN(BufferChain chain, co_await file_system.read(copy.source, copy.source_offset + offset,
                                                                         std::min(kPartSize, copy.length - offset)));
+  // The source has shrunk since the kernel limited the length, and the page at its new end has other bytes of the
+  // target.
+  if (const uint64_t size = get_total_size(chain); size % getpagesize() != 0 && offset + size < copy.length &&
+                                                   copy.may_get_store(copy.target_offset + offset + size)) {
+    chain = slice_chain(chain, 0, align_down(size, getpagesize()));
+    if (offset + get_total_size(chain) == 0)
+      co_return Status(ErrorCode::kUnsupported, "the source ends inside its first page");
+  }
   // The slices would keep their whole fetches in memory, outside the limit for writes.
   Buffer data = Buffer::allocate(get_total_size(chain));
   copy_chain(std::exchange(chain, {}), data.get_span());

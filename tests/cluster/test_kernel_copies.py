@@ -1,11 +1,13 @@
 """Calls that copy from the page cache or use the cached size, on a descriptor from before another mount's change."""
 
+import mmap
 import os
 
 import pytest
 from harness import MIB, make_data
-from system_calls import open_descriptor
+from system_calls import BLOCK_SIZE, open_descriptor, requires_root
 from test_kernel_behavior import call_stat_continuously
+from test_mapping_races import repeat_in_child
 
 
 def read_with_sendfile(descriptor):
@@ -56,3 +58,29 @@ def test_seek_to_the_end_sees_each_truncation_while_other_processes_call_stat(mo
         for size in [100000, 10] * 200:
             os.ftruncate(writer, size)
             assert os.lseek(reader, 0, os.SEEK_END) == size
+
+
+@requires_root
+def test_a_copy_from_a_source_that_has_shrunk_keeps_the_stores_behind_its_end(cluster):
+    other = cluster.mount()
+    # This mount keeps the old size of the source, as any does if the truncation comes during the call.
+    cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace,-dac_read_search", *cluster.client_command]
+    mount, data = cluster.mount(), make_data(5000, 1)
+    (other / "source").write_bytes(data)
+    with open_descriptor(mount / "target", os.O_CREAT | os.O_RDWR) as target, mmap.mmap(-1, 8) as expected:
+        os.ftruncate(target, 8 * MIB)
+        with mmap.mmap(target, 0) as mapping:
+
+            def increment_counters():
+                for counter in (memoryview(mapping)[8000:8008].cast("Q"), memoryview(expected).cast("Q")):
+                    counter[0] += 1
+
+            with repeat_in_child(increment_counters):
+                for _ in range(40):
+                    os.truncate(other / "source", 8 * MIB)
+                    with open_descriptor(mount / "source", os.O_RDONLY) as source:
+                        os.truncate(other / "source", len(data))
+                        length = os.copy_file_range(source, target, 8 * MIB, 0, 0)
+                    assert length >= BLOCK_SIZE and os.pread(target, length, 0) == data[:length]
+            # The child can have been killed between its two increments.
+            assert int.from_bytes(mapping[8000:8008], "little") - int.from_bytes(expected[:], "little") in (0, 1)
