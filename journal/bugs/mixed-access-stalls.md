@@ -11,7 +11,8 @@
   for its own hold, and that looked like a page fault of the call. While others wait for a hold, the mount now reads the thread's system call. A fault outside any call ends the hold. So does
   a splice while the held block's page is being read, because `fuse_direct_io` would wait for that page before the next part. That costs a read of `/proc` every 5 ms of such a wait.
   `test_the_cached_pages_of_a_file_do_not_wait_for_the_end_of_an_earlier_sendfile`, whose three cases failed without the fix.
-- **Not fixed:** mounts that may not trace the caller, and the wait for a reply to be applied. The thread's state does not tell whether `truncate_pagecache` has passed the pages that a larger
-  size would expose, and ending that wait early can lose stores. The expected failure still fails in about half of its runs, instead of in each.
+- **Not fixed:** mounts that may not trace the caller, and a cycle through the other mount. The expected failure failed in 3 of 6 runs, against every run before. In the one stall whose stacks were read,
+  the next `sendfile` waited for a page outside the held block, whose read presumably waited for the other mount, and that for the hold. Ending the hold for any page read of the file would tear
+  the block of a call that only waits for its source. The wait for a reply to be applied is unchanged, because ending it early can lose stores.
 - **Tests.** `test_truncations_appends_and_mappings_do_not_stall_each_other`, an expected failure.
   `test_a_call_that_locks_the_inode_stalls_no_asynchronous_append` replaces the expected failure for `utimes`. It has the same limit of 1.9 s, but makes 40 appends instead of running for 4 s.
