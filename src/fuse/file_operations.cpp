@@ -396,6 +396,7 @@ Task<Status> FileOperations::sync(Request& request, InodeId inode, int, fuse_fil
 }
 
 Task<Status> FileOperations::sync_all(Request& request) {
+  const auto start_time = DescriptorIndex::Clock::now();
   std::set<InodeId> inodes;
   for (const auto& [handle, open_file] : open_files_) {
     if (open_file.flags.is_writable) inodes.insert(open_file.inode);
@@ -403,7 +404,7 @@ Task<Status> FileOperations::sync_all(Request& request) {
   // The kernel only starts the write-backs of a FUSE mount.
   for (const InodeId inode : inodes) {
     state_.cut_calls.end_call(inode, request.get_caller().pid);
-    co_await state_.pages.write_back_stores(inode);
+    co_await state_.pages.write_back_stores(inode, start_time);
     co_await state_.truncations.wait_for_background(inode);
   }
   // sync(2) ignores the result.

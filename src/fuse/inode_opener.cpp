@@ -23,7 +23,8 @@ UniqueDescriptor InodeOpener::open(int flags) const {
 UniqueDescriptor InodeOpener::duplicate_leased_descriptor() const {
   // A write lease excludes other opens.
   if (opener_process_ids_.size() != 1) return UniqueDescriptor();
-  for (const ProcessDescriptor descriptor : find_descriptors(opener_process_ids_.front(), inode_)) {
+  for (const ProcessDescriptor descriptor :
+       index_->find_descriptors(opener_process_ids_.front(), inode_, start_time_)) {
     if (!has_lease(descriptor) || try_open_link(descriptor).get() < 0) continue;
     const UniqueDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, descriptor.process_id, 0)));
     UniqueDescriptor file(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), descriptor.number, 0)));
@@ -43,14 +44,9 @@ UniqueDescriptor InodeOpener::open_by_handle(int flags) const {
 }
 
 UniqueDescriptor InodeOpener::search_openers() const {
-  if (opener_process_ids_.empty()) return UniqueDescriptor();
-  if (UniqueDescriptor link = try_open_link(hint_->load()); link.get() >= 0) return link;
   for (const uint32_t process_id : std::set(opener_process_ids_.begin(), opener_process_ids_.end())) {
-    for (const ProcessDescriptor descriptor : find_descriptors(process_id, inode_)) {
-      UniqueDescriptor link = try_open_link(descriptor);
-      if (link.get() < 0) continue;
-      hint_->store(descriptor);
-      return link;
+    for (const ProcessDescriptor descriptor : index_->find_descriptors(process_id, inode_, start_time_)) {
+      if (UniqueDescriptor link = try_open_link(descriptor); link.get() >= 0) return link;
     }
   }
   return UniqueDescriptor();
@@ -58,7 +54,6 @@ UniqueDescriptor InodeOpener::search_openers() const {
 
 // The process can reuse the number at any time, so the result is checked.
 UniqueDescriptor InodeOpener::try_open_link(ProcessDescriptor descriptor) const {
-  if (!has_inode_number(descriptor, inode_)) return UniqueDescriptor();
   const std::string path = fmt::format("/proc/{}/fd/{}", descriptor.process_id, descriptor.number);
   UniqueDescriptor link(::open(path.c_str(), O_PATH | O_CLOEXEC));
   return is_inode(link) ? std::move(link) : UniqueDescriptor();

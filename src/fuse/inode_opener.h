@@ -1,13 +1,12 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <vector>
 
 #include "common/files.h"
 #include "common/ids.h"
+#include "fuse/descriptor_index.h"
 #include "fuse/mount_point.h"
-#include "fuse/thread_inspection.h"
 
 namespace dcfs::fuse {
 
@@ -17,15 +16,14 @@ namespace dcfs::fuse {
 // descriptor that one of the file's openers still has, which needs the right to read that process's descriptor table.
 class InodeOpener {
  public:
-  // The result of the last search, which spares the next one. The threads of a mount share it.
-  using Hint = std::atomic<ProcessDescriptor>;
-
+  // It finds the descriptors that have existed since `start_time`.
   InodeOpener(MountPoint mount_point, InodeId inode, std::vector<uint32_t> opener_process_ids,
-              std::shared_ptr<Hint> hint)
+              std::shared_ptr<DescriptorIndex> index, DescriptorIndex::Clock::time_point start_time)
       : mount_point_(std::move(mount_point)),
         inode_(inode),
         opener_process_ids_(std::move(opener_process_ids)),
-        hint_(std::move(hint)) {}
+        index_(std::move(index)),
+        start_time_(start_time) {}
 
   // The results of both are invalid on failure.
   UniqueDescriptor open(int flags) const;
@@ -43,7 +41,8 @@ class InodeOpener {
   MountPoint mount_point_;
   InodeId inode_;
   std::vector<uint32_t> opener_process_ids_;  // One for each handle.
-  std::shared_ptr<Hint> hint_;
+  std::shared_ptr<DescriptorIndex> index_;
+  DescriptorIndex::Clock::time_point start_time_;
 };
 
 }  // namespace dcfs::fuse

@@ -62,10 +62,10 @@ Task<> KernelNotifier::invalidate_pages(InodeId inode, Range range) {
 }
 
 // Unlike fsync(2), it takes no lock of the inode.
-Task<bool> KernelNotifier::try_write_back_pages(InodeId inode) {
+Task<bool> KernelNotifier::try_write_back_pages(InodeId inode, DescriptorIndex::Clock::time_point start_time) {
   const auto progress = std::make_shared<JobProgress>();
   const auto is_written = std::make_shared<std::atomic<bool>>(false);
-  start_job(*threads_, progress, [opener = make_opener(inode), is_written](int) {
+  start_job(*threads_, progress, [opener = make_opener(inode, start_time), is_written](int) {
     UniqueDescriptor file = opener.duplicate_leased_descriptor();
     if (file.get() < 0) file = opener.open(O_RDONLY | O_NONBLOCK);
     *is_written =
@@ -141,11 +141,11 @@ Task<struct statx> KernelNotifier::read_cached_attributes(InodeId inode) {
   co_return *cached;
 }
 
-InodeOpener KernelNotifier::make_opener(InodeId inode) const {
+InodeOpener KernelNotifier::make_opener(InodeId inode, DescriptorIndex::Clock::time_point start_time) const {
   std::vector<uint32_t> process_ids;
   for (auto entry = openers_->lower_bound({inode, 0}); entry != openers_->lower_bound({inode + 1, 0}); ++entry)
     process_ids.push_back(entry->second);
-  return {mount_point_, inode, std::move(process_ids), opener_hint_};
+  return {mount_point_, inode, std::move(process_ids), descriptors_, start_time};
 }
 
 }  // namespace dcfs::fuse

@@ -22,8 +22,8 @@ class KernelNotifier {
   Task<> invalidate_pages(InodeId inode, Range range);
 
   // Writes back the dirty pages and keeps them, because a device may be reading into them. It opens the file, from a
-  // thread of this process. Returns false on failure.
-  Task<bool> try_write_back_pages(InodeId inode);
+  // thread of this process. Returns false on failure. The files of one request share its `start_time`.
+  Task<bool> try_write_back_pages(InodeId inode, DescriptorIndex::Clock::time_point start_time);
 
   // Takes and releases the inode's lock, and then calls `on_completion`. Recent kernels skip the lock.
   void probe_inode_lock(InodeId inode, std::function<void()> on_completion);
@@ -44,12 +44,13 @@ class KernelNotifier {
 
  private:
   Task<struct statx> read_cached_attributes(InodeId inode);
-  InodeOpener make_opener(InodeId inode) const;
+  InodeOpener make_opener(InodeId inode,
+                          DescriptorIndex::Clock::time_point start_time = DescriptorIndex::Clock::now()) const;
 
   const std::unique_ptr<NotifierThreads> threads_;
   const MountPoint mount_point_;
   const std::shared_ptr<const OpenerProcessIds> openers_;
-  const std::shared_ptr<InodeOpener::Hint> opener_hint_ = std::make_shared<InodeOpener::Hint>();
+  const std::shared_ptr<DescriptorIndex> descriptors_ = std::make_shared<DescriptorIndex>();
   ReadReplyDelays read_reply_delays_;
 };
 

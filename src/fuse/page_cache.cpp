@@ -46,9 +46,10 @@ Task<Status> PageCache::write_back(InodeId inode, FileHandle handle, uint64_t of
   co_return Status();
 }
 
-Task<> PageCache::write_back_stores(InodeId inode) {
+Task<> PageCache::write_back_stores(InodeId inode, DescriptorIndex::Clock::time_point start_time) {
   if (!file_system_.has_writable_pages(inode)) co_return;
-  if (!co_await notifier_.try_write_back_pages(inode)) co_return co_await file_system_.write_back_pages(inode);
+  if (!co_await notifier_.try_write_back_pages(inode, start_time))
+    co_return co_await file_system_.write_back_pages(inode);
   co_await wait_for_write_backs(inode);
 }
 

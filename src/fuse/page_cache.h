@@ -19,7 +19,8 @@ class PageCache : public KernelCache {
   Task<Status> write_back(InodeId inode, FileHandle handle, uint64_t offset, Buffer data);
 
   // Makes the stores so far buffered writes. It drops the pages only if it cannot do that otherwise.
-  Task<> write_back_stores(InodeId inode);
+  Task<> write_back_stores(InodeId inode,
+                           DescriptorIndex::Clock::time_point start_time = DescriptorIndex::Clock::now());
 
   // Refuses further reads, and waits for the write-back of all dirty pages.
   Task<> shut_down();

@@ -197,19 +197,20 @@ std::map<InodeId, std::vector<ThreadDescriptor>> list_open_fuse_files(uint64_t t
   return files;
 }
 
-bool has_inode_number(ProcessDescriptor descriptor, InodeId inode) {
+std::optional<InodeId> get_inode_number(ProcessDescriptor descriptor) {
   const std::string text = read_descriptor_info(descriptor);
   const char* number = find_field(text, "\nino:");
-  return number != nullptr && parse_decimal(number) == inode;
+  return number == nullptr ? std::nullopt : std::optional(parse_decimal(number));
 }
 
-std::vector<ProcessDescriptor> find_descriptors(uint32_t process_id, InodeId inode) {
-  std::vector<ProcessDescriptor> descriptors;
+std::multimap<InodeId, int> list_descriptors(uint32_t process_id) {
+  std::multimap<InodeId, int> descriptors;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", process_id), error), end; entry != end;
        entry.increment(error)) {
-    const ProcessDescriptor descriptor{process_id, static_cast<int>(parse_decimal(entry->path().filename().c_str()))};
-    if (has_inode_number(descriptor, inode)) descriptors.push_back(descriptor);
+    const int number = static_cast<int>(parse_decimal(entry->path().filename().c_str()));
+    if (const std::optional<InodeId> inode = get_inode_number({process_id, number}))
+      descriptors.emplace(*inode, number);
   }
   return descriptors;
 }

@@ -64,14 +64,14 @@ struct ThreadDescriptor {
 // `device`. Needs the right to read its descriptor table.
 std::map<InodeId, std::vector<ThreadDescriptor>> list_open_fuse_files(uint64_t thread_id, dev_t device);
 
-struct alignas(uint64_t) ProcessDescriptor {
+struct ProcessDescriptor {
   uint32_t process_id = 0;
   int number = -1;
 };
 
 // These three need the same right. They take no lock of the process, and do not compare the device.
-bool has_inode_number(ProcessDescriptor descriptor, InodeId inode);
-std::vector<ProcessDescriptor> find_descriptors(uint32_t process_id, InodeId inode);
+std::optional<InodeId> get_inode_number(ProcessDescriptor descriptor);
+std::multimap<InodeId, int> list_descriptors(uint32_t process_id);
 // True for a lease from F_SETLEASE.
 bool has_lease(ProcessDescriptor descriptor);
 

@@ -442,3 +442,34 @@ def test_the_cached_pages_of_a_file_do_not_wait_for_the_end_of_an_earlier_sendfi
 
     # A mount that waits for the thread takes 2 s each time. Load can delay only some of the attempts.
     assert any(measure_access(f"file{index}") < 1.9 for index in range(5))
+
+
+@requires_root
+@pytest.mark.parametrize("call", ["syncfs", "truncate"])
+def test_a_mount_does_not_scan_the_descriptors_of_an_opener_for_each_file(cluster, call):
+    file_count, descriptor_count, other = 50, 3000, cluster.mount()
+    cluster.client_command = ["setpriv", "--bounding-set=-dac_read_search", *cluster.client_command]
+    mount = cluster.mount() if call == "truncate" else other
+
+    def count_read_calls():
+        return int(Path(f"/proc/{cluster.mount_processes[mount].pid}/io").read_text().split("syscr:")[1].split()[0])
+
+    def count_read_calls_of_call():
+        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_count + 1000,) * 2)
+        for _ in range(descriptor_count):
+            os.open("/dev/null", os.O_RDONLY)
+        mappings = []
+        for index in range(file_count):
+            descriptor = os.open(mount / str(index), os.O_CREAT | os.O_RDWR)
+            os.ftruncate(descriptor, 2 * BLOCK_SIZE)
+            mappings.append(mmap.mmap(descriptor, BLOCK_SIZE))
+            mappings[-1][0] = 1
+        initial_count = count_read_calls()
+        if call == "syncfs":
+            assert LIBC.syncfs(descriptor) == 0
+        else:
+            for index in range(file_count):
+                os.truncate(other / str(index), BLOCK_SIZE)
+        return count_read_calls() - initial_count
+
+    assert run_in_child(count_read_calls_of_call) < file_count * descriptor_count
