@@ -59,7 +59,7 @@ proto::ShardCommand make_purge(const Leadership& leadership) {
   }
   for (const auto& [inode_id, orphan] : leadership.orphans) {
     if (orphan.log_index() > lowest_mark || open_inode_ids.contains(inode_id) ||
-        leadership.write_leases.has_silent_holder(inode_id) ||
+        leadership.write_leases.has_silent_holder(inode_id) || leadership.read_leases.has_silent_holder(inode_id) ||
         std::ranges::any_of(silent_sessions,
                             [&](const Session* session) { return session->may_have_opened(inode_id, orphan); })) {
       continue;

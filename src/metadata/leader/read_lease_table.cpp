@@ -1,5 +1,6 @@
 #include "metadata/leader/read_lease_table.h"
 
+#include <algorithm>
 #include <vector>
 
 namespace dcfs::metadata {
@@ -53,6 +54,14 @@ SessionId ReadLeaseTable::find_other_holder(InodeId inode_id, SessionId requeste
     if (session_id != requester_id) return session_id;
   }
   return 0;
+}
+
+bool ReadLeaseTable::has_silent_holder(InodeId inode_id) const {
+  const auto entry = leases_by_inode_.find(inode_id);
+  return entry != leases_by_inode_.end() && std::ranges::any_of(entry->second, [this](const auto& lease) {
+           const Session& holder = sessions_.get(lease.first);
+           return sessions_.is_silent(holder) && !sessions_.is_absent(holder);
+         });
 }
 
 std::vector<InodeId> ReadLeaseTable::list_leased_inodes(SessionId session_id) const {

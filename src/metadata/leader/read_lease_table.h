@@ -20,6 +20,8 @@ class ReadLeaseTable {
   void recall(InodeId inode_id, SessionId requester_id);
   // Returns 0 if no other session holds a lease.
   SessionId find_other_holder(InodeId inode_id, SessionId requester_id) const;
+  // Sessions that are absent do not count.
+  bool has_silent_holder(InodeId inode_id) const;
   std::vector<InodeId> list_leased_inodes(SessionId session_id) const;
 
   void release(InodeId inode_id, SessionId session_id, Order order);

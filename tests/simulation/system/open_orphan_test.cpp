@@ -99,6 +99,25 @@ TEST_F(OpenOrphanTest, AFileOutlastsAPauseRightAfterItsOpen) {
   EXPECT_TRUE(is_purged(inode_));
 }
 
+TEST_F(OpenOrphanTest, AFileThatIsOpenedDuringItsClientsOwnUnlinkOutlastsAPause) {
+  run_for(15s);
+  ASSERT_TRUE(holder_.lookup("file").is_ok());
+  run_for(2s);
+  ASSERT_TRUE(holder_.lookup("file").is_ok());
+  cluster.get_simulator().set_network_delay(1ms, 1ms);
+  holder_.spawn([](FileSystem& files) -> Task<> {
+    EXPECT_TRUE((co_await files.remove(kRootInode, "file", /*is_directory=*/false)).is_ok());
+  });
+  run_for(100us);
+  const auto handle = holder_.run([&](FileSystem& files) { return files.open(inode_, kReadOnly); });
+  ASSERT_EQ(handle.get_status().get_message(), "");
+  ASSERT_FALSE(holder_.is_idle());
+  holder_process_.pause();
+  run_for(1min);
+  holder_process_.resume();
+  expect_readable(*handle);
+}
+
 TEST_F(OpenOrphanTest, AFileThatGrantsNoReadLeaseOutlastsAPauseRightAfterItsOpen) {
   const FileHandle writing_handle = writer.open(inode_, kWritable);
   ASSERT_TRUE(writer.write(writing_handle, 0, contents_).is_ok());
