@@ -32,7 +32,7 @@ struct FileSystem::Components : client::SessionObserver {
         stripe_reader(cluster, std::make_shared<DriveMonitor>(cluster, options.transfer_threads),
                       get_memory_share(options, kReadShare)),
         stripe_writer(cluster, stripe_reader.get_monitor()),
-        space_credit(cluster),
+        space_credit(cluster, stripe_reader.get_monitor()),
         sessions(cluster, *this, options.host_name),
         metadata_cache(sessions, get_memory_share(options, kMetadataCacheShare)),
         metadata(sessions, metadata_cache),
@@ -391,9 +391,11 @@ Task<Status> FileSystem::release_locks(InodeId inode, uint64_t owner, bool is_fl
 
 Task<Result<proto::GetCapacity::Response>> FileSystem::get_capacity() {
   ClusterClient& cluster = components_->cluster;
+  const TimePoint start_time = get_time();
   for (Duration timeout = client::kOperationTimeout;;) {
     auto response = co_await cluster.call_leader<proto::GetCapacity>(kManagerRaftGroup, {}, timeout);
-    const TimePoint deadline = cluster.get_last_election_wait_time() + client::kOperationTimeout;
+    const TimePoint deadline =
+        components_->stripe_reader.get_monitor()->get_deadline(start_time, client::kOperationTimeout);
     if (response.get_code() != ErrorCode::kTimeout || get_time() >= deadline) co_return response;
     timeout = deadline - get_time();
   }

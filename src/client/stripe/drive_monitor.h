@@ -57,11 +57,13 @@ class DriveMonitor {
   }
   // A request to `drive` has been pending for an abnormal `delay`.
   void record_delay(DriveId drive, TrafficClass traffic_class, Duration delay);
-  // Whether this process has run without a pause for `timeout` since `progress_time`, and no election has waited.
+  // When this process will have run for `timeout` since `progress_time`, without a pause or an election that waits.
+  TimePoint get_deadline(TimePoint progress_time, Duration timeout) const {
+    return std::max({progress_time, stall_detector_.get_last_stall_end(), cluster_.get_last_election_wait_time()}) +
+           timeout;
+  }
   bool is_overdue(TimePoint progress_time, Duration timeout) const {
-    return get_time() >=
-           std::max({progress_time, stall_detector_.get_last_stall_end(), cluster_.get_last_election_wait_time()}) +
-               timeout;
+    return get_time() >= get_deadline(progress_time, timeout);
   }
   // Returns the drives that are unresponsive, or markedly slow for any traffic class although they are not busy.
   std::vector<DriveId> list_impaired_drives() const;

@@ -25,8 +25,9 @@ constexpr Duration kPartialGrantRetryDelay = 100ms;
 
 }  // namespace
 
-SpaceCredit::SpaceCredit(ClusterClient& cluster)
+SpaceCredit::SpaceCredit(ClusterClient& cluster, std::shared_ptr<const DriveMonitor> monitor)
     : cluster_(cluster),
+      monitor_(std::move(monitor)),
       groups_(cluster.get_map()),
       client_id_(get_random()()),
       target_bytes_(kInitialTargetBytes),
@@ -53,8 +54,7 @@ Task<Status> SpaceCredit::reserve(int64_t raw_bytes, TimePoint deadline) {
     if (!demand) demand = demands_.emplace(raw_bytes, TimePoint::max());
     demand_changed_.notify_all();
     const auto get_timeout_time = [&] {
-      return std::max({start_time, last_response_time_, cluster_.get_last_election_wait_time()}) +
-             timeouts::kNoProgressTimeout;
+      return monitor_->get_deadline(std::max(start_time, last_response_time_), timeouts::kNoProgressTimeout);
     };
     if (!co_await credit_changed_.wait_until(get_timeout_time()) && get_time() >= get_timeout_time()) {
       co_return make_error(ErrorCode::kTimeout, "cannot reserve {} raw bytes: the manager has not answered for {}",

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <map>
+#include <memory>
 
+#include "client/stripe/drive_monitor.h"
 #include "client/stripe/writable_groups.h"
 #include "cluster/cluster_client.h"
 #include "proto/manager.pb.h"
@@ -11,7 +13,7 @@ namespace dcfs {
 // A client's reservation of cluster space, which keeps buffered data from meeting kNoSpace.
 class SpaceCredit {
  public:
-  explicit SpaceCredit(ClusterClient& cluster);
+  SpaceCredit(ClusterClient& cluster, std::shared_ptr<const DriveMonitor> monitor);
 
   // Returns the raw bytes that stripes occupy if they hold only `file_bytes`, only the last one is short, and the
   // tolerated faults have each taken one data piece from them.
@@ -47,6 +49,7 @@ class SpaceCredit {
   Task<> exchange_credit();
 
   ClusterClient& cluster_;
+  std::shared_ptr<const DriveMonitor> monitor_;
   WritableGroups groups_;
   uint64_t client_id_;
   int64_t held_bytes_ = 0;  // Raw, granted and not yet stored. Negative if short stripes took more than was reserved.

@@ -142,6 +142,24 @@ TEST_F(RevocationTest, APauseOfTheClientWithinACallIsNoTimeout) {
   EXPECT_EQ(read_remotely(log_), "step");
 }
 
+TEST_F(RevocationTest, APauseOfTheClientWithinACallToTheManagerIsNoTimeout) {
+  simulator_.run_for(5s);  // The spare credit is returned.
+  simulator_.set_host_isolated(writer_.get_client().host, true);
+  writer_.spawn([&](FileSystem& files) -> Task<> {
+    EXPECT_EQ((co_await files.write(log_.handle, 0, Buffer::copy_from("step"))).get_status().get_message(), "");
+  });
+  writer_.spawn(
+      [](FileSystem& files) -> Task<> { EXPECT_EQ((co_await files.get_capacity()).get_status().get_message(), ""); });
+  simulator_.run_for(1ms);
+  writer_process_.pause();
+  simulator_.run_for(1min);
+  simulator_.set_host_isolated(writer_.get_client().host, false);
+  writer_process_.resume();
+  ASSERT_TRUE(simulator_.run_until([&] { return writer_.is_idle(); }, 30s));
+  EXPECT_TRUE(writer_.close(log_.handle).is_ok());
+  EXPECT_EQ(read_remotely(log_), "step");
+}
+
 TEST_F(RevocationTest, RenewalsThatAreAllLateCostOnlyTime) {
   ASSERT_TRUE(writer_.write(model_.handle, 0, "weights").is_ok());
   simulator_.set_host_conditions(writer_.get_client().host, {.extra_delay = 1500ms});

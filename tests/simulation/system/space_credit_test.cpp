@@ -12,7 +12,8 @@ constexpr uint64_t kReservationSize = kMiB;
 class CreditHolder {
  public:
   explicit CreditHolder(SimulatedCluster& cluster) : cluster_(cluster), client_(cluster.add_rpc_client(Role::kClient)) {
-    client_.process->run_function([&] { credit_.emplace(*client_.cluster); });
+    client_.process->run_function(
+        [&] { credit_.emplace(*client_.cluster, std::make_shared<DriveMonitor>(*client_.cluster)); });
   }
   ~CreditHolder() {
     client_.process->run_function([&] { credit_.reset(); });
