@@ -20,4 +20,6 @@
   extending io_uring writes fell from 7,500 to 1,000 a second at 4 KiB, and from about 570 to 250 at 1 MiB. Writes below the size pay nothing.
 - **Still open.** A mount that may not trace the caller sees no flag, and neither does any mount if the entry of a descriptor's first append is gone:
   `test_appends_with_the_flag_overwrite_nothing_on_mounts_that_cannot_trace`. The request then equals that of a write at that offset.
+- **No further fix was tried** for those, nor for an `io_submit` that returns at once because the file has grown (`test_every_asynchronous_write_with_the_append_flag_appends`). `fuse_direct_IO` blocks only
+  if the write ends beyond the size that it reads after the offset was chosen, and a notification changes that size without the inode's lock. The only error that would cover them is the one rejected above.
 - **Tests.** `test_asynchronous_appends.py`. Four of its five cases fail without the fix, and the fifth checks that other writes do not append.

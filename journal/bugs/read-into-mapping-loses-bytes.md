@@ -15,4 +15,5 @@
 - **Open.** Asynchronous reads, reads of another file system's devices, and calls that cannot be inspected still lose such bytes. A request has no address
   (`fuse_read_in`), and `fuse_file_mmap` calls `invalidate_inode_pages2` without any request. An io_uring entry may be that of a finished read, so storing
   through it could corrupt the process. `test_an_asynchronous_read_into_a_mapping_loses_nothing` is an expected failure.
+  No fix was tried for them. Nor can the mount give an error, because neither the request nor `invalidate_inode_pages2_range` tells it that a dropped page was pinned.
 - **Test.** `test_a_read_into_a_mapping_survives_other_mappings_of_its_file`.
