@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <vector>
@@ -15,9 +16,10 @@ class DescriptorIndex {
  public:
   using Clock = std::chrono::steady_clock;
 
-  // Returns those with this inode number, on any device. If none is known, it scans the process, unless a scan has
-  // begun since `start_time`.
-  std::vector<ProcessDescriptor> find_descriptors(uint32_t process_id, InodeId inode, Clock::time_point start_time);
+  // Returns one with this inode number that `is_accepted`, which must check the device. If none is known, it scans the
+  // process, unless a scan has begun since `start_time`.
+  std::optional<ProcessDescriptor> find_descriptor(uint32_t process_id, InodeId inode, Clock::time_point start_time,
+                                                   const std::function<bool(ProcessDescriptor)>& is_accepted);
 
  private:
   struct Scan {
@@ -25,7 +27,8 @@ class DescriptorIndex {
     std::multimap<InodeId, int> descriptors;
   };
 
-  std::vector<ProcessDescriptor> find_known_descriptors(uint32_t process_id, InodeId inode);
+  // `min_scan_time` is the earliest start of a scan that may be used.
+  std::vector<ProcessDescriptor> list_candidates(uint32_t process_id, InodeId inode, Clock::time_point min_scan_time);
 
   std::mutex mutex_;
   std::map<uint32_t, Scan> scans_;  // By process id.

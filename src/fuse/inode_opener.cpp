@@ -23,14 +23,12 @@ UniqueDescriptor InodeOpener::open(int flags) const {
 UniqueDescriptor InodeOpener::duplicate_leased_descriptor() const {
   // A write lease excludes other opens.
   if (opener_process_ids_.size() != 1) return UniqueDescriptor();
-  for (const ProcessDescriptor descriptor :
-       index_->find_descriptors(opener_process_ids_.front(), inode_, start_time_)) {
-    if (!has_lease(descriptor) || try_open_link(descriptor).get() < 0) continue;
-    const UniqueDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, descriptor.process_id, 0)));
-    UniqueDescriptor file(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), descriptor.number, 0)));
-    if (is_inode(file)) return file;
-  }
-  return UniqueDescriptor();
+  const auto is_own = [this](ProcessDescriptor descriptor) { return try_open_link(descriptor).get() >= 0; };
+  const auto descriptor = index_->find_descriptor(opener_process_ids_.front(), inode_, start_time_, is_own);
+  if (!descriptor || !has_lease(*descriptor)) return UniqueDescriptor();
+  const UniqueDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, descriptor->process_id, 0)));
+  UniqueDescriptor file(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), descriptor->number, 0)));
+  return is_inode(file) ? std::move(file) : UniqueDescriptor();
 }
 
 UniqueDescriptor InodeOpener::open_by_handle(int flags) const {
@@ -44,12 +42,15 @@ UniqueDescriptor InodeOpener::open_by_handle(int flags) const {
 }
 
 UniqueDescriptor InodeOpener::search_openers() const {
+  UniqueDescriptor link;
+  const auto try_open = [&](ProcessDescriptor descriptor) {
+    link = try_open_link(descriptor);
+    return link.get() >= 0;
+  };
   for (const uint32_t process_id : std::set(opener_process_ids_.begin(), opener_process_ids_.end())) {
-    for (const ProcessDescriptor descriptor : index_->find_descriptors(process_id, inode_, start_time_)) {
-      if (UniqueDescriptor link = try_open_link(descriptor); link.get() >= 0) return link;
-    }
+    if (index_->find_descriptor(process_id, inode_, start_time_, try_open)) break;
   }
-  return UniqueDescriptor();
+  return link;
 }
 
 // The process can reuse the number at any time, so the result is checked.

@@ -200,7 +200,9 @@ std::map<InodeId, std::vector<ThreadDescriptor>> list_open_fuse_files(uint64_t t
 std::optional<InodeId> get_inode_number(ProcessDescriptor descriptor) {
   const std::string text = read_descriptor_info(descriptor);
   const char* number = find_field(text, "\nino:");
-  return number == nullptr ? std::nullopt : std::optional(parse_decimal(number));
+  const char* flags = find_field(text, "\nflags:");
+  if (number == nullptr || flags == nullptr || (std::strtoul(flags, nullptr, 8) & O_PATH)) return std::nullopt;
+  return parse_decimal(number);
 }
 
 std::multimap<InodeId, int> list_descriptors(uint32_t process_id) {

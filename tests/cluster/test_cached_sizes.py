@@ -232,3 +232,17 @@ def test_the_cached_size_of_an_unprivileged_mount_follows_a_truncation(cluster):
     with open_descriptor(second / "file", os.O_RDONLY) as reader:
         os.truncate(first / "file", 10)
         assert get_cached_size(reader) == 10
+
+
+@requires_root
+def test_a_descriptor_on_another_mount_hides_no_opener_from_an_unprivileged_mount(cluster):
+    first = cluster.mount()
+    cluster.client_command = ["setpriv", "--bounding-set=-dac_read_search", *cluster.client_command]
+    second = cluster.mount()
+    for name in ("file", "other"):
+        (first / name).write_bytes(bytes(100))
+    with open_descriptor(first / "file", os.O_WRONLY) as writer, open_descriptor(second / "other", os.O_RDONLY):
+        os.truncate(first / "other", 10)  # The second mount scans the descriptors of this process.
+        with open_descriptor(second / "file", os.O_RDONLY) as reader:
+            os.ftruncate(writer, 10)
+            assert get_cached_size(reader) == 10
