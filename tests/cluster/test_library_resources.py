@@ -260,3 +260,16 @@ def test_fork_returns_during_the_lookup_of_a_host_name_and_first_waits_for_it(cl
     config.write_text(cluster.config.read_text().replace("127.0.0.1:", "localhost:"))
     output = run_command(compile_program(FORK_DURING_LOOKUP_PROGRAM, tmp_path), config, timeout=60).stdout
     assert float(output.split()[1]) >= 0.5
+
+
+def test_an_application_can_have_its_own_schema_of_the_same_name(cluster, tmp_path):
+    (tmp_path / "proto").mkdir()
+    (tmp_path / "proto/metadata.proto").write_text('syntax = "proto3"; package training; message Checkpoint {}')
+    run_command("protoc", "--cpp_out=.", "proto/metadata.proto", cwd=tmp_path)
+    source = """
+#include "dcfs/dcfs.hpp"
+#include "proto/metadata.pb.cc"
+
+int main(int, char** arguments) { dcfs::Client(arguments[1]).stat("/"); }
+"""
+    run_command(compile_program(source, tmp_path, f"-I{tmp_path}", "-lprotobuf"), cluster.config)
