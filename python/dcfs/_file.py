@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import errno
 import io
 import multiprocessing
 import operator
@@ -105,12 +104,8 @@ class File(io.RawIOBase):
     def flush(self) -> None:
         if self._native.is_closed:
             raise ValueError("I/O operation on closed file")
-        try:
-            if self._syncs_on_flush and _may_be_daemonic():
-                self._native.sync()
-        except OSError as error:
-            if error.errno != errno.ESHUTDOWN:  # A worker flushes its standard streams again after the final commit.
-                raise
+        if self._syncs_on_flush and _may_be_daemonic():
+            self._native.sync()
 
     def fsync(self) -> None:
         """Makes the writes so far durable. close() does so too."""

@@ -2,6 +2,7 @@
 
 import atexit
 import contextlib
+import functools
 import io
 import multiprocessing.util
 import os
@@ -9,14 +10,14 @@ import sys
 import threading
 import traceback
 import weakref
-from typing import IO, Any
+from collections.abc import Callable
+from typing import IO, Any, NoReturn
 
 from dcfs import _native
 from dcfs._file_wrappers import list_with_wrappers, write_pending_data
 
 _FINALIZER_PRIORITY = -1000  # After the application's finalizers.
 _FORKING_MODULES = ("multiprocessing.popen_fork", "multiprocessing.forkserver")
-_FINISHING_THREAD_NAME = "dcfs-exit"
 
 _buffered_files: "weakref.WeakValueDictionary[int, IO[Any] | io.IOBase]" = weakref.WeakValueDictionary()
 
@@ -41,28 +42,14 @@ def _flush_files() -> None:
             print(f"dcfs: cannot flush {file!r} at exit: {error}", file=sys.stderr, flush=True)
 
 
-def _list_running_threads() -> list[threading.Thread]:
-    excluded = (threading.main_thread(), threading.current_thread())
-    threads = [thread for thread in threading.enumerate() if thread.name != _FINISHING_THREAD_NAME]
-    return [thread for thread in threads if not thread.daemon and thread not in excluded]
-
-
-def _finish_worker() -> None:
-    while threads := _list_running_threads():
-        with contextlib.suppress(RuntimeError):  # The thread is still starting.
-            threads[0].join()
-    _flush_files()
-    _native.disconnect_all()
-
-
-def _finish_worker_after_main_thread() -> None:
-    threading.main_thread().join()
-    _finish_worker()
-
-
-def _start_finishing_thread() -> None:
-    """A worker runs its finalizers, then joins its threads, and then calls _exit()."""
-    threading.Thread(target=_finish_worker_after_main_thread, name=_FINISHING_THREAD_NAME, daemon=False).start()
+def _commit_and_exit(exit_process: Callable[[int], NoReturn], status: int) -> NoReturn:
+    try:
+        try:
+            _flush_files()
+        finally:
+            _native.disconnect_all()
+    finally:
+        exit_process(status)
 
 
 def _is_forked_worker() -> bool:
@@ -73,14 +60,12 @@ def _is_forked_worker() -> bool:
 
 
 def _handle_exit() -> None:
-    if not _is_forked_worker():
-        return  # The process runs its atexit handlers, and ends with exit(), where libdcfs commits.
-    # A worker prints its exception after its finalizers, and sys.stderr may be a dcfs file.
-    if _list_running_threads() or sys.exception() is not None:
-        with contextlib.suppress(RuntimeError):  # The limit of threads has been reached.
-            _start_finishing_thread()
-            return
-    _finish_worker()
+    """A forked worker still prints its exception and joins its threads, which can fail. Only os._exit() follows that.
+
+    Any other process runs its atexit handlers, and ends with exit(), where libdcfs commits.
+    """
+    if _is_forked_worker():
+        os._exit = functools.partial(_commit_and_exit, os._exit)
 
 
 class _FinalFlush:
@@ -110,5 +95,5 @@ _register_finalizer()
 multiprocessing.util.register_after_fork(_register_finalizer, _register_finalizer)
 os.register_at_fork(after_in_child=_reset_after_fork)
 atexit.register(id, _FinalFlush())
-if multiprocessing.util.is_exiting() and _is_forked_worker():  # The finalizers have already run.
-    _start_finishing_thread()
+if multiprocessing.util.is_exiting():  # The finalizers have already run.
+    _handle_exit()

@@ -352,3 +352,46 @@ raise KeyboardInterrupt
 """
     assert run_python(cluster, source, check=False).returncode == -signal.SIGINT
     assert read_file(client, "/log") == b"contents"
+
+
+@pytest.mark.parametrize("ending", ["exception", "interrupt"])
+def test_a_forked_worker_commits_although_it_cannot_join_its_threads(cluster, client, ending):
+    source = """
+import concurrent.futures, dcfs, multiprocessing, signal, sys, threading
+
+def write_log():
+    global log
+    log = dcfs.Client().open("/log", "w")
+    log.write("contents")
+
+def fail():
+    write_log()
+    raise ValueError
+
+def interrupt_main_thread():
+    threading.main_thread().join()
+    write_log()
+    while True:
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        threading.Event().wait(0.01)
+
+def raise_once(*_):
+    signal.signal(signal.SIGUSR1, lambda *_: None)
+    raise KeyboardInterrupt
+
+def start_thread():
+    signal.signal(signal.SIGUSR1, raise_once)
+    threading.Thread(target=interrupt_main_thread).start()
+
+def run_worker(function):
+    worker = multiprocessing.get_context("fork").Process(target=function)
+    worker.start()
+    worker.join()
+
+if sys.argv[1] == "exception":
+    concurrent.futures.ThreadPoolExecutor().submit(run_worker, fail).result()
+else:
+    run_worker(start_thread)
+"""
+    run_python(cluster, source, ending)
+    assert read_file(client, "/log") == b"contents"
