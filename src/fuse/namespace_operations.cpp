@@ -50,8 +50,8 @@ NewInode make_new_inode(const Request& request, mode_t mode) {
 Task<> NamespaceOperations::reply_with_entry(Request& request, DirectoryNodes::Location location,
                                              proto::Attributes attributes, DirectoryNodes::Lookup lookup) {
   NodeId node = attributes.inode_id();
-  if (const auto count = link_removals_.find_required_count(attributes, request.get_caller().pid)) {
-    attributes.set_link_count(*count);
+  if (link_removals_.find_required_count(attributes, request.get_caller().pid)) {
+    co_await state_.notifier.discard_attribute_replies(node);
   }
   std::optional<uint64_t> raised_size;
   if (!is_own_thread(request.get_caller().pid)) {
@@ -129,7 +129,7 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   }
   DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, std::move(result));
   if (const auto count = link_removals_.find_required_count(attributes, request.get_caller().pid)) {
-    // Only stat(2) shows the count, which it takes from the reply even if the kernel discards that.
+    // These need the size in the kernel, and show no count. stat(2) takes that even from a discarded reply.
     if (is_notifier || file.fh != 0) {
       attributes.set_link_count(*count);
     } else {

@@ -4,8 +4,10 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import mmap
 import os
 import random
+import select
 import struct
 import threading
 import time
@@ -29,6 +31,7 @@ from test_mappings import repeat_for, run_concurrently
 pytestmark = requires_root
 
 AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_NLINK = 0x1000, 0x4000, 4
+IN_DELETE_SELF = 0x400
 
 
 def test_a_removed_fifo_stays_usable(cluster):
@@ -290,3 +293,23 @@ def test_a_file_can_be_linked_while_its_other_links_are_removed(prepare_cluster)
 
     with open_descriptor(path, os.O_RDONLY) as descriptor:
         run_concurrently(lambda: link_and_unlink("a"), lambda: link_and_unlink("c"), read_attributes, occupy_processor)
+
+
+def test_the_removal_of_the_last_link_is_reported_while_the_first_remover_computes(cluster):
+    mount = cluster.mount()
+    (mount / "first").touch()
+    os.link(mount / "first", mount / "second")
+    step = mmap.mmap(-1, 1)
+
+    def remove_link(name, own_step, next_step):
+        while step[0] != own_step:
+            pass
+        os.unlink(mount / name)
+        step[0] += 1
+        while step[0] != next_step:
+            pass
+
+    with open(LIBC.inotify_init1(0), "rb", buffering=0) as events:
+        assert LIBC.inotify_add_watch(events.fileno(), bytes(mount / "second"), IN_DELETE_SELF) > 0
+        run_in_children(remove_link, [["first", 0, 2], ["second", 1, 2]])
+        assert select.select([events], [], [], 30)[0]
