@@ -425,10 +425,13 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
 
     def _check_distinct_files(self, lpath: Any, rpath: str) -> None:
         """`lpath` may be `rpath` on a mount, and opening the target would then truncate the source."""
-        if not os.path.isfile(lpath) or (status := self._find_status(rpath)) is None:
+        if not os.path.isfile(lpath):
             return
-        local_status = os.stat(lpath)
-        if (local_status.st_ino, local_status.st_ctime_ns) == (status.st_ino, status.st_ctime_ns):
+        before, status = os.stat(lpath), self._find_status(rpath)
+        if status is None or status.st_ino != before.st_ino:
+            return
+        # The change time tells two files of one inode number apart, unless a writer has changed it meanwhile.
+        if status.st_ctime_ns == before.st_ctime_ns or os.stat(lpath).st_ctime_ns != before.st_ctime_ns:
             raise shutil.SameFileError(f"{lpath} and {rpath} are the same file")
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:

@@ -265,3 +265,20 @@ def test_a_transfer_between_a_file_and_its_path_on_a_mount_is_refused(cluster, f
     with pytest.raises(shutil.SameFileError):
         getattr(file_system, method_name)(*(paths if method_name == "get" else reversed(paths)))
     assert file_system.cat_file("/file") == b"contents"
+
+
+def test_a_transfer_to_its_own_path_on_a_mount_is_refused_while_the_file_changes(cluster, file_system, monkeypatch):
+    path = cluster.mount() / "file"
+    path.write_bytes(b"contents")
+    find_status = file_system._find_status
+
+    def find_status_between_changes(*arguments):
+        os.utime(path)
+        status = find_status(*arguments)
+        os.utime(path)
+        return status
+
+    monkeypatch.setattr(file_system, "_find_status", find_status_between_changes)
+    with pytest.raises(shutil.SameFileError):
+        file_system.get_file("/file", path)
+    assert path.read_bytes() == b"contents"
