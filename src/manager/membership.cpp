@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "cluster/generation.h"
+#include "manager/mode_rules.h"
 #include "runtime/executor.h"
 
 namespace dcfs::manager {
@@ -372,6 +373,13 @@ Membership::ServerPlan Membership::plan_transition(const ManagerState::Server& s
 }
 
 void Membership::plan_server_mode(ServerPlan& plan, StateUpdate& update) const {
+  // Another failure domain may have entered maintenance while the server was out.
+  if (is_in_maintenance(plan.record) && state_.find_server(plan.record.id())->record->state() == proto::OUT &&
+      find_conflicting_maintenance(state_, plan.record)) {
+    plan.record.set_mode(proto::IN_SERVICE);
+    update.add_event(fmt::format("server {} is {}, because another failure domain is in maintenance", plan.record.id(),
+                                 describe_mode(proto::IN_SERVICE)));
+  }
   if (!mode_change_ || mode_change_->server != plan.record.id() || mode_change_->drive) return;
   if (mode_change_->mode == proto::REMOVED) plan.record.set_state(proto::OUT);
   if (plan.record.mode() == mode_change_->mode) return;

@@ -38,10 +38,8 @@ bool is_data_redundant(const ClusterView& view, std::optional<uint64_t> ignored_
 Status check_maintenance(const ClusterView& view, const ManagerState::Server& server, bool is_metadata_redundant) {
   if (server.record->mode() == proto::DRAINING) return {ErrorCode::kInvalidArgument, "it is draining"};
   const uint64_t domain = get_failure_domain(*server.record);
-  for (const auto& [id, other] : view.state.get_servers()) {
-    if (!is_in_maintenance(*other.record) || get_failure_domain(*other.record) == domain) continue;
-    return make_error(ErrorCode::kInvalidArgument, "server {}, in another failure domain, is in maintenance", id);
-  }
+  if (const std::optional<ServerId> id = find_conflicting_maintenance(view.state, *server.record))
+    return make_error(ErrorCode::kInvalidArgument, "server {}, in another failure domain, is in maintenance", *id);
   for (DriveId id = 1; id <= view.state.get_drive_count(); ++id) {
     const ManagerState::Drive& drive = view.state.get_drive(id);
     const bool is_unverified = drive.record->needs_scrub() || drive.record->awaits_survey();
@@ -143,6 +141,13 @@ Status check_change(const ClusterView& view, const ModeChange& change, bool is_f
 
 bool is_in_maintenance(const proto::ServerRecord& server) {
   return server.mode() == proto::MAINTENANCE && server.state() != proto::OUT;
+}
+
+std::optional<ServerId> find_conflicting_maintenance(const ManagerState& state, const proto::ServerRecord& server) {
+  for (const auto& [id, other] : state.get_servers()) {
+    if (is_in_maintenance(*other.record) && get_failure_domain(*other.record) != get_failure_domain(server)) return id;
+  }
+  return std::nullopt;
 }
 
 std::optional<uint64_t> find_maintenance_domain(const ManagerState& state, ServerId server) {

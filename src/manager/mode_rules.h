@@ -15,6 +15,8 @@ struct ModeChange {
 
 // False for a server that has stayed away beyond the grace period: it is lost like any other.
 bool is_in_maintenance(const proto::ServerRecord& server);
+// Returns a server that is in maintenance in another failure domain than `server`.
+std::optional<ServerId> find_conflicting_maintenance(const ManagerState& state, const proto::ServerRecord& server);
 // Returns the failure domain of `server` if a server in it is in maintenance. Its faults do not keep others from
 // joining.
 std::optional<uint64_t> find_maintenance_domain(const ManagerState& state, ServerId server);

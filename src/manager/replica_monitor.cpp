@@ -204,11 +204,15 @@ proto::GetClusterStatus::Health ReplicaMonitor::assess_group(const proto::RaftGr
 // Unlike assess_group(), this needs evidence of a loss.
 bool ReplicaMonitor::has_quorum(const proto::RaftGroupRecord& record) const {
   int margin = 0;
+  bool has_lost_learner = false;
   for (const auto& member : record.members()) {
-    if (member.is_learner()) continue;
-    const bool is_absent = is_reported_absent(record.id(), member);
-    margin += is_absent || get_member_state(record.id(), member) >= MemberState::kDown ? -1 : 1;
+    const bool is_lost =
+        is_reported_absent(record.id(), member) || get_member_state(record.id(), member) >= MemberState::kDown;
+    has_lost_learner |= member.is_learner() && is_lost;
+    if (!member.is_learner()) margin += is_lost ? -1 : 1;
   }
+  // Only a leader's status updates `record`, so a group that has lost its leader may have promoted that learner.
+  if (has_lost_learner && assess_group(record) == proto::GetClusterStatus::UNAVAILABLE) --margin;
   return margin > 0;
 }
 

@@ -120,10 +120,15 @@ Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const R
 std::optional<proto::RaftMember> ReplicaRepairer::choose_learner(RaftGroupId raft_group, const RaftStatus& status,
                                                                  const std::vector<proto::RaftMember>& kept) {
   std::set<ServerId> faulty_servers;
+  // A voter that works is removed only after the promotion, when its domain would have two voters.
+  std::set<uint64_t> voting_domains;
   for (const proto::RaftMember& member : status.members()) {
+    const proto::ServerRecord* server = map_.get_servers().find(member.server_id());
+    if (server != nullptr && monitor_.get_member_state(raft_group, member) < MemberState::kDown)
+      voting_domains.insert(get_failure_domain(*server));
     if (monitor_.describe_fault(raft_group, member)) faulty_servers.insert(member.server_id());
   }
-  const std::optional<proto::RaftMember> learner = choose_member(map_, kept, monitor_, faulty_servers);
+  const std::optional<proto::RaftMember> learner = choose_member(map_, kept, monitor_, faulty_servers, voting_domains);
   return learner || faulty_servers.empty() ? learner : choose_member(map_, kept, monitor_);
 }
 

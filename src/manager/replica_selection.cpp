@@ -29,7 +29,8 @@ std::vector<proto::RaftMember> select_one_per_domain(const ClusterMap& map, std:
 
 std::optional<proto::RaftMember> choose_member(const ClusterMap& map, const std::vector<proto::RaftMember>& members,
                                                const ReplicaMonitor& monitor,
-                                               const std::set<ServerId>& excluded_servers) {
+                                               const std::set<ServerId>& excluded_servers,
+                                               const std::set<uint64_t>& avoided_domains) {
   std::set<uint64_t> used_domains;
   for (const auto& member : members) {
     if (const auto* server = map.get_servers().find(member.server_id()))
@@ -40,14 +41,14 @@ std::optional<proto::RaftMember> choose_member(const ClusterMap& map, const std:
     for (const auto& member : record.members()) ++replica_counts[member.server_id()];
   }
   const proto::ServerRecord* best = nullptr;
-  std::tuple<uint32_t, uint32_t, uint64_t> best_rank;
+  std::tuple<uint32_t, bool, uint32_t, uint64_t> best_rank;
   for (const auto& [id, server] : map.get_servers().get_records()) {
     if (server.state() != proto::UP || !is_in_service(map, id) || !monitor.get_reports().contains(id) ||
         monitor.get_reports().at(id).has_metadata_disk_fault || used_domains.contains(get_failure_domain(server)) ||
         excluded_servers.contains(id))
       continue;
-    const std::tuple<uint32_t, uint32_t, uint64_t> rank(monitor.get_failure_count(id), replica_counts[id],
-                                                        get_random()());
+    const decltype(best_rank) rank(monitor.get_failure_count(id), avoided_domains.contains(get_failure_domain(server)),
+                                   replica_counts[id], get_random()());
     if (best == nullptr || rank < best_rank) std::tie(best, best_rank) = std::pair(&server, rank);
   }
   if (best == nullptr) return std::nullopt;

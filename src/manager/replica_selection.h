@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "manager/replica_monitor.h"
@@ -21,9 +22,10 @@ bool is_server_up(const ClusterMap& map, ServerId server);
 std::vector<proto::RaftMember> select_one_per_domain(const ClusterMap& map, std::vector<proto::RaftMember> members);
 
 // Returns a new member on a live server outside the failure domains of `members`: the least loaded of those on which
-// the fewest replicas have failed.
+// the fewest replicas have failed, and among those outside `avoided_domains` if possible.
 std::optional<proto::RaftMember> choose_member(const ClusterMap& map, const std::vector<proto::RaftMember>& members,
                                                const ReplicaMonitor& monitor,
-                                               const std::set<ServerId>& excluded_servers = {});
+                                               const std::set<ServerId>& excluded_servers = {},
+                                               const std::set<uint64_t>& avoided_domains = {});
 
 }  // namespace dcfs::manager

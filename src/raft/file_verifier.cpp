@@ -39,7 +39,7 @@ Status FileVerifier::add_existing_files(const std::filesystem::path& directory) 
     files_.try_emplace(entry->path(), digest);
   }
   if (!error || error == std::errc::no_such_file_or_directory) return {};
-  return make_system_error(error.value(), fmt::format("list {}", directory.string()));
+  return make_error(ErrorCode::kIoError, "cannot list {}: {}", directory.string(), error.message());
 }
 
 void FileVerifier::record_append(const std::string& path, std::string_view bytes) {

@@ -39,6 +39,8 @@ class ClusterSurvey {
 
   // In the order of the constructor's addresses, and then of discovery.
   const std::vector<Server>& get_servers() const { return servers_; }
+  // Returns null unless the server has answered.
+  const Server* find_server(ServerId id) const;
   const std::vector<Address>& get_silent_addresses() const { return silent_addresses_; }
   // Is an error if two processes have answered with one server id. get_servers() has the first.
   const Status& get_id_conflict() const { return id_conflict_; }
@@ -60,7 +62,6 @@ class ClusterSurvey {
  private:
   bool add_address(const Address& address);
   void add_addresses(const Server& server);
-  const Server* find_server(ServerId id) const;
   void add_server(Server server);
   Task<Status> update_map();
 

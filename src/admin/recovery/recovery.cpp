@@ -230,13 +230,25 @@ class Recovery {
     for (const auto& [id, group] : lost_groups_) {
       const bool is_known = id <= survey_.get_map().get_shard_count();
       if (!is_known || survey_.has_reachable_quorum(id) ||
-          std::ranges::count(status.raft_groups_without_quorum(), id) > 0)
+          std::ranges::count(status.raft_groups_without_quorum(), id) > 0 || !has_hidden_member(status, id))
         continue;
       co_return make_error(ErrorCode::kUnavailable,
                            "the manager is in contact with a quorum of {}, which cannot be reached from here",
                            describe_raft_group(id));
     }
     co_return Status();
+  }
+
+  // The manager's verdict can rest on an outdated membership, and matters only if it hears servers that did not answer.
+  bool has_hidden_member(const proto::GetClusterStatus::Response& status, RaftGroupId id) const {
+    const auto is_hidden = [&](const proto::RaftMember& member) {
+      const auto is_absent = [&](const proto::GetClusterStatus::Server& server) {
+        return server.record().id() == member.server_id() && server.record().state() != proto::UP;
+      };
+      return survey_.find_server(member.server_id()) == nullptr && std::ranges::none_of(status.servers(), is_absent);
+    };
+    const proto::RaftGroupRecord* record = survey_.get_map().get_raft_groups().find(id);
+    return record == nullptr || std::ranges::any_of(record->members(), is_hidden);
   }
 
   Task<Status> read_source(RaftGroupId id, PageVisitor visitor) {

@@ -122,6 +122,25 @@ TEST_F(ServiceModeTest, LeaveWaitsForHealthAlthoughAServerWasLostInMaintenance) 
   EXPECT_EQ(get_status().health(), ClusterStatus::HEALTHY);
 }
 
+TEST_F(ServiceModeTest, AServerThatReturnsAfterItsMaintenanceGracePeriodYieldsToAnotherDomain) {
+  proto::SetSetting::Request request;
+  request.set_key("maintenance.grace_period");
+  request.set_value("10s");
+  ASSERT_TRUE(call_manager<proto::SetSetting>(request).is_ok());
+  ASSERT_EQ(run_procedure(enter_maintenance, 7, 1min).get_message(), "");
+  cluster.crash_server(7);
+  ASSERT_TRUE(cluster.wait_for_server_state(7, proto::OUT));
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  ASSERT_EQ(run_procedure(enter_maintenance, 0, 1min).get_message(), "");
+
+  cluster.start_server(7);
+  ASSERT_TRUE(cluster.wait_for_server_state(7, proto::UP));
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  EXPECT_EQ(get_status().servers(7).record().mode(), proto::IN_SERVICE);
+  EXPECT_EQ(run_procedure(enter_maintenance, 0, 1min).get_message(), "");
+  EXPECT_EQ(run_procedure(leave_maintenance, 7, 1min).get_message(), "");
+}
+
 TEST_F(ServiceModeTest, EnterIsRefusedAfterAFailureThatIsNotDetectedYet) {
   const ServerId leader = cluster.find_leader(kManagerRaftGroup);
   cluster.crash_server((leader + 1) % 8);

@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "raft/file_verifier.h"
 #include "raft/key_value_store.h"
 #include "simulation/simulator.h"
 #include "unit/raft/temporary_directory.h"
@@ -48,6 +49,13 @@ class StoreFileTest : public testing::Test {
   std::unique_ptr<KeyValueEngine> engine = *open_rocksdb_engine(directory.get_path());
   std::unique_ptr<KeyValueStore> store;
 };
+
+// Only a disk error makes a server report the replica as stopped, so that no recovery passes over it.
+TEST(FileVerifierTest, ADirectoryThatCannotBeListedIsADiskError) {
+  const TemporaryDirectory directory;
+  std::filesystem::create_symlink("store", directory.get_path() / "store");
+  EXPECT_EQ(FileVerifier().add_existing_files(directory.get_path() / "store").get_code(), ErrorCode::kIoError);
+}
 
 TEST_F(StoreFileTest, FlushesAndCompactionsAreNoDamage) {
   for (int count = 0; count < 200; ++count) {
