@@ -60,6 +60,7 @@ class Leader {
   void queue_edit(Edit edit);
   // Returns once the queued edits and the heartbeats so far are applied.
   Task<> wait_for_next_round();
+  Task<> request_stripe_checks();
   Task<Status> publish_raft_group(proto::RaftGroupRecord record);
   Task<> probe_previous_leader();
   Task<> probe_late_server(ServerId id);

@@ -10,8 +10,9 @@
 namespace dcfs::manager {
 
 // After a power cut, a stripe may have lost its pieces on all reachable members with old disks. No report or inventory
-// then shows it. This looks for a piece of each stripe that the shards refer to in a group with a `stripe_check_epoch`.
-// It repeats while some have none, to notice deletions and drives that return.
+// then shows it, nor a deleted one that a recovered shard refers to. This looks for a piece of each stripe that the
+// shards refer to in a group with a `stripe_check_epoch`. It repeats while some have none, to notice deletions and
+// drives that return.
 class MissingStripeAuditor {
  public:
   using Listener = std::function<void(GroupId, int64_t missing_count)>;

@@ -6,6 +6,22 @@
 // state shows its effect.
 namespace dcfs::manager {
 
+// No drive reports a stripe that a recovered shard refers to again after its deletion.
+Task<> Leader::request_stripe_checks() {
+  for (const auto next_id = std::make_shared<GroupId>(1); *next_id <= state_.get_group_count();) {
+    queue_edit([this, next_id](StateUpdate& update) {
+      for (GroupId& id = *next_id; id <= state_.get_group_count() && !update.is_full() && !update.has_group(id); ++id) {
+        const ManagerState::Group& group = state_.get_group(id);
+        if (group.record->is_retired()) continue;
+        proto::GroupState group_state = group.state;
+        group_state.set_stripe_check_epoch(update.get_epoch());
+        update.put_group(*group.record, std::move(group_state));
+      }
+    });
+    co_await wait_for_next_round();
+  }
+}
+
 Leader::Answer<proto::RecordRecovery> Leader::handle(proto::RecordRecovery::Request request) {
   proto::RaftGroupRecord& record = *request.mutable_raft_group();
   if (record.id() == kManagerRaftGroup || record.leader_address().empty() ||
@@ -18,6 +34,7 @@ Leader::Answer<proto::RecordRecovery> Leader::handle(proto::RecordRecovery::Requ
     const proto::RaftGroupRecord* current = state_.get_map().get_raft_groups().find(record.id());
     return current != nullptr && current->generation().first_term() >= record.generation().first_term();
   };
+  if (!is_recorded()) co_await request_stripe_checks();
   if (!is_recorded()) queue_edit([request](StateUpdate& update) { update.add_event(request.description()); });
   while (!is_recorded()) {
     queue_edit([record](StateUpdate& update) { update.put_raft_group(record); });

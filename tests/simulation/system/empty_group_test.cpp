@@ -54,6 +54,23 @@ TEST(EmptyGroupTest, StatusCountsRestoredStripesInRetiredGroups) {
   EXPECT_TRUE(cluster.wait_until_healthy(10min));
 }
 
+TEST(EmptyGroupTest, StatusCountsTheDeletedStripesOfAShardThatIsRestoredAlone) {
+  RecoveryFixture fixture(RecoveryFixture::make_deployment_options(/*seed=*/1, /*server_count=*/20));
+  for (int index = 0; index < 20; ++index) fixture.write_file(fmt::format("/{}", index), 4 * kKiB);
+  ASSERT_TRUE(fixture.back_up().is_ok());
+  for (int index = 0; index < 10; ++index) fixture.remove_file(fmt::format("/{}", index));
+  fixture.run_for(10s);
+  fixture.erase_replicas(get_raft_group_of_shard(0));
+  ASSERT_EQ(fixture.restore().get_message(), "");
+  EXPECT_NE(fixture.get_status().health(), proto::GetClusterStatus::HEALTHY);
+  fixture.run_for(10s);
+  EXPECT_EQ(fixture.get_status().unavailable_count(), 10);
+  EXPECT_EQ(fixture.run_fsck().unavailable_stripe_count, 10);
+
+  for (int index = 0; index < 10; ++index) fixture.remove_file(fmt::format("/{}", index));
+  EXPECT_TRUE(fixture.cluster.wait_until_healthy(1min));
+}
+
 class AbsentHolderTest : public testing::Test, public RecoveryFixture {
  protected:
   static constexpr ServerId kDrainedServer = 11;
