@@ -9,3 +9,4 @@
 - **Tests.** `BackupPinTest.FsckReportsLostPinnedStripesUntilTheNextBackup`.
 - **Open.** Deleting the files that `fsck` names does not restore health without a new backup. Releasing the pins automatically would destroy a
   backup whose drives may return. `test_deleting_the_unavailable_files_restores_health_although_pinned_stripes_are_lost` is an expected failure.
+- **Nothing was tried** for the open part. The manager counts lost stripes from the drives' reports, which do not say whether a stripe is pinned.

@@ -9,3 +9,5 @@
 **Cost.** Its stop can then delay those writes until it is found `down`.
 
 **Test.** `FiveServerModeTest.ARunningServerInMaintenanceTakesWritesWhileOthersAreDown`.
+
+**A later lead** (a model, by reading): with exactly four domains that have drives, a server in maintenance takes writes without any further fault. That is this rule, and docs/operations.md states it. Nothing was changed.

@@ -6,3 +6,4 @@
 - **Not fixed.** No fix was built. An earlier purge would bring back [open-unlinked-file-purged.md](open-unlinked-file-purged.md) for a file whose pieces are only on absent servers. Leaving
   unlinked inodes out of the counts needs a change to `ListStripes`, `CountStripes` and the three audits, and would hide the loss of a file that is open.
 - **Test.** `test_a_file_that_was_deleted_before_the_backup_is_not_unavailable_after_a_restore` is an expected failure.
+- **Nothing was tried** after that analysis. The expected failure sometimes passed, because its wait for the deletion could end before the pieces were first reported. It now waits for that report.

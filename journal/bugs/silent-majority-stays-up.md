@@ -9,3 +9,4 @@
 - **Second fix.** While the assumed overload keeps a server up beyond its timeout, the health is at best `degraded` and the counts are inexact. It was `healthy`. `SilentMajorityTest` shows it.
 - **Open.** Servers that hang or have lost power answer like those behind a saturated link: not at all. Marking them down would bring back
   the false failures under overload. `test_a_majority_of_silent_servers_is_down_after_2_seconds` now pauses them, and is an expected failure.
+- **Nothing further was tried.** A paused process and one that is starved by overload both accept connections and send nothing, so a probe cannot tell them apart.

@@ -65,6 +65,7 @@ def test_a_file_that_was_deleted_before_the_backup_is_not_unavailable_after_a_re
     mount = cluster.mount()
     path = mount / "deleted"
     path.write_bytes(make_data(100000, 0))
+    wait_until(lambda: cluster.get_status()["capacity"]["used_raw_bytes"] > 0)
     with open(path, "rb"):
         path.unlink()
         backup_path = back_up(cluster)
