@@ -6,11 +6,11 @@
 
 **Cause.** A task restored every stripe that had enough pieces, and one suffices at 1+2. The shard was asked only afterwards.
 
-**Fix.** A task first asks about the stripes that a reconciled member lacks. This was in place when the report was rerun, and its
-case passes. Stripes that were written in the last 20 s are still copied, because their id range is open, and are collected 25 s
-later.
+**Fix.** A task first asks about the stripes that a reconciled member lacks. Stripes of the last 20 s were still copied, because their id range was open.
+The task now closes those ranges if a stripe lacks as many pieces as it has parity pieces. The real case wrote 5 to 53 MB in four runs before, and nothing in four runs after.
 
-**Cost.** A call to the shards in such tasks.
+**Cost.** A call to the shards in such tasks. A closed range makes its client write its uncommitted stripes again.
 
-**Test.** `StripesWhoseDeletionAServerMissedAreNotRebuilt`.
-The open variant is the expected failure `test_recent_stripes_whose_deletion_a_server_missed_are_not_rebuilt`.
+**Limits.** A recent stripe that lacks fewer pieces looks like a write that is about to commit. It is completed, and collected 25 s later.
+
+**Tests.** `StripesWhoseDeletionAServerMissedAreNotRebuilt`, `DeletedStripesOfAnOpenIdRangeAreNotRebuilt`.

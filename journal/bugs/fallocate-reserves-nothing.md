@@ -6,8 +6,9 @@
 
 **Cause.** Stripes are immutable, so every write needs new space, also in a range that holds data.
 
-**Fix.** Partly open. It now fails with `ENOSPC` if the holes in the range exceed the available space. A guarantee needs a
-reservation in the inode that every overwrite draws on and refills, which was not attempted. `EOPNOTSUPP` would not help:
+**Fix.** Partly open. It now fails with `ENOSPC` if the holes in the range exceed the available space. Nothing was built for a guarantee. It needs a
+reservation in the inode that every overwrite draws on and refills, and so a new record and command. Holding the client's credit instead would end with
+the descriptor or the mount, and would give other writers `EIO` after 26 s rather than `ENOSPC`. `EOPNOTSUPP` would not help:
 `posix_fallocate` then writes zeros, whose overwrite needs space again.
 
 **Cost.** One call to the manager for each `fallocate` that punches no hole.

@@ -199,6 +199,7 @@ Task<Result<TaskPlan>> plan_task(InventoryClient& inventories, const proto::Grou
 
 Task<> remove_garbage_jobs(ClusterClient& cluster, TaskPlan& plan) {
   std::vector<StripeId> stripes;
+  OpenRanges open_ranges = OpenRanges::kKeep;
   for (const StripeJob& job : plan.jobs) {
     uint32_t slots_without_piece = 0;
     for (size_t index = 0; index < plan.holders.size(); ++index) {
@@ -207,9 +208,12 @@ Task<> remove_garbage_jobs(ClusterClient& cluster, TaskPlan& plan) {
         slots_without_piece |= 1U << holder.slot;
       }
     }
-    if ((slots_without_piece & get_slot_mask(job.stripe, job.layout)) != 0) stripes.push_back(job.stripe);
+    const int missing_count = std::popcount(slots_without_piece & get_slot_mask(job.stripe, job.layout));
+    if (missing_count > 0) stripes.push_back(job.stripe);
+    // Closing makes a client write its uncommitted stripes again, so one aborted piece does not justify it.
+    if (missing_count >= job.layout.parity_count) open_ranges = OpenRanges::kClose;
   }
-  const std::vector<StripeState> stripe_states = co_await resolve_stripes(cluster, stripes, OpenRanges::kKeep);
+  const std::vector<StripeState> stripe_states = co_await resolve_stripes(cluster, stripes, open_ranges);
   std::set<StripeId> garbage;
   for (size_t index = 0; index < stripes.size(); ++index) {
     if (stripe_states[index] == proto::ResolveStripes::GARBAGE) garbage.insert(stripes[index]);

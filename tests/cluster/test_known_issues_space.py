@@ -46,27 +46,6 @@ def test_flapping_makes_slow_survivors_write_the_data_at_most_once(prepare_clust
 
 
 @pytest.mark.xfail(
-    strict=False,
-    reason="after a restart, recent stripes whose deletion one server missed are rebuilt and take space for 25 s",
-)
-def test_recent_stripes_whose_deletion_a_server_missed_are_not_rebuilt(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create(servers=5, drive_size="64MiB")
-    mount = cluster.mount()
-    (mount / "file").write_bytes(make_data(40 * MIB, 0))
-    victim = max(cluster.get_status()["servers"], key=lambda server: server["used_raw_bytes"])["id"]
-    cluster.kill_servers(victim)
-    cluster.wait_for_state(victim, "down")
-    (mount / "file").unlink()
-    others = [server_id for server_id in range(5) if server_id != victim]
-    wait_until(lambda: not any(cluster.get_status()["servers"][index]["used_raw_bytes"] for index in others))
-    cluster.kill_servers(*others)
-    cluster.run_cluster_command("up")
-    cluster.wait_until_healthy()
-    assert sum(server["rebuild_write_bytes"] for server in cluster.get_status()["servers"]) == 0
-
-
-@pytest.mark.xfail(
     strict=True, reason="if a client and a shard's leader crash together, older deleted files are kept for 5 minutes"
 )
 def test_a_client_that_crashes_with_a_shards_leader_keeps_no_other_file(prepare_cluster):

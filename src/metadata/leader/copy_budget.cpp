@@ -36,13 +36,14 @@ Task<std::optional<Status>> CopyBudget::try_admit_copy(const std::vector<proto::
       co_await leadership_.cluster.call_leader<proto::GetCapacity>(kManagerRaftGroup, {}, timeouts::kCallTimeout);
   if (!capacity.is_ok()) co_return capacity.get_status();
   const double shard_count = std::max(1U, leadership_.cluster.get_map().get_shard_count());
-  const uint64_t pinned_bytes = read_shard_record(leadership_.get_state()).pinned_raw_bytes();
-  const double margin_bytes = kMarginFraction * capacity->total_bytes() / shard_count;
+  const proto::ShardRecord shard = read_shard_record(leadership_.get_state());
+  const uint64_t pinned_bytes = shard.pinned_raw_bytes();
   double allowed_bytes = capacity->available_bytes() / shard_count;
   if (!is_protected(sources)) {
-    allowed_bytes += margin_bytes;
+    // One shard may have all files.
+    allowed_bytes += kMarginFraction * std::min(shard.file_bytes(), capacity->total_bytes());
   } else if (purpose == Purpose::kEfficiency) {
-    allowed_bytes += margin_bytes - pinned_bytes;
+    allowed_bytes += kMarginFraction * capacity->total_bytes() / shard_count - pinned_bytes;
   }
   if (unreported_bytes + raw_bytes <= allowed_bytes) co_return Status();
   if (unreported_bytes > 0) co_return std::nullopt;

@@ -62,6 +62,21 @@ TEST(ExhaustedDriveTest, TheirFreeBytesAreNoRebuildReserve) {
   fixture.expect_contents();
 }
 
+// The files stay with the root directory. An eighth of the cluster's rate would take over 4 minutes.
+TEST(ExhaustedDriveTest, OneShardThatHasAllFilesRestripesAtTheRateOfTheCluster) {
+  SpaceBudgetFixture fixture({.drive_size = 64 * kMiB, .settings = {{"metadata.shards", "8"}}});
+  exhaust_drives(fixture, {10, 11});
+  while (fixture.get_capacity().available_bytes() > 16 * kMiB) {
+    for (int count = 0; count < 8; ++count) {
+      const std::string name = std::to_string(fixture.contents.size());
+      fixture.create_file(name, kMiB);
+      ASSERT_TRUE(fixture.client.close(fixture.handles.extract(name).mapped()).is_ok());
+    }
+  }
+  EXPECT_TRUE(fixture.lose_server_and_wait_for_stripes(0, 2min));
+  fixture.expect_contents();
+}
+
 TEST(ExhaustedDriveTest, DrainingOneChargesNoneOfItsFreeBytes) {
   SpaceBudgetFixture fixture({.server_count = 7, .drive_size = 64 * kMiB});
   exhaust_drives(fixture, {6});

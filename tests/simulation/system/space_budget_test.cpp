@@ -164,6 +164,25 @@ TEST(SpaceBudgetTest, StripesWhoseDeletionAServerMissedAreNotRebuilt) {
   fixture.fill_to_fraction(0.8);
 }
 
+TEST(SpaceBudgetTest, DeletedStripesOfAnOpenIdRangeAreNotRebuilt) {
+  SpaceBudgetFixture fixture(
+      {.server_count = 5, .drive_size = 2 * kDriveSize, .settings = {{"rebuild.grace_period", "10m"}}});
+  fixture.fill_to_fraction(0.5);
+  fixture.cluster.crash_server(4);
+  fixture.run_for(3s);
+  while (!fixture.contents.empty()) fixture.remove_file(std::string(fixture.contents.begin()->first));
+  fixture.run_for(3s);
+  for (ServerId id = 0; id < 4; ++id) fixture.cluster.crash_server(id);
+  for (ServerId id = 0; id < 5; ++id) fixture.cluster.begin_server_start(id);
+  fixture.run_for(10s);
+  ASSERT_TRUE(fixture.cluster.wait_until_healthy());
+  const auto status = fixture.cluster.get_status();
+  for (const auto& server : status->servers()) {
+    for (const TrafficClass traffic_class : {TrafficClass::kUrgentRebuild, TrafficClass::kGentleRebuild})
+      EXPECT_EQ(server.drives(0).written_bytes(static_cast<int>(traffic_class)), 0);
+  }
+}
+
 TEST(SpaceBudgetTest, TheSpaceOfServersThatReturnEmptyIsAvailableAtOnce) {
   SpaceBudgetFixture fixture({.server_count = 5, .drive_size = 2 * kDriveSize});
   fixture.fill_to_fraction(0.7);
