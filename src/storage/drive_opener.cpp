@@ -158,17 +158,22 @@ Task<> DriveOpener::open_device(uint32_t index, ProbeResult result) {
 }
 
 Task<Status> open_drives(ClusterClient& cluster, const StorageOptions& options, DriveOpeners& openers) {
-  std::vector<ProbeResult> probes;
-  std::set<uint64_t> format_ids;
+  // Drives that hang share one timeout.
+  std::vector<Task<ProbeResult>> probe_tasks;
+  probe_tasks.reserve(options.drives.size());
   for (uint32_t index = 0; index < options.drives.size(); ++index) {
-    ProbeResult probe = co_await openers[get_thread_index(index, openers.size())].call(
-        [index](DriveOpener& opener) { return opener.probe_device(index); });
+    probe_tasks.push_back(openers[get_thread_index(index, openers.size())].call(
+        [index](DriveOpener& opener) { return opener.probe_device(index); }));
+  }
+  std::vector<ProbeResult> probes = co_await when_all(std::move(probe_tasks));
+  std::set<uint64_t> format_ids;
+  for (uint32_t index = 0; index < probes.size(); ++index) {
+    ProbeResult& probe = probes[index];
     DCFS_CO_RETURN_IF_ERROR(check_ownership(probe, options).add_context("drive " + options.drives[index].name));
     if (probe.identity.is_ok() && !format_ids.insert(probe.identity->format_id).second) {
       probe.identity = make_error(ErrorCode::kCorruption, "is a copy of another drive, with format id {}",
                                   probe.identity->format_id);
     }
-    probes.push_back(std::move(probe));
   }
   DCFS_CO_RETURN_IF_ERROR(co_await check_unusable_drives(cluster, options, probes));
 

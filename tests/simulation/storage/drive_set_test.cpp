@@ -118,6 +118,18 @@ TEST_F(DriveSetTest, AHungDriveIsReopenedAlthoughItMayBeFormatted) {
   expect_pieces(stripes, {0, 0});
 }
 
+TEST(HungDrivesTest, ThreeDelayTheStartOfTheirServerNoLongerThanOne) {
+  StorageCluster cluster({.drives_per_server = 4, .drive_size = kDriveSize});
+  cluster.crash_server(0);
+  for (const uint32_t index : {0, 1, 2}) cluster.get_server(0).drives[index]->set_extra_delay(1h);
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  ASSERT_EQ(cluster.start_server(0).get_message(), "");
+  EXPECT_LT(cluster.get_simulator().get_time() - start_time, 35s);
+  cluster.run_for(1s);
+  EXPECT_NE(cluster.get_drive_report(0, 2).failure(), "");
+  EXPECT_EQ(cluster.get_drive_report(0, 3).failure(), "");
+}
+
 TEST_F(DriveSetTest, ADriveReturnsWithItsContentsAfterAnIoError) {
   const std::vector<TestStripe> stripes = commit_stripes(3);
   get_drive(0).set_failing(true);
