@@ -14,6 +14,10 @@ different releases, and replays of old logs, would then disagree.
 
 **Cost.** The copy waits for the erasure of the covered extents, which then comes before that of other files. No format changes.
 
-**Limits.** Files that a released version has damaged stay damaged. `fsck` does not check that each extent's stripe has a record, so it does not name them.
+The other callers of `write_extent` and `discard_range` store the record.
 
-**Test.** `CompactionTest.AnOverwriteWhoseCoveredExtentsAreNotErasedYetSurvives`.
+**Files that a released version has damaged** stay damaged. `fsck` now has each shard look up the stripe of every extent, with the new call `ListDanglingExtents`, and names the file
+if that stripe is released. Each page is one instant of the shard, so writers cause no false report. That costs one lookup for each inode and extent, and a shard of an
+earlier version gives `fsck` an error. A file is not named if its only damage is the zeros, or if other extents still keep the source stripe.
+
+**Tests.** `CompactionTest.AnOverwriteWhoseCoveredExtentsAreNotErasedYetSurvives`, `FileSystemCheckTest.AFileWhoseStripeWasReleasedIsUnavailable`.

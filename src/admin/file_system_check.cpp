@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <map>
+#include <set>
 
 #include "admin/bootstrap.h"
 #include "admin/journal_check.h"
@@ -63,7 +64,7 @@ class Checker {
     manager::StripeLister lister(cluster_, shard, kStripesPerPage);
     while (true) {
       DCFS_CO_ASSIGN_OR_RETURN(const auto page, co_await lister.fetch_next_page());
-      if (page.entries().empty()) co_return Status();
+      if (page.entries().empty()) co_return co_await check_extents(shard);
       std::vector<CheckedStripe> stripes;
       for (const auto& entry : page.entries()) {
         DCFS_CO_ASSIGN_OR_RETURN(const StripeLayout layout, parse_layout(entry.stripe().layout()));
@@ -71,6 +72,28 @@ class Checker {
       }
       co_await verifier_.verify_stripes(stripes);
       for (const CheckedStripe& stripe : stripes) DCFS_CO_RETURN_IF_ERROR(co_await record_stripe(lister, stripe));
+    }
+  }
+
+  // No listing of stripes shows one that was released although a file still refers to it.
+  Task<Status> check_extents(ShardId shard) {
+    proto::ListDanglingExtents::Request request;
+    request.mutable_header()->set_shard_id(shard);
+    std::set<StripeId> stripe_ids;
+    while (true) {
+      const auto page = co_await cluster_.call_leader<proto::ListDanglingExtents>(get_raft_group_of_shard(shard),
+                                                                                  request, timeouts::kLongCallTimeout);
+      if (!page.is_ok()) co_return page.get_status().add_context(fmt::format("the extents of shard {}", shard));
+      for (const auto& entry : page->entries()) {
+        if (!stripe_ids.insert(entry.stripe_id()).second) continue;
+        AffectedFile& file = affected_files_[entry.inode_id()];
+        file.inode = entry.inode_id();
+        ++file.unavailable_stripe_count;
+        ++report_.unavailable_stripe_count;
+        ++report_.stripe_count;
+      }
+      if (!page->has_next_cursor()) co_return Status();
+      *request.mutable_cursor() = page->next_cursor();
     }
   }
 

@@ -137,8 +137,8 @@ class MetadataService::Dispatcher {
                 GetExtents, ReadDirectory, CreateInode, Link, Remove, Rename, SetAttributes, AcquireWriteLease,
                 AnnounceSize, AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock,
                 GetShardStatistics>(Role::kClient);
-    add_methods<ListStripes, RepairNamespace, EndNamespaceRepair, ProtectBackup, ReleaseBackupPins>(
-        Role::kAdministrator);
+    add_methods<ListStripes, ListDanglingExtents, RepairNamespace, EndNamespaceRepair, ProtectBackup,
+                ReleaseBackupPins>(Role::kAdministrator);
     add_methods<ResolveStripes, CountStripes, InspectInode, PrepareTransaction, FinishTransaction, GetTransactionState>(
         Role::kServer);
   }

@@ -40,9 +40,9 @@ class RequestSender {
       send_one_of<OpenSession, RenewSession, CloseSession, WaitForRecalls, ReleaseLeases, Lookup, GetAttributes,
                   GetExtents, ReadDirectory, CreateInode, Link, Remove, Rename, SetAttributes, AcquireWriteLease,
                   AnnounceSize, AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock,
-                  ResolveStripes, ListStripes, GetShardStatistics, InspectInode, PrepareTransaction, FinishTransaction,
-                  GetTransactionState, WritePiece, ReadPiece, VerifyPieces, DeleteStripes, StartGroupTasks,
-                  InventorySlots, StoreRebuiltPiece, CopyExtents>();
+                  ResolveStripes, ListStripes, ListDanglingExtents, GetShardStatistics, InspectInode,
+                  PrepareTransaction, FinishTransaction, GetTransactionState, WritePiece, ReadPiece, VerifyPieces,
+                  DeleteStripes, StartGroupTasks, InventorySlots, StoreRebuiltPiece, CopyExtents>();
     }
     cluster_.get_simulator().run_for(2s);
   }

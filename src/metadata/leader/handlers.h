@@ -47,6 +47,8 @@ Response<proto::AllocateStripeIds> handle_request(Leadership& leadership,
 Response<proto::ResolveStripes> handle_request(Leadership& leadership, const proto::ResolveStripes::Request& request);
 Response<proto::CountStripes> handle_request(Leadership& leadership, const proto::CountStripes::Request& request);
 Response<proto::ListStripes> handle_request(Leadership& leadership, const proto::ListStripes::Request& request);
+Response<proto::ListDanglingExtents> handle_request(Leadership& leadership,
+                                                    const proto::ListDanglingExtents::Request& request);
 Response<proto::GetShardStatistics> handle_request(Leadership& leadership,
                                                    const proto::GetShardStatistics::Request& request);
 

@@ -3,6 +3,7 @@
 #include "metadata/leader/compactor.h"
 #include "metadata/leader/handlers.h"
 #include "metadata/leader/mutation.h"
+#include "metadata/state/extents.h"
 #include "metadata/state/stripes.h"
 
 namespace dcfs::metadata {
@@ -11,6 +12,8 @@ namespace {
 using proto::ResolveStripes;
 
 constexpr uint32_t kMaxStripesPerResponse = 16384;
+// Each inode and each extent costs a lookup in the store, during which the shard answers nothing else.
+constexpr size_t kMaxRecordsPerExtentPage = 256;
 
 // Sweeps, as after a power cut, get at most 20,000 lookups in the store a second: a quarter of a core if none is
 // cached.
@@ -64,6 +67,19 @@ void scan_stripes(const Leadership& leadership, StripeId after_stripe_id,
       [&](std::string_view, std::string_view value) { return visitor(parse_record<proto::StripeRecord>(value)); });
 }
 
+// Returns the inodes of one page, which starts at `cursor`.
+std::vector<proto::InodeRecord> list_inodes(const KeyValueReader& state,
+                                            const proto::ListDanglingExtents::Cursor& cursor) {
+  std::vector<proto::InodeRecord> inodes;
+  if (cursor.inode_id() > cursor.last_inode_id()) return inodes;
+  state.scan(make_key(Table::kInodes, cursor.inode_id()), make_key(Table::kInodes, cursor.last_inode_id()) + '\0',
+             [&](std::string_view, std::string_view value) {
+               inodes.push_back(parse_record<proto::InodeRecord>(value));
+               return inodes.size() < kMaxRecordsPerExtentPage;
+             });
+  return inodes;
+}
+
 }  // namespace
 
 Response<proto::AllocateStripeIds> handle_request(Leadership& leadership,
@@ -104,6 +120,40 @@ Response<proto::ListStripes> handle_request(Leadership& leadership, const proto:
     entry.set_is_pinned(record.live_bytes() == 0);
     return response.entries_size() < max_count;
   });
+  co_return response;
+}
+
+Response<proto::ListDanglingExtents> handle_request(Leadership& leadership,
+                                                    const proto::ListDanglingExtents::Request& request) {
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  const KeyValueReader& state = leadership.get_state();
+  proto::ListDanglingExtents::Response response;
+  proto::ListDanglingExtents::Cursor& cursor = *response.mutable_next_cursor() = request.cursor();
+  if (!request.has_cursor())
+    cursor.set_last_inode_id(make_sharded_id(leadership.shard_id, read_shard_record(state).last_inode_counter()));
+  const std::vector<proto::InodeRecord> inodes = list_inodes(state, cursor);
+  size_t extent_count = 0;
+  for (const proto::InodeRecord& inode : inodes) {
+    const InodeId inode_id = inode.attributes().inode_id();
+    const Range range{inode_id == cursor.inode_id() ? cursor.file_offset() : 0, kMaxFileSize};
+    std::vector<proto::Extent> extents;
+    visit_extents(state, inode, inode.is_purged() ? Range() : range, [&](proto::Extent extent) {
+      extents.push_back(std::move(extent));
+      return ++extent_count < kMaxRecordsPerExtentPage;
+    });
+    for (const proto::Extent& extent : extents) {
+      const auto record = read_record<proto::StripeRecord>(state, make_key(Table::kStripes, extent.stripe().id()));
+      if (record && record->live_bytes() > 0) continue;
+      proto::ListDanglingExtents::Entry& entry = *response.add_entries();
+      entry.set_inode_id(inode_id);
+      entry.set_stripe_id(extent.stripe().id());
+    }
+    const bool is_page_full = extent_count == kMaxRecordsPerExtentPage;
+    cursor.set_inode_id(is_page_full ? inode_id : inode_id + 1);
+    cursor.set_file_offset(is_page_full ? Range::from_proto(extents.back()).end : 0);
+    if (is_page_full) co_return response;
+  }
+  if (inodes.size() < kMaxRecordsPerExtentPage) response.clear_next_cursor();
   co_return response;
 }
 

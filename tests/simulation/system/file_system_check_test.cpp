@@ -1,6 +1,7 @@
 // The evidence on which fsck calls a file unavailable, and the names that it gives.
 #include <gmock/gmock.h>
 
+#include "metadata/state/schema.h"
 #include "simulation/system/recovery_fixture.h"
 
 namespace dcfs {
@@ -29,6 +30,58 @@ std::vector<ServerId> choose_victims(RecoveryFixture& fixture) {
     if (std::ranges::none_of(groups, has_all)) return {0, third, 11};
   }
   return {};
+}
+
+// Leaves an extent as the compaction of 0.2.0 and 0.2.1 could.
+void erase_stripe_record(RecoveryFixture& fixture, StripeId stripe_id) {
+  const std::vector<ServerId> servers = fixture.list_running_servers();
+  fixture.crash_servers(servers);
+  const std::string stripe_key = metadata::make_key(metadata::Table::kStripes, stripe_id);
+  for (const ServerId id : servers) {
+    SimulatedKeyValueEngine& engine = fixture.cluster.get_server(id).engine;
+    const Status status = fixture.cluster.run(fixture.cluster.get_administrator(), [&]() -> Task<Status> {
+      DCFS_CO_ASSIGN_OR_RETURN(const std::vector<std::string> names, engine.list_stores());
+      for (const std::string& name : names) {
+        DCFS_CO_ASSIGN_OR_RETURN(const auto store, co_await engine.open_store(name));
+        WriteBatch batch;
+        store->scan("", "\xff", [&](std::string_view key, std::string_view) {
+          if (key.ends_with(stripe_key)) batch.erase(std::string(key));
+          return true;
+        });
+        store->write(batch);
+        DCFS_CO_RETURN_IF_ERROR(co_await store->sync());
+      }
+      co_return Status();
+    });
+    ASSERT_EQ(status.get_message(), "");
+  }
+  fixture.start_servers(servers);
+  ASSERT_TRUE(fixture.cluster.wait_until_healthy());
+}
+
+TEST(FileSystemCheckTest, AFileWhoseStripeWasReleasedIsUnavailable) {
+  RecoveryFixture fixture;
+  // The extent comes after more than a page each of empty files, of other files' extents, and of its file's.
+  for (int index = 0; index < 300; ++index) fixture.write_file(fmt::format("/empty-{}", index), 0);
+  for (int index = 0; index < 300; ++index) fixture.write_file(fmt::format("/{}", index), 1);
+  TestClient& writer = fixture.writer;
+  const CreatedFile file = writer.create("damaged");
+  for (uint64_t index = 0; index < 600; ++index) ASSERT_TRUE(writer.write(file.handle, 2 * index, "x").is_ok());
+  ASSERT_TRUE(writer.sync(file.handle).is_ok());
+  ASSERT_TRUE(writer.write(file.handle, 8 * kMiB, make_test_string(kMiB, 0)).is_ok());
+  ASSERT_TRUE(writer.close(file.handle).is_ok());
+  fixture.run_for(30s);
+  fixture.write_file("/last", 1);
+  ASSERT_TRUE(fixture.run_fsck().is_clean());
+
+  const auto extents = writer.run([&](FileSystem& files) { return files.list_extents(file.attributes.inode_id()); });
+  erase_stripe_record(fixture, extents->back().stripe().id());
+  const CheckReport report = fixture.run_fsck();
+  EXPECT_EQ(report.unavailable_stripe_count, 1);
+  EXPECT_THAT(list_unavailable_paths(report), testing::ElementsAre("/damaged"));
+  ASSERT_TRUE(TestClient(fixture.cluster).remove("damaged").is_ok());
+  fixture.run_for(10s);
+  EXPECT_TRUE(fixture.run_fsck().is_clean());
 }
 
 TEST(FileSystemCheckTest, ARollingRestartMakesNoFileUnavailable) {
