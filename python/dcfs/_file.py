@@ -28,13 +28,13 @@ def _format_mode(flags: int) -> str:
     return kind + ("b+" if access == os.O_RDWR else "b")
 
 
-def _may_be_daemonic() -> bool:
-    """The parent of a daemonic process ends it with SIGTERM, as `with multiprocessing.Pool()` does.
+def _is_worker() -> bool:
+    """A worker gets SIGTERM at the end of `with multiprocessing.Pool()`, and in an executor if another one has ended.
 
-    A spawned worker imports the main module and unpickles its arguments before it knows whether it is one.
+    A spawned worker imports the main module and unpickles its arguments before it knows its parent.
     """
     process = multiprocessing.current_process()
-    return process.daemon or hasattr(process, "_inheriting")
+    return process.daemon or multiprocessing.parent_process() is not None or hasattr(process, "_inheriting")
 
 
 class File(io.RawIOBase):
@@ -47,7 +47,8 @@ class File(io.RawIOBase):
     def __init__(self, connection: Connection, path: str | bytes, flags: int, mode: int) -> None:
         self._is_readable = flags & os.O_ACCMODE != os.O_WRONLY
         self._is_writable = flags & os.O_ACCMODE != os.O_RDONLY
-        self._syncs_on_flush = self._is_writable and _may_be_daemonic()
+        self._syncs_on_flush = self._is_writable and _is_worker()
+        self._process_id = os.getpid()
         self.name = os.fsdecode(path)
         self.mode = _format_mode(flags)
         try:
@@ -104,7 +105,7 @@ class File(io.RawIOBase):
     def flush(self) -> None:
         if self._native.is_closed:
             raise ValueError("I/O operation on closed file")
-        if self._syncs_on_flush and _may_be_daemonic():
+        if self._syncs_on_flush and self._process_id == os.getpid():  # A forked child flushes its standard streams.
             self._native.sync()
 
     def fsync(self) -> None:

@@ -16,7 +16,7 @@ from typing import IO, Any, NoReturn
 from dcfs import _native
 from dcfs._file_wrappers import list_with_wrappers, write_pending_data
 
-_FINALIZER_PRIORITY = -1000  # After the application's finalizers.
+_FINALIZER_PRIORITY = sys.maxsize  # The first one, because a KeyboardInterrupt in a finalizer skips the later ones.
 _FORKING_MODULES = ("multiprocessing.popen_fork", "multiprocessing.forkserver")
 
 _buffered_files: "weakref.WeakValueDictionary[int, IO[Any] | io.IOBase]" = weakref.WeakValueDictionary()
@@ -64,7 +64,7 @@ def _handle_exit() -> None:
 
     Any other process runs its atexit handlers, and ends with exit(), where libdcfs commits.
     """
-    if _is_forked_worker():
+    if _is_forked_worker() and getattr(os._exit, "func", None) is not _commit_and_exit:
         os._exit = functools.partial(_commit_and_exit, os._exit)
 
 
@@ -83,6 +83,8 @@ class _FinalFlush:
 
 def _register_finalizer(*_: object) -> None:
     multiprocessing.util.Finalize(None, _handle_exit, exitpriority=_FINALIZER_PRIORITY)
+    if multiprocessing.util.is_exiting():  # The finalizers have already run, here or in the parent before the fork.
+        _handle_exit()
 
 
 def _reset_after_fork() -> None:
@@ -95,5 +97,3 @@ _register_finalizer()
 multiprocessing.util.register_after_fork(_register_finalizer, _register_finalizer)
 os.register_at_fork(after_in_child=_reset_after_fork)
 atexit.register(id, _FinalFlush())
-if multiprocessing.util.is_exiting():  # The finalizers have already run.
-    _handle_exit()

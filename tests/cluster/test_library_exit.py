@@ -395,3 +395,84 @@ else:
 """
     run_python(cluster, source, ending)
     assert read_file(client, "/log") == b"contents"
+
+
+@pytest.mark.parametrize("start_method", ["fork", "forkserver"])
+def test_a_worker_commits_although_ctrl_c_interrupts_its_finalizers(cluster, client, start_method):
+    source = """
+import dcfs, multiprocessing.util, signal, sys
+
+def write_log():
+    global log
+    log = dcfs.Client().open("/log", "w")
+    log.write("contents")
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    multiprocessing.util.Finalize(None, signal.raise_signal, [signal.SIGINT], exitpriority=100)
+
+if __name__ == "__main__":
+    multiprocessing.get_context(sys.argv[1]).Process(target=write_log).start()
+"""
+    assert "KeyboardInterrupt" in run_python(cluster, source, start_method).stderr
+    assert read_file(client, "/log") == b"contents"
+
+
+def test_a_worker_that_is_forked_after_the_finalizers_of_its_parent_commits(cluster, client):
+    source = """
+import atexit
+
+@atexit.register
+def run_worker():
+    worker = multiprocessing.get_context("fork").Process(target=write_log)
+    worker.start()
+    worker.join()
+
+def write_log():
+    global log
+    log = dcfs.Client().open("/log", "w")
+    log.write("contents")
+
+import dcfs, multiprocessing
+"""
+    assert "cannot flush" not in run_python(cluster, source).stderr
+    assert read_file(client, "/log") == b"contents"
+
+
+@pytest.mark.parametrize("start_method", ["fork", "spawn"])
+def test_flush_commits_in_a_worker_that_its_executor_terminates_after_another_has_ended(cluster, client, start_method):
+    source = """
+import concurrent.futures, dcfs, multiprocessing, os, signal, sys
+
+def run_worker(barrier):
+    if is_writer := barrier.wait():
+        log = dcfs.Client().open("/log", "w")
+        print("contents", end="", file=log, flush=True)
+    barrier.wait()
+    signal.pause() if is_writer else os._exit(1)
+
+if __name__ == "__main__":
+    context = multiprocessing.get_context(sys.argv[1])
+    with concurrent.futures.ProcessPoolExecutor(2, context, run_worker, [context.Barrier(2)]) as executor:
+        while not concurrent.futures.wait([future := executor.submit(int)], timeout=0.1).done:
+            pass
+        future.result()
+"""
+    assert "BrokenProcessPool" in run_python(cluster, source, start_method, check=False).stderr
+    assert read_file(client, "/log") == b"contents"
+
+
+def test_a_worker_can_flush_the_standard_output_file_of_the_worker_that_forked_it(cluster, client):
+    source = """
+import dcfs, multiprocessing, sys
+
+def run_worker():
+    sys.stdout = dcfs.Client().open("/log", "w")
+    child = context.Process()
+    child.start()
+    child.join()
+    print(child.exitcode)
+
+context = multiprocessing.get_context("fork")
+context.Process(target=run_worker).start()
+"""
+    run_python(cluster, source)
+    assert read_file(client, "/log") == b"0\n"
