@@ -62,8 +62,7 @@ void Leader::update_followers() {
   }
 }
 
-uint64_t Leader::get_quorum_value(uint64_t own_value, uint64_t (*get_value)(const Follower&),
-                                  size_t extra_count) const {
+uint64_t Leader::get_quorum_value(uint64_t own_value, uint64_t (*get_value)(const Follower&)) const {
   std::vector<uint64_t> values;
   values.reserve(followers_.size() + 1);
   for (const auto& member : storage_.get_membership().members()) {
@@ -76,35 +75,15 @@ uint64_t Leader::get_quorum_value(uint64_t own_value, uint64_t (*get_value)(cons
     }
   }
   std::ranges::sort(values, std::greater());
-  return values[std::min(values.size() / 2 + extra_count, values.size() - 1)];
-}
-
-uint64_t Leader::get_replicated_index(size_t extra_count) const {
-  const auto get_index = [](const Follower& follower) {
-    return follower.recovery == Recovery::kComplete ? follower.match_index : 0;
-  };
-  return get_quorum_value(storage_.get_durable_point().last_index, get_index, extra_count);
+  return values[values.size() / 2];
 }
 
 uint64_t Leader::get_commit_index() const {
-  const uint64_t index = get_replicated_index(0);
+  const uint64_t index = get_quorum_value(storage_.get_durable_point().last_index, [](const Follower& follower) {
+    return follower.recovery == Recovery::kComplete ? follower.match_index : 0;
+  });
   // Counting replicas cannot commit an entry of an earlier term (figure 8 of the Raft paper).
   return index >= first_index_ ? index : 0;
-}
-
-void Leader::update_protected_index(uint64_t commit_index, bool is_tick) {
-  const uint64_t replicated_index = std::min(get_replicated_index(1), commit_index);
-  const uint64_t stored_index =
-      get_quorum_value(storage_.get_durable_point().commit_index, [](const Follower& follower) {
-        return follower.recovery == Recovery::kComplete ? follower.stored_commit_index : 0;
-      });
-  if (const uint64_t index = std::max(replicated_index, stored_index); index > protected_index_) {
-    protected_index_ = index;
-    is_extra_voter_late_ = stored_index > replicated_index;
-  }
-  if (protected_index_ >= commit_index || !(is_extra_voter_late_ || is_tick)) return;
-  requested_commit_index_ = commit_index;
-  storage_.save_commit_index(commit_index);
 }
 
 void Leader::update_confirmed_round() {
@@ -212,21 +191,6 @@ void Leader::collect_follower_requests(const proto::RaftMember& member, uint64_t
          follower.appends_in_flight < kMaxAppendsInFlight) {
     if (!add_entries(follower, add_request(member, commit_index, /*has_entries=*/true, outbox))) return;
   }
-  if (requested_commit_index_ > protected_index_) add_commit_request(member, commit_index, outbox);
-}
-
-void Leader::add_commit_request(const proto::RaftMember& member, uint64_t commit_index, Outbox& outbox) {
-  Follower& follower = followers_.at(member.replica_id());
-  const uint64_t index = std::min(requested_commit_index_, follower.next_index - 1);
-  if (member.is_learner() || follower.mode != Mode::kReplicating || index <= follower.sent_commit_index ||
-      follower.commit_requests_in_flight >= kMaxAppendsInFlight) {
-    return;
-  }
-  add_request(member, commit_index, /*has_entries=*/false, outbox).set_stores_commit_index(true);
-  // It waits for a sync, so it must not hold back the heartbeats of rounds.
-  --follower.heartbeats_in_flight;
-  ++follower.commit_requests_in_flight;
-  outbox.appends.back().ticket.stored_commit_index = follower.sent_commit_index = index;
 }
 
 Append::Request& Leader::add_request(const proto::RaftMember& member, uint64_t commit_index, bool has_entries,
@@ -280,13 +244,7 @@ void Leader::handle_append_result(const AppendTicket& ticket, const Append::Resp
   const auto position = followers_.find(ticket.follower_id);
   if (position == followers_.end()) return;
   Follower& follower = position->second;
-  if (ticket.stored_commit_index == 0) {
-    --(ticket.has_entries ? follower.appends_in_flight : follower.heartbeats_in_flight);
-  } else {
-    --follower.commit_requests_in_flight;
-    // Only an accepted request below makes another one unnecessary.
-    if (ticket.stored_commit_index == follower.sent_commit_index) follower.sent_commit_index = 0;
-  }
+  --(ticket.has_entries ? follower.appends_in_flight : follower.heartbeats_in_flight);
   if (response == nullptr) {
     if (follower.mode == Mode::kReplicating) start_probing(follower, follower.next_index);
     follower.has_failed = true;
@@ -323,7 +281,6 @@ void Leader::handle_append_result(const AppendTicket& ticket, const Append::Resp
 void Leader::handle_new_boot(Follower& follower, BootId boot_id, TimePoint now) {
   follower.boot_id = boot_id;
   follower.match_index = 0;
-  follower.sent_commit_index = follower.stored_commit_index = 0;
   follower.confirmed_round = 0;
   follower.lag_score = 0;
   follower.recovery = confirmed_boot_ids_.contains(boot_id) ? Recovery::kCatchingUp : Recovery::kDelayed;
@@ -336,10 +293,6 @@ void Leader::update_position(Follower& follower, const AppendTicket& ticket, con
   if (response.is_accepted() && index > follower.match_index) {
     follower.match_index = index;
     follower.stalled_tick_count = 0;
-  }
-  if (response.is_accepted()) {
-    follower.stored_commit_index = std::max(follower.stored_commit_index, ticket.stored_commit_index);
-    follower.sent_commit_index = std::max(follower.sent_commit_index, ticket.stored_commit_index);
   }
   if (ticket.sequence <= follower.probe_sequence || follower.mode >= Mode::kSnapshotNeeded) return;
   if (response.is_accepted()) {

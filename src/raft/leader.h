@@ -21,10 +21,6 @@ class Leader {
   uint64_t get_first_index() const { return first_index_; }
   // Returns 0 until the first entry of the term is committed.
   uint64_t get_commit_index() const;
-  // An entry is protected if one more fault than the group tolerates cannot lose it unnoticed: one voter more than a
-  // quorum has it, or a quorum has synced a commit index that includes it. Only such entries are acknowledged.
-  uint64_t get_protected_index() const { return protected_index_; }
-  void update_protected_index(uint64_t commit_index, bool is_tick);
 
   // A round is confirmed once a quorum has accepted a request that was sent after start_round returned it.
   uint64_t start_round() { return ++round_; }
@@ -74,8 +70,6 @@ class Leader {
     Mode mode = Mode::kProbing;
     uint64_t next_index = 0;
     uint64_t match_index = 0;
-    uint64_t sent_commit_index = 0;  // In a request to store it.
-    uint64_t stored_commit_index = 0;
     uint64_t snapshot_bytes = 0;  // Received in its latest snapshot. 0 once it is current.
 
     uint64_t sent_sequence = 0;
@@ -89,7 +83,6 @@ class Leader {
     uint64_t offer_count = 0;
     int appends_in_flight = 0;
     int heartbeats_in_flight = 0;
-    int commit_requests_in_flight = 0;
     int silent_tick_count = 0;
     int stalled_tick_count = 0;
     bool cannot_call_leader = false;
@@ -105,9 +98,8 @@ class Leader {
   };
 
   void update_followers();
-  // Returns the highest value that a quorum of voters, and `extra_count` more, have reached.
-  uint64_t get_quorum_value(uint64_t own_value, uint64_t (*get_value)(const Follower&), size_t extra_count = 0) const;
-  uint64_t get_replicated_index(size_t extra_count) const;
+  // Returns the highest value that a quorum of voters has reached.
+  uint64_t get_quorum_value(uint64_t own_value, uint64_t (*get_value)(const Follower&)) const;
   void update_confirmed_round();
   bool is_unreachable() const;
   // Returns the time that a quorum took to answer the latest tick, or one heartbeat interval if it has not.
@@ -117,7 +109,6 @@ class Leader {
   void collect_follower_requests(const proto::RaftMember& member, uint64_t commit_index, Outbox& outbox);
   Append::Request& add_request(const proto::RaftMember& member, uint64_t commit_index, bool has_entries,
                                Outbox& outbox);
-  void add_commit_request(const proto::RaftMember& member, uint64_t commit_index, Outbox& outbox);
   bool add_entries(Follower& follower, Append::Request& request) const;
 
   void handle_new_boot(Follower& follower, BootId boot_id, TimePoint now);
@@ -131,11 +122,6 @@ class Leader {
   std::set<BootId> confirmed_boot_ids_;
   uint64_t first_index_;
   std::map<ReplicaId, Follower> followers_;
-  uint64_t protected_index_ = 0;
-  uint64_t requested_commit_index_ = 0;  // The voters are to store it.
-  // Whether stored commit indexes, and not the extra voter, have protected the latest entry. They are otherwise
-  // requested only at a tick.
-  bool is_extra_voter_late_ = true;
   uint64_t round_ = 1;
   uint64_t confirmed_round_ = 0;
   int unconfirmed_tick_count_ = 0;

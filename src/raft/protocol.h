@@ -41,7 +41,6 @@ struct AppendTicket {
   uint64_t previous_index = 0;
   bool has_entries = false;
   bool is_unconfirmed_address = false;  // See MemberAddresses::is_unconfirmed. The driver sets it.
-  uint64_t stored_commit_index = 0;     // That which the follower has synced if it accepts, or 0.
 };
 
 template <typename Method, typename Ticket>

@@ -377,8 +377,6 @@ void RaftCore::poll_leader(TimePoint now, Outbox& outbox) {
   }
   commit_index_ = std::max(get_commit_index(), leader_->get_commit_index());
   if (is_tick) storage_.save_commit_index(commit_index_);
-  leader_->update_protected_index(commit_index_, is_tick);
-  protected_index_ = std::max(protected_index_, leader_->get_protected_index());
   leader_->collect_requests(commit_index_, outbox);
 
   if (now < transfer_deadline_ && leader_->send_transfer(transfer_target_id_, commit_index_, outbox)) {
@@ -426,8 +424,7 @@ Result<Append::Response> RaftCore::handle_append_request(Append::Request request
       DCFS_RETURN_IF_ERROR(append_new_entries(request));
       commit_index_ = std::max(commit_index_, std::min(request.commit_index(), last_index));
       // Only the leader's ticks carry counters.
-      if (request.stores_commit_index() || !request.remembered_counters().empty())
-        storage_.save_commit_index(get_commit_index());
+      if (!request.remembered_counters().empty()) storage_.save_commit_index(get_commit_index());
       response.set_is_accepted(true);
       response.set_index(is_heartbeat ? std::min(last_index, storage_.get_durable_point().last_index) : last_index);
     } else {

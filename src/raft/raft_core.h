@@ -37,10 +37,6 @@ class RaftCore {
   const Leader* get_leader() const { return leader_ ? &*leader_ : nullptr; }
   bool is_leader() const { return leader_.has_value(); }
   uint64_t get_commit_index() const { return std::max(commit_index_, storage_.get_applied_index()); }
-  // The highest that this process has reached as a leader. See Leader::get_protected_index.
-  uint64_t get_protected_index() const { return protected_index_; }
-  // A leader's state is visible to clients, so it includes only protected entries.
-  uint64_t get_applicable_index() const { return leader_ ? protected_index_ : get_commit_index(); }
   // True once a leader has turned out to lack an entry that this replica holds as committed. The store has then
   // stopped.
   bool has_diverged() const { return has_diverged_; }
@@ -99,7 +95,6 @@ class RaftCore {
   bool is_recovering_ = true;
   TimePoint boot_time_;
   uint64_t commit_index_;
-  uint64_t protected_index_ = 0;
   bool has_diverged_ = false;
   bool has_unconfirmed_address_ = false;
 

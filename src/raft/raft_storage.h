@@ -19,7 +19,6 @@ class RaftStorage {
     uint64_t term = 0;
     uint64_t counter = 0;
     uint64_t last_index = 0;
-    uint64_t commit_index = 0;
   };
 
   // Initializes an empty store. A `founding_membership` with members becomes log entry 1.
@@ -97,9 +96,7 @@ class RaftStorage {
 
   Status load_records();
   Status load_log();
-  SyncPoint get_current_point() const {
-    return {get_term(), hard_state_.counter(), get_last_index(), saved_commit_index_};
-  }
+  SyncPoint get_current_point() const { return {get_term(), hard_state_.counter(), get_last_index()}; }
   uint64_t get_end_offset(uint64_t index) const;
   char get_staging_prefix() const;
   void add_entry(Entry entry, uint64_t encoded_size);

@@ -231,8 +231,8 @@ Task<> ReplicaDriver::probe_silent_voter(VoteTicket ticket, Address address) {
 Task<> ReplicaDriver::send_append_request(OutgoingRequest<Append, AppendTicket> outgoing) {
   outgoing.request.mutable_header()->set_source_address(options_.address);
   outgoing.ticket.is_unconfirmed_address = has_unconfirmed_address(outgoing.ticket.follower_id);
-  const bool awaits_sync = outgoing.ticket.has_entries || outgoing.request.stores_commit_index();
-  const CallOptions options{.timeout = awaits_sync ? timeouts::kCallTimeout : timeouts::kPeerCallTimeout};
+  const CallOptions options{.timeout =
+                                outgoing.ticket.has_entries ? timeouts::kCallTimeout : timeouts::kPeerCallTimeout};
   const auto response = co_await endpoint_.call<Append>(get_address(outgoing.ticket.follower_id, outgoing.address),
                                                         std::move(outgoing.request), options);
   core_.handle_append_result(outgoing.ticket, response.is_ok() ? &*response : nullptr, get_time());
@@ -261,7 +261,7 @@ Result<ReplicaDriver::DeferredResponse<Vote>> ReplicaDriver::handle_request(cons
 
 Result<ReplicaDriver::DeferredResponse<Append>> ReplicaDriver::handle_request(Append::Request request) {
   record_address(request.header().source_replica_id(), request.header().source_address());
-  const bool awaits_sync = !request.entries().empty() || request.stores_commit_index();
+  const bool has_entries = !request.entries().empty();
   request_step();
   auto response = core_.handle_append_request(std::move(request), get_time());
   if (!response.is_ok()) {
@@ -272,7 +272,7 @@ Result<ReplicaDriver::DeferredResponse<Append>> ReplicaDriver::handle_request(Ap
     leader_prober_.observe_leader(get_term(), addresses_.get_address(*leader));
     response->set_is_leader_unreachable(leader_prober_.is_leader_unreachable());
   }
-  return DeferredResponse<Append>{*std::move(response), awaits_sync ? get_sync_future() : get_term_sync_future()};
+  return DeferredResponse<Append>{*std::move(response), has_entries ? get_sync_future() : get_term_sync_future()};
 }
 
 Result<ReplicaDriver::DeferredResponse<proto::InstallRaftSnapshot>> ReplicaDriver::handle_request(
@@ -374,7 +374,7 @@ Task<Status> ReplicaDriver::confirm_leadership() {
   DCFS_CO_RETURN_IF_ERROR(check_serving());
   // The commit index advances only in a step, so all calls between two steps can share one record.
   if (!std::exchange(is_read_round_open_, true)) {
-    pending_reads_.push_back({core_.get_leader()->start_round(), core_.get_applicable_index(), {}});
+    pending_reads_.push_back({core_.get_leader()->start_round(), core_.get_commit_index(), {}});
     request_step();
   }
   co_return co_await pending_reads_.back().outcome.wait();
@@ -410,7 +410,7 @@ void ReplicaDriver::apply_entries() {
   if (apply_resume_time_ > start_time) return;
   apply_resume_time_.reset();
   if (exporter_.is_paused()) return;
-  for (int count = 0; get_applied_index() < core_.get_applicable_index(); ++count) {
+  for (int count = 0; get_applied_index() < core_.get_commit_index(); ++count) {
     if (count == kMaxAppliedEntriesPerStep) return request_step();
     if (count > 0 && get_time() >= start_time + kMaxApplyDuration) {
       apply_resume_time_ = get_time() + kApplyPause;
@@ -426,9 +426,7 @@ void ReplicaDriver::apply_entries() {
     if (!storage_->get_status().is_ok()) return;
     if (pending_proposals_.empty()) continue;
     if (const auto& proposal = pending_proposals_.front(); proposal.index == index && proposal.term == entry->term()) {
-      // After its leadership, a replica applies entries that are only committed.
-      const bool is_acknowledged = index <= core_.get_protected_index() || !entry->has_command();
-      proposal.outcome.set(is_acknowledged ? Result<std::string>(std::move(result)) : make_not_leader_error());
+      proposal.outcome.set(std::move(result));
       pending_proposals_.pop_front();
     }
   }

@@ -37,43 +37,5 @@ TEST_P(DivergenceTest, TheOnlyHolderOfLostEntriesKeepsItsStore) {
   for (const ServerId id : others) EXPECT_EQ(cluster.list_replicas(id).size(), 1);
 }
 
-// The parameters are the seed, and whether the only replica that keeps its disk is the leader.
-class LastWriteTest : public testing::TestWithParam<std::tuple<uint64_t, bool>> {};
-
-INSTANTIATE_TEST_SUITE_P(Seeds, LastWriteTest, testing::Combine(testing::Range<uint64_t>(0, 10), testing::Bool()));
-
-TEST_P(LastWriteTest, ItsLossIsReportedIfThePowerFailsAtItsAcknowledgement) {
-  const auto [seed, is_leader_holder] = GetParam();
-  RaftCluster cluster(seed);
-  const ServerId leader = cluster.find_leader().value();
-  std::vector<ServerId> others = RaftCluster::list_followers(leader);
-  const ServerId holder = is_leader_holder ? leader : std::exchange(others.back(), leader);
-  for (const size_t index : {0, 1}) cluster.crash_server(others[index]);
-  const std::array old_disks{cluster.get_engine(others[2]), cluster.get_engine(others[3])};
-  ASSERT_TRUE(cluster.write(leader).is_ok());
-  for (const ServerId id : {holder, others[2], others[3]}) cluster.cut_power(id);
-  for (const size_t index : {2, 3}) cluster.get_engine(others[index]).restore(old_disks.at(index - 2));
-  cluster.forget_commands();
-
-  for (const ServerId id : others) cluster.start_server(id);
-  ASSERT_TRUE(cluster.wait_for_leader(5s));
-  cluster.start_server(holder);
-  cluster.get_simulator().run_for(2s);
-  EXPECT_EQ(*cluster.get_engine(holder).list_stores(),
-            std::vector{fmt::format("diverged-{}-{}", RaftCluster::kGroup, get_founding_replica_id(holder))});
-}
-
-TEST(WriteLatencyTest, TwoFollowersWithSlowDisksDelayWritesOnlyOnce) {
-  for (const Duration delay : {10ms, 50ms, 500ms}) {
-    RaftCluster cluster(1);
-    const ServerId leader = cluster.find_leader().value();
-    for (const size_t index : {0, 1})
-      cluster.get_engine(RaftCluster::list_followers(leader)[index]).set_extra_delay(delay);
-    const TimePoint start_time = cluster.get_simulator().get_time();
-    for (int count = 0; count < 200; ++count) ASSERT_TRUE(cluster.write(leader).is_ok());
-    EXPECT_LT(cluster.get_simulator().get_time() - start_time, 200 * 4ms + 200ms) << format_duration(delay);
-  }
-}
-
 }  // namespace
 }  // namespace dcfs::raft
