@@ -44,6 +44,11 @@ std::optional<uint64_t> CachedSizes::get_size(InodeId inode) const {
   return overridden == overridden_sizes_.end() ? file_system_.get_known_size(inode) : overridden->second;
 }
 
+bool CachedSizes::may_need_lowering(InodeId inode) const {
+  const std::shared_ptr<File> file = find_file(inode);
+  return file && (file->max_size > get_size(inode) || file->may_exceed_max_size);
+}
+
 void CachedSizes::override_size(InodeId inode, std::optional<uint64_t> size) {
   overridden_sizes_.erase(inode);
   if (size) overridden_sizes_[inode] = *size;
@@ -75,7 +80,7 @@ Task<std::optional<uint64_t>> CachedSizes::raise(InodeId inode, bool precedes_re
   }
   const std::optional<uint64_t> size = get_size(inode);
   if (size && file->min_size < *size) {
-    const bool keeps_replies = precedes_reply && (file->max_size > *size || file->may_exceed_max_size);
+    const bool keeps_replies = precedes_reply && may_need_lowering(inode);
     // The bounds change first, so that the replies during the notification widen them again.
     if (!keeps_replies) file->min_size = *size;
     file->add_possible_size(*size);

@@ -19,6 +19,8 @@ class CachedSizes {
 
   // Returns the size that the kernel should have, if the file is open.
   std::optional<uint64_t> get_size(InodeId inode) const;
+  // True if the kernel's size may exceed get_size(), which only a reply that it applies corrects.
+  bool may_need_lowering(InodeId inode) const;
   // Makes get_size() return `size`, until it is called with nothing.
   void override_size(InodeId inode, std::optional<uint64_t> size);
 

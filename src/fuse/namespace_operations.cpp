@@ -130,7 +130,7 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, std::move(result));
   if (const auto count = link_removals_.find_required_count(attributes, request.get_caller().pid)) {
     // These need the size in the kernel, and show no count. stat(2) takes that even from a discarded reply.
-    if (is_notifier || file.fh != 0) {
+    if (is_notifier || (file.fh != 0 && state_.sizes.may_need_lowering(inode))) {
       attributes.set_link_count(*count);
     } else {
       co_await state_.notifier.discard_attribute_replies(inode);

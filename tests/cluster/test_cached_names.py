@@ -295,7 +295,8 @@ def test_a_file_can_be_linked_while_its_other_links_are_removed(prepare_cluster)
         run_concurrently(lambda: link_and_unlink("a"), lambda: link_and_unlink("c"), read_attributes, occupy_processor)
 
 
-def test_the_removal_of_the_last_link_is_reported_while_the_first_remover_computes(cluster):
+@pytest.mark.parametrize("seeks", [False, True])
+def test_the_removal_of_the_last_link_is_reported_while_the_first_remover_computes(cluster, seeks):
     mount = cluster.mount()
     (mount / "first").touch()
     os.link(mount / "first", mount / "second")
@@ -304,6 +305,9 @@ def test_the_removal_of_the_last_link_is_reported_while_the_first_remover_comput
     def remove_link(name, own_step, next_step):
         while step[0] != own_step:
             pass
+        if seeks:
+            with open_descriptor(mount / name, os.O_RDONLY) as descriptor:
+                os.lseek(descriptor, 0, os.SEEK_END)
         os.unlink(mount / name)
         step[0] += 1
         while step[0] != next_step:
