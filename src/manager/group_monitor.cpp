@@ -202,10 +202,8 @@ GroupAssessment GroupMonitor::assess_members(const ManagerState::Group& group) c
     assessment.is_writable &= drive.is_up() && drive.record->accepts_writes();
   }
   for (const proto::SlotAssignment& holder : group.state.unlisted_holders()) {
-    const ManagerState::Drive& drive = state_.get_drive(holder.drive_id());
-    assessment.has_reachable_holder |= drive.is_up();
-    assessment.has_failed_holder |=
-        !drive.state.failure().empty() && (group.state.unlisted_slots() & get_slot_bit(holder.slot())) == 0;
+    assessment.has_reachable_holder |= state_.get_drive(holder.drive_id()).is_up();
+    assessment.has_failed_holder |= is_unneeded_failed_holder(state_, group.state, holder);
   }
   assessment.hidden_slots = group.state.unlisted_slots();
   if (std::popcount(assessment.unreachable_slots) > assessment.parity_count) {
@@ -273,7 +271,7 @@ void GroupMonitor::assess_stripes(const ManagerState::Group& group, const std::v
 
   // Reports lag, so a group that looks empty is not redundant either until the task that is due has confirmed it.
   const bool is_task_due = assessment.unreconciled_slots != 0 || group.state.stripe_check_epoch() != 0 ||
-                           (assessment.out_slots != 0 && group.has_task()) ||
+                           group.state.has_undecided_stripes() || (assessment.out_slots != 0 && group.has_task()) ||
                            (assessment.has_reachable_holder && assessment.unreachable_slots == 0);
   if (is_task_due) assessment.health = std::max(assessment.health, proto::GetClusterStatus::DEGRADED);
   const Health member_health =

@@ -165,6 +165,17 @@ DriveId get_original_member(const ManagerState::Group& group, uint32_t slot) {
   return holder == holders.end() ? group.record->drive_ids(slot) : holder->drive_id();
 }
 
+bool has_incomplete_stripes(const proto::GroupState& group) {
+  return group.unavailable_stripe_count() > 0 || group.has_undecided_stripes();
+}
+
+bool is_unneeded_failed_holder(const ManagerState& state, const proto::GroupState& group,
+                               const proto::SlotAssignment& holder) {
+  return !state.get_drive(holder.drive_id()).state.failure().empty() &&
+         (group.unlisted_slots() >> holder.slot() & 1) == 0 && !has_incomplete_stripes(group) &&
+         group.stripe_check_epoch() == 0;
+}
+
 StateUpdate::StateUpdate(const ManagerState& state)
     : last_drive_id_(state.get_drive_count()), last_group_id_(state.get_group_count()) {
   const uint64_t epoch = state.get_map().get_epoch();

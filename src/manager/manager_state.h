@@ -83,6 +83,11 @@ class ManagerState {
 std::vector<DriveId> list_group_drives(const proto::GroupRecord& group);
 // Returns the slot's first unlisted holder, or its member if it has none.
 DriveId get_original_member(const ManagerState::Group& group, uint32_t slot);
+// True if the group's last task could not complete a stripe that is, or may be, referenced.
+bool has_incomplete_stripes(const proto::GroupState& group);
+// A failed drive can return with its pieces, so an unlisted `holder` is needed while a stripe may depend on them.
+bool is_unneeded_failed_holder(const ManagerState& state, const proto::GroupState& group,
+                               const proto::SlotAssignment& holder);
 
 // Builds the change that takes a state to its next epoch. Readers of the state see nothing of it until it is
 // applied, so each record may be put only once per update.

@@ -86,13 +86,43 @@ SlotMask get_remaining_unlisted_slots(const ManagerState::Group& group, const pr
   return count_slots(slots) > group.record->parity_count() ? slots : 0;
 }
 
+// A member lacks the stripes that a task could not complete, although it counts as reconciled. So any drive that a
+// later task has not inventoried may have the only pieces of one. Records those in `group_state`, and returns whether
+// the count in `result` may omit a stripe that was counted before.
+bool record_uninventoried_holders(const ManagerState& state, const ManagerState::Group& group,
+                                  const proto::GroupTaskResult& result, proto::GroupState& group_state) {
+  if (!has_incomplete_stripes(group.state) && group.state.unlisted_slots() == 0) return false;
+  const int old_holder_count = group_state.unlisted_holders_size();
+  for (int slot = 0; slot < group.record->drive_ids_size(); ++slot) {
+    const DriveId drive = group.record->drive_ids(slot);
+    if (!is_inventoried(result, drive)) add_unlisted_holder(make_assignment(slot, drive), group_state);
+  }
+  for (const proto::SlotAssignment& member : group.record->former_members()) {
+    // A survey lists its drive again.
+    if (!is_inventoried(result, member.drive_id()) && !state.get_drive(member.drive_id()).record->awaits_survey())
+      add_unlisted_holder(member, group_state);
+  }
+  if (group_state.unlisted_holders_size() > old_holder_count) return true;
+  const bool may_have_decreased =
+      result.unavailable_stripe_count() < group.state.unavailable_stripe_count() || group.state.has_undecided_stripes();
+  return may_have_decreased &&
+         !std::ranges::all_of(list_group_drives(*group.record), std::bind_front(is_inventoried, std::cref(result)));
+}
+
+// The last search for missing stripes may have found a piece on that member.
+bool replaces_uninventoried_holder(const ManagerState::Group& group, const proto::GroupTaskResult& result) {
+  return std::ranges::any_of(group.record->task_destinations(), [&](const proto::SlotAssignment& destination) {
+    const DriveId drive = group.record->drive_ids(destination.slot());
+    return !is_inventoried(result, drive) &&
+           is_unlisted_holder(group.state, make_assignment(destination.slot(), drive));
+  });
+}
+
 // Call it after a task that completed every slot, and so gave every member the stripes that the holders listed.
 void release_unlisted_holders(const ManagerState& state, const proto::GroupTaskResult& result,
                               proto::GroupState& group_state) {
   const auto is_released = [&](const proto::SlotAssignment& holder) {
-    const bool has_failed = !state.get_drive(holder.drive_id()).state.failure().empty();
-    return is_inventoried(result, holder.drive_id()) ||
-           (has_failed && (group_state.unlisted_slots() & get_slot_bit(holder.slot())) == 0);
+    return is_inventoried(result, holder.drive_id()) || is_unneeded_failed_holder(state, group_state, holder);
   };
   auto& holders = *group_state.mutable_unlisted_holders();
   holders.erase(std::remove_if(holders.begin(), holders.end(), is_released), holders.end());
@@ -183,7 +213,7 @@ TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& 
                             unreachable_count <= assessment.parity_count &&
                             assessment.unreachable_slots == assessment.out_slots &&
                             group.state.unlisted_holders().empty() && group.state.stripe_check_epoch() == 0;
-  goal.in_place_slots = group.state.unavailable_stripe_count() > 0 || needs_full_task(group, assessment) || is_retirable
+  goal.in_place_slots = has_incomplete_stripes(group.state) || needs_full_task(group, assessment) || is_retirable
                             ? get_all_slots(assessment.width) & ~assessment.unreachable_slots
                             : assessment.unreconciled_slots | assessment.damaged_slots;
   const bool saves_no_stripe = assessment.stripes.one_piece_lost + assessment.stripes.two_pieces_lost == 0;
@@ -250,7 +280,7 @@ proto::GroupTask describe_task(const ManagerState& state, const ManagerState::Gr
 
 Status check_task_result(const ManagerState& state, const ManagerState::Group& group,
                          const proto::GroupTaskResult& result) {
-  // Redundancy does not wait for a shard. The replaced member stays a former one, which makes later tasks ask again.
+  // Redundancy does not wait for a shard. The replaced member stays a former one, and later tasks ask again.
   if (!result.failure().empty() &&
       !(result.has_undecided_stripes() && replaces_unreachable_member(state, *group.record))) {
     return {ErrorCode::kUnavailable, result.failure()};
@@ -303,7 +333,12 @@ void complete_task(const ManagerState& state, const ManagerState::Group& group, 
   proto::GroupRecord record = *group.record;
   proto::GroupState group_state = group.state;
   group_state.set_unlisted_slots(get_remaining_unlisted_slots(group, result));
-  const bool may_lack_stripes = result.unavailable_stripe_count() > 0 || result.has_undecided_stripes();
+  if (record_uninventoried_holders(state, group, result, group_state) || replaces_uninventoried_holder(group, result))
+    group_state.set_stripe_check_epoch(update.get_epoch());
+  group_state.set_unavailable_stripe_count(std::max(
+      result.unavailable_stripe_count(), result.has_undecided_stripes() ? group_state.unavailable_stripe_count() : 0));
+  group_state.set_has_undecided_stripes(result.has_undecided_stripes());
+  const bool may_lack_stripes = has_incomplete_stripes(group_state);
   const bool is_empty = !may_lack_stripes &&
                         std::ranges::all_of(result.usage(), [](const auto& usage) { return usage.classes().empty(); });
   const bool covers_all_slots = record.task_destinations_size() == record.drive_ids_size() ||
@@ -335,8 +370,6 @@ void complete_task(const ManagerState& state, const ManagerState::Group& group, 
   record.set_version(record.version() + 1);
   record.clear_task_destinations();
   group_state.set_is_task_rebalancing(false);
-  group_state.set_unavailable_stripe_count(std::max(
-      result.unavailable_stripe_count(), result.has_undecided_stripes() ? group_state.unavailable_stripe_count() : 0));
   update.put_group(std::move(record), std::move(group_state));
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "simulation/system/operations_fixture.h"
+#include "simulation/system/recovery_fixture.h"
 
 namespace dcfs {
 namespace {
@@ -31,6 +32,18 @@ class StalledRebuildFixture : public OperationsFixture {
     return cluster.wait_for_status([&](const auto&) { return count_rebuildable_groups(servers) == 0; }, timeout);
   }
 
+  // Returns three servers with a replica of shard 0 and none of the manager.
+  std::set<ServerId> choose_shard_quorum() {
+    const auto& manager_members = get_map().get_raft_groups().find(kManagerRaftGroup)->members();
+    std::set<ServerId> servers;
+    for (const auto& member : get_map().get_raft_groups().find(get_raft_group_of_shard(0))->members()) {
+      if (servers.size() < 3 &&
+          std::ranges::count(manager_members, member.server_id(), &proto::RaftMember::server_id) == 0)
+        servers.insert(member.server_id());
+    }
+    return servers;
+  }
+
   void cut_link(ServerId left, ServerId right) {
     cluster.get_simulator().set_link_blocked(cluster.get_server(left).host, cluster.get_server(right).host, true);
     cluster.get_simulator().set_link_blocked(cluster.get_server(right).host, cluster.get_server(left).host, true);
@@ -41,21 +54,11 @@ TEST(StalledRebuildTest, AShardWithoutAQuorumHoldsBackNoLostSlot) {
   StalledRebuildFixture fixture({.server_count = 16, .settings = {{"metadata.shards", "1"}}});
   SimulatedCluster& cluster = fixture.cluster;
   fixture.write_files(40, kMiB);
-  const auto list_replica_servers = [&](RaftGroupId group) {
-    std::set<ServerId> servers;
-    for (const auto& member : fixture.get_map().get_raft_groups().find(group)->members())
-      servers.insert(member.server_id());
-    return servers;
-  };
-  const std::set<ServerId> manager_servers = list_replica_servers(kManagerRaftGroup);
-  const std::set<ServerId> shard_servers = list_replica_servers(get_raft_group_of_shard(0));
-  std::set<ServerId> lost_servers;
-  for (const ServerId id : shard_servers) {
-    if (!manager_servers.contains(id) && lost_servers.size() < 3) lost_servers.insert(id);
-  }
+  const std::set<ServerId> lost_servers = fixture.choose_shard_quorum();
   ASSERT_EQ(lost_servers.size(), 3);
+  const auto replica_servers = fixture.get_status().replica_servers();
   ServerId stale_server = 0;
-  while (manager_servers.contains(stale_server) || shard_servers.contains(stale_server)) ++stale_server;
+  while (std::ranges::count(replica_servers, stale_server) > 0) ++stale_server;
 
   // Only the shard can tell that the pieces which this server keeps are garbage.
   cluster.crash_server(stale_server);
@@ -72,6 +75,25 @@ TEST(StalledRebuildTest, AShardWithoutAQuorumHoldsBackNoLostSlot) {
     EXPECT_EQ(group.former_members_size(), 0) << id;
   for (const ServerId id : {0, 1}) cluster.crash_server(id);
   EXPECT_THAT(fixture.list_unreadable_files(), IsEmpty());
+}
+
+TEST(StalledRebuildTest, StripesThatAShardWithoutAQuorumLeftUndecidedAreCountedOnceItReturns) {
+  RecoveryFixture fixture(
+      {.server_count = 16, .settings = {{"metadata.shards", "1"}, {"rebuild.grace_period", "10s"}}});
+  // The lost members are swapped out only if that saves other stripes of their group.
+  for (int index = 0; index < 1000; ++index) fixture.write_file(fmt::format("/{}", index), 64 * kKiB);
+  const std::vector<ServerId> manager_servers = fixture.list_voters(kManagerRaftGroup);
+  std::vector<ServerId> lost_servers = fixture.list_voters(get_raft_group_of_shard(0));
+  std::erase_if(lost_servers, [&](ServerId id) { return std::ranges::count(manager_servers, id) > 0; });
+  ASSERT_GE(lost_servers.size(), 3);
+  lost_servers.resize(3);
+  fixture.crash_servers(lost_servers);
+  fixture.run_for(2min);
+  ASSERT_EQ(fixture.recover_quorum().get_message(), "");
+  fixture.run_for(1min);
+  const uint64_t unavailable_count = fixture.get_status().unavailable_count();
+  EXPECT_GT(unavailable_count, 0);
+  EXPECT_EQ(unavailable_count, fixture.run_fsck().unavailable_stripe_count);
 }
 
 // The parameter is the seed.

@@ -242,6 +242,24 @@ TEST_F(RebuildPlannerTest, KeepsAFormerMemberUntilItsStripesAreRecovered) {
   EXPECT_TRUE(get_record(task).former_members().empty());
 }
 
+TEST_F(RebuildPlannerTest, AGroupWithUndecidedStripesIsDegradedAndKeepsItsAbsentFormerMember) {
+  lose_server(3);
+  const proto::GroupTask task = get_first_task();
+  proto::GroupTaskResult result = cluster.make_result(task);
+  result.set_failure("shard 0 did not resolve the incomplete stripe 1");
+  result.set_has_undecided_stripes(true);
+  cluster.report_result(result);
+  for (const auto tasks = cluster.get_tasks(); const auto& [group, entry] : tasks) cluster.finish_task(group);
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_status().health(), ClusterStatus::DEGRADED);
+
+  expect_recovery();
+  EXPECT_EQ(get_record(task).former_members_size(), 1);
+  cluster.restart_server(3);
+  expect_recovery();
+  EXPECT_EQ(get_record(task).former_members_size(), 0);
+}
+
 TEST_F(RebuildPlannerTest, GroupWithThreeLostMembersWaitsForOneToReturn) {
   cluster.set_finishes_tasks(true);
   for (ServerId id = 0; id < 3; ++id) cluster.get_server(id).is_silent = true;
