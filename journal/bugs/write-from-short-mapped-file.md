@@ -4,6 +4,7 @@
 - **Symptom.** A large unaligned write returned a short count, its last block was not stored, and `fsync` failed.
 - **Cause.** The mount kept the cut block for the next part, because the memory map showed a readable page. That page was beyond the end of its file.
 - **Fix.** The mount also compares the page's offset with the file's cached size, through `/proc/TID/map_files`.
-- **Still open**, without a test. That path needs `CAP_SYS_ADMIN`, and the file can be truncated after the check. No fix was tried. Reading a byte of the page instead
+- **Still open.** That path needs `CAP_SYS_ADMIN`, and the file can be truncated after the check:
+  `test_a_write_whose_mapped_source_is_truncated_stores_its_short_count`. [Not every call reports the loss](other-thread-syncs-aborted-write.md). Reading a byte of the page instead
   would block a worker for as long as its fault takes.
 - **Test.** `test_a_write_that_stops_at_the_end_of_a_mapped_file_stores_its_short_count`.

@@ -418,6 +418,12 @@ void CutCalls::end_call(InodeId inode, uint64_t thread_id) {
   cuts_.erase(cuts_.lower_bound({inode, thread_id}), cuts_.lower_bound({inode, thread_id + 1}));
 }
 
+void CutCalls::end_aborted_writes(InodeId inode) {
+  for (auto entry = cuts_.lower_bound({inode}); entry != cuts_.end() && entry->first.inode == inode;) {
+    entry = entry->first.is_write && entry->second->call.will_continue ? cuts_.erase(entry) : std::next(entry);
+  }
+}
+
 Task<> CutCalls::complete_all_writes() {
   for (const auto& [key, cut] : std::exchange(cuts_, {})) {
     if (!key.is_write || !cut->call.will_continue) continue;

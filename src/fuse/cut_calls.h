@@ -87,6 +87,9 @@ class CutCalls {
   }
   // Tells that the thread's last read or write of `inode` does not continue.
   void end_call(InodeId inode, uint64_t thread_id);
+  // For a request that has `inode` locked exclusively. A write that still expects a part has then returned a short
+  // count, so this records the loss of its last bytes.
+  void end_aborted_writes(InodeId inode);
   // For a mount that reads no further request: writes the last bytes of the calls that now return a short count.
   Task<> complete_all_writes();
   // Tells that no append of another thread to `inode` continues.

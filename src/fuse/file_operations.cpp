@@ -389,6 +389,7 @@ Task<Status> FileOperations::seek(Request& request, InodeId inode, off_t offset,
 
 Task<Status> FileOperations::sync(Request& request, InodeId inode, int, fuse_file_info file) {
   state_.cut_calls.end_call(inode, request.get_caller().pid);
+  state_.cut_calls.end_aborted_writes(inode);
   const auto inode_lock = state_.pages.record_locking_request(inode);
   const auto exclusive_request = state_.cut_calls.record_exclusive_request(inode, request.get_caller().pid);
   co_await state_.truncations.wait_for_background(inode);

@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import ctypes
+import errno
 import itertools
 import mmap
 import multiprocessing
@@ -24,6 +25,7 @@ from system_calls import (
     run_in_children,
     transfer_asynchronously,
 )
+from test_asynchronous_appends import pause_mount
 
 MAP_FIXED = 0x10
 OFFSET = 100
@@ -276,3 +278,48 @@ def test_a_write_that_stops_at_the_end_of_a_mapped_file_stores_its_short_count(c
                 count = os.pwrite(target, mapping, 100)
             os.fsync(target)
             assert os.fstat(target).st_size == 100 + count
+
+
+@contextlib.contextmanager
+def write_from_truncated_source(cluster, mounts, source_path):
+    """Yields the descriptor of "file" and the short count of another thread's write of b"n" to it."""
+    source_path.write_bytes(b"n" * FILE_SIZE)
+    with (
+        open(source_path, "r+b") as source,
+        mmap.mmap(source.fileno(), 0) as mapping,
+        open_descriptor(mounts[0] / "file", os.O_WRONLY | os.O_CREAT) as target,
+        open_descriptor(mounts[1] / "file", os.O_WRONLY) as other,
+        concurrent.futures.ThreadPoolExecutor() as pool,
+    ):
+        os.write(other, bytes(FILE_SIZE))
+        # The first part is inspected, and then waits for the lease of the paused mount.
+        with pause_mount(cluster, mounts[1]):
+            write = pool.submit(os.pwrite, target, mapping, OFFSET)
+            time.sleep(STALL_DURATION)
+            source.truncate(MIB - BLOCK_SIZE)
+        yield target, write.result()
+
+
+@requires_root
+def test_the_fsync_of_another_thread_confirms_no_dropped_byte_of_a_short_count(cluster, mounts, tmp_path):
+    is_synced = False
+    try:
+        with write_from_truncated_source(cluster, mounts, tmp_path / "source") as (descriptor, count):
+            os.fsync(descriptor)
+            is_synced = True
+    except OSError as error:
+        assert error.errno == errno.EIO
+    stored_count = (mounts[1] / "file").read_bytes().count(b"n")
+    assert stored_count == count or (not is_synced and stored_count == count - OFFSET)
+
+
+@pytest.mark.parametrize("flags", [0, os.O_DIRECT], ids=["buffered", "direct"])
+def test_the_fsync_of_another_thread_aborts_no_stalled_write(cluster, paths, flags):
+    buffer = StallingBuffer(cluster, "plain")
+    with open_descriptor(paths[0], os.O_WRONLY | flags) as descriptor, concurrent.futures.ThreadPoolExecutor() as pool:
+        with buffer.stall(buffer.write, descriptor) as write:
+            sync = pool.submit(os.fsync, descriptor)
+            time.sleep(0.1)
+        assert write.result() == buffer.size
+        sync.result()
+    assert paths[1].read_bytes().count(b"n") == buffer.size

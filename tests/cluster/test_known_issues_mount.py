@@ -33,6 +33,7 @@ from system_calls import (
 )
 from test_cached_names import mount_twice
 from test_cached_sizes import get_cached_size
+from test_cut_calls import write_from_truncated_source
 from test_limits import check_memory_of_listings
 from test_lock_loss import take_lock_during_pause
 from test_mapping_races import get_lease_after_write_backs, repeat_in_child, requires_x86_64
@@ -328,3 +329,10 @@ def test_utimes_keeps_a_write_lease_on_a_mount_that_cannot_trace(cluster):
 @pytest.mark.xfail(strict=False, reason="streams share their names only up to the first one that differs")
 def test_listings_of_a_changing_directory_stay_within_the_memory_limit(cluster):
     check_memory_of_listings(cluster, is_directory_changing=True)
+
+
+@pytest.mark.xfail(strict=False, reason="a write loses its last block if the file of its buffer is truncated meanwhile")
+def test_a_write_whose_mapped_source_is_truncated_stores_its_short_count(cluster, mounts, tmp_path):
+    with write_from_truncated_source(cluster, mounts, tmp_path / "source") as (_, count):
+        pass
+    assert (mounts[1] / "file").read_bytes().count(b"n") == count
