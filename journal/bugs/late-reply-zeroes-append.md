@@ -13,5 +13,5 @@
   page must also have been read while the thread seemed unfinished: `test_a_store_of_zeros_after_a_truncation_is_written`. A thread that has not slept, sent a request
   or computed for 20 ms since its reply still seems so. Its system call cannot be read instead, because `execve` locks that file while it writes back.
 - **Still open**, by reading. The kernel's call can also drop a store beyond the truncated size, and a store into the zeroed part makes the mount
-  write all of it. Both need a truncation, an extension and a store before that thread has run.
+  write all of it. Both need a truncation, an extension and a store before that thread has run. No fix was tried, because neither was reproduced.
 - **Test.** `test_a_stat_that_returns_late_zeroes_no_append`.

@@ -8,5 +8,5 @@
   the pages early, in proportion to their number.
 - **Cost.** After a failover, mutations wait for the slowest mount's pages, for up to 20 s. A renewal that is 0.5 s late can empty a cache of over 3.6 GiB.
 - **Open.** A mount that is cut off has at most 2 s, which is too little for more than about 8 GiB. A longer lease for such a mount would have to be
-  in the shard's log, and would exceed the 3 s that a failed client may cost others.
+  in the shard's log, and would exceed the 3 s that a failed client may cost others. It was not built.
 - **Tests.** `ANewLeaderAdmitsNoWriteWhileAMountDropsItsPages`, `ACutOffMountStartsEarlyToDropManyPages`.
