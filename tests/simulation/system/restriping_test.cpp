@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "admin/recovery/backup.h"
 #include "simulation/system/space_budget_fixture.h"
 #include "unit/raft/temporary_directory.h"
@@ -67,6 +69,23 @@ TEST(RestripingTest, StripesWithMoreParityAreRewritten) {
   EXPECT_EQ(status->stored_codes(0).data_count(), 8);
   EXPECT_EQ(status->stored_codes(0).parity_count(), 2);
   fixture.expect_contents();
+}
+
+// Expected to fail. A client packs the records into shared stripes, but each segment is copied alone.
+TEST(RestripingKnownIssueTest, WideningDoesNotEnlargeASparseFile) {
+  SpaceBudgetFixture fixture({.drive_size = kDriveSize, .settings = {{"layout.data_pieces", "4"}}});
+  const FileHandle handle = fixture.client.create("sparse").handle;
+  for (uint64_t index = 0; index < 200; ++index) {
+    ASSERT_TRUE(fixture.client.write(handle, index * 8 * kMiB, make_test_string(64, index)).is_ok());
+  }
+  ASSERT_TRUE(fixture.client.close(handle).is_ok());
+  fixture.run_for(30s);
+  const uint64_t initial_bytes = fixture.cluster.get_status()->used_raw_bytes();
+  ASSERT_GT(initial_bytes, 0);
+  ASSERT_TRUE(fixture.set_setting("layout.data_pieces", "8").is_ok());
+  fixture.run_for(1min);
+  const uint64_t widened_bytes = fixture.cluster.get_status()->used_raw_bytes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(widened_bytes, 2 * initial_bytes), "widened_bytes");
 }
 
 TEST(WidestCodeTest, AServerThatReturnsLateFromAPowerCutIsMerged) {

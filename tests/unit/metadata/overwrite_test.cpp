@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "unit/metadata/test_shard.h"
@@ -172,6 +174,44 @@ TEST_F(ShardStateTest, ASessionWithManyLeasesIsClosedInBoundedSteps) {
   }
   for (const Table table : {Table::kLocks, Table::kSessionLocks, Table::kWriteLeases})
     EXPECT_EQ(count_records(table), 0);
+}
+
+class DamagedFileKnownIssueTest : public ShardStateTest {
+ protected:
+  // Replaces a pending extent that covers `extent_count` others, as a leader of 0.2.1 did, and deletes the file.
+  void damage_and_delete_file(uint32_t extent_count) {
+    const InodeId file_id = create_file("file");
+    const StripeId first_id = allocate_stripe_ids(2);
+    std::vector<proto::Extent> extents;
+    extents.reserve(extent_count);
+    for (uint32_t offset = 0; offset < extent_count; ++offset) extents.push_back(make_extent(offset, 1, first_id));
+    ASSERT_TRUE(apply(make_commit(file_id, extents)).is_ok());
+    ASSERT_TRUE(apply(make_commit(file_id, {make_extent(0, extent_count, first_id + 1)})).is_ok());
+    ASSERT_EQ(read_inode(store, file_id)->pending_extents_size(), 1);
+    proto::ShardCommand command;
+    command.mutable_replace_extents()->set_inode_id(file_id);
+    command.mutable_replace_extents()->add_source_stripe_ids(first_id + 1);
+    proto::ShardCommand allocation;
+    allocation.set_allocate_stripe_id_count(1);
+    const StripeId copy_id = apply(allocation)->stripe_ids().first_id();
+    *command.mutable_replace_extents()->add_copies() = make_extent(0, extent_count, copy_id);
+    ASSERT_TRUE(apply(command).is_ok());
+    unlink_and_purge("file", file_id);
+    command.set_continue_discard_inode_id(file_id);
+    while (count_records(Table::kDiscards) > 0) ASSERT_TRUE(apply(command).is_ok());
+  }
+};
+
+// Expected to fail. The deletion subtracts both the pending extent and its stored copy.
+TEST_F(DamagedFileKnownIssueTest, ItsDeletionLeavesNoFileBytes) {
+  damage_and_delete_file(2 * kMaxDiscardedExtentCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_shard_record(store).file_bytes(), 0), "file_bytes");
+}
+
+// Expected to fail. The copy was pending in a record that was not stored, so no extent refers to its stripe.
+TEST_F(DamagedFileKnownIssueTest, ItsDeletionLeavesNoStripe) {
+  damage_and_delete_file(3 * kMaxDiscardedExtentCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_records(Table::kStripes), 0), "kStripes");
 }
 
 }  // namespace
