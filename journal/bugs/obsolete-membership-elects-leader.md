@@ -7,6 +7,7 @@
   With the real cluster running, or starting at the same time, the files stayed readable, but in two runs the second group remained.
 - **Cause.** The three are a quorum of their membership, and nobody who knows better answers within the election's wait.
 - **No fix exists for the election after a power cut.** Their disks and messages are those of a cluster of five that has lost two servers, which must elect a leader.
+- **Tried.** An election with recovering voters waited 20 s, not 800 ms, for silent ones. The test's file survived if the three started 5 s early, but not 30 s early, and 11 of 23 tests of power cuts failed.
 - **Not built, only analysed,** for the rest:
   - A replica abstains if the current map does not list it. The second manager's map does not list the real replicas either, so they would stay at a lower term and be deleted.
   - The manager deletes unlisted replicas whatever their term. The second manager would do the same to the real ones.
