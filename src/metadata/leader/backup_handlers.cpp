@@ -14,6 +14,7 @@ Response<proto::ReleaseBackupPins> handle_request(Leadership& leadership,
                                                   const proto::ReleaseBackupPins::Request& request) {
   proto::ShardCommand command;
   *command.mutable_release_pins() = request.release();
+  command.mutable_release_pins()->set_erases_stale_pins(true);
   do {
     DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(command));
   } while (has_pins(leadership.get_state(), request.release().last_log_index()));

@@ -56,12 +56,17 @@ void release_pins(Update& update, const proto::ShardCommand::ReleasePins& releas
   for (const std::string& pin_key : list_pin_keys(update.get_state(), release.last_log_index(), kMaxPinsPerCommand)) {
     const std::string stripe_key = make_key(Table::kStripes, get_key_id(pin_key, 1));
     const auto record = read_record<proto::StripeRecord>(update.get_state(), stripe_key);
-    if (!record) return;  // The store has failed, and this update will not commit.
+    // A stripe of a file that a compaction of 0.2.1 has damaged can have several pins.
+    if (!record && !release.erases_stale_pins()) return;
     update.erase(pin_key);
+    if (!record) continue;
     update.erase(stripe_key);
     queue_deletion(update, record->stripe());
     shard.set_pinned_raw_bytes(shard.pinned_raw_bytes() - get_raw_bytes(record->stripe()));
   }
+  // The size of a stale pin is unknown.
+  if (release.erases_stale_pins() && !has_pins(update.get_state(), update.get_log_index()))
+    shard.clear_pinned_raw_bytes();
 }
 
 bool has_pins(const KeyValueReader& state, uint64_t last_log_index) {
