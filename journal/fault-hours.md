@@ -70,6 +70,11 @@ eight writes waited for up to 9.9 s, beside one server's rollback. A wait for sp
 On the full cluster of the first run, the checker also reported a torn block and a corrupt cell. Both fit short counts of vectored writes, which the recorder logs as `EIO` and
 the checker does not model. `test_a_vectored_write_that_fills_the_cluster_stores_exactly_its_short_count` finds exactly the returned bytes.
 
+## Five servers on 0.2.2
+
+The same run on e7523d8, on a loaded machine, lasted the hour with 634 faults. Its only violations were eight of P3 at 48 minutes, with calls of up to 17 s.
+Server 4 was flapping and had one unusable drive, and server 2 had lost a drive. The shard logged that too few failure domains accept writes. I did not diagnose it.
+
 ## Latency with two failed leaders
 
 `test_latency.py`, one run each on a heavily loaded host. Seconds beyond the healthy median:
