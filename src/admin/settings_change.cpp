@@ -6,6 +6,7 @@
 namespace dcfs {
 
 Status change_settings(const std::filesystem::path& config_path, const std::vector<proto::SettingRecord>& settings) {
+  for (const auto& setting : settings) DCFS_RETURN_IF_ERROR(check_setting_is_adjustable(setting.key()));
   DCFS_RETURN_IF_ERROR(parse_settings(settings));
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config_path, Role::kAdministrator));
   DCFS_RETURN_IF_ERROR(client->connect_cluster());

@@ -67,6 +67,8 @@ class ClusterMap {
   // 0 until the first delta.
   uint64_t get_epoch() const { return epoch_; }
   const ClusterSettings& get_settings() const { return settings_; }
+  FeatureLevel get_feature_level() const { return {static_cast<uint32_t>(settings_.feature_level)}; }
+  bool has_feature(Feature feature) const { return get_feature_level().has_feature(feature); }
 
   const RecordTable<ServerId, proto::ServerRecord>& get_servers() const { return servers_; }
   const RecordTable<DriveId, proto::DriveRecord>& get_drives() const { return drives_; }

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/trim.hpp>
 #include <charconv>
+#include <limits>
 #include <variant>
 
 #include "common/spelling.h"
@@ -89,6 +90,9 @@ struct Definition {
   std::string_view summary;
 };
 
+// A client also reads the map of a cluster whose level is above its own.
+constexpr uint64_t kMaxStoredLevel = std::numeric_limits<uint32_t>::max();
+
 constexpr auto kDefinitions = std::to_array<Definition>({
     {"rebuild.grace_period", DurationField{&ClusterSettings::grace_period, 0s, 8760h},
      "How long a server may be unreachable before stripes that lost one piece are rebuilt."},
@@ -113,6 +117,8 @@ constexpr auto kDefinitions = std::to_array<Definition>({
      "The consecutive file bytes that one piece holds."},
     {"metadata.shards", CountField{&ClusterSettings::shard_count, 0, 1024},
      "The number of metadata shards; 0 means one per six servers. Shards are never removed."},
+    {kFeatureLevelKey, CountField{&ClusterSettings::feature_level, kBaseFeatureLevel.number, kMaxStoredLevel}},
+    {kMinClientLevelKey, CountField{&ClusterSettings::min_client_level, kBaseFeatureLevel.number, kMaxStoredLevel}},
 });
 
 }  // namespace
@@ -140,10 +146,30 @@ Status apply_setting(ClusterSettings& settings, std::string_view key, std::strin
       .add_context(definition->key);
 }
 
+Status check_levels(const ClusterSettings& settings) {
+  if (settings.feature_level > kMaxFeatureLevel.number) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is {}, but this release supports at most {}", kFeatureLevelKey,
+                      settings.feature_level, kMaxFeatureLevel.number);
+  }
+  if (settings.min_client_level < kBaseFeatureLevel.number || settings.min_client_level > settings.feature_level) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the minimum client level is {}, expected {} to {}, the feature level", settings.min_client_level,
+                      kBaseFeatureLevel.number, settings.feature_level);
+  }
+  return {};
+}
+
+Status check_setting_is_adjustable(std::string_view key) {
+  const std::string name = normalize_setting_key(key);
+  if (name != kFeatureLevelKey && name != kMinClientLevelKey) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} cannot be set: only `dcfs upgrade finalize` changes it", name);
+}
+
 std::vector<SettingDescription> describe_settings(const ClusterSettings& settings) {
   std::vector<SettingDescription> descriptions;
   descriptions.reserve(kDefinitions.size());
   for (const Definition& definition : kDefinitions) {
+    if (!check_setting_is_adjustable(definition.key).is_ok()) continue;
     descriptions.push_back({std::string(definition.key),
                             std::visit([&](const auto& field) { return field.format(settings); }, definition.field),
                             std::string(definition.summary)});

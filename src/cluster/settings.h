@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "cluster/feature_level.h"
 #include "common/status.h"
 #include "common/units.h"
 
@@ -23,7 +24,13 @@ struct ClusterSettings {
   uint64_t piece_size = kMiB;
   uint64_t cell_size = 128 * kKiB;
   uint64_t shard_count = 0;  // 0 derives it from the number of servers.
+  uint64_t feature_level = kBaseFeatureLevel.number;
+  uint64_t min_client_level = kBaseFeatureLevel.number;  // Shards refuse the clients that do not support it.
 };
+
+// After the initialization of a cluster, only the finalization of an upgrade changes these two settings.
+inline constexpr std::string_view kFeatureLevelKey = "cluster.feature_level";
+inline constexpr std::string_view kMinClientLevelKey = "cluster.min_client_level";
 
 // Metadata survives as many losses as data does. This is also the fewest failure domains that a cluster can have.
 inline uint32_t get_raft_replica_count(const ClusterSettings& settings) { return 2 * settings.parity_piece_count + 1; }
@@ -45,6 +52,11 @@ struct SettingDescription {
 Status apply_setting(ClusterSettings& settings, std::string_view key, std::string_view value);
 // Returns the spelling of `key` that is stored in the map.
 std::string normalize_setting_key(std::string_view key);
+// Checks that this program can run a cluster at the two levels of `settings`.
+Status check_levels(const ClusterSettings& settings);
+// Returns an error for a key that `dcfs config set` must not change.
+Status check_setting_is_adjustable(std::string_view key);
+// Describes the adjustable settings.
 std::vector<SettingDescription> describe_settings(const ClusterSettings& settings);
 
 }  // namespace dcfs

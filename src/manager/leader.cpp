@@ -140,7 +140,7 @@ Task<> Leader::run_control_loop() {
 // The planners assume that their update is applied. So a failed proposal is repeated until leadership ends.
 Task<> Leader::commit(const StateUpdate& update) {
   if (update.is_empty()) co_return;
-  const std::string command = update.get_change().SerializeAsString();
+  const std::string command = update.serialize_command();
   while (state_.get_map().get_epoch() < update.get_epoch()) {
     if (!(co_await replica_.propose(command)).is_ok()) co_await sleep_for(kProposalRetryDelay);
   }
@@ -311,15 +311,20 @@ Leader::Answer<proto::ListBlockedGroups> Leader::handle(proto::ListBlockedGroups
 
 Leader::Answer<proto::InitializeCluster> Leader::handle(proto::InitializeCluster::Request request) {
   ClusterSettings settings = state_.get_settings();
+  settings.feature_level = kMaxFeatureLevel.number;
   for (const proto::SettingRecord& setting : request.settings()) {
     DCFS_CO_RETURN_IF_ERROR(apply_setting(settings, setting.key(), setting.value()));
   }
   if (!state_.get_cluster().is_initialized()) {
     DCFS_CO_RETURN_IF_ERROR(check_cluster_size(request.server_count(), settings));
-    queue_edit([request](StateUpdate& update) {
+    DCFS_CO_RETURN_IF_ERROR(check_levels(settings));
+    queue_edit([request, level = static_cast<uint32_t>(settings.feature_level)](StateUpdate& update) {
       if (update.get_change().cluster().is_initialized()) return;
-      for (const auto& setting : request.settings())
-        update.put_setting(normalize_setting_key(setting.key()), setting.value());
+      for (const auto& setting : request.settings()) {
+        const std::string key = normalize_setting_key(setting.key());
+        if (key != kFeatureLevelKey) update.put_setting(key, setting.value());
+      }
+      update.put_feature_level({level});
       update.edit_cluster().set_is_initialized(true);
       update.add_event(fmt::format("the cluster was initialized with {} servers", request.server_count()));
     });
@@ -351,6 +356,7 @@ Status Leader::check_cluster_size(uint32_t server_count, const ClusterSettings& 
 
 // Each change of a setting or of a mode is checked against a state that includes the previous one.
 Leader::Answer<proto::SetSetting> Leader::handle(proto::SetSetting::Request request) {
+  DCFS_CO_RETURN_IF_ERROR(check_setting_is_adjustable(request.key()));
   const Semaphore::Permit lock = co_await change_lock_.acquire();
   ClusterSettings settings = state_.get_settings();
   DCFS_CO_RETURN_IF_ERROR(apply_setting(settings, request.key(), request.value()));

@@ -1,5 +1,6 @@
 #include "manager/manager_service.h"
 
+#include "cluster/command_fields.h"
 #include "manager/leader.h"
 #include "raft/leader_call.h"
 
@@ -18,9 +19,13 @@ class ManagerService::ManagerStateMachine : public StateMachine {
   ManagerStateMachine(ManagerService& service, Replica& replica)
       : service_(service), replica_(replica), state_(replica.get_state()) {}
 
-  std::string apply(uint64_t /*log_index*/, std::string_view command, KeyValueTransaction& transaction) override {
+  std::string apply(uint64_t log_index, std::string_view command, KeyValueTransaction& transaction) override {
     proto::StateChange change;
     DCFS_CHECK(change.ParseFromArray(command.data(), command.size()));
+    // Skipping any part of the change would make this replica diverge.
+    if (const Status status = prepare_logged_command(change, {change.cluster().format_version()}); !status.is_ok()) {
+      fail_check(fmt::format("log entry {} of the manager: {}", log_index, status.get_message()));
+    }
     state_.apply(change, transaction);
     return {};
   }

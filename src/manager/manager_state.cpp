@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
+#include "cluster/command_fields.h"
 #include "runtime/executor.h"
 
 namespace dcfs::manager {
 namespace {
 
-// Version 2 adds the scrubs, counters and probation of drives. They are absent in version 1, which means none, so that
-// state needs no conversion. The next change stamps it.
-constexpr uint32_t kFormatVersion = 2;
 constexpr uint64_t kMaxEventCount = 1000;
 
 // A key is one of these bytes, followed by the record's id in hexadecimal or by the setting's key.
@@ -28,10 +26,11 @@ enum class Table : char {
 
 std::string make_key(Table table, uint64_t id) { return fmt::format("{}{:016x}", static_cast<char>(table), id); }
 
+// The format version is the feature level of the last change. A state of a lower one needs no conversion.
 void check_format_version(const proto::ClusterState& cluster) {
-  if (cluster.format_version() <= kFormatVersion) return;
+  if (cluster.format_version() <= kMaxFeatureLevel.number) return;
   fail_check(fmt::format("the manager's state has format_version {}, but this program supports at most {}",
-                         cluster.format_version(), kFormatVersion));
+                         cluster.format_version(), kMaxFeatureLevel.number));
 }
 
 template <typename Record>
@@ -180,13 +179,20 @@ StateUpdate::StateUpdate(const ManagerState& state)
     : last_drive_id_(state.get_drive_count()), last_group_id_(state.get_group_count()) {
   const uint64_t epoch = state.get_map().get_epoch();
   *change_.mutable_cluster() = state.get_cluster();
-  change_.mutable_cluster()->set_format_version(kFormatVersion);
+  change_.mutable_cluster()->set_format_version(state.get_map().get_feature_level().number);
   change_.mutable_cluster()->set_epoch(epoch + 1);
   change_.mutable_map()->set_since_epoch(epoch);
   change_.mutable_map()->set_epoch(epoch + 1);
 }
 
 bool StateUpdate::is_full() const { return change_.groups_size() >= kMaxGroupsPerUpdate; }
+
+std::string StateUpdate::serialize_command() const {
+  proto::StateChange change = change_;
+  change.DiscardUnknownFields();
+  clear_fields_above_level(change, {change.cluster().format_version()});
+  return change.SerializeAsString();
+}
 
 proto::ClusterState& StateUpdate::edit_cluster() {
   is_empty_ = false;
@@ -231,6 +237,11 @@ void StateUpdate::put_setting(const std::string& key, const std::string& value) 
   record.set_key(key);
   record.set_epoch(get_epoch());
   record.set_value(value);
+}
+
+void StateUpdate::put_feature_level(FeatureLevel level) {
+  put_setting(std::string(kFeatureLevelKey), std::to_string(level.number));
+  edit_cluster().set_format_version(level.number);
 }
 
 void StateUpdate::add_event(std::string description) {

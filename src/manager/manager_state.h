@@ -100,6 +100,8 @@ class StateUpdate {
   // True once more groups would make the log entry, and the time to apply it, too large.
   bool is_full() const;
   const proto::StateChange& get_change() const { return change_; }
+  // Returns the log entry, which omits the fields above the cluster's feature level.
+  std::string serialize_command() const;
 
   proto::ClusterState& edit_cluster();
   void put_server(proto::ServerRecord record);
@@ -111,6 +113,7 @@ class StateUpdate {
   void put_group(proto::GroupRecord record, proto::GroupState state);
   void put_raft_group(proto::RaftGroupRecord record);
   void put_setting(const std::string& key, const std::string& value);
+  void put_feature_level(FeatureLevel level);
   void add_event(std::string description);
 
  private:

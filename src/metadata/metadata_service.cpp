@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "cluster/command_fields.h"
 #include "metadata/leader/call_confirmation.h"
 #include "metadata/leader/compactor.h"
 #include "metadata/leader/coordinator.h"
@@ -74,7 +75,12 @@ class ShardStateMachine final : public StateMachine {
   }
 
   std::string apply(uint64_t log_index, std::string_view command, KeyValueTransaction& transaction) override {
-    const auto parsed_command = metadata::parse_record<proto::ShardCommand>(command);
+    auto parsed_command = metadata::parse_record<proto::ShardCommand>(command);
+    // Skipping any part of the command would make this replica diverge.
+    if (const Status status = prepare_logged_command(parsed_command, {parsed_command.format_version()});
+        !status.is_ok()) {
+      fail_check(fmt::format("log entry {} of shard {}: {}", log_index, shard_id_, status.get_message()));
+    }
     late_sessions_.observe_command(parsed_command);
     return metadata::apply_command(shard_id_, log_index, parsed_command, transaction, observer_).SerializeAsString();
   }

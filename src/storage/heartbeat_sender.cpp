@@ -130,6 +130,7 @@ Task<proto::Heartbeat::Request> HeartbeatSender::build_request() {
   proto::Heartbeat::Request request;
   *request.mutable_server() = options_.server;
   request.set_incarnation(threads_.directory.get_incarnation());
+  request.set_max_feature_level(kMaxFeatureLevel.number);
   request.set_unanswered_count(unanswered_count_);
   for (const ServerId id : prober_.list_unreachable_servers()) request.add_unreachable_server_ids(id);
   request.set_report_id(report_id_);

@@ -7,15 +7,13 @@
 
 #include "common/crc32c.h"
 #include "common/units.h"
-#include "metadata/state/schema.h"
 
 namespace dcfs::recovery {
 namespace {
 
 constexpr std::string_view kMagic = "DCFSMETA";
-// Covers the keys and values as well: raise it with the format version of the manager or of the shards.
+// Of the framing. The state of each Raft group in the file names its own feature level.
 constexpr uint32_t kFormatVersion = 2;
-static_assert(metadata::kSchemaVersion == 2);
 
 constexpr size_t kIntegerSize = sizeof(uint32_t);
 constexpr size_t kPreambleSize = kMagic.size() + kIntegerSize;

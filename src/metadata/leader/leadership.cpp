@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "cluster/command_fields.h"
 #include "metadata/leader/call_confirmation.h"
 #include "metadata/leader/recovery_rules.h"
 #include "metadata/state/sessions.h"
@@ -72,6 +73,10 @@ void Leadership::mirror_write(std::string_view key, std::optional<std::string_vi
   switch (get_key_table(key)) {
     case Table::kShard:
       is_initialized = true;
+      if (value && logged_feature_level < kMaxFeatureLevel) {
+        logged_feature_level =
+            std::max(logged_feature_level, FeatureLevel{parse_record<proto::ShardRecord>(*value).schema_version()});
+      }
       break;
     case Table::kSessions:
       if (value) {
@@ -143,9 +148,12 @@ Task<Result<proto::Outcome>> Leadership::propose(proto::ShardCommand command) {
   if (const Status status = check_deadline(command.header()); !status.is_ok() && !command.has_record_failure()) {
     co_return Status(ErrorCode::kStaleVersion, status.get_message());
   }
-  command.set_format_version(kSchemaVersion);
+  logged_feature_level = get_feature_level();
+  command.set_format_version(logged_feature_level.number);
   command.set_time_ns(Executor::get_current().get_wall_time());
   DCFS_CO_RETURN_IF_ERROR(apply_recovery_rules(*this, command));
+  command.DiscardUnknownFields();
+  DCFS_CO_RETURN_IF_ERROR(check_field_levels(command, logged_feature_level));
   if (pending_proposal_numbers.empty()) last_log_progress_time = get_time();
   const auto number = pending_proposal_numbers.insert(pending_proposal_numbers.end(), ++proposal_count);
   const Result<std::string> outcome = co_await replica.propose(command.SerializeAsString());

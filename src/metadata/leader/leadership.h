@@ -42,6 +42,11 @@ struct Leadership {
   void mirror_write(std::string_view key, std::optional<std::string_view> value);
 
   const KeyValueReader& get_state() const { return replica.get_state(); }
+  // Returns the level at which propose() logs commands. It never falls.
+  FeatureLevel get_feature_level() const {
+    return std::max(logged_feature_level, cluster.get_map().get_feature_level());
+  }
+  bool has_feature(Feature feature) const { return get_feature_level().has_feature(feature); }
   // Returns once the command is applied, with its error if it failed. A change with a deadline may wait for its client.
   Task<Result<proto::Outcome>> propose(proto::ShardCommand command);
   // Returns kIoError if the client has abandoned the request, and kUnavailable if it has no deadline in the future.
@@ -75,7 +80,8 @@ struct Leadership {
   const ShardId shard_id;
   const uint64_t term;
   DataRouter data_router{cluster.get_endpoint(), cluster.get_map()};
-  bool is_initialized = false;  // The store has a shard record, and on shard 0 the root.
+  bool is_initialized = false;                            // The store has a shard record, and on shard 0 the root.
+  FeatureLevel logged_feature_level = kBaseFeatureLevel;  // The highest of the store and of this term's proposals.
 
   SessionTable sessions{term, cluster};
   InodeSignals signals;

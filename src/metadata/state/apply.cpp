@@ -138,11 +138,6 @@ proto::Outcome apply_request(Update& update, const Command& command) {
 
 proto::Outcome apply_command(ShardId shard_id, uint64_t log_index, const Command& command,
                              KeyValueTransaction& transaction, const WriteObserver& observer) {
-  // Skipping the command would make this replica diverge.
-  if (command.format_version() > kSchemaVersion) {
-    fail_check(fmt::format("log entry {} of shard {} has format version {}, but this binary supports up to {}",
-                           log_index, shard_id, command.format_version(), kSchemaVersion));
-  }
   Update update(shard_id, log_index, command, transaction, observer);
   const uint32_t stored_version = update.get_shard_record().schema_version();
   update.get_shard_record().set_schema_version(std::max(stored_version, update.get_format_version()));

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "cluster/feature_level.h"
 #include "common/ids.h"
 #include "proto/metadata_state.pb.h"
 #include "raft/key_value_store.h"
@@ -13,7 +14,7 @@ namespace dcfs::metadata {
 
 // Of the keys, the records and the commands. Every record of an earlier version is valid, and every command of one has
 // the effect that it had then. The first command of a version raises the store to it.
-inline constexpr uint32_t kSchemaVersion = 2;
+inline constexpr uint32_t kSchemaVersion = kMaxFeatureLevel.number;
 
 // A key is the table's byte, then its ids as big-endian 64-bit integers, then a name if it has one.
 enum class Table : char {

@@ -22,6 +22,8 @@ class Update {
   ShardId get_shard_id() const { return shard_id_; }
   uint64_t get_log_index() const { return log_index_; }
   uint32_t get_format_version() const { return std::max(command_.format_version(), 1U); }
+  // Follows the level at which the command was logged, so it is the same on every replica.
+  bool has_feature(Feature feature) const { return FeatureLevel{get_format_version()}.has_feature(feature); }
   int64_t get_time_ns() const { return command_.time_ns(); }
   SessionId get_session_id() const { return command_.header().session_id(); }
   bool is_compaction() const { return command_.has_replace_extents(); }

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+namespace dcfs {
+
+// A command, record, stored format or message that servers below `level` would misread.
+struct Feature {
+  uint32_t level;
+};
+
+// The formats that a cluster may use. It rises when an upgrade is finalized, and never falls.
+//
+// A process can lag behind the cluster's level, because it learns it from the map. So it checks the level before it
+// writes or sends a format, and always accepts every format that it supports.
+struct FeatureLevel {
+  uint32_t number;
+
+  constexpr bool has_feature(Feature feature) const { return number >= feature.level; }
+  auto operator<=>(const FeatureLevel&) const = default;
+};
+
+// The level of a cluster that stores none, and of a server or client that reports none.
+inline constexpr FeatureLevel kBaseFeatureLevel{2};
+// The highest level that this program supports. A new cluster starts there.
+inline constexpr FeatureLevel kMaxFeatureLevel{3};
+
+namespace features {
+
+// Upgrades and the state of shards.
+
+// Leaders log no field that they do not know, and a replica stops at an entry that has one.
+inline constexpr Feature kStrictCommands{3};
+
+// Recovery and membership.
+
+// Raft.
+
+// Space and compaction.
+
+// Calls, appends and locks.
+
+// Kernel caches.
+
+// Inodes, drives and rebuilds.
+
+}  // namespace features
+}  // namespace dcfs
