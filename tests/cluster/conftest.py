@@ -5,9 +5,16 @@ from pathlib import Path
 
 import pytest
 from harness import Cluster
+from known_issue import KnownIssueError
 
 PORTS_PER_WORKER = 256
 PORTS_PER_CLUSTER = 128
+
+
+def pytest_collection_modifyitems(items):
+    for item in items:
+        if any(mark.kwargs.get("raises") is not KnownIssueError for mark in item.iter_markers("xfail")):
+            raise pytest.UsageError(f"{item.nodeid} has an xfail mark that accepts any error; use mark_known_issue")
 
 
 @pytest.fixture

@@ -22,9 +22,14 @@ KIB = 1024
 MIB = 1024 * KIB
 
 
+class CommandError(Exception):
+    """A command has failed. This is no AssertionError, so that no expected failure accepts it."""
+
+
 def run_command(*arguments, check=True, **options):
     result = subprocess.run([str(argument) for argument in arguments], capture_output=True, text=True, **options)
-    assert not check or result.returncode == 0, f"{arguments} failed:\n{result.stdout}\n{result.stderr}"
+    if check and result.returncode != 0:
+        raise CommandError(f"{arguments} failed:\n{result.stdout}\n{result.stderr}")
     return result
 
 
@@ -142,7 +147,8 @@ class Cluster:
             )
         self.mount_processes[mount_point] = process
         wait_until(lambda: process.poll() is not None or mount_point.is_mount())
-        assert process.poll() is None, f"{name} ended with status {process.returncode}"
+        if process.poll() is not None:
+            raise CommandError(f"{name} ended with status {process.returncode}")
         return mount_point
 
     def shut_down(self):

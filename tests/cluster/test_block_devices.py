@@ -182,7 +182,9 @@ def list_blocked_threads(pid):
     return thread_ids
 
 
-def check_restart_beside_hung_drive(cluster, create_device, tmp_path, signal_number):
+def check_restart_beside_hung_drive(
+    cluster, create_device, tmp_path, signal_number, result_context=contextlib.nullcontext
+):
     with contextlib.ExitStack() as stack:
         file_system = create_device()
         run_command("mkfs.ext4", "-q", file_system)
@@ -208,7 +210,8 @@ def check_restart_beside_hung_drive(cluster, create_device, tmp_path, signal_num
         server = subprocess.Popen([DCFS, "server", "--config", config])
         stack.callback(server.kill)
         wait_until(lambda: server.poll() is not None or cluster.get_status()["servers"][0]["state"] == "up")
-        assert server.poll() is None
+        with result_context():
+            assert server.poll() is None
         assert [drive["state"] for drive in get_drives(cluster, 0)] == ["up", "out"]
 
 

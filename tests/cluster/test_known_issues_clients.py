@@ -9,6 +9,7 @@ import time
 
 import pytest
 from harness import run_command
+from known_issue import expect_known_failure, mark_known_issue
 from networked_cluster import NetworkedCluster, configure_network
 from system_calls import requires_root
 from test_lock_loss import take_lock_during_pause
@@ -16,16 +17,16 @@ from test_syncfs import check_syncfs_commits
 
 
 @requires_root
-@pytest.mark.xfail(strict=False, reason="the kernel passes no syncfs to a mount that cannot use a block device")
+@mark_known_issue("the kernel passes no syncfs to a mount that cannot use a block device", is_race=True)
 def test_syncfs_commits_buffered_writes_on_a_mount_without_a_block_device(cluster):
     cluster.client_command = ["setpriv", "--bounding-set=-mknod", *cluster.client_command]
-    check_syncfs_commits(cluster, (cluster.mount(), cluster.mount()), is_mapped=False)
+    check_syncfs_commits(
+        cluster, (cluster.mount(), cluster.mount()), is_mapped=False, result_context=expect_known_failure
+    )
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-@pytest.mark.xfail(
-    strict=True, reason="a writer that reaches the shards but no drive delays other clients' calls on its file by 24 s"
-)
+@mark_known_issue("a writer that reaches the shards but no drive delays other clients' calls on its file by 24 s")
 def test_a_writer_without_drives_delays_others_like_one_that_is_cut_off(prepare_cluster):
     cluster = prepare_cluster(cluster_type=NetworkedCluster)
     cluster.create(servers=6)
@@ -39,10 +40,11 @@ def test_a_writer_without_drives_delays_others_like_one_that_is_cut_off(prepare_
     duration = time.monotonic() - start_time
     with contextlib.suppress(OSError):
         os.close(descriptor)
-    assert duration < 10
+    with expect_known_failure():
+        assert duration < 10
 
 
-@pytest.mark.xfail(strict=False, reason="a process that has lost a lock can store to a page that another has loaded")
+@mark_known_issue("a process that has lost a lock can store to a page that another has loaded", is_race=True)
 def test_a_process_that_has_lost_a_lock_changes_no_page_that_another_process_has_loaded(cluster, mounts):
     paused_mount, mount = mounts
     for name in ("lock", "mapped"):
@@ -59,4 +61,5 @@ def test_a_process_that_has_lost_a_lock_changes_no_page_that_another_process_has
             run_command(sys.executable, "-c", script, paused_mount / "mapped")
             zeros.readinto(mapping)  # A page fault that fails gives EFAULT here, not SIGBUS.
             mapping.flush()
-    assert (mount / "mapped").read_bytes() == b"old"
+    with expect_known_failure():
+        assert (mount / "mapped").read_bytes() == b"old"

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from harness import KIB, MIB, kill_processes, make_data, run_command, wait_until
+from known_issue import expect_known_failure, mark_known_issue
 from system_calls import (
     find_torn_block,
     open_descriptor,
@@ -56,10 +57,7 @@ def measure_duration(function, *arguments):
 
 @requires_x86_64
 @pytest.mark.parametrize("fault", ["stall", "crash"])
-@pytest.mark.xfail(
-    strict=True,
-    reason="a large unaligned asynchronous write tears a block after a stall of 20 s or, with O_SYNC, a crash",
-)
+@mark_known_issue("a large unaligned asynchronous write tears a block after a stall of 20 s or, with O_SYNC, a crash")
 def test_an_interrupted_asynchronous_write_tears_no_block(cluster, mounts, fault):
     first, second = mounts
     (first / "file").write_bytes(b"o" * FILE_SIZE)
@@ -75,23 +73,23 @@ def test_an_interrupted_asynchronous_write_tears_no_block(cluster, mounts, fault
                 kill_processes([cluster.mount_processes[first].pid])
             read = pool.submit(read_blocks, second / "file")
             wait([read], timeout=30)
-        assert find_torn_block(read.result()) is None
+        with expect_known_failure():
+            assert find_torn_block(read.result()) is None
 
 
-@pytest.mark.xfail(
-    strict=False, reason="a mapping on a paused mount shows old bytes after another mount's write has returned"
-)
+@mark_known_issue("a mapping on a paused mount shows old bytes after another mount's write has returned", is_race=True)
 def test_a_mapping_on_a_paused_mount_shows_no_old_bytes(cluster, mounts):
     first, second = mounts
     (second / "file").write_bytes(b"old")
     with open(second / "file", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
         read_mapping(mapping)
         data = call_after_write_during_pause(cluster, second, first / "file", b"new", lambda: read_mapping(mapping))
-        assert data == b"new"
+        with expect_known_failure():
+            assert data == b"new"
 
 
 @requires_x86_64
-@pytest.mark.xfail(strict=True, reason="an asynchronous read on a paused mount returns a false end of file")
+@mark_known_issue("an asynchronous read on a paused mount returns a false end of file")
 def test_an_asynchronous_read_on_a_paused_mount_sees_an_extension(cluster, mounts):
     first, second = mounts
     (first / "file").write_bytes(b"old")
@@ -100,12 +98,11 @@ def test_an_asynchronous_read_on_a_paused_mount_sees_an_extension(cluster, mount
         def read_extension():
             return transfer_asynchronously(reader, False, bytearray(100), 3)
 
-        assert call_after_write_during_pause(cluster, second, first / "file", b"old new", read_extension) == 4
+        with expect_known_failure():
+            assert call_after_write_during_pause(cluster, second, first / "file", b"old new", read_extension) == 4
 
 
-@pytest.mark.xfail(
-    strict=False, reason="the cached size misses another mount's truncation during a write on this mount"
-)
+@mark_known_issue("the cached size misses another mount's truncation during a write on this mount", is_race=True)
 def test_the_cached_size_follows_another_mount_during_a_write(mounts):
     first, second = mounts
     with (
@@ -116,10 +113,11 @@ def test_the_cached_size_follows_another_mount_during_a_write(mounts):
         for count in repeat_for(15):
             size = 100 + count % 2 * 5000
             os.ftruncate(other, size)
-            assert get_cached_size(descriptor) == size
+            with expect_known_failure():
+                assert get_cached_size(descriptor) == size
 
 
-@pytest.mark.xfail(strict=False, reason="the position after an append omits another mount's concurrent append")
+@mark_known_issue("the position after an append omits another mount's concurrent append", is_race=True)
 def test_the_position_after_a_concurrent_append_is_the_end_of_its_data(mounts):
     (mounts[0] / "log").touch()
 
@@ -134,11 +132,12 @@ def test_the_position_after_a_concurrent_append_is_the_end_of_its_data(mounts):
 
     results = run_in_children(append_records, zip(mounts, (b"a", b"b"), strict=True))
     data = (mounts[0] / "log").read_bytes()
-    assert sum(not data.endswith(record, 0, end) for records in results for end, record in records.items()) == 0
+    with expect_known_failure():
+        assert sum(not data.endswith(record, 0, end) for records in results for end, record in records.items()) == 0
 
 
 @requires_x86_64
-@pytest.mark.xfail(strict=False, reason="a large asynchronous write that returns ENOSPC can still extend the file")
+@mark_known_issue("a large asynchronous write that returns ENOSPC can still extend the file", is_race=True)
 def test_an_asynchronous_write_that_is_refused_does_not_extend_the_file(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create(servers=6, drive_size="64MiB")
@@ -148,10 +147,11 @@ def test_an_asynchronous_write_that_is_refused_does_not_extend_the_file(prepare_
     (mount / "spare").unlink()
     with open_descriptor(mount / "file", os.O_CREAT | os.O_WRONLY) as descriptor:
         result = transfer_asynchronously(descriptor, True, bytearray(b"x" * 16 * MIB), 0)
-        assert os.fstat(descriptor).st_size == max(result, 0)
+        with expect_known_failure():
+            assert os.fstat(descriptor).st_size == max(result, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="on a full cluster, stores to a mapping are lost at their write-back")
+@mark_known_issue("on a full cluster, stores to a mapping are lost at their write-back")
 def test_stores_to_written_pages_survive_on_a_full_cluster(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create(servers=6, drive_size="64MiB")
@@ -166,12 +166,11 @@ def test_stores_to_written_pages_survive_on_a_full_cluster(prepare_cluster):
     ):
         stored_size = zeros.readinto(mapping)  # A page fault that fails gives EFAULT here, not SIGBUS.
         mapping.flush()
-    assert (cluster.mount() / "file").read_bytes().count(0) == stored_size
+    with expect_known_failure():
+        assert (cluster.mount() / "file").read_bytes().count(0) == stored_size
 
 
-@pytest.mark.xfail(
-    strict=True, reason="in an outage, calls in one directory fail one after another, the last of eight after over 30 s"
-)
+@mark_known_issue("in an outage, calls in one directory fail one after another, the last of eight after over 30 s")
 def test_concurrent_calls_in_one_directory_fail_within_30_seconds(cluster):
     mount, server_ids = cluster.mount(), range(len(cluster.get_servers()))
     with ThreadPoolExecutor(8) as pool, open_descriptor(mount, os.O_RDONLY) as directory:
@@ -183,10 +182,11 @@ def test_concurrent_calls_in_one_directory_fail_within_30_seconds(cluster):
         finally:
             for server_id in server_ids:
                 cluster.signal_server(server_id, signal.SIGCONT)
-    assert pending_count == 0
+    with expect_known_failure():
+        assert pending_count == 0
 
 
-@pytest.mark.xfail(strict=False, reason="after a power cut, one paused server delays the first call by up to 20 s")
+@mark_known_issue("after a power cut, one paused server delays the first call by up to 20 s", is_race=True)
 def test_a_paused_server_delays_the_first_call_after_a_power_cut_by_at_most_5_seconds(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create(servers=5, drive_size="64MiB")
@@ -200,10 +200,11 @@ def test_a_paused_server_delays_the_first_call_after_a_power_cut_by_at_most_5_se
         duration = measure_duration((mount / "directory").mkdir)
     finally:
         cluster.signal_server(0, signal.SIGCONT)
-    assert duration < 5 + 3  # The mount's lease from before the power cut adds 3 s.
+    with expect_known_failure():
+        assert duration < 5 + 3  # The mount's lease from before the power cut adds 3 s.
 
 
-@pytest.mark.xfail(strict=False, reason="after one loss at 75% of the drives' bandwidth, reads take 4 to 10 s")
+@mark_known_issue("after one loss at 75% of the drives' bandwidth, reads take 4 to 10 s", is_race=True)
 def test_a_loss_under_high_load_delays_reads_by_at_most_2_seconds(prepare_cluster):
     server_count, drive_bandwidth, read_size, file_size = 24, 2 * MIB, 128 * KIB, 192 * MIB
     cluster = prepare_cluster()
@@ -234,10 +235,11 @@ def test_a_loss_under_high_load_delays_reads_by_at_most_2_seconds(prepare_cluste
     with open_descriptor(mount / "file", os.O_RDONLY | os.O_DIRECT) as descriptor:
         healthy_duration = measure_longest_read(descriptor, 5)
         cluster.kill_servers(server_count - 1)
-        assert measure_longest_read(descriptor, 25) < healthy_duration + 2
+        with expect_known_failure():
+            assert measure_longest_read(descriptor, 25) < healthy_duration + 2
 
 
-@pytest.mark.xfail(strict=False, reason="fsync waits for everything that other clients have buffered for the file")
+@mark_known_issue("fsync waits for everything that other clients have buffered for the file", is_race=True)
 def test_an_fsync_beside_another_mounts_stream_takes_at_most_5_seconds(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create("--drive-bandwidth", "512KiB", servers=6)
@@ -249,20 +251,22 @@ def test_an_fsync_beside_another_mounts_stream_takes_at_most_5_seconds(prepare_c
         os.pwrite(stream, bytes(16 * MIB), MIB)
         os.pwrite(header, b"header", 0)
         duration = measure_duration(os.fsync, header)
-    assert duration < 5
+    with expect_known_failure():
+        assert duration < 5
 
 
-@pytest.mark.xfail(strict=False, reason="`ls -l` waits for a commit of each file that another mount is writing")
+@mark_known_issue("`ls -l` waits for a commit of each file that another mount is writing", is_race=True)
 def test_a_listing_of_files_that_are_being_written_takes_at_most_5_seconds(prepare_cluster):
     cluster = create_slow_cluster(prepare_cluster)
     first, second = cluster.mount(), cluster.mount()
     with run_writers(first, 128, duration=20):
         time.sleep(3)  # The writers fill the mount's memory.
         duration = measure_duration(run_command, "ls", "-l", second)
-    assert duration < 5
+    with expect_known_failure():
+        assert duration < 5
 
 
-@pytest.mark.xfail(strict=False, reason="on a full cluster, ENOSPC takes up to 15 s after a server has returned")
+@mark_known_issue("on a full cluster, ENOSPC takes up to 15 s after a server has returned", is_race=True)
 def test_a_full_cluster_refuses_a_write_within_4_seconds_after_a_server_returns(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create(servers=6, drive_size="64MiB")
@@ -272,14 +276,11 @@ def test_a_full_cluster_refuses_a_write_within_4_seconds_after_a_server_returns(
     cluster.wait_for_state(5, "down")
     cluster.run_cluster_command("start", "--server", 5)
     cluster.wait_for_state(5, "up")
-    with open_descriptor(mount / "file", os.O_CREAT | os.O_WRONLY) as descriptor:
+    with open_descriptor(mount / "file", os.O_CREAT | os.O_WRONLY) as descriptor, expect_known_failure():
         assert max(measure_duration(os.write, descriptor, bytes(MIB)) for _ in range(2)) < 5
 
 
-@pytest.mark.xfail(
-    strict=False,
-    reason="when most servers hang at once, the status shows them as up for 10 s instead of 2 s",
-)
+@mark_known_issue("when most servers hang at once, the status shows them as up for 10 s instead of 2 s", is_race=True)
 def test_a_majority_of_silent_servers_is_down_after_2_seconds(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create("--set", "metadata.shards=1", servers=24, drive_size="64MiB")
@@ -287,12 +288,11 @@ def test_a_majority_of_silent_servers_is_down_after_2_seconds(prepare_cluster):
     for server_id in server_ids:
         cluster.signal_server(server_id, signal.SIGSTOP)
     time.sleep(4)
-    assert sum(server["state"] == "down" for server in cluster.get_status()["servers"]) == len(server_ids)
+    with expect_known_failure():
+        assert sum(server["state"] == "down" for server in cluster.get_status()["servers"]) == len(server_ids)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="after a backup, the stripes that compaction has replaced stay although their file is deleted"
-)
+@mark_known_issue("after a backup, the stripes that compaction has replaced stay although their file is deleted")
 def test_a_deleted_file_frees_its_space_after_a_backup_and_a_compaction(cluster):
     cluster.run_client_command("config set", "compaction.quiet_period", "1h")
     mount = cluster.mount()
@@ -304,12 +304,11 @@ def test_a_deleted_file_frees_its_space_after_a_backup_and_a_compaction(cluster)
     cluster.run_client_command("config set", "compaction.quiet_period", "1s")
     wait_until(lambda: len(cluster.locate("/file")) == 1)
     (mount / "file").unlink()
-    wait_until(lambda: get_used_bytes(cluster) == 0, timeout=15)
+    with expect_known_failure():
+        wait_until(lambda: get_used_bytes(cluster) == 0, timeout=15)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="the space of a killed writer's deleted file returns after 5 minutes instead of 3 s"
-)
+@mark_known_issue("the space of a killed writer's deleted file returns after 5 minutes instead of 3 s")
 def test_the_space_of_a_killed_writers_file_returns_when_it_is_deleted(cluster, mounts):
     with contextlib.suppress(OSError), open_descriptor(mounts[0] / "file", os.O_CREAT | os.O_WRONLY) as descriptor:
         os.write(descriptor, make_data(8 * MIB, 1))
@@ -318,4 +317,5 @@ def test_the_space_of_a_killed_writers_file_returns_when_it_is_deleted(cluster, 
         time.sleep(2)  # A renewal of the session reports the file as open.
         kill_processes([cluster.mount_processes[mounts[0]].pid])
     (mounts[1] / "file").unlink()
-    wait_until(lambda: get_used_bytes(cluster) == 0, timeout=20)
+    with expect_known_failure():
+        wait_until(lambda: get_used_bytes(cluster) == 0, timeout=20)

@@ -12,8 +12,8 @@ import subprocess
 import threading
 import time
 
-import pytest
 from harness import MIB, make_data, run_command
+from known_issue import expect_known_failure, mark_known_issue
 from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import (
     BLOCK_SIZE,
@@ -42,9 +42,7 @@ from test_mappings import repeat_for
 pytestmark = requires_root
 
 
-@pytest.mark.xfail(
-    strict=False, reason="a mount that can neither trace its callers nor read cached sizes splits appends"
-)
+@mark_known_issue("a mount that can neither trace its callers nor read cached sizes splits appends", is_race=True)
 def test_vectored_appends_stay_contiguous_on_mounts_without_capabilities(cluster):
     cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace,-dac_read_search", *cluster.client_command]
     mounts = cluster.mount(), cluster.mount()
@@ -58,10 +56,11 @@ def test_vectored_appends_stay_contiguous_on_mounts_without_capabilities(cluster
 
     run_in_children(append_records, zip(mounts, (b"a", b"b"), strict=True))
     data = (mounts[0] / "log").read_bytes()
-    assert {data.count(b"a", start, start + size) for start in range(0, len(data), size)} == {0, size}
+    with expect_known_failure():
+        assert {data.count(b"a", start, start + size) for start in range(0, len(data), size)} == {0, size}
 
 
-@pytest.mark.xfail(strict=False, reason="a mount that is cut off cannot drop many pages before its lease ends")
+@mark_known_issue("a mount that is cut off cannot drop many pages before its lease ends", is_race=True)
 def test_a_cut_off_mount_shows_no_old_byte_of_a_huge_mapping(prepare_cluster):
     cluster = prepare_cluster(cluster_type=NetworkedCluster)
     cluster.create(servers=6)
@@ -92,25 +91,30 @@ def test_a_cut_off_mount_shows_no_old_byte_of_a_huge_mapping(prepare_cluster):
             copy.write(view[-1:])  # A page fault that fails gives EFAULT here, not SIGBUS.
         heal.join()
         mapping.close()
-        assert os.pread(copy.fileno(), 1, 0) == b"n"
+        with expect_known_failure():
+            assert os.pread(copy.fileno(), 1, 0) == b"n"
 
 
-@pytest.mark.xfail(strict=True, reason="a lock on a directory is local to its mount")
+@mark_known_issue("a lock on a directory is local to its mount")
 def test_a_lock_on_a_directory_excludes_other_mounts(mounts):
     with open_descriptor(mounts[0], os.O_RDONLY) as first, open_descriptor(mounts[1], os.O_RDONLY) as second:
         fcntl.flock(first, fcntl.LOCK_EX)
-        assert not try_lock(lambda: fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB))
+        with expect_known_failure():
+            assert not try_lock(lambda: fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB))
 
 
-@pytest.mark.xfail(strict=True, reason="F_GETLK gives a process id instead of -1 for an open-file-description lock")
+@mark_known_issue("F_GETLK gives a process id instead of -1 for an open-file-description lock")
 def test_a_conflicting_description_lock_has_no_process(cluster):
     path = cluster.mount() / "file"
     with open_descriptor(path, os.O_RDWR | os.O_CREAT) as first, open_descriptor(path, os.O_RDWR) as second:
         set_record_lock(first, fcntl.F_WRLCK, 0, 1)
-        assert struct.unpack(LOCK_FORMAT, fcntl.fcntl(second, fcntl.F_GETLK, pack_lock(fcntl.F_WRLCK, 0, 1)))[4] == -1
+        with expect_known_failure():
+            assert (
+                struct.unpack(LOCK_FORMAT, fcntl.fcntl(second, fcntl.F_GETLK, pack_lock(fcntl.F_WRLCK, 0, 1)))[4] == -1
+            )
 
 
-@pytest.mark.xfail(strict=True, reason="getcwd fails in a directory that another mount has renamed")
+@mark_known_issue("getcwd fails in a directory that another mount has renamed")
 def test_getcwd_follows_a_rename_by_another_mount(mounts):
     first, second = mounts
     (first / "old").mkdir()
@@ -119,13 +123,14 @@ def test_getcwd_follows_a_rename_by_another_mount(mounts):
         os.chdir(second / "old")
         (first / "old").rename(first / "new")
         assert not (second / "old").exists()
-        return os.getcwd()
+        with expect_known_failure(errno.ENOENT):
+            return os.getcwd()
 
     assert run_in_child(get_renamed_directory) == str(second / "new")
 
 
 @requires_x86_64
-@pytest.mark.xfail(strict=False, reason="an asynchronous read into a shared mapping loses the pages dropped meanwhile")
+@mark_known_issue("an asynchronous read into a shared mapping loses the pages dropped meanwhile", is_race=True)
 def test_an_asynchronous_read_into_a_mapping_loses_nothing(cluster):
     mount = cluster.mount()
     data = make_data(64 * MIB, seed=1)
@@ -141,10 +146,11 @@ def test_an_asynchronous_read_into_a_mapping_loses_nothing(cluster):
         ):
             assert transfer_asynchronously(source, False, mapping, 0) == len(data)
             mapping.flush()
-    assert hash((mount / "target").read_bytes()) == hash(data)
+    with expect_known_failure():
+        assert hash((mount / "target").read_bytes()) == hash(data)
 
 
-@pytest.mark.xfail(strict=False, reason="RWF_APPEND writes overwrite each other on mounts that cannot trace callers")
+@mark_known_issue("RWF_APPEND writes overwrite each other on mounts that cannot trace callers", is_race=True)
 def test_appends_with_the_flag_overwrite_nothing_on_mounts_that_cannot_trace(cluster):
     cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace", *cluster.client_command]
     mounts = cluster.mount(), cluster.mount()
@@ -156,10 +162,11 @@ def test_appends_with_the_flag_overwrite_nothing_on_mounts_that_cannot_trace(clu
                 os.pwritev(descriptor, [b"x"], 0, os.RWF_APPEND)
 
     run_in_children(append_records, zip(mounts))
-    assert (mounts[0] / "log").stat().st_size == 600
+    with expect_known_failure():
+        assert (mounts[0] / "log").stat().st_size == 600
 
 
-@pytest.mark.xfail(strict=False, reason="a truncation that waits for a write during a recall returns too early")
+@mark_known_issue("a truncation that waits for a write during a recall returns too early", is_race=True)
 def test_a_truncation_beside_a_write_and_a_recall_is_visible_when_it_returns(mounts):
     first, second = mounts
     (first / "file").write_bytes(bytes(2 * BLOCK_SIZE))
@@ -175,10 +182,11 @@ def test_a_truncation_beside_a_write_and_a_recall_is_visible_when_it_returns(mou
             size = (2 + count % 2) * BLOCK_SIZE
             with contextlib.suppress(InterruptedError):
                 os.ftruncate(descriptor, size)
-                assert os.fstat(reader).st_size == size
+                with expect_known_failure():
+                    assert os.fstat(reader).st_size == size
 
 
-@pytest.mark.xfail(strict=False, reason="truncations, appends, sendfile and mappings stall each other for 2 s")
+@mark_known_issue("truncations, appends, sendfile and mappings stall each other for 2 s", is_race=True)
 def test_truncations_appends_and_mappings_do_not_stall_each_other(mounts):
     first, second = mounts
     (first / "file").write_bytes(bytes(5000))
@@ -199,14 +207,13 @@ def test_truncations_appends_and_mappings_do_not_stall_each_other(mounts):
         for _ in repeat_for(20):
             start_time = time.monotonic()
             os.write(descriptor, b"x" * 100)
-            assert time.monotonic() - start_time < 1.9
+            with expect_known_failure():
+                assert time.monotonic() - start_time < 1.9
             time.sleep(0.003)
 
 
 @requires_x86_64
-@pytest.mark.xfail(
-    strict=False, reason="an io_submit append can give EIO, or overwrite if it is the first of its descriptor"
-)
+@mark_known_issue("an io_submit append can give EIO, or overwrite if it is the first of its descriptor", is_race=True)
 def test_every_asynchronous_write_with_the_append_flag_appends(mounts):
     record_size, record_count = 100, 300
     (mounts[0] / "log").touch()
@@ -215,33 +222,39 @@ def test_every_asynchronous_write_with_the_append_flag_appends(mounts):
         with open_descriptor(mount / "log", os.O_WRONLY) as descriptor:
             for _ in range(record_count):
                 record = bytearray(letter * record_size)
-                assert transfer_asynchronously(descriptor, True, record, 0, os.RWF_APPEND) == record_size
+                result = transfer_asynchronously(descriptor, True, record, 0, os.RWF_APPEND)
+                with expect_known_failure():
+                    assert result != -errno.EIO
+                assert result == record_size
 
     run_in_children(append_records, zip(mounts, (b"a", b"b"), strict=True))
     data = (mounts[0] / "log").read_bytes()
-    assert [data.count(b"a"), data.count(b"b")] == [record_size * record_count] * 2
+    with expect_known_failure():
+        assert [data.count(b"a"), data.count(b"b")] == [record_size * record_count] * 2
 
 
-@pytest.mark.xfail(strict=False, reason="a store changes the modification time only at its write-back")
+@mark_known_issue("a store changes the modification time only at its write-back", is_race=True)
 def test_stat_shows_the_time_of_a_store(cluster):
     with open_descriptor(cluster.mount() / "file", os.O_CREAT | os.O_RDWR) as descriptor:
         os.ftruncate(descriptor, BLOCK_SIZE)
         os.utime(descriptor, (1000, 1000))
         with mmap.mmap(descriptor, 0) as mapping:
             mapping[0] = 1
-            assert os.fstat(descriptor).st_mtime != 1000
+            with expect_known_failure():
+                assert os.fstat(descriptor).st_mtime != 1000
 
 
-@pytest.mark.xfail(strict=True, reason="the kernel checks a rename against the old path of a directory's descriptor")
+@mark_known_issue("the kernel checks a rename against the old path of a directory's descriptor")
 def test_a_former_parent_can_be_moved_into_its_former_child(mounts):
     first, second = mounts
     (first / "parent/child").mkdir(parents=True)
     with open_descriptor(second / "parent/child", os.O_RDONLY) as child:
         (first / "parent/child").rename(first / "child")
-        os.rename(second / "parent", "parent", dst_dir_fd=child)
+        with expect_known_failure(errno.EINVAL):
+            os.rename(second / "parent", "parent", dst_dir_fd=child)
 
 
-@pytest.mark.xfail(strict=False, reason="the kernel repeats a call only once if it cannot move a directory's entry")
+@mark_known_issue("the kernel repeats a call only once if it cannot move a directory's entry", is_race=True)
 def test_stat_finds_directories_that_keep_moving(mounts):
     first, second = mounts
     for name in ("x/a", "x/b", "y/a", "y/b"):
@@ -259,11 +272,12 @@ def test_stat_finds_directories_that_keep_moving(mounts):
             else:
                 (second / names[0]).stat()
 
-    run_in_children(call_repeatedly, zip(range(6)))
+    with expect_known_failure(errno.ESTALE):
+        run_in_children(call_repeatedly, zip(range(6)))
 
 
 @requires_x86_64
-@pytest.mark.xfail(strict=True, reason="a mount that cannot trace takes a failed write's truncation for the caller's")
+@mark_known_issue("a mount that cannot trace takes a failed write's truncation for the caller's")
 def test_a_failed_asynchronous_write_truncates_nothing_on_a_mount_that_cannot_trace(cluster):
     cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace", *cluster.client_command]
     unreadable = mmap.mmap(-1, BLOCK_SIZE)
@@ -274,10 +288,11 @@ def test_a_failed_asynchronous_write_truncates_nothing_on_a_mount_that_cannot_tr
             os.getxattr(descriptor, "security.capability")
         assert transfer_asynchronously(descriptor, True, unreadable, MIB) == -errno.EFAULT
         # A truncation to the same size loses only the appends that race with it, but always sets the time.
-        assert os.fstat(descriptor).st_mtime == 1000
+        with expect_known_failure():
+            assert os.fstat(descriptor).st_mtime == 1000
 
 
-@pytest.mark.xfail(strict=True, reason="of two descriptors whose openers have exited, either passes for the lock's")
+@mark_known_issue("of two descriptors whose openers have exited, either passes for the lock's")
 def test_a_detached_job_is_no_holder_of_the_lost_lock_of_another_detached_job(cluster, mounts):
     paused_mount, mount = mounts
     command = ["bash", "-c", "exec 9>lock; $0; setsid --fork bash -c 'read; mkdir unrelated'"]
@@ -291,10 +306,11 @@ def test_a_detached_job_is_no_holder_of_the_lost_lock_of_another_detached_job(cl
         with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
             job.communicate(b"\n")
         is_created = (mount / "unrelated").exists()
-    assert is_created
+    with expect_known_failure():
+        assert is_created
 
 
-@pytest.mark.xfail(strict=True, reason="the repetition of a rename that cannot be inspected gets a second node")
+@mark_known_issue("the repetition of a rename that cannot be inspected gets a second node")
 def test_the_lock_of_a_moved_directory_survives_a_failed_rename_on_a_mount_that_cannot_trace(cluster):
     first, second = mount_twice(cluster, can_trace=False)
     for name in ("incoming/job", "queued", "running/job/output"):
@@ -304,11 +320,11 @@ def test_the_lock_of_a_moved_directory_survives_a_failed_rename_on_a_mount_that_
         (second / "incoming/job").rename(second / "queued/job")
         with expect_errno(errno.ENOTEMPTY):
             (first / "queued/job").rename(first / "running/job")
-        with open_descriptor(first / "queued/job", os.O_RDONLY) as other, expect_errno(errno.EAGAIN):
-            fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        with open_descriptor(first / "queued/job", os.O_RDONLY) as other, expect_known_failure():
+            assert not try_lock(lambda: fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB))
 
 
-@pytest.mark.xfail(strict=True, reason="a mount that can open neither handles nor descriptors lowers no cached size")
+@mark_known_issue("a mount that can open neither handles nor descriptors lowers no cached size")
 def test_the_cached_size_follows_a_truncation_on_a_mount_that_cannot_read_descriptors(cluster):
     first = cluster.mount()
     cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace,-dac_read_search", *cluster.client_command]
@@ -316,23 +332,26 @@ def test_the_cached_size_follows_a_truncation_on_a_mount_that_cannot_read_descri
     (first / "file").write_bytes(bytes(100))
     with open_descriptor(second / "file", os.O_RDONLY) as reader:
         os.truncate(first / "file", 10)
-        assert get_cached_size(reader) == 10
+        with expect_known_failure():
+            assert get_cached_size(reader) == 10
 
 
-@pytest.mark.xfail(strict=True, reason="a mount that cannot trace opens a mapped file to write its pages back")
+@mark_known_issue("a mount that cannot trace opens a mapped file to write its pages back")
 def test_utimes_keeps_a_write_lease_on_a_mount_that_cannot_trace(cluster):
     cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace", *cluster.client_command]
     path = cluster.mount() / "file"
-    assert run_in_child(lambda: get_lease_after_write_backs(path)) == fcntl.F_WRLCK
+    with expect_known_failure():
+        assert run_in_child(lambda: get_lease_after_write_backs(path)) == fcntl.F_WRLCK
 
 
-@pytest.mark.xfail(strict=False, reason="streams share their names only up to the first one that differs")
+@mark_known_issue("streams share their names only up to the first one that differs", is_race=True)
 def test_listings_of_a_changing_directory_stay_within_the_memory_limit(cluster):
-    check_memory_of_listings(cluster, is_directory_changing=True)
+    check_memory_of_listings(cluster, is_directory_changing=True, result_context=expect_known_failure)
 
 
-@pytest.mark.xfail(strict=False, reason="a write loses its last block if the file of its buffer is truncated meanwhile")
+@mark_known_issue("a write loses its last block if the file of its buffer is truncated meanwhile", is_race=True)
 def test_a_write_whose_mapped_source_is_truncated_stores_its_short_count(cluster, mounts, tmp_path):
     with write_from_truncated_source(cluster, mounts, tmp_path / "source") as (_, count):
         pass
-    assert (mounts[1] / "file").read_bytes().count(b"n") == count
+    with expect_known_failure():
+        assert (mounts[1] / "file").read_bytes().count(b"n") == count

@@ -7,6 +7,7 @@ import time
 
 import pytest
 from harness import wait_until
+from known_issue import expect_known_failure, mark_known_issue
 
 
 @pytest.fixture
@@ -17,9 +18,9 @@ def cluster(prepare_cluster):
     return cluster
 
 
-@pytest.mark.xfail(
-    strict=False,
-    reason="with two replicas rolled back and a third absent, a change from the last 100 ms is lost without a report",
+@mark_known_issue(
+    "with two replicas rolled back and a third absent, a change from the last 100 ms is lost without a report",
+    is_race=True,
 )
 def test_a_change_from_just_before_a_triple_fault_is_kept_or_reported(cluster):
     directories = [server["directory"] for server in cluster.get_servers()]
@@ -42,4 +43,5 @@ def test_a_change_from_just_before_a_triple_fault_is_kept_or_reported(cluster):
     cluster.run_cluster_command("start", "--server", 2)
     wait_until(lambda: cluster.get_status()["servers"][2]["state"] == "up")
     time.sleep(5)
-    assert (later_mount / "new").exists() or "lost committed" in cluster.run_client_command("events").stdout
+    with expect_known_failure():
+        assert (later_mount / "new").exists() or "lost committed" in cluster.run_client_command("events").stdout

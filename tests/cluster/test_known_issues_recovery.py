@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import make_data, run_command, wait_until
+from known_issue import expect_known_failure, mark_known_issue
 from test_metadata_recovery import MANAGER, back_up, erase_stores, list_replica_stores, start_servers
 
 
@@ -27,9 +28,9 @@ def poll_condition(predicate, timeout):
         time.sleep(0.2)
 
 
-@pytest.mark.xfail(
-    strict=False,
-    reason="after the loss of stripes that a backup pins, deleting the files that fsck names does not restore health",
+@mark_known_issue(
+    "after the loss of stripes that a backup pins, deleting the files that fsck names does not restore health",
+    is_race=True,
 )
 def test_deleting_the_unavailable_files_restores_health_although_pinned_stripes_are_lost(prepare_cluster):
     cluster = prepare_cluster()
@@ -56,11 +57,12 @@ def test_deleting_the_unavailable_files_restores_health_although_pinned_stripes_
         (mount / path.lstrip("/")).unlink()
     wait_until(lambda: not list_unavailable_paths(cluster), timeout=20)
     poll_condition(lambda: cluster.get_status()["health"] == "healthy", timeout=20)
-    assert cluster.get_status()["health"] == "healthy"
+    with expect_known_failure():
+        assert cluster.get_status()["health"] == "healthy"
 
 
-@pytest.mark.xfail(
-    strict=False, reason="a file that was deleted just before the backup is unavailable for 5 minutes after a restore"
+@mark_known_issue(
+    "a file that was deleted just before the backup is unavailable for 5 minutes after a restore", is_race=True
 )
 def test_a_file_that_was_deleted_before_the_backup_is_not_unavailable_after_a_restore(prepare_cluster):
     cluster = prepare_cluster()
@@ -77,10 +79,11 @@ def test_a_file_that_was_deleted_before_the_backup_is_not_unavailable_after_a_re
     cluster.mount_processes[mount].wait(60)
     erase_stores(cluster, list_replica_stores(cluster, 1))
     cluster.run_client_command("metadata restore", backup_path)
-    assert not list_unavailable_paths(cluster)
+    with expect_known_failure():
+        assert not list_unavailable_paths(cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="a rehearsal of a backup from before a move gets the moved cluster's lineage")
+@mark_known_issue("a rehearsal of a backup from before a move gets the moved cluster's lineage")
 @pytest.mark.parametrize("copies_drives", [False, True])
 def test_a_rehearsed_restore_does_not_supersede_a_moved_cluster(prepare_cluster, copies_drives):
     original, moved, rehearsal = prepare_cluster(), prepare_cluster(), prepare_cluster()
@@ -112,5 +115,6 @@ def test_a_rehearsed_restore_does_not_supersede_a_moved_cluster(prepare_cluster,
     rehearsal.kill_servers(0)
     start_servers(rehearsal, [0])
     poll_condition(lambda: list_replica_stores(moved, "superseded"), timeout=30)
-    assert list_replica_stores(moved, "superseded") == []
+    with expect_known_failure():
+        assert list_replica_stores(moved, "superseded") == []
     assert (moved.mount() / "file").read_bytes() == data

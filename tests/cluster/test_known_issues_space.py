@@ -1,17 +1,16 @@
 """Open bugs of space accounting and of flapping servers."""
 
 import contextlib
+import errno
 import os
 import signal
 import time
 
-import pytest
 from harness import MIB, make_data, wait_until
+from known_issue import expect_known_failure, mark_known_issue
 
 
-@pytest.mark.xfail(
-    strict=True, reason="fallocate reserves no space, so other files can take it and a write gets ENOSPC"
-)
+@mark_known_issue("fallocate reserves no space, so other files can take it and a write gets ENOSPC")
 def test_a_write_to_an_allocated_range_succeeds_in_a_full_cluster(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create(servers=5, drive_size="64MiB")
@@ -22,11 +21,12 @@ def test_a_write_to_an_allocated_range_succeeds_in_a_full_cluster(prepare_cluste
             for _ in range(100):
                 filler.write(bytes(MIB))
         for _ in range(16):
-            allocated.write(bytes(MIB))
+            with expect_known_failure(errno.ENOSPC):
+                allocated.write(bytes(MIB))
 
 
-@pytest.mark.xfail(
-    strict=False, reason="a flapping server's return cancels the tasks in progress, so their pieces are rebuilt again"
+@mark_known_issue(
+    "a flapping server's return cancels the tasks in progress, so their pieces are rebuilt again", is_race=True
 )
 def test_flapping_makes_slow_survivors_write_the_data_at_most_once(prepare_cluster):
     cluster = prepare_cluster()
@@ -42,12 +42,11 @@ def test_flapping_makes_slow_survivors_write_the_data_at_most_once(prepare_clust
             time.sleep(seconds)
     cluster.wait_until_healthy()
     written_bytes = sum(server["rebuild_write_bytes"] for server in cluster.get_status()["servers"])
-    assert written_bytes <= status["servers"][victim]["used_raw_bytes"]
+    with expect_known_failure():
+        assert written_bytes <= status["servers"][victim]["used_raw_bytes"]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="if a client and a shard's leader crash together, older deleted files are kept for 5 minutes"
-)
+@mark_known_issue("if a client and a shard's leader crash together, older deleted files are kept for 5 minutes")
 def test_a_client_that_crashes_with_a_shards_leader_keeps_no_other_file(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create(servers=5, drive_size="64MiB")
@@ -64,10 +63,11 @@ def test_a_client_that_crashes_with_a_shards_leader_keeps_no_other_file(prepare_
         # A status is healthy only once its counts include the reports of all servers.
         return status["health"] == "healthy" and status["stripes"]["total"] == 0
 
-    wait_until(is_empty, timeout=15)
+    with expect_known_failure():
+        wait_until(is_empty, timeout=15)
 
 
-@pytest.mark.xfail(strict=True, reason="a seventh domain makes the budget charge the narrowing of all wide stripes")
+@mark_known_issue("a seventh domain makes the budget charge the narrowing of all wide stripes")
 def test_a_small_seventh_server_lowers_no_available_space_in_a_shrunken_cluster(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create(servers=8)
@@ -82,4 +82,5 @@ def test_a_small_seventh_server_lowers_no_available_space_in_a_shrunken_cluster(
     wait_until(lambda: cluster.get_status()["capacity"]["available_bytes"] > 64 * MIB)
     cluster.run_cluster_command("add", "--servers", 1, "--drive-size", "64MiB")
     wait_until(lambda: cluster.get_status()["capacity"]["usable_bytes"] > old_total_bytes)
-    assert cluster.get_status()["capacity"]["available_bytes"] > 64 * MIB
+    with expect_known_failure():
+        assert cluster.get_status()["capacity"]["available_bytes"] > 64 * MIB

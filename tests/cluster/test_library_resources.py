@@ -135,7 +135,7 @@ def test_a_queue_of_the_maximum_depth_completes_every_read(cluster, client):
     )
 
 
-def exhaust_heap(cluster, tmp_path, duration_seconds, has_waiting_call=False):
+def exhaust_heap(cluster, tmp_path, duration_seconds, has_waiting_call=False, check=True):
     source = r"""
 #include <fcntl.h>
 #include <malloc.h>
@@ -172,11 +172,12 @@ int main(int, char** arguments) {
   client.stat("/");
 }
 """
-    run_command(
+    return run_command(
         compile_program(source, tmp_path),
         cluster.config,
         str(duration_seconds),
         str(int(has_waiting_call)),
+        check=check,
         timeout=120,
     )
 

@@ -151,7 +151,7 @@ def test_a_mount_that_can_start_no_thread_follows_another_mount(cluster):
         assert reader.read() == b"data"
 
 
-def check_memory_of_listings(cluster, is_directory_changing):
+def check_memory_of_listings(cluster, is_directory_changing, result_context=contextlib.nullcontext):
     mount, is_within_limit = mount_with_small_memory(cluster)
     run_in_children(lambda child: [os.mknod(mount / f"{child}-{i:0250}") for i in range(250)], [[c] for c in range(8)])
     with contextlib.ExitStack() as stack:
@@ -161,7 +161,8 @@ def check_memory_of_listings(cluster, is_directory_changing):
             stream = stack.enter_context(os.scandir(mount))
             for _ in range(2000):
                 next(stream)
-        assert is_within_limit()
+        with result_context():
+            assert is_within_limit()
 
 
 def test_listings_stay_within_the_memory_limit(cluster):

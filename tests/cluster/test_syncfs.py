@@ -17,7 +17,7 @@ from system_calls import HAS_SYNCFS, expect_errno, open_descriptor, requires_roo
 pytestmark = [requires_root, pytest.mark.skipif(not HAS_SYNCFS, reason="needs Linux 6.18")]
 
 
-def check_syncfs_commits(cluster, mounts, is_mapped):
+def check_syncfs_commits(cluster, mounts, is_mapped, result_context=contextlib.nullcontext):
     data = make_data(MIB, seed=1)
     with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
         for name in "ab":
@@ -31,7 +31,8 @@ def check_syncfs_commits(cluster, mounts, is_mapped):
             sync_file_system(directory)
         kill_processes([cluster.mount_processes[mounts[0]].pid])
     assert cluster.mount_processes[mounts[0]].wait(30) == -signal.SIGKILL
-    assert [hash((mounts[1] / name).read_bytes()) for name in "ab"] == [hash(data)] * 2
+    with result_context():
+        assert [hash((mounts[1] / name).read_bytes()) for name in "ab"] == [hash(data)] * 2
 
 
 @pytest.mark.parametrize("is_mapped", [False, True])
