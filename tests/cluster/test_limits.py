@@ -157,7 +157,7 @@ def check_memory_of_listings(cluster, is_directory_changing, result_context=cont
     with contextlib.ExitStack() as stack:
         for index in range(300):
             if is_directory_changing:
-                os.mknod(mount / f"{index % 8}-{index * 37 % 250:0250}-{index}")
+                os.mknod(mount / f"{index % 8}-{index * 37 % 250:0250}{index}")
             stream = stack.enter_context(os.scandir(mount))
             for _ in range(2000):
                 next(stream)
