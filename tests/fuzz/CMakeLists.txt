@@ -1,5 +1,5 @@
 # Each <name>_fuzzer.cpp is a libFuzzer target. Its test runs a fixed set of pseudo-random inputs.
-# To search for new failures, run `build/asan/bin/<name>_fuzzer -len_control=0 CORPUS_DIRECTORY`.
+# scripts/fuzz searches for new failures.
 function(dcfs_add_fuzzer name run_count)
   if(NOT DCFS_FUZZERS)
     # Not built, but the linters need its compile command.
