@@ -32,6 +32,7 @@ enable_testing()
 
 add_subdirectory(proto)
 add_subdirectory(src)
+add_subdirectory(tools)
 add_subdirectory(tests)
 add_subdirectory(python)
 add_subdirectory(examples)

@@ -1,4 +1,4 @@
-# Builds src/<name> as the library dcfs_<name>. The remaining arguments are its dependencies.
+# Builds the directory <name> as the library dcfs_<name>. The remaining arguments are its dependencies.
 function(dcfs_add_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
@@ -8,8 +8,20 @@ function(dcfs_add_library name)
     return()
   endif()
   add_library(dcfs_${name} STATIC ${sources})
-  target_include_directories(dcfs_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+  target_include_directories(dcfs_${name} PUBLIC ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(dcfs_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Builds an installed program. The remaining arguments are its dependencies.
+function(dcfs_add_program name source)
+  add_executable(${name} ${source})
+  target_link_libraries(${name} PRIVATE ${ARGN})
+  # Gives the backtrace of a crash its function names, also in a stripped executable.
+  set_target_properties(${name} PROPERTIES ENABLE_EXPORTS ON)
+  # glibc's allocator takes over a third of a busy shard leader's time. The sanitizers bring their own.
+  if(NOT DCFS_SANITIZERS)
+    target_link_libraries(${name} PRIVATE PkgConfig::JEMALLOC)
+  endif()
 endfunction()
 
 # Lets the sources of `target` include each of the remaining arguments, as <path>.inc, to get its text as a literal.

@@ -3,7 +3,7 @@ set(CMAKE_INSTALL_LIBDIR lib)  # dcfs.pc finds the headers relative to it.
 include(GNUInstallDirs)
 set(data ${CMAKE_INSTALL_DATADIR})
 
-install(TARGETS dcfs libdcfs)
+install(TARGETS dcfs dcfs-bench libdcfs)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/dcfs TYPE INCLUDE)
 configure_file(dcfs.pc.in dcfs.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/dcfs.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
@@ -16,7 +16,8 @@ install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ ${PROJECT_SOURCE_DIR}/examples TYPE DOC PATTERN __pycache__ EXCLUDE)
 
 set(manual ${CMAKE_CURRENT_BINARY_DIR}/dcfs.1.gz)
-install(CODE "execute_process(COMMAND \"$<TARGET_FILE:dcfs>\" manual COMMAND gzip -9 --no-name
+install(CODE "execute_process(COMMAND sh -c \"./dcfs manual && ./dcfs-bench manual\" COMMAND gzip -9 --no-name
+                              WORKING_DIRECTORY \"$<TARGET_FILE_DIR:dcfs>\"
                               OUTPUT_FILE \"${manual}\" COMMAND_ERROR_IS_FATAL ANY)")
 install(FILES ${manual} DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 

@@ -21,17 +21,9 @@ dcfs_add_library(fuse dcfs_client PkgConfig::FUSE)
 dcfs_add_library(bench dcfs_admin)
 dcfs_add_library(monitor dcfs_admin civetweb::civetweb PkgConfig::PROMETHEUS)
 dcfs_embed_text(dcfs_monitor monitor/page/index.html monitor/page/page.css monitor/page/page.js)
-dcfs_add_library(cli dcfs_admin dcfs_bench dcfs_fuse dcfs_monitor dcfs_projection CLI11::CLI11)
-
-add_executable(dcfs cli/main.cpp)
-target_compile_definitions(dcfs PRIVATE DCFS_VERSION="${PROJECT_VERSION}")
-target_link_libraries(dcfs PRIVATE dcfs_cli)
-# Gives the backtrace of a crash its function names, also in a stripped executable.
-set_target_properties(dcfs PROPERTIES ENABLE_EXPORTS ON)
-# glibc's allocator takes over a third of a busy shard leader's time. The sanitizers bring their own.
-if(NOT DCFS_SANITIZERS)
-  target_link_libraries(dcfs PRIVATE PkgConfig::JEMALLOC)
-endif()
+dcfs_add_library(cli dcfs_admin dcfs_fuse dcfs_monitor CLI11::CLI11)
+target_compile_definitions(dcfs_cli PRIVATE DCFS_VERSION="${PROJECT_VERSION}")
+dcfs_add_program(dcfs cli/main.cpp dcfs_cli)
 
 file(GLOB library_sources CONFIGURE_DEPENDS library/*.cpp)
 set(library_exports ${CMAKE_CURRENT_SOURCE_DIR}/library/exports.map)

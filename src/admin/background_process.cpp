@@ -69,7 +69,14 @@ void notify_service_manager() {
            offsetof(sockaddr_un, sun_path) + length);
 }
 
+std::filesystem::path& get_executable_path() {
+  static std::filesystem::path path = std::filesystem::read_symlink("/proc/self/exe");
+  return path;
+}
+
 }  // namespace
+
+void BackgroundProcess::set_executable_path(const std::filesystem::path& path) { get_executable_path() = path; }
 
 Result<BackgroundProcess> BackgroundProcess::spawn(std::vector<std::string> arguments,
                                                    const std::filesystem::path& log_path) {
@@ -80,7 +87,7 @@ Result<BackgroundProcess> BackgroundProcess::spawn(std::vector<std::string> argu
   process.report_pipe_ = UniqueDescriptor(pipe_ends[0]);
   const UniqueDescriptor write_end(pipe_ends[1]);
 
-  arguments.insert(arguments.begin(), std::filesystem::read_symlink("/proc/self/exe"));
+  arguments.insert(arguments.begin(), get_executable_path());
   std::vector<std::string> environment{fmt::format("{}=1", kReportVariable)};
   for (char** variable = environ; *variable != nullptr; ++variable) environment.emplace_back(*variable);
 

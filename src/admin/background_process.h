@@ -20,6 +20,8 @@ struct ProcessIdentity {
 // A `dcfs` subcommand that outlives its parent. Once started, it has its own session.
 class BackgroundProcess {
  public:
+  // Makes spawn() run `path` instead of this process's executable. Call it before starting any thread.
+  static void set_executable_path(const std::filesystem::path& path);
   // Runs this executable with `arguments`, and appends its output to `log_path`.
   static Result<BackgroundProcess> spawn(std::vector<std::string> arguments, const std::filesystem::path& log_path);
 

@@ -54,11 +54,25 @@ double compute_imbalance(const std::vector<double>& loads) {
   return std::ranges::max(loads) * loads.size() / std::reduce(loads.begin(), loads.end());
 }
 
+// Returns the fraction of `transfer` that lies in `interval`.
+double compute_overlap_fraction(Interval transfer, Interval interval) {
+  const double overlap = std::min(transfer.end, interval.end) - std::max(transfer.begin, interval.begin);
+  return overlap > 0 ? overlap / transfer.get_duration() : 0;
+}
+
+double interpolate_cpu_seconds(const std::vector<StatusSample>& samples, double time) {
+  const auto next = std::ranges::lower_bound(samples, time, {}, &StatusSample::time);
+  if (next == samples.begin()) return next->server_cpu_seconds;
+  const auto previous = std::prev(next);
+  if (next == samples.end()) return previous->server_cpu_seconds;
+  return std::lerp(previous->server_cpu_seconds, next->server_cpu_seconds,
+                   (time - previous->time) / (next->time - previous->time));
+}
+
 // Counts requested bytes and parity, without hedges or unused read-ahead.
 Traffic measure_client_traffic(const RideThroughOptions& options, const RideThroughRecord& record, Interval interval) {
   const auto get_bytes_in_interval = [&](const Interval& transfer) {
-    const double overlap = std::min(transfer.end, interval.end) - std::max(transfer.begin, interval.begin);
-    return overlap > 0 ? record.checkpoint_size * overlap / transfer.get_duration() : 0;
+    return record.checkpoint_size * compute_overlap_fraction(transfer, interval);
   };
   const double read_count = std::ranges::count_if(
       record.reads, [&](const ReadSample& read) { return interval.contains(read.scheduled_time + read.latency); });
@@ -108,6 +122,22 @@ std::optional<RebuildAnalysis::SecondLoss> analyze_second_loss(const RideThrough
 
 }  // namespace
 
+double measure_excess_cpu_seconds(const RideThroughRecord& record, Interval interval) {
+  const auto measure_total = [&](Interval phase) {
+    return interpolate_cpu_seconds(record.statuses, phase.end) - interpolate_cpu_seconds(record.statuses, phase.begin);
+  };
+  const double healthy_seconds = record.healthy.get_duration();
+  const double reader_core_count = healthy_seconds > 0 ? measure_total(record.healthy) / healthy_seconds : 0;
+  const auto measure_beyond_readers = [&](Interval phase) {
+    return measure_total(phase) - reader_core_count * phase.get_duration();
+  };
+  const double checkpoint_count = compute_overlap_fraction(record.failure_checkpoint, interval) +
+                                  compute_overlap_fraction(record.rebuild_checkpoint, interval);
+  const double restore_count = compute_overlap_fraction(record.rebuild_restore, interval);
+  return measure_beyond_readers(interval) - checkpoint_count * measure_beyond_readers(record.healthy_checkpoint) -
+         restore_count * measure_beyond_readers(record.healthy_restore);
+}
+
 RebuildAnalysis analyze_rebuild(const RideThroughOptions& options, const RideThroughRecord& record) {
   const SurvivorLoad load = measure_survivors(*record.status_before, *record.status_after);
   RebuildAnalysis analysis;
@@ -125,7 +155,8 @@ RebuildAnalysis analyze_rebuild(const RideThroughOptions& options, const RideThr
     if (sample->rebuild_remaining_bytes > 0) last = sample + 1;
   }
   analysis.data_seconds = last->time - first->time;
-  if (first->server_cpu_seconds > 0) analysis.cpu_seconds = last->server_cpu_seconds - first->server_cpu_seconds;
+  if (first->server_cpu_seconds > 0)
+    analysis.cpu_seconds = measure_excess_cpu_seconds(record, {first->time, last->time});
 
   // The servers of one rack count as one loss.
   if (record.lost_servers.size() > 1 &&

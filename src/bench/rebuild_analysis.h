@@ -24,9 +24,13 @@ struct RebuildAnalysis {
   double drive_imbalance = 0;
   double read_amplification = 0;      // The bytes that the rebuild read for each lost one.
   double data_seconds = 0;            // From the start of the rebuild until no stripe lacked a piece.
-  std::optional<double> cpu_seconds;  // Of all servers in that time, client requests included.
+  std::optional<double> cpu_seconds;  // Of all servers in that time, less what the same client load costs when healthy.
   std::optional<SecondLoss> second_loss;
 };
+
+// Returns the servers' CPU time in `interval`, less what its readers, checkpoints and restore cost in the healthy
+// phases. `record.statuses` must not be empty.
+double measure_excess_cpu_seconds(const RideThroughRecord& record, Interval interval);
 
 // `record` has `status_before` and `status_after`.
 RebuildAnalysis analyze_rebuild(const RideThroughOptions& options, const RideThroughRecord& record);

@@ -64,13 +64,11 @@ Status allocate_drive_files(const std::vector<std::string>& paths, uint64_t size
 }
 
 Result<std::unique_ptr<ScratchCluster>> ScratchCluster::create(const fs::path& parent_directory,
-                                                               LocalClusterShape shape,
-                                                               const std::vector<proto::SettingRecord>& settings,
-                                                               bool is_network_trusted) {
+                                                               const LocalClusterShape& shape,
+                                                               const std::vector<proto::SettingRecord>& settings) {
   DCFS_ASSIGN_OR_RETURN(const fs::path directory, create_scratch_directory(parent_directory));
   std::unique_ptr<ScratchCluster> scratch(new ScratchCluster());
   scratch->directory_ = directory;
-  shape.is_network_trusted = is_network_trusted;
   DCFS_ASSIGN_OR_RETURN(scratch->cluster_, LocalCluster::create(directory, shape, settings));
   return scratch;
 }

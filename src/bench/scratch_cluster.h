@@ -17,11 +17,9 @@ Status allocate_drive_files(const std::vector<std::string>& paths, uint64_t size
 // A local cluster with mounts, in a new directory. Destruction unmounts, stops the servers and deletes the directory.
 class ScratchCluster {
  public:
-  // The published figures are those of a trusted network.
   static Result<std::unique_ptr<ScratchCluster>> create(const std::filesystem::path& parent_directory,
-                                                        LocalClusterShape shape,
-                                                        const std::vector<proto::SettingRecord>& settings,
-                                                        bool is_network_trusted = true);
+                                                        const LocalClusterShape& shape,
+                                                        const std::vector<proto::SettingRecord>& settings);
   ~ScratchCluster();
 
   LocalCluster& get_cluster() { return *cluster_; }

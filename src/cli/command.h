@@ -38,20 +38,15 @@ void add_cluster_commands(CLI::App& app);
 void add_deployment_commands(CLI::App& app);
 void add_mount_command(CLI::App& app);
 void add_manual_command(CLI::App& app);
+// Adds the command that prints the manual page's section about the commands of dcfs-bench.
+void add_tools_manual_command(CLI::App& app);
 void add_complete_command(CLI::App& app);
 void add_status_commands(CLI::App& app);
 void add_monitor_command(CLI::App& app);
 void add_config_commands(CLI::App& app);
 void add_operations_commands(CLI::App& app);
 void add_metadata_commands(CLI::App& app);
-void add_simulate_command(CLI::App& app);
 void add_fsck_command(CLI::App& app);
 void add_locate_command(CLI::App& app);
-void add_bench_commands(CLI::App& app);
-void add_growth_command(CLI::App& bench_command);
-void add_full_server_command(CLI::App& bench_command);
-void add_fault_commands(CLI::App& bench_command);
-void add_throughput_command(CLI::App& bench_command);
-void add_metadata_bench_commands(CLI::App& bench_command);
 
 }  // namespace dcfs

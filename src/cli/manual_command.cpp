@@ -75,13 +75,22 @@ void print_manual(const CLI::App& app) {
   fmt::print("{}", kReferences);
 }
 
-}  // namespace
+void print_tools_manual(const CLI::App& app) {
+  fmt::print(".SH BENCHMARKS AND PROJECTIONS\n");
+  print_command(app, app.get_name());
+}
 
-void add_manual_command(CLI::App& app) {
-  set_action(*app.add_subcommand("manual", "Print the manual page in roff")->group(""), [&app] {
-    print_manual(app);
+void add_page_command(CLI::App& app, void (*print_page)(const CLI::App&)) {
+  set_action(*app.add_subcommand("manual", "Print the manual page in roff")->group(""), [&app, print_page] {
+    print_page(app);
     return Status();
   });
 }
+
+}  // namespace
+
+void add_manual_command(CLI::App& app) { add_page_command(app, print_manual); }
+
+void add_tools_manual_command(CLI::App& app) { add_page_command(app, print_tools_manual); }
 
 }  // namespace dcfs

@@ -1,6 +1,6 @@
 """Times the same operations through a mount, the C API and the Python package, on a local cluster of 24 servers.
 
-Usage: PYTHONPATH=tests/cluster /usr/bin/python3 tests/benchmark/interface_benchmark.py [--base-port PORT] [--encrypt]
+Usage: PYTHONPATH=tests/cluster /usr/bin/python3 tests/benchmark/interface_benchmark.py [OPTION...]
 The C API is called through ctypes, which adds about 1 us to each call. Every byte that is read is verified.
 """
 
@@ -352,7 +352,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     for name, default in {"--base-port": 24000, "--streams": 4, "--file-mib": 512, "--repeats": 3}.items():
         parser.add_argument(name, type=int, default=default)
-    parser.add_argument("--encrypt", action="store_true", help="set encrypt_piece_traffic")
+    parser.add_argument("--plain-text", action="store_true", help="turn encrypt_piece_traffic off")
     arguments = parser.parse_args()
     cluster = Cluster(Path(tempfile.mkdtemp(prefix="dcfs-benchmark-", dir="/dev/shm")), arguments.base_port)
     runs = {MountInterface: [], CInterface: [], PythonInterface: []}
@@ -362,7 +362,7 @@ def main():
         cluster.create(servers=24, drive_size="2GiB")
         cluster.run_cluster_command("down")
         for config in cluster.directory.glob("config/*.toml"):
-            config.write_text(f'{config.read_text()}encrypt_piece_traffic = "{arguments.encrypt}"\n')
+            config.write_text(f'{config.read_text()}encrypt_piece_traffic = "{not arguments.plain_text}"\n')
         cluster.run_cluster_command("up")
         with import_package().Client(cluster.config) as client, concurrent.futures.ThreadPoolExecutor(16) as pool:
             client.mkdir("/listing")

@@ -23,8 +23,7 @@ Result<std::unique_ptr<ScratchCluster>> create_cluster(const FaultOptions& optio
   settings[0].set_key("rebuild.grace_period");
   settings[0].set_value(fmt::format("{}ms", options.grace_period / 1ms));
   settings.insert(settings.end(), options.settings.begin(), options.settings.end());
-  DCFS_ASSIGN_OR_RETURN(
-      auto scratch, ScratchCluster::create(options.directory, options.shape, settings, /*is_network_trusted=*/false));
+  DCFS_ASSIGN_OR_RETURN(auto scratch, ScratchCluster::create(options.directory, options.shape, settings));
   if (!options.log_directory.empty()) DCFS_RETURN_IF_ERROR(ensure_directory(options.log_directory));
   scratch->keep_logs(options.log_directory);
   return scratch;

@@ -24,6 +24,7 @@ struct FullServerOptions {
   Duration warm_up_duration = 5s;
   Duration phase_duration = 10s;
   uint64_t seed = 1;
+  bool is_network_trusted = false;  // Turns `encrypt_piece_traffic` off.
 };
 
 // Runs one `dcfs server` process as a survivor of a large cluster, whose other members are synthetic, and returns the

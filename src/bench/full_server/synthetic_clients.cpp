@@ -10,7 +10,7 @@ namespace dcfs::bench::full_server {
 SyntheticClients::SyntheticClients(const Scenario& scenario, uint32_t client_count, uint64_t seed)
     : scenario_(scenario),
       random_(seed),
-      transport_(create_tcp_transport(scenario.credential, /*encrypt_piece_traffic=*/false)),
+      transport_(create_tcp_transport(scenario.credential, !scenario.options.is_network_trusted)),
       read_permits_(client_count) {
   while (endpoints_.size() < client_count) endpoints_.emplace_back(*transport_);
 }

@@ -59,7 +59,7 @@ Task<Result<typename Method::Response>> SyntheticManager::watch_map(typename Met
 SyntheticManager::SyntheticManager(const Scenario& scenario)
     : scenario_(scenario),
       random_(scenario.options.seed),
-      transport_(create_tcp_transport(scenario.credential, /*encrypt_piece_traffic=*/false)),
+      transport_(create_tcp_transport(scenario.credential, !scenario.options.is_network_trusted)),
       endpoint_(*transport_),
       service_(endpoint_) {
   proto::MapDelta delta;

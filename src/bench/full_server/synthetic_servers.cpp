@@ -54,7 +54,8 @@ Task<Result<proto::InventorySlots::Response>> inventory_slots(uint32_t stripe_co
 }  // namespace
 
 SyntheticServers::SyntheticServers(const Scenario& scenario)
-    : scenario_(scenario), transport_(create_tcp_transport(scenario.credential, /*encrypt_piece_traffic=*/false)) {}
+    : scenario_(scenario),
+      transport_(create_tcp_transport(scenario.credential, !scenario.options.is_network_trusted)) {}
 
 Status SyntheticServers::add_server(ServerId id, const RpcEndpoint& link_owner) {
   RpcEndpoint& endpoint = endpoints_.emplace_back(*transport_);

@@ -1,5 +1,5 @@
 #include "bench/ride_through_report.h"
-#include "cli/command.h"
+#include "commands/commands.h"
 
 namespace dcfs {
 namespace {
@@ -56,7 +56,7 @@ void add_ride_through_command(CLI::App& parent) {
   CLI::App& command =
       *parent.add_subcommand("ride-through", "Lose a server under a training load, and time the recovery");
   command.option_defaults()->always_capture_default();
-  add_shape_options(command, options->shape);
+  add_scratch_cluster_options(command, options->shape);
   add_settings_option(command, options->settings);
   command.add_option("--dir", options->directory, "Where to create the cluster's temporary directory");
   command.add_option("--log-dir", options->log_directory, "Where to keep the logs of the servers and the mounts");

@@ -1,5 +1,5 @@
 #include "bench/growth.h"
-#include "cli/command.h"
+#include "commands/commands.h"
 
 namespace dcfs {
 namespace {
@@ -28,7 +28,7 @@ void add_growth_command(CLI::App& bench_command) {
   const auto is_json = std::make_shared<bool>(false);
   CLI::App& command = *bench_command.add_subcommand("growth", "Add servers under a read load, and time the copy");
   command.option_defaults()->always_capture_default();
-  add_shape_options(command, options->shape);
+  add_scratch_cluster_options(command, options->shape);
   add_settings_option(command, options->settings);
   command.add_option("--dir", options->directory, "Where to create the cluster's temporary directory");
   command.add_option("--added-servers", options->added_server_count, "The number of servers to add")

@@ -1,5 +1,5 @@
 #include "bench/faults/fault_benchmark.h"
-#include "cli/command.h"
+#include "commands/commands.h"
 
 namespace dcfs {
 namespace {
@@ -44,7 +44,7 @@ void add_faults_command(CLI::App& parent) {
   CLI::App& command =
       *parent.add_subcommand("faults", "Inject random faults into a local cluster, and check every answer");
   command.option_defaults()->always_capture_default();
-  add_shape_options(command, options->shape);
+  add_scratch_cluster_options(command, options->shape);
   add_settings_option(command, options->settings);
   command.add_option("--dir", options->directory, "Where to create the cluster's temporary directory");
   command.add_option("--log-dir", options->log_directory, "Where to keep the logs, and the histories with violations");

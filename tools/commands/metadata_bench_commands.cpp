@@ -1,6 +1,6 @@
 #include "bench/metadata/metadata_load.h"
 #include "bench/metadata/small_files.h"
-#include "cli/command.h"
+#include "commands/commands.h"
 
 namespace dcfs {
 namespace {
@@ -35,7 +35,7 @@ CLI::App& add_phased_command(CLI::App& parent, const std::string& name, const st
   const auto is_json = std::make_shared<bool>(false);
   CLI::App& command = *parent.add_subcommand(name, description);
   command.option_defaults()->always_capture_default();
-  add_shape_options(command, options->shape);
+  add_scratch_cluster_options(command, options->shape);
   add_settings_option(command, options->settings);
   command.add_option("--dir", options->directory, "Where to create the cluster's temporary directory");
   command.add_flag("--json", *is_json, "Print JSON");

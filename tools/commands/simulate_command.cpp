@@ -1,7 +1,7 @@
 #include <fmt/ranges.h>
 
-#include "cli/command.h"
 #include "cluster/settings.h"
+#include "commands/commands.h"
 #include "projection/projection.h"
 
 namespace dcfs {

@@ -1,5 +1,5 @@
 #include "bench/throughput/throughput_benchmark.h"
-#include "cli/command.h"
+#include "commands/commands.h"
 
 namespace dcfs {
 namespace {
@@ -41,7 +41,7 @@ void add_workload_options(CLI::App& command, bench::ThroughputOptions& options) 
 }
 
 void add_test_bed_options(CLI::App& command, bench::ThroughputOptions& options) {
-  add_shape_options(command, options.shape);
+  add_scratch_cluster_options(command, options.shape);
   add_settings_option(command, options.settings);
   command.add_option("--dir", options.directory, "Where to create the cluster's temporary directory");
   command.add_option("--log-dir", options.log_directory, "Where to keep the logs of the servers and the mounts");

@@ -1,5 +1,5 @@
 #include "bench/full_server/full_server.h"
-#include "cli/command.h"
+#include "commands/commands.h"
 
 namespace dcfs {
 
@@ -29,6 +29,7 @@ void add_full_server_command(CLI::App& bench_command) {
   command.add_option("--base-port", options->base_port, "The first port. It uses one per server, and two more.")
       ->check(CLI::Range(1, UINT16_MAX));
   command.add_option("--seed", options->seed, "Determines the data, the reads and the groups");
+  add_plain_text_flag(command, options->is_network_trusted);
   command.add_flag("--json", *is_json, "Print JSON");
   set_action(command, [options, is_json]() -> Status {
     DCFS_ASSIGN_OR_RETURN(const auto report, bench::run_full_server(*options));
