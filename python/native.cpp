@@ -201,6 +201,7 @@ PYBIND11_MODULE(_native, module) {
   pybind11::register_local_exception_translator(dcfs::python::translate_error);
   dcfs::python::define_file(module);
   dcfs::python::define_client(module);
+  module.def("get_inode_id", dcfs_internal_get_inode_id);
   // Keeps the GIL, so that daemon threads do not run into ESHUTDOWN meanwhile.
   module.def("disconnect_all", dcfs_internal_disconnect_all);
   module.def("disconnect_all_after_finalization", [] { Py_AtExit(dcfs_internal_disconnect_all); });

@@ -76,9 +76,9 @@ int dcfs_removexattr(dcfs_client* client, const char* path, const char* name);
 // Directories
 
 typedef struct dcfs_directory_entry {
-  const char* name;  // Valid until the next call on the directory.
-  uint64_t inode_id;
-  mode_t file_type;  // The S_IFMT bits.
+  const char* name;   // Valid until the next call on the directory.
+  uint64_t inode_id;  // Equals st_ino.
+  mode_t file_type;   // The S_IFMT bits.
 } dcfs_directory_entry;
 
 int dcfs_opendir(dcfs_client* client, const char* path, dcfs_directory** directory);

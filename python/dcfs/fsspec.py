@@ -20,6 +20,7 @@ from fsspec.compression import compr
 from fsspec.config import apply_config
 from fsspec.core import get_compression
 
+from dcfs import _native
 from dcfs._client import AnyPath, Client, create_shared_client, resolve_config_path
 from dcfs._fsspec_files import CompressedWriter, FileTransaction, TransactionFile, is_temporary_name
 from dcfs._fsspec_mapper import register_mapper
@@ -428,7 +429,8 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         if not os.path.isfile(lpath):
             return
         before, status = os.stat(lpath), self._find_status(rpath)
-        if status is None or status.st_ino != before.st_ino:
+        # A mount of feature level 2 reports the inode id.
+        if status is None or before.st_ino not in (status.st_ino, _native.get_inode_id(status.st_ino)):
             return
         # The change time tells two files of one inode number apart, unless a writer has changed it meanwhile.
         if status.st_ctime_ns == before.st_ctime_ns or os.stat(lpath).st_ctime_ns != before.st_ctime_ns:

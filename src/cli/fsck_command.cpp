@@ -4,6 +4,7 @@
 #include "admin/status_report.h"
 #include "cli/command.h"
 #include "client/client_runtime.h"
+#include "common/inode_number.h"
 
 namespace dcfs {
 namespace {
@@ -37,7 +38,7 @@ void print_json_report(const CheckReport& report) {
     files.push_back(
         {{"path", mark_raw_bytes(file.path)},
          {"path_hex", fmt::format("{:02x}", fmt::join(std::vector<uint8_t>(file.path.begin(), file.path.end()), ""))},
-         {"inode", file.inode},
+         {"inode", to_inode_number(file.inode)},
          {"degraded_stripes", file.degraded_stripe_count},
          {"unavailable_stripes", file.unavailable_stripe_count}});
   }
@@ -69,8 +70,9 @@ void print_text_report(const CheckReport& report) {
              report.corrupt_piece_count, report.unreachable_piece_count);
   fmt::print("Metadata  {}\n", report.is_metadata_fully_replicated ? "fully replicated" : "not fully replicated");
   for (const AffectedFile& file : report.affected_files) {
-    fmt::print("{:<12}{}\n", file.unavailable_stripe_count > 0 ? "unavailable" : "degraded",
-               file.path.empty() ? fmt::format("inode {}", file.inode) : fmt::format("{:?}", file.path));
+    fmt::print(
+        "{:<12}{}\n", file.unavailable_stripe_count > 0 ? "unavailable" : "degraded",
+        file.path.empty() ? fmt::format("inode {}", to_inode_number(file.inode)) : fmt::format("{:?}", file.path));
   }
   if (report.unavailable_stripe_count > 0 && report.unreachable_piece_count > 0) {
     fmt::print(

@@ -1,6 +1,7 @@
 #include "client/file_pages.h"
 
 #include "client/file_leases.h"
+#include "common/inode_number.h"
 #include "common/timeouts.h"
 
 namespace dcfs::client {
@@ -83,7 +84,7 @@ Task<Status> write_back_pages(OpenFile& file, uint64_t offset, Buffer data) {
   if (!file.pages.get_writable_pages(file.inode).covers({offset, offset + data.size()})) {
     reservation = make_error(ErrorCode::kIoError,
                              "the stores to {} mapped bytes at offset {} of inode {} were lost with their lease",
-                             data.size(), offset, file.inode);
+                             data.size(), offset, to_inode_number(file.inode));
   }
   if (!reservation.is_ok()) {
     file.record_loss(reservation.get_status());

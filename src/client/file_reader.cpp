@@ -4,6 +4,7 @@
 #include <span>
 
 #include "client/file_leases.h"
+#include "common/inode_number.h"
 #include "common/timeouts.h"
 
 namespace dcfs::client {
@@ -151,7 +152,8 @@ Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range
                                    : !is_missing && failure_count > 1 && get_time() >= start_time + kOperationTimeout;
     if (!failure.is_ok() && is_final) {
       if (is_missing) stripe_reader_.record_unavailability(failed_stripe);
-      co_return make_error(ErrorCode::kIoError, "cannot read inode {}: {}", inode, failure.to_string());
+      co_return make_error(ErrorCode::kIoError, "cannot read inode {}: {}", to_inode_number(inode),
+                           failure.to_string());
     }
     if (!is_retry) first_fetch_time = get_time();
     if (is_retry && is_missing) co_await sleep_for(timeouts::kRetryDelay);

@@ -6,6 +6,7 @@
 #include "client/lock_table.h"
 #include "client/open_file_table.h"
 #include "cluster/client_statistics.h"
+#include "common/inode_number.h"
 #include "common/timeouts.h"
 
 namespace dcfs {
@@ -352,7 +353,8 @@ Task<Status> FileSystem::close(FileHandle handle) {
 Task<Result<std::string>> FileSystem::get_extended_attribute(InodeId inode, std::string name) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await components_->metadata.get_extended_attributes(inode, name));
   if (response.entries().empty()) {
-    co_return make_error(ErrorCode::kNoAttribute, "inode {} has no extended attribute '{}'", inode, name);
+    co_return make_error(ErrorCode::kNoAttribute, "inode {} has no extended attribute '{}'", to_inode_number(inode),
+                         name);
   }
   co_return response.entries(0).value();
 }

@@ -1,12 +1,14 @@
 #include "client/lock_table.h"
 
+#include "common/inode_number.h"
 #include "common/timeouts.h"
 
 namespace dcfs::client {
 namespace {
 
 Status make_lock_loss_error(InodeId inode) {
-  return make_error(ErrorCode::kIoError, "the caller has lost a lock on inode {}, and must close that file", inode);
+  return make_error(ErrorCode::kIoError, "the caller has lost a lock on inode {}, and must close that file",
+                    to_inode_number(inode));
 }
 
 }  // namespace
@@ -57,7 +59,8 @@ Task<LockTable::LockResult> LockTable::send_request(proto::SetLock::Request requ
     locks.may_have_other_locks |= !result.is_ok() || fencing_count != session.get_fencing_count();
     DCFS_CO_ASSIGN_OR_RETURN(response, std::move(result));
     if (incarnation != session.get_incarnation()) {
-      co_return make_error(ErrorCode::kIoError, "the session ended while it locked inode {}", request.inode_id());
+      co_return make_error(ErrorCode::kIoError, "the session ended while it locked inode {}",
+                           to_inode_number(request.inode_id()));
     }
   }
 
@@ -81,7 +84,7 @@ Task<Status> LockTable::wait_for_process_lock(proto::SetLock::Request request, u
     if (!response.has_conflict()) co_return Status();
     if (wait.record_conflict(response.holder_chain())) {
       co_return make_error(ErrorCode::kDeadlock, "process {} holds the lock on inode {}, and waits for the caller",
-                           response.conflict().process_id(), request.inode_id());
+                           response.conflict().process_id(), to_inode_number(request.inode_id()));
     }
   }
   co_return make_error(ErrorCode::kInterrupted, "a signal ended the wait for a lock");

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "common/inode_number.h"
+
 namespace dcfs::client {
 namespace {
 
@@ -23,7 +25,8 @@ Result<proto::Attributes> find_changed_attributes(const proto::Changes& changes,
   for (const proto::Attributes& attributes : changes.inodes()) {
     if (attributes.inode_id() == inode) return attributes;
   }
-  return make_error(ErrorCode::kInternal, "the response to a mutation lacks the attributes of inode {}", inode);
+  return make_error(ErrorCode::kInternal, "the response to a mutation lacks the attributes of inode {}",
+                    to_inode_number(inode));
 }
 
 MetadataCache::ContentsUpdate make_entry_update(InodeId directory, const std::string& name, InodeId inode) {
@@ -73,7 +76,8 @@ Task<Result<proto::Attributes>> MetadataClient::lookup_once(InodeId directory, c
       co_return response.inode().attributes();
     }
   }
-  if (*inode == 0) co_return make_error(ErrorCode::kNotFound, "directory {} has no entry '{}'", directory, name);
+  if (*inode == 0)
+    co_return make_error(ErrorCode::kNotFound, "directory {} has no entry '{}'", to_inode_number(directory), name);
   co_return co_await get_attributes(*inode, remote_writes);
 }
 
@@ -188,7 +192,7 @@ Task<Result<ExtentSnapshot>> MetadataClient::get_extents(InodeId inode, Range ra
     const Range covered = Range::from_proto(response.covered());
     if (covered.begin > range.begin || covered.end <= range.begin) {
       co_return make_error(ErrorCode::kInternal, "the extents [{}, {}) of inode {} do not cover offset {}",
-                           covered.begin, covered.end, inode, range.begin);
+                           covered.begin, covered.end, to_inode_number(inode), range.begin);
     }
     ExtentMap extents;
     assign_extents(extents, response.extents());

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "cluster/generation.h"
+#include "common/inode_number.h"
 #include "common/log.h"
 
 namespace dcfs::client {
@@ -70,8 +71,8 @@ Task<Status> OpenFile::check_recovery() {
     co_return Status();
   }
   pipeline.set_last_own_change({});
-  const Status cause =
-      make_error(ErrorCode::kIoError, "the recovery of its shard has undone changes to inode {}", inode);
+  const Status cause = make_error(ErrorCode::kIoError, "the recovery of its shard has undone changes to inode {}",
+                                  to_inode_number(inode));
   DCFS_LOG_WARNING("{}", cause.get_message());
   record_loss(cause);
   co_return Status();

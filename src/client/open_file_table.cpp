@@ -6,6 +6,7 @@
 #include "client/file_leases.h"
 #include "client/scope_exit.h"
 #include "cluster/ownership.h"
+#include "common/inode_number.h"
 #include "common/timeouts.h"
 
 namespace dcfs::client {
@@ -29,7 +30,7 @@ void fail_handles_after_lock_loss(OpenFile& file) {
   file.pages.start_invalidation(file.inode, kWholeFile, LeaseKind::kRead);
   file.pages.start_invalidation_of_writable_pages();
   file.handles.fail_reads_and_writes(
-      make_error(ErrorCode::kIoError, "a lock on inode {} was lost with the session", file.inode));
+      make_error(ErrorCode::kIoError, "a lock on inode {} was lost with the session", to_inode_number(file.inode)));
 }
 
 }  // namespace
@@ -78,12 +79,14 @@ Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags, pro
   if (file->handles.get_count() == 0 && !is_retained) {
     DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes,
                              co_await context_.metadata.get_attributes(inode, RemoteWrites::kIgnored));
-    if (S_ISDIR(attributes.mode())) co_return make_error(ErrorCode::kIsDirectory, "inode {} is a directory", inode);
+    if (S_ISDIR(attributes.mode()))
+      co_return make_error(ErrorCode::kIsDirectory, "inode {} is a directory", to_inode_number(inode));
     if (!S_ISREG(attributes.mode())) {
-      co_return make_error(ErrorCode::kInvalidArgument, "inode {} is not a regular file", inode);
+      co_return make_error(ErrorCode::kInvalidArgument, "inode {} is not a regular file", to_inode_number(inode));
     }
     if (attributes.link_count() == 0) {
-      if (!flags.may_be_unlinked) co_return make_error(ErrorCode::kStaleInode, "inode {} was unlinked", inode);
+      if (!flags.may_be_unlinked)
+        co_return make_error(ErrorCode::kStaleInode, "inode {} was unlinked", to_inode_number(inode));
       // A purge waits only for a renewal after the unlink, and the other client may close the file at any time.
       DCFS_CO_RETURN_IF_ERROR(co_await file->session.wait_until_listed(inode));
     }

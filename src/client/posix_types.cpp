@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <climits>
 
+#include "common/inode_number.h"
+
 namespace dcfs {
 namespace {
 
@@ -26,7 +28,7 @@ timespec convert_to_timespec(int64_t nanoseconds) {
 
 struct stat make_stat(const proto::Attributes& attributes) {
   struct stat status{};
-  status.st_ino = attributes.inode_id();
+  status.st_ino = to_inode_number(attributes.inode_id());
   status.st_mode = attributes.mode();
   status.st_nlink = attributes.link_count();
   status.st_uid = attributes.user_id();

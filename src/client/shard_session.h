@@ -8,6 +8,7 @@
 #include "client/pending_requests.h"
 #include "cluster/cluster_client.h"
 #include "cluster/stall_detector.h"
+#include "common/inode_number.h"
 #include "proto/metadata.pb.h"
 
 namespace dcfs::client {
@@ -203,6 +204,7 @@ class ShardSession {
     auto response = co_await context_.cluster.call_leader<Method>(get_raft_group_of_shard(shard_), std::move(request),
                                                                   timeout, /*attempt_timeout=*/timeout);
     if (response.get_code() == ErrorCode::kSessionClosed && id == id_) mark_fenced();
+    if (!response.is_ok()) co_return convert_inode_ids(response.get_status());
     co_return response;
   }
 

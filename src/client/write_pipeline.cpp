@@ -1,6 +1,7 @@
 #include "client/write_pipeline.h"
 
 #include "cluster/attribute_changes.h"
+#include "common/inode_number.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 
@@ -368,7 +369,8 @@ void WritePipeline::discard(const Status& cause) {
   unregister_buffer();
 
   const ErrorCode code = cause.get_code() == ErrorCode::kNoSpace ? ErrorCode::kNoSpace : ErrorCode::kIoError;
-  last_loss_ = make_error(code, "buffered writes to inode {} were lost: {}", inode_, cause.to_string());
+  last_loss_ =
+      make_error(code, "buffered writes to inode {} were lost: {}", to_inode_number(inode_), cause.to_string());
   ++loss_count_;
   DCFS_LOG_WARNING("{}", last_loss_.get_message());
   handle_loss_(last_loss_);

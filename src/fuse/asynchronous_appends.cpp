@@ -1,5 +1,6 @@
 #include "fuse/asynchronous_appends.h"
 
+#include "common/inode_number.h"
 #include "fuse/submitted_writes.h"
 
 namespace dcfs::fuse {
@@ -48,8 +49,8 @@ Task<Result<bool>> AsynchronousAppends::Write::detect_append(const Transfer& tra
     } else if (is_unknown && transfer.offset >= last->next_offset) {
       last = Append{.thread_id = transfer.thread_id,
                     .status = make_error(ErrorCode::kIoError,
-                                         "cannot tell whether the write at offset {} of inode {:#x} has RWF_APPEND",
-                                         transfer.offset, transfer.inode)};
+                                         "cannot tell whether the write at offset {} of inode {} has RWF_APPEND",
+                                         transfer.offset, to_inode_number(transfer.inode))};
     } else {
       if (last && !last->may_continue) last.reset();
       may_next_proceed_.set(true);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/file_write.h"
+#include "common/inode_number.h"
 #include "fuse/call_classifier.h"
 #include "fuse/call_end_detector.h"
 
@@ -183,7 +184,8 @@ Task<Result<BufferChain>> CutCalls::read(FileHandle handle, uint64_t offset, uin
     if (get_total_size(rest) < old_head.size() ||
         flatten_chain(slice_chain(rest, 0, old_head.size())).get_string_view() != old_head.get_string_view()) {
       co_return make_error(ErrorCode::kIoError,
-                           "the block at offset {} of inode {} has changed between two parts of a read", begin, inode);
+                           "the block at offset {} of inode {} has changed between two parts of a read", begin,
+                           to_inode_number(inode));
     }
     rest.insert(rest.begin(), data.begin(), data.end());
     const uint64_t request_end = old_head.size() + length;

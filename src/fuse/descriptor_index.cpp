@@ -10,7 +10,7 @@ std::optional<ProcessDescriptor> DescriptorIndex::find_descriptor(
     const std::function<bool(ProcessDescriptor)>& is_accepted) {
   for (const Clock::time_point min_scan_time : {Clock::time_point::min(), start_time}) {
     for (const ProcessDescriptor descriptor : list_candidates(process_id, inode, min_scan_time)) {
-      if (get_inode_number(descriptor) == inode && is_accepted(descriptor)) return descriptor;
+      if (get_inode_id(descriptor) == inode && is_accepted(descriptor)) return descriptor;
     }
   }
   return std::nullopt;

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "common/inode_number.h"
 #include "fuse/authorizer.h"
 
 namespace dcfs::fuse {
@@ -28,7 +29,7 @@ Task<Status> DirectoryOperations::read(Request& request, NodeId node, size_t cap
   size_t size = 0;
   for (const Entry& entry : std::span(listing->page).subspan(first_index)) {
     struct stat status{};
-    status.st_ino = entry.inode;
+    status.st_ino = to_inode_number(entry.inode);
     status.st_mode = entry.file_type;
     const std::string name(listing->positions.find_name(entry.position).value_or(""));
     const size_t entry_size = fuse_add_direntry(request.get_native(), reply.data() + size, capacity - size,

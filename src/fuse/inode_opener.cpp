@@ -6,6 +6,8 @@
 #include <array>
 #include <set>
 
+#include "common/inode_number.h"
+
 namespace dcfs::fuse {
 namespace {
 
@@ -63,7 +65,8 @@ UniqueDescriptor InodeOpener::try_open_link(ProcessDescriptor descriptor) const 
 bool InodeOpener::is_inode(const UniqueDescriptor& file) const {
   struct statx status{};
   return ::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) == 0 &&
-         makedev(status.stx_dev_major, status.stx_dev_minor) == mount_point_.get_device() && status.stx_ino == inode_;
+         makedev(status.stx_dev_major, status.stx_dev_minor) == mount_point_.get_device() &&
+         status.stx_ino == to_inode_number(inode_);
 }
 
 }  // namespace dcfs::fuse

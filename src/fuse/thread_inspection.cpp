@@ -18,6 +18,7 @@
 #include <sstream>
 
 #include "common/files.h"
+#include "common/inode_number.h"
 
 namespace dcfs::fuse {
 namespace {
@@ -189,7 +190,7 @@ std::map<InodeId, std::vector<ThreadDescriptor>> list_open_fuse_files(uint64_t t
         flags != nullptr && (std::strtoul(flags, nullptr, 8) & O_PATH))
       continue;
     const ThreadDescriptor descriptor{thread_id, parse_decimal(entry->path().filename().c_str())};
-    std::vector<ThreadDescriptor>& others = files[parse_decimal(inode)];
+    std::vector<ThreadDescriptor>& others = files[to_inode_id(parse_decimal(inode))];
     if (std::ranges::none_of(others, std::bind_front(&ThreadDescriptor::shares_description, descriptor))) {
       others.push_back(descriptor);
     }
@@ -197,12 +198,12 @@ std::map<InodeId, std::vector<ThreadDescriptor>> list_open_fuse_files(uint64_t t
   return files;
 }
 
-std::optional<InodeId> get_inode_number(ProcessDescriptor descriptor) {
+std::optional<InodeId> get_inode_id(ProcessDescriptor descriptor) {
   const std::string text = read_descriptor_info(descriptor);
   const char* number = find_field(text, "\nino:");
   const char* flags = find_field(text, "\nflags:");
   if (number == nullptr || flags == nullptr || (std::strtoul(flags, nullptr, 8) & O_PATH)) return std::nullopt;
-  return parse_decimal(number);
+  return to_inode_id(parse_decimal(number));
 }
 
 std::multimap<InodeId, int> list_descriptors(uint32_t process_id) {
@@ -211,8 +212,7 @@ std::multimap<InodeId, int> list_descriptors(uint32_t process_id) {
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", process_id), error), end; entry != end;
        entry.increment(error)) {
     const int number = static_cast<int>(parse_decimal(entry->path().filename().c_str()));
-    if (const std::optional<InodeId> inode = get_inode_number({process_id, number}))
-      descriptors.emplace(*inode, number);
+    if (const std::optional<InodeId> inode = get_inode_id({process_id, number})) descriptors.emplace(*inode, number);
   }
   return descriptors;
 }
@@ -344,7 +344,8 @@ std::optional<uint64_t> get_call_offset(uint64_t thread_id, const TransferCall& 
   const std::string text = read_thread_file(thread_id, fmt::format("fdinfo/{}", call.descriptor));
   const char* position = find_field(text, "pos:");
   const char* inode_number = find_field(text, "\nino:");  // From Linux 5.14.
-  if (position == nullptr || (inode_number != nullptr && parse_decimal(inode_number) != inode)) return std::nullopt;
+  if (position == nullptr || (inode_number != nullptr && parse_decimal(inode_number) != to_inode_number(inode)))
+    return std::nullopt;
   return call.offset.value_or(parse_decimal(position));
 }
 

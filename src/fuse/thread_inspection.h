@@ -71,7 +71,7 @@ struct ProcessDescriptor {
 
 // These three need the same right. They take no lock of the process, and do not compare the device. A descriptor with
 // O_PATH has no number.
-std::optional<InodeId> get_inode_number(ProcessDescriptor descriptor);
+std::optional<InodeId> get_inode_id(ProcessDescriptor descriptor);
 std::multimap<InodeId, int> list_descriptors(uint32_t process_id);
 // True for a lease from F_SETLEASE.
 bool has_lease(ProcessDescriptor descriptor);

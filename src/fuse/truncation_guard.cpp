@@ -1,6 +1,7 @@
 #include "fuse/truncation_guard.h"
 
 #include "cluster/ownership.h"
+#include "common/inode_number.h"
 #include "fuse/call_classifier.h"
 
 namespace dcfs::fuse {
@@ -22,8 +23,8 @@ Task<Status> TruncationGuard::check_attribute_change(InodeId inode, pid_t thread
   // An earlier call may have read the attribute. io_uring truncates only on its workers.
   if (!truncates_through_handle || (is_announced && !co_await is_submitting_io(thread, workers))) co_return {};
   co_return make_error(ErrorCode::kIoError,
-                       "refused the kernel's truncation of inode {:#x} after a failed asynchronous write of thread {}",
-                       inode, thread);
+                       "refused the kernel's truncation of inode {} after a failed asynchronous write of thread {}",
+                       to_inode_number(inode), thread);
 }
 
 }  // namespace dcfs::fuse

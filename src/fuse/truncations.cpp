@@ -1,5 +1,6 @@
 #include "fuse/truncations.h"
 
+#include "common/inode_number.h"
 #include "fuse/call_classifier.h"
 #include "fuse/call_end_detector.h"
 
@@ -52,7 +53,7 @@ Task<Result<proto::Attributes>> Truncations::truncate(proto::SetAttributes::Requ
   while (background_.contains(inode) && background_.at(inode).shrinks_file && changes.size() > sizes_.get_size(inode)) {
     if (file_system_.is_waiting_for_write_backs(inode)) {
       co_return make_error(ErrorCode::kInterrupted, "an earlier truncation of inode {} waits for its write-backs",
-                           inode);
+                           to_inode_number(inode));
     }
     co_await changed_.wait();
   }

@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "client/posix_types.h"
+#include "common/inode_number.h"
 #include "library/c_api.h"
 #include "library/internal_api.h"
 
@@ -94,6 +95,8 @@ int dcfs_connect(const char* config_path, dcfs_client** client) try {
 }
 
 void dcfs_internal_disconnect_all(void) { library::Connection::disconnect_all(); }
+
+uint64_t dcfs_internal_get_inode_id(uint64_t inode_number) { return to_inode_id(inode_number); }
 
 int dcfs_disconnect(dcfs_client* client) { return delete_object(client); }
 

@@ -1,5 +1,6 @@
 // The C functions that take a file, a directory or a read queue.
 #include "client/posix_types.h"
+#include "common/inode_number.h"
 #include "library/c_api.h"
 
 using namespace dcfs;
@@ -30,7 +31,8 @@ int dcfs_readdir(dcfs_directory* directory, dcfs_directory_entry* entry) {
     DCFS_RETURN_IF_ERROR(check_pointer(entry, "entry"));
     DCFS_ASSIGN_OR_RETURN(const auto* next, directory->read_entry());
     if (next == nullptr) return 0;
-    *entry = {.name = next->name().c_str(), .inode_id = next->inode_id(), .file_type = next->file_type()};
+    *entry = {
+        .name = next->name().c_str(), .inode_id = to_inode_number(next->inode_id()), .file_type = next->file_type()};
     return 1;
   }));
 }

@@ -217,8 +217,8 @@ def test_interrupted_restore_of_one_shard_under_a_backup_taken_under_load(cluste
         is_done.set()
         mover.result()
     names = set(os.listdir(target))
-    source_shard = source.stat().st_ino >> 48
-    assert source_shard != target.stat().st_ino >> 48
+    source_shard, target_shard = ((path.stat().st_ino - 1) % 128 // 2 for path in (source, target))
+    assert source_shard != target_shard
     erase_stores(cluster, list_replica_stores(cluster, 2 - source_shard))
 
     arguments = [DCFS, "metadata", "restore", "--config", cluster.config, backup]

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "admin/recovery/namespace_snapshot.h"
+#include "common/inode_number.h"
 
 namespace dcfs::recovery {
 namespace {
@@ -75,7 +76,7 @@ class NamespaceAuditor {
     } else if (targets.size() != attributes.link_count()) {
       repairs_.push_back({{make_link_count_step(attributes, targets.size())},
                           {},
-                          fmt::format("set the link count of inode {} to {}", id, targets.size())});
+                          fmt::format("set the link count of inode {} to {}", to_inode_number(id), targets.size())});
     }
   }
 
@@ -193,6 +194,6 @@ proto::NamespaceStep make_parent_step(InodeId directory, InodeId parent) {
   return step;
 }
 
-std::string make_lost_name(InodeId inode) { return fmt::format("inode-{}", inode); }
+std::string make_lost_name(InodeId inode) { return fmt::format("inode-{}", to_inode_number(inode)); }
 
 }  // namespace dcfs::recovery

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admin/recovery/namespace_audit.h"
+#include "common/inode_number.h"
 #include "common/timeouts.h"
 
 namespace dcfs::recovery {
@@ -27,8 +28,10 @@ template <typename Method>
 Task<Result<typename Method::Response>> call_shard(ClusterClient& cluster, ShardId shard,
                                                    typename Method::Request request) {
   request.mutable_header()->set_shard_id(shard);
-  return cluster.call_leader<Method>(get_raft_group_of_shard(shard), std::move(request),
-                                     timeouts::kRecoveryStepTimeout);
+  auto response = co_await cluster.call_leader<Method>(get_raft_group_of_shard(shard), std::move(request),
+                                                       timeouts::kRecoveryStepTimeout);
+  if (!response.is_ok()) co_return convert_inode_ids(response.get_status());
+  co_return response;
 }
 
 Task<Result<Findings>> audit_shards(std::span<const RemoteExport> shards) {

@@ -1,6 +1,7 @@
 #include "metadata/leader/compactor.h"
 
 #include "cluster/generation.h"
+#include "common/inode_number.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "metadata/leader/range_rewrite.h"
@@ -74,7 +75,8 @@ Task<> run_pass(RewriteContext& context, InodeId inode_id) {
   const auto record = read_compaction(leadership, inode_id);
   if (!record) co_return;
   const Status status = co_await compact_range(context, inode_id, Range::from_proto(record->pass_range()));
-  if (!status.is_ok()) DCFS_LOG_INFO("cannot compact inode {} now: {}", inode_id, status.to_string());
+  if (!status.is_ok())
+    DCFS_LOG_INFO("cannot compact inode {} now: {}", to_inode_number(inode_id), convert_inode_ids(status).to_string());
   command.mutable_end_compaction_pass()->set_inode_id(inode_id);
   command.mutable_end_compaction_pass()->set_has_failed(!status.is_ok());
   std::ignore = co_await leadership.propose(std::move(command));

@@ -1,5 +1,6 @@
 #include "metadata/leader/revocation.h"
 
+#include "common/inode_number.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "metadata/leader/namespace_plan.h"
@@ -29,7 +30,7 @@ Task<> run_revocation(Leadership& leadership, SessionId session_id, std::shared_
   command.mutable_revoke()->mutable_revocation()->set_kind(kind);
   co_await propose_until_applied(leadership, std::move(command));
   DCFS_LOG_WARNING("shard {} revoked the {} on inode {} from session {} of host {:?}", leadership.shard_id,
-                   describe_kind(kind), inode_id, session_id, session->host_name);
+                   describe_kind(kind), to_inode_number(inode_id), session_id, session->host_name);
   leadership.unreported_revocations[session->host_name].push_back(key);
   if (kind == proto::Revocation::WRITE_LEASES) leadership.size_watches.announce_loss(inode_id);
   session->proposed_revocations.erase(key);
@@ -54,8 +55,8 @@ Task<std::string> describe_file(Leadership& leadership, InodeId file_id) {
     path.insert(0, '/' + found->inode().link().name());
     inode_id = found->inode().link().directory_id();
   }
-  if (path.empty()) co_return fmt::format("inode {}", file_id);
-  co_return fmt::format("{:?} (inode {})", inode_id == kRootInode ? path : "..." + path, file_id);
+  if (path.empty()) co_return fmt::format("inode {}", to_inode_number(file_id));
+  co_return fmt::format("{:?} (inode {})", inode_id == kRootInode ? path : "..." + path, to_inode_number(file_id));
 }
 
 Task<> record_event(Leadership& leadership, std::string host_name, std::vector<RevocationKey> keys) {

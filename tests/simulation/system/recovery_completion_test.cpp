@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/fault_list.h"
+#include "common/inode_number.h"
 #include "proto/monitoring.pb.h"
 #include "simulation/system/recovery_fixture.h"
 
@@ -163,7 +164,7 @@ TEST(RecoveryCompletionTest, ATakenNameInLostAndFoundGetsASuffix) {
   fixture.rename_path(kept + "/file", lost + "/file");
   fixture.make_directory("/lost+found");
   ASSERT_NE(get_owner_shard(fixture.resolve_path("/lost+found")), 1);
-  const std::string taken_path = fmt::format("/lost+found/inode-{}", inode);
+  const std::string taken_path = fmt::format("/lost+found/inode-{}", to_inode_number(inode));
   fixture.write_file(taken_path, 200);
   fixture.erase_replicas(kSecondShard);
 

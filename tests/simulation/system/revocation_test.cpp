@@ -1,4 +1,5 @@
 // Which stalls cost a client its buffered writes, and which cost only time.
+#include "common/inode_number.h"
 #include "proto/manager.pb.h"
 #include "simulation/system/test_client.h"
 
@@ -71,7 +72,7 @@ TEST_F(RevocationTest, AStalledClientLosesOnlyTheFileThatWasNeeded) {
       list_fencing_events(),
       std::vector{fmt::format(R"(a client on host "trainer-7" was fenced because it stalled while another client )"
                               R"(waited: it lost its write lease on "/run/train.log" (inode {}))",
-                              log_.attributes.inode_id())});
+                              to_inode_number(log_.attributes.inode_id()))});
 }
 
 TEST_F(RevocationTest, ARevokedLockCostsNoWritesAndNoOtherLock) {
