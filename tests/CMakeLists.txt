@@ -24,12 +24,13 @@ if(DCFS_SANITIZERS)
 else()
   set(seeds_per_test 10)
 endif()
-# Seed 61 is an expected failure: journal/bugs/second-client-crash-extends-wait.md.
 foreach(index RANGE 19)
   math(EXPR first_seed "1 + ${index} * ${seeds_per_test}")
   add_test(NAME RandomFaults.KeepEveryPromise/${first_seed}
-           COMMAND fault_simulation --first-seed ${first_seed} --seed-count ${seeds_per_test} --expect-late-call 61)
+           COMMAND fault_simulation --first-seed ${first_seed} --seed-count ${seeds_per_test})
 endforeach()
+add_test(NAME RandomFaults.ConsecutiveClientCrashesDelayACallOnlyUntilTheirLeasesEnd
+         COMMAND fault_simulation --consecutive-client-crashes --first-seed 61)
 add_test(NAME RandomFaults.ASeedReplaysExactly COMMAND fault_simulation --check-determinism --seed-count 2 --jobs 2)
 get_directory_property(fault_simulation_tests TESTS)
 # They take longest, so they start first.

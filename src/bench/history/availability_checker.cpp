@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kRecoveryTime = 5s;
 // The shortest wait after which a call may give up, even on a fast clock: that of a read from silent drives.
 constexpr Duration kMinTimeout = 17s;
+// From a client's fault. A new leader repeats the wait for a client that has been silent for under 1 s.
+constexpr Duration kMaxLeaseLifetime = timeouts::kSessionTerm + 1s;
 
 // Whether `operation` may be the kernel's repetition of a request that has timed out. Such an operation gets only
 // timeouts::kFailoverTime more. The earlier failure is checked by itself.
@@ -51,18 +53,39 @@ std::map<std::pair<ClientId, uint64_t>, TimePoint> find_open_times(const History
   return times;
 }
 
+// Returns how long `operation` may wait for the leases of other clients that fail one after the other: one session term
+// for each, but only while the leases of one of them can still be in force.
+Duration get_max_lease_wait(const History& history, const Operation& operation) {
+  std::multimap<TimePoint, TimePoint> intervals;
+  for (const Outage& outage : history.outages) {
+    if (!outage.client || outage.client == operation.client || outage.recall_delay > 0s) continue;
+    const TimePoint begin = std::max(outage.start_time, operation.start_time);
+    const TimePoint end = std::min({outage.start_time + kMaxLeaseLifetime, outage.end_time, operation.end_time});
+    if (begin < end) intervals.emplace(begin, end);
+  }
+  Duration covered_time{};
+  TimePoint covered_end = operation.start_time;
+  for (const auto& [begin, end] : intervals) {
+    covered_time += std::max(end, covered_end) - std::max(begin, covered_end);
+    covered_end = std::max(end, covered_end);
+  }
+  return std::min<Duration>(covered_time, timeouts::kSessionTerm * std::ssize(intervals));
+}
+
 Duration get_latency_limit(const History& history, const Operation& operation, const LatencyLimits& limits) {
-  const Duration limit = operation.is_file_complete ? limits.read : limits.other;
+  if (operation.is_file_complete) return limits.healthy_time + limits.read;
   const auto client_fault_count = std::ranges::count_if(history.outages, [&](const Outage& outage) {
-    return outage.client && !operation.is_file_complete && outage.start_time <= operation.end_time &&
+    return outage.client && outage.start_time <= operation.end_time &&
            outage.start_time >= operation.start_time - limits.client_fault_delay;
   });
   Duration recall_delay{};
   for (const Outage& outage : history.outages) {
-    const bool overlaps = outage.start_time <= operation.end_time && outage.end_time >= operation.start_time;
-    if (overlaps && !operation.is_file_complete) recall_delay += outage.recall_delay;
+    if (outage.start_time <= operation.end_time && outage.end_time >= operation.start_time)
+      recall_delay += outage.recall_delay;
   }
-  return limits.healthy_time + recall_delay + limit + limits.client_fault_delay * client_fault_count;
+  return limits.healthy_time + recall_delay +
+         std::max(limits.other + limits.client_fault_delay * client_fault_count,
+                  get_max_lease_wait(history, operation));
 }
 
 // Returns the time from which the latency of `operation` counts: the end of the last outage that delayed it.

@@ -20,7 +20,7 @@ std::vector<Violation> check_files(const History& history);
 std::vector<Violation> check_namespace(const History& history);
 // Runs only the first search of check_namespace(), so false proves nothing.
 bool has_evident_namespace_order(const History& history);
-// P3: outside of outages no operation fails, and none exceeds its limit, however many faults overlap it.
+// P3: outside of outages no operation fails, and none exceeds its limit, however many server faults overlap it.
 std::vector<Violation> check_availability(const History& history, const LatencyLimits& limits);
 
 // Runs all checks. `has_namespace_order` skips check_namespace().

@@ -584,7 +584,10 @@ void FaultInjector::isolate_client_from_drives() {
 
 void FaultInjector::crash_client() {
   const size_t index = random_.draw_integer(0, workload_.get_client_count() - 1);
-  if (interrupted_clients_.contains(index)) return;
+  if (!interrupted_clients_.contains(index)) replace_client(index);
+}
+
+void FaultInjector::replace_client(size_t index) {
   const history::ClientId id = workload_.get_client(index).get_id();
   record_fault(fmt::format("crash of client {}", id));
   history_.outages.push_back({.client = id, .start_time = simulator_.get_time(), .may_fail_operations = true});

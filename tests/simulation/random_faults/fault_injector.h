@@ -23,6 +23,9 @@ class FaultInjector {
 
   // Runs the simulation: begins faults for `duration`, and returns once the last of them has ended.
   void inject_faults(Duration duration);
+  // Crashes a client while a call waits for the leases of another crashed one. The shard's leader then changes, and the
+  // new one waits for the later client.
+  void inject_consecutive_client_crashes();
   // Crashes two failure domains for the duration of `function`. Requires a fully recovered cluster.
   void run_without_two_domains(const std::function<void()>& function);
   const FaultBudget& get_budget() const { return budget_; }
@@ -82,6 +85,7 @@ class FaultInjector {
   void poll_burst(history::Outage outage, const std::function<void()>& on_end);
   // Calls `set_interrupted` with true for a client that is not yet interrupted, and later with false.
   void interrupt_client(const std::function<void(SimulatedClient&, bool)>& set_interrupted, Duration recall_delay = 0s);
+  void replace_client(size_t index);
 
   void crash_servers();
   void pause_servers();

@@ -28,7 +28,6 @@ struct Options {
   uint32_t job_count = 1;
   RunOptions run;
   bool check_determinism = false;
-  std::vector<uint64_t> late_seeds;
 };
 
 // Returns whether the seed passed.
@@ -46,9 +45,6 @@ bool run_seed(uint64_t seed, const Options& options) {
   if (!report.failures.empty()) text += fmt::format("  {}\n", fmt::join(report.fault_events, "\n  "));
   std::fputs(text.c_str(), stdout);
   std::fflush(stdout);
-  if (std::ranges::count(options.late_seeds, seed) > 0) {
-    return report.failures.size() == 1 && report.failures.front().starts_with("P3: a latency");
-  }
   return report.failures.empty();
 }
 
@@ -101,7 +97,8 @@ int main(int argc, char** argv) {
   app.add_option("--faults", options.run.required_faults, "Fault types that every seed uses often, besides its own")
       ->delimiter(',')
       ->check(CLI::IsMember(dcfs::faults::FaultInjector::list_fault_names()));
-  app.add_option("--expect-late-call", options.late_seeds, "Seeds whose only failure must be one call's latency");
+  app.add_flag("--consecutive-client-crashes", options.run.has_consecutive_client_crashes,
+               "Instead of random faults, crash clients in turn and then change a shard's leader");
   app.add_flag("--check-determinism", options.check_determinism, "Run each seed twice and compare the traces");
   CLI11_PARSE(app, argc, argv);
 

@@ -162,7 +162,11 @@ RunReport run_simulation(uint64_t seed, const RunOptions& run_options) {
   FaultInjector injector(cluster, options, workload, recorder.get_history(), random.draw_seed(),
                          run_options.required_faults);
 
-  injector.inject_faults(std::chrono::seconds(run_options.fault_seconds));
+  if (run_options.has_consecutive_client_crashes) {
+    injector.inject_consecutive_client_crashes();
+  } else {
+    injector.inject_faults(std::chrono::seconds(run_options.fault_seconds));
+  }
   const Status recovery = verify_recovery(cluster, workload, injector);
   report.failures = injector.get_failures();
   for (const history::Violation& violation : history::check_history(recorder.get_history())) {

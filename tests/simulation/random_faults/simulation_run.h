@@ -12,6 +12,7 @@ struct RunOptions {
   uint32_t fault_seconds = 45;
   uint32_t server_count = 0;  // 0 draws it.
   std::set<std::string> required_faults;
+  bool has_consecutive_client_crashes = false;  // They replace the random faults.
 };
 
 struct RunReport {

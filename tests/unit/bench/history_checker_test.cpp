@@ -287,5 +287,20 @@ TEST_F(HistoryCheckerTest, TheLatencyLimitAppliesOnceHoweverManyOutagesOfOtherCl
   expect_violation("latency");
 }
 
+TEST_F(HistoryCheckerTest, OnlyConsecutiveClientFaultsExtendTheLatencyLimit) {
+  const auto is_late = [this](int latency_ms, const std::vector<Duration>& crash_times) {
+    history = {};
+    add(1, 500, 500 + latency_ms, {.type = kSync});
+    for (const Duration time : crash_times) {
+      history.outages.push_back({.client = 2 + history.outages.size(), .start_time = TimePoint(time)});
+    }
+    return !check_availability(history, {}).empty();
+  };
+  EXPECT_TRUE(is_late(5600, {2600ms}));
+  EXPECT_TRUE(is_late(5600, {1s, 1s}));
+  EXPECT_FALSE(is_late(5730, {0s, 2600ms}));
+  EXPECT_TRUE(is_late(6600, {0s, 2600ms}));
+}
+
 }  // namespace
 }  // namespace dcfs::history
