@@ -13,11 +13,14 @@ That first applied only to one that was opened empty. The tester of the last fix
 A small bad range that is not remapped passed unnoticed, because the repair is written elsewhere, and corrupted the next piece there (found by reading, and then reproduced).
 An open drive now remembers the blocks of its corrupt pieces, and reads back each piece that it writes to them.
 
+A client's write was still acknowledged if its read-back failed, so a synced file did not survive two more losses. Likewise, a slot moved to such a drive, and its intact source was
+deleted. Both writes now fail. A member's own repair does not, because that would fail the task for the group's other slots too.
+
 **Cost.** One read for each repair of a corrupt piece, for each later piece in its blocks, and for the first writes after a start. One optional field in the heartbeat. Where probation has no effect, the cluster stays `degraded` and repeats the repairs.
 
-**Limits.** A client's write is acknowledged even if its read-back fails, and is then a damaged piece. A restart forgets the bad blocks, so a drive that can read its first write
+**Limits.** A restart forgets the bad blocks, so a drive that can read its first write
 can get corrupt pieces again, which readers and the scrub find. Storing the blocks would change the drive format.
 The probation of an emptied drive lasts until its server restarts, even if the fault has ended, and counts towards the limit of probations. That was left as it is: the status says to replace the drive.
 
-**Tests.** `LatentDamageTest`: `ADriveThatCannotReadBackItsRepairsIsEmptiedBeforeTheClusterIsHealthy`, `AnUnreadableDriveIsNotRefilledAfterARestartDuringItsProbation` and
-`ABadRangeThatIsNotRemappedLeavesNoNewPieceCorrupt`.
+**Tests.** `LatentDamageTest`: `ADriveThatCannotReadBackItsRepairsIsEmptiedBeforeTheClusterIsHealthy`, `AnUnreadableDriveIsNotRefilledAfterARestartDuringItsProbation`,
+`AWriteThatCannotBeReadBackIsNotAcknowledged`, `ASlotDoesNotMoveToADriveThatCannotReadItBack` and `ABadRangeThatIsNotRemappedLeavesNoNewPieceCorrupt`.

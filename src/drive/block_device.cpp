@@ -22,13 +22,13 @@ namespace {
 FileOperation make_transfer(FileOperation::Kind kind, uint64_t offset, BufferChain buffers) {
   if (buffers.size() > IOV_MAX) buffers.resize(IOV_MAX);
   FileOperation operation{kind, offset, std::move(buffers)};
-  for (const Buffer& buffer : operation.buffers) {
-    // tmpfs accepts unaligned direct I/O, and would hide the error.
-    DCFS_CHECK((offset | buffer.size() | reinterpret_cast<uintptr_t>(buffer.data())) % kBlockSize == 0);
-    operation.vectors.push_back({buffer.data(), buffer.size()});
-  }
+  for (const Buffer& buffer : operation.buffers) operation.vectors.push_back({buffer.data(), buffer.size()});
   return operation;
 }
+
+// Before Linux 6.14, direct I/O can complete with EAGAIN while the device's queue is full. ECANCELED means that the
+// kernel could not start a worker.
+bool is_transient_failure(int64_t result) { return result == -EAGAIN || result == -EINTR || result == -ECANCELED; }
 
 class FileDevice final : public BlockDevice {
  public:
@@ -137,11 +137,20 @@ class FileDevice final : public BlockDevice {
     return sync_directory(std::filesystem::absolute(path_).parent_path());
   }
 
+  // An operation that fails transiently without end counts as hung, like one that never completes.
   Task<int64_t> execute(FileOperation operation) {
-    const auto shared_operation = std::make_shared<FileOperation>(std::move(operation));
-    ring_->start_operation(shared_operation);
-    const CancellationGuard guard{*this, shared_operation};
-    co_return co_await shared_operation->result.wait();
+    while (true) {
+      const auto shared_operation = std::make_shared<FileOperation>(std::move(operation));
+      ring_->start_operation(shared_operation);
+      const CancellationGuard guard{*this, shared_operation};
+      const int64_t result = co_await shared_operation->result.wait();
+      if (!is_transient_failure(result)) co_return result;
+      if (shared_operation->is_retry) co_await sleep_for(IoRing::kRetryDelay);
+      operation = *shared_operation;
+      operation.result = {};
+      operation.start_time = get_time();
+      operation.is_retry = true;
+    }
   }
 
   // Not every file system supports it, and a write reports any other error.
@@ -156,22 +165,25 @@ class FileDevice final : public BlockDevice {
   Task<Status> transfer(FileOperation::Kind kind, uint64_t offset, BufferChain buffers) {
     const std::string_view action = kind == FileOperation::Kind::kRead ? "read" : "write";
     const uint64_t length = get_total_size(buffers);
+    // tmpfs accepts unaligned direct I/O, and would hide the error.
+    for (const Buffer& buffer : buffers) {
+      DCFS_CHECK((offset | buffer.size() | reinterpret_cast<uintptr_t>(buffer.data())) % kBlockSize == 0);
+    }
     for (uint64_t position = 0; position < length;) {
       const int64_t result =
           co_await execute(make_transfer(kind, offset + position, slice_chain(buffers, position, length - position)));
-      if (result == -EINTR) continue;
       if (result < 0) {
         const Status error = make_file_error(static_cast<int>(-result), action);
         const bool lacks_space = kind == FileOperation::Kind::kWrite && (result == -ENOSPC || result == -EDQUOT);
         co_return lacks_space ? Status(ErrorCode::kNoSpace, error.get_message()) : error;
       }
-      // A short transfer continues at a block boundary. One that moves no whole block has reached the end of the file.
-      const uint64_t transferred_length = align_down(result, kBlockSize);
-      if (transferred_length == 0) {
+      if (result == 0) {
         co_return make_error(ErrorCode::kIoError, "cannot {} the drive {}: short transfer at offset {}", action,
                              path_.native(), offset + position);
       }
-      position += transferred_length;
+      // A short transfer continues at a block boundary if it has passed one.
+      const uint64_t boundary = align_down(position + result, kBlockSize);
+      position = boundary > position ? boundary : position + result;
     }
     co_return Status();
   }

@@ -16,7 +16,6 @@ namespace {
 // The queues are small, because they count against RLIMIT_MEMLOCK. The kernel keeps completions that overflow.
 constexpr unsigned kSubmissionQueueSize = 32;
 constexpr unsigned kCompletionQueueSize = 128;
-constexpr Duration kSubmissionRetryDelay = 1ms;
 // Closing blocks the thread only for operations that are younger than this. A drive is closed for hanging only
 // when its oldest operation is far older, so that never blocks.
 constexpr Duration kCloseTimeout = 1s;
@@ -40,6 +39,7 @@ void prepare_entry(io_uring_sqe* entry, int descriptor, const FileOperation& ope
           static_cast<off_t>(operation.offset), static_cast<off_t>(operation.length));
       break;
   }
+  if (operation.is_retry) io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
 }
 
 }  // namespace
@@ -131,7 +131,7 @@ Task<> IoRing::run_submission_loop() {
     // Entries that the kernel does not accept, for lack of memory, stay queued.
     const bool has_progressed = io_uring_submit(ring) > 0;
     kernel_->reap_completions();
-    if (!has_progressed) co_await sleep_for(kSubmissionRetryDelay);
+    if (!has_progressed) co_await sleep_for(kRetryDelay);
   }
 }
 

@@ -24,13 +24,17 @@ struct FileOperation {
   std::vector<iovec> vectors;  // Point into `buffers`.
   Future<int64_t> result;      // A byte count, or a negated errno.
   TimePoint start_time = get_time();
-  uint64_t length = 0;  // For kAllocate and kDiscard.
+  uint64_t length = 0;    // For kAllocate and kDiscard.
+  bool is_retry = false;  // A worker of the kernel runs it, which may block.
 };
 
 // An open file with its own io_uring, so that a file that hangs delays no other. It does not limit the operations in
 // flight: that is the scheduler's task.
 class IoRing {
  public:
+  // Between attempts for which the kernel lacks resources.
+  static constexpr Duration kRetryDelay = 1ms;
+
   static Result<std::unique_ptr<IoRing>> create(UniqueDescriptor file);
 
   // Unlocks and closes the file once the kernel has completed every operation. If the file hangs, that happens later,

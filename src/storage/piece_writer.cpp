@@ -16,6 +16,15 @@ Task<Status> compare_with_stored_piece(PieceStore& store, const PieceWrite& writ
   co_return make_error(ErrorCode::kAlreadyExists, "the drive holds a different piece of stripe {}", write.stripe);
 }
 
+// Stores the piece, and returns an error if the drive has then failed to read it back.
+Task<Status> write_intact_piece(LocalDrive& drive, PieceWrite write, IoOrigin origin) {
+  const PieceKey key = write.get_key();
+  DCFS_CO_RETURN_IF_ERROR(co_await drive.write_piece(
+      key, write.layout, {std::move(write.piece.data), std::move(write.piece.checksums)}, origin));
+  if (!drive.get_usage().is_damaged(key)) co_return Status();
+  co_return make_error(ErrorCode::kCorruption, "the drive cannot read back its piece of stripe {}", write.stripe);
+}
+
 }  // namespace
 
 Result<PieceWrite> parse_piece_write(proto::WritePiece::Request request, Buffer payload) {
@@ -58,13 +67,12 @@ Task<Status> PieceWriter::write_new_piece(PieceWrite write, IoOrigin origin) {
   // Nothing suspends between this check and the admission, so a seal either refuses the write or waits for it.
   DCFS_CO_RETURN_IF_ERROR(check_new_piece(write, drive->get_store()));
   const PieceKey key = write.get_key();
-  if (drive->get_store().find_piece(key)) co_return co_await compare_with_stored_piece(drive->get_store(), write);
   if (drive->get_usage().is_damaged(key)) {
-    co_return make_error(ErrorCode::kAlreadyExists, "stripe {} is already committed", write.stripe);
+    co_return make_error(ErrorCode::kAlreadyExists, "the drive's piece of stripe {} is already damaged", write.stripe);
   }
+  if (drive->get_store().find_piece(key)) co_return co_await compare_with_stored_piece(drive->get_store(), write);
   garbage_collector_.schedule_piece(write.drive, key);
-  co_return co_await drive->write_piece(key, write.layout,
-                                        {std::move(write.piece.data), std::move(write.piece.checksums)}, origin);
+  co_return co_await write_intact_piece(*drive, std::move(write), origin);
 }
 
 Task<Status> PieceWriter::write_rebuilt_piece(PieceWrite write, TrafficClass traffic_class) {
@@ -75,6 +83,10 @@ Task<Status> PieceWriter::write_rebuilt_piece(PieceWrite write, TrafficClass tra
                          key.slot.slot, write.group);
   }
   garbage_collector_.schedule_slot({write.drive, key.slot});
+  if (!is_member(cluster_.get_map(), {write.drive, key.slot})) {
+    co_return co_await write_intact_piece(*drive, std::move(write), traffic_class);
+  }
+  // A member reports an unreadable piece as damaged. An error would also fail the task for the group's other slots.
   co_return co_await drive->write_piece(key, write.layout,
                                         {std::move(write.piece.data), std::move(write.piece.checksums)}, traffic_class);
 }

@@ -29,6 +29,7 @@ class PieceWriter {
   PieceWriter(ClusterClient& cluster, DriveSet& drives, GarbageCollector& garbage_collector);
 
   // Stores a client's piece on a member. Repeating a write succeeds, but different data gets kAlreadyExists.
+  // A piece that the drive fails to read back gets kCorruption, as does a rebuilt one on a drive that is no member yet.
   Task<Status> write_new_piece(PieceWrite write, IoOrigin origin);
   // Stores or replaces a piece on the destination of the task at `write.group_version`.
   Task<Status> write_rebuilt_piece(PieceWrite write, TrafficClass traffic_class);

@@ -65,6 +65,11 @@ class LatentDamageTest : public testing::Test, public OperationsFixture {
     get_drive(server).flip_bit((1 + bounds.tail.sequence % superblock->geometry.journal_block_count) * kBlockSize + 50);
   }
 
+  void make_pieces_unreadable(ServerId server) {
+    const drive::Extent area = drive::create_superblock({"", 0, 1}, kDriveSize / kBlockSize)->geometry.get_data_area();
+    get_drive(server).set_unreadable_range(area.first_block * kBlockSize, area.get_end_block() * kBlockSize);
+  }
+
   CheckReport run_fsck() {
     SimulatedClient& client = cluster.add_unconnected_client(Role::kAdministrator);
     EXPECT_TRUE(cluster.run(client, [&] { return client.cluster->wait_for_map(1min); }).is_ok());
@@ -107,8 +112,7 @@ TEST_F(LatentDamageTest, TheScrubAndFsckRepairJournalsWithoutFailingADrive) {
 
 TEST_F(LatentDamageTest, ADriveThatCannotReadBackItsRepairsIsEmptiedBeforeTheClusterIsHealthy) {
   write_files(12, 8 * kMiB);
-  const drive::Extent area = drive::create_superblock({"", 0, 1}, kDriveSize / kBlockSize)->geometry.get_data_area();
-  get_drive(11).set_unreadable_range(area.first_block * kBlockSize, area.get_end_block() * kBlockSize);
+  make_pieces_unreadable(11);
   EXPECT_GT(run_fsck().corrupt_piece_count, 0);
   run_for(2s);
   ASSERT_TRUE(cluster.wait_until_healthy());
@@ -131,8 +135,7 @@ TEST_F(LatentDamageTest, ADriveThatCannotReadBackItsRepairsIsEmptiedBeforeTheClu
 
 TEST_F(LatentDamageTest, AnUnreadableDriveIsNotRefilledAfterARestartDuringItsProbation) {
   write_files(12, 8 * kMiB);
-  const drive::Extent area = drive::create_superblock({"", 0, 1}, kDriveSize / kBlockSize)->geometry.get_data_area();
-  get_drive(11).set_unreadable_range(area.first_block * kBlockSize, area.get_end_block() * kBlockSize);
+  make_pieces_unreadable(11);
   EXPECT_GT(run_fsck().corrupt_piece_count, 0);
   run_for(2s);
   ASSERT_TRUE(cluster.wait_until_healthy());
@@ -145,6 +148,35 @@ TEST_F(LatentDamageTest, AnUnreadableDriveIsNotRefilledAfterARestartDuringItsPro
   ASSERT_TRUE(cluster.wait_until_healthy());
   for (const ServerId id : {0, 1}) cluster.crash_server(id);
   EXPECT_THAT(list_unreadable_files(), IsEmpty());
+}
+
+TEST_F(LatentDamageTest, AWriteThatCannotBeReadBackIsNotAcknowledged) {
+  run_for(10s);
+  cluster.crash_server(11);
+  cluster.start_server(11);
+  run_for(2s);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  make_pieces_unreadable(11);
+  TestClient client(cluster);
+  const Buffer data = make_test_data(24 * kMiB, 0);
+  ASSERT_TRUE(client.run([&](FileSystem& files) { return write_file(files, kRootInode, "file", data); }).is_ok());
+  for (const ServerId id : {0, 1}) cluster.wipe_server(id);
+  const auto contents = TestClient(cluster).run([](FileSystem& files) { return read_file(files, kRootInode, "file"); });
+  ASSERT_EQ(contents.get_status().get_message(), "");
+  EXPECT_TRUE(contents->get_string_view() == data.get_string_view());
+}
+
+TEST_F(LatentDamageTest, ASlotDoesNotMoveToADriveThatCannotReadItBack) {
+  write_files(12, 8 * kMiB);
+  cluster.crash_server(11);
+  ASSERT_TRUE(cluster.wait_for_server_state(11, proto::OUT));
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  make_pieces_unreadable(11);
+  cluster.start_server(11);
+  run_for(5s);
+  const auto has_lost_piece = [](const ClusterStatus::Response& status) { return status.one_piece_lost_count() > 0; };
+  EXPECT_FALSE(cluster.wait_for_status(has_lost_piece, 6min));
+  EXPECT_TRUE(get_status().servers(11).drives(0).is_on_probation());
 }
 
 TEST_F(LatentDamageTest, ABadRangeThatIsNotRemappedLeavesNoNewPieceCorrupt) {
