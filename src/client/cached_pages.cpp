@@ -42,7 +42,7 @@ bool CachedPages::Read::try_finish() {
   const std::optional<LeaseKind> lease = std::exchange(lease_, std::nullopt);
   if (!lease || !pages_.sessions_.get_session(inode_).is_valid()) return false;
   file_.get_pages(*lease).add(range_);
-  if (lease == LeaseKind::kWrite) file_.writable_pages.add(range_);
+  if (lease == LeaseKind::kWrite && pages_.kernel_->can_dirty_pages()) file_.writable_pages.add(range_);
   return true;
 }
 

@@ -12,6 +12,8 @@ class KernelCache {
  public:
   virtual ~KernelCache() = default;
 
+  // False if the kernel refuses writable shared mappings.
+  virtual bool can_dirty_pages() const { return true; }
   // Drops the pages that overlap `range`. If they `may_be_dirty`, it returns only after their FileSystem::write_back().
   // It also waits for any FileSystem::read_pages() in `range`, whose pages are locked.
   virtual Task<> invalidate_pages(InodeId inode, Range range, bool may_be_dirty) = 0;

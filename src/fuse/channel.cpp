@@ -77,6 +77,7 @@ Result<std::unique_ptr<Channel>> Channel::mount(const std::filesystem::path& mou
 
 Status Channel::start_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options,
                               const fuse_lowlevel_ops& operations) {
+  can_map_direct_io_files_ = !fuse_options.refuses_writable_mappings;
   std::string program = "dcfs";
   std::string options = fmt::format("-o{},max_read={}", fuse_options.libfuse_options, max_io_size_);
   std::array argument_values{program.data(), options.data()};
@@ -141,7 +142,7 @@ void Channel::amend_reply(ReplyKind kind, iovec reply) const {
     auto& init = *static_cast<fuse_init_out*>(reply.iov_base);
     init.max_pages = max_page_count_;
     init.flags |= FUSE_MAX_PAGES | FUSE_INIT_EXT;
-    init.flags2 |= kAllowSharedMmapFlag;
+    if (can_map_direct_io_files_) init.flags2 |= kAllowSharedMmapFlag;
   } else if (kind == ReplyKind::kOpen) {
     // The replies to OPEN and CREATE both end with a fuse_open_out.
     auto* end = reinterpret_cast<fuse_open_out*>(static_cast<char*>(reply.iov_base) + reply.iov_len);
@@ -164,7 +165,7 @@ Result<size_t> Channel::dispatch_request() {
   request.size = size;
   if (auto* header = static_cast<fuse_in_header*>(request.mem); header->opcode == FUSE_INIT) {
     const auto& init = *reinterpret_cast<const fuse_init_in*>(header + 1);
-    can_map_direct_io_files_ = (init.flags & FUSE_INIT_EXT) && (init.flags2 & kAllowSharedMmapFlag);
+    can_map_direct_io_files_ &= (init.flags & FUSE_INIT_EXT) && (init.flags2 & kAllowSharedMmapFlag);
   } else if (header->opcode == FUSE_SYNCFS) {
     header->opcode = FUSE_FSYNCDIR;
     request.size = header->len = sizeof(fuse_in_header) + sizeof(fuse_fsync_in);

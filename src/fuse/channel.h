@@ -36,7 +36,8 @@ class Channel {
   static void* get_context(fuse_req_t request) { return static_cast<Channel*>(fuse_req_userdata(request))->context_; }
   const MountPoint& get_mount_point() const { return mount_point_; }
   uint32_t get_max_io_size() const { return max_io_size_; }
-  // False before Linux 6.6.
+  // False before Linux 6.6, and with the option readonly_mmap. All writable descriptors have direct_io, so no mapping
+  // can then be shared and writable.
   bool can_map_direct_io_files() const { return can_map_direct_io_files_; }
   int get_descriptor() const { return fuse_session_fd(session_); }
 

@@ -20,9 +20,9 @@ constexpr size_t kMinOffloadedReplySize = 256 * kKiB;
 constexpr FileHandle kNotifierHandle = 0;  // Of the descriptors of KernelNotifier, which transfer nothing.
 constexpr int kExecuteFlag = 040;          // The kernel's __FMODE_EXEC.
 
-OpenFlags convert_kernel_flags(int flags) {
+OpenFlags convert_kernel_flags(int flags, const Channel& channel) {
   OpenFlags result = convert_open_flags(flags);
-  result.may_dirty_pages = (flags & O_ACCMODE) == O_RDWR;
+  result.may_dirty_pages = (flags & O_ACCMODE) == O_RDWR && channel.can_map_direct_io_files();
   return result;
 }
 
@@ -67,8 +67,8 @@ Task<Status> FileOperations::create(Request& request, NodeId directory, std::str
       DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_access(directory, W_OK | X_OK));
       NewInode inode = make_new_inode(request, mode);
       inode.preconditions = authorizer.get_preconditions();
-      created = co_await file_system_.create_file(parent, name, std::move(inode), convert_kernel_flags(file.flags),
-                                                  make_caller(request, state_));
+      created = co_await file_system_.create_file(
+          parent, name, std::move(inode), convert_kernel_flags(file.flags, channel_), make_caller(request, state_));
     } while (authorizer.should_repeat(created.get_status()));
     // Another mount has created the name since the kernel looked it up.
     if (created.get_code() == ErrorCode::kAlreadyExists && !(file.flags & O_EXCL)) {
@@ -87,7 +87,7 @@ Task<Status> FileOperations::create(Request& request, NodeId directory, std::str
 
 Task<Result<FileHandle>> FileOperations::open_inode(const Request& request, InodeId inode, int flags,
                                                     proto::Preconditions preconditions) {
-  OpenFlags open_flags = convert_kernel_flags(flags);
+  OpenFlags open_flags = convert_kernel_flags(flags, channel_);
   open_flags.must_clear_set_id = request.get_caller().uid != 0;
   return file_system_.open(inode, open_flags, std::move(preconditions), make_caller(request, state_));
 }
@@ -107,7 +107,7 @@ Task<Result<CreatedFile>> FileOperations::open_existing_entry(const Request& req
 
 Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHandle handle, fuse_file_info file,
                                          proto::Attributes* attributes) {
-  const OpenFlags flags = convert_kernel_flags(file.flags);
+  const OpenFlags flags = convert_kernel_flags(file.flags, channel_);
   file.fh = handle;
   // Streaming through the page cache costs a copy. But each mmap(2) of a file with direct_io drops all its pages, and
   // before Linux 6.6 a shared one fails. So a file that has been mapped and not changed since is opened without it.
@@ -326,10 +326,9 @@ Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, 
   }
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle write_handle,
                            co_await get_write_handle(target_inode, target.fh, /*is_append=*/false));
+  // A process can open and map the target at any time before the kernel has used the reply.
   const auto may_get_store = [this, target_inode](uint64_t offset) {
-    const auto is_target = [&](FileHandle handle) { return open_files_.at(handle).inode == target_inode; };
-    return offset < state_.sizes.get_size(target_inode) &&
-           (file_system_.has_writable_pages(target_inode) || std::ranges::any_of(mapped_handles_, is_target));
+    return state_.pages.can_dirty_pages() && offset < state_.sizes.get_size(target_inode);
   };
   const RangeCopy copy{
       source.fh, static_cast<uint64_t>(source_offset),    write_handle, static_cast<uint64_t>(target_offset),

@@ -32,6 +32,18 @@ constexpr auto kKernelOptions = std::to_array<KernelOption>({
     {"dirsync", MS_DIRSYNC},
     {"allow_other"},
 });
+
+// An option that the mount implements itself, and that the kernel does not get.
+struct DaemonOption {
+  std::string_view name;
+  bool KernelOptions::* flag;
+};
+
+constexpr auto kDaemonOptions = std::to_array<DaemonOption>({
+    // It removes all races of stores to mappings, and is off because numpy, SQLite and LMDB need such mappings by
+    // default. Turn it on if no program on the mount does (journal/read-only-mappings.md).
+    {"readonly_mmap", &KernelOptions::refuses_writable_mappings},
+});
 // Reads never update the access time, so those options make no difference.
 constexpr auto kIgnoredOptions = std::to_array<std::string_view>(
     {"defaults",   "auto",     "noauto",     "nofail",      "_netdev",  "user",      "users",
@@ -46,6 +58,7 @@ bool is_ignored(std::string_view option) {
 Status make_unknown_option_error(std::string_view option) {
   std::vector<std::string_view> names(kKernelOptions.size());
   std::ranges::transform(kKernelOptions, names.begin(), &KernelOption::name);
+  std::ranges::transform(kDaemonOptions, std::back_inserter(names), &DaemonOption::name);
   names.insert(names.end(), kIgnoredOptions.begin(), kIgnoredOptions.end());
   return make_error(ErrorCode::kInvalidArgument, "unknown mount option '{}'; {}", option, suggest_name(option, names));
 }
@@ -54,17 +67,22 @@ Status make_unknown_option_error(std::string_view option) {
 
 Result<KernelOptions> convert_mount_options(const std::string& source, const std::vector<std::string>& options) {
   const std::string escaped_source = boost::replace_all_copy(boost::replace_all_copy(source, "\\", "\\\\"), ",", "\\,");
-  std::string text = fmt::format("fsname={},subtype=dcfs,default_permissions,noatime{}", escaped_source,
-                                 geteuid() == 0 ? ",allow_other" : "");
-  uint64_t flags = MS_NOSUID | MS_NODEV | MS_NOATIME;
+  KernelOptions result{.source = source,
+                       .libfuse_options = fmt::format("fsname={},subtype=dcfs,default_permissions,noatime{}",
+                                                      escaped_source, geteuid() == 0 ? ",allow_other" : ""),
+                       .mount_flags = MS_NOSUID | MS_NODEV | MS_NOATIME};
   for (const std::string& option : options) {
     if (is_ignored(option)) continue;
+    if (const auto* own = std::ranges::find(kDaemonOptions, option, &DaemonOption::name); own != kDaemonOptions.end()) {
+      result.*own->flag = true;
+      continue;
+    }
     const auto* known = std::ranges::find(kKernelOptions, option, &KernelOption::name);
     if (known == kKernelOptions.end()) return make_unknown_option_error(option);
-    flags = (flags | known->set_flags) & ~known->cleared_flags;
-    text += "," + option;
+    result.mount_flags = (result.mount_flags | known->set_flags) & ~known->cleared_flags;
+    result.libfuse_options += "," + option;
   }
-  return KernelOptions{source, std::move(text), flags};
+  return result;
 }
 
 }  // namespace dcfs::fuse

@@ -11,6 +11,7 @@ struct KernelOptions {
   std::string source;           // For the mount table.
   std::string libfuse_options;  // The argument of libfuse's -o.
   uint64_t mount_flags = 0;     // The same options for mount(2).
+  bool refuses_writable_mappings = false;
 };
 
 // Converts the options of mount(8). Those that only concern mount(8) or systemd are dropped, and an unknown one is an

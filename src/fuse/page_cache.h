@@ -32,6 +32,7 @@ class PageCache : public KernelCache {
     return client::ScopeExit([this, entry = locked_inodes_.insert(inode)] { locked_inodes_.erase(entry); });
   }
 
+  bool can_dirty_pages() const override { return channel_.can_map_direct_io_files(); }
   Task<> invalidate_pages(InodeId inode, Range range, bool may_be_dirty) override;
   Task<> update_size(InodeId inode) override { return sizes_.update(inode); }
 

@@ -16,6 +16,7 @@ ThreadStatus get_status_ignoring_lock_wait(uint64_t thread_id) {
 }  // namespace
 
 Task<> Truncations::prepare(InodeId inode, pid_t thread) {
+  if (!channel_.can_map_direct_io_files()) co_return;
   if (!sizes_.get_size(inode) || !co_await may_be_truncating(thread, inspection_workers_)) co_return;
   const std::shared_ptr<void> block = file_system_.block_writable_pages(inode);
   co_await file_system_.write_back_pages(inode);

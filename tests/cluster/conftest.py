@@ -54,3 +54,9 @@ def cluster(prepare_cluster):
 @pytest.fixture
 def mounts(cluster):
     return cluster.mount(), cluster.mount()
+
+
+@pytest.fixture(autouse=True)
+def common_mount_options(request, monkeypatch):
+    """Applies the parameter of `in_each_kernel_mode` to all mounts of a test."""
+    monkeypatch.setattr(Cluster, "common_mount_options", getattr(request, "param", ()))

@@ -77,6 +77,8 @@ def kill_processes(pids):
 
 
 class Cluster:
+    common_mount_options = ()
+
     def __init__(self, directory, base_port):
         self.directory = directory
         self.base_port = base_port
@@ -141,15 +143,23 @@ class Cluster:
         name = f"mount-{len(self.mount_processes)}"
         mount_point = self.directory / name
         mount_point.mkdir()
+        command = [*self.client_command, "mount", "--foreground", "--config", self.config, mount_point]
+        command += [f"--options={option}" for option in self.common_mount_options]
         with open(self.directory / "logs" / f"{name}.log", "w") as log:
-            process = subprocess.Popen(
-                [*self.client_command, "mount", "--foreground", "--config", self.config, mount_point], stderr=log
-            )
+            process = subprocess.Popen(command, stderr=log)
         self.mount_processes[mount_point] = process
         wait_until(lambda: process.poll() is not None or mount_point.is_mount())
         if process.poll() is not None:
             raise CommandError(f"{name} ended with status {process.returncode}")
         return mount_point
+
+    @contextlib.contextmanager
+    def pause_mount(self, mount_point):
+        self.mount_processes[mount_point].send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self.mount_processes[mount_point].send_signal(signal.SIGCONT)
 
     def shut_down(self):
         """Unmounts and stops everything, and returns the text of all logs."""

@@ -16,6 +16,7 @@ from harness import DCFS, MIB, make_data, run_command, wait_until
 from system_calls import (
     BLOCK_SIZE,
     expect_errno,
+    in_each_kernel_mode,
     open_descriptor,
     requires_root,
     run_in_children,
@@ -31,6 +32,7 @@ def get_cached_size(descriptor):
 
 
 @requires_root
+@in_each_kernel_mode
 def test_the_cached_size_follows_every_change_of_another_mount(mounts):
     first, second = mounts
     buffer = mmap.mmap(-1, MIB)
@@ -77,6 +79,7 @@ def test_large_writes_and_copies_reach_the_sizes_and_mappings_of_both_mounts(mou
                 assert os.pread(reader, 16 * MIB, 0) == expected
 
 
+@in_each_kernel_mode
 def test_sizes_and_mappings_stay_coherent_after_a_failover_and_a_pause(cluster, mounts):
     first, second = mounts
     (first / "file").write_bytes(b"a")
@@ -214,6 +217,7 @@ def test_seek_end_follows_a_truncation_and_a_write_on_an_unprivileged_mount(clus
 
 
 @requires_root
+@in_each_kernel_mode
 def test_a_detached_mount_follows_a_truncation(mounts):
     first, second = mounts
     (first / "file").write_bytes(bytes(10_000))

@@ -10,9 +10,19 @@ import stat
 import time
 
 from harness import MIB, make_data
-from system_calls import BLOCK_SIZE, NOBODY, find_torn_block, open_descriptor, requires_root, run_in_child, switch_user
+from system_calls import (
+    BLOCK_SIZE,
+    NOBODY,
+    find_torn_block,
+    in_each_kernel_mode,
+    open_descriptor,
+    requires_root,
+    run_in_child,
+    switch_user,
+)
 
 
+@in_each_kernel_mode
 def test_vectored_writes_of_tiny_segments_tear_no_block(mounts):
     first, second = mounts
     segment_size = 4
@@ -47,6 +57,7 @@ def test_cut_appends_from_several_threads_stay_whole(mounts):
     assert sorted(records) == [bytes([value]) * size for value in range(4) for _ in range(50)]
 
 
+@in_each_kernel_mode
 def test_writers_that_wait_for_memory_do_not_tear_the_block_of_another_call(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create("--drive-bandwidth", "10MiB")
@@ -135,6 +146,7 @@ def test_fstat_changes_no_byte_of_a_mapping_and_exposes_no_padding(mounts, tmp_p
     assert (tmp_path / "copy").read_bytes() == b"a" * 99 + b"b" + b"c" * 100
 
 
+@in_each_kernel_mode
 def test_reads_follow_another_mount_after_direct_io_is_cleared(mounts):
     first, second = mounts
     (first / "file").touch()

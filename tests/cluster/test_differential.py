@@ -10,7 +10,7 @@ from pathlib import Path
 
 from harness import import_package
 from random_calls import USERS, CallGenerator, DirectoryClient, Subject, compare_subjects
-from system_calls import requires_root, run_in_child, switch_user
+from system_calls import in_each_kernel_mode, requires_root, run_in_child, switch_user
 
 SEEDS = range(*map(int, os.environ.get("DCFS_DIFFERENTIAL_SEEDS", "0:3").split(":")))
 CALL_COUNT = 600
@@ -30,6 +30,7 @@ def compare_with_local_directory(seed, get_client, has_kernel_calls):
             switch_user(*USERS[0])
 
 
+@in_each_kernel_mode
 def test_two_mounts_behave_like_a_local_directory(mounts):
     def run_seed(seed):
         os.umask(0o002)

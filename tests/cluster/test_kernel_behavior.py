@@ -17,6 +17,7 @@ from system_calls import (
     BLOCK_SIZE,
     LIBC,
     expect_errno,
+    in_each_kernel_mode,
     open_descriptor,
     requires_root,
     set_record_lock,
@@ -95,6 +96,7 @@ def test_a_failed_asynchronous_write_truncates_nothing_after_a_read_of_the_capab
         assert os.fstat(descriptor).st_mtime == 1000
 
 
+@in_each_kernel_mode
 def test_seek_to_the_end_sees_each_append_while_other_processes_call_stat(mounts):
     first, second = mounts
     with (
@@ -107,6 +109,7 @@ def test_seek_to_the_end_sees_each_append_while_other_processes_call_stat(mounts
             assert os.lseek(reader, 0, os.SEEK_END) == size
 
 
+@in_each_kernel_mode
 def test_copy_file_range_copies_each_append_while_other_processes_call_stat(mounts):
     first, second = mounts
     with (

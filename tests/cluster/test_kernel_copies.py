@@ -2,10 +2,12 @@
 
 import mmap
 import os
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import MIB, make_data
-from system_calls import BLOCK_SIZE, open_descriptor, requires_root
+from system_calls import BLOCK_SIZE, in_each_kernel_mode, open_descriptor, requires_root
 from test_kernel_behavior import call_stat_continuously
 from test_mapping_races import repeat_in_child
 
@@ -24,6 +26,7 @@ def read_with_splice(descriptor):
 
 
 @pytest.mark.parametrize("read_file", [read_with_sendfile, read_with_splice])
+@in_each_kernel_mode
 def test_a_copy_sees_each_overwrite_and_extension_of_another_mount(mounts, read_file):
     first, second = mounts
     with (
@@ -48,6 +51,7 @@ def test_the_position_after_an_append_includes_the_earlier_append_of_another_mou
             assert os.lseek(descriptor, 0, os.SEEK_CUR) == size
 
 
+@in_each_kernel_mode
 def test_seek_to_the_end_sees_each_truncation_while_other_processes_call_stat(mounts):
     first, second = mounts
     with (
@@ -84,3 +88,28 @@ def test_a_copy_from_a_source_that_has_shrunk_keeps_the_stores_behind_its_end(cl
                     assert length >= BLOCK_SIZE and os.pread(target, length, 0) == data[:length]
             # The child can have been killed between its two increments.
             assert int.from_bytes(mapping[8000:8008], "little") - int.from_bytes(expected[:], "little") in (0, 1)
+
+
+def test_a_copy_from_a_source_that_shrinks_keeps_the_first_store_behind_its_end(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "1MiB", servers=6)
+    mount, other = cluster.mount(), cluster.mount()
+    initial_size, size = 16 * MIB, 4 * MIB + 100
+    for name in ("source", "target"):
+        (other / name).touch()
+        os.truncate(other / name, initial_size)
+    with (
+        open_descriptor(mount / "source", os.O_RDONLY) as source,
+        open_descriptor(mount / "target", os.O_RDWR) as target,
+        mmap.mmap(target, 0) as mapping,
+        ThreadPoolExecutor(1) as pool,
+    ):
+        mapping.madvise(mmap.MADV_RANDOM)
+        with cluster.pause_mount(mount):
+            os.truncate(other / "source", size)
+            copy = pool.submit(os.copy_file_range, source, target, initial_size, 0, 0)
+            time.sleep(0.2)
+        time.sleep(0.4)  # The copy has buffered its last part, and its commit takes about 1 s.
+        mapping[size + 1] = 1
+        assert copy.result() >= 4 * MIB
+        assert mapping[size + 1] == 1

@@ -17,7 +17,15 @@ from pathlib import Path
 
 import pytest
 from harness import MIB, make_data, run_command, wait_until
-from system_calls import BLOCK_SIZE, LIBC, open_descriptor, requires_root, run_in_child, transfer_asynchronously
+from system_calls import (
+    BLOCK_SIZE,
+    LIBC,
+    in_each_kernel_mode,
+    open_descriptor,
+    requires_root,
+    run_in_child,
+    transfer_asynchronously,
+)
 from test_mappings import repeat_for
 
 requires_x86_64 = pytest.mark.skipif(platform.machine() != "x86_64", reason="uses the system call numbers of x86-64")
@@ -359,6 +367,7 @@ def run_asynchronous_readers(path):
 
 @requires_root
 @requires_x86_64
+@in_each_kernel_mode
 def test_a_truncation_is_visible_beside_asynchronous_readers(mounts):
     first, second = mounts
     (second / "file").write_bytes(bytes(5000))
@@ -425,6 +434,7 @@ def test_utimes_keeps_the_write_lease_of_a_mapped_file(cluster):
 
 @requires_root
 @pytest.mark.parametrize("access", ["fault", "remote_fault", "sendfile"])
+@in_each_kernel_mode
 def test_the_cached_pages_of_a_file_do_not_wait_for_the_end_of_an_earlier_sendfile(mounts, access):
     def measure_access(name):
         (mounts[0] / name).write_bytes(bytes(BLOCK_SIZE))

@@ -10,7 +10,7 @@ import signal
 import time
 
 from harness import MIB, make_data
-from system_calls import BLOCK_SIZE, find_torn_block, open_descriptor
+from system_calls import BLOCK_SIZE, find_torn_block, in_each_kernel_mode, open_descriptor
 
 
 def count_major_faults(descriptor):
@@ -32,6 +32,7 @@ def open_cached(path):
     raise AssertionError(f"every new mapping of {path} has read its pages again")
 
 
+@in_each_kernel_mode
 def test_pages_outlive_their_descriptors_but_no_change_of_the_file(mounts):
     first, second = mounts
     for seed in range(3):
@@ -42,6 +43,7 @@ def test_pages_outlive_their_descriptors_but_no_change_of_the_file(mounts):
             assert os.pread(reader, 2 * MIB, 0) == data
 
 
+@in_each_kernel_mode
 def test_cached_reads_of_a_changing_file_are_current_and_tear_no_block(mounts):
     first, second = mounts
     initial_size = 3 * BLOCK_SIZE
@@ -65,6 +67,7 @@ def test_cached_reads_of_a_changing_file_are_current_and_tear_no_block(mounts):
         writing.result()
 
 
+@in_each_kernel_mode
 def test_a_paused_mount_serves_no_cached_read(cluster, mounts):
     first, second = mounts
     (first / "file").write_bytes(b"old")
@@ -79,6 +82,7 @@ def test_a_paused_mount_serves_no_cached_read(cluster, mounts):
         assert [read.result() for read in reads] == [b"newer"] * 4
 
 
+@in_each_kernel_mode
 def test_o_direct_from_fcntl_bypasses_the_cache(prepare_cluster):
     cluster = prepare_cluster()
     cluster.create("--drive-bandwidth", "5MiB")

@@ -4,7 +4,7 @@ import os
 
 import pytest
 from harness import MIB, REPOSITORY, make_data, run_command, wait_until
-from system_calls import NOBODY
+from system_calls import NOBODY, in_each_kernel_mode
 
 STRESSORS = """access chmod chown copy-file dentry dir fallocate fcntl filename flock fpunch hdd link lockf
 lockofd mknod msync rename seek symlink touch utime xattr"""
@@ -13,6 +13,7 @@ lockofd mknod msync rename seek symlink touch utime xattr"""
 @pytest.mark.parametrize(
     "workload", [["--rw=write", "--bs=1M", "--size=48M"], ["--rw=randwrite", "--bsrange=1k-96k", "--size=12M"]]
 )
+@in_each_kernel_mode
 def test_fio_verifies_on_both_mounts(cluster, workload, tmp_path):
     first, second = cluster.mount(), cluster.mount()
     job = ["fio", "--name=job", "--numjobs=4", "--verify=crc32c", "--end_fsync=1", *workload]
@@ -21,6 +22,7 @@ def test_fio_verifies_on_both_mounts(cluster, workload, tmp_path):
 
 
 @pytest.mark.smoke
+@in_each_kernel_mode
 def test_copied_and_extracted_trees_equal_their_source(cluster, tmp_path):
     first, second = cluster.mount(), cluster.mount()
     source = REPOSITORY / "src"
@@ -35,6 +37,7 @@ def test_copied_and_extracted_trees_equal_their_source(cluster, tmp_path):
 
 
 @pytest.mark.smoke
+@in_each_kernel_mode
 def test_unsynced_writes_and_renames_are_visible_at_once(cluster):
     first, second = cluster.mount(), cluster.mount()
     assert not (second / "final").exists()
@@ -57,6 +60,7 @@ def test_deleted_space_comes_back(cluster):
     wait_until(lambda: cluster.get_status()["capacity"]["used_raw_bytes"] < MIB)
 
 
+@in_each_kernel_mode
 def test_git_repository_is_intact_on_another_mount(mounts):
     first, second = mounts
 
@@ -75,6 +79,7 @@ def test_git_repository_is_intact_on_another_mount(mounts):
     assert run_git(first / "clone", "diff", "--name-only", "HEAD~") == "status.h\n"
 
 
+@in_each_kernel_mode
 def test_rsync_preserves_contents_and_attributes(mounts, tmp_path):
     first, second = mounts
     run_command("cp", "-a", REPOSITORY / "src/common", tmp_path)
