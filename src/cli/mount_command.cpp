@@ -7,7 +7,7 @@
 #include "common/log.h"
 #include "fuse/fuse_mount.h"
 #include "fuse/mount_options.h"
-#include "fuse/notifier_threads.h"
+#include "fuse/supervisor.h"
 
 namespace dcfs {
 namespace {
@@ -71,11 +71,11 @@ void add_mount_command(CLI::App& app) {
           "The log file of a background mount. Default: /var/log/dcfs-mount.log, or else ~/.local/state/dcfs/mount.log")
       ->excludes("--foreground");
 
-  const auto descriptors = std::make_shared<std::array<int, 3>>();
-  CLI::App& drain =
-      *app.add_subcommand(fuse::kRequestDrainCommand, "Fail the requests of a mount that has died")->group("");
-  drain.add_option("DESCRIPTORS", *descriptors, "The device and two pipes")->required();
-  drain.callback([descriptors] { std::apply(fuse::run_request_drain, *descriptors); });
+  const auto descriptors = std::make_shared<fuse::SupervisorDescriptors>();
+  CLI::App& supervisor =
+      *app.add_subcommand(fuse::kSupervisorCommand, "Act for a mount that is paused or has died")->group("");
+  supervisor.add_option("DESCRIPTORS", *descriptors, "The device, two pipes and the shared memory")->required();
+  set_action(supervisor, [descriptors] { return fuse::run_supervisor(*descriptors); });
 }
 
 }  // namespace dcfs

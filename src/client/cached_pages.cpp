@@ -7,8 +7,12 @@ namespace {
 
 // Half the rate that one thread of the kernel was measured to have.
 constexpr uint64_t kInvalidatedBytesPerMillisecond = 2 * kMiB;
-// With this much of a lease left, a renewal is overdue.
-constexpr Duration kMaxInvalidationLead = timeouts::kClientLeaseDuration - 2 * timeouts::kSessionRenewalInterval;
+// A supervisor needs this long to start a thread for each of several thousand pages that are dirty or being read.
+constexpr Duration kBlockedInvalidationTime = 1s;
+// An estimate visits all open files.
+constexpr Duration kEstimateLifetime = timeouts::kSessionRenewalInterval / 2;
+
+using timeouts::kMaxInvalidationLead;
 
 }  // namespace
 
@@ -17,6 +21,7 @@ CachedPages::Read::Read(CachedPages& pages, InodeId inode, Range range)
   file_.reads.push_back(this);
   for (RangeSet& cached : file_.pages) cached.remove(range);
   file_.writable_pages.remove(range);
+  pages.kernel_->record_absent_pages(inode, range);
   std::vector<Invalidation> blocked;
   std::erase_if(file_.invalidations, [&](const auto& entry) {
     if (entry.second.range.overlaps(range)) blocked.push_back(entry.second);
@@ -42,7 +47,9 @@ bool CachedPages::Read::try_finish() {
   const std::optional<LeaseKind> lease = std::exchange(lease_, std::nullopt);
   if (!lease || !pages_.sessions_.get_session(inode_).is_valid()) return false;
   file_.get_pages(*lease).add(range_);
-  if (lease == LeaseKind::kWrite && pages_.kernel_->can_dirty_pages()) file_.writable_pages.add(range_);
+  const bool is_writable = lease == LeaseKind::kWrite && pages_.kernel_->can_dirty_pages();
+  if (is_writable) file_.writable_pages.add(range_);
+  pages_.kernel_->record_cached_pages(inode_, range_, is_writable);
   return true;
 }
 
@@ -51,7 +58,42 @@ void CachedPages::set_kernel(KernelCache* kernel) {
   tasks_.cancel();
   files_.clear();
   shards_with_expiry_timer_.clear();
+  shards_with_lock_timer_.clear();
+  overdue_invalidation_count_ = 0;
   invalidation_ended_.notify_all();
+}
+
+void CachedPages::set_open(InodeId inode, bool is_open) {
+  if (is_open) {
+    open_inodes_.insert(inode);
+  } else {
+    open_inodes_.erase(inode);
+  }
+  if (kernel_ != nullptr) kernel_->record_open_state(inode, is_open);
+}
+
+Duration CachedPages::estimate_invalidation_duration() {
+  if (get_time() < estimate_expiry_time_) return invalidation_duration_;
+  uint64_t byte_count = 0;
+  for (const InodeId inode : open_inodes_) {
+    const File* file = find_file(inode);
+    if (file == nullptr) continue;
+    for (const RangeSet& pages : file->pages) byte_count += pages.get_byte_count();
+  }
+  estimate_expiry_time_ = get_time() + kEstimateLifetime;
+  return invalidation_duration_ = byte_count / kInvalidatedBytesPerMillisecond * 1ms;
+}
+
+TimePoint CachedPages::get_invalidation_deadline() {
+  if (overdue_invalidation_count_ > 0) return get_time();
+  return sessions_.get_next_expiry_time() -
+         std::min(estimate_invalidation_duration() + kBlockedInvalidationTime, kMaxInvalidationLead);
+}
+
+void CachedPages::record_lock(InodeId inode, std::function<bool()> has_locks) {
+  if (kernel_ != nullptr && shards_with_lock_timer_.insert(get_owner_shard(inode)).second) {
+    tasks_.spawn(invalidate_at_lock_expiry(sessions_.get_session(inode), get_owner_shard(inode), std::move(has_locks)));
+  }
 }
 
 bool CachedPages::overlaps(InodeId inode, Range range) const {
@@ -132,11 +174,13 @@ void CachedPages::start_invalidation_of_writable_pages() {
   for (const auto& [inode, file] : files_) start_invalidation(inode, kWholeFile, LeaseKind::kWrite);
 }
 
-Task<> CachedPages::invalidate_all_writable_pages() {
+Task<> CachedPages::invalidate_accessible_pages() {
   start_invalidation_of_writable_pages();
   std::vector<InodeId> inodes;
   for (const auto& [inode, file] : files_) {
-    if (!file.writable_pages.is_empty()) inodes.push_back(inode);
+    if (file.writable_pages.is_empty() && !open_inodes_.contains(inode)) continue;
+    start_invalidation(inode, kWholeFile, LeaseKind::kRead);
+    inodes.push_back(inode);
   }
   for (const InodeId inode : inodes) co_await wait_for_invalidations(inode);
 }
@@ -162,6 +206,7 @@ void CachedPages::forget_inode(InodeId inode) {
   if (entry == files_.end()) return;
   entry->second.pages = {};
   entry->second.writable_pages.clear();
+  kernel_->record_absent_pages(inode, kWholeFile);
   erase_if_unused(inode);
 }
 
@@ -190,6 +235,7 @@ Task<> CachedPages::run_invalidation(InodeId inode, uint64_t id, Invalidation in
   File& file = files_.at(inode);
   file.invalidations.erase(id);
   file.writable_pages.remove(invalidation.range);
+  kernel_->record_absent_pages(inode, invalidation.range);
   erase_if_unused(inode);
   invalidation_ended_.notify_all();
 }
@@ -201,17 +247,22 @@ Task<> CachedPages::invalidate_at_expiry(ShardSession& session, ShardId shard) {
     co_await sleep_until(expiry_time - kMaxInvalidationLead);
     if (session.get_expiry_time() != expiry_time) continue;
     // Many pages take long to drop, and must be gone when the shard revokes their lease.
-    uint64_t byte_count = 0;
-    for (const auto& [inode, file] : list_files(shard)) {
-      for (const RangeSet& pages : file.pages) byte_count += pages.get_byte_count();
-    }
-    co_await sleep_until(expiry_time - byte_count / kInvalidatedBytesPerMillisecond * 1ms);
+    co_await sleep_until(expiry_time - estimate_invalidation_duration());
     if (session.get_expiry_time() != expiry_time) continue;
     for (const LeaseKind lease : {LeaseKind::kRead, LeaseKind::kWrite}) invalidate_shard(shard, lease);
     co_await sleep_until(expiry_time);
   }
   shards_with_expiry_timer_.erase(shard);
   for (const LeaseKind lease : {LeaseKind::kRead, LeaseKind::kWrite}) invalidate_shard(shard, lease);
+  ++overdue_invalidation_count_;
+  co_await wait_for_shard_invalidation(shard, TimePoint::max());
+  --overdue_invalidation_count_;
+}
+
+Task<> CachedPages::invalidate_at_lock_expiry(ShardSession& session, ShardId shard, std::function<bool()> has_locks) {
+  while (session.is_valid() && has_locks()) co_await sleep_until(session.get_expiry_time());
+  shards_with_lock_timer_.erase(shard);
+  if (has_locks()) start_invalidation_of_writable_pages();
 }
 
 void CachedPages::erase_if_unused(InodeId inode) {

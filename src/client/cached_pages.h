@@ -52,6 +52,15 @@ class CachedPages {
   KernelCache* get_kernel() const { return kernel_; }
   // Null ends all calls to the previous one. No Read may exist then.
   void set_kernel(KernelCache* kernel);
+  // Applications can access the pages of a file without a request only while it is open.
+  void set_open(InodeId inode, bool is_open);
+  // Returns the time that the kernel needs to drop the pages of all open files.
+  Duration estimate_invalidation_duration();
+  // FileSystem::get_page_invalidation_deadline().
+  TimePoint get_invalidation_deadline();
+  // A lock on `inode` may guard stores to any file. So all writable pages are dropped if its session expires while
+  // `has_locks()` is true, which must cover the whole shard.
+  void record_lock(InodeId inode, std::function<bool()> has_locks);
 
   // Both include the attempts of reads. The first also includes pages whose invalidation is in progress.
   bool overlaps(InodeId inode, Range range) const;
@@ -71,9 +80,10 @@ class CachedPages {
   void invalidate_shard(ShardId shard, LeaseKind lease);
   // Returns false if the invalidations up to the last invalidate_shard() have not ended at `deadline`.
   Task<bool> wait_for_shard_invalidation(ShardId shard, TimePoint deadline);
-  // Both drop the pages of all files that were read under a write lease.
+  // Starts to drop the pages of all files that were read under a write lease.
   void start_invalidation_of_writable_pages();
-  Task<> invalidate_all_writable_pages();
+  // Drops those and all other pages of the open files.
+  Task<> invalidate_accessible_pages();
   // The write leases are lost: starts to drop their pages, which are no longer writable.
   void discard_writable_pages(InodeId inode);
   // No read under a write lease may begin an attempt until the result is destroyed.
@@ -109,12 +119,18 @@ class CachedPages {
   void add_invalidation(InodeId inode, File& file, Invalidation invalidation);
   Task<> run_invalidation(InodeId inode, uint64_t id, Invalidation invalidation);
   Task<> invalidate_at_expiry(ShardSession& session, ShardId shard);
+  Task<> invalidate_at_lock_expiry(ShardSession& session, ShardId shard, std::function<bool()> has_locks);
   void erase_if_unused(InodeId inode);
 
   SessionTable& sessions_;
   KernelCache* kernel_ = nullptr;
   std::map<InodeId, File> files_;
   std::set<ShardId> shards_with_expiry_timer_;
+  std::set<ShardId> shards_with_lock_timer_;
+  size_t overdue_invalidation_count_ = 0;  // Of shards whose session has expired.
+  std::set<InodeId> open_inodes_;
+  Duration invalidation_duration_{};
+  TimePoint estimate_expiry_time_ = TimePoint::min();
   uint64_t last_invalidation_id_ = 0;
   std::map<ShardId, uint64_t> last_shard_invalidation_ids_;
   Condition invalidation_ended_;

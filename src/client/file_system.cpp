@@ -83,6 +83,12 @@ struct FileSystem::Components : client::SessionObserver {
     };
   }
 
+  // The lock may guard mapped pages whose lease has expired.
+  Task<> prepare_pages_for_lock(InodeId inode) {
+    files.get_pages().record_lock(inode, [this, shard = get_owner_shard(inode)] { return locks.has_owners(shard); });
+    return files.get_pages().wait_for_invalidations(inode);
+  }
+
   ClusterClient& cluster;
   StripeReader stripe_reader;
   StripeWriter stripe_writer;
@@ -284,7 +290,13 @@ std::shared_ptr<void> FileSystem::block_writable_pages(InodeId inode) {
   return components_->files.get_pages().block_writable_pages(inode);
 }
 
-Task<> FileSystem::write_back_all_pages() { return components_->files.get_pages().invalidate_all_writable_pages(); }
+Task<> FileSystem::invalidate_accessible_pages() {
+  return components_->files.get_pages().invalidate_accessible_pages();
+}
+
+TimePoint FileSystem::get_page_invalidation_deadline() {
+  return components_->files.get_pages().get_invalidation_deadline();
+}
 
 Task<> FileSystem::correct_known_size(InodeId inode) { return components_->files.correct_size(inode); }
 
@@ -374,8 +386,7 @@ Task<Status> FileSystem::set_extended_attribute(proto::SetExtendedAttribute::Req
 Task<Result<std::optional<proto::FileLock>>> FileSystem::set_lock(proto::SetLock::Request request,
                                                                   uint32_t opener_process_id) {
   DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await components_->locks.set_lock(request, opener_process_id));
-  // The lock may guard mapped pages whose lease has expired.
-  co_await components_->files.get_pages().wait_for_invalidations(request.inode_id());
+  co_await components_->prepare_pages_for_lock(request.inode_id());
   co_return response.has_conflict() ? std::optional(response.conflict()) : std::nullopt;
 }
 
@@ -383,7 +394,7 @@ Task<Status> FileSystem::wait_for_process_lock(proto::SetLock::Request request, 
                                                std::function<bool()> is_interrupted) {
   DCFS_CO_RETURN_IF_ERROR(
       co_await components_->locks.wait_for_process_lock(request, opener_process_id, std::move(is_interrupted)));
-  co_await components_->files.get_pages().wait_for_invalidations(request.inode_id());
+  co_await components_->prepare_pages_for_lock(request.inode_id());
   co_return Status();
 }
 

@@ -116,9 +116,13 @@ class FileSystem {
   Task<Status> write_back(FileHandle handle, uint64_t offset, Buffer data);
   // Drops the kernel's pages of a range, after their write-backs.
   Task<> invalidate_pages(InodeId inode, uint64_t offset, uint64_t length);
-  // The same for all pages that may be dirty, of one file or of all.
+  // The same for all pages that may be dirty.
   Task<> write_back_pages(InodeId inode);
-  Task<> write_back_all_pages();
+  // The same for all pages of all open files.
+  Task<> invalidate_accessible_pages();
+  // Returns when another process must begin to drop those pages if this one stops running now, so that they are gone
+  // before any lease or lock can be revoked.
+  TimePoint get_page_invalidation_deadline();
   // True if the kernel may have dirty pages of the file.
   bool has_writable_pages(InodeId inode) const;
   // True while an invalidation needs write-backs of the file.

@@ -19,6 +19,12 @@ class KernelCache {
   virtual Task<> invalidate_pages(InodeId inode, Range range, bool may_be_dirty) = 0;
   // Makes the cached size equal to FileSystem::get_known_size().
   virtual Task<> update_size(InodeId inode) = 0;
+
+  // These report the state that another process needs to invalidate the pages while this one is paused. Pages are
+  // reported as cached before the kernel gets them, and as absent only once they are.
+  virtual void record_open_state(InodeId /*inode*/, bool /*is_open*/) {}
+  virtual void record_cached_pages(InodeId /*inode*/, Range /*range*/, bool /*is_writable*/) {}
+  virtual void record_absent_pages(InodeId /*inode*/, Range /*range*/) {}
 };
 
 }  // namespace dcfs

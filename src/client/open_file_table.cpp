@@ -356,9 +356,11 @@ std::shared_ptr<OpenFile> OpenFileTable::get_file(InodeId inode) {
   std::shared_ptr<OpenFile> file(new OpenFile(context_, pages_, unseen_losses_, inode),
                                  [this](const OpenFile* unused_file) {
                                    files_.erase(unused_file->inode);
+                                   pages_.set_open(unused_file->inode, false);
                                    delete unused_file;
                                  });
   files_[inode] = file;
+  pages_.set_open(inode, true);
   return file;
 }
 

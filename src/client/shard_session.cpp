@@ -395,6 +395,15 @@ ShardSession& SessionTable::get_session(InodeId inode) {
   return session;
 }
 
+TimePoint SessionTable::get_next_expiry_time() const {
+  const TimePoint now = get_time();
+  TimePoint expiry_time = TimePoint::max();
+  for (const auto& [shard, session] : sessions_) {
+    if (session.get_expiry_time() > now) expiry_time = std::min(expiry_time, session.get_expiry_time());
+  }
+  return expiry_time;
+}
+
 Task<> SessionTable::set_pausing(bool is_pausing) {
   TaskScope calls;
   for (auto& [shard, session] : sessions_) calls.spawn(session.set_pausing(is_pausing));

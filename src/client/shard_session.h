@@ -327,6 +327,8 @@ class SessionTable {
 
   // Returns the session with the shard that owns `inode`. It lives as long as the table.
   ShardSession& get_session(InodeId inode);
+  // Returns the earliest expiry of a valid session, or TimePoint::max().
+  TimePoint get_next_expiry_time() const;
   Task<> set_pausing(bool is_pausing);
   Task<Status> close_all();
 

@@ -88,6 +88,10 @@ constexpr Duration get_backoff_delay(uint32_t retry_count) {
 // A client uses its leases for this long after it sent a renewal that was confirmed.
 inline constexpr Duration kClientLeaseDuration = kSessionTerm - kSessionTerm / kClockDriftDivisor;
 inline constexpr Duration kSessionRenewalInterval = kSessionTerm / 6;
+// A mount begins to invalidate its kernel's pages at most this long before their lease ends. A renewal is then overdue.
+inline constexpr Duration kMaxInvalidationLead = kClientLeaseDuration - 2 * kSessionRenewalInterval;
+// The supervisor of a mount invalidates those pages only if the mount's event loop has not run for this long.
+inline constexpr Duration kMountStallTimeout = kSessionTerm - kClientLeaseDuration;
 // A shard logs a change only if its call was known to wait this long ago, not counting the round trips to the client.
 inline constexpr Duration kMaxConfirmationAge = kMinSilenceTimeout / 4;
 // A shard closes a range of stripe ids this long after it granted or last renewed it.

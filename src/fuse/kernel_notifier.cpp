@@ -1,12 +1,11 @@
 #include "fuse/kernel_notifier.h"
 
 #include <fcntl.h>
-#include <linux/fuse.h>
 #include <sys/stat.h>
-#include <sys/uio.h>
 
 #include <atomic>
 
+#include "fuse/notifications.h"
 #include "fuse/thread_inspection.h"
 
 namespace dcfs::fuse {
@@ -15,19 +14,6 @@ namespace {
 // The kernel changes a size first and then locks pages, so a call that has not returned may have had its effect.
 constexpr Duration kSizeCheckInterval = 200us;
 constexpr Duration kWriteCheckInterval = 5ms;
-
-template <typename Arguments>
-void send_notification(int device, fuse_notify_code code, Arguments arguments, iovec payload = {}) {
-  fuse_out_header header{
-      .len = static_cast<uint32_t>(sizeof(header) + sizeof(arguments) + payload.iov_len), .error = code, .unique = 0};
-  const std::array<iovec, 3> segments{{{&header, sizeof(header)}, {&arguments, sizeof(arguments)}, payload}};
-  std::ignore = ::writev(device, segments.data(), segments.size());
-}
-
-// Makes the kernel discard the replies to the LOOKUP and GETATTR requests in progress.
-void invalidate_attributes(int device, InodeId inode) {
-  send_notification(device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = inode, .off = -1});
-}
 
 // Calls statx(2) with `sync_flag` on the inode. Returns zeros on failure.
 struct statx read_attributes(const InodeOpener& opener, int sync_flag) {
@@ -54,11 +40,7 @@ void start_job(NotifierThreads& threads, const std::shared_ptr<JobProgress>& pro
 }  // namespace
 
 Task<> KernelNotifier::invalidate_pages(InodeId inode, Range range) {
-  const fuse_notify_inval_inode_out arguments{
-      .ino = inode,
-      .off = static_cast<int64_t>(std::min(range.begin, kMaxFileSize)),
-      .len = range.end > kMaxFileSize ? 0 : static_cast<int64_t>(range.get_length())};
-  return threads_->run([arguments](int device) { send_notification(device, FUSE_NOTIFY_INVAL_INODE, arguments); });
+  return threads_->run([inode, range](int device) { invalidate_page_range(device, inode, range); });
 }
 
 // Unlike fsync(2), it takes no lock of the inode.

@@ -12,14 +12,14 @@ namespace dcfs::fuse {
 // What the operations of one mount share to keep the kernel's view of the inodes coherent.
 struct MountState {
   MountState(FileSystem& file_system, Channel& channel, std::unique_ptr<NotifierThreads> threads,
-             std::shared_ptr<const OpenerProcessIds> opener_ids)
+             std::unique_ptr<SupervisorMemory> memory, std::shared_ptr<const OpenerProcessIds> opener_ids)
       : device(channel.get_mount_point().get_device()),
         openers(std::move(opener_ids)),
         notifier(std::move(threads), channel.get_mount_point(), openers),
         sizes(file_system, notifier),
         ownerships(notifier),
         truncations(file_system, channel, sizes),
-        pages(file_system, channel, notifier, sizes, truncations),
+        pages(file_system, channel, notifier, sizes, truncations, std::move(memory)),
         cut_calls(file_system, [this](InodeId inode) { return notifier.read_cached_size(inode); }) {}
 
   // Count the kernel's references to a node: one for each reply with an entry. The second returns true if the kernel

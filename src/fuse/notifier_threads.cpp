@@ -2,73 +2,23 @@
 
 #include <fcntl.h>
 #include <linux/fuse.h>
-#include <poll.h>
-#include <spawn.h>
 #include <sys/ioctl.h>
 
-#include <algorithm>
 #include <array>
 #include <condition_variable>
-#include <csignal>
 #include <deque>
-
-#include <set>
-#include <span>
 #include <thread>
 
-#include "fuse/block_mount.h"
+#include "fuse/descriptor_table.h"
+#include "fuse/supervisor.h"
 #include "runtime/event_loop.h"
 
 namespace dcfs::fuse {
 namespace {
 
-// The kernel requires room for the largest request.
-constexpr size_t kDrainBufferSize = 2 * kMiB;
 // A further thread starts only if no job completes for a time that grows with their number.
 constexpr size_t kBaseThreadCount = 8;
 constexpr Duration kBlockedTime = 1ms;
-
-// Gives the calling thread its own descriptor table, with only `kept` and its mount namespace in it.
-void keep_only_descriptors(const std::set<int>& kept) {
-  DCFS_CHECK(::close_range(*kept.rbegin() + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) == 0);
-  int first = 0;
-  for (const int descriptor : kept) {
-    if (first < descriptor) ::close_range(first, descriptor - 1, 0);
-    first = descriptor + 1;
-  }
-  pin_mount_namespace().release();  // It ends with the table.
-}
-
-Status create_pipe(UniqueDescriptor& reader, UniqueDescriptor& writer) {
-  std::array<int, 2> ends{};
-  if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return make_system_error(errno, "cannot create a pipe");
-  reader = UniqueDescriptor(ends[0]);
-  writer = UniqueDescriptor(ends[1]);
-  return {};
-}
-
-// Only SIGKILL ends the child early, and not one to the parent's process group.
-Status spawn_request_drain(const std::array<int, 3>& descriptors) {
-  std::vector<std::string> arguments{"dcfs", kRequestDrainCommand};
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  for (const int descriptor : descriptors) {
-    posix_spawn_file_actions_adddup2(&actions, descriptor, descriptor);
-    arguments.push_back(std::to_string(descriptor));
-  }
-  std::vector<char*> pointers(arguments.size() + 1);
-  std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
-  sigset_t all_signals;
-  sigfillset(&all_signals);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setsigmask(&attributes, &all_signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSID);
-  const int error = posix_spawn(nullptr, "/proc/self/exe", &actions, &attributes, pointers.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  return error == 0 ? Status() : make_system_error(error, "cannot run /proc/self/exe");
-}
 
 }  // namespace
 
@@ -103,7 +53,7 @@ NotifierThreads::~NotifierThreads() {
   queue_->changed.notify_all();
 }
 
-Result<std::unique_ptr<NotifierThreads>> NotifierThreads::create(int device) {
+Result<std::unique_ptr<NotifierThreads>> NotifierThreads::create(int device, const SupervisorMemory& memory) {
   std::unique_ptr<NotifierThreads> threads(new NotifierThreads());
   DCFS_ASSIGN_OR_RETURN(threads->device_, open_descriptor("/dev/fuse", O_RDWR | O_NONBLOCK));
   if (::ioctl(threads->device_.get(), FUSE_DEV_IOC_CLONE, &device) != 0) {
@@ -112,8 +62,8 @@ Result<std::unique_ptr<NotifierThreads>> NotifierThreads::create(int device) {
   UniqueDescriptor lifetime_reader;
   DCFS_RETURN_IF_ERROR(create_pipe(lifetime_reader, threads->lifetime_writer_));
   DCFS_RETURN_IF_ERROR(create_pipe(threads->completion_reader_, threads->completion_writer_));
-  DCFS_RETURN_IF_ERROR(
-      spawn_request_drain({threads->device_.get(), lifetime_reader.get(), threads->completion_reader_.get()}));
+  DCFS_RETURN_IF_ERROR(spawn_supervisor(
+      {threads->device_.get(), lifetime_reader.get(), threads->completion_reader_.get(), memory.get_descriptor()}));
   while (threads->thread_count_ < kBaseThreadCount) DCFS_RETURN_IF_ERROR(threads->add_thread());
   threads->tasks_.spawn(threads->receive_completions());
   threads->tasks_.spawn(threads->add_threads_while_all_are_blocked());
@@ -169,22 +119,6 @@ Task<> NotifierThreads::receive_completions() {
       ids.swap(queue_->completed_ids);
     }
     for (const uint64_t id : ids) completion_handlers_.extract(id).mapped()();
-  }
-}
-
-void run_request_drain(int device, int lifetime, int completions) {
-  keep_only_descriptors({device, lifetime, completions});
-  pollfd parent{.fd = lifetime};
-  while (::poll(&parent, 1, -1) < 0) DCFS_CHECK(errno == EINTR);
-  std::vector<fuse_in_header> request(kDrainBufferSize / sizeof(fuse_in_header));
-  std::array<pollfd, 2> entries{{{.fd = completions}, {.fd = device, .events = POLLIN}}};
-  while (::poll(entries.data(), entries.size(), -1) >= 0 && entries[0].revents == 0) {
-    if (::read(device, request.data(), std::span(request).size_bytes()) > 0) {
-      const fuse_out_header reply{.len = sizeof(reply), .error = -ENOTCONN, .unique = request.front().unique};
-      std::ignore = ::write(device, &reply, sizeof(reply));  // Some requests take no reply.
-    } else if (errno != EAGAIN) {
-      return;
-    }
   }
 }
 

@@ -1,5 +1,7 @@
 #include "fuse/page_cache.h"
 
+#include "common/timeouts.h"
+
 namespace dcfs::fuse {
 namespace {
 
@@ -10,9 +12,32 @@ constexpr Duration kMaxWakeUpTime = 250ms;
 }  // namespace
 
 PageCache::PageCache(FileSystem& file_system, Channel& channel, KernelNotifier& notifier, CachedSizes& sizes,
-                     Truncations& truncations)
-    : file_system_(file_system), channel_(channel), notifier_(notifier), sizes_(sizes), truncations_(truncations) {
+                     Truncations& truncations, std::unique_ptr<SupervisorMemory> memory)
+    : file_system_(file_system),
+      channel_(channel),
+      notifier_(notifier),
+      sizes_(sizes),
+      truncations_(truncations),
+      records_(std::move(memory)) {
   file_system.set_kernel_cache(this);
+  tasks_.spawn(publish_deadlines_periodically());
+}
+
+void PageCache::record_cached_pages(InodeId inode, Range range, bool is_writable) {
+  records_.add_pages(inode, range, is_writable);
+  publish_deadline();  // The session of these pages may have become valid since the last call.
+}
+
+void PageCache::publish_deadline() {
+  const TimePoint min_deadline = get_time() + timeouts::kMountStallTimeout;
+  records_.set_invalidation_deadline(std::max(file_system_.get_page_invalidation_deadline(), min_deadline));
+}
+
+Task<> PageCache::publish_deadlines_periodically() {
+  while (true) {
+    publish_deadline();
+    co_await sleep_for(timeouts::kMountStallTimeout / 2);
+  }
 }
 
 Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length,
@@ -55,10 +80,14 @@ Task<> PageCache::write_back_stores(InodeId inode, DescriptorIndex::Clock::time_
 
 Task<> PageCache::shut_down() {
   is_shut_down_ = true;
-  return file_system_.write_back_all_pages();
+  return file_system_.invalidate_accessible_pages();
 }
 
 Task<> PageCache::invalidate_pages(InodeId inode, Range range, bool may_be_dirty) {
+  Semaphore::Permit permit;
+  if (!sizes_.get_size(inode)) permit = co_await closed_file_invalidations_.acquire();
+  // The file may have been opened meanwhile, and a read of its pages can then block the notification.
+  if (sizes_.get_size(inode)) permit = {};
   if (!may_be_dirty) co_return co_await notifier_.invalidate_pages(inode, range);
   truncations_.notify_invalidation();
   co_await notifier_.invalidate_pages(inode, range);

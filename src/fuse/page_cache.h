@@ -2,6 +2,7 @@
 
 #include "client/kernel_cache.h"
 #include "fuse/channel.h"
+#include "fuse/page_records.h"
 #include "fuse/truncations.h"
 
 namespace dcfs::fuse {
@@ -10,7 +11,7 @@ namespace dcfs::fuse {
 class PageCache : public KernelCache {
  public:
   PageCache(FileSystem& file_system, Channel& channel, KernelNotifier& notifier, CachedSizes& sizes,
-            Truncations& truncations);
+            Truncations& truncations, std::unique_ptr<SupervisorMemory> memory);
   PageCache(const PageCache&) = delete;
   PageCache& operator=(const PageCache&) = delete;
   ~PageCache() override { file_system_.set_kernel_cache(nullptr); }
@@ -22,7 +23,7 @@ class PageCache : public KernelCache {
   Task<> write_back_stores(InodeId inode,
                            DescriptorIndex::Clock::time_point start_time = DescriptorIndex::Clock::now());
 
-  // Refuses further reads, and waits for the write-back of all dirty pages.
+  // Refuses further reads, writes back all dirty pages, and drops the pages of all open files.
   Task<> shut_down();
 
   // Spans a request for which the kernel has locked the inode without blocking its write-backs.
@@ -35,8 +36,16 @@ class PageCache : public KernelCache {
   bool can_dirty_pages() const override { return channel_.can_map_direct_io_files(); }
   Task<> invalidate_pages(InodeId inode, Range range, bool may_be_dirty) override;
   Task<> update_size(InodeId inode) override { return sizes_.update(inode); }
+  void record_open_state(InodeId inode, bool is_open) override { records_.set_open(inode, is_open); }
+  void record_cached_pages(InodeId inode, Range range, bool is_writable) override;
+  void record_absent_pages(InodeId inode, Range range) override { records_.remove_pages(inode, range); }
 
  private:
+  // The pages of closed files are inaccessible, so their invalidations leave the other notifier threads to open files.
+  static constexpr uint64_t kMaxClosedFileInvalidationCount = 4;
+
+  void publish_deadline();
+  Task<> publish_deadlines_periodically();
   Task<> wait_for_write_backs(InodeId inode);
   Task<> wait_until_write_backs_unblocked(InodeId inode);
 
@@ -51,6 +60,9 @@ class PageCache : public KernelCache {
   std::multiset<InodeId> locked_inodes_;
   bool is_shut_down_ = false;
   Condition changed_;
+  Semaphore closed_file_invalidations_{kMaxClosedFileInvalidationCount};
+  PageRecords records_;
+  TaskScope tasks_;
 };
 
 }  // namespace dcfs::fuse

@@ -44,9 +44,10 @@ Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_sys
                                                             const KernelOptions& fuse_options) {
   std::unique_ptr<RequestServer> server(new RequestServer(file_system));
   DCFS_ASSIGN_OR_RETURN(server->channel_, Channel::mount(mount_point, fuse_options, make_callbacks(), server.get()));
-  DCFS_ASSIGN_OR_RETURN(auto threads, NotifierThreads::create(server->channel_->get_descriptor()));
-  MountState& state =
-      server->state_.emplace(file_system, *server->channel_, std::move(threads), server->locks_.get_openers());
+  DCFS_ASSIGN_OR_RETURN(auto memory, SupervisorMemory::create());
+  DCFS_ASSIGN_OR_RETURN(auto threads, NotifierThreads::create(server->channel_->get_descriptor(), *memory));
+  MountState& state = server->state_.emplace(file_system, *server->channel_, std::move(threads), std::move(memory),
+                                             server->locks_.get_openers());
   server->names_.emplace(file_system, state);
   server->directories_.emplace(file_system, state);
   server->files_.emplace(file_system, *server->channel_, server->locks_, state);

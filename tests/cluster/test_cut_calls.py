@@ -96,7 +96,6 @@ def paths(mounts):
 
 
 @pytest.mark.parametrize("shape", CALL_SHAPES)
-@in_each_kernel_mode
 def test_a_stalled_write_shows_no_torn_block(cluster, paths, shape):
     buffer = StallingBuffer(cluster, shape)
     with open_descriptor(paths[0], os.O_WRONLY) as descriptor:

@@ -7,7 +7,8 @@ import os
 import sqlite3
 
 import pytest
-from system_calls import BLOCK_SIZE, expect_errno, open_descriptor
+from system_calls import BLOCK_SIZE, expect_errno, find_torn_block, open_descriptor
+from test_cut_calls import FILE_SIZE, StallingBuffer
 from test_mapping_races import repeat_in_child
 from test_mappings import repeat_for
 from test_page_cache import count_major_faults, open_cached
@@ -71,3 +72,20 @@ def test_sqlite_works_with_a_rollback_journal_and_with_an_exclusive_log(mounts):
                 database.execute("create table if not exists items (value)")
                 database.execute("insert into items values (1)")
                 assert database.execute("select count(*) from items").fetchone() == (row_count,)
+
+
+@pytest.mark.parametrize("shape", ["plain", "tiny"])
+def test_cached_reads_show_no_torn_block_of_a_stalled_write(cluster, mounts, shape):
+    first, second = (mount / "file" for mount in mounts)
+    first.write_bytes(b"o" * FILE_SIZE)
+    buffer = StallingBuffer(cluster, shape)
+    # From Linux 6.9, an open that uses the page cache waits for the writes in progress.
+    with (
+        open_descriptor(first, os.O_RDONLY) as local_reader,
+        open_descriptor(second, os.O_RDONLY) as remote_reader,
+        open_descriptor(first, os.O_WRONLY) as writer,
+        buffer.stall(buffer.write, writer),
+    ):
+        for reader in (local_reader, remote_reader):
+            data = os.pread(reader, FILE_SIZE, BLOCK_SIZE)
+            assert os.pread(reader, 1, BLOCK_SIZE - 1) == b"n" and find_torn_block(data) is None

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <linux/fuse.h>
+#include <sys/uio.h>
+
+#include <array>
+#include <tuple>
+
+#include "cluster/file_range.h"
+#include "common/ids.h"
+
+// Notifications to the kernel through a descriptor of /dev/fuse. They can block until the mount has answered a request.
+namespace dcfs::fuse {
+
+template <typename Arguments>
+void send_notification(int device, fuse_notify_code code, Arguments arguments, iovec payload = {}) {
+  fuse_out_header header{
+      .len = static_cast<uint32_t>(sizeof(header) + sizeof(arguments) + payload.iov_len), .error = code, .unique = 0};
+  const std::array<iovec, 3> segments{{{&header, sizeof(header)}, {&arguments, sizeof(arguments)}, payload}};
+  std::ignore = ::writev(device, segments.data(), segments.size());
+}
+
+// Makes the kernel discard the replies to the LOOKUP and GETATTR requests in progress.
+inline void invalidate_attributes(int device, InodeId inode) {
+  send_notification(device, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = inode, .off = -1});
+}
+
+// Unmaps the pages that overlap `range`, writes back the dirty ones, and drops them. Waits for each page's lock.
+inline void invalidate_page_range(int device, InodeId inode, Range range) {
+  send_notification(
+      device, FUSE_NOTIFY_INVAL_INODE,
+      fuse_notify_inval_inode_out{.ino = inode,
+                                  .off = static_cast<int64_t>(std::min(range.begin, kMaxFileSize)),
+                                  .len = range.end > kMaxFileSize ? 0 : static_cast<int64_t>(range.get_length())});
+}
+
+}  // namespace dcfs::fuse

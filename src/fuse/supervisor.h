@@ -1,0 +1,23 @@
+#pragma once
+
+#include <array>
+
+#include "common/status.h"
+
+// The child process of each mount, which acts for it while it is paused and after its death. It invalidates the pages
+// whose leases the mount does not renew, and fails the requests that would keep a killed mount from exiting.
+namespace dcfs::fuse {
+
+// The hidden subcommand of this executable that calls run_supervisor() with its arguments.
+inline constexpr char kSupervisorCommand[] = "drain-requests";
+
+// In this order: a clone of the FUSE device, a pipe that hangs up when the mount stops serving requests, a pipe that
+// hangs up when its notifier threads have ended too, and the SupervisorMemory.
+using SupervisorDescriptors = std::array<int, 4>;
+
+// Only SIGKILL ends the child early, and not one to the parent's process group.
+Status spawn_supervisor(const SupervisorDescriptors& descriptors);
+// Returns once the mount has ended and its pages are invalidated.
+Status run_supervisor(const SupervisorDescriptors& descriptors);
+
+}  // namespace dcfs::fuse
