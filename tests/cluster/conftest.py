@@ -60,3 +60,4 @@ def mounts(cluster):
 def common_mount_options(request, monkeypatch):
     """Applies the parameter of `in_each_kernel_mode` to all mounts of a test."""
     monkeypatch.setattr(Cluster, "common_mount_options", getattr(request, "param", ()))
+    return Cluster.common_mount_options

@@ -116,6 +116,20 @@ class DirectoryClient:
                 return contents
 
 
+class ReadOnlyMappingClient(DirectoryClient):
+    """For a mount that refuses writable shared mappings."""
+
+    def write_through_mapping(self, path, offset, data):
+        with open(self.root + path, "r+b") as writer, open(self.root + path, "rb") as reader:
+            size = os.fstat(writer.fileno()).st_size
+            if offset + len(data) > size:
+                return None
+            with mmap.mmap(reader.fileno(), size, prot=mmap.PROT_READ) as mapping:
+                contents = mapping[:]
+                os.pwrite(writer.fileno(), data, offset)
+                return contents + mapping[:]
+
+
 class Subject:
     """One of the two file systems. `get_client` takes a user index and a mount index."""
 

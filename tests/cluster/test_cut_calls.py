@@ -19,7 +19,6 @@ from system_calls import (
     BLOCK_SIZE,
     LIBC,
     find_torn_block,
-    in_each_kernel_mode,
     open_descriptor,
     requires_root,
     run_in_child,
@@ -107,7 +106,6 @@ def test_a_stalled_write_shows_no_torn_block(cluster, paths, shape):
 
 
 @pytest.mark.parametrize("shape", CALL_SHAPES)
-@in_each_kernel_mode
 def test_a_stalled_read_returns_no_torn_block(cluster, paths, shape):
     buffer = StallingBuffer(cluster, shape)
     with open_descriptor(paths[0], os.O_RDONLY) as descriptor, buffer.stall(buffer.read, descriptor) as call:

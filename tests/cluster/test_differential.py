@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 from harness import import_package
-from random_calls import USERS, CallGenerator, DirectoryClient, Subject, compare_subjects
+from random_calls import USERS, CallGenerator, DirectoryClient, ReadOnlyMappingClient, Subject, compare_subjects
 from system_calls import in_each_kernel_mode, requires_root, run_in_child, switch_user
 
 SEEDS = range(*map(int, os.environ.get("DCFS_DIFFERENTIAL_SEEDS", "0:3").split(":")))
@@ -17,10 +17,10 @@ CALL_COUNT = 600
 pytestmark = requires_root
 
 
-def compare_with_local_directory(seed, get_client, has_kernel_calls):
+def compare_with_local_directory(seed, get_client, has_kernel_calls, client_type=DirectoryClient):
     with tempfile.TemporaryDirectory() as directory:
         Path(directory).chmod(0o777)
-        local = DirectoryClient(directory)
+        local = client_type(directory)
         get_client(0, 0).chmod(".", 0o777)
         print(f"seed {seed}", flush=True)
         generator = CallGenerator(seed, has_kernel_calls)
@@ -31,12 +31,16 @@ def compare_with_local_directory(seed, get_client, has_kernel_calls):
 
 
 @in_each_kernel_mode
-def test_two_mounts_behave_like_a_local_directory(mounts):
+def test_two_mounts_behave_like_a_local_directory(mounts, common_mount_options):
+    client_type = ReadOnlyMappingClient if "readonly_mmap" in common_mount_options else DirectoryClient
+
     def run_seed(seed):
         os.umask(0o002)
         (mounts[0] / str(seed)).mkdir()
-        clients = [DirectoryClient(mount / str(seed)) for mount in mounts]
-        compare_with_local_directory(seed, lambda _, mount_index: clients[mount_index], has_kernel_calls=True)
+        clients = [client_type(mount / str(seed)) for mount in mounts]
+        compare_with_local_directory(
+            seed, lambda _, mount_index: clients[mount_index], has_kernel_calls=True, client_type=client_type
+        )
 
     for seed in SEEDS:
         run_in_child(run_seed, seed)
