@@ -1,6 +1,7 @@
 #include "cluster/data_router.h"
 
 #include <algorithm>
+#include <span>
 
 #include "common/timeouts.h"
 #include "proto/rpc.pb.h"
@@ -8,7 +9,9 @@
 namespace dcfs {
 namespace {
 
-constexpr size_t kMaxRelayCount = 8;
+constexpr size_t kRelayBatchSize = 8;
+// A search that misses every working relay costs the whole timeout of a direct call.
+constexpr size_t kMaxRelayCount = 2 * kRelayBatchSize;
 
 }  // namespace
 
@@ -32,12 +35,16 @@ Task<Address> DataRouter::find_relay(ServerId server, Address destination) {
   }
   std::ranges::shuffle(relays, get_random());
   relays.resize(std::min(relays.size(), kMaxRelayCount));
-  std::vector<Task<Result<proto::Ping::Response>>> pings;
-  pings.reserve(relays.size());
-  for (const Address& relay : relays) pings.push_back(ping_through(relay));
-  const auto responses = co_await when_all(std::move(pings));
-  const auto answer = std::ranges::find_if(responses, [](const auto& response) { return response.is_ok(); });
-  co_return answer == responses.end() ? Address() : relays[answer - responses.begin()];
+  for (size_t offset = 0; offset < relays.size(); offset += kRelayBatchSize) {
+    const auto batch = std::span(relays).subspan(offset, std::min(relays.size() - offset, kRelayBatchSize));
+    std::vector<Task<Result<proto::Ping::Response>>> pings;
+    pings.reserve(batch.size());
+    for (const Address& relay : batch) pings.push_back(ping_through(relay));
+    const auto responses = co_await when_all(std::move(pings));
+    const auto answer = std::ranges::find_if(responses, [](const auto& response) { return response.is_ok(); });
+    if (answer != responses.end()) co_return batch[answer - responses.begin()];
+  }
+  co_return Address();
 }
 
 }  // namespace dcfs
