@@ -42,7 +42,7 @@ inline constexpr Duration kUnloadedLatencyPeriod = 20 * kMaxTargetLatency;
 inline constexpr Duration kRaftHeartbeatInterval = kMinSilenceTimeout;
 inline constexpr Duration kMinElectionTimeout = kRaftHeartbeatInterval * 9 / 2;
 inline constexpr Duration kMaxElectionTimeout = 8 * kRaftHeartbeatInterval;
-// A candidate counts a vote for this long after it sent the request.
+// A candidate of feature level 2 does not confirm its votes, and counts each for this long after it sent the request.
 inline constexpr Duration kVoteLifetime = 7 * kRaftHeartbeatInterval;
 // After this time, votes that a replica cast before its restart, and may have forgotten, have expired.
 inline constexpr Duration kVoteRecoveryDelay = kMaxElectionTimeout;

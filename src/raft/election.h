@@ -1,67 +1,68 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
-#include "raft/rollback_detector.h"
+#include "raft/voter_monitor.h"
 
 namespace dcfs::raft {
 
-// Counts the votes of one election or pre-vote.
-//
-// A quorum of voters that are not recovering wins at once. A quorum that needs recovering voters wins only if no
-// reachable voter rejects: with at most two voters rolled back or unreachable, one of the three that hold a committed
-// entry is then consulted, and rejects a candidate that lacks it.
+// Counts the votes of one election or pre-vote, by the election rule of docs/raft.md.
 class Election {
  public:
-  // A probe is a pre-vote beside a slow leader. It asks only whether a quorum answers this replica promptly.
-  enum class Kind : uint8_t { kProbe, kPreVote, kVote, kTransfer };
+  enum class Kind : uint8_t {
+    kProbe,  // A pre-vote beside a slow leader. It asks only whether a quorum answers this replica promptly.
+    kPreVote,
+    kVote,
+    kColdVote,  // Follows a pre-vote that needed recovering voters.
+    kTransfer,
+  };
   enum class Outcome : uint8_t {
     kUndecided,
     kContested,       // A quorum has responded, but a rejection prevents a win.
-    kAwaitingVetoes,  // Wins with recovering voters unless a silent voter rejects in time.
+    kAwaitingVoters,  // A cold election has a quorum, and waits until each other voter has answered or is absent.
+    kUnconfirmed,     // The votes suffice once the voters have repeated them.
     kWon,
-    kWonWithRecoveringVoters,
+    kWonCold,
   };
 
-  // Winning ends the candidate's own recovery, so votes requested before `recovery_time`, when those that it may have
-  // forgotten expire, count like the votes of recovering voters.
-  Election(Kind kind, Membership membership, const RollbackDetector& detector, TimePoint recovery_time)
-      : kind_(kind), membership_(std::move(membership)), detector_(detector), recovery_time_(recovery_time) {}
+  Election(Kind kind, ReplicaId candidate_id, Membership membership, const VoterMonitor& monitor)
+      : kind_(kind), candidate_id_(candidate_id), membership_(std::move(membership)), monitor_(monitor) {}
 
   Kind get_kind() const { return kind_; }
   bool is_pre_vote() const { return kind_ <= Kind::kPreVote; }
-  // `send_time` is when the request was sent.
-  void record_vote(ReplicaId voter_id, const proto::RaftResponseHeader& header, Vote::Decision decision,
-                   TimePoint send_time, TimePoint now);
-  // Records a probe of the server of a voter that has not answered. While nearly all of them are prompt, the process
-  // and not the network is slow, and the election waits for that voter until `deadline`.
-  void record_listener_probe(ReplicaId voter_id, bool is_prompt, TimePoint deadline);
-  Outcome get_outcome(TimePoint now) const;
-  // The boot ids of the voters whose votes count.
-  std::set<BootId> list_supporters() const;
+  void record_own_vote(const proto::RaftResponseHeader& header);
+  void record_vote(const VoteTicket& ticket, const Vote::Response& response);
+  Outcome get_outcome() const;
+  // Returns true on its first call only.
+  bool try_start_confirmation() { return !std::exchange(is_confirming_, true); }
+  // Returns the boot ids of the voters that decided the outcome kWonCold.
+  std::set<BootId> list_cold_supporters() const;
 
  private:
   struct Ballot {
     proto::RaftResponseHeader header;
     Vote::Decision decision = Vote::ABSTAINED;
-    TimePoint send_time;
+    std::vector<ReplicaId> required_voter_ids;
+    // The voter's process had made `decision` at the start of each round in [first_round, last_round].
+    uint64_t first_round = 0;
+    uint64_t last_round = 0;
   };
+  using VoterIds = std::set<ReplicaId>;
 
-  struct SilentVoter {
-    int probe_score = 0;
-    TimePoint deadline;
-  };
-
-  bool is_supporting(ReplicaId voter_id, const Ballot& ballot) const;
+  // With `round`, returns only the voters whose votes were all valid at its start.
+  VoterIds list_supporters(std::optional<uint64_t> round) const;
+  // Returns kWon, kWonCold or kUndecided.
+  Outcome apply_election_rule(const VoterIds& supporters) const;
+  std::optional<VoterIds> find_winning_supporters() const;
 
   Kind kind_;
+  ReplicaId candidate_id_;
   Membership membership_;
-  const RollbackDetector& detector_;
-  TimePoint recovery_time_;
+  const VoterMonitor& monitor_;
   std::map<ReplicaId, Ballot> ballots_;
-  TimePoint veto_deadline_ = TimePoint::min();
-  std::map<ReplicaId, SilentVoter> silent_voters_;
+  bool is_confirming_ = false;
 };
 
 }  // namespace dcfs::raft

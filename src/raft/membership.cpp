@@ -21,6 +21,21 @@ size_t count_voters(const Membership& membership) {
   return std::ranges::count(membership.members(), false, &proto::RaftMember::is_learner);
 }
 
+std::vector<ReplicaId> list_other_voters(const Membership& membership, ReplicaId own_id) {
+  std::vector<ReplicaId> voter_ids;
+  for (const auto& member : membership.members()) {
+    if (!member.is_learner() && member.replica_id() != own_id) voter_ids.push_back(member.replica_id());
+  }
+  return voter_ids;
+}
+
+bool has_quorum(const Membership& membership, const std::function<bool(ReplicaId)>& is_included) {
+  const size_t included_count = std::ranges::count_if(membership.members(), [&](const proto::RaftMember& member) {
+    return !member.is_learner() && is_included(member.replica_id());
+  });
+  return included_count >= get_quorum_size(membership);
+}
+
 Status validate_membership(const Membership& membership) {
   std::set<ReplicaId> replica_ids;
   std::set<ServerId> server_ids;

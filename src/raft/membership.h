@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "raft/protocol.h"
 
 namespace dcfs::raft {
@@ -9,6 +11,9 @@ const proto::RaftMember* find_member(const Membership& membership, ReplicaId rep
 bool is_voter(const Membership& membership, ReplicaId replica_id);
 size_t count_voters(const Membership& membership);
 inline size_t get_quorum_size(const Membership& membership) { return count_voters(membership) / 2 + 1; }
+std::vector<ReplicaId> list_other_voters(const Membership& membership, ReplicaId own_id);
+// Whether the voters for which `is_included` returns true form a quorum.
+bool has_quorum(const Membership& membership, const std::function<bool(ReplicaId)>& is_included);
 
 // Requires a voter, an address for every member, and distinct replica and server ids.
 Status validate_membership(const Membership& membership);

@@ -16,7 +16,7 @@ using Membership = proto::RaftMembership;
 using Vote = proto::RequestRaftVote;
 using Append = proto::AppendRaftEntries;
 
-// An election with recovering voters skips this many terms. If it passes over committed entries, those then share no
+// A cold election skips this many terms. If it passes over committed entries, those then share no
 // term with the new log, and their holder can never win against it.
 inline constexpr uint64_t kRecoveryTermGap = 1000;
 
@@ -30,7 +30,8 @@ inline bool has_passed_over(const proto::RaftLogBase& base, uint64_t index, uint
 struct VoteTicket {
   ReplicaId voter_id = 0;
   uint64_t election_id = 0;
-  TimePoint send_time;
+  uint64_t round = 0;
+  bool should_probe = false;  // Whether the driver probes the voter's server if the request gets no response.
 };
 
 struct AppendTicket {

@@ -11,27 +11,22 @@ namespace {
 // The range of the election timeout when this replica knows that the group has no leader.
 constexpr Duration kMinShortTimeout = 30ms;
 constexpr Duration kMaxShortTimeout = 250ms;
-// Enough for several attempts by a candidate whose round trips take about as long as an election timeout.
-constexpr Duration kDeferralDuration = 5s;
 // A leader that handed over or lost its quorum leaves two elections to the others. If it is slow, it would keep them
 // from campaigning while its votes expire, or win and have to hand over again.
 constexpr Duration kYieldDuration = timeouts::kFailoverTime;
 // For the entries in a vote response, which each candidate requests at every tick.
 constexpr uint64_t kMaxMissingEntryBytes = 64 * kKiB;
-// How long an election with recovering voters waits for a silent voter whose server accepts connections.
-constexpr Duration kListeningVoterTimeout = 20s;
-// A replica that no quorum answers for this long counts as unreachable, although it hears the candidates.
-constexpr Duration kMaxVetoDuration = 2 * kDeferralDuration;
 
 }  // namespace
 
-RaftCore::RaftCore(ReplicaIdentity identity, RaftStorage& storage, uint64_t seed, TimePoint now)
+RaftCore::RaftCore(ReplicaIdentity identity, RaftStorage& storage, uint64_t seed, TimePoint now,
+                   const AbsenceTimeouts& absence_timeouts)
     : identity_(identity),
       storage_(storage),
       random_(seed),
       boot_id_(random_() | 1),
       detector_(storage, identity.replica_id),
-      boot_time_(now),
+      monitor_(identity.replica_id, absence_timeouts),
       commit_index_(storage.get_saved_commit_index()),
       voted_boot_id_(boot_id_) {
   // A pre-vote disturbs no leader, so there is no reason to wait for one.
@@ -43,7 +38,9 @@ Outbox RaftCore::poll(TimePoint now) {
   Outbox outbox;
   if (!leader_ && !election_ && now >= election_deadline_) handle_election_timeout(now);
   if (is_probing()) poll_probe(now, outbox);
-  if (election_ && !is_probing()) poll_election(now, outbox);
+  if (is_monitoring_voters()) monitor_.count_round_trip(storage_.get_membership(), now);
+  if (election_ && !is_probing()) poll_election(now);
+  if (is_monitoring_voters() && now >= next_tick_time_) request_votes(now, outbox);
   if (leader_) poll_leader(now, outbox);
   return outbox;
 }
@@ -60,7 +57,14 @@ void RaftCore::handle_election_timeout(TimePoint now) {
 
 TimePoint RaftCore::get_deadline() const {
   if (leader_) return next_tick_time_;
+  if (is_monitoring_voters()) return std::min({next_tick_time_, election_deadline_, monitor_.get_deadline()});
   return election_ ? std::min(next_tick_time_, election_deadline_) : election_deadline_;
+}
+
+// A cold election uses the observations of its supporters too, so they send pre-vote requests without campaigning.
+bool RaftCore::is_monitoring_voters() const {
+  if (election_) return !is_probing();
+  return leader_id_ == 0 && monitor_.has_recovering_voter() && can_campaign();
 }
 
 Duration RaftCore::choose_duration(Duration minimum, Duration maximum) {
@@ -133,18 +137,6 @@ Status RaftCore::check_snapshot(const proto::RaftLogBase& base) {
   return storage_.get_status();
 }
 
-// Call it for each request that this replica would reject for its better log. A replica that can accept connections but
-// make none would otherwise keep recovering replicas from electing a leader, and never win itself.
-bool RaftCore::has_futile_veto(TimePoint now) {
-  if (answering_voter_ids_.size() + 1 >= get_quorum_size(storage_.get_membership()) ||
-      last_veto_time_ < now - kMaxVetoDuration) {
-    first_veto_time_ = now;
-    answering_voter_ids_.clear();
-  }
-  last_veto_time_ = now;
-  return now >= first_veto_time_ + kMaxVetoDuration;
-}
-
 bool RaftCore::can_campaign() const {
   if (has_lost_state()) return false;
   if (is_voter(storage_.get_membership(), identity_.replica_id)) return true;
@@ -161,9 +153,15 @@ Vote::Response RaftCore::handle_vote_request(const Vote::Request& request, TimeP
   detector_.remember_counters(request.remembered_counters());
   Vote::Response response;
   const Vote::Decision decision = decide_vote(request, now);
-  const bool is_cut_off = !has_live_leader(now) && has_better_log(request) && has_futile_veto(now);
-  response.set_decision(has_lost_state() || is_cut_off ? Vote::ABSTAINED : decision);
-  response.set_has_better_log(can_campaign() && has_better_log(request) && !is_cut_off);
+  response.set_decision(has_lost_state() ? Vote::ABSTAINED : decision);
+  // A replica that cannot campaign sends no vote requests, and so has no observations.
+  if (can_campaign()) {
+    response.set_has_better_log(has_better_log(request));
+    response.set_lacks_quorum_contact(!monitor_.has_quorum_contact());
+    for (const ReplicaId id : monitor_.list_required_voters(storage_.get_membership())) {
+      response.add_required_voter_ids(id);
+    }
+  }
   response.set_lacks_committed_entry(leader_ &&
                                      contradicts_committed_log(request.commit_index(), request.commit_term()) &&
                                      request.commit_term() < storage_.get_term());
@@ -212,10 +210,6 @@ Vote::Decision RaftCore::decide_vote(const Vote::Request& request, TimePoint now
   if (request.header().source_replica_id() == leader_id_ && term > storage_.get_term()) leader_id_ = 0;
   if (term < storage_.get_term() || (has_live_leader(now) && !request.is_transfer())) return Vote::REJECTED;
   if (request.is_pre_vote() && request.is_transfer()) return Vote::GRANTED;
-  // Two candidates that cannot reach each other would otherwise take turns to end each other's wait for vetoes.
-  if (request.is_pre_vote() && now < candidate_support_deadline_ && voted_boot_id_ != request.boot_id()) {
-    return Vote::REJECTED;
-  }
   if (!request.is_pre_vote() && term > storage_.get_term()) advance_term(term, now);
 
   const bool is_vote_available =
@@ -229,28 +223,24 @@ Vote::Decision RaftCore::decide_vote(const Vote::Request& request, TimePoint now
   }
   if (!request.is_pre_vote()) {
     voted_boot_id_ = request.boot_id();
-    if (request.is_awaiting_vetoes()) candidate_support_deadline_ = now + timeouts::kMinElectionTimeout;
     election_.reset();
     reset_election_timer(now);
   }
   return Vote::GRANTED;
 }
 
-void RaftCore::handle_vote_response(const VoteTicket& ticket, const Vote::Response& response, TimePoint now) {
+void RaftCore::handle_vote_response(const VoteTicket& ticket, Vote::Response response, TimePoint now) {
   if (response.lacks_committed_entry()) return record_divergence();
   detector_.remember_counters(response.remembered_counters());
-  answering_voter_ids_.insert(ticket.voter_id);
-  // After a power cut this candidate cannot win against that voter without its entries. If the voter is slow, the
-  // candidates with worse logs would also take turns to end its elections.
-  if (is_recovering_ && leader_id_ == 0 && response.has_better_log()) {
-    if (try_append_missing_entries(response, now)) {
-      election_.reset();
-      deferral_end_time_ = now;
-      shorten_election_timer(now);
-    } else if (response.missing_entries().empty() && now < ticket.send_time + timeouts::kVoteLifetime) {
-      election_.reset();
-      deferral_end_time_ = now + kDeferralDuration;
-    }
+  if (response.decision() == Vote::GRANTED && response.header().is_recovering() &&
+      detector_.is_behind(ticket.voter_id, response.header().counter())) {
+    response.set_decision(Vote::ABSTAINED);
+  }
+  monitor_.record_response(ticket, response);
+  // A cold election needs the vote of the replica with the best log, which may be too slow to win itself.
+  if (is_recovering_ && leader_id_ == 0 && try_append_missing_entries(response, now)) {
+    election_.reset();
+    shorten_election_timer(now);
   }
   if (!election_ || ticket.election_id != election_id_) return;
   if (response.header().term() > storage_.get_term()) {
@@ -258,41 +248,30 @@ void RaftCore::handle_vote_response(const VoteTicket& ticket, const Vote::Respon
     shorten_election_timer(now);
     return;
   }
-  election_->record_vote(ticket.voter_id, response.header(), response.decision(), ticket.send_time, now);
-}
-
-// A paused or starting server may hold the only copy of a committed entry, if two other disks were rolled back.
-void RaftCore::handle_listener_probe(const VoteTicket& ticket, bool is_prompt, TimePoint now) {
-  if (!election_ || ticket.election_id != election_id_) return;
-  if (is_prompt && !listening_voter_deadline_) listening_voter_deadline_ = now + kListeningVoterTimeout;
-  election_->record_listener_probe(
-      ticket.voter_id, is_prompt,
-      std::min(now + timeouts::kVoteRecoveryDelay, listening_voter_deadline_.value_or(now)));
+  election_->record_vote(ticket, response);
 }
 
 void RaftCore::start_election(Election::Kind kind, TimePoint now, uint64_t min_term) {
   become_follower(now);
   reset_election_timer(now);
-  if (!can_campaign() || (is_recovering_ && now < deferral_end_time_)) return;
+  if (!can_campaign()) return;
   if (kind != Election::Kind::kPreVote) {
     advance_term(std::max(storage_.get_term() + 1, min_term), now);
     voted_boot_id_ = boot_id_;
   }
-  const TimePoint recovery_time = is_recovering_ ? boot_time_ + timeouts::kVoteRecoveryDelay : TimePoint::min();
-  election_.emplace(kind, storage_.get_membership(), detector_, recovery_time);
+  election_.emplace(kind, identity_.replica_id, storage_.get_membership(), monitor_);
   ++election_id_;
   next_tick_time_ = now;
 }
 
-void RaftCore::record_own_vote(TimePoint now) {
-  const Vote::Decision decision = has_unconfirmed_address_ ? Vote::ABSTAINED : Vote::GRANTED;
-  election_->record_vote(identity_.replica_id, make_response_header(), decision, now, now);
+void RaftCore::record_own_vote() {
+  if (!has_unconfirmed_address_) election_->record_own_vote(make_response_header());
 }
 
 void RaftCore::start_probe(Duration timeout, TimePoint now) {
   if (election_ || is_recovering_) return;
-  election_.emplace(Election::Kind::kProbe, storage_.get_membership(), detector_, TimePoint::min());
-  record_own_vote(now);
+  election_.emplace(Election::Kind::kProbe, identity_.replica_id, storage_.get_membership(), monitor_);
+  record_own_vote();
   ++election_id_;
   next_tick_time_ = now;
   probe_deadline_ = now + timeout;
@@ -300,47 +279,62 @@ void RaftCore::start_probe(Duration timeout, TimePoint now) {
 
 void RaftCore::poll_probe(TimePoint now, Outbox& outbox) {
   if (now >= probe_deadline_) return election_.reset();
-  if (election_->get_outcome(now) == Election::Outcome::kWon) return start_election(Election::Kind::kTransfer, now);
+  if (election_->get_outcome() == Election::Outcome::kWon) return start_election(Election::Kind::kTransfer, now);
   if (now >= next_tick_time_) request_votes(now, outbox);
 }
 
-void RaftCore::poll_election(TimePoint now, Outbox& outbox) {
+void RaftCore::poll_election(TimePoint now) {
+  using enum Election::Outcome;
   if (has_lost_state()) return become_follower(now);
   const bool is_pre_vote = election_->is_pre_vote();
   // The candidate's own sync runs in parallel with the voters'. Until it ends, the candidate cannot time out, and can
   // win only without its own vote: waiting for a slow disk would leave the group without a leader.
   const bool is_synced = is_pre_vote || storage_.get_durable_point().term == storage_.get_term();
-  if (is_synced) record_own_vote(now);
-  Election::Outcome outcome = election_->get_outcome(now);
-  if (!is_synced && outcome != Election::Outcome::kWon) outcome = Election::Outcome::kAwaitingVetoes;
+  if (is_synced) record_own_vote();
+  const Election::Outcome outcome = election_->get_outcome();
+  // An ordinary vote must time out, because its requests keep the voters from electing another candidate.
+  const bool may_wait =
+      (is_pre_vote || election_->get_kind() == Election::Kind::kColdVote) && monitor_.has_quorum_contact();
 
-  if (outcome == Election::Outcome::kWon || outcome == Election::Outcome::kWonWithRecoveringVoters) {
-    if (!is_pre_vote) {
-      return become_leader(outcome == Election::Outcome::kWon ? std::set<BootId>() : election_->list_supporters(), now);
-    }
-    if (outcome == Election::Outcome::kWon && now < yield_end_time_) return become_follower(now);
-    // A log with only the founding entry belongs to a new group.
-    const bool skips_terms = outcome != Election::Outcome::kWon && storage_.get_last_index() > 1;
-    start_election(Election::Kind::kVote, now, skips_terms ? storage_.get_last_term() + kRecoveryTermGap : 0);
-  } else if (outcome == Election::Outcome::kAwaitingVetoes) {
+  if (outcome == kWon || outcome == kWonCold) {
+    finish_election(/*is_cold=*/outcome == kWonCold, now);
+  } else if (outcome == kUnconfirmed && election_->try_start_confirmation()) {
+    reset_election_timer(now);
+    next_tick_time_ = now;
+  } else if (!is_synced || (may_wait && (outcome == kAwaitingVoters || outcome == kUnconfirmed))) {
     reset_election_timer(now);
   } else if (now >= election_deadline_) {
     start_election(Election::Kind::kPreVote, now);
-  } else if (outcome == Election::Outcome::kContested && !is_pre_vote) {
+  } else if (outcome == kContested && !is_pre_vote) {
     shorten_election_timer(now);
   }
-  if (election_ && now >= next_tick_time_) request_votes(now, outbox);
 }
 
-// Repeated requests reach voters that are starting, renew votes, and keep the voters from campaigning.
+void RaftCore::finish_election(bool is_cold, TimePoint now) {
+  if (!election_->is_pre_vote()) {
+    become_leader(is_cold ? election_->list_cold_supporters() : std::set<BootId>(), now);
+  } else if (is_cold) {
+    // A log with only entry 1 belongs to a new group.
+    const uint64_t min_term = storage_.get_last_index() > 1 ? storage_.get_last_term() + kRecoveryTermGap : 0;
+    start_election(Election::Kind::kColdVote, now, min_term);
+  } else if (now < yield_end_time_) {
+    become_follower(now);
+  } else {
+    start_election(Election::Kind::kVote, now);
+  }
+}
+
+// Repeated requests reach voters that are starting, confirm votes, and keep the voters from campaigning.
 void RaftCore::request_votes(TimePoint now, Outbox& outbox) {
   next_tick_time_ = now + timeouts::kRaftHeartbeatInterval;
-  const bool is_pre_vote = election_->is_pre_vote();
+  const bool is_pre_vote = !election_ || election_->is_pre_vote();
+  const bool is_transfer = is_probing() || (election_ && election_->get_kind() == Election::Kind::kTransfer);
+  const uint64_t round = monitor_.start_round();
   for (const auto& member : storage_.get_membership().members()) {
     if (member.is_learner() || member.replica_id() == identity_.replica_id) continue;
     auto& [address, ticket, request] = outbox.votes.emplace_back();
     address = member.address();
-    ticket = {member.replica_id(), election_id_, now};
+    ticket = {member.replica_id(), election_id_, round, monitor_.should_probe(member.replica_id())};
     *request.mutable_header() = identity_.make_header(member.replica_id(), storage_.get_term() + (is_pre_vote ? 1 : 0));
     request.set_boot_id(boot_id_);
     request.set_last_index(storage_.get_last_index());
@@ -348,8 +342,7 @@ void RaftCore::request_votes(TimePoint now, Outbox& outbox) {
     request.set_commit_index(get_commit_index());
     request.set_commit_term(storage_.get_entry_term(get_commit_index()));
     request.set_is_pre_vote(is_pre_vote);
-    request.set_is_awaiting_vetoes(election_->get_outcome(now) == Election::Outcome::kAwaitingVetoes);
-    request.set_is_transfer(election_->get_kind() == Election::Kind::kTransfer || is_probing());
+    request.set_is_transfer(is_transfer);
     *request.mutable_remembered_counters() = detector_.list_counters();
   }
 }
@@ -357,7 +350,7 @@ void RaftCore::request_votes(TimePoint now, Outbox& outbox) {
 void RaftCore::become_leader(std::set<BootId> confirmed_boot_ids, TimePoint now) {
   election_.reset();
   is_recovering_ = false;
-  listening_voter_deadline_.reset();
+  monitor_.reset(is_recovering_);
   leader_id_ = identity_.replica_id;
   leader_.emplace(identity_, storage_, detector_, std::move(confirmed_boot_ids),
                   SlownessDetector(std::exchange(slow_leader_ids_, {}), now));
@@ -402,8 +395,7 @@ bool RaftCore::accept_leader(const proto::RaftRequestHeader& header, TimePoint n
   leader_id_ = header.source_replica_id();
   leader_contact_time_ = now;
   may_postpone_election_ = true;
-  listening_voter_deadline_.reset();
-  last_veto_time_ = TimePoint::min();
+  monitor_.reset(is_recovering_);
   reset_election_timer(now);
   return true;
 }
@@ -416,7 +408,10 @@ Result<Append::Response> RaftCore::handle_append_request(Append::Request request
       return storage_.get_status();
     }
     detector_.remember_counters(request.remembered_counters());
-    if (request.recovered_boot_id() == boot_id_) is_recovering_ = false;
+    if (request.recovered_boot_id() == boot_id_) {
+      is_recovering_ = false;
+      monitor_.reset(is_recovering_);
+    }
     if (!is_recovering_) detector_.advance_counter(now);
     if (storage_.has_entry(request.previous_index(), request.previous_term())) {
       const uint64_t last_index = request.previous_index() + request.entries_size();
@@ -503,7 +498,7 @@ Status RaftCore::transfer_leadership(ReplicaId replica_id, TimePoint now) {
   return {};
 }
 
-proto::GetRaftStatus::Response RaftCore::get_status(TimePoint now) const {
+proto::GetRaftStatus::Response RaftCore::get_status() const {
   const Membership& membership = storage_.get_membership();
   proto::GetRaftStatus::Response status;
   status.set_replica_id(identity_.replica_id);
@@ -512,8 +507,7 @@ proto::GetRaftStatus::Response RaftCore::get_status(TimePoint now) const {
   *status.mutable_members() = membership.members();
   status.set_membership_index(storage_.get_membership_index());
   status.set_is_membership_committed(storage_.get_membership_index() <= get_commit_index());
-  status.set_is_election_waiting(election_ && now < listening_voter_deadline_ &&
-                                 election_->get_outcome(now) == Election::Outcome::kAwaitingVetoes);
+  status.set_is_election_waiting(election_ && monitor_.has_listening_voter(membership));
   for (const auto& member : membership.members()) {
     if (leader_ && leader_->is_current(member.replica_id())) status.add_current_replica_ids(member.replica_id());
     if (leader_ && leader_->is_stalled(member.replica_id())) status.add_stalled_replica_ids(member.replica_id());

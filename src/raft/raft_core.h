@@ -13,16 +13,18 @@ namespace dcfs::raft {
 // Every replica starts out recovering, because its disk may be old or empty. docs/raft.md has the rules.
 class RaftCore {
  public:
-  RaftCore(ReplicaIdentity identity, RaftStorage& storage, uint64_t seed, TimePoint now);
+  RaftCore(ReplicaIdentity identity, RaftStorage& storage, uint64_t seed, TimePoint now,
+           const AbsenceTimeouts& absence_timeouts = {});
 
   Outbox poll(TimePoint now);
   TimePoint get_deadline() const;
 
   // A granted vote may be sent once the term is durable.
   Vote::Response handle_vote_request(const Vote::Request& request, TimePoint now);
-  void handle_vote_response(const VoteTicket& ticket, const Vote::Response& response, TimePoint now);
-  // The voter has not answered, but its server has accepted a connection promptly, or else has not responded to it.
-  void handle_listener_probe(const VoteTicket& ticket, bool is_prompt, TimePoint now);
+  void handle_vote_response(const VoteTicket& ticket, Vote::Response response, TimePoint now);
+  void handle_listener_probe(const VoteTicket& ticket, VoterMonitor::ProbeResult result) {
+    monitor_.record_probe(ticket, result);
+  }
   // The response may be sent once the term and the entries of `request` are durable.
   Result<Append::Response> handle_append_request(Append::Request request, TimePoint now);
   // `response` is null if the call failed.
@@ -47,7 +49,7 @@ class RaftCore {
   // While it is set, this replica does not count its own vote or its own log. See MemberAddresses::is_unconfirmed.
   void set_has_unconfirmed_address(bool value) { has_unconfirmed_address_ = value; }
   // Leaves `leader_address` empty.
-  proto::GetRaftStatus::Response get_status(TimePoint now) const;
+  proto::GetRaftStatus::Response get_status() const;
 
   // These two require a leader. The first returns the index of the entry that it appended.
   Result<uint64_t> change_membership(const proto::ChangeMembership::Request& request);
@@ -66,7 +68,6 @@ class RaftCore {
   bool has_lost_state() const;
   bool contradicts_committed_log(uint64_t index, uint64_t term) const;
   void record_divergence();
-  bool has_futile_veto(TimePoint now);
   bool can_campaign() const;
   bool has_live_leader(TimePoint now) const;
   bool has_better_log(const Vote::Request& request) const;
@@ -75,10 +76,12 @@ class RaftCore {
   Vote::Decision decide_vote(const Vote::Request& request, TimePoint now);
   void start_election(Election::Kind kind, TimePoint now, uint64_t min_term = 0);
   bool is_probing() const { return election_ && election_->get_kind() == Election::Kind::kProbe; }
-  void record_own_vote(TimePoint now);
+  bool is_monitoring_voters() const;
+  void record_own_vote();
   void start_probe(Duration timeout, TimePoint now);
   void poll_probe(TimePoint now, Outbox& outbox);
-  void poll_election(TimePoint now, Outbox& outbox);
+  void poll_election(TimePoint now);
+  void finish_election(bool is_cold, TimePoint now);
   void request_votes(TimePoint now, Outbox& outbox);
   void become_leader(std::set<BootId> confirmed_boot_ids, TimePoint now);
   void poll_leader(TimePoint now, Outbox& outbox);
@@ -92,8 +95,8 @@ class RaftCore {
   ThreadTimes thread_times_;
   BootId boot_id_;
   RollbackDetector detector_;
+  VoterMonitor monitor_;
   bool is_recovering_ = true;
-  TimePoint boot_time_;
   uint64_t commit_index_;
   bool has_diverged_ = false;
   bool has_unconfirmed_address_ = false;
@@ -102,16 +105,8 @@ class RaftCore {
   std::optional<BootId> voted_boot_id_;
   ReplicaId leader_id_ = 0;
   TimePoint leader_contact_time_;
-  bool may_postpone_election_ = false;  // Once after each contact.
-  TimePoint candidate_support_deadline_ = TimePoint::min();
-  TimePoint deferral_end_time_ = TimePoint::min();  // A recovering replica does not campaign before then.
-  TimePoint yield_end_time_ = TimePoint::min();     // Until then, a former leader stops after the pre-vote.
-  // When the wait for voters that are silent but listening ends. It spans the elections since the last leader.
-  std::optional<TimePoint> listening_voter_deadline_;
-  // The rejections of worse logs since a quorum last answered this replica's own requests.
-  TimePoint first_veto_time_ = TimePoint::min();
-  TimePoint last_veto_time_ = TimePoint::min();
-  std::set<ReplicaId> answering_voter_ids_;
+  bool may_postpone_election_ = false;           // Once after each contact.
+  TimePoint yield_end_time_ = TimePoint::min();  // Until then, a former leader stops after the pre-vote.
   TimePoint election_deadline_;
   TimePoint probe_deadline_;
   TimePoint next_tick_time_;  // Of a leader's heartbeats, or of a candidate's repeated requests.

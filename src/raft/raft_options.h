@@ -6,11 +6,22 @@
 
 namespace dcfs {
 
+// How long a voter must miss the vote requests that a quorum answers before a cold election omits it.
+struct AbsenceTimeouts {
+  // If the voter, or a quorum of the voters, has provably failed.
+  Duration failed_voter = 800ms;
+  // Replaces `failed_voter` while the voter's server accepts connections. The election then ends within 20 s.
+  Duration listening_voter = 18s;
+  // Without such proof. A server that is unreachable for this long is impaired by the definition of the fault model.
+  Duration silent_voter = 60s;
+};
+
 struct RaftOptions {
   // Compaction keeps this much of the applied log, whichever is less, for followers that fall behind.
   uint64_t retained_entry_count = 20'000;
   uint64_t retained_bytes = 32 * kMiB;
   uint64_t snapshot_chunk_bytes = kMiB;
+  AbsenceTimeouts absence_timeouts;
   std::string address;  // This server's. Empty means that which each membership records.
 };
 

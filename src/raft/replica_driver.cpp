@@ -32,7 +32,7 @@ ReplicaDriver::ReplicaDriver(ReplicaIdentity identity, std::unique_ptr<RaftStora
       endpoint_(endpoint),
       factory_(std::move(factory)),
       options_(std::move(options)),
-      core_(identity, *storage_, get_random()(), get_time()),
+      core_(identity, *storage_, get_random()(), get_time(), options_.absence_timeouts),
       current_sync_(make_ready_future()) {
   state_machine_ = factory_(*this);
   tasks_.spawn(run());
@@ -50,7 +50,7 @@ Status ReplicaDriver::check_store() const {
 }
 
 proto::GetRaftStatus::Response ReplicaDriver::get_status() const {
-  proto::GetRaftStatus::Response status = core_.get_status(get_time());
+  proto::GetRaftStatus::Response status = core_.get_status();
   if (const auto* leader = find_member(storage_->get_membership(), core_.get_leader_id())) {
     status.set_leader_address(is_leader() && !options_.address.empty() ? options_.address
                                                                        : addresses_.get_address(*leader));
@@ -204,28 +204,41 @@ void ReplicaDriver::send_requests(Outbox outbox) {
 
 Task<> ReplicaDriver::send_vote_request(OutgoingRequest<Vote, VoteTicket> outgoing) {
   outgoing.request.mutable_header()->set_source_address(options_.address);
-  const Address address = get_address(outgoing.ticket.voter_id, outgoing.address);
-  const bool is_awaiting_vetoes = outgoing.request.is_awaiting_vetoes();
+  using enum VoterMonitor::ProbeResult;
+  const VoteTicket& ticket = outgoing.ticket;
+  const Address address = get_address(ticket.voter_id, outgoing.address);
   TaskScope probe;
-  if (is_awaiting_vetoes) probe.spawn(probe_silent_voter(outgoing.ticket, address));
-  const bool is_unconfirmed_address = has_unconfirmed_address(outgoing.ticket.voter_id);
+  if (ticket.should_probe) probe.spawn(probe_silent_voter(ticket, address));
+  const bool is_unconfirmed_address = has_unconfirmed_address(ticket.voter_id);
   auto response =
       co_await endpoint_.call<Vote>(address, std::move(outgoing.request), {.timeout = timeouts::kPeerCallTimeout});
-  // That server is still opening its stores.
-  if (is_awaiting_vetoes && response.get_code() == ErrorCode::kUnavailable) {
-    core_.handle_listener_probe(outgoing.ticket, /*is_prompt=*/true, get_time());
+  probe.cancel();
+  if (response.is_ok()) {
+    if (is_unconfirmed_address && response->decision() == Vote::GRANTED) response->set_decision(Vote::ABSTAINED);
+    core_.handle_vote_response(ticket, *std::move(response), get_time());
+    request_step();
+  } else if (response.get_code() == ErrorCode::kUnavailable) {
+    // The server is still opening its stores.
+    core_.handle_listener_probe(ticket, kListening);
+  } else if (response.get_code() == ErrorCode::kNotFound) {
+    core_.handle_listener_probe(ticket, kStopped);
+  } else if (response.get_code() == ErrorCode::kUnreachable && ticket.should_probe) {
+    // A connection that was reset gives the same error as one that was refused.
+    if (co_await probe_listener(address) == kStopped) core_.handle_listener_probe(ticket, kStopped);
   }
-  if (!response.is_ok()) co_return;
-  if (is_unconfirmed_address && response->decision() == Vote::GRANTED) response->set_decision(Vote::ABSTAINED);
-  core_.handle_vote_response(outgoing.ticket, *response, get_time());
-  request_step();
+}
+
+Task<VoterMonitor::ProbeResult> ReplicaDriver::probe_listener(Address address) {
+  using enum VoterMonitor::ProbeResult;
+  const std::optional<bool> is_listening =
+      co_await run_with_deadline(endpoint_.probe_listener(std::move(address)), get_time() + timeouts::kRetryDelay);
+  if (!is_listening.has_value()) co_return kTimeout;
+  co_return *is_listening ? kListening : kStopped;
 }
 
 Task<> ReplicaDriver::probe_silent_voter(VoteTicket ticket, Address address) {
   co_await sleep_for(timeouts::kMinSilenceTimeout);
-  const std::optional<bool> is_listening =
-      co_await run_with_deadline(endpoint_.probe_listener(std::move(address)), get_time() + timeouts::kRetryDelay);
-  if (is_listening != false) core_.handle_listener_probe(ticket, is_listening.has_value(), get_time());
+  core_.handle_listener_probe(ticket, co_await probe_listener(std::move(address)));
 }
 
 Task<> ReplicaDriver::send_append_request(OutgoingRequest<Append, AppendTicket> outgoing) {

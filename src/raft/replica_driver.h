@@ -89,6 +89,7 @@ class ReplicaDriver final : public Replica {
   Address get_address(ReplicaId replica_id, const Address& recorded_address) const;
   bool has_unconfirmed_address(ReplicaId replica_id) const;
   Task<> send_vote_request(OutgoingRequest<Vote, VoteTicket> outgoing);
+  Task<VoterMonitor::ProbeResult> probe_listener(Address address);
   Task<> probe_silent_voter(VoteTicket ticket, Address address);
   Task<> send_append_request(OutgoingRequest<Append, AppendTicket> outgoing);
   Task<> send_snapshot(std::unique_ptr<SnapshotSender> sender, proto::RaftMember destination, uint64_t term);

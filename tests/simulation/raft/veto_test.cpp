@@ -23,9 +23,9 @@ void append_entries(RaftCluster& cluster, ServerId server_id, uint64_t term, siz
 }
 
 // After a power cut, server 0 has the best log. It accepts connections, but can open none.
-class VetoTest : public testing::TestWithParam<uint64_t> {
+class DisconnectedVoterTest : public testing::TestWithParam<uint64_t> {
  protected:
-  VetoTest() {
+  DisconnectedVoterTest() {
     for (ServerId id = 0; id < RaftCluster::kVoterCount; ++id) cluster.crash_server(id);
   }
 
@@ -42,14 +42,14 @@ class VetoTest : public testing::TestWithParam<uint64_t> {
   const uint64_t term = cluster.get_leader_term();
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, VetoTest, testing::Range<uint64_t>(0, 10));
+INSTANTIATE_TEST_SUITE_P(Seeds, DisconnectedVoterTest, testing::Range<uint64_t>(0, 10));
 
-TEST_P(VetoTest, TheOthersCopyALongSuffixInParts) {
+TEST_P(DisconnectedVoterTest, TheOthersCopyALongSuffixInParts) {
   append_entries(cluster, 0, term, 5, 50 * kKiB);
   EXPECT_TRUE(elect_leader(3s));
 }
 
-TEST_P(VetoTest, ItAbstainsIfTheOthersCannotCopyItsEntries) {
+TEST_P(DisconnectedVoterTest, ItIsOmittedIfTheOthersCannotCopyItsEntries) {
   append_entries(cluster, 0, term + 1, 1, 10);
   for (ServerId id = 1; id < RaftCluster::kVoterCount; ++id) append_entries(cluster, id, term, 1, 10);
   EXPECT_TRUE(elect_leader(20s));

@@ -51,6 +51,7 @@ class RaftCoreTest : public testing::Test {
       Vote::Response response;
       *response.mutable_header() = make_header(ticket.voter_id);
       response.set_decision(decision);
+      response.mutable_required_voter_ids()->Assign(required_ids.begin(), required_ids.end());
       if (voter_ids.contains(ticket.voter_id)) core->handle_vote_response(ticket, response, now);
     }
   }
@@ -72,9 +73,20 @@ class RaftCoreTest : public testing::Test {
 
   void win_election() {
     answer_votes(win_pre_vote(), {2, 3, 4});
+    answer_votes(core->poll(now), {2, 3, 4});
     core->poll(now);
     sync_storage();
     ASSERT_TRUE(core->is_leader());
+  }
+
+  // `voter_ids` grant every request until the replica leads or `timeout` expires. Returns the elapsed time.
+  Duration run_election(const std::set<ReplicaId>& voter_ids, Duration timeout) {
+    const TimePoint start_time = now;
+    for (; !core->is_leader() && now < start_time + timeout; now += 10ms) {
+      answer_votes(core->poll(now), voter_ids);
+      sync_storage();
+    }
+    return now - start_time;
   }
 
   // The followers report `match_index` in response to the next heartbeat.
@@ -116,6 +128,7 @@ class RaftCoreTest : public testing::Test {
   Membership membership;
   TimePoint now;
   std::set<ReplicaId> restarted_ids;
+  std::set<ReplicaId> required_ids;
   std::unique_ptr<RaftStorage> storage;
   std::optional<RaftCore> core;
 };
@@ -173,47 +186,60 @@ TEST_F(RaftCoreTest, RestartVoidsEarlierAcknowledgements) {
   EXPECT_EQ(core->get_commit_index(), 2);
 }
 
-// The voter could have been rolled back and have recovered under the old leader since.
-TEST_F(RaftCoreTest, ExpiredVoteDoesNotCount) {
-  const Outbox requests = win_pre_vote();
-  answer_votes(requests, {2});
-  now += timeouts::kVoteRecoveryDelay;
-  answer_votes(requests, {3, 4, 5});
-  core->poll(now);
+// Voter 2 could have been rolled back, and have recovered under the old leader, before voter 3 voted.
+TEST_F(RaftCoreTest, VotesCountOnlyIfTheyWereValidAtOneInstant) {
+  answer_votes(win_pre_vote(), {2});
+  answer_votes(core->poll(now += timeouts::kRaftHeartbeatInterval), {2});
+  for (int tick = 0; tick < 3; ++tick) answer_votes(core->poll(now += timeouts::kRaftHeartbeatInterval), {3, 4});
+  const Outbox requests = core->poll(now += timeouts::kRaftHeartbeatInterval);
   EXPECT_FALSE(core->is_leader());
+  answer_votes(requests, {2});
+  core->poll(now);
+  EXPECT_TRUE(core->is_leader());
 }
 
-// It may have voted in a later term for the silent replica, and forgotten that.
-TEST_F(RaftCoreTest, RestartedCandidateWaitsUntilItsOldVotesHaveExpired) {
-  const TimePoint boot_time = now;
-  while (!core->is_leader() && now < boot_time + 2s) {
-    now += 10ms;
-    answer_votes(core->poll(now), {2, 3, 4});
-    sync_storage();
-  }
+// It may have voted in a later term for a silent replica, and forgotten that.
+TEST_F(RaftCoreTest, RestartedCandidateDoesNotCountItsOwnVote) {
+  run_election({2, 3}, 50s);
+  EXPECT_FALSE(core->is_leader());
+  run_election({2, 3, 4}, 1s);
   EXPECT_TRUE(core->is_leader());
-  EXPECT_GE(now - boot_time, timeouts::kVoteRecoveryDelay);
 }
 
 TEST_F(RaftCoreTest, RecoveringQuorumWaitsForSilentVoters) {
   restarted_ids = {2, 3};
-  Outbox requests = win_pre_vote();
-  const TimePoint start_time = now;
-  while (!core->is_leader() && now < start_time + 2s) {
-    answer_votes(requests, {2, 3});
-    now += timeouts::kRaftHeartbeatInterval;
-    requests = core->poll(now);
+  EXPECT_GE(run_election({2, 3}, 1s), timeouts::kVoteRecoveryDelay);
+  EXPECT_TRUE(core->is_leader());
+}
+
+TEST_F(RaftCoreTest, ClockJumpsMakeNoVoterAbsent) {
+  for (int jump = 0; jump < 100; ++jump) {
+    now += 1h;
+    run_election({2, 3}, 100ms);
   }
-  EXPECT_EQ(now - start_time, timeouts::kVoteRecoveryDelay);
+  EXPECT_FALSE(core->is_leader());
+}
+
+TEST_F(RaftCoreTest, ColdElectionNeedsAVoterThatASupporterRequires) {
+  restarted_ids = {2, 3};
+  required_ids = {5};
+  run_election({2, 3}, 2min);
+  EXPECT_FALSE(core->is_leader());
+  run_election({2, 3, 5}, 1s);
+  EXPECT_TRUE(core->is_leader());
 }
 
 TEST_F(RaftCoreTest, OneRejectionDefeatsARecoveringQuorum) {
   restarted_ids = {2, 3};
-  const Outbox requests = win_pre_vote();
-  answer_votes(requests, {2, 3, 4});
-  answer_votes(requests, {5}, Vote::REJECTED);
-  core->poll(now);
-  EXPECT_FALSE(core->is_leader());
+  for (int tick = 0; tick < 1000; ++tick) {
+    const Outbox requests = core->poll(now += timeouts::kRaftHeartbeatInterval);
+    answer_votes(requests, {2, 3, 4});
+    const bool is_pre_vote = !requests.votes.empty() && requests.votes.front().request.is_pre_vote();
+    answer_votes(requests, {5}, is_pre_vote ? Vote::GRANTED : Vote::REJECTED);
+    sync_storage();
+    ASSERT_FALSE(core->is_leader());
+  }
+  EXPECT_GT(storage->get_term(), 1);
 }
 
 TEST_F(RaftCoreTest, VoteIsForOneProcessAndIsNotRepeatedAfterARestart) {

@@ -1,0 +1,52 @@
+# One rule for elections after restarts
+
+## Problem
+
+[A rolled-back candidate won without a committed entry](bugs/candidate-misses-veto.md) with only two impaired servers. Elections with
+recovering voters had grown to seven mechanisms, and timers decided which voters to ignore. Three local fixes had each broken a liveness test.
+Directed tests showed that the bug was wider than its report:
+
+| `ColdElectionTest`, 20 seeds: the leader crashes, one follower is rolled back, and the third holder | Seeds that failed before | After |
+| --- | --- | --- |
+| has no link to the rolled-back replica | 19 | 0 |
+| has no such link, a power cut follows, and the log is compacted | 13 | 0 |
+| is paused for 40 s | 20 | 0 |
+| is isolated for 40 s | 20 | 0 |
+| is 20 ms away, and the other clocks run 200 times too fast | 20 | 0 |
+
+## What no rule can do
+
+Three replicas, of which one has restarted, hear nothing from the other two. Either those two are dead, and the group must elect a leader,
+because files have to recover when one of three lost servers returns. Or the restart was a rollback, and one of the two is merely late and has the
+only copy of an entry. The messages are the same. So some amount of silence must define "impaired". Everything else can be independent of time.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| A voter that has not restarted never supports a recovering candidate, and copies its log instead | Rejected on paper. It does nothing after a power cut (second row above), and a log that is compacted cannot be copied, so the group would stay without a leader. |
+| Always wait 20 s for silent voters | [Tried earlier](bugs/obsolete-membership-elects-leader.md): 11 of 23 tests of power cuts failed. |
+| Never omit a silent voter unless a quorum has provably failed | Needs no timeout at all with two faults, but two dead machines and one restart would then need an operator. |
+| The same, but 600 round trips of silence also count as a failure | Chosen. That outage now lasts 60 s instead of 2 s. Servers that refuse connections cost 0.8 s as before. |
+
+Two additions were needed. Each vote lists the voters that its sender still reaches, so the judgement of one faulty candidate omits nobody. And the
+candidate confirms its votes in a second round, in place of letting them expire after 700 ms. That costs one round trip per election.
+
+## What became of the layers
+
+| Layer | Now |
+| --- | --- |
+| Expiry of votes, and the delay of a restarted candidate | Deleted. The leader's delay of 800 ms remains for candidates of 0.2.2. |
+| Voters that reject other pre-votes during a candidate's wait | Deleted. It caused the bug. The wait is now in the pre-vote, which disturbs nobody. |
+| Abstention after 10 s, and deferral for 5 s | Deleted. |
+| Deadlines for vetoes and for listening voters | One table in `VoterMonitor`. |
+| Boot ids and the recovering state | Needed for safety. |
+| Entries in vote responses | Needed only for liveness: a replica on a lossy or one-way link cannot win with its log. |
+| Counters, the listener probe and the gap of 1,000 terms | Not needed with two faults. Each turns a tested loss with three faults into a wait, an error or a report, so they stay. |
+
+## What failed
+
+- The first version waited 800 ms for a lossy voter in each of the pre-vote, the vote and the confirmation. Its missed round trips now add up.
+  We guessed that this was why `AfterAPowerCutTheOthersCopyTheNewestEntryFromALossyReplica` failed, but 11 of its 300 seeds still did.
+- A trace showed the rest: a replica stopped sending requests once it had voted, so its list of required voters never shrank. Supporters now keep sending pre-votes.
+- `TwoDownPlusOneRestartElectsALeader` exceeded its 2 s, because each supporter started its own 800 ms late. A supporter now drops a voter from its list at the first refused connection.
