@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "common/mount_privileges.h"
+
 namespace dcfs {
 
 Result<std::filesystem::path> get_default_mount_log_path() {
@@ -37,6 +39,11 @@ Result<ProcessIdentity> start_mount_process(const std::filesystem::path& config_
     return status;
   }
   return process.get_identity();
+}
+
+std::vector<std::string> select_benchmark_mount_options() {
+  if (check_mount_privileges().is_ok()) return {};
+  return {kUnprivilegedMountOption};
 }
 
 }  // namespace dcfs

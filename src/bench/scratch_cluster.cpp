@@ -136,9 +136,9 @@ Result<MountList> ScratchCluster::add_mounts(size_t count) {
   while (mounts.size() < count) {
     const std::string name = fmt::format("mount-{}", mount_processes_.size());
     DCFS_RETURN_IF_ERROR(ensure_directory(mounts.emplace_back(directory_ / name)));
-    DCFS_ASSIGN_OR_RETURN(
-        mount_processes_.emplace_back(),
-        start_mount_process(cluster_->get_client_config_path(), mounts.back(), directory_ / "logs" / (name + ".log")));
+    DCFS_ASSIGN_OR_RETURN(mount_processes_.emplace_back(),
+                          start_mount_process(cluster_->get_client_config_path(), mounts.back(),
+                                              directory_ / "logs" / (name + ".log"), select_benchmark_mount_options()));
   }
   return mounts;
 }

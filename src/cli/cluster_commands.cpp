@@ -2,6 +2,7 @@
 #include "admin/local_cluster.h"
 #include "admin/settings_change.h"
 #include "cli/command.h"
+#include "common/mount_privileges.h"
 
 namespace dcfs {
 namespace {
@@ -90,8 +91,9 @@ void add_cluster_commands(CLI::App& app) {
   add_settings_option(up, arguments->settings);
   set_action(up, [&up, arguments]() -> Status {
     DCFS_ASSIGN_OR_RETURN(const LocalCluster cluster, start_cluster(up, *arguments));
-    fmt::print("{} servers are up. Mount with: dcfs mount --config {} MOUNTPOINT\n", cluster.get_shape().server_count,
-               cluster.get_client_config_path().string());
+    fmt::print("{} servers are up. Mount with: dcfs mount --config {} {}MOUNTPOINT\n", cluster.get_shape().server_count,
+               cluster.get_client_config_path().string(),
+               check_mount_privileges().is_ok() ? "" : fmt::format("-o {} ", kUnprivilegedMountOption));
     return {};
   });
 

@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "client/client_runtime.h"
 #include "common/log.h"
+#include "common/mount_privileges.h"
 #include "fuse/fuse_mount.h"
 #include "fuse/mount_options.h"
 #include "fuse/supervisor.h"
@@ -34,6 +35,11 @@ Status run_mount(const std::filesystem::path& config_path, const MountArguments&
   DCFS_ASSIGN_OR_RETURN(const fuse::KernelOptions fuse_options,
                         fuse::convert_mount_options(std::filesystem::absolute(config_path), arguments.options));
   DCFS_RETURN_IF_ERROR(check_mount_point(arguments.mount_point));
+  if (const Status status = check_mount_privileges(); !status.is_ok() && !fuse_options.is_unprivileged) {
+    return make_error(status.get_code(),
+                      "{}. Mount as root on the host, or pass -o {} and accept the limits in docs/posix.md",
+                      status.get_message(), kUnprivilegedMountOption);
+  }
   if (!arguments.is_foreground) {
     std::filesystem::path log_path = arguments.log_path;
     if (log_path.empty()) {
@@ -61,7 +67,9 @@ void add_mount_command(CLI::App& app) {
   CLI::App& command = add_client_command(app, "mount", "Mount the file system",
                                          [arguments](const auto& path) { return run_mount(path, *arguments); });
   command.add_option("MOUNTPOINT", arguments->mount_point, "An existing directory")->required();
-  command.add_option("-o,--options", arguments->options, "Options of mount(8), such as ro, noexec or allow_other")
+  command
+      .add_option("-o,--options", arguments->options,
+                  "Options of mount(8), such as ro or noexec. A user other than root needs unprivileged")
       ->delimiter(',')
       ->allow_extra_args(false);
   command.add_flag("--foreground", arguments->is_foreground, "Stay attached, and log to standard error");

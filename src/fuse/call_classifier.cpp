@@ -118,7 +118,10 @@ bool is_transient_lookup(uint64_t thread_id, const SystemCall& call, const std::
   bool is_rename = call.number == SYS_renameat2;
 #ifdef SYS_rename
   if (call.number == SYS_rename) arguments = {0, arguments[0], 0, arguments[1]};
-  is_rename |= call.number == SYS_rename || call.number == SYS_renameat;
+  is_rename |= call.number == SYS_rename;
+#endif
+#ifdef SYS_renameat  // arm64 has this call, but not the previous one.
+  is_rename |= call.number == SYS_renameat;
 #endif
   if (!is_rename) return false;
   const auto source = read_split_path(thread_id, arguments[1]);
@@ -216,7 +219,7 @@ Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length, 
   const bool may_be_cut = transfer.length >= get_page_limit(max_length);
   const bool needs_inspection =
       ends_inside_block || is_append || (call.has_max_length && transfer.extends_watched_file);
-  if (transfer.thread_id == 0 || !may_be_cut || !needs_inspection) co_return call;
+  if (!may_be_cut || !needs_inspection) co_return call;
   const std::optional<bool> continues = co_await inspect_call(transfer, max_length, workers);
   call.will_continue = continues.value_or(false);
   call.may_continue = continues.value_or(ends_inside_block || is_append);

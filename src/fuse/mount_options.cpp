@@ -7,6 +7,7 @@
 #include <array>
 #include <boost/algorithm/string/replace.hpp>
 
+#include "common/mount_privileges.h"
 #include "common/spelling.h"
 
 namespace dcfs::fuse {
@@ -43,6 +44,9 @@ constexpr auto kDaemonOptions = std::to_array<DaemonOption>({
     // It removes all races of stores to mappings, and is off because numpy, SQLite and LMDB need such mappings by
     // default. Turn it on if no program on the mount does (journal/read-only-mappings.md).
     {"readonly_mmap", &KernelOptions::refuses_writable_mappings},
+    // It lets a mount start that cannot inspect its callers, and is off because some valid calls then fail. Turn it on
+    // to mount without root (journal/caller-inspection.md).
+    {kUnprivilegedMountOption, &KernelOptions::is_unprivileged},
 });
 // Reads never update the access time, so those options make no difference.
 constexpr auto kIgnoredOptions = std::to_array<std::string_view>(

@@ -12,6 +12,7 @@ struct KernelOptions {
   std::string libfuse_options;  // The argument of libfuse's -o.
   uint64_t mount_flags = 0;     // The same options for mount(2).
   bool refuses_writable_mappings = false;
+  bool is_unprivileged = false;  // The mount also serves callers that it cannot see or trace.
 };
 
 // Converts the options of mount(8). Those that only concern mount(8) or systemd are dropped, and an unknown one is an

@@ -1,8 +1,9 @@
 #include "fuse/request.h"
 
-#include <algorithm>
 #include <climits>
 #include <vector>
+
+#include "fuse/thread_inspection.h"
 
 namespace dcfs::fuse {
 
@@ -17,9 +18,8 @@ Request::~Request() {
 }
 
 std::vector<gid_t> Request::list_caller_groups() const {
-  const int count = std::max(fuse_req_getgroups(request_, 0, nullptr), 0);
-  std::vector<gid_t> groups(1 + count, get_caller().gid);
-  fuse_req_getgroups(request_, count, groups.data() + 1);
+  std::vector<gid_t> groups = list_supplementary_groups(get_caller().pid);
+  groups.insert(groups.begin(), get_caller().gid);
   return groups;
 }
 

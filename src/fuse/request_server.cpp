@@ -2,6 +2,9 @@
 
 #include <type_traits>
 
+#include "common/log.h"
+#include "common/mount_privileges.h"
+
 namespace dcfs::fuse {
 
 namespace {
@@ -43,6 +46,7 @@ Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_sys
                                                             const std::filesystem::path& mount_point,
                                                             const KernelOptions& fuse_options) {
   std::unique_ptr<RequestServer> server(new RequestServer(file_system));
+  server->is_unprivileged_ = fuse_options.is_unprivileged;
   DCFS_ASSIGN_OR_RETURN(server->channel_, Channel::mount(mount_point, fuse_options, make_callbacks(), server.get()));
   DCFS_ASSIGN_OR_RETURN(auto memory, SupervisorMemory::create());
   DCFS_ASSIGN_OR_RETURN(auto threads, NotifierThreads::create(server->channel_->get_descriptor(), *memory));
@@ -107,6 +111,24 @@ void RequestServer::start_operation(fuse_req_t request, Arguments... arguments) 
   });
 }
 
+template <auto kGroup, auto kOperation, typename... Arguments>
+void RequestServer::start_mutation(fuse_req_t request, Arguments... arguments) {
+  if (!get_server(request).refuse_invisible_caller(request)) start_operation<kGroup, kOperation>(request, arguments...);
+}
+
+bool RequestServer::refuse_invisible_caller(fuse_req_t request) {
+  const fuse_ctx& caller = *fuse_req_ctx(request);
+  if (caller.pid != 0 || is_unprivileged_) return false;
+  if (!std::exchange(has_logged_invisible_caller_, true)) {
+    DCFS_LOG_WARNING(
+        "a process of user {} is outside the PID namespace of the mount, so its changes fail with EPERM. Mount in the "
+        "PID namespace of the host, or pass -o {}",
+        caller.uid, kUnprivilegedMountOption);
+  }
+  fuse_reply_err(request, EPERM);
+  return true;
+}
+
 fuse_lowlevel_ops RequestServer::make_callbacks() {
   constexpr auto kNames = &RequestServer::names_;
   constexpr auto kDirectories = &RequestServer::directories_;
@@ -120,23 +142,23 @@ fuse_lowlevel_ops RequestServer::make_callbacks() {
     fuse_reply_none(request);
   };
   callbacks.getattr = start_operation<kNames, &NamespaceOperations::get_attributes>;
-  callbacks.setattr = start_operation<kNames, &NamespaceOperations::set_attributes>;
+  callbacks.setattr = start_mutation<kNames, &NamespaceOperations::set_attributes>;
   callbacks.readlink = start_operation<kNames, &NamespaceOperations::read_symlink>;
   callbacks.statfs = start_operation<kNames, &NamespaceOperations::get_statistics>;
-  callbacks.mknod = start_operation<kNames, &NamespaceOperations::create_node>;
-  callbacks.mkdir = start_operation<kNames, &NamespaceOperations::create_directory>;
-  callbacks.symlink = start_operation<kNames, &NamespaceOperations::create_symlink>;
-  callbacks.link = start_operation<kNames, &NamespaceOperations::create_link>;
-  callbacks.unlink = start_operation<kNames, &NamespaceOperations::remove_file>;
-  callbacks.rmdir = start_operation<kNames, &NamespaceOperations::remove_directory>;
-  callbacks.rename = start_operation<kNames, &NamespaceOperations::rename>;
+  callbacks.mknod = start_mutation<kNames, &NamespaceOperations::create_node>;
+  callbacks.mkdir = start_mutation<kNames, &NamespaceOperations::create_directory>;
+  callbacks.symlink = start_mutation<kNames, &NamespaceOperations::create_symlink>;
+  callbacks.link = start_mutation<kNames, &NamespaceOperations::create_link>;
+  callbacks.unlink = start_mutation<kNames, &NamespaceOperations::remove_file>;
+  callbacks.rmdir = start_mutation<kNames, &NamespaceOperations::remove_directory>;
+  callbacks.rename = start_mutation<kNames, &NamespaceOperations::rename>;
   callbacks.getxattr = start_operation<kNames, &NamespaceOperations::get_extended_attribute>;
   callbacks.listxattr = start_operation<kNames, &NamespaceOperations::list_extended_attributes>;
-  callbacks.removexattr = start_operation<kNames, &NamespaceOperations::remove_extended_attribute>;
+  callbacks.removexattr = start_mutation<kNames, &NamespaceOperations::remove_extended_attribute>;
   callbacks.setxattr = [](fuse_req_t request, InodeId inode, const char* name, const char* value, size_t size,
                           int flags) {
-    start_operation<kNames, &NamespaceOperations::set_extended_attribute>(request, inode, name,
-                                                                          std::string(value, size), flags);
+    start_mutation<kNames, &NamespaceOperations::set_extended_attribute>(request, inode, name, std::string(value, size),
+                                                                         flags);
   };
 
   callbacks.opendir = start_operation<kDirectories, &DirectoryOperations::open>;
@@ -151,11 +173,14 @@ fuse_lowlevel_ops RequestServer::make_callbacks() {
   callbacks.setlk = start_operation<kLocks, &LockOperations::set_record_lock>;
   callbacks.flock = start_operation<kLocks, &LockOperations::set_file_lock>;
 
-  callbacks.open = start_operation<kFiles, &FileOperations::open>;
-  callbacks.create = start_operation<kFiles, &FileOperations::create>;
+  callbacks.open = [](fuse_req_t request, NodeId node, fuse_file_info* file) {
+    if ((file->flags & O_ACCMODE) != O_RDONLY && get_server(request).refuse_invisible_caller(request)) return;
+    start_operation<kFiles, &FileOperations::open>(request, node, file);
+  };
+  callbacks.create = start_mutation<kFiles, &FileOperations::create>;
   callbacks.read = start_operation<kFiles, &FileOperations::read>;
-  callbacks.copy_file_range = start_operation<kFiles, &FileOperations::copy_range>;
-  callbacks.fallocate = start_operation<kFiles, &FileOperations::allocate>;
+  callbacks.copy_file_range = start_mutation<kFiles, &FileOperations::copy_range>;
+  callbacks.fallocate = start_mutation<kFiles, &FileOperations::allocate>;
   callbacks.lseek = start_operation<kFiles, &FileOperations::seek>;
   callbacks.fsync = start_operation<kFiles, &FileOperations::sync>;
   callbacks.flush = start_operation<kFiles, &FileOperations::flush>;
@@ -163,6 +188,7 @@ fuse_lowlevel_ops RequestServer::make_callbacks() {
   callbacks.write = [](fuse_req_t request, InodeId inode, const char* data, size_t size, off_t offset,
                        fuse_file_info* file) {
     RequestServer& server = get_server(request);
+    if (!file->writepage && server.refuse_invisible_caller(request)) return;
     server.operations_.start(request, [&](Request& started) {
       return server.files_->write(started, inode, server.channel_->take_write_payload(data, size), offset, *file);
     });

@@ -25,9 +25,17 @@ class RequestServer {
   // Starts `kOperation`, a function of the member `kGroup`, with copies of a callback's arguments.
   template <auto kGroup, auto kOperation, typename... Arguments>
   static void start_operation(fuse_req_t request, Arguments... arguments);
+  // Like start_operation(), for a request that changes the file system.
+  template <auto kGroup, auto kOperation, typename... Arguments>
+  static void start_mutation(fuse_req_t request, Arguments... arguments);
+  // Replies with EPERM and returns true if the caller is outside the PID namespace of a privileged mount. All such
+  // callers have the thread id 0, so the mount can neither distinguish nor inspect them.
+  bool refuse_invisible_caller(fuse_req_t request);
   Task<Status> receive_requests();
 
   FileSystem& file_system_;
+  bool is_unprivileged_ = false;
+  bool has_logged_invisible_caller_ = false;
   std::unique_ptr<Channel> channel_;
   std::optional<MountState> state_;
   std::optional<NamespaceOperations> names_;

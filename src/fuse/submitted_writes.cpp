@@ -7,7 +7,8 @@
 
 #include <algorithm>
 #include <bit>
-#include <fstream>
+
+#include "fuse/caller_inspector.h"
 
 namespace dcfs::fuse {
 namespace {
@@ -44,9 +45,9 @@ std::vector<TransferCall> list_aio_writes(uint64_t thread_id, const SystemCall& 
 // The descriptor of a registered file is -1.
 std::vector<TransferCall> list_io_uring_writes(uint64_t thread_id) {
   std::vector<TransferCall> writes;
-  std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
+  const auto maps = CallerInspector::get_current().open_file(thread_id, "maps");
   // The lines start like "7f00-7f80 rw-s 10000000", where the last number is the offset in the file.
-  for (std::string line; std::getline(maps, line);) {
+  for (std::string line; std::getline(*maps, line);) {
     if (!line.ends_with("anon_inode:[io_uring]")) continue;
     char* position = line.data();
     const uint64_t begin = std::strtoull(position, &position, 16);
@@ -88,8 +89,7 @@ uint64_t match_write(const Transfer& transfer, const Buffer& payload, const Tran
     skipped_length = transfer.offset - offset;
   }
   const std::vector<iovec> segments = get_call_segments(transfer.thread_id, call).value_or(std::vector<iovec>());
-  uint64_t length = 0;
-  for (const iovec& segment : segments) length += segment.iov_len;
+  const uint64_t length = get_total_length(segments);
   if (length < skipped_length + transfer.length) return 0;
   std::string bytes(std::min(transfer.length, kMaxComparedLength), '\0');
   const bool has_payload =

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -14,17 +15,16 @@
 #include <filesystem>
 #include <fstream>
 #include <functional>
+#include <iterator>
 #include <set>
 #include <sstream>
 
-#include "common/files.h"
 #include "common/inode_number.h"
+#include "fuse/caller_inspector.h"
 
 namespace dcfs::fuse {
 namespace {
 
-// Every field that is needed is within this many bytes of the start of its file.
-constexpr size_t kMaxTextSize = 2048;
 constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
 
 struct CallSignature {
@@ -50,10 +50,7 @@ constexpr auto kCallSignatures = std::to_array<CallSignature>({
 
 // Returns an empty string on failure.
 std::string read_thread_file(uint64_t thread_id, std::string_view name) {
-  const UniqueDescriptor file(::open(fmt::format("/proc/{}/{}", thread_id, name).c_str(), O_RDONLY | O_CLOEXEC));
-  std::array<char, kMaxTextSize> text;
-  const ssize_t size = file.get() < 0 ? 0 : ::read(file.get(), text.data(), text.size());
-  return {text.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))};
+  return CallerInspector::get_current().read_file(thread_id, name);
 }
 
 std::string read_descriptor_info(ProcessDescriptor descriptor) {
@@ -85,7 +82,7 @@ ThreadStatus get_thread_status(uint64_t thread_id) {
   using enum ThreadStatus::State;
   const std::string status = read_thread_file(thread_id, "status");
   const char* state = find_field(status, "\nState:\t");
-  if (state == nullptr) return {::kill(static_cast<pid_t>(thread_id), 0) != 0 && errno == ESRCH ? kExited : kSleeping};
+  if (state == nullptr) return {CallerInspector::get_current().has_thread(thread_id) ? kSleeping : kExited};
   // A thread that exits releases its memory before it closes its files.
   if (find_field(status, "\nThreads:") != nullptr && find_field(status, "\nVmSize:") == nullptr) return {kExited};
   if (*state != 'R') return {*state == 'D' ? kUninterruptible : kSleeping};
@@ -119,13 +116,17 @@ bool is_waiting_for_page(uint64_t thread_id) {
 bool is_own_thread(uint64_t thread_id) { return ::tgkill(::getpid(), static_cast<pid_t>(thread_id), 0) == 0; }
 
 uint64_t get_capabilities(uint64_t thread_id, uint32_t user_id, uint32_t group_id) {
-  // The field follows the list of groups, which can exceed kMaxTextSize.
-  std::ifstream status(fmt::format("/proc/{}/status", thread_id));
-  uint64_t capabilities = 0;
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("CapEff:")) capabilities = std::strtoull(find_field(line, ":"), nullptr, 16);
-  }
+  const std::string status = read_thread_file(thread_id, "status");
+  const char* field = find_field(status, "\nCapEff:");
+  const uint64_t capabilities = field == nullptr ? 0 : std::strtoull(field, nullptr, 16);
   return capabilities != 0 && are_owners_mapped(thread_id, user_id, group_id) ? capabilities : 0;
+}
+
+std::vector<gid_t> list_supplementary_groups(uint64_t thread_id) {
+  const std::string status = read_thread_file(thread_id, "status");
+  const char* field = find_field(status, "\nGroups:");
+  std::istringstream ids(field == nullptr ? "" : field);
+  return {std::istream_iterator<gid_t>(ids), std::istream_iterator<gid_t>()};
 }
 
 bool are_owners_mapped(uint64_t thread_id, uint32_t user_id, uint32_t group_id) {
@@ -208,10 +209,10 @@ std::optional<InodeId> get_inode_id(ProcessDescriptor descriptor) {
 
 std::multimap<InodeId, int> list_descriptors(uint32_t process_id) {
   std::multimap<InodeId, int> descriptors;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", process_id), error), end; entry != end;
-       entry.increment(error)) {
-    const int number = static_cast<int>(parse_decimal(entry->path().filename().c_str()));
+  const auto names = CallerInspector::get_current().list_directory(process_id, "fdinfo");
+  if (!names.is_ok()) return descriptors;
+  for (const std::string& name : *names) {
+    const int number = static_cast<int>(parse_decimal(name.c_str()));
     if (const std::optional<InodeId> inode = get_inode_id({process_id, number})) descriptors.emplace(*inode, number);
   }
   return descriptors;
@@ -277,6 +278,12 @@ bool is_in_description_lock_call(uint64_t thread_id) {
          (call->arguments[1] == F_OFD_SETLK || call->arguments[1] == F_OFD_SETLKW);
 }
 
+uint64_t get_total_length(const std::vector<iovec>& segments) {
+  uint64_t length = 0;
+  for (const iovec& segment : segments) length += segment.iov_len;
+  return length;
+}
+
 std::vector<iovec> slice_segments(const std::vector<iovec>& segments, uint64_t skipped_length, uint64_t length) {
   std::vector<iovec> slices;
   for (const iovec& segment : segments) {
@@ -290,11 +297,8 @@ std::vector<iovec> slice_segments(const std::vector<iovec>& segments, uint64_t s
 }
 
 bool read_thread_memory(uint64_t thread_id, const std::vector<iovec>& segments, void* target) {
-  iovec local{target, 0};
-  for (const iovec& segment : segments) local.iov_len += segment.iov_len;
-  const ssize_t size =
-      ::process_vm_readv(static_cast<pid_t>(thread_id), &local, 1, segments.data(), segments.size(), 0);
-  return std::cmp_equal(size, local.iov_len);
+  const Result<size_t> length = CallerInspector::get_current().read_memory(thread_id, segments, target);
+  return length.is_ok() && *length == get_total_length(segments);
 }
 
 // The page after its end may be unmapped.
@@ -320,10 +324,10 @@ std::optional<std::vector<iovec>> get_call_segments(uint64_t thread_id, const Tr
 }
 
 bool may_access_memory(uint64_t thread_id, uint64_t address, bool is_written) {
-  std::ifstream maps(fmt::format("/proc/{}/maps", thread_id));
-  if (!maps) return true;
+  const auto maps = CallerInspector::get_current().open_file(thread_id, "maps");
+  if (!*maps) return true;
   // The lines ascend, and start like "7f00-7f80 rw-p 1000", where the last number is the offset in the file.
-  for (std::string line; std::getline(maps, line);) {
+  for (std::string line; std::getline(*maps, line);) {
     char* position = line.data();
     const uint64_t begin = std::strtoull(position, &position, 16);
     const uint64_t end = std::strtoull(position + 1, &position, 16);
@@ -331,10 +335,9 @@ bool may_access_memory(uint64_t thread_id, uint64_t address, bool is_written) {
     if (address < begin || (is_written ? position[2] != 'w' : position[1] != 'r')) return false;
     // A fault beyond the end of a mapped file fails. It uses the cached size too.
     const uint64_t offset = std::strtoull(position + std::size("rw-p"), nullptr, 16) + address - begin;
-    const std::string path = fmt::format("/proc/{}/map_files/{:x}-{:x}", thread_id, begin, end);
-    struct statx file{};
-    return ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE, &file) != 0 ||
-           !S_ISREG(file.stx_mode) || offset < align_up(file.stx_size, getpagesize());
+    const auto file =
+        CallerInspector::get_current().get_target_attributes(thread_id, fmt::format("map_files/{:x}-{:x}", begin, end));
+    return !file.is_ok() || !S_ISREG(file->stx_mode) || offset < align_up(file->stx_size, getpagesize());
   }
   return false;
 }

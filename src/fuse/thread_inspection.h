@@ -11,7 +11,7 @@
 #include "common/status.h"
 #include "common/units.h"
 
-// What /proc tells about the thread that has issued a request.
+// What the CallerInspector tells about the thread that has issued a request.
 namespace dcfs::fuse {
 
 // The scheduler's view of a thread.
@@ -36,6 +36,7 @@ bool is_waiting_for_page(uint64_t thread_id);
 // has none unless both are mapped there.
 uint64_t get_capabilities(uint64_t thread_id, uint32_t user_id, uint32_t group_id);
 
+std::vector<gid_t> list_supplementary_groups(uint64_t thread_id);
 // Returns the thread's own id for permission checks, unless it has exited.
 std::optional<uint32_t> get_file_system_user_id(uint64_t thread_id);
 
@@ -104,6 +105,7 @@ struct TransferCall {
   bool has_no_append_flag = false;  // RWF_NOAPPEND
 };
 
+uint64_t get_total_length(const std::vector<iovec>& segments);
 // Returns the `length` bytes of `segments` that follow `skipped_length`, or less if they end before.
 std::vector<iovec> slice_segments(const std::vector<iovec>& segments, uint64_t skipped_length, uint64_t length);
 

@@ -85,6 +85,7 @@ class Cluster:
         self.config = directory / "client.toml"
         self.mount_processes = {}
         self.client_command = [DCFS]
+        self.mount_options = []
 
     def create(self, *arguments, servers=12, drives=1, drive_size="256MiB", check=True):
         shape = ["--servers", servers, "--drives", drives, "--drive-size", drive_size, "--base-port", self.base_port]
@@ -138,13 +139,19 @@ class Cluster:
         config.write_text(self.config.read_text().replace(str(credential), credential.name))
         return config
 
+    def drop_mount_capabilities(self, *names):
+        """Starts the later mounts without these capabilities, and with `-o unprivileged`."""
+        removals = ",".join(f"-{name}" for name in names)
+        self.client_command = ["setpriv", f"--bounding-set={removals}", f"--inh-caps={removals}", *self.client_command]
+        self.mount_options.append("unprivileged")
+
     def mount(self):
         """Returns the mount point of a new client."""
         name = f"mount-{len(self.mount_processes)}"
         mount_point = self.directory / name
         mount_point.mkdir()
         command = [*self.client_command, "mount", "--foreground", "--config", self.config, mount_point]
-        command += [f"--options={option}" for option in self.common_mount_options]
+        command += [f"--options={option}" for option in (*self.common_mount_options, *self.mount_options)]
         with open(self.directory / "logs" / f"{name}.log", "w") as log:
             process = subprocess.Popen(command, stderr=log)
         self.mount_processes[mount_point] = process

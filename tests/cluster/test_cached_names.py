@@ -174,7 +174,7 @@ def mount_twice(cluster, can_trace):
     """`can_trace` applies to the first mount."""
     second = cluster.mount()
     if not can_trace:
-        cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace", *cluster.client_command]
+        cluster.drop_mount_capabilities("sys_ptrace")
     return cluster.mount(), second
 
 

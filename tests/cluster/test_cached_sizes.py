@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import DCFS, MIB, make_data, run_command, wait_until
+from harness import MIB, make_data, run_command, wait_until
 from system_calls import (
     BLOCK_SIZE,
     expect_errno,
@@ -203,10 +203,10 @@ def test_a_thread_in_its_next_call_after_an_attribute_change_delays_no_extension
 
 @requires_root
 @pytest.mark.parametrize("flags", [0, os.O_APPEND])
-@pytest.mark.parametrize("capabilities", ["-dac_read_search", "-dac_read_search,-sys_ptrace"])
+@pytest.mark.parametrize("capabilities", ["dac_read_search", "dac_read_search,sys_ptrace"])
 def test_seek_end_follows_a_truncation_and_a_write_on_an_unprivileged_mount(cluster, flags, capabilities):
     first = cluster.mount()
-    cluster.client_command = ["setpriv", f"--bounding-set={capabilities}", *cluster.client_command]
+    cluster.drop_mount_capabilities(*capabilities.split(","))
     second = cluster.mount()
     (first / "file").write_bytes(bytes(100_000))
     with open_descriptor(second / "file", os.O_WRONLY | flags) as descriptor:
@@ -230,7 +230,7 @@ def test_a_detached_mount_follows_a_truncation(mounts):
 @requires_root
 def test_the_cached_size_of_an_unprivileged_mount_follows_a_truncation(cluster):
     first = cluster.mount()
-    cluster.client_command = ["setpriv", "--bounding-set=-dac_read_search", "--inh-caps=-dac_read_search", DCFS]
+    cluster.drop_mount_capabilities("dac_read_search")
     second = cluster.mount()
     (first / "file").write_bytes(bytes(100))
     with open_descriptor(second / "file", os.O_RDONLY) as reader:
@@ -241,7 +241,7 @@ def test_the_cached_size_of_an_unprivileged_mount_follows_a_truncation(cluster):
 @requires_root
 def test_a_descriptor_on_another_mount_hides_no_opener_from_an_unprivileged_mount(cluster):
     first = cluster.mount()
-    cluster.client_command = ["setpriv", "--bounding-set=-dac_read_search", *cluster.client_command]
+    cluster.drop_mount_capabilities("dac_read_search")
     second = cluster.mount()
     for name in ("file", "other"):
         (first / name).write_bytes(bytes(100))

@@ -68,7 +68,7 @@ def test_seek_to_the_end_sees_each_truncation_while_other_processes_call_stat(mo
 def test_a_copy_from_a_source_that_has_shrunk_keeps_the_stores_behind_its_end(cluster):
     other = cluster.mount()
     # This mount keeps the old size of the source, as any does if the truncation comes during the call.
-    cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace,-dac_read_search", *cluster.client_command]
+    cluster.drop_mount_capabilities("sys_ptrace", "dac_read_search")
     mount, data = cluster.mount(), make_data(5000, 1)
     (other / "source").write_bytes(data)
     with open_descriptor(mount / "target", os.O_CREAT | os.O_RDWR) as target, mmap.mmap(-1, 8) as expected:

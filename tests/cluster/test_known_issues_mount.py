@@ -44,7 +44,7 @@ pytestmark = requires_root
 
 @mark_known_issue("a mount that can neither trace its callers nor read cached sizes splits appends", is_race=True)
 def test_vectored_appends_stay_contiguous_on_mounts_without_capabilities(cluster):
-    cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace,-dac_read_search", *cluster.client_command]
+    cluster.drop_mount_capabilities("sys_ptrace", "dac_read_search")
     mounts = cluster.mount(), cluster.mount()
     size, record_count = 1500 * 1000, 30
     (mounts[0] / "log").touch()
@@ -152,7 +152,7 @@ def test_an_asynchronous_read_into_a_mapping_loses_nothing(cluster):
 
 @mark_known_issue("RWF_APPEND writes overwrite each other on mounts that cannot trace callers", is_race=True)
 def test_appends_with_the_flag_overwrite_nothing_on_mounts_that_cannot_trace(cluster):
-    cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace", *cluster.client_command]
+    cluster.drop_mount_capabilities("sys_ptrace")
     mounts = cluster.mount(), cluster.mount()
     (mounts[0] / "log").touch()
 
@@ -279,7 +279,7 @@ def test_stat_finds_directories_that_keep_moving(mounts):
 @requires_x86_64
 @mark_known_issue("a mount that cannot trace takes a failed write's truncation for the caller's")
 def test_a_failed_asynchronous_write_truncates_nothing_on_a_mount_that_cannot_trace(cluster):
-    cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace", *cluster.client_command]
+    cluster.drop_mount_capabilities("sys_ptrace")
     unreadable = mmap.mmap(-1, BLOCK_SIZE)
     assert LIBC.mprotect(ctypes.byref(ctypes.c_char.from_buffer(unreadable)), BLOCK_SIZE, 0) == 0
     with open_descriptor(cluster.mount() / "file", os.O_CREAT | os.O_WRONLY | os.O_DIRECT) as descriptor:
@@ -327,7 +327,7 @@ def test_the_lock_of_a_moved_directory_survives_a_failed_rename_on_a_mount_that_
 @mark_known_issue("a mount that can open neither handles nor descriptors lowers no cached size")
 def test_the_cached_size_follows_a_truncation_on_a_mount_that_cannot_read_descriptors(cluster):
     first = cluster.mount()
-    cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace,-dac_read_search", *cluster.client_command]
+    cluster.drop_mount_capabilities("sys_ptrace", "dac_read_search")
     second = cluster.mount()
     (first / "file").write_bytes(bytes(100))
     with open_descriptor(second / "file", os.O_RDONLY) as reader:
@@ -338,7 +338,7 @@ def test_the_cached_size_follows_a_truncation_on_a_mount_that_cannot_read_descri
 
 @mark_known_issue("a mount that cannot trace opens a mapped file to write its pages back")
 def test_utimes_keeps_a_write_lease_on_a_mount_that_cannot_trace(cluster):
-    cluster.client_command = ["setpriv", "--bounding-set=-sys_ptrace", *cluster.client_command]
+    cluster.drop_mount_capabilities("sys_ptrace")
     path = cluster.mount() / "file"
     with expect_known_failure():
         assert run_in_child(lambda: get_lease_after_write_backs(path)) == fcntl.F_WRLCK

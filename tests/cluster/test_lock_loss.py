@@ -11,6 +11,7 @@ import sys
 
 import pytest
 from harness import run_command, wait_until
+from system_calls import requires_root
 
 
 def get_errno(function, *arguments):
@@ -199,8 +200,11 @@ def test_the_late_unlock_of_a_killed_process_spares_its_successor(prepare_cluste
             assert get_errno(fcntl.lockf, file, fcntl.LOCK_EX | fcntl.LOCK_NB) == errno.EAGAIN
 
 
-@pytest.mark.parametrize("is_truncated", [False, True])
-def test_the_next_fsync_reports_the_lost_writes_of_a_process_that_has_exited(prepare_cluster, is_truncated):
+@pytest.mark.parametrize(
+    ("is_truncated", "groups"),
+    [(False, None), (True, None), pytest.param(False, range(10**9, 10**9 + 2000), marks=requires_root)],
+)
+def test_the_next_fsync_reports_the_lost_writes_of_a_process_that_has_exited(prepare_cluster, is_truncated, groups):
     cluster = prepare_cluster()
     cluster.create("--drive-bandwidth", "1MiB", servers=6)
     paused_mount, mount = cluster.mount(), cluster.mount()
@@ -209,7 +213,7 @@ def test_the_next_fsync_reports_the_lost_writes_of_a_process_that_has_exited(pre
     )
     command = [sys.executable, "-uc", script, paused_mount / "file"]
     daemon = cluster.mount_processes[paused_mount]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, extra_groups=groups) as writer:
         writer.stdout.readline()
         daemon.send_signal(signal.SIGSTOP)
         try:

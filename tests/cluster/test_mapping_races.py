@@ -306,9 +306,10 @@ def test_remote_truncations_of_appended_and_mapped_files_do_not_deadlock(mounts)
 
 
 @requires_root
-@pytest.mark.parametrize("prefix", [[], ["setpriv", "--bounding-set=-dac_read_search"]], ids=["root", "unprivileged"])
-def test_a_read_from_a_local_disk_into_a_mapping_survives_utimes(cluster, tmp_path, prefix):
-    cluster.client_command = [*prefix, *cluster.client_command]
+@pytest.mark.parametrize("is_privileged", [True, False], ids=["root", "unprivileged"])
+def test_a_read_from_a_local_disk_into_a_mapping_survives_utimes(cluster, tmp_path, is_privileged):
+    if not is_privileged:
+        cluster.drop_mount_capabilities("dac_read_search")
     data, path = make_data(128 * MIB, seed=1), cluster.mount() / "target"
     (tmp_path / "source").write_bytes(data)
     with (
@@ -400,7 +401,7 @@ def test_a_chmod_is_visible_beside_asynchronous_readers(mounts):
 @requires_x86_64
 def test_seek_end_follows_a_truncation_beside_asynchronous_readers_on_an_unprivileged_mount(cluster):
     second = cluster.mount()
-    cluster.client_command = ["setpriv", "--bounding-set=-dac_read_search", *cluster.client_command]
+    cluster.drop_mount_capabilities("dac_read_search")
     first = cluster.mount()
     with (
         open_descriptor(second / "file", os.O_CREAT | os.O_WRONLY) as other,
@@ -458,7 +459,7 @@ def test_the_cached_pages_of_a_file_do_not_wait_for_the_end_of_an_earlier_sendfi
 @pytest.mark.parametrize("call", ["syncfs", "truncate"])
 def test_a_mount_does_not_scan_the_descriptors_of_an_opener_for_each_file(cluster, call):
     file_count, descriptor_count, other = 50, 3000, cluster.mount()
-    cluster.client_command = ["setpriv", "--bounding-set=-dac_read_search", *cluster.client_command]
+    cluster.drop_mount_capabilities("dac_read_search")
     mount = cluster.mount() if call == "truncate" else other
 
     def count_read_calls():

@@ -64,7 +64,8 @@ Status MountControl::start_daemon(size_t index) {
   const fs::path mount_point = directory / fmt::format("mount-{}", start_count_++);
   DCFS_RETURN_IF_ERROR(ensure_directory(mount_point));
   DCFS_ASSIGN_OR_RETURN(processes_[index], start_mount_process(config_path_, mount_point,
-                                                               directory / fmt::format("logs/client-{}.log", index)));
+                                                               directory / fmt::format("logs/client-{}.log", index),
+                                                               select_benchmark_mount_options()));
   std::error_code error;
   fs::create_symlink(mount_point, directory / "new-link", error);
   if (!error) fs::rename(directory / "new-link", mounts_[index], error);

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "common/status.h"
+
+namespace dcfs {
+
+// The mount option that skips check_mount_privileges().
+inline constexpr char kUnprivilegedMountOption[] = "unprivileged";
+
+// Succeeds if this process can see and trace the callers of a mount, and open its files by handle. Otherwise the error
+// names each missing prerequisite.
+Status check_mount_privileges();
+
+// False if /proc is not mounted, or if its process ids are those of another PID namespace.
+bool has_proc_of_own_pid_namespace();
+
+}  // namespace dcfs
