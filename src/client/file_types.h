@@ -62,6 +62,7 @@ struct FileReadOptions {
 struct FileWriteOptions {
   bool is_synchronous = false;     // Like the flag of the handle, for this write only.
   bool must_clear_set_id = false;  // The writer lacks CAP_FSETID.
+  bool must_start_at_end = false;  // The write fails unless its offset equals the size of the file.
 };
 
 // Whether attributes must reflect what other clients have buffered, which makes those clients commit it. With kIgnored,

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/file_leases.h"
+#include "common/inode_number.h"
 #include "common/timeouts.h"
 
 namespace dcfs::client {
@@ -20,6 +21,13 @@ Status check_file_size(uint64_t offset, uint64_t length) {
 // The size, if no other client has extended the file since the last grant.
 uint64_t get_local_size(const OpenFile& file) {
   return std::max({file.pipeline.get_committed_size(), file.pipeline.get_buffered_end(), file.holds.get_written_end()});
+}
+
+Status make_moved_end_error(const OpenFile& file, uint64_t offset) {
+  return make_error(
+      ErrorCode::kIoError,
+      "the write at offset {} of inode {} may be part of an append, but another client has changed the size to {}",
+      offset, to_inode_number(file.inode), get_local_size(file));
 }
 
 Task<Status> clear_privileges(OpenFile& file, bool must_clear_set_id, MutationGuard guard) {
@@ -116,12 +124,19 @@ Status FileWrite::admit_at_once(uint64_t length) {
 Task<Result<uint64_t>> FileWrite::acquire_range(uint64_t offset, uint64_t length, FileWriteOptions options,
                                                 bool may_keep_hold) {
   DCFS_CO_RETURN_IF_ERROR(check_file_size(is_append() && !hold_.is_active() ? 0 : offset, length));
-  if (hold_.is_active()) co_return offset;
-  const Semaphore::Permit lock =
-      co_await (is_append() || may_keep_hold ? file_.lock_exclusively() : file_.lock_shared());
+  if (hold_.is_active()) {
+    if (options.must_start_at_end && get_local_size(file_) != hold_.written_end)
+      co_return make_moved_end_error(file_, hold_.written_end);
+    co_return offset;
+  }
+  const Semaphore::Permit lock = co_await (
+      is_append() || may_keep_hold || options.must_start_at_end ? file_.lock_exclusively() : file_.lock_shared());
   const Range range = is_append() ? kWholeFile : Range{offset, offset + length}.expand_to_blocks();
-  DCFS_CO_RETURN_IF_ERROR(co_await authorize_range(range, options));
+  // With this lease, no other client has a buffered write that reaches `offset`.
+  const Range tail{range.begin - std::min<uint64_t>(range.begin, kBlockSize), kWholeFile.end};
+  DCFS_CO_RETURN_IF_ERROR(co_await authorize_range(options.must_start_at_end ? tail : range, options));
   DCFS_CO_RETURN_IF_ERROR(check_writable());
+  if (options.must_start_at_end && get_local_size(file_) != offset) co_return make_moved_end_error(file_, offset);
   if (is_append()) offset = get_local_size(file_);
   DCFS_CO_RETURN_IF_ERROR(check_file_size(offset, length));
   file_.holds.add(hold_, {.range = range, .is_write = true});

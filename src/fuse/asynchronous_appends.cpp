@@ -1,94 +1,129 @@
 #include "fuse/asynchronous_appends.h"
 
-#include "common/inode_number.h"
+#include <fcntl.h>
+
 #include "fuse/submitted_writes.h"
 
 namespace dcfs::fuse {
 namespace {
 
-bool is_outside_write_call(const Transfer& transfer) {
-  return transfer.call && !(transfer.call->is_ok() && (*transfer.call)->is_write);
+using enum WritePlacement;
+
+// True if `transfer` starts where its thread's request `previous` has ended.
+bool is_continuation(const std::optional<Transfer>& previous, const Transfer& transfer) {
+  return previous && previous->thread_id == transfer.thread_id && previous->get_end() == transfer.offset;
 }
 
 Task<SubmittedWrites> inspect_submissions(const Transfer& transfer, Buffer payload, Semaphore& workers) {
+  if (transfer.call && transfer.call->get_code() == ErrorCode::kNotPermitted) co_return SubmittedWrites();
   const auto find = [transfer, payload] { return find_submitted_writes(transfer, payload); };
   co_return co_await run_on_worker(workers, find);
 }
 
 }  // namespace
 
-AsynchronousAppends::Write::Write(AsynchronousAppends& appends, const Transfer& transfer, bool has_max_length)
-    : appends_(appends), has_max_length_(has_max_length) {
+AsynchronousAppends::Write::Write(AsynchronousAppends& appends, const AppendOffsets& offsets, const Transfer& transfer,
+                                  bool has_max_length)
+    : appends_(appends),
+      offsets_(offsets),
+      has_max_length_(has_max_length),
+      arrived_at_append_offset_(offsets.contains(transfer.offset)) {
+  const auto failed = appends.failed_writes_.extract(transfer.thread_id);
   if (const auto previous = appends.writes_.find({transfer.thread_id, transfer.offset});
       previous != appends.writes_.end()) {
     previous_ = previous->second;
+  } else if (failed && failed.mapped().first == transfer.offset) {
+    previous_.emplace().set(failed.mapped().second);
   }
-  entry_ = appends.writes_.emplace(std::pair(transfer.thread_id, transfer.get_end()), may_next_proceed_);
+  entry_ = appends.writes_.emplace(std::pair(transfer.thread_id, transfer.get_end()), outcome_);
 }
 
 AsynchronousAppends::Write::~Write() {
-  may_next_proceed_.set(true);
+  outcome_.set({placement_ == kUnknown, status_});
+  if (const auto [thread_id, end] = entry_->first; placement_ == kUnknown && !status_.is_ok())
+    appends_.failed_writes_[thread_id] = {end, {true, has_max_length_ ? status_ : Status()}};
   appends_.writes_.erase(entry_);
 }
 
-Task<Result<bool>> AsynchronousAppends::Write::detect_append(const Transfer& transfer, Buffer payload,
-                                                             const CachedSizes& sizes, Semaphore& workers) {
-  const bool may_start_append = is_outside_write_call(transfer);
-  SubmittedWrites submitted;
-  if (may_start_append) submitted = co_await inspect_submissions(transfer, std::move(payload), workers);
-  if (previous_) co_await previous_->wait();
-
-  std::optional<Append>& last = appends_.last_append_;
-  if (!continues_last_append(transfer)) {
-    // The submission of an append can be gone: its entry was reused, or the kernel did not make its thread wait.
-    const bool is_unknown = may_start_append && !submitted.has_positional_write && last;
-    if (submitted.max_append_length > 0) {
-      last = Append{.thread_id = transfer.thread_id, .max_end = transfer.offset + submitted.max_append_length};
-    } else if (is_unknown && transfer.offset == sizes.get_size(transfer.inode)) {
-      last = Append{.thread_id = transfer.thread_id};
-    } else if (is_unknown && transfer.offset >= last->next_offset) {
-      last = Append{.thread_id = transfer.thread_id,
-                    .status = make_error(ErrorCode::kIoError,
-                                         "cannot tell whether the write at offset {} of inode {} has RWF_APPEND",
-                                         transfer.offset, to_inode_number(transfer.inode))};
-    } else {
-      if (last && !last->may_continue) last.reset();
-      may_next_proceed_.set(true);
-      co_return false;
-    }
+Task<Result<WritePlacement>> AsynchronousAppends::Write::find_placement(Transfer& transfer, Buffer payload,
+                                                                        std::optional<uint64_t> known_size,
+                                                                        Semaphore& workers) {
+  if (const std::optional<Transfer> previous = std::exchange(appends_.unfinished_append_, {});
+      previous && is_continuation(previous, transfer)) {
+    transfer.appended_length = previous->appended_length + previous->length;
+    placement_ = kAtEnd;
+  } else if (transfer.flags & O_APPEND) {
+    placement_ = co_await find_placement_with_append_flag(transfer, std::move(payload), workers);
+  } else {
+    DCFS_CO_ASSIGN_OR_RETURN(
+        placement_, co_await find_placement_without_append_flag(transfer, std::move(payload), known_size, workers));
+    if (placement_ == kUnknown && previous_) DCFS_CO_RETURN_IF_ERROR((co_await previous_->wait()).status);
   }
-  is_append_ = true;
-  record_part(transfer);
-  DCFS_CO_RETURN_IF_ERROR(last->status);
-  co_return true;
+  if (placement_ == kAtOffset) outcome_.set({});
+  transfer.flags = placement_ == kAtEnd ? transfer.flags | O_APPEND : transfer.flags & ~O_APPEND;
+  co_return placement_;
 }
 
-Task<> AsynchronousAppends::Write::detect_later_part(const Transfer& transfer, Buffer payload, Semaphore& workers) {
-  std::optional<Append>& last = appends_.last_append_;
-  if (!continues_last_append(transfer)) {
-    last.reset();
-    if (!is_outside_write_call(transfer)) co_return;
-    const SubmittedWrites submitted = co_await inspect_submissions(transfer, std::move(payload), workers);
-    if (submitted.max_append_length <= transfer.length) co_return;
-    last = Append{.thread_id = transfer.thread_id, .max_end = transfer.offset + submitted.max_append_length};
+Task<WritePlacement> AsynchronousAppends::Write::find_placement_with_append_flag(Transfer& transfer, Buffer payload,
+                                                                                 Semaphore& workers) {
+  const bool continues_overwrite = is_continuation(std::exchange(appends_.unfinished_overwrite_, {}), transfer);
+  const bool may_append =
+      !continues_overwrite && (arrived_at_append_offset_ || offsets_.is_within_bounds(transfer.offset));
+  const std::optional<bool> is_append = co_await inspect_append_flag(transfer, /*may_have_returned=*/false, workers);
+  if (!is_append.value_or(may_append)) {
+    if (has_max_length_) appends_.unfinished_overwrite_ = transfer;
+    co_return kAtOffset;
   }
-  record_part(transfer);
+  if (try_continue_last_append(transfer)) co_return kAtEnd;
+  appends_.last_append_.reset();
+  if (!is_append)
+    begin_append(transfer, (co_await inspect_submissions(transfer, std::move(payload), workers)).max_append_length);
+  co_return kAtEnd;
 }
 
-bool AsynchronousAppends::Write::continues_last_append(const Transfer& transfer) const {
-  const std::optional<Append>& last = appends_.last_append_;
-  return last && last->may_continue && last->thread_id == transfer.thread_id && last->next_offset == transfer.offset;
+Task<Result<WritePlacement>> AsynchronousAppends::Write::find_placement_without_append_flag(
+    Transfer& transfer, Buffer payload, std::optional<uint64_t> known_size, Semaphore& workers) {
+  bool may_append = arrived_at_append_offset_;
+  if (previous_) may_append |= (co_await previous_->wait()).is_placement_unknown;
+  if (try_continue_last_append(transfer)) {
+    DCFS_CO_RETURN_IF_ERROR(appends_.last_append_.value().status);
+    co_return kAtEnd;
+  }
+  if (!may_append) co_return kAtOffset;
+  // The kernel makes the submitter of an append wait, unless the file has grown since it chose the offset.
+  const bool may_have_returned = transfer.offset != known_size;
+  if (const std::optional<bool> is_append = co_await inspect_append_flag(transfer, may_have_returned, workers))
+    co_return *is_append ? kAtEnd : kAtOffset;
+  const SubmittedWrites submitted = co_await inspect_submissions(transfer, std::move(payload), workers);
+  if (submitted.has_positional_write) co_return kAtOffset;
+  if (submitted.max_append_length == 0) co_return kUnknown;
+  begin_append(transfer, submitted.max_append_length);
+  co_return kAtEnd;
 }
 
-void AsynchronousAppends::Write::record_part(const Transfer& transfer) {
-  Append& append = appends_.last_append_.value();
-  is_later_part_ = append.may_continue && append.max_end;
-  append.next_offset = transfer.get_end();
-  append.may_continue = append.max_end ? transfer.get_end() < *append.max_end : has_max_length_;
+void AsynchronousAppends::Write::begin_append(const Transfer& transfer, uint64_t max_length) {
+  if (max_length <= transfer.length) return;
+  appends_.last_append_ = {
+      .thread_id = transfer.thread_id, .next_offset = transfer.get_end(), .max_end = transfer.offset + max_length};
+  is_part_of_last_append_ = true;
+}
+
+bool AsynchronousAppends::Write::try_continue_last_append(const Transfer& transfer) {
+  std::optional<Append>& last = appends_.last_append_;
+  if (!last || last->thread_id != transfer.thread_id || last->next_offset != transfer.offset ||
+      transfer.offset >= last->max_end)
+    return false;
+  last->next_offset = transfer.get_end();
+  is_part_of_last_append_ = is_later_part_ = true;
+  return true;
+}
+
+void AsynchronousAppends::Write::expect_next_part(const Transfer& transfer) {
+  if (!is_part_of_last_append_) appends_.unfinished_append_ = transfer;
 }
 
 void AsynchronousAppends::Write::record_failure(const Status& status) {
-  if (is_append_ && appends_.last_append_) appends_.last_append_->status = status;
+  if (is_part_of_last_append_ && appends_.last_append_) appends_.last_append_->status = status;
 }
 
 }  // namespace dcfs::fuse

@@ -35,8 +35,7 @@ Task<> wait_until_reply_applied(pid_t thread, const std::set<pid_t>& threads) {
 void CachedSizes::File::add_possible_size(uint64_t size) {
   min_size = std::min(min_size, size);
   max_size = std::max(max_size, size);
-  min_append_offset = std::min(min_append_offset, size);
-  max_append_offset = std::max(max_append_offset, size);
+  append_offsets.add(size);
 }
 
 std::optional<uint64_t> CachedSizes::get_size(InodeId inode) const {
@@ -85,6 +84,7 @@ Task<std::optional<uint64_t>> CachedSizes::raise(InodeId inode, bool precedes_re
     if (!keeps_replies) file->min_size = *size;
     file->add_possible_size(*size);
     co_await notifier_.raise_size(inode, *size, keeps_replies);
+    start_pruning_append_offsets(inode, file);
   }
   co_return size;
 }
@@ -110,6 +110,7 @@ Task<> CachedSizes::lower_size(InodeId inode, std::shared_ptr<File> file, Future
   const std::optional<uint64_t> cached_size = co_await notifier_.read_cached_size(inode);
   if (cached_size && *cached_size <= file->max_size && lowering_count == file->lowering_count)
     file->may_exceed_max_size = false;
+  start_pruning_append_offsets(inode, file);
 }
 
 Task<> CachedSizes::wait_for_lowering(InodeId inode) {
@@ -145,7 +146,8 @@ void CachedSizes::prepare_unconditional_reply(proto::Attributes& attributes, pid
   if (!file) return;
   file->min_size = file->max_size = attributes.size();
   // The kernel has locked the inode, so no append has begun.
-  file->min_append_offset = file->max_append_offset = attributes.size();
+  file->append_offsets.remove_below(UINT64_MAX);
+  file->append_offsets.add(attributes.size());
 }
 
 void CachedSizes::record_unversioned_reply(InodeId inode, pid_t thread, bool holds_inode_lock) {
@@ -175,19 +177,61 @@ void CachedSizes::record_possible_size(InodeId inode, uint64_t size) {
   if (const std::shared_ptr<File> file = find_file(inode)) file->add_possible_size(size);
 }
 
-void CachedSizes::record_write(InodeId inode, uint64_t end) {
+void CachedSizes::record_write(InodeId inode, uint64_t end, bool may_append) {
   const std::shared_ptr<File> file = find_file(inode);
   if (!file) return;
   file->max_size = std::max(file->max_size, end);
-  file->min_append_offset = std::max(file->min_append_offset, end);
-  file->max_append_offset = std::max(file->max_append_offset, end);
+  // During a notification, the kernel's size can still be below `min_size`.
+  const bool may_raise_size = file->append_offsets.has_offset_outside(end, UINT64_MAX) &&
+                              (end > file->min_size || file->notification_mutex.get_used_units() > 0);
+  file->append_offsets.remove_below(end);
+  if (may_raise_size || may_append) file->append_offsets.add(end);
+  start_pruning_append_offsets(inode, file);
 }
 
-void CachedSizes::record_failed_write(InodeId inode) { record_possible_size(inode, 0); }
-
-bool CachedSizes::may_be_append_offset(InodeId inode, uint64_t offset) const {
+Task<> CachedSizes::record_failed_write(InodeId inode, uint64_t end) {
   const std::shared_ptr<File> file = find_file(inode);
-  return !file || (file->min_append_offset <= offset && offset <= file->max_append_offset);
+  if (!file) co_return;
+  co_await raise(inode);
+  // Either the kernel's size had reached `end` when it sent the request, or it keeps the inode locked until the reply.
+  file->append_offsets.remove_below(std::min(end, file->min_size));
+  file->append_offsets.add(file->min_size);
+}
+
+std::shared_ptr<void> CachedSizes::register_writer(InodeId inode, bool is_append) {
+  const std::shared_ptr<File> file = files_.at(inode);
+  // Without a writable handle, no write call is in progress.
+  if (file->writer_count++ == 0 && file->notification_mutex.get_used_units() == 0) {
+    file->append_offsets.remove_outdated(
+        file->append_offsets.mark_current(file->min_size, file->get_certain_max_size()));
+  }
+  if (!is_append) ++file->positional_writer_count;
+  start_pruning_append_offsets(inode, file);
+  return {nullptr, [file, is_append](void*) {
+            --file->writer_count;
+            if (!is_append) --file->positional_writer_count;
+          }};
+}
+
+void CachedSizes::start_pruning_append_offsets(InodeId inode, const std::shared_ptr<File>& file) {
+  if (file->positional_writer_count > 0 &&
+      file->append_offsets.has_offset_outside(file->min_size, file->get_certain_max_size()) &&
+      !std::exchange(file->is_pruning_append_offsets, true)) {
+    pruning_tasks_.spawn(prune_append_offsets(inode, file));
+  }
+}
+
+Task<> CachedSizes::prune_append_offsets(InodeId inode, std::shared_ptr<File> file) {
+  uint64_t generation = 0;
+  {
+    const Semaphore::Permit lock = co_await file->notification_mutex.acquire();
+    generation = file->append_offsets.mark_current(file->min_size, file->get_certain_max_size());
+  }
+  const bool have_calls_ended = co_await notifier_.try_wait_for_write_calls(inode);
+  file->is_pruning_append_offsets = false;
+  if (!have_calls_ended) co_return;
+  file->append_offsets.remove_outdated(generation);
+  start_pruning_append_offsets(inode, file);
 }
 
 void CachedSizes::add_reference(InodeId inode) {

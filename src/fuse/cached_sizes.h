@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "client/file_system.h"
+#include "fuse/append_offsets.h"
 #include "fuse/kernel_notifier.h"
 #include "fuse/page_truncations.h"
 
@@ -50,12 +51,15 @@ class CachedSizes {
   PageTruncations& get_page_truncations() { return page_truncations_; }
   // The kernel may set its size to `size`, as after a short read of pages.
   void record_possible_size(InodeId inode, uint64_t size);
-  // A write has succeeded, and the kernel believes that it ended at `end`.
-  void record_write(InodeId inode, uint64_t end);
-  // The kernel may not count the earlier parts of a call that has failed.
-  void record_failed_write(InodeId inode);
-  // False if the kernel cannot have had the size `offset` when it began the current write call.
-  bool may_be_append_offset(InodeId inode, uint64_t offset) const;
+  // A write has succeeded, and the kernel believes that it ended at `end`. If it `may_append`, so may its next part.
+  void record_write(InodeId inode, uint64_t end, bool may_append = false);
+  // Call it before the reply to a failed write that ends at `end`. The kernel may not count the earlier parts of its
+  // call.
+  Task<> record_failed_write(InodeId inode, uint64_t end = 0);
+  // Keep the result while a writable handle of `inode` exists. `is_append` tells that the handle has O_APPEND.
+  std::shared_ptr<void> register_writer(InodeId inode, bool is_append);
+  // The result is valid while the file is open.
+  const AppendOffsets& get_append_offsets(InodeId inode) const { return files_.at(inode)->append_offsets; }
   // Count the kernel's references: one for each reply with an entry, after prepare_reply(). The second returns true if
   // none is left, so that the kernel has evicted the inode.
   void add_reference(InodeId inode);
@@ -63,14 +67,16 @@ class CachedSizes {
 
  private:
   struct File {
-    explicit File(uint64_t size) : min_size(size), max_size(size), min_append_offset(size), max_append_offset(size) {}
+    explicit File(uint64_t size) : min_size(size), max_size(size), append_offsets(size) {}
     void add_possible_size(uint64_t size);
+    uint64_t get_certain_max_size() const { return may_exceed_max_size ? UINT64_MAX : max_size; }
 
     uint64_t min_size;
     uint64_t max_size;
-    // No notification narrows these, because it may have followed the start of a call.
-    uint64_t min_append_offset;
-    uint64_t max_append_offset;
+    AppendOffsets append_offsets;
+    uint32_t writer_count = 0;
+    uint32_t positional_writer_count = 0;  // Of the handles without O_APPEND.
+    bool is_pruning_append_offsets = false;
     uint64_t reference_count = 0;
     uint64_t lowering_count = 0;
     uint64_t running_lowering_count = 0;
@@ -84,6 +90,9 @@ class CachedSizes {
   };
 
   std::shared_ptr<File> find_file(InodeId inode) const;
+  // Removes the earlier sizes from the append offsets, once no write call that has read one can be in progress.
+  void start_pruning_append_offsets(InodeId inode, const std::shared_ptr<File>& file);
+  Task<> prune_append_offsets(InodeId inode, std::shared_ptr<File> file);
   // Sets `may_proceed` once it has succeeded or continues in the background.
   Task<> lower_size(InodeId inode, std::shared_ptr<File> file, Future<bool> may_proceed);
 
@@ -94,6 +103,7 @@ class CachedSizes {
   std::unordered_map<pid_t, InodeId> replied_inodes_;  // By thread, from its unversioned reply until its next request.
   PageTruncations page_truncations_;
   TaskScope lowering_tasks_;
+  TaskScope pruning_tasks_;
 };
 
 }  // namespace dcfs::fuse

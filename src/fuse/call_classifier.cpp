@@ -192,18 +192,18 @@ Task<bool> is_in_syncfs(uint64_t thread_id, Semaphore& workers) {
   return is_in_call(thread_id, kNumbers, workers);
 }
 
-Task<std::optional<bool>> inspect_append_flag(Transfer& transfer, Semaphore& workers) {
+Task<std::optional<bool>> inspect_append_flag(Transfer& transfer, bool may_have_returned, Semaphore& workers) {
   const Result<TransferCall> call =
       transfer.call.emplace(co_await wait_for_call(transfer, /*expects_sleep=*/true, workers));
   if (!call.is_ok() || !call->is_write) co_return std::nullopt;
   const bool descriptor_appends = (transfer.flags & O_APPEND) != 0;
-  if (!(descriptor_appends ? call->has_no_append_flag : call->has_append_flag)) co_return descriptor_appends;
+  const bool is_overridden = descriptor_appends ? call->has_no_append_flag : call->has_append_flag;
+  if (!is_overridden && !may_have_returned) co_return descriptor_appends;
   // The issuer of an asynchronous request can be in another call by now.
-  Transfer overridden = transfer;
-  overridden.flags ^= O_APPEND;
-  const auto remainder =
-      co_await run_on_worker(workers, [overridden, call] { return find_remainder(overridden, *call); });
-  co_return remainder ? std::optional(!descriptor_appends) : std::nullopt;
+  Transfer part = transfer;
+  if (is_overridden) part.flags ^= O_APPEND;
+  const auto remainder = co_await run_on_worker(workers, [part, call] { return find_remainder(part, *call); });
+  co_return remainder ? std::optional(descriptor_appends != is_overridden) : std::nullopt;
 }
 
 Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length, Semaphore& workers) {

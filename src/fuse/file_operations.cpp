@@ -26,11 +26,6 @@ OpenFlags convert_kernel_flags(int flags, const Channel& channel) {
   return result;
 }
 
-// True if `transfer` starts where its thread's request `previous` has ended.
-bool is_continuation(const std::optional<Transfer>& previous, const Transfer& transfer) {
-  return previous && previous->thread_id == transfer.thread_id && previous->get_end() == transfer.offset;
-}
-
 Transfer describe_transfer(const Request& request, InodeId inode, off_t offset, size_t length, int flags) {
   return {.thread_id = static_cast<uint64_t>(request.get_caller().pid),
           .inode = inode,
@@ -131,7 +126,10 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
     open_files_[handle].inode = inode;
     open_files_[handle].flags = flags;
     locks_.record_open(inode, handle, process_id);
-    if (flags.is_writable) state_.truncation_guard.add_writable_handle(inode);
+    if (flags.is_writable) {
+      state_.truncation_guard.add_writable_handle(inode);
+      open_files_[handle].writer_registration = state_.sizes.register_writer(inode, flags.is_append);
+    }
     co_return {};
   }
   if (attributes != nullptr) state_.remove_references(inode, 1);
@@ -209,7 +207,8 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   CutCalls::Arrival arrival(state_.cut_calls, inode, transfer.thread_id, {transfer.offset, transfer.get_end()},
                             transfer.is_write);
   OpenFile& open_file = open_files_.at(file.fh);
-  AsynchronousAppends::Write write(open_file.asynchronous_appends, transfer, length == channel_.get_max_io_size());
+  AsynchronousAppends::Write write(open_file.asynchronous_appends, state_.sizes.get_append_offsets(inode), transfer,
+                                   length == channel_.get_max_io_size());
   if (state_.ownerships.is_updating(inode)) {
     const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
     co_await state_.ownerships.wait_for_update(inode);
@@ -224,55 +223,31 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   if (const Status status = co_await write_part(file.fh, transfer, std::move(payload), arrival, write,
                                                 make_caller(request, state_, file.fh));
       !status.is_ok()) {
-    state_.sizes.record_failed_write(inode);
     write.record_failure(status);
+    state_.truncation_guard.record_failed_write(inode, request.get_caller().pid);
     ++open_file.failed_append_count;
     open_file.last_append_error = status;
+    co_await state_.sizes.record_failed_write(inode, transfer.get_end());
     if (arrival.get_written_length() == 0) co_return status;
     state_.sizes.record_write(inode, transfer.offset + arrival.get_written_length());
     fuse_reply_write(request.release(), arrival.get_written_length());
     co_return {};
   }
-  state_.sizes.record_write(inode, transfer.get_end());
+  state_.sizes.record_write(inode, transfer.get_end(), write.may_append());
   fuse_reply_write(request.release(), length);
   co_return {};
 }
 
-Task<> FileOperations::resolve_append_flag(OpenFile& open_file, Transfer& transfer) {
-  if (const std::optional<Transfer> previous = std::exchange(open_file.cut_append, {});
-      previous && is_continuation(previous, transfer)) {
-    transfer.appended_length = previous->appended_length + previous->length;
-    transfer.flags |= O_APPEND;
-    co_return;
-  }
-  // The kernel starts an append at its cached size.
-  const bool may_append = state_.sizes.may_be_append_offset(transfer.inode, transfer.offset);
-  const bool descriptor_appends = (transfer.flags & O_APPEND) != 0;
-  if (!may_append && !descriptor_appends) co_return;
-  const auto pending_request = state_.cut_calls.record_pending_request(transfer.inode, transfer.thread_id);
-  const bool continues_overwrite = is_continuation(std::exchange(open_file.cut_overwrite, {}), transfer);
-  const bool is_append = (co_await inspect_append_flag(transfer, inspection_workers_))
-                             .value_or(descriptor_appends && may_append && !continues_overwrite);
-  if (descriptor_appends && !is_append && transfer.length == channel_.get_max_io_size())
-    open_file.cut_overwrite = transfer;
-  transfer.flags = is_append ? transfer.flags | O_APPEND : transfer.flags & ~O_APPEND;
-}
-
 Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Channel::WritePayload payload,
                                         CutCalls::Arrival& arrival, AsynchronousAppends::Write& write, Caller caller) {
-  OpenFile& open_file = open_files_.at(handle);
-  const bool descriptor_appends = (transfer.flags & O_APPEND) != 0;
-  co_await resolve_append_flag(open_file, transfer);
-  if (!descriptor_appends && !(transfer.flags & O_APPEND)) {
+  WritePlacement placement{};
+  {
     const auto pending_request = state_.cut_calls.record_pending_request(transfer.inode, transfer.thread_id);
-    DCFS_CO_ASSIGN_OR_RETURN(const bool has_append_flag,
-                             co_await write.detect_append(transfer, payload.data, state_.sizes, inspection_workers_));
-    if (has_append_flag) transfer.flags |= O_APPEND;
-  } else if (descriptor_appends && (transfer.flags & O_APPEND)) {
-    const auto pending_request = state_.cut_calls.record_pending_request(transfer.inode, transfer.thread_id);
-    co_await write.detect_later_part(transfer, payload.data, inspection_workers_);
+    DCFS_CO_ASSIGN_OR_RETURN(
+        placement, co_await write.find_placement(transfer, payload.data, state_.sizes.get_size(transfer.inode),
+                                                 inspection_workers_));
   }
-  const bool is_append = (transfer.flags & O_APPEND) != 0;
+  const bool is_append = placement == WritePlacement::kAtEnd;
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle write_handle, co_await get_write_handle(transfer.inode, handle, is_append));
   transfer.extends_watched_file =
       file_system_.is_size_watched(transfer.inode) && transfer.get_end() > file_system_.get_known_size(transfer.inode);
@@ -290,11 +265,12 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
   const auto exclusive_request =
       state_.cut_calls.record_exclusive_request(is_exclusive ? transfer.inode : 0, transfer.thread_id);
   const FileWriteOptions options{.is_synchronous = (transfer.flags & O_DSYNC) != 0,
-                                 .must_clear_set_id = payload.must_clear_set_id};
+                                 .must_clear_set_id = payload.must_clear_set_id,
+                                 .must_start_at_end = placement == WritePlacement::kUnknown};
   DCFS_CO_ASSIGN_OR_RETURN(const uint64_t offset,
                            co_await state_.cut_calls.write(write_handle, transfer.offset, std::move(payload.data), call,
                                                            options, &arrival, std::move(caller)));
-  if (is_append && call.will_continue && !write.is_append()) open_file.cut_append = transfer;
+  if (is_append && call.will_continue) write.expect_next_part(transfer);
   // Another client has appended since the call began, and the kernel counts only the bytes of this one.
   if (offset > transfer.offset && !call.will_continue) co_await state_.sizes.raise(transfer.inode);
   co_return {};

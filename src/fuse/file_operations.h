@@ -40,15 +40,12 @@ class FileOperations {
     OpenFlags flags;
     // A handle with the opposite of `flags.is_append`, for F_SETFL and pwritev2().
     std::optional<FileHandle> second_handle;
-    // The last append request, if its call will continue. The kernel runs one append call at a time on an inode.
-    std::optional<Transfer> cut_append;
-    // The last request through O_APPEND, if it did not append and its call may continue.
-    std::optional<Transfer> cut_overwrite;
     // The parts of an asynchronous call arrive together, and those of an append must run in that order.
     Semaphore append_mutex{1};
     uint64_t failed_append_count = 0;
     Status last_append_error;
     AsynchronousAppends asynchronous_appends;
+    std::shared_ptr<void> writer_registration;
     TaskScope flushes;
   };
 
@@ -58,8 +55,6 @@ class FileOperations {
   // Sends the reply to OPEN, or to CREATE if `attributes` is set.
   Task<Status> finish_open(Request& request, InodeId inode, FileHandle handle, fuse_file_info file,
                            proto::Attributes* attributes);
-  // Sets or clears O_APPEND in the flags of `transfer`, as its call has.
-  Task<> resolve_append_flag(OpenFile& open_file, Transfer& transfer);
   Task<Status> write_part(FileHandle handle, Transfer transfer, Channel::WritePayload payload,
                           CutCalls::Arrival& arrival, AsynchronousAppends::Write& write, Caller caller);
   Task<Result<FileHandle>> get_write_handle(InodeId inode, FileHandle handle, bool is_append);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <atomic>
 
@@ -66,6 +67,17 @@ void KernelNotifier::probe_inode_lock(InodeId inode, std::function<void()> on_co
     send_notification(device, FUSE_NOTIFY_INVAL_ENTRY, fuse_notify_inval_entry_out{.parent = inode}, {&empty_name, 1});
   };
   threads_->start(probe, std::move(on_completion));
+}
+
+// The call needs no open file and no permission, and has no effect: the mount supports no name in this namespace.
+Task<bool> KernelNotifier::try_wait_for_write_calls(InodeId inode) {
+  const auto has_reply = std::make_shared<bool>(false);
+  co_await threads_->run([opener = make_opener(inode), has_reply](int) {
+    const UniqueDescriptor file = opener.open(O_PATH);
+    const std::string path = fmt::format("/proc/thread-self/fd/{}", file.get());
+    *has_reply = ::removexattr(path.c_str(), "system.dcfs") != 0 && errno == EOPNOTSUPP;
+  });
+  co_return *has_reply;
 }
 
 Task<> KernelNotifier::discard_attribute_replies(InodeId inode) {

@@ -28,6 +28,10 @@ class KernelNotifier {
   // Takes and releases the inode's lock, and then calls `on_completion`. Recent kernels skip the lock.
   void probe_inode_lock(InodeId inode, std::function<void()> on_completion);
 
+  // Sends a REMOVEXATTR request under the inode's lock. When it returns true, the mount has received all requests of
+  // the write calls that were in progress. Returns false if InodeOpener fails.
+  Task<bool> try_wait_for_write_calls(InodeId inode);
+
   // Makes the kernel discard the replies to the LOOKUP and GETATTR requests in progress.
   Task<> discard_attribute_replies(InodeId inode);
   // These three wait for no page. The kernel discards the replies to the LOOKUP and GETATTR requests in progress.

@@ -6,6 +6,7 @@
 #include <cstdio>
 
 #include "cluster/ownership.h"
+#include "common/inode_number.h"
 #include "fuse/authorizer.h"
 #include "fuse/call_classifier.h"
 #include "fuse/caller.h"
@@ -162,12 +163,15 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
   const InodeId inode = nodes_.get_inode(node);
   const std::shared_ptr<void> page_block =
       field_mask & FUSE_SET_ATTR_SIZE ? state_.truncations.begin_request(inode, request.get_caller().pid) : nullptr;
-  const Status guard_status = co_await state_.truncation_guard.check_attribute_change(
-      inode, request.get_caller().pid, (field_mask & FUSE_SET_ATTR_SIZE) && file.fh != 0, inspection_workers_);
-  if (!guard_status.is_ok()) {
-    state_.sizes.record_failed_write(inode);
-    co_return guard_status;
+  const bool truncates_through_handle = field_mask == FUSE_SET_ATTR_SIZE && file.fh != 0;
+  const Result<bool> must_keep_size = co_await state_.truncation_guard.check_attribute_change(
+      inode, request.get_caller().pid, truncates_through_handle,
+      truncates_through_handle && state_.sizes.get_append_offsets(inode).contains(values.st_size), inspection_workers_);
+  if (!must_keep_size.is_ok()) {
+    co_await state_.sizes.record_failed_write(inode);
+    co_return must_keep_size.get_status();
   }
+  if (*must_keep_size) co_return co_await confirm_size(request, inode, values.st_size);
   proto::SetAttributes::Request changes;
   changes.set_inode_id(inode);
   if (field_mask & FUSE_SET_ATTR_MODE) changes.set_permissions(values.st_mode & ALLPERMS);
@@ -196,13 +200,33 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
         co_await (changes.has_size() ? state_.truncations.truncate(authorized, make_caller(request, state_, file.fh))
                                      : file_system_.set_attributes(authorized, make_caller(request, state_)));
   } while (authorizer.should_repeat(result.get_status()));
-  DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, std::move(result));
+  DCFS_CO_RETURN_IF_ERROR(result);
+  co_await reply_with_changed_attributes(request, node, *std::move(result));
+  co_return {};
+}
+
+Task<Status> NamespaceOperations::confirm_size(Request& request, InodeId inode, uint64_t size) {
+  DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes,
+                           co_await file_system_.get_attributes(inode, RemoteWrites::kIgnored));
+  if (state_.sizes.get_size(inode) == size) {
+    co_await reply_with_changed_attributes(request, inode, std::move(attributes));
+    co_return {};
+  }
+  // The kernel has locked the inode, so no call that has read an earlier size remains.
+  co_await state_.sizes.record_failed_write(inode, /*end=*/UINT64_MAX);
+  co_return make_error(ErrorCode::kIoError,
+                       "cannot tell whether thread {} has requested the truncation of inode {} to {} bytes, or the "
+                       "kernel has after a failed write",
+                       request.get_caller().pid, to_inode_number(inode), size);
+}
+
+Task<> NamespaceOperations::reply_with_changed_attributes(Request& request, NodeId node, proto::Attributes attributes) {
+  const InodeId inode = attributes.inode_id();
   co_await state_.sizes.wait_for_notifications(inode);
   if (node == inode) state_.sizes.prepare_unconditional_reply(attributes, request.get_caller().pid);
   state_.sizes.record_unversioned_reply(node, request.get_caller().pid, /*holds_inode_lock=*/true);
   state_.ownerships.record_unconditional_reply(node, attributes);
   request.reply_attributes(attributes);
-  co_return {};
 }
 
 Task<Status> NamespaceOperations::read_symlink(Request& request, NodeId node) {

@@ -38,6 +38,10 @@ class NamespaceOperations {
   Task<Status> remove_extended_attribute(Request& request, NodeId node, std::string name);
 
  private:
+  // Answers a truncation without executing it: with success if the file has `size` bytes, and otherwise with an error.
+  Task<Status> confirm_size(Request& request, InodeId inode, uint64_t size);
+  // Sends the reply to SETATTR.
+  Task<> reply_with_changed_attributes(Request& request, NodeId node, proto::Attributes attributes);
   Task<> reply_with_entry(Request& request, DirectoryNodes::Location location, proto::Attributes attributes,
                           DirectoryNodes::Lookup lookup);
   void reply_with_node(Request& request, NodeId node, proto::Attributes attributes,

@@ -70,11 +70,17 @@ std::vector<TransferCall> list_io_uring_writes(uint64_t thread_id) {
   return writes;
 }
 
-std::vector<TransferCall> list_writes(uint64_t thread_id) {
-  const Result<SystemCall> call = get_system_call(thread_id);
-  if (!call.is_ok()) return {};
-  if (call->is_in_io_uring_worker || call->number == SYS_io_uring_enter) return list_io_uring_writes(thread_id);
-  return call->number == SYS_io_submit ? list_aio_writes(thread_id, *call) : std::vector<TransferCall>();
+std::vector<TransferCall> list_writes(uint64_t thread_id, const SystemCall& call) {
+  if (call.is_in_io_uring_worker || call.number == SYS_io_uring_enter) return list_io_uring_writes(thread_id);
+  return call.number == SYS_io_submit ? list_aio_writes(thread_id, call) : std::vector<TransferCall>();
+}
+
+// sendfile(2), splice(2) and copy_file_range(2) never append.
+bool is_splice_to_file(const Transfer& transfer, const SystemCall& call) {
+  if (!call.is_splice()) return false;
+  const TransferCall output{.descriptor = static_cast<int>(call.arguments[call.number == SYS_sendfile ? 0 : 2]),
+                            .offset = 0};
+  return get_call_offset(transfer.thread_id, output, transfer.inode).has_value();
 }
 
 // Returns the length of `call` if `transfer` may be a part of it, and otherwise 0.
@@ -101,8 +107,11 @@ uint64_t match_write(const Transfer& transfer, const Buffer& payload, const Tran
 }  // namespace
 
 SubmittedWrites find_submitted_writes(const Transfer& transfer, const Buffer& payload) {
+  const Result<SystemCall> system_call = get_system_call(transfer.thread_id);
+  if (!system_call.is_ok()) return {};
+  if (is_splice_to_file(transfer, *system_call)) return {.has_positional_write = true};
   SubmittedWrites found;
-  for (TransferCall& call : list_writes(transfer.thread_id)) {
+  for (TransferCall& call : list_writes(transfer.thread_id, *system_call)) {
     call.has_append_flag |= (transfer.flags & O_APPEND) != 0;
     const uint64_t length = match_write(transfer, payload, call);
     if (call.has_append_flag) {

@@ -9,7 +9,7 @@ namespace dcfs::fuse {
 // after their completion, until the application reuses the entry. So a submission counts only if its buffer has the
 // bytes of the request.
 struct SubmittedWrites {
-  bool has_positional_write = false;  // One writes these bytes at this offset.
+  bool has_positional_write = false;  // One writes these bytes at this offset, or the thread splices to the file.
   uint64_t max_append_length = 0;     // Of the appends that start with these bytes.
 };
 

@@ -231,9 +231,13 @@ std::optional<uint64_t> get_file_size_limit(uint64_t thread_id) {
   return end == field ? std::nullopt : std::optional(limit);
 }
 
+bool SystemCall::is_splice() const {
+  return !is_in_io_uring_worker && (number == SYS_sendfile || number == SYS_splice || number == SYS_copy_file_range);
+}
+
 Result<SystemCall> get_system_call(uint64_t thread_id) {
   std::string text = read_thread_file(thread_id, "syscall");
-  if (text.empty()) return make_error(ErrorCode::kUnsupported, "thread {} cannot be traced", thread_id);
+  if (text.empty()) return make_error(ErrorCode::kNotPermitted, "thread {} cannot be traced", thread_id);
   if (text.starts_with("running")) return make_error(ErrorCode::kUnavailable, "thread {} is runnable", thread_id);
   char* position = text.data();
   SystemCall call{.number = std::strtoll(position, &position, 10)};
@@ -249,9 +253,7 @@ WaitSite get_wait_site(uint64_t thread_id) {
   if (!call.is_ok()) return WaitSite::kUnknown;
   // Only the stack pointer and the program counter follow that number, and a worker of io_uring has none.
   if (call->number == -1) return call->arguments[1] != 0 ? WaitSite::kPageFault : WaitSite::kUnknown;
-  const bool is_splice =
-      call->number == SYS_sendfile || call->number == SYS_splice || call->number == SYS_copy_file_range;
-  return is_splice && !call->is_in_io_uring_worker ? WaitSite::kSplice : WaitSite::kUnknown;
+  return call->is_splice() ? WaitSite::kSplice : WaitSite::kUnknown;
 }
 
 Result<TransferCall> get_transfer_call(uint64_t thread_id) {

@@ -81,6 +81,9 @@ bool has_lease(ProcessDescriptor descriptor);
 std::optional<uint64_t> get_file_size_limit(uint64_t thread_id);
 
 struct SystemCall {
+  // True for sendfile(2), splice(2) and copy_file_range(2).
+  bool is_splice() const;
+
   int64_t number = 0;
   std::array<uint64_t, 6> arguments{};
   bool is_in_io_uring_worker = false;  // The other fields are then meaningless.
@@ -112,7 +115,7 @@ std::vector<iovec> slice_segments(const std::vector<iovec>& segments, uint64_t s
 // The functions below need the right to trace the thread. They block while it replaces its program, and those that
 // look at its memory also while its address space is locked. Both can wait for a request to this mount.
 
-// Returns the call in which the thread sleeps, kUnavailable if it is runnable, or another error.
+// Returns the call in which the thread sleeps, kUnavailable if it is runnable, or else kNotPermitted.
 Result<SystemCall> get_system_call(uint64_t thread_id);
 // The same, with an error for a call of another family.
 Result<TransferCall> get_transfer_call(uint64_t thread_id);

@@ -22,13 +22,19 @@ class TruncationGuard {
   void record_attribute_read(InodeId inode, pid_t thread, std::string_view name);
   // For a write or an allocation.
   void record_write(InodeId inode, pid_t thread) { files_.at(inode).announced_threads.erase(thread); }
-  // For every SETATTR.
-  Task<Status> check_attribute_change(InodeId inode, pid_t thread, bool truncates_through_handle, Semaphore& workers);
+  void record_failed_write(InodeId inode, pid_t thread) { files_.at(inode).has_anonymous_failure |= thread == 0; }
+  // For every SETATTR. `truncates_through_handle` tells that it sets only the size, through a file handle, and
+  // `may_be_cached_size` that the kernel may have had that size. Fails for a truncation by the kernel. Returns true if
+  // the origin of a truncation is unknown, so that it may succeed only if it leaves the size unchanged.
+  Task<Result<bool>> check_attribute_change(InodeId inode, pid_t thread, bool truncates_through_handle,
+                                            bool may_be_cached_size, Semaphore& workers);
 
  private:
   struct File {
     size_t handle_count = 0;
     std::set<pid_t> announced_threads;  // Their last request for the file has read security.capability.
+    // A write by a thread outside the PID namespace has failed since the last truncation by such a thread.
+    bool has_anonymous_failure = false;
   };
 
   std::map<InodeId, File> files_;

@@ -42,18 +42,15 @@ def pause_mount(cluster, mount):
 def test_asynchronous_writes_with_the_append_flag_overwrite_no_append(mounts, write):
     lengths = [100, 100, 5000, 2 * MIB + 1]
     context = multiprocessing.get_context("fork")
-    lock, barrier = context.Lock(), context.Barrier(len(lengths), timeout=60)
+    barrier = context.Barrier(len(lengths), timeout=60)
     (mounts[0] / "log").touch()
 
     def append_records(index):
         with open_descriptor(mounts[index % 2] / "log", os.O_WRONLY) as descriptor:
             record = bytearray([index]) * lengths[index]
             record_count = 60 if len(record) < MIB else 10
-            # The first io_submit append through a descriptor is a known issue if the file grows meanwhile.
-            with lock if write is write_with_io_submit else contextlib.nullcontext():
-                results = [write(descriptor, record, 0, os.RWF_APPEND)]
             barrier.wait()
-            results += [write(descriptor, record, 0, os.RWF_APPEND) for _ in range(record_count - 1)]
+            results = [write(descriptor, record, 0, os.RWF_APPEND) for _ in range(record_count)]
         assert set(results) <= {len(record), -errno.EIO}
         assert len(record) in results[1:]
         return results.count(len(record))
@@ -84,6 +81,23 @@ def test_an_append_at_an_outdated_size_replaces_no_data(cluster, mounts, is_entr
         result = ring.wait_for_result()
     assert result == len(records[1]) or (is_entry_reused and result == -errno.EIO)
     assert hash((first / "log").read_bytes()) == hash(b"other".join([records[0], records[1][: max(result, 0)]]))
+
+
+def test_the_first_append_of_a_descriptor_fails_at_an_outdated_size_if_its_entry_is_reused(cluster, mounts):
+    first, second = mounts
+    ring, record = Ring(4), bytearray(3 * MIB)
+    # The first submission on a mount waits for the reply to a POLL request.
+    with open_descriptor(second / "other", os.O_CREAT | os.O_WRONLY) as descriptor:
+        assert write_with_io_uring(descriptor, bytearray(1), 0, 0) == 1
+    with open_descriptor(second / "log", os.O_CREAT | os.O_WRONLY) as descriptor:
+        with pause_mount(cluster, second):
+            (first / "log").write_bytes(b"o" * 4 * MIB)
+            ring.submit_write(descriptor, record, 0, os.RWF_APPEND)
+            ring.erase_entries()
+            time.sleep(0.2)
+        result = ring.wait_for_result()
+    assert result in (-errno.EIO, len(record))
+    assert hash((first / "log").read_bytes()) == hash(b"o" * 4 * MIB + bytes(max(result, 0)))
 
 
 def test_an_asynchronous_write_at_an_earlier_size_does_not_append(mounts):

@@ -1,7 +1,6 @@
 """Open bugs in what a mount and its kernel answer."""
 
 import contextlib
-import ctypes
 import errno
 import fcntl
 import mmap
@@ -17,7 +16,6 @@ from known_issue import expect_known_failure, mark_known_issue
 from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import (
     BLOCK_SIZE,
-    LIBC,
     LOCK_FORMAT,
     RENAME_EXCHANGE,
     expect_errno,
@@ -150,22 +148,6 @@ def test_an_asynchronous_read_into_a_mapping_loses_nothing(cluster):
         assert hash((mount / "target").read_bytes()) == hash(data)
 
 
-@mark_known_issue("RWF_APPEND writes overwrite each other on mounts that cannot trace callers", is_race=True)
-def test_appends_with_the_flag_overwrite_nothing_on_mounts_that_cannot_trace(cluster):
-    cluster.drop_mount_capabilities("sys_ptrace")
-    mounts = cluster.mount(), cluster.mount()
-    (mounts[0] / "log").touch()
-
-    def append_records(mount):
-        with open_descriptor(mount / "log", os.O_WRONLY) as descriptor:
-            for _ in range(300):
-                os.pwritev(descriptor, [b"x"], 0, os.RWF_APPEND)
-
-    run_in_children(append_records, zip(mounts))
-    with expect_known_failure():
-        assert (mounts[0] / "log").stat().st_size == 600
-
-
 @mark_known_issue("a truncation that waits for a write during a recall returns too early", is_race=True)
 def test_a_truncation_beside_a_write_and_a_recall_is_visible_when_it_returns(mounts):
     first, second = mounts
@@ -212,27 +194,6 @@ def test_truncations_appends_and_mappings_do_not_stall_each_other(mounts):
             time.sleep(0.003)
 
 
-@requires_x86_64
-@mark_known_issue("an io_submit append can give EIO, or overwrite if it is the first of its descriptor", is_race=True)
-def test_every_asynchronous_write_with_the_append_flag_appends(mounts):
-    record_size, record_count = 100, 300
-    (mounts[0] / "log").touch()
-
-    def append_records(mount, letter):
-        with open_descriptor(mount / "log", os.O_WRONLY) as descriptor:
-            for _ in range(record_count):
-                record = bytearray(letter * record_size)
-                result = transfer_asynchronously(descriptor, True, record, 0, os.RWF_APPEND)
-                with expect_known_failure():
-                    assert result != -errno.EIO
-                assert result == record_size
-
-    run_in_children(append_records, zip(mounts, (b"a", b"b"), strict=True))
-    data = (mounts[0] / "log").read_bytes()
-    with expect_known_failure():
-        assert [data.count(b"a"), data.count(b"b")] == [record_size * record_count] * 2
-
-
 @mark_known_issue("a store changes the modification time only at its write-back", is_race=True)
 def test_stat_shows_the_time_of_a_store(cluster):
     with open_descriptor(cluster.mount() / "file", os.O_CREAT | os.O_RDWR) as descriptor:
@@ -274,22 +235,6 @@ def test_stat_finds_directories_that_keep_moving(mounts):
 
     with expect_known_failure(errno.ESTALE):
         run_in_children(call_repeatedly, zip(range(6)))
-
-
-@requires_x86_64
-@mark_known_issue("a mount that cannot trace takes a failed write's truncation for the caller's")
-def test_a_failed_asynchronous_write_truncates_nothing_on_a_mount_that_cannot_trace(cluster):
-    cluster.drop_mount_capabilities("sys_ptrace")
-    unreadable = mmap.mmap(-1, BLOCK_SIZE)
-    assert LIBC.mprotect(ctypes.byref(ctypes.c_char.from_buffer(unreadable)), BLOCK_SIZE, 0) == 0
-    with open_descriptor(cluster.mount() / "file", os.O_CREAT | os.O_WRONLY | os.O_DIRECT) as descriptor:
-        os.utime(descriptor, (1000, 1000))
-        with expect_errno(errno.ENODATA):
-            os.getxattr(descriptor, "security.capability")
-        assert transfer_asynchronously(descriptor, True, unreadable, MIB) == -errno.EFAULT
-        # A truncation to the same size loses only the appends that race with it, but always sets the time.
-        with expect_known_failure():
-            assert os.fstat(descriptor).st_mtime == 1000
 
 
 @mark_known_issue("of two descriptors whose openers have exited, either passes for the lock's")

@@ -1,15 +1,29 @@
 """Mounts that cannot see or trace their callers."""
 
+import ctypes
 import errno
+import mmap
 import os
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from harness import DCFS, MIB, run_command
-from system_calls import expect_errno, open_descriptor, requires_root
+from system_calls import (
+    BLOCK_SIZE,
+    LIBC,
+    expect_errno,
+    open_descriptor,
+    requires_root,
+    run_in_children,
+    transfer_asynchronously,
+)
+from test_asynchronous_appends import pause_mount
+from test_lock_loss import get_errno
+from test_mapping_races import requires_x86_64
 
 pytestmark = requires_root
 
@@ -68,3 +82,63 @@ def test_concurrent_truncations_from_outside_the_pid_namespace_of_an_unprivilege
     with ThreadPoolExecutor(barrier.parties) as pool:
         list(pool.map(truncate_files, range(barrier.parties)))
     assert {path.stat().st_size for path in mount.iterdir()} == {MIB}
+
+
+@pytest.fixture
+def untracing_mounts(cluster):
+    cluster.drop_mount_capabilities("sys_ptrace")
+    return cluster.mount(), cluster.mount()
+
+
+def test_untraced_writes_with_the_append_flag_append_or_fail(untracing_mounts):
+    (untracing_mounts[0] / "log").touch()
+
+    def count_appends(mount, letter):
+        with open_descriptor(mount / "log", os.O_WRONLY) as descriptor:
+            results = [get_errno(os.pwritev, descriptor, [letter], 0, os.RWF_APPEND) for _ in range(300)]
+        assert set(results) <= {0, errno.EIO}
+        return results.count(0)
+
+    counts = run_in_children(count_appends, zip(untracing_mounts, (b"a", b"b"), strict=True))
+    data = (untracing_mounts[0] / "log").read_bytes()
+    # Each failure is caused by a successful append of the other mount.
+    assert [data.count(b"a"), data.count(b"b")] == counts and len(data) == sum(counts) >= 300
+
+
+def test_an_untraced_write_at_an_earlier_size_succeeds_after_the_extension(untracing_mounts):
+    first, second = untracing_mounts
+    with open_descriptor(first / "file", os.O_CREAT | os.O_WRONLY) as descriptor:
+        (second / "file").write_bytes(b"oooo")
+        time.sleep(1)
+        os.pwrite(descriptor, b"n", 0)
+    with open(second / "file", "ab") as file:
+        file.write(b"oo")
+    with open_descriptor(first / "file", os.O_WRONLY) as descriptor:
+        os.pwrite(descriptor, b"n", 4)
+    assert (second / "file").read_bytes() == b"nooono"
+
+
+@requires_x86_64
+def test_a_failed_untraced_asynchronous_write_truncates_nothing(cluster, untracing_mounts):
+    first, second = untracing_mounts
+    unreadable = mmap.mmap(-1, BLOCK_SIZE)
+    assert LIBC.mprotect(ctypes.byref(ctypes.c_char.from_buffer(unreadable)), BLOCK_SIZE, 0) == 0
+    flags = os.O_CREAT | os.O_WRONLY | os.O_DIRECT
+    with open_descriptor(first / "file", flags) as descriptor, ThreadPoolExecutor(1) as thread:
+
+        def read_capabilities():
+            assert thread.submit(get_errno, os.getxattr, descriptor, "security.capability").result() == errno.ENODATA
+
+        os.utime(descriptor, (1000, 1000))
+        read_capabilities()
+        assert thread.submit(transfer_asynchronously, descriptor, True, unreadable, MIB).result() == -errno.EFAULT
+        assert os.fstat(descriptor).st_mtime == 1000
+
+        read_capabilities()
+        with pause_mount(cluster, first):
+            write = thread.submit(transfer_asynchronously, descriptor, True, unreadable, MIB)
+            (second / "file").write_bytes(b"synced")
+        assert write.result() == -errno.EFAULT
+        assert (second / "file").read_bytes() == b"synced"
+        os.ftruncate(descriptor, 0)
+        assert (second / "file").read_bytes() == b""
