@@ -93,6 +93,16 @@ std::string format_progress_bar(const ClusterStatus& status) {
                      std::floor(*progress * 100));
 }
 
+std::string format_reserve(const ClusterStatus& status) {
+  if (!status.has_rebuildable_loss_count()) return {};
+  const uint32_t loss_count = status.rebuildable_loss_count();
+  return fmt::format("Reserve   the data of {} more lost failure domain{} can be rebuilt{}\n", loss_count,
+                     loss_count == 1 ? "" : "s",
+                     loss_count < status.current_code().parity_count()
+                         ? "; repair or add servers, or, if space is the limit, delete files"
+                         : "");
+}
+
 std::string_view explain_redundancy(const ClusterStatus& status) {
   switch (status.health()) {
     case proto::GetClusterStatus::HEALTHY:
@@ -181,39 +191,41 @@ Json convert_status_to_json(const ClusterStatus& status) {
   for (const auto& code : status.stored_codes()) stored_codes[format_code(code)] = code.stripe_count();
   Json faults = Json::array();
   for (const Fault& fault : list_faults(status)) faults.push_back(fault.description);
-  return {{"health", format_health(status)},
-          {"faults", faults},
-          {"client_errors", status.client_error_count()},
-          {"accepts_writes", status.accepts_writes()},
-          {"capacity",
-           {{"raw_bytes", status.raw_bytes()},
-            {"used_raw_bytes", status.used_raw_bytes()},
-            {"file_bytes", status.file_bytes()},
-            {"pinned_raw_bytes", status.pinned_raw_bytes()},
-            {"usable_bytes", status.usable_bytes()},
-            {"available_bytes", status.available_bytes()},
-            {"full", status.is_full()}}},
-          {"stripes",
-           {{"total", status.stripe_count()},
-            {"one_piece_lost", status.one_piece_lost_count()},
-            {"two_pieces_lost", status.two_pieces_lost_count()},
-            {"unavailable", status.unavailable_count()},
-            {"exact", !status.is_counting_stripes()}}},
-          {"code", {{"current", format_code(status.current_code())}, {"stripes", stored_codes}}},
-          {"rebalance", {{"active", status.is_rebalancing()}, {"bytes_copied", status.copied_bytes()}}},
-          {"rebuild",
-           {{"active", status.is_rebuild_active()},
-            {"bytes_remaining", status.rebuild_remaining_bytes()},
-            {"bytes_total", status.rebuild_total_bytes()},
-            {"bytes_rebuilt", status.rebuilt_bytes()},
-            {"eta_seconds", status.has_rebuild_eta_seconds() ? Json(status.rebuild_eta_seconds()) : Json()}}},
-          {"metadata",
-           {{"fully_replicated", status.is_metadata_fully_replicated()},
-            {"raft_groups_without_quorum", status.raft_groups_without_quorum()},
-            {"garbage_collection", status.is_garbage_collection_off() ? "off" : "on"},
-            {"leader_servers", status.leader_servers()},
-            {"replica_servers", status.replica_servers()}}},
-          {"servers", servers}};
+  return {
+      {"health", format_health(status)},
+      {"faults", faults},
+      {"client_errors", status.client_error_count()},
+      {"accepts_writes", status.accepts_writes()},
+      {"capacity",
+       {{"raw_bytes", status.raw_bytes()},
+        {"used_raw_bytes", status.used_raw_bytes()},
+        {"file_bytes", status.file_bytes()},
+        {"pinned_raw_bytes", status.pinned_raw_bytes()},
+        {"usable_bytes", status.usable_bytes()},
+        {"available_bytes", status.available_bytes()},
+        {"rebuildable_losses", status.has_rebuildable_loss_count() ? Json(status.rebuildable_loss_count()) : Json()},
+        {"full", status.is_full()}}},
+      {"stripes",
+       {{"total", status.stripe_count()},
+        {"one_piece_lost", status.one_piece_lost_count()},
+        {"two_pieces_lost", status.two_pieces_lost_count()},
+        {"unavailable", status.unavailable_count()},
+        {"exact", !status.is_counting_stripes()}}},
+      {"code", {{"current", format_code(status.current_code())}, {"stripes", stored_codes}}},
+      {"rebalance", {{"active", status.is_rebalancing()}, {"bytes_copied", status.copied_bytes()}}},
+      {"rebuild",
+       {{"active", status.is_rebuild_active()},
+        {"bytes_remaining", status.rebuild_remaining_bytes()},
+        {"bytes_total", status.rebuild_total_bytes()},
+        {"bytes_rebuilt", status.rebuilt_bytes()},
+        {"eta_seconds", status.has_rebuild_eta_seconds() ? Json(status.rebuild_eta_seconds()) : Json()}}},
+      {"metadata",
+       {{"fully_replicated", status.is_metadata_fully_replicated()},
+        {"raft_groups_without_quorum", status.raft_groups_without_quorum()},
+        {"garbage_collection", status.is_garbage_collection_off() ? "off" : "on"},
+        {"leader_servers", status.leader_servers()},
+        {"replica_servers", status.replica_servers()}}},
+      {"servers", servers}};
 }
 
 std::string format_status(const ClusterStatus& status) {
@@ -234,7 +246,7 @@ std::string format_status(const ClusterStatus& status) {
          fmt::format("Metadata  {}; leaders on servers {}\n",
                      status.is_metadata_fully_replicated() ? "fully replicated" : "not fully replicated",
                      fmt::join(status.leader_servers(), ", ")) +
-         fmt::format("Capacity  {}\n", describe_capacity(status)) +
+         fmt::format("Capacity  {}\n", describe_capacity(status)) + format_reserve(status) +
          fmt::format("Version   {}\n", format_versions(status));
 }
 

@@ -12,7 +12,7 @@ struct ClusterView {
   const ManagerState& state;
   const Topology& topology;
   const GroupMonitor& monitor;
-  const SpaceAllocator& space;
+  SpaceAllocator& space;
   // Has each group's members as they will be once its task succeeds. A planner enters its choices at once, so that the
   // next choice in the same update sees them.
   placement::GroupTable& table;

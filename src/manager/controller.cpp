@@ -259,6 +259,7 @@ proto::GetClusterStatus::Response Controller::describe_cluster() {
     status.set_usable_bytes(capacity->total_bytes());
     status.set_available_bytes(capacity->available_bytes());
     status.set_is_full(space_.is_full());
+    status.set_rebuildable_loss_count(space_.count_rebuildable_losses());
   }
   status.set_fill_limit(topology_.fill_limit);
   status.set_accepts_writes(accepts_writes() && !status.is_full());

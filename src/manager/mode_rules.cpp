@@ -126,6 +126,13 @@ Status check_change(const ClusterView& view, const ModeChange& change, bool is_f
       return check_drain(view, drives);
     default:
       DCFS_RETURN_IF_ERROR(check_no_groups(view.state, drives, is_forced));
+      // Drives that are out count against the reserve, so their removal lowers the budget.
+      if (!is_forced &&
+          std::ranges::none_of(drives, [&](DriveId id) { return view.topology.drives[id - 1].capacity_bytes > 0; })) {
+        DCFS_RETURN_IF_ERROR(
+            view.space.check_budget(compute_topology(view.state, drives), view.state.get_settings())
+                .add_context("writes would fail, so first add servers or delete files, or use --force"));
+      }
       // Its index may have been that of a drained drive before the server restarted.
       if (change.drive && view.state.get_drive(*change.drive).is_up() &&
           !view.state.get_drive(*change.drive).is_leaving()) {

@@ -1,6 +1,7 @@
 #include "manager/space_allocator.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "cluster/slot_retention.h"
 #include "common/timeouts.h"
@@ -121,20 +122,55 @@ double SpaceAllocator::sum_unusable_bytes(const Topology& topology) const {
   return unusable_bytes;
 }
 
-// Exhausted drives leave at least as much as their loss would, for which the reserve was kept.
+// Exhausted drives leave at least as much as a cluster without them would. The smallest domain bounds the smallest
+// clusters, so those may hold more without the whole domains of these drives.
 double SpaceAllocator::compute_budgeted_free_bytes(const Topology& topology, const ClusterSettings& settings,
-                                                   double stored_bytes) const {
+                                                   double stored_bytes, double max_data_fraction) const {
   const double unusable_bytes = sum_unusable_bytes(topology);
   const std::vector<placement::ShapeUsage> shapes = list_shapes(stored_bytes);
-  const double free_bytes = compute_budget(topology, settings).get_free_bytes(stored_bytes + unusable_bytes, shapes);
+  const auto get_free_bytes = [&](const Topology& candidate, double charged_bytes) {
+    return compute_budget(candidate, settings).get_free_bytes(charged_bytes, shapes, max_data_fraction);
+  };
+  const double free_bytes = get_free_bytes(topology, stored_bytes + unusable_bytes);
   if (unusable_bytes == 0) return free_bytes;
-  std::vector excluded_drives(exhausted_drives_.begin(), exhausted_drives_.end());
-  for (const placement::DriveProperties& drive : topology.drives) {
-    if (drive.capacity_bytes != topology_.drives[drive.id - 1].capacity_bytes) excluded_drives.push_back(drive.id);
+  Topology other_drives = topology;
+  Topology other_domains = topology;
+  for (const DriveId id : exhausted_drives_) {
+    const placement::DriveProperties& drive = topology.drives[id - 1];
+    if ((other_drives.domain_capacities[drive.domain] -= drive.capacity_bytes) == 0)
+      other_drives.domain_capacities.erase(drive.domain);
+    if (drive.capacity_bytes > 0 && other_domains.domain_capacities.size() > settings.parity_piece_count + 1)
+      other_domains.domain_capacities.erase(drive.domain);
   }
-  Topology others = compute_topology(state_, excluded_drives);
-  for (const DriveId drive : exhausted_drives_) others.impaired_domains.insert(others.drives[drive - 1].domain);
-  return std::max(free_bytes, compute_budget(others, settings).get_free_bytes(stored_bytes, shapes));
+  return std::max(
+      {free_bytes, get_free_bytes(other_drives, stored_bytes), get_free_bytes(other_domains, stored_bytes)});
+}
+
+bool SpaceAllocator::can_store_on_up_drives(uint32_t data_count, uint32_t loss_count, double max_fill) const {
+  std::map<uint64_t, uint64_t> domains;
+  for (const DriveId id : topology_.up_drives) {
+    const placement::DriveProperties& drive = topology_.drives[id - 1];
+    domains[drive.domain] += exhausted_drives_.contains(id) ? *get_used_bytes(id) : drive.capacity_bytes;
+  }
+  const auto capacities = std::views::values(domains);
+  const double stored_bytes = sum_stored_bytes();
+  return placement::SpaceBudget::can_store(std::vector(capacities.begin(), capacities.end()), data_count,
+                                           topology_.parity_count, loss_count, max_fill, stored_bytes,
+                                           list_shapes(stored_bytes));
+}
+
+uint32_t SpaceAllocator::count_rebuildable_losses() const {
+  uint32_t loss_count = topology_.parity_count;
+  while (loss_count > 0 &&
+         !can_store_on_up_drives(state_.get_settings().data_piece_count, loss_count, placement::kMaxWritableFill)) {
+    --loss_count;
+  }
+  return loss_count;
+}
+
+bool SpaceAllocator::needs_wider_stripes() {
+  std::ignore = refresh();  // Until enough drives have reported, the last value stands.
+  return needs_wider_stripes_;
 }
 
 std::vector<placement::ShapeUsage> SpaceAllocator::list_shapes(double raw_bytes) const {
@@ -213,10 +249,12 @@ Status SpaceAllocator::refresh() {
   reference_fill_ = std::max(mean_fill, width == 0 ? 0 : domain_fills[width - 1]);
   data_fraction_ = get_data_fraction(get_write_shape());
   const double free_file_bytes =
-      std::min(compute_budgeted_free_bytes(topology_, state_.get_settings(), sum_stored_bytes()),
+      std::min(compute_budgeted_free_bytes(topology_, state_.get_settings(), sum_stored_bytes(), data_fraction_),
                topology_.budget.get_writable_bytes(domain_free_bytes));
   free_bytes_ = std::max(0.0, free_file_bytes / data_fraction_);
   if (free_bytes_ > free_bytes_at_refusal_) free_bytes_at_refusal_ = 0;
+  needs_wider_stripes_ = !can_store_on_up_drives(topology_.group_width - topology_.parity_count, /*loss_count=*/0,
+                                                 placement::kFillAfterRebuild);
   // A task can end before a heartbeat shows its pieces on the destination.
   const uint64_t unmoved_bytes = monitor_.get_totals().lost_bytes + monitor_.get_totals().leaving_bytes;
   record_recent_store(subtract_saturating(std::exchange(unmoved_bytes_, unmoved_bytes), unmoved_bytes));

@@ -39,6 +39,10 @@ class SpaceAllocator {
   double get_reference_fill();
   // Returns the raw bytes that a rebuild may still write to `drive`, which includes its reserve.
   uint64_t get_rebuild_room(DriveId drive) const;
+  // Returns how many more failure domains, up to the parity count, can be lost and have all their pieces rebuilt.
+  uint32_t count_rebuildable_losses() const;
+  // True if the stored bytes would not fit on the drives that are up in stripes as narrow as new groups.
+  bool needs_wider_stripes();
 
   // Returns kNoSpace if what is stored or has credit would not fit in the budget of `topology` and `settings`, and
   // fits better in the present one.
@@ -79,8 +83,10 @@ class SpaceAllocator {
   // Returns the free bytes of those `exhausted_drives_` that are in service in `topology`.
   double sum_unusable_bytes(const Topology& topology) const;
   // Returns the file bytes that may be added to the raw `stored_bytes` beside the rebuild reserve.
-  double compute_budgeted_free_bytes(const Topology& topology, const ClusterSettings& settings,
-                                     double stored_bytes) const;
+  double compute_budgeted_free_bytes(const Topology& topology, const ClusterSettings& settings, double stored_bytes,
+                                     double max_data_fraction = 1) const;
+  // Applies placement::SpaceBudget::can_store() to the stored bytes and the drives that are up.
+  bool can_store_on_up_drives(uint32_t data_count, uint32_t loss_count, double max_fill) const;
   // Slot reports lag behind the heartbeats. The part of `raw_bytes` that they lack counts as just written.
   std::vector<placement::ShapeUsage> list_shapes(double raw_bytes) const;
   // Returns the shape with the least overhead that clients may write. After a change, groups of the old one stay open
@@ -105,6 +111,7 @@ class SpaceAllocator {
   uint64_t unmoved_bytes_ = 0;        // Lost or leaving, at the last refresh.
   uint64_t early_granted_bytes_ = 0;  // Before `declaration_deadline_`.
   double reference_fill_ = 0;
+  bool needs_wider_stripes_ = false;
   double data_fraction_ = 1;                         // Of the shape that clients write.
   uint64_t free_bytes_ = 0;                          // Raw, in stripes of `data_fraction_`.
   uint64_t free_bytes_at_refusal_ = 0;               // 0 once more are free.

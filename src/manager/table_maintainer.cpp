@@ -18,12 +18,17 @@ constexpr size_t kSweepBatchSize = 16384;
 constexpr Duration kSweepInterval = 5s;
 
 // The budget may count on any width up to that of the groups before a loss, which exceeds that of new groups after it.
-// Returns the widest that full drives leave for the copies of blocked groups, or 0 if the usual groups are as wide.
+// If a rebuild may lack space, returns the widest that the writable domains permit for the copies of blocked groups.
+// Returns 0 otherwise, or if the usual groups are as wide.
 uint32_t get_restriping_width(const ClusterView& view) {
   const Topology& topology = view.topology;
-  if (topology.writable_domain_count == topology.up_domain_count || !may_lack_rebuild_space(view)) return 0;
+  const GroupMonitor::Totals& totals = view.monitor.get_totals();
+  if (totals.lost_bytes + totals.leaving_bytes == 0) return 0;
+  const bool has_full_domain =
+      topology.writable_domain_count < topology.up_domain_count && may_lack_rebuild_space(view);
+  if (!has_full_domain && !view.space.needs_wider_stripes()) return 0;
   uint32_t width = 0;
-  for (const auto& [shape, counts] : view.monitor.get_totals().shapes) {
+  for (const auto& [shape, counts] : totals.shapes) {
     if (shape.parity_count == topology.parity_count && counts.open_count + counts.stripe_count > 0)
       width = std::max(width, shape.width);
   }

@@ -1,6 +1,7 @@
 #include "manager/topology.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "placement/table_shape.h"
@@ -24,8 +25,15 @@ bool is_awaiting_replacement(const ManagerState& state, const ManagerState::Driv
   return drive.record->state() == proto::OUT && !drive.is_leaving() &&
          std::ranges::none_of(drive.server->drives, [&](DriveId id) {
            const proto::DriveRecord& other = *state.get_drive(id).record;
-           return other.state() != proto::OUT && other.index() == drive.record->index();
+           return (other.state() != proto::OUT || id > drive.record->id()) && other.index() == drive.record->index();
          });
+}
+
+placement::SpaceBudget make_budget(const std::map<uint64_t, uint64_t>& domain_capacities,
+                                   const ClusterSettings& settings) {
+  const auto capacities = std::views::values(domain_capacities);
+  return {std::vector(capacities.begin(), capacities.end()), static_cast<uint32_t>(settings.data_piece_count),
+          static_cast<uint32_t>(settings.parity_piece_count)};
 }
 
 }  // namespace
@@ -38,11 +46,12 @@ Topology compute_topology(const ManagerState& state, std::span<const DriveId> ex
   for (DriveId id = 1; id <= state.get_drive_count(); ++id) {
     const ManagerState::Drive& drive = state.get_drive(id);
     const uint64_t domain = get_failure_domain(*drive.server->record);
-    const bool is_in_service =
-        drive.record->state() != proto::OUT && !drive.is_leaving() && std::ranges::count(excluded_drives, id) == 0;
+    const bool is_excluded = std::ranges::count(excluded_drives, id) > 0;
+    const bool is_in_service = drive.record->state() != proto::OUT && !drive.is_leaving() && !is_excluded;
     topology.drives.push_back(
         {id, drive.record->server_id(), domain, is_in_service ? drive.record->capacity_bytes() : 0});
-    if (is_awaiting_replacement(state, drive)) topology.impaired_domains.insert(domain);
+    if (!is_excluded && is_awaiting_replacement(state, drive))
+      topology.lost_capacities[domain] += drive.record->capacity_bytes();
     if (!is_in_service) continue;
     ++topology.drive_count;
     topology.capacity_bytes += drive.record->capacity_bytes();
@@ -69,35 +78,22 @@ Topology compute_topology(const ManagerState& state, std::span<const DriveId> ex
                                                           topology.domain_count, topology.writable_domain_count);
   topology.budget = compute_budget(topology, settings);
   topology.fill_limit = topology.budget.get_fill_limit();
+  topology.max_domain_bytes = make_budget(topology.domain_capacities, settings).get_max_domain_raw_bytes();
   return topology;
 }
 
 placement::SpaceBudget compute_budget(const Topology& topology, const ClusterSettings& settings) {
-  std::vector<uint64_t> capacities;
-  std::vector<uint64_t> impaired_capacities;
-  for (const auto& [domain, capacity] : topology.domain_capacities) {
-    (topology.impaired_domains.contains(domain) ? impaired_capacities : capacities).push_back(capacity);
-  }
-  std::ranges::sort(impaired_capacities, std::greater{});
-  std::ranges::copy(impaired_capacities, std::back_inserter(capacities));
-  const auto make_budget = [&] {
-    return placement::SpaceBudget(capacities, settings.data_piece_count, settings.parity_piece_count);
-  };
-  placement::SpaceBudget budget = make_budget();
-  // In the smallest clusters, the smallest domain bounds the budget. The loss of some of its drives must not leave less
-  // than the loss of all, for which the reserve was kept.
-  if (capacities.size() > 2 * settings.parity_piece_count + 1) return budget;
-  for (size_t count = 0; count < impaired_capacities.size() && capacities.size() > settings.parity_piece_count + 1;
-       ++count) {
-    capacities.pop_back();
-    budget = std::ranges::max(budget, make_budget(), {}, &placement::SpaceBudget::get_total_bytes);
-  }
-  return budget;
+  std::vector<std::pair<uint64_t, uint64_t>> losses(topology.lost_capacities.begin(), topology.lost_capacities.end());
+  std::ranges::sort(losses, std::greater{}, &std::pair<uint64_t, uint64_t>::second);
+  std::map<uint64_t, uint64_t> capacities = topology.domain_capacities;
+  for (const auto& [domain, lost_bytes] : std::views::take(losses, settings.parity_piece_count))
+    capacities[domain] += lost_bytes;
+  return make_budget(capacities, settings);
 }
 
 std::vector<placement::DriveProperties> list_usable_drives(const Topology& topology) {
   std::vector<placement::DriveProperties> drives = topology.drives;
-  const double max_domain_bytes = topology.budget.get_max_domain_raw_bytes();
+  const double max_domain_bytes = topology.max_domain_bytes;
   for (placement::DriveProperties& drive : drives) {
     if (drive.capacity_bytes == 0) continue;
     drive.capacity_bytes *= std::min(1.0, max_domain_bytes / topology.domain_capacities.at(drive.domain));

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <vector>
 
 #include "manager/manager_state.h"
@@ -36,14 +35,17 @@ struct Topology {
   uint32_t parity_count = 0;
   uint64_t target_group_count = 0;
   std::map<uint64_t, uint64_t> domain_capacities;  // In service.
-  std::set<uint64_t> impaired_domains;             // With a drive that is OUT, and neither leaving nor replaced.
+  // By domain, the capacity of the drives that are OUT, and neither leaving nor replaced.
+  std::map<uint64_t, uint64_t> lost_capacities;
   placement::SpaceBudget budget;
-  double fill_limit = 0;  // That of the budget.
+  double fill_limit = 0;          // That of the budget.
+  uint64_t max_domain_bytes = 0;  // The capacity that stripes can use in one domain, however large it is.
 };
 
-// Treats `excluded_drives` as out of service.
+// Treats `excluded_drives` as removed.
 Topology compute_topology(const ManagerState& state, std::span<const DriveId> excluded_drives = {});
-// Returns the budget that `topology` would have with the code of `settings`.
+// Returns the budget that `topology` would have with the code of `settings`. The lost capacity of as many domains as
+// the code has parity pieces is taken from the reserve, and so does not lower the budget.
 placement::SpaceBudget compute_budget(const Topology& topology, const ClusterSettings& settings);
 // Returns the drives of `topology`, without the capacity that stripes cannot use in a domain that is too large.
 std::vector<placement::DriveProperties> list_usable_drives(const Topology& topology);

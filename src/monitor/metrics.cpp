@@ -48,6 +48,11 @@ void add_cluster_metrics(MetricSet& metrics, const ClusterStatus& status) {
   metrics.add_gauge("health", "0 healthy, 1 degraded, 2 critical, 3 unavailable.", status.health());
   metrics.add_gauge("accepts_writes", "1 if the cluster accepts writes.", status.accepts_writes());
   metrics.add_gauge("full", "1 if writes fail for lack of space.", status.is_full());
+  if (status.has_rebuildable_loss_count()) {
+    metrics.add_gauge("rebuildable_losses",
+                      "How many more lost failure domains can be rebuilt, up to the parity count.",
+                      status.rebuildable_loss_count());
+  }
   metrics.add_gauge("metadata_fully_replicated", "1 if every Raft group has all of its replicas.",
                     status.is_metadata_fully_replicated());
   metrics.add_gauge("garbage_collection_off", "1 from a metadata recovery until fsck has run.",

@@ -24,20 +24,23 @@ uint32_t clamp_width(uint32_t width, std::span<const uint64_t> domains) {
 
 }  // namespace
 
-SpaceBudget::SpaceBudget(std::span<const uint64_t> domain_capacities, uint32_t data_count, uint32_t parity_count)
+SpaceBudget::SpaceBudget(std::span<const uint64_t> domain_capacities, uint32_t data_count, uint32_t parity_count,
+                         uint32_t loss_count, double max_fill)
     : code_width_(data_count + parity_count),
       parity_count_(parity_count),
-      group_width_(get_group_width(data_count, parity_count, domain_capacities.size())),
+      group_width_(get_group_width(data_count, parity_count, domain_capacities.size() + parity_count - loss_count)),
       raw_limits_(group_width_ + 1) {
   // Less capacity never holds more, so the worst loss is that of the largest domains. No reserve helps against a loss
   // that leaves too few for the narrowest stripe.
   const std::vector<uint64_t> sorted = sort_descending(domain_capacities);
   const uint32_t domain_count = sorted.size();
-  survivor_count_ =
-      std::max(domain_count - std::min(domain_count, parity_count), std::min(domain_count, parity_count + 1));
-  const auto survivors = std::span(sorted).last(survivor_count_);
+  const uint32_t survivor_count =
+      std::max(domain_count - std::min(domain_count, loss_count), std::min(domain_count, parity_count + 1));
+  const auto survivors = std::span(sorted).last(survivor_count);
+  // A cluster that has shrunk reserves no space for narrowing its stripes to fewer domains than its metadata needs.
+  reserves_narrowing_ = survivor_count > 2 * parity_count;
   for (uint32_t width = parity_count + 1; width <= group_width_; ++width) {
-    raw_limits_[width] = kFillAfterRebuild * get_placeable_bytes(survivors, clamp_width(width, survivors));
+    raw_limits_[width] = max_fill * get_placeable_bytes(survivors, clamp_width(width, survivors));
     if (raw_limits_[width] * get_data_fraction(width) <= total_bytes_) continue;
     total_bytes_ = raw_limits_[width] * get_data_fraction(width);
     const uint64_t usable_raw_bytes = get_placeable_bytes(sorted, clamp_width(width, sorted));
@@ -46,12 +49,22 @@ SpaceBudget::SpaceBudget(std::span<const uint64_t> domain_capacities, uint32_t d
   }
 }
 
-double SpaceBudget::get_free_bytes(double stored_raw_bytes, std::span<const ShapeUsage> shapes) const {
+bool SpaceBudget::can_store(std::span<const uint64_t> domain_capacities, uint32_t data_count, uint32_t parity_count,
+                            uint32_t loss_count, double max_fill, double stored_raw_bytes,
+                            std::span<const ShapeUsage> shapes) {
+  if (domain_capacities.size() <= loss_count + parity_count) return false;
+  SpaceBudget budget(domain_capacities, data_count, parity_count, loss_count, max_fill);
+  budget.reserves_narrowing_ = true;
+  return budget.get_free_bytes(stored_raw_bytes, shapes) >= 0;
+}
+
+double SpaceBudget::get_free_bytes(double stored_raw_bytes, std::span<const ShapeUsage> shapes,
+                                   double max_data_fraction) const {
   double free_bytes = std::numeric_limits<double>::lowest();
   for (uint32_t width = parity_count_ + 1; width <= group_width_; ++width) {
     double free_raw_bytes = raw_limits_[width] - stored_raw_bytes;
     for (const ShapeUsage& shape : shapes) free_raw_bytes -= get_raw_growth(shape, width);
-    free_bytes = std::max(free_bytes, free_raw_bytes * get_data_fraction(width));
+    free_bytes = std::max(free_bytes, free_raw_bytes * std::min(get_data_fraction(width), max_data_fraction));
   }
   return free_bytes;
 }
@@ -59,8 +72,7 @@ double SpaceBudget::get_free_bytes(double stored_raw_bytes, std::span<const Shap
 // An upper bound, because short stripes do not get narrower.
 double SpaceBudget::get_raw_growth(const ShapeUsage& shape, uint32_t width) const {
   uint32_t old_data_count = shape.width - shape.parity_count;
-  // A cluster that has shrunk reserves no space for narrowing its stripes to fewer domains than its metadata needs.
-  if (survivor_count_ <= 2 * parity_count_ && shape.parity_count == parity_count_ && shape.width <= code_width_) {
+  if (!reserves_narrowing_ && shape.parity_count == parity_count_ && shape.width <= code_width_) {
     old_data_count = std::min(old_data_count, group_width_ - parity_count_);
   }
   const double bytes_per_parity_piece =

@@ -8,6 +8,8 @@ namespace dcfs::placement {
 
 // How full the survivors may be once the reserve is used. The rest absorbs uneven fill and compaction.
 inline constexpr double kFillAfterRebuild = 0.93;
+// A drive that is fuller takes no new stripes.
+inline constexpr double kMaxWritableFill = 0.97;
 
 // The stripes that are stored in the groups of one width and parity count.
 struct ShapeUsage {
@@ -23,7 +25,14 @@ struct ShapeUsage {
 class SpaceBudget {
  public:
   SpaceBudget() = default;
-  SpaceBudget(std::span<const uint64_t> domain_capacities, uint32_t data_count, uint32_t parity_count);
+  SpaceBudget(std::span<const uint64_t> domain_capacities, uint32_t data_count, uint32_t parity_count)
+      : SpaceBudget(domain_capacities, data_count, parity_count, parity_count, kFillAfterRebuild) {}
+
+  // True if `stored_raw_bytes`, with the growth of `shapes`, fit without the `loss_count` largest domains, in at most
+  // `max_fill` of the others, and in stripes of at most `data_count` data pieces.
+  static bool can_store(std::span<const uint64_t> domain_capacities, uint32_t data_count, uint32_t parity_count,
+                        uint32_t loss_count, double max_fill, double stored_raw_bytes,
+                        std::span<const ShapeUsage> shapes);
 
   double get_total_bytes() const { return total_bytes_; }
   // The raw bytes that one domain can use, however large it is.
@@ -32,19 +41,23 @@ class SpaceBudget {
   double get_fill_limit() const { return fill_limit_; }
 
   // Returns what may be added to `stored_raw_bytes`, or a negative number if they exceed the budget. The growth of
-  // those in `shapes` by restriping is not free.
-  double get_free_bytes(double stored_raw_bytes, std::span<const ShapeUsage> shapes) const;
+  // those in `shapes` by restriping is not free. Data pieces are at most `max_data_fraction` of the added stripes.
+  double get_free_bytes(double stored_raw_bytes, std::span<const ShapeUsage> shapes,
+                        double max_data_fraction = 1) const;
   // Returns what can be written to domains with `domain_free_bytes`, whatever the reserve.
   double get_writable_bytes(std::span<const uint64_t> domain_free_bytes) const;
 
  private:
+  SpaceBudget(std::span<const uint64_t> domain_capacities, uint32_t data_count, uint32_t parity_count,
+              uint32_t loss_count, double max_fill);
+
   double get_data_fraction(uint32_t width) const { return 1 - static_cast<double>(parity_count_) / width; }
   double get_raw_growth(const ShapeUsage& shape, uint32_t width) const;
 
   uint32_t code_width_ = 0;
   uint32_t parity_count_ = 0;
   uint32_t group_width_ = 0;
-  uint32_t survivor_count_ = 0;
+  bool reserves_narrowing_ = true;  // Of the stripes that are wider than `group_width_`.
   std::vector<double> raw_limits_;  // By stripe width, up to `group_width_`.
   double total_bytes_ = 0;
   uint64_t max_domain_raw_bytes_ = 0;

@@ -64,14 +64,24 @@ class SpaceBudgetFixture : public SpaceFixture {
     return call_manager<proto::SetSetting>(request);
   }
 
-  Status start_drain(ServerId id) {
-    proto::SetServiceMode::Request request;
-    request.set_server_id(id);
-    request.set_mode(proto::DRAINING);
-    return call_manager<proto::SetServiceMode>(request);
+  Status start_drain(ServerId id) { return set_mode(id, proto::DRAINING); }
+  Status remove_server(ServerId id) { return set_mode(id, proto::REMOVED); }
+
+  // Loses the servers and removes them, so that they no longer count against the reserve.
+  void shrink_cluster(const std::vector<ServerId>& ids) {
+    ASSERT_TRUE(lose_servers(ids));
+    run_for(5s);
+    for (const ServerId id : ids) ASSERT_EQ(remove_server(id).get_message(), "");
   }
 
  private:
+  Status set_mode(ServerId id, proto::ServiceMode mode) {
+    proto::SetServiceMode::Request request;
+    request.set_server_id(id);
+    request.set_mode(mode);
+    return call_manager<proto::SetServiceMode>(request);
+  }
+
   static SimulatedClusterOptions add_grace_period(SimulatedClusterOptions options) {
     options.settings.try_emplace("rebuild.grace_period", "5s");
     return options;

@@ -116,7 +116,7 @@ class ShrunkenClusterTest : public testing::TestWithParam<uint64_t> {};
 TEST_P(ShrunkenClusterTest, ReservesTheGrowthOfItsWideStripes) {
   SpaceBudgetFixture fixture({.seed = GetParam(), .drive_size = kDriveSize});
   fixture.fill_to_fraction(0.6);
-  ASSERT_TRUE(fixture.lose_servers({10, 11}));
+  ASSERT_NO_FATAL_FAILURE(fixture.shrink_cluster({10, 11}));
   fixture.fill_until_refused();
   ASSERT_TRUE(fixture.lose_servers({8, 9})) << fixture.cluster.get_status()->DebugString();
   fixture.expect_contents();
