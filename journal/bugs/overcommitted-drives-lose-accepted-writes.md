@@ -1,4 +1,4 @@
-# Overcommitted drive files lose the last accepted writes (open)
+# Overcommitted drive files lose the last accepted writes
 
 **Found by** the operator tester (a model).
 
@@ -6,7 +6,11 @@
 
 **Cause.** Credit assumes the drives' full size.
 
-**Open.** Nothing was built. Reporting the free space below would not be a promise, because other drives and programs take it between the credit and the write, and a thin
-device does not report it. Only allocating the whole file does that, which is what a sparse drive is chosen to avoid.
+**Fix.** A server allocates its drive files in full. Reporting the free space below would not be a promise, because other programs take it between the credit and the write.
 
-**Test.** The expected failure `DriveSpaceTest.AWriteThatAFullFileSystemCannotStoreIsRefusedBeforeItsSync`.
+`dcfs cluster` keeps sparse files, because test clusters exceed their machine. It passes a flag instead of writing a key, so its existing configurations stay sparse, and 0.2.2 can still read its new ones.
+An existing sparse file is allocated only if a tenth of its file system stays free. Otherwise an upgrade could take the last space from the Raft stores.
+
+**Still possible** with sparse files and thin devices, which are documented as unsupported for production.
+
+**Tests.** `test_drive_files.py`. `DriveSpaceTest.AWriteThatSparseDrivesCannotStoreFailsItsSync` checks that the loss is reported.

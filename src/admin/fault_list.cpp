@@ -119,6 +119,12 @@ void add_drive_faults(ServerId server_id, const proto::GetClusterStatus::Drive& 
                format_state(drive.state()), drive.failure());
     return;
   }
+  if (drive.has_allocation_failed()) {
+    faults.add(Severity::kWarning,
+               "{} is a sparse file that could not be allocated, so unsynced writes are lost if its file system "
+               "fills; its server's log has the cause",
+               name);
+  }
   if (drive.lacks_underlying_space()) {
     faults.add(Severity::kFailure,
                "{} takes no data, because the file system or pool below it is full; free space there", name);

@@ -244,8 +244,9 @@ Status LocalCluster::start_servers(const std::vector<ServerId>& ids) {
   std::optional<SignalDeferral> deferral(std::in_place);
   std::vector<Result<BackgroundProcess>> children;
   for (const ServerId id : ids) {
-    const auto& child = children.emplace_back(BackgroundProcess::spawn(
-        {"server", "--config", get_server_config_path(id)}, directory_ / "logs" / fmt::format("server-{}.log", id)));
+    const auto& child = children.emplace_back(
+        BackgroundProcess::spawn({"server", "--config", get_server_config_path(id), "--sparse-drive-files=true"},
+                                 directory_ / "logs" / fmt::format("server-{}.log", id)));
     if (child.is_ok()) processes_[id] = child->get_identity();
   }
   // The file is read again, because a concurrent command may have restarted another server.

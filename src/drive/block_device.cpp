@@ -11,6 +11,8 @@
 #include <climits>
 
 #include "common/files.h"
+#include "common/log.h"
+#include "drive/drive_file.h"
 #include "drive/io_ring.h"
 
 namespace dcfs {
@@ -18,6 +20,9 @@ namespace dcfs {
 namespace drive {
 
 namespace {
+
+// Other sparse drives, and the Raft stores, may share the file system of an existing sparse file.
+constexpr double kMinFreeFractionAfterConversion = 0.1;
 
 FileOperation make_transfer(FileOperation::Kind kind, uint64_t offset, BufferChain buffers) {
   if (buffers.size() > IOV_MAX) buffers.resize(IOV_MAX);
@@ -35,7 +40,8 @@ class FileDevice final : public BlockDevice {
   FileDevice(std::filesystem::path path, std::unique_ptr<IoRing> ring)
       : path_(std::move(path)), ring_(std::move(ring)) {}
 
-  Status initialize(uint64_t create_size) {
+  Status initialize(uint64_t create_size, FileAllocation allocation) {
+    allocation_ = allocation;
     struct stat opened{};
     if (fstat(descriptor_, &opened) != 0) return make_file_error(errno, "find");
     is_block_device_ = S_ISBLK(opened.st_mode);
@@ -49,6 +55,7 @@ class FileDevice final : public BlockDevice {
     create_size_ = is_block_device_ ? 0 : create_size;
     // An empty file is new, or its creation was interrupted.
     if (size_ == 0) DCFS_RETURN_IF_ERROR(restore_size());
+    if (!is_block_device_) allocate_existing_file();
     is_dedicated_ = !is_block_device_ && size_ == create_size;
     // EINVAL means that the file system has no direct I/O. A sync still makes its buffered writes durable.
     if (fcntl(descriptor_, F_SETFL, fcntl(descriptor_, F_GETFL) | O_DIRECT) != 0 && errno != EINVAL) {
@@ -59,6 +66,7 @@ class FileDevice final : public BlockDevice {
 
   uint64_t get_size() const override { return size_; }
   bool is_dedicated() const override { return is_dedicated_; }
+  bool has_allocation_failed() const override { return has_allocation_failed_; }
   Status restore_size() override { return size_ < create_size_ ? set_file_size(create_size_) : Status(); }
 
   Task<Status> read(uint64_t offset, Buffer destination) override {
@@ -129,7 +137,20 @@ class FileDevice final : public BlockDevice {
                       path_.native());
   }
 
+  Status allocate_unless_sparse(uint64_t size, double min_free_fraction) const {
+    if (allocation_ == FileAllocation::kSparse) return {};
+    return allocate_file(descriptor_, size, min_free_fraction)
+        .add_context(fmt::format("cannot allocate {} for the drive {}", format_size(size), path_.native()));
+  }
+
+  void allocate_existing_file() {
+    const Status status = allocate_unless_sparse(size_, kMinFreeFractionAfterConversion);
+    has_allocation_failed_ = !status.is_ok();
+    if (has_allocation_failed_) DCFS_LOG_WARNING("{}; it stays sparse", status.get_message());
+  }
+
   Status set_file_size(uint64_t size) {
+    DCFS_RETURN_IF_ERROR(allocate_unless_sparse(size, /*min_free_fraction=*/0));
     if (ftruncate(descriptor_, static_cast<off_t>(size)) != 0 || fsync(descriptor_) != 0) {
       return make_file_error(errno, "set the size of");
     }
@@ -195,6 +216,8 @@ class FileDevice final : public BlockDevice {
   uint64_t create_size_ = 0;
   bool is_block_device_ = false;
   bool is_dedicated_ = false;
+  FileAllocation allocation_ = FileAllocation::kSparse;
+  bool has_allocation_failed_ = false;
   std::vector<std::shared_ptr<FileOperation>> cancelled_operations_;
 };
 
@@ -202,7 +225,8 @@ class FileDevice final : public BlockDevice {
 
 }  // namespace drive
 
-Result<std::unique_ptr<BlockDevice>> open_block_device(const std::filesystem::path& path, uint64_t create_size) {
+Result<std::unique_ptr<BlockDevice>> open_block_device(const std::filesystem::path& path, uint64_t create_size,
+                                                       FileAllocation allocation) {
   // Without O_CREAT, O_EXCL refuses a block device that is mounted, and has no effect on a regular file.
   int descriptor = ::open(path.c_str(), O_RDWR | O_CLOEXEC | O_EXCL);
   if (descriptor < 0 && errno == EBUSY) {
@@ -219,7 +243,7 @@ Result<std::unique_ptr<BlockDevice>> open_block_device(const std::filesystem::pa
   }
   DCFS_ASSIGN_OR_RETURN(auto ring, drive::IoRing::create(UniqueDescriptor(descriptor)));
   auto device = std::make_unique<drive::FileDevice>(path, std::move(ring));
-  DCFS_RETURN_IF_ERROR(device->initialize(create_size));
+  DCFS_RETURN_IF_ERROR(device->initialize(create_size, allocation));
   return std::unique_ptr<BlockDevice>(std::move(device));
 }
 

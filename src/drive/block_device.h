@@ -32,12 +32,20 @@ class BlockDevice {
   // True for a file as open_block_device() creates it, in which unknown contents are damage. In anything else they may
   // be another program's data: device names change, and replacement drives are not always new.
   virtual bool is_dedicated() const { return true; }
+  // True for a file that should be allocated in full and is not, so that a write can lack space.
+  virtual bool has_allocation_failed() const { return false; }
   // Extends a regular file that is shorter than the `create_size` of open_block_device(), as after a truncation.
   virtual Status restore_size() { return {}; }
 };
 
+enum class FileAllocation {
+  kSparse,
+  kFull,  // A new file that cannot be allocated is an error. An existing one opens, and stays sparse.
+};
+
 // Opens `path` exclusively, with O_DIRECT and its own io_uring. If it does not exist and `create_size` is not 0,
 // creates a regular file of that size. Requires an EventLoop as current executor.
-Result<std::unique_ptr<BlockDevice>> open_block_device(const std::filesystem::path& path, uint64_t create_size);
+Result<std::unique_ptr<BlockDevice>> open_block_device(const std::filesystem::path& path, uint64_t create_size,
+                                                       FileAllocation allocation = FileAllocation::kSparse);
 
 }  // namespace dcfs

@@ -168,6 +168,7 @@ class JournaledPieceStore final : public PieceStore {
     DriveStatistics statistics = device_.get_statistics();
     statistics.capacity_bytes = capacity_bytes_;
     statistics.used_bytes = capacity_bytes_ - allocator_.get_free_block_count() * kBlockSize;
+    statistics.has_allocation_failed = device_.has_allocation_failed();
     statistics.lacks_underlying_space = lacks_underlying_space();
     statistics.piece_count = index_.get_piece_count();
     statistics.damaged_journal_block_count = journal_->get_damaged_block_count();

@@ -342,6 +342,7 @@ proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::
         entry.set_failure(report.failure());
       }
       entry.set_path(report.path());
+      entry.set_has_allocation_failed(report.has_allocation_failed());
       entry.set_lacks_underlying_space(report.has_stored_bytes());
       *entry.mutable_read_bytes() = report.read_bytes();
       *entry.mutable_written_bytes() = report.written_bytes();

@@ -137,8 +137,8 @@ double SpaceAllocator::compute_budgeted_free_bytes(const Topology& topology, con
   Topology other_domains = topology;
   for (const DriveId id : exhausted_drives_) {
     const placement::DriveProperties& drive = topology.drives[id - 1];
-    if ((other_drives.domain_capacities[drive.domain] -= drive.capacity_bytes) == 0)
-      other_drives.domain_capacities.erase(drive.domain);
+    other_drives.domain_capacities[drive.domain] -= drive.capacity_bytes;
+    if (other_drives.domain_capacities[drive.domain] == 0) other_drives.domain_capacities.erase(drive.domain);
     if (drive.capacity_bytes > 0 && other_domains.domain_capacities.size() > settings.parity_piece_count + 1)
       other_domains.domain_capacities.erase(drive.domain);
   }

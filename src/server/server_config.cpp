@@ -34,6 +34,9 @@ Result<ServerConfig> parse_server_config(ConfigValues values) {
   config.directory = values.get_text("directory");
   config.drives = values.get_list("drives");
   config.drive_size = get_size_above(values, "drive_size", kMinDriveSize);
+  // It lets a test cluster exceed its machine's storage. It is off because a full file system then loses accepted
+  // writes: see journal/bugs/overcommitted-drives-lose-accepted-writes.md.
+  config.has_sparse_drive_files = values.get_boolean("sparse_drive_files", false);
   config.drive_bandwidth = get_size_above(values, "drive_bandwidth", kMinBandwidth);
   config.network_bandwidth = get_size_above(values, "network_bandwidth", kMinBandwidth);
   const uint32_t thread_limit = values.contains("data_threads")

@@ -22,6 +22,9 @@ inline constexpr auto kServerConfigKeys = std::to_array<ConfigKey>({
     {.name = "directory", .description = "Where it keeps its Raft replicas.", .is_path = true},
     {.name = "drives", .description = "Block devices or files.", .is_list = true, .is_path = true},
     {.name = "drive_size", .description = "If set, a missing drive file is created with this size."},
+    {.name = "sparse_drive_files",
+     .description =
+         "For tests: drive files take space only as they fill, so accepted writes can lack it. Default false."},
     {.name = "drive_bandwidth",
      .description = "Bytes per second for each drive, reread on SIGHUP. Default: unlimited."},
     {.name = "network_bandwidth",
@@ -41,6 +44,7 @@ struct ServerConfig {
   std::filesystem::path directory;
   std::vector<std::string> drives;
   uint64_t drive_size = 0;
+  bool has_sparse_drive_files = false;
   uint64_t drive_bandwidth = 0;
   uint64_t network_bandwidth = 0;
   uint32_t data_thread_count = 1;  // At most the number of drives.

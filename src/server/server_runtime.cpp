@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "common/log.h"
+#include "drive/drive_file.h"
 #include "drive/superblock.h"
 #include "metadata/state/schema.h"
 #include "runtime/tcp/wire_format.h"
@@ -126,8 +127,11 @@ Status ServerRuntime::start_data_services(const ServerConfig& config, const Clus
                          .get_metadata_disk_fault = [this] { return control_services_->get_metadata_disk_fault(); }};
   options.server.set_version(fmt::format("{} (wire {}, metadata {}, drive {})", DCFS_VERSION, tcp::kWireVersion,
                                          metadata::kSchemaVersion, drive::kDriveFormatVersion));
+  const FileAllocation allocation = config.has_sparse_drive_files ? FileAllocation::kSparse : FileAllocation::kFull;
   for (const std::string& path : config.drives) {
-    options.drives.push_back({path, [path, size = config.drive_size] { return open_block_device(path, size); }});
+    DCFS_RETURN_IF_ERROR(drive::check_file_system_type(path));
+    options.drives.push_back(
+        {path, [path, size = config.drive_size, allocation] { return open_block_device(path, size, allocation); }});
   }
   DCFS_ASSIGN_OR_RETURN(data_services_,
                         data_.loop.run_task([&] { return DataServices::start(*data_.endpoints, std::move(options)); }));

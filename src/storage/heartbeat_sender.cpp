@@ -22,6 +22,7 @@ proto::DriveReport build_drive_report(uint32_t index, const std::string& path, c
     const DriveStatistics statistics = store.get_statistics();
     report.set_capacity_bytes(statistics.capacity_bytes);
     report.set_used_bytes(statistics.lacks_underlying_space ? statistics.capacity_bytes : statistics.used_bytes);
+    report.set_has_allocation_failed(statistics.has_allocation_failed);
     if (statistics.lacks_underlying_space) report.set_stored_bytes(statistics.used_bytes);
     report.set_lineage_id(store.get_generation_marks().lineage_id);
     report.set_piece_count(statistics.piece_count);

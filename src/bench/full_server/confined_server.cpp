@@ -82,7 +82,8 @@ Result<std::unique_ptr<ConfinedServer>> ConfinedServer::start(const Scenario& sc
   const CoreList own_cores = list_available_cores();
   DCFS_RETURN_IF_ERROR(set_thread_cores(0, server_cores));
   Result<BackgroundProcess> process = BackgroundProcess::spawn(
-      {"server", fmt::format("--encrypt-piece-traffic={}", !scenario.options.is_network_trusted),
+      {"server", "--sparse-drive-files=true",
+       fmt::format("--encrypt-piece-traffic={}", !scenario.options.is_network_trusted),
        fmt::format("--id={}", kRealServer), "--address=" + scenario.get_control_address(kRealServer),
        "--servers=" + scenario.get_manager_address(), "--credential=" + (directory / "server.pem").string(),
        "--directory=" + (directory / "server").string(), fmt::format("--drives={}", fmt::join(drives, ",")),

@@ -18,6 +18,21 @@ class KeyedMutex {
   };
 
   Task<Guard> lock(std::string key) {
+    std::shared_ptr<Semaphore> semaphore = get_semaphore(key);
+    Semaphore::Permit permit = co_await semaphore->acquire();
+    co_return Guard{std::move(semaphore), std::move(permit)};
+  }
+
+  // Returns nothing if `key` is locked.
+  std::optional<Guard> try_lock(const std::string& key) {
+    std::shared_ptr<Semaphore> semaphore = get_semaphore(key);
+    std::optional<Semaphore::Permit> permit = semaphore->try_acquire();
+    if (!permit) return std::nullopt;
+    return Guard{std::move(semaphore), *std::move(permit)};
+  }
+
+ private:
+  std::shared_ptr<Semaphore> get_semaphore(const std::string& key) {
     std::shared_ptr<Semaphore> semaphore = semaphores_[key].lock();
     if (!semaphore) {
       semaphore.reset(new Semaphore(1), [this, key](Semaphore* unused) {
@@ -26,11 +41,9 @@ class KeyedMutex {
       });
       semaphores_[key] = semaphore;
     }
-    Semaphore::Permit permit = co_await semaphore->acquire();
-    co_return Guard{std::move(semaphore), std::move(permit)};
+    return semaphore;
   }
 
- private:
   std::unordered_map<std::string, std::weak_ptr<Semaphore>> semaphores_;
 };
 

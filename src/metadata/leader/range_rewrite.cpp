@@ -12,6 +12,9 @@ namespace {
 
 // Enough for a segment in the smallest stripes, with rewrites around late servers.
 constexpr uint32_t kStripeIdsPerCopy = 4096;
+// A copy takes in further segments until its padding is negligible, or this many extents were examined for it.
+constexpr uint64_t kMinBatchBytes = kMiB;
+constexpr size_t kMaxExaminedExtentCount = 2 * kMaxDiscardedExtentCount;
 
 // Any server will do. A random one spreads the traffic and the encoding over the cluster.
 Result<ServerId> choose_copy_server(const ClusterMap& map) {
@@ -156,6 +159,64 @@ Task<Status> rewrite_extents(Leadership& leadership, InodeId inode_id, const std
   co_return Status();
 }
 
+// Returns those `extents` of one segment that should be rewritten. Sets `failure` if an unavailable stripe is left out.
+std::vector<proto::Extent> select_sources(const RewriteContext& context, std::vector<proto::Extent> extents,
+                                          const TargetLayout& target, Status& failure) {
+  const Leadership& leadership = context.leadership;
+  if (!get_rewrite_goal(context, extents).is_blocked && !should_rewrite(leadership.get_state(), extents, target))
+    return {};
+  // An unavailable stripe would fail the whole copy. Only the stripes of blocked groups cannot wait for it.
+  const auto is_unreadable = [&](const proto::Extent& extent) {
+    return count_spare_pieces(extent.stripe(), get_unreachable_slots(leadership.cluster.get_map(), extent.stripe())) <
+           0;
+  };
+  const auto unreadable = std::ranges::find_if(extents, is_unreadable);
+  if (unreadable == extents.end()) return extents;
+  failure = make_error(ErrorCode::kUnavailable, "stripe {:#x} is unavailable", unreadable->stripe().id());
+  std::erase_if(extents, is_unreadable);
+  if (!get_rewrite_goal(context, extents).is_blocked) extents.clear();
+  return extents;
+}
+
+// The segments that one copy rewrites. A client packs small, distant records into one stripe, and a stripe for each of
+// their segments would take a multiple of its space.
+struct Batch {
+  std::vector<KeyedMutex::Guard> segment_guards;
+  std::vector<proto::Extent> sources;
+  uint64_t live_bytes = 0;
+  uint64_t next_offset = 0;
+  Status failure;
+};
+
+std::string make_segment_key(InodeId inode_id, uint64_t offset) {
+  return make_key(Table::kCompactions, inode_id, offset / kSegmentSize);
+}
+
+// The caller has locked the segment of `range.begin`. ReplaceExtents takes any extent of a source stripe as unchanged,
+// so all sources must be listed from one state, and this must not suspend.
+Batch collect_batch(RewriteContext& context, InodeId inode_id, Range range, const TargetLayout& target) {
+  const KeyValueReader& state = context.leadership.get_state();
+  Batch batch;
+  size_t examined_count = 0;
+  for (uint64_t offset = range.begin;;) {
+    std::vector<proto::Extent> extents = list_segment_extents(state, inode_id, offset);
+    if (batch.sources.size() + extents.size() > kMaxDiscardedExtentCount) break;
+    examined_count += extents.size();
+    batch.next_offset = extents.empty() ? align_up(offset + 1, kSegmentSize) : Range::from_proto(extents.back()).end;
+    for (proto::Extent& source : select_sources(context, std::move(extents), target, batch.failure)) {
+      batch.live_bytes += source.length();
+      batch.sources.push_back(std::move(source));
+    }
+    if (batch.sources.empty() || batch.live_bytes >= kMinBatchBytes || examined_count >= kMaxExaminedExtentCount) break;
+    offset = find_next_extent(state, inode_id, batch.next_offset).value_or(range.end);
+    if (offset >= range.end) break;
+    std::optional<KeyedMutex::Guard> guard = context.leadership.key_mutex.try_lock(make_segment_key(inode_id, offset));
+    if (!guard) break;
+    batch.segment_guards.push_back(*std::move(guard));
+  }
+  return batch;
+}
+
 }  // namespace
 
 const proto::ListBlockedGroups::Group* RewriteContext::find_blocked_group(const proto::Stripe& stripe) const {
@@ -177,30 +238,20 @@ Task<Status> compact_range(RewriteContext& context, InodeId inode_id, Range rang
   uint64_t target_epoch = 0;
   Status first_failure;
   std::optional<uint64_t> offset = align_down(range.begin, kSegmentSize);
-  while ((offset = find_next_extent(leadership.get_state(), inode_id, *offset)) &&
-         *offset < align_up(range.end, kSegmentSize)) {
-    const uint64_t segment_index = *offset / kSegmentSize;
-    const auto guard = co_await leadership.key_mutex.lock(make_key(Table::kCompactions, inode_id, segment_index));
+  const uint64_t end_offset = align_up(range.end, kSegmentSize);
+  while ((offset = find_next_extent(leadership.get_state(), inode_id, *offset)) && *offset < end_offset) {
+    const auto guard = co_await leadership.key_mutex.lock(make_segment_key(inode_id, *offset));
     if (std::exchange(target_epoch, map.get_epoch()) != map.get_epoch()) target = choose_target_layout(map);
     if (!target) co_return make_error(ErrorCode::kUnavailable, "too few failure domains accept writes");
 
-    std::vector<proto::Extent> extents = list_segment_extents(leadership.get_state(), inode_id, *offset);
-    offset = extents.empty() ? (segment_index + 1) * kSegmentSize : Range::from_proto(extents.back()).end;
-    const auto is_unreadable = [&](const proto::Extent& extent) {
-      return count_spare_pieces(extent.stripe(), get_unreachable_slots(map, extent.stripe())) < 0;
-    };
-    // An unavailable stripe would fail the copy of those that cannot wait for it.
-    if (get_rewrite_goal(context, extents).is_blocked && std::erase_if(extents, is_unreadable) > 0 &&
-        first_failure.is_ok()) {
-      first_failure = make_error(ErrorCode::kUnavailable, "inode {} has an unavailable stripe", inode_id);
-    }
-    const RewriteGoal goal = get_rewrite_goal(context, extents);
-    if (goal.is_blocked || should_rewrite(leadership.get_state(), extents, *target)) {
-      uint64_t live_bytes = 0;
-      for (const proto::Extent& extent : extents) live_bytes += extent.length();
-      Status status =
-          co_await context.budget.run_copy(extents, get_raw_size(target->full_layout, live_bytes), goal.purpose,
-                                           rewrite_extents(leadership, inode_id, extents, *target, goal));
+    const Batch batch = collect_batch(context, inode_id, {*offset, end_offset}, *target);
+    offset = batch.next_offset;
+    if (first_failure.is_ok()) first_failure = batch.failure;
+    if (!batch.sources.empty()) {
+      const RewriteGoal goal = get_rewrite_goal(context, batch.sources);
+      Status status = co_await context.budget.run_copy(
+          batch.sources, get_raw_size(target->full_layout, batch.live_bytes), goal.purpose,
+          rewrite_extents(leadership, inode_id, batch.sources, *target, goal));
       if (first_failure.is_ok()) first_failure = std::move(status);
     }
     co_await yield_now();

@@ -1,4 +1,5 @@
-#include <gtest/gtest-spi.h>
+#include <numeric>
+#include <random>
 
 #include "admin/recovery/backup.h"
 #include "simulation/system/space_budget_fixture.h"
@@ -71,8 +72,8 @@ TEST(RestripingTest, StripesWithMoreParityAreRewritten) {
   fixture.expect_contents();
 }
 
-// Expected to fail. A client packs the records into shared stripes, but each segment is copied alone.
-TEST(RestripingKnownIssueTest, WideningDoesNotEnlargeASparseFile) {
+// A client packs the records into shared stripes.
+TEST(RestripingTest, WideningDoesNotEnlargeASparseFile) {
   SpaceBudgetFixture fixture({.drive_size = kDriveSize, .settings = {{"layout.data_pieces", "4"}}});
   const FileHandle handle = fixture.client.create("sparse").handle;
   for (uint64_t index = 0; index < 200; ++index) {
@@ -85,7 +86,45 @@ TEST(RestripingKnownIssueTest, WideningDoesNotEnlargeASparseFile) {
   ASSERT_TRUE(fixture.set_setting("layout.data_pieces", "8").is_ok());
   fixture.run_for(1min);
   const uint64_t widened_bytes = fixture.cluster.get_status()->used_raw_bytes();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(widened_bytes, 2 * initial_bytes), "widened_bytes");
+  EXPECT_LE(widened_bytes, initial_bytes);
+  EXPECT_EQ(fixture.cluster.get_status()->stored_codes(0).data_count(), 8);
+}
+
+// Each stripe spans the whole file, so the rewrites of several stripes compete for the same segments.
+TEST(RestripingTest, SparseRecordsInRandomOrderStayPackedAndKeepConcurrentOverwrites) {
+  constexpr uint64_t kRecordSize = 64;
+  constexpr uint64_t kRecordSpacing = 8 * kMiB;
+  SpaceBudgetFixture fixture({.drive_size = kDriveSize, .settings = {{"layout.data_pieces", "4"}}});
+  const FileHandle handle = fixture.client.create("sparse").handle;
+  std::vector<uint64_t> indexes(3000);
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::mt19937_64 random(1);
+  std::map<uint64_t, std::string> records;
+  const auto write_records = [&](size_t record_count) {
+    std::ranges::shuffle(indexes, random);
+    for (const uint64_t index : std::span(indexes).first(record_count)) {
+      records[index] = make_test_string(kRecordSize, random());
+      ASSERT_TRUE(fixture.client.write(handle, index * kRecordSpacing, records[index]).is_ok());
+    }
+    ASSERT_TRUE(fixture.client.sync(handle).is_ok());
+  };
+  write_records(indexes.size());
+  const uint64_t initial_bytes = fixture.get_used_bytes();
+  ASSERT_TRUE(fixture.set_setting("layout.data_pieces", "6").is_ok());
+  fixture.run_for(30s);
+  EXPECT_LE(fixture.get_used_bytes(), 1.25 * initial_bytes);
+
+  ASSERT_TRUE(fixture.set_setting("layout.data_pieces", "8").is_ok());
+  for (const TimePoint end_time = fixture.get_time() + 12s; fixture.get_time() < end_time; fixture.run_for(20ms))
+    write_records(4);
+  fixture.run_for(30s);
+  const auto status = fixture.cluster.get_status();
+  ASSERT_EQ(status->stored_codes_size(), 1);
+  EXPECT_EQ(status->stored_codes(0).data_count(), 8);
+  TestClient reader(fixture.cluster);
+  const FileHandle read_handle = reader.open(reader.lookup("sparse")->inode_id(), {.is_direct = true});
+  for (const auto& [index, expected] : records)
+    ASSERT_EQ(reader.read(read_handle, index * kRecordSpacing, kRecordSize), expected) << index;
 }
 
 TEST(WidestCodeTest, AServerThatReturnsLateFromAPowerCutIsMerged) {

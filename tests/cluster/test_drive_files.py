@@ -1,0 +1,88 @@
+"""A server allocates its drive files, and refuses file systems that can hang."""
+
+import contextlib
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import DCFS, MIB, make_data, run_command, wait_until
+
+DRIVE_SIZE = 64 * MIB
+
+
+@pytest.fixture
+def cluster(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=5, drive_size="64MiB")
+    return cluster
+
+
+def make_server_command(cluster, drives):
+    config = cluster.directory / "config/server-0.toml"
+    return [DCFS, "server", "--config", config, "--drives", ",".join(map(str, drives))]
+
+
+@contextlib.contextmanager
+def run_deployed_server(cluster, drives):
+    """Runs server 0 as an operator would, without the flags of `dcfs cluster`."""
+    with subprocess.Popen(make_server_command(cluster, drives)) as server:
+        try:
+            yield
+        finally:
+            server.kill()
+
+
+def start_refused_server(cluster, drives):
+    """Returns the error output."""
+    command = make_server_command(cluster, drives)
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+    assert result.returncode == 1
+    return result.stderr
+
+
+def get_allocated_bytes(path):
+    return path.stat().st_blocks * 512
+
+
+def wait_for_drive_states(cluster, expected_states):
+    wait_until(lambda: [drive["state"] for drive in cluster.get_status()["servers"][0]["drives"]] == expected_states)
+
+
+def test_new_and_existing_drive_files_are_allocated(cluster):
+    data = make_data(4 * MIB, 1)
+    (cluster.mount() / "file").write_bytes(data)
+    existing_drive = Path(cluster.get_servers()[0]["drives"][0])
+    new_drive = existing_drive.with_name("new-drive")
+    assert get_allocated_bytes(existing_drive) < DRIVE_SIZE / 2
+    cluster.kill_servers(0)
+    with run_deployed_server(cluster, [existing_drive, new_drive]):
+        wait_for_drive_states(cluster, ["up", "up"])
+        assert get_allocated_bytes(existing_drive) >= DRIVE_SIZE
+        assert get_allocated_bytes(new_drive) >= DRIVE_SIZE
+        cluster.wait_until_healthy()
+        cluster.run_client_command("fsck")
+        assert (cluster.mount() / "file").read_bytes() == data
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts a tmpfs")
+def test_a_small_file_system_refuses_a_new_drive_file_and_opens_an_existing_one(cluster, tmp_path):
+    disk = tmp_path / "disk"
+    with contextlib.ExitStack() as stack:
+        run_command("mount", "--mkdir", "-t", "tmpfs", "-o", "size=32M", "tmpfs", disk)
+        stack.callback(run_command, "umount", "--lazy", disk)
+        cluster.kill_servers(0)
+        run_command("cp", "--sparse=always", cluster.get_servers()[0]["drives"][0], disk / "existing")
+        error = start_refused_server(cluster, [disk / "existing", disk / "new"])
+        assert f"cannot allocate 64.0 MiB for the drive {disk}/new" in error
+        assert get_allocated_bytes(disk / "new") == 0
+        stack.enter_context(run_deployed_server(cluster, [disk / "existing"]))
+        wait_until(lambda: any("could not be allocated" in fault for fault in cluster.get_status()["faults"]))
+        wait_for_drive_states(cluster, ["up"])
+
+
+def test_a_server_refuses_a_drive_file_on_fuse(cluster):
+    drive = cluster.mount() / "drive"
+    cluster.kill_servers(0)
+    assert f"the drive {drive} is on a file system of type FUSE" in start_refused_server(cluster, [drive])
+    assert not drive.exists()
