@@ -100,6 +100,8 @@ void add_cluster_faults(const ClusterStatus& status, FaultCollector& faults) {
   if (status.is_garbage_collection_off() && status.shards_awaiting_repair().empty()) {
     faults.add(Severity::kWarning, "garbage collection is off: after a recovery, run `dcfs fsck`");
   }
+  if (!status.deletion_suspension().empty())
+    faults.add(Severity::kWarning, "deletions are suspended, so no space is freed: {}", status.deletion_suspension());
   for (const std::string& fault : status.replica_faults()) faults.add(Severity::kFailure, "{}", fault);
   if (status.is_counting_stripes()) {
     faults.add(Severity::kNotice,

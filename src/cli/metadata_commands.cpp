@@ -10,6 +10,7 @@ struct MetadataArguments {
   std::string backup_path;
   bool is_dry_run = false;
   bool discards_lost_shards = false;
+  bool is_forced = false;
 };
 
 Result<std::unique_ptr<ClientRuntime>> create_administrator(const std::filesystem::path& config_path) {
@@ -52,6 +53,7 @@ Status run_recovery(const std::filesystem::path& config_path, std::optional<std:
                                           .backup_path = std::move(backup_path),
                                           .is_dry_run = arguments.is_dry_run,
                                           .discards_lost_shards = arguments.discards_lost_shards,
+                                          .is_forced = arguments.is_forced,
                                           .report = print_line};
   DCFS_RETURN_IF_ERROR(
       client->get_loop().run_task([&] { return recovery::recover_metadata(client->get_cluster(), options); }));
@@ -82,6 +84,8 @@ void add_metadata_commands(CLI::App& app) {
   }
   for (CLI::App* command : {&restore, &recover}) {
     command->add_flag("--dry-run", arguments->is_dry_run, "Only print the plan and what may be lost");
+    command->add_flag("--force", arguments->is_forced,
+                      "Proceed although most failure domains are silent: they must not run behind a partition");
   }
 }
 

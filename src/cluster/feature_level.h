@@ -35,6 +35,9 @@ inline constexpr Feature kStrictCommands{3};
 
 // Recovery and membership.
 
+// A quorum of witnesses confirms each deletion of a piece, and a recovery fences them.
+inline constexpr Feature kDeletionWitnesses{3};
+
 // Raft.
 
 // Space and compaction.

@@ -39,6 +39,13 @@ bool is_current_generation(const ClusterMap& map, ShardId shard, uint64_t term) 
   return get_first_term(term) == map.get_latest_first_term(get_raft_group_of_shard(shard));
 }
 
+uint64_t get_last_recovery_term(const ClusterMap& map) {
+  uint64_t first_term = 0;
+  for (const auto& [id, record] : map.get_raft_groups().get_records())
+    first_term = std::max(first_term, record.generation().first_term());
+  return first_term;
+}
+
 bool is_garbage_collection_off(const ClusterMap& map) {
   return !map.get_unpublished_first_terms().empty() ||
          std::ranges::any_of(map.get_raft_groups().get_records(), [](const auto& entry) {

@@ -24,6 +24,8 @@ bool descends_from(uint64_t lineage_id, uint64_t original_lineage_id);
 bool shares_lineage(const ClusterMap& map, uint64_t drive_lineage_id);
 // True if a leader of `shard` in `term` belongs to the latest generation that `map` knows of.
 bool is_current_generation(const ClusterMap& map, ShardId shard, uint64_t term);
+// Returns the highest first term of the generations that `map` has published, or 0 if there was no recovery.
+uint64_t get_last_recovery_term(const ClusterMap& map);
 // True from a recovery until fsck has run. No server deletes a piece meanwhile.
 bool is_garbage_collection_off(const ClusterMap& map);
 // Returns "the manager" or "metadata shard N".

@@ -65,22 +65,14 @@ Leader::Leader(ClusterClient& cluster, Replica& replica, ManagerState& state)
                  controller_.observe_audit(audit);
                  wake_control_loop();
                }),
-      empty_group_auditor_(state, controller_.get_monitor(), auditor_,
-                           [this](Edit edit) {
-                             queue_edit(std::move(edit));
-                             return wait_for_next_round();
-                           }),
+      empty_group_auditor_(state, controller_.get_monitor(), auditor_, std::bind_front(&Leader::commit_edit, this)),
       missing_stripe_auditor_(cluster, state, controller_.get_monitor(),
                               [this](GroupId group, int64_t missing_count) {
                                 controller_.observe_missing_stripes(group, missing_count);
                                 wake_control_loop();
                               }),
       surveyor_(cluster, state,
-                {.commit_edit =
-                     [this](Edit edit) {
-                       queue_edit(std::move(edit));
-                       return wait_for_next_round();
-                     },
+                {.commit_edit = std::bind_front(&Leader::commit_edit, this),
                  .end_survey =
                      [this](DriveId drive) {
                        controller_.end_survey(drive);
@@ -162,6 +154,11 @@ Task<> Leader::wait_for_next_round() {
   const uint64_t round = started_round_ + 1;
   wake_control_loop();
   while (applied_round_ < round) co_await round_applied_.wait();
+}
+
+Task<> Leader::commit_edit(Edit edit) {
+  queue_edit(std::move(edit));
+  return wait_for_next_round();
 }
 
 Task<Status> Leader::publish_raft_group(proto::RaftGroupRecord record) {
@@ -381,6 +378,8 @@ Leader::Answer<proto::SetServiceMode> Leader::handle(proto::SetServiceMode::Requ
   const Semaphore::Permit lock = co_await change_lock_.acquire();
   DCFS_CO_RETURN_IF_ERROR(controller_.request_mode(request, is_metadata_redundant()));
   co_await wait_for_next_round();
+  if (request.mode() == proto::REMOVED && request.force() && !request.has_drive_index())
+    co_await witness_poller_.remove_witness(request.server_id());
   co_return proto::SetServiceMode::Response();
 }
 
@@ -428,6 +427,7 @@ Leader::Answer<proto::GetClusterStatus> Leader::handle(proto::GetClusterStatus::
   status.set_client_error_count(count_errors(client_statistics_));
   if (last_client_error_time_) status.set_last_client_error_age_ms((get_time() - *last_client_error_time_) / 1ms);
   status.set_is_garbage_collection_off(is_garbage_collection_off(state_.get_map()));
+  status.set_deletion_suspension(witness_poller_.describe_suspension());
   status.set_is_metadata_fully_replicated(metadata.is_fully_replicated());
   status.mutable_replica_faults()->Assign(metadata.faults.begin(), metadata.faults.end());
   status.mutable_leader_servers()->Assign(metadata.leader_servers.begin(), metadata.leader_servers.end());

@@ -13,6 +13,7 @@
 #include "manager/shard_statistics.h"
 #include "manager/stripe_auditor.h"
 #include "manager/task_dispatcher.h"
+#include "manager/witness_poller.h"
 #include "proto/monitoring.pb.h"
 #include "proto/recovery.pb.h"
 #include "raft/replica.h"
@@ -50,6 +51,8 @@ class Leader {
   // In recovery_handlers.cpp.
   Answer<proto::RecordRecovery> handle(proto::RecordRecovery::Request request);
   Answer<proto::RecordCheck> handle(proto::RecordCheck::Request request);
+  Answer<proto::ConfirmDeletions> handle(proto::ConfirmDeletions::Request request);
+  Answer<proto::LiftFence> handle(proto::LiftFence::Request request);
 
  private:
   using Edit = std::function<void(StateUpdate&)>;
@@ -60,6 +63,7 @@ class Leader {
   void queue_edit(Edit edit);
   // Returns once the queued edits and the heartbeats so far are applied.
   Task<> wait_for_next_round();
+  Task<> commit_edit(Edit edit);
   Task<> request_stripe_checks();
   Task<Status> publish_raft_group(proto::RaftGroupRecord record);
   Task<> probe_previous_leader();
@@ -104,6 +108,7 @@ class Leader {
   MissingStripeAuditor missing_stripe_auditor_;
   DriveSurveyor surveyor_;
   ReplicaPlacer replica_placer_;
+  WitnessPoller witness_poller_{cluster_.get_endpoint(), state_, std::bind_front(&Leader::commit_edit, this)};
   TaskScope scope_;
 };
 

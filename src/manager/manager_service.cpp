@@ -59,6 +59,7 @@ ManagerService::ManagerService(ClusterClient& cluster) : cluster_(cluster), serv
   add_leader_method<proto::ReportSlots>(Role::kServer);
   add_leader_method<proto::ReportGroupTasks>(Role::kServer);
   add_leader_method<proto::RecordEvents>(Role::kServer);
+  add_leader_method<proto::ConfirmDeletions>(Role::kServer);
   add_leader_method<proto::ListBlockedGroups>(Role::kServer);
   add_leader_method<proto::WatchManagerMap>(Role::kClient);
   add_leader_method<proto::AcquireSpaceCredit>(Role::kClient);
@@ -72,6 +73,7 @@ ManagerService::ManagerService(ClusterClient& cluster) : cluster_(cluster), serv
   add_leader_method<proto::SetServiceMode>(Role::kAdministrator);
   add_leader_method<proto::RecordRecovery>(Role::kAdministrator);
   add_leader_method<proto::RecordCheck>(Role::kAdministrator);
+  add_leader_method<proto::LiftFence>(Role::kAdministrator);
 }
 
 ManagerService::~ManagerService() = default;

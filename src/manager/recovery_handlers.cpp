@@ -1,5 +1,7 @@
 #include <algorithm>
 
+#include "cluster/witness_set.h"
+#include "common/timeouts.h"
 #include "manager/leader.h"
 
 // An edit below can lose against another one of the same record in its round, so each handler repeats it until the
@@ -63,6 +65,17 @@ Leader::Answer<proto::RecordCheck> Leader::handle(proto::RecordCheck::Request re
     co_await wait_for_next_round();
   }
   co_return proto::RecordCheck::Response();
+}
+
+Leader::Answer<proto::ConfirmDeletions> Leader::handle(proto::ConfirmDeletions::Request /*request*/) {
+  return witness_poller_.confirm_deletions(get_time() + timeouts::kCallTimeout);
+}
+
+Leader::Answer<proto::LiftFence> Leader::handle(proto::LiftFence::Request request) {
+  if (get_witness_set(state_.get_map()).version() == 0)
+    co_return Status(ErrorCode::kUnavailable, "the manager has published no witness set yet");
+  co_await witness_poller_.lift_fence(request.first_term());
+  co_return proto::LiftFence::Response();
 }
 
 }  // namespace dcfs::manager

@@ -159,6 +159,7 @@ Task<Status> ReplicaPlacer::publish_status(RaftGroupId raft_group, const RaftSta
     record.set_epoch(published->epoch());
     if (published->has_generation()) *record.mutable_generation() = published->generation();
     record.set_awaits_check(published->awaits_check());
+    if (published->has_witness_set()) *record.mutable_witness_set() = published->witness_set();
     for (const ServerId id : monitor_.list_diverged_servers(*published)) {
       record.add_diverged_server_ids(id);
       if (std::ranges::count(published->diverged_server_ids(), id) == 0) {

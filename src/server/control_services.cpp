@@ -40,6 +40,7 @@ Task<Status> ControlServices::start() {
   DCFS_CO_RETURN_IF_ERROR(co_await raft_.start());
   generations_.start();
   recovery_.start();
+  witness_.start();
   directory_.start();
   scope_.spawn(disk_monitor_.run());
   update_replica_reports();

@@ -13,6 +13,7 @@
 #include "server/metadata_disk_monitor.h"
 #include "server/recovery_service.h"
 #include "server/replica_directory.h"
+#include "server/witness_service.h"
 
 namespace dcfs {
 
@@ -42,6 +43,7 @@ class ControlServices {
   ReplicaDirectory directory_;
   MetadataDiskMonitor disk_monitor_;
   RecoveryService recovery_;
+  WitnessService witness_{cluster_.get_endpoint(), raft_, generations_, server_.id()};
   mutable std::mutex replica_reports_mutex_;
   std::vector<proto::ReplicaReport> replica_reports_;
   RpcService service_;

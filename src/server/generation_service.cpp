@@ -16,6 +16,7 @@ namespace {
 // Has a RaftGeneration under the decimal id of each recovered Raft group.
 constexpr char kStoreName[] = "generations";
 constexpr char kKnownServersKey[] = "k";
+constexpr char kWitnessStateKey[] = "w";
 // Its value is decimal. A store without it has version 1.
 constexpr char kVersionKey[] = "v";
 constexpr char kFormatVersion[] = "1";
@@ -39,6 +40,15 @@ GenerationService::Addresses sample_peers(const ClusterMap& map, ServerId own_id
   GenerationService::Addresses addresses;
   for (const auto& [hash, address] : sample) *addresses.Add() = *address;
   return addresses;
+}
+
+// Takes the parts of `other` that are later. Returns false if there are none.
+bool merge_witness_state(const proto::WitnessState& other, proto::WitnessState& state) {
+  const bool has_later_set = other.witness_set().version() > state.witness_set().version();
+  const bool has_later_fence = other.fence().first_term() > state.fence().first_term();
+  if (has_later_set) *state.mutable_witness_set() = other.witness_set();
+  if (has_later_fence) *state.mutable_fence() = other.fence();
+  return has_later_set || has_later_fence;
 }
 
 }  // namespace
@@ -102,13 +112,32 @@ Task<Status> GenerationService::merge_with_store() {
     if (generation.ParseFromArray(value.data(), static_cast<int>(value.size()))) add_generation(generation);
     return true;
   });
+  proto::WitnessState stored_state;
+  stored_state.ParseFromString(store->get(kWitnessStateKey).value_or(""));
+  if (witness_state_.lineage_id() == 0) witness_state_.set_lineage_id(stored_state.lineage_id());
+  if (witness_state_.lineage_id() == stored_state.lineage_id()) merge_witness_state(stored_state, witness_state_);
   WriteBatch batch;
+  if (witness_state_.lineage_id() != 0) batch.put(kWitnessStateKey, witness_state_.SerializeAsString());
   batch.put(kVersionKey, kFormatVersion);
   batch.put(kKnownServersKey, known_servers_.SerializeAsString());
   for (const auto& [raft_group, generation] : generations_)
     batch.put(std::to_string(raft_group), generation.SerializeAsString());
   store->write(batch);
-  co_return co_await store->sync();
+  const uint64_t witness_set_version = witness_state_.witness_set().version();
+  DCFS_CO_RETURN_IF_ERROR(co_await store->sync());
+  durable_witness_set_version_ = witness_set_version;
+  co_return Status();
+}
+
+void GenerationService::update_witness_state(const proto::WitnessState& state) {
+  if (state.lineage_id() != witness_state_.lineage_id()) {
+    witness_state_ = state;
+    durable_witness_set_version_ = 0;
+  } else if (!merge_witness_state(state, witness_state_)) {
+    return;
+  }
+  is_store_synchronized_ = false;
+  scope_.spawn(write_store());
 }
 
 Task<> GenerationService::write_store() {

@@ -36,6 +36,11 @@ class GenerationService {
   std::optional<uint64_t> find_own_lineage_id() const;
   // Like find_own_lineage_id(), but a replica keeps its lineage when the server joins another.
   std::optional<uint64_t> find_replica_lineage_id(ReplicaId replica_id) const;
+  const proto::WitnessState& get_witness_state() const { return witness_state_; }
+  // Takes the parts of `state` that are later than its own, or all of it for another lineage, and starts to store them.
+  // They are durable once synchronize_store() has succeeded.
+  void update_witness_state(const proto::WitnessState& state);
+  uint64_t get_durable_witness_set_version() const { return durable_witness_set_version_; }
   // For a message that has its sender's `lineage_id`.
   bool is_from_other_lineage(const auto& message) const {
     return known_servers_.has_lineage_id() && message.has_lineage_id() &&
@@ -75,6 +80,8 @@ class GenerationService {
   std::vector<Address> seeds_;  // Without this server.
   std::map<RaftGroupId, proto::RaftGeneration> generations_;
   proto::KnownServers known_servers_;
+  proto::WitnessState witness_state_;
+  uint64_t durable_witness_set_version_ = 0;
   // The replicas as of the start or the last map. A later one may belong to a lineage that the server has yet to join.
   std::vector<RaftHost::HostedReplica> settled_replicas_;
   std::set<Address> caller_addresses_;

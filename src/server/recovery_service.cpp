@@ -31,8 +31,8 @@ void RecoveryService::add_methods() {
 }
 
 void RecoveryService::start() {
-  add_methods<proto::SurveyServer, proto::SurveyPeers, proto::LockRecovery, proto::ActivateImport,
-              proto::AnnounceGenerations>();
+  add_methods<proto::SurveyServer, proto::SurveyPeers, proto::LockRecovery, proto::FenceDeletions,
+              proto::ActivateImport, proto::AnnounceGenerations>();
 }
 
 RecoveryService::Answer<proto::SurveyServer> RecoveryService::handle(proto::SurveyServer::Request /*request*/) {
@@ -46,6 +46,7 @@ RecoveryService::Answer<proto::SurveyServer> RecoveryService::handle(proto::Surv
   for (const auto& replica : raft_.collect_stopped_replicas()) response.add_stopped_raft_groups(replica.raft_group_id);
   response.set_metadata_disk_fault(disk_monitor_.get_fault());
   *response.mutable_generations() = generations_.list_generations();
+  *response.mutable_witness_state() = generations_.get_witness_state();
   if (!cluster_.get_map().is_superseded()) response.set_map_epoch(cluster_.get_map().get_epoch());
   response.set_is_map_current(cluster_.is_map_current());
   for (const Address& address : generations_.list_known_addresses()) response.add_peer_addresses(address);
@@ -88,6 +89,15 @@ RecoveryService::Answer<proto::LockRecovery> RecoveryService::handle(proto::Lock
   co_return response;
 }
 
+RecoveryService::Answer<proto::FenceDeletions> RecoveryService::handle(proto::FenceDeletions::Request request) {
+  DCFS_CO_RETURN_IF_ERROR(check_lock(request.recovery_id()));
+  generations_.update_witness_state(request.state());
+  DCFS_CO_RETURN_IF_ERROR(co_await generations_.synchronize_store());
+  proto::FenceDeletions::Response response;
+  *response.mutable_witness_set() = generations_.get_witness_state().witness_set();
+  co_return response;
+}
+
 // The generation becomes known only once a complete replica of it exists, so an interrupted recovery never has the
 // last copy of a state deleted. An activation outlives its call, so the lock's next holder sees its whole effect.
 RecoveryService::Answer<proto::ActivateImport> RecoveryService::handle(proto::ActivateImport::Request request) {
@@ -99,6 +109,13 @@ RecoveryService::Answer<proto::ActivateImport> RecoveryService::handle(proto::Ac
   if (generation.first_term() < known_first_term) {
     co_return make_error(ErrorCode::kStaleVersion, "first_term is {}, but {} was already recovered at term {}",
                          generation.first_term(), describe_raft_group(generation.raft_group_id()), known_first_term);
+  }
+  if (const proto::WitnessState& state = generations_.get_witness_state();
+      state.lineage_id() == generation.lineage_id() && state.has_witness_set() &&
+      state.fence().first_term() < generation.first_term()) {
+    co_return make_error(ErrorCode::kUnsupported,
+                         "the recovery has not fenced server {}: run the command of the servers' release",
+                         server_.id());
   }
   const Future<Status> outcome;
   ++activation_count_;

@@ -21,6 +21,7 @@ class RecoveryService {
   Answer<proto::SurveyServer> handle(proto::SurveyServer::Request request);
   Answer<proto::SurveyPeers> handle(proto::SurveyPeers::Request request);
   Answer<proto::LockRecovery> handle(proto::LockRecovery::Request request);
+  Answer<proto::FenceDeletions> handle(proto::FenceDeletions::Request request);
   Answer<proto::ActivateImport> handle(proto::ActivateImport::Request request);
   Answer<proto::AnnounceGenerations> handle(proto::AnnounceGenerations::Request request);
   template <typename... Methods>

@@ -18,11 +18,12 @@ constexpr Duration kMaxReopenDelay = 10min;
 
 }  // namespace
 
-DriveSet::DriveSet(ClusterClient& cluster, const StorageOptions& options, DriveDirectory& directory, DriveStates states,
-                   std::function<void()> on_state_change)
+DriveSet::DriveSet(ClusterClient& cluster, const StorageOptions& options, DriveDirectory& directory,
+                   ThreadBound<DeletionConfirmer>& confirmer, DriveStates states, std::function<void()> on_state_change)
     : cluster_(cluster),
       options_(options),
       directory_(directory),
+      confirmer_(confirmer),
       states_(std::move(states)),
       on_state_change_(std::move(on_state_change)) {
   for (const auto& [index, state] : states_) {
@@ -144,6 +145,22 @@ bool DriveSet::is_table_complete_for(DriveId id) const {
   return is_map_current() && record != nullptr && !record->awaits_survey() && !is_garbage_collection_off(map);
 }
 
+Task<Status> DriveSet::confirm_deletion(uint64_t recovery_term) {
+  const ClusterMap& map = cluster_.get_map();
+  bool is_current = true;
+  if (map.has_feature(features::kDeletionWitnesses) && !is_garbage_collection_off(map)) {
+    DCFS_CO_ASSIGN_OR_RETURN(const auto confirmation,
+                             co_await confirmer_.call(std::mem_fn(&DeletionConfirmer::fetch_confirmation)));
+    is_current =
+        confirmation.last_recovery_term() == recovery_term && confirmation.lineage_id() == find_lineage_id(map);
+  }
+  if (is_garbage_collection_off(map))
+    co_return Status(ErrorCode::kUnavailable, "garbage collection is off until fsck has run");
+  if (is_current && get_last_recovery_term(map) == recovery_term) co_return Status();
+  co_return make_error(ErrorCode::kStaleVersion, "the deletion was decided at recovery_term {}, which is superseded",
+                       recovery_term);
+}
+
 const HeartbeatReply::FailedDrive* DriveSet::find_failure_reply(uint32_t index) const {
   const std::optional<TimePoint> request_time = find_map_confirmation_time();
   const auto history = failures_.find(index);
@@ -186,7 +203,10 @@ Task<> DriveSet::monitor_drive(uint32_t index) {
     // The drive may return with older contents. The manager reconciles it only if it has seen the failure.
     if (state.drive && find_failure_reply(index) == nullptr) continue;
     const bool had_permission = has_format_permission(index);
-    if (!state.drive || co_await close_drive(index)) co_await restore_drive(index);
+    const bool is_loss_confirmed =
+        is_expendable(index) && (co_await confirm_deletion(get_last_recovery_term(cluster_.get_map()))).is_ok();
+    if (!state.drive || co_await close_drive(index, is_loss_confirmed))
+      co_await restore_drive(index, is_loss_confirmed);
     // A permission that is new ends the delay.
     for (const TimePoint retry_time = get_time() + kRestoreRetryDelay;
          !state.failure.is_ok() && get_time() < retry_time && (had_permission || !has_format_permission(index));) {
@@ -214,9 +234,9 @@ Task<> DriveSet::check_drive(uint32_t index) {
   on_state_change_();
 }
 
-Task<bool> DriveSet::close_drive(uint32_t index) {
+Task<bool> DriveSet::close_drive(uint32_t index, bool is_loss_confirmed) {
   DriveState& state = states_.at(index);
-  if (!is_expendable(index) && co_await state.drive->is_only_readable()) co_return false;
+  if (!(is_loss_confirmed && is_expendable(index)) && co_await state.drive->is_only_readable()) co_return false;
   if (state.drive->is_replaced()) state.format_id = 0;
   // The device is opened exclusively, so the old handle has to be closed first.
   const std::weak_ptr<LocalDrive> old_drive = std::exchange(state.drive, nullptr);
@@ -225,11 +245,11 @@ Task<bool> DriveSet::close_drive(uint32_t index) {
   co_return true;
 }
 
-Task<> DriveSet::restore_drive(uint32_t index) {
+Task<> DriveSet::restore_drive(uint32_t index, bool is_loss_confirmed) {
   DriveState& state = states_.at(index);
   bool is_formatted = false;
   const auto may_format = [&](const ProbeResult& probe) {
-    is_formatted = probe.is_blank() ? has_format_permission(index) : is_expendable(index);
+    is_formatted = probe.is_blank() ? has_format_permission(index) : is_loss_confirmed && is_expendable(index);
     return is_formatted;
   };
   DriveState new_state = co_await reopen_drive(options_, directory_, index, state.format_id, may_format);

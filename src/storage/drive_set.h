@@ -4,6 +4,8 @@
 #include <map>
 #include <optional>
 
+#include "runtime/thread_bound.h"
+#include "storage/deletion_confirmer.h"
 #include "storage/drive_opener.h"
 
 namespace dcfs::storage {
@@ -27,8 +29,8 @@ struct HeartbeatReply {
 class DriveSet {
  public:
   // Keeps their format ids in `directory` up to date. Calls `on_state_change` when a drive fails or comes back.
-  DriveSet(ClusterClient& cluster, const StorageOptions& options, DriveDirectory& directory, DriveStates states,
-           std::function<void()> on_state_change);
+  DriveSet(ClusterClient& cluster, const StorageOptions& options, DriveDirectory& directory,
+           ThreadBound<DeletionConfirmer>& confirmer, DriveStates states, std::function<void()> on_state_change);
 
   const DriveStates& get_states() const { return states_; }
   uint64_t get_incarnation() const { return directory_.get_incarnation(); }
@@ -57,6 +59,10 @@ class DriveSet {
   // True if the group table lists every slot that the drive `id` must keep. Nothing else permits deleting a slot or
   // formatting a drive because the table does not list it.
   bool is_table_complete_for(DriveId id) const;
+  // Every destruction of a piece awaits this between its decision and its execution. It succeeds if the decision
+  // precedes every recovery after `recovery_term`, which is get_last_recovery_term() of the map before the decision,
+  // and if garbage collection is on.
+  Task<Status> confirm_deletion(uint64_t recovery_term);
 
  private:
   struct FailureHistory {
@@ -72,9 +78,9 @@ class DriveSet {
   Task<> report_later_generation();
   Task<> monitor_drive(uint32_t index);
   Task<> check_drive(uint32_t index);
-  // Returns false if the failed drive stays open.
-  Task<bool> close_drive(uint32_t index);
-  Task<> restore_drive(uint32_t index);
+  // Returns false if the failed drive stays open. Neither gives up its pieces without `is_loss_confirmed`.
+  Task<bool> close_drive(uint32_t index, bool is_loss_confirmed);
+  Task<> restore_drive(uint32_t index, bool is_loss_confirmed);
   // Returns null unless the manager knows of the drive's current failure, and this thread's map shows it.
   const HeartbeatReply::FailedDrive* find_failure_reply(uint32_t index) const;
   bool has_format_permission(uint32_t index) const;
@@ -84,6 +90,7 @@ class DriveSet {
   ClusterClient& cluster_;
   const StorageOptions& options_;
   DriveDirectory& directory_;
+  ThreadBound<DeletionConfirmer>& confirmer_;
   DriveStates states_;
   const std::function<void()> on_state_change_;
   std::optional<HeartbeatReply> last_reply_;

@@ -17,13 +17,14 @@ std::vector<PeerConnector::ConnectionType> list_connection_types(bool is_main_th
 }  // namespace
 
 DriveThread::DriveThread(ClusterClient& main_cluster, RpcEndpoint& endpoint, const StorageOptions& storage_options,
-                         DriveDirectory& directory, SourceLoadTable& source_loads, ThreadBound<DriveOpener>& opener,
+                         DriveDirectory& directory, SourceLoadTable& source_loads,
+                         ThreadBound<DeletionConfirmer>& confirmer, ThreadBound<DriveOpener>& opener,
                          std::function<void()> on_state_change)
     : options(storage_options),
       replica(&endpoint == &main_cluster.get_endpoint() ? nullptr
                                                         : std::make_unique<ClusterClient>(endpoint, main_cluster)),
       cluster(replica ? *replica : main_cluster),
-      drives(cluster, options, directory, opener.get_local().take_states(), std::move(on_state_change)),
+      drives(cluster, options, directory, confirmer, opener.get_local().take_states(), std::move(on_state_change)),
       loads(cluster, source_loads),
       peer_connector(
           cluster, list_connection_types(replica == nullptr), options.server.id() + 1,

@@ -18,8 +18,8 @@ namespace dcfs::storage {
 struct DriveThread {
   // Takes the drives of `opener`, which belongs to the same thread.
   DriveThread(ClusterClient& main_cluster, RpcEndpoint& endpoint, const StorageOptions& storage_options,
-              DriveDirectory& directory, SourceLoadTable& source_loads, ThreadBound<DriveOpener>& opener,
-              std::function<void()> on_state_change);
+              DriveDirectory& directory, SourceLoadTable& source_loads, ThreadBound<DeletionConfirmer>& confirmer,
+              ThreadBound<DriveOpener>& opener, std::function<void()> on_state_change);
 
   StorageOptions options;
   std::unique_ptr<ClusterClient> replica;  // Null on the thread of `main_cluster`.

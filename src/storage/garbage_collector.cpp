@@ -129,14 +129,16 @@ Task<> GarbageCollector::check_candidates(std::vector<Candidate> candidates) {
   stripes.reserve(candidates.size());
   for (const Candidate& candidate : candidates) stripes.push_back(candidate.key.stripe);
   const LiveTime live_time = std::ranges::min(candidates, {}, &Candidate::live_time).live_time;
+  const uint64_t recovery_term = get_last_recovery_term(cluster_.get_map());
   const std::vector<StripeState> stripe_states =
       co_await resolve_stripes_in_background(cluster_, std::move(stripes), live_time);
 
-  const bool is_off = is_garbage_collection_off(cluster_.get_map());
+  const bool is_confirmed = std::ranges::count(stripe_states, proto::ResolveStripes::GARBAGE) > 0 &&
+                            (co_await drives_.confirm_deletion(recovery_term)).is_ok();
   std::map<DriveId, std::vector<PieceKey>> garbage;
   for (size_t index = 0; index < candidates.size(); ++index) {
     const Candidate& candidate = candidates[index];
-    if (stripe_states[index] == proto::ResolveStripes::GARBAGE && !is_off) {
+    if (stripe_states[index] == proto::ResolveStripes::GARBAGE && is_confirmed) {
       garbage[candidate.drive].push_back(candidate.key);
     } else if (stripe_states[index] != proto::ResolveStripes::REFERENCED) {
       schedule_piece(candidate.drive, candidate.key);

@@ -113,9 +113,10 @@ Task<Status> PieceRepairer::repair_piece(DriveId id, PieceKey key, StripeLayout 
     }
   }
   const Status status = co_await rebuild_piece(id, key, layout);
+  const uint64_t recovery_term = get_last_recovery_term(cluster_.get_map());
   // A deletion of the stripe may have made the repair fail, or may have been undone by it.
   if (co_await resolve_stripe(cluster_, key.stripe) != proto::ResolveStripes::GARBAGE) co_return status;
-  if (is_garbage_collection_off(cluster_.get_map())) co_return status;
+  if (!(co_await drives_.confirm_deletion(recovery_term)).is_ok()) co_return status;
   DCFS_CO_ASSIGN_OR_RETURN(const auto drive, drives_.find_writable_drive(id));
   co_return co_await drive->delete_pieces({key});
 }

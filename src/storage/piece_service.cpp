@@ -173,11 +173,9 @@ Task<Result<proto::VerifyJournal::Response>> verify_journal_on_drive(DriveThread
 // It looks in every slot that the map assigns to a drive of this thread. Slots that it does not are being cleaned up.
 Task<Status> delete_from_own_drives(DriveThread& thread, const proto::DeleteStripes::Request& request) {
   const ClusterMap& map = thread.cluster.get_map();
+  DCFS_CO_RETURN_IF_ERROR(co_await thread.drives.confirm_deletion(get_last_recovery_term(map)));
   const std::vector<DriveId> own_ids = thread.drives.list_drive_ids();
   std::map<DriveId, std::vector<PieceKey>> keys_by_drive;
-  if (is_garbage_collection_off(map)) {
-    co_return Status(ErrorCode::kUnavailable, "garbage collection is off until fsck has run");
-  }
   for (const proto::Stripe& stripe : request.stripes()) {
     if (!is_current_generation(map, get_owner_shard(stripe.id()), request.term())) {
       co_return make_error(ErrorCode::kStaleVersion, "term {} is not of the generation that owns stripe {}",

@@ -1,5 +1,8 @@
 #include "storage/slot_cleaner.h"
 
+#include <algorithm>
+
+#include "cluster/generation.h"
 #include "cluster/slot_retention.h"
 #include "common/log.h"
 
@@ -19,9 +22,15 @@ SlotCleaner::SlotCleaner(ClusterClient& cluster, DriveSet& drives) : cluster_(cl
 Task<> SlotCleaner::clean_slots() {
   while (true) {
     co_await sleep_for(kSlotScanInterval);
+    std::optional<bool> is_confirmed;
+    const uint64_t epoch = cluster_.get_map().get_epoch();
+    const uint64_t recovery_term = get_last_recovery_term(cluster_.get_map());
     for (const DriveId id : drives_.list_drive_ids()) {
       find_obsolete_slots(id);
-      co_await delete_due_slots(id);
+      if (std::ranges::any_of(due_times_[id], [](const auto& entry) { return entry.second <= get_time(); })) {
+        if (!is_confirmed.has_value()) is_confirmed = (co_await drives_.confirm_deletion(recovery_term)).is_ok();
+        if (*is_confirmed) co_await delete_due_slots(id, epoch);
+      }
       co_await drop_outdated_seals(id);
       co_await yield_now();
     }
@@ -44,7 +53,7 @@ void SlotCleaner::find_obsolete_slots(DriveId id) {
   }
 }
 
-Task<> SlotCleaner::delete_due_slots(DriveId id) {
+Task<> SlotCleaner::delete_due_slots(DriveId id, uint64_t confirmed_epoch) {
   auto position = due_times_[id].begin();
   while (position != due_times_[id].end()) {
     const auto drive = drives_.find_writable_drive(id);
@@ -55,6 +64,7 @@ Task<> SlotCleaner::delete_due_slots(DriveId id) {
     for (; position != due_times_[id].end() && keys.size() < kDeletionBatchSize; ++position) {
       const auto& [slot, due_time] = *position;
       if (due_time > get_time() || !is_obsolete({id, slot})) continue;
+      if (cluster_.get_map().get_groups().find(slot.group)->epoch() > confirmed_epoch) continue;
       for (const PieceEntry& piece : (*drive)->get_store().list_pieces(slot)) keys.push_back({slot, piece.stripe});
       for (const StripeId stripe : (*drive)->get_usage().list_damaged_stripes(slot)) keys.push_back({slot, stripe});
     }

@@ -16,8 +16,9 @@ class SlotCleaner {
   Task<> clean_slots();
   bool is_obsolete(const DriveSlot& location) const;
   void find_obsolete_slots(DriveId id);
-  // Deletes the drive's slots that are due and still obsolete.
-  Task<> delete_due_slots(DriveId id);
+  // Deletes the drive's slots that are due and still obsolete, in the groups that are unchanged since
+  // `confirmed_epoch`.
+  Task<> delete_due_slots(DriveId id, uint64_t confirmed_epoch);
   Task<> drop_outdated_seals(DriveId id);
 
   ClusterClient& cluster_;

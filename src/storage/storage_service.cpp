@@ -13,12 +13,14 @@ struct StorageService::Components {
   Components(ClusterClient& cluster, EndpointGroup& endpoints, StorageOptions storage_options,
              storage::DriveOpeners& openers)
       : options(std::move(storage_options)),
+        deletion_confirmer(Executor::get_current(), cluster),
         threads{.directory{options.server.id(), options.drives.size(), endpoints.get_thread_count()}},
         budget(options.drives.size()) {
     const auto on_state_change = [this] { drive_state_change.send(std::mem_fn(&Condition::notify_all)); };
     for (size_t index = 0; index < endpoints.get_thread_count(); ++index) {
       threads.members.emplace_back(endpoints.get_executor(index), cluster, endpoints.get_endpoint(index), options,
-                                   threads.directory, threads.source_loads, openers[index], on_state_change);
+                                   threads.directory, threads.source_loads, deletion_confirmer, openers[index],
+                                   on_state_change);
     }
     for (size_t index = 0; index < endpoints.get_thread_count(); ++index) {
       piece_services.emplace_back(endpoints.get_executor(index), threads, index, budget);
@@ -31,6 +33,7 @@ struct StorageService::Components {
 
   StorageOptions options;
   ThreadBound<Condition> drive_state_change{Executor::get_current()};
+  ThreadBound<storage::DeletionConfirmer> deletion_confirmer;
   storage::DriveThreads threads;
   storage::DriveBudget budget;
   std::deque<ThreadBound<storage::PieceService>> piece_services;

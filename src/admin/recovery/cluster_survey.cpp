@@ -90,6 +90,12 @@ void ClusterSurvey::drop_other_addresses() {
   for (const Server& server : servers_) addresses_.push_back(server.server().address());
 }
 
+std::set<ServerId> ClusterSurvey::list_server_ids() const {
+  std::set<ServerId> ids;
+  for (const Server& server : servers_) ids.insert(server.server().id());
+  return ids;
+}
+
 const ClusterSurvey::Server* ClusterSurvey::find_server(ServerId id) const {
   const auto position = std::ranges::find(servers_, id, [](const Server& server) { return server.server().id(); });
   return position == servers_.end() ? nullptr : &*position;

@@ -39,6 +39,7 @@ class ClusterSurvey {
 
   // In the order of the constructor's addresses, and then of discovery.
   const std::vector<Server>& get_servers() const { return servers_; }
+  std::set<ServerId> list_server_ids() const;
   // Returns null unless the server has answered.
   const Server* find_server(ServerId id) const;
   const std::vector<Address>& get_silent_addresses() const { return silent_addresses_; }

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "admin/bootstrap.h"
+#include "admin/recovery/deletion_fence.h"
 #include "admin/recovery/group_import.h"
 #include "admin/recovery/lineage_check.h"
 #include "admin/recovery/manager_rewriter.h"
@@ -14,6 +15,7 @@
 #include "admin/recovery/remote_export.h"
 #include "admin/recovery/shard_rewriter.h"
 #include "cluster/generation.h"
+#include "cluster/witness_set.h"
 #include "common/timeouts.h"
 #include "placement/table_shape.h"
 #include "raft/memory_store.h"
@@ -84,7 +86,10 @@ class Recovery {
     DCFS_CO_RETURN_IF_ERROR(co_await publish_generations());
     DCFS_CO_RETURN_IF_ERROR(missing_source_.add_context("only the manager was recovered"));
     DCFS_CO_ASSIGN_OR_RETURN(const bool was_repaired, co_await repair_namespace(cluster_, options_.report));
-    if (lost_groups_.empty() && !was_repaired) co_return make_refusal();
+    if (lost_groups_.empty()) {
+      DCFS_CO_ASSIGN_OR_RETURN(const bool had_fence, co_await lift_abandoned_fence());
+      if (!was_repaired && !had_fence) co_return make_refusal();
+    }
     co_return co_await wait_for_quorums();
   }
 
@@ -110,7 +115,26 @@ class Recovery {
       options_.report(fmt::format("Completing the interrupted recovery of {}, which serves no client until then.",
                                   describe_raft_group(id)));
     }
-    co_return is_unfinished ? Status() : make_refusal();
+    if (is_unfinished) co_return Status();
+    DCFS_CO_ASSIGN_OR_RETURN(const bool has_fence, co_await lift_abandoned_fence());
+    co_return has_fence ? Status() : make_refusal();
+  }
+
+  // The fence's recovery has lost its locks, and publish_generations() has published every replica that it started on
+  // the surveyed servers. Returns false if no fence is pending.
+  Task<Result<bool>> lift_abandoned_fence() {
+    DCFS_CO_RETURN_IF_ERROR(co_await survey_.refresh());
+    const proto::DeletionFence fence = find_pending_fence(survey_, survey_.get_map());
+    if (fence.first_term() == 0) co_return false;
+    if (!options_.is_forced) DCFS_CO_RETURN_IF_ERROR(check_fence_is_abandoned(survey_, fence));
+    options_.report("Resuming the deletions that an interrupted recovery has suspended.");
+    if (options_.is_dry_run) co_return true;
+    DCFS_CO_RETURN_IF_ERROR(co_await lock_.confirm());
+    proto::LiftFence::Request request;
+    request.set_first_term(fence.first_term());
+    DCFS_CO_RETURN_IF_ERROR(
+        co_await cluster_.call_leader<proto::LiftFence>(kManagerRaftGroup, request, timeouts::kRecoveryStepTimeout));
+    co_return true;
   }
 
   // The manager's state and the drives can reveal further servers and shards, which are then surveyed too.
@@ -145,7 +169,10 @@ class Recovery {
       DCFS_CO_RETURN_IF_ERROR(survey_.get_id_conflict());
     }
     for (auto& [id, group] : lost_groups_) group.members = choose_members(survey_, get_map(), id);
-    co_return co_await survey_.check_hidden_replicas(list_lost_ids());
+    DCFS_CO_RETURN_IF_ERROR(co_await survey_.check_hidden_replicas(list_lost_ids()));
+    witness_set_ = find_latest_witness_set(survey_, get_map());
+    if (!witness_set_ || options_.is_forced || is_copy_) co_return Status();
+    co_return check_fence_coverage(*witness_set_, survey_.list_server_ids());
   }
 
   Task<Status> check_lineages(BackupLineage backup_lineage, bool has_lost_manager) {
@@ -272,6 +299,7 @@ class Recovery {
     if (!find_lineage_id(get_map()))
       co_return Status(ErrorCode::kUnavailable, "the cluster map has no record of the manager yet");
     lineage_id_ = choose_lineage_id(drives_, get_map(), surveyed_lineage_id_, is_copy_);
+    if (witness_set_) DCFS_CO_RETURN_IF_ERROR(co_await fence_deletions());
     std::vector<Task<Status>> imports;
     for (auto& [id, group] : lost_groups_) {
       group.import.emplace(cluster_.get_endpoint(), id, group.members);
@@ -297,6 +325,32 @@ class Recovery {
       pending_ids.erase(id);
     }
     co_return co_await announce_generations();
+  }
+
+  // The shards' states are read afterwards. That of the manager was read before, and check_groups_are_lost() then
+  // confirms that it is unchanged.
+  Task<Status> fence_deletions() {
+    proto::FenceDeletions::Request request;
+    request.set_recovery_id(lock_.get_recovery_id());
+    proto::WitnessState& state = *request.mutable_state();
+    state.set_lineage_id(lineage_id_);
+    *state.mutable_witness_set() = *witness_set_;
+    proto::DeletionFence& fence = *state.mutable_fence() = find_pending_fence(survey_, get_map());
+    fence.set_first_term(first_term_);
+    for (const auto& [id, group] : lost_groups_) {
+      for (const proto::RaftMember& member : group.members) fence.add_replica_server_ids(member.server_id());
+    }
+    DCFS_CO_ASSIGN_OR_RETURN(const FenceOutcome outcome,
+                             co_await fence_servers(cluster_.get_endpoint(), survey_, std::move(request)));
+    witness_set_ = outcome.witness_set;
+    if (!options_.is_forced && !is_copy_) co_return check_fence_coverage(*witness_set_, outcome.fenced_servers);
+    witness_set_->Clear();
+    for (const ClusterSurvey::Server& server : survey_.get_servers()) {
+      proto::WitnessSet::Witness& witness = *witness_set_->add_witnesses();
+      witness.set_server_id(server.server().id());
+      witness.set_failure_domain(get_failure_domain(server.server()));
+    }
+    co_return Status();
   }
 
   Task<Status> check_groups_are_lost(std::set<RaftGroupId> ids) {
@@ -383,6 +437,10 @@ class Recovery {
     if (id == kManagerRaftGroup) {
       *record.mutable_generation() = group.generation;
       record.set_awaits_check(true);
+      if (witness_set_) {
+        *record.mutable_witness_set() = *witness_set_;
+        record.mutable_witness_set()->set_version(first_term_);
+      }
     }
     return record;
   }
@@ -460,6 +518,7 @@ class Recovery {
   Status missing_source_;
   std::optional<manager::ManagerState> manager_state_;  // Set if the manager is lost.
   DriveSurveys drives_;
+  std::optional<proto::WitnessSet> witness_set_;
   uint64_t first_term_ = 0;
   std::optional<uint64_t> surveyed_lineage_id_;
   uint64_t lineage_id_ = 0;

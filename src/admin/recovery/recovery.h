@@ -12,6 +12,7 @@ struct RecoveryOptions {
   std::optional<std::filesystem::path> backup_path;
   bool is_dry_run = false;            // Only reports the plan.
   bool discards_lost_shards = false;  // Founds a shard empty if it has neither a replica nor a backup.
+  bool is_forced = false;             // The operator states that the silent servers do not run behind a partition.
   Reporter report;
 };
 

@@ -93,6 +93,9 @@ uint64_t choose_first_term(const ClusterSurvey& survey, const DriveSurveys& driv
     for (const auto& drive : drive_survey.drives()) highest = std::max(highest, drive.max_first_term());
   }
   for (const ClusterSurvey::Server& server : survey.get_servers()) {
+    const proto::WitnessState& state = server.witness_state();
+    highest = std::max(
+        {highest, state.fence().first_term(), state.witness_set().version(), state.witness_set().lifted_first_term()});
     for (const auto& generation : server.generations()) highest = std::max(highest, generation.first_term());
     for (const auto& replica : server.replicas()) {
       highest = std::max({highest, replica.status().term(), replica.last_entry().index()});

@@ -43,17 +43,6 @@ bool wait_until_running_servers_are_up(RecoveryFixture& fixture, Duration timeou
       timeout);
 }
 
-void set_partition(RecoveryFixture& fixture, const std::vector<ServerId>& left, const std::vector<ServerId>& right) {
-  for (const ServerId left_id : left) {
-    for (const ServerId right_id : right) {
-      const std::string& left_host = fixture.cluster.get_server(left_id).host;
-      const std::string& right_host = fixture.cluster.get_server(right_id).host;
-      fixture.cluster.get_simulator().set_link_blocked(left_host, right_host, true);
-      fixture.cluster.get_simulator().set_link_blocked(right_host, left_host, true);
-    }
-  }
-}
-
 // Leaves the seeds stopped.
 void move_manager_off_seeds(RecoveryFixture& fixture) {
   for (const ServerId id : kSeeds) {
@@ -120,7 +109,7 @@ TEST(GenerationTest, AManagerThatRanBehindAPartitionWithAllSeedsEnds) {
   ASSERT_OK(fixture.back_up());
   fixture.crash_servers(kSeeds);
   ASSERT_OK(fixture.run_recovery(fixture.make_options(true, kOthers)));
-  set_partition(fixture, kSeeds, kOthers);
+  fixture.set_partition(kSeeds, kOthers);
   fixture.start_servers(kSeeds);
   fixture.run_for(1min);
   ASSERT_TRUE(has_old_manager_replica(fixture));

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "admin/service_modes.h"
-#include "cluster/generation.h"
 #include "simulation/system/recovery_fixture.h"
 
 namespace dcfs {
@@ -103,48 +102,12 @@ class RandomRecoveryTest : public testing::TestWithParam<uint64_t> {
   void run_lost_servers_behind_partition() {
     const std::vector<ServerId> lost_servers = list_stopped_servers();
     Simulator& simulator = fixture.cluster.get_simulator();
-    for (const ServerId lost_id : lost_servers) {
-      const std::string& lost_host = fixture.cluster.get_server(lost_id).host;
-      for (const ServerId id : fixture.list_running_servers()) {
-        simulator.set_link_blocked(lost_host, fixture.cluster.get_server(id).host, true);
-        simulator.set_link_blocked(fixture.cluster.get_server(id).host, lost_host, true);
-      }
-    }
+    fixture.set_partition(lost_servers, fixture.list_running_servers());
     fixture.start_servers(lost_servers);
     fixture.run_for(draw_duration(60s));
     if (random() % 2 == 0) fixture.crash_servers(lost_servers);
     simulator.unblock_all_links();
     fixture.run_for(draw_duration(20s));
-  }
-
-  void expect_whole_cluster() {
-    fixture.run_for(15s);
-    const CheckReport report = fixture.run_fsck();
-    EXPECT_EQ(report.unavailable_stripe_count, 0);
-    ASSERT_TRUE(fixture.cluster.wait_until_healthy(20min)) << fixture.get_status().ShortDebugString();
-    EXPECT_TRUE(fixture.run_fsck().is_clean());
-    fixture.run_for(40s);
-    expect_one_generation_of_each_group();
-    ASSERT_THAT(list_differences(fixture.read_tree(), fixture.expected), testing::IsEmpty()) << fixture.output;
-  }
-
-  // An expected failure: journal/bugs/stripe-lost-after-second-recovery.md.
-  void expect_one_lost_stripe() {
-    fixture.run_for(15s);
-    EXPECT_EQ(fixture.run_fsck().unavailable_stripe_count, 1);
-    fixture.run_for(40s);
-    expect_one_generation_of_each_group();
-    GTEST_SKIP() << "known issue: a stripe that was written after a recovery is lost";
-  }
-
-  void expect_one_generation_of_each_group() {
-    std::map<RaftGroupId, std::set<uint64_t>> first_terms;
-    for (const ServerId id : fixture.list_running_servers()) {
-      for (const proto::ReplicaReport& replica : fixture.cluster.get_server(id).control->list_replicas()) {
-        if (replica.term() != 0) first_terms[replica.raft_group_id()].insert(get_first_term(replica.term()));
-      }
-    }
-    for (const auto& [raft_group, terms] : first_terms) EXPECT_EQ(terms.size(), 1) << describe_raft_group(raft_group);
   }
 
   RecoveryFixture fixture{RecoveryFixture::make_deployment_options(GetParam(), 14)};
@@ -167,7 +130,7 @@ TEST_P(RandomRecoveryTest, NoFileThatIsUnchangedSinceTheBackupOrNewerThanTheReco
     fixture.run_for(draw_duration(30s));
 
     start_stopped_servers();
-    ASSERT_NO_FATAL_FAILURE(expect_whole_cluster());
+    ASSERT_NO_FATAL_FAILURE(fixture.expect_whole_cluster());
   }
 }
 
@@ -197,11 +160,7 @@ TEST_P(RandomRecoveryTest, NoFileIsLostWithDrainsPartitionsWrongClocksAndLostSto
       }
     }
     start_stopped_servers(/*erases_generations=*/random() % 2 == 0);
-    if (GetParam() == 9 && round == 1) {
-      expect_one_lost_stripe();
-      return;
-    }
-    ASSERT_NO_FATAL_FAILURE(expect_whole_cluster());
+    ASSERT_NO_FATAL_FAILURE(fixture.expect_whole_cluster());
   }
 }
 

@@ -1,6 +1,9 @@
 #include "simulation/system/recovery_fixture.h"
 
+#include <gmock/gmock.h>
+
 #include "admin/recovery/backup.h"
+#include "cluster/generation.h"
 
 namespace dcfs {
 namespace {
@@ -214,6 +217,39 @@ void RecoveryFixture::start_servers(const std::vector<ServerId>& servers) {
   for (const ServerId id : servers) cluster.begin_server_start(id);
   const auto has_started = [&](ServerId id) { return cluster.get_server(id).startup.get_task_count() == 0; };
   ASSERT_TRUE(cluster.get_simulator().run_until([&] { return std::ranges::all_of(servers, has_started); }, 1min));
+}
+
+void RecoveryFixture::set_partition(const std::vector<ServerId>& left, const std::vector<ServerId>& right) {
+  for (const ServerId left_id : left) {
+    for (const ServerId right_id : right) {
+      const std::string& left_host = cluster.get_server(left_id).host;
+      const std::string& right_host = cluster.get_server(right_id).host;
+      cluster.get_simulator().set_link_blocked(left_host, right_host, true);
+      cluster.get_simulator().set_link_blocked(right_host, left_host, true);
+    }
+  }
+}
+
+void RecoveryFixture::expect_whole_cluster() {
+  run_for(15s);
+  const CheckReport report = run_fsck();
+  EXPECT_EQ(report.unavailable_stripe_count, 0);
+  ASSERT_TRUE(cluster.wait_until_healthy(20min)) << get_status().ShortDebugString();
+  EXPECT_TRUE(run_fsck().is_clean());
+  run_for(40s);
+  expect_one_generation_of_each_group();
+  EXPECT_EQ(get_status().deletion_suspension(), "");
+  ASSERT_THAT(list_differences(read_tree(), expected), testing::IsEmpty()) << output;
+}
+
+void RecoveryFixture::expect_one_generation_of_each_group() {
+  std::map<RaftGroupId, std::set<uint64_t>> first_terms;
+  for (const ServerId id : list_running_servers()) {
+    for (const proto::ReplicaReport& replica : cluster.get_server(id).control->list_replicas()) {
+      if (replica.term() != 0) first_terms[replica.raft_group_id()].insert(get_first_term(replica.term()));
+    }
+  }
+  for (const auto& [raft_group, terms] : first_terms) EXPECT_EQ(terms.size(), 1) << describe_raft_group(raft_group);
 }
 
 std::vector<std::string> list_differences(const Tree& left, const Tree& right) {

@@ -50,6 +50,8 @@ class RecoveryFixture {
   recovery::RecoveryOptions make_options(bool uses_backup);
   recovery::RecoveryOptions make_options(bool uses_backup, const std::vector<ServerId>& listed_servers);
   CheckReport run_fsck();
+  // Requires full redundancy, a clean fsck, one generation of each Raft group, and the tree `expected`.
+  void expect_whole_cluster();
 
   std::vector<ServerId> list_voters(RaftGroupId raft_group);
   // Restarts the servers together, without their stores whose names begin with `prefix`.
@@ -58,6 +60,7 @@ class RecoveryFixture {
   std::vector<ServerId> list_running_servers();
   void crash_servers(const std::vector<ServerId>& servers);
   void start_servers(const std::vector<ServerId>& servers);
+  void set_partition(const std::vector<ServerId>& left, const std::vector<ServerId>& right);
   proto::GetClusterStatus::Response get_status() { return *cluster.get_status(); }
   void run_for(Duration duration) { cluster.get_simulator().run_for(duration); }
 
@@ -69,6 +72,7 @@ class RecoveryFixture {
   const std::filesystem::path backup_path = directory.get_path() / "backup";
 
  private:
+  void expect_one_generation_of_each_group();
   std::pair<InodeId, std::string> resolve_parent(const std::string& path);
 
   uint64_t data_seed_ = 0;

@@ -148,8 +148,9 @@ uint64_t SimulatedCluster::get_drive_size(ServerId id) const {
   return position == options_.drive_sizes_by_server.end() ? options_.drive_size : position->second;
 }
 
-ServerId SimulatedCluster::add_server() {
+ServerId SimulatedCluster::add_server(std::optional<uint32_t> rack) {
   create_server();
+  if (rack) servers_.back()->record.set_rack(*rack);
   start_server(servers_.size() - 1);
   return servers_.size() - 1;
 }

@@ -108,7 +108,7 @@ class SimulatedCluster {
     return simulator_.run_task(*client.process, std::move(function));
   }
 
-  ServerId add_server();
+  ServerId add_server(std::optional<uint32_t> rack = std::nullopt);
   // Ends the process, if it runs, and drops a random part of its unsynced writes.
   void crash_server(ServerId id);
   // Crashes the server and empties its drives and its key-value engine.

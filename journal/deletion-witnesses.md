@@ -1,0 +1,41 @@
+# Confirming deletions with a quorum that recoveries fence
+
+## Problem
+
+A recovery creates a second generation of a Raft group, and the first can return behind a partition. Servers refused an old generation only once they had heard of
+the new one. From behind the partition, a 3+2 stripe with three pieces there had no spare piece, so the old shard rewrote it and deleted the source. One seed in 200
+of the recovery simulation lost a stripe that way, and a direct test lost 15 of 60 files that no client had touched ([the bug](bugs/stripe-lost-after-second-recovery.md)).
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Forbid only that rewrite | Not built. Ordinary compaction, a client's `unlink` and a superseded manager's slot moves use the same paths. |
+| A permission in each heartbeat reply, valid for two down timeouts, while the manager hears most servers | A prototype passed the direct test and 182 of 182 seeds. Rejected: a pause outlasts any lifetime, two large racks can have most servers, and a recovery had no rule that made the two sides intersect. |
+| The same, counting every silent server that a group lists | Failed two `CombinedFaultTest` cases with nine consecutive losses. |
+| A quorum of all but two failure domains | Not built. A recovery would need only three, but three simultaneous losses among 240 servers would stop all deletions. |
+| Each server or shard polls the witnesses | Not built. It takes a connection between every pair of servers. |
+| **The manager's leader polls a replicated, changing list of witnesses** | Chosen. [docs/recovery.md](../docs/recovery.md#deletions) has the rules. |
+
+## Why it is safe
+
+A deletion needs a quorum's answers to polls that began after its decision. A recovery has fenced one of those witnesses. If that happened before the answer, the answer
+refuses. Otherwise the decision precedes the fence, and so the state that the recovery reads. A decision that the source lacks is then among the changes that the recovery reports as lost.
+
+The list changes as a Raft membership does, through both lists together. A later list than the recovery's exists only if a quorum of the recovery's list has stored a change,
+and one of those servers would have shown it. A deposed leader of the manager is refused by the same intersection, so a poll needs no Raft round.
+
+## Details that were first wrong
+
+- **Exactly half.** A recovery needs only to leave the others no quorum, so 7 of 14 servers suffice. The first design then made those seven the new list. But the other seven can be
+  recovered too, and both halves would delete. A recovered manager therefore inherits the list, unless the operator passes `--force`.
+- **A wiped witness** gave the superseded half its eighth vote. Counting only witnesses with a store would suspend deletions for ever once most stores are lost. So an empty one is
+  admitted after a quorum of the others, or all witnesses, have answered.
+- **Shrinking to three of five** would let two further faults stop deletions that Raft survives, just after the first two servers had returned. The list keeps five domains.
+- **A fence cannot expire.** A killed recovery may have started a replica. The next command lifts the fence once it has asked every server that was to get one.
+
+## Cost
+
+- A deletion waits for two more calls and for the spacing of the polls, which is 1 ms for each server. It also needs a leader of the manager, without which nothing is written anyway.
+- A recovery after the loss of most failure domains, such as three of five servers, needs `--force`.
+- Each change of the list writes every server's store twice.

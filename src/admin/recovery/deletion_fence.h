@@ -1,0 +1,29 @@
+#pragma once
+
+#include "admin/recovery/cluster_survey.h"
+#include "cluster/cluster_client.h"
+
+// Keeps the generations that a recovery supersedes from deleting pieces. See docs/recovery.md.
+namespace dcfs::recovery {
+
+// Returns the latest witness set of the lineage of `map` that it or a server has. Returns nothing if the cluster's
+// feature level has no witnesses.
+std::optional<proto::WitnessSet> find_latest_witness_set(const ClusterSurvey& survey, const ClusterMap& map);
+// Returns an error, which names --force, if the witnesses other than `fenced_servers` are a quorum.
+Status check_fence_coverage(const proto::WitnessSet& set, const std::set<ServerId>& fenced_servers);
+// Returns the union of the servers' fences that `map` has neither published nor lifted. Its first term is 0 if there is
+// none.
+proto::DeletionFence find_pending_fence(const ClusterSurvey& survey, const ClusterMap& map);
+
+struct FenceOutcome {
+  std::set<ServerId> fenced_servers;
+  proto::WitnessSet witness_set;  // The latest of the request and of those servers.
+};
+
+// Sends `request` to every server of the survey.
+Task<Result<FenceOutcome>> fence_servers(RpcEndpoint& endpoint, const ClusterSurvey& survey,
+                                         proto::FenceDeletions::Request request);
+// Returns an error, which names --force, if a silent server may have started a replica for `fence`.
+Status check_fence_is_abandoned(const ClusterSurvey& survey, const proto::DeletionFence& fence);
+
+}  // namespace dcfs::recovery

@@ -1,0 +1,79 @@
+#include "cluster/witness_set.h"
+
+#include <algorithm>
+
+namespace dcfs {
+namespace {
+
+using Witness = proto::WitnessSet::Witness;
+
+bool has_most_domains(const Witnesses& witnesses, const std::set<ServerId>& servers) {
+  std::map<uint64_t, int> margins;  // By failure domain: the witnesses in `servers` minus the others.
+  for (const Witness& witness : witnesses)
+    margins[witness.failure_domain()] += servers.contains(witness.server_id()) ? 1 : -1;
+  return 2 * std::ranges::count_if(margins, [](const auto& entry) { return entry.second > 0; }) > std::ssize(margins);
+}
+
+}  // namespace
+
+const proto::WitnessSet& get_witness_set(const ClusterMap& map) {
+  const proto::RaftGroupRecord* manager = map.get_raft_groups().find(kManagerRaftGroup);
+  return manager == nullptr ? proto::WitnessSet::default_instance() : manager->witness_set();
+}
+
+std::set<ServerId> list_witness_ids(const proto::WitnessSet& set) {
+  std::set<ServerId> ids;
+  for (const Witness& witness : set.witnesses()) ids.insert(witness.server_id());
+  for (const Witness& witness : set.next_witnesses()) ids.insert(witness.server_id());
+  return ids;
+}
+
+std::set<ServerId> list_other_witness_ids(const proto::WitnessSet& set, const std::set<ServerId>& servers) {
+  std::set<ServerId> ids = list_witness_ids(set);
+  std::erase_if(ids, [&](ServerId id) { return servers.contains(id); });
+  return ids;
+}
+
+bool is_quorum(const proto::WitnessSet& set, const std::set<ServerId>& servers) {
+  return has_most_domains(set.witnesses(), servers) &&
+         (set.next_witnesses().empty() || has_most_domains(set.next_witnesses(), servers));
+}
+
+bool intersects_every_quorum(const proto::WitnessSet& set, const std::set<ServerId>& servers) {
+  const std::set<ServerId> others = list_other_witness_ids(set, servers);
+  return !has_most_domains(set.witnesses(), others) && !has_most_domains(set.next_witnesses(), others);
+}
+
+Witnesses select_witnesses(const ClusterMap& map, const Witnesses& current,
+                           const std::set<ServerId>& ineligible_servers) {
+  std::map<ServerId, uint64_t> domains_by_server;
+  std::set<uint64_t> domains;
+  for (const auto& [id, server] : map.get_servers().get_records()) {
+    if (server.state() == proto::OUT || ineligible_servers.contains(id)) continue;
+    domains.insert(domains_by_server[id] = get_failure_domain(server));
+  }
+  if (domains.size() < get_raft_replica_count(map.get_settings())) {
+    for (const Witness& witness : current) {
+      const proto::ServerRecord* server = map.get_servers().find(witness.server_id());
+      if (server != nullptr && server->mode() != proto::REMOVED && !domains.contains(witness.failure_domain()))
+        domains_by_server[witness.server_id()] = witness.failure_domain();
+    }
+  }
+  Witnesses witnesses;
+  for (const auto& [id, domain] : domains_by_server) {
+    Witness& witness = *witnesses.Add();
+    witness.set_server_id(id);
+    witness.set_failure_domain(domain);
+  }
+  return witnesses;
+}
+
+void erase_witness(proto::WitnessSet& set, ServerId server) {
+  for (Witnesses* witnesses : {set.mutable_witnesses(), set.mutable_next_witnesses()}) {
+    const auto position = std::find_if(witnesses->begin(), witnesses->end(),
+                                       [&](const Witness& witness) { return witness.server_id() == server; });
+    if (position != witnesses->end()) witnesses->erase(position);
+  }
+}
+
+}  // namespace dcfs

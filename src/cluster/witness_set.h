@@ -1,0 +1,31 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/cluster_map.h"
+
+// The one definition of a quorum that deletions and recoveries share. See docs/recovery.md.
+namespace dcfs {
+
+using Witnesses = google::protobuf::RepeatedPtrField<proto::WitnessSet::Witness>;
+
+// Its version is 0 until the manager has published one.
+const proto::WitnessSet& get_witness_set(const ClusterMap& map);
+// Returns the servers of both lists.
+std::set<ServerId> list_witness_ids(const proto::WitnessSet& set);
+// Returns the witnesses that are not in `servers`.
+std::set<ServerId> list_other_witness_ids(const proto::WitnessSet& set, const std::set<ServerId>& servers);
+// True if, for each list of `set`, `servers` has most witnesses of most failure domains. Any two quorums intersect.
+bool is_quorum(const proto::WitnessSet& set, const std::set<ServerId>& servers);
+// True if every quorum of either list of `set` has one of `servers`.
+bool intersects_every_quorum(const proto::WitnessSet& set, const std::set<ServerId>& servers);
+
+// Returns the servers of `map` that are neither out nor in `ineligible_servers`, in the order of their ids. If they
+// have fewer failure domains than a Raft group has replicas, those of `current` in the other domains stay, unless they
+// were removed.
+Witnesses select_witnesses(const ClusterMap& map, const Witnesses& current = {},
+                           const std::set<ServerId>& ineligible_servers = {});
+// Removes `server` from both lists without a quorum. That is safe only if it never runs again.
+void erase_witness(proto::WitnessSet& set, ServerId server);
+
+}  // namespace dcfs
