@@ -105,3 +105,5 @@ pause, the paused mount answered `open` with `ENOTCONN`. That run did not print 
 logged no segmentation fault or out-of-memory kill. That leaves an abort (an exception from `at()`, or the value of a failed `Result`),
 or a signal from outside. It did not recur in 888 repetitions of the test, up to 56 at a time, or in 1,255 repetitions of its steps on
 long-lived mounts. It is not fixed.
+
+On `0eee89d` the test passed 1,581 of 1,581 further repetitions, three at a time, at the lowest priority on a loaded machine. The cause remains unknown.

@@ -121,3 +121,11 @@ Only the two above failed. Just before that fix, 2 of 121 seeds from 5,000,001 h
 The sweep of `66db480` had 230 seeds from 4,000,001, on a shared machine, and those six failures. P3's bound counts only once in it, which the earlier sweeps did not require near outages.
 
 The sweep of `4c5bbe1` was stopped after 19,869 of 20,064 seeds, and had only those four failures.
+
+A sweep for the corrupt piece of seed 1045353 ran on `0eee89d`, with `--faults "corrupt blocks"`. Of 577 seeds from 8,000,001, 575 passed, and none
+failed its final check of the pieces. That does not explain the seed, and cannot exclude a cause as rare as the original 1 in 19,869. Two failed on latency, and were not traced:
+
+| Seed | Failure | Faults at that time |
+| --- | --- | --- |
+| 8000073 | Three calls of 5.7 to 5.9 s | Two clients crashed 2.1 s apart, and a server then entered maintenance. The limit now [allows that](bugs/second-client-crash-extends-wait.md). |
+| 8000315 | 15 violations. The three that were printed are calls that ended 11.3 to 11.4 s after a power cut | A server had a very slow processor, as in seed 6000029 |
