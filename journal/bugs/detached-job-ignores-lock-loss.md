@@ -6,20 +6,15 @@
 
 **Cause.** The mount required the descriptor's mount id in the caller's `mountinfo`, and the descriptor's opener among the caller's ancestors.
 
-**Fix.** The mount's own `mountinfo` counts too. A process that has the file open is a holder unless other handles of the file, opened by it
-or by an ancestor, explain its descriptors. `/proc` does not tell which handle a descriptor has, so the mount counts the distinct ones with `kcmp`. The first
-fix did not count, and missed a job that had opened its lock file again.
+**Two fixes that failed.** `/proc` does not tell which handle a descriptor has. The first fix counted a process's distinct descriptors with `kcmp`, and let the opens of its
+ancestors explain them. The second also compared descriptors across processes. Each had a counterexample. The last one was silent: a job went on writing if the lock's opener had
+closed the lock's descriptor and kept an inherited one. Asking through a `pidfd_getfd` copy would be exact, but its close runs `fuse_flush`, which takes the inode lock that the waiting caller can hold.
 
-**Two errors of that count.** An ancestor's separate open passed for the origin of the job's descriptor, and a daemon's own inherited descriptor passed for the lock's. The mount
-now compares the descriptors across processes. What an ancestor has kept for itself explains nothing in the caller. A caller is no holder if the lock's opener still
-has as many open files as it has opened, and shares none with it. Tests: `test_a_job_with_a_lost_lock_changes_nothing_although_its_ancestor_has_the_file_open` and
-`test_a_detached_job_with_another_descriptor_of_a_file_with_a_lost_lock_is_no_holder`.
+**Fix.** The mount no longer asks where a descriptor came from. Every process that has the file open on the mount is a holder, and so is one whose descriptors cannot be read.
+The device comes from `statx` of `/proc/TID/fd/N`, so mount namespaces do not matter. One exception is exact: a handle that the process opened after the loss, and of which it has
+closed no descriptor, accounts for one of its descriptors. So a process recovers by reopening the file, even while the lock's owner has not closed it.
 
-**Cost.** While a lost lock is open, a change by a process that has that file open reads the descriptor tables of its openers too. By reading, a detached job is now missed if the
-lock's opener has closed the lock's descriptor but keeps an inherited one of the same file, which the job has not inherited.
+**Cost.** Processes that only had the file open, such as the other users of an SQLite database on that mount, get `EIO` too. A process that duplicates or inherits a new descriptor
+still fails until the lost lock's descriptor is closed.
 
-**Open.** If both openers have exited, either descriptor passes for the lock's, so both processes get `EIO`:
-`test_a_detached_job_is_no_holder_of_the_lost_lock_of_another_detached_job`. `fdinfo` (fs/proc/fd.c) shows nothing that the mount chooses, and `fuse_file_flock` keeps no lock in
-the kernel. Asking through a `pidfd_getfd` copy would be exact, but was not built: its close runs `fuse_flush`, which takes the inode lock that the waiting caller can hold.
-
-**Test.** `test_a_detached_job_that_has_inherited_a_lost_lock_changes_nothing`.
+**Tests.** `test_lock_loss.py`, in particular `test_a_detached_job_with_a_lost_lock_changes_nothing_although_the_opener_keeps_another_descriptor`, and `LockAttributionTest`.

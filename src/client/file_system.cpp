@@ -383,20 +383,19 @@ Task<Status> FileSystem::set_extended_attribute(proto::SetExtendedAttribute::Req
   co_return co_await components_->files.set_extended_attribute(request, components_->make_guard(std::move(caller)));
 }
 
-Task<Result<std::optional<proto::FileLock>>> FileSystem::set_lock(proto::SetLock::Request request,
-                                                                  uint32_t opener_process_id) {
-  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await components_->locks.set_lock(request, opener_process_id));
+Task<Result<std::optional<proto::FileLock>>> FileSystem::set_lock(proto::SetLock::Request request) {
+  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await components_->locks.set_lock(request));
   co_await components_->prepare_pages_for_lock(request.inode_id());
   co_return response.has_conflict() ? std::optional(response.conflict()) : std::nullopt;
 }
 
-Task<Status> FileSystem::wait_for_process_lock(proto::SetLock::Request request, uint32_t opener_process_id,
-                                               std::function<bool()> is_interrupted) {
-  DCFS_CO_RETURN_IF_ERROR(
-      co_await components_->locks.wait_for_process_lock(request, opener_process_id, std::move(is_interrupted)));
+Task<Status> FileSystem::wait_for_process_lock(proto::SetLock::Request request, std::function<bool()> is_interrupted) {
+  DCFS_CO_RETURN_IF_ERROR(co_await components_->locks.wait_for_process_lock(request, std::move(is_interrupted)));
   co_await components_->prepare_pages_for_lock(request.inode_id());
   co_return Status();
 }
+
+bool FileSystem::has_lost_lock(InodeId inode) const { return components_->locks.has_lost_lock(inode); }
 
 Task<Status> FileSystem::release_locks(InodeId inode, uint64_t owner, bool is_flock) {
   return components_->locks.release_locks(inode, owner, is_flock);

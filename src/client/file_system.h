@@ -147,16 +147,16 @@ class FileSystem {
   // `request.header` is ignored.
   Task<Status> set_extended_attribute(proto::SetExtendedAttribute::Request request, Caller caller = {});
   // Returns the conflicting lock, or nothing on success. `request.header` is ignored. Fails, also for an unlock,
-  // if the owner has lost a lock on the inode. See LockHolder for `opener_process_id`.
-  Task<Result<std::optional<proto::FileLock>>> set_lock(proto::SetLock::Request request,
-                                                        uint32_t opener_process_id = 0);
+  // if the owner has lost a lock on the inode.
+  Task<Result<std::optional<proto::FileLock>>> set_lock(proto::SetLock::Request request);
   // Repeats set_lock() for a record lock of a process, until it succeeds, `is_interrupted()`, or it closes a cycle of
   // such calls, which gives kDeadlock.
-  Task<Status> wait_for_process_lock(proto::SetLock::Request request, uint32_t opener_process_id,
-                                     std::function<bool()> is_interrupted);
+  Task<Status> wait_for_process_lock(proto::SetLock::Request request, std::function<bool()> is_interrupted);
   // For a close: releases the locks of `owner` on `inode`, and forgets their loss. Makes no call if it has none. After
   // an error it continues in the background.
   Task<Status> release_locks(InodeId inode, uint64_t owner, bool is_flock);
+  // True if a lock on `inode` was lost and has not been released since.
+  bool has_lost_lock(InodeId inode) const;
 
   Task<Result<proto::GetCapacity::Response>> get_capacity();
   // Returns all committed extents of a file, in ascending order.

@@ -20,7 +20,9 @@ using FileHandle = uint64_t;
 struct LockHolder {
   InodeId inode = 0;
   uint32_t process_id = 0;
-  uint32_t opener_process_id = 0;  // It opened the descriptor, which its descendants may have inherited.
+  bool is_lost = false;
+
+  auto operator<=>(const LockHolder&) const = default;
 };
 
 // Who asks for a change. The change fails if the caller has lost a lock and has not released it since.

@@ -14,7 +14,7 @@ Status make_lock_loss_error(InodeId inode) {
 }  // namespace
 
 // The request outlives a cancelled call, so that a release can wait for its outcome.
-Task<LockTable::LockResult> LockTable::set_lock(proto::SetLock::Request request, uint32_t opener_process_id) {
+Task<LockTable::LockResult> LockTable::set_lock(proto::SetLock::Request request) {
   ShardSession& session = sessions_.get_session(request.inode_id());
   const TimePoint start_time = get_time();
   const OwnerKey key{request.inode_id(), request.lock().owner(), request.lock().is_flock()};
@@ -26,7 +26,7 @@ Task<LockTable::LockResult> LockTable::set_lock(proto::SetLock::Request request,
   OwnerLocks& locks = owners_[key];
   locks.session_pin = session.pin_session();
   ++locks.running_request_count;
-  const LockHolder holder{request.inode_id(), request.lock().process_id(), opener_process_id};
+  const LockHolder holder{request.inode_id(), request.lock().process_id()};
   const std::shared_ptr<void> waiter = std::make_shared<bool>();
   const Future<LockResult> result;
   tasks_.spawn([this, key, result, task = send_request(std::move(request), holder, waiter)]() mutable -> Task<> {
@@ -76,11 +76,10 @@ Task<LockTable::LockResult> LockTable::send_request(proto::SetLock::Request requ
   co_return response;
 }
 
-Task<Status> LockTable::wait_for_process_lock(proto::SetLock::Request request, uint32_t opener_process_id,
-                                              std::function<bool()> is_interrupted) {
+Task<Status> LockTable::wait_for_process_lock(proto::SetLock::Request request, std::function<bool()> is_interrupted) {
   LockWaits::Wait wait(waits_, request.lock().owner());
   while (!is_interrupted()) {
-    DCFS_CO_ASSIGN_OR_RETURN(const proto::SetLock::Response response, co_await set_lock(request, opener_process_id));
+    DCFS_CO_ASSIGN_OR_RETURN(const proto::SetLock::Response response, co_await set_lock(request));
     if (!response.has_conflict()) co_return Status();
     if (wait.record_conflict(response.holder_chain())) {
       co_return make_error(ErrorCode::kDeadlock, "process {} holds the lock on inode {}, and waits for the caller",
@@ -198,7 +197,7 @@ bool LockTable::drop_inode(InodeId inode) {
     OwnerLocks& locks = owner->second;
     if (!std::exchange(locks.ranges, {}).is_empty()) {
       had_locks = true;
-      lost_locks_[owner->first] = locks.holder;
+      lost_locks_[owner->first] = {.inode = inode, .process_id = locks.holder.process_id, .is_lost = true};
     }
     // The shard may have set a lock after the revocation, which release_locks() must still remove.
     locks.may_have_other_locks = true;
@@ -213,6 +212,10 @@ std::vector<InodeId> LockTable::drop_shard(ShardId shard) {
     if (get_owner_shard(inode) == shard && !locks.ranges.is_empty() && drop_inode(inode)) inodes.push_back(inode);
   }
   return inodes;
+}
+
+bool LockTable::has_lost_lock(InodeId inode) const {
+  return lost_locks_.lower_bound({inode, 0, false}) != lost_locks_.lower_bound({inode + 1, 0, false});
 }
 
 void LockTable::forget_lost_locks(InodeId inode) {

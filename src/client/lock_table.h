@@ -18,10 +18,9 @@ class LockTable {
   explicit LockTable(SessionTable& sessions) : sessions_(sessions) {}
 
   // Fails for an owner that has lost a lock on the inode.
-  Task<Result<proto::SetLock::Response>> set_lock(proto::SetLock::Request request, uint32_t opener_process_id);
+  Task<Result<proto::SetLock::Response>> set_lock(proto::SetLock::Request request);
   // FileSystem::wait_for_process_lock().
-  Task<Status> wait_for_process_lock(proto::SetLock::Request request, uint32_t opener_process_id,
-                                     std::function<bool()> is_interrupted);
+  Task<Status> wait_for_process_lock(proto::SetLock::Request request, std::function<bool()> is_interrupted);
   // True if a lock on `shard` is held or requested.
   bool has_owners(ShardId shard) const;
   // Returns those whose owner holds a record lock on `shard`.
@@ -36,6 +35,7 @@ class LockTable {
   bool drop_inode(InodeId inode);
   // Records the loss of the locks of a fenced session, and returns the inodes that had any.
   std::vector<InodeId> drop_shard(ShardId shard);
+  bool has_lost_lock(InodeId inode) const;
   // For a file that has no handle any more.
   void forget_lost_locks(InodeId inode);
 

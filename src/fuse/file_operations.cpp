@@ -116,7 +116,7 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
   });
   co_await state_.sizes.update(inode);
   const pid_t thread_id = request.get_caller().pid;
-  const uint32_t process_id = get_process_ids(thread_id).process_id;  // The thread can exit after the reply.
+  const uint32_t process_id = get_process_id(thread_id);  // The thread can exit after the reply.
   if (attributes != nullptr) {
     co_await state_.sizes.wait_for_notifications(inode);
     state_.add_reference(inode, *attributes, thread_id);
@@ -126,6 +126,7 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
     open_files_[handle].inode = inode;
     open_files_[handle].flags = flags;
     locks_.record_open(inode, handle, process_id);
+    if (file_system_.has_lost_lock(inode)) state_.lock_attribution->record_open_after_loss(inode, handle, process_id);
     if (flags.is_writable) {
       state_.truncation_guard.add_writable_handle(inode);
       open_files_[handle].writer_registration = state_.sizes.register_writer(inode, flags.is_append);
@@ -391,6 +392,7 @@ Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_in
   // KernelNotifier can also have duplicated a descriptor.
   if (file.fh == kNotifierHandle || is_own_thread(request.get_caller().pid)) co_return {};
   state_.cut_calls.end_call(inode, request.get_caller().pid);
+  state_.lock_attribution->record_close(inode, file.fh, request.get_caller().pid);
   // The locks must be released even if the request is cancelled.
   const Future<Status> result;
   open_files_.at(file.fh).flushes.spawn(
@@ -399,7 +401,7 @@ Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_in
   // Nobody sees the result of a close in an exit, nor of one by a child before or in its execve(2).
   const pid_t thread_id = request.get_caller().pid;
   if (!status.is_ok() && get_thread_status(thread_id).state != ThreadStatus::State::kExited &&
-      get_process_ids(thread_id).process_id == state_.openers->at({inode, file.fh})) {
+      get_process_id(thread_id) == state_.openers->at({inode, file.fh})) {
     file_system_.record_seen_loss(file.fh);
   }
   co_return status;
@@ -422,6 +424,7 @@ Task<Status> FileOperations::release(Request& request, InodeId inode, fuse_file_
   if (file.fh == kNotifierHandle) co_return {};
   co_await open_files_.at(file.fh).flushes.join();
   mapped_handles_.erase(file.fh);
+  state_.lock_attribution->record_release(inode, file.fh);
   if (open_files_.at(file.fh).flags.is_writable) state_.truncation_guard.remove_writable_handle(inode);
   const std::optional<FileHandle> second_handle = open_files_.extract(file.fh).mapped().second_handle;
   Status status = co_await locks_.release_open_file_locks(inode, file);

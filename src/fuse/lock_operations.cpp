@@ -50,34 +50,31 @@ Task<Status> LockOperations::set_record_lock(Request& request, InodeId inode, fu
                                              int should_wait) {
   while (releasing_owners_.contains({inode, file.lock_owner})) co_await owner_released_.wait();
   record_lock_owners_[{inode, file.fh}].insert(file.lock_owner);
-  co_return co_await acquire_lock(request, file.fh, make_lock_request(inode, file.lock_owner, lock), should_wait != 0);
+  co_return co_await acquire_lock(request, make_lock_request(inode, file.lock_owner, lock), should_wait != 0);
 }
 
 Task<Status> LockOperations::set_file_lock(Request& request, InodeId inode, fuse_file_info file, int operation) {
   struct flock whole_file{};
   whole_file.l_type = operation & LOCK_UN ? F_UNLCK : operation & LOCK_SH ? F_RDLCK : F_WRLCK;
-  whole_file.l_pid = static_cast<pid_t>(get_process_ids(request.get_caller().pid).process_id);
+  whole_file.l_pid = static_cast<pid_t>(get_process_id(request.get_caller().pid));
   proto::SetLock::Request change = make_lock_request(inode, /*owner=*/file.fh, whole_file);
   change.mutable_lock()->set_is_flock(true);
-  const Status status = co_await acquire_lock(request, file.fh, change, /*should_wait=*/false);
+  const Status status = co_await acquire_lock(request, change, /*should_wait=*/false);
   if (status.get_code() != ErrorCode::kWouldBlock || (operation & LOCK_NB)) co_return status;
   // As in flock(2), a conversion gives up the old lock while it waits. Otherwise two conversions would deadlock.
   DCFS_CO_RETURN_IF_ERROR(co_await file_system_.release_locks(inode, /*owner=*/file.fh, /*is_flock=*/true));
-  co_return co_await acquire_lock(request, file.fh, std::move(change), /*should_wait=*/true);
+  co_return co_await acquire_lock(request, std::move(change), /*should_wait=*/true);
 }
 
-Task<Status> LockOperations::acquire_lock(Request& request, FileHandle handle, proto::SetLock::Request change,
-                                          bool should_wait) {
+Task<Status> LockOperations::acquire_lock(Request& request, proto::SetLock::Request change, bool should_wait) {
   change.set_wait_ms(should_wait ? kWaitSliceMilliseconds : 0);
-  const uint32_t opener_id = opener_process_ids_->at({change.inode_id(), handle});
   while (true) {
-    DCFS_CO_ASSIGN_OR_RETURN(const auto conflict, co_await file_system_.set_lock(change, opener_id));
+    DCFS_CO_ASSIGN_OR_RETURN(const auto conflict, co_await file_system_.set_lock(change));
     if (!conflict) co_return {};
     if (!should_wait) co_return make_error(ErrorCode::kWouldBlock, "process {} holds the lock", conflict->process_id());
     // As in Linux, only the locks of processes take part in the detection of deadlocks.
     if (!change.lock().is_flock() && !is_in_description_lock_call(request.get_caller().pid)) {
-      co_return co_await file_system_.wait_for_process_lock(change, opener_id,
-                                                            [&] { return request.is_interrupted(); });
+      co_return co_await file_system_.wait_for_process_lock(change, [&] { return request.is_interrupted(); });
     }
     if (request.is_interrupted()) co_return make_error(ErrorCode::kInterrupted, "a signal ended the wait for a lock");
   }

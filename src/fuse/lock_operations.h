@@ -41,7 +41,7 @@ class LockOperations {
   Task<Status> release_open_file_locks(InodeId inode, const fuse_file_info& file);
 
  private:
-  Task<Status> acquire_lock(Request& request, FileHandle handle, proto::SetLock::Request change, bool should_wait);
+  Task<Status> acquire_lock(Request& request, proto::SetLock::Request change, bool should_wait);
   bool is_owner_in_use(InodeId inode, uint64_t owner) const;
 
   FileSystem& file_system_;

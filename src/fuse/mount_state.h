@@ -13,7 +13,9 @@ namespace dcfs::fuse {
 struct MountState {
   MountState(FileSystem& file_system, Channel& channel, std::unique_ptr<NotifierThreads> threads,
              std::unique_ptr<SupervisorMemory> memory, std::shared_ptr<const OpenerProcessIds> opener_ids)
-      : device(channel.get_mount_point().get_device()),
+      : lock_attribution(std::make_shared<LockAttribution>(
+            channel.get_mount_point().get_device(),
+            [&file_system](FileHandle handle) { return file_system.check_readable(handle).is_ok(); })),
         openers(std::move(opener_ids)),
         notifier(std::move(threads), channel.get_mount_point(), openers),
         sizes(file_system, notifier),
@@ -37,7 +39,7 @@ struct MountState {
     return sizes.remove_references(node, count);
   }
 
-  const dev_t device;
+  const std::shared_ptr<LockAttribution> lock_attribution;
   std::shared_ptr<const OpenerProcessIds> openers;
   DirectoryNodes nodes;
   RenameDetector renames;

@@ -1,7 +1,6 @@
 #include "fuse/thread_inspection.h"
 
 #include <fcntl.h>
-#include <linux/kcmp.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -12,11 +11,7 @@
 #include <climits>
 #include <csignal>
 #include <cstdlib>
-#include <filesystem>
-#include <fstream>
-#include <functional>
 #include <iterator>
-#include <set>
 #include <sstream>
 
 #include "common/inode_number.h"
@@ -152,51 +147,28 @@ std::optional<uint32_t> get_file_system_user_id(uint64_t thread_id) {
   return id;
 }
 
-ProcessIds get_process_ids(uint64_t thread_id) {
+uint32_t get_process_id(uint64_t thread_id) {
   const std::string status = read_thread_file(thread_id, "status");
   const char* process_id = find_field(status, "\nTgid:");
-  const char* parent_id = find_field(status, "\nPPid:");
-  if (process_id == nullptr || parent_id == nullptr) return {};
-  return {static_cast<uint32_t>(parse_decimal(process_id)), static_cast<uint32_t>(parse_decimal(parent_id))};
+  return process_id == nullptr ? 0 : parse_decimal(process_id);
 }
 
-bool ThreadDescriptor::shares_description(const ThreadDescriptor& other) const {
-  return ::syscall(SYS_kcmp, thread_id, other.thread_id, KCMP_FILE, number, other.number) <= 0;
-}
-
-std::map<InodeId, std::vector<ThreadDescriptor>> list_open_fuse_files(uint64_t thread_id, dev_t device) {
-  const std::string device_number = fmt::format("{}:{}", major(device), minor(device));
-  std::set<uint64_t> mount_ids;
-  // A descriptor keeps the mount id of its open, which the thread no longer lists after unshare(2) or chroot(2).
-  for (const uint64_t id : {thread_id, static_cast<uint64_t>(::getpid())}) {
-    std::ifstream mounts(fmt::format("/proc/{}/mountinfo", id));
-    for (std::string line; std::getline(mounts, line);) {
-      uint64_t mount_id = 0;
-      uint64_t parent_mount_id = 0;
-      std::string number;
-      std::istringstream(line) >> mount_id >> parent_mount_id >> number;
-      if (number == device_number) mount_ids.insert(mount_id);
-    }
+std::optional<size_t> count_descriptors(uint64_t thread_id, dev_t device, InodeId inode) {
+  CallerInspector& inspector = CallerInspector::get_current();
+  const auto names = inspector.list_directory(thread_id, "fd");
+  if (!names.is_ok()) return std::nullopt;
+  size_t count = 0;
+  for (const std::string& name : *names) {
+    const auto file = inspector.get_target_attributes(thread_id, "fd/" + name);
+    const ProcessDescriptor descriptor{static_cast<uint32_t>(thread_id), static_cast<int>(parse_decimal(name.c_str()))};
+    // The FUSE mount of another user denies the attributes too, but not the information about the descriptor.
+    if (file.get_code() == ErrorCode::kPermissionDenied && read_descriptor_info(descriptor).empty())
+      return std::nullopt;
+    if (file.is_ok() && makedev(file->stx_dev_major, file->stx_dev_minor) == device &&
+        get_inode_id(descriptor) == inode)
+      ++count;
   }
-  std::map<InodeId, std::vector<ThreadDescriptor>> files;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fdinfo", thread_id), error), end; entry != end;
-       entry.increment(error)) {
-    const std::string text = read_thread_file(thread_id, "fdinfo/" + entry->path().filename().string());
-    const char* mount_id = find_field(text, "\nmnt_id:");
-    const char* inode = find_field(text, "\nino:");
-    if (mount_id == nullptr || inode == nullptr || !mount_ids.contains(parse_decimal(mount_id))) continue;
-    // Such a descriptor has no file handle and no lock.
-    if (const char* flags = find_field(text, "\nflags:");
-        flags != nullptr && (std::strtoul(flags, nullptr, 8) & O_PATH))
-      continue;
-    const ThreadDescriptor descriptor{thread_id, parse_decimal(entry->path().filename().c_str())};
-    std::vector<ThreadDescriptor>& others = files[to_inode_id(parse_decimal(inode))];
-    if (std::ranges::none_of(others, std::bind_front(&ThreadDescriptor::shares_description, descriptor))) {
-      others.push_back(descriptor);
-    }
-  }
-  return files;
+  return count;
 }
 
 std::optional<InodeId> get_inode_id(ProcessDescriptor descriptor) {

@@ -45,33 +45,20 @@ std::optional<uint32_t> get_root_user_id(uint64_t thread_id);
 // True if the thread's user namespace maps both ids, so that its capabilities apply to an inode of these owners.
 bool are_owners_mapped(uint64_t thread_id, uint32_t user_id, uint32_t group_id);
 
-// Both are 0 for a thread that has exited, or that is outside the mount's PID namespace.
-struct ProcessIds {
-  uint32_t process_id = 0;
-  uint32_t parent_id = 0;
-};
+// Returns 0 for a thread that has exited, or that is outside the mount's PID namespace.
+uint32_t get_process_id(uint64_t thread_id);
 
-ProcessIds get_process_ids(uint64_t thread_id);
-
-struct ThreadDescriptor {
-  // Also true if the mount may not compare them.
-  bool shares_description(const ThreadDescriptor& other) const;
-
-  uint64_t thread_id = 0;
-  uint64_t number = 0;
-};
-
-// Returns, by inode number, one descriptor for each open file description that the thread has on the file system
-// `device`. Needs the right to read its descriptor table.
-std::map<InodeId, std::vector<ThreadDescriptor>> list_open_fuse_files(uint64_t thread_id, dev_t device);
+// Returns how many descriptors without O_PATH the thread has of `inode` on the file system `device`, or nothing if the
+// mount cannot read its descriptor table.
+std::optional<size_t> count_descriptors(uint64_t thread_id, dev_t device, InodeId inode);
 
 struct ProcessDescriptor {
   uint32_t process_id = 0;
   int number = -1;
 };
 
-// These three need the same right. They take no lock of the process, and do not compare the device. A descriptor with
-// O_PATH has no number.
+// These three need the right to read that table. They take no lock of the process, and do not compare the device. A
+// descriptor with O_PATH has no number.
 std::optional<InodeId> get_inode_id(ProcessDescriptor descriptor);
 std::multimap<InodeId, int> list_descriptors(uint32_t process_id);
 // True for a lease from F_SETLEASE.

@@ -7,7 +7,6 @@ import mmap
 import os
 import random
 import struct
-import subprocess
 import threading
 import time
 
@@ -33,7 +32,6 @@ from test_cached_names import mount_twice
 from test_cached_sizes import get_cached_size
 from test_cut_calls import write_from_truncated_source
 from test_limits import check_memory_of_listings
-from test_lock_loss import take_lock_during_pause
 from test_mapping_races import get_lease_after_write_backs, repeat_in_child, requires_x86_64
 from test_mappings import repeat_for
 
@@ -235,24 +233,6 @@ def test_stat_finds_directories_that_keep_moving(mounts):
 
     with expect_known_failure(errno.ESTALE):
         run_in_children(call_repeatedly, zip(range(6)))
-
-
-@mark_known_issue("of two descriptors whose openers have exited, either passes for the lock's")
-def test_a_detached_job_is_no_holder_of_the_lost_lock_of_another_detached_job(cluster, mounts):
-    paused_mount, mount = mounts
-    command = ["bash", "-c", "exec 9>lock; $0; setsid --fork bash -c 'read; mkdir unrelated'"]
-    options = {"cwd": paused_mount, "stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with (
-        subprocess.Popen([*command, "true"], **options) as job,
-        subprocess.Popen([*command, "flock 9"], **options) as holder,
-    ):
-        job.wait()
-        holder.wait()
-        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
-            job.communicate(b"\n")
-        is_created = (mount / "unrelated").exists()
-    with expect_known_failure():
-        assert is_created
 
 
 @mark_known_issue("the repetition of a rename that cannot be inspected gets a second node")

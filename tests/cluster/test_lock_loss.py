@@ -102,8 +102,6 @@ def test_a_detached_job_that_has_inherited_a_lost_lock_changes_nothing(cluster, 
         if launcher == "setsid --fork":
             job.wait()
         with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
-            # A process with its own handle of the file has lost nothing.
-            subprocess.run(["bash", "-ec", "exec 9<lock 8<&9; mkdir unrelated"], cwd=paused_mount, check=True)
             assert job.communicate("\n")[0] == "1\n"
     assert (mount / "journal").exists()
 
@@ -120,7 +118,7 @@ os.mkdir(sys.argv[1])
 """
 
 
-def test_a_process_with_its_own_descriptor_of_a_file_with_a_lost_lock_is_no_holder(cluster, mounts):
+def test_a_process_that_opens_a_file_after_the_loss_of_its_lock_is_no_holder(cluster, mounts):
     paused_mount, mount = mounts
     (mount / "lock").touch()
     command = ["flock", "lock", "bash", "-c", "echo locked; read"]
@@ -311,16 +309,32 @@ def test_a_job_with_a_lost_lock_changes_nothing_although_its_ancestor_has_the_fi
     assert (mount / "journal").exists()
 
 
-def test_a_detached_job_with_another_descriptor_of_a_file_with_a_lost_lock_is_no_holder(cluster, mounts):
+def test_a_process_with_its_own_descriptor_of_a_file_with_a_lost_lock_changes_nothing_until_it_reopens(cluster, mounts):
     paused_mount, mount = mounts
-    (mount / "lock").touch()
-    command = ["bash", "-c", "exec 9<lock; setsid --fork bash -c 'read; mkdir unrelated'"]
-    with (
-        subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job,
-        open(paused_mount / "lock", "rb") as lock_file,
-    ):
-        job.wait()
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
-            job.communicate(b"\n")
-    assert (mount / "unrelated").exists()
+    command = ["flock", "lock", "bash", "-c", "echo locked; read"]
+    with subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job:
+        assert job.stdout.readline() == "locked\n"
+        with open(paused_mount / "lock", "rb"), take_lock_during_pause(cluster, paused_mount, mount / "lock"):
+            assert get_errno(os.mkdir, paused_mount / "directory") == errno.EIO
+        with open(paused_mount / "lock", "rb"):
+            os.mkdir(paused_mount / "directory")
+
+
+def test_a_detached_job_with_a_lost_lock_changes_nothing_although_the_opener_keeps_another_descriptor(cluster, mounts):
+    paused_mount, mount = mounts
+    (mount / "journal").touch()
+    job = "read; rm journal; echo $?"
+    opener = 'exec 9<lock; flock 9; setsid --fork bash -c "$0" 8<&-; exec 9<&-; echo locked; exec sleep 60'
+    # The opener inherits descriptor 8, and has it instead of the lock's.
+    script = 'exec 8>lock; setsid --fork bash -c "echo \\$\\$; $0" "$1"'
+    command = ["bash", "-c", script, opener, job]
+    with subprocess.Popen(command, cwd=paused_mount, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as shell:
+        opener_id = int(shell.stdout.readline())
+        try:
+            assert shell.stdout.readline() == "locked\n"
+            with take_lock_during_pause(cluster, paused_mount, mount / "lock"):
+                shell.stdin.close()
+                assert shell.stdout.readline() == "1\n"
+        finally:
+            os.kill(opener_id, signal.SIGKILL)
+    assert (mount / "journal").exists()
