@@ -18,8 +18,7 @@
 - **Rejected.** An error for every uninspected write at an earlier size. It would fail plain io_uring writes to a file that several mounts extend.
 - **Cost.** Each asynchronous write at a possible end of the file reads the process's memory map and its entries. On a loaded machine, fio's
   extending io_uring writes fell from 7,500 to 1,000 a second at 4 KiB, and from about 570 to 250 at 1 MiB. Writes below the size pay nothing.
-- **Still open.** A mount that may not trace the caller sees no flag, and neither does any mount if the entry of a descriptor's first append is gone:
-  `test_appends_with_the_flag_overwrite_nothing_on_mounts_that_cannot_trace`. The request then equals that of a write at that offset.
-- **No further fix was tried** for those, nor for an `io_submit` that returns at once because the file has grown (`test_every_asynchronous_write_with_the_append_flag_appends`). `fuse_direct_IO` blocks only
-  if the write ends beyond the size that it reads after the offset was chosen, and a notification changes that size without the inode's lock. The only error that would cover them is the one rejected above.
+- **Remainder.** A mount that may not trace the caller saw no flag, and neither did any mount if the submission of a descriptor's first append was gone. Those writes still overwrote.
+  They now succeed only at the true end of the file, and otherwise give `EIO`. [caller-inspection.md](../caller-inspection.md) says how the objection above was met.
+  Tests: `test_untraced_writes_with_the_append_flag_append_or_fail`, `test_the_first_append_of_a_descriptor_fails_at_an_outdated_size_if_its_entry_is_reused`, `AppendDetectionTest`.
 - **Tests.** `test_asynchronous_appends.py`. Four of its five cases fail without the fix, and the fifth checks that other writes do not append.

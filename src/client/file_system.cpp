@@ -300,6 +300,11 @@ TimePoint FileSystem::get_page_invalidation_deadline() {
 
 Task<> FileSystem::correct_known_size(InodeId inode) { return components_->files.correct_size(inode); }
 
+Task<Status> FileSystem::renew_size_watch(InodeId inode) {
+  const auto file = components_->files.find_file(inode);
+  co_return file ? co_await file->size_watch.start(client::kOperationTimeout) : Status();
+}
+
 void FileSystem::forget_pages(InodeId inode) { components_->files.get_pages().forget_inode(inode); }
 
 bool FileSystem::has_read_only_pages(InodeId inode) const {

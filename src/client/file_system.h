@@ -131,6 +131,8 @@ class FileSystem {
   std::shared_ptr<void> block_writable_pages(InodeId inode);
   // For a read that has ended before get_known_size(): another client may have lost the writes that it announced.
   Task<> correct_known_size(InodeId inode);
+  // Makes get_known_size() of an open file current if the session has expired since its watch began.
+  Task<Status> renew_size_watch(InodeId inode);
   // The kernel has evicted the inode with its pages.
   void forget_pages(InodeId inode);
   // True if the kernel has read pages of the file under a read lease that this client still has.

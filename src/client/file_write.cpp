@@ -134,7 +134,7 @@ Task<Result<uint64_t>> FileWrite::acquire_range(uint64_t offset, uint64_t length
   const Range range = is_append() ? kWholeFile : Range{offset, offset + length}.expand_to_blocks();
   // With this lease, no other client has a buffered write that reaches `offset`.
   const Range tail{range.begin - std::min<uint64_t>(range.begin, kBlockSize), kWholeFile.end};
-  DCFS_CO_RETURN_IF_ERROR(co_await authorize_range(options.must_start_at_end ? tail : range, options));
+  DCFS_CO_RETURN_IF_ERROR(co_await authorize_range(options.must_start_at_end && !is_append() ? tail : range, options));
   DCFS_CO_RETURN_IF_ERROR(check_writable());
   if (options.must_start_at_end && get_local_size(file_) != offset) co_return make_moved_end_error(file_, offset);
   if (is_append()) offset = get_local_size(file_);

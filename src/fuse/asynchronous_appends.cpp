@@ -123,6 +123,7 @@ void AsynchronousAppends::Write::expect_next_part(const Transfer& transfer) {
 }
 
 void AsynchronousAppends::Write::record_failure(const Status& status) {
+  status_ = status;
   if (is_part_of_last_append_ && appends_.last_append_) appends_.last_append_->status = status;
 }
 

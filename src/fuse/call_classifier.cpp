@@ -9,6 +9,8 @@
 #include <climits>
 #include <span>
 
+#include "common/inode_number.h"
+
 namespace dcfs::fuse {
 namespace {
 
@@ -54,9 +56,8 @@ uint64_t get_page_limit(uint64_t max_length) { return max_length / getpagesize()
 
 // What a call has left after one of its requests.
 struct Remainder {
-  bool is_empty = true;
-  uint64_t address = 0;         // Of its first byte.
-  bool is_in_new_page = false;  // Otherwise the request has already used the page of `address`.
+  std::vector<iovec> segments;
+  bool is_in_new_page = false;  // Otherwise the request has already used the page of its first byte.
 };
 
 // Returns nothing if `transfer` is not known to be a part of `call`.
@@ -65,18 +66,21 @@ std::optional<Remainder> find_remainder(const Transfer& transfer, const Transfer
   const std::optional<uint64_t> offset = get_call_offset(transfer.thread_id, call, transfer.inode);
   const std::optional<std::vector<iovec>> segments = get_call_segments(transfer.thread_id, call);
   if (!offset || !segments || (!is_append && (call.has_append_flag || *offset > transfer.offset))) return std::nullopt;
-  uint64_t sent_length = is_append ? transfer.appended_length + transfer.length : transfer.get_end() - *offset;
+  const uint64_t sent_length = is_append ? transfer.appended_length + transfer.length : transfer.get_end() - *offset;
   // The kernel shortens a call to MAX_RW_COUNT, and a write to the file size limit.
-  if (sent_length == align_down(INT_MAX, getpagesize())) return Remainder();
-  for (const iovec& segment : *segments) {
-    if (sent_length < segment.iov_len) {
-      if (transfer.is_write && get_file_size_limit(transfer.thread_id) == transfer.get_end()) return Remainder();
-      const uint64_t address = std::bit_cast<uintptr_t>(segment.iov_base) + sent_length;
-      return Remainder{false, address, sent_length == 0 || address % getpagesize() == 0};
-    }
-    sent_length -= segment.iov_len;
+  const uint64_t length = std::min<uint64_t>(get_total_length(*segments), align_down(INT_MAX, getpagesize()));
+  if (sent_length > length) return std::nullopt;
+  uint64_t remaining_length = length - sent_length;
+  if (transfer.is_write && remaining_length > 0) {
+    const uint64_t size_limit = get_file_size_limit(transfer.thread_id).value_or(UINT64_MAX);
+    if (size_limit >= transfer.get_end())
+      remaining_length = std::min(remaining_length, size_limit - transfer.get_end());
   }
-  return sent_length == 0 ? std::optional(Remainder()) : std::nullopt;
+  Remainder remainder{.segments = slice_segments(*segments, sent_length, remaining_length)};
+  remainder.is_in_new_page =
+      remaining_length > 0 && (std::bit_cast<uintptr_t>(remainder.segments.front().iov_base) % getpagesize() == 0 ||
+                               slice_segments(*segments, sent_length - 1, 2).size() == 2);
+  return remainder;
 }
 
 // Returns whether another request of the same call follows, if that is known.
@@ -94,11 +98,12 @@ Task<std::optional<bool>> inspect_call(Transfer transfer, uint64_t max_length, S
   const std::optional<Remainder> remainder =
       is_direct || call->is_vectored ? co_await run_on_worker(workers, find) : find();
   if (!remainder) co_return std::nullopt;
-  if (remainder->is_empty || !remainder->is_in_new_page) co_return !remainder->is_empty;
+  if (!remainder->is_in_new_page) co_return !remainder->segments.empty();
   // At a bad address, the call ends with a short count and without a further request.
-  co_return co_await run_on_worker(workers, [transfer, address = remainder->address] {
-    return may_access_memory(transfer.thread_id, address, /*is_written=*/!transfer.is_write);
-  });
+  co_return co_await run_on_worker(
+      workers, [transfer, address = std::bit_cast<uintptr_t>(remainder->segments.front().iov_base)] {
+        return may_access_memory(transfer.thread_id, address, /*is_written=*/!transfer.is_write);
+      });
 }
 
 // Returns the path at `address` as its directory and its last name.
@@ -204,6 +209,16 @@ Task<std::optional<bool>> inspect_append_flag(Transfer& transfer, bool may_have_
   if (is_overridden) part.flags ^= O_APPEND;
   const auto remainder = co_await run_on_worker(workers, [part, call] { return find_remainder(part, *call); });
   co_return remainder ? std::optional(descriptor_appends != is_overridden) : std::nullopt;
+}
+
+Result<Buffer> read_next_bytes(const Transfer& transfer, const TransferCall& call, uint64_t max_length) {
+  if (const std::optional<Remainder> remainder = find_remainder(transfer, call)) {
+    const std::vector<iovec> segments = slice_segments(remainder->segments, 0, max_length);
+    Buffer bytes = Buffer::allocate(get_total_length(segments));
+    if (read_thread_memory(transfer.thread_id, segments, bytes.data())) return bytes;
+  }
+  return make_error(ErrorCode::kIoError, "cannot read the buffer that thread {} writes at offset {} of inode {}",
+                    transfer.thread_id, transfer.get_end(), to_inode_number(transfer.inode));
 }
 
 Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length, Semaphore& workers) {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "common/buffer.h"
 #include "common/ids.h"
 #include "fuse/call_continuation.h"
 #include "fuse/directory_nodes.h"
@@ -56,6 +57,9 @@ Task<bool> is_in_syncfs(uint64_t thread_id, Semaphore& workers);
 // A WRITE has the flags of the descriptor, but not those of pwritev2(2). Returns whether its call appends, unless the
 // arguments of the call are unavailable. `may_have_returned` tells that the thread may be in a later call.
 Task<std::optional<bool>> inspect_append_flag(Transfer& transfer, bool may_have_returned, Semaphore& workers);
+
+// Returns at most `max_length` of the bytes that `call` writes after its part `transfer`. Blocks during page faults.
+Result<Buffer> read_next_bytes(const Transfer& transfer, const TransferCall& call, uint64_t max_length);
 
 // The kernel cuts a call at `max_length`, and a vectored call also after about 256 segments. No field of a request says
 // whether it is the last, so this compares it with the arguments of the call in which its thread sleeps. If those are

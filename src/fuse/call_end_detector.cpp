@@ -23,9 +23,9 @@ constexpr Duration kMaxGap = timeouts::kNoProgressTimeout * 4 / 5;
 
 }  // namespace
 
-Task<> CallEndDetector::wait_for_check() {
+Duration CallEndDetector::get_check_delay() const {
   const Duration first_delay = kMaxFirstCheckDelay * std::min(length_, kLongRequestLength) / kLongRequestLength;
-  return sleep_for(was_in_call_ ? kCheckInterval : std::max(first_delay, 2 * kCheckInterval));
+  return was_in_call_ ? kCheckInterval : std::max(first_delay, 2 * kCheckInterval);
 }
 
 bool CallEndDetector::check_call_ended(bool are_requests_delayed, bool is_wait_futile) {
@@ -43,10 +43,6 @@ bool CallEndDetector::check_call_ended(bool are_requests_delayed, bool is_wait_f
   return std::exchange(was_in_call_, is_in_call) == false && !is_in_call;
 }
 
-// Others wait no longer than they would in one gap: a short one if the request is probably the last of its call.
-bool should_end_append(uint64_t length, uint64_t previous_length, Duration contended_duration) {
-  const bool is_probably_last = length < std::max(previous_length, kLongRequestLength);
-  return contended_duration >= (is_probably_last ? kMaxComputingGap : kMaxUninterruptibleGap);
-}
+bool CallEndDetector::has_timed_out() const { return get_time() - reply_time_ >= kMaxUninterruptibleGap; }
 
 }  // namespace dcfs::fuse

@@ -14,10 +14,13 @@ class CallEndDetector {
   CallEndDetector(const CallContinuation& call, uint64_t length) : call_(call), length_(length) {}
 
   // Sleeps until the next check is due.
-  Task<> wait_for_check();
+  Task<> wait_for_check() const { return sleep_for(get_check_delay()); }
+  Duration get_check_delay() const;
   // `are_requests_delayed` tells that the mount itself may be delaying the last reply or the next request.
   // `is_wait_futile` tells that an uninterruptible sleep of the thread will be followed by no further request.
   bool check_call_ended(bool are_requests_delayed, bool is_wait_futile = false);
+  // True if a timeout may have ended the wait, so that the thread can still be in its call.
+  bool has_timed_out() const;
 
  private:
   const CallContinuation call_;
@@ -26,9 +29,5 @@ class CallEndDetector {
   std::optional<Duration> initial_cpu_time_;  // Of the thread, when it was first seen runnable.
   std::optional<bool> was_in_call_;           // At the last check.
 };
-
-// Back-to-back appends that cannot be inspected look like one endless call. Returns whether the request of `length`
-// bytes, after one of `previous_length`, counts as its last, given that others have waited for `contended_duration`.
-bool should_end_append(uint64_t length, uint64_t previous_length, Duration contended_duration);
 
 }  // namespace dcfs::fuse

@@ -10,11 +10,22 @@
 
 namespace dcfs::fuse {
 
+namespace {
+
+// How long others wait for consecutive appends that cannot be inspected, before the mount looks for the end of a call.
+constexpr Duration kAppendTimeSlice = 20ms;
+// The same if it cannot find one, before the append fails.
+constexpr Duration kMaxAppendTimeSlice = 2s;
+
+}  // namespace
+
 struct CutCalls::Cut {
   ~Cut();
 
   // Returns the first `length` bytes of `data`, or all of it, and moves the cut behind them.
   BufferChain take_read_data(uint64_t length);
+  // Moves the cut behind the bytes at the start of `part` that are already written, and returns their length.
+  uint64_t skip_written_bytes(const Buffer& part);
   // Buffers `data` and then `part`, except for the bytes in the last block if `call` may continue. Returns the offset
   // of `part`. Unless it is an append, `part` must not extend beyond a held block.
   Task<Result<uint64_t>> write_part(Buffer part, FileWriteOptions options, bool ends_request);
@@ -29,10 +40,12 @@ struct CutCalls::Cut {
   Buffer data;              // Of a write: its unbuffered bytes before `offset`. Of a read: the bytes from `offset`.
   Buffer head;              // Of a read: the bytes of the cut block before `offset`.
   bool is_current = false;  // Of a read: `data` was current when the next request had arrived.
+  Buffer written_ahead;     // Of a write: the bytes from `offset` that were written together with the last request.
   FileHandle handle = 0;
   CallContinuation call;  // These three are of the last request.
   uint64_t request_id = 0;
-  uint64_t request_length = 0;
+  Range request_range;
+  std::shared_ptr<std::optional<bool>> lock_request_result;  // Of a contended append. Unset while the request runs.
   bool has_unannounced_size = false;
   bool is_asynchronous = false;
   client::RangeHold hold;
@@ -61,6 +74,16 @@ BufferChain CutCalls::Cut::take_read_data(uint64_t length) {
   offset += length;
   head = flatten_chain({head, data.slice(0, length)});
   return {std::exchange(data, data.slice(length, data.size() - length)).slice(0, length)};
+}
+
+// Writing them again would tear their block if another client has replaced it since.
+uint64_t CutCalls::Cut::skip_written_bytes(const Buffer& part) {
+  const Buffer written = std::exchange(written_ahead, {});
+  const uint64_t length = std::min(written.size(), part.size());
+  if (length == 0 || !part.get_string_view().starts_with(written.get_string_view().substr(0, length))) return 0;
+  written_ahead = written.slice(length, written.size() - length);
+  offset += length;
+  return length;
 }
 
 Task<Result<uint64_t>> CutCalls::Cut::write_part(Buffer part, FileWriteOptions options, bool ends_request) {
@@ -111,6 +134,7 @@ bool CutCalls::Cut::try_extend_held_block(const Buffer& head, const Status& stat
 CutCalls::Arrival::Arrival(CutCalls& calls, InodeId inode, uint64_t thread_id, Range range, bool is_write)
     : calls_(calls), caller_(inode, thread_id), id_(++calls.last_request_id_), range_(range), is_write_(is_write) {
   Arrival* const latest = std::exchange(calls.latest_arrivals_[caller_], this);
+  if (latest != nullptr) latest->next_arrived_.notify_all();
   const auto failed_part = calls.failed_parts_.extract(caller_);
   if (range.begin % kBlockSize == 0) return;
   if (failed_part && failed_part.mapped().end == range.begin) {
@@ -135,14 +159,18 @@ CutCalls::Arrival::Arrival(CutCalls& calls, InodeId inode, uint64_t thread_id, R
 }
 
 CutCalls::Arrival::~Arrival() {
-  if (const auto entry = calls_.latest_arrivals_.find(caller_);
-      entry != calls_.latest_arrivals_.end() && entry->second == this) {
-    calls_.latest_arrivals_.erase(entry);
-  }
+  if (calls_.is_latest(*this)) calls_.latest_arrivals_.erase(caller_);
   if (previous_ != nullptr) previous_->next_ = nullptr;
   if (next_ == nullptr) return;
   next_->previous_ = nullptr;
   next_->previous_finished_.notify_all();
+}
+
+void CutCalls::Arrival::offer_first_bytes(FileHandle handle, const Buffer& payload) {
+  if (previous_ == nullptr) return;
+  offered_handle_ = handle;
+  offered_bytes_ =
+      Buffer::copy_from(payload.get_string_view().substr(0, align_up(range_.begin, kBlockSize) - range_.begin));
 }
 
 void CutCalls::Arrival::inherit_cut(std::unique_ptr<Cut> cut) {
@@ -151,8 +179,8 @@ void CutCalls::Arrival::inherit_cut(std::unique_ptr<Cut> cut) {
   if (cut_->is_current && range_.end >= align_up(range_.begin, kBlockSize)) cut_->hold.release();
 }
 
-CutCalls::CutCalls(FileSystem& file_system, KernelSizeReader read_kernel_size)
-    : file_system_(file_system), read_kernel_size_(std::move(read_kernel_size)) {}
+CutCalls::CutCalls(FileSystem& file_system, LockRequester request_inode_lock)
+    : file_system_(file_system), request_inode_lock_(std::move(request_inode_lock)) {}
 
 CutCalls::~CutCalls() = default;
 
@@ -225,8 +253,7 @@ void CutCalls::record_failed_part(Arrival& arrival, const CallContinuation& call
   if (arrival.has_stored_end_ || !call.may_continue || call.will_continue) return;
   if (arrival.next_ != nullptr) {
     arrival.next_->previous_failure_ = status;
-  } else if (const auto latest = latest_arrivals_.find(arrival.caller_);
-             latest != latest_arrivals_.end() && latest->second == &arrival &&
+  } else if (is_latest(arrival) && !failed_parts_.contains(arrival.caller_) &&
              (arrival.is_asynchronous_ || call.has_max_length)) {
     failed_parts_[arrival.caller_] = {arrival.range_.end, arrival.id_, arrival.is_asynchronous_, status};
     timers_.spawn(erase_failed_part_after_call(arrival.caller_, arrival.id_, call, arrival.range_.get_length()));
@@ -243,24 +270,85 @@ Task<> CutCalls::erase_failed_part_after_call(std::pair<InodeId, uint64_t> calle
   failed_parts_.erase(caller);
 }
 
-Task<bool> CutCalls::limit_contended_append(std::unique_ptr<Cut>& cut, Arrival& arrival) {
-  const Duration contended_duration = cut->hold.get_contended_duration();
-  if (!cut->write || !cut->write->is_append() || !should_end_append(0, 0, contended_duration)) co_return false;
-  // The kernel starts a call at its cached size, and raises that only when the call ends.
-  const std::optional<uint64_t> kernel_size =
-      read_kernel_size_ && !cut->call.will_continue ? co_await read_kernel_size_(arrival.caller_.first) : std::nullopt;
-  if (!kernel_size) co_return should_end_append(arrival.range_.get_length(), cut->request_length, contended_duration);
-  if (*kernel_size == arrival.range_.begin) {
-    cut = std::make_unique<Cut>();
-    cut->offset = arrival.range_.begin;
+bool CutCalls::is_latest(const Arrival& arrival) const {
+  const auto latest = latest_arrivals_.find(arrival.caller_);
+  return latest != latest_arrivals_.end() && latest->second == &arrival;
+}
+
+Status CutCalls::limit_contended_append(InodeId inode, Cut& cut) {
+  const Duration contended_duration = cut.hold.get_contended_duration();
+  if (!request_inode_lock_ || !cut.write || !cut.write->is_append() || cut.call.will_continue ||
+      contended_duration < kAppendTimeSlice)
+    return {};
+  if (!cut.lock_request_result || *cut.lock_request_result == true) {
+    cut.lock_request_result = std::make_shared<std::optional<bool>>();
+    timers_.spawn(
+        [this, inode, result = cut.lock_request_result]() -> Task<> { *result = co_await request_inode_lock_(inode); });
+  } else if (*cut.lock_request_result == false && contended_duration >= kMaxAppendTimeSlice) {
+    return make_error(ErrorCode::kIoError,
+                      "cannot find the end of an append by thread {} to inode {}, for which others have waited {}",
+                      cut.call.thread_id, to_inode_number(inode), format_duration(contended_duration));
   }
-  co_return false;
+  return {};
+}
+
+// The parts of an asynchronous call arrive without a reply, and those of a synchronous call never do.
+Task<Result<Buffer>> CutCalls::wait_for_next_part(FileHandle handle, Arrival& arrival, CallContinuation call) {
+  call.has_max_length =
+      false;  // An uninterruptible sleep can be the wait for this reply, so it must not count for long.
+  CallEndDetector detector(call, /*length=*/0);
+  while (is_latest(arrival)) {
+    if (!co_await arrival.next_arrived_.wait_until(get_time() + detector.get_check_delay()) &&
+        detector.check_call_ended(file_system_.is_delaying_requests()))
+      break;
+  }
+  if (arrival.next_ != nullptr && arrival.next_->offered_handle_ == handle) co_return arrival.next_->offered_bytes_;
+  // The parts of a call arrive in a row. All threads outside the PID namespace have the id 0.
+  if (arrival.next_ == nullptr && !is_latest(arrival) && call.thread_id != 0) co_return Buffer();
+  co_return make_error(ErrorCode::kIoError,
+                       "cannot tell whether the write of thread {} to inode {} continues inside the block at offset "
+                       "{}, so it ends before that block",
+                       call.thread_id, to_inode_number(arrival.caller_.first),
+                       align_down(arrival.range_.end, kBlockSize));
+}
+
+Task<Status> CutCalls::complete_last_block(Cut& cut, FileHandle handle, Arrival& arrival, CallContinuation call,
+                                           FileWriteOptions options) {
+  const Buffer head = std::exchange(cut.data, {});
+  const uint64_t end = std::exchange(cut.offset, cut.offset - head.size());
+  cut.call.may_continue = cut.call.will_continue = false;
+  DCFS_CO_ASSIGN_OR_RETURN(const Buffer rest,
+                           co_await (call.will_continue ? arrival.read_next_bytes_(align_up(end, kBlockSize) - end)
+                                                        : wait_for_next_part(handle, arrival, call)));
+  if (!rest.empty()) DCFS_CO_RETURN_IF_ERROR(co_await cut.write->reserve(rest.size(), /*held_length=*/rest.size()));
+  DCFS_CO_RETURN_IF_ERROR(co_await cut.write_part(flatten_chain({head, rest}), options, /*ends_request=*/true));
+  cut.offset = end;
+  cut.written_ahead = rest;
+  cut.call = call;
+  co_return {};
 }
 
 Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer data, CallContinuation call,
                                                FileWriteOptions options, Caller caller) {
   std::unique_ptr<Cut> cut = co_await take_cut(key, arrival);
-  if (!call.is_later_part && co_await limit_contended_append(cut, arrival)) call.may_continue = call.will_continue;
+  if (!call.is_later_part) DCFS_CO_RETURN_IF_ERROR(limit_contended_append(key.inode, *cut));
+  if (const auto stalled = stalled_appends_.extract(key);
+      stalled && stalled.mapped().request_end == arrival.range_.begin) {
+    cut->offset = stalled.mapped().file_end;
+    options.must_start_at_end = true;
+  }
+  const uint64_t skipped_head_length = cut->skip_written_bytes(data);
+  if (skipped_head_length > 0) {
+    data = data.slice(skipped_head_length, data.size() - skipped_head_length);
+    if (!arrival.is_asynchronous_) arrival.written_length_ = skipped_head_length;
+    if (data.empty()) {
+      cut->call = call;
+      arrival.has_stored_end_ = true;
+      DCFS_CO_RETURN_IF_ERROR(co_await cut->finish_request(options));
+      if (call.will_continue) store_cut(key, std::move(cut), arrival);
+      co_return arrival.range_.begin;
+    }
+  }
   const bool is_continued = cut->write != nullptr;
   if (!is_continued) {
     DCFS_CO_ASSIGN_OR_RETURN(cut->write, file_system_.start_write(key.handle, cut->hold, std::move(caller)));
@@ -302,7 +390,11 @@ Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer
   if (!cut->write->is_append() && cut->hold.is_active() && length < block_rest) {
     call.will_continue = false;  // The block stays held, because it may have bytes of a call that has returned.
   }
+  const bool completes_last_block = !cut->write->is_append() && arrival.range_.end % kBlockSize != 0 &&
+                                    (call.will_continue ? arrival.read_next_bytes_ != nullptr
+                                                        : call.may_continue && call.has_max_length && length > 0);
   cut->call = call;
+  cut->call.will_continue |= completes_last_block;
   // The cut block is completed first, so that it is not held while the rest waits for a lease.
   const uint64_t head_length = block_rest > 0 ? std::min(block_rest, length) : length;
   const Result<uint64_t> offset = co_await cut->write_part(data.slice(0, head_length), options, head_length == length);
@@ -316,21 +408,34 @@ Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer
       rest = (co_await cut->write_part(data.slice(head_length, length - head_length), options, /*ends_request=*/true))
                  .get_status();
     }
-    if (!rest.is_ok() && !cut->write->is_synchronous(options)) arrival.written_length_ = head_length;
+    if (!rest.is_ok() && !cut->write->is_synchronous(options)) arrival.written_length_ += head_length;
     DCFS_CO_RETURN_IF_ERROR(rest);
   }
-  arrival.has_stored_end_ = cut->offset == arrival.range_.end;
   data = {};  // The payload must not stay in memory after its commit.
+  if (completes_last_block) {
+    const uint64_t whole_blocks_length = length - std::min<uint64_t>(length, cut->data.size());
+    if (const Status status = co_await complete_last_block(*cut, key.handle, arrival, call, options); !status.is_ok()) {
+      // The next part of an asynchronous call can arrive after any delay.
+      if (!call.will_continue && is_latest(arrival))
+        failed_parts_[arrival.caller_] = {arrival.range_.end, arrival.id_, /*is_asynchronous=*/true, status,
+                                          key.handle};
+      if (failure.is_ok()) short_length = whole_blocks_length;
+      failure = status;
+      call.will_continue = false;
+    }
+  }
+  arrival.has_stored_end_ = cut->offset == arrival.range_.end;
   if (const Status status = co_await cut->finish_request(options); !status.is_ok()) {
     // The call's result excludes this request, so dropping its bytes loses nothing.
     if (call.will_continue && cut->data.size() <= length && !cut->hold.is_active()) cut->data = {};
     co_return status;
   }
-  if (call.will_continue || cut->hold.is_active()) store_cut(key, std::move(cut), arrival);
+  if (call.will_continue || cut->hold.is_active() || !cut->written_ahead.empty())
+    store_cut(key, std::move(cut), arrival);
   // The kernel would turn a short count of an asynchronous call into EIO.
-  if (!arrival.is_asynchronous_) arrival.written_length_ = short_length;
+  if (!arrival.is_asynchronous_) arrival.written_length_ += short_length;
   DCFS_CO_RETURN_IF_ERROR(failure);
-  co_return *offset - short_length;
+  co_return *offset - short_length - skipped_head_length;
 }
 
 Task<std::unique_ptr<CutCalls::Cut>> CutCalls::take_cut(const Key& key, Arrival& arrival) {
@@ -358,16 +463,15 @@ Task<std::unique_ptr<CutCalls::Cut>> CutCalls::take_cut(const Key& key, Arrival&
 void CutCalls::store_cut(const Key& key, std::unique_ptr<Cut> cut, Arrival& arrival) {
   cut->handle = key.handle;
   cut->request_id = arrival.id_;
-  cut->request_length = arrival.range_.get_length();
+  cut->request_range = arrival.range_;
   const bool is_append = cut->write && cut->write->is_append();
   if (arrival.next_ != nullptr && !is_append) return arrival.next_->inherit_cut(std::move(cut));
   // The parts of a call arrive in a row, so another request of the thread has shown that this one was the last.
-  const auto latest = latest_arrivals_.find(arrival.caller_);
-  const bool is_latest = latest != latest_arrivals_.end() && latest->second == &arrival;
-  if (!is_latest && !is_append && !cut->call.will_continue) return;
+  if (!is_latest(arrival) && !is_append && !cut->call.will_continue) return;
   std::unique_ptr<Cut>& stored = cuts_[key];
   if (stored && stored->call.will_continue && !cut->call.will_continue) return;
-  if (cut->hold.is_active()) timers_.spawn(erase_cut_after_call(key, cut->request_id, cut->call, cut->request_length));
+  if (cut->hold.is_active())
+    timers_.spawn(erase_cut_after_call(key, cut->request_id, cut->call, arrival.range_.get_length()));
   stored = std::move(cut);
 }
 
@@ -408,11 +512,15 @@ Task<> CutCalls::erase_cut_after_call(Key key, uint64_t request_id, CallContinua
       !is_blocked_by_exclusive_request(key, call) &&
       !detector.check_call_ended(
           file_system_.is_delaying_requests() || pending_requests_.contains({key.inode, key.thread_id}), is_futile));
-  cuts_.erase(key);
+  const std::unique_ptr<Cut> cut = std::move(cuts_.extract(key).mapped());
+  if (key.is_write && cut->write->is_append() && detector.has_timed_out())
+    stalled_appends_[key] = {cut->request_range.end, cut->offset};
 }
 
 Task<Status> CutCalls::close(FileHandle handle) {
   std::erase_if(cuts_, [handle](const auto& entry) { return entry.first.handle == handle; });
+  std::erase_if(stalled_appends_, [handle](const auto& entry) { return entry.first.handle == handle; });
+  std::erase_if(failed_parts_, [handle](const auto& entry) { return entry.second.handle == handle; });
   return file_system_.close(handle);
 }
 
@@ -442,6 +550,14 @@ void CutCalls::end_other_appends(InodeId inode, uint64_t thread_id) {
     entry =
         key.thread_id != thread_id && key.is_write && cut->write->is_append() ? cuts_.erase(entry) : std::next(entry);
   }
+}
+
+void CutCalls::record_inode_lock(InodeId inode) {
+  std::erase_if(cuts_, [&](const auto& entry) {
+    const auto& [key, cut] = entry;
+    return key.inode == inode && key.is_write && cut->write->is_append() &&
+           !latest_arrivals_.contains({inode, key.thread_id});
+  });
 }
 
 }  // namespace dcfs::fuse

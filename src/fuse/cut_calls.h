@@ -14,10 +14,10 @@ namespace dcfs::fuse {
 
 // Keeps blocks atomic, and the parts of an append adjacent, when the kernel cuts a system call into requests.
 //
-// The cut moves to a block boundary, and the difference waits here for the thread's next request: the last bytes of a
-// write, or the rest of a block that was read. While the call is known to be unfinished that is all, because its write
-// may stay invisible and its read may be old. If the call may have returned, or is an append, the cut also holds its
-// range (client/range_holds.h), until the thread has evidently left the call.
+// A write that is known to continue, or that has the maximum length, is acknowledged only in whole blocks: it takes the
+// rest of its last block from the caller's memory or from the next request, or else returns a short count. A read keeps
+// the rest of its last block for the thread's next request. Any other request that may continue, and each append that
+// does, locks its range (client/range_holds.h) until the thread has evidently left the call.
 class CutCalls {
   struct Cut;
 
@@ -30,6 +30,14 @@ class CutCalls {
     Arrival(const Arrival&) = delete;
     Arrival& operator=(const Arrival&) = delete;
     ~Arrival();
+
+    // Returns at most `max_length` of the bytes that the call writes after this request.
+    using NextBytesReader = std::function<Task<Result<Buffer>>(uint64_t max_length)>;
+
+    // For a write whose call is known to continue.
+    void set_next_bytes_reader(NextBytesReader reader) { read_next_bytes_ = std::move(reader); }
+    // For a write at its offset, on arrival. Lets the request that ends there complete its last block with `payload`.
+    void offer_first_bytes(FileHandle handle, const Buffer& payload);
 
     // Of a write that has failed: the bytes at its start that were written all the same.
     uint64_t get_written_length() const { return written_length_; }
@@ -48,6 +56,10 @@ class CutCalls {
     Arrival* previous_ = nullptr;
     Arrival* next_ = nullptr;
     Condition previous_finished_;
+    Condition next_arrived_;
+    NextBytesReader read_next_bytes_;
+    FileHandle offered_handle_ = 0;
+    Buffer offered_bytes_;
     std::unique_ptr<Cut> cut_;
     uint64_t written_length_ = 0;
     bool is_asynchronous_ =
@@ -56,10 +68,11 @@ class CutCalls {
     Status previous_failure_;      // Of the write that ended where this one starts, and did not store its end.
   };
 
-  // Returns the size of a file that the kernel has cached, if that can be read.
-  using KernelSizeReader = std::function<Task<std::optional<uint64_t>>(InodeId)>;
+  // Makes the kernel send a request under the lock of an inode, which leads to record_inode_lock(). Returns false if
+  // the mount cannot do that.
+  using LockRequester = std::function<Task<bool>(InodeId)>;
 
-  explicit CutCalls(FileSystem& file_system, KernelSizeReader read_kernel_size = nullptr);
+  explicit CutCalls(FileSystem& file_system, LockRequester request_inode_lock = nullptr);
   // Ends all calls. Destroy it before FileSystem::disconnect(), which then commits their last bytes.
   ~CutCalls();
 
@@ -94,6 +107,8 @@ class CutCalls {
   Task<> complete_all_writes();
   // Tells that no append of another thread to `inode` continues.
   void end_other_appends(InodeId inode, uint64_t thread_id);
+  // For a request that has `inode` locked exclusively. Ends the appends that have no request in progress.
+  void record_inode_lock(InodeId inode);
 
  private:
   struct Key {
@@ -111,6 +126,12 @@ class CutCalls {
     uint64_t request_id = 0;
     bool is_asynchronous = false;
     Status status;
+    FileHandle handle = 0;  // If set, the record lasts until the thread's next request or the close of this handle.
+  };
+  // An append whose range lock has timed out while its thread may still have been in the call.
+  struct StalledAppend {
+    uint64_t request_end = 0;  // The kernel's offset.
+    uint64_t file_end = 0;
   };
 
   // Removes and returns the cut that the request continues, or else returns a new one.
@@ -127,12 +148,20 @@ class CutCalls {
   void record_failed_part(Arrival& arrival, const CallContinuation& call, const Status& status);
   Task<> erase_failed_part_after_call(std::pair<InodeId, uint64_t> caller, uint64_t request_id, CallContinuation call,
                                       uint64_t length);
-  // Lets those who wait for an append that cannot be inspected go first. Replaces `cut` if the request starts another
-  // call. Returns true if that is unknown, and the request counts as the last of its call.
-  Task<bool> limit_contended_append(std::unique_ptr<Cut>& cut, Arrival& arrival);
+  // Writes the unbuffered bytes of `cut` together with the rest of their block. On failure it drops them.
+  Task<Status> complete_last_block(Cut& cut, FileHandle handle, Arrival& arrival, CallContinuation call,
+                                   FileWriteOptions options);
+  // Returns the bytes that the thread's next request offers, or nothing if that request belongs to another call.
+  Task<Result<Buffer>> wait_for_next_part(FileHandle handle, Arrival& arrival, CallContinuation call);
+  bool is_latest(const Arrival& arrival) const;
+  // Consecutive appends that cannot be inspected look like one endless call. If others wait for `cut`, this requests
+  // the inode's lock, which the kernel grants only between two calls. If that is impossible, it fails the append in
+  // time.
+  Status limit_contended_append(InodeId inode, Cut& cut);
 
   FileSystem& file_system_;
-  const KernelSizeReader read_kernel_size_;
+  const LockRequester request_inode_lock_;
+  std::map<Key, StalledAppend> stalled_appends_;                      // Until the next write of that key.
   std::map<std::pair<InodeId, uint64_t>, Arrival*> latest_arrivals_;  // By thread id, while in progress.
   std::map<Key, std::unique_ptr<Cut>> cuts_;                          // Those between two requests.
   std::map<std::pair<InodeId, uint64_t>, FailedPart> failed_parts_;   // By thread id, until its next request.

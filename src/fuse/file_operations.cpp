@@ -207,6 +207,12 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   state_.truncation_guard.record_write(inode, request.get_caller().pid);
   CutCalls::Arrival arrival(state_.cut_calls, inode, transfer.thread_id, {transfer.offset, transfer.get_end()},
                             transfer.is_write);
+  // An append at an outdated size belongs elsewhere.
+  if (!(file.flags & O_APPEND) && (transfer.offset == state_.sizes.get_size(inode) ||
+                                   !state_.sizes.get_append_offsets(inode).contains(transfer.offset))) {
+    const OpenFile& opened = open_files_.at(file.fh);
+    arrival.offer_first_bytes(opened.flags.is_append ? opened.second_handle.value_or(0) : file.fh, payload.data);
+  }
   OpenFile& open_file = open_files_.at(file.fh);
   AsynchronousAppends::Write write(open_file.asynchronous_appends, state_.sizes.get_append_offsets(inode), transfer,
                                    length == channel_.get_max_io_size());
@@ -254,6 +260,8 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
       file_system_.is_size_watched(transfer.inode) && transfer.get_end() > file_system_.get_known_size(transfer.inode);
   CallContinuation call = co_await begin_transfer(transfer);
   call.is_later_part = write.is_later_part();
+  if (call.will_continue)
+    arrival.set_next_bytes_reader(std::bind_front(&FileOperations::fetch_next_bytes, this, transfer));
   {
     // The write-backs need memory and the request queue, which writes that wait with a reservation could both block.
     const auto pending_request = state_.cut_calls.record_pending_request(transfer.inode, transfer.thread_id);
@@ -275,6 +283,15 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
   // Another client has appended since the call began, and the kernel counts only the bytes of this one.
   if (offset > transfer.offset && !call.will_continue) co_await state_.sizes.raise(transfer.inode);
   co_return {};
+}
+
+Task<Result<Buffer>> FileOperations::fetch_next_bytes(Transfer transfer, uint64_t max_length) {
+  DCFS_CO_ASSIGN_OR_RETURN(const TransferCall call,
+                           co_await wait_for_call(transfer, /*expects_sleep=*/true, inspection_workers_));
+  const auto bytes = std::make_shared<Result<Buffer>>(Buffer());
+  // The buffer can map a file of this mount.
+  co_await state_.notifier.run_function([=] { *bytes = read_next_bytes(transfer, call, max_length); });
+  co_return *bytes;
 }
 
 Task<Result<FileHandle>> FileOperations::get_write_handle(InodeId inode, FileHandle handle, bool is_append) {

@@ -57,6 +57,8 @@ class FileOperations {
                            proto::Attributes* attributes);
   Task<Status> write_part(FileHandle handle, Transfer transfer, Channel::WritePayload payload,
                           CutCalls::Arrival& arrival, AsynchronousAppends::Write& write, Caller caller);
+  // A CutCalls::Arrival::NextBytesReader for `transfer`.
+  Task<Result<Buffer>> fetch_next_bytes(Transfer transfer, uint64_t max_length);
   Task<Result<FileHandle>> get_write_handle(InodeId inode, FileHandle handle, bool is_append);
   Task<Status> sync_and_unlock(InodeId inode, fuse_file_info file);
   Task<CallContinuation> begin_transfer(Transfer transfer);

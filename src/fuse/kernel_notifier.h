@@ -28,6 +28,10 @@ class KernelNotifier {
   // Takes and releases the inode's lock, and then calls `on_completion`. Recent kernels skip the lock.
   void probe_inode_lock(InodeId inode, std::function<void()> on_completion);
 
+  // Runs `function`, which may wait for a reply of this mount, like a NotifierThreads::Job.
+  Task<> run_function(std::function<void()> function) {
+    return threads_->run([function = std::move(function)](int) { function(); });
+  }
   // Sends a REMOVEXATTR request under the inode's lock. When it returns true, the mount has received all requests of
   // the write calls that were in progress. Returns false if InodeOpener fails.
   Task<bool> try_wait_for_write_calls(InodeId inode);

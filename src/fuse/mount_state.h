@@ -22,7 +22,7 @@ struct MountState {
         ownerships(notifier),
         truncations(file_system, channel, sizes),
         pages(file_system, channel, notifier, sizes, truncations, std::move(memory)),
-        cut_calls(file_system, [this](InodeId inode) { return notifier.read_cached_size(inode); }) {}
+        cut_calls(file_system, [this](InodeId inode) { return notifier.try_wait_for_write_calls(inode); }) {}
 
   // Count the kernel's references to a node: one for each reply with an entry. The second returns true if the kernel
   // has evicted a regular file.

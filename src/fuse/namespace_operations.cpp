@@ -208,6 +208,7 @@ Task<Status> NamespaceOperations::set_attributes(Request& request, NodeId node, 
 Task<Status> NamespaceOperations::confirm_size(Request& request, InodeId inode, uint64_t size) {
   DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes,
                            co_await file_system_.get_attributes(inode, RemoteWrites::kIgnored));
+  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.renew_size_watch(inode));
   if (state_.sizes.get_size(inode) == size) {
     co_await reply_with_changed_attributes(request, inode, std::move(attributes));
     co_return {};
@@ -382,6 +383,7 @@ Task<Status> NamespaceOperations::set_extended_attribute(Request& request, NodeI
 }
 
 Task<Status> NamespaceOperations::remove_extended_attribute(Request& request, NodeId node, std::string name) {
+  state_.cut_calls.record_inode_lock(node);
   return set_extended_attribute(request, node, std::move(name), std::nullopt, XATTR_REPLACE);
 }
 

@@ -14,7 +14,7 @@ import signal
 import time
 
 import pytest
-from harness import MIB
+from harness import MIB, kill_processes
 from system_calls import (
     BLOCK_SIZE,
     LIBC,
@@ -26,6 +26,7 @@ from system_calls import (
     transfer_asynchronously,
 )
 from test_asynchronous_appends import pause_mount
+from test_mapping_races import requires_x86_64
 
 MAP_FIXED = 0x10
 OFFSET = 100
@@ -323,3 +324,45 @@ def test_the_fsync_of_another_thread_aborts_no_stalled_write(cluster, paths, fla
         assert write.result() == buffer.size
         sync.result()
     assert paths[1].read_bytes().count(b"n") == buffer.size
+
+
+@requires_root
+def test_a_write_whose_mapped_source_is_truncated_stores_its_short_count(cluster, mounts, tmp_path):
+    with write_from_truncated_source(cluster, mounts, tmp_path / "source") as (_, count):
+        pass
+    assert (mounts[1] / "file").read_bytes().count(b"n") == count
+
+
+@requires_x86_64
+@pytest.mark.parametrize("fault", ["stall", "crash"])
+def test_an_interrupted_asynchronous_write_tears_no_block(cluster, mounts, fault):
+    first, second = mounts
+    (first / "file").write_bytes(b"o" * FILE_SIZE)
+    buffer = StallingBuffer(cluster, "plain")
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        with (
+            contextlib.suppress(OSError),
+            open_descriptor(first / "file", os.O_WRONLY | os.O_SYNC) as descriptor,
+            buffer.stall(transfer_asynchronously, descriptor, True, buffer.mapping, OFFSET),
+        ):
+            if fault == "crash":
+                time.sleep(5)  # The mount commits what it has buffered.
+                kill_processes([cluster.mount_processes[first].pid])
+            read = pool.submit(read_blocks, second / "file")
+            concurrent.futures.wait([read], timeout=30)
+        assert find_torn_block(read.result()) is None
+    assert find_torn_block(read_blocks(second / "file")) is None
+
+
+@requires_root
+@requires_x86_64
+def test_an_asynchronous_append_that_stalls_for_seconds_fails_instead_of_interleaving(cluster, mounts):
+    buffer = StallingBuffer(cluster, "tiny")
+    with (
+        open_descriptor(mounts[0] / "log", os.O_CREAT | os.O_WRONLY | os.O_APPEND) as first,
+        open_descriptor(mounts[1] / "log", os.O_WRONLY | os.O_APPEND) as second,
+    ):
+        with buffer.stall(lambda: transfer_asynchronously(first, True, buffer.mapping, 0, segment_size=20)) as call:
+            os.write(second, b"x")
+        assert call.result() < buffer.size
+    assert (mounts[1] / "log").read_bytes().endswith(b"nx")

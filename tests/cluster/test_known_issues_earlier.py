@@ -9,17 +9,13 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
-import pytest
 from harness import KIB, MIB, kill_processes, make_data, run_command, wait_until
 from known_issue import expect_known_failure, mark_known_issue
 from system_calls import (
-    find_torn_block,
     open_descriptor,
-    run_in_children,
     transfer_asynchronously,
 )
 from test_cached_sizes import get_cached_size
-from test_cut_calls import FILE_SIZE, OFFSET, StallingBuffer, read_blocks
 from test_limits import create_slow_cluster, run_writers
 from test_mapping_races import repeat_in_child, requires_x86_64
 from test_mappings import map_file, repeat_for
@@ -53,28 +49,6 @@ def measure_duration(function, *arguments):
     with contextlib.suppress(OSError):
         function(*arguments)
     return time.monotonic() - start_time
-
-
-@requires_x86_64
-@pytest.mark.parametrize("fault", ["stall", "crash"])
-@mark_known_issue("a large unaligned asynchronous write tears a block after a stall of 20 s or, with O_SYNC, a crash")
-def test_an_interrupted_asynchronous_write_tears_no_block(cluster, mounts, fault):
-    first, second = mounts
-    (first / "file").write_bytes(b"o" * FILE_SIZE)
-    buffer = StallingBuffer(cluster, "plain")
-    with ThreadPoolExecutor() as pool:
-        with (
-            contextlib.suppress(OSError),
-            open_descriptor(first / "file", os.O_WRONLY | os.O_SYNC) as descriptor,
-            buffer.stall(transfer_asynchronously, descriptor, True, buffer.mapping, OFFSET),
-        ):
-            if fault == "crash":
-                time.sleep(5)  # The mount commits what it has buffered.
-                kill_processes([cluster.mount_processes[first].pid])
-            read = pool.submit(read_blocks, second / "file")
-            wait([read], timeout=30)
-        with expect_known_failure():
-            assert find_torn_block(read.result()) is None
 
 
 @mark_known_issue("a mapping on a paused mount shows old bytes after another mount's write has returned", is_race=True)
@@ -115,40 +89,6 @@ def test_the_cached_size_follows_another_mount_during_a_write(mounts):
             os.ftruncate(other, size)
             with expect_known_failure():
                 assert get_cached_size(descriptor) == size
-
-
-@mark_known_issue("the position after an append omits another mount's concurrent append", is_race=True)
-def test_the_position_after_a_concurrent_append_is_the_end_of_its_data(mounts):
-    (mounts[0] / "log").touch()
-
-    def append_records(mount, letter):
-        records = {}
-        with open_descriptor(mount / "log", os.O_WRONLY | os.O_APPEND) as descriptor:
-            for index in repeat_for(5):
-                record = b"%s%07d" % (letter, index)
-                os.write(descriptor, record)
-                records[os.lseek(descriptor, 0, os.SEEK_CUR)] = record
-        return records
-
-    results = run_in_children(append_records, zip(mounts, (b"a", b"b"), strict=True))
-    data = (mounts[0] / "log").read_bytes()
-    with expect_known_failure():
-        assert sum(not data.endswith(record, 0, end) for records in results for end, record in records.items()) == 0
-
-
-@requires_x86_64
-@mark_known_issue("a large asynchronous write that returns ENOSPC can still extend the file", is_race=True)
-def test_an_asynchronous_write_that_is_refused_does_not_extend_the_file(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create(servers=6, drive_size="64MiB")
-    mount = cluster.mount()
-    (mount / "spare").write_bytes(bytes(3 * MIB))
-    fill([mount], "large", 10 * MIB)
-    (mount / "spare").unlink()
-    with open_descriptor(mount / "file", os.O_CREAT | os.O_WRONLY) as descriptor:
-        result = transfer_asynchronously(descriptor, True, bytearray(b"x" * 16 * MIB), 0)
-        with expect_known_failure():
-            assert os.fstat(descriptor).st_size == max(result, 0)
 
 
 @mark_known_issue("on a full cluster, stores to a mapping are lost at their write-back")

@@ -6,7 +6,6 @@ import fcntl
 import mmap
 import os
 import random
-import struct
 import threading
 import time
 
@@ -15,45 +14,23 @@ from known_issue import expect_known_failure, mark_known_issue
 from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import (
     BLOCK_SIZE,
-    LOCK_FORMAT,
     RENAME_EXCHANGE,
     expect_errno,
     open_descriptor,
-    pack_lock,
     rename_with_flags,
     requires_root,
     run_in_child,
     run_in_children,
-    set_record_lock,
     transfer_asynchronously,
     try_lock,
 )
 from test_cached_names import mount_twice
 from test_cached_sizes import get_cached_size
-from test_cut_calls import write_from_truncated_source
 from test_limits import check_memory_of_listings
 from test_mapping_races import get_lease_after_write_backs, repeat_in_child, requires_x86_64
 from test_mappings import repeat_for
 
 pytestmark = requires_root
-
-
-@mark_known_issue("a mount that can neither trace its callers nor read cached sizes splits appends", is_race=True)
-def test_vectored_appends_stay_contiguous_on_mounts_without_capabilities(cluster):
-    cluster.drop_mount_capabilities("sys_ptrace", "dac_read_search")
-    mounts = cluster.mount(), cluster.mount()
-    size, record_count = 1500 * 1000, 30
-    (mounts[0] / "log").touch()
-
-    def append_records(mount, letter):
-        with open_descriptor(mount / "log", os.O_WRONLY | os.O_APPEND) as descriptor:
-            for _ in range(record_count):
-                os.writev(descriptor, [letter * 1500] * 1000)
-
-    run_in_children(append_records, zip(mounts, (b"a", b"b"), strict=True))
-    data = (mounts[0] / "log").read_bytes()
-    with expect_known_failure():
-        assert {data.count(b"a", start, start + size) for start in range(0, len(data), size)} == {0, size}
 
 
 @mark_known_issue("a mount that is cut off cannot drop many pages before its lease ends", is_race=True)
@@ -89,25 +66,6 @@ def test_a_cut_off_mount_shows_no_old_byte_of_a_huge_mapping(prepare_cluster):
         mapping.close()
         with expect_known_failure():
             assert os.pread(copy.fileno(), 1, 0) == b"n"
-
-
-@mark_known_issue("a lock on a directory is local to its mount")
-def test_a_lock_on_a_directory_excludes_other_mounts(mounts):
-    with open_descriptor(mounts[0], os.O_RDONLY) as first, open_descriptor(mounts[1], os.O_RDONLY) as second:
-        fcntl.flock(first, fcntl.LOCK_EX)
-        with expect_known_failure():
-            assert not try_lock(lambda: fcntl.flock(second, fcntl.LOCK_EX | fcntl.LOCK_NB))
-
-
-@mark_known_issue("F_GETLK gives a process id instead of -1 for an open-file-description lock")
-def test_a_conflicting_description_lock_has_no_process(cluster):
-    path = cluster.mount() / "file"
-    with open_descriptor(path, os.O_RDWR | os.O_CREAT) as first, open_descriptor(path, os.O_RDWR) as second:
-        set_record_lock(first, fcntl.F_WRLCK, 0, 1)
-        with expect_known_failure():
-            assert (
-                struct.unpack(LOCK_FORMAT, fcntl.fcntl(second, fcntl.F_GETLK, pack_lock(fcntl.F_WRLCK, 0, 1)))[4] == -1
-            )
 
 
 @mark_known_issue("getcwd fails in a directory that another mount has renamed")
@@ -192,17 +150,6 @@ def test_truncations_appends_and_mappings_do_not_stall_each_other(mounts):
             time.sleep(0.003)
 
 
-@mark_known_issue("a store changes the modification time only at its write-back", is_race=True)
-def test_stat_shows_the_time_of_a_store(cluster):
-    with open_descriptor(cluster.mount() / "file", os.O_CREAT | os.O_RDWR) as descriptor:
-        os.ftruncate(descriptor, BLOCK_SIZE)
-        os.utime(descriptor, (1000, 1000))
-        with mmap.mmap(descriptor, 0) as mapping:
-            mapping[0] = 1
-            with expect_known_failure():
-                assert os.fstat(descriptor).st_mtime != 1000
-
-
 @mark_known_issue("the kernel checks a rename against the old path of a directory's descriptor")
 def test_a_former_parent_can_be_moved_into_its_former_child(mounts):
     first, second = mounts
@@ -272,11 +219,3 @@ def test_utimes_keeps_a_write_lease_on_a_mount_that_cannot_trace(cluster):
 @mark_known_issue("streams share their names only up to the first one that differs", is_race=True)
 def test_listings_of_a_changing_directory_stay_within_the_memory_limit(cluster):
     check_memory_of_listings(cluster, is_directory_changing=True, result_context=expect_known_failure)
-
-
-@mark_known_issue("a write loses its last block if the file of its buffer is truncated meanwhile", is_race=True)
-def test_a_write_whose_mapped_source_is_truncated_stores_its_short_count(cluster, mounts, tmp_path):
-    with write_from_truncated_source(cluster, mounts, tmp_path / "source") as (_, count):
-        pass
-    with expect_known_failure():
-        assert (mounts[1] / "file").read_bytes().count(b"n") == count

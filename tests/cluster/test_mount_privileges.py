@@ -1,5 +1,6 @@
 """Mounts that cannot see or trace their callers."""
 
+import contextlib
 import ctypes
 import errno
 import mmap
@@ -11,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import DCFS, MIB, run_command
+from harness import DCFS, MIB, make_data, run_command
 from system_calls import (
     BLOCK_SIZE,
     LIBC,
@@ -23,7 +24,7 @@ from system_calls import (
 )
 from test_asynchronous_appends import pause_mount
 from test_lock_loss import get_errno
-from test_mapping_races import requires_x86_64
+from test_mapping_races import repeat_in_child, requires_x86_64
 
 pytestmark = requires_root
 
@@ -140,5 +141,52 @@ def test_a_failed_untraced_asynchronous_write_truncates_nothing(cluster, untraci
             (second / "file").write_bytes(b"synced")
         assert write.result() == -errno.EFAULT
         assert (second / "file").read_bytes() == b"synced"
-        os.ftruncate(descriptor, 0)
+
+
+def test_an_untraced_truncation_to_an_outdated_size_takes_effect_or_fails_once(cluster, untracing_mounts):
+    first, second = untracing_mounts
+    with open_descriptor(first / "file", os.O_CREAT | os.O_WRONLY) as descriptor:
+        os.fsync(descriptor)
+        with pause_mount(cluster, first):
+            (second / "file").write_bytes(b"synced")
+        if get_errno(os.ftruncate, descriptor, 0) == errno.EIO:
+            os.ftruncate(descriptor, 0)
         assert (second / "file").read_bytes() == b""
+
+
+@pytest.mark.parametrize("capabilities", ["sys_ptrace", "sys_ptrace,dac_read_search"])
+def test_untraced_vectored_appends_stay_contiguous_beside_stat(cluster, capabilities):
+    cluster.drop_mount_capabilities(*capabilities.split(","))
+    mounts = cluster.mount(), cluster.mount()
+    vector_size, vector_count, record_count = 1500, 1000, 30
+    (mounts[0] / "log").touch()
+
+    def append_records(mount, first_value):
+        lengths = dict.fromkeys(range(first_value, first_value + record_count), 0)
+        with (
+            open_descriptor(mount / "log", os.O_WRONLY | os.O_APPEND) as descriptor,
+            repeat_in_child(lambda: (os.fstat(descriptor), time.sleep(0.002))),
+        ):
+            for value in lengths:
+                with contextlib.suppress(OSError):
+                    lengths[value] = os.writev(descriptor, [bytes([value]) * vector_size] * vector_count)
+        return lengths
+
+    first, second = run_in_children(append_records, zip(mounts, (0, record_count), strict=True))
+    lengths, data = first | second, (mounts[0] / "log").read_bytes()
+    assert len(data) == sum(lengths.values()) > 0
+    for value, length in lengths.items():
+        assert data.count(value, data.find(value), data.find(value) + length) == length
+    # Only a mount that cannot open its own files may end an append early.
+    assert set(lengths.values()) == {vector_size * vector_count} or "dac_read_search" in capabilities
+
+
+def test_a_large_unaligned_untraced_write_returns_a_short_count_at_a_block_boundary(untracing_mounts):
+    first, second = untracing_mounts
+    offset, data = 100, make_data(3 * MIB, seed=1)
+    with open_descriptor(first / "file", os.O_CREAT | os.O_WRONLY) as descriptor:
+        count = os.pwrite(descriptor, data, offset)
+        assert count > 0 and (offset + count) % BLOCK_SIZE == 0
+        assert (second / "file").stat().st_size == offset + count
+        assert os.pwrite(descriptor, data[count:], offset + count) == len(data) - count
+    assert hash((second / "file").read_bytes()) == hash(bytes(offset) + data)

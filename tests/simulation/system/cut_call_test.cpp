@@ -27,6 +27,18 @@ class DelayedCallTest : public testing::Test {
   Status write_head(CallContinuation call) {
     return client_.write(file_.handle, 0, new_data_.substr(0, kCutOffset), call).get_status();
   }
+  // Returns the count of the reply.
+  uint64_t write_head_with_next_bytes(CallContinuation call, const Result<Buffer>& next_bytes) {
+    return client_.run([&](FileSystem&) -> Task<uint64_t> {
+      fuse::CutCalls& calls = client_.get_cut_calls();
+      fuse::CutCalls::Arrival arrival(calls, file_.attributes.inode_id(), call.thread_id, {0, kCutOffset}, true);
+      arrival.set_next_bytes_reader([&](uint64_t) -> Task<Result<Buffer>> { co_return next_bytes; });
+      const Buffer head = Buffer::copy_from(new_data_.substr(0, kCutOffset));
+      co_return (co_await calls.write(file_.handle, 0, head, call, {}, &arrival)).is_ok()
+          ? kCutOffset
+          : arrival.get_written_length();
+    });
+  }
   Status write_tail() {
     return client_.write(file_.handle, kCutOffset, new_data_.substr(kCutOffset), kLastPart).get_status();
   }
@@ -142,12 +154,11 @@ TEST_F(RefusedPartTest, AnAsynchronousWriteLeavesWholeBlocksOnBothSides) {
 
 TEST_F(RefusedPartTest, PartsThatArriveOneAfterAnotherLeaveWholeBlocks) {
   constexpr uint64_t kEnd = kRefusedLength + 100;
-  EXPECT_EQ(write_parts({0, kCutOffset}, kLongestPart).front(), kWritten);
-  EXPECT_EQ(write_parts({kCutOffset, kEnd}, kLongestPart).front(),
-            std::pair(ErrorCode::kNoSpace, kFileSize - kCutOffset));
+  EXPECT_EQ(write_parts({0, kCutOffset}, kLongestPart).front(), std::pair(ErrorCode::kIoError, uint64_t{kBlockSize}));
+  EXPECT_EQ(write_parts({kCutOffset, kEnd}, kLongestPart).front(), kRefused);
   EXPECT_EQ(write_parts({kEnd, kRefusedLength + kBlockSize}, kLastPart).front(), kRefused);
   EXPECT_TRUE(client_.sync(file_.handle).is_ok());
-  EXPECT_EQ(client_.read(file_.handle, 0, 2 * kRefusedLength), std::string(kFileSize, 'n'));
+  EXPECT_EQ(client_.read(file_.handle, 0, 2 * kRefusedLength), std::string(kBlockSize, 'n'));
 }
 
 TEST_F(RefusedPartTest, ASeparateCallIsNeitherStoredInPartNorRefusedForAnother) {
@@ -168,6 +179,56 @@ TEST_F(DelayedCallTest, AContinuingWriteHidesItsCutBlockAndDelaysNobody) {
   EXPECT_EQ(client_.read(file_.handle, 0, kFileSize), mixed_data_);
   ASSERT_TRUE(write_tail().is_ok());
   EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), new_data_);
+}
+
+TEST_F(DelayedCallTest, AContinuingWriteCompletesItsLastBlockOnceFromTheBufferOfItsCall) {
+  EXPECT_EQ(write_head_with_next_bytes(kContinuingPart, Buffer::copy_from(new_data_.substr(kCutOffset))), kCutOffset);
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), new_data_);
+  ASSERT_TRUE(other_client_.write(other_handle_, 0, old_data_).is_ok());
+  ASSERT_TRUE(write_tail().is_ok());
+  EXPECT_TRUE(client_.sync(file_.handle).is_ok());
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), old_data_);
+}
+
+TEST_F(DelayedCallTest, AContinuingWriteWithAnUnreadableBufferEndsAtABlockBoundary) {
+  EXPECT_EQ(write_head_with_next_bytes(kContinuingPart, Status(ErrorCode::kIoError, "bad address")), kBlockSize);
+  EXPECT_TRUE(client_.sync(file_.handle).is_ok());
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), mixed_data_);
+}
+
+TEST_F(DelayedCallTest, AnUninspectedPartOfMaximumLengthEndsAtABlockBoundaryAndItsLateSuccessorFails) {
+  const CallContinuation call{.thread_id = 1, .may_continue = true, .has_max_length = true};
+  EXPECT_EQ(write_head_with_next_bytes(call, Buffer()), kBlockSize);
+  cluster_.get_simulator().run_for(1min);
+  EXPECT_EQ(write_tail().get_code(), ErrorCode::kIoError);
+  EXPECT_TRUE(client_.sync(file_.handle).is_ok());
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), mixed_data_);
+}
+
+TEST_F(DelayedCallTest, AStalledAppendContinuesOnlyIfNoOtherClientHasAppended) {
+  const FileHandle appender = client_.open(file_.attributes.inode_id(), kAppending);
+  for (const uint64_t offset : {kFileSize, kFileSize + 1}) {
+    ASSERT_TRUE(client_.write(appender, offset, "a", kContinuingPart).is_ok());
+    cluster_.get_simulator().run_for(1min);
+  }
+  ASSERT_TRUE(other_client_.write(other_handle_, kFileSize + 2, "x").is_ok());
+  EXPECT_EQ(client_.write(appender, kFileSize + 2, "a", kLastPart).get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(other_client_.read(other_handle_, kFileSize, kFileSize), "aax");
+}
+
+TEST_F(DelayedCallTest, AWriteThatMustStartAtTheEndSeesTheBufferedWritesOfAnotherClient) {
+  const auto write_at_end = [this](uint64_t offset) {
+    return client_.run([&](FileSystem&) {
+      return client_.get_cut_calls().write(file_.handle, offset, Buffer::copy_from(new_data_), kLastPart,
+                                           {.must_start_at_end = true});
+    });
+  };
+  ASSERT_TRUE(other_client_.write(other_handle_, kFileSize, old_data_).is_ok());
+  EXPECT_TRUE(write_at_end(2 * kFileSize).is_ok());
+  ASSERT_TRUE(other_client_.write(other_handle_, 3 * kFileSize, "x").is_ok());
+  EXPECT_EQ(write_at_end(3 * kFileSize).get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(write_at_end(4 * kFileSize).get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(other_client_.read(other_handle_, kFileSize, kMiB), old_data_ + new_data_ + "x");
 }
 
 TEST_F(DelayedCallTest, AContinuingReadKeepsItsCutBlockAndTheEndOfTheFile) {

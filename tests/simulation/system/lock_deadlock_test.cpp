@@ -30,7 +30,7 @@ class LockDeadlockTest : public testing::Test {
   }
 
   Task<Status> lock_file(FileSystem& files, uint64_t owner, size_t file_index) const {
-    return files.wait_for_process_lock(make_request(owner, file_index, proto::FileLock::EXCLUSIVE), 0,
+    return files.wait_for_process_lock(make_request(owner, file_index, proto::FileLock::EXCLUSIVE),
                                        [] { return false; });
   }
 
