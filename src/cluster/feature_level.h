@@ -40,6 +40,9 @@ inline constexpr Feature kDeletionWitnesses{3};
 
 // Raft.
 
+// A learner replaces a voter through a joint membership.
+inline constexpr Feature kJointConsensus{3};
+
 // Space and compaction.
 
 // Calls, appends and locks.

@@ -29,7 +29,8 @@ const proto::RaftMember* find_member_in_domain(const ClusterMap& map, const std:
 
 // Voters are replaced one at a time, so that the quorum does not shrink, and a commit made while two
 // replicas are down is on all the others. A replacement is promoted before the lost voter is removed, unless they
-// share a failure domain: with two voters in it, the loss of that domain and one more would cost the quorum.
+// share a failure domain: with two voters in it, the loss of that domain and one more would cost the quorum. One
+// joint change then does both.
 Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const RaftStatus& status) {
   const auto get_state = [&](const proto::RaftMember& member) { return monitor_.get_member_state(raft_group, member); };
   std::vector<proto::RaftMember> voters;
@@ -65,13 +66,23 @@ Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const R
     DCFS_CO_RETURN_IF_ERROR(co_await change_membership(raft_group, status, request));
     co_return true;
   }
-  const auto remove_member = [&](const proto::RaftMember& member) -> Task<Result<bool>> {
-    request.set_remove_replica_id(member.replica_id());
+  const auto record_promotion = [&](const proto::RaftMember& learner) {
+    record_event_(fmt::format("Raft group {}: added a replica on server {}", raft_group, learner.server_id()));
+  };
+  const auto remove_member = [&](const proto::RaftMember& member,
+                                 const proto::RaftMember* successor = nullptr) -> Task<Result<bool>> {
+    if (successor == nullptr) {
+      request.set_remove_replica_id(member.replica_id());
+    } else {
+      request.mutable_replace_voter()->set_learner_id(successor->replica_id());
+      request.mutable_replace_voter()->set_voter_id(member.replica_id());
+    }
     const std::optional<std::string> fault = monitor_.describe_fault(raft_group, member);
     if (get_state(member) >= MemberState::kDamaged && is_server_up(map_, member.server_id())) {
       monitor_.record_failure(member.server_id());
     }
     DCFS_CO_RETURN_IF_ERROR(co_await change_membership(raft_group, status, request));
+    if (successor != nullptr) record_promotion(*successor);
     record_event_(fmt::format("Raft group {}: removed the replica on server {}{}{}", raft_group, member.server_id(),
                               fault ? ", because " : "", fault.value_or("")));
     co_return true;
@@ -102,14 +113,15 @@ Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const R
   }
   for (const auto& learner : learners) {
     if (std::ranges::count(status.current_replica_ids(), learner.replica_id()) == 0) continue;
-    // A draining voter may be needed for the quorum, and stays until after the promotion.
     const proto::RaftMember* predecessor = find_member_in_domain(map_, voters, learner);
-    if (predecessor != nullptr && get_state(*predecessor) >= MemberState::kDown && voters.size() == target_count) {
-      co_return co_await remove_member(*predecessor);
+    if (predecessor != nullptr && voters.size() == target_count) {
+      if (map_.has_feature(features::kJointConsensus)) co_return co_await remove_member(*predecessor, &learner);
+      // A draining voter may be needed for the quorum, and stays until after the promotion.
+      if (get_state(*predecessor) >= MemberState::kDown) co_return co_await remove_member(*predecessor);
     }
     request.set_promote_replica_id(learner.replica_id());
     DCFS_CO_RETURN_IF_ERROR(co_await change_membership(raft_group, status, request));
-    record_event_(fmt::format("Raft group {}: added a replica on server {}", raft_group, learner.server_id()));
+    record_promotion(learner);
     co_return true;
   }
   if (!learners.empty()) co_return Status(ErrorCode::kUnavailable, "a learner is catching up");
@@ -120,7 +132,8 @@ Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const R
 std::optional<proto::RaftMember> ReplicaRepairer::choose_learner(RaftGroupId raft_group, const RaftStatus& status,
                                                                  const std::vector<proto::RaftMember>& kept) {
   std::set<ServerId> faulty_servers;
-  // A voter that works is removed only after the promotion, when its domain would have two voters.
+  // Without joint consensus, a voter that works is removed only after the promotion, when its domain would have two
+  // voters.
   std::set<uint64_t> voting_domains;
   for (const proto::RaftMember& member : status.members()) {
     const proto::ServerRecord* server = map_.get_servers().find(member.server_id());

@@ -63,19 +63,12 @@ void Leader::update_followers() {
 }
 
 uint64_t Leader::get_quorum_value(uint64_t own_value, uint64_t (*get_value)(const Follower&)) const {
-  std::vector<uint64_t> values;
-  values.reserve(followers_.size() + 1);
-  for (const auto& member : storage_.get_membership().members()) {
-    if (member.is_learner()) continue;
-    if (member.replica_id() == identity_.replica_id) {
-      values.push_back(has_unconfirmed_address_ ? 0 : own_value);
-    } else {
-      const Follower& follower = followers_.at(member.replica_id());
-      values.push_back(follower.has_unconfirmed_address ? 0 : get_value(follower));
-    }
-  }
-  std::ranges::sort(values, std::greater());
-  return values[values.size() / 2];
+  const auto get_voter_value = [&](ReplicaId id) -> uint64_t {
+    if (id == identity_.replica_id) return has_unconfirmed_address_ ? 0 : own_value;
+    const Follower& follower = followers_.at(id);
+    return follower.has_unconfirmed_address ? 0 : get_value(follower);
+  };
+  return raft::get_quorum_value(storage_.get_membership(), std::ref(get_voter_value));
 }
 
 uint64_t Leader::get_commit_index() const {
@@ -99,12 +92,14 @@ void Leader::update_confirmed_round() {
   }
 }
 
+bool Leader::has_follower_quorum(bool (*is_included)(const Follower&)) const {
+  return has_quorum(storage_.get_membership(),
+                    [&](ReplicaId id) { return id != identity_.replica_id && is_included(followers_.at(id)); });
+}
+
 bool Leader::is_unreachable() const {
-  const Membership& membership = storage_.get_membership();
-  const size_t voter_count = std::ranges::count_if(followers_, [&](const auto& entry) {
-    return entry.second.cannot_call_leader && is_responsive(entry.second) && is_voter(membership, entry.first);
-  });
-  return voter_count >= get_quorum_size(membership);
+  return has_follower_quorum(
+      [](const Follower& follower) { return follower.cannot_call_leader && is_responsive(follower); });
 }
 
 bool Leader::has_listener_outage() const { return unreachable_tick_count_ > kTimeoutTickCount; }
@@ -367,11 +362,7 @@ std::optional<ReplicaId> Leader::choose_successor() const {
 }
 
 bool Leader::is_dispensable() const {
-  const Membership& membership = storage_.get_membership();
-  const size_t voter_count = std::ranges::count_if(followers_, [&](const auto& entry) {
-    return is_voter(membership, entry.first) && entry.second.silent_tick_count < kAbsenceTickCount;
-  });
-  return voter_count >= get_quorum_size(membership);
+  return has_follower_quorum([](const Follower& follower) { return follower.silent_tick_count < kAbsenceTickCount; });
 }
 
 uint64_t Leader::get_needed_index(const RaftOptions& options) const {

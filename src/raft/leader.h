@@ -100,6 +100,7 @@ class Leader {
   void update_followers();
   // Returns the highest value that a quorum of voters has reached.
   uint64_t get_quorum_value(uint64_t own_value, uint64_t (*get_value)(const Follower&)) const;
+  bool has_follower_quorum(bool (*is_included)(const Follower&)) const;
   void update_confirmed_round();
   bool is_unreachable() const;
   // Returns the time that a quorum took to answer the latest tick, or one heartbeat interval if it has not.

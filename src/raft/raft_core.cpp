@@ -357,6 +357,12 @@ void RaftCore::become_leader(std::set<BootId> confirmed_boot_ids, TimePoint now)
   next_tick_time_ = now + timeouts::kRaftHeartbeatInterval;
 }
 
+// Returns the entry that must commit before the next membership change. Without a committed entry of this term, a
+// change by an earlier leader could still commit with a disjoint quorum.
+uint64_t RaftCore::get_membership_barrier() const {
+  return std::max(storage_.get_membership_index(), leader_->get_first_index());
+}
+
 void RaftCore::poll_leader(TimePoint now, Outbox& outbox) {
   leader_->set_has_unconfirmed_address(has_unconfirmed_address_);
   const bool is_tick = now >= next_tick_time_;
@@ -370,6 +376,11 @@ void RaftCore::poll_leader(TimePoint now, Outbox& outbox) {
   }
   commit_index_ = std::max(get_commit_index(), leader_->get_commit_index());
   if (is_tick) storage_.save_commit_index(commit_index_);
+  if (is_joint(storage_.get_membership()) && get_membership_barrier() <= commit_index_) {
+    Entry entry;
+    *entry.mutable_membership() = finish_joint_membership(storage_.get_membership());
+    leader_->append_entry(std::move(entry));
+  }
   leader_->collect_requests(commit_index_, outbox);
 
   if (now < transfer_deadline_ && leader_->send_transfer(transfer_target_id_, commit_index_, outbox)) {
@@ -473,14 +484,15 @@ Result<uint64_t> RaftCore::change_membership(const proto::ChangeMembership::Requ
     return make_error(ErrorCode::kStaleVersion, "expected_membership_index is {}, but the membership has index {}",
                       request.expected_membership_index(), membership_index);
   }
-  // Without a committed entry of this term, a change by an earlier leader could still commit with a disjoint quorum.
-  if (const uint64_t index = std::max(membership_index, leader_->get_first_index()); index > commit_index_) {
+  if (const uint64_t index = get_membership_barrier(); index > commit_index_) {
     return make_error(ErrorCode::kUnavailable, "entry {} must commit before the next membership change", index);
   }
   Entry entry;
   DCFS_ASSIGN_OR_RETURN(*entry.mutable_membership(), apply_membership_change(storage_.get_membership(), request));
-  if (request.has_promote_replica_id() && !leader_->is_current(request.promote_replica_id())) {
-    return make_error(ErrorCode::kUnavailable, "learner {} has not caught up", request.promote_replica_id());
+  const ReplicaId promoted_id =
+      request.has_replace_voter() ? request.replace_voter().learner_id() : request.promote_replica_id();
+  if (promoted_id != 0 && !leader_->is_current(promoted_id)) {
+    return make_error(ErrorCode::kUnavailable, "learner {} has not caught up", promoted_id);
   }
   return leader_->append_entry(std::move(entry));
 }
@@ -506,7 +518,7 @@ proto::GetRaftStatus::Response RaftCore::get_status() const {
   status.set_is_leader(is_leader());
   *status.mutable_members() = membership.members();
   status.set_membership_index(storage_.get_membership_index());
-  status.set_is_membership_committed(storage_.get_membership_index() <= get_commit_index());
+  status.set_is_membership_committed(storage_.get_membership_index() <= get_commit_index() && !is_joint(membership));
   status.set_is_election_waiting(election_ && monitor_.has_listening_voter(membership));
   for (const auto& member : membership.members()) {
     if (leader_ && leader_->is_current(member.replica_id())) status.add_current_replica_ids(member.replica_id());

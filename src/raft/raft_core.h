@@ -84,6 +84,7 @@ class RaftCore {
   void finish_election(bool is_cold, TimePoint now);
   void request_votes(TimePoint now, Outbox& outbox);
   void become_leader(std::set<BootId> confirmed_boot_ids, TimePoint now);
+  uint64_t get_membership_barrier() const;
   void poll_leader(TimePoint now, Outbox& outbox);
 
   Status append_new_entries(Append::Request& request);

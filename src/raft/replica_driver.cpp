@@ -395,7 +395,10 @@ Task<Status> ReplicaDriver::confirm_leadership() {
 
 Result<ReplicaDriver::Outcome> ReplicaDriver::change_membership(const proto::ChangeMembership::Request& request) {
   DCFS_RETURN_IF_ERROR(check_serving());
-  if (request.remove_replica_id() == identity_.replica_id) DCFS_RETURN_IF_ERROR(check_ready_for_transfer());
+  if (request.remove_replica_id() == identity_.replica_id ||
+      request.replace_voter().voter_id() == identity_.replica_id) {
+    DCFS_RETURN_IF_ERROR(check_ready_for_transfer());
+  }
   DCFS_ASSIGN_OR_RETURN(const uint64_t index, core_.change_membership(request));
   return track_proposal(index);
 }

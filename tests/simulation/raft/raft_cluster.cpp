@@ -280,6 +280,13 @@ Status RaftCluster::remove_member(ServerId leader, ReplicaId replica_id) {
   return change_membership(leader, request);
 }
 
+Status RaftCluster::replace_voter(ServerId leader, ReplicaId learner_id, ReplicaId voter_id) {
+  proto::ChangeMembership::Request request;
+  request.mutable_replace_voter()->set_learner_id(learner_id);
+  request.mutable_replace_voter()->set_voter_id(voter_id);
+  return change_membership(leader, request);
+}
+
 Status RaftCluster::transfer_leadership(ServerId leader, ReplicaId replica_id) {
   proto::TransferLeadership::Request request;
   request.set_replica_id(replica_id);

@@ -81,6 +81,7 @@ class RaftCluster {
   Status add_learner(ServerId leader, ServerId server_id);
   Status promote_member(ServerId leader, ReplicaId replica_id);
   Status remove_member(ServerId leader, ReplicaId replica_id);
+  Status replace_voter(ServerId leader, ReplicaId learner_id, ReplicaId voter_id);
   Status transfer_leadership(ServerId leader, ReplicaId replica_id);
   // Makes one of the changes that the manager would make to reach five working voters. Returns true if none is needed
   // and all members are current.

@@ -14,7 +14,8 @@ constexpr int kStepsPerEpisode = 25;
 // Runs episodes of random faults under load, and requires a full recovery after each.
 class FaultInjector {
  public:
-  explicit FaultInjector(uint64_t seed) : cluster_(seed), simulator_(cluster_.get_simulator()) {}
+  FaultInjector(uint64_t seed, bool replaces_voters)
+      : replaces_voters_(replaces_voters), cluster_(seed), simulator_(cluster_.get_simulator()) {}
 
   void run() {
     cluster_.set_workload_enabled(true);
@@ -42,6 +43,7 @@ class FaultInjector {
     if (loses_state && choose(2) == 0) forget_recent_writes(faulty_servers[0], faulty_servers[1]);
     for (int step = 0; step < kStepsPerEpisode; ++step) {
       const ServerId server_id = loses_state ? faulty_servers[choose(2)] : choose_leader_or_server();
+      if (replaces_voters_ && choose(3) == 0) replace_voter();
       const uint64_t kind = choose(10);
       if (kind < 2) {
         change_membership();
@@ -132,6 +134,21 @@ class FaultInjector {
     }
   }
 
+  // Like the manager, it replaces a voter only in a complete group.
+  void replace_voter() {
+    const ServerId leader = get_leader();
+    const auto status = cluster_.get_status(leader);
+    if (!status.is_ok() ||
+        std::ranges::count(status->members(), false, &proto::RaftMember::is_learner) != RaftCluster::kVoterCount) {
+      return;
+    }
+    const auto& members = status->members();
+    const auto learner = std::ranges::find_if(members, &proto::RaftMember::is_learner);
+    const ReplicaId voter_id = members[static_cast<int>(choose(members.size()))].replica_id();
+    std::ignore = learner == members.end() ? cluster_.add_learner(leader, choose_server())
+                                           : cluster_.replace_voter(leader, learner->replica_id(), voter_id);
+  }
+
   void check_recovery() {
     cluster_.heal();
     const History before = cluster_.get_history();
@@ -156,6 +173,7 @@ class FaultInjector {
     return text;
   }
 
+  bool replaces_voters_;
   RaftCluster cluster_;
   Simulator& simulator_;
   std::array<SimulatedKeyValueEngine, RaftCluster::kServerCount> old_disks_;
@@ -166,14 +184,18 @@ uint64_t get_environment_number(const char* name, uint64_t default_value) {
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-TEST(RaftRandomFaults, KeepSafetyAndLiveness) {
+void run_seeds(bool replaces_voters) {
   const uint64_t first_seed = get_environment_number("DCFS_FIRST_SEED", 1);
   const uint64_t seed_count = get_environment_number("DCFS_SEED_COUNT", 30);
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("DCFS_FIRST_SEED={}", seed));
-    FaultInjector(seed).run();
+    FaultInjector(seed, replaces_voters).run();
   }
 }
+
+TEST(RaftRandomFaults, KeepSafetyAndLiveness) { run_seeds(/*replaces_voters=*/false); }
+
+TEST(RaftRandomFaults, KeepSafetyAndLivenessWithJointConsensus) { run_seeds(/*replaces_voters=*/true); }
 
 }  // namespace
 }  // namespace dcfs::raft

@@ -281,6 +281,9 @@ TEST_P(RaftScenario, InvalidAdministrationIsRefused) {
             ErrorCode::kInvalidArgument);
   ASSERT_TRUE(cluster.add_learner(leader, spare).is_ok());
   EXPECT_EQ(cluster.promote_member(leader, RaftCluster::kVoterCount + 1).get_code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(cluster.replace_voter(leader, RaftCluster::kVoterCount + 1, 1).get_code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(cluster.replace_voter(leader, RaftCluster::kVoterCount + 1, 99).get_code(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(cluster.replace_voter(leader, 2, 1).get_code(), ErrorCode::kInvalidArgument);
   EXPECT_EQ(cluster.add_learner(leader, followers[0]).get_code(), ErrorCode::kAlreadyExists);
 }
 

@@ -1,6 +1,5 @@
-// A drain promotes a replica's successor before it removes that replica, so the group briefly has six voters.
+// During a drain, a replica and its successor briefly both vote.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "admin/service_modes.h"
 #include "simulation/system/recovery_fixture.h"
@@ -10,7 +9,8 @@ namespace {
 
 class DrainFixture : public RecoveryFixture {
  public:
-  DrainFixture(uint64_t seed, uint32_t rack_count) : RecoveryFixture(make_rack_options(seed, rack_count)) {
+  DrainFixture(uint64_t seed, uint32_t rack_count, FeatureLevel level = kMaxFeatureLevel)
+      : RecoveryFixture(make_rack_options(seed, rack_count, level)) {
     write_directories("/d", 3);
     EXPECT_TRUE(cluster.wait_until_healthy());
   }
@@ -58,10 +58,11 @@ class DrainFixture : public RecoveryFixture {
   static constexpr RaftGroupId kShard = get_raft_group_of_shard(0);
 
  private:
-  static SimulatedClusterOptions make_rack_options(uint64_t seed, uint32_t rack_count) {
+  static SimulatedClusterOptions make_rack_options(uint64_t seed, uint32_t rack_count, FeatureLevel level) {
     SimulatedClusterOptions options = make_cluster_options(seed);
     options.server_count = 2 * rack_count;
     options.rack_count = rack_count;
+    options.settings["cluster.feature_level"] = std::to_string(level.number);
     return options;
   }
 
@@ -79,18 +80,19 @@ TEST(DrainedVoterTest, ItsSuccessorIsInAnotherRackIfOneIsFree) {
 }
 
 TEST(DrainedVoterTest, AQuorumThatIsLostBeforeTheMapShowsThePromotionIsReportedAndRecovered) {
-  DrainFixture fixture(/*seed=*/1, /*rack_count=*/5);
+  DrainFixture fixture(/*seed=*/1, /*rack_count=*/5, kBaseFeatureLevel);
   fixture.lose_two_racks_at_promotion();
   EXPECT_THAT(fixture.get_status().raft_groups_without_quorum(), testing::Contains(DrainFixture::kShard));
   ASSERT_EQ(fixture.recover_quorum().get_message(), "");
   EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), testing::IsEmpty());
 }
 
-// Expected to fail. With five racks, both the sixth voter and a group of four let two racks end the quorum.
-TEST(DrainedVoterKnownIssueTest, AShardSurvivesTheLossOfTwoOfFiveRacksDuringAPromotion) {
+// With five racks, both a sixth voter and a group of four would let two racks end the quorum.
+TEST(DrainedVoterTest, AShardSurvivesTheLossOfTwoOfFiveRacksDuringAPromotion) {
   DrainFixture fixture(/*seed=*/1, /*rack_count=*/5);
   fixture.lose_two_racks_at_promotion();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(fixture.get_status().health(), proto::GetClusterStatus::UNAVAILABLE), "health");
+  ASSERT_NE(fixture.get_status().health(), proto::GetClusterStatus::UNAVAILABLE);
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), testing::IsEmpty());
 }
 
 }  // namespace

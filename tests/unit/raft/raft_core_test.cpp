@@ -166,6 +166,36 @@ TEST_F(RaftCoreTest, MembershipChangesOneAtATimeAfterACommitInTheTerm) {
   EXPECT_EQ(core->change_membership(request).get_code(), ErrorCode::kUnavailable);
 }
 
+// Learner 6 replaces voter 5. The parameter is the one of them that acknowledges the joint membership first.
+class JointMembershipTest : public RaftCoreTest, public testing::WithParamInterface<ReplicaId> {};
+
+INSTANTIATE_TEST_SUITE_P(Replicas, JointMembershipTest, testing::Values(5, 6));
+
+TEST_P(JointMembershipTest, ItCommitsOnlyWithBothMajoritiesAndThenEnds) {
+  win_election();
+  acknowledge_entries({2, 3}, 2);
+  proto::ChangeMembership::Request request;
+  request.set_expected_membership_index(1);
+  request.mutable_add_learner()->set_replica_id(6);
+  request.mutable_add_learner()->set_address("peer:1");
+  request.set_expected_membership_index(*core->change_membership(request));
+  sync_storage();
+  acknowledge_entries({2, 3, 6}, 3);
+  request.mutable_replace_voter()->set_learner_id(6);
+  request.mutable_replace_voter()->set_voter_id(5);
+  ASSERT_EQ(*core->change_membership(request), 4);
+  sync_storage();
+
+  acknowledge_entries({2, GetParam()}, 4);
+  EXPECT_EQ(core->get_commit_index(), 3);
+  acknowledge_entries({5, 6}, 4);
+  EXPECT_EQ(core->get_commit_index(), 4);
+  EXPECT_FALSE(core->get_status().is_membership_committed());
+  acknowledge_entries({2, 6}, 5);
+  EXPECT_TRUE(core->get_status().is_membership_committed());
+  EXPECT_EQ(core->get_status().members_size(), 5);
+}
+
 TEST_F(RaftCoreTest, RestartedFollowerCountsOnlyAfterOthersConfirmTheLeader) {
   win_election();
   acknowledge_entries({2}, 2);
