@@ -44,3 +44,4 @@ add_executable(shard_benchmark benchmark/shard_benchmark.cpp)
 target_link_libraries(shard_benchmark PRIVATE dcfs_bench CLI11::CLI11)
 
 add_subdirectory(fuzz)
+add_subdirectory(model)

@@ -64,7 +64,9 @@ TimePoint RaftCore::get_deadline() const {
 // A cold election uses the observations of its supporters too, so they send pre-vote requests without campaigning.
 bool RaftCore::is_monitoring_voters() const {
   if (election_) return !is_probing();
-  return leader_id_ == 0 && monitor_.has_recovering_voter() && can_campaign();
+  if (leader_id_ != 0 || has_lost_state()) return false;
+  return can_campaign() ? monitor_.has_recovering_voter()
+                        : is_voter(monitor_.get_candidate_membership(), identity_.replica_id);
 }
 
 Duration RaftCore::choose_duration(Duration minimum, Duration maximum) {
@@ -154,14 +156,12 @@ Vote::Response RaftCore::handle_vote_request(const Vote::Request& request, TimeP
   Vote::Response response;
   const Vote::Decision decision = decide_vote(request, now);
   response.set_decision(has_lost_state() ? Vote::ABSTAINED : decision);
-  // A replica that cannot campaign sends no vote requests, and so has no observations.
-  if (can_campaign()) {
-    response.set_has_better_log(has_better_log(request));
-    response.set_lacks_quorum_contact(!monitor_.has_quorum_contact());
-    for (const ReplicaId id : monitor_.list_required_voters(storage_.get_membership())) {
-      response.add_required_voter_ids(id);
-    }
+  response.set_has_better_log(can_campaign() && has_better_log(request));
+  response.set_lacks_quorum_contact(!monitor_.has_quorum_contact());
+  if (!has_better_log(request) && !storage_.has_entry(request.last_index(), request.last_term())) {
+    monitor_.record_better_candidate(request);
   }
+  for (const ReplicaId id : monitor_.list_required_voters(request.membership())) response.add_required_voter_ids(id);
   response.set_lacks_committed_entry(leader_ &&
                                      contradicts_committed_log(request.commit_index(), request.commit_term()) &&
                                      request.commit_term() < storage_.get_term());
@@ -324,14 +324,26 @@ void RaftCore::finish_election(bool is_cold, TimePoint now) {
   }
 }
 
+std::vector<proto::RaftMember> RaftCore::list_vote_destinations(bool is_pre_vote) const {
+  const Membership& membership = storage_.get_membership();
+  std::vector<proto::RaftMember> members(membership.members().begin(), membership.members().end());
+  for (const proto::RaftMember& member : monitor_.get_candidate_membership().members()) {
+    if (is_pre_vote && !is_voter(membership, member.replica_id())) members.push_back(member);
+  }
+  std::erase_if(members, [&](const proto::RaftMember& member) {
+    return member.is_learner() || member.replica_id() == identity_.replica_id ||
+           !monitor_.should_send_request(member.replica_id());
+  });
+  return members;
+}
+
 // Repeated requests reach voters that are starting, confirm votes, and keep the voters from campaigning.
 void RaftCore::request_votes(TimePoint now, Outbox& outbox) {
   next_tick_time_ = now + timeouts::kRaftHeartbeatInterval;
   const bool is_pre_vote = !election_ || election_->is_pre_vote();
   const bool is_transfer = is_probing() || (election_ && election_->get_kind() == Election::Kind::kTransfer);
   const uint64_t round = monitor_.start_round();
-  for (const auto& member : storage_.get_membership().members()) {
-    if (member.is_learner() || member.replica_id() == identity_.replica_id) continue;
+  for (const proto::RaftMember& member : list_vote_destinations(is_pre_vote)) {
     auto& [address, ticket, request] = outbox.votes.emplace_back();
     address = member.address();
     ticket = {member.replica_id(), election_id_, round, monitor_.should_probe(member.replica_id())};
@@ -343,6 +355,7 @@ void RaftCore::request_votes(TimePoint now, Outbox& outbox) {
     request.set_commit_term(storage_.get_entry_term(get_commit_index()));
     request.set_is_pre_vote(is_pre_vote);
     request.set_is_transfer(is_transfer);
+    *request.mutable_membership() = storage_.get_membership();
     *request.mutable_remembered_counters() = detector_.list_counters();
   }
 }

@@ -82,6 +82,7 @@ class RaftCore {
   void poll_probe(TimePoint now, Outbox& outbox);
   void poll_election(TimePoint now);
   void finish_election(bool is_cold, TimePoint now);
+  std::vector<proto::RaftMember> list_vote_destinations(bool is_pre_vote) const;
   void request_votes(TimePoint now, Outbox& outbox);
   void become_leader(std::set<BootId> confirmed_boot_ids, TimePoint now);
   uint64_t get_membership_barrier() const;

@@ -1,5 +1,7 @@
 #include "raft/voter_monitor.h"
 
+#include <set>
+
 #include "common/timeouts.h"
 #include "raft/membership.h"
 
@@ -9,7 +11,8 @@ namespace {
 constexpr int kMaxIntervalsWithoutQuorum = timeouts::kFailoverTime / timeouts::kRaftHeartbeatInterval;
 // A voter behind a lossy link must not count as listening, so one late probe cancels this many prompt ones.
 constexpr int kLateProbeWeight = 4;
-// Each probe occupies the listen backlog of a paused process. From this score on, only some rounds have a probe.
+// Each probe occupies the listen backlog of a paused process, and each request loads a slow one. From this score on,
+// only some rounds have them.
 constexpr int kConclusiveProbeScore = 4;
 constexpr int kRoundsPerSparseProbe = 4;
 
@@ -23,9 +26,18 @@ static_assert(AbsenceTimeouts().failed_voter >= timeouts::kVoteRecoveryDelay,
 void VoterMonitor::reset(bool is_recovering) {
   is_recovering_ = is_recovering;
   voters_.clear();
+  best_request_.Clear();
   first_round_ = pending_round_ = round_ + 1;
   count_since_restart_ = 0;
   intervals_without_quorum_ = 0;
+}
+
+void VoterMonitor::record_better_candidate(const Vote::Request& request) {
+  if (std::pair(request.last_term(), request.last_index()) >
+          std::pair(best_request_.last_term(), best_request_.last_index()) &&
+      request.has_membership()) {
+    best_request_ = request;
+  }
 }
 
 void VoterMonitor::count_round_trip(const Membership& membership, TimePoint now) {
@@ -34,15 +46,20 @@ void VoterMonitor::count_round_trip(const Membership& membership, TimePoint now)
   const auto has_answered = [&](ReplicaId id) {
     return id == own_id_ || get_voter(id).answered_round >= pending_round_;
   };
-  if (!has_quorum(membership, has_answered)) {
+  if (!has_quorum(membership, has_answered) && !has_quorum(get_candidate_membership(), has_answered)) {
     intervals_without_quorum_ = std::min(intervals_without_quorum_ + 1, kMaxIntervalsWithoutQuorum);
     return;
   }
   intervals_without_quorum_ = 0;
   ++count_since_restart_;
-  for (const ReplicaId voter_id : list_other_voters(membership, own_id_)) {
-    if (!has_answered(voter_id) || voters_[voter_id].missed_count > 0) ++voters_[voter_id].total_missed_count;
-    ++voters_[voter_id].missed_count;
+  std::set<ReplicaId> voter_ids;
+  for (const Membership* observed : {&membership, &get_candidate_membership()}) {
+    std::ranges::copy(list_other_voters(*observed, own_id_), std::inserter(voter_ids, voter_ids.end()));
+  }
+  for (const ReplicaId voter_id : voter_ids) {
+    Voter& voter = voters_[voter_id];
+    if (!has_answered(voter_id) || voter.missed_count > 0) ++voter.total_missed_count;
+    ++voter.missed_count;
   }
   pending_round_ = round_ + 1;
 }
@@ -51,7 +68,11 @@ void VoterMonitor::record_response(const VoteTicket& ticket, const Vote::Respons
   if (ticket.round < std::max(first_round_, get_voter(ticket.voter_id).answered_round)) return;
   Voter& voter = voters_[ticket.voter_id];
   const proto::RaftResponseHeader& header = response.header();
-  if (header.is_recovering() && header.boot_id() != voter.boot_id) count_since_restart_ = 0;
+  if (header.is_recovering() && header.boot_id() != voter.boot_id) {
+    // Before its restart, it may have committed further entries with the other voters.
+    count_since_restart_ = 0;
+    for (auto& [other_id, other] : voters_) other.may_have_better_log = true;
+  }
   // A voter that can call no quorum cannot win, so its better log must not block the other candidates forever.
   const bool is_disconnected = response.has_better_log() && response.lacks_quorum_contact();
   voter = {.boot_id = header.boot_id(),
@@ -65,6 +86,10 @@ void VoterMonitor::record_response(const VoteTicket& ticket, const Vote::Respons
 
 bool VoterMonitor::has_recovering_voter() const {
   return is_recovering_ || std::ranges::any_of(voters_, [](const auto& entry) { return entry.second.is_recovering; });
+}
+
+bool VoterMonitor::should_send_request(ReplicaId voter_id) const {
+  return get_voter(voter_id).probe_score < kConclusiveProbeScore || round_ % kRoundsPerSparseProbe == 0;
 }
 
 bool VoterMonitor::should_probe(ReplicaId voter_id) const {
@@ -109,7 +134,7 @@ bool VoterMonitor::is_absent(const Membership& membership, ReplicaId voter_id) c
   if (!has_failed(voter_id) && !has_quorum_failed(membership)) {
     return voter.missed_count >= to_round_trips(absence_timeouts_.silent_voter);
   }
-  if (voter.missed_count < voter.listening_end_count) {
+  if (voter.is_listening()) {
     return voter.missed_count >= to_round_trips(absence_timeouts_.listening_voter);
   }
   // A voter behind a lossy link gets `failed_voter` once, and not again for each phase of the election.
@@ -118,7 +143,7 @@ bool VoterMonitor::is_absent(const Membership& membership, ReplicaId voter_id) c
 
 bool VoterMonitor::has_listening_voter(const Membership& membership) const {
   return has_quorum_contact() && has_quorum_failed(membership) && std::ranges::any_of(voters_, [&](const auto& entry) {
-           return entry.second.missed_count < entry.second.listening_end_count && !is_absent(membership, entry.first);
+           return entry.second.is_listening() && !is_absent(membership, entry.first);
          });
 }
 

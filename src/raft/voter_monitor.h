@@ -29,11 +29,16 @@ class VoterMonitor {
   // Returns the number of a new round of vote requests.
   uint64_t start_round() { return ++round_; }
   uint64_t get_round() const { return round_; }
+  // Adds the voters of a candidate with a better log to those that this replica observes.
+  void record_better_candidate(const Vote::Request& request);
+  // Has no members without such a candidate.
+  const Membership& get_candidate_membership() const { return best_request_.membership(); }
   // Call it while the replica sends vote requests, at get_deadline() at the latest.
   void count_round_trip(const Membership& membership, TimePoint now);
   TimePoint get_deadline() const { return next_count_time_; }
 
   void record_response(const VoteTicket& ticket, const Vote::Response& response);
+  bool should_send_request(ReplicaId voter_id) const;
   bool should_probe(ReplicaId voter_id) const;
   void record_probe(const VoteTicket& ticket, ProbeResult result);
 
@@ -52,11 +57,14 @@ class VoterMonitor {
     uint64_t answered_round = 0;
     int64_t missed_count = 0;         // The round trips since its last vote or rejection.
     int64_t total_missed_count = 0;   // The round trips that it has missed since it last reported a better log.
-    int64_t listening_end_count = 0;  // It counts as listening while `missed_count` is below this.
+    int64_t listening_end_count = 0;  // The `missed_count` at which its last prompt probe expires.
     int probe_score = 0;
     bool is_recovering = false;
     bool is_stopped = false;
     bool may_have_better_log = true;
+
+    // Only a voter that could reject the candidate justifies AbsenceTimeouts::listening_voter.
+    bool is_listening() const { return may_have_better_log && missed_count < listening_end_count; }
   };
 
   Voter get_voter(ReplicaId voter_id) const;
@@ -68,6 +76,7 @@ class VoterMonitor {
   AbsenceTimeouts absence_timeouts_;
   bool is_recovering_ = true;
   std::map<ReplicaId, Voter> voters_;
+  Vote::Request best_request_;
   uint64_t round_ = 0;
   uint64_t first_round_ = 1;         // Earlier rounds predate the last reset().
   uint64_t pending_round_ = 1;       // The next round trip ends when a quorum has answered this round.

@@ -1,6 +1,6 @@
 #include "raft/raft_core.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "common/timeouts.h"
 #include "simulation/simulated_key_value_engine.h"
@@ -257,6 +257,26 @@ TEST_F(RaftCoreTest, ColdElectionNeedsAVoterThatASupporterRequires) {
   EXPECT_FALSE(core->is_leader());
   run_election({2, 3, 5}, 1s);
   EXPECT_TRUE(core->is_leader());
+}
+
+TEST_F(RaftCoreTest, ASupporterObservesAVoterThatOnlyTheCandidatesLogLists) {
+  Vote::Request request;
+  *request.mutable_header() = ReplicaIdentity{0, 2}.make_header(1, 2);
+  request.set_is_pre_vote(true);
+  request.set_last_index(3);
+  request.set_last_term(1);
+  *request.mutable_membership() = membership;
+  request.mutable_membership()->mutable_members(4)->set_replica_id(6);
+  const auto run_for_two_minutes = [&](const std::set<ReplicaId>& answering_ids) {
+    for (const TimePoint end_time = now + 2min; now < end_time; now += timeouts::kRaftHeartbeatInterval) {
+      answer_votes(core->poll(now), answering_ids, Vote::REJECTED);
+    }
+  };
+  EXPECT_THAT(core->handle_vote_request(request, now).required_voter_ids(), testing::ElementsAre(2, 3, 4, 6));
+  run_for_two_minutes({2, 3, 6});
+  EXPECT_THAT(core->handle_vote_request(request, now).required_voter_ids(), testing::ElementsAre(2, 3, 6));
+  run_for_two_minutes({2, 3});
+  EXPECT_THAT(core->handle_vote_request(request, now).required_voter_ids(), testing::ElementsAre(2, 3));
 }
 
 TEST_F(RaftCoreTest, OneRejectionDefeatsARecoveringQuorum) {
