@@ -13,4 +13,5 @@
 - **Tried, in `d3c4ae0`, and reverted.** A leader acknowledged an entry once four of five voters had it, or a quorum had synced its commit index. The loss was then reported.
   In three runs of 500 `mkdir`s on five servers with one disk, on a loaded machine, the mean rose from 3.0-3.4 to 3.5-4.2 ms, and with two servers down from 4.0-4.3 to 6.8-7.7 ms.
   Of 200 fault seeds, seed 97 failed, on unevenly filled drives. Two cases of `DeferredStripeTest` failed too, and seed 5484 of `RaftRandomFaults` met [another bug](candidate-misses-veto.md).
-- **Test.** `PassedOverVoterTest`.
+- **Narrowed** by [commit marks on the data drives](../commit-marks.md). The loss now also needs entries from the last 1.3 s, or a rollback of those drives. Otherwise calls fail until the holder returns.
+- **Tests.** `PassedOverVoterTest` and `RolledBackStoreTest`.

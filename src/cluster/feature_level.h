@@ -42,6 +42,8 @@ inline constexpr Feature kDeletionWitnesses{3};
 
 // A learner replaces a voter through a joint membership.
 inline constexpr Feature kJointConsensus{3};
+// Superblocks have the commit marks of the server's replicas.
+inline constexpr Feature kCommitMarks{3};
 
 // Space and compaction.
 

@@ -156,6 +156,11 @@ Task<Status> Journal::wait_for_generation_marks() {
   co_return device_.get_failure();
 }
 
+void Journal::set_commit_marks(std::vector<CommitMark> marks) {
+  superblock_writer_.set_commit_marks(std::move(marks));
+  batch_committed_.notify_all();
+}
+
 void Journal::set_scrub_progress(const ScrubProgress& progress) {
   superblock_writer_.set_scrub_progress(progress);
   batch_committed_.notify_all();

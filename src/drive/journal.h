@@ -49,6 +49,7 @@ class Journal {
   const GenerationMarks& get_generation_marks() const { return superblock_writer_.get_generation_marks(); }
   void set_generation_marks(const GenerationMarks& marks);
   Task<Status> wait_for_generation_marks();
+  void set_commit_marks(std::vector<CommitMark> marks);
 
  private:
   Task<> run_commit_loop();

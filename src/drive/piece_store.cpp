@@ -200,6 +200,7 @@ class JournaledPieceStore final : public PieceStore {
   const GenerationMarks& get_generation_marks() const override { return journal_->get_generation_marks(); }
   void set_generation_marks(const GenerationMarks& marks) override { journal_->set_generation_marks(marks); }
   Task<Status> wait_for_generation_marks() override { return journal_->wait_for_generation_marks(); }
+  void set_commit_marks(std::vector<CommitMark> marks) override { journal_->set_commit_marks(std::move(marks)); }
 
  private:
   bool lacks_underlying_space() const {
@@ -301,6 +302,12 @@ Task<Result<DriveIdentity>> PieceStore::read_identity(BlockDevice& device) {
   drive::ScheduledDevice scheduled_device(device, 0);
   DCFS_CO_ASSIGN_OR_RETURN(drive::Superblock superblock, co_await drive::load_superblock(scheduled_device));
   co_return std::move(superblock.identity);
+}
+
+Task<Result<std::vector<CommitMark>>> PieceStore::read_commit_marks(BlockDevice& device) {
+  drive::ScheduledDevice scheduled_device(device, 0);
+  DCFS_CO_ASSIGN_OR_RETURN(drive::Superblock superblock, co_await drive::load_superblock(scheduled_device));
+  co_return std::move(superblock.commit_marks);
 }
 
 Task<Status> PieceStore::check_for_foreign_data(BlockDevice& device, uint64_t format_id) {

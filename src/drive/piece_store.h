@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "codec/block_set.h"
+#include "common/commit_marks.h"
 #include "drive/block_device.h"
 #include "drive/extent.h"
 #include "drive/piece_types.h"
@@ -20,6 +21,8 @@ class PieceStore {
   // Returns the identity on `device`, kNotFound if the device is blank, kUnsupported for a newer format version,
   // kCorruption for a damaged dcfs drive, and kAlreadyExists if it holds data that is not from dcfs. Writes nothing.
   static Task<Result<DriveIdentity>> read_identity(BlockDevice& device);
+  // Fails like read_identity().
+  static Task<Result<std::vector<CommitMark>>> read_commit_marks(BlockDevice& device);
   // Returns kAlreadyExists if another program has written to a drive that had `format_id`, or an unknown one if 0.
   static Task<Status> check_for_foreign_data(BlockDevice& device, uint64_t format_id);
   // Overwrites `device` with an empty store.
@@ -89,6 +92,8 @@ class PieceStore {
   virtual void set_generation_marks(const GenerationMarks& marks) = 0;
   // Returns once they are durable.
   virtual Task<Status> wait_for_generation_marks() = 0;
+  // Stores at most kMaxCommitMarkCount `marks` in the background, in place of the earlier ones.
+  virtual void set_commit_marks(std::vector<CommitMark> marks) = 0;
 };
 
 }  // namespace dcfs

@@ -16,6 +16,9 @@ constexpr size_t kMaxClusterIdSize = 255;
 constexpr size_t kScrubProgressOffset = 336;  // Beyond the longest cluster id.
 constexpr size_t kBlockCountOffset = 32;
 constexpr size_t kGenerationMarksOffset = 360;
+constexpr size_t kCommitMarksOffset = 1024;
+constexpr size_t kCommitMarkSize = 24;
+static_assert(kCommitMarksOffset + kMaxCommitMarkCount * kCommitMarkSize == kBlockSize);
 constexpr uint64_t kMinBlockCount = 2 * kMiB / kBlockSize;
 constexpr uint64_t kMaxBlockCount = uint64_t{1} << 40;
 // 102 bytes of journal per block index a drive that is full of 4 KiB pieces, and leave room for compaction.
@@ -61,6 +64,10 @@ Buffer encode_superblock(const Superblock& superblock) {
   marks_writer.write_integer(superblock.generation_marks.manager_first_term, 8);
   marks_writer.write_integer(superblock.generation_marks.max_first_term, 8);
   marks_writer.write_integer(superblock.generation_marks.max_id_floor, 8);
+  ByteWriter commit_marks_writer(block.get_span().subspan(kCommitMarksOffset));
+  for (const CommitMark& mark : superblock.commit_marks) {
+    for (const uint64_t value : {mark.replica_id, mark.term, mark.index}) commit_marks_writer.write_integer(value, 8);
+  }
   store_block_checksum(block.get_span());
   return block;
 }
@@ -105,6 +112,13 @@ Result<Superblock> decode_superblock(const Buffer& block) {
   superblock.generation_marks.manager_first_term = marks_reader.read_integer(8);
   superblock.generation_marks.max_first_term = marks_reader.read_integer(8);
   superblock.generation_marks.max_id_floor = marks_reader.read_integer(8);
+  ByteReader commit_marks_reader(block.get_span().subspan(kCommitMarksOffset));
+  while (superblock.commit_marks.size() < kMaxCommitMarkCount) {
+    const CommitMark mark{commit_marks_reader.read_integer(8), commit_marks_reader.read_integer(8),
+                          commit_marks_reader.read_integer(8)};
+    if (mark.replica_id == 0) break;
+    superblock.commit_marks.push_back(mark);
+  }
   if (!is_valid_geometry(superblock.geometry)) {
     return make_error(ErrorCode::kCorruption, "the superblock has an invalid geometry: {} blocks, {} of them journal",
                       superblock.geometry.block_count, superblock.geometry.journal_block_count);
@@ -271,6 +285,7 @@ Task<Status> SuperblockWriter::write_next_copy(JournalBounds bounds) {
   superblock_.journal_bounds = bounds;
   superblock_.scrub_progress = scrub_progress_;
   superblock_.generation_marks = generation_marks_;
+  superblock_.commit_marks = commit_marks_;
   const size_t copy_index = ++superblock_.generation % kSuperblockCopyCount;
   const Buffer block = encode_superblock(superblock_);
   const Extent extent{superblock_.geometry.get_superblock_index(copy_index), 1};

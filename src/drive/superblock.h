@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "common/commit_marks.h"
 #include "drive/scheduled_device.h"
 
 namespace dcfs::drive {
@@ -39,6 +40,7 @@ struct Superblock {
   JournalBounds journal_bounds;
   ScrubProgress scrub_progress;
   GenerationMarks generation_marks;
+  std::vector<CommitMark> commit_marks;
 };
 
 // Returns the newest valid copy, or an error of PieceStore::read_identity.
@@ -67,12 +69,13 @@ class SuperblockWriter {
   // The next write stores these.
   void set_generation_marks(const GenerationMarks& marks) { generation_marks_ = marks; }
   const GenerationMarks& get_generation_marks() const { return generation_marks_; }
+  void set_commit_marks(std::vector<CommitMark> marks) { commit_marks_ = std::move(marks); }
   void set_scrub_progress(const ScrubProgress& progress) { scrub_progress_ = progress; }
   const ScrubProgress& get_scrub_progress() const { return scrub_progress_; }
   // True if the newer copy has `bounds` and the values above.
   bool is_current(const JournalBounds& bounds) const {
     return superblock_.journal_bounds == bounds && superblock_.scrub_progress == scrub_progress_ &&
-           superblock_.generation_marks == generation_marks_;
+           superblock_.generation_marks == generation_marks_ && superblock_.commit_marks == commit_marks_;
   }
   const GenerationMarks& get_durable_generation_marks() const { return durable_generation_marks_; }
 
@@ -94,6 +97,7 @@ class SuperblockWriter {
   ScrubProgress scrub_progress_ = superblock_.scrub_progress;
   GenerationMarks generation_marks_ = superblock_.generation_marks;
   GenerationMarks durable_generation_marks_ = superblock_.generation_marks;
+  std::vector<CommitMark> commit_marks_ = superblock_.commit_marks;
   std::array<Copy, kSuperblockCopyCount> copies_;
   Semaphore mutex_{1};
 };

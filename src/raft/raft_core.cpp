@@ -113,9 +113,19 @@ proto::RaftResponseHeader RaftCore::make_response_header() const {
   return header;
 }
 
+bool RaftCore::is_behind_commit_mark() const {
+  return stored_commit_mark_ && stored_commit_mark_->is_after(storage_.get_last_term(), storage_.get_last_index());
+}
+
+std::optional<CommitMark> RaftCore::find_durable_commit_mark() const {
+  const uint64_t index = std::min(get_commit_index(), storage_.get_durable_point().last_index);
+  if (index == 0 || index < storage_.get_base_index()) return std::nullopt;
+  return CommitMark{identity_.replica_id, storage_.get_entry_term(index), index};
+}
+
 // A legitimate voter has a log, because only a learner that has caught up is promoted.
 bool RaftCore::has_lost_state() const {
-  return is_recovering_ && (storage_.get_last_index() == 0 ||
+  return is_recovering_ && (storage_.get_last_index() == 0 || is_behind_commit_mark() ||
                             detector_.is_behind(identity_.replica_id, storage_.get_hard_state().counter()));
 }
 
@@ -155,7 +165,8 @@ Vote::Response RaftCore::handle_vote_request(const Vote::Request& request, TimeP
   detector_.remember_counters(request.remembered_counters());
   Vote::Response response;
   const Vote::Decision decision = decide_vote(request, now);
-  response.set_decision(has_lost_state() ? Vote::ABSTAINED : decision);
+  const bool must_abstain = has_lost_state() || (decision == Vote::GRANTED && awaits_commit_mark());
+  response.set_decision(must_abstain ? Vote::ABSTAINED : decision);
   response.set_has_better_log(can_campaign() && has_better_log(request));
   response.set_lacks_quorum_contact(!monitor_.has_quorum_contact());
   if (!has_better_log(request) && !storage_.has_entry(request.last_index(), request.last_term())) {
@@ -254,7 +265,7 @@ void RaftCore::handle_vote_response(const VoteTicket& ticket, Vote::Response res
 void RaftCore::start_election(Election::Kind kind, TimePoint now, uint64_t min_term) {
   become_follower(now);
   reset_election_timer(now);
-  if (!can_campaign()) return;
+  if (!can_campaign() || awaits_commit_mark()) return;
   if (kind != Election::Kind::kPreVote) {
     advance_term(std::max(storage_.get_term() + 1, min_term), now);
     voted_boot_id_ = boot_id_;

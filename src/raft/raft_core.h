@@ -48,6 +48,11 @@ class RaftCore {
   void set_thread_times(ThreadTimes times) { thread_times_ = times; }
   // While it is set, this replica does not count its own vote or its own log. See MemberAddresses::is_unconfirmed.
   void set_has_unconfirmed_address(bool value) { has_unconfirmed_address_ = value; }
+  // The mark on the server's data drives. While it is unknown, a recovering replica's vote does not count.
+  void set_stored_commit_mark(std::optional<CommitMark> mark) { stored_commit_mark_ = mark; }
+  bool is_behind_commit_mark() const;
+  // Returns the mark to store, unless a compaction or a snapshot is ahead of the last sync.
+  std::optional<CommitMark> find_durable_commit_mark() const;
   // Leaves `leader_address` empty.
   proto::GetRaftStatus::Response get_status() const;
 
@@ -66,6 +71,7 @@ class RaftCore {
   proto::RaftResponseHeader make_response_header() const;
 
   bool has_lost_state() const;
+  bool awaits_commit_mark() const { return is_recovering_ && !stored_commit_mark_; }
   bool contradicts_committed_log(uint64_t index, uint64_t term) const;
   void record_divergence();
   bool can_campaign() const;
@@ -99,6 +105,7 @@ class RaftCore {
   RollbackDetector detector_;
   VoterMonitor monitor_;
   bool is_recovering_ = true;
+  std::optional<CommitMark> stored_commit_mark_ = CommitMark();
   uint64_t commit_index_;
   bool has_diverged_ = false;
   bool has_unconfirmed_address_ = false;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <memory>
 #include <string>
 
+#include "common/commit_marks.h"
 #include "common/units.h"
 
 namespace dcfs {
@@ -22,7 +24,8 @@ struct RaftOptions {
   uint64_t retained_bytes = 32 * kMiB;
   uint64_t snapshot_chunk_bytes = kMiB;
   AbsenceTimeouts absence_timeouts;
-  std::string address;  // This server's. Empty means that which each membership records.
+  std::shared_ptr<CommitMarkTable> commit_marks;  // Null on a server without data drives.
+  std::string address;                            // This server's. Empty means that which each membership records.
 };
 
 }  // namespace dcfs

@@ -35,6 +35,7 @@ ReplicaDriver::ReplicaDriver(ReplicaIdentity identity, std::unique_ptr<RaftStora
       core_(identity, *storage_, get_random()(), get_time(), options_.absence_timeouts),
       current_sync_(make_ready_future()) {
   state_machine_ = factory_(*this);
+  if (options_.commit_marks) exchange_commit_marks();
   tasks_.spawn(run());
   tasks_.spawn(run_syncs());
   tasks_.spawn(run_verifications());
@@ -102,6 +103,7 @@ void ReplicaDriver::run_step() {
   record_address(identity_.replica_id, options_.address);
   addresses_.observe_membership(storage_->get_membership());
   core_.set_has_unconfirmed_address(has_unconfirmed_address(identity_.replica_id));
+  if (options_.commit_marks) exchange_commit_marks();
   const TimePoint now = get_time();
   if (now >= core_.get_deadline()) core_.set_thread_times({measure_load(), Executor::get_current().get_wakeup_delay()});
   send_requests(core_.poll(now));
@@ -118,6 +120,24 @@ void ReplicaDriver::run_step() {
   const Leader* leader = core_.get_leader();
   storage_->compact_log(options_, leader != nullptr ? leader->get_needed_index(options_) : storage_->get_last_index());
   if (!storage_->get_status().is_ok()) request_step();
+}
+
+void ReplicaDriver::exchange_commit_marks() {
+  if (!has_loaded_commit_mark_) {
+    const std::optional<CommitMark> mark = options_.commit_marks->find_loaded_mark(identity_.replica_id);
+    has_loaded_commit_mark_ = mark.has_value();
+    core_.set_stored_commit_mark(mark);
+    if (mark && core_.is_behind_commit_mark()) {
+      DCFS_LOG_ERROR(
+          "the store of Raft group {} was rolled back: its log ends at index {}, but this server's drives record the "
+          "committed index {}. It does not vote until a leader has updated it. If the group elects none, start its "
+          "other servers or run `dcfs recover-quorum`",
+          identity_.raft_group_id, storage_->get_last_index(), mark->index);
+    }
+  }
+  if (get_time() < next_commit_mark_time_) return;
+  next_commit_mark_time_ = get_time() + timeouts::kRaftHeartbeatInterval / 2;
+  if (const auto mark = core_.find_durable_commit_mark()) options_.commit_marks->advance_mark(*mark);
 }
 
 // A leader stays while it is late because of its load. The time that a slow processor takes would not follow the

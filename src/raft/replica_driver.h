@@ -76,6 +76,7 @@ class ReplicaDriver final : public Replica {
 
   Task<> run();
   void run_step();
+  void exchange_commit_marks();
   Duration measure_load();
   void request_step();
   void shut_down(const Status& reason);
@@ -119,6 +120,9 @@ class ReplicaDriver final : public Replica {
   Status damage_;
   Condition verification_requested_;
   std::deque<Future<Status>> requested_verifications_;
+
+  bool has_loaded_commit_mark_ = false;
+  TimePoint next_commit_mark_time_ = TimePoint::min();
 
   Duration last_cpu_time_{};
   Duration load_cpu_time_{};

@@ -9,7 +9,9 @@ namespace {
 
 constexpr Duration kReplicaReportInterval = 250ms;
 
-RaftOptions add_address(RaftOptions options, const Address& address) {
+RaftOptions complete_options(RaftOptions options, const Address& address,
+                             std::shared_ptr<CommitMarkTable> commit_marks) {
+  options.commit_marks = std::move(commit_marks);
   options.address = address;
   return options;
 }
@@ -28,7 +30,7 @@ ControlServices::ControlServices(RpcEndpoint& endpoint, KeyValueEngine& engine, 
             return replica.get_raft_group_id() == kManagerRaftGroup ? manager_.create_state_machine(replica)
                                                                     : metadata_.create_state_machine(replica);
           },
-          add_address(std::move(raft_options), server_.address())),
+          complete_options(std::move(raft_options), server_.address(), commit_marks_)),
       generations_(cluster_, engine, raft_, server_, seeds),
       directory_(cluster_, raft_, generations_, server_, std::move(seeds)),
       disk_monitor_(cluster_, engine, raft_, generations_),

@@ -29,12 +29,14 @@ class ControlServices {
   std::vector<proto::ReplicaReport> list_replicas() const;
   // Thread-safe. Empty if the disk can take new replicas.
   std::string get_metadata_disk_fault() const { return disk_monitor_.get_fault(); }
+  const std::shared_ptr<CommitMarkTable>& get_commit_marks() const { return commit_marks_; }
 
  private:
   void update_replica_reports();
   Task<Result<proto::WatchMap::Response>> watch_map(proto::WatchMap::Request request);
 
   const proto::ServerRecord server_;
+  const std::shared_ptr<CommitMarkTable> commit_marks_ = std::make_shared<CommitMarkTable>();
   ClusterClient cluster_;
   ManagerService manager_;
   MetadataService metadata_;

@@ -123,6 +123,7 @@ Status ServerRuntime::start_data_services(const ServerConfig& config, const Clus
   StorageOptions options{.cluster_id = cluster_id,
                          .server = config.record,
                          .drive_bandwidth = config.drive_bandwidth,
+                         .commit_marks = control_services_->get_commit_marks(),
                          .list_replicas = [this] { return control_services_->list_replicas(); },
                          .get_metadata_disk_fault = [this] { return control_services_->get_metadata_disk_fault(); }};
   options.server.set_version(fmt::format("{} (wire {}, metadata {}, drive {})", DCFS_VERSION, tcp::kWireVersion,

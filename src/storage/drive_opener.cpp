@@ -147,6 +147,11 @@ bool has_unusable_contents(const Probe& probe, const Status& failure) {
 
 Task<ProbeResult> DriveOpener::probe_device(uint32_t index) {
   Probe probe = co_await probe_drive_once_released(options_.drives[index]);
+  if (probe.identity.is_ok() && check_ownership(probe, options_).is_ok()) {
+    if (const auto marks = co_await PieceStore::read_commit_marks(*probe.device); marks.is_ok()) {
+      for (const CommitMark& mark : *marks) options_.commit_marks->advance_mark(mark);
+    }
+  }
   devices_[index] = std::move(probe.device);
   co_return ProbeResult{probe.is_open, std::move(probe.identity)};
 }
@@ -175,6 +180,7 @@ Task<Status> open_drives(ClusterClient& cluster, const StorageOptions& options, 
                                   probe.identity->format_id);
     }
   }
+  options.commit_marks->finish_loading();
   DCFS_CO_RETURN_IF_ERROR(co_await check_unusable_drives(cluster, options, probes));
 
   TaskScope openings;

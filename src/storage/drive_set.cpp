@@ -219,6 +219,8 @@ Task<> DriveSet::check_drive(uint32_t index) {
   DriveState& state = states_.at(index);
   PieceStore& store = state.drive->get_store();
   if (is_map_current() && find_drive_id(index)) mark_generation(store);
+  if (cluster_.get_map().has_feature(features::kCommitMarks))
+    store.set_commit_marks(options_.commit_marks->list_marks());
   co_await report_later_generation();
   const Status check_status = co_await store.check_device();
   state.failure = store.get_failure();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "cluster/cluster_map.h"
+#include "common/commit_marks.h"
 #include "common/ids.h"
 #include "drive/block_device.h"
 #include "proto/manager.pb.h"
@@ -32,6 +33,8 @@ struct StorageOptions {
   proto::ServerRecord server;  // The id, the addresses and the rack.
   std::vector<DriveSource> drives;
   uint64_t drive_bandwidth = 0;  // Bytes per second of each drive's throttle, or 0.
+  // Shared with the server's Raft replicas.
+  std::shared_ptr<CommitMarkTable> commit_marks = std::make_shared<CommitMarkTable>();
   // Returns the server's Raft replicas, for heartbeats.
   std::function<std::vector<proto::ReplicaReport>()> list_replicas;
   // Returns why the disk of those replicas should get no more of them, or an empty string. For heartbeats.

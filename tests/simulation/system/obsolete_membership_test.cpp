@@ -3,9 +3,9 @@
 namespace dcfs {
 namespace {
 
-// Expected to fail. Servers 3 and 4 are lost and replaced, and later the other founders. After a power cut they return
+// Servers 3 and 4 are lost and replaced, and later the other founders. After a power cut they return
 // first, beside server 2 with its store from the time of their loss, and the three are a quorum of that membership.
-TEST(ObsoleteMembershipKnownIssueTest, ThreeOldStoresElectNoSecondLeader) {
+TEST(ObsoleteMembershipTest, ThreeOldStoresElectNoSecondLeader) {
   ClusterWithFiles cluster(
       {.server_count = 5, .settings = {{"metadata.shards", "1"}, {"rebuild.grace_period", "10s"}}});
   for (const ServerId id : {3, 4}) cluster.crash_server(id);
@@ -28,7 +28,7 @@ TEST(ObsoleteMembershipKnownIssueTest, ThreeOldStoresElectNoSecondLeader) {
   cluster.run_for(10s);
   TestClient client(cluster);
   const Status status = client.run([&](FileSystem& files) { return cluster.verify_file(files, 0); });
-  if (!status.is_ok()) GTEST_SKIP() << "expected failure: " << status.to_string();
+  EXPECT_TRUE(status.is_ok()) << status.to_string();
 }
 
 }  // namespace

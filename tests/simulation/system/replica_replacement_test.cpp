@@ -93,7 +93,8 @@ TEST_P(DamagedStoreTest, ReplicasWithDamagedFilesKeepServingUntilEachIsReplaced)
   cluster.expect_full_redundancy();
 }
 
-// Servers 3 and 4 miss a file, 0 and 1 are rolled back to before it, and only 2 has it after the power cut.
+// Servers 3 and 4 miss a file, 0 and 1 are rolled back to before it with their drives, and only 2 has it after the
+// power cut.
 class PassedOverVoterTest : public testing::Test {
  protected:
   PassedOverVoterTest() {
@@ -101,9 +102,13 @@ class PassedOverVoterTest : public testing::Test {
     for (const ServerId id : {3, 4}) cluster.crash_server(id);
     cluster.run_for(5s);
     const std::array old_disks{cluster.get_server(0).engine, cluster.get_server(1).engine};
+    const std::array old_drives{*cluster.get_server(0).drives[0], *cluster.get_server(1).drives[0]};
     cluster.write_files(1, 100 * kKiB);
     for (const ServerId id : {0, 1, 2}) cluster.crash_server(id);
-    for (const ServerId id : {0, 1}) cluster.get_server(id).engine.restore(old_disks.at(id));
+    for (const ServerId id : {0, 1}) {
+      cluster.get_server(id).engine.restore(old_disks.at(id));
+      cluster.get_server(id).drives[0]->restore(old_drives.at(id));
+    }
   }
 
   void expect_report() {

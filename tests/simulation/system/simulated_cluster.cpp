@@ -212,6 +212,7 @@ Task<Status> SimulatedCluster::start_services(SimulatedServer& server) {
   StorageOptions storage{.cluster_id = std::string(32, 'a'),
                          .server = server.record,
                          .drive_bandwidth = server.drive_bandwidth,
+                         .commit_marks = server.control->get_commit_marks(),
                          .list_replicas = [&server] { return server.control->list_replicas(); },
                          .get_metadata_disk_fault = [&server] { return server.control->get_metadata_disk_fault(); }};
   for (const auto& drive : server.drives) {

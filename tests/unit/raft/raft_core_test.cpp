@@ -191,6 +191,7 @@ TEST_P(JointMembershipTest, ItCommitsOnlyWithBothMajoritiesAndThenEnds) {
   acknowledge_entries({5, 6}, 4);
   EXPECT_EQ(core->get_commit_index(), 4);
   EXPECT_FALSE(core->get_status().is_membership_committed());
+  sync_storage();
   acknowledge_entries({2, 6}, 5);
   EXPECT_TRUE(core->get_status().is_membership_committed());
   EXPECT_EQ(core->get_status().members_size(), 5);
