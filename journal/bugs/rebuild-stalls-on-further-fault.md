@@ -12,9 +12,9 @@ Counting the undecided stripes as unavailable was rejected, because the status w
 **Cost.** One optional field in a task's result. The result also has a failure, so an earlier manager retries the task as before.
 Each such task waits up to 30 s for the shard. A worker that is no destination sends the pieces over the network once more.
 
-## Open: a source restarts faster than a piece can be read
+## A source restarts faster than a piece can be read
 
-Each restart of a member replaces the tasks of its groups, because the member may have an older disk. Stored pieces are kept, but reads in flight start again.
+Each restart of a member replaced the tasks of its groups, because the member may have an older disk. Stored pieces were kept, but reads in flight started again.
 With 1 MiB pieces, 14 servers and a restart every 3 s:
 
 | Drives | Without restarts | With them |
@@ -23,6 +23,14 @@ With 1 MiB pieces, 14 servers and a restart every 3 s:
 | 512 KiB/s | 48 s | 147 s |
 | 256 KiB/s | 101 s | 21 groups were left after 300 s |
 
-No fix was built. A task could ignore the restarts of a member that it does not trust, but the stored state cannot tell a member's second restart from its first.
-Keeping a server that restarts often `down` would delay every quick restart's return. The expected failure is
-`StalledRebuildTest.ASourceThatRestartsFasterThanAPieceIsReadHoldsBackNoLostSlot`.
+Keeping a server that restarts often `down` would delay every quick restart's return. Storing each task's trusted members would change the format, and is not needed:
+a member that is reconciled at the end of a task was so throughout. The stall had three causes.
+
+| The restarting server was | Fix |
+| --- | --- |
+| A source | The task continues while all but `parity_count` members are reconciled and reachable. Its result counts if it listed that many of them, and completed every stripe. Groups with former members, unlisted holders or incomplete stripes keep the earlier rule. |
+| A destination of the same task, to be reconciled | Its reconciliation follows the replacement. A member with an old disk therefore costs a second pass over the sources. |
+| The lost slot's destination | Its restarts count as failures, so the third selects another drive. |
+
+The rebuild at 256 KiB/s now takes 111 s, or 108 s if each restart takes 3 s, which also stalled before. The tests are `RestartingSourceTest` and
+`ASourceThatReturnsWithAnOldDiskDuringARebuildLeavesNoPieceMissing`. A rebuild still restarts with a server that is its only possible destination, or a third impaired member.

@@ -244,6 +244,31 @@ bool RebuildPlanner::can_plan_next_task() const {
          tasks_.size() < (order == TrafficClass::kUrgentRebuild ? 2 * kMaxTaskCount : kMaxTaskCount);
 }
 
+Destinations RebuildPlanner::take_unstable_destinations(GroupId id, Destinations& destinations) {
+  const auto has_restarted = [&](const proto::SlotAssignment& destination) {
+    return has_restarted_since_task(view_.state, view_.state.get_group(id), destination.drive_id());
+  };
+  if (std::ranges::none_of(destinations, has_restarted)) return {};
+  if (++delays_[id].failure_count % kMaxFailuresPerDestination != 0) return {};
+  Destinations unstable;
+  std::ranges::copy_if(destinations, std::back_inserter(unstable), has_restarted);
+  std::erase_if(destinations, has_restarted);
+  return unstable;
+}
+
+Destinations RebuildPlanner::choose_destinations(GroupId id, const TaskGoal& goal, const Destinations& preferred,
+                                                 const Destinations& avoided) {
+  const ManagerState::Group& group = view_.state.get_group(id);
+  Destinations destinations = chooser_.choose_destinations(id, goal, preferred, avoided);
+  const SlotMask replaced_slots = get_replaced_slots(*group.record, destinations);
+  if (replaced_slots == 0 || !are_reconciled_members_sufficient(view_.state, group)) return destinations;
+  const SlotMask deferred_slots = view_.monitor.get_assessment(id).unreconciled_slots & ~replaced_slots;
+  std::erase_if(destinations, [&](const proto::SlotAssignment& destination) {
+    return (deferred_slots & get_slot_bit(destination.slot())) != 0;
+  });
+  return destinations;
+}
+
 void RebuildPlanner::plan_task(GroupId id, StateUpdate& update) {
   const ManagerState::Group& group = view_.state.get_group(id);
   const TaskGoal goal = get_goal(id);
@@ -254,8 +279,10 @@ void RebuildPlanner::plan_task(GroupId id, StateUpdate& update) {
   if (delay != delays_.end() && !group.has_task()) {
     const bool is_exhausted = delay->second.failure_count % kMaxFailuresPerDestination == 0;
     (is_exhausted ? avoided : preferred) = delay->second.failed_destinations;
+  } else if (group.has_task()) {
+    avoided = take_unstable_destinations(id, preferred);
   }
-  Destinations destinations = chooser_.choose_destinations(id, goal, preferred, avoided);
+  Destinations destinations = choose_destinations(id, goal, preferred, avoided);
 
   const SlotMask replaced_slots = get_replaced_slots(*group.record, destinations);
   if (replaced_slots != goal.replaced_slots) {
@@ -297,7 +324,7 @@ void RebuildPlanner::move_tasks_off_stragglers(StateUpdate& update) {
     if (update.has_group(id)) continue;  // Its task was just replaced or cancelled.
     const TaskGoal goal = get_goal(id);
     const Destinations running = list_destinations(*view_.state.get_group(id).record);
-    const Destinations destinations = chooser_.choose_destinations(id, goal, {}, running);
+    const Destinations destinations = choose_destinations(id, goal, {}, running);
     const bool is_elsewhere =
         destinations.size() >= running.size() && destinations.front().drive_id() != running.front().drive_id();
     if (is_elsewhere) start_task(id, goal, destinations, update);

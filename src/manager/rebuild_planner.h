@@ -78,6 +78,13 @@ class RebuildPlanner {
   void send_task(GroupId group, const TaskGoal& goal);
   void forget_task(GroupId group);
   void dequeue_group(GroupId group);
+  // Counts a restart of the running task's `destinations` as a failure. After too many, removes and returns the
+  // restarted ones.
+  Destinations take_unstable_destinations(GroupId id, Destinations& destinations);
+  // A task that replaces a member leaves the reconciliation of others to the next one, so that their further restarts
+  // do not outdate it.
+  Destinations choose_destinations(GroupId id, const TaskGoal& goal, const Destinations& preferred,
+                                   const Destinations& avoided);
   void plan_task(GroupId group, StateUpdate& update);
   void start_task(GroupId group, const TaskGoal& goal, const Destinations& destinations, StateUpdate& update);
   bool can_plan_next_task() const;

@@ -77,6 +77,23 @@ bool is_inventoried(const proto::GroupTaskResult& result, DriveId drive) {
   return std::ranges::count(result.inventoried_drive_ids(), drive) > 0;
 }
 
+bool has_restarted_drive(const ManagerState& state, const ManagerState::Group& group) {
+  return std::ranges::any_of(list_group_drives(*group.record),
+                             [&](DriveId drive) { return has_restarted_since_task(state, group, drive); });
+}
+
+// True if `result` holds whatever the restarted sources have lost. Every stripe has a piece on one of any `width -
+// parity_count` members, so their seals exclude new stripes, and their inventories list all others.
+bool is_independent_of_restarts(const ManagerState& state, const ManagerState::Group& group,
+                                const proto::GroupTaskResult& result) {
+  UnverifiedSlots slots = get_unverified_slots(state, *group.record, group.state);
+  for (int slot = 0; slot < group.record->drive_ids_size(); ++slot) {
+    if (!is_inventoried(result, group.record->drive_ids(slot))) slots.unreachable |= get_slot_bit(slot);
+  }
+  return !slots.can_hide_stripe(*group.record) && result.unavailable_stripe_count() == 0 &&
+         !result.has_undecided_stripes();
+}
+
 // Returns the slots that are still unlisted after a task that gave `result`.
 SlotMask get_remaining_unlisted_slots(const ManagerState::Group& group, const proto::GroupTaskResult& result) {
   SlotMask slots = group.state.unlisted_slots();
@@ -222,17 +239,25 @@ TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& 
   return goal;
 }
 
+bool are_reconciled_members_sufficient(const ManagerState& state, const ManagerState::Group& group) {
+  return !get_unverified_slots(state, *group.record, group.state).can_hide_stripe(*group.record) &&
+         !has_incomplete_stripes(group.state) && group.record->former_members().empty() &&
+         group.state.unlisted_holders().empty() && group.state.unlisted_slots() == 0;
+}
+
+bool has_restarted_since_task(const ManagerState& state, const ManagerState::Group& group, DriveId drive) {
+  return state.get_drive(drive).state.restart_epoch() > group.state.task_epoch();
+}
+
 bool is_task_outdated(const ManagerState& state, const ManagerState::Group& group) {
-  const auto is_unreachable = [&](const proto::SlotAssignment& destination) {
-    return !state.get_drive(destination.drive_id()).is_up();
-  };
-  const auto has_restarted = [&](DriveId drive) {
-    return state.get_drive(drive).state.restart_epoch() > group.state.task_epoch();
+  const auto is_interrupted = [&](const proto::SlotAssignment& destination) {
+    return !state.get_drive(destination.drive_id()).is_up() ||
+           has_restarted_since_task(state, group, destination.drive_id());
   };
   proto::GroupState group_state = group.state;
   return record_unlisted_members(state, *group.record, group_state) ||
-         std::ranges::any_of(group.record->task_destinations(), is_unreachable) ||
-         std::ranges::any_of(list_group_drives(*group.record), has_restarted);
+         std::ranges::any_of(group.record->task_destinations(), is_interrupted) ||
+         (has_restarted_drive(state, group) && !are_reconciled_members_sufficient(state, group));
 }
 
 bool has_drive_changed_since_task(const ManagerState& state, const ManagerState::Group& group) {
@@ -297,7 +322,10 @@ Status check_task_result(const ManagerState& state, const ManagerState::Group& g
                         describe_drive(state.get_map(), drive));
     }
   }
-  if (is_task_outdated(state, group)) return {ErrorCode::kStaleVersion, "one of its drives has restarted or is down"};
+  if (is_task_outdated(state, group) ||
+      (has_restarted_drive(state, group) && !is_independent_of_restarts(state, group, result))) {
+    return {ErrorCode::kStaleVersion, "one of its drives has restarted or is down"};
+  }
   return {};
 }
 

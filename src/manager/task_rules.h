@@ -35,8 +35,13 @@ std::vector<DriveId> list_future_members(const proto::GroupRecord& record, const
 SlotMask get_replaced_slots(const proto::GroupRecord& record, const Destinations& destinations);
 
 TaskGoal get_task_goal(const ManagerState::Group& group, const GroupAssessment& assessment, const Topology& topology);
+// True if the reachable members that have not restarted list every stripe, so that a task depends on no other source.
+bool are_reconciled_members_sufficient(const ManagerState& state, const ManagerState::Group& group);
+// True if `drive` has restarted since the group's last task started.
+bool has_restarted_since_task(const ManagerState& state, const ManagerState::Group& group, DriveId drive);
 // True if the running task's result could not be trusted or used: a destination is unreachable, more members
-// are than it allows for, or one of the drives has restarted, perhaps with older contents than the task assumes.
+// are than it allows for, or a drive on which it depends has restarted, perhaps with older contents than the task
+// assumes.
 bool is_task_outdated(const ManagerState& state, const ManagerState::Group& group);
 // True if the record of any of the group's drives has changed since its last task started.
 bool has_drive_changed_since_task(const ManagerState& state, const ManagerState::Group& group);

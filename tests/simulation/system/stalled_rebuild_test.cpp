@@ -1,6 +1,5 @@
 // A rebuild ends although a further fault lasts.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/system/operations_fixture.h"
 #include "simulation/system/recovery_fixture.h"
@@ -115,9 +114,13 @@ TEST_P(PartitionedWorkerTest, TheOnlyDestinationNeedNotReachTheMembers) {
   EXPECT_THAT(fixture.list_unreadable_files(), IsEmpty());
 }
 
-// A known issue in README.md: each restart of a member replaces its groups' tasks, whose reads start again. Without the
-// restarts this rebuild takes 100 s.
-TEST(StalledRebuildTest, ASourceThatRestartsFasterThanAPieceIsReadHoldsBackNoLostSlot) {
+// The parameter is the downtime of each restart, in seconds.
+class RestartingSourceTest : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Downtimes, RestartingSourceTest, testing::Values(0, 3));
+
+// Without the restarts this rebuild takes 100 s.
+TEST_P(RestartingSourceTest, ARebuildEndsAlthoughAServerRestartsFasterThanAPieceIsRead) {
   StalledRebuildFixture fixture({.server_count = 14, .settings = {{"metadata.shards", "1"}}});
   SimulatedCluster& cluster = fixture.cluster;
   fixture.write_files(30, 8 * kMiB);
@@ -126,9 +129,29 @@ TEST(StalledRebuildTest, ASourceThatRestartsFasterThanAPieceIsReadHoldsBackNoLos
   const TimePoint deadline = cluster.get_simulator().get_time() + 5min;
   while (!fixture.wait_for_rebuild({13}, 3s) && cluster.get_simulator().get_time() < deadline) {
     cluster.crash_server(12);
+    fixture.run_for(GetParam() * 1s);
     cluster.start_server(12);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fixture.count_rebuildable_groups({13}), 0), "count_rebuildable_groups");
+  EXPECT_EQ(fixture.count_rebuildable_groups({13}), 0);
+}
+
+TEST(StalledRebuildTest, ASourceThatReturnsWithAnOldDiskDuringARebuildLeavesNoPieceMissing) {
+  StalledRebuildFixture fixture({.server_count = 14, .settings = {{"metadata.shards", "1"}}});
+  SimulatedCluster& cluster = fixture.cluster;
+  const SimulatedDrive old_disk = *cluster.get_server(12).drives[0];
+  fixture.write_files(10, 8 * kMiB);
+  fixture.write_files(200, kBlockSize);
+  for (ServerId id = 0; id < 14; ++id) cluster.get_server(id).drives[0]->set_speed({.bandwidth = kMiB});
+  cluster.wipe_server(13);
+  ASSERT_TRUE(cluster.wait_for_server_state(13, proto::OUT));
+  fixture.run_for(1s);
+  cluster.crash_server(12);
+  cluster.get_server(12).drives[0]->restore(old_disk);
+  cluster.start_server(12);
+  ASSERT_GT(fixture.count_rebuildable_groups({13}), 0);
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  for (const ServerId id : {0, 1}) cluster.crash_server(id);
+  EXPECT_THAT(fixture.list_unreadable_files(), IsEmpty());
 }
 
 }  // namespace
