@@ -102,6 +102,15 @@ std::vector<size_t> read_batch(Client& self, const std::vector<std::tuple<File*,
   return self.run([&](const dcfs::Client& client) { return run_reads(client, requests); });
 }
 
+// Returns a flush() method for a subclass of `buffered_type`, which also flushes the raw file.
+py::object make_syncing_flush(const py::type& buffered_type) {
+  const py::cpp_function flush([flush_buffer = py::object(buffered_type.attr("flush"))](py::handle self) {
+    flush_buffer(self);
+    self.attr("raw").attr("flush")();
+  });
+  return py::reinterpret_steal<py::object>(PyInstanceMethod_New(flush.ptr()));
+}
+
 void define_file(py::module_& module) {
   py::class_<File>(module, "File")
       .def(
@@ -117,11 +126,13 @@ void define_file(py::module_& module) {
       .def("seek", wrap_method(&dcfs::File::seek), py::arg("offset"), py::arg("whence") = SEEK_SET)
       .def("tell", [](File& self) { return wrap_method(&dcfs::File::seek)(self, 0, SEEK_CUR); })
       .def("stat", [](File& self) { return convert_status(self.run(std::mem_fn(&dcfs::File::stat))); })
+      .def("flush", &File::flush)
       .def("sync", &File::sync)
       .def("truncate", wrap_method(&dcfs::File::truncate))
       .def("flock", wrap_method(&dcfs::File::flock))
       .def("close", &File::close)
       .def("enable_error_output", &File::enable_error_output)
+      .def_property("syncs_on_flush", &File::syncs_on_flush, &File::set_syncs_on_flush)
       .def_property_readonly("is_closed", &File::is_closed)
       .def_property_readonly("has_failed_write", &File::has_failed_write);
 }
@@ -201,6 +212,7 @@ PYBIND11_MODULE(_native, module) {
   pybind11::register_local_exception_translator(dcfs::python::translate_error);
   dcfs::python::define_file(module);
   dcfs::python::define_client(module);
+  module.def("make_syncing_flush", dcfs::python::make_syncing_flush);
   module.def("get_inode_id", dcfs_internal_get_inode_id);
   // Keeps the GIL, so that daemon threads do not run into ESHUTDOWN meanwhile.
   module.def("disconnect_all", dcfs_internal_disconnect_all);

@@ -62,8 +62,12 @@ File::~File() {
 
 SharedObject<dcfs::File> File::share() {
   if (!is_writable_ && !is_closed() && process_id_ != getpid()) reopen_in_child();
-  if (is_closed()) throw py::value_error("I/O operation on closed file");
+  check_open();
   return file_;
+}
+
+void File::check_open() const {
+  if (is_closed()) throw py::value_error("I/O operation on closed file");
 }
 
 void File::reopen_in_child() {
@@ -120,6 +124,11 @@ size_t File::write(py::handle object, std::optional<int64_t> offset) {
       return offset ? file.pwrite(data.get_span(), *offset) : file.write(data.get_span());
     });
   });
+}
+
+void File::flush() {
+  check_open();
+  if (syncs_on_flush_ && process_id_ == getpid()) sync();
 }
 
 void File::sync() {

@@ -27,16 +27,21 @@ class File {
   py::bytes read_all();
   size_t read_into(py::handle object, std::optional<int64_t> offset);
   size_t write(py::handle object, std::optional<int64_t> offset);
+  // Commits the writes if syncs_on_flush(), except in a forked child, which flushes the standard streams that it inherits.
+  void flush();
   void sync();
   void close();
 
   bool is_closed() const { return file_.get() == nullptr; }
+  bool syncs_on_flush() const { return syncs_on_flush_; }
+  void set_syncs_on_flush(bool syncs_on_flush) { syncs_on_flush_ = syncs_on_flush; }
   // True once write(), sync() or close() has failed.
   bool has_failed_write() const { return has_failed_write_; }
   // Also prints such failures to stderr from now on, because the caller is a finalizer.
   void enable_error_output() { is_error_output_enabled_ = true; }
 
  private:
+  void check_open() const;
   void reopen_in_child();
   template <typename Function>
   auto record_write_failure(Function function);
@@ -46,6 +51,7 @@ class File {
   const bool is_writable_;
   py::object get_client_;
   pid_t process_id_ = getpid();
+  bool syncs_on_flush_ = false;
   bool has_failed_write_ = false;
   bool is_error_output_enabled_ = false;
 };

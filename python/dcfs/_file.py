@@ -9,6 +9,7 @@ import os
 import warnings
 from typing import IO, TYPE_CHECKING, Any
 
+from dcfs import _native
 from dcfs._connection import Connection
 from dcfs._process_exit import flush_at_exit
 
@@ -47,8 +48,6 @@ class File(io.RawIOBase):
     def __init__(self, connection: Connection, path: str | bytes, flags: int, mode: int) -> None:
         self._is_readable = flags & os.O_ACCMODE != os.O_WRONLY
         self._is_writable = flags & os.O_ACCMODE != os.O_RDONLY
-        self._syncs_on_flush = self._is_writable and _is_worker()
-        self._process_id = os.getpid()
         self.name = os.fsdecode(path)
         self.mode = _format_mode(flags)
         try:
@@ -57,10 +56,12 @@ class File(io.RawIOBase):
             error.filename = path
             raise
         if self._is_writable:
+            self._native.syncs_on_flush = _is_worker()
             flush_at_exit(self)
 
     # These must run no bytecode. An exception from a signal handler would make the buffered file repeat a write that
-    # has succeeded, skip the data of a read, or take the file for closed.
+    # has succeeded, skip the data of a read, or take the file for closed. And a destructor can call them after the
+    # interpreter has cleared the globals and built-ins.
     if TYPE_CHECKING:
 
         def read(self, size: int | None = -1, /) -> bytes: ...
@@ -73,6 +74,7 @@ class File(io.RawIOBase):
         write = property(operator.attrgetter("_native.write"))
         seek = property(operator.attrgetter("_native.seek"))
         tell = property(operator.attrgetter("_native.tell"))
+        flush = property(operator.attrgetter("_native.flush"))
         close = property(operator.attrgetter("_native.close"))
         closed = property(operator.attrgetter("_native.is_closed"))
 
@@ -102,12 +104,6 @@ class File(io.RawIOBase):
     def stat(self) -> os.stat_result:
         return os.stat_result(self._native.stat())
 
-    def flush(self) -> None:
-        if self._native.is_closed:
-            raise ValueError("I/O operation on closed file")
-        if self._syncs_on_flush and self._process_id == os.getpid():  # A forked child flushes its standard streams.
-            self._native.sync()
-
     def fsync(self) -> None:
         """Makes the writes so far durable. close() does so too."""
         self._native.sync()
@@ -124,16 +120,13 @@ class File(io.RawIOBase):
         """Leaves the close to the native file, so that a buffered file in the same reference cycle can still flush."""
 
 
+# close() calls flush(), and discards the buffer if that raises an exception. So flush() must run no bytecode either.
 class _SyncingWriter(io.BufferedWriter):
-    def flush(self) -> None:
-        super().flush()
-        self.raw.flush()
+    flush = _native.make_syncing_flush(io.BufferedWriter)
 
 
 class _SyncingRandom(io.BufferedRandom):
-    def flush(self) -> None:
-        super().flush()
-        self.raw.flush()
+    flush = _native.make_syncing_flush(io.BufferedRandom)
 
 
 def _parse_mode(mode: str) -> int:
@@ -148,8 +141,8 @@ def _add_buffer(raw: File, size: int) -> Any:
     if not raw.writable():
         return io.BufferedReader(raw, size)
     if raw.readable():
-        return (_SyncingRandom if raw._syncs_on_flush else io.BufferedRandom)(raw, size)
-    return (_SyncingWriter if raw._syncs_on_flush else io.BufferedWriter)(raw, size)
+        return (_SyncingRandom if raw._native.syncs_on_flush else io.BufferedRandom)(raw, size)
+    return (_SyncingWriter if raw._native.syncs_on_flush else io.BufferedWriter)(raw, size)
 
 
 def open_file(

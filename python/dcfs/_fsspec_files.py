@@ -61,16 +61,21 @@ class CompressedWriter(io.BufferedIOBase):
         return self._file.closed
 
     def close(self) -> None:
-        with contextlib.closing(self._file):
+        """Like __del__(), it uses no global, because the exiting interpreter may have cleared them."""
+        try:
             self._compressor.close()
+        finally:
+            self._file.close()
 
     def _dealloc_warn(self, source: object) -> None:
         self._file._dealloc_warn(source)  # type: ignore[attr-defined]
 
-    def __del__(self) -> None:
+    def __del__(self, reported_error: type[OSError] = OSError) -> None:
         self._dealloc_warn(self)
-        with contextlib.suppress(OSError):
+        try:
             self.close()
+        except reported_error:
+            return
 
 
 class TransactionFile(io.BufferedWriter):

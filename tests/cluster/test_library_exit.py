@@ -476,3 +476,56 @@ context.Process(target=run_worker).start()
 """
     run_python(cluster, source)
     assert read_file(client, "/log") == b"0\n"
+
+
+def test_a_pending_signal_at_close_loses_no_buffer_of_a_worker(cluster, client):
+    source = """
+import _thread, dcfs, multiprocessing, operator, signal
+
+def run_worker():
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    client = dcfs.Client()
+    for mode in ("wb", "w+b", "w"):
+        file = client.open(f"/{mode}", mode)
+        file.write(b"record" if "b" in mode else "record")
+        try:
+            # No bytecode runs between the two calls, so the handler is still due when close() starts.
+            list(map(operator.methodcaller("__call__"), [_thread.interrupt_main, file.close]))
+        except KeyboardInterrupt:
+            print(file.closed, flush=True)
+
+multiprocessing.get_context("fork").Process(target=run_worker).start()
+"""
+    assert run_python(cluster, source).stdout.split() == ["True"] * 3
+    assert [read_file(client, f"/{mode}") for mode in ("wb", "w+b", "w")] == [b"record"] * 3
+
+
+def test_a_destructor_can_write_after_a_spawned_worker_has_cleared_its_modules(cluster, client):
+    source = """
+import dcfs, multiprocessing, os, sys
+
+class Log:
+    def __init__(self, path, method_name):
+        self.file = dcfs.Client().open(path, "w")
+        self.file.write("header, ")
+        self.method = getattr(self.file, method_name)
+
+    def __del__(self):
+        self.file.write("foot")
+        self.method()
+        self.file.write("er")
+
+def run_worker():
+    def open_logs(prefix):
+        return [Log(f"/{prefix}-{name}", name) for name in ("flush", "tell", "writable")]
+
+    sys.logs = open_logs("module")
+    os.register_at_fork(before=open_logs("handler").copy)  # The interpreter releases it after the built-ins.
+
+if __name__ == "__main__":
+    multiprocessing.get_context("spawn").Process(target=run_worker).start()
+"""
+    result = run_python(cluster, source)
+    contents = {name: read_file(client, f"/{name}") for name in client.listdir("/")}
+    assert list(contents.values()) == [b"header, footer"] * 6, str(contents)
+    assert result.stderr == ""
