@@ -27,7 +27,8 @@ class File {
   py::bytes read_all();
   size_t read_into(py::handle object, std::optional<int64_t> offset);
   size_t write(py::handle object, std::optional<int64_t> offset);
-  // Commits the writes if syncs_on_flush(), except in a forked child, which flushes the standard streams that it inherits.
+  // Commits the writes if syncs_on_flush(), except in a forked child, which flushes the standard streams that it
+  // inherits.
   void flush();
   void sync();
   void close();

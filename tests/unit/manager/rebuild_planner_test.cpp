@@ -128,18 +128,50 @@ TEST_F(RebuildPlannerTest, NewLeaderAdoptsRunningTasks) {
   expect_recovery();
 }
 
-TEST_F(RebuildPlannerTest, RefusesTheSwapIfASourceOrTheDestinationRestarted) {
-  lose_server(3);
-  for (const bool is_source : {true, false}) {
-    const proto::GroupTask task = get_first_task();
-    const proto::GroupTaskResult result = cluster.make_result(task);
-    const ServerId server = get_server_of(is_source ? task.sources(0).drive_id() : task.destinations(0).drive_id());
-    cluster.restart_server(server);
-    ASSERT_TRUE(cluster.send_heartbeat(cluster.get_server(server).heartbeat).is_ok());
-    cluster.report_result(result);
-    EXPECT_EQ(get_record(task).drive_ids(task.destinations(0).slot()), cluster.get_drive_id(3));
+// One member is lost, and its task has a result that is not reported yet.
+class RestartDuringTaskTest : public RebuildPlannerTest {
+ protected:
+  RestartDuringTaskTest() {
+    lose_server(3);
+    task = get_first_task();
+    result = cluster.make_result(task);
   }
-  expect_recovery();
+  void TearDown() override { expect_recovery(); }
+
+  bool is_swapped_after_restarts(const std::vector<DriveId>& drives) {
+    for (const DriveId drive : drives) {
+      cluster.restart_server(get_server_of(drive));
+      EXPECT_TRUE(cluster.send_heartbeat(cluster.get_server(get_server_of(drive)).heartbeat).is_ok());
+    }
+    cluster.report_result(result);
+    cluster.run_for(100ms);
+    return get_record(task).drive_ids(task.destinations(0).slot()) != cluster.get_drive_id(3);
+  }
+
+  proto::GroupTask task;
+  proto::GroupTaskResult result;
+};
+
+TEST_F(RestartDuringTaskTest, TheSwapIsRefusedIfTheDestinationRestarted) {
+  EXPECT_FALSE(is_swapped_after_restarts({task.destinations(0).drive_id()}));
+}
+
+TEST_F(RestartDuringTaskTest, TheSwapIsAcceptedIfEightListedSourcesHaveNotRestarted) {
+  EXPECT_TRUE(is_swapped_after_restarts({task.sources(0).drive_id()}));
+}
+
+TEST_F(RestartDuringTaskTest, TheSwapIsRefusedIfTwoSourcesRestarted) {
+  EXPECT_FALSE(is_swapped_after_restarts({task.sources(0).drive_id(), task.sources(1).drive_id()}));
+}
+
+TEST_F(RestartDuringTaskTest, TheSwapIsRefusedIfOneOfOnlyEightListedSourcesRestarted) {
+  result.mutable_inventoried_drive_ids()->RemoveLast();
+  EXPECT_FALSE(is_swapped_after_restarts({task.sources(0).drive_id()}));
+}
+
+TEST_F(RestartDuringTaskTest, TheSwapIsRefusedIfASourceRestartedAndAStripeIsIncomplete) {
+  result.set_unavailable_stripe_count(1);
+  EXPECT_FALSE(is_swapped_after_restarts({task.sources(0).drive_id()}));
 }
 
 TEST_F(RebuildPlannerTest, RestartedDriveIsRedundantOnlyOnceReconciled) {
