@@ -61,9 +61,9 @@ void add_shape_options(CLI::App& command, LocalClusterShape& shape) {
       ->check(CLI::Range(1U, kMaxServerCount));
   command.add_option("--base-port", shape.base_port, "The first of 4 ports per server")->check(CLI::Range(1, 65535));
   add_size_option(command, "--drive-size", shape.drive_size, "The size of each drive file");
-  add_size_option(command, "--drive-bandwidth", shape.drive_bandwidth, "Bytes per second for each drive");
-  add_size_option(command, "--network-bandwidth", shape.network_bandwidth,
-                  "Bytes per second for each server and direction");
+  add_bandwidth_option(command, "--drive-bandwidth", shape.drive_bandwidth, "Bytes per second for each drive");
+  add_bandwidth_option(command, "--network-bandwidth", shape.network_bandwidth,
+                       "Bytes per second for each server and direction");
 }
 
 void add_cluster_commands(CLI::App& app) {

@@ -57,6 +57,11 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_
   return add_parsed_option(command, name, size, parse_size, description)->type_name("SIZE");
 }
 
+CLI::Option* add_bandwidth_option(CLI::App& command, const std::string& name, uint64_t& bandwidth,
+                                  const std::string& description) {
+  return add_parsed_option(command, name, bandwidth, parse_bandwidth, description)->type_name("SIZE");
+}
+
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& duration,
                                  const std::string& description) {
   return add_parsed_option(command, name, duration, parse_duration, description)->type_name("DURATION");

@@ -22,6 +22,8 @@ CLI::App& add_client_command(CLI::App& parent, const std::string& name, const st
                              std::function<Status(const std::filesystem::path&)> action);
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, uint64_t& size,
                              const std::string& description);
+CLI::Option* add_bandwidth_option(CLI::App& command, const std::string& name, uint64_t& bandwidth,
+                                  const std::string& description);
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& duration,
                                  const std::string& description);
 void add_shape_options(CLI::App& command, LocalClusterShape& shape);

@@ -22,6 +22,19 @@ void reserve_descriptors() {
   const UniqueDescriptor duplicate(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, last_descriptor));
 }
 
+// CLI11 reads a leading zero as the prefix of an octal number, so that "--server 010" would name server 8.
+void make_integers_decimal(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (!option->get_type_name().starts_with("UINT") && !option->get_type_name().starts_with("INT")) continue;
+    option->transform([](std::string text) {
+      const size_t start = std::min(text.find_first_not_of(" +-"), text.size());
+      while (text[start] == '0' && text[start + 1] >= '0' && text[start + 1] <= '9') text.erase(start, 1);
+      return text;
+    });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) make_integers_decimal(*subcommand);
+}
+
 }  // namespace
 
 std::filesystem::path get_sibling_executable_path(std::string_view name) {
@@ -45,6 +58,7 @@ int run_program(int argc, char** argv, const std::function<void(CLI::App&)>& add
   });
   add_commands(app);
   add_complete_command(app);
+  make_integers_decimal(app);
   int exit_status = 0;
   try {
     app.parse(argc, argv);

@@ -5,6 +5,8 @@
 
 #include "common/log.h"
 
+#include <boost/algorithm/string.hpp>
+
 namespace dcfs {
 namespace {
 
@@ -78,8 +80,11 @@ void ClusterMap::retire_older_records() {
 
 void ClusterMap::put_setting(const proto::SettingRecord& record) {
   setting_records_.put(record.key(), record);
+  // Letter case and spaces have no meaning in a stored value, although new input such as "1M" is refused as ambiguous.
+  std::string value = boost::to_lower_copy(record.value());
+  std::erase_if(value, boost::is_space());
   // A newer release may have stored a setting that this one lacks.
-  const Status status = apply_setting(settings_, record.key(), record.value());
+  const Status status = apply_setting(settings_, record.key(), value);
   if (!status.is_ok()) DCFS_LOG_WARNING("ignoring a setting of the cluster map: {}", status.get_message());
 }
 

@@ -48,7 +48,8 @@ struct SettingDescription {
   std::string summary;
 };
 
-// Parses `value` into the field that `key` names. Letter case and surrounding spaces are ignored.
+// Parses `value` into the field that `key` names. Surrounding spaces are ignored, and so is letter case where it is not
+// ambiguous.
 Status apply_setting(ClusterSettings& settings, std::string_view key, std::string_view value);
 // Returns the spelling of `key` that is stored in the map.
 std::string normalize_setting_key(std::string_view key);

@@ -128,9 +128,9 @@ uint32_t ConfigValues::get_integer(std::string_view key) {
   return value;
 }
 
-uint64_t ConfigValues::get_size(std::string_view key, uint64_t default_value) {
+uint64_t ConfigValues::get_size(std::string_view key, uint64_t default_value, SizeParser parse) {
   if (!contains(key)) return default_value;
-  const Result<uint64_t> size = parse_size(get_text(key));
+  const Result<uint64_t> size = parse(get_text(key));
   record_error(key, size.get_status());
   return size.is_ok() ? *size : default_value;
 }

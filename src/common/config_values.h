@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/status.h"
+#include "common/units.h"
 
 namespace dcfs {
 
@@ -36,7 +37,8 @@ class ConfigValues {
   std::string get_text(std::string_view key);
   uint32_t get_integer(std::string_view key);
   // These keys are optional.
-  uint64_t get_size(std::string_view key, uint64_t default_value);
+  using SizeParser = Result<uint64_t> (*)(std::string_view);
+  uint64_t get_size(std::string_view key, uint64_t default_value, SizeParser parse = parse_size);
   bool get_boolean(std::string_view key, bool default_value);
 
   // Records `status` as the error of `key`, unless it is success.

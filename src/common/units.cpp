@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <array>
-#include <cctype>
+#include <boost/algorithm/string.hpp>
 #include <cmath>
 #include <limits>
 #include <optional>
@@ -33,20 +33,25 @@ constexpr auto kDurationUnits = std::to_array<Unit>({{"ns", 1},
                                                      {"h", count_nanoseconds(1h)},
                                                      {"d", count_nanoseconds(24h)}});
 
-std::string normalize_text(std::string_view text) {
-  std::string result;
-  for (const unsigned char character : text) {
-    if (std::isspace(character) == 0) result.push_back(static_cast<char>(std::tolower(character)));
+struct Quantity {
+  explicit Quantity(std::string_view text) {
+    const size_t suffix_offset = std::min(text.find_first_not_of("0123456789. \t\n"), text.size());
+    number = boost::trim_copy(std::string(text.substr(0, suffix_offset)));
+    suffix = boost::trim_copy(std::string(text.substr(suffix_offset)));
   }
-  return result;
-}
 
-// Multiplies in integers, so that every whole quantity is exact. Results above INT64_MAX are refused.
+  std::string number;
+  std::string suffix;
+};
+
+// Multiplies in integers, so that every whole quantity is exact. Results above INT64_MAX are refused, and so is a
+// fraction of the smallest unit.
 std::optional<uint64_t> scale_decimal(std::string_view number, uint64_t multiplier) {
   constexpr size_t kMaxDigitCount = 20;
   const auto point_count = static_cast<size_t>(std::ranges::count(number, '.'));
   const size_t digit_count = number.size() - point_count;
   if (point_count > 1 || digit_count == 0 || digit_count > kMaxDigitCount) return std::nullopt;
+  if (number.find_first_not_of("0123456789.") != std::string_view::npos) return std::nullopt;
   __uint128_t numerator = 0;
   __uint128_t denominator = 1;
   const size_t point_index = number.find('.');
@@ -57,18 +62,21 @@ std::optional<uint64_t> scale_decimal(std::string_view number, uint64_t multipli
   }
   const __uint128_t value = numerator * multiplier / denominator;
   if (value > std::numeric_limits<int64_t>::max()) return std::nullopt;
+  if (numerator % denominator != 0 && (multiplier == 1 || value == 0)) return std::nullopt;
   return static_cast<uint64_t>(value);
 }
 
 std::optional<uint64_t> parse_quantity(std::string_view text, std::span<const Unit> units) {
-  const std::string normalized = normalize_text(text);
-  const size_t suffix_offset = std::min(normalized.find_first_not_of("0123456789."), normalized.size());
+  const Quantity quantity(text);
   for (const Unit& unit : units) {
-    if (normalize_text(unit.suffix) == normalized.substr(suffix_offset)) {
-      return scale_decimal(normalized.substr(0, suffix_offset), unit.multiplier);
-    }
+    if (boost::iequals(unit.suffix, quantity.suffix)) return scale_decimal(quantity.number, unit.multiplier);
   }
   return std::nullopt;
+}
+
+Status make_bit_unit_error(std::string_view kind, std::string_view text) {
+  return make_error(ErrorCode::kInvalidArgument,
+                    "ambiguous {} \"{}\": b can mean bits; give it in bytes, with a capital B", kind, text);
 }
 
 // Keeps three significant digits, or all the digits of a whole number of the smallest unit.
@@ -86,8 +94,13 @@ std::string format_quantity(double value, std::span<const Unit> ascending_units)
 }  // namespace
 
 Result<uint64_t> parse_size(std::string_view text) {
-  if (const auto bytes = parse_quantity(text, kBinaryUnits)) return *bytes;
-  if (const auto bytes = parse_quantity(text, kDecimalUnits)) return *bytes;
+  std::optional<uint64_t> bytes = parse_quantity(text, kBinaryUnits);
+  if (!bytes) bytes = parse_quantity(text, kDecimalUnits);
+  if (bytes) {
+    const std::string suffix = Quantity(text).suffix;
+    if (suffix.ends_with('b') && suffix != boost::to_lower_copy(suffix)) return make_bit_unit_error("size", text);
+    return *bytes;
+  }
   // Some programs read 1G as 10^9 and others as 2^30.
   if (parse_quantity(fmt::format("{}iB", text), kBinaryUnits)) {
     return make_error(ErrorCode::kInvalidArgument, "invalid size \"{0}\": did you mean {0}iB or {0}B?", text);
@@ -96,8 +109,21 @@ Result<uint64_t> parse_size(std::string_view text) {
                     "invalid size \"{}\": expected a non-negative number and a unit, such as 512MiB or 1.5GiB", text);
 }
 
+Result<uint64_t> parse_bandwidth(std::string_view text) {
+  std::string size = boost::trim_copy(std::string(text));
+  if (boost::iends_with(size, "/s")) size.resize(size.size() - 2);
+  if (Quantity(size).suffix.ends_with('b') && parse_quantity(size, kDecimalUnits))
+    return make_bit_unit_error("bandwidth", text);
+  return parse_size(size);
+}
+
 Result<Duration> parse_duration(std::string_view text) {
-  if (normalize_text(text) == "0") return Duration::zero();
+  const Quantity quantity(text);
+  if (quantity.number == "0" && quantity.suffix.empty()) return Duration::zero();
+  if (quantity.suffix == "M") {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "ambiguous duration \"{}\": M can mean months; write m for minutes, or d for days", text);
+  }
   if (const auto nanoseconds = parse_quantity(text, kDurationUnits)) return Duration(*nanoseconds);
   return make_error(ErrorCode::kInvalidArgument,
                     "invalid duration \"{}\": expected a non-negative number and a unit, such as 250ms or 10s", text);

@@ -27,9 +27,12 @@ constexpr uint64_t align_up(uint64_t value, uint64_t alignment) {
 constexpr uint64_t align_down(uint64_t value, uint64_t alignment) { return value / alignment * alignment; }
 constexpr double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
-// Parses "4096", "512MiB" or "1.5 gib". Letter case and spaces are ignored.
+// Parses "4096", "512MiB" or "1.5 gib". Letter case is ignored, except that the spellings of bits, such as "Mb", are
+// refused.
 Result<uint64_t> parse_size(std::string_view text);
-// Parses "250ms", "10s", "1.5m" or "2h". Letter case and spaces are ignored.
+// Parses a size per second, with or without "/s". It also refuses "10gb", which usually means bits for a link.
+Result<uint64_t> parse_bandwidth(std::string_view text);
+// Parses "250ms", "10s", "1.5m" or "2 h". Letter case is ignored, except that "M", which can mean months, is refused.
 Result<Duration> parse_duration(std::string_view text);
 // Rounds for display: "1.50 GiB", "12.3 s".
 std::string format_size(uint64_t bytes);

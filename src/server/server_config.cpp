@@ -12,8 +12,9 @@ namespace {
 constexpr uint32_t kMaxDefaultDataThreadCount = 12;
 
 // Returns the optional size `key`, which is 0 or at least `minimum`.
-uint64_t get_size_above(ConfigValues& values, std::string_view key, uint64_t minimum) {
-  const uint64_t size = values.get_size(key, 0);
+uint64_t get_size_above(ConfigValues& values, std::string_view key, uint64_t minimum,
+                        ConfigValues::SizeParser parse = parse_size) {
+  const uint64_t size = values.get_size(key, 0, parse);
   if (size != 0 && size < minimum) {
     values.record_error(key, make_error(ErrorCode::kInvalidArgument, "{} is below the minimum of {}", format_size(size),
                                         format_size(minimum)));
@@ -37,8 +38,8 @@ Result<ServerConfig> parse_server_config(ConfigValues values) {
   // It lets a test cluster exceed its machine's storage. It is off because a full file system then loses accepted
   // writes: see journal/bugs/overcommitted-drives-lose-accepted-writes.md.
   config.has_sparse_drive_files = values.get_boolean("sparse_drive_files", false);
-  config.drive_bandwidth = get_size_above(values, "drive_bandwidth", kMinBandwidth);
-  config.network_bandwidth = get_size_above(values, "network_bandwidth", kMinBandwidth);
+  config.drive_bandwidth = get_size_above(values, "drive_bandwidth", kMinBandwidth, parse_bandwidth);
+  config.network_bandwidth = get_size_above(values, "network_bandwidth", kMinBandwidth, parse_bandwidth);
   const uint32_t thread_limit = values.contains("data_threads")
                                     ? values.get_integer("data_threads")
                                     : std::min(get_available_core_count(), kMaxDefaultDataThreadCount);

@@ -93,3 +93,7 @@ def test_drive_and_credential_of_another_cluster_are_refused(prepare_cluster):
 def test_client_credential_cannot_change_settings(cluster):
     cluster.config.write_text(cluster.config.read_text().replace("administrator.pem", "client.pem"))
     assert_refused(cluster.run_client_command("config set", "rebuild.grace_period", "1s", check=False), "administrator")
+
+
+def test_an_integer_with_a_leading_zero_is_decimal(cluster):
+    assert_refused(cluster.run_client_command("drain", "--server", "013", check=False), "server 13")

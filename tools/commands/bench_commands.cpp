@@ -69,7 +69,8 @@ void add_ride_through_command(CLI::App& parent) {
   add_size_option(command, "--read-size", options->read_size, "The size of each random read");
   command.add_option("--read-load", options->read_load, "The readers' share of the cluster's bandwidth")
       ->check(CLI::Range(0.001, 2.0));
-  add_size_option(command, "--read-rate", options->read_rate, "The readers' bytes per second")->excludes("--read-load");
+  add_bandwidth_option(command, "--read-rate", options->read_rate, "The readers' bytes per second")
+      ->excludes("--read-load");
   add_duration_option(command, "--grace-period", options->grace_period, "The cluster's rebuild.grace_period");
   add_duration_option(command, "--start-delay", options->start_delay,
                       "The earliest start of the readers, which leaves time to throttle the filled servers");

@@ -17,10 +17,11 @@ void add_full_server_command(CLI::App& bench_command) {
   command.add_option("--clients", options->client_count, "The reading clients")->check(CLI::Range(1, 10'000));
   command.add_option("--task-stripes", options->stripes_per_task, "Stripes per rebuild task. The drives grow with it.")
       ->check(CLI::Range(1, 4096));
-  add_size_option(command, "--read-rate", options->read_rate, "The bytes per second that clients read from the server");
+  add_bandwidth_option(command, "--read-rate", options->read_rate,
+                       "The bytes per second that clients read from the server");
   add_size_option(command, "--read-size", options->read_size, "The size of each read");
-  add_size_option(command, "--checkpoint-rate", options->checkpoint_rate,
-                  "Adds a phase in which clients also write this many bytes per second");
+  add_bandwidth_option(command, "--checkpoint-rate", options->checkpoint_rate,
+                       "Adds a phase in which clients also write this many bytes per second");
   add_duration_option(command, "--connect-timeout", options->connect_timeout,
                       "The longest wait for the server to connect to all of its peers");
   add_duration_option(command, "--warm-up", options->warm_up_duration, "The unmeasured start of each phase");

@@ -145,8 +145,8 @@ void add_client_options(CLI::App& command, projection::ClientOptions& clients) {
   };
   add_number("--clients", clients.client_count, "Hosts that read and write");
   add_number("--client-cores", clients.cores_per_client, "Cores that each of them can give to dcfs");
-  add_size_option(command, "--client-network-bandwidth", clients.client_network_bandwidth,
-                  "For each client and direction");
+  add_bandwidth_option(command, "--client-network-bandwidth", clients.client_network_bandwidth,
+                       "For each client and direction");
   add_number("--writers", clients.writer_count, "Files in a checkpoint");
   add_number("--checkpoint-directories", clients.checkpoint_directory_count, "Directories that share them");
   add_number("--data-threads,--piece-threads", clients.data_threads_per_server, "Threads of a server that move pieces");
@@ -205,11 +205,11 @@ void add_simulate_command(CLI::App& app) {
       ->check(CLI::Range(1U, kMaxServerCount));
   command.add_option("--drives", options.drives_per_server, "Drives per server")->check(CLI::Range(1U, kMaxDriveCount));
   add_size_option(command, "--drive-size", options.drive_size, "The size of each drive");
-  add_size_option(command, "--drive-bandwidth", options.drive_bandwidth, "Bytes per second for each drive");
-  add_size_option(command, "--network-bandwidth", options.network_bandwidth,
-                  "Bytes per second for each server and direction; 0 means no limit");
+  add_bandwidth_option(command, "--drive-bandwidth", options.drive_bandwidth, "Bytes per second for each drive");
+  add_bandwidth_option(command, "--network-bandwidth", options.network_bandwidth,
+                       "Bytes per second for each server and direction; 0 means no limit");
   add_size_option(command, "--data-size", options.file_bytes, "The bytes in files");
-  add_size_option(command, "--read-rate", options.read_rate, "Bytes per second that clients read");
+  add_bandwidth_option(command, "--read-rate", options.read_rate, "Bytes per second that clients read");
   add_size_option(command, "--checkpoint-size", options.checkpoint_size, "Saved at the start of each rebuild");
   add_duration_option(command, "--checkpoint-duration", options.checkpoint_duration,
                       "The time that saving it takes, if the processors allow it");

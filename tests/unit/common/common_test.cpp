@@ -24,9 +24,28 @@ TEST(UnitsTest, ParsesSizes) {
 
 TEST(UnitsTest, ParsesDurations) {
   EXPECT_EQ(*parse_duration("250ms"), 250ms);
-  EXPECT_EQ(*parse_duration("1.5 M"), 90s);
+  EXPECT_EQ(*parse_duration("1.5 MIN"), 90s);
   EXPECT_EQ(*parse_duration("0"), 0s);
   for (const char* text : {"", "10", "-1s", "s", "9999999h"}) EXPECT_FALSE(parse_duration(text).is_ok()) << text;
+}
+
+TEST(UnitsTest, RefusesAmbiguousQuantities) {
+  for (const Status& status :
+       {parse_duration("1M").get_status(), parse_size("10Gb").get_status(), parse_size("1 Mib").get_status(),
+        parse_bandwidth("100Mb/s").get_status(), parse_bandwidth("10gb").get_status()}) {
+    EXPECT_THAT(status.get_message(), testing::StartsWith("ambiguous"));
+  }
+  for (const char* text : {"1G", "1 5GiB", "1,5GiB", "1.5", "0.5B", "0.0001kB", "10Gbit", "10Gbps"}) {
+    EXPECT_FALSE(parse_size(text).is_ok() || parse_bandwidth(text).is_ok()) << text;
+  }
+  for (const char* text : {"1 30m", "1h30m", "1mo"}) EXPECT_FALSE(parse_duration(text).is_ok()) << text;
+}
+
+TEST(UnitsTest, AcceptsUnambiguousSpellings) {
+  for (const char* text : {"2mb", "2 MB", "2000KB", "2000000.0", "2000000b"})
+    EXPECT_EQ(*parse_size(text), 2'000'000) << text;
+  for (const char* text : {"2mib", "2 MiB/s ", "2MIB/S"}) EXPECT_EQ(*parse_bandwidth(text), 2 * kMiB) << text;
+  for (const char* text : {"60m", "1H", " 3600 S ", "3600000MS"}) EXPECT_EQ(*parse_duration(text), 1h) << text;
 }
 
 TEST(UnitsTest, FormatsThreeSignificantDigits) {
