@@ -41,8 +41,7 @@ class Mapper(fsspec.FSMap):  # type: ignore[misc]
 
     def clear(self) -> None:
         if self.fs.isdir(self.root):
-            for path in self.fs.ls(self.root):
-                self.fs._remove_tree(path)
+            self.fs._remove_paths(self.fs.ls(self.root), recursive=True)
 
 
 def register_mapper(file_system_type: type) -> None:

@@ -257,8 +257,9 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
             if (name := posixpath.basename(self._strip_protocol(pattern))) in ("", ".", ".."):
                 error_number = errno.EINVAL if name else errno.EBUSY
                 raise OSError(error_number, "the root, '.' and '..' cannot be removed", pattern)
-        for match in sorted({match for pattern in patterns for match in self._expand_pattern(pattern)}, reverse=True):
-            self._remove_tree(match) if recursive else self.client.unlink(match)
+        matches = sorted({match for pattern in patterns for match in self._expand_pattern(pattern)}, reverse=True)
+        if matches and self._remove_paths(matches, recursive) == 0:
+            raise FileNotFoundError(errno.ENOENT, "another caller has removed every match", path)
 
     def _identify_directory(self, path: str) -> tuple[int | str, ...]:
         """Returns the inode number of the last ancestor that exists, and the names below it."""
@@ -303,13 +304,18 @@ class DcfsFileSystem(fsspec.AbstractFileSystem, metaclass=_InstanceCache):  # ty
         entries = self.find(path, maxdepth, withdirs=True, detail=True, on_error=_raise_unless_absent)
         return [name for name, entry in entries.items() if not entry.get("islink") or self.exists(name)]
 
-    def _remove_tree(self, path: str) -> None:
-        if not stat.S_ISDIR(self.client.lstat(path).st_mode):
-            self.client.unlink(path)
-            return
-        for name in self.client.listdir(path):
-            self._remove_tree(posixpath.join(path, name))
-        self.client.rmdir(path)
+    def _remove_paths(self, paths: list[str], recursive: bool) -> int:
+        """Returns how many of `paths` it has removed. It skips those that another caller removes first."""
+        removed_count = 0
+        for path in paths:
+            with contextlib.suppress(FileNotFoundError):
+                if recursive and stat.S_ISDIR(self.client.lstat(path).st_mode):
+                    self._remove_paths([posixpath.join(path, name) for name in self.client.listdir(path)], recursive)
+                    self.client.rmdir(path)
+                else:
+                    self.client.unlink(path)
+                removed_count += 1
+        return removed_count
 
     def mv(
         self,

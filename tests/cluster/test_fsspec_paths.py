@@ -168,3 +168,19 @@ def test_instances_follow_the_environment_and_the_working_directory(cluster, pre
     assert pickle.loads(pickle.dumps(instances[0])).exists("/run")
     for instance in instances:
         instance.client.close()
+
+
+@pytest.mark.parametrize(("path", "recursive"), [("/tree", True), ("/tree/*", False)])
+def test_rm_continues_after_an_entry_that_another_caller_has_removed(file_system, monkeypatch, path, recursive):
+    file_system.mkdir("/tree")
+    file_system.pipe({f"/tree/{index}": b"" for index in range(3)})
+    unlink = file_system.client.unlink
+
+    def unlink_with_other_caller(path):
+        monkeypatch.undo()
+        unlink(path)
+        unlink("/tree/1")
+
+    monkeypatch.setattr(file_system.client, "unlink", unlink_with_other_caller)
+    file_system.rm(path, recursive)
+    assert file_system.find("/") == []
