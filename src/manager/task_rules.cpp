@@ -254,9 +254,15 @@ bool is_task_outdated(const ManagerState& state, const ManagerState::Group& grou
     return !state.get_drive(destination.drive_id()).is_up() ||
            has_restarted_since_task(state, group, destination.drive_id());
   };
+  const auto replaces_returned_member = [&](const proto::SlotAssignment& destination) {
+    const DriveId id = group.record->drive_ids(destination.slot());
+    const ManagerState::Drive& member = state.get_drive(id);
+    return has_restarted_since_task(state, group, id) && !member.is_leaving() && !member.is_on_probation();
+  };
   proto::GroupState group_state = group.state;
   return record_unlisted_members(state, *group.record, group_state) ||
          std::ranges::any_of(group.record->task_destinations(), is_interrupted) ||
+         std::ranges::any_of(group.record->task_destinations(), replaces_returned_member) ||
          (has_restarted_drive(state, group) && !are_reconciled_members_sufficient(state, group));
 }
 
