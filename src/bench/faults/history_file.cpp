@@ -23,7 +23,7 @@ struct nlohmann::adl_serializer<std::optional<dcfs::history::ClientId>> {
 namespace dcfs::history {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EntryName, directory, name)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DataRun, offset, length, write_id, write_offset)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DataRun, offset, length, write_id, write_offset, garbage_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Operation, type, client, start_time, end_time, error, error_message,
                                                 inode, handle, write_id, offset, length, size, runs, is_file_complete,
                                                 entry, target, listing, link_count)

@@ -1,6 +1,7 @@
 #include "bench/history/file_history.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "bench/history/write_pattern.h"
@@ -36,17 +37,56 @@ bool overlaps(const Mutation& write, const DataRun& run) {
   return write.begin < run.get_end() && run.offset < end;
 }
 
-// True if a short count ends inside each cell of `run`, so that it has the bytes of two writes.
-bool is_cut_by_short_writes(const FileHistory& file, const DataRun& run, const Operation& read) {
-  std::set<uint64_t> cell_offsets;
+// True if `read` may return `bytes`, which lie within one cell, at `offset`. They must be from a write, a truncation or
+// a hole that no definite write had replaced before the read.
+bool has_current_source(const FileHistory& file, const Operation& read, uint64_t offset,
+                        std::span<const uint8_t> bytes) {
+  const auto covers = [&](const Mutation& mutation) {
+    return mutation.has_range && mutation.begin <= offset && offset < mutation.end;
+  };
+  TimePoint overwrite_time = TimePoint::min();
   for (const auto& [id, write] : file.writes) {
-    const uint64_t end = write.begin + write.operation->size;
-    if (end % kCellSize != 0 && end > run.offset && end <= run.get_end() &&
-        write.operation->start_time <= read.end_time) {
-      cell_offsets.insert(align_down(end, kCellSize));
+    if (covers(write) && write.is_definite && write.latest_time < read.start_time) {
+      overwrite_time = std::max(overwrite_time, write.operation->start_time);
     }
   }
-  return cell_offsets.size() == divide_round_up(run.length, kCellSize);
+  const auto is_current = [&](const Mutation& mutation) {
+    return covers(mutation) && mutation.latest_time >= overwrite_time &&
+           mutation.operation->start_time <= read.end_time;
+  };
+  const auto is_source = [&](const Mutation& write) {
+    const auto cell = make_cell(write.operation->write_id, align_down(offset, kCellSize) - write.begin);
+    return is_current(write) && std::equal(bytes.begin(), bytes.end(), cell.begin() + offset % kCellSize);
+  };
+  const bool may_be_zero = overwrite_time == TimePoint::min() || std::ranges::any_of(file.truncations, is_current);
+  return (may_be_zero && std::ranges::max(bytes) == 0) ||
+         std::ranges::any_of(std::views::values(file.writes), is_source);
+}
+
+// True if short counts end inside each cell of `run`, and each part between them has a source.
+bool is_mixed_by_short_writes(const FileHistory& file, const DataRun& run, const Operation& read) {
+  if (run.garbage_bytes.size() != run.length) return false;
+  for (uint64_t begin = run.offset; begin < run.get_end();) {
+    const uint64_t cell_end = std::min(begin + kCellSize, run.get_end());
+    std::set<uint64_t> part_ends;
+    for (const auto& [id, write] : file.writes) {
+      const uint64_t end = write.begin + write.operation->size;
+      if (end % kCellSize != 0 && end > begin && end <= cell_end && write.operation->start_time <= read.end_time)
+        part_ends.insert(end);
+    }
+    if (part_ends.empty()) return false;
+    part_ends.insert(cell_end);
+    for (const uint64_t end : part_ends) {
+      if (!has_current_source(file, read, begin, std::span(run.garbage_bytes).subspan(begin - run.offset, end - begin)))
+        return false;
+      begin = end;
+    }
+  }
+  return true;
+}
+
+Violation make_corruption(const DataRun& run, const Operation* read) {
+  return make_violation("P1", fmt::format("bytes [{}, {}) are corrupt", run.offset, run.get_end()), {read});
 }
 
 // `run` shows inside the range of `write`, of which the same block shows another part. So it must be the later one.
@@ -114,12 +154,9 @@ std::vector<FileHistory> split_by_file(const History& history) {
 std::optional<Violation> resolve_sources(FileHistory& file) {
   for (const Operation* read : file.reads) {
     for (const DataRun& run : read->runs) {
-      if (run.write_id == DataRun::kZeros) continue;
+      if (run.write_id == DataRun::kZeros || run.write_id == DataRun::kGarbage) continue;
       const auto position = file.writes.find(run.write_id);
-      if (position == file.writes.end()) {
-        if (run.write_id == DataRun::kGarbage && is_cut_by_short_writes(file, run, *read)) continue;
-        return make_violation("P1", fmt::format("bytes [{}, {}) are corrupt", run.offset, run.get_end()), {read});
-      }
+      if (position == file.writes.end()) return make_corruption(run, read);
       Mutation& write = position->second;
       if (!std::exchange(write.has_range, true)) {
         write.begin = run.write_offset;
@@ -130,6 +167,13 @@ std::optional<Violation> resolve_sources(FileHistory& file) {
         return make_violation("P1", fmt::format("bytes [{}, {}) are misplaced", run.offset, run.get_end()),
                               {write.operation, read});
       }
+    }
+  }
+  // This needs the ranges of the appends.
+  for (const Operation* read : file.reads) {
+    for (const DataRun& run : read->runs) {
+      if (run.write_id == DataRun::kGarbage && !is_mixed_by_short_writes(file, run, *read))
+        return make_corruption(run, read);
     }
   }
   return std::nullopt;

@@ -58,7 +58,8 @@ struct DataRun {
   uint64_t offset = 0;
   uint64_t length = 0;
   WriteId write_id = kZeros;
-  uint64_t write_offset = 0;  // The file offset at which that write must have started, going by the contents.
+  uint64_t write_offset = 0;           // The file offset at which that write must have started, going by the contents.
+  std::vector<uint8_t> garbage_bytes;  // Of a run of kGarbage, up to one block.
 };
 
 struct Operation {

@@ -1,5 +1,6 @@
 #include "bench/history/write_pattern.h"
 
+#include <bit>
 #include <cstring>
 
 #include "common/hash.h"
@@ -32,11 +33,15 @@ DataRun decode_cell(uint64_t offset, std::span<const uint8_t> bytes) {
 
 }  // namespace
 
+std::array<uint8_t, kCellSize> make_cell(WriteId write_id, uint32_t offset_in_write) {
+  return std::bit_cast<std::array<uint8_t, kCellSize>>(
+      Cell{write_id, offset_in_write, compute_checksum(write_id, offset_in_write)});
+}
+
 void fill_write_data(WriteId write_id, std::span<uint8_t> data) {
   DCFS_CHECK(write_id != DataRun::kZeros && data.size() % kCellSize == 0 && data.size() <= UINT32_MAX);
   for (uint32_t offset = 0; offset < data.size(); offset += kCellSize) {
-    const Cell cell{write_id, offset, compute_checksum(write_id, offset)};
-    std::memcpy(data.data() + offset, &cell, kCellSize);
+    std::memcpy(data.data() + offset, make_cell(write_id, offset).data(), kCellSize);
   }
 }
 
@@ -50,6 +55,11 @@ std::vector<DataRun> decode_read_data(uint64_t offset, std::span<const uint8_t> 
     } else {
       runs.push_back(run);
     }
+  }
+  for (DataRun& run : runs) {
+    if (run.write_id != DataRun::kGarbage) continue;
+    const auto bytes = data.subspan(run.offset - offset, std::min(run.length, kBlockSize));
+    run.garbage_bytes.assign(bytes.begin(), bytes.end());
   }
   return runs;
 }

@@ -120,9 +120,22 @@ TEST_F(HistoryCheckerTest, AShortWriteMayMixOnlyTheCellOfItsCount) {
   add_crash(2);
   Operation& write = add(2, 2, 3, {.type = kWrite, .error = EIO, .write_id = 2, .length = kBlockSize});
   write.size = 2 * kCellSize + 5;
-  add(3, 4, 5, {.type = kRead, .length = kBlockSize}).runs = {{0, 2 * kCellSize, 2},
-                                                              {2 * kCellSize, kCellSize, DataRun::kGarbage},
-                                                              {3 * kCellSize, kBlockSize - 3 * kCellSize, 1}};
+  add_sync(1);
+  Operation& read = add(3, 4, 5, {.type = kRead, .length = kBlockSize});
+  const auto read_with_cell_end = [&](const std::array<uint8_t, kCellSize>& cell) {
+    std::vector<uint8_t> data(kBlockSize);
+    fill_write_data(1, data);
+    fill_write_data(2, std::span(data).first(3 * kCellSize));
+    std::copy(cell.begin() + 5, cell.end(), &data[2 * kCellSize + 5]);
+    read.runs = decode_read_data(0, data);
+  };
+  add_write(1, -3, -2, 3);
+  // Zeros, misplaced bytes, and bytes that write 1 has replaced.
+  for (const auto& cell : {make_cell(DataRun::kZeros, 0), make_cell(1, 0), make_cell(3, 2 * kCellSize)}) {
+    read_with_cell_end(cell);
+    expect_violation("corrupt");
+  }
+  read_with_cell_end(make_cell(1, 2 * kCellSize));
   expect_clean();
   write.size += kCellSize;
   expect_violation("corrupt");
