@@ -74,7 +74,10 @@ void add_cluster_faults(const ClusterStatus& status, FaultCollector& faults) {
   }
   for (const ShardId shard : status.shards_awaiting_repair())
     faults.add(Severity::kOutage, "{}", describe_unfinished_recovery(shard));
-  if (status.unavailable_count() > 0) {
+  if (status.is_recounting_unavailable_stripes() && status.servers_needed_for_unavailable_stripes().empty()) {
+    faults.add(Severity::kOutage, "{} stripes had too few pieces when they were last counted; wait for the new count",
+               status.unavailable_count());
+  } else if (status.unavailable_count() > 0) {
     const auto holders = describe_servers(status, status.servers_needed_for_unavailable_stripes());
     faults.add(Severity::kOutage, "{} stripes have too few pieces to be read or rebuilt; {}",
                status.unavailable_count(),

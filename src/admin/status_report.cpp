@@ -104,6 +104,9 @@ std::string format_reserve(const ClusterStatus& status) {
 }
 
 std::string_view explain_redundancy(const ClusterStatus& status) {
+  if (status.is_counting_stripes() && status.health() != proto::GetClusterStatus::UNAVAILABLE) {
+    return "the manager has yet to verify that all data can be read";
+  }
   switch (status.health()) {
     case proto::GetClusterStatus::HEALTHY:
       return "all data and metadata are at full redundancy";
@@ -210,7 +213,7 @@ Json convert_status_to_json(const ClusterStatus& status) {
         {"one_piece_lost", status.one_piece_lost_count()},
         {"two_pieces_lost", status.two_pieces_lost_count()},
         {"unavailable", status.unavailable_count()},
-        {"exact", !status.is_counting_stripes()}}},
+        {"exact", !status.is_counting_stripes() && !status.is_recounting_unavailable_stripes()}}},
       {"code", {{"current", format_code(status.current_code())}, {"stripes", stored_codes}}},
       {"rebalance", {{"active", status.is_rebalancing()}, {"bytes_copied", status.copied_bytes()}}},
       {"rebuild",

@@ -111,6 +111,7 @@ void Controller::observe_audit(const GroupAudit& audit) {
 
 void Controller::observe_missing_stripes(GroupId group, int64_t missing_count) {
   monitor_.observe_missing_stripes(group, missing_count);
+  recounts_.record_search(group);
   stripe_checks_[group] = {state_.get_group(group).state.stripe_check_epoch(), static_cast<uint64_t>(missing_count)};
 }
 
@@ -175,7 +176,7 @@ bool Controller::assess_groups() {
   // Each group would otherwise be assessed once for every member's first report.
   monitor_.set_defers_reports(!reports_.are_reports_complete());
   monitor_.assess_changed_groups();
-  const uint64_t lost_bytes = monitor_.get_totals().lost_bytes;
+  const uint64_t lost_bytes = monitor_.get_totals().rebuildable_bytes;
   peak_lost_bytes_ = lost_bytes == 0 ? 0 : std::max(peak_lost_bytes_, lost_bytes);
   return monitor_.is_current();
 }
@@ -269,13 +270,18 @@ proto::GetClusterStatus::Response Controller::describe_cluster() {
   status.set_one_piece_lost_count(totals.stripes.one_piece_lost);
   status.set_two_pieces_lost_count(totals.stripes.two_pieces_lost);
   status.set_unavailable_count(totals.stripes.unavailable);
+  status.set_is_recounting_unavailable_stripes(recounts_.is_recount_pending());
   status.set_deferred_stripe_count(totals.deferred_stripe_count);
   status.set_is_rebuild_active(planner_.is_rebuilding());
-  status.set_rebuild_remaining_bytes(totals.lost_bytes);
+  status.set_rebuild_remaining_bytes(totals.rebuildable_bytes);
   status.set_rebuild_total_bytes(peak_lost_bytes_);
   status.set_rebuilt_bytes(state_.get_cluster().rebuilt_bytes());
   if (const std::optional<double> rate = planner_.get_rebuild_rate()) {
-    status.set_rebuild_eta_seconds(totals.lost_bytes / *rate);
+    int64_t scheduled_bytes = totals.rebuildable_bytes;
+    for (const GroupId group : planner_.get_blocked_groups()) {
+      if (!state_.get_group(group).has_task()) scheduled_bytes -= monitor_.get_assessment(group).rebuildable_bytes;
+    }
+    status.set_rebuild_eta_seconds(scheduled_bytes / *rate);
   }
   status.set_copied_bytes(state_.get_cluster().copied_bytes());
   status.set_is_rebalancing(rebalancer_.is_active());

@@ -7,6 +7,7 @@
 #include "manager/membership.h"
 #include "manager/rebalancer.h"
 #include "manager/rebuild_planner.h"
+#include "manager/recount_tracker.h"
 #include "manager/report_tracker.h"
 #include "manager/table_maintainer.h"
 
@@ -87,6 +88,7 @@ class Controller {
   TableMaintainer maintainer_;
   Rebalancer rebalancer_;
   ReportTracker reports_;
+  RecountTracker recounts_{get_view()};
   std::optional<TimePoint> report_wait_time_;  // Since when some loss has not been fully reported.
   std::map<DriveId, TimePoint> slow_report_times_;
   uint64_t peak_lost_bytes_ = 0;                  // Since none were lost.

@@ -244,7 +244,9 @@ void GroupMonitor::assess_stripes(const ManagerState::Group& group, const std::v
     count_stripes(entry.piece_count, count_lost_pieces(entry.slot_mask, assessment), assessment);
     assessment.slot_bytes += entry.piece_bytes * std::popcount(entry.slot_mask);
     assessment.slot_piece_count += entry.piece_count * std::popcount(entry.slot_mask);
-    assessment.lost_bytes += entry.piece_bytes * std::popcount(entry.slot_mask & assessment.unreachable_slots);
+    const int lost_count = std::popcount(entry.slot_mask & assessment.unreachable_slots);
+    assessment.lost_bytes += entry.piece_bytes * lost_count;
+    if (lost_count <= assessment.parity_count) assessment.rebuildable_bytes += entry.piece_bytes * lost_count;
     assessment.leaving_bytes +=
         entry.piece_bytes * std::popcount(entry.slot_mask & assessment.leaving_slots & ~assessment.unreachable_slots);
     assessment.data_bytes += entry.piece_bytes * std::max(0, std::popcount(entry.slot_mask) - assessment.parity_count);
@@ -286,6 +288,7 @@ void GroupMonitor::add_to_totals(const GroupAssessment& assessment, int sign) {
   totals_.stripes.two_pieces_lost += sign * assessment.stripes.two_pieces_lost;
   totals_.stripes.unavailable += sign * assessment.stripes.unavailable;
   totals_.lost_bytes += sign * assessment.lost_bytes;
+  totals_.rebuildable_bytes += sign * assessment.rebuildable_bytes;
   totals_.leaving_bytes += sign * assessment.leaving_bytes;
   totals_.deferred_stripe_count += sign * count_deferred_stripes(assessment);
   if (assessment.hidden_slots != 0 && !assessment.is_audited) totals_.unaudited_group_count += sign;

@@ -50,9 +50,10 @@ struct GroupAssessment {
   StripeCounts stripes;
   int64_t slot_bytes = 0;  // The mean over its slots, like `slot_piece_count`.
   int64_t slot_piece_count = 0;
-  int64_t data_bytes = 0;     // In the data pieces of all slots.
-  int64_t lost_bytes = 0;     // In unreachable slots.
-  int64_t leaving_bytes = 0;  // In the other leaving slots.
+  int64_t data_bytes = 0;         // In the data pieces of all slots.
+  int64_t lost_bytes = 0;         // In unreachable slots.
+  int64_t rebuildable_bytes = 0;  // The part of `lost_bytes` in stripes that have enough other pieces.
+  int64_t leaving_bytes = 0;      // In the other leaving slots.
   uint64_t client_read_bytes = 0;
 };
 
@@ -82,6 +83,7 @@ class GroupMonitor {
   struct Totals {
     StripeCounts stripes;
     int64_t lost_bytes = 0;
+    int64_t rebuildable_bytes = 0;
     int64_t leaving_bytes = 0;
     // Readable stripes without a spare piece, in groups that have lost more members than they have parity pieces.
     int64_t deferred_stripe_count = 0;

@@ -69,7 +69,8 @@ void add_cluster_metrics(MetricSet& metrics, const ClusterStatus& status) {
     metrics.add_gauge("stripes_at_risk", "Stripes that lack pieces.", count, {{"state", state}});
   }
   metrics.add_gauge("rebuild_active", "1 while pieces are being rebuilt.", status.is_rebuild_active());
-  metrics.add_gauge("rebuild_remaining_bytes", "The size of the lost pieces.", status.rebuild_remaining_bytes());
+  metrics.add_gauge("rebuild_remaining_bytes", "The size of the lost pieces that can be rebuilt.",
+                    status.rebuild_remaining_bytes());
   if (status.has_rebuild_eta_seconds()) {
     metrics.add_gauge("rebuild_eta_seconds", "The estimated time until the rebuild ends.",
                       status.rebuild_eta_seconds());

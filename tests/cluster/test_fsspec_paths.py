@@ -183,4 +183,4 @@ def test_rm_continues_after_an_entry_that_another_caller_has_removed(file_system
 
     monkeypatch.setattr(file_system.client, "unlink", unlink_with_other_caller)
     file_system.rm(path, recursive)
-    assert file_system.find("/") == []
+    assert not file_system.exists("/tree") if recursive else file_system.ls("/tree") == []

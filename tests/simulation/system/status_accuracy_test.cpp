@@ -3,6 +3,7 @@
 
 #include "admin/recovery/backup.h"
 #include "admin/service_modes.h"
+#include "admin/status_report.h"
 #include "simulation/system/operations_fixture.h"
 #include "simulation/system/recovery_fixture.h"
 
@@ -126,6 +127,86 @@ TEST(SilentMajorityTest, TheClusterIsNotHealthyAfterTheDownTimeout) {
   for (const ServerId id : silent_servers) cluster.get_server(id).process->resume();
   EXPECT_TRUE(cluster.wait_until_healthy(2s));
   EXPECT_EQ(fixture.get_status().map_epoch(), status.map_epoch());
+}
+
+class StatusTextTest : public testing::TestWithParam<uint64_t>, public OperationsFixture {
+ protected:
+  StatusTextTest()
+      : OperationsFixture({.seed = GetParam(), .server_count = 13, .settings = {{"metadata.shards", "1"}}}) {
+    write_files(24, 8 * kMiB);
+    write_files(200, kBlockSize);
+  }
+
+  // Crashes three servers without a Raft replica.
+  std::vector<ServerId> lose_three_servers() {
+    const auto replica_servers = get_status().replica_servers();
+    std::vector<ServerId> servers;
+    for (ServerId id = 0; id < cluster.get_server_count(); ++id) {
+      cluster.get_server(id).drives[0]->set_speed({.bandwidth = 2 * kMiB});
+      if (servers.size() < 3 && std::ranges::count(replica_servers, id) == 0) servers.push_back(id);
+    }
+    for (const ServerId id : servers) cluster.crash_server(id);
+    return servers;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StatusTextTest, testing::Values(1, 2));
+
+TEST_P(StatusTextTest, DoesNotAdviseDeletingFilesWhenTheirServersHaveReturned) {
+  const std::vector<ServerId> servers = lose_three_servers();
+  run_for(1min);
+  ASSERT_GT(get_status().unavailable_count(), 0);
+  for (const ServerId id : servers) cluster.begin_server_start(id);
+  const auto is_healthy = [](const ClusterStatus::Response& status) {
+    EXPECT_THAT(format_status(status), testing::Not(HasSubstr("delete the files")));
+    return HasFailure() || status.health() == ClusterStatus::HEALTHY;
+  };
+  EXPECT_TRUE(cluster.wait_for_status(is_healthy, 2min));
+}
+
+TEST_P(StatusTextTest, AdvisesDeletingFilesWhenTheirServersHaveReturnedEmpty) {
+  const std::vector<ServerId> servers = lose_three_servers();
+  for (const ServerId id : servers) cluster.wipe_server(id);
+  run_for(1min);
+  for (const ServerId id : servers) cluster.start_server(id);
+  run_for(1min);
+  const auto lacks_advice = [](const auto& status) {
+    return format_status(status).find("delete the files") == std::string::npos;
+  };
+  EXPECT_FALSE(cluster.wait_for_status(lacks_advice, 1min)) << format_status(get_status());
+}
+
+TEST_P(StatusTextTest, TheRemainingRebuildExcludesUnavailableStripes) {
+  lose_three_servers();
+  const TimePoint loss_time = cluster.get_simulator().get_time();
+  int eta_count = 0;
+  const auto check_eta = [&](const ClusterStatus::Response& status) {
+    if (!status.has_rebuild_eta_seconds()) return false;
+    ++eta_count;
+    const double min_rate = status.rebuilt_bytes() / to_seconds(cluster.get_simulator().get_time() - loss_time);
+    EXPECT_LE(status.rebuild_eta_seconds(), status.rebuild_remaining_bytes() / min_rate);
+    return false;
+  };
+  cluster.wait_for_status(check_eta, 25s);
+  ASSERT_GT(get_status().unavailable_count(), 0);
+  EXPECT_GT(eta_count, 0);
+  EXPECT_EQ(get_status().rebuild_remaining_bytes(), 0);
+}
+
+TEST_P(StatusTextTest, DoesNotCallEverythingReadableWhenOnlyTheManagersServersHaveRestarted) {
+  const auto members =
+      cluster.get_administrator().cluster->get_map().get_raft_groups().find(kManagerRaftGroup)->members();
+  for (ServerId id = 0; id < cluster.get_server_count(); ++id) cluster.crash_server(id);
+  for (const auto& member : members) cluster.begin_server_start(member.server_id());
+  const auto has_lost_servers = [](const ClusterStatus::Response& status) {
+    EXPECT_THAT(format_status(status), testing::Not(HasSubstr("everything is readable")));
+    EXPECT_NE(status.health(), ClusterStatus::HEALTHY);
+    return HasFailure() || std::ranges::any_of(status.servers(), [](const auto& server) {
+             return server.record().state() == proto::DOWN;
+           });
+  };
+  EXPECT_TRUE(cluster.wait_for_status(has_lost_servers, 1min));
+  EXPECT_EQ(get_status().health(), ClusterStatus::UNAVAILABLE);
 }
 
 TEST(RemovalAdviceTest, DoesNotSayToWaitForARebuildThatHasEnded) {
