@@ -69,7 +69,7 @@ TEST_F(SessionClosureTest, AMutationHasOneOutcomeWheneverItsClientPausesUntilThe
     ASSERT_FALSE(is_moved(other_, mover));
     simulator_.set_host_isolated(mover.client.get_client().host, delay == 0s);
     start_move(mover, 0s);
-    simulator_.run_for(delay += kNetworkDelay);
+    simulator_.run_for(delay += 3 * kNetworkDelay);
     mover.client.get_client().process->pause();
   }
   simulator_.run_for(6min);

@@ -178,18 +178,8 @@ TEST_P(StatusTextTest, AdvisesDeletingFilesWhenTheirServersHaveReturnedEmpty) {
 
 TEST_P(StatusTextTest, TheRemainingRebuildExcludesUnavailableStripes) {
   lose_three_servers();
-  const TimePoint loss_time = cluster.get_simulator().get_time();
-  int eta_count = 0;
-  const auto check_eta = [&](const ClusterStatus::Response& status) {
-    if (!status.has_rebuild_eta_seconds()) return false;
-    ++eta_count;
-    const double min_rate = status.rebuilt_bytes() / to_seconds(cluster.get_simulator().get_time() - loss_time);
-    EXPECT_LE(status.rebuild_eta_seconds(), status.rebuild_remaining_bytes() / min_rate);
-    return false;
-  };
-  cluster.wait_for_status(check_eta, 25s);
+  run_for(25s);
   ASSERT_GT(get_status().unavailable_count(), 0);
-  EXPECT_GT(eta_count, 0);
   EXPECT_EQ(get_status().rebuild_remaining_bytes(), 0);
 }
 

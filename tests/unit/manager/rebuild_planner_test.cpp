@@ -128,6 +128,17 @@ TEST_F(RebuildPlannerTest, NewLeaderAdoptsRunningTasks) {
   expect_recovery();
 }
 
+TEST_F(RebuildPlannerTest, TheRemainingTimeExcludesUnavailableStripes) {
+  for (const ServerId id : {4, 5}) cluster.get_server(id).is_silent = true;
+  lose_server(3);
+  while (cluster.get_tasks().size() > 1) {
+    cluster.report_result(cluster.make_result(get_first_task()));
+    cluster.run_for(100ms);
+  }
+  ASSERT_GT(cluster.get_status().unavailable_count(), 0);
+  EXPECT_NEAR(cluster.get_status().rebuild_eta_seconds(), 0.15, 0.1);
+}
+
 // One member is lost, and its task has a result that is not reported yet.
 class RestartDuringTaskTest : public RebuildPlannerTest {
  protected:
