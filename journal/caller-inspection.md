@@ -44,3 +44,15 @@ The same call finds the boundary between two uninspected appends. That replaces 
 The read of the caller's memory can fault on a file of this mount, so it runs on the notifier's threads. Its price is that a call which is aborted after that read has written up to 4,095 bytes of its own data beyond its count.
 
 A request of over 256 vectors can be as short as 256 bytes. The same rule would fail or shorten almost every unaligned uninspected write, so those keep the timed range lock.
+
+## Cost
+
+Range of the median µs in nine alternating runs, on a host with a load average of about 80 on 32 cores.
+
+| Call | 0.2.2 | This design |
+| --- | --- | --- |
+| Extending write of 4 KiB | 17 to 18 | 19 in five runs, 29 to 33 in four |
+| The same while another mount has the file open for writing | 690 to 910 | 723 to 971 |
+| Write of 4 MiB at offset 100 | 1,648 to 22,158, median 3,192 | 2,259 to 12,123, median 3,644 |
+
+The slow runs of the first row were not explained. The last row has one more thread switch for each request.

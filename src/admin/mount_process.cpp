@@ -1,5 +1,6 @@
 #include "admin/mount_process.h"
 
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -41,8 +42,10 @@ Result<ProcessIdentity> start_mount_process(const std::filesystem::path& config_
   return process.get_identity();
 }
 
-std::vector<std::string> select_benchmark_mount_options() {
+std::vector<std::string> prepare_benchmark_mount() {
   if (check_mount_privileges().is_ok()) return {};
+  // With kernel.yama.ptrace_scope 1, this permits the descendants of the given process. Without Yama it fails.
+  std::ignore = ::prctl(PR_SET_PTRACER, ::getpid());
   return {kUnprivilegedMountOption};
 }
 

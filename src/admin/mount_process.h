@@ -13,7 +13,8 @@ Result<ProcessIdentity> start_mount_process(const std::filesystem::path& config_
                                             const std::filesystem::path& log_path,
                                             const std::vector<std::string>& options);
 
-// Returns the options for the mount of a benchmark: none, or `unprivileged` if this process lacks the privileges.
-std::vector<std::string> select_benchmark_mount_options();
+// Returns the options for a mount that this process starts for its own use. Without the privileges of a mount, they are
+// `unprivileged`, and this process allows its children to trace it.
+std::vector<std::string> prepare_benchmark_mount();
 
 }  // namespace dcfs

@@ -138,7 +138,7 @@ Result<MountList> ScratchCluster::add_mounts(size_t count) {
     DCFS_RETURN_IF_ERROR(ensure_directory(mounts.emplace_back(directory_ / name)));
     DCFS_ASSIGN_OR_RETURN(mount_processes_.emplace_back(),
                           start_mount_process(cluster_->get_client_config_path(), mounts.back(),
-                                              directory_ / "logs" / (name + ".log"), select_benchmark_mount_options()));
+                                              directory_ / "logs" / (name + ".log"), prepare_benchmark_mount()));
   }
   return mounts;
 }

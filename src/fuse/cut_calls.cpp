@@ -32,9 +32,9 @@ struct CutCalls::Cut {
   Task<Status> finish_request(FileWriteOptions options);
   // The call ends with a short count that includes `data`. Keeps those bytes, if that is possible without the shard.
   void keep_acknowledged_data();
-  // Adds `head`, of a request that has failed with `status`, to the held block, if that request probably belongs to the
-  // same call. It takes no space credit, because that block has some. Returns whether it did.
-  bool try_extend_held_block(const Buffer& head, const Status& status);
+  // Adds `head`, of an asynchronous request that has failed, to the held block. It takes no space credit, because that
+  // block has some. Returns whether it did.
+  bool try_extend_held_block(const Buffer& head);
 
   uint64_t offset = 0;      // Where the next request starts.
   Buffer data;              // Of a write: its unbuffered bytes before `offset`. Of a read: the bytes from `offset`.
@@ -118,10 +118,8 @@ void CutCalls::Cut::keep_acknowledged_data() {
   call.will_continue = false;
 }
 
-bool CutCalls::Cut::try_extend_held_block(const Buffer& head, const Status& status) {
-  // Another synchronous request would have to report these bytes, and only kNoSpace still lets them become durable.
-  const bool is_same_call = is_asynchronous || (call.has_max_length && status.get_code() == ErrorCode::kNoSpace);
-  if (!is_same_call || call.will_continue || !hold.is_active() || write->is_append() ||
+bool CutCalls::Cut::try_extend_held_block(const Buffer& head) {
+  if (!is_asynchronous || call.will_continue || !hold.is_active() || write->is_append() ||
       !write->admit_at_once(head.size()).is_ok()) {
     return false;
   }
@@ -372,7 +370,7 @@ Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer
   }
   uint64_t short_length = 0;
   if (const Status status = co_await cut->write->reserve(data.size(), held_length); !status.is_ok()) {
-    if (held_length && cut->try_extend_held_block(data.slice(0, *held_length), status)) short_length = *held_length;
+    if (held_length && cut->try_extend_held_block(data.slice(0, *held_length))) short_length = *held_length;
     arrival.has_stored_end_ = short_length == data.size();
     if (!is_continued || status.get_code() != ErrorCode::kNoSpace) {
       cut->keep_acknowledged_data();

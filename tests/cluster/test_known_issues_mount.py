@@ -219,3 +219,17 @@ def test_utimes_keeps_a_write_lease_on_a_mount_that_cannot_trace(cluster):
 @mark_known_issue("streams share their names only up to the first one that differs", is_race=True)
 def test_listings_of_a_changing_directory_stay_within_the_memory_limit(cluster):
     check_memory_of_listings(cluster, is_directory_changing=True, result_context=expect_known_failure)
+
+
+@mark_known_issue("a lookup of the old name of a directory that another mount has moved unmounts what is inside it")
+def test_a_nested_mount_follows_a_rename_by_another_mount(mounts):
+    first, second = mounts
+    (first / "old/volume").mkdir(parents=True)
+    run_command("mount", "-t", "tmpfs", "tmpfs", second / "old/volume")
+    try:
+        (first / "old").rename(first / "new")
+        assert not (second / "old").exists()
+        with expect_known_failure():
+            assert (second / "new/volume").is_mount()
+    finally:
+        run_command("umount", second / "new/volume", check=False)

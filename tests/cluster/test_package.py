@@ -102,3 +102,17 @@ def test_mount_helper_applies_the_options_of_fstab(prefix, cluster):
         assert os.statvfs(mount_point).f_flag & (os.ST_RDONLY | os.ST_NOSUID) == os.ST_RDONLY | os.ST_NOSUID
     finally:
         run_command("umount", mount_point)
+
+
+@requires_root
+def test_mount_helper_needs_the_privileges_or_the_option_unprivileged(prefix, cluster):
+    mount_point, log_option = cluster.directory / "helper", f"log={cluster.directory}/logs/helper.log"
+    mount_point.mkdir()
+    command = ["setpriv", "--bounding-set=-sys_ptrace", prefix / "sbin/mount.dcfs", cluster.config, mount_point]
+    refusal = run_command(*command, "-o", log_option, check=False)
+    assert refusal.returncode == 32 and "lacks CAP_SYS_PTRACE" in refusal.stderr
+    run_command(*command, "-o", f"unprivileged,{log_option}")
+    try:
+        assert mount_point.is_mount()
+    finally:
+        run_command("umount", mount_point)

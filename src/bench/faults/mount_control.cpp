@@ -65,7 +65,7 @@ Status MountControl::start_daemon(size_t index) {
   DCFS_RETURN_IF_ERROR(ensure_directory(mount_point));
   DCFS_ASSIGN_OR_RETURN(processes_[index], start_mount_process(config_path_, mount_point,
                                                                directory / fmt::format("logs/client-{}.log", index),
-                                                               select_benchmark_mount_options()));
+                                                               prepare_benchmark_mount()));
   std::error_code error;
   fs::create_symlink(mount_point, directory / "new-link", error);
   if (!error) fs::rename(directory / "new-link", mounts_[index], error);
