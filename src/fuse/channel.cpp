@@ -12,6 +12,7 @@
 
 #include "common/log.h"
 #include "fuse/block_mount.h"
+#include "fuse/loop_device.h"
 #include "runtime/executor.h"
 
 namespace dcfs::fuse {
@@ -48,9 +49,12 @@ Channel::Channel(void* context)
 Channel::~Channel() {
   if (session_ == nullptr) return;
   worker_descriptor_.reset();
+  release_responder_.reset();
   // libfuse unmounts by path. Once the connection has ended, it only frees memory.
   pollfd connection{.fd = get_descriptor()};
   const bool is_connected = ::poll(&connection, 1, 0) == 0;
+  if (sync_device_ && !is_connected) sync_device_->finish();
+  sync_device_.reset();
   if (!is_block_mount_ && (!is_connected || mount_point_.leads_to_mount())) fuse_session_unmount(session_);
   fuse_session_destroy(session_);
   // The end of a block mount waits for the reply to DESTROY, unless the connection is closed.
@@ -100,11 +104,28 @@ Status Channel::start_session(const std::filesystem::path& mount_point, const Ke
   if (worker_descriptor_->get() < 0 || fcntl(get_descriptor(), F_SETFL, O_NONBLOCK) != 0) {
     return make_system_error(errno, "cannot configure /dev/fuse");
   }
-  return {};
+  if (!sync_device_) return {};
+  release_responder_.emplace(get_descriptor(), get_receive_buffer_size() - kRequestOffset,
+                             [this] { std::ignore = dispatch_request(); });
+  return sync_device_->start();
+}
+
+Result<UniqueDescriptor> Channel::mount_on_loop_device(const std::filesystem::path& mount_point,
+                                                       const KernelOptions& fuse_options) {
+  if (::geteuid() != 0) return make_error(ErrorCode::kUnsupported, "user {} is not root", ::geteuid());
+  if (kernel_sends_syncfs() && !fuse_options.forces_sync_device) {
+    DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor device, attach_empty_loop_device());
+    return mount_on_block_device(device.get(), mount_point, fuse_options, max_io_size_);
+  }
+  DCFS_ASSIGN_OR_RETURN(std::unique_ptr<SyncDevice> device, SyncDevice::create());
+  Result<UniqueDescriptor> connection =
+      mount_on_block_device(device->get_descriptor(), mount_point, fuse_options, max_io_size_);
+  if (connection.is_ok()) sync_device_ = std::move(device);
+  return connection;
 }
 
 Status Channel::mount_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options) {
-  Result<UniqueDescriptor> connection = mount_on_loop_device(mount_point, fuse_options, max_io_size_);
+  Result<UniqueDescriptor> connection = mount_on_loop_device(mount_point, fuse_options);
   is_block_mount_ = connection.is_ok();
   if (!is_block_mount_) {
     DCFS_LOG_INFO("sync and syncfs will commit nothing on this mount: {}", connection.get_status().get_message());
@@ -150,13 +171,16 @@ void Channel::amend_reply(ReplyKind kind, iovec reply) const {
   }
 }
 
+// The kernel requires a buffer for the largest request.
+size_t Channel::get_receive_buffer_size() const { return kBlockSize + std::max<size_t>(max_io_size_, 128 * kKiB); }
+
 Result<size_t> Channel::dispatch_request() {
-  // The kernel requires room for the largest request.
-  if (receive_buffer_.empty())
-    receive_buffer_ = Buffer::allocate(kBlockSize + std::max<size_t>(max_io_size_, 128 * kKiB));
+  if (receive_buffer_.empty()) receive_buffer_ = Buffer::allocate(get_receive_buffer_size());
   fuse_buf request{};
   request.mem = receive_buffer_.data() + kRequestOffset;
-  const ssize_t size = ::read(get_descriptor(), request.mem, receive_buffer_.size() - kRequestOffset);
+  const std::span buffer(static_cast<char*>(request.mem), receive_buffer_.size() - kRequestOffset);
+  const ssize_t size = release_responder_ ? release_responder_->read_request(buffer)
+                                          : ::read(get_descriptor(), buffer.data(), buffer.size());
   if (size < 0) {
     if (errno == EAGAIN) return 0;
     if (errno == ENODEV) return make_error(ErrorCode::kNotFound, "the file system was unmounted");
@@ -166,7 +190,7 @@ Result<size_t> Channel::dispatch_request() {
   if (auto* header = static_cast<fuse_in_header*>(request.mem); header->opcode == FUSE_INIT) {
     const auto& init = *reinterpret_cast<const fuse_init_in*>(header + 1);
     can_map_direct_io_files_ &= (init.flags & FUSE_INIT_EXT) && (init.flags2 & kAllowSharedMmapFlag);
-  } else if (header->opcode == FUSE_SYNCFS) {
+  } else if (header->opcode == FUSE_SYNCFS && !sync_device_) {  // Otherwise libfuse answers ENOSYS.
     header->opcode = FUSE_FSYNCDIR;
     request.size = header->len = sizeof(fuse_in_header) + sizeof(fuse_fsync_in);
     std::memset(header + 1, 0, sizeof(fuse_fsync_in));

@@ -7,7 +7,9 @@
 #include "common/units.h"
 #include "fuse/mount_options.h"
 #include "fuse/mount_point.h"
+#include "fuse/release_responder.h"
 #include "fuse/request.h"
+#include "fuse/sync_device.h"
 #include "runtime/synchronization.h"
 
 namespace dcfs::fuse {
@@ -40,6 +42,8 @@ class Channel {
   // can then be shared and writable.
   bool can_map_direct_io_files() const { return can_map_direct_io_files_; }
   int get_descriptor() const { return fuse_session_fd(session_); }
+  // Null if the kernel sends SYNCFS, or if the mount has no block device.
+  SyncDevice* get_sync_device() const { return sync_device_.get(); }
 
   // Reads one request and calls its callback. Returns its size, 0 if there is none, or kNotFound once unmounted.
   Result<size_t> dispatch_request();
@@ -63,6 +67,9 @@ class Channel {
   explicit Channel(void* context);
   Status start_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options,
                        const fuse_lowlevel_ops& operations);
+  Result<UniqueDescriptor> mount_on_loop_device(const std::filesystem::path& mount_point,
+                                                const KernelOptions& fuse_options);
+  size_t get_receive_buffer_size() const;
   Status mount_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options);
   void negotiate_features(fuse_conn_info& connection);
   ssize_t write_reply(std::span<iovec> segments);
@@ -75,6 +82,8 @@ class Channel {
   fuse_session* session_ = nullptr;
   MountPoint mount_point_;
   bool is_block_mount_ = false;
+  std::unique_ptr<SyncDevice> sync_device_;
+  std::optional<ReleaseResponder> release_responder_;  // For the same kernels.
   Buffer receive_buffer_;
   ReplyKind next_reply_kind_ = ReplyKind::kOther;
   uint64_t deferred_request_id_ = 0;

@@ -390,6 +390,12 @@ Task<Status> FileOperations::sync(Request& request, InodeId inode, int, fuse_fil
 }
 
 Task<Status> FileOperations::sync_all(Request& request) {
+  const pid_t thread = request.get_caller().pid;
+  // sync(2) ignores the result.
+  co_return co_await commit_all(thread, co_await is_in_syncfs(thread, inspection_workers_));
+}
+
+Task<Status> FileOperations::commit_all(pid_t thread, bool is_result_seen) {
   const auto start_time = DescriptorIndex::Clock::now();
   std::set<InodeId> inodes;
   for (const auto& [handle, open_file] : open_files_) {
@@ -397,12 +403,11 @@ Task<Status> FileOperations::sync_all(Request& request) {
   }
   // The kernel only starts the write-backs of a FUSE mount.
   for (const InodeId inode : inodes) {
-    state_.cut_calls.end_call(inode, request.get_caller().pid);
+    if (thread != 0) state_.cut_calls.end_call(inode, thread);
     co_await state_.pages.write_back_stores(inode, start_time);
     co_await state_.truncations.wait_for_background(inode);
   }
-  // sync(2) ignores the result.
-  co_return co_await file_system_.sync_all(co_await is_in_syncfs(request.get_caller().pid, inspection_workers_));
+  co_return co_await file_system_.sync_all(is_result_seen);
 }
 
 Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_info file) {

@@ -29,6 +29,8 @@ class FileOperations {
   Task<Status> sync(Request& request, InodeId inode, int is_data_only, fuse_file_info file);
   // sync(2) and syncfs(2).
   Task<Status> sync_all(Request& request);
+  // The same without a request. `thread` is the caller, or 0 if that is unknown.
+  Task<Status> commit_all(pid_t thread, bool is_result_seen);
   // Each close of a descriptor.
   Task<Status> flush(Request& request, InodeId inode, fuse_file_info file);
   // After the last descriptor and mapping are gone. The application does not wait for it.

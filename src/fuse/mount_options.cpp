@@ -47,6 +47,9 @@ constexpr auto kDaemonOptions = std::to_array<DaemonOption>({
     // It lets a mount start that cannot inspect its callers, and is off because some valid calls then fail. Turn it on
     // to mount without root (journal/caller-inspection.md).
     {kUnprivilegedMountOption, &KernelOptions::is_unprivileged},
+    // It receives syncfs(2) as on kernels before 6.18, and is only for testing that path. It is off because only one of
+    // several concurrent calls then gets an error (journal/bugs/syncfs-commits-nothing.md).
+    {"loop_syncfs", &KernelOptions::forces_sync_device},
 });
 // Reads never update the access time, so those options make no difference.
 constexpr auto kIgnoredOptions = std::to_array<std::string_view>(

@@ -13,6 +13,7 @@ struct KernelOptions {
   uint64_t mount_flags = 0;     // The same options for mount(2).
   bool refuses_writable_mappings = false;
   bool is_unprivileged = false;  // The mount also serves callers that it cannot see or trace.
+  bool forces_sync_device = false;
 };
 
 // Converts the options of mount(8). Those that only concern mount(8) or systemd are dropped, and an unknown one is an

@@ -65,6 +65,10 @@ Task<Status> RequestServer::serve() {
     receiver_status.set(co_await receive_requests());
     stop();
   });
+  if (SyncDevice* device = channel_->get_sync_device()) {
+    // The kernel keeps an error until a syncfs(2) has returned it.
+    receiver.spawn(device->serve([this] { return files_->commit_all(/*thread=*/0, /*is_result_seen=*/true); }));
+  }
   co_await is_stopped_.wait();
   // The kernel sends the stores to mappings only as requests.
   TaskScope write_backs;

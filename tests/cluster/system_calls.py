@@ -23,11 +23,11 @@ IOCB_CMD_PREADV = 7
 LOCK_FORMAT = "hhqqi4x"
 KERNEL_VERSION = [int(number) for number in re.findall(r"\d+", os.uname().release)[:2]]
 # Whether a mount by root gets sync(2) and syncfs(2).
-HAS_SYNCFS = KERNEL_VERSION >= [6, 18] and os.access("/dev/loop-control", os.W_OK)
+HAS_SYNCFS = os.access("/dev/loop-control", os.W_OK)
 requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="changes the user id")
 # Also runs a test with the options that make a mount behave as on a kernel before 6.6.
 in_each_kernel_mode = pytest.mark.parametrize(
-    "common_mount_options", [(), ("readonly_mmap",)], ids=["default", "old_kernel"], indirect=True
+    "common_mount_options", [(), ("readonly_mmap", "loop_syncfs")], ids=["default", "old_kernel"], indirect=True
 )
 
 

@@ -1,20 +1,27 @@
 """syncfs(2). sync(2) sends the same request, but would also wait for the paused mounts of other tests."""
 
 import contextlib
+import ctypes
 import errno
 import mmap
 import os
 import select
 import signal
+import struct
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 from harness import MIB, kill_processes, make_data, run_command, wait_until
-from system_calls import HAS_SYNCFS, expect_errno, open_descriptor, requires_root, sync_file_system
+from system_calls import HAS_SYNCFS, LIBC, expect_errno, open_descriptor, requires_root, sync_file_system
+from test_mapping_races import repeat_in_child, requires_x86_64
 
-pytestmark = [requires_root, pytest.mark.skipif(not HAS_SYNCFS, reason="needs Linux 6.18")]
+pytestmark = [
+    requires_root,
+    pytest.mark.skipif(not HAS_SYNCFS, reason="needs /dev/loop-control"),
+    pytest.mark.parametrize("common_mount_options", [(), ("loop_syncfs",)], ids=["default", "loop"], indirect=True),
+]
 
 
 def check_syncfs_commits(cluster, mounts, is_mapped, result_context=contextlib.nullcontext):
@@ -38,6 +45,41 @@ def check_syncfs_commits(cluster, mounts, is_mapped, result_context=contextlib.n
 @pytest.mark.parametrize("is_mapped", [False, True])
 def test_syncfs_commits_buffered_writes_and_stores(cluster, mounts, is_mapped):
     check_syncfs_commits(cluster, mounts, is_mapped)
+
+
+def test_syncfs_commits_the_writes_that_follow_the_start_of_another_syncfs(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--drive-bandwidth", "2MiB", servers=6)
+    mounts = cluster.mount(), cluster.mount()
+
+    def write_and_sync():
+        with contextlib.suppress(OSError), open_descriptor(mounts[0] / "other", os.O_CREAT | os.O_WRONLY) as writer:
+            os.write(writer, bytes(MIB))
+            sync_file_system(writer)
+
+    with repeat_in_child(write_and_sync):
+        wait_until((mounts[0] / "other").exists)
+        check_syncfs_commits(cluster, mounts, is_mapped=False)
+
+
+@requires_x86_64
+def test_a_reply_that_drops_the_last_reference_to_a_file_does_not_block_the_mount(cluster):
+    """Many kernels before 6.18 make the replying thread wait for the reply to the RELEASE of such a mount."""
+    io_setup, io_destroy, io_submit = 206, 207, 209
+    mount, context, buffer = cluster.mount(), ctypes.c_ulong(), ctypes.create_string_buffer(4)
+    (mount / "file").write_bytes(b"data")
+    holder = cluster.mount()
+    assert LIBC.syscall(io_setup, 1, ctypes.byref(context)) == 0
+    with open_descriptor(holder / "file", os.O_WRONLY | os.O_SYNC) as writer:
+        reader = os.open(mount / "file", os.O_RDONLY | os.O_DIRECT)
+        os.write(writer, b"DATA")
+        request = ctypes.create_string_buffer(struct.pack("20xIQQ24x", reader, ctypes.addressof(buffer), len(buffer)))
+        # The read waits for the holder's lease until its descriptor is closed.
+        with cluster.pause_mount(holder):
+            assert LIBC.syscall(io_submit, context, ctypes.c_long(1), ctypes.byref(ctypes.pointer(request))) == 1
+            os.close(reader)
+    assert LIBC.syscall(io_destroy, context) == 0
+    assert buffer.raw == (mount / "file").read_bytes() == b"DATA"
 
 
 def test_syncfs_reports_the_lost_writes_of_a_process_that_has_exited_once(prepare_cluster):
@@ -69,7 +111,7 @@ def test_the_loop_device_of_a_mount_ends_with_it(cluster):
     mount = cluster.mount()
     device = mount.stat().st_dev
     directory = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}")
-    assert (directory / "loop/backing_file").read_text().startswith("/memfd:dcfs-mount")
+    assert (directory / "loop/backing_file").read_text().strip() in ("/memfd:dcfs-mount (deleted)", "/")
     # It changes at each detachment, even if another test takes the device at once.
     sequence_number = (directory / "diskseq").read_text()
     cluster.mount_processes[mount].terminate()
