@@ -7,6 +7,9 @@
 - **Fix.** It acknowledges the term once the pages are gone, and meanwhile tells the leader so in its renewals. When a renewal is overdue, it starts to drop
   the pages early, in proportion to their number.
 - **Cost.** After a failover, mutations wait for the slowest mount's pages, for up to 20 s. A renewal that is 0.5 s late can empty a cache of over 3.6 GiB.
-- **Open.** A mount that is cut off has at most 2 s, which is too little for more than about 8 GiB. A longer lease for such a mount would have to be
-  in the shard's log, and would exceed the 3 s that a failed client may cost others. It was not built.
-- **Tests.** `ANewLeaderAdmitsNoWriteWhileAMountDropsItsPages`, `ACutOffMountStartsEarlyToDropManyPages`.
+- **Variant.** A mount that is cut off had at most 2 s, which is too little for more than about 8 GiB. Its renewals now report the time that it needs, the shard logs an upper bound for later leaders,
+  and after a revocation the changes of its open files wait for that time. Only open files count, and the invalidations of closed ones can use only half of the threads.
+- **Rejected.** A longer session term for such a mount would delay every change of a directory that it has cached. A limit of 4 GiB on cached pages would make larger mapped data sets thrash.
+- **Remains.** The wait ends after 17 s, which is about 75 GiB at the measured rate. A file that was opened after the last answered renewal is not covered.
+- **Tests.** `ANewLeaderAdmitsNoWriteWhileAMountDropsItsPages`, `ACutOffMountStartsEarlyToDropManyPages`, `AWriteWaitsUntilACutOffMountHasDroppedItsPages`,
+  `test_a_cut_off_mount_shows_no_old_byte_of_a_huge_mapping`.

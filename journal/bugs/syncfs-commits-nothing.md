@@ -1,4 +1,4 @@
-# sync and syncfs committed nothing (open before Linux 6.18, and without root)
+# sync and syncfs committed nothing (open without root)
 
 **Found by** an audit of the system calls, by a model.
 
@@ -16,7 +16,19 @@ because `mount -a` compares it: a thread with a root directory of its own mounts
 process: `do_exit` ended the mount, which sent `FUSE_DESTROY`, before it closed `/dev/fuse`. Each descriptor table with the device now holds the namespace too, so the
 mount ends after the connection: `test_a_killed_mount_that_ends_its_mount_namespace_exits`.
 
-**Still open** on older kernels, for other users, and without `/dev/loop-control`:
+**Fix for older kernels.** `sync_filesystem` ends with `sync_blockdev`, and `sync` with `sync_bdevs`. So the loop device gets a backing file on a second FUSE connection, and the mount
+commits before it answers a write to it.
+
+- A page that is dirty only while writes are buffered would need a system call in the write path, and would miss stores to mappings. One page is always dirty instead, and the mount dirties the next one
+  before it begins a commit. A call therefore finds either a dirty page or a write-back whose commit has not begun. The cost is one commit every 30 s.
+- The next page must be in another folio: `syncfs` holds a folio's lock while it waits for that folio's write-back.
+- The last close of the device writes the page too, so a killed process would wait for itself. The second connection is therefore in a thread with its own descriptor table.
+- Many of those kernels send the `RELEASE` of a `fuseblk` mount synchronously, from the thread that drops the last reference. That is the event loop if its reply completes an `io_submit` call
+  on a closed descriptor, or if it reads `/proc/TID/status` of an exiting process. Replying from workers would slow `O_DIRECT` and miss the second case. `ReleaseResponder` reads the requests while the loop is blocked.
+- `FUSE_SYNCFS` stays in use where it exists, although one mechanism would be less code. `sync_blockdev` reports an error by testing and clearing one bit, so of concurrent calls only one gets it,
+  and the loop device turns `ENOSPC` into `EIO`.
+
+**Still open** for other users, and without `/dev/loop-control`:
 `test_syncfs_commits_buffered_writes_on_a_mount_without_a_block_device`. No request reaches such a mount, so it cannot give an error either.
 
 - `FUSE_HAS_SYNCFS` (protocol 7.47) will make the loop device unnecessary for root. Linux 7.3 offers 7.46, so code for it could not be tested.

@@ -12,14 +12,14 @@ namespace {
 // would take it from each other without any of them making progress.
 constexpr Duration kMinPageTenure = 2ms;
 
-Task<Status> acquire_lease(OpenFile& file, Range range, TimePoint start_time) {
+Task<Status> acquire_lease(OpenFile& file, Range range, LeasePurpose purpose, TimePoint start_time) {
   // Whoever waits for our old lease goes first.
   if (file.pipeline.is_releasing()) co_return co_await file.pipeline.wait_for_release();
   if (file.leases.is_changing(range)) {
     co_await file.leases.wait_for_change(get_time() + kOperationTimeout);
     co_return file.session.check_reachable(start_time);
   }
-  DCFS_CO_ASSIGN_OR_RETURN(const auto grant, co_await file.leases.acquire(range));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto grant, co_await file.leases.acquire(range, purpose));
   const proto::Attributes& attributes = grant.inode().attributes();
   file.pipeline.observe_attributes(attributes);
   file.size_watch.observe_size(FileSize::from_proto(attributes));
@@ -37,7 +37,7 @@ void adopt_lease(OpenFile& file, const proto::LeaseOrder& order, const proto::At
   file.may_have_set_id_bits = get_set_id_bits(attributes.mode()) != 0;
 }
 
-Task<Status> wait_until_writable(OpenFile& file, Range range) {
+Task<Status> wait_until_writable(OpenFile& file, Range range, LeasePurpose purpose) {
   const TimePoint start_time = get_time();
   const RangeHolds::Predicate is_conflicting = make_overlap_predicate(range);
   while (true) {
@@ -48,7 +48,7 @@ Task<Status> wait_until_writable(OpenFile& file, Range range) {
     } else if (file.holds.contains(is_conflicting)) {
       co_await file.holds.wait_for_existing(is_conflicting);
     } else if (!file.leases.covers(range)) {
-      DCFS_CO_RETURN_IF_ERROR(co_await acquire_lease(file, range, start_time));
+      DCFS_CO_RETURN_IF_ERROR(co_await acquire_lease(file, range, purpose, start_time));
     } else {
       file.leases.record_use(range);
       co_return Status();
@@ -60,7 +60,7 @@ Task<Status> wait_until_writable(OpenFile& file, Range range) {
 // That depends on the size, which another client can reduce before each grant.
 Task<Result<Range>> lease_for_read(OpenFile& file, Range range) {
   for (Range leased = range.expand_to_blocks();;) {
-    DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(file, leased));
+    DCFS_CO_RETURN_IF_ERROR(co_await wait_until_writable(file, leased, LeasePurpose::kReading));
     const uint64_t size = file.pipeline.get_committed_size();
     const Range extended{std::min(leased.begin, align_down(size, kBlockSize)), kWholeFile.end};
     if (leased.end <= size || (leased.begin == extended.begin && leased.end == extended.end)) co_return leased;
@@ -101,6 +101,7 @@ Task<> release_recalled_leases(OpenFile& file, proto::Recall recall) {
   // Writes that are lost no longer need the lease, and the pipeline has reported them to the handles.
   if (file.pipeline.overlaps(range)) std::ignore = co_await file.pipeline.flush(/*may_time_out=*/false);
   if (file.size_watch.is_started()) recall.set_watch_listing(file.session.get_next_listing_number());
+  recall.set_is_executed(file.is_executed());
   if (incarnation == file.session.get_incarnation()) file.session.release_lease(recall);
 }
 

@@ -55,6 +55,9 @@ struct FileSystem::Components : client::SessionObserver {
     return locks.has_owners(shard) || files.has_writers(shard);
   }
   bool watches_sizes() const override { return files.has_kernel_cache(); }
+  void describe_kernel_state(ShardId shard, proto::RenewSession::Request& renewal) override {
+    files.describe_kernel_state(shard, renewal);
+  }
   void handle_revocation(const proto::Revocation& revocation) override {
     if (revocation.kind() == proto::Revocation::WRITE_LEASES || locks.drop_inode(revocation.inode_id())) {
       files.handle_revocation(revocation);
@@ -222,6 +225,10 @@ void FileSystem::record_write(TimePoint start_time, uint64_t length, const Statu
 
 void FileSystem::set_direct_reads(FileHandle handle, bool is_direct) {
   if (const auto state = components_->files.get_handle(handle); state.is_ok()) (*state)->flags.is_direct = is_direct;
+}
+
+void FileSystem::end_execution(FileHandle handle) {
+  if (const auto state = components_->files.get_handle(handle); state.is_ok()) (*state)->flags.is_executed = false;
 }
 
 Status FileSystem::check_readable(FileHandle handle) const {

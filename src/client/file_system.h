@@ -80,6 +80,8 @@ class FileSystem {
   void record_write(TimePoint start_time, uint64_t length, const Status& status);
   // Changes OpenFlags::is_direct.
   void set_direct_reads(FileHandle handle, bool is_direct);
+  // Clears OpenFlags::is_executed.
+  void end_execution(FileHandle handle);
   // Returns the error of reads through `handle`, if it has lost writes or a lock.
   Status check_readable(FileHandle handle) const;
   Result<InodeId> get_inode(FileHandle handle) const;

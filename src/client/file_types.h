@@ -47,6 +47,7 @@ struct OpenFlags {
   bool is_direct = false;        // Reads bypass the data cache and read-ahead.
   bool is_synchronous = false;   // Each write is durable when it returns.
   bool may_dirty_pages = false;  // The kernel may map its cached pages shared and writable.
+  bool is_executed = false;      // The kernel runs the file as a program, so other clients cannot change it.
   bool truncate = false;
   bool must_clear_set_id = false;  // When it truncates. The caller lacks CAP_FSETID.
   bool may_be_unlinked = false;    // Another client has the file open, such as the parent of a forked process.

@@ -19,6 +19,8 @@ class KernelCache {
   virtual Task<> invalidate_pages(InodeId inode, Range range, bool may_be_dirty) = 0;
   // Makes the cached size equal to FileSystem::get_known_size().
   virtual Task<> update_size(InodeId inode) = 0;
+  // Returns after the FileSystem::end_execution() of each process of the file that has exited.
+  virtual Task<> wait_for_closes(InodeId /*inode*/) { co_return; }
 
   // These report the state that another process needs to invalidate the pages while this one is paused. Pages are
   // reported as cached before the kernel gets them, and as absent only once they are.

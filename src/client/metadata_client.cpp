@@ -111,6 +111,25 @@ Task<Result<proto::Attributes>> MetadataClient::watch_size(InodeId inode, Durati
   return read_attributes(std::move(request), timeout);
 }
 
+Task<Result<proto::Attributes>> MetadataClient::watch_executable(InodeId inode) {
+  proto::GetAttributes::Request request;
+  request.set_inode_id(inode);
+  request.set_watch_listing(sessions_.get_session(inode).get_next_listing_number());
+  request.set_is_executed(true);
+  return read_attributes(std::move(request), kOperationTimeout);
+}
+
+Task<Status> MetadataClient::check_not_executed(InodeId inode) {
+  proto::GetAttributes::Request request;
+  request.set_inode_id(inode);
+  request.set_ignores_buffered_writes(true);
+  request.set_checks_execution(true);
+  const MetadataCache::Request pending(cache_, inode);
+  DCFS_CO_ASSIGN_OR_RETURN(const auto response, co_await pending.get_session().query<proto::GetAttributes>(request));
+  cache_.insert(pending, response.inode());
+  co_return Status();
+}
+
 bool MetadataClient::may_be_changing(const proto::Attributes& cached) const {
   if (changing_inodes_.contains(cached.inode_id())) return true;
   return S_ISDIR(cached.mode()) ? parents_of_unknown_inodes_.contains(cached.parent_id())
@@ -322,8 +341,10 @@ Task<Result<MetadataClient::ChangedInode>> MetadataClient::set_attributes(const 
   co_return ChangedInode{std::move(attributes), response.is_size_watched()};
 }
 
-Task<Result<proto::AcquireWriteLease::Response>> MetadataClient::acquire_write_lease(InodeId inode, Range range) {
+Task<Result<proto::AcquireWriteLease::Response>> MetadataClient::acquire_write_lease(InodeId inode, Range range,
+                                                                                     LeasePurpose purpose) {
   proto::AcquireWriteLease::Request request;
+  request.set_checks_execution(purpose == LeasePurpose::kWriting);
   request.set_inode_id(inode);
   *request.mutable_range() = range.to_proto();
   const MetadataCache::Request pending(cache_, inode);

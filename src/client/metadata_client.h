@@ -6,6 +6,9 @@
 
 namespace dcfs::client {
 
+// Some reads need a write lease too.
+enum class LeasePurpose : uint8_t { kWriting, kReading };
+
 // The committed state of a file range at one version.
 struct ExtentSnapshot {
   uint64_t file_size = 0;
@@ -40,6 +43,10 @@ class MetadataClient {
                                              uint32_t max_entry_count = kEntriesPerPage);
   // Like get_attributes(), and afterwards the session has a read lease or a size watch on the file.
   Task<Result<proto::Attributes>> watch_size(InodeId inode, Duration timeout);
+  // The same for a file that this client runs as a program.
+  Task<Result<proto::Attributes>> watch_executable(InodeId inode);
+  // Returns kExecutableBusy if another client does.
+  Task<Status> check_not_executed(InodeId inode);
   // See proto::GetExtents for `needs_read_lease`.
   Task<Result<ExtentSnapshot>> get_extents(InodeId inode, Range range, bool needs_read_lease = false);
   std::optional<ExtentSnapshot> find_cached_extents(InodeId inode, Range range);
@@ -54,7 +61,8 @@ class MetadataClient {
   Task<Status> rename(const proto::Rename::Request& request, MutationGuard guard);
   Task<Result<ChangedInode>> set_attributes(const proto::SetAttributes::Request& request, MutationGuard guard);
 
-  Task<Result<proto::AcquireWriteLease::Response>> acquire_write_lease(InodeId inode, Range range);
+  Task<Result<proto::AcquireWriteLease::Response>> acquire_write_lease(InodeId inode, Range range,
+                                                                       LeasePurpose purpose);
   // Releases the write leases up to `order`, which must have no uncommitted writes, soon and together with those of
   // other files. Returns false, and does nothing, if that could release the read lease too.
   bool try_queue_release(InodeId inode, const proto::LeaseOrder& order);

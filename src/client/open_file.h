@@ -29,6 +29,7 @@ struct OpenFile {
   Task<Semaphore::Permit> lock_shared() { return mutex.acquire(); }
   Task<Semaphore::Permit> lock_exclusively() { return mutex.acquire(kMaxParallelWriteCount); }
 
+  bool is_executed() const { return handles.has_open_handle_with(&OpenFlags::is_executed); }
   // The pages in which the kernel may have stores that this client has not seen.
   const RangeSet& get_possibly_dirty_pages() const { return pages.get_writable_pages(inode); }
   // False while the buffered writes may have been superseded by another client's, or a recovery may have undone

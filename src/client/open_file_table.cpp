@@ -47,7 +47,7 @@ Task<Result<proto::Attributes>> OpenFileTable::lookup(InodeId directory, std::st
       co_await overlay_attributes(co_await context_.metadata.lookup(directory, name, remote_writes));
   if (attributes.is_ok() && S_ISREG(attributes->mode())) {
     if (recent_lookups_.size() == kMaxRecentLookupCount) recent_lookups_.pop_front();
-    recent_lookups_.push_back({attributes->inode_id(), start_time, get_time()});
+    recent_lookups_.push_back({attributes->inode_id(), attributes->mode(), start_time, get_time()});
   }
   co_return attributes;
 }
@@ -91,6 +91,7 @@ Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags, pro
       DCFS_CO_RETURN_IF_ERROR(co_await file->session.wait_until_listed(inode));
     }
   }
+  if (flags.is_writable) DCFS_CO_RETURN_IF_ERROR(co_await check_not_executed(inode));
   if (flags.truncate) {
     co_await pages_.invalidate(inode, kWholeFile);
     proto::SetAttributes::Request request;
@@ -103,10 +104,19 @@ Task<Result<FileHandle>> OpenFileTable::open(InodeId inode, OpenFlags flags, pro
   co_return co_await open_handle(file, flags);
 }
 
+// Only files with an execute bit pay for the call. The shard also checks each write and truncation, of any file.
+Task<Status> OpenFileTable::check_not_executed(InodeId inode) {
+  const auto lookup =
+      std::ranges::find(recent_lookups_.rbegin(), recent_lookups_.rend(), inode, &FinishedLookup::inode);
+  if (lookup == recent_lookups_.rend() || (lookup->mode & (S_IXUSR | S_IXGRP | S_IXOTH)) == 0) co_return Status();
+  co_return co_await context_.metadata.check_not_executed(inode);
+}
+
 Task<Result<FileHandle>> OpenFileTable::open_handle(std::shared_ptr<OpenFile> file, OpenFlags flags) {
   if (has_kernel_cache()) DCFS_CO_RETURN_IF_ERROR(co_await file->size_watch.start(kOperationTimeout));
   DCFS_CO_RETURN_IF_ERROR(co_await file->check_recovery());
   auto handle = std::make_shared<Handle>(file, flags);
+  if (flags.is_executed) DCFS_CO_RETURN_IF_ERROR(co_await context_.metadata.watch_executable(file->inode));
   if (flags.may_dirty_pages) {
     pages_.start_invalidation(file->inode, kWholeFile, LeaseKind::kRead);
     co_await pages_.wait_for_invalidations(file->inode);
@@ -231,10 +241,15 @@ void OpenFileTable::answer_recall(const proto::Recall& recall) {
 
 Task<> OpenFileTable::apply_announcement(proto::Recall recall) {
   ShardSession& session = context_.sessions.get_session(recall.inode_id());
+  const bool asks_for_execution = recall.is_executed();
+  recall.clear_is_executed();
   if (const std::shared_ptr<OpenFile> file = find_file(recall.inode_id()); file && has_kernel_cache()) {
     file->size_watch.observe_size(FileSize::from_proto(recall.announced_size()));
     if (recall.is_size_outdated()) {
       size_tasks_.spawn(correct_size(recall.inode_id()));  // It can wait for other clients.
+    } else if (asks_for_execution) {
+      co_await pages_.get_kernel()->wait_for_closes(file->inode);
+      recall.set_is_executed(file->is_executed());
     } else {
       co_await pages_.get_kernel()->update_size(recall.inode_id());
     }
@@ -299,6 +314,18 @@ std::vector<InodeId> OpenFileTable::list_inodes(ShardId shard) const {
     inodes.push_back(position->first);
   }
   return inodes;
+}
+
+void OpenFileTable::describe_kernel_state(ShardId shard, proto::RenewSession::Request& renewal) {
+  if (!has_kernel_cache()) return;
+  bool has_pages = false;
+  for (const InodeId inode : list_inodes(shard)) {
+    if (find_file(inode)->is_executed()) renewal.add_executed_inode_ids(inode);
+    has_pages = has_pages || pages_.overlaps(inode, kWholeFile);
+  }
+  const Duration excess = pages_.estimate_invalidation_duration() - timeouts::kMaxInvalidationLead;
+  if (has_pages && excess > 0s)
+    renewal.set_page_invalidation_seconds(std::chrono::ceil<std::chrono::seconds>(excess).count());
 }
 
 Task<Status> OpenFileTable::finish_flushes() {

@@ -54,6 +54,7 @@ class OpenFileTable {
   Task<Status> finish_flushes();
   // Releases the write leases that cover no uncommitted write, so that no other client waits for them during a pause.
   Task<Status> release_clean_leases();
+  void describe_kernel_state(ShardId shard, proto::RenewSession::Request& renewal);
   // True if a file of `shard` has uncommitted writes or a writable handle.
   bool has_writers(ShardId shard) const;
   // Waits briefly for the read holds on the shard's files that began before `term`, and ends those that remain.
@@ -62,12 +63,14 @@ class OpenFileTable {
  private:
   struct FinishedLookup {
     InodeId inode = 0;
+    uint32_t mode = 0;
     TimePoint start_time;
     TimePoint end_time;
   };
 
   static constexpr uint64_t kMaxParallelRefreshCount = 16;
 
+  Task<Status> check_not_executed(InodeId inode);
   Task<Result<FileHandle>> open_handle(std::shared_ptr<OpenFile> file, OpenFlags flags);
   Task<> apply_announcement(proto::Recall recall);
   // Starts the size watch again, and gives the kernel the size.

@@ -228,6 +228,7 @@ void ShardSession::describe_client_state(proto::RenewSession::Request& request) 
   const std::vector<InodeId> open_inodes = observer_.list_open_inodes(shard_);
   request.mutable_open_inode_ids()->Assign(open_inodes.begin(), open_inodes.end());
   if (observer_.watches_sizes()) request.set_listing_number(++listing_count_);
+  observer_.describe_kernel_state(shard_, request);
   std::erase_if(listed_inodes_, [&](InodeId inode) { return !std::ranges::binary_search(open_inodes, inode); });
   request.set_renewal_number(request.renewal_number() + 1);
   pending_requests_.describe(request, revocation_index_, observer_.get_earliest_lookup_time());

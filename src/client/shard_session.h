@@ -42,6 +42,8 @@ class SessionObserver {
   // False if a revocation could cost the client nothing.
   virtual bool has_locks_or_writers(ShardId /*shard*/) const { return true; }
   virtual bool watches_sizes() const { return false; }
+  // Sets `executed_inode_ids` and `page_invalidation_seconds`.
+  virtual void describe_kernel_state(ShardId /*shard*/, proto::RenewSession::Request& /*renewal*/) {}
   // Increases while the client's writes to the drives advance.
   virtual uint64_t get_write_progress_count() const = 0;
   // True while the write-backs and calls that a recall waits for may be queued behind the writes of other files.

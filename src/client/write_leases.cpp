@@ -17,7 +17,7 @@ bool WriteLeases::is_changing(Range range) const {
   return is_acquiring(range) || std::ranges::any_of(releasing_ranges_, std::bind_front(&Range::overlaps, range));
 }
 
-Task<Result<proto::AcquireWriteLease::Response>> WriteLeases::acquire(Range range) {
+Task<Result<proto::AcquireWriteLease::Response>> WriteLeases::acquire(Range range, LeasePurpose purpose) {
   const auto acquisition = acquisitions_.insert(acquisitions_.end(), {.range = range});
   const ScopeExit end_acquisition([this, acquisition] {
     acquisitions_.erase(acquisition);
@@ -25,7 +25,7 @@ Task<Result<proto::AcquireWriteLease::Response>> WriteLeases::acquire(Range rang
   });
   const uint64_t incarnation = session_.get_incarnation();
   const uint64_t fencing_count = session_.get_fencing_count();
-  const auto grant = co_await metadata_.acquire_write_lease(inode_, range);
+  const auto grant = co_await metadata_.acquire_write_lease(inode_, range, purpose);
   if (incarnation != session_.get_incarnation()) co_return proto::AcquireWriteLease::Response();
   DCFS_CO_RETURN_IF_ERROR(grant);
   if (fencing_count != session_.get_fencing_count()) co_return grant;

@@ -22,7 +22,7 @@ class WriteLeases {
 
   // Asks for `range`. A recall or a fencing may have overtaken the
   // grant, so the caller tests covers() again.
-  Task<Result<proto::AcquireWriteLease::Response>> acquire(Range range);
+  Task<Result<proto::AcquireWriteLease::Response>> acquire(Range range, LeasePurpose purpose);
   void add_grant(Range range, const proto::LeaseOrder& order);
   // Tells where a writer is active, so that recalls of the bytes before `range` leave it alone.
   void record_use(Range range);

@@ -51,6 +51,11 @@ inline constexpr Feature kCommitMarks{3};
 
 // Kernel caches.
 
+// A shard refuses changes of a file that a mount runs as a program, and logs the error kExecutableBusy.
+inline constexpr Feature kExecutableProtection{3};
+// A shard logs how long a mount needs to drop its kernel's pages.
+inline constexpr Feature kPageInvalidationTime{3};
+
 // Inodes, drives and rebuilds.
 
 }  // namespace features

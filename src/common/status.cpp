@@ -54,6 +54,7 @@ constexpr auto kDescriptions = std::to_array<ErrorDescription>({
     {ErrorCode::kOverloaded, "overloaded", EIO},
     {ErrorCode::kPreconditionFailed, "precondition failed", ESTALE},
     {ErrorCode::kDeadlock, "deadlock", EDEADLK},
+    {ErrorCode::kExecutableBusy, "text file busy", ETXTBSY},
 });
 
 // A code from a newer peer is described as kInternal.

@@ -52,6 +52,7 @@ enum class ErrorCode : uint8_t {
   kOverloaded,          // A queue is full, and the request was not executed. Retry it when there has been progress.
   kPreconditionFailed,  // What authorized the request has changed, and it was not executed. Authorize it again.
   kDeadlock,
+  kExecutableBusy,  // Another client runs the file as a program.
 };
 
 // Success, or an error code with a message that names the cause.

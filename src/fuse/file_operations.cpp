@@ -23,6 +23,7 @@ constexpr int kExecuteFlag = 040;          // The kernel's __FMODE_EXEC.
 OpenFlags convert_kernel_flags(int flags, const Channel& channel) {
   OpenFlags result = convert_open_flags(flags);
   result.may_dirty_pages = (flags & O_ACCMODE) == O_RDWR && channel.can_map_direct_io_files();
+  result.is_executed = (flags & kExecuteFlag) != 0;
   return result;
 }
 
@@ -444,6 +445,7 @@ Task<Status> FileOperations::sync_and_unlock(InodeId inode, fuse_file_info file)
 Task<Status> FileOperations::release(Request& request, InodeId inode, fuse_file_info file) {
   request.forbid_cancellation();
   if (file.fh == kNotifierHandle) co_return {};
+  file_system_.end_execution(file.fh);
   co_await open_files_.at(file.fh).flushes.join();
   mapped_handles_.erase(file.fh);
   state_.lock_attribution->record_release(inode, file.fh);

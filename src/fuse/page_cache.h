@@ -36,6 +36,7 @@ class PageCache : public KernelCache {
   bool can_dirty_pages() const override { return channel_.can_map_direct_io_files(); }
   Task<> invalidate_pages(InodeId inode, Range range, bool may_be_dirty) override;
   Task<> update_size(InodeId inode) override { return sizes_.update(inode); }
+  Task<> wait_for_closes(InodeId inode) override { return channel_.wait_for_queued_requests(inode); }
   void record_open_state(InodeId inode, bool is_open) override { records_.set_open(inode, is_open); }
   void record_cached_pages(InodeId inode, Range range, bool is_writable) override;
   void record_absent_pages(InodeId inode, Range range) override { records_.remove_pages(inode, range); }

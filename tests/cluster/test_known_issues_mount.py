@@ -6,12 +6,10 @@ import fcntl
 import mmap
 import os
 import random
-import threading
 import time
 
-from harness import MIB, make_data, run_command
+from harness import MIB, make_data
 from known_issue import expect_known_failure, mark_known_issue
-from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import (
     BLOCK_SIZE,
     RENAME_EXCHANGE,
@@ -31,41 +29,6 @@ from test_mapping_races import get_lease_after_write_backs, repeat_in_child, req
 from test_mappings import repeat_for
 
 pytestmark = requires_root
-
-
-@mark_known_issue("a mount that is cut off cannot drop many pages before its lease ends", is_race=True)
-def test_a_cut_off_mount_shows_no_old_byte_of_a_huge_mapping(prepare_cluster):
-    cluster = prepare_cluster(cluster_type=NetworkedCluster)
-    cluster.create(servers=6)
-    writer = cluster.mount()
-    client_command = cluster.client_command
-    cluster.client_command = [
-        *enter_namespace(cluster.hub),
-        "setpriv",
-        "--regid=4321",
-        "--clear-groups",
-        client_command[-1],
-    ]
-    reader = cluster.mount()
-    cluster.client_command = client_command
-    size = 12 << 30
-    (writer / "file").touch()
-    os.truncate(writer / "file", size)
-    with open_descriptor(reader / "file", os.O_RDONLY) as descriptor:
-        mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
-    assert not any(mapping[MIB - 1 :: MIB])
-    rules = "table inet cut { chain output { type filter hook output priority 0; meta skgid 4321 drop; }; }"
-    run_command(*enter_namespace(cluster.hub), "nft", rules)
-    with open_descriptor(writer / "file", os.O_WRONLY) as descriptor, open(os.memfd_create("copy"), "r+b", 0) as copy:
-        os.pwrite(descriptor, b"n", size - 1)
-        heal = threading.Timer(0.1, run_command, [*enter_namespace(cluster.hub), "nft", "delete table inet cut"])
-        heal.start()
-        with memoryview(mapping) as view:
-            copy.write(view[-1:])  # A page fault that fails gives EFAULT here, not SIGBUS.
-        heal.join()
-        mapping.close()
-        with expect_known_failure():
-            assert os.pread(copy.fileno(), 1, 0) == b"n"
 
 
 @mark_known_issue("getcwd fails in a directory that another mount has renamed")

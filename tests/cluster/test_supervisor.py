@@ -5,12 +5,14 @@ import fcntl
 import mmap
 import os
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import MIB
-from system_calls import BLOCK_SIZE, in_each_kernel_mode, open_descriptor
+from harness import MIB, run_command
+from networked_cluster import NetworkedCluster, enter_namespace
+from system_calls import BLOCK_SIZE, in_each_kernel_mode, open_descriptor, requires_root
 from test_mappings import is_loadable, map_file, write_synced
 from test_page_cache import count_major_faults, open_cached
 
@@ -103,3 +105,37 @@ def test_a_running_mount_keeps_its_pages_for_longer_than_a_lease(mounts):
 
         # Load can delay the renewals in only some of the attempts.
         assert any(count_faults_after_lease_term() == 0 for _ in range(5))
+
+
+@requires_root
+def test_a_cut_off_mount_shows_no_old_byte_of_a_huge_mapping(prepare_cluster):
+    cluster = prepare_cluster(cluster_type=NetworkedCluster)
+    cluster.create(servers=6)
+    writer = cluster.mount()
+    client_command = cluster.client_command
+    cluster.client_command = [
+        *enter_namespace(cluster.hub),
+        "setpriv",
+        "--regid=4321",
+        "--clear-groups",
+        client_command[-1],
+    ]
+    reader = cluster.mount()
+    cluster.client_command = client_command
+    size = 12 << 30
+    (writer / "file").touch()
+    os.truncate(writer / "file", size)
+    with open_descriptor(reader / "file", os.O_RDONLY) as descriptor:
+        mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
+    assert not any(mapping[MIB - 1 :: MIB])
+    rules = "table inet cut { chain output { type filter hook output priority 0; meta skgid 4321 drop; }; }"
+    run_command(*enter_namespace(cluster.hub), "nft", rules)
+    with open_descriptor(writer / "file", os.O_WRONLY) as descriptor, open(os.memfd_create("copy"), "r+b", 0) as copy:
+        os.pwrite(descriptor, b"n", size - 1)
+        heal = threading.Timer(0.1, run_command, [*enter_namespace(cluster.hub), "nft", "delete table inet cut"])
+        heal.start()
+        with memoryview(mapping) as view:
+            copy.write(view[-1:])  # A page fault that fails gives EFAULT here, not SIGBUS.
+        heal.join()
+        mapping.close()
+        assert os.pread(copy.fileno(), 1, 0) == b"n"

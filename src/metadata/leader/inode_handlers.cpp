@@ -68,6 +68,9 @@ Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
   const Range range = Range::from_proto(request.range()).expand_to_blocks();
   leadership.write_leases.recall_if_fragmented(inode_id, session_id);
   DCFS_CO_ASSIGN_OR_RETURN(Claim claim, co_await claim_for_writing(leadership, inode_id, range, session_id));
+  if (request.checks_execution())
+    DCFS_CO_RETURN_IF_ERROR(co_await check_not_executed(leadership, inode_id, session_id));
+  co_await leadership.sessions.wait_for_page_invalidations(inode_id, session_id);
 
   proto::ShardCommand command = make_command(request.header());
   command.mutable_grant_write_lease()->set_inode_id(inode_id);
@@ -119,7 +122,12 @@ Response<proto::SetAttributes> handle_request(Leadership& leadership, const prot
             co_await claim_for_writing(leadership, request.inode_id(), kWholeFile, request.header().session_id()));
         proto::ShardCommand command = make_command(request.header());
         *command.mutable_set_attributes() = request;
-        if (changes_contents(request)) command.mutable_set_attributes()->set_clear_capabilities(true);
+        if (changes_contents(request)) {
+          const SessionId session_id = request.header().session_id();
+          DCFS_CO_RETURN_IF_ERROR(co_await check_not_executed(leadership, request.inode_id(), session_id));
+          co_await leadership.sessions.wait_for_page_invalidations(request.inode_id(), session_id);
+          command.mutable_set_attributes()->set_clear_capabilities(true);
+        }
         co_return co_await leadership.propose(std::move(command));
       }));
   if (response.is_ok()) response->set_is_size_watched(co_await is_size_watched(leadership, request));

@@ -81,7 +81,13 @@ Response<proto::Lookup> read_state(Leadership& leadership, const proto::Lookup::
 
 Response<proto::GetAttributes> read_state(Leadership& leadership, const proto::GetAttributes::Request& request) {
   const SessionId session_id = request.header().session_id();
-  leadership.size_watches.add(request.inode_id(), session_id, request.watch_listing());
+  leadership.size_watches.add(request.inode_id(), session_id, request.watch_listing(), request.is_executed());
+  if (request.checks_execution()) {
+    DCFS_CO_ASSIGN_OR_RETURN(
+        const Claim claim, co_await leadership.claims.acquire_unless_in_doubt(request.inode_id(), ClaimMode::kUpdate));
+    co_await recall_read_leases(leadership, request.inode_id(), session_id);
+    DCFS_CO_RETURN_IF_ERROR(co_await check_not_executed(leadership, request.inode_id(), session_id));
+  }
   // Every open reads the attributes. Taking the leases of active writers each time would keep them from writing.
   if (!request.ignores_buffered_writes() && leadership.write_leases.has_other_holder(request.inode_id(), session_id)) {
     co_await wait_for_buffered_writes(leadership, request.inode_id());

@@ -81,6 +81,7 @@ void ReadLeaseTable::release(InodeId inode_id, SessionId session_id, Order order
 
 void ReadLeaseTable::revoke_all(SessionId session_id) {
   ++sessions_.get(session_id).revocation_count;
+  sessions_.record_revocation(session_id);
   for (auto entry = inodes_by_session_.find(session_id); entry != inodes_by_session_.end();
        entry = inodes_by_session_.find(session_id)) {
     remove(entry->second.begin()->second, session_id);

@@ -48,4 +48,12 @@ Task<> wait_for_buffered_writes(Leadership& leadership, InodeId inode_id) {
   }
 }
 
+Task<Status> check_not_executed(Leadership& leadership, InodeId inode_id, SessionId requester_id) {
+  if (!leadership.has_feature(features::kExecutableProtection) ||
+      !co_await leadership.size_watches.is_executed_by_other(inode_id, requester_id)) {
+    co_return Status();
+  }
+  co_return make_error(ErrorCode::kExecutableBusy, "another client runs inode {} as a program", inode_id);
+}
+
 }  // namespace dcfs::metadata

@@ -40,6 +40,7 @@ Task<> run_revocation(Leadership& leadership, SessionId session_id, std::shared_
 void start_revocation(Leadership& leadership, SessionId session_id, RevocationKey key) {
   const std::shared_ptr<Session> session = leadership.sessions.find(session_id);
   DCFS_CHECK(session->is_expired());
+  leadership.sessions.record_revocation(session_id);
   if (session->proposed_revocations.insert(key).second) {
     leadership.scope.spawn(run_revocation(leadership, session_id, session, key));
   }

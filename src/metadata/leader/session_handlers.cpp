@@ -1,3 +1,5 @@
+#include <bit>
+
 #include "cluster/generation.h"
 #include "common/timeouts.h"
 #include "metadata/leader/handlers.h"
@@ -73,6 +75,7 @@ void record_client_state(Session& session, const proto::RenewSession::Request& r
   if (request.renewal_number() < session.renewal_number) return;
   session.renewal_number = request.renewal_number();
   session.pause_end_time = request.is_pausing() ? get_time() + kMaxPauseDuration : TimePoint::min();
+  session.page_invalidation_time = std::min<Duration>(request.page_invalidation_seconds() * 1s, kMaxPauseDuration);
   session.request_deadlines = request.request_deadlines();
   session.lock_wait_chains = request.lock_wait_chains();
   if (request.orphan_mark() < session.orphan_mark) return;
@@ -105,6 +108,15 @@ Task<> erase_revocations(Leadership& leadership, SessionId session_id, uint64_t 
   proto::ShardCommand command;
   command.mutable_header()->set_session_id(session_id);
   command.set_acknowledged_revocation_index(last_log_index);
+  std::ignore = co_await leadership.propose(std::move(command));  // Otherwise the next renewal proposes it again.
+}
+
+Task<> store_page_invalidation_time(Leadership& leadership, SessionId session_id, Duration time) {
+  proto::ShardCommand command;
+  command.mutable_header()->set_session_id(session_id);
+  // Powers of two limit the number of commands while a cache fills.
+  command.set_max_page_invalidation_seconds(
+      std::min<uint32_t>(std::bit_ceil<uint32_t>(time / 1s), kMaxPauseDuration / 1s));
   std::ignore = co_await leadership.propose(std::move(command));  // Otherwise the next renewal proposes it again.
 }
 
@@ -161,6 +173,10 @@ Response<proto::RenewSession> handle_request(Leadership& leadership, const proto
   DCFS_CO_RETURN_IF_ERROR(status);
   if (request.acknowledged_term() >= leadership.term) leadership.sessions.acknowledge_term(session_id);
   if (request.is_dropping_pages()) leadership.sessions.extend_inherited_leases();
+  if (session->page_invalidation_time > session->stored_page_invalidation_time &&
+      leadership.has_feature(features::kPageInvalidationTime)) {
+    leadership.scope.spawn(store_page_invalidation_time(leadership, session_id, session->page_invalidation_time));
+  }
 
   proto::RenewSession::Response response;
   describe_leader(leadership, *session, response);
@@ -217,7 +233,7 @@ Response<proto::ReleaseLeases> handle_request(Leadership& leadership, const prot
     }
     leadership.write_leases.record_answer(session_id, release);
     if (release.order().term() == leadership.term) leadership.size_watches.record_answer(session_id, release);
-    leadership.size_watches.add(release.inode_id(), session_id, release.watch_listing());
+    leadership.size_watches.add(release.inode_id(), session_id, release.watch_listing(), release.is_executed());
     if (release.keeps_leases()) continue;
     leadership.read_leases.release(release.inode_id(), session_id, to_order(release.order()));
     if (leadership.write_leases.covers_lease(session_id, release)) {

@@ -43,6 +43,11 @@ void Session::record_confirmation(uint64_t sequence) {
   call_confirmed.notify_all();
 }
 
+bool Session::may_have_listed(InodeId inode_id) const {
+  if (renewal_number > 0) return std::ranges::binary_search(open_inode_ids, inode_id);
+  return exposures.contains(inode_id) || inode_id <= last_untracked_inode_id;
+}
+
 SessionTable::SessionTable(uint64_t term, const ClusterClient& cluster)
     : term_(term), cluster_(cluster), inherited_lease_expiry_(get_time() + kSessionTerm) {}
 
@@ -57,6 +62,7 @@ void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& reco
   }
   session->is_dormant = record.is_dormant();
   session->stored_absence = record.exposed_inodes().absence_seconds() * 1s;
+  session->stored_page_invalidation_time = record.max_page_invalidation_seconds() * 1s;
   if (record.is_closing()) session->is_closing = session->has_unfinished_closure = true;
 }
 
@@ -65,6 +71,10 @@ void SessionTable::inherit(SessionId session_id, const proto::SessionRecord& rec
   mirror(session_id, record);
   Session& session = get(session_id);
   session.absence = session.stored_absence;
+  if (const Duration time = session.stored_page_invalidation_time - session.stored_absence; time > 0s) {
+    page_invalidations_[session_id] = {(record.is_dormant() ? start_time_ : session.expiry) + time,
+                                       /*is_inherited=*/true};
+  }
   if (const auto entry = late_sessions.recall_stalls.find(session_id); entry != late_sessions.recall_stalls.end()) {
     session.inherited_recall_stall = std::min(entry->second, kMaxInheritedRecallStall);
   }
@@ -92,6 +102,7 @@ void SessionTable::extend(SessionId session_id, TimePoint receipt_time) {
 
 void SessionTable::remove(SessionId session_id) {
   if (const auto entry = sessions_.extract(session_id)) entry.mapped()->changed.notify_all();
+  page_invalidations_.erase(session_id);
   acknowledge_term(session_id);
 }
 
@@ -195,6 +206,10 @@ Task<> SessionTable::wait_for_renewal_batch(const Session& session) {
 }
 
 void SessionTable::acknowledge_term(SessionId session_id) {
+  if (const auto entry = page_invalidations_.find(session_id);
+      entry != page_invalidations_.end() && entry->second.is_inherited) {
+    page_invalidations_.erase(entry);
+  }
   const size_t erased_count = unacknowledged_ids_.erase(session_id) + late_session_expiries_.erase(session_id);
   if (erased_count > 0 && unacknowledged_ids_.empty()) all_acknowledged_.notify_all();
 }
@@ -214,6 +229,25 @@ Task<> SessionTable::wait_for_inherited_leases() {
 void SessionTable::extend_inherited_leases() {
   if (get_time() >= inherited_lease_expiry_) return;
   inherited_lease_expiry_ = std::min(get_time() + kSessionTerm, start_time_ + timeouts::kRecallProgressTimeout);
+}
+
+void SessionTable::record_revocation(SessionId session_id) {
+  const Session& session = get(session_id);
+  const TimePoint end_time = session.expiry + session.page_invalidation_time;
+  if (session.page_invalidation_time == 0s || end_time <= get_time()) return;
+  PageInvalidation& invalidation = page_invalidations_.try_emplace(session_id, end_time).first->second;
+  invalidation = {std::max(invalidation.end_time, end_time)};
+}
+
+Task<> SessionTable::wait_for_page_invalidations(InodeId inode_id, SessionId requester_id) {
+  const auto may_have_pages = [&](const auto& entry) {
+    return entry.first != requester_id && get(entry.first).may_have_listed(inode_id);
+  };
+  while (true) {
+    std::erase_if(page_invalidations_, [](const auto& entry) { return entry.second.end_time <= get_time(); });
+    if (std::ranges::none_of(page_invalidations_, may_have_pages)) co_return;
+    co_await sleep_for(timeouts::kRetryDelay);
+  }
 }
 
 proto::LeaseOrder SessionTable::make_order() {

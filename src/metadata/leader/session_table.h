@@ -22,6 +22,7 @@ struct PendingRecall {
   TimePoint time;
   TimePoint last_progress_time = time;  // Of the writes that the holder has to commit first.
   bool is_optional = false;             // No other session needs the lease, so it is never revoked for this recall.
+  std::shared_ptr<bool> is_executed = nullptr;  // An answer with Recall.is_executed sets it.
 };
 
 using RevocationKey = std::pair<InodeId, proto::Revocation::Kind>;
@@ -42,6 +43,8 @@ struct Session {
     return exposures.contains(inode_id) ||
            (inode_id <= last_untracked_inode_id && orphan.log_index() > get_known_orphan_mark());
   }
+  // True if the inode is in the client's latest list of open ones, or if this leader does not know that list.
+  bool may_have_listed(InodeId inode_id) const;
 
   std::string host_name;
   uint64_t opening_id = 0;
@@ -58,6 +61,7 @@ struct Session {
   // The time for which it has been silent since its last renewal, summed over all leaders and without their stalls.
   Duration absence{};
   Duration stored_absence{};
+  Duration stored_page_invalidation_time{};
 
   uint64_t revocation_count = 0;  // Of its read leases.
   std::map<RevocationKey, proto::Revocation> revocations;
@@ -72,6 +76,7 @@ struct Session {
   TimePoint last_write_progress_time;
   Duration inherited_recall_stall{};  // From earlier leaders, until its writes progress.
   uint64_t renewal_number = 0;
+  Duration page_invalidation_time{};
   TimePoint pause_end_time = TimePoint::min();  // Until then, its silence is announced.
   google::protobuf::Map<uint64_t, proto::RequestDeadline> request_deadlines;
   google::protobuf::RepeatedPtrField<proto::LockWaitChain> lock_wait_chains;
@@ -144,6 +149,11 @@ class SessionTable {
   // For a session that is still giving them up. It has as long as for a recall.
   void extend_inherited_leases();
 
+  // Call it when a lease of the session is revoked. Its kernel can still have pages of that lease.
+  void record_revocation(SessionId session_id);
+  // Waits until no kernel of such a session, or of one that has not acknowledged this term, has pages of the file.
+  Task<> wait_for_page_invalidations(InodeId inode_id, SessionId requester_id);
+
   proto::LeaseOrder make_order();
   uint64_t get_last_sequence() const { return last_sequence_; }
   // Returns the sequence of the new recall.
@@ -154,6 +164,11 @@ class SessionTable {
   uint64_t add_confirmation_request(SessionId session_id, uint64_t request_id);
 
  private:
+  struct PageInvalidation {
+    TimePoint end_time;
+    bool is_inherited = false;  // The acknowledgement of the term ends it.
+  };
+
   // No client can write while the manager's election waits, because the drives open only under a manager.
   TimePoint get_last_write_stall_end() const;
   Duration get_recall_stall(const Session& session, const PendingRecall& pending) const;
@@ -165,6 +180,7 @@ class SessionTable {
   // The inherited sessions that have not acknowledged the term. Those with a known expiry are only in the second.
   std::set<SessionId> unacknowledged_ids_;
   std::map<SessionId, TimePoint> late_session_expiries_;
+  std::map<SessionId, PageInvalidation> page_invalidations_;
   const TimePoint start_time_ = get_time();
   TimePoint inherited_lease_expiry_;
   TimePoint renewal_batch_time_ = TimePoint::min();

@@ -2,11 +2,12 @@
 
 namespace dcfs::metadata {
 
-void SizeWatchTable::add(InodeId inode_id, SessionId session_id, uint64_t listing_number) {
+void SizeWatchTable::add(InodeId inode_id, SessionId session_id, uint64_t listing_number, bool is_executed) {
   if (listing_number == 0 || !sessions_.find(session_id)) return;
   uint64_t& latest_number = watchers_[session_id].listing_numbers[inode_id];
   latest_number = std::max(latest_number, listing_number);
   watcher_ids_by_inode_[inode_id].insert(session_id);
+  if (is_executed) watchers_[session_id].executed_inode_ids.insert(inode_id);
 }
 
 void SizeWatchTable::apply_renewal(const proto::RenewSession::Request& renewal, bool acknowledges_term) {
@@ -19,8 +20,12 @@ void SizeWatchTable::apply_renewal(const proto::RenewSession::Request& renewal, 
       return false;
     }
     remove_from_index(inode_id, session_id);
+    watcher.executed_inode_ids.erase(inode_id);
     return true;
   });
+  for (const InodeId inode_id : renewal.executed_inode_ids()) {
+    add(inode_id, session_id, renewal.listing_number(), /*is_executed=*/true);
+  }
   if (watcher.has_acknowledged_term) return;
   watcher.has_acknowledged_term = acknowledges_term;
   for (const InodeId inode_id : renewal.open_inode_ids()) add(inode_id, session_id, renewal.listing_number());
@@ -81,6 +86,7 @@ void SizeWatchTable::record_answer(SessionId session_id, const proto::Recall& re
   auto& recalls = sessions_.get(session_id).recalls;
   const auto pending = recalls.find(release.order().sequence());
   if (pending == recalls.end() || !pending->second.recall.has_announced_size()) return;
+  if (pending->second.is_executed && release.is_executed()) *pending->second.is_executed = true;
   recalls.erase(pending);
   signals_.notify(release.inode_id());
 }
@@ -98,18 +104,37 @@ Task<> SizeWatchTable::run_round(InodeId inode_id, FileSize size, SessionId send
     if (session_id == sender_id) continue;
     recall_sequences.emplace_back(session_id, add_announcement(session_id, inode_id, size).order().sequence());
   }
+  for (const auto& [session_id, sequence] : recall_sequences) co_await wait_for_answer(inode_id, session_id, sequence);
+}
+
+Task<bool> SizeWatchTable::is_executed_by_other(InodeId inode_id, SessionId requester_id) {
+  if (!has_other_watcher(inode_id, requester_id)) co_return false;
+  const auto is_executed = std::make_shared<bool>(false);
+  std::vector<std::pair<SessionId, uint64_t>> recall_sequences;
+  for (const SessionId session_id : watcher_ids_by_inode_.at(inode_id)) {
+    if (session_id == requester_id || !watchers_.at(session_id).executed_inode_ids.contains(inode_id)) continue;
+    proto::Recall& recall = add_announcement(session_id, inode_id, {});
+    recall.set_is_executed(true);
+    sessions_.get(session_id).recalls.at(recall.order().sequence()).is_executed = is_executed;
+    recall_sequences.emplace_back(session_id, recall.order().sequence());
+  }
   for (const auto& [session_id, sequence] : recall_sequences) {
-    for (auto session = sessions_.find(session_id); session && session->recalls.contains(sequence);
-         session = sessions_.find(session_id)) {
-      if (!session->is_expired()) {
-        co_await signals_.wait_until(inode_id, session->expiry);
-        continue;
-      }
-      // The revocation makes the client read the sizes of its open files again.
-      read_leases_.revoke_all(session_id);
-      remove_all(session_id);
-      session->recalls.erase(sequence);
+    if (!*is_executed) co_await wait_for_answer(inode_id, session_id, sequence);
+  }
+  co_return *is_executed;
+}
+
+Task<> SizeWatchTable::wait_for_answer(InodeId inode_id, SessionId session_id, uint64_t sequence) {
+  for (auto session = sessions_.find(session_id); session && session->recalls.contains(sequence);
+       session = sessions_.find(session_id)) {
+    if (!session->is_expired()) {
+      co_await signals_.wait_until(inode_id, session->expiry);
+      continue;
     }
+    // The revocation makes the client read the sizes of its open files again.
+    read_leases_.revoke_all(session_id);
+    remove_all(session_id);
+    session->recalls.erase(sequence);
   }
 }
 

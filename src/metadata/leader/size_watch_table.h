@@ -16,7 +16,7 @@ class SizeWatchTable {
       : sessions_(sessions), signals_(signals), read_leases_(read_leases) {}
 
   // Does nothing if `listing_number` is 0.
-  void add(InodeId inode_id, SessionId session_id, uint64_t listing_number);
+  void add(InodeId inode_id, SessionId session_id, uint64_t listing_number, bool is_executed = false);
   // Ends the watches that the renewal omits. It starts the others until one renewal `acknowledges_term`.
   void apply_renewal(const proto::RenewSession::Request& renewal, bool acknowledges_term);
   void remove_all(SessionId session_id);
@@ -26,12 +26,15 @@ class SizeWatchTable {
   Task<> announce(InodeId inode_id, SessionId requester_id, std::optional<FileSize> size);
   // Makes the watchers read the size again, after a session has lost its buffered writes.
   void announce_loss(InodeId inode_id);
+  // Asks the other watchers that have run the file whether they still do. An expired one counts as not.
+  Task<bool> is_executed_by_other(InodeId inode_id, SessionId requester_id);
   // Notes the answer to an announcement of this term.
   void record_answer(SessionId session_id, const proto::Recall& release);
 
  private:
   struct Watcher {
     std::map<InodeId, uint64_t> listing_numbers;  // Of the first renewal that can end each watch.
+    std::set<InodeId> executed_inode_ids;         // The files that it has run at some time during their watch.
     bool has_acknowledged_term = false;
   };
   struct Announcements {
@@ -45,6 +48,8 @@ class SizeWatchTable {
 
   proto::Recall& add_announcement(SessionId session_id, InodeId inode_id, FileSize size);
   void remove_from_index(InodeId inode_id, SessionId session_id);
+  // Ends all watches of a session that expires first.
+  Task<> wait_for_answer(InodeId inode_id, SessionId session_id, uint64_t sequence);
   Task<> run_round(InodeId inode_id, FileSize size, SessionId sender_id);
 
   SessionTable& sessions_;

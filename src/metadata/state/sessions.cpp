@@ -72,6 +72,14 @@ void set_session_dormancy(Update& update, SessionId session_id, bool is_dormant,
   update.put(key, *session);
 }
 
+void raise_page_invalidation_time(Update& update, uint32_t seconds) {
+  const std::string key = make_key(Table::kSessions, update.get_session_id());
+  auto session = read_record<proto::SessionRecord>(update.get_state(), key);
+  if (!session || seconds <= session->max_page_invalidation_seconds()) return;
+  session->set_max_page_invalidation_seconds(seconds);
+  update.put(key, *session);
+}
+
 void apply_revocation(Update& update, SessionId session_id, proto::Revocation revocation) {
   const InodeId inode_id = revocation.inode_id();
   const bool revokes_locks = revocation.kind() == proto::Revocation::LOCKS;

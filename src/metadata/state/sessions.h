@@ -10,6 +10,8 @@ void close_session(Update& update, SessionId session_id);
 // Does nothing if the session is closed.
 void set_session_dormancy(Update& update, SessionId session_id, bool is_dormant,
                           const proto::ExposedInodes* exposed_inodes = nullptr);
+// For the session of the command.
+void raise_page_invalidation_time(Update& update, uint32_t seconds);
 
 // Takes what `revocation` names from the session, and records that for its client. Does nothing if it holds none.
 void apply_revocation(Update& update, SessionId session_id, proto::Revocation revocation);

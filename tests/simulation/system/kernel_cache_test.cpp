@@ -43,6 +43,13 @@ class SimulatedMount : public TestClient, public KernelCache {
   uint8_t run_access(uint64_t offset, uint8_t increment = 0) {
     return run([&](FileSystem&) { return access_byte(offset, increment); });
   }
+  // Only the first pages are modelled, but the client counts all.
+  void load_pages(uint64_t size) {
+    run_access(0);
+    for (uint64_t offset = 4 * kMiB; offset < size; offset += 4 * kMiB) {
+      ASSERT_TRUE(run([&](FileSystem& files) { return files.read_pages(handle, offset, 4 * kMiB); }).is_ok());
+    }
+  }
   bool has_page(uint64_t index) const { return !pages_.at(index).data.empty(); }
 
   Task<> invalidate_pages(InodeId /*inode*/, Range range, bool /*may_be_dirty*/) override {
@@ -83,6 +90,12 @@ class KernelCacheTest : public testing::Test {
   KernelCacheTest() { EXPECT_TRUE(writer_.write(file_.handle, 0, std::string(kPageCount * kBlockSize, '\0')).is_ok()); }
 
   void crash_leader() { cluster_.crash_server(cluster_.find_leader(get_raft_group_of_shard(get_owner_shard(inode_)))); }
+  Status truncate(uint64_t size) {
+    proto::SetAttributes::Request request;
+    request.set_inode_id(inode_);
+    request.set_size(size);
+    return writer_.run([&](FileSystem& files) { return files.set_attributes(request); }).get_status();
+  }
   Duration measure_write(uint64_t offset) {
     const TimePoint start_time = simulator_.get_time();
     EXPECT_TRUE(writer_.write(file_.handle, offset, "x").is_ok());
@@ -164,19 +177,56 @@ TEST_F(KernelCacheTest, ANewLeaderAdmitsNoWriteWhileAMountDropsItsPages) {
 }
 
 TEST_F(KernelCacheTest, ACutOffMountStartsEarlyToDropManyPages) {
-  proto::SetAttributes::Request extension;
-  extension.set_inode_id(inode_);
-  extension.set_size(3 * kGiB);
-  ASSERT_TRUE(writer_.run([&](FileSystem& files) { return files.set_attributes(extension); }).is_ok());
+  ASSERT_TRUE(truncate(3 * kGiB).is_ok());
   SimulatedMount mount(cluster_, inode_, kReadOnly);
-  mount.run_access(0);
-  for (uint64_t offset = 4 * kMiB; offset < 3 * kGiB; offset += 4 * kMiB) {
-    ASSERT_TRUE(mount.run([&](FileSystem& files) { return files.read_pages(mount.handle, offset, 4 * kMiB); }).is_ok());
-  }
+  mount.load_pages(3 * kGiB);
   mount.invalidation_delay = 1s;
   simulator_.set_host_isolated(mount.get_client().host, true);
   measure_write(0);
   EXPECT_FALSE(mount.has_page(0));
+}
+
+// The parameter is the time from the partition to the crash of the leader, if it crashes.
+class HugeKernelCacheTest : public KernelCacheTest, public testing::WithParamInterface<std::optional<Duration>> {};
+
+TEST_P(HugeKernelCacheTest, AWriteWaitsUntilACutOffMountHasDroppedItsPages) {
+  const CreatedFile other = writer_.create("other");
+  ASSERT_TRUE(writer_.close(other.handle).is_ok());
+  ASSERT_TRUE(truncate(20 * kGiB).is_ok());
+  SimulatedMount mount(cluster_, inode_, kReadOnly);
+  mount.load_pages(20 * kGiB);
+  simulator_.run_for(1s);
+  mount.invalidation_delay = 10s;
+  simulator_.set_host_isolated(mount.get_client().host, true);
+  if (GetParam()) {
+    simulator_.run_for(*GetParam());
+    crash_leader();
+  }
+  writer_.spawn([&](FileSystem& files) -> Task<> {
+    EXPECT_TRUE((co_await files.write(file_.handle, 0, make_test_data(1, 1))).is_ok());
+    EXPECT_FALSE(mount.has_page(0));
+  });
+  simulator_.run_for(4s);
+  // A new leader knows the open files of the mount only if its session had become dormant.
+  if (GetParam() != 0s) {
+    TestClient client(cluster_);
+    EXPECT_TRUE(client.write(client.open(other.attributes.inode_id(), {.is_writable = true}), 0, "x").is_ok());
+    EXPECT_TRUE(mount.has_page(0));
+  }
+  EXPECT_TRUE(simulator_.run_until([&] { return writer_.is_idle(); }, 20s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Failovers, HugeKernelCacheTest, testing::Values(std::nullopt, 0s, 5s));
+
+TEST_F(KernelCacheTest, AnExecutedFileCannotBeChangedBeforeOrAfterAFailover) {
+  SimulatedMount mount(cluster_, inode_, {.is_executed = true});
+  mount.run_access(0);
+  EXPECT_EQ(writer_.write(file_.handle, 0, "x").get_code(), ErrorCode::kExecutableBusy);
+  crash_leader();
+  EXPECT_EQ(truncate(0).get_code(), ErrorCode::kExecutableBusy);
+  EXPECT_TRUE(writer_.sync(file_.handle).is_ok());
+  ASSERT_TRUE(mount.close(mount.handle).is_ok());
+  EXPECT_LT(measure_write(0), 1s);
 }
 
 TEST_F(KernelCacheTest, TheCachedSizeForgetsAnExtensionThatWasLost) {
