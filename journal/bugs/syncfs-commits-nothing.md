@@ -22,6 +22,7 @@ commits before it answers a write to it.
 - A page that is dirty only while writes are buffered would need a system call in the write path, and would miss stores to mappings. One page is always dirty instead, and the mount dirties the next one
   before it begins a commit. A call therefore finds either a dirty page or a write-back whose commit has not begun. The cost is one commit every 30 s.
 - The next page must be in another folio: `syncfs` holds a folio's lock while it waits for that folio's write-back.
+- The first version passed on Linux 7.3 and could not mount on 5.10 under QEMU, which sizes a loop device by the file's cached size without asking for it.
 - The last close of the device writes the page too, so a killed process would wait for itself. The second connection is therefore in a thread with its own descriptor table.
 - Many of those kernels send the `RELEASE` of a `fuseblk` mount synchronously, from the thread that drops the last reference. That is the event loop if its reply completes an `io_submit` call
   on a closed descriptor, or if it reads `/proc/TID/status` of an exiting process. Replying from workers would slow `O_DIRECT` and miss the second case. `ReleaseResponder` reads the requests while the loop is blocked.

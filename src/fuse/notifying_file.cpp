@@ -89,6 +89,10 @@ Result<UniqueDescriptor> create_notifying_file(uint64_t size, int handler_descri
   }).detach();
   table_creation.wait();
   connection = UniqueDescriptor();
+  // Older kernels give a loop device the cached size of its file, which is 0 until this call.
+  if (struct stat status{}; ::fstat(root.get(), &status) != 0) {
+    return make_system_error(errno, "cannot stat the backing file of a loop device");
+  }
   return open_descriptor(fmt::format("/proc/thread-self/fd/{}", root.get()), O_RDWR);
 }
 
