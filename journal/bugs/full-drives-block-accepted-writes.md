@@ -10,4 +10,5 @@ That the seed's drives filled in this way is inferred: the test gives the same e
 
 **Cost.** The writes still stall until the moved slots are deleted, which takes 10 s after the move.
 
-**Test.** `SpaceTest.AcceptedWritesAreStoredAfterThreeDrivesHaveTakenAllOthersWhileAServerIsDown`.
+**Test.** `SkewedWriterTest.AcceptedWritesAreStoredAfterThreeDrivesHaveTakenAllOthersWhileAServerIsDown`. Its first version synced 61 MiB into three drives that hold 61 pieces, and so
+passed with only 8 of 12 seeds. It now syncs 56 MiB before it overfills them, and runs with 12 seeds.

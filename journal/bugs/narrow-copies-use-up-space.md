@@ -10,3 +10,5 @@ Earlier tests missed it because they stop servers: the grace period leaves 16 wi
 **Fix.** The wide groups are also made as soon as the stored bytes would not fit at the width of new groups.
 
 **Test.** `NarrowRestripingTest`, which failed before.
+
+**A second cause.** Copies also [narrowed their stripes around slow drives](../space-ledger.md#what-went-wrong). `SmallSurvivorTest` failed for that with eight servers and seed 2.

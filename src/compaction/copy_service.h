@@ -6,7 +6,7 @@
 namespace dcfs {
 
 // Serves proto/compaction.proto on a server's data executor, so that no file data passes through a metadata shard.
-// It takes no space credit: its stripes replace others, and must fit in a cluster that is full for clients.
+// The shard that requests a copy has reserved its space.
 class CopyService {
  public:
   explicit CopyService(ClusterClient& cluster);

@@ -68,6 +68,7 @@ Result<proto::Heartbeat::Response> Controller::answer_heartbeat(const proto::Hea
     space_.observe_drive(*drive, report);
     planner_.observe_bandwidth(*drive, report.bandwidth());
   }
+  space_.observe_tasks(heartbeat);
   for (const proto::TaskProgress& progress : heartbeat.started_tasks()) planner_.observe_progress(progress);
 
   proto::Heartbeat::Response response;
@@ -143,6 +144,11 @@ bool Controller::can_spare_failed_drive(GroupId group) const {
   return planner_.is_blocked(group) && monitor_.is_current() && reports_.are_losses_reported() &&
          !monitor_.has_loss_backlog() && assessment.stripes.unavailable == 0 &&
          std::cmp_less_equal(std::popcount(incomplete_slots), assessment.parity_count);
+}
+
+Status Controller::check_blocked_write(const proto::AcquireSpaceCredit::Request& request,
+                                       const ReclaimableSpace& reclaimable) {
+  return space_.check_blocked_request(request, reclaimable, rebalancer_.may_even_out_fill());
 }
 
 Status Controller::check_reports() {

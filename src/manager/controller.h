@@ -59,6 +59,8 @@ class Controller {
   const GroupMonitor& get_monitor() const { return monitor_; }
   const ReportTracker& get_reports() const { return reports_; }
   FailureDetector& get_detector() { return membership_.get_detector(); }
+  // As SpaceLedger::check_blocked_request(). `reclaimable` is that of the shards.
+  Status check_blocked_write(const proto::AcquireSpaceCredit::Request& request, const ReclaimableSpace& reclaimable);
   SpaceAllocator& get_space() { return space_; }
 
  private:

@@ -143,11 +143,17 @@ std::optional<DriveId> DestinationChooser::choose_drive(GroupId group, std::span
     return std::ranges::find(avoided, drive, &proto::SlotAssignment::drive_id) != avoided.end();
   };
   std::vector<DriveId> sample = sample_stable_drives(other_members);
+  // Accepted writes need free space in several domains, so a drive fills up only if no other can take the slot.
+  const auto takes_reserved_space = [&](DriveId drive) {
+    return assessment.slot_bytes > 0 &&
+           std::cmp_greater(reserved_bytes_[drive] + assessment.slot_bytes, view_.space.get_unreserved_bytes(drive));
+  };
   std::erase_if(sample, [&](DriveId drive) { return is_unfit(drive) || is_avoided(drive); });
   if (sample.empty()) {
     sample = view_.table.sample_drives(view_.topology.up_drives, other_members, get_random());
     std::erase_if(sample, is_unfit);
   }
+  if (!std::ranges::all_of(sample, takes_reserved_space)) std::erase_if(sample, takes_reserved_space);
   const placement::RebuildLoad& load = view_.state.get_settings().uses_clay_codec ? repair_load_ : load_;
   // Empty groups would otherwise all go to the least loaded drive, and unbalance the table.
   return load.choose_destination(sample, other_members, assessment.slot_bytes == 0 ? 0 : get_slot_cost(assessment));

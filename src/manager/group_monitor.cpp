@@ -281,6 +281,13 @@ void GroupMonitor::assess_stripes(const ManagerState::Group& group, const std::v
   assessment.full_group_health = std::max(assessment.health, member_health);
 }
 
+int64_t GroupMonitor::sum_reported_bytes(GroupId group, DriveId drive) const {
+  int64_t piece_bytes = 0;
+  for (const SlotReport& report : groups_[group - 1].reports)
+    piece_bytes += report.drive == drive ? report.piece_bytes : 0;
+  return piece_bytes;
+}
+
 void GroupMonitor::add_to_totals(const GroupAssessment& assessment, int sign) {
   if (assessment.width == 0) return;
   totals_.stripes.total += sign * assessment.stripes.total;

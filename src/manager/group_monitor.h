@@ -126,6 +126,8 @@ class GroupMonitor {
   }
 
   const GroupAssessment& get_assessment(GroupId group) const { return groups_[group - 1].assessment; }
+  // Returns what `drive` has reported for the group. Short stripes can leave that far from the mean of its slots.
+  int64_t sum_reported_bytes(GroupId group, DriveId drive) const;
   // The groups that have stripes in Totals::deferred_stripe_count.
   const std::set<GroupId>& get_deferred_groups() const { return deferred_groups_; }
   const Totals& get_totals() const { return totals_; }

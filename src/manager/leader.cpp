@@ -287,10 +287,10 @@ Leader::Answer<proto::AcquireSpaceCredit> Leader::handle(proto::AcquireSpaceCred
                            controller_.get_space().acquire_credit(request));
   if (response.granted_bytes() >= request.needed_bytes()) co_return response;
 
-  Reclamation reclamation = Reclamation::kNone;
+  ReclaimableSpace reclaimable;
   if (controller_.get_space().lacks_space(request))
-    reclamation = co_await statistics_.request_reclamation(kMaxStatisticsAge);
-  const Status status = controller_.get_space().check_blocked_request(request, reclamation);
+    reclaimable = co_await statistics_.request_reclamation(kMaxStatisticsAge);
+  const Status status = controller_.check_blocked_write(request, reclaimable);
   response.set_is_full(status.get_code() == ErrorCode::kNoSpace);
   if (!response.is_full()) DCFS_CO_RETURN_IF_ERROR(status);
   co_return response;

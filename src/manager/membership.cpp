@@ -27,7 +27,6 @@ constexpr size_t kServersPerProbation = 20;
 // A drive takes writes a little beyond the fill limit, so that space credit is honoured despite uneven fill. Once
 // faults have used the reserve, the margin counts from the reference fill, for credit from before and for compaction.
 constexpr double kFullMargin = 0.04;
-constexpr double kMaxWritableFill = 0.97;
 constexpr double kFullHysteresis = 0.02;
 
 Duration get_downtime_unit(const ClusterSettings& settings) {
@@ -192,11 +191,6 @@ Result<bool> Membership::observe_heartbeat(proto::Heartbeat::Request heartbeat) 
       previous->sequence() > heartbeat.sequence()) {
     return make_error(ErrorCode::kStaleVersion, "heartbeat {} of server {} arrived after heartbeat {}",
                       heartbeat.sequence(), id, previous->sequence());
-  }
-  const ManagerState::Server* server = state_.find_server(id);
-  if (server != nullptr &&
-      (server->record->state() != proto::UP || server->state.incarnation() != heartbeat.incarnation())) {
-    space_.observe_server_return();
   }
   detector_.record_heartbeat(heartbeat);
   heartbeats_[id] = std::move(heartbeat);
@@ -524,7 +518,7 @@ void Membership::plan_new_drive(const ServerPlan& server, const proto::DriveRepo
 
 bool Membership::is_drive_full(const proto::DriveReport& report, bool was_full) const {
   const double limit =
-      std::min(kMaxWritableFill, std::max(topology_.fill_limit, space_.get_reference_fill()) + kFullMargin);
+      std::min(placement::kMaxWritableFill, std::max(topology_.fill_limit, space_.get_reference_fill()) + kFullMargin);
   return report.used_bytes() > (limit - (was_full ? kFullHysteresis : 0)) * report.capacity_bytes();
 }
 

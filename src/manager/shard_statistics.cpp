@@ -1,5 +1,7 @@
 #include "manager/shard_statistics.h"
 
+#include "placement/space.h"
+
 namespace dcfs::manager {
 namespace {
 
@@ -9,11 +11,12 @@ constexpr Duration kPollTimeout = 400ms;
 
 Task<proto::GetShardStatistics::Response> ShardStatistics::fetch_totals(Duration max_age) {
   const TimePoint earliest_time = get_time() - max_age;
-  if (poll_time_ < earliest_time) co_await polls_.join();
-  if (poll_time_ < earliest_time) {
+  const auto needs_poll = [&] { return poll_time_ < earliest_time || (expedites_compaction_ && !was_poll_expedited_); };
+  if (needs_poll()) co_await polls_.join();
+  if (needs_poll()) {
     poll_time_ = get_time();
-    const bool expedites_compaction = std::exchange(expedites_compaction_, false);
-    for (ShardId shard = map_.get_shard_count(); shard-- > 0;) polls_.spawn(poll_shard(shard, expedites_compaction));
+    was_poll_expedited_ = std::exchange(expedites_compaction_, false);
+    for (ShardId shard = map_.get_shard_count(); shard-- > 0;) polls_.spawn(poll_shard(shard, was_poll_expedited_));
   }
   co_await polls_.join();
   proto::GetShardStatistics::Response totals;
@@ -22,17 +25,23 @@ Task<proto::GetShardStatistics::Response> ShardStatistics::fetch_totals(Duration
     totals.set_file_bytes(totals.file_bytes() + statistics.file_bytes());
     totals.set_pinned_raw_bytes(totals.pinned_raw_bytes() + statistics.pinned_raw_bytes());
     totals.set_stripe_count(totals.stripe_count() + statistics.stripe_count());
-    totals.set_pending_deletion_count(totals.pending_deletion_count() + statistics.pending_deletion_count());
-    totals.set_has_pending_compaction(totals.has_pending_compaction() || statistics.has_pending_compaction());
   }
   co_return totals;
 }
 
-Task<Reclamation> ShardStatistics::request_reclamation(Duration max_age) {
+Task<ReclaimableSpace> ShardStatistics::request_reclamation(Duration max_age) {
   expedites_compaction_ = true;
-  const proto::GetShardStatistics::Response totals = co_await fetch_totals(max_age);
-  if (totals.has_pending_compaction()) co_return Reclamation::kCompaction;
-  co_return totals.pending_deletion_count() > 0 ? Reclamation::kDeletion : Reclamation::kNone;
+  co_await fetch_totals(max_age);
+  ReclaimableSpace reclaimable;
+  for (const auto& [shard, statistics] : shards_) {
+    reclaimable.pending_bytes += statistics.reclaimable_raw_bytes();
+    reclaimable.orphan_bytes += statistics.orphan_raw_bytes();
+    if (statistics.has_reclaimable_raw_bytes()) continue;
+    // A server of feature level 2 reports no sizes.
+    if (statistics.has_pending_compaction()) reclaimable.pending_bytes += placement::kUnknownSize;
+    if (statistics.pending_deletion_count() > 0) reclaimable.orphan_bytes += placement::kUnknownSize;
+  }
+  co_return reclaimable;
 }
 
 std::vector<ShardId> ShardStatistics::list_shards_awaiting_repair() const {

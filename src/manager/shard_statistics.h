@@ -3,7 +3,7 @@
 #include <map>
 
 #include "cluster/cluster_client.h"
-#include "manager/space_allocator.h"
+#include "manager/space_ledger.h"
 #include "proto/metadata.pb.h"
 
 namespace dcfs::manager {
@@ -15,8 +15,8 @@ class ShardStatistics {
 
   // Uses a poll that started at most `max_age` before the call. Concurrent callers share polls.
   Task<proto::GetShardStatistics::Response> fetch_totals(Duration max_age);
-  // Has the shards compact at once, for a write that waits for space, and returns what they have yet to finish.
-  Task<Reclamation> request_reclamation(Duration max_age);
+  // Has the shards compact at once, for a write that waits for space, and returns what they may free.
+  Task<ReclaimableSpace> request_reclamation(Duration max_age);
   // As of the last poll.
   std::vector<ShardId> list_shards_awaiting_repair() const;
 
@@ -28,6 +28,7 @@ class ShardStatistics {
   std::map<ShardId, proto::GetShardStatistics::Response> shards_;
   TimePoint poll_time_ = TimePoint::min();
   bool expedites_compaction_ = false;  // In the next poll.
+  bool was_poll_expedited_ = false;
   TaskScope polls_;
 };
 

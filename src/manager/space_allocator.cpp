@@ -4,32 +4,18 @@
 #include <ranges>
 
 #include "cluster/slot_retention.h"
-#include "common/timeouts.h"
 #include "runtime/executor.h"
 
 namespace dcfs::manager {
 namespace {
 
-// Clients renew their credit three times per term.
-constexpr Duration kSpareCreditTerm = timeouts::kSessionTerm;
-constexpr Duration kCreditRenewalInterval = kSpareCreditTerm / 3;
-constexpr Duration kReservedCreditTerm = timeouts::kNoProgressTimeout;
-// Spare credit returns, and the deletion of an unlinked file starts, within this time. A file that is still open may
-// never be deleted.
-constexpr Duration kFreedSpaceTimeout = kSpareCreditTerm + 1s;
-// A write outwaits the credit of a crashed client.
-constexpr Duration kBlockedWriteTimeout = kReservedCreditTerm + timeouts::kProgressCheckInterval;
-static_assert(kBlockedWriteTimeout + kSpareCreditTerm < timeouts::kIoErrorDeadline);
-// A server that returns has swept its drives for garbage within this time.
-constexpr Duration kGarbageSweepTime = timeouts::kIoErrorDeadline / 2;
 // With less than this fraction of the usable space free, a write fails rather than outwait other clients' credit.
 constexpr double kNearlyFullFraction = 0.02;
 constexpr Duration kRefreshInterval = 100ms;
 constexpr double kMaxRebuildFill = 0.99;
-// The fill limit is for the mean. Drives fill unevenly, and one takes new stripes up to at least this much above it.
-constexpr double kPlacementMargin = 0.03;
-// Spare credit is shared as if there were this many more clients, so that some is left for those that come later.
-constexpr uint64_t kAnticipatedClientCount = 4;
+// Credit counts on each drive up to this fill. It exceeds the budget's, so that slightly uneven drives lose no
+// capacity.
+constexpr double kMaxCreditedFill = (placement::kFillAfterRebuild + placement::kMaxWritableFill) / 2;
 
 constexpr uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
@@ -43,8 +29,7 @@ SpaceAllocator::SpaceAllocator(const ManagerState& state, const Topology& topolo
     : state_(state),
       topology_(topology),
       monitor_(monitor),
-      declaration_deadline_(state.get_cluster().is_initialized() ? get_time() + kCreditRenewalInterval
-                                                                 : TimePoint::min()) {}
+      ledger_(/*has_undeclared_credit=*/state.get_cluster().is_initialized()) {}
 
 void SpaceAllocator::observe_drive(DriveId drive, const proto::DriveReport& report) {
   const uint64_t used_bytes = report.has_stored_bytes() ? report.stored_bytes() : report.used_bytes();
@@ -53,22 +38,42 @@ void SpaceAllocator::observe_drive(DriveId drive, const proto::DriveReport& repo
   } else {
     exhausted_drives_.erase(drive);
   }
-  if (drive >= used_bytes_.size()) used_bytes_.resize(drive + 1);
-  report_times_.resize(used_bytes_.size());
-  report_times_[drive] = get_time();
-  const uint64_t previous_bytes = std::exchange(used_bytes_[drive], used_bytes).value_or(0);
-  if (used_bytes != previous_bytes) last_change_time_ = get_time();
+  if (drive >= drives_.size()) drives_.resize(drive + 1);
+  DriveUsage& usage = drives_[drive];
+  usage.previous_report_time = std::exchange(usage.report_time, get_time());
+  if (std::exchange(usage.used_bytes, used_bytes).value_or(0) != used_bytes) last_change_time_ = get_time();
+  // After an absence, any piece may be garbage. A drive's record also changes when it becomes full.
+  const ManagerState::Drive& entry = state_.get_drive(drive);
+  const uint64_t return_epoch =
+      std::max(entry.server->record->epoch(), entry.state.is_full() ? 0 : entry.record->epoch());
+  const bool is_unchecked = report.has_garbage_check_epoch() && report.garbage_check_epoch() < return_epoch;
+  usage.reclaimable_bytes = is_unchecked ? used_bytes : std::min(used_bytes, report.obsolete_bytes());
 }
 
-void SpaceAllocator::observe_server_return() { last_return_time_ = get_time(); }
+void SpaceAllocator::observe_tasks(const proto::Heartbeat::Request& heartbeat) {
+  double written_bytes = 0;
+  for (const proto::TaskProgress& task : heartbeat.started_tasks()) {
+    if (task.group_id() == 0 || task.group_id() > state_.get_group_count() || task.stripe_count() == 0) continue;
+    const double progress = std::min(1.0, (task.completed_stripe_count() + 1.0) / task.stripe_count());
+    written_bytes += progress * monitor_.get_assessment(task.group_id()).slot_bytes *
+                     state_.get_group(task.group_id()).record->task_destinations_size();
+  }
+  task_bytes_[heartbeat.server().id()] = written_bytes;
+}
 
 void SpaceAllocator::observe_moves(uint64_t moved_bytes) {
   last_move_time_ = get_time();
-  std::erase_if(recent_moves_, [&](const RecentStore& move) { return move.expiry <= last_move_time_; });
+  std::erase_if(recent_moves_, [&](const RecentMove& move) { return move.expiry <= last_move_time_; });
   if (moved_bytes == 0) return;
   recent_moves_.push_back({moved_bytes, last_move_time_ + kSlotDeletionDelay});
   // The heartbeats of the destinations may not show them yet.
-  record_recent_store(moved_bytes);
+  ledger_.record_stored_bytes(moved_bytes);
+}
+
+uint64_t SpaceAllocator::sum_recently_moved_bytes() const {
+  uint64_t moved_bytes = 0;
+  for (const RecentMove& move : recent_moves_) moved_bytes += move.expiry > get_time() ? move.bytes : 0;
+  return moved_bytes;
 }
 
 bool SpaceAllocator::has_recent_moves() const {
@@ -77,7 +82,7 @@ bool SpaceAllocator::has_recent_moves() const {
 }
 
 std::optional<uint64_t> SpaceAllocator::get_used_bytes(DriveId drive) const {
-  return drive < used_bytes_.size() ? used_bytes_[drive] : std::nullopt;
+  return drive < drives_.size() ? drives_[drive].used_bytes : std::nullopt;
 }
 
 double SpaceAllocator::get_reference_fill() {
@@ -89,6 +94,12 @@ uint64_t SpaceAllocator::get_rebuild_room(DriveId drive) const {
   if (exhausted_drives_.contains(drive)) return 0;
   return subtract_saturating(kMaxRebuildFill * state_.get_drive(drive).record->capacity_bytes(),
                              get_used_bytes(drive).value_or(0));
+}
+
+uint64_t SpaceAllocator::get_unreserved_bytes(DriveId drive) const {
+  const double reserved_fill = ledger_.get_reserved_bytes() / std::max<double>(1, topology_.capacity_bytes);
+  const double excluded_fill = kMaxRebuildFill - placement::kFillAfterRebuild + reserved_fill;
+  return subtract_saturating(get_rebuild_room(drive), excluded_fill * state_.get_drive(drive).record->capacity_bytes());
 }
 
 double SpaceAllocator::compute_mean_fill() const {
@@ -106,10 +117,7 @@ double SpaceAllocator::compute_mean_fill() const {
 double SpaceAllocator::sum_stored_bytes() const {
   double capacity_bytes = 0;
   for (const DriveId drive : topology_.up_drives) capacity_bytes += topology_.drives[drive - 1].capacity_bytes;
-  double used_bytes = compute_mean_fill() * capacity_bytes;
-  for (const RecentStore& move : recent_moves_) {
-    if (move.expiry > get_time()) used_bytes -= move.bytes;
-  }
+  const double used_bytes = compute_mean_fill() * capacity_bytes - sum_recently_moved_bytes();
   return std::max(0.0, used_bytes) + monitor_.get_totals().lost_bytes + monitor_.get_totals().leaving_bytes;
 }
 
@@ -196,13 +204,76 @@ GroupMonitor::Shape SpaceAllocator::get_write_shape() const {
 }
 
 Status SpaceAllocator::check_budget(const Topology& topology, const ClusterSettings& settings) const {
-  double raw_bytes = sum_stored_bytes();
-  for (const auto& [client, credit] : credits_) raw_bytes += credit.reserved_bytes;
+  const double raw_bytes = sum_stored_bytes() + ledger_.sum_buffered_bytes();
   const double free_bytes = compute_budgeted_free_bytes(topology, settings, raw_bytes);
   if (free_bytes >= std::min(0.0, compute_budgeted_free_bytes(topology_, state_.get_settings(), raw_bytes))) return {};
   return make_error(ErrorCode::kNoSpace,
                     "only {} of files would fit beside the rebuild reserve, which is {} too little",
                     format_size(compute_budget(topology, settings).get_total_bytes()), format_size(-free_bytes));
+}
+
+bool SpaceAllocator::is_excluded_by_maintenance(DriveId drive) const {
+  return state_.get_drive(drive).server->record->mode() == proto::MAINTENANCE && topology_.is_maintenance_enforced();
+}
+
+std::vector<SpaceAllocator::DomainSpace> SpaceAllocator::list_domains(double max_fill) const {
+  const double mean_fill = compute_mean_fill();
+  std::map<uint64_t, DomainSpace> domains;
+  for (const DriveId drive : topology_.up_drives) {
+    if (is_excluded_by_maintenance(drive)) continue;
+    const placement::DriveProperties& properties = topology_.drives[drive - 1];
+    const uint64_t used_bytes = exhausted_drives_.contains(drive)
+                                    ? properties.capacity_bytes
+                                    : get_used_bytes(drive).value_or(mean_fill * properties.capacity_bytes);
+    DomainSpace& domain = domains[properties.domain];
+    domain.capacity_bytes += properties.capacity_bytes;
+    domain.used_bytes += used_bytes;
+    // The reference fill rises as far as it must, so the fill limit does not bound a single drive.
+    domain.free_bytes += subtract_saturating(max_fill * properties.capacity_bytes, used_bytes);
+  }
+  const auto spaces = std::views::values(domains);
+  return {spaces.begin(), spaces.end()};
+}
+
+double SpaceAllocator::compute_writable_bytes(double max_fill, uint32_t loss_count) const {
+  std::vector<uint64_t> free_bytes;
+  std::ranges::transform(list_domains(max_fill), std::back_inserter(free_bytes), &DomainSpace::free_bytes);
+  std::ranges::sort(free_bytes);
+  // No space helps against a loss that leaves too few domains for the narrowest stripe.
+  for (; loss_count > 0 && free_bytes.size() > topology_.parity_count + 1; --loss_count) free_bytes.pop_back();
+  return topology_.budget.get_writable_bytes(free_bytes) / data_fraction_;
+}
+
+uint32_t SpaceAllocator::count_reserved_losses() const {
+  const auto lost_domains = std::views::keys(topology_.lost_capacities);
+  std::set<uint64_t> impaired_domains(lost_domains.begin(), lost_domains.end());
+  for (const placement::DriveProperties& drive : topology_.drives) {
+    if (drive.capacity_bytes == 0) continue;
+    if (!state_.get_drive(drive.id).is_up() || exhausted_drives_.contains(drive.id) ||
+        is_excluded_by_maintenance(drive.id))
+      impaired_domains.insert(drive.domain);
+  }
+  return subtract_saturating(topology_.parity_count, impaired_domains.size());
+}
+
+double SpaceAllocator::compute_reference_fill() const {
+  std::vector<double> fills;
+  std::ranges::transform(list_domains(/*max_fill=*/1), std::back_inserter(fills),
+                         [](const DomainSpace& domain) { return domain.used_bytes / domain.capacity_bytes; });
+  std::ranges::sort(fills);
+  const size_t width = std::min<size_t>(topology_.group_width, fills.size());
+  return std::max(compute_mean_fill(), width == 0 ? 0 : fills[width - 1]);
+}
+
+uint64_t SpaceAllocator::sum_reclaimable_bytes() const {
+  uint64_t garbage_bytes = 0;
+  for (const DriveId drive : topology_.up_drives) garbage_bytes += drives_[drive].reclaimable_bytes;
+  // The stored bytes already exclude the old copies of recent moves.
+  uint64_t reclaimable_bytes = subtract_saturating(garbage_bytes, sum_recently_moved_bytes());
+  for (const auto& [server, written_bytes] : task_bytes_) {
+    if (state_.find_server(server)->record->state() == proto::UP) reclaimable_bytes += written_bytes;
+  }
+  return reclaimable_bytes;
 }
 
 Status SpaceAllocator::refresh() {
@@ -216,147 +287,60 @@ Status SpaceAllocator::refresh() {
   }
   next_refresh_time_ = now + kRefreshInterval;
 
-  const double mean_fill = compute_mean_fill();
-  struct DomainSpace {
-    double capacity_bytes = 0;
-    double used_bytes = 0;
-    uint64_t free_bytes = 0;
-  };
-  std::map<uint64_t, DomainSpace> domains;
-  oldest_report_time_ = now;
-  for (const DriveId drive : topology_.up_drives) {
-    if (get_used_bytes(drive)) oldest_report_time_ = std::min(oldest_report_time_, report_times_[drive]);
-    if (state_.get_drive(drive).server->record->mode() == proto::MAINTENANCE && topology_.is_maintenance_enforced())
-      continue;
-    const placement::DriveProperties& properties = topology_.drives[drive - 1];
-    const uint64_t used_bytes = exhausted_drives_.contains(drive)
-                                    ? properties.capacity_bytes
-                                    : get_used_bytes(drive).value_or(mean_fill * properties.capacity_bytes);
-    DomainSpace& domain = domains[properties.domain];
-    domain.capacity_bytes += properties.capacity_bytes;
-    domain.used_bytes += used_bytes;
-    // The reference fill rises as far as it must, so the fill limit does not bound a single drive.
-    domain.free_bytes += subtract_saturating(placement::kFillAfterRebuild * properties.capacity_bytes, used_bytes);
-  }
-  std::vector<uint64_t> domain_free_bytes;
-  std::vector<double> domain_fills;
-  for (const auto& [id, domain] : domains) {
-    domain_free_bytes.push_back(domain.free_bytes);
-    domain_fills.push_back(domain.used_bytes / domain.capacity_bytes);
-  }
-  const size_t width = std::min<size_t>(topology_.group_width, domains.size());
-  std::ranges::sort(domain_fills);
-  reference_fill_ = std::max(mean_fill, width == 0 ? 0 : domain_fills[width - 1]);
+  reference_fill_ = compute_reference_fill();
   data_fraction_ = get_data_fraction(get_write_shape());
-  const double free_file_bytes =
-      std::min(compute_budgeted_free_bytes(topology_, state_.get_settings(), sum_stored_bytes(), data_fraction_),
-               topology_.budget.get_writable_bytes(domain_free_bytes));
-  free_bytes_ = std::max(0.0, free_file_bytes / data_fraction_);
-  if (free_bytes_ > free_bytes_at_refusal_) free_bytes_at_refusal_ = 0;
   needs_wider_stripes_ = !can_store_on_up_drives(topology_.group_width - topology_.parity_count, /*loss_count=*/0,
                                                  placement::kFillAfterRebuild);
+  FreeSpace space{.budget_bytes = compute_budgeted_free_bytes(topology_, state_.get_settings(), sum_stored_bytes(),
+                                                              data_fraction_) /
+                                  data_fraction_,
+                  .survivor_bytes = compute_writable_bytes(kMaxCreditedFill, count_reserved_losses()),
+                  .drive_bytes = compute_writable_bytes(placement::kMaxWritableFill, /*loss_count=*/0),
+                  .nearly_full_bytes = kNearlyFullFraction * topology_.budget.get_total_bytes() / data_fraction_,
+                  .capacity_bytes = topology_.capacity_bytes,
+                  .report_delay = get_max_report_delay(state_.get_settings()),
+                  .sample_time = now,
+                  .change_time = last_change_time_};
+  drives_.resize(state_.get_drive_count() + 1);
+  for (const DriveId drive : topology_.up_drives)
+    space.sample_time = std::min(space.sample_time, drives_[drive].previous_report_time);
+  ledger_.set_free_space(space);
+  reclaimable_bytes_ = sum_reclaimable_bytes();
   // A task can end before a heartbeat shows its pieces on the destination.
   const uint64_t unmoved_bytes = monitor_.get_totals().lost_bytes + monitor_.get_totals().leaving_bytes;
-  record_recent_store(subtract_saturating(std::exchange(unmoved_bytes_, unmoved_bytes), unmoved_bytes));
-  expire_credit();
+  ledger_.record_stored_bytes(subtract_saturating(std::exchange(unmoved_bytes_, unmoved_bytes), unmoved_bytes));
+
+  // The survivors bound the credit that is outstanding at one time, so they lower `df` only once they refuse writes.
+  const bool is_nearly_full = space.survivor_bytes < space.nearly_full_bytes;
+  free_bytes_ = std::max(0.0, std::min(space.budget_bytes, is_nearly_full ? space.survivor_bytes : space.drive_bytes));
+  if (free_bytes_ > free_bytes_at_refusal_) free_bytes_at_refusal_ = 0;
+  const bool is_outage = topology_.domain_count > topology_.up_domain_count + topology_.parity_count;
+  const bool is_uneven = !is_outage && space.survivor_bytes < space.budget_bytes / 2;
+  stranded_bytes_ = is_uneven ? space.budget_bytes - space.survivor_bytes : 0;
   return {};
-}
-
-void SpaceAllocator::record_recent_store(uint64_t bytes) {
-  if (bytes == 0) return;
-  recent_stores_.push_back({bytes, get_time() + get_max_report_delay(state_.get_settings())});
-  recently_stored_bytes_ += bytes;
-}
-
-void SpaceAllocator::expire_credit() {
-  const TimePoint now = get_time();
-  for (auto& [client, credit] : credits_) {
-    if (now < credit.renewal_time + kSpareCreditTerm) continue;
-    get_credit_total(credit) -= credit.held_bytes;
-    credit.is_silent = true;
-    credit.held_bytes = now < credit.renewal_time + kReservedCreditTerm ? credit.reserved_bytes : 0;
-    silent_credit_bytes_ += credit.held_bytes;
-  }
-  std::erase_if(credits_, [](const auto& entry) { return entry.second.is_silent && entry.second.held_bytes == 0; });
-  for (; !recent_stores_.empty() && recent_stores_.front().expiry <= now; recent_stores_.pop_front()) {
-    recently_stored_bytes_ -= recent_stores_.front().bytes;
-  }
 }
 
 Result<proto::AcquireSpaceCredit::Response> SpaceAllocator::acquire_credit(
     const proto::AcquireSpaceCredit::Request& request) {
   DCFS_RETURN_IF_ERROR(refresh());
-  record_recent_store(std::min(request.stored_bytes(), topology_.capacity_bytes));
-  Credit& credit = credits_[request.client_id()];
-  get_credit_total(credit) -= credit.held_bytes;
-  // Most silent clients have crashed. The buffered writes of those that return can use the placement margin.
-  const uint64_t other_bytes = credit_bytes_ + recently_stored_bytes_ +
-                               subtract_saturating(silent_credit_bytes_, kPlacementMargin * topology_.capacity_bytes);
-  const uint64_t held_bytes = std::min(request.held_bytes(), topology_.capacity_bytes);
-  uint64_t available_bytes = subtract_saturating(free_bytes_, held_bytes + other_bytes);
-  // The credit that the previous leader granted may take all free space, so only the margin is certain.
-  const bool is_early = get_time() < declaration_deadline_;
-  if (is_early) {
-    available_bytes = std::min(available_bytes,
-                               subtract_saturating(kPlacementMargin * topology_.capacity_bytes, early_granted_bytes_));
-  }
-
-  proto::AcquireSpaceCredit::Response response;
-  // Waiting clients that each got too little could use none of it.
-  if (available_bytes >= request.needed_bytes()) {
-    response.set_granted_bytes(std::min(request.requested_bytes(), available_bytes));
-  }
-  response.set_max_spare_bytes(subtract_saturating(free_bytes_, other_bytes) /
-                               (credits_.size() + kAnticipatedClientCount));
-  if (is_early) early_granted_bytes_ += response.granted_bytes();
-  const uint64_t total_bytes = held_bytes + response.granted_bytes();
-  credit = {total_bytes, std::min(request.reserved_bytes(), total_bytes), get_time()};
-  credit_bytes_ += total_bytes;
-  return response;
-}
-
-uint64_t SpaceAllocator::get_nearly_full_bytes() const {
-  return kNearlyFullFraction * topology_.budget.get_total_bytes() / data_fraction_;
-}
-
-bool SpaceAllocator::lacks_space(const proto::AcquireSpaceCredit::Request& request) const {
-  return free_bytes_ < std::max(request.needed_bytes(), get_nearly_full_bytes());
+  return ledger_.acquire_credit(request);
 }
 
 Status SpaceAllocator::check_blocked_request(const proto::AcquireSpaceCredit::Request& request,
-                                             Reclamation reclamation) {
-  const TimePoint now = get_time();
-  const Duration blocked_duration = std::min<uint64_t>(request.blocked_ms(), kBlockedWriteTimeout / 1ms) * 1ms;
-  if (!lacks_space(request)) {
-    if (now < std::max(now - blocked_duration, last_change_time_) + kBlockedWriteTimeout) return {};
-    return make_error(ErrorCode::kIoError,
-                      "buffered writes have reserved the {} of free raw space, and none was stored in {}",
-                      format_size(free_bytes_), format_duration(kBlockedWriteTimeout));
-  }
-  if (reclamation != Reclamation::kNone) last_deletion_time_ = now;
-  if (reclamation == Reclamation::kCompaction) last_compaction_time_ = now;
-  // The heartbeats may not show yet what a reclamation that has just ended has freed.
-  const Duration report_delay = get_max_report_delay(state_.get_settings());
-  if (last_compaction_time_ > now - 2 * report_delay && blocked_duration < kBlockedWriteTimeout) return {};
-  if (last_return_time_ > now - kGarbageSweepTime && blocked_duration < kBlockedWriteTimeout) return {};
-  // A slot counts twice while it moves.
-  if (last_move_time_ > now - 2 * report_delay && blocked_duration < kBlockedWriteTimeout) return {};
-  // A server whose heartbeat is late may have deletions to catch up on. It soon reports, or is down.
-  if (oldest_report_time_ < now - report_delay) last_late_report_time_ = now;
-  if (last_late_report_time_ > now - report_delay && blocked_duration < kBlockedWriteTimeout) return {};
-  // A moved slot also counts twice from its entry's expiry in `recent_moves_` until its source deletes it.
-  const bool may_get_space =
-      last_deletion_time_ > now - report_delay || has_recent_moves() || free_bytes_ >= request.needed_bytes();
-  const Duration timeout = may_get_space ? std::max(kFreedSpaceTimeout, report_delay) : report_delay;
-  if (blocked_duration < std::min(timeout, kBlockedWriteTimeout)) return {};
-  free_bytes_at_refusal_ = std::min(free_bytes_, get_nearly_full_bytes());
-  return {ErrorCode::kNoSpace, "the cluster is full"};
+                                             ReclaimableSpace reclaimable, bool may_rebalance) {
+  reclaimable.pending_bytes += reclaimable_bytes_ + (may_rebalance || has_recent_moves() ? stranded_bytes_ : 0);
+  reclaimable.is_moving_slots = !recent_moves_.empty() && recent_moves_.back().expiry > get_time();
+  Status status = ledger_.check_blocked_request(request, reclaimable);
+  if (status.get_code() == ErrorCode::kNoSpace)
+    free_bytes_at_refusal_ = std::min<uint64_t>(free_bytes_, ledger_.get_free_space().nearly_full_bytes);
+  return status;
 }
 
 bool SpaceAllocator::is_full() const {
   const uint64_t stripe_bytes = topology_.group_width * state_.get_settings().piece_size;
+  const uint64_t nearly_full_bytes = ledger_.get_free_space().nearly_full_bytes;
   return topology_.up_domain_count > topology_.parity_count &&
-         free_bytes_ <= std::max(free_bytes_at_refusal_, std::min(stripe_bytes, get_nearly_full_bytes()));
+         free_bytes_ <= std::max(free_bytes_at_refusal_, std::min(stripe_bytes, nearly_full_bytes));
 }
 
 Result<proto::GetCapacity::Response> SpaceAllocator::get_capacity() {

@@ -7,16 +7,12 @@
 #include <vector>
 
 #include "manager/group_monitor.h"
+#include "manager/space_ledger.h"
 #include "manager/topology.h"
 
 namespace dcfs::manager {
 
-// What the shards are doing that may free space.
-enum class Reclamation { kNone, kDeletion, kCompaction };
-
-// Tracks the space on drives, and the credit that clients hold for data that they have not stored yet. Credit is not
-// replicated: clients declare it with each call, and drives accept a margin beyond what is granted. Credit can delay a
-// write, but only stored bytes make the cluster full.
+// Derives the free and the reclaimable space from the servers' reports, and keeps the SpaceLedger current with them.
 class SpaceAllocator {
  public:
   SpaceAllocator(const ManagerState& state, const Topology& topology, const GroupMonitor& monitor);
@@ -24,8 +20,8 @@ class SpaceAllocator {
   // Call it when the topology changes, which can lower the budget.
   void observe_topology() { next_refresh_time_ = TimePoint::min(); }
   void observe_drive(DriveId drive, const proto::DriveReport& report);
-  // Notes that a server has returned or restarted. It soon deletes the pieces whose deletion it missed.
-  void observe_server_return();
+  // Notes the progress of a server's group tasks. Until a task ends, the pieces that it has written count twice.
+  void observe_tasks(const proto::Heartbeat::Request& heartbeat);
   // Notes that slots are moving between drives in service, and that `moved_bytes` have just arrived. Their sources keep
   // them for some time.
   void observe_moves(uint64_t moved_bytes);
@@ -39,6 +35,11 @@ class SpaceAllocator {
   double get_reference_fill();
   // Returns the raw bytes that a rebuild may still write to `drive`, which includes its reserve.
   uint64_t get_rebuild_room(DriveId drive) const;
+  // Returns the part of that which is below the fill that the budget assumes, and beside the drive's share of the
+  // credit.
+  uint64_t get_unreserved_bytes(DriveId drive) const;
+  // True if the drives are filled so unevenly that most of the budget's free bytes cannot be granted.
+  bool is_fill_uneven() const { return stranded_bytes_ > 0; }
   // Returns how many more failure domains, up to the parity count, can be lost and have all their pieces rebuilt.
   uint32_t count_rebuildable_losses() const;
   // True if the stored bytes would not fit on the drives that are up in stripes as narrow as new groups.
@@ -52,29 +53,44 @@ class SpaceAllocator {
   Result<proto::AcquireSpaceCredit::Response> acquire_credit(const proto::AcquireSpaceCredit::Request& request);
   Result<proto::GetCapacity::Response> get_capacity();
 
-  // True if so little space is free that `request`, which got no grant, may have to fail.
-  bool lacks_space(const proto::AcquireSpaceCredit::Request& request) const;
-  // Decides on a request that got no grant: OK if its write should go on waiting, and otherwise kNoSpace or kIoError.
-  Status check_blocked_request(const proto::AcquireSpaceCredit::Request& request, Reclamation reclamation);
+  // As in SpaceLedger. `reclaimable` is that of the shards. With `may_rebalance`, moves may yet even out the drives.
+  bool lacks_space(const proto::AcquireSpaceCredit::Request& request) const { return ledger_.lacks_space(request); }
+  Status check_blocked_request(const proto::AcquireSpaceCredit::Request& request, ReclaimableSpace reclaimable,
+                               bool may_rebalance);
   // True if a write of one stripe would fail, or one has failed and no space has been freed since.
   bool is_full() const;
 
  private:
-  struct Credit {
-    uint64_t held_bytes = 0;
-    uint64_t reserved_bytes = 0;  // The part that buffered writes need.
-    TimePoint renewal_time;
-    bool is_silent = false;  // Its spare part has lapsed, and `silent_credit_bytes_` has the rest.
+  struct DriveUsage {
+    std::optional<uint64_t> used_bytes;
+    uint64_t reclaimable_bytes = 0;
+    TimePoint report_time = TimePoint::min();
+    // A server sends one heartbeat at a time, so it measured this report after the previous one arrived.
+    TimePoint previous_report_time = TimePoint::min();
   };
-  struct RecentStore {
+  struct DomainSpace {
+    double capacity_bytes = 0;
+    double used_bytes = 0;
+    uint64_t free_bytes = 0;
+  };
+  struct RecentMove {
     uint64_t bytes = 0;
     TimePoint expiry;
   };
 
-  // Updates `free_bytes_` and drops what has expired, at a bounded rate.
+  // Updates the ledger's free space, at a bounded rate.
   Status refresh();
-  void expire_credit();
-  void record_recent_store(uint64_t bytes);
+  // Returns the domains that can take writes. Each drive's bytes count as free up to `max_fill`.
+  std::vector<DomainSpace> list_domains(double max_fill) const;
+  // Returns the raw bytes that can be written up to `max_fill`, without the `loss_count` domains with the most space.
+  double compute_writable_bytes(double max_fill, uint32_t loss_count) const;
+  // Returns the parity count, less the domains that already have a drive that cannot take writes.
+  uint32_t count_reserved_losses() const;
+  double compute_reference_fill() const;
+  bool is_excluded_by_maintenance(DriveId drive) const;
+  uint64_t sum_recently_moved_bytes() const;
+  // Returns an upper bound on the stored bytes that are garbage on their drive, or that count twice.
+  uint64_t sum_reclaimable_bytes() const;
   // Returns the mean used fraction of the drives that are up and have reported.
   double compute_mean_fill() const;
   // Includes the bytes that a rebuild or a drain has yet to move to the drives in service, and not the old copies of
@@ -92,37 +108,26 @@ class SpaceAllocator {
   // Returns the shape with the least overhead that clients may write. After a change, groups of the old one stay open
   // for some time.
   GroupMonitor::Shape get_write_shape() const;
-  uint64_t& get_credit_total(const Credit& credit) { return credit.is_silent ? silent_credit_bytes_ : credit_bytes_; }
-  uint64_t get_nearly_full_bytes() const;
 
   const ManagerState& state_;
   const Topology& topology_;
   const GroupMonitor& monitor_;
-  const TimePoint declaration_deadline_;  // By then the clients have declared what an earlier leader granted.
-  std::vector<std::optional<uint64_t>> used_bytes_;  // By drive id.
-  std::vector<TimePoint> report_times_;              // Likewise.
-  std::set<DriveId> exhausted_drives_;     // The storage below them is full, so their free bytes are unusable.
-  std::map<uint64_t, Credit> credits_;     // By client id.
-  std::deque<RecentStore> recent_stores_;  // Until heartbeats are sure to include them.
-  std::deque<RecentStore> recent_moves_;   // Until their sources may delete them.
-  uint64_t credit_bytes_ = 0;
-  uint64_t silent_credit_bytes_ = 0;
-  uint64_t recently_stored_bytes_ = 0;
-  uint64_t unmoved_bytes_ = 0;        // Lost or leaving, at the last refresh.
-  uint64_t early_granted_bytes_ = 0;  // Before `declaration_deadline_`.
+  SpaceLedger ledger_;
+  std::vector<DriveUsage> drives_;           // By drive id.
+  std::set<DriveId> exhausted_drives_;       // The storage below them is full, so their free bytes are unusable.
+  std::map<ServerId, uint64_t> task_bytes_;  // By worker, what its running tasks have written.
+  std::deque<RecentMove> recent_moves_;      // Until their sources may delete them.
+  uint64_t unmoved_bytes_ = 0;               // Lost or leaving, at the last refresh.
   double reference_fill_ = 0;
   bool needs_wider_stripes_ = false;
-  double data_fraction_ = 1;                         // Of the shape that clients write.
-  uint64_t free_bytes_ = 0;                          // Raw, in stripes of `data_fraction_`.
-  uint64_t free_bytes_at_refusal_ = 0;               // 0 once more are free.
-  TimePoint oldest_report_time_ = TimePoint::min();  // Of those that `free_bytes_` rests on.
+  double data_fraction_ = 1;            // Of the shape that clients write.
+  uint64_t free_bytes_ = 0;             // For `df`. Raw, in stripes of `data_fraction_`.
+  uint64_t free_bytes_at_refusal_ = 0;  // 0 once more are free.
+  uint64_t reclaimable_bytes_ = 0;
+  uint64_t stranded_bytes_ = 0;  // Free in the budget, but creditable only after rebalancing.
   TimePoint next_refresh_time_ = TimePoint::min();
-  TimePoint last_change_time_ = TimePoint::min();      // Of any drive's used bytes.
-  TimePoint last_compaction_time_ = TimePoint::min();  // When one was last seen to be pending, like a deletion below.
-  TimePoint last_deletion_time_ = TimePoint::min();
-  TimePoint last_late_report_time_ = TimePoint::min();  // When one was last seen to be overdue.
+  TimePoint last_change_time_ = TimePoint::min();  // Of any drive's used bytes.
   TimePoint last_move_time_ = TimePoint::min();
-  TimePoint last_return_time_ = TimePoint::min();
 };
 
 }  // namespace dcfs::manager

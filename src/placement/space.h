@@ -10,6 +10,8 @@ namespace dcfs::placement {
 inline constexpr double kFillAfterRebuild = 0.93;
 // A drive that is fuller takes no new stripes.
 inline constexpr double kMaxWritableFill = 0.97;
+// The upper bound on a size that was not measured. The sum of one for each shard does not overflow.
+inline constexpr uint64_t kUnknownSize = uint64_t{1} << 52;
 
 // The stripes that are stored in the groups of one width and parity count.
 struct ShapeUsage {

@@ -53,10 +53,13 @@ Task<> GarbageCollector::collect_garbage() {
       candidates = take_due_candidates();
     }
     const bool has_backlog = candidates.size() >= kBatchSize;
+    const uint64_t epoch = drives_.is_map_current() ? cluster_.get_map().get_epoch() : 0;
     const auto timed =
         std::ranges::partition(candidates, [](const Candidate& candidate) { return !candidate.live_time; });
     co_await check_candidates({candidates.begin(), timed.begin()});
     co_await check_candidates({timed.begin(), timed.end()});
+    const bool awaits_second_sweep = has_undecided_pieces_ && sweep_time_ != TimePoint::max();
+    if (!has_backlog && !awaits_second_sweep) checked_epoch_ = epoch;
     co_await sleep_for(has_backlog ? std::chrono::round<Duration>(kBatchInterval / share_) : kIdleInterval);
   }
 }
@@ -74,7 +77,10 @@ void GarbageCollector::schedule_all_slots_after_absence() {
     are_drives_up &= map.is_drive_up(id);
   }
   const bool has_returned = std::exchange(record_epoch_, epoch) != epoch;
-  if (has_returned) sweep_time_ = get_time() + kSweepDelay;
+  if (has_returned) {
+    sweep_time_ = get_time() + kSweepDelay;
+    has_undecided_pieces_ = false;
+  }
   // After a pause or in a partition, the map still shows the server as up.
   const std::optional<TimePoint> confirmation_time = drives_.find_map_confirmation_time();
   if (sweep_time_ == TimePoint::max() && are_drives_up && confirmation_time) last_present_time_ = confirmation_time;
@@ -141,6 +147,7 @@ Task<> GarbageCollector::check_candidates(std::vector<Candidate> candidates) {
     if (stripe_states[index] == proto::ResolveStripes::GARBAGE && is_confirmed) {
       garbage[candidate.drive].push_back(candidate.key);
     } else if (stripe_states[index] != proto::ResolveStripes::REFERENCED) {
+      has_undecided_pieces_ = true;
       schedule_piece(candidate.drive, candidate.key);
     }
   }

@@ -22,6 +22,8 @@ class GarbageCollector {
   // Schedules a check of all pieces of a slot, for when no task writes to it any more. Call it before a rebuild writes
   // the first piece: for a slot that was empty, only later deletions matter.
   void schedule_slot(const DriveSlot& location);
+  // Returns a map epoch such that the pieces were checked after every absence that it shows.
+  uint64_t get_checked_epoch() const { return checked_epoch_; }
 
  private:
   // A time at which the pieces were no garbage, if one is known. It spares the shard a lookup in its store for each.
@@ -47,6 +49,8 @@ class GarbageCollector {
   std::set<std::pair<TimePoint, DriveSlot>> slot_queue_;
   std::map<DriveSlot, LiveTime> queued_slots_;
   uint64_t record_epoch_ = 0;
+  uint64_t checked_epoch_ = 0;
+  bool has_undecided_pieces_ = false;  // Since the last absence.
   TimePoint sweep_time_ = TimePoint::max();
   LiveTime last_present_time_;  // Until then, every missed deletion was covered by a sweep.
   TaskScope scope_;

@@ -60,6 +60,10 @@ Task<DriveSamples> sample_drives(DriveThread& thread) {
   for (const auto& [index, state] : thread.drives.get_states()) {
     samples[index] = {build_drive_report(index, thread.options.get_drive_path(index), state),
                       state.drive && state.failure.is_ok() ? state.drive->share_usage() : nullptr};
+    const SlotCleaner::Scan scan = thread.slot_cleaner.get_last_scan(thread.drives.find_drive_id(index).value_or(0));
+    samples[index].report.set_obsolete_bytes(scan.obsolete_bytes);
+    samples[index].report.set_garbage_check_epoch(
+        std::min(scan.map_epoch, thread.garbage_collector.get_checked_epoch()));
   }
   co_return samples;
 }

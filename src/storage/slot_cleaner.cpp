@@ -47,8 +47,12 @@ void SlotCleaner::find_obsolete_slots(DriveId id) {
   std::map<SlotKey, TimePoint> previous_due_times = std::exchange(due_times_[id], {});
   const auto drive = drives_.find_writable_drive(id);
   if (!drive.is_ok()) return;
+  Scan& scan = scans_[id] = {.map_epoch = drives_.is_map_current() ? cluster_.get_map().get_epoch() : 0};
   for (const SlotKey slot : (*drive)->get_usage().list_slots()) {
     if (!is_obsolete({id, slot})) continue;
+    const proto::SlotUsage usage = (*drive)->get_usage().get_usage(slot);
+    for (const proto::StripeClassUsage& stripe_class : usage.classes())
+      scan.obsolete_bytes += stripe_class.piece_bytes();
     due_times_[id][slot] = previous_due_times.try_emplace(slot, get_time() + kSlotDeletionDelay).first->second;
   }
 }

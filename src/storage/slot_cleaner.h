@@ -12,6 +12,13 @@ class SlotCleaner {
  public:
   SlotCleaner(ClusterClient& cluster, DriveSet& drives);
 
+  // What the last scan of a drive found.
+  struct Scan {
+    uint64_t map_epoch = 0;
+    uint64_t obsolete_bytes = 0;
+  };
+  Scan get_last_scan(DriveId id) const { return scans_.contains(id) ? scans_.at(id) : Scan(); }
+
  private:
   Task<> clean_slots();
   bool is_obsolete(const DriveSlot& location) const;
@@ -24,6 +31,7 @@ class SlotCleaner {
   ClusterClient& cluster_;
   DriveSet& drives_;
   std::map<DriveId, std::map<SlotKey, TimePoint>> due_times_;
+  std::map<DriveId, Scan> scans_;
   TaskScope scope_;
 };
 

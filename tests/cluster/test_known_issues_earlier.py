@@ -206,20 +206,6 @@ def test_a_listing_of_files_that_are_being_written_takes_at_most_5_seconds(prepa
         assert duration < 5
 
 
-@mark_known_issue("on a full cluster, ENOSPC takes up to 15 s after a server has returned", is_race=True)
-def test_a_full_cluster_refuses_a_write_within_4_seconds_after_a_server_returns(prepare_cluster):
-    cluster = prepare_cluster()
-    cluster.create(servers=6, drive_size="64MiB")
-    mount = cluster.mount()
-    fill([mount], "large", 10 * MIB)
-    cluster.kill_servers(5)
-    cluster.wait_for_state(5, "down")
-    cluster.run_cluster_command("start", "--server", 5)
-    cluster.wait_for_state(5, "up")
-    with open_descriptor(mount / "file", os.O_CREAT | os.O_WRONLY) as descriptor, expect_known_failure():
-        assert max(measure_duration(os.write, descriptor, bytes(MIB)) for _ in range(2)) < 5
-
-
 @mark_known_issue("when most servers hang at once, the status shows them as up for 10 s instead of 2 s", is_race=True)
 def test_a_majority_of_silent_servers_is_down_after_2_seconds(prepare_cluster):
     cluster = prepare_cluster()

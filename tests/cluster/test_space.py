@@ -1,5 +1,6 @@
 """A full cluster refuses writes cleanly, and the space of dead data comes back."""
 
+import contextlib
 import errno
 import itertools
 import mmap
@@ -254,3 +255,20 @@ def test_an_asynchronous_write_that_fills_the_cluster_tears_no_block(prepare_clu
     data = (mount / "file").read_bytes()
     counts = {data.count(b"n", start, start + BLOCK_SIZE) for start in range(BLOCK_SIZE, length, BLOCK_SIZE)}
     assert counts <= {0, BLOCK_SIZE}
+
+
+def test_a_full_cluster_refuses_a_write_within_5_seconds_after_a_server_returns(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=6, drive_size="64MiB")
+    mount = cluster.mount()
+    fill([mount], "large", 10 * MIB)
+    cluster.kill_servers(5)
+    cluster.wait_for_state(5, "down")
+    cluster.run_cluster_command("start", "--server", 5)
+    cluster.wait_for_state(5, "up")
+    with open_descriptor(mount / "file", os.O_CREAT | os.O_WRONLY) as descriptor:
+        for _ in range(2):
+            start_time = time.monotonic()
+            with contextlib.suppress(OSError):
+                os.write(descriptor, bytes(MIB))
+            assert time.monotonic() - start_time < 5

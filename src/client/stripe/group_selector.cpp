@@ -63,7 +63,8 @@ std::optional<GroupSelector::Candidate> GroupSelector::find_candidate(const Requ
     ++examined_count;
     const Candidate candidate = rate_group(group, request, widest_data_count);
     if (!best || get_order(candidate) < get_order(*best)) best = candidate;
-    if (candidate.rank == Rank::kWidest && (candidate.has_room || ++full_count == kMaxFullGroupCount)) break;
+    const bool is_ideal = candidate.rank == Rank::kWidest && candidate.delay == 0s;
+    if (is_ideal && (candidate.has_room || ++full_count == kMaxFullGroupCount)) break;
   }
   return best;
 }
@@ -74,8 +75,15 @@ GroupSelector::Candidate GroupSelector::rate_group(const proto::GroupRecord& gro
   std::vector<Duration> delays;
   delays.reserve(width);
   for (const DriveId drive : group.drive_ids()) delays.push_back(estimate_delay(drive, request));
+  // A narrower stripe takes more space for good, which the ledger has not reserved. No call waits for a background
+  // copy, so it omits only the members that are silent or refuse writes.
+  Duration accepted_delay{};
+  for (const Duration delay : delays) {
+    if (request.traffic_class > TrafficClass::kClientWrite && delay < timeouts::kIoErrorDeadline)
+      accepted_delay = std::max(accepted_delay, delay);
+  }
   Candidate candidate{group.id(), get_data_count(group) < widest_data_count ? Rank::kNarrow : Rank::kWidest, true,
-                      find_longest_range(delays, 0s)};
+                      find_longest_range(delays, accepted_delay), accepted_delay};
   if (candidate.slots.count < width) candidate.rank = Rank::kPartial;
   // Admits the avoided members, the least slow first, until a stripe fits.
   while (candidate.slots.count <= group.parity_count()) {

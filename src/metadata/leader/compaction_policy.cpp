@@ -1,5 +1,6 @@
 #include "metadata/leader/compaction_policy.h"
 
+#include <map>
 #include <set>
 
 #include "metadata/state/extents.h"
@@ -28,19 +29,22 @@ void visit_later_extents(const KeyValueReader& state, InodeId inode_id, uint64_t
                 [&](proto::Extent extent) { return extent.file_offset() < offset || visitor(std::move(extent)); });
 }
 
-// Each live byte of a stripe bears an equal part of its raw bytes, so the shares of all extents sum to the space used.
-double get_raw_share(const KeyValueReader& state, const proto::Extent& extent) {
-  const auto record = read_record<proto::StripeRecord>(state, make_key(Table::kStripes, extent.stripe().id()));
-  if (!record) return 0;  // The store has failed.
-  const proto::StripeLayout& layout = extent.stripe().layout();
-  const double raw_bytes = static_cast<double>(layout.data_count() + layout.parity_count()) * layout.piece_size();
-  return raw_bytes * extent.length() / record->live_bytes();
+// Returns 0 if the store has failed.
+uint64_t read_live_bytes(const KeyValueReader& state, StripeId id) {
+  return read_record<proto::StripeRecord>(state, make_key(Table::kStripes, id))
+      .value_or(proto::StripeRecord())
+      .live_bytes();
+}
+
+double get_raw_share(const proto::Extent& extent, uint64_t live_bytes) {
+  return live_bytes == 0 ? 0
+                         : static_cast<double>(get_stripe_raw_bytes(extent.stripe())) * extent.length() / live_bytes;
 }
 
 }  // namespace
 
 bool TargetLayout::is_obsolete(uint32_t group_width, uint32_t parity_count) const {
-  if (group_width > max_width || parity_count < full_layout.parity_count) return true;
+  if (is_invalid(group_width, parity_count)) return true;
   // Surplus parity stays while an outage would make the copy larger than its source.
   if (parity_count > full_layout.parity_count) return group_width - parity_count <= full_layout.data_count;
   return group_width < full_layout.group_width;
@@ -89,19 +93,50 @@ std::vector<proto::Extent> list_segment_extents(const KeyValueReader& state, Ino
   return extents;
 }
 
+uint64_t get_stripe_raw_bytes(const proto::Stripe& stripe) {
+  return uint64_t{stripe.layout().data_count() + stripe.layout().parity_count()} * stripe.layout().piece_size();
+}
+
+uint64_t get_copy_raw_bytes(const std::vector<proto::Extent>& extents, const TargetLayout& target) {
+  uint64_t live_bytes = 0;
+  for (const proto::Extent& extent : extents) live_bytes += extent.length();
+  return get_raw_size(target.full_layout, live_bytes);
+}
+
+double sum_raw_shares(const KeyValueReader& state, const std::vector<proto::Extent>& extents) {
+  double raw_bytes = 0;
+  for (const proto::Extent& extent : extents)
+    raw_bytes += get_raw_share(extent, read_live_bytes(state, extent.stripe().id()));
+  return raw_bytes;
+}
+
+double sum_freed_bytes(const KeyValueReader& state, const std::vector<proto::Extent>& extents) {
+  std::map<StripeId, uint64_t> copied_bytes;
+  for (const proto::Extent& extent : extents) copied_bytes[extent.stripe().id()] += extent.length();
+  double freed_bytes = 0;
+  for (const proto::Extent& extent : extents) {
+    const proto::Stripe& stripe = extent.stripe();
+    const uint64_t live_bytes = read_live_bytes(state, stripe.id());
+    const uint64_t remaining_bytes = live_bytes - std::min(live_bytes, copied_bytes[stripe.id()]);
+    // A stripe stays unless its other extents become so wasteful that they are rewritten too.
+    if (kMaxCostRatio * remaining_bytes <
+        static_cast<double>(stripe.layout().data_count()) * stripe.layout().piece_size())
+      freed_bytes += get_raw_share(extent, live_bytes);
+  }
+  return freed_bytes;
+}
+
 bool should_rewrite(const KeyValueReader& state, const std::vector<proto::Extent>& extents,
                     const TargetLayout& target) {
   double cost = 0;
-  uint64_t live_bytes = 0;
   std::optional<uint64_t> previous_end;
   for (const proto::Extent& extent : extents) {
     const proto::StripeLayout& layout = extent.stripe().layout();
     if (target.is_obsolete(layout.group_width(), layout.parity_count())) return true;
-    cost += get_raw_share(state, extent) + (previous_end == extent.file_offset() ? kExtentCostBytes : 0);
-    live_bytes += extent.length();
+    if (previous_end == extent.file_offset()) cost += kExtentCostBytes;
     previous_end = Range::from_proto(extent).end;
   }
-  return cost > kMaxCostRatio * get_raw_size(target.full_layout, live_bytes);
+  return cost + sum_raw_shares(state, extents) > kMaxCostRatio * get_copy_raw_bytes(extents, target);
 }
 
 Duration get_retry_delay(uint32_t failure_count) {

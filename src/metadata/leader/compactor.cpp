@@ -15,7 +15,7 @@ constexpr Duration kBlockedGroupCheckInterval = 2s;
 // Redundancy is at stake, so the delay after failed rewrites in blocked groups stops doubling early.
 constexpr uint32_t kMaxBlockedGroupFailureCount = 3;
 constexpr size_t kRecordsPerScan = 256;
-// For the queue, obsolete shapes and blocked groups, each. It bounds the stripes in flight that no space credit covers.
+// For the queue, obsolete shapes and blocked groups, each.
 constexpr uint64_t kMaxRunningPassCount = 4;
 constexpr uint64_t kFileBytesPerPinnedByte = 8;
 
@@ -139,8 +139,7 @@ Task<Status> restripe_obsolete_shapes(RewriteContext& context, TargetLayout targ
   Status first_failure;
   for (const proto::StripeShapeRecord& shape : shard.stripe_shapes()) {
     if (!target.is_obsolete(shape.group_width(), shape.parity_count())) continue;
-    const bool is_widening =
-        shape.group_width() <= target.max_width && shape.parity_count() >= target.full_layout.parity_count;
+    const bool is_widening = !target.is_invalid(shape.group_width(), shape.parity_count());
     if (is_widening && should_postpone_widening(leadership)) continue;
     DCFS_LOG_INFO("shard {} restripes {} stripes from width {} to width {}", leadership.shard_id, shape.stripe_count(),
                   shape.group_width(), target.full_layout.group_width);

@@ -250,8 +250,7 @@ Task<Status> compact_range(RewriteContext& context, InodeId inode_id, Range rang
     if (!batch.sources.empty()) {
       const RewriteGoal goal = get_rewrite_goal(context, batch.sources);
       Status status = co_await context.budget.run_copy(
-          batch.sources, get_raw_size(target->full_layout, batch.live_bytes), goal.purpose,
-          rewrite_extents(leadership, inode_id, batch.sources, *target, goal));
+          batch.sources, *target, goal.purpose, rewrite_extents(leadership, inode_id, batch.sources, *target, goal));
       if (first_failure.is_ok()) first_failure = std::move(status);
     }
     co_await yield_now();

@@ -3,6 +3,7 @@
 #include "metadata/leader/compactor.h"
 #include "metadata/leader/handlers.h"
 #include "metadata/leader/mutation.h"
+#include "metadata/leader/reclaimable_space.h"
 #include "metadata/state/extents.h"
 #include "metadata/state/stripes.h"
 
@@ -185,7 +186,11 @@ Response<proto::GetShardStatistics> handle_request(Leadership& leadership,
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
   const proto::ShardRecord shard = read_shard_record(leadership.get_state());
   proto::GetShardStatistics::Response response;
-  if (request.expedites_compaction()) response.set_has_pending_compaction(expedite_compaction(leadership));
+  if (request.expedites_compaction()) {
+    response.set_has_pending_compaction(expedite_compaction(leadership));
+    response.set_reclaimable_raw_bytes(measure_reclaimable_bytes(leadership));
+    response.set_orphan_raw_bytes(measure_orphan_bytes(leadership));
+  }
   response.set_released_log_index(shard.released_log_index());
   response.set_awaits_repair(shard.awaits_repair());
   response.set_inode_count(shard.inode_count());

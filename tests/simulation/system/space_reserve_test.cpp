@@ -5,20 +5,24 @@ namespace {
 
 constexpr uint64_t kDriveSize = 32 * kMiB;
 
-class SmallSurvivorTest : public testing::TestWithParam<uint32_t> {};
+// The parameters are the server count and the seed.
+class SmallSurvivorTest : public testing::TestWithParam<std::tuple<uint32_t, uint64_t>> {};
 
 // The survivors hold the most in stripes that omit the small one, which are wider than their new groups.
 TEST_P(SmallSurvivorTest, AFullClusterIsRestripedAtTheWidthOfItsBudget) {
-  SpaceBudgetFixture fixture({.server_count = GetParam(),
+  const auto [server_count, seed] = GetParam();
+  SpaceBudgetFixture fixture({.seed = seed,
+                              .server_count = server_count,
                               .drive_size = 5 * kDriveSize,
-                              .drive_sizes_by_server = {{GetParam() - 1, kDriveSize}},
+                              .drive_sizes_by_server = {{server_count - 1, kDriveSize}},
                               .drive_bandwidth = 2 * kMiB});
   fixture.fill_until_refused();
   ASSERT_TRUE(fixture.lose_servers({0, 1}, 10min)) << fixture.cluster.get_status()->DebugString();
   fixture.expect_contents();
 }
 
-INSTANTIATE_TEST_SUITE_P(ServerCounts, SmallSurvivorTest, testing::Values(7, 8));
+INSTANTIATE_TEST_SUITE_P(ServerCounts, SmallSurvivorTest,
+                         testing::Combine(testing::Values(7, 8), testing::Values(1, 2)));
 
 // The parameter is the seed. With 3, a destination has room for the mean slot of a group but not for the lost one.
 class UnbalancedGrowthTest : public testing::TestWithParam<uint64_t> {};

@@ -123,8 +123,11 @@ TEST(SpaceTest, OneLostDriveLeavesAsMuchSpaceAsTheLossOfItsServer) {
   fixture.expect_contents();
 }
 
-TEST(SpaceTest, AcceptedWritesAreStoredAfterThreeDrivesHaveTakenAllOthersWhileAServerIsDown) {
-  SpaceFixture fixture({.server_count = 6, .drive_size = kDriveSize, .settings = {{"rebuild.grace_period", "1h"}}});
+class SkewedWriterTest : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(SkewedWriterTest, AcceptedWritesAreStoredAfterThreeDrivesHaveTakenAllOthersWhileAServerIsDown) {
+  SpaceFixture fixture(
+      {.seed = GetParam(), .server_count = 6, .drive_size = kDriveSize, .settings = {{"rebuild.grace_period", "1h"}}});
   TestClient writer(fixture.cluster, {.memory_limit = kGiB});
   const FileHandle handle = writer.create("file").handle;
   fixture.cluster.crash_server(5);
@@ -136,15 +139,24 @@ TEST(SpaceTest, AcceptedWritesAreStoredAfterThreeDrivesHaveTakenAllOthersWhileAS
     }
   };
   set_blocked(true);
-  const std::string data = make_test_string(kMiB, 1);
-  for (uint64_t size = 0; size < 70 * kMiB; size += kMiB) {
-    ASSERT_EQ(writer.write(handle, size, data).get_status().get_message(), "") << size;
-    if (size == 60 * kMiB) ASSERT_EQ(writer.sync(handle).get_message(), "");
-  }
+  // The three drives hold about 61 MiB of the file.
+  constexpr uint64_t kSyncedSize = 56 * kMiB;
+  const auto write_range = [&](FileSystem& files, uint64_t begin, uint64_t end) -> Task<> {
+    for (uint64_t offset = begin; offset < end; offset += kMiB) {
+      EXPECT_EQ((co_await files.write(handle, offset, make_test_data(kMiB, 1))).get_status().get_message(), "")
+          << offset;
+    }
+  };
+  writer.run([&](FileSystem& files) { return write_range(files, 0, kSyncedSize); });
+  ASSERT_EQ(writer.sync(handle).get_message(), "");
+  writer.spawn([&](FileSystem& files) { return write_range(files, kSyncedSize, 70 * kMiB); });
   fixture.run_for(3s);
   set_blocked(false);
+  ASSERT_TRUE(fixture.cluster.get_simulator().run_until([&] { return writer.is_idle(); }, 30s));
   EXPECT_EQ(writer.sync(handle).get_message(), "");
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SkewedWriterTest, testing::Range<uint64_t>(1, 13));
 
 TEST(SpaceTest, ManyClientsShareTheLastSpace) {
   FullCluster fixture(12);
