@@ -27,7 +27,7 @@ only copy of an entry. The messages are the same. So some amount of silence must
 | A voter that has not restarted never supports a recovering candidate, and copies its log instead | Rejected on paper. It does nothing after a power cut (second row above), and a log that is compacted cannot be copied, so the group would stay without a leader. |
 | Always wait 20 s for silent voters | [Tried earlier](bugs/obsolete-membership-elects-leader.md): 11 of 23 tests of power cuts failed. |
 | Never omit a silent voter unless a quorum has provably failed | Needs no timeout at all with two faults, but two dead machines and one restart would then need an operator. |
-| The same, but 600 round trips of silence also count as a failure | Chosen. That outage now lasts 60 s instead of 2 s. Servers that refuse connections cost 0.8 s as before. |
+| The same, but 450 round trips of silence also count as a failure | Chosen. That outage now lasts 45 s instead of 2 s, and calls wait for it. With 600, they failed with `EIO`. Servers that refuse connections cost 0.8 s as before. |
 
 Two additions were needed. Each vote lists the voters that its sender still reaches, so the judgement of one faulty candidate omits nobody. And the
 candidate confirms its votes in a second round, in place of letting them expire after 700 ms. That costs one round trip per election.
@@ -50,3 +50,18 @@ candidate confirms its votes in a second round, in place of letting them expire 
   We guessed that this was why `AfterAPowerCutTheOthersCopyTheNewestEntryFromALossyReplica` failed, but 11 of its 300 seeds still did.
 - A trace showed the rest: a replica stopped sending requests once it had voted, so its list of required voters never shrank. Supporters now keep sending pre-votes.
 - `TwoDownPlusOneRestartElectsALeader` exceeded its 2 s, because each supporter started its own 800 ms late. A supporter now drops a voter from its list at the first refused connection.
+
+Not built: counting the round trips that a voter missed under the previous leader. It would shorten the 45 s beside a machine that has long been dead, but
+only the leader observes them, and it may be the impaired one.
+
+## The model
+
+`tests/model/raft_election.pml` has no clock. Sorting the replicas after each step reduced one search from 3.1 to 0.46 million states. It found two
+errors that the directed and random simulations had not shown.
+
+1. With a membership change and a rollback, after 22.6 million states: supporters whose logs lacked the change did not know the new voter, and so never required it.
+   A vote request now carries the candidate's membership, and its supporters observe those voters too.
+2. With a power cut and two elections: a supporter exempted a voter whose log was not better. We guessed that two leaders shared a term and compared terms too, but the search
+   still failed. The trail showed that the exempted voter later acknowledged an entry of the earlier leader, which then committed it with the outdated acknowledgement of a
+   rolled-back replica. Exempting only voters that had not voted since their start left 1 of 20 seeds with partial partitions without a leader.
+   An exempt voter must now be in the candidate's term, with its vote unused.

@@ -168,11 +168,12 @@ Vote::Response RaftCore::handle_vote_request(const Vote::Request& request, TimeP
   const bool must_abstain = has_lost_state() || (decision == Vote::GRANTED && awaits_commit_mark());
   response.set_decision(must_abstain ? Vote::ABSTAINED : decision);
   response.set_has_better_log(can_campaign() && has_better_log(request));
+  response.set_has_voted(voted_boot_id_.has_value());
   response.set_lacks_quorum_contact(!monitor_.has_quorum_contact());
   if (!has_better_log(request) && !storage_.has_entry(request.last_index(), request.last_term())) {
     monitor_.record_better_candidate(request);
   }
-  for (const ReplicaId id : monitor_.list_required_voters(request.membership())) response.add_required_voter_ids(id);
+  for (const ReplicaId id : monitor_.list_required_voters(request)) response.add_required_voter_ids(id);
   response.set_lacks_committed_entry(leader_ &&
                                      contradicts_committed_log(request.commit_index(), request.commit_term()) &&
                                      request.commit_term() < storage_.get_term());
@@ -253,13 +254,13 @@ void RaftCore::handle_vote_response(const VoteTicket& ticket, Vote::Response res
     election_.reset();
     shorten_election_timer(now);
   }
-  if (!election_ || ticket.election_id != election_id_) return;
+  if (election_ ? ticket.election_id != election_id_ : !is_monitoring_voters()) return;
   if (response.header().term() > storage_.get_term()) {
+    if (election_) shorten_election_timer(now);
     advance_term(response.header().term(), now);
-    shorten_election_timer(now);
     return;
   }
-  election_->record_vote(ticket, response);
+  if (election_) election_->record_vote(ticket, response);
 }
 
 void RaftCore::start_election(Election::Kind kind, TimePoint now, uint64_t min_term) {
@@ -543,7 +544,8 @@ proto::GetRaftStatus::Response RaftCore::get_status() const {
   *status.mutable_members() = membership.members();
   status.set_membership_index(storage_.get_membership_index());
   status.set_is_membership_committed(storage_.get_membership_index() <= get_commit_index() && !is_joint(membership));
-  status.set_is_election_waiting(election_ && monitor_.has_listening_voter(membership));
+  status.set_is_election_waiting(election_ && monitor_.is_wait_prolonged() &&
+                                 election_->get_outcome() == Election::Outcome::kAwaitingVoters);
   for (const auto& member : membership.members()) {
     if (leader_ && leader_->is_current(member.replica_id())) status.add_current_replica_ids(member.replica_id());
     if (leader_ && leader_->is_stalled(member.replica_id())) status.add_stalled_replica_ids(member.replica_id());

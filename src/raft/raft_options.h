@@ -15,7 +15,8 @@ struct AbsenceTimeouts {
   // Replaces `failed_voter` while the voter's server accepts connections. The election then ends within 20 s.
   Duration listening_voter = 18s;
   // Without such proof. A server that is unreachable for this long is impaired by the definition of the fault model.
-  Duration silent_voter = 60s;
+  // It exceeds a pause of 40 s, and ends before calls that wait for the election fail.
+  Duration silent_voter = 45s;
 };
 
 struct RaftOptions {

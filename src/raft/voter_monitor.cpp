@@ -22,6 +22,8 @@ int64_t to_round_trips(Duration duration) { return duration / timeouts::kRaftHea
 
 static_assert(AbsenceTimeouts().failed_voter >= timeouts::kVoteRecoveryDelay,
               "a cold election ends the recovery of its voters");
+static_assert(AbsenceTimeouts().silent_voter + timeouts::kFailoverTime < 2 * timeouts::kNoProgressTimeout,
+              "a call must outlast the election");
 
 void VoterMonitor::reset(bool is_recovering) {
   is_recovering_ = is_recovering;
@@ -76,10 +78,12 @@ void VoterMonitor::record_response(const VoteTicket& ticket, const Vote::Respons
   // A voter that can call no quorum cannot win, so its better log must not block the other candidates forever.
   const bool is_disconnected = response.has_better_log() && response.lacks_quorum_contact();
   voter = {.boot_id = header.boot_id(),
+           .term = header.term(),
            .answered_round = ticket.round,
            .missed_count = is_disconnected || response.decision() == Vote::ABSTAINED ? voter.missed_count : 0,
            .total_missed_count = response.has_better_log() && !is_disconnected ? 0 : voter.total_missed_count,
            .is_recovering = header.is_recovering(),
+           .has_voted = response.has_voted(),
            .may_have_better_log = response.has_better_log()};
   if (is_disconnected) record_probe(ticket, ProbeResult::kListening);
 }
@@ -141,20 +145,22 @@ bool VoterMonitor::is_absent(const Membership& membership, ReplicaId voter_id) c
   return voter.missed_count > 1;
 }
 
-bool VoterMonitor::has_listening_voter(const Membership& membership) const {
-  return has_quorum_contact() && has_quorum_failed(membership) && std::ranges::any_of(voters_, [&](const auto& entry) {
-           return entry.second.is_listening() && !is_absent(membership, entry.first);
-         });
+bool VoterMonitor::is_wait_prolonged() const {
+  return has_recovering_voter() && has_quorum_contact() &&
+         count_since_restart_ > to_round_trips(absence_timeouts_.failed_voter);
 }
 
-// An earlier comparison of the logs can be outdated, so it exempts a voter only after a quorum has failed. Without that
-// exemption, a group in which no candidate reaches every running voter could not restart.
-std::vector<ReplicaId> VoterMonitor::list_required_voters(const Membership& membership) const {
+// A voter is exempt if it has reached the candidate's term, and would still grant its vote. It then acknowledges no
+// earlier leader. Without that, a group in which no candidate reaches every running voter could not restart. The
+// exemption rests on an earlier response, so it applies only once a quorum has failed.
+std::vector<ReplicaId> VoterMonitor::list_required_voters(const Vote::Request& request) const {
+  const Membership& membership = request.membership();
   std::vector<ReplicaId> voter_ids = list_other_voters(membership, own_id_);
   std::erase_if(voter_ids, [&](ReplicaId id) {
     const Voter voter = get_voter(id);
-    return voter.is_stopped || is_absent(membership, id) ||
-           (!voter.may_have_better_log && has_quorum_failed(membership));
+    const bool is_vote_available = request.is_pre_vote() || (voter.term == request.header().term() && !voter.has_voted);
+    const bool is_exempt = is_vote_available && !voter.may_have_better_log;
+    return voter.is_stopped || is_absent(membership, id) || (is_exempt && has_quorum_failed(membership));
   });
   return voter_ids;
 }

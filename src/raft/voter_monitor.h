@@ -46,20 +46,22 @@ class VoterMonitor {
   bool has_recovering_voter() const;
   bool has_quorum_contact() const;
   bool is_absent(const Membership& membership, ReplicaId voter_id) const;
-  // Whether a voter would be absent if its server did not accept connections.
-  bool has_listening_voter(const Membership& membership) const;
-  // Returns the value of Vote::Response::required_voter_ids for this replica's vote.
-  std::vector<ReplicaId> list_required_voters(const Membership& membership) const;
+  // Whether a cold election has outlasted the absence timeout of a failed voter.
+  bool is_wait_prolonged() const;
+  // Returns the value of Vote::Response::required_voter_ids for this replica's vote on `request`.
+  std::vector<ReplicaId> list_required_voters(const Vote::Request& request) const;
 
  private:
   struct Voter {
     BootId boot_id = 0;
+    uint64_t term = 0;
     uint64_t answered_round = 0;
     int64_t missed_count = 0;         // The round trips since its last vote or rejection.
     int64_t total_missed_count = 0;   // The round trips that it has missed since it last reported a better log.
     int64_t listening_end_count = 0;  // The `missed_count` at which its last prompt probe expires.
     int probe_score = 0;
     bool is_recovering = false;
+    bool has_voted = false;
     bool is_stopped = false;
     bool may_have_better_log = true;
 

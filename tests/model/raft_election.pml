@@ -99,6 +99,7 @@ Replica replicas[REPLICAS];
 byte committed_entries = 1;
 byte learners = 32;  /* The initial learner, even after its promotion. */
 byte impaired_replicas, recovering_replicas;
+byte undecided_replicas;  /* They have adopted their term from a response, and can still vote in it. */
 byte entry_count = 1, campaign_count = 1;
 byte restart_count, power_cut_count, command_count, change_count;
 
@@ -118,7 +119,9 @@ hidden byte i, other, supporters, agreeing_supporters, has_won, is_cold, next_ol
    (POWER_CUTS == 0 && (HAS_QUORUM_FAILED || MUTATION == OMIT_VOTERS_WITHOUT_PROOF)))
 /* VoterMonitor::list_required_voters must list `voter`, which is in the candidate's membership. */
 #define IS_REQUIRED(observer, voter) \
-  (!MAY_BE_ABSENT(observer, voter) && (!HAS_QUORUM_FAILED || IS_BETTER_LOG(replicas[voter].log, replicas[observer].log)))
+  (!MAY_BE_ABSENT(observer, voter) && \
+   (!HAS_QUORUM_FAILED || IS_BETTER_LOG(replicas[voter].log, replicas[observer].log) || \
+    replicas[voter].term != CAMPAIGN.term || !CONTAINS(undecided_replicas, voter)))
 
 /* Sets `variable` to any value below `count`. */
 inline choose_below(variable, count) {
@@ -141,6 +144,7 @@ inline clear_recovery(replica_index) {
 }
 
 inline become_follower() {
+  undecided_replicas = undecided_replicas & ~BIT(replica);
   SELF.vote = NO_CAMPAIGN;
   for (i : 0 .. campaign_count - 1) {
     if
@@ -300,7 +304,8 @@ inline handle_append_result() {
 
 inline run_campaign_step() {
   if
-  :: (CAMPAIGN.state == CANDIDATE || CAMPAIGN.state == FORMER_CANDIDATE) && SELF.term < CAMPAIGN.term &&
+  :: (CAMPAIGN.state == CANDIDATE || CAMPAIGN.state == FORMER_CANDIDATE) &&
+     SELF.term < CAMPAIGN.term + CONTAINS(undecided_replicas, replica) &&
      CONTAINS(VOTERS(CAMPAIGN.log), replica) && !IS_BETTER_LOG(SELF.log, CAMPAIGN.log) ->
      d_step { /* `replica` grants its vote. */
        become_follower();
@@ -311,6 +316,13 @@ inline run_campaign_step() {
           CAMPAIGN.recovered_votes = CAMPAIGN.recovered_votes | (BIT(replica) & ~recovering_replicas)
        :: else
        fi
+     }
+  :: power_cut_count > 0 && CAMPAIGN.state == CANDIDATE && SELF.term < CAMPAIGN.term &&
+     !CONTAINS(impaired_replicas, replica) ->
+     d_step { /* `replica` adopts the term. In the other cases, that enables no further step. */
+       become_follower();
+       SELF.term = CAMPAIGN.term;
+       undecided_replicas = undecided_replicas | BIT(replica)
      }
   :: CAMPAIGN.state == CANDIDATE && replica == CAMPAIGN.owner ->
      d_step {
@@ -435,6 +447,7 @@ inline swap_with_next_replica() {
   swap_values(SELF.recovery_confirmations, replicas[replica + 1].recovery_confirmations);
   swap_values(reference_keys[replica], reference_keys[replica + 1]);
   swap_bits(learners);
+  swap_bits(undecided_replicas);
   swap_bits(impaired_replicas);
   swap_bits(recovering_replicas);
   for (i : 0 .. REPLICAS - 1) { swap_bits(replicas[i].recovery_confirmations) }

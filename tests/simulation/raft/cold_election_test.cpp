@@ -94,7 +94,7 @@ TEST_P(ColdElectionTest, TheGroupRecoversIfOneOfThreeSilentServersRestarts) {
   ASSERT_TRUE(cluster.write(leader).is_ok());
   for (const ServerId id : {leader, followers[0]}) cluster.set_isolated(id, true);
   restart_server(followers[1]);
-  expect_leader_with_commands(1, 63s);
+  expect_leader_with_commands(1, 48s);
 }
 
 TEST_P(ColdElectionTest, TwoSilentServersDelayTheElectionAfterAPowerCutByUnderTwoSeconds) {

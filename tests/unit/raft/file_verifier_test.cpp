@@ -36,11 +36,14 @@ class StoreFileTest : public testing::Test {
   Status verify_files(Verification verification) {
     return simulator.run_task(process, [&] { return store->verify_files(verification); });
   }
+  // Returns the newest match, because RocksDB deletes obsolete files in the background.
   fs::path find_file(std::string_view name_part) {
+    fs::path newest_path;
     for (const auto& entry : fs::directory_iterator(directory.get_path() / "store")) {
-      if (entry.path().filename().string().find(name_part) != std::string::npos) return entry.path();
+      if (entry.path().filename().string().find(name_part) == std::string::npos) continue;
+      newest_path = std::max(newest_path, entry.path());
     }
-    return {};
+    return newest_path;
   }
 
   Simulator simulator{1};

@@ -51,6 +51,7 @@ class RaftCoreTest : public testing::Test {
       Vote::Response response;
       *response.mutable_header() = make_header(ticket.voter_id);
       response.set_decision(decision);
+      response.set_has_voted(voted_ids.contains(ticket.voter_id));
       response.mutable_required_voter_ids()->Assign(required_ids.begin(), required_ids.end());
       if (voter_ids.contains(ticket.voter_id)) core->handle_vote_response(ticket, response, now);
     }
@@ -129,6 +130,7 @@ class RaftCoreTest : public testing::Test {
   TimePoint now;
   std::set<ReplicaId> restarted_ids;
   std::set<ReplicaId> required_ids;
+  std::set<ReplicaId> voted_ids;
   std::unique_ptr<RaftStorage> storage;
   std::optional<RaftCore> core;
 };
@@ -231,7 +233,7 @@ TEST_F(RaftCoreTest, VotesCountOnlyIfTheyWereValidAtOneInstant) {
 
 // It may have voted in a later term for a silent replica, and forgotten that.
 TEST_F(RaftCoreTest, RestartedCandidateDoesNotCountItsOwnVote) {
-  run_election({2, 3}, 50s);
+  run_election({2, 3}, 40s);
   EXPECT_FALSE(core->is_leader());
   run_election({2, 3, 4}, 1s);
   EXPECT_TRUE(core->is_leader());
@@ -278,6 +280,21 @@ TEST_F(RaftCoreTest, ASupporterObservesAVoterThatOnlyTheCandidatesLogLists) {
   EXPECT_THAT(core->handle_vote_request(request, now).required_voter_ids(), testing::ElementsAre(2, 3, 6));
   run_for_two_minutes({2, 3});
   EXPECT_THAT(core->handle_vote_request(request, now).required_voter_ids(), testing::ElementsAre(2, 3));
+}
+
+// Such a voter may have elected another candidate, together with a replica that was rolled back since.
+TEST_F(RaftCoreTest, AfterAPowerCutASupporterRequiresTheVotersThatHaveVotedOrHaveAnEarlierTerm) {
+  voted_ids = {5};
+  restarted_ids = {2, 3, 4, 5};
+  for (int tick = 0; tick < 2; ++tick) {
+    answer_votes(core->poll(now += timeouts::kRaftHeartbeatInterval), restarted_ids, Vote::REJECTED);
+  }
+  Vote::Request request;
+  *request.mutable_membership() = membership;
+  request.mutable_header()->set_term(storage->get_term());
+  EXPECT_THAT(core->handle_vote_request(request, now).required_voter_ids(), testing::ElementsAre(5));
+  request.mutable_header()->set_term(storage->get_term() + 1);
+  EXPECT_THAT(core->handle_vote_request(request, now).required_voter_ids(), testing::ElementsAre(2, 3, 4, 5));
 }
 
 TEST_F(RaftCoreTest, OneRejectionDefeatsARecoveringQuorum) {
