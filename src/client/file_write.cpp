@@ -143,17 +143,6 @@ Task<Result<uint64_t>> FileWrite::acquire_range(uint64_t offset, uint64_t length
   co_return offset;
 }
 
-bool FileWrite::try_hold_leased_range(Range range) {
-  range = range.expand_to_blocks();
-  if (is_append() || !check_writable().is_ok() || !file_.leases.covers(range) || file_.leases.is_changing(range) ||
-      file_.pipeline.is_releasing() || file_.holds.contains(make_overlap_predicate(range)) ||
-      file_.pages.overlaps(file_.inode, range)) {
-    return false;
-  }
-  file_.holds.add(hold_, {.range = range, .is_write = true});
-  return true;
-}
-
 Task<Status> FileWrite::authorize_range(Range range, FileWriteOptions options) {
   while (true) {
     DCFS_CO_RETURN_IF_ERROR(co_await prepare_range(range));

@@ -35,9 +35,6 @@ class FileWrite {
   // Leases and holds `length` bytes at `offset`, or for an append the end of the file. Returns their offset. An active
   // hold is reused, and must cover them. `may_keep_hold` makes it wait for the writes that are queued.
   Task<Result<uint64_t>> acquire_range(uint64_t offset, uint64_t length, FileWriteOptions options, bool may_keep_hold);
-  // Holds `range` if that needs no wait: it is still leased, and nothing else uses it. The session need not be valid,
-  // because a revocation of the lease fails the handle.
-  bool try_hold_leased_range(Range range);
   // Buffers `data`, which is reserved and in the held range.
   void insert(uint64_t offset, const Buffer& data);
   // Narrows the hold to begin at the block of `end`, and counts the bytes before `end` in the file's size. If

@@ -225,7 +225,6 @@ Task<CallContinuation> classify_request(Transfer transfer, uint64_t max_length, 
   CallContinuation call{.thread_id = transfer.thread_id,
                         .has_max_length = transfer.length == max_length,
                         .get_thread_status = get_thread_status,
-                        .is_thread_killed = is_thread_killed,
                         .get_wait_site = get_wait_site};
   const bool ends_inside_block = transfer.get_end() % kBlockSize != 0;
   // The parts of an append must stay adjacent even if the cut is on a block boundary.

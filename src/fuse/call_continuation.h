@@ -12,7 +12,6 @@ struct CallContinuation {
   bool has_max_length = false;  // The kernel sends no longer requests, so the call probably continues.
   bool is_later_part = false;   // Of an append whose earlier request had no `will_continue`.
   ThreadStatus (*get_thread_status)(uint64_t thread_id) = [](uint64_t) { return ThreadStatus(); };
-  bool (*is_thread_killed)(uint64_t thread_id) = [](uint64_t) { return false; };
   WaitSite (*get_wait_site)(uint64_t thread_id) = nullptr;  // It can block.
 };
 

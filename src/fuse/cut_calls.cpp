@@ -30,8 +30,6 @@ struct CutCalls::Cut {
   // of `part`. Unless it is an append, `part` must not extend beyond a held block.
   Task<Result<uint64_t>> write_part(Buffer part, FileWriteOptions options, bool ends_request);
   Task<Status> finish_request(FileWriteOptions options);
-  // The call ends with a short count that includes `data`. Keeps those bytes, if that is possible without the shard.
-  void keep_acknowledged_data();
   // Adds `head`, of an asynchronous request that has failed, to the held block. It takes no space credit, because that
   // block has some. Returns whether it did.
   bool try_extend_held_block(const Buffer& head);
@@ -52,19 +50,11 @@ struct CutCalls::Cut {
   std::unique_ptr<client::FileWrite> write;
 };
 
-// No further request comes. Unless its thread was killed, a write has returned a length that includes `data`.
+// No further request comes. If the hold on `data` was revoked, the file has recorded that loss.
 CutCalls::Cut::~Cut() {
   if (!write) return;
   if (has_unannounced_size) write->start_announcement();
-  if (data.empty() && !hold.is_active()) return;
-  // An append has no old bytes to mix with, and the known size includes `data`.
-  if ((!call.will_continue || write->is_append()) && hold.is_active()) {
-    write->insert(offset - data.size(), data);
-  } else if (!call.is_thread_killed(call.thread_id) &&
-             call.get_thread_status(call.thread_id).state != ThreadStatus::State::kExited) {
-    write->record_loss(
-        make_error(ErrorCode::kIoError, "a write of thread {} was aborted inside a block", call.thread_id));
-  }
+  if (hold.is_active()) write->insert(offset - data.size(), data);
   hold.release();  // `write` may be the last owner of the file.
 }
 
@@ -111,11 +101,6 @@ Task<Status> CutCalls::Cut::finish_request(FileWriteOptions options) {
   has_unannounced_size = call.will_continue;
   if (!call.will_continue) DCFS_CO_RETURN_IF_ERROR(co_await write->announce_size(offset));
   co_return co_await write->finish(options);
-}
-
-void CutCalls::Cut::keep_acknowledged_data() {
-  if (data.empty() || !(hold.is_active() || write->try_hold_leased_range({offset - data.size(), offset}))) return;
-  call.will_continue = false;
 }
 
 bool CutCalls::Cut::try_extend_held_block(const Buffer& head) {
@@ -372,10 +357,7 @@ Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer
   if (const Status status = co_await cut->write->reserve(data.size(), held_length); !status.is_ok()) {
     if (held_length && cut->try_extend_held_block(data.slice(0, *held_length))) short_length = *held_length;
     arrival.has_stored_end_ = short_length == data.size();
-    if (!is_continued || status.get_code() != ErrorCode::kNoSpace) {
-      cut->keep_acknowledged_data();
-      co_return status;
-    }
+    if (!is_continued || status.get_code() != ErrorCode::kNoSpace) co_return status;
     if (!arrival.has_stored_end_) {
       // The call returns the length of its earlier requests, and their bytes do have space.
       call.may_continue = call.will_continue = false;
@@ -389,17 +371,13 @@ Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer
     call.will_continue = false;  // The block stays held, because it may have bytes of a call that has returned.
   }
   const bool completes_last_block = !cut->write->is_append() && arrival.range_.end % kBlockSize != 0 &&
-                                    (call.will_continue ? arrival.read_next_bytes_ != nullptr
-                                                        : call.may_continue && call.has_max_length && length > 0);
+                                    (call.will_continue || (call.may_continue && call.has_max_length && length > 0));
   cut->call = call;
   cut->call.will_continue |= completes_last_block;
   // The cut block is completed first, so that it is not held while the rest waits for a lease.
   const uint64_t head_length = block_rest > 0 ? std::min(block_rest, length) : length;
   const Result<uint64_t> offset = co_await cut->write_part(data.slice(0, head_length), options, head_length == length);
-  if (!offset.is_ok()) {
-    cut->keep_acknowledged_data();
-    co_return offset;
-  }
+  if (!offset.is_ok()) co_return offset;
   if (head_length < length) {
     Status rest = held_length.value_or(length) < length ? co_await cut->write->admit(length - head_length) : Status();
     if (rest.is_ok()) {
@@ -423,11 +401,7 @@ Task<Result<uint64_t>> CutCalls::write_request(Key key, Arrival& arrival, Buffer
     }
   }
   arrival.has_stored_end_ = cut->offset == arrival.range_.end;
-  if (const Status status = co_await cut->finish_request(options); !status.is_ok()) {
-    // The call's result excludes this request, so dropping its bytes loses nothing.
-    if (call.will_continue && cut->data.size() <= length && !cut->hold.is_active()) cut->data = {};
-    co_return status;
-  }
+  DCFS_CO_RETURN_IF_ERROR(co_await cut->finish_request(options));
   if (call.will_continue || cut->hold.is_active() || !cut->written_ahead.empty())
     store_cut(key, std::move(cut), arrival);
   // The kernel would turn a short count of an asynchronous call into EIO.
@@ -533,13 +507,8 @@ void CutCalls::end_aborted_writes(InodeId inode) {
 }
 
 Task<> CutCalls::complete_all_writes() {
-  for (const auto& [key, cut] : std::exchange(cuts_, {})) {
-    if (!key.is_write || !cut->call.will_continue) continue;
-    cut->keep_acknowledged_data();
-    if (!cut->call.will_continue || cut->data.empty()) continue;
-    cut->call.may_continue = cut->call.will_continue = false;
-    std::ignore = co_await cut->write_part({}, {}, /*ends_request=*/true);  // Otherwise the cut fails the handle.
-  }
+  cuts_.clear();
+  co_return;
 }
 
 void CutCalls::end_other_appends(InodeId inode, uint64_t thread_id) {

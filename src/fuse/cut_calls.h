@@ -34,7 +34,7 @@ class CutCalls {
     // Returns at most `max_length` of the bytes that the call writes after this request.
     using NextBytesReader = std::function<Task<Result<Buffer>>(uint64_t max_length)>;
 
-    // For a write whose call is known to continue.
+    // Required for a write whose call is known to continue.
     void set_next_bytes_reader(NextBytesReader reader) { read_next_bytes_ = std::move(reader); }
     // For a write at its offset, on arrival. Lets the request that ends there complete its last block with `payload`.
     void offer_first_bytes(FileHandle handle, const Buffer& payload);
@@ -101,7 +101,7 @@ class CutCalls {
   // Tells that the thread's last read or write of `inode` does not continue.
   void end_call(InodeId inode, uint64_t thread_id);
   // For a request that has `inode` locked exclusively. A write that still expects a part has then returned a short
-  // count, so this records the loss of its last bytes.
+  // count, so this ends it.
   void end_aborted_writes(InodeId inode);
   // For a mount that reads no further request: writes the last bytes of the calls that now return a short count.
   Task<> complete_all_writes();

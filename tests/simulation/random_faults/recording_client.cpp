@@ -4,6 +4,7 @@
 
 #include "bench/history/write_pattern.h"
 #include "common/log.h"
+#include "simulation/system/write_request.h"
 
 namespace dcfs::faults {
 
@@ -151,19 +152,19 @@ Task<bool> RecordingClient::write(OpenedFile file, uint64_t offset, uint64_t len
 
   const bool is_cut = cut_length > 0;
   const uint64_t thread_id = is_cut ? ++last_thread_id_ : 0;
-  auto result = co_await client_.cut_calls->write(file.handle, offset, data.slice(0, is_cut ? cut_length : length),
-                                                  describe_first_request(thread_id, file.flags));
-  if (result.is_ok()) operation.offset = *result;
-  if (result.is_ok() && is_cut) {
-    result = co_await client_.cut_calls->write(file.handle, *result + cut_length,
-                                               data.slice(cut_length, length - cut_length),
-                                               describe_last_request(thread_id, file.flags));
-    if (result.get_code() == ErrorCode::kNoSpace) {  // The call returns the length of its first request.
-      operation.length = cut_length;
-      result = operation.offset;
-    }
+  WriteReply reply =
+      co_await send_write_request(*client_.cut_calls, file.inode, file.handle, offset, data,
+                                  is_cut ? cut_length : length, describe_first_request(thread_id, file.flags));
+  if (reply.offset.is_ok()) operation.offset = *reply.offset;
+  if (reply.offset.is_ok() && is_cut) {
+    const Buffer rest = data.slice(cut_length, length - cut_length);
+    reply = co_await send_write_request(*client_.cut_calls, file.inode, file.handle, operation.offset + cut_length,
+                                        rest, rest.size(), describe_last_request(thread_id, file.flags));
+    reply.length += cut_length;
   }
-  if (!recorder_.end_operation(operation, result.get_status())) co_return false;
+  const bool has_short_count = reply.offset.get_code() == ErrorCode::kNoSpace && reply.length > 0;
+  if (has_short_count) operation.length = reply.length;
+  if (!recorder_.end_operation(operation, has_short_count ? Status() : reply.offset.get_status())) co_return false;
   if (file.flags.is_synchronous) recorder_.end_operation(begin_file_operation(OperationType::kSync, file), {});
   co_return operation.length == length;
 }

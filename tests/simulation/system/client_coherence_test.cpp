@@ -1,6 +1,7 @@
 // Seeded random workloads of several clients, checked against models, while leaders change and connections break.
 
 #include "simulation/system/test_client.h"
+#include "simulation/system/write_request.h"
 
 namespace dcfs {
 namespace {
@@ -232,8 +233,10 @@ TEST_P(ClientCoherenceTest, ContendedUnalignedCallsAreFreshAndBlockAtomic) {
                                 [&](uint64_t offset, uint64_t length, CallContinuation part) -> Task<> {
                                   const auto span = bytes.subspan(offset - begin * kCellSize, length);
                                   if (is_write) {
-                                    EXPECT_EQ(*co_await calls.write(handle, offset, Buffer::copy_from(span), part),
-                                              offset);
+                                    const Buffer rest = Buffer::copy_from(bytes.subspan(offset - begin * kCellSize));
+                                    const WriteReply reply =
+                                        co_await send_write_request(calls, inode, handle, offset, rest, length, part);
+                                    EXPECT_EQ(*reply.offset, offset);
                                   } else {
                                     copy_chain(*co_await calls.read(handle, offset, length, part), span);
                                   }

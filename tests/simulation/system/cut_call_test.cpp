@@ -1,6 +1,7 @@
 // Calls that reach the client as several requests, with long delays between or within them.
 
 #include "simulation/system/test_client.h"
+#include "simulation/system/write_request.h"
 
 namespace dcfs {
 namespace {
@@ -17,6 +18,15 @@ CallContinuation set_thread_state(CallContinuation call) {
   return call;
 }
 
+// Sends `range` of a call that writes `data` at offset 0.
+WriteReply write_range(TestClient& client, const CreatedFile& file, std::string_view data, Range range,
+                       CallContinuation call) {
+  return client.run([&](FileSystem&) {
+    return send_write_request(client.get_cut_calls(), file.attributes.inode_id(), file.handle, range.begin,
+                              Buffer::copy_from(data.substr(range.begin)), range.get_length(), call);
+  });
+}
+
 class DelayedCallTest : public testing::Test {
  protected:
   DelayedCallTest() {
@@ -25,7 +35,7 @@ class DelayedCallTest : public testing::Test {
   }
 
   Status write_head(CallContinuation call) {
-    return client_.write(file_.handle, 0, new_data_.substr(0, kCutOffset), call).get_status();
+    return write_range(client_, file_, new_data_, {0, kCutOffset}, call).offset.get_status();
   }
   // Returns the count of the reply.
   uint64_t write_head_with_next_bytes(CallContinuation call, const Result<Buffer>& next_bytes) {
@@ -81,17 +91,18 @@ class DelayedCallTest : public testing::Test {
 TEST(CutWriteTest, TheCutBlockHasSpaceIfTheClusterFillsBetweenTwoRequests) {
   SimulatedCluster cluster({.server_count = 5, .drive_size = 64 * kMiB});
   TestClient client(cluster);
-  const FileHandle handle = client.create("file").handle;
+  const CreatedFile file = client.create("file");
   const FileHandle filler = client.create("filler", kAppending).handle;
-  const std::string head = make_test_string(kCutOffset, 1);
-  ASSERT_TRUE(client.write(handle, 0, head, kContinuingPart).is_ok());
+  const std::string data = make_test_string(kCutOffset + 8 * kMiB, 1);
+  ASSERT_EQ(write_range(client, file, data, {0, kCutOffset}, kContinuingPart).length, kCutOffset);
   for (uint64_t length = kMiB; length >= kBlockSize; length /= 16) {
     while (client.write(filler, 0, std::string(length, 'f')).is_ok()) {
     }
   }
-  EXPECT_EQ(client.write(handle, kCutOffset, std::string(8 * kMiB, 't'), kLastPart).get_code(), ErrorCode::kNoSpace);
-  EXPECT_TRUE(client.sync(handle).is_ok());
-  EXPECT_EQ(client.read(handle, 0, kMiB), head);
+  const WriteReply reply = write_range(client, file, data, {kCutOffset, data.size()}, kLastPart);
+  EXPECT_EQ(reply.offset.get_code(), ErrorCode::kNoSpace);
+  EXPECT_TRUE(client.sync(file.handle).is_ok());
+  EXPECT_EQ(client.read(file.handle, 0, kMiB), data.substr(0, kCutOffset + reply.length));
 }
 
 // The cluster has room for a few blocks, but not for a request of kRefusedLength.
@@ -172,18 +183,10 @@ TEST_F(RefusedPartTest, ASeparateCallIsNeitherStoredInPartNorRefusedForAnother) 
   EXPECT_EQ(write_parts({kEnd, kEnd + 1}, kLastPart).front(), kWritten);
 }
 
-TEST_F(DelayedCallTest, AContinuingWriteHidesItsCutBlockAndDelaysNobody) {
-  ASSERT_TRUE(write_head(kContinuingPart).is_ok());
-  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), mixed_data_);
-  cluster_.get_simulator().run_for(1min);
-  EXPECT_EQ(client_.read(file_.handle, 0, kFileSize), mixed_data_);
-  ASSERT_TRUE(write_tail().is_ok());
-  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), new_data_);
-}
-
 TEST_F(DelayedCallTest, AContinuingWriteCompletesItsLastBlockOnceFromTheBufferOfItsCall) {
   EXPECT_EQ(write_head_with_next_bytes(kContinuingPart, Buffer::copy_from(new_data_.substr(kCutOffset))), kCutOffset);
   EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), new_data_);
+  cluster_.get_simulator().run_for(1min);
   ASSERT_TRUE(other_client_.write(other_handle_, 0, old_data_).is_ok());
   ASSERT_TRUE(write_tail().is_ok());
   EXPECT_TRUE(client_.sync(file_.handle).is_ok());
@@ -323,24 +326,24 @@ TEST_F(DelayedCallTest, AnOutageBetweenTwoPartsLosesNoAcknowledgedByte) {
   ASSERT_TRUE(write_head(kContinuingPart).is_ok());
   set_servers_paused(true);
   cluster_.get_simulator().run_for(5s);
-  EXPECT_FALSE(write_tail().is_ok());
+  const WriteReply reply = write_range(client_, file_, new_data_ + new_data_, {kCutOffset, 2 * kFileSize}, kLastPart);
+  EXPECT_FALSE(reply.offset.is_ok());
+  EXPECT_EQ(kCutOffset + reply.length, kFileSize);
   set_servers_paused(false);
   cluster_.get_simulator().run_for(5s);
   EXPECT_TRUE(client_.sync(file_.handle).is_ok());
-  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize),
-            new_data_.substr(0, kCutOffset) + old_data_.substr(kCutOffset));
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), new_data_);
 }
 
 TEST_F(DelayedCallTest, AStopBetweenTwoPartsLosesNoAcknowledgedByte) {
   ASSERT_TRUE(write_head(kContinuingPart).is_ok());
-  ASSERT_EQ(other_client_.read(other_handle_, 0, kFileSize), mixed_data_);
+  ASSERT_EQ(other_client_.read(other_handle_, 0, kFileSize), new_data_);
   const Status status = client_.run([&](FileSystem& files) -> Task<Status> {
     co_await client_.get_cut_calls().complete_all_writes();
     co_return co_await files.sync(file_.handle);
   });
   EXPECT_TRUE(status.is_ok());
-  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize),
-            new_data_.substr(0, kCutOffset) + old_data_.substr(kCutOffset));
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), new_data_);
 }
 
 TEST_F(DelayedCallTest, ASlowReadKeepsAHoldThatNothingWaitsFor) {
@@ -353,17 +356,14 @@ TEST_F(DelayedCallTest, ASlowReadKeepsAHoldThatNothingWaitsFor) {
   EXPECT_TRUE(cluster_.get_simulator().run_until([&] { return client_.is_idle(); }, 15s));
 }
 
-TEST_F(DelayedCallTest, AnAbortedWriteLeavesWholeBlocksAndFailsTheHandleUnlessItsThreadWasKilled) {
-  const auto abort_write = [this](CallContinuation call) {
-    EXPECT_TRUE(write_head(call).is_ok());
-    return client_.run([&](FileSystem& files) {
-      client_.get_cut_calls().end_call(file_.attributes.inode_id(), call.thread_id);
-      return files.sync(file_.handle);
-    });
-  };
-  EXPECT_TRUE(abort_write(set_thread_state<ThreadStatus::State::kExited>(kContinuingPart)).is_ok());
-  EXPECT_EQ(abort_write(kContinuingPart).get_code(), ErrorCode::kIoError);
-  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), mixed_data_);
+TEST_F(DelayedCallTest, AnAbortedWriteLeavesWholeBlocksAndLosesNoAcknowledgedByte) {
+  ASSERT_TRUE(write_head(kContinuingPart).is_ok());
+  const Status status = client_.run([&](FileSystem& files) {
+    client_.get_cut_calls().end_call(file_.attributes.inode_id(), kContinuingPart.thread_id);
+    return files.sync(file_.handle);
+  });
+  EXPECT_TRUE(status.is_ok());
+  EXPECT_EQ(other_client_.read(other_handle_, 0, kFileSize), new_data_);
 }
 
 TEST_F(DelayedCallTest, TheAppendOfAKilledThreadKeepsTheSizeThatItHasReached) {
