@@ -164,8 +164,9 @@ Task<Status> check_ready(ClusterClient& cluster, const std::vector<ServerId>& se
 }  // namespace
 
 Result<ClusterSettings> parse_settings(const std::vector<proto::SettingRecord>& records) {
-  ClusterSettings settings;
+  ClusterSettings settings{.feature_level = kMaxFeatureLevel.number};
   for (const auto& record : records) DCFS_RETURN_IF_ERROR(apply_setting(settings, record.key(), record.value()));
+  DCFS_RETURN_IF_ERROR(check_levels(settings));
   return settings;
 }
 

@@ -8,8 +8,8 @@
 #include <numeric>
 
 #include "admin/bootstrap.h"
+#include "admin/rolling_restart.h"
 #include "admin/root_directory.h"
-#include "admin/service_modes.h"
 #include "client/client_runtime.h"
 #include "common/core_count.h"
 #include "server/server_config.h"
@@ -160,25 +160,12 @@ Status LocalCluster::set_throttles(uint64_t drive_bandwidth, uint64_t network_ba
 Status LocalCluster::restart_one_by_one(const std::function<void(const std::string&)>& report_progress) {
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(get_client_config_path(), Role::kAdministrator));
   DCFS_RETURN_IF_ERROR(client->connect_cluster());
-  ClusterClient& cluster = client->get_cluster();
-  EventLoop& loop = client->get_loop();
-  DCFS_ASSIGN_OR_RETURN(const auto status, loop.run_task([&] { return get_cluster_status(cluster, kStartTimeout); }));
-  std::vector servers(status.servers().begin(), status.servers().end());
-  // An interrupted run leaves a server in maintenance, and no other may enter before it has left.
-  std::ranges::sort(servers, {}, [](const auto& server) {
-    return std::pair(server.record().mode() != proto::MAINTENANCE, server.record().id());
-  });
-  for (const auto& server : servers) {
-    const ServerId id = server.record().id();
-    if (server.record().mode() == proto::DRAINING)
-      report_progress(fmt::format("skipping server {}: it is draining", id));
-    if (server.record().mode() > proto::MAINTENANCE) continue;
-    report_progress(fmt::format("restarting server {}", id));
-    DCFS_RETURN_IF_ERROR(loop.run_task([&] { return enter_maintenance(cluster, id, kStartTimeout); }));
-    DCFS_RETURN_IF_ERROR(restart_server(id));
-    DCFS_RETURN_IF_ERROR(loop.run_task([&] { return leave_maintenance(cluster, id, kStartTimeout); }));
-  }
-  return {};
+  const auto restart_servers = [this](const std::vector<proto::ServerRecord>& servers) -> Status {
+    for (const proto::ServerRecord& server : servers) DCFS_RETURN_IF_ERROR(restart_server(server.id()));
+    return {};
+  };
+  return run_rolling_restart(
+      *client, {.restart_servers = restart_servers, .report_progress = report_progress, .step_timeout = kStartTimeout});
 }
 
 Status LocalCluster::add_servers(uint32_t count, uint64_t drive_size) {

@@ -42,7 +42,7 @@ class LocalCluster {
   Status restart_with_drive_bandwidth(ServerId id, uint64_t drive_bandwidth);
   // Changes the throttles of all servers, also of those that are running.
   Status set_throttles(uint64_t drive_bandwidth, uint64_t network_bandwidth);
-  // Restarts every server in turn, in maintenance mode. `report_progress` gets a line for each before its turn.
+  // Restarts every server with this program, one failure domain at a time, in maintenance mode.
   Status restart_one_by_one(const std::function<void(const std::string&)>& report_progress);
   // A `drive_size` of 0 means that of the first servers.
   Status add_servers(uint32_t count, uint64_t drive_size = 0);

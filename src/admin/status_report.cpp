@@ -26,19 +26,6 @@ std::string format_code(const proto::GetClusterStatus::Code& code) {
   return fmt::format("{}+{}", code.data_count(), code.parity_count());
 }
 
-std::string format_versions(const ClusterStatus& status) {
-  std::map<std::string, size_t> server_counts;
-  for (const auto& server : status.servers()) {
-    if (server.record().mode() != proto::REMOVED) ++server_counts[server.record().version()];
-  }
-  std::string text;
-  for (const auto& [version, count] : server_counts) {
-    text += fmt::format("{}{} on {} server{}", text.empty() ? "" : "; ", version.empty() ? "unknown" : version, count,
-                        count == 1 ? "" : "s");
-  }
-  return text;
-}
-
 Json convert_server(const proto::GetClusterStatus::Server& server) {
   Json drives = Json::array();
   uint64_t used_bytes = 0;
@@ -183,6 +170,26 @@ uint64_t get_rebuild_written_bytes(const proto::GetClusterStatus::Drive& drive) 
   return sum_rebuild_classes(drive.written_bytes());
 }
 
+std::string format_versions(const ClusterStatus& status) {
+  std::map<std::string, size_t> server_counts;
+  for (const auto& server : status.servers()) {
+    if (server.record().mode() != proto::REMOVED) ++server_counts[server.record().version()];
+  }
+  std::string text;
+  for (const auto& [version, count] : server_counts) {
+    text += fmt::format("{}{} on {} server{}", text.empty() ? "" : "; ", version.empty() ? "unknown" : version, count,
+                        count == 1 ? "" : "s");
+  }
+  return text;
+}
+
+std::string describe_feature_level(const ClusterStatus& status) {
+  const FeatureLevel level = decode_feature_level(status.feature_level());
+  if (level >= kMaxFeatureLevel) return std::to_string(level.number);
+  return fmt::format("{}; the upgrade to level {} is not finalized, so a rollback is possible", level.number,
+                     kMaxFeatureLevel.number);
+}
+
 std::string dump_json(const Json& value, int indent) {
   return value.dump(indent, ' ', false, Json::error_handler_t::replace);
 }
@@ -197,6 +204,8 @@ Json convert_status_to_json(const ClusterStatus& status) {
   return {
       {"health", format_health(status)},
       {"faults", faults},
+      {"feature_level", decode_feature_level(status.feature_level()).number},
+      {"upgrade_finalized", status.feature_level() >= kMaxFeatureLevel.number},
       {"client_errors", status.client_error_count()},
       {"accepts_writes", status.accepts_writes()},
       {"capacity",
@@ -250,7 +259,7 @@ std::string format_status(const ClusterStatus& status) {
                      status.is_metadata_fully_replicated() ? "fully replicated" : "not fully replicated",
                      fmt::join(status.leader_servers(), ", ")) +
          fmt::format("Capacity  {}\n", describe_capacity(status)) + format_reserve(status) +
-         fmt::format("Version   {}\n", format_versions(status));
+         fmt::format("Version   {}\nLevel     {}\n", format_versions(status), describe_feature_level(status));
 }
 
 }  // namespace dcfs

@@ -30,5 +30,9 @@ std::string dump_json(const nlohmann::ordered_json& value, int indent = -1);
 nlohmann::ordered_json convert_status_to_json(const ClusterStatus& status);
 // Answers whether the data is safe, what is broken, and when the rebuild ends.
 std::string format_status(const ClusterStatus& status);
+// Returns the versions of the servers that are not removed, with their counts.
+std::string format_versions(const ClusterStatus& status);
+// Returns the level, and says so if this program supports a higher one.
+std::string describe_feature_level(const ClusterStatus& status);
 
 }  // namespace dcfs

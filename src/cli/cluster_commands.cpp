@@ -105,9 +105,8 @@ void add_cluster_commands(CLI::App& app) {
                          [arguments](LocalCluster& cluster) { return cluster.restart_server(arguments->server); })
       .add_option("--server", arguments->server, "The server's id")
       ->required();
-  add_command_on_cluster("restart", "Restart every server in turn, with no rebuild", [](LocalCluster& cluster) {
-    return cluster.restart_one_by_one([](const std::string& line) { std::fputs((line + '\n').c_str(), stderr); });
-  });
+  add_command_on_cluster("restart", "Restart every server in turn with this program, with no rebuild",
+                         [](LocalCluster& cluster) { return cluster.restart_one_by_one(print_progress); });
   CLI::App& add = add_command_on_cluster("add", "Add empty servers", [arguments](LocalCluster& cluster) {
     return cluster.add_servers(arguments->shape.server_count, arguments->shape.drive_size);
   });

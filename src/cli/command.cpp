@@ -87,6 +87,8 @@ std::vector<const CLI::App*> list_visible_subcommands(const CLI::App& command) {
   return command.get_subcommands([](const CLI::App* subcommand) { return !subcommand->get_group().empty(); });
 }
 
+void print_progress(const std::string& line) { std::fputs((line + '\n').c_str(), stderr); }
+
 void print_json(const nlohmann::ordered_json& value) { fmt::print("{}\n", dump_json(value, 2)); }
 
 }  // namespace dcfs

@@ -35,6 +35,8 @@ std::vector<const CLI::App*> list_visible_subcommands(const CLI::App& command);
 
 // Bytes that are not UTF-8, as file names may contain, become U+FFFD.
 void print_json(const nlohmann::ordered_json& value);
+// Writes `line` to standard error, and ignores a failure.
+void print_progress(const std::string& line);
 
 void add_cluster_commands(CLI::App& app);
 void add_deployment_commands(CLI::App& app);
@@ -47,6 +49,7 @@ void add_status_commands(CLI::App& app);
 void add_monitor_command(CLI::App& app);
 void add_config_commands(CLI::App& app);
 void add_operations_commands(CLI::App& app);
+void add_upgrade_commands(CLI::App& app);
 void add_metadata_commands(CLI::App& app);
 void add_fsck_command(CLI::App& app);
 void add_locate_command(CLI::App& app);

@@ -11,6 +11,7 @@ void add_commands(CLI::App& app) {
   dcfs::add_monitor_command(app);
   dcfs::add_config_commands(app);
   dcfs::add_operations_commands(app);
+  dcfs::add_upgrade_commands(app);
   dcfs::add_metadata_commands(app);
   dcfs::add_fsck_command(app);
   dcfs::add_locate_command(app);

@@ -150,6 +150,7 @@ Task<> ShardSession::run() {
 Task<> ShardSession::open_session() {
   proto::OpenSession::Request request;
   *request.mutable_header() = make_header();
+  request.set_max_feature_level(kMaxFeatureLevel.number);
   request.set_host_name(context_.host_name);
   if (lineage_id_) request.set_lineage_id(*lineage_id_);
   while (request.opening_id() == 0) request.set_opening_id(get_random()());
@@ -181,6 +182,7 @@ Task<> ShardSession::open_session() {
 Task<> ShardSession::renew_session() {
   proto::RenewSession::Request request;
   *request.mutable_header() = make_header();
+  request.set_max_feature_level(kMaxFeatureLevel.number);
   uint64_t revocation_count = 0;
   TimePoint last_use_time = get_time();
   while (id_ != 0) {

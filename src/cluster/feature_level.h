@@ -26,12 +26,19 @@ inline constexpr FeatureLevel kBaseFeatureLevel{2};
 // The highest level that this program supports. A new cluster starts there.
 inline constexpr FeatureLevel kMaxFeatureLevel{3};
 
+// Converts a field of a message, which is 0 if the sender is at the base level.
+constexpr FeatureLevel decode_feature_level(uint32_t field) {
+  return field == 0 ? kBaseFeatureLevel : FeatureLevel{field};
+}
+
 namespace features {
 
 // Upgrades and the state of shards.
 
 // Leaders log no field that they do not know, and a replica stops at an entry that has one.
 inline constexpr Feature kStrictCommands{3};
+// Superblocks store the cluster's levels, so that the restore of an earlier backup cannot lower them.
+inline constexpr Feature kLevelsOnDrives{3};
 
 // Recovery and membership.
 

@@ -69,6 +69,9 @@ struct GenerationMarks {
   // The highest of all generations of all Raft groups.
   uint64_t max_first_term = 0;
   uint64_t max_id_floor = 0;
+  // The cluster's feature level and minimum client level. Both are 0 at the base level.
+  uint32_t cluster_level = 0;
+  uint32_t min_client_level = 0;
   bool operator==(const GenerationMarks&) const = default;
 };
 

@@ -64,6 +64,8 @@ Buffer encode_superblock(const Superblock& superblock) {
   marks_writer.write_integer(superblock.generation_marks.manager_first_term, 8);
   marks_writer.write_integer(superblock.generation_marks.max_first_term, 8);
   marks_writer.write_integer(superblock.generation_marks.max_id_floor, 8);
+  marks_writer.write_integer(superblock.generation_marks.cluster_level, 4);
+  marks_writer.write_integer(superblock.generation_marks.min_client_level, 4);
   ByteWriter commit_marks_writer(block.get_span().subspan(kCommitMarksOffset));
   for (const CommitMark& mark : superblock.commit_marks) {
     for (const uint64_t value : {mark.replica_id, mark.term, mark.index}) commit_marks_writer.write_integer(value, 8);
@@ -112,6 +114,8 @@ Result<Superblock> decode_superblock(const Buffer& block) {
   superblock.generation_marks.manager_first_term = marks_reader.read_integer(8);
   superblock.generation_marks.max_first_term = marks_reader.read_integer(8);
   superblock.generation_marks.max_id_floor = marks_reader.read_integer(8);
+  superblock.generation_marks.cluster_level = marks_reader.read_integer(4);
+  superblock.generation_marks.min_client_level = marks_reader.read_integer(4);
   ByteReader commit_marks_reader(block.get_span().subspan(kCommitMarksOffset));
   while (superblock.commit_marks.size() < kMaxCommitMarkCount) {
     const CommitMark mark{commit_marks_reader.read_integer(8), commit_marks_reader.read_integer(8),

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "manager/upgrade_rules.h"
 #include "runtime/executor.h"
 
 namespace dcfs::manager {
@@ -47,6 +48,7 @@ void Controller::observe_change(const proto::StateChange& change) {
 }
 
 Result<bool> Controller::admit_heartbeat(const proto::Heartbeat::Request& heartbeat) {
+  DCFS_RETURN_IF_ERROR(check_heartbeat_level(state_.get_map(), heartbeat));
   return membership_.observe_heartbeat(heartbeat);
 }
 
@@ -271,6 +273,8 @@ proto::GetClusterStatus::Response Controller::describe_cluster() {
   status.set_fill_limit(topology_.fill_limit);
   status.set_accepts_writes(accepts_writes() && !status.is_full());
   status.set_map_epoch(state_.get_map().get_epoch());
+  status.set_feature_level(state_.get_settings().feature_level);
+  status.set_min_client_level(state_.get_settings().min_client_level);
   status.set_raw_bytes(topology_.capacity_bytes);
   status.set_stripe_count(totals.stripes.total);
   status.set_one_piece_lost_count(totals.stripes.one_piece_lost);
@@ -342,6 +346,7 @@ proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::
   description.set_metadata_disk_fault(server.state.metadata_disk_fault());
   if (const proto::Heartbeat::Request* heartbeat = membership_.find_heartbeat(server.record->id())) {
     description.set_metadata_disk_fault(heartbeat->metadata_disk_fault());
+    description.set_max_feature_level(decode_feature_level(heartbeat->max_feature_level()).number);
     for (const proto::DriveReport& report : heartbeat->drives()) {
       const auto [position, is_new] = drives.try_emplace(report.index());
       proto::GetClusterStatus::Drive& entry = position->second;

@@ -48,6 +48,8 @@ class Leader {
   Answer<proto::RecordEvents> handle(proto::RecordEvents::Request request);
   Answer<proto::ReportClientStatistics> handle(proto::ReportClientStatistics::Request request);
   Answer<proto::GetClientStatistics> handle(proto::GetClientStatistics::Request request);
+  // In upgrade_handlers.cpp.
+  Answer<proto::FinalizeUpgrade> handle(proto::FinalizeUpgrade::Request request);
   // In recovery_handlers.cpp.
   Answer<proto::RecordRecovery> handle(proto::RecordRecovery::Request request);
   Answer<proto::RecordCheck> handle(proto::RecordCheck::Request request);

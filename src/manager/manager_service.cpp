@@ -70,6 +70,7 @@ ManagerService::ManagerService(ClusterClient& cluster) : cluster_(cluster), serv
   add_leader_method<proto::GetClientStatistics>(Role::kClient);
   add_leader_method<proto::InitializeCluster>(Role::kAdministrator);
   add_leader_method<proto::SetSetting>(Role::kAdministrator);
+  add_leader_method<proto::FinalizeUpgrade>(Role::kAdministrator);
   add_leader_method<proto::SetServiceMode>(Role::kAdministrator);
   add_leader_method<proto::RecordRecovery>(Role::kAdministrator);
   add_leader_method<proto::RecordCheck>(Role::kAdministrator);

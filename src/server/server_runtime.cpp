@@ -48,6 +48,11 @@ void raise_thread_priority() {
 
 }  // namespace
 
+std::string get_server_version() {
+  return fmt::format("{} (wire {}, metadata {}, drive {})", DCFS_VERSION, tcp::kWireVersion, metadata::kSchemaVersion,
+                     drive::kDriveFormatVersion);
+}
+
 void ServerRuntime::Listener::close() {
   loop.run_function([&] {
     endpoints.reset();
@@ -126,8 +131,7 @@ Status ServerRuntime::start_data_services(const ServerConfig& config, const Clus
                          .commit_marks = control_services_->get_commit_marks(),
                          .list_replicas = [this] { return control_services_->list_replicas(); },
                          .get_metadata_disk_fault = [this] { return control_services_->get_metadata_disk_fault(); }};
-  options.server.set_version(fmt::format("{} (wire {}, metadata {}, drive {})", DCFS_VERSION, tcp::kWireVersion,
-                                         metadata::kSchemaVersion, drive::kDriveFormatVersion));
+  options.server.set_version(get_server_version());
   const FileAllocation allocation = config.has_sparse_drive_files ? FileAllocation::kSparse : FileAllocation::kFull;
   for (const std::string& path : config.drives) {
     DCFS_RETURN_IF_ERROR(drive::check_file_system_type(path));

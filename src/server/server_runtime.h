@@ -11,6 +11,9 @@
 
 namespace dcfs {
 
+// Returns the release of this program and the newest formats that it supports, as its servers report them.
+std::string get_server_version();
+
 // A server in a real process: one thread for the control services and one or more for the data services.
 class ServerRuntime {
  public:

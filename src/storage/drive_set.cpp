@@ -101,6 +101,10 @@ void DriveSet::mark_generation(PieceStore& store) const {
   GenerationMarks marks = store.get_generation_marks();
   marks.lineage_id = *lineage_id;
   marks.manager_first_term = map.get_published_first_term(kManagerRaftGroup);
+  if (map.has_feature(features::kLevelsOnDrives)) {
+    marks.cluster_level = std::max(marks.cluster_level, map.get_feature_level().number);
+    marks.min_client_level = std::max<uint32_t>(marks.min_client_level, map.get_settings().min_client_level);
+  }
   store.set_generation_marks(marks);
 }
 

@@ -43,6 +43,8 @@ Task<ThreadSurvey> survey_thread(DriveThread& thread) {
     survey.set_lineage_id(marks.lineage_id);
     survey.set_max_first_term(std::max(marks.max_first_term, marks.manager_first_term));
     survey.set_max_id_floor(marks.max_id_floor);
+    survey.set_cluster_level(marks.cluster_level);
+    survey.set_min_client_level(marks.min_client_level);
     survey.set_capacity_bytes(state.drive->get_store().get_statistics().capacity_bytes);
     co_await survey_slots(state.drive, survey, result.last_ids);
   }
@@ -53,6 +55,8 @@ Task<Status> store_drive_floors(std::shared_ptr<LocalDrive> drive, proto::StoreF
   GenerationMarks marks = drive->get_store().get_generation_marks();
   marks.max_first_term = std::max(marks.max_first_term, request.max_first_term());
   marks.max_id_floor = std::max(marks.max_id_floor, request.max_id_floor());
+  marks.cluster_level = std::max(marks.cluster_level, request.cluster_level());
+  marks.min_client_level = std::max(marks.min_client_level, request.min_client_level());
   drive->get_store().set_generation_marks(marks);
   co_return co_await drive->get_store().wait_for_generation_marks();
 }

@@ -64,6 +64,7 @@ Task<> ModelledServer::send_heartbeats() {
   request.mutable_server()->set_id(options_.id);
   request.mutable_server()->set_address(options_.address);
   request.mutable_server()->set_data_address(options_.address);
+  request.set_max_feature_level(kMaxFeatureLevel.number);
   request.set_incarnation(kIncarnation);
   request.set_metadata_disk_fault("a modelled server has no metadata disk");
   for (uint32_t index = 0; index < options_.drive_count; ++index) {

@@ -33,15 +33,13 @@ class ManagerRewriter {
     add_servers();
     add_drives();
     DCFS_RETURN_IF_ERROR(add_groups());
-    for (const auto& [key, setting] : sources_.map.get_setting_records().get_records()) {
-      *get_delta().add_settings() = setting;
-      get_delta().mutable_settings()->rbegin()->set_epoch(first_epoch_);
-    }
+    DCFS_ASSIGN_OR_RETURN(const FeatureLevel level, add_settings());
     const uint64_t epoch = get_delta().groups().rbegin()->epoch();
     get_delta().set_epoch(epoch);
     proto::ClusterState& cluster = *result_.change.mutable_cluster();
     cluster = manager::StateUpdate(sources_.state).get_change().cluster();
     cluster.set_epoch(epoch);
+    cluster.set_format_version(level.number);
     cluster.set_is_initialized(true);
     result_.change.mutable_events()->Assign(sources_.state.get_events().begin(), sources_.state.get_events().end());
     return std::move(result_);
@@ -49,6 +47,30 @@ class ManagerRewriter {
 
  private:
   proto::MapDelta& get_delta() { return *result_.change.mutable_map(); }
+
+  // Returns the feature level. The two levels never fall, so the drives' values override those of an earlier source.
+  Result<FeatureLevel> add_settings() {
+    ClusterSettings settings = sources_.map.get_settings();
+    std::map<std::string, proto::SettingRecord> records = sources_.map.get_setting_records().get_records();
+    const auto raise_level = [&](std::string_view key, uint64_t& level, uint32_t drive_level) {
+      if (drive_level <= level) return;
+      level = drive_level;
+      records[std::string(key)].set_value(std::to_string(level));
+    };
+    for (const auto& [server, survey] : sources_.drives) {
+      for (const proto::SurveyDrives::Drive& drive : survey.drives()) {
+        raise_level(kFeatureLevelKey, settings.feature_level, drive.cluster_level());
+        raise_level(kMinClientLevelKey, settings.min_client_level, drive.min_client_level());
+      }
+    }
+    DCFS_RETURN_IF_ERROR(check_levels(settings));
+    for (auto& [key, record] : records) {
+      record.set_key(key);
+      record.set_epoch(first_epoch_);
+      *get_delta().add_settings() = record;
+    }
+    return FeatureLevel{static_cast<uint32_t>(settings.feature_level)};
+  }
 
   // With no incarnation on record, each server's first heartbeat counts as a restart.
   void add_servers() {

@@ -59,7 +59,17 @@ Task<Status> confirm_renewal(Leadership& leadership, const Session& session, con
   co_return co_await extend_session(leadership, header.session_id(), receipt_time);
 }
 
+Status check_client_level(const Leadership& leadership, FeatureLevel client_level) {
+  const uint64_t min_level = leadership.cluster.get_map().get_settings().min_client_level;
+  if (client_level.number >= min_level) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "the client supports feature level {}, but the minimum client level is {}: upgrade dcfs on this host",
+      client_level.number, min_level);
+}
+
 void record_client_state(Session& session, const proto::RenewSession::Request& request) {
+  session.max_feature_level = decode_feature_level(request.max_feature_level());
   if (request.write_progress_count() > session.write_progress_count) {
     // The first count that a leader receives may be as old as the inherited stall.
     if (session.write_progress_count > 0) session.inherited_recall_stall = 0s;
@@ -139,6 +149,7 @@ bool is_log_stalled(const Leadership& leadership) {
 Response<proto::OpenSession> handle_request(Leadership& leadership, const proto::OpenSession::Request& request) {
   const TimePoint receipt_time = get_time();
   if (request.opening_id() == 0) co_return make_error(ErrorCode::kInvalidArgument, "opening_id is 0");
+  DCFS_CO_RETURN_IF_ERROR(check_client_level(leadership, decode_feature_level(request.max_feature_level())));
   if (const auto lineage_id = find_lineage_id(leadership.cluster.get_map());
       lineage_id && request.has_lineage_id() && !descends_from(*lineage_id, request.lineage_id())) {
     co_return make_error(ErrorCode::kInvalidArgument,
@@ -165,6 +176,13 @@ Response<proto::RenewSession> handle_request(Leadership& leadership, const proto
   const SessionId session_id = request.header().session_id();
   DCFS_CO_ASSIGN_OR_RETURN(const auto session, co_await find_session(leadership, request.header()));
   record_client_state(*session, request);
+  // The client learns the cause from its next OpenSession.
+  if (!check_client_level(leadership, session->max_feature_level).is_ok()) {
+    proto::CloseSession::Request closure;
+    *closure.mutable_header() = request.header();
+    DCFS_CO_RETURN_IF_ERROR(co_await handle_request(leadership, closure));
+    co_return make_session_closed_error(session_id);
+  }
   leadership.size_watches.apply_renewal(request, request.acknowledged_term() >= leadership.term);
   session->was_silent_before_renewal = leadership.sessions.is_silent(*session);
   ++session->running_renewal_count;

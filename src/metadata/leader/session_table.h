@@ -47,6 +47,7 @@ struct Session {
   bool may_have_listed(InodeId inode_id) const;
 
   std::string host_name;
+  FeatureLevel max_feature_level = kMaxFeatureLevel;  // As of its last renewal in this term.
   uint64_t opening_id = 0;
   TimePoint expiry;
   TimePoint last_renewal_time;  // When the leader finished with a renewal.

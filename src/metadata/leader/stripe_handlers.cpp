@@ -191,6 +191,13 @@ Response<proto::GetShardStatistics> handle_request(Leadership& leadership,
     response.set_reclaimable_raw_bytes(measure_reclaimable_bytes(leadership));
     response.set_orphan_raw_bytes(measure_orphan_bytes(leadership));
   }
+  if (request.lists_outdated_clients()) {
+    for (const auto& [session_id, session] : leadership.sessions.get_sessions()) {
+      if (session->max_feature_level < kMaxFeatureLevel && !leadership.sessions.is_silent(*session)) {
+        response.add_outdated_client_hosts(session->host_name);
+      }
+    }
+  }
   response.set_released_log_index(shard.released_log_index());
   response.set_awaits_repair(shard.awaits_repair());
   response.set_inode_count(shard.inode_count());

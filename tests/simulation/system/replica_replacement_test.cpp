@@ -63,6 +63,7 @@ TEST(ReplicaReplacementTest, AServerThatClaimsTheAddressOfAnotherIsRefused) {
   proto::Heartbeat::Request request;
   *request.mutable_server() = cluster.get_server(2).record;
   request.mutable_server()->set_id(9);
+  request.set_max_feature_level(kMaxFeatureLevel.number);
   request.set_incarnation(1);
   SimulatedClient& caller = cluster.get_administrator();
   const auto response = cluster.run(

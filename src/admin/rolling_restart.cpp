@@ -1,0 +1,126 @@
+#include "admin/rolling_restart.h"
+
+#include <algorithm>
+#include <map>
+
+#include "admin/bootstrap.h"
+#include "admin/service_modes.h"
+#include "common/timeouts.h"
+
+namespace dcfs {
+namespace {
+
+using Domain = std::vector<proto::ServerRecord>;
+
+class RollingRestart {
+ public:
+  RollingRestart(ClientRuntime& client, const RollingRestartOptions& options)
+      : loop_(client.get_loop()), cluster_(client.get_cluster()), options_(options) {}
+
+  Status run() {
+    DCFS_ASSIGN_OR_RETURN(const auto status, loop_.run_task([&] { return fetch_status(); }));
+    const std::vector<Domain> domains = list_domains(status);
+    for (size_t index = 0; index < domains.size(); ++index) {
+      progress_prefix_ = fmt::format("[{}/{}] ", index + 1, domains.size());
+      DCFS_RETURN_IF_ERROR(restart_domain(domains[index]));
+    }
+    return {};
+  }
+
+ private:
+  bool needs_restart(const proto::ServerRecord& server) const {
+    return options_.target_version.empty() || !(server.version() + ' ').starts_with(options_.target_version + ' ');
+  }
+
+  void report_progress(const std::string& line) const { options_.report_progress(progress_prefix_ + line); }
+
+  Task<Result<proto::GetClusterStatus::Response>> fetch_status() {
+    return get_cluster_status(cluster_, timeouts::kLongCallTimeout);
+  }
+
+  Task<Result<proto::ServerRecord>> fetch_server(ServerId id) {
+    DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await fetch_status());
+    for (const proto::GetClusterStatus::Server& server : status.servers()) {
+      if (server.record().id() == id) co_return server.record();
+    }
+    co_return make_error(ErrorCode::kNotFound, "there is no server {}", id);
+  }
+
+  std::vector<Domain> list_domains(const proto::GetClusterStatus::Response& status) const {
+    std::map<uint64_t, Domain> domains_by_id;
+    for (const proto::GetClusterStatus::Server& server : status.servers()) {
+      const proto::ServerRecord& record = server.record();
+      if (record.mode() == proto::MAINTENANCE || (record.mode() != proto::REMOVED && needs_restart(record))) {
+        domains_by_id[get_failure_domain(record)].push_back(record);
+      }
+    }
+    std::vector<Domain> domains;
+    domains.reserve(domains_by_id.size());
+    for (auto& [id, domain] : domains_by_id) domains.push_back(std::move(domain));
+    // No other domain may enter maintenance before that of an interrupted run has left it.
+    std::ranges::sort(domains, {}, [](const Domain& domain) {
+      return std::pair(std::ranges::count(domain, proto::MAINTENANCE, &proto::ServerRecord::mode) == 0, domain[0].id());
+    });
+    return domains;
+  }
+
+  Status restart_domain(const Domain& domain) {
+    std::vector<ServerId> prepared_ids;
+    Domain restarted_servers;
+    for (const proto::ServerRecord& server : domain) {
+      DCFS_ASSIGN_OR_RETURN(const bool is_prepared, loop_.run_task([&] { return prepare_server(server.id()); }));
+      if (!is_prepared) continue;
+      prepared_ids.push_back(server.id());
+      if (needs_restart(server)) restarted_servers.push_back(server);
+    }
+    for (const proto::ServerRecord& server : restarted_servers) {
+      report_progress(fmt::format("restarting server {}", server.id()));
+    }
+    DCFS_RETURN_IF_ERROR(options_.restart_servers(restarted_servers));
+    for (const ServerId id : prepared_ids) DCFS_RETURN_IF_ERROR(loop_.run_task([&] { return return_to_service(id); }));
+    return {};
+  }
+
+  // Returns true once the server may be stopped, or false if it is skipped.
+  Task<Result<bool>> prepare_server(ServerId id) {
+    std::string last_refusal;
+    for (const TimePoint deadline = get_time() + options_.step_timeout;; co_await sleep_for(timeouts::kRetryDelay)) {
+      DCFS_CO_ASSIGN_OR_RETURN(const proto::ServerRecord server, co_await fetch_server(id));
+      const bool is_leaving = server.mode() > proto::MAINTENANCE;
+      if (is_leaving || (options_.skips_out_servers && server.state() == proto::OUT)) {
+        report_progress(
+            fmt::format("skipping server {}: it is {}", id, is_leaving ? describe_mode(server.mode()) : "out"));
+        co_return false;
+      }
+      // The restart of a server that is down costs no redundancy, and may restore it.
+      if (server.state() != proto::UP) co_return true;
+      const Status status = co_await enter_maintenance(cluster_, id, options_.step_timeout);
+      if (status.is_ok()) co_return true;
+      if (status.get_code() != ErrorCode::kInvalidArgument || get_time() >= deadline) co_return status;
+      if (std::exchange(last_refusal, status.get_message()) != status.get_message()) {
+        report_progress("waiting: " + last_refusal);
+      }
+    }
+  }
+
+  Task<Status> return_to_service(ServerId id) {
+    DCFS_CO_RETURN_IF_ERROR(co_await leave_maintenance(cluster_, id, options_.step_timeout));
+    DCFS_CO_ASSIGN_OR_RETURN(const proto::ServerRecord server, co_await fetch_server(id));
+    if (options_.target_version.empty() || !needs_restart(server)) co_return Status();
+    co_return make_error(ErrorCode::kInvalidArgument, "server {} has version {} after its restart, expected {}", id,
+                         server.version(), options_.target_version);
+  }
+
+  EventLoop& loop_;
+  ClusterClient& cluster_;
+  const RollingRestartOptions& options_;
+  std::string progress_prefix_;
+};
+
+}  // namespace
+
+Status run_rolling_restart(ClientRuntime& client, const RollingRestartOptions& options) {
+  return RollingRestart(client, options).run();
+}
+
+}  // namespace dcfs

@@ -1,0 +1,41 @@
+#include "manager/upgrade_rules.h"
+
+#include <fmt/format.h>
+
+namespace dcfs::manager {
+
+Status check_heartbeat_level(const ClusterMap& map, const proto::Heartbeat::Request& heartbeat) {
+  const FeatureLevel server_level = decode_feature_level(heartbeat.max_feature_level());
+  if (server_level >= map.get_feature_level()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "server {} supports feature level {}, but the cluster is at level {}: install a newer release",
+                    heartbeat.server().id(), server_level.number, map.get_feature_level().number);
+}
+
+Status check_servers_support(const proto::GetClusterStatus::Response& status, FeatureLevel level) {
+  if (status.feature_level() == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the manager's leader does not support feature level {}: upgrade every server first",
+                      level.number);
+  }
+  std::vector<ServerId> absent_ids;
+  std::vector<ServerId> outdated_ids;
+  for (const proto::GetClusterStatus::Server& server : status.servers()) {
+    if (server.record().mode() == proto::REMOVED) continue;
+    if (server.record().state() != proto::UP || server.max_feature_level() == 0) {
+      absent_ids.push_back(server.record().id());
+    } else if (server.max_feature_level() < level.number) {
+      outdated_ids.push_back(server.record().id());
+    }
+  }
+  if (!outdated_ids.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "feature level {} requires a newer release on these servers: {}",
+                      level.number, fmt::join(outdated_ids, ", "));
+  }
+  if (absent_ids.empty()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "feature level {} requires a heartbeat of every server. Start or `dcfs remove` these servers: {}",
+                    level.number, fmt::join(absent_ids, ", "));
+}
+
+}  // namespace dcfs::manager

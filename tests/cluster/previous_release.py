@@ -1,0 +1,117 @@
+"""Upgrades between the previous release and this one. scripts/test-upgrade builds that release and runs these tests."""
+
+import errno
+import os
+import shutil
+import sys
+from pathlib import Path
+
+import pytest
+from harness import DCFS, run_command, wait_until
+from test_upgrade import get_upgrade_status, make_restart_command
+from training_job import check_checkpoint, run_training_job, write_checkpoint
+
+PREVIOUS_BUILD_DIRECTORY = Path(os.environ["DCFS_PREVIOUS_BUILD_DIRECTORY"])
+PREVIOUS_DCFS = PREVIOUS_BUILD_DIRECTORY / "bin/dcfs"
+
+
+@pytest.fixture
+def cluster(prepare_cluster):
+    """A running cluster of the previous release."""
+    cluster = prepare_cluster()
+    shape = ["--servers", 12, "--drive-size", "256MiB", "--base-port", cluster.base_port]
+    run_command(PREVIOUS_DCFS, "cluster", "up", "--dir", cluster.directory, *shape, "--set", "rebuild.grace_period=5s")
+    cluster.wait_until_healthy()
+    return cluster
+
+
+def mount_previous_release(cluster):
+    cluster.client_command = [PREVIOUS_DCFS]
+    mount_point = cluster.mount()
+    cluster.client_command = [DCFS]
+    return mount_point
+
+
+def write_with_previous_library(cluster, path, check=True):
+    program = "import dcfs, sys\nwith dcfs.Client(sys.argv[1]).open(sys.argv[2], 'wb') as file: file.write(b'data')"
+    environment = os.environ | {"PYTHONPATH": str(PREVIOUS_BUILD_DIRECTORY / "python")}
+    return run_command(sys.executable, "-B", "-c", program, cluster.config, path, env=environment, check=check)
+
+
+def read_log(cluster, name):
+    return (cluster.directory / "logs" / f"{name}.log").read_text(errors="replace")
+
+
+def test_no_call_fails_in_an_upgrade_a_rollback_and_a_finalized_upgrade(cluster):
+    old_mount, new_mount = mounts = [mount_previous_release(cluster), cluster.mount()]
+    write_checkpoint(old_mount / "first", 1)
+    previous_version = get_upgrade_status(cluster)["servers"][0]["version"]
+    assert "upgrade every server" in cluster.run_client_command("upgrade finalize", check=False).stderr
+    with run_training_job("upgrade", mounts):
+        cluster.run_client_command("upgrade run", "--restart-command", make_restart_command(cluster))
+        cluster.run_client_command("metadata backup", cluster.directory / "backup")
+    with run_training_job("rollback", mounts):
+        command = make_restart_command(cluster, PREVIOUS_DCFS)
+        cluster.run_client_command("upgrade run", "--restart-command", command, "--target-version", previous_version)
+    run_command(PREVIOUS_DCFS, "fsck", "--config", cluster.config)
+    with run_training_job("second-upgrade", mounts):
+        cluster.run_cluster_command("restart")
+        cluster.run_client_command("upgrade finalize")
+    with run_training_job("finalized", mounts):
+        write_with_previous_library(cluster, "/library")
+        cluster.run_cluster_command("restart")
+    status = get_upgrade_status(cluster)
+    assert (status["finalized"], len(status["outdated_client_hosts"])) == (True, 1)
+    cluster.run_client_command("fsck")
+
+    cluster.run_client_command("upgrade finalize", "--min-client-level", status["feature_level"])
+    wait_until(lambda: not get_upgrade_status(cluster)["outdated_client_hosts"])
+    with pytest.raises(OSError) as error:
+        (old_mount / "refused").mkdir()
+    assert error.value.errno == errno.EIO
+    assert "minimum client level" in read_log(cluster, old_mount.name)
+    assert "minimum client level" in write_with_previous_library(cluster, "/refused", check=False).stderr
+    assert (new_mount / "library").read_bytes() == b"data"
+    check_checkpoint(new_mount / "first", 1)
+
+
+def test_an_upgrade_continues_after_the_loss_of_a_server(cluster):
+    mounts = [mount_previous_release(cluster), cluster.mount()]
+    write_checkpoint(mounts[0] / "first", 1)
+    command = make_restart_command(cluster)
+    with run_training_job("job", mounts):
+        result = cluster.run_client_command(
+            "upgrade run", "--restart-command", f"test {{id}} != 3 && {command}", check=False
+        )
+        assert "the restart command of server 3" in result.stderr
+        assert cluster.run_client_command("upgrade finalize", check=False).returncode == 1
+        cluster.destroy_servers(8)
+        progress = cluster.run_client_command("upgrade run", "--restart-command", command).stderr
+        assert "skipping server 8" in progress
+        assert "restarting server 2" not in progress
+        assert "these servers: 8" in cluster.run_client_command("upgrade finalize", check=False).stderr
+        cluster.run_client_command("remove", "--server", 8)
+        cluster.run_client_command("upgrade finalize")
+    check_checkpoint(mounts[1] / "first", 1)
+    cluster.run_client_command("fsck")
+
+
+def test_a_finalized_cluster_restores_an_earlier_backup_and_refuses_the_previous_release(cluster):
+    write_checkpoint(mount_previous_release(cluster) / "first", 1)
+    backup = cluster.directory / "backup"
+    run_command(PREVIOUS_DCFS, "metadata", "backup", "--config", cluster.config, backup)
+    cluster.run_cluster_command("restart")
+    cluster.run_client_command("upgrade finalize")
+    cluster.run_cluster_command("down")
+    for server in cluster.get_servers():
+        shutil.rmtree(Path(server["directory"]) / "raft")
+        cluster.run_cluster_command("start", "--server", server["id"])
+    cluster.run_client_command("metadata restore", backup)
+    assert get_upgrade_status(cluster)["finalized"]
+    check_checkpoint(cluster.mount() / "first", 1)
+
+    cluster.wait_until_healthy()
+    cluster.destroy_servers(11)
+    run_command(PREVIOUS_DCFS, "cluster", "start", "--dir", cluster.directory, "--server", 11)
+    wait_until(lambda: "install a newer release" in read_log(cluster, "server-11"))
+    cluster.wait_for_state(11, "down", "out")

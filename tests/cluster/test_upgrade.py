@@ -1,0 +1,77 @@
+"""The upgrade commands, with one program. previous_release.py runs them with two releases."""
+
+import json
+
+import pytest
+from harness import DCFS
+from training_job import run_training_job
+
+
+def create_unfinalized_cluster(prepare_cluster, *arguments, servers=5):
+    cluster = prepare_cluster()
+    cluster.create("--set", "cluster.feature_level=2", *arguments, servers=servers)
+    cluster.wait_until_healthy()
+    return cluster
+
+
+def get_upgrade_status(cluster):
+    return json.loads(cluster.run_client_command("upgrade status", "--json").stdout)
+
+
+def make_restart_command(cluster, program=DCFS):
+    return f"{program} cluster start --dir {cluster.directory} --server {{id}}"
+
+
+def test_a_job_outlasts_an_interrupted_rolling_restart_and_the_finalization(prepare_cluster):
+    cluster = create_unfinalized_cluster(prepare_cluster, "--racks", 5, servers=7)
+    pids = [server["pids"] for server in cluster.get_servers()]
+    command = "test {host} = 127.0.0.1 && " + make_restart_command(cluster)
+    with run_training_job("job", [cluster.mount(), cluster.mount()]):
+        failing_command = "test {id} != 6 && " + command
+        result = cluster.run_client_command("upgrade run", "--all", "--restart-command", failing_command, check=False)
+        assert (result.returncode, "the restart command of server 6: exit status 1" in result.stderr) == (1, True)
+        assert [server["id"] for server in cluster.get_status()["servers"] if server["mode"] != "in_service"] == [1, 6]
+
+        result = cluster.run_client_command("upgrade run", "--all", "--restart-command", command)
+        restarts = [line for line in result.stderr.splitlines() if "restarting" in line]
+        assert restarts[:2] == ["[1/5] restarting server 1", "[1/5] restarting server 6"]
+        assert all(server["pids"] not in pids for server in cluster.get_servers())
+        assert "not finalized" in cluster.run_client_command("status").stdout
+        assert get_upgrade_status(cluster)["feature_level"] == 2
+
+        cluster.run_client_command("upgrade finalize")
+    status = get_upgrade_status(cluster)
+    assert (status["feature_level"], status["min_client_level"], status["finalized"]) == (3, 2, True)
+    assert "not finalized" not in cluster.run_client_command("status").stdout
+    assert cluster.get_status()["rebuild"]["bytes_rebuilt"] == 0
+
+
+def test_a_run_restarts_only_the_servers_of_another_version(prepare_cluster):
+    cluster = create_unfinalized_cluster(prepare_cluster)
+    cluster.run_client_command("upgrade run", "--restart-command", "false {id}")
+    arguments = ["--restart-command", "true {id}", "--target-version", "9.9"]
+    result = cluster.run_client_command("upgrade run", *arguments, check=False)
+    assert result.returncode == 1
+    assert "after its restart, expected 9.9" in result.stderr
+    assert "server 1" not in result.stderr
+
+
+def test_bad_arguments_change_no_level(prepare_cluster):
+    cluster = create_unfinalized_cluster(prepare_cluster)
+    for name, *arguments, expected_error in [
+        ("config set", "cluster.feature_level", 3, "dcfs upgrade finalize"),
+        ("upgrade finalize", "--min-client-level", 4, "the minimum client level is 4"),
+        ("upgrade finalize", "--min-client-level", "new", "--min-client-level"),
+        ("upgrade run", "--restart-command", "true", "expected {id} or {host}"),
+    ]:
+        result = cluster.run_client_command(name, *arguments, check=False)
+        assert result.returncode != 0
+        assert expected_error in result.stderr
+    assert get_upgrade_status(cluster)["feature_level"] == 2
+
+
+@pytest.mark.parametrize("level", [1, 4])
+def test_a_cluster_cannot_start_at_an_unsupported_level(prepare_cluster, level):
+    result = prepare_cluster().create("--set", f"cluster.feature_level={level}", servers=5, check=False)
+    assert result.returncode == 1
+    assert "cluster.feature_level" in result.stderr
