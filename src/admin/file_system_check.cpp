@@ -13,6 +13,7 @@
 #include "cluster/generation.h"
 #include "common/timeouts.h"
 #include "manager/stripe_lister.h"
+#include "proto/recovery.pb.h"
 
 namespace dcfs {
 namespace {
@@ -61,6 +62,7 @@ class Checker {
   Task<Status> check_shard(ShardId shard) {
     DCFS_CO_ASSIGN_OR_RETURN(const auto statistics, co_await recovery::fetch_shard_statistics(cluster_, shard));
     if (statistics.awaits_repair()) co_return Status(ErrorCode::kUnavailable, describe_unfinished_recovery(shard));
+    if (cluster_.get_map().has_feature(features::kCounterCorrection)) record_error(co_await recount_shard(shard));
     manager::StripeLister lister(cluster_, shard, kStripesPerPage);
     while (true) {
       DCFS_CO_ASSIGN_OR_RETURN(const auto page, co_await lister.fetch_next_page());
@@ -72,6 +74,19 @@ class Checker {
       }
       co_await verifier_.verify_stripes(stripes);
       for (const CheckedStripe& stripe : stripes) DCFS_CO_RETURN_IF_ERROR(co_await record_stripe(lister, stripe));
+    }
+  }
+
+  Task<Status> recount_shard(ShardId shard) {
+    proto::RecountShard::Request request;
+    request.mutable_header()->set_shard_id(shard);
+    request.set_recount_id(get_random()());
+    while (true) {
+      const auto response = co_await cluster_.call_leader<proto::RecountShard>(get_raft_group_of_shard(shard), request,
+                                                                               timeouts::kLongCallTimeout);
+      if (!response.is_ok())
+        co_return response.get_status().add_context(fmt::format("the counters of shard {}", shard));
+      if (response->is_finished()) co_return Status();
     }
   }
 

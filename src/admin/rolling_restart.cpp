@@ -57,9 +57,10 @@ class RollingRestart {
     std::vector<Domain> domains;
     domains.reserve(domains_by_id.size());
     for (auto& [id, domain] : domains_by_id) domains.push_back(std::move(domain));
-    // No other domain may enter maintenance before that of an interrupted run has left it.
+    // No other domain may enter maintenance before that of an interrupted run has left it, or while a server is down.
     std::ranges::sort(domains, {}, [](const Domain& domain) {
-      return std::pair(std::ranges::count(domain, proto::MAINTENANCE, &proto::ServerRecord::mode) == 0, domain[0].id());
+      return std::tuple(std::ranges::count(domain, proto::MAINTENANCE, &proto::ServerRecord::mode) == 0,
+                        std::ranges::count(domain, proto::DOWN, &proto::ServerRecord::state) == 0, domain[0].id());
     });
     return domains;
   }
@@ -71,7 +72,11 @@ class RollingRestart {
       DCFS_ASSIGN_OR_RETURN(const bool is_prepared, loop_.run_task([&] { return prepare_server(server.id()); }));
       if (!is_prepared) continue;
       prepared_ids.push_back(server.id());
-      if (needs_restart(server)) restarted_servers.push_back(server);
+      if (needs_restart(server)) {
+        restarted_servers.push_back(server);
+      } else {
+        report_progress(fmt::format("ending the maintenance of server {}, which needs no restart", server.id()));
+      }
     }
     for (const proto::ServerRecord& server : restarted_servers) {
       report_progress(fmt::format("restarting server {}", server.id()));

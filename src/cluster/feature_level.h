@@ -31,6 +31,14 @@ constexpr FeatureLevel decode_feature_level(uint32_t field) {
   return field == 0 ? kBaseFeatureLevel : FeatureLevel{field};
 }
 
+// Returns a request of `Method` that names the highest level of this program.
+template <typename Method>
+Method::Request make_request_with_level() {
+  typename Method::Request request;
+  request.set_max_feature_level(kMaxFeatureLevel.number);
+  return request;
+}
+
 namespace features {
 
 // Upgrades and the state of shards.
@@ -39,6 +47,10 @@ namespace features {
 inline constexpr Feature kStrictCommands{3};
 // Superblocks store the cluster's levels, so that the restore of an earlier backup cannot lower them.
 inline constexpr Feature kLevelsOnDrives{3};
+// `fsck` corrects the counters of shards, and a further release of a pinned stripe leaves them unchanged.
+inline constexpr Feature kCounterCorrection{3};
+// The manager replaces those of its replicas whose ids another `dcfs init` may share.
+inline constexpr Feature kUniqueReplicaIds{3};
 
 // Recovery and membership.
 

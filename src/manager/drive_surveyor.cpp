@@ -139,7 +139,8 @@ Task<> DriveSurveyor::run_surveys() {
 Task<bool> DriveSurveyor::survey_servers(std::span<const DriveId> drives) {
   std::vector<Task<Result<proto::SurveyDrives::Response>>> calls;
   for (const DriveId drive : drives) {
-    calls.push_back(router_.call_drive<proto::SurveyDrives>(cluster_, drive, {}, kSurveyTimeout));
+    calls.push_back(router_.call_drive<proto::SurveyDrives>(
+        cluster_, drive, make_request_with_level<proto::SurveyDrives>(), kSurveyTimeout));
   }
   const auto replies = co_await when_all(std::move(calls));
 

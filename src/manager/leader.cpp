@@ -7,6 +7,7 @@
 #include "cluster/peer_connector.h"
 #include "common/log.h"
 #include "common/timeouts.h"
+#include "manager/upgrade_rules.h"
 
 namespace dcfs::manager {
 namespace {
@@ -315,13 +316,15 @@ Leader::Answer<proto::InitializeCluster> Leader::handle(proto::InitializeCluster
   if (!state_.get_cluster().is_initialized()) {
     DCFS_CO_RETURN_IF_ERROR(check_cluster_size(request.server_count(), settings));
     DCFS_CO_RETURN_IF_ERROR(check_levels(settings));
-    queue_edit([request, level = static_cast<uint32_t>(settings.feature_level)](StateUpdate& update) {
+    const FeatureLevel level{static_cast<uint32_t>(settings.feature_level)};
+    DCFS_CO_RETURN_IF_ERROR(check_no_outdated_servers(controller_.describe_cluster(), level));
+    queue_edit([request, level](StateUpdate& update) {
       if (update.get_change().cluster().is_initialized()) return;
       for (const auto& setting : request.settings()) {
         const std::string key = normalize_setting_key(setting.key());
         if (key != kFeatureLevelKey) update.put_setting(key, setting.value());
       }
-      update.put_feature_level({level});
+      update.put_feature_level(level);
       update.edit_cluster().set_is_initialized(true);
       update.add_event(fmt::format("the cluster was initialized with {} servers", request.server_count()));
     });

@@ -32,7 +32,10 @@ const proto::RaftMember* find_member_in_domain(const ClusterMap& map, const std:
 // share a failure domain: with two voters in it, the loss of that domain and one more would cost the quorum. One
 // joint change then does both.
 Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const RaftStatus& status) {
-  const auto get_state = [&](const proto::RaftMember& member) { return monitor_.get_member_state(raft_group, member); };
+  const std::optional<ReplicaId> ambiguous_id = find_ambiguous_voter(raft_group, status);
+  const auto get_state = [&](const proto::RaftMember& member) {
+    return member.replica_id() == ambiguous_id ? MemberState::kDraining : monitor_.get_member_state(raft_group, member);
+  };
   std::vector<proto::RaftMember> voters;
   std::vector<proto::RaftMember> learners;
   for (const auto& member : status.members()) (member.is_learner() ? learners : voters).push_back(member);
@@ -126,6 +129,20 @@ Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const R
   }
   if (!learners.empty()) co_return Status(ErrorCode::kUnavailable, "a learner is catching up");
   co_return false;
+}
+
+std::optional<ReplicaId> ReplicaRepairer::find_ambiguous_voter(RaftGroupId raft_group, const RaftStatus& status) const {
+  constexpr ReplicaId kMaxSequentialId = 9;
+  if (raft_group != kManagerRaftGroup || !map_.has_feature(features::kUniqueReplicaIds)) return std::nullopt;
+  std::set<ReplicaId> voter_ids;
+  for (const proto::RaftMember& member : status.members()) {
+    if (member.is_learner()) continue;
+    if (monitor_.get_member_state(raft_group, member) != MemberState::kHealthy) return std::nullopt;
+    voter_ids.insert(member.replica_id());
+  }
+  if (voter_ids.size() < get_raft_replica_count(map_.get_settings()) || *voter_ids.begin() > kMaxSequentialId)
+    return std::nullopt;
+  return *voter_ids.begin();
 }
 
 // A damaged or stalled voter is replaced on its own server only if no other can take the replica.

@@ -22,6 +22,9 @@ class ReplicaRepairer {
  private:
   using MemberState = ReplicaMonitor::MemberState;
 
+  // Returns a voter that `dcfs init` has numbered sequentially, if the group needs no other repair. Raft cannot tell it
+  // from a replica of another such cluster, so it is replaced.
+  std::optional<ReplicaId> find_ambiguous_voter(RaftGroupId raft_group, const RaftStatus& status) const;
   // `kept` are the members that need no replacement.
   std::optional<proto::RaftMember> choose_learner(RaftGroupId raft_group, const RaftStatus& status,
                                                   const std::vector<proto::RaftMember>& kept);

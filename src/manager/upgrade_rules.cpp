@@ -3,6 +3,18 @@
 #include <fmt/format.h>
 
 namespace dcfs::manager {
+namespace {
+
+// Omits the removed servers.
+std::vector<ServerId> list_server_ids(const proto::GetClusterStatus::Response& status, const auto& predicate) {
+  std::vector<ServerId> ids;
+  for (const proto::GetClusterStatus::Server& server : status.servers()) {
+    if (server.record().mode() != proto::REMOVED && predicate(server)) ids.push_back(server.record().id());
+  }
+  return ids;
+}
+
+}  // namespace
 
 Status check_heartbeat_level(const ClusterMap& map, const proto::Heartbeat::Request& heartbeat) {
   const FeatureLevel server_level = decode_feature_level(heartbeat.max_feature_level());
@@ -12,26 +24,25 @@ Status check_heartbeat_level(const ClusterMap& map, const proto::Heartbeat::Requ
                     heartbeat.server().id(), server_level.number, map.get_feature_level().number);
 }
 
+Status check_no_outdated_servers(const proto::GetClusterStatus::Response& status, FeatureLevel level) {
+  const std::vector<ServerId> ids = list_server_ids(status, [level](const auto& server) {
+    return server.max_feature_level() != 0 && server.max_feature_level() < level.number;
+  });
+  if (ids.empty()) return {};
+  return make_error(ErrorCode::kInvalidArgument, "feature level {} requires a newer release on these servers: {}",
+                    level.number, fmt::join(ids, ", "));
+}
+
 Status check_servers_support(const proto::GetClusterStatus::Response& status, FeatureLevel level) {
   if (status.feature_level() == 0) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the manager's leader does not support feature level {}: upgrade every server first",
                       level.number);
   }
-  std::vector<ServerId> absent_ids;
-  std::vector<ServerId> outdated_ids;
-  for (const proto::GetClusterStatus::Server& server : status.servers()) {
-    if (server.record().mode() == proto::REMOVED) continue;
-    if (server.record().state() != proto::UP || server.max_feature_level() == 0) {
-      absent_ids.push_back(server.record().id());
-    } else if (server.max_feature_level() < level.number) {
-      outdated_ids.push_back(server.record().id());
-    }
-  }
-  if (!outdated_ids.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "feature level {} requires a newer release on these servers: {}",
-                      level.number, fmt::join(outdated_ids, ", "));
-  }
+  DCFS_RETURN_IF_ERROR(check_no_outdated_servers(status, level));
+  const std::vector<ServerId> absent_ids = list_server_ids(status, [](const auto& server) {
+    return server.record().state() != proto::UP || server.max_feature_level() == 0;
+  });
   if (absent_ids.empty()) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "feature level {} requires a heartbeat of every server. Start or `dcfs remove` these servers: {}",

@@ -4,6 +4,7 @@
 
 #include "cluster/command_fields.h"
 #include "metadata/leader/call_confirmation.h"
+#include "metadata/leader/client_levels.h"
 #include "metadata/leader/compactor.h"
 #include "metadata/leader/coordinator.h"
 #include "metadata/leader/handlers.h"
@@ -119,6 +120,9 @@ class ShardStateMachine final : public StateMachine {
 
 template <typename Method>
 metadata::Response<Method> run_call(Leadership& leadership, typename Method::Request& request) {
+  if constexpr (std::same_as<Method, proto::AcquireWriteLease> || std::same_as<Method, proto::CreateInode>) {
+    DCFS_CO_RETURN_IF_ERROR(metadata::check_may_acquire_write_lease(leadership, request.header().session_id()));
+  }
   if constexpr (kIsChange<Method> && !std::same_as<Method, proto::SetLock>) {
     if (request.header().has_deadline()) co_await metadata::confirm_late_arrival(leadership, *request.mutable_header());
   }
@@ -143,7 +147,7 @@ class MetadataService::Dispatcher {
                 GetExtents, ReadDirectory, CreateInode, Link, Remove, Rename, SetAttributes, AcquireWriteLease,
                 AnnounceSize, AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock,
                 GetShardStatistics>(Role::kClient);
-    add_methods<ListStripes, ListDanglingExtents, RepairNamespace, EndNamespaceRepair, ProtectBackup,
+    add_methods<ListStripes, ListDanglingExtents, RecountShard, RepairNamespace, EndNamespaceRepair, ProtectBackup,
                 ReleaseBackupPins>(Role::kAdministrator);
     add_methods<ResolveStripes, CountStripes, InspectInode, PrepareTransaction, FinishTransaction, GetTransactionState>(
         Role::kServer);

@@ -138,6 +138,18 @@ Status RaftStorage::load_log() {
                     get_last_index(), get_base_index(), applied_index_);
 }
 
+std::shared_ptr<const KeyValueReader> RaftStorage::create_state_snapshot() {
+  struct StateSnapshot {
+    StateSnapshot(std::unique_ptr<KeyValueReader> store_snapshot, char prefix)
+        : store(std::move(store_snapshot)), state(*store, prefix) {}
+
+    std::unique_ptr<KeyValueReader> store;
+    PrefixReader state;
+  };
+  const auto snapshot = std::make_shared<StateSnapshot>(create_store_snapshot(), get_state_prefix());
+  return {snapshot, &snapshot->state};
+}
+
 Status RaftStorage::get_status() const {
   DCFS_RETURN_IF_ERROR(store_->get_status());
   return status_;

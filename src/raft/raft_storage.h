@@ -69,6 +69,7 @@ class RaftStorage {
   proto::RaftLogBase describe_prefix(uint64_t index) const;
 
   const KeyValueReader& get_state() const { return state_cache_; }
+  std::shared_ptr<const KeyValueReader> create_state_snapshot();
   char get_state_prefix() const { return state_.get_prefix(); }
   uint64_t get_applied_index() const { return applied_index_; }
   // Lets `update` change the state, and advances the applied index. This needs no sync: a restart applies the log

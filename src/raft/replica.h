@@ -25,6 +25,9 @@ class Replica {
   // The applied state. A reply that depends on it needs propose() or confirm_leadership() first, and check_store()
   // after the reads.
   virtual const KeyValueReader& get_state() const = 0;
+  // Returns the state at get_applied_index(), which later commands do not change. It must not outlive the state
+  // machine.
+  virtual std::shared_ptr<const KeyValueReader> create_state_snapshot() = 0;
   // Returns kUnavailable if a read of the store has ever failed.
   virtual Status check_store() const = 0;
 

@@ -32,6 +32,7 @@ class ReplicaDriver final : public Replica {
   uint64_t get_preceding_term() const override;
   uint64_t get_applied_index() const override { return storage_->get_applied_index(); }
   const KeyValueReader& get_state() const override { return storage_->get_state(); }
+  std::shared_ptr<const KeyValueReader> create_state_snapshot() override { return storage_->create_state_snapshot(); }
   Status check_store() const override;
   Task<Result<std::string>> propose(std::string command) override;
   Task<Status> confirm_leadership() override;

@@ -65,7 +65,9 @@ Task<Status> store_drive_floors(std::shared_ptr<LocalDrive> drive, proto::StoreF
 
 DriveSurveyService::DriveSurveyService(RpcEndpoint& endpoint, DriveThreads& threads)
     : threads_(threads), service_(endpoint) {
-  service_.add_method<SurveyDrives>(Role::kAdministrator, [this](auto, CallContext&) { return survey_drives(); });
+  service_.add_method<SurveyDrives>(Role::kAdministrator, [this](auto request, CallContext&) {
+    return survey_drives(decode_feature_level(request.max_feature_level()));
+  });
   service_.add_method<proto::StoreFloors>(
       Role::kAdministrator, [this](auto request, CallContext&) { return store_floors(std::move(request)); });
 }
@@ -83,7 +85,7 @@ Task<Result<proto::StoreFloors::Response>> DriveSurveyService::store_floors(prot
   co_return proto::StoreFloors::Response();
 }
 
-Task<Result<SurveyDrives::Response>> DriveSurveyService::survey_drives() {
+Task<Result<SurveyDrives::Response>> DriveSurveyService::survey_drives(FeatureLevel caller_level) {
   std::map<uint32_t, SurveyDrives::Drive> drives;
   LastStripeIds last_ids;
   for (ThreadSurvey& survey : co_await threads_.call_all(&survey_thread)) {
@@ -91,7 +93,14 @@ Task<Result<SurveyDrives::Response>> DriveSurveyService::survey_drives() {
     for (const auto& [shard, stripe] : survey.last_ids) last_ids[shard] = std::max(last_ids[shard], stripe);
   }
   SurveyDrives::Response response;
-  for (auto& [index, drive] : drives) *response.add_drives() = std::move(drive);
+  for (auto& [index, drive] : drives) {
+    if (drive.cluster_level() > caller_level.number) {
+      co_return make_error(ErrorCode::kUnsupported,
+                           "drive {} is at feature level {}, but the caller supports level {}: use a newer release",
+                           index, drive.cluster_level(), caller_level.number);
+    }
+    *response.add_drives() = std::move(drive);
+  }
   for (const auto& [shard, stripe] : last_ids) response.add_last_stripe_ids(stripe);
   co_return response;
 }

@@ -11,7 +11,7 @@ class DriveSurveyService {
   DriveSurveyService(RpcEndpoint& endpoint, DriveThreads& threads);
 
  private:
-  Task<Result<proto::SurveyDrives::Response>> survey_drives();
+  Task<Result<proto::SurveyDrives::Response>> survey_drives(FeatureLevel caller_level);
   Task<Result<proto::StoreFloors::Response>> store_floors(proto::StoreFloors::Request request);
 
   DriveThreads& threads_;

@@ -4,6 +4,8 @@ import errno
 import os
 import shutil
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -75,6 +77,29 @@ def test_no_call_fails_in_an_upgrade_a_rollback_and_a_finalized_upgrade(cluster)
     check_checkpoint(new_mount / "first", 1)
 
 
+def append_until_error(path):
+    """Returns the number of bytes that write() has acknowledged."""
+    byte_count = 0
+    with pytest.raises(OSError) as error, open(path, "wb", buffering=0) as file:
+        for _ in range(6000):
+            byte_count += file.write(b"record")
+            time.sleep(0.01)
+    assert error.value.errno == errno.EIO
+    return byte_count
+
+
+def test_a_refused_client_loses_no_acknowledged_write(cluster):
+    cluster.run_cluster_command("down")
+    cluster.run_cluster_command("up")
+    old_mount, new_mount = mount_previous_release(cluster), cluster.mount()
+    with ThreadPoolExecutor(1) as executor:
+        writer = executor.submit(append_until_error, old_mount / "log")
+        wait_until((new_mount / "log").exists)
+        level = get_upgrade_status(cluster)["max_feature_level"]
+        cluster.run_client_command("upgrade finalize", "--min-client-level", level)
+    assert len((new_mount / "log").read_bytes()) == writer.result()
+
+
 def test_an_upgrade_continues_after_the_loss_of_a_server(cluster):
     mounts = [mount_previous_release(cluster), cluster.mount()]
     write_checkpoint(mounts[0] / "first", 1)
@@ -86,6 +111,7 @@ def test_an_upgrade_continues_after_the_loss_of_a_server(cluster):
         assert "the restart command of server 3" in result.stderr
         assert cluster.run_client_command("upgrade finalize", check=False).returncode == 1
         cluster.destroy_servers(8)
+        cluster.wait_for_state(8, "out")
         progress = cluster.run_client_command("upgrade run", "--restart-command", command).stderr
         assert "skipping server 8" in progress
         assert "restarting server 2" not in progress
@@ -106,6 +132,8 @@ def test_a_finalized_cluster_restores_an_earlier_backup_and_refuses_the_previous
     for server in cluster.get_servers():
         shutil.rmtree(Path(server["directory"]) / "raft")
         cluster.run_cluster_command("start", "--server", server["id"])
+    result = run_command(PREVIOUS_DCFS, "metadata", "restore", "--config", cluster.config, backup, check=False)
+    assert "use a newer release" in result.stderr
     cluster.run_client_command("metadata restore", backup)
     assert get_upgrade_status(cluster)["finalized"]
     check_checkpoint(cluster.mount() / "first", 1)

@@ -56,6 +56,14 @@ def test_a_run_restarts_only_the_servers_of_another_version(prepare_cluster):
     assert "server 1" not in result.stderr
 
 
+def test_a_run_begins_with_a_server_that_is_down(prepare_cluster):
+    cluster = create_unfinalized_cluster(prepare_cluster)
+    cluster.kill_servers(3)
+    cluster.wait_for_state(3, "down")
+    arguments = ["--all", "--timeout", "10s", "--restart-command", "false {id}"]
+    assert "command of server 3" in cluster.run_client_command("upgrade run", *arguments, check=False).stderr
+
+
 def test_bad_arguments_change_no_level(prepare_cluster):
     cluster = create_unfinalized_cluster(prepare_cluster)
     for name, *arguments, expected_error in [

@@ -18,7 +18,8 @@ constexpr size_t kMaxRelayCount = 16;
 Task<Result<proto::SurveyDrives::Response>> survey_server_drives(RpcEndpoint& endpoint, proto::ServerRecord server) {
   const TimePoint deadline = get_time() + kDriveOpenTimeout;
   while (true) {
-    auto response = co_await endpoint.call<proto::SurveyDrives>(server.data_address(), {}, {kDriveSurveyTimeout});
+    auto response = co_await endpoint.call<proto::SurveyDrives>(
+        server.data_address(), make_request_with_level<proto::SurveyDrives>(), {kDriveSurveyTimeout});
     if (response.is_ok()) co_return response;
     // A server that is starting has not registered the method yet, and a handshake can exceed its time limit.
     const bool is_transient =

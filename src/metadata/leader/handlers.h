@@ -17,6 +17,9 @@ Response<proto::CloseSession> handle_request(Leadership& leadership, const proto
 Response<proto::WaitForRecalls> handle_request(Leadership& leadership, const proto::WaitForRecalls::Request& request);
 Response<proto::ReleaseLeases> handle_request(Leadership& leadership, const proto::ReleaseLeases::Request& request);
 
+// In recount_handler.cpp.
+Response<proto::RecountShard> handle_request(Leadership& leadership, const proto::RecountShard::Request& request);
+
 // In read_handlers.cpp.
 Response<proto::Lookup> handle_request(Leadership& leadership, const proto::Lookup::Request& request);
 Response<proto::GetAttributes> handle_request(Leadership& leadership, const proto::GetAttributes::Request& request);

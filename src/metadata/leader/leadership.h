@@ -101,6 +101,8 @@ struct Leadership {
   Condition deletion_queued;
   bool is_compaction_expedited = false;  // Applies to the next scan of the compaction queue.
 
+  std::map<uint64_t, Future<Status>> recounts;  // By id, until the caller has the result.
+
   uint64_t proposal_count = 0;
   std::set<uint64_t> pending_proposal_numbers;
   Condition proposal_finished;

@@ -2,6 +2,7 @@
 
 #include "cluster/generation.h"
 #include "common/timeouts.h"
+#include "metadata/leader/client_levels.h"
 #include "metadata/leader/handlers.h"
 #include "metadata/leader/mutation.h"
 #include "metadata/state/sessions.h"
@@ -57,15 +58,6 @@ Task<Status> confirm_renewal(Leadership& leadership, const Session& session, con
   co_await leadership.sessions.wait_for_renewal_batch(session);
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(header));
   co_return co_await extend_session(leadership, header.session_id(), receipt_time);
-}
-
-Status check_client_level(const Leadership& leadership, FeatureLevel client_level) {
-  const uint64_t min_level = leadership.cluster.get_map().get_settings().min_client_level;
-  if (client_level.number >= min_level) return {};
-  return make_error(
-      ErrorCode::kInvalidArgument,
-      "the client supports feature level {}, but the minimum client level is {}: upgrade dcfs on this host",
-      client_level.number, min_level);
 }
 
 void record_client_state(Session& session, const proto::RenewSession::Request& request) {
@@ -176,13 +168,7 @@ Response<proto::RenewSession> handle_request(Leadership& leadership, const proto
   const SessionId session_id = request.header().session_id();
   DCFS_CO_ASSIGN_OR_RETURN(const auto session, co_await find_session(leadership, request.header()));
   record_client_state(*session, request);
-  // The client learns the cause from its next OpenSession.
-  if (!check_client_level(leadership, session->max_feature_level).is_ok()) {
-    proto::CloseSession::Request closure;
-    *closure.mutable_header() = request.header();
-    DCFS_CO_RETURN_IF_ERROR(co_await handle_request(leadership, closure));
-    co_return make_session_closed_error(session_id);
-  }
+  DCFS_CO_RETURN_IF_ERROR(co_await close_session_if_outdated(leadership, session_id, *session));
   leadership.size_watches.apply_renewal(request, request.acknowledged_term() >= leadership.term);
   session->was_silent_before_renewal = leadership.sessions.is_silent(*session);
   ++session->running_renewal_count;

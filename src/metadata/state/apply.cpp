@@ -7,6 +7,7 @@
 #include "metadata/state/extents.h"
 #include "metadata/state/locks.h"
 #include "metadata/state/namespace_change.h"
+#include "metadata/state/recount.h"
 #include "metadata/state/sessions.h"
 #include "metadata/state/stripes.h"
 #include "metadata/state/write_leases.h"
@@ -49,6 +50,8 @@ Status apply_operation(Update& update, const Command& command) {
       return prepare_transaction(update, command.prepare_transaction());
     case Command::kProtectBackupLogIndex:
       return protect_stripes(update, command.protect_backup_log_index());
+    case Command::kCorrectCounters:
+      return correct_counters(update, command.correct_counters());
     case Command::kReleasePins:
       release_pins(update, command.release_pins());
       break;

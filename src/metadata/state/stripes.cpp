@@ -1,5 +1,6 @@
 #include "metadata/state/stripes.h"
 
+#include "common/log.h"
 #include "metadata/limits.h"
 #include "metadata/state/backup_pins.h"
 
@@ -71,10 +72,28 @@ void add_stripe(Update& update, const proto::StripeRecord& record) {
   add_to_shape(shard, record.stripe());
 }
 
+void correct_shape(Update& update, const proto::StripeLayout& layout, int64_t stripe_count_difference) {
+  proto::ShardRecord& shard = update.get_shard_record();
+  auto& shapes = *shard.mutable_stripe_shapes();
+  const auto position = find_shape(shard, layout);
+  proto::StripeShapeRecord& shape = position == shapes.end() ? *shapes.Add() : *position;
+  shape.set_group_width(layout.group_width());
+  shape.set_parity_count(layout.parity_count());
+  shape.set_stripe_count(shape.stripe_count() + stripe_count_difference);
+  shape.set_first_stripe_id(make_sharded_id(update.get_shard_id(), 1));
+  shape.set_last_stripe_id(make_sharded_id(update.get_shard_id(), shard.last_stripe_counter()));
+  if (static_cast<int64_t>(shape.stripe_count()) <= 0) shapes.erase(find_shape(shard, layout));
+}
+
 Range release_stripe_bytes(Update& update, StripeId stripe_id, uint64_t byte_count) {
   const std::string key = make_key(Table::kStripes, stripe_id);
   auto record = read_record<proto::StripeRecord>(update.get_state(), key);
-  if (!record) return {};  // The store has failed, and this update will not commit.
+  // Unless the store has failed, only a damaged file refers to a stripe that is already released.
+  if (!record || record->live_bytes() == 0) {
+    DCFS_LOG_WARNING("shard {} erases an extent of stripe {}, which was already released", update.get_shard_id(),
+                     stripe_id);
+    if (!record || update.has_feature(features::kCounterCorrection)) return {};
+  }
   if (update.is_compaction() && update.get_format_version() > 1) record_compaction(update, *record);
   if (record->live_bytes() > byte_count) {
     record->set_live_bytes(record->live_bytes() - byte_count);

@@ -17,6 +17,8 @@ Status allocate_stripe_ids(Update& update, uint32_t count);
 std::optional<StripeRange> find_open_range(const KeyValueReader& state, StripeId stripe_id);
 
 void add_stripe(Update& update, const proto::StripeRecord& record);
+// Adds `stripe_count_difference` to the shape of `layout`, and widens its bounds to all stripe ids.
+void correct_shape(Update& update, const proto::StripeLayout& layout, int64_t stripe_count_difference);
 // If these were its last live bytes, queues the stripe for deletion or pins it for a backup. Otherwise returns a file
 // range that contains the remaining ones.
 Range release_stripe_bytes(Update& update, StripeId stripe_id, uint64_t byte_count);

@@ -1,6 +1,8 @@
 #include "simulation/random_faults/simulation_run.h"
 
 #include "admin/file_system_check.h"
+#include "admin/service_modes.h"
+#include "admin/upgrade.h"
 #include "bench/history/history_checker.h"
 #include "codec/stripe_layout.h"
 #include "server/server_config.h"
@@ -119,6 +121,33 @@ Status wait_until_empty(SimulatedCluster& cluster, SimulatedClient& administrato
                     summarize_status(status));
 }
 
+// A finalization is refused while a server is down, so it is repeated.
+void start_finalization(SimulatedCluster& cluster, Duration delay) {
+  SimulatedClient& administrator = cluster.add_unconnected_client(Role::kAdministrator);
+  administrator.process->run_function([&] {
+    administrator.scope->spawn([&administrator, delay]() -> Task<> {
+      co_await sleep_for(delay);
+      while (!(co_await finalize_upgrade(*administrator.cluster)).is_ok()) co_await sleep_for(100ms);
+    });
+  });
+}
+
+// A permanently lost server prevents the finalization until the operator removes it.
+Status verify_finalization(SimulatedCluster& cluster) {
+  SimulatedClient& administrator = cluster.add_unconnected_client(Role::kAdministrator);
+  DCFS_ASSIGN_OR_RETURN(const auto last_status, cluster.get_status());
+  for (const auto& server : last_status.servers()) {
+    const ServerId id = server.record().id();
+    if (cluster.get_server(id).is_running() || !cluster.wait_for_server_state(id, proto::OUT)) continue;
+    DCFS_RETURN_IF_ERROR(cluster.run(administrator, [&] {
+      return set_service_mode(*administrator.cluster, {id}, proto::REMOVED, /*is_forced=*/true);
+    }));
+  }
+  const auto is_finalized = [](const auto& status) { return status.feature_level() == kMaxFeatureLevel.number; };
+  if (cluster.wait_for_status(is_finalized, kRecoveryTimeout)) return {};
+  return {ErrorCode::kTimeout, "the upgrade was not finalized"};
+}
+
 Status verify_recovery(SimulatedCluster& cluster, Workload& workload, FaultInjector& injector) {
   const FaultBudget& budget = injector.get_budget();
   if (!workload.stop_workers(kWorkerStopTimeout)) return {ErrorCode::kTimeout, "P3: the workers did not stop"};
@@ -145,7 +174,10 @@ Status verify_recovery(SimulatedCluster& cluster, Workload& workload, FaultInjec
 
 RunReport run_simulation(uint64_t seed, const RunOptions& run_options) {
   Random random(seed);
-  const SimulatedClusterOptions options = draw_cluster_options(random, run_options.server_count);
+  SimulatedClusterOptions options = draw_cluster_options(random, run_options.server_count);
+  if (run_options.finalizes_upgrade) {
+    options.settings[std::string(kFeatureLevelKey)] = std::to_string(kBaseFeatureLevel.number);
+  }
   const Duration network_delay = random.draw_duration(100us, 10ms);
   RunReport report{.shape = describe_shape(options, network_delay)};
   DCFS_LOG_INFO("seed {}: {}", seed, report.shape);
@@ -161,13 +193,17 @@ RunReport run_simulation(uint64_t seed, const RunOptions& run_options) {
   Workload workload(cluster, recorder, random.draw_seed(), stripe_size);
   FaultInjector injector(cluster, options, workload, recorder.get_history(), random.draw_seed(),
                          run_options.required_faults);
+  if (run_options.finalizes_upgrade) {
+    start_finalization(cluster, random.draw_integer(0, run_options.fault_seconds * uint64_t{500}) * 1ms);
+  }
 
   if (run_options.has_consecutive_client_crashes) {
     injector.inject_consecutive_client_crashes();
   } else {
     injector.inject_faults(std::chrono::seconds(run_options.fault_seconds));
   }
-  const Status recovery = verify_recovery(cluster, workload, injector);
+  Status recovery = verify_recovery(cluster, workload, injector);
+  if (recovery.is_ok() && run_options.finalizes_upgrade) recovery = verify_finalization(cluster);
   report.failures = injector.get_failures();
   for (const history::Violation& violation : history::check_history(recorder.get_history())) {
     report.failures.push_back(fmt::format("{}: {}", violation.promise, violation.description));

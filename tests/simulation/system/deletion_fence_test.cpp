@@ -63,8 +63,9 @@ uint64_t count_pieces(RecoveryFixture& fixture, const std::vector<ServerId>& ser
   uint64_t piece_count = 0;
   for (const ServerId id : servers) {
     const Address& address = fixture.cluster.get_server(id).record.data_address();
-    const auto survey =
-        fixture.cluster.run(client, [&] { return client.endpoint->call<proto::SurveyDrives>(address, {}); });
+    const auto survey = fixture.cluster.run(client, [&] {
+      return client.endpoint->call<proto::SurveyDrives>(address, make_request_with_level<proto::SurveyDrives>());
+    });
     for (const auto& drive : survey->drives()) {
       for (const auto& slot : drive.slots()) piece_count += slot.piece_count();
     }

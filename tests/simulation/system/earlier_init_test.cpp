@@ -148,7 +148,25 @@ TEST_F(EarlierInitTest, ItsReplicaOfTheManagerIsNoSourceAlthoughItsServerHasJoin
   EXPECT_THAT(recover_on_running_servers().get_message(), HasSubstr("different `dcfs init`"));
 }
 
-void erase_and_initialize(RecoveryFixture& fixture, bool erases_drives) {
+// Creates the manager with the replica ids 1 to 5, as the `init` of 0.2.0 did.
+void create_sequential_replicas(SimulatedCluster& cluster, SimulatedClient& client) {
+  proto::CreateReplica::Request request;
+  for (ServerId id = 0; id < 5; ++id) {
+    proto::RaftMember& member = *request.add_founding_members();
+    member.set_server_id(id);
+    member.set_replica_id(id + 1);
+    member.set_address(cluster.get_server(id).record.address());
+  }
+  for (const proto::RaftMember& member : request.founding_members()) {
+    request.set_replica_id(member.replica_id());
+    const auto create = [&] { return client.endpoint->call<proto::CreateReplica>(member.address(), request); };
+    ASSERT_TRUE(cluster.run(client, create).is_ok());
+  }
+  cluster.get_simulator().run_for(5s);
+}
+
+void erase_and_initialize(RecoveryFixture& fixture, bool erases_drives, bool has_sequential_ids = false,
+                          const std::vector<proto::SettingRecord>& settings = {}) {
   SimulatedCluster& cluster = fixture.cluster;
   const std::vector<ServerId> servers = fixture.list_running_servers();
   fixture.crash_servers(servers);
@@ -159,8 +177,55 @@ void erase_and_initialize(RecoveryFixture& fixture, bool erases_drives) {
   }
   fixture.erase_stores(servers, "");
   SimulatedClient& client = cluster.add_unconnected_client(Role::kAdministrator);
-  const auto initialize = [&] { return initialize_cluster(*client.cluster, addresses, {}, 1min); };
+  if (has_sequential_ids) create_sequential_replicas(cluster, client);
+  const auto initialize = [&] { return initialize_cluster(*client.cluster, addresses, settings, 1min); };
   ASSERT_EQ(cluster.run(client, initialize).get_message(), "");
+}
+
+// Returns the directory of a server with replica 5 of a manager that was never upgraded. Its term is high.
+SimulatedKeyValueEngine make_sequential_trial_directory() {
+  RecoveryFixture trial(RecoveryFixture::make_deployment_options(/*seed=*/2, /*server_count=*/5));
+  proto::SettingRecord level;
+  level.set_key(std::string(kFeatureLevelKey));
+  level.set_value(std::to_string(kBaseFeatureLevel.number));
+  erase_and_initialize(trial, /*erases_drives=*/true, /*has_sequential_ids=*/true, {level});
+  const std::vector<ServerId> servers = trial.list_running_servers();
+  for (int count = 0; count < 12; ++count) {
+    trial.crash_servers(servers);
+    trial.start_servers(servers);
+    trial.run_for(5s);
+  }
+  trial.crash_servers(servers);
+  return trial.cluster.get_server(4).engine;
+}
+
+class SequentialReplicaIdTest : public testing::TestWithParam<uint32_t> {};
+
+INSTANTIATE_TEST_SUITE_P(ServerCounts, SequentialReplicaIdTest, testing::Values(5, 12));
+
+TEST_P(SequentialReplicaIdTest, AReplicaOfAnotherSuchInitWinsNoElectionAfterAPowerCut) {
+  const SimulatedKeyValueEngine trial_directory = make_sequential_trial_directory();
+  RecoveryFixture fixture(RecoveryFixture::make_deployment_options(/*seed=*/1, GetParam()));
+  SimulatedCluster& cluster = fixture.cluster;
+  ASSERT_NO_FATAL_FAILURE(erase_and_initialize(fixture, /*erases_drives=*/true, /*has_sequential_ids=*/true));
+  fixture.writer = TestClient(cluster);
+  fixture.write_file("/production", kMiB);
+  fixture.run_for(1min);
+
+  const std::vector<ServerId> servers = fixture.list_running_servers();
+  const ServerId trial_server = cluster.add_server();
+  cluster.crash_server(trial_server);
+  cluster.get_server(trial_server).engine.restore(trial_directory);
+  fixture.crash_servers(servers);
+  fixture.start_servers({trial_server, 0, 1, 2, 3});
+  fixture.run_for(10s);
+  fixture.start_servers({servers.begin() + 4, servers.end()});
+  fixture.run_for(10s);
+  cluster.crash_server(trial_server);
+  fixture.run_for(10s);
+  const ClusterMap& map = cluster.add_rpc_client().cluster->get_map();
+  for (const auto& member : map.get_raft_groups().find(kManagerRaftGroup)->members()) EXPECT_GT(member.replica_id(), 5);
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
 }
 
 TEST(ReusedDriveTest, ABackupOfTheEarlierInitIsRefusedWithoutAnyReplica) {

@@ -137,7 +137,9 @@ TEST_F(StorageSystemTest, ThePiecesOfACrashedWriterAreCollected) {
   SimulatedClient& administrator = cluster.get_administrator();
   const auto has_piece = [&](ServerId id) {
     const Address& address = cluster.get_server(id).record.data_address();
-    const auto survey = [&] { return administrator.endpoint->call<proto::SurveyDrives>(address, {}); };
+    const auto survey = [&] {
+      return administrator.endpoint->call<proto::SurveyDrives>(address, make_request_with_level<proto::SurveyDrives>());
+    };
     return !cluster.run(administrator, survey)->last_stripe_ids().empty();
   };
   for (ServerId id = 0; !has_piece(id);) id = (id + 1) % cluster.get_server_count();

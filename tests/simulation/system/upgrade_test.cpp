@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "admin/service_modes.h"
+#include "common/timeouts.h"
 #include "simulation/system/recovery_fixture.h"
 
 namespace dcfs {
@@ -128,6 +129,7 @@ TEST_F(UpgradeTest, AClientOfTheBaseLevelWorksUntilTheMinimumClientLevelIsRaised
   opening.set_host_name("old-host");
   proto::RenewSession::Request renewal;
   renewal.mutable_header()->set_session_id(call_leader<proto::OpenSession>(shard, opening)->session_id());
+  const TimePoint renewal_time = cluster.get_simulator().get_time();
   EXPECT_TRUE(call_leader<proto::RenewSession>(shard, renewal).is_ok());
   EXPECT_EQ(*cluster.run(administrator, [&] { return list_outdated_client_hosts(*administrator.cluster); }),
             std::set<std::string>{"old-host"});
@@ -135,6 +137,7 @@ TEST_F(UpgradeTest, AClientOfTheBaseLevelWorksUntilTheMinimumClientLevelIsRaised
   ASSERT_TRUE(finalize(kMaxFeatureLevel.number).is_ok());
   run_for(1s);
   EXPECT_EQ(call_leader<proto::RenewSession>(shard, renewal).get_code(), ErrorCode::kSessionClosed);
+  EXPECT_GE(cluster.get_simulator().get_time() - renewal_time, timeouts::kClientLeaseDuration);
   expect_refusal(call_leader<proto::OpenSession>(shard, opening).get_status(), "supports feature level 2");
   expect_working_cluster(kMaxFeatureLevel);
 }

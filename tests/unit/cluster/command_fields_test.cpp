@@ -24,6 +24,16 @@ TEST(CommandFieldsTest, AnUnknownOperationIsUnsupported) {
   EXPECT_EQ(prepare_logged_command(command, kMaxFeatureLevel).get_code(), ErrorCode::kUnsupported);
 }
 
+TEST(CommandFieldsTest, AFieldAboveTheLevelIsNeitherProposedNorApplied) {
+  proto::ShardCommand command;
+  command.set_time_ns(1);
+  command.mutable_correct_counters();
+  EXPECT_TRUE(check_field_levels(command, kMaxFeatureLevel).is_ok());
+  EXPECT_EQ(check_field_levels(command, kBaseFeatureLevel).get_code(), ErrorCode::kUnavailable);
+  EXPECT_TRUE(prepare_logged_command(command, kBaseFeatureLevel).is_ok());
+  EXPECT_EQ(command.ShortDebugString(), "time_ns: 1");
+}
+
 TEST(CommandFieldsTest, ANestedUnknownFieldIsIgnoredOnlyAtTheBaseLevel) {
   proto::StateChange change;
   change.mutable_map()->add_servers();

@@ -1,11 +1,17 @@
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
+#include "metadata/state/recount.h"
 #include "unit/metadata/test_shard.h"
 
 namespace dcfs::metadata {
 namespace {
+
+std::optional<proto::ShardCommand::CorrectCounters> find_correction(const KeyValueReader& state, uint64_t log_index) {
+  ShardRecount recount(state, log_index);
+  while (recount.count_next_page()) {
+  }
+  return recount.make_correction();
+}
 
 // A file of one-byte extents, and for each of its bytes the expected stripe and offset there.
 class FragmentedFileTest : public ShardStateTest, public testing::WithParamInterface<int> {
@@ -127,6 +133,7 @@ TEST_P(FragmentedFileTest, ChangesDuringUnfinishedOverwritesMatchAByteMap) {
     } else {
       continue_discard();
     }
+    if (step % 4 == 1) ASSERT_FALSE(find_correction(store, log_index));
     pending_step_count += !read_inode(store, file_id)->pending_extents().empty();
   }
   EXPECT_GT(pending_step_count, 0);
@@ -176,10 +183,16 @@ TEST_F(ShardStateTest, ASessionWithManyLeasesIsClosedInBoundedSteps) {
     EXPECT_EQ(count_records(table), 0);
 }
 
-class DamagedFileKnownIssueTest : public ShardStateTest {
+class DamagedFileTest : public ShardStateTest {
  protected:
+  proto::ShardCommand make_correction() {
+    proto::ShardCommand command;
+    if (const auto correction = find_correction(store, log_index)) *command.mutable_correct_counters() = *correction;
+    return command;
+  }
+
   // Replaces a pending extent that covers `extent_count` others, as a leader of 0.2.1 did, and deletes the file.
-  void damage_and_delete_file(uint32_t extent_count) {
+  void damage_and_delete_file(uint32_t extent_count, bool has_backup = false) {
     const InodeId file_id = create_file("file");
     const StripeId first_id = allocate_stripe_ids(2);
     std::vector<proto::Extent> extents;
@@ -189,6 +202,8 @@ class DamagedFileKnownIssueTest : public ShardStateTest {
     ASSERT_TRUE(apply(make_commit(file_id, {make_extent(0, extent_count, first_id + 1)})).is_ok());
     ASSERT_EQ(read_inode(store, file_id)->pending_extents_size(), 1);
     proto::ShardCommand command;
+    command.set_protect_backup_log_index(log_index);
+    if (has_backup) ASSERT_TRUE(apply(command).is_ok());
     command.mutable_replace_extents()->set_inode_id(file_id);
     command.mutable_replace_extents()->add_source_stripe_ids(first_id + 1);
     proto::ShardCommand allocation;
@@ -202,16 +217,58 @@ class DamagedFileKnownIssueTest : public ShardStateTest {
   }
 };
 
-// Expected to fail. The deletion subtracts both the pending extent and its stored copy.
-TEST_F(DamagedFileKnownIssueTest, ItsDeletionLeavesNoFileBytes) {
+// The deletion subtracts both the pending extent and its stored copy.
+TEST_F(DamagedFileTest, ARecountAfterItsDeletionLeavesNoFileBytes) {
   damage_and_delete_file(2 * kMaxDiscardedExtentCount);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_shard_record(store).file_bytes(), 0), "file_bytes");
+  ASSERT_NE(read_shard_record(store).file_bytes(), 0);
+  ASSERT_TRUE(apply(make_correction()).is_ok());
+  EXPECT_EQ(read_shard_record(store).file_bytes(), 0);
 }
 
-// Expected to fail. The copy was pending in a record that was not stored, so no extent refers to its stripe.
-TEST_F(DamagedFileKnownIssueTest, ItsDeletionLeavesNoStripe) {
+// The copy was pending in a record that was not stored, so no extent refers to its stripe.
+TEST_F(DamagedFileTest, ARecountAfterItsDeletionLeavesNoStripe) {
   damage_and_delete_file(3 * kMaxDiscardedExtentCount);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_records(Table::kStripes), 0), "kStripes");
+  ASSERT_NE(count_records(Table::kStripes), 0);
+  ASSERT_TRUE(apply(make_correction()).is_ok());
+  EXPECT_EQ(count_records(Table::kStripes), 0);
+  EXPECT_EQ(read_shard_record(store).stripe_count(), 0);
+  EXPECT_EQ(read_shard_record(store).file_bytes(), 0);
+}
+
+TEST_F(DamagedFileTest, ACorrectionAppliesOnceAndKeepsOtherFiles) {
+  const auto write_file = [&](const std::string& name) {
+    ASSERT_TRUE(apply(make_commit(create_file(name), {make_extent(0, 100, allocate_stripe_ids(1))})).is_ok());
+  };
+  for (int index = 0; index < 600; ++index) write_file(std::to_string(index));
+  EXPECT_FALSE(make_correction().has_correct_counters());
+  damage_and_delete_file(3 * kMaxDiscardedExtentCount);
+  const proto::ShardCommand correction = make_correction();
+  write_file("after the snapshot");
+  EXPECT_TRUE(apply(correction).is_ok());
+  EXPECT_EQ(apply(correction).get_code(), ErrorCode::kStaleVersion);
+  EXPECT_EQ(read_shard_record(store).file_bytes(), 601 * 100);
+  EXPECT_EQ(count_records(Table::kStripes), 601);
+  EXPECT_FALSE(make_correction().has_correct_counters());
+}
+
+TEST_F(DamagedFileTest, ItsDeletionDoesNotReleaseAPinnedStripeAgain) {
+  damage_and_delete_file(2 * kMaxDiscardedExtentCount, /*has_backup=*/true);
+  EXPECT_EQ(read_shard_record(store).stripe_count(), 0);
+  EXPECT_EQ(count_records(Table::kBackupPins), count_records(Table::kStripes));
+}
+
+TEST_F(DamagedFileTest, ARecountRestoresTheStripeCountsThatASecondReleaseHasLowered) {
+  format_version = kBaseFeatureLevel.number;
+  ASSERT_TRUE(apply(make_commit(create_file("other"), {make_extent(0, 100, allocate_stripe_ids(1))})).is_ok());
+  damage_and_delete_file(2 * kMaxDiscardedExtentCount, /*has_backup=*/true);
+  ASSERT_EQ(read_shard_record(store).stripe_count(), 0);
+  ASSERT_EQ(read_shard_record(store).stripe_shapes_size(), 0);
+  format_version = kSchemaVersion;
+  ASSERT_TRUE(apply(make_correction()).is_ok());
+  const proto::ShardRecord shard = read_shard_record(store);
+  EXPECT_EQ(shard.stripe_count(), 1);
+  ASSERT_EQ(shard.stripe_shapes_size(), 1);
+  EXPECT_EQ(shard.stripe_shapes(0).stripe_count(), 1);
 }
 
 }  // namespace
