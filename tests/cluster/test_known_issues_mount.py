@@ -8,7 +8,7 @@ import os
 import random
 import time
 
-from harness import MIB, make_data
+from harness import MIB, make_data, run_command
 from known_issue import expect_known_failure, mark_known_issue
 from system_calls import (
     BLOCK_SIZE,
