@@ -73,6 +73,23 @@ The inspection of `/proc/TID/syscall` for `RWF_APPEND` on every extending write 
 - A cluster inside an emulated guest timed out at this load. With the servers outside and only the mounts inside, the programs
   gave the right answers on 6.1 and 6.12, except for 6.1's `ENODEV` on writable shared mappings.
 
+## Lowering a size with `SETATTR`
+
+The kernel never discards the reply to `SETATTR`, so one `utimensat` by the mount on its own file might replace the eight attempts with `statx` and the delays of other requests.
+A prototype answered that request without changing anything. Two mounts then truncated one file in a loop for 12 s, one run each:
+
+| | Completed calls | Longest call |
+| --- | --- | --- |
+| `SETATTR` | 3 | Deadlock |
+| `statx` | 2,254 | 0.12 s |
+
+`SETATTR` needs the inode's lock. Each truncation holds it while it waits for the other mount to lower its size, so that design would need the same background continuation. A read-only mount
+refuses the call altogether. It was dropped.
+
+The case that remained on a running mount was a stream of local writes, each of which spoils an attempt: `FIONREAD` gave the old size after 3 of 200 remote truncations. I had assumed that
+a delayed write would spoil the attempts too, but only its completion does. With writes delayed like direct reads, none of 1,400 was wrong:
+`test_the_cached_size_follows_a_truncation_beside_local_writers`.
+
 ## Keeping pages across opens
 
 `FOPEN_KEEP_CACHE` is safe once recalls reach the kernel, but each `mmap` of a `direct_io` descriptor drops the pages anyway.

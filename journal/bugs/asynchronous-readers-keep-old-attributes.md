@@ -6,7 +6,7 @@
 - **Cause.** Each completed asynchronous call raises the kernel's attribute version, without the inode's lock (from memory of `fuse_aio_complete`; the fix's effect agrees).
   So the kernel discarded the replies of all eight attempts to lower the size or refresh the mode.
 - **Fix.** After one failed attempt, `ReadReplyDelays` delays the replies to the inode's direct reads until the awaited attempts end. Reads of pages are never delayed,
-  because an attempt can wait for a locked page. Writes are not either: a delayed one would itself spoil the attempts.
+  because an attempt can wait for a locked page. Writes are [delayed too](../kernel-cache.md#lowering-a-size-with-setattr).
 - **Cost.** A direct read waits for those attempts, also if writes spoil them. It waits at most 250 ms, which breaks a cycle through a recall. If every attempt takes longer, the bug can return.
 - **Tests.** `test_a_truncation_is_visible_beside_asynchronous_readers` and `test_a_chmod_is_visible_beside_asynchronous_readers`. Both failed without the fix.
   With asynchronous writers instead, none of 298 seeks was wrong on root's mount.

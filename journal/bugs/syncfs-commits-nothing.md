@@ -37,4 +37,4 @@ commits before it answers a write to it.
   becomes dirty only with the write-back cache, under which the kernel ignores the sizes in replies.
 - Committing each write before it returns is the mount option `sync`.
 
-**Tests.** `tests/cluster/test_syncfs.py`.
+**Tests.** `tests/cluster/test_syncfs.py`, with and without `-o loop_syncfs`. Those of a commit, a loss, the last reference and a killed mount also passed on Linux 5.10 under QEMU.

@@ -9,7 +9,9 @@
 - **Rejected.** A hidden name that the mount looks up. A lookup takes the directory's lock, whose owner may wait for the client that waits for the size, and its reply changes
   the attributes that the mount wants to read. It was not built.
 - **Cost.** Such a mount [scans the openers' `fdinfo`](descriptor-scans-are-quadratic.md), and its shrinks now take as long as on root's mount.
-- **Still open** if no opener still has the file and is dumpable: `test_the_cached_size_follows_a_truncation_on_a_mount_that_cannot_read_descriptors`. The tester's script
+- **Variant.** A descriptor can outlive its opener, so the mount then searches all processes: `test_a_detached_mount_follows_a_truncation_of_a_file_whose_opener_has_exited`, which failed before.
+  A descriptor of the mount's own root would avoid the search, but make each `umount` fail.
+- **Still open** if no dumpable process has a descriptor of the file: `test_the_cached_size_follows_a_truncation_on_a_mount_that_cannot_read_descriptors`. The tester's script
   changes its user without an `execve`, so it is such a case. Nothing else lowers the size: fs/fuse has no notification for that, and `fuse_read_update_size` needs a read of a page.
 - **Tests.** `test_the_cached_size_of_an_unprivileged_mount_follows_a_truncation`, `test_a_detached_mount_follows_a_truncation` and
   `test_seek_end_follows_a_truncation_beside_asynchronous_readers_on_an_unprivileged_mount`, which were expected failures.

@@ -7,6 +7,7 @@
   which needs the inode's lock.
 - **Rejected.** Dropping the pages of a leased file, which loses the bytes of direct reads into mappings.
 - **Cost.** Such a write-back first reads the opener's `fdinfo` files.
-- **Still open** if the opener cannot be traced or no longer has the descriptor: `test_utimes_keeps_a_write_lease_on_a_mount_that_cannot_trace`. Linux has no other way to another
+- **Variant.** If the opener no longer has the descriptor, the mount searches all processes: `test_utimes_keeps_the_write_lease_of_a_mapped_file_whose_opener_has_exited`, which failed before.
+- **Still open** if the holder cannot be traced, or has only a mapping left: `test_utimes_keeps_a_write_lease_on_a_mount_that_cannot_trace`. Linux has no other way to another
   process's open file. A lease that is set during the call can be broken too.
 - **Test.** `test_utimes_keeps_the_write_lease_of_a_mapped_file`, which was an expected failure.

@@ -328,10 +328,6 @@ bool FileSystem::is_size_watched(InodeId inode) const {
   return file && file->size_watch.has_other_watcher();
 }
 
-void FileSystem::record_loss(InodeId inode, const Status& cause) {
-  if (const auto file = components_->files.find_file(inode)) file->record_loss(cause);
-}
-
 bool FileSystem::is_delaying_requests() const { return components_->write_scheduler.is_delaying_requests(); }
 
 Task<> FileSystem::wait_for_write_admission() { return components_->write_scheduler.wait_for_admission(); }

@@ -143,8 +143,6 @@ class FileSystem {
   std::optional<uint64_t> get_known_size(InodeId inode) const;
   // True if a change of the size of an open file waits for other mounts.
   bool is_size_watched(InodeId inode) const;
-  // Reports the loss of a change that was acknowledged, like that of a buffered write.
-  void record_loss(InodeId inode, const Status& cause);
 
   Task<Result<std::string>> get_extended_attribute(InodeId inode, std::string name);
   Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId inode);

@@ -38,19 +38,9 @@ void CachedSizes::File::add_possible_size(uint64_t size) {
   append_offsets.add(size);
 }
 
-std::optional<uint64_t> CachedSizes::get_size(InodeId inode) const {
-  const auto overridden = overridden_sizes_.find(inode);
-  return overridden == overridden_sizes_.end() ? file_system_.get_known_size(inode) : overridden->second;
-}
-
 bool CachedSizes::may_need_lowering(InodeId inode) const {
   const std::shared_ptr<File> file = find_file(inode);
   return file && (file->max_size > get_size(inode) || file->may_exceed_max_size);
-}
-
-void CachedSizes::override_size(InodeId inode, std::optional<uint64_t> size) {
-  overridden_sizes_.erase(inode);
-  if (size) overridden_sizes_[inode] = *size;
 }
 
 Task<> CachedSizes::update(InodeId inode) {

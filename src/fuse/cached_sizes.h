@@ -19,11 +19,9 @@ class CachedSizes {
   CachedSizes(FileSystem& file_system, KernelNotifier& notifier) : file_system_(file_system), notifier_(notifier) {}
 
   // Returns the size that the kernel should have, if the file is open.
-  std::optional<uint64_t> get_size(InodeId inode) const;
+  std::optional<uint64_t> get_size(InodeId inode) const { return file_system_.get_known_size(inode); }
   // True if the kernel's size may exceed get_size(), which only a reply that it applies corrects.
   bool may_need_lowering(InodeId inode) const;
-  // Makes get_size() return `size`, until it is called with nothing.
-  void override_size(InodeId inode, std::optional<uint64_t> size);
 
   // Makes the kernel's size equal to get_size(). It can stay larger until this mount's own changes of the file pause.
   Task<> update(InodeId inode);
@@ -99,7 +97,6 @@ class CachedSizes {
   FileSystem& file_system_;
   KernelNotifier& notifier_;
   std::unordered_map<InodeId, std::shared_ptr<File>> files_;  // The regular files that the kernel has cached.
-  std::map<InodeId, uint64_t> overridden_sizes_;
   std::unordered_map<pid_t, InodeId> replied_inodes_;  // By thread, from its unversioned reply until its next request.
   PageTruncations page_truncations_;
   TaskScope lowering_tasks_;

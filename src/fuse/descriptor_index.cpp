@@ -20,8 +20,11 @@ std::vector<ProcessDescriptor> DescriptorIndex::list_candidates(uint32_t process
                                                                 Clock::time_point min_scan_time) {
   const std::scoped_lock lock(mutex_);
   if (scans_[process_id].start_time < min_scan_time) {
-    std::erase_if(scans_,
-                  [](const auto& entry) { return ::kill(static_cast<pid_t>(entry.first), 0) != 0 && errno == ESRCH; });
+    if (scans_.size() > 2 * live_scan_count_) {
+      std::erase_if(
+          scans_, [](const auto& entry) { return ::kill(static_cast<pid_t>(entry.first), 0) != 0 && errno == ESRCH; });
+      live_scan_count_ = scans_.size();
+    }
     scans_[process_id] = {Clock::now(), list_descriptors(process_id)};
   }
   std::vector<ProcessDescriptor> descriptors;

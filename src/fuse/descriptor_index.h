@@ -32,6 +32,7 @@ class DescriptorIndex {
 
   std::mutex mutex_;
   std::map<uint32_t, Scan> scans_;  // By process id.
+  size_t live_scan_count_ = 0;      // After the last removal of the scans of exited processes.
 };
 
 }  // namespace dcfs::fuse

@@ -157,7 +157,6 @@ Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length
   file_system_.set_direct_reads(file.fh, (file.flags & O_DIRECT) != 0);  // F_SETFL can have changed it.
   if (!reads_pages) {
     mapped_read.emplace(mapped_buffers_, transfer.thread_id);
-    co_await state_.truncations.wait_for_background(inode);
     arrival.emplace(state_.cut_calls, inode, transfer.thread_id, Range{transfer.offset, transfer.get_end()},
                     transfer.is_write);
   }
@@ -220,6 +219,11 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   if (state_.ownerships.is_updating(inode)) {
     const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
     co_await state_.ownerships.wait_for_update(inode);
+  }
+  // Each write that completes makes the kernel discard the reply that would lower its size.
+  if (ReadReplyDelays& delays = state_.notifier.get_read_reply_delays(); delays.is_delayed(inode)) {
+    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+    co_await delays.wait_for_delay_end(inode);
   }
   Semaphore::Permit append_lock;
   if (file.flags & O_APPEND) {
@@ -317,7 +321,6 @@ Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, 
   state_.truncation_guard.record_write(target_inode, request.get_caller().pid);
   for (const InodeId inode : {source_inode, target_inode}) {
     state_.cut_calls.end_call(inode, request.get_caller().pid);
-    co_await state_.truncations.wait_for_background(inode);
   }
   DCFS_CO_ASSIGN_OR_RETURN(const FileHandle write_handle,
                            co_await get_write_handle(target_inode, target.fh, /*is_append=*/false));
@@ -371,7 +374,6 @@ Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode,
 
 Task<Status> FileOperations::seek(Request& request, InodeId inode, off_t offset, int whence, fuse_file_info file) {
   state_.cut_calls.end_call(inode, request.get_caller().pid);
-  co_await state_.truncations.wait_for_background(inode);
   DCFS_CO_ASSIGN_OR_RETURN(const auto found, co_await file_system_.seek(file.fh, offset, whence == SEEK_HOLE));
   if (found) {
     fuse_reply_lseek(request.release(), static_cast<off_t>(*found));
@@ -386,7 +388,6 @@ Task<Status> FileOperations::sync(Request& request, InodeId inode, int, fuse_fil
   state_.cut_calls.end_aborted_writes(inode);
   const auto inode_lock = state_.pages.record_locking_request(inode);
   const auto exclusive_request = state_.cut_calls.record_exclusive_request(inode, request.get_caller().pid);
-  co_await state_.truncations.wait_for_background(inode);
   co_return co_await file_system_.sync(file.fh);
 }
 
@@ -406,7 +407,6 @@ Task<Status> FileOperations::commit_all(pid_t thread, bool is_result_seen) {
   for (const InodeId inode : inodes) {
     if (thread != 0) state_.cut_calls.end_call(inode, thread);
     co_await state_.pages.write_back_stores(inode, start_time);
-    co_await state_.truncations.wait_for_background(inode);
   }
   co_return co_await file_system_.sync_all(is_result_seen);
 }
@@ -435,7 +435,6 @@ Task<Status> FileOperations::sync_and_unlock(InodeId inode, fuse_file_info file)
   const auto release = locks_.begin_release(inode, file.lock_owner);
   Status sync_status;
   if (open_files_.at(file.fh).flags.is_writable) {
-    co_await state_.truncations.wait_for_background(inode);
     sync_status = co_await file_system_.flush(file.fh);
   }
   const Status unlock_status = co_await locks_.release_process_locks(inode, file);

@@ -13,7 +13,8 @@ namespace dcfs::fuse {
 // Gets descriptors of one of this mount's own inodes, without a lookup. Its calls can wait for the mount's replies.
 //
 // A file handle needs CAP_DAC_READ_SEARCH, and a mount point that still leads to the mount. Otherwise it goes through a
-// descriptor that one of the file's openers still has, which needs the right to read that process's descriptor table.
+// descriptor of another process, which needs the right to read its descriptor table. It searches the file's openers
+// first, and then all processes.
 class InodeOpener {
  public:
   // It finds the descriptors that have existed since `start_time`.
@@ -34,8 +35,10 @@ class InodeOpener {
  private:
   UniqueDescriptor open_by_handle(int flags) const;
   // These two return a descriptor with O_PATH.
-  UniqueDescriptor search_openers() const;
+  UniqueDescriptor search_processes() const;
   UniqueDescriptor try_open_link(ProcessDescriptor descriptor) const;
+  std::optional<ProcessDescriptor> find_descriptor(const std::vector<uint32_t>& process_ids,
+                                                   const std::function<bool(ProcessDescriptor)>& is_accepted) const;
   bool is_inode(const UniqueDescriptor& file) const;
 
   MountPoint mount_point_;

@@ -121,7 +121,6 @@ Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, 
   // KernelNotifier asks only for the known size or the ownership, and other clients wait for it.
   const bool is_notifier =
       (state_.sizes.get_size(inode) || state_.ownerships.is_updating(node)) && is_own_thread(request.get_caller().pid);
-  if (!is_notifier) co_await state_.truncations.wait_for_background(inode);
   Result<proto::Attributes> result =
       co_await file_system_.get_attributes(inode, is_notifier ? RemoteWrites::kIgnored : RemoteWrites::kIncluded);
   // Only an open regular file delays the purge of its inode. A FIFO, a directory or O_PATH needs no more than this.

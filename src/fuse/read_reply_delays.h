@@ -8,7 +8,8 @@
 namespace dcfs::fuse {
 
 // The kernel discards a reply with attributes if an asynchronous call on the inode has completed since the request,
-// even a read. So a refresh of its attributes that has failed delays the replies to direct reads while it is repeated.
+// even a read. So a refresh of its attributes that has failed delays the replies to direct reads, and the start of
+// writes, while it is repeated.
 class ReadReplyDelays {
  public:
   // The delay lasts until the result is destroyed.

@@ -1,6 +1,7 @@
 #include "fuse/truncations.h"
 
 #include "common/inode_number.h"
+#include "common/timeouts.h"
 #include "fuse/call_classifier.h"
 #include "fuse/call_end_detector.h"
 
@@ -50,32 +51,18 @@ Task<Result<proto::Attributes>> Truncations::truncate(proto::SetAttributes::Requ
     request_numbers_.erase(inode);
     changed_.notify_all();
   });
-  // A store to the regained part of the last page could be committed before the earlier truncation, and be cut off.
-  while (background_.contains(inode) && background_.at(inode).shrinks_file && changes.size() > sizes_.get_size(inode)) {
-    if (file_system_.is_waiting_for_write_backs(inode)) {
-      co_return make_error(ErrorCode::kInterrupted, "an earlier truncation of inode {} waits for its write-backs",
-                           to_inode_number(inode));
-    }
-    co_await changed_.wait();
-  }
   const auto truncation = std::make_shared<Truncation>();
+  const client::ScopeExit withdraw([&truncation] { truncation->is_withdrawn = truncation->has_reply = true; });
   tasks_.spawn(run_truncation(changes, std::move(caller), truncation));
-  while (!truncation->result) {
-    if (!file_system_.is_waiting_for_write_backs(inode)) {
-      co_await changed_.wait();
-      continue;
-    }
-    Result<proto::Attributes> attributes = co_await file_system_.get_attributes(inode, RemoteWrites::kIgnored);
-    if (truncation->result || !file_system_.is_waiting_for_write_backs(inode)) continue;
-    DCFS_CO_RETURN_IF_ERROR(attributes);
-    truncation->is_answered = true;
-    Background& background = background_[inode];
-    ++background.truncation_count;
-    background.shrinks_file |= changes.size() < sizes_.get_size(inode);
-    sizes_.override_size(inode, changes.size());
-    co_return attributes;
+  while (!truncation->result && !file_system_.is_waiting_for_write_backs(inode)) co_await changed_.wait();
+  // The shard can still log a change that it knew to be awaited a moment ago, so the error must not come earlier.
+  truncation->is_withdrawn = true;
+  const TimePoint deadline = get_time() + 2 * timeouts::kMaxConfirmationAge;
+  while (!truncation->result && co_await changed_.wait_until(deadline)) {
   }
-  co_return *truncation->result;
+  if (truncation->result) co_return *truncation->result;
+  co_return make_error(ErrorCode::kInterrupted, "the truncation of inode {} blocks write-backs that it may wait for",
+                       to_inode_number(inode));
 }
 
 Task<> Truncations::wait_for_reply(InodeId inode) {
@@ -83,31 +70,13 @@ Task<> Truncations::wait_for_reply(InodeId inode) {
   while (request_numbers_.contains(inode) && request_numbers_.at(inode) <= last_number) co_await changed_.wait();
 }
 
-Task<> Truncations::wait_for_background(InodeId inode) {
-  while (background_.contains(inode)) co_await changed_.wait();
-}
-
 Task<> Truncations::run_truncation(proto::SetAttributes::Request changes, Caller caller,
                                    std::shared_ptr<Truncation> truncation) {
-  const InodeId inode = changes.inode_id();
-  caller.is_cancelled = [&truncation] { return !truncation->is_answered && truncation.use_count() == 1; };
-  Result<proto::Attributes> result = co_await file_system_.set_attributes(changes, caller);
-  // The permissions that count are those at the reply.
-  if (truncation->is_answered && result.get_code() == ErrorCode::kPreconditionFailed) {
-    changes.clear_preconditions();
-    result = co_await file_system_.set_attributes(changes, caller);
-  }
-  const Status status = truncation->result.emplace(std::move(result)).get_status();
+  caller.is_cancelled = [truncation] { return truncation->is_withdrawn; };
+  Result<proto::Attributes> result = co_await file_system_.set_attributes(changes, std::move(caller));
+  if (result.is_ok() || !truncation->is_withdrawn) truncation->result = std::move(result);
   changed_.notify_all();
-  if (!truncation->is_answered) {
-    if (caller.is_cancelled()) co_await sizes_.update(inode);
-    co_return;
-  }
-  if (!status.is_ok()) file_system_.record_loss(inode, status);
-  if (--background_.at(inode).truncation_count > 0) co_return;
-  background_.erase(inode);
-  sizes_.override_size(inode, std::nullopt);
-  co_await sizes_.update(inode);
+  if (truncation->has_reply) co_await sizes_.update(changes.inode_id());
 }
 
 }  // namespace dcfs::fuse

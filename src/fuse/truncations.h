@@ -12,8 +12,8 @@ namespace dcfs::fuse {
 //
 // The kernel holds back a file's write-backs until such a request has its reply. The truncation may wait for another
 // client, which may wait for those write-backs. So the file must have no page that can be dirty, from the request for
-// security.capability that precedes each truncation. If a page had to be read in between, the truncation is answered
-// early, and continues in the background like a buffered write.
+// security.capability that precedes each truncation. If a page had to be read in between, the truncation is
+// withdrawn and fails with EINTR, which ends the block too.
 class Truncations {
  public:
   Truncations(FileSystem& file_system, Channel& channel, CachedSizes& sizes)
@@ -25,8 +25,6 @@ class Truncations {
   // For a SETATTR with a size. New writable pages stay delayed until the result is destroyed.
   std::shared_ptr<void> begin_request(InodeId inode, pid_t thread);
   Task<Result<proto::Attributes>> truncate(proto::SetAttributes::Request changes, Caller caller);
-  // Waits for the truncations of the file that were answered early.
-  Task<> wait_for_background(InodeId inode);
   // Waits until the request in progress on the file, if any, has its result.
   Task<> wait_for_reply(InodeId inode);
   // Tells that FileSystem::is_waiting_for_write_backs() has become true for a file.
@@ -35,11 +33,8 @@ class Truncations {
  private:
   struct Truncation {
     std::optional<Result<proto::Attributes>> result;
-    bool is_answered = false;
-  };
-  struct Background {
-    size_t truncation_count = 0;
-    bool shrinks_file = false;
+    bool is_withdrawn = false;
+    bool has_reply = false;
   };
 
   Task<> expire_preparation(InodeId inode, pid_t thread, std::weak_ptr<void> block);
@@ -51,7 +46,6 @@ class Truncations {
   std::map<std::pair<InodeId, pid_t>, std::shared_ptr<void>> preparations_;  // Each has its block of pages.
   std::map<InodeId, uint64_t> request_numbers_;  // The kernel sends one request at a time for a file.
   uint64_t request_count_ = 0;
-  std::map<InodeId, Background> background_;
   Semaphore inspection_workers_{1};
   Condition changed_;
   TaskScope tasks_;

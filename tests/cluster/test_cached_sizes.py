@@ -5,6 +5,7 @@ import fcntl
 import mmap
 import os
 import signal
+import socket
 import struct
 import termios
 import threading
@@ -19,9 +20,11 @@ from system_calls import (
     in_each_kernel_mode,
     open_descriptor,
     requires_root,
+    run_in_child,
     run_in_children,
     transfer_asynchronously,
 )
+from test_mapping_races import repeat_in_child
 
 RWF_NOAPPEND = 0x20
 
@@ -250,3 +253,51 @@ def test_a_descriptor_on_another_mount_hides_no_opener_from_an_unprivileged_moun
         with open_descriptor(second / "file", os.O_RDONLY) as reader:
             os.ftruncate(writer, 10)
             assert get_cached_size(reader) == 10
+
+
+def open_in_child(path, flags):
+    """Returns a file whose opener has exited."""
+    sender, receiver = socket.socketpair()
+    with sender, receiver:
+        run_in_child(lambda: socket.send_fds(sender, [b"x"], [os.open(path, flags)]))
+        return open(socket.recv_fds(receiver, 1, 1)[1][0], "rb", buffering=0)
+
+
+@requires_root
+def test_a_detached_mount_follows_a_truncation_of_a_file_whose_opener_has_exited(mounts):
+    first, second = mounts
+    (first / "file").write_bytes(bytes(10_000))
+    with open_in_child(second / "file", os.O_RDONLY) as file:
+        run_command("fusermount3", "-uz", second)
+        os.truncate(first / "file", 10)
+        assert get_cached_size(file) == 10
+
+
+@requires_root
+def test_utimes_keeps_the_write_lease_of_a_mapped_file_whose_opener_has_exited(cluster):
+    path = cluster.mount() / "file"
+    with open_in_child(path, os.O_CREAT | os.O_RDWR) as file:
+
+        def get_lease_after_utimes():
+            signal.signal(signal.SIGIO, signal.SIG_IGN)
+            os.ftruncate(file.fileno(), BLOCK_SIZE)
+            with mmap.mmap(file.fileno(), 0) as mapping:
+                mapping[0] = 1
+                fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+                os.utime(file.fileno(), (1000, 1000))
+                return fcntl.fcntl(file, fcntl.F_GETLEASE)
+
+        assert run_in_child(get_lease_after_utimes) == fcntl.F_WRLCK
+
+
+@requires_root
+def test_the_cached_size_follows_a_truncation_beside_local_writers(mounts):
+    first, second = mounts
+    with (
+        open_descriptor(second / "file", os.O_CREAT | os.O_WRONLY) as other,
+        open_descriptor(first / "file", os.O_RDWR) as descriptor,
+        repeat_in_child(lambda: os.pwrite(descriptor, b"x", 0)),
+        repeat_in_child(lambda: os.pwrite(descriptor, b"y", 1)),
+    ):
+        sizes = [100_000, 10] * 200
+        assert [os.ftruncate(other, size) or get_cached_size(descriptor) for size in sizes].count(10) == 200

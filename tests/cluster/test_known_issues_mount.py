@@ -67,26 +67,6 @@ def test_an_asynchronous_read_into_a_mapping_loses_nothing(cluster):
         assert hash((mount / "target").read_bytes()) == hash(data)
 
 
-@mark_known_issue("a truncation that waits for a write during a recall returns too early", is_race=True)
-def test_a_truncation_beside_a_write_and_a_recall_is_visible_when_it_returns(mounts):
-    first, second = mounts
-    (first / "file").write_bytes(bytes(2 * BLOCK_SIZE))
-    with (
-        open_descriptor(first / "file", os.O_RDWR) as descriptor,
-        open_descriptor(second / "file", os.O_RDONLY) as reader,
-        mmap.mmap(descriptor, BLOCK_SIZE) as mapping,
-        repeat_in_child(lambda: mapping.__setitem__(0, 1)),
-        repeat_in_child(lambda: os.pwrite(descriptor, b"x", 1)),
-        repeat_in_child(lambda: os.pread(reader, 1, 0)),
-    ):
-        for count in repeat_for(20):
-            size = (2 + count % 2) * BLOCK_SIZE
-            with contextlib.suppress(InterruptedError):
-                os.ftruncate(descriptor, size)
-                with expect_known_failure():
-                    assert os.fstat(reader).st_size == size
-
-
 @mark_known_issue("truncations, appends, sendfile and mappings stall each other for 2 s", is_race=True)
 def test_truncations_appends_and_mappings_do_not_stall_each_other(mounts):
     first, second = mounts

@@ -144,6 +144,24 @@ def test_a_truncation_during_a_recall_is_visible_when_it_returns(mounts):
             assert os.fstat(reader).st_size == size
 
 
+def test_a_truncation_beside_a_write_and_a_recall_is_visible_when_it_returns(mounts):
+    first, second = mounts
+    (first / "file").write_bytes(bytes(2 * BLOCK_SIZE))
+    with (
+        open_descriptor(first / "file", os.O_RDWR) as descriptor,
+        open_descriptor(second / "file", os.O_RDONLY) as reader,
+        mmap.mmap(descriptor, BLOCK_SIZE) as mapping,
+        repeat_in_child(lambda: mapping.__setitem__(0, 1)),
+        repeat_in_child(lambda: os.pwrite(descriptor, b"x", 1)),
+        repeat_in_child(lambda: os.pread(reader, 1, 0)),
+    ):
+        for count in repeat_for(20):
+            size = (2 + count % 2) * BLOCK_SIZE
+            with contextlib.suppress(InterruptedError):
+                os.ftruncate(descriptor, size)
+                assert os.fstat(reader).st_size == size
+
+
 def test_a_truncation_during_a_recall_survives_a_change_of_mode(mounts):
     first, second = mounts
     (first / "file").write_bytes(bytes(2 * BLOCK_SIZE))
