@@ -32,6 +32,7 @@ and one of those servers would have shown it. A deposed leader of the manager is
 - **A wiped witness** gave the superseded half its eighth vote. Counting only witnesses with a store would suspend deletions for ever once most stores are lost. So an empty one is
   admitted after a quorum of the others, or all witnesses, have answered.
 - **Shrinking to three of five** would let two further faults stop deletions that Raft survives, just after the first two servers had returned. The list keeps five domains.
+- **Drained servers** stayed witnesses. A tester (a model) drained and stopped three of ten in five racks, which suspended deletions. A drain now ends only once the server has left the list.
 - **A fence cannot expire.** A killed recovery may have started a replica. The next command lifts the fence once it has asked every server that was to get one.
 
 ## Cost
@@ -39,3 +40,15 @@ and one of those servers would have shown it. A deposed leader of the manager is
 - A deletion waits for two more calls and for the spacing of the polls, which is 1 ms for each server. It also needs a leader of the manager, without which nothing is written anyway.
 - A recovery after the loss of most failure domains, such as three of five servers, needs `--force`.
 - Each change of the list writes every server's store twice.
+
+## Sweep
+
+The goal was 2,000 new seeds of each case of `RandomRecoveryTest`. A loaded machine completed these, from seed 1001, on the commit that added the witnesses:
+
+| Case | Seeds | Lost files | Other failures |
+| --- | --- | --- | --- |
+| Drains, partitions, wrong clocks and lost stores | 407 | 0 | 0 |
+| Restores beside a second command | 408 | 0 | 1 |
+
+In seed 1276 the second command gave up after 30 s with "another recovery is running", so the later checks did not run. That is open. By reading, two commands that find the servers
+in different orders can each keep a lock that the other waits for. The unfixed loss showed in 1 of 200 seeds, so this sweep is weak evidence, and `DeletionFenceTest` is the test.

@@ -9,6 +9,6 @@
   and founds none while a known server has been absent since the recovery. If every server answers, a restore also founds the
   shards that their number implies, so that the audit removes the entries that led there.
 - **Cost.** After a recovery and until `fsck`, no shard is added while a server is absent.
-- **Limit.** If all servers of such a shard are unknown and absent until the cluster needs that shard again, it is founded empty.
-  Its files are newer than the backup.
+- **Unknown servers.** If all servers of such a shard were unknown and absent until the cluster needed it again, it was created empty. A restore now sets `metadata.shards`,
+  and creates an empty shard only with `--discard-lost-shards`.
 - **Tests.** `ForgottenShardTest`.

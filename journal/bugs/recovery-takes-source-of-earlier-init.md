@@ -10,5 +10,5 @@
   notes its replicas with each map of its own lineage. Such a server still applies the new cluster's deltas to its old map, and needs a restart.
 - **Cost.** The operator must stop the other lineage's server. `restore` loads the manager's state from every backup. `KnownServers` and `SurveyServer` have an optional field each.
 - **Regressions**, both fixed: [restore-refuses-own-backup.md](restore-refuses-own-backup.md) and [backup-from-before-two-moves.md](backup-from-before-two-moves.md).
-- **Limit.** With every directory lost and the earlier drives replaced, an earlier `init`'s backup is not refused. Nothing was tried: nothing is then left to compare it with.
+- **With every directory lost** and the earlier drives replaced, an earlier `init`'s backup was still accepted. The present drives' pieces now make it require `--trust-backup` (`ReplacedDriveTest`).
 - **Tests.** `EarlierReplicaTest`, `EarlierBackupTest`, `ReusedDriveTest`, `LineageChangeTest`.

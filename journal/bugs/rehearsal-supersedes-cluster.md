@@ -11,4 +11,5 @@
 - **Cost.** If a real restore runs on blank servers only, old servers that return with a quorum stay a separate cluster until they reach one of their `servers`.
 - **Limit.** If real servers answer during the command while their manager has no quorum, and no id is taken twice, the other machines count as replacements.
   The command sees exactly what it sees in a real restore after the five seeds were replaced, so only a flag could tell them apart.
+- **The second fix.** The hash gave a move and a rehearsal of one backup the same lineage. A copy now takes an option and gets a random one: [explicit-recovery.md](../explicit-recovery.md).
 - **Tests.** `test_a_rehearsed_restore_does_not_supersede_the_real_cluster`, `GenerationTest.ACopyAcceptsTheServersAndDrivesOfItsOriginal`.

@@ -5,6 +5,7 @@
 
 #include "admin/recovery/cluster_survey.h"
 #include "cluster/generation.h"
+#include "common/hash.h"
 #include "common/timeouts.h"
 #include "proto/metadata.pb.h"
 

@@ -206,8 +206,10 @@ std::string advise_on_lost_quorum(const std::vector<std::string>& silent_servers
         "replicas, {}",
         kRecovery);
   }
-  return fmt::format("Restart {}: that is enough, and loses nothing. Only if their directories are destroyed, {}",
-                     join_names(silent_servers), kRecovery);
+  return fmt::format(
+      "Restart {}: that is enough, and loses nothing. If they have new addresses, run `dcfs metadata "
+      "confirm-addresses`. Only if their directories are destroyed, {}",
+      join_names(silent_servers), kRecovery);
 }
 
 }  // namespace dcfs

@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "admin/bootstrap.h"
+#include "admin/recovery/move_confirmation.h"
 #include "admin/rolling_restart.h"
 #include "admin/root_directory.h"
 #include "client/client_runtime.h"
@@ -126,7 +127,18 @@ Status LocalCluster::start_all(const std::vector<proto::SettingRecord>& settings
   std::vector<ServerId> ids = make_id_range(0, shape_.server_count);
   std::erase_if(ids, [&](ServerId id) { return is_process_running(processes_[id]); });
   DCFS_RETURN_IF_ERROR(start_servers(ids));
-  return is_initialized_ ? wait_for_servers(ids) : initialize(settings);
+  if (!is_initialized_) return initialize(settings);
+  // This command has started every server, so none is a copy. A failure matters only if addresses have changed.
+  const Status confirmation = ids.size() == shape_.server_count ? confirm_addresses() : Status();
+  const Status readiness = wait_for_servers(ids);
+  return readiness.is_ok() || confirmation.is_ok() ? readiness : confirmation;
+}
+
+Status LocalCluster::confirm_addresses() const {
+  DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(get_client_config_path(), Role::kAdministrator));
+  const auto new_addresses = client->get_loop().run_task(
+      [&] { return recovery::confirm_moves(client->get_cluster().get_endpoint(), client->get_config().servers); });
+  return new_addresses.get_status();
 }
 
 Status LocalCluster::restart_server(ServerId id) {

@@ -60,6 +60,7 @@ class LocalCluster {
   Status validate_shape() const;
   Status create_files();
   Status initialize(const std::vector<proto::SettingRecord>& settings);
+  Status confirm_addresses() const;
   Status wait_for_servers(const std::vector<ServerId>& ids) const;
 
   std::string get_address(ServerId id) const;

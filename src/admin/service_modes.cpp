@@ -5,6 +5,7 @@
 #include <set>
 
 #include "admin/bootstrap.h"
+#include "cluster/witness_set.h"
 #include "common/timeouts.h"
 #include "manager/mode_rules.h"
 
@@ -127,7 +128,10 @@ Task<Status> wait_until_drained(ClusterClient& cluster, ServerOrDrive target, Du
         }
         if (!target.drive_index && has_raft_replica(map, target.server))
           return std::string("it still has Raft replicas");
-        return describe_remaining_pieces(map, drives);
+        std::string remainder = describe_remaining_pieces(map, drives);
+        if (remainder.empty() && !target.drive_index && list_witness_ids(get_witness_set(map)).contains(target.server))
+          remainder = "it is still a witness of deletions";
+        return remainder;
       });
 }
 

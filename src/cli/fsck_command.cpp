@@ -1,7 +1,10 @@
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "admin/file_system_check.h"
 #include "admin/status_report.h"
+#include "admin/unlinked_file_purge.h"
 #include "cli/command.h"
 #include "client/client_runtime.h"
 #include "common/inode_number.h"
@@ -78,6 +81,11 @@ void print_text_report(const CheckReport& report) {
     fmt::print(
         "Drives that are down may have pieces of the unavailable files. Delete those only if the drives are lost.\n");
   }
+  const auto is_unnamed_and_unavailable = [](const AffectedFile& file) {
+    return file.path.empty() && file.unavailable_stripe_count > 0;
+  };
+  if (std::ranges::any_of(report.affected_files, is_unnamed_and_unavailable))
+    fmt::print("`dcfs fsck --purge-unlinked` deletes the unavailable files that have no name.\n");
   if (report.unavailable_pinned_stripe_count > 0) {
     fmt::print("{} stripes that only the latest backup refers to are unavailable: run `dcfs metadata backup`\n",
                report.unavailable_pinned_stripe_count);
@@ -90,12 +98,24 @@ void print_text_report(const CheckReport& report) {
   }
 }
 
-Status run_fsck(const std::filesystem::path& config_path, bool is_json) {
+struct FsckArguments {
+  bool is_json = false;
+  bool purges_unlinked_files = false;
+};
+
+Status run_fsck(const std::filesystem::path& config_path, const FsckArguments& arguments) {
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config_path, Role::kAdministrator));
   DCFS_RETURN_IF_ERROR(client->connect_file_system());
-  const CheckReport report =
-      client->get_loop().run_task([&] { return check_file_system(client->get_cluster(), client->get_file_system()); });
-  (is_json ? print_json_report : print_text_report)(report);
+  const auto run_check = [&] { return check_file_system(client->get_cluster(), client->get_file_system()); };
+  CheckReport report = client->get_loop().run_task(run_check);
+  if (arguments.purges_unlinked_files) {
+    DCFS_ASSIGN_OR_RETURN(const size_t purged_count, client->get_loop().run_task([&] {
+      return purge_unlinked_files(client->get_cluster(), report);
+    }));
+    if (!arguments.is_json) fmt::print("Purged    {} unavailable files without a link\n", purged_count);
+    if (purged_count > 0) report = client->get_loop().run_task(run_check);
+  }
+  (arguments.is_json ? print_json_report : print_text_report)(report);
   if (report.is_clean()) return {};
   if (!report.errors.empty())
     return {ErrorCode::kUnavailable, "the check is incomplete; what can be repaired is queued"};
@@ -105,10 +125,12 @@ Status run_fsck(const std::filesystem::path& config_path, bool is_json) {
 }  // namespace
 
 void add_fsck_command(CLI::App& app) {
-  const auto is_json = std::make_shared<bool>(false);
-  add_client_command(app, "fsck", "Verify every piece, and queue repairs", [is_json](const auto& path) {
-    return run_fsck(path, *is_json);
-  }).add_flag("--json", *is_json, "Print JSON");
+  const auto arguments = std::make_shared<FsckArguments>();
+  CLI::App& command = add_client_command(app, "fsck", "Verify every piece, and queue repairs",
+                                         [arguments](const auto& path) { return run_fsck(path, *arguments); });
+  command.add_flag("--json", arguments->is_json, "Print JSON");
+  command.add_flag("--purge-unlinked", arguments->purges_unlinked_files,
+                   "Delete the unavailable files that have no link, even if they may be open");
 }
 
 }  // namespace dcfs

@@ -1,4 +1,5 @@
 #include "admin/recovery/backup.h"
+#include "admin/recovery/move_confirmation.h"
 #include "admin/recovery/recovery.h"
 #include "cli/command.h"
 #include "client/client_runtime.h"
@@ -8,9 +9,7 @@ namespace {
 
 struct MetadataArguments {
   std::string backup_path;
-  bool is_dry_run = false;
-  bool discards_lost_shards = false;
-  bool is_forced = false;
+  recovery::RecoveryOptions recovery;
 };
 
 Result<std::unique_ptr<ClientRuntime>> create_administrator(const std::filesystem::path& config_path) {
@@ -39,6 +38,16 @@ Status run_release(const std::filesystem::path& config_path) {
   return {};
 }
 
+Status run_move_confirmation(const std::filesystem::path& config_path) {
+  DCFS_ASSIGN_OR_RETURN(const auto client, create_administrator(config_path));
+  DCFS_ASSIGN_OR_RETURN(const auto new_addresses, client->get_loop().run_task([&] {
+    return recovery::confirm_moves(client->get_cluster().get_endpoint(), client->get_config().servers);
+  }));
+  for (const auto& [id, address] : new_addresses) fmt::print("Confirmed server {} at {}\n", id, address);
+  if (new_addresses.empty()) fmt::print("No server that answers has a replica at a new address.\n");
+  return {};
+}
+
 // An output error does not stop the recovery. main() reports it.
 void print_line(const std::string& line) {
   std::ignore = std::fputs((line + '\n').c_str(), stdout);
@@ -46,19 +55,16 @@ void print_line(const std::string& line) {
 }
 
 Status run_recovery(const std::filesystem::path& config_path, std::optional<std::filesystem::path> backup_path,
-                    const MetadataArguments& arguments) {
+                    recovery::RecoveryOptions options) {
   DCFS_ASSIGN_OR_RETURN(const auto client, create_administrator(config_path));
-  const recovery::RecoveryOptions options{.servers = client->get_config().servers,
-                                          .cluster_id = client->get_credential().get_cluster_id(),
-                                          .backup_path = std::move(backup_path),
-                                          .is_dry_run = arguments.is_dry_run,
-                                          .discards_lost_shards = arguments.discards_lost_shards,
-                                          .is_forced = arguments.is_forced,
-                                          .report = print_line};
+  options.servers = client->get_config().servers;
+  options.cluster_id = client->get_credential().get_cluster_id();
+  options.backup_path = std::move(backup_path);
+  options.report = print_line;
   DCFS_RETURN_IF_ERROR(
       client->get_loop().run_task([&] { return recovery::recover_metadata(client->get_cluster(), options); }));
-  print_line(arguments.is_dry_run ? "Nothing was changed."
-                                  : "The metadata is recovered. Garbage collection is off until `dcfs fsck` has run.");
+  print_line(options.is_dry_run ? "Nothing was changed."
+                                : "The metadata is recovered. Garbage collection is off until `dcfs fsck` has run.");
   return {};
 }
 
@@ -71,20 +77,30 @@ void add_metadata_commands(CLI::App& app) {
   CLI::App& backup = add_client_command(parent, "backup", "Write a consistent backup of a running cluster",
                                         [=](const auto& path) { return run_backup(path, arguments->backup_path); });
   add_client_command(parent, "release-backup", "Free the space that the latest backup pins", run_release);
-  CLI::App& restore =
-      add_client_command(parent, "restore", "Recover Raft groups that have lost all of their replicas",
-                         [=](const auto& path) { return run_recovery(path, arguments->backup_path, *arguments); });
+  add_client_command(parent, "confirm-addresses", "Confirm that servers at new addresses have moved, and are no copies",
+                     run_move_confirmation);
+  CLI::App& restore = add_client_command(
+      parent, "restore", "Recover Raft groups that have lost all of their replicas",
+      [=](const auto& path) { return run_recovery(path, arguments->backup_path, arguments->recovery); });
   CLI::App& recover =
       add_client_command(parent, "recover-quorum", "Recover Raft groups from their surviving replicas",
-                         [=](const auto& path) { return run_recovery(path, std::nullopt, *arguments); });
-  recover.add_flag("--discard-lost-shards", arguments->discards_lost_shards,
-                   "Found a shard empty if no replica is left, which loses its files");
+                         [=](const auto& path) { return run_recovery(path, std::nullopt, arguments->recovery); });
+  const auto add_target_flag = [&](const char* name, recovery::RecoveryTarget target, const char* description) {
+    return restore.add_flag_callback(name, [=] { arguments->recovery.target = target; }, description);
+  };
+  add_target_flag("--rehearsal", recovery::RecoveryTarget::kRehearsal, "Create a copy beside the backup's cluster")
+      ->excludes(add_target_flag("--move", recovery::RecoveryTarget::kMove,
+                                 "Create a copy that replaces the backup's cluster"));
+  restore.add_flag("--trust-backup", arguments->recovery.trusts_backup,
+                   "Proceed although drives have pieces of another `dcfs init` or copy");
   for (CLI::App* command : {&backup, &restore}) {
     command->add_option("file", arguments->backup_path, "The backup file")->required();
   }
   for (CLI::App* command : {&restore, &recover}) {
-    command->add_flag("--dry-run", arguments->is_dry_run, "Only print the plan and what may be lost");
-    command->add_flag("--force", arguments->is_forced,
+    command->add_flag("--dry-run", arguments->recovery.is_dry_run, "Only print the plan and what may be lost");
+    command->add_flag("--discard-lost-shards", arguments->recovery.discards_lost_shards,
+                      "Create a shard empty if it has neither a replica nor a backup, which loses its files");
+    command->add_flag("--force", arguments->recovery.is_forced,
                       "Proceed although most failure domains are silent: they must not run behind a partition");
   }
 }

@@ -218,6 +218,8 @@ Task<Result<proto::MapDelta>> ClusterClient::fetch_delta(const std::optional<Add
     const Duration timeout = wait + kMapReplyTimeout;
     DCFS_CO_ASSIGN_OR_RETURN(auto response,
                              co_await watch_map(*server, fill_request(proto::WatchMap::Request()), timeout));
+    if (locator_.is_other_rehearsal(response.rehearsal_lineage_id()))
+      co_return make_error(ErrorCode::kUnavailable, "the server at {} belongs to a rehearsal of a restore", *server);
     for (const proto::RaftGeneration& generation : response.generations()) {
       if (generation.lineage_id() == find_lineage_id(map_)) add_generation(generation);
     }

@@ -41,6 +41,8 @@ class ClusterClient {
   void verify_map_source();
   // Adds a server to ask while the map does not lead to the manager.
   void suggest_manager_replica(const Address& address) { locator_.suggest_manager_replica(address); }
+  // From now on, refuses the leaders and maps of rehearsals with another lineage, even before it has a map.
+  void set_stored_lineage_id(uint64_t lineage_id) { locator_.set_stored_lineage_id(lineage_id); }
   // From now on, refuses the leaders and maps of the group's earlier generations. Not for a replica.
   void add_generation(const proto::RaftGeneration& generation);
 

@@ -56,6 +56,8 @@ inline constexpr Feature kUniqueReplicaIds{3};
 
 // A quorum of witnesses confirms each deletion of a piece, and a recovery fences them.
 inline constexpr Feature kDeletionWitnesses{3};
+// Shards serve PurgeUnlinkedInode.
+inline constexpr Feature kUnlinkedInodePurge{3};
 
 // Raft.
 

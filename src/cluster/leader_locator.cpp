@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "cluster/lineage.h"
 #include "common/timeouts.h"
 #include "runtime/peer_health.h"
 
@@ -96,6 +97,11 @@ Task<bool> LeaderLocator::wait_for_change(RaftGroupId raft_group, Route route, T
 bool LeaderLocator::is_election_waiting(RaftGroupId raft_group) const {
   const auto group = groups_.find(raft_group);
   return group != groups_.end() && get_time() < group->second.election_wait.get_last_time() + kSearchDuration;
+}
+
+bool LeaderLocator::is_other_rehearsal(uint64_t rehearsal_lineage_id) const {
+  const std::optional<uint64_t> own_id = stored_lineage_id_ ? stored_lineage_id_ : find_lineage_id(map_);
+  return rehearsal_lineage_id != 0 && own_id && own_id != rehearsal_lineage_id;
 }
 
 void LeaderLocator::start_search(RaftGroupId raft_group, bool ask_leader_first) {
@@ -214,6 +220,7 @@ Task<std::optional<Route>> LeaderLocator::query_replica(RaftGroupId raft_group, 
   const TimePoint send_time = get_time();
   const auto status =
       co_await call_on_route<proto::GetRaftStatus>(endpoint_, route, request, timeouts::kNoProgressTimeout);
+  if (status.is_ok() && is_other_rehearsal(status->rehearsal_lineage_id())) co_return std::nullopt;
   Group& group = groups_[raft_group];
   // So late an answer may be outdated, and its route is no better than the present one. But on a slow link all answers
   // are late, so one from another leader counts unless the presumed leader has answered meanwhile.

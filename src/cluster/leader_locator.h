@@ -40,6 +40,11 @@ class LeaderLocator {
   TimePoint get_last_election_wait_time() const { return last_election_wait_time_; }
   bool is_election_waiting(RaftGroupId raft_group) const;
 
+  // For a server, whose store has its lineage before it has a map.
+  void set_stored_lineage_id(uint64_t lineage_id) { stored_lineage_id_ = lineage_id; }
+  // True if a response with `rehearsal_lineage_id` comes from a rehearsal that this process does not belong to.
+  bool is_other_rehearsal(uint64_t rehearsal_lineage_id) const;
+
  private:
   struct Group {
     Route leader;
@@ -80,6 +85,7 @@ class LeaderLocator {
   const size_t relay_offset_ = get_random()();
   std::map<RaftGroupId, Group> groups_;
   TimePoint last_election_wait_time_ = TimePoint::min();
+  std::optional<uint64_t> stored_lineage_id_;
   TaskScope searches_;
 };
 

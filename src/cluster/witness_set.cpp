@@ -49,7 +49,7 @@ Witnesses select_witnesses(const ClusterMap& map, const Witnesses& current,
   std::map<ServerId, uint64_t> domains_by_server;
   std::set<uint64_t> domains;
   for (const auto& [id, server] : map.get_servers().get_records()) {
-    if (server.state() == proto::OUT || ineligible_servers.contains(id)) continue;
+    if (server.state() == proto::OUT || server.mode() == proto::DRAINING || ineligible_servers.contains(id)) continue;
     domains.insert(domains_by_server[id] = get_failure_domain(server));
   }
   if (domains.size() < get_raft_replica_count(map.get_settings())) {

@@ -20,9 +20,9 @@ bool is_quorum(const proto::WitnessSet& set, const std::set<ServerId>& servers);
 // True if every quorum of either list of `set` has one of `servers`.
 bool intersects_every_quorum(const proto::WitnessSet& set, const std::set<ServerId>& servers);
 
-// Returns the servers of `map` that are neither out nor in `ineligible_servers`, in the order of their ids. If they
-// have fewer failure domains than a Raft group has replicas, those of `current` in the other domains stay, unless they
-// were removed.
+// Returns the servers of `map` that are not out, draining or in `ineligible_servers`, in the order of their ids. If
+// they have fewer failure domains than a Raft group has replicas, those of `current` in the other domains stay, unless
+// they were removed.
 Witnesses select_witnesses(const ClusterMap& map, const Witnesses& current = {},
                            const std::set<ServerId>& ineligible_servers = {});
 // Removes `server` from both lists without a quorum. That is safe only if it never runs again.

@@ -5,6 +5,7 @@
 #include "cluster/client_statistics.h"
 #include "cluster/generation.h"
 #include "cluster/peer_connector.h"
+#include "cluster/witness_set.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "manager/upgrade_rules.h"
@@ -379,10 +380,14 @@ Leader::Answer<proto::SetServiceMode> Leader::handle(proto::SetServiceMode::Requ
   // A new leader has yet to see the replicas.
   if (request.mode() == proto::MAINTENANCE) co_await wait_until(is_metadata_redundant, get_report_deadline());
   const Semaphore::Permit lock = co_await change_lock_.acquire();
-  DCFS_CO_RETURN_IF_ERROR(controller_.request_mode(request, is_metadata_redundant()));
-  co_await wait_for_next_round();
-  if (request.mode() == proto::REMOVED && request.force() && !request.has_drive_index())
-    co_await witness_poller_.remove_witness(request.server_id());
+  const bool removes_witness = request.mode() == proto::REMOVED && request.force() && !request.has_drive_index() &&
+                               list_witness_ids(get_witness_set(state_.get_map())).contains(request.server_id());
+  // A recovered manager can inherit a witness that it has no record of.
+  if (!removes_witness || state_.find_server(request.server_id()) != nullptr) {
+    DCFS_CO_RETURN_IF_ERROR(controller_.request_mode(request, is_metadata_redundant()));
+    co_await wait_for_next_round();
+  }
+  if (removes_witness) co_await witness_poller_.remove_witness(request.server_id());
   co_return proto::SetServiceMode::Response();
 }
 

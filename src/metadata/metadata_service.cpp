@@ -147,8 +147,8 @@ class MetadataService::Dispatcher {
                 GetExtents, ReadDirectory, CreateInode, Link, Remove, Rename, SetAttributes, AcquireWriteLease,
                 AnnounceSize, AllocateStripeIds, Commit, GetExtendedAttributes, SetExtendedAttribute, SetLock,
                 GetShardStatistics>(Role::kClient);
-    add_methods<ListStripes, ListDanglingExtents, RecountShard, RepairNamespace, EndNamespaceRepair, ProtectBackup,
-                ReleaseBackupPins>(Role::kAdministrator);
+    add_methods<ListStripes, ListDanglingExtents, RecountShard, RepairNamespace, EndNamespaceRepair, PurgeUnlinkedInode,
+                ProtectBackup, ReleaseBackupPins>(Role::kAdministrator);
     add_methods<ResolveStripes, CountStripes, InspectInode, PrepareTransaction, FinishTransaction, GetTransactionState>(
         Role::kServer);
   }

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <algorithm>
 #include <map>
 
 #include "raft/membership.h"
+#include "raft/raft_options.h"
 
 namespace dcfs::raft {
 
@@ -27,18 +27,12 @@ class MemberAddresses {
   }
 
   // A process at another address may be a copy of a member that still runs, so it counts toward no quorum until the
-  // manager has accepted it and the membership has its address. If most voters have moved, that could never happen, and
-  // all moves count until the last is recorded.
-  bool is_unconfirmed(const proto::RaftMember& member) const {
-    return !has_majority_moved_ && get_address(member) != member.address();
-  }
-
-  // Call it after any change of `membership` or of an address.
-  void observe_membership(const Membership& membership) {
-    const size_t moved_count = std::ranges::count_if(membership.members(), [&](const proto::RaftMember& member) {
-      return !member.is_learner() && get_address(member) != member.address();
-    });
-    has_majority_moved_ = moved_count >= (has_majority_moved_ ? 1 : get_quorum_size(membership));
+  // manager has accepted it and the membership has its address. If most voters have moved, that takes the operator's
+  // confirmation.
+  bool is_unconfirmed(const proto::RaftMember& member, const RaftOptions& options) const {
+    const std::string& address = get_address(member);
+    return address != member.address() &&
+           !(options.is_move_confirmed && options.is_move_confirmed(member.replica_id(), member.address(), address));
   }
 
  private:
@@ -48,7 +42,6 @@ class MemberAddresses {
   };
 
   std::map<ReplicaId, Move> moves_;
-  bool has_majority_moved_ = false;
 };
 
 }  // namespace dcfs::raft

@@ -351,7 +351,9 @@ class RaftHost::Implementation {
 
   Response<proto::GetRaftStatus> get_raft_status(proto::GetRaftStatus::Request request) {
     DCFS_CO_ASSIGN_OR_RETURN(const ReplicaDriver* replica, find_replica(request.raft_group_id()));
-    co_return replica->get_status();
+    proto::GetRaftStatus::Response status = replica->get_status();
+    if (options_.get_rehearsal_lineage_id) status.set_rehearsal_lineage_id(options_.get_rehearsal_lineage_id());
+    co_return status;
   }
 
   Response<proto::VerifyReplicas> verify_replicas(proto::VerifyReplicas::Request request) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -25,8 +26,12 @@ struct RaftOptions {
   uint64_t retained_bytes = 32 * kMiB;
   uint64_t snapshot_chunk_bytes = kMiB;
   AbsenceTimeouts absence_timeouts;
-  std::shared_ptr<CommitMarkTable> commit_marks;  // Null on a server without data drives.
-  std::string address;                            // This server's. Empty means that which each membership records.
+  std::shared_ptr<CommitMarkTable> commit_marks;       // Null on a server without data drives.
+  std::string address;                                 // This server's. Empty means that which each membership records.
+  std::function<uint64_t()> get_rehearsal_lineage_id;  // For GetRaftStatus. May be empty.
+  // True if the operator has confirmed the move of a replica. May be empty.
+  std::function<bool(uint64_t replica_id, const std::string& recorded_address, const std::string& current_address)>
+      is_move_confirmed;
 };
 
 }  // namespace dcfs

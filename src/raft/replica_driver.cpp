@@ -66,7 +66,7 @@ Address ReplicaDriver::get_address(ReplicaId replica_id, const Address& recorded
 
 bool ReplicaDriver::has_unconfirmed_address(ReplicaId replica_id) const {
   const proto::RaftMember* member = find_member(storage_->get_membership(), replica_id);
-  return member != nullptr && addresses_.is_unconfirmed(*member);
+  return member != nullptr && addresses_.is_unconfirmed(*member, options_);
 }
 
 bool ReplicaDriver::has_other_address(ServerId server_id, const Address& address) const {
@@ -101,7 +101,6 @@ void ReplicaDriver::run_step() {
   is_read_round_open_ = false;
   if (core_.is_leader() && state_machine_) core_.get_leader()->set_handover_cost(state_machine_->get_handover_cost());
   record_address(identity_.replica_id, options_.address);
-  addresses_.observe_membership(storage_->get_membership());
   core_.set_has_unconfirmed_address(has_unconfirmed_address(identity_.replica_id));
   if (options_.commit_marks) exchange_commit_marks();
   const TimePoint now = get_time();

@@ -9,13 +9,6 @@ namespace {
 
 constexpr Duration kReplicaReportInterval = 250ms;
 
-RaftOptions complete_options(RaftOptions options, const Address& address,
-                             std::shared_ptr<CommitMarkTable> commit_marks) {
-  options.commit_marks = std::move(commit_marks);
-  options.address = address;
-  return options;
-}
-
 }  // namespace
 
 ControlServices::ControlServices(RpcEndpoint& endpoint, KeyValueEngine& engine, proto::ServerRecord server,
@@ -30,12 +23,20 @@ ControlServices::ControlServices(RpcEndpoint& endpoint, KeyValueEngine& engine, 
             return replica.get_raft_group_id() == kManagerRaftGroup ? manager_.create_state_machine(replica)
                                                                     : metadata_.create_state_machine(replica);
           },
-          complete_options(std::move(raft_options), server_.address(), commit_marks_)),
+          complete_raft_options(std::move(raft_options))),
       generations_(cluster_, engine, raft_, server_, seeds),
       directory_(cluster_, raft_, generations_, server_, std::move(seeds)),
       disk_monitor_(cluster_, engine, raft_, generations_),
       recovery_(cluster_, raft_, generations_, disk_monitor_, server_),
       service_(endpoint) {}
+
+RaftOptions ControlServices::complete_raft_options(RaftOptions options) const {
+  options.commit_marks = commit_marks_;
+  options.address = server_.address();
+  options.is_move_confirmed = std::bind_front(&RecoveryService::is_move_confirmed, &recovery_);
+  options.get_rehearsal_lineage_id = [this] { return generations_.get_rehearsal_lineage_id(); };
+  return options;
+}
 
 Task<Status> ControlServices::start() {
   DCFS_CO_RETURN_IF_ERROR(co_await generations_.load_generations());
@@ -100,6 +101,7 @@ Task<Result<proto::WatchMap::Response>> ControlServices::watch_map(proto::WatchM
   const bool has_changes = co_await cluster_.wait_for_epoch(request.since_epoch() + 1, get_time() + wait);
   const ClusterMap& map = cluster_.get_map();
   proto::WatchMap::Response response;
+  response.set_rehearsal_lineage_id(generations_.get_rehearsal_lineage_id());
   for (const auto& [raft_group, first_term] : map.get_unpublished_first_terms()) {
     if (const auto* generation = generations_.find_generation(raft_group)) *response.add_generations() = *generation;
   }

@@ -32,6 +32,7 @@ class ControlServices {
   const std::shared_ptr<CommitMarkTable>& get_commit_marks() const { return commit_marks_; }
 
  private:
+  RaftOptions complete_raft_options(RaftOptions options) const;
   void update_replica_reports();
   Task<Result<proto::WatchMap::Response>> watch_map(proto::WatchMap::Request request);
 

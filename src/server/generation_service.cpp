@@ -107,6 +107,7 @@ Task<Status> GenerationService::merge_with_store() {
   }
   if (!known_servers_.has_lineage_id() && known_servers_.manager_addresses().empty())
     known_servers_.ParseFromString(store->get(kKnownServersKey).value_or(""));
+  if (known_servers_.has_lineage_id()) cluster_.set_stored_lineage_id(known_servers_.lineage_id());
   store->scan("0", ":", [&](std::string_view, std::string_view value) {
     proto::RaftGeneration generation;
     if (generation.ParseFromArray(value.data(), static_cast<int>(value.size()))) add_generation(generation);
@@ -271,6 +272,7 @@ void GenerationService::join_lineage(uint64_t lineage_id) {
       known_servers_.mutable_replica_lineage_ids()->insert({replica.replica_id, known_servers_.lineage_id()});
   }
   known_servers_.set_lineage_id(lineage_id);
+  cluster_.set_stored_lineage_id(lineage_id);
   is_store_synchronized_ = false;
   const size_t erased_count =
       std::erase_if(generations_, [&](const auto& entry) { return entry.second.lineage_id() != lineage_id; });
@@ -332,6 +334,11 @@ std::set<Address> GenerationService::list_known_addresses() const {
 
 std::optional<uint64_t> GenerationService::find_own_lineage_id() const {
   return known_servers_.has_lineage_id() ? std::optional(known_servers_.lineage_id()) : std::nullopt;
+}
+
+uint64_t GenerationService::get_rehearsal_lineage_id() const {
+  const auto entry = std::ranges::find_if(generations_, [](const auto& other) { return other.second.is_rehearsal(); });
+  return entry == generations_.end() ? 0 : entry->second.lineage_id();
 }
 
 std::optional<uint64_t> GenerationService::find_replica_lineage_id(ReplicaId replica_id) const {

@@ -34,6 +34,8 @@ class GenerationService {
   std::set<Address> list_known_addresses() const;
   // Returns nothing until the server has had a map, or has taken part in a recovery.
   std::optional<uint64_t> find_own_lineage_id() const;
+  // Returns 0 unless the server belongs to a rehearsal.
+  uint64_t get_rehearsal_lineage_id() const;
   // Like find_own_lineage_id(), but a replica keeps its lineage when the server joins another.
   std::optional<uint64_t> find_replica_lineage_id(ReplicaId replica_id) const;
   const proto::WitnessState& get_witness_state() const { return witness_state_; }

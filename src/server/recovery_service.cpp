@@ -1,5 +1,7 @@
 #include "server/recovery_service.h"
 
+#include <algorithm>
+
 #include "cluster/generation.h"
 #include "common/timeouts.h"
 
@@ -31,7 +33,7 @@ void RecoveryService::add_methods() {
 }
 
 void RecoveryService::start() {
-  add_methods<proto::SurveyServer, proto::SurveyPeers, proto::LockRecovery, proto::FenceDeletions,
+  add_methods<proto::SurveyServer, proto::SurveyPeers, proto::ConfirmMoves, proto::LockRecovery, proto::FenceDeletions,
               proto::ActivateImport, proto::AnnounceGenerations>();
 }
 
@@ -66,6 +68,19 @@ RecoveryService::Answer<proto::SurveyPeers> RecoveryService::handle(proto::Surve
       response.add_refusing_addresses(request.addresses(index));
   }
   co_return response;
+}
+
+RecoveryService::Answer<proto::ConfirmMoves> RecoveryService::handle(proto::ConfirmMoves::Request request) {
+  confirmed_moves_ = std::move(request);
+  co_return proto::ConfirmMoves::Response();
+}
+
+bool RecoveryService::is_move_confirmed(ReplicaId replica_id, const Address& recorded_address,
+                                        const Address& current_address) const {
+  return std::ranges::any_of(confirmed_moves_.moves(), [&](const proto::ConfirmMoves::Move& move) {
+    return move.replica_id() == replica_id && move.recorded_address() == recorded_address &&
+           move.current_address() == current_address;
+  });
 }
 
 Status RecoveryService::check_lock(uint64_t recovery_id) const {

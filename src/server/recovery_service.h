@@ -13,6 +13,7 @@ class RecoveryService {
 
   // Call it after `raft` has started.
   void start();
+  bool is_move_confirmed(ReplicaId replica_id, const Address& recorded_address, const Address& current_address) const;
 
  private:
   template <typename Method>
@@ -20,6 +21,7 @@ class RecoveryService {
 
   Answer<proto::SurveyServer> handle(proto::SurveyServer::Request request);
   Answer<proto::SurveyPeers> handle(proto::SurveyPeers::Request request);
+  Answer<proto::ConfirmMoves> handle(proto::ConfirmMoves::Request request);
   Answer<proto::LockRecovery> handle(proto::LockRecovery::Request request);
   Answer<proto::FenceDeletions> handle(proto::FenceDeletions::Request request);
   Answer<proto::ActivateImport> handle(proto::ActivateImport::Request request);
@@ -38,6 +40,7 @@ class RecoveryService {
   uint64_t previous_first_term_ = 0;
   TimePoint lock_expiry_ = TimePoint::min();
   size_t activation_count_ = 0;  // In progress. The lock does not expire meanwhile.
+  proto::ConfirmMoves::Request confirmed_moves_;
   RpcService service_;
   TaskScope scope_;
 };

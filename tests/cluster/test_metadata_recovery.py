@@ -13,7 +13,7 @@ from pathlib import Path
 from threading import Event
 
 import pytest
-from harness import DCFS, KIB, MIB, make_data, run_dcfs, wait_until
+from harness import DCFS, KIB, MIB, make_data, run_command, run_dcfs, wait_until
 
 FILE_SIZES = [0, 1, 100 * KIB + 3, 9 * MIB + 17]
 MANAGER = 0
@@ -271,3 +271,24 @@ def test_refusals(prepare_cluster):
             assert "administrator_credential" in get_error(*arguments, config=client_config)
     assert "cannot create" in get_error("backup", cluster.directory / "missing/backup")
     assert backup.read_bytes() == saved and not list(cluster.directory.glob("*.partial-*"))
+
+
+def test_fsck_purges_a_restored_file_that_was_deleted_before_the_backup(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "metadata.shards=1", servers=5, drive_size="64MiB")
+    mount = cluster.mount()
+    path = mount / "deleted"
+    path.write_bytes(make_data(100000, 0))
+    wait_until(lambda: cluster.get_status()["capacity"]["used_raw_bytes"] > 0)
+    with open(path, "rb"):
+        path.unlink()
+        backup_path = back_up(cluster)
+    wait_until(lambda: cluster.get_status()["capacity"]["used_raw_bytes"] == 0)
+    run_command("fusermount3", "-u", mount)
+    cluster.mount_processes[mount].wait(60)
+    erase_stores(cluster, list_replica_stores(cluster, 1))
+    cluster.run_client_command("metadata restore", backup_path)
+    assert "--purge-unlinked" in cluster.run_client_command("fsck", check=False).stdout
+    assert "Purged    1 " in cluster.run_client_command("fsck", "--purge-unlinked", check=False).stdout
+    cluster.wait_until_healthy()
+    cluster.run_client_command("fsck")

@@ -3,6 +3,7 @@
 import shutil
 import struct
 import time
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -74,9 +75,45 @@ def test_a_rehearsed_restore_does_not_supersede_the_real_cluster(prepare_cluster
             Path(copy["drives"][0]).parent.mkdir(exist_ok=True)
             shutil.copyfile(original["drives"][0], copy["drives"][0])
     start_servers(rehearsal, rehearsal_ids)
-    rehearsal.run_client_command("metadata restore", backup)
+    assert "--rehearsal" in rehearsal.run_client_command("metadata restore", backup, check=False).stderr
+    rehearsal.run_client_command("metadata restore", "--rehearsal", backup)
     start_servers(cluster, real_ids)
     (rehearsal.mount() / "file").unlink()
     time.sleep(10)  # A manager calls each absent server at least every 8 s.
     assert list_replica_stores(cluster, "superseded") == []
     assert (cluster.mount() / "file").read_bytes() == data
+
+
+@pytest.mark.parametrize("copies_drives", [False, True])
+def test_a_rehearsed_restore_does_not_supersede_a_moved_cluster(prepare_cluster, copies_drives):
+    original, moved, rehearsal = prepare_cluster(), prepare_cluster(), prepare_cluster()
+    rehearsal.base_port = (original.base_port + moved.base_port) // 2  # A worker has the ports of two large clusters.
+    server_ids = range(5)
+    for cluster in (original, moved, rehearsal):
+        cluster.create("--set", "metadata.shards=1", servers=len(server_ids), drive_size="64MiB")
+    backup_path = back_up(original)
+    original.kill_servers(*server_ids)
+
+    def restore_copy(cluster, flag, drive_source):
+        cluster.destroy_servers(*server_ids)
+        shutil.copytree(original.directory / "credentials", cluster.directory / "credentials", dirs_exist_ok=True)
+        if drive_source is not None:
+            for source, target in zip(drive_source.get_servers(), cluster.get_servers(), strict=True):
+                Path(target["drives"][0]).parent.mkdir(exist_ok=True)
+                shutil.copyfile(source["drives"][0], target["drives"][0])
+        start_servers(cluster, server_ids)
+        assert "creates a copy" in cluster.run_client_command("metadata restore", flag, backup_path).stdout
+
+    restore_copy(moved, "--move", drive_source=original)
+    data = make_data(100000, 0)
+    (moved.mount() / "file").write_bytes(data)
+    restore_copy(rehearsal, "--rehearsal", drive_source=moved if copies_drives else None)
+
+    live_address = tomllib.loads(moved.config.read_text())["servers"][0]
+    config = rehearsal.directory / "config/server-0.toml"
+    config.write_text(config.read_text().replace("servers = [", f'servers = ["{live_address}", '))
+    rehearsal.kill_servers(0)
+    start_servers(rehearsal, [0])
+    time.sleep(10)  # The server calls each of its `servers` when it starts, and then one every second.
+    assert list_replica_stores(moved, "superseded") == []
+    assert (moved.mount() / "file").read_bytes() == data

@@ -8,11 +8,12 @@
 
 namespace dcfs::recovery {
 
-std::optional<proto::WitnessSet> find_latest_witness_set(const ClusterSurvey& survey, const ClusterMap& map) {
+std::optional<proto::WitnessSet> find_latest_witness_set(const ClusterSurvey& survey, const ClusterMap& map,
+                                                         uint64_t lineage_id) {
   proto::WitnessSet latest = get_witness_set(map);
   for (const ClusterSurvey::Server& server : survey.get_servers()) {
     const proto::WitnessState& state = server.witness_state();
-    if (state.lineage_id() == find_lineage_id(map) && state.witness_set().version() > latest.version())
+    if (state.lineage_id() == lineage_id && state.witness_set().version() > latest.version())
       latest = state.witness_set();
   }
   if (latest.version() != 0) return latest;
@@ -65,10 +66,10 @@ Task<Result<FenceOutcome>> fence_servers(RpcEndpoint& endpoint, const ClusterSur
   co_return outcome;
 }
 
-Status check_fence_is_abandoned(const ClusterSurvey& survey, const proto::DeletionFence& fence) {
+Status check_fence_is_abandoned(const proto::DeletionFence& fence, const std::set<ServerId>& locked_servers) {
   std::vector<ServerId> silent_servers;
   std::ranges::copy_if(fence.replica_server_ids(), std::back_inserter(silent_servers),
-                       [&](ServerId id) { return survey.find_server(id) == nullptr; });
+                       [&](ServerId id) { return !locked_servers.contains(id); });
   if (silent_servers.empty()) return {};
   return make_error(ErrorCode::kUnavailable,
                     "deletions stay suspended, because an interrupted recovery may have started replicas on servers "

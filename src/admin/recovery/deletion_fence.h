@@ -6,9 +6,10 @@
 // Keeps the generations that a recovery supersedes from deleting pieces. See docs/recovery.md.
 namespace dcfs::recovery {
 
-// Returns the latest witness set of the lineage of `map` that it or a server has. Returns nothing if the cluster's
+// Returns the latest witness set of `map` and of the servers of `lineage_id`. Returns nothing if the cluster's
 // feature level has no witnesses.
-std::optional<proto::WitnessSet> find_latest_witness_set(const ClusterSurvey& survey, const ClusterMap& map);
+std::optional<proto::WitnessSet> find_latest_witness_set(const ClusterSurvey& survey, const ClusterMap& map,
+                                                         uint64_t lineage_id);
 // Returns an error, which names --force, if the witnesses other than `fenced_servers` are a quorum.
 Status check_fence_coverage(const proto::WitnessSet& set, const std::set<ServerId>& fenced_servers);
 // Returns the union of the servers' fences that `map` has neither published nor lifted. Its first term is 0 if there is
@@ -23,7 +24,8 @@ struct FenceOutcome {
 // Sends `request` to every server of the survey.
 Task<Result<FenceOutcome>> fence_servers(RpcEndpoint& endpoint, const ClusterSurvey& survey,
                                          proto::FenceDeletions::Request request);
-// Returns an error, which names --force, if a silent server may have started a replica for `fence`.
-Status check_fence_is_abandoned(const ClusterSurvey& survey, const proto::DeletionFence& fence);
+// Returns an error, which names --force, if a server other than `locked_servers` may have started a replica for
+// `fence`.
+Status check_fence_is_abandoned(const proto::DeletionFence& fence, const std::set<ServerId>& locked_servers);
 
 }  // namespace dcfs::recovery

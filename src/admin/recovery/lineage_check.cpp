@@ -23,6 +23,16 @@ std::optional<uint64_t> find_replica_lineage_id(const ClusterSurvey::Server& ser
   return replica.has_lineage_id() ? std::optional(replica.lineage_id()) : std::nullopt;
 }
 
+Lineage describe_lineage(const ClusterSurvey& survey, uint64_t id) {
+  if (find_lineage_id(survey.get_map()) == id) return get_lineage(survey.get_map());
+  for (const ClusterSurvey::Server& server : survey.get_servers()) {
+    for (const proto::RaftGeneration& generation : server.generations()) {
+      if (generation.lineage_id() == id && !generation.ancestor_lineage_ids().empty()) return get_lineage(generation);
+    }
+  }
+  return {.id = id};
+}
+
 }  // namespace
 
 ReplicaLineages list_shard_lineages(const ClusterMap& map) {
@@ -53,8 +63,8 @@ Task<ReplicaLineages> read_survivor_lineages(RpcEndpoint& endpoint, const Cluste
   co_return lineages;
 }
 
-Result<std::optional<uint64_t>> find_single_lineage(const ClusterSurvey& survey, const ReplicaLineages& known_lineages,
-                                                    std::optional<uint64_t> backup_lineage_id) {
+Result<std::optional<Lineage>> find_single_lineage(const ClusterSurvey& survey, const ReplicaLineages& known_lineages,
+                                                   std::optional<uint64_t> backup_lineage_id) {
   std::map<uint64_t, std::set<std::string>> holders;  // By lineage.
   for (const ClusterSurvey::Server& server : survey.get_servers()) {
     const std::string name = fmt::format("server {}", server.server().id());
@@ -68,12 +78,14 @@ Result<std::optional<uint64_t>> find_single_lineage(const ClusterSurvey& survey,
     }
   }
   if (const auto lineage_id = find_lineage_id(survey.get_map())) holders[*lineage_id].insert("the running cluster");
-  if (holders.empty()) return std::optional<uint64_t>();
-  const auto descends_from_backup = [&](const auto& entry) { return descends_from(entry.first, *backup_lineage_id); };
+  if (holders.empty()) return std::optional<Lineage>();
+  const auto descends_from_backup = [&](const auto& entry) {
+    return describe_lineage(survey, entry.first).descends_from(*backup_lineage_id);
+  };
   if (backup_lineage_id &&
       (holders.contains(*backup_lineage_id) || std::ranges::none_of(holders, descends_from_backup)))
     holders[*backup_lineage_id].insert("the backup");
-  if (holders.size() == 1) return std::optional(holders.begin()->first);
+  if (holders.size() == 1) return std::optional(describe_lineage(survey, holders.begin()->first));
   std::vector<std::string> lists;
   lists.reserve(holders.size());
   for (const auto& [lineage_id, names] : holders) lists.push_back(fmt::format("[{}]", fmt::join(names, ", ")));
@@ -81,25 +93,6 @@ Result<std::optional<uint64_t>> find_single_lineage(const ClusterSurvey& survey,
                     "{} have the metadata of different `dcfs init`s or rehearsals. Stop the servers, or leave out the "
                     "backup, whose metadata is not to be recovered",
                     fmt::join(lists, " and "));
-}
-
-Status check_drive_lineages(const DriveSurveys& drives, const ClusterMap& map) {
-  std::set<uint64_t> format_ids;
-  for (const auto& [id, drive] : map.get_drives().get_records()) format_ids.insert(drive.format_id());
-  const uint64_t lineage_id = find_lineage_id(map).value_or(0);
-  for (const auto& [server, survey] : drives) {
-    for (const proto::SurveyDrives::Drive& drive : survey.drives()) {
-      if (!format_ids.contains(drive.format_id()) || drive.slots().empty() || drive.lineage_id() == 0 ||
-          descends_from(lineage_id, drive.lineage_id()) || descends_from(drive.lineage_id(), lineage_id)) {
-        continue;
-      }
-      return make_error(ErrorCode::kInvalidArgument,
-                        "{} has pieces of another `dcfs init` than the metadata to recover. Restore a backup of that "
-                        "`init`, or stop the server",
-                        describe_drive(server, drive.index(), ""));
-    }
-  }
-  return {};
 }
 
 }  // namespace dcfs::recovery

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admin/recovery/cluster_survey.h"
+#include "cluster/lineage.h"
 
 // Each `dcfs init` counts terms and ids anew under the same cluster id, so a recovery must not compare or combine the
 // states of two lineages.
@@ -18,9 +19,7 @@ ReplicaLineages list_shard_lineages(const ClusterMap& map);
 Task<ReplicaLineages> read_survivor_lineages(RpcEndpoint& endpoint, const ClusterSurvey& survey);
 // Returns the lineage of the survey's replicas, generations and map, if they show one. Returns an error if they have
 // several, or one that does not descend from `backup_lineage_id`, which is unset without a backup.
-Result<std::optional<uint64_t>> find_single_lineage(const ClusterSurvey& survey, const ReplicaLineages& known_lineages,
-                                                    std::optional<uint64_t> backup_lineage_id);
-// Returns an error if a drive of `map` has since taken pieces for another `dcfs init`.
-Status check_drive_lineages(const DriveSurveys& drives, const ClusterMap& map);
+Result<std::optional<Lineage>> find_single_lineage(const ClusterSurvey& survey, const ReplicaLineages& known_lineages,
+                                                   std::optional<uint64_t> backup_lineage_id);
 
 }  // namespace dcfs::recovery

@@ -121,7 +121,7 @@ class ManagerRewriter {
     if (!drive_ids_.contains({server, survey.format_id()})) {
       // The pieces of another `dcfs init` have the same ids. The manager will report the drive as failed.
       const bool is_related =
-          descends_from(sources_.lineage_id, survey.lineage_id()) || shares_lineage(sources_.map, survey.lineage_id());
+          sources_.lineage.descends_from(survey.lineage_id()) || shares_lineage(sources_.map, survey.lineage_id());
       if (!survey.slots().empty() && !is_related) return;
       proto::DriveRecord record;
       record.set_id(get_delta().drives_size() + 1);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admin/recovery/cluster_survey.h"
+#include "cluster/lineage.h"
 #include "manager/manager_state.h"
 
 namespace dcfs::recovery {
@@ -10,8 +11,8 @@ struct ManagerSources {
   const ClusterMap& map;               // That of `state`, or a newer one that a server still had.
   std::vector<proto::ServerRecord> reachable_servers;
   const DriveSurveys& drives;
-  uint64_t lineage_id = 0;  // Of the new generation.
-  bool is_copy = false;     // It then gets no address of the other servers.
+  Lineage lineage;       // Of the new generation.
+  bool is_copy = false;  // It then gets no address of the other servers.
 };
 
 struct RewrittenManager {

@@ -9,7 +9,9 @@
 #include "admin/recovery/deletion_fence.h"
 #include "admin/recovery/group_import.h"
 #include "admin/recovery/lineage_check.h"
+#include "admin/recovery/lineage_choice.h"
 #include "admin/recovery/manager_rewriter.h"
+#include "admin/recovery/move_confirmation.h"
 #include "admin/recovery/recovery_lock.h"
 #include "admin/recovery/recovery_plan.h"
 #include "admin/recovery/remote_export.h"
@@ -22,6 +24,8 @@
 
 namespace dcfs::recovery {
 namespace {
+
+constexpr char kShardCountKey[] = "metadata.shards";
 
 struct LostGroup {
   StateSource source;
@@ -65,21 +69,24 @@ class Recovery {
         lock_(cluster.get_endpoint()) {}
 
   Task<Status> run() {
-    if (!options_.is_dry_run) {
-      DCFS_CO_RETURN_IF_ERROR(co_await survey_.refresh());
-      DCFS_CO_RETURN_IF_ERROR(co_await lock_.acquire(survey_));
-    }
+    DCFS_CO_RETURN_IF_ERROR(co_await survey_.refresh());
+    initial_servers_ = survey_.list_server_ids();
+    if (!options_.is_dry_run) DCFS_CO_RETURN_IF_ERROR(co_await lock_.acquire(survey_));
     DCFS_CO_RETURN_IF_ERROR(co_await plan_recovery());
     if (!lost_groups_.empty() && !survey_.get_silent_addresses().empty()) {
       options_.report(fmt::format("No answer from {}.", fmt::join(survey_.get_silent_addresses(), ", ")));
     }
-    if (is_copy_) {
-      options_.report(
-          "No server that answers has a replica, or both its address and a drive from the backup. So this founds a "
-          "copy, which neither calls nor supersedes the backup's servers.");
-    }
+    if (creates_copy() && !lost_groups_.empty())
+      options_.report("This creates a copy with a new identity, which calls none of the backup's other servers.");
     for (const auto& [id, group] : lost_groups_) {
       options_.report(fmt::format("Recovering {} {}.", describe_raft_group(id), group.source.description));
+    }
+    if (fixes_shard_count()) {
+      options_.report(
+          fmt::format("Setting {} to {}, because servers that the backup does not list may have more. Set it back once "
+                      "every server "
+                      "has started.",
+                      kShardCountKey, group_count_ - 1));
     }
     if (options_.is_dry_run) co_return lost_groups_.empty() ? co_await report_unfinished_recovery() : missing_source_;
     if (!lost_groups_.empty()) DCFS_CO_RETURN_IF_ERROR(co_await found_groups());
@@ -126,7 +133,7 @@ class Recovery {
     DCFS_CO_RETURN_IF_ERROR(co_await survey_.refresh());
     const proto::DeletionFence fence = find_pending_fence(survey_, survey_.get_map());
     if (fence.first_term() == 0) co_return false;
-    if (!options_.is_forced) DCFS_CO_RETURN_IF_ERROR(check_fence_is_abandoned(survey_, fence));
+    if (!options_.is_forced) DCFS_CO_RETURN_IF_ERROR(check_fence_is_abandoned(fence, initial_servers_));
     options_.report("Resuming the deletions that an interrupted recovery has suspended.");
     if (options_.is_dry_run) co_return true;
     DCFS_CO_RETURN_IF_ERROR(co_await lock_.confirm());
@@ -151,27 +158,29 @@ class Recovery {
       DCFS_CO_RETURN_IF_ERROR(co_await check_lineages(backup_lineage, lost_ids.contains(kManagerRaftGroup)));
       for (const auto& server : survey_.get_servers())
         DCFS_CO_RETURN_IF_ERROR(check_stopped_replicas(server, lost_ids));
+      for (const RaftGroupId id : lost_ids) {
+        if (!options_.is_forced) DCFS_CO_RETURN_IF_ERROR(check_unconfirmed_moves(survey_, id));
+      }
       DCFS_CO_RETURN_IF_ERROR(choose_sources(lost_ids));
       DCFS_CO_RETURN_IF_ERROR(co_await (is_manager_lost() ? load_manager_state() : check_manager_agrees()));
       DCFS_CO_ASSIGN_OR_RETURN(drives_, co_await survey_.survey_drives());
-      DCFS_CO_RETURN_IF_ERROR(check_drive_lineages(drives_, get_map()));
-      const uint32_t implied_count = std::max(count_raft_groups(drives_), 1 + count_possible_shards());
-      has_news = survey_.add_addresses(get_map()) || implied_count > group_count_;
+      const uint32_t implied_count = std::max(count_raft_groups(drives_, get_map()), 1 + count_possible_shards());
+      has_news = (!is_rehearsal() && survey_.add_addresses(get_map())) || implied_count > group_count_;
       group_count_ = std::max(group_count_, implied_count);
     }
+    DCFS_CO_ASSIGN_OR_RETURN(lineage_, choose_lineage({survey_, drives_, get_map(), surveyed_lineage_}, options_));
     for (const RaftGroupId id : postponed_shards_) {
       if (get_map().get_raft_groups().find(id) == nullptr) co_return missing_source_;
     }
-    is_copy_ = backup_ != nullptr && is_manager_lost() && !has_original_server(survey_, drives_, get_map());
-    if (is_copy_) {
+    if (is_map_of_ancestor()) {
       survey_.drop_other_addresses();
     } else {
       DCFS_CO_RETURN_IF_ERROR(survey_.get_id_conflict());
     }
     for (auto& [id, group] : lost_groups_) group.members = choose_members(survey_, get_map(), id);
     DCFS_CO_RETURN_IF_ERROR(co_await survey_.check_hidden_replicas(list_lost_ids()));
-    witness_set_ = find_latest_witness_set(survey_, get_map());
-    if (!witness_set_ || options_.is_forced || is_copy_) co_return Status();
+    witness_set_ = find_latest_witness_set(survey_, get_map(), lineage_.id);
+    if (!witness_set_ || options_.is_forced || is_rehearsal()) co_return Status();
     co_return check_fence_coverage(*witness_set_, survey_.list_server_ids());
   }
 
@@ -179,7 +188,7 @@ class Recovery {
     ReplicaLineages known_lineages = list_shard_lineages(survey_.get_map());
     if (has_lost_manager) known_lineages.merge(co_await read_survivor_lineages(cluster_.get_endpoint(), survey_));
     known_lineages.merge(backup_lineage.replicas);
-    DCFS_CO_ASSIGN_OR_RETURN(surveyed_lineage_id_, find_single_lineage(survey_, known_lineages, backup_lineage.id));
+    DCFS_CO_ASSIGN_OR_RETURN(surveyed_lineage_, find_single_lineage(survey_, known_lineages, backup_lineage.id));
     co_return Status();
   }
 
@@ -207,9 +216,7 @@ class Recovery {
   // server is silent, their replicas may still exist.
   uint32_t count_possible_shards() const {
     const ClusterMap& map = get_map();
-    const bool is_map_from_backup = is_manager_lost() && survey_.get_map().get_epoch() == 0 &&
-                                    lost_groups_.at(kManagerRaftGroup).source.kind == StateSource::Kind::kBackup;
-    if (!is_map_from_backup || map.get_settings().shard_count != 0 || !survey_.get_silent_addresses().empty())
+    if (!is_map_from_backup() || map.get_settings().shard_count != 0 || !survey_.get_silent_addresses().empty())
       return map.get_shard_count();
     return std::max<uint32_t>(map.get_shard_count(),
                               placement::get_automatic_shard_count(survey_.get_servers().size()));
@@ -234,6 +241,20 @@ class Recovery {
   }
 
   bool is_manager_lost() const { return lost_groups_.contains(kManagerRaftGroup); }
+  bool creates_copy() const { return options_.target != RecoveryTarget::kSameCluster; }
+  bool is_rehearsal() const { return options_.target == RecoveryTarget::kRehearsal; }
+  bool is_map_of_ancestor() const { return find_lineage_id(get_map()) != lineage_.id; }
+
+  bool is_map_from_backup() const {
+    return is_manager_lost() && survey_.get_map().get_epoch() == 0 &&
+           lost_groups_.at(kManagerRaftGroup).source.kind == StateSource::Kind::kBackup;
+  }
+
+  // Servers that the backup does not list may have a further shard, which an empty one with its id would supersede.
+  bool fixes_shard_count() const {
+    return is_map_from_backup() && !is_rehearsal() && !options_.discards_lost_shards &&
+           get_map().get_settings().shard_count != group_count_ - 1;
+  }
 
   const ClusterMap& get_map() const {
     const bool is_state_newer =
@@ -298,7 +319,6 @@ class Recovery {
     first_term_ = lock_.reserve_first_term(first_term);
     if (!find_lineage_id(get_map()))
       co_return Status(ErrorCode::kUnavailable, "the cluster map has no record of the manager yet");
-    lineage_id_ = choose_lineage_id(drives_, get_map(), surveyed_lineage_id_, is_copy_);
     if (witness_set_) DCFS_CO_RETURN_IF_ERROR(co_await fence_deletions());
     std::vector<Task<Status>> imports;
     for (auto& [id, group] : lost_groups_) {
@@ -333,7 +353,7 @@ class Recovery {
     proto::FenceDeletions::Request request;
     request.set_recovery_id(lock_.get_recovery_id());
     proto::WitnessState& state = *request.mutable_state();
-    state.set_lineage_id(lineage_id_);
+    state.set_lineage_id(lineage_.id);
     *state.mutable_witness_set() = *witness_set_;
     proto::DeletionFence& fence = *state.mutable_fence() = find_pending_fence(survey_, get_map());
     fence.set_first_term(first_term_);
@@ -343,7 +363,7 @@ class Recovery {
     DCFS_CO_ASSIGN_OR_RETURN(const FenceOutcome outcome,
                              co_await fence_servers(cluster_.get_endpoint(), survey_, std::move(request)));
     witness_set_ = outcome.witness_set;
-    if (!options_.is_forced && !is_copy_) co_return check_fence_coverage(*witness_set_, outcome.fenced_servers);
+    if (!options_.is_forced && !creates_copy()) co_return check_fence_coverage(*witness_set_, outcome.fenced_servers);
     witness_set_->Clear();
     for (const ClusterSurvey::Server& server : survey_.get_servers()) {
       proto::WitnessSet::Witness& witness = *witness_set_->add_witnesses();
@@ -400,19 +420,19 @@ class Recovery {
     }));
     DCFS_CO_ASSIGN_OR_RETURN(proto::StatePage last_page, rewriter.make_last_page());
     group.generation = rewriter.get_generation();
-    group.generation.set_lineage_id(lineage_id_);
+    set_lineage(lineage_, group.generation);
     co_return co_await group.import->add_page(std::move(last_page));
   }
 
   Task<Status> import_manager(LostGroup& group) {
-    ManagerSources sources{*manager_state_, get_map(), {}, drives_, lineage_id_, is_copy_};
+    ManagerSources sources{*manager_state_, get_map(), {}, drives_, lineage_, is_map_of_ancestor()};
     for (const ClusterSurvey::Server& server : survey_.get_servers())
       sources.reachable_servers.push_back(server.server());
     DCFS_CO_ASSIGN_OR_RETURN(RewrittenManager rewritten, rewrite_manager_state(sources, first_term_));
     options_.report(fmt::format("The drives of {} servers show {} slots that have moved and {} groups that are new.",
                                 drives_.size(), rewritten.moved_slot_count, rewritten.found_group_count));
     group.generation.set_first_term(first_term_);
-    group.generation.set_lineage_id(lineage_id_);
+    set_lineage(lineage_, group.generation);
     group.generation.set_id_floor(choose_founding_id_floor(group.source));
 
     MemoryStore store;
@@ -420,6 +440,7 @@ class Recovery {
     state.apply(rewritten.change, store);
     manager::StateUpdate update(state);
     for (RaftGroupId id = 0; id < group_count_; ++id) update.put_raft_group(describe_members(id));
+    if (fixes_shard_count()) update.put_setting(kShardCountKey, std::to_string(group_count_ - 1));
     update.add_event(fmt::format("the manager was recovered {}", group.source.description));
     state.apply(update.get_change(), store);
     for (proto::StatePage& page : store.list_pages())
@@ -512,6 +533,7 @@ class Recovery {
   const BackupReader* backup_;  // May be null.
   ClusterSurvey survey_;
   RecoveryLock lock_;
+  std::set<ServerId> initial_servers_;  // Locked before the plan, unless this is a dry run.
   uint32_t group_count_ = 0;
   std::map<RaftGroupId, LostGroup> lost_groups_;
   std::set<RaftGroupId> postponed_shards_;  // Lost too, but left alone because of `missing_source_`.
@@ -520,9 +542,8 @@ class Recovery {
   DriveSurveys drives_;
   std::optional<proto::WitnessSet> witness_set_;
   uint64_t first_term_ = 0;
-  std::optional<uint64_t> surveyed_lineage_id_;
-  uint64_t lineage_id_ = 0;
-  bool is_copy_ = false;  // No server of the source's cluster takes part.
+  std::optional<Lineage> surveyed_lineage_;
+  Lineage lineage_;  // Of the new generations.
 };
 
 }  // namespace

@@ -6,11 +6,20 @@
 
 namespace dcfs::recovery {
 
+// What the operator states that the servers are. Both kinds of copy get a new, random lineage.
+enum class RecoveryTarget {
+  kSameCluster,
+  kRehearsal,  // A copy beside the backup's cluster. It calls none of that cluster's servers, and none joins it.
+  kMove,       // A copy that replaces the backup's cluster, whose servers may join it.
+};
+
 struct RecoveryOptions {
   std::vector<Address> servers;  // From the configuration, in its order.
   ClusterId cluster_id;
   std::optional<std::filesystem::path> backup_path;
-  bool is_dry_run = false;            // Only reports the plan.
+  RecoveryTarget target = RecoveryTarget::kSameCluster;  // A copy requires `backup_path`.
+  bool trusts_backup = false;                            // Restores although drives have pieces of another lineage.
+  bool is_dry_run = false;                               // Only reports the plan.
   bool discards_lost_shards = false;  // Founds a shard empty if it has neither a replica nor a backup.
   bool is_forced = false;             // The operator states that the silent servers do not run behind a partition.
   Reporter report;

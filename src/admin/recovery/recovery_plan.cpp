@@ -29,16 +29,6 @@ StateSource make_survivor_source(const ClusterSurvey& survey, RaftGroupId raft_g
                       describe_position(best.state->last_entry()), survivors.size(), loss)};
 }
 
-bool has_any_drive(const DriveSurveys& drives, const auto& predicate) {
-  return std::ranges::any_of(drives,
-                             [&](const auto& entry) { return std::ranges::any_of(entry.second.drives(), predicate); });
-}
-
-bool has_drive(const ClusterMap& map, const proto::SurveyDrives::Drive& drive) {
-  return std::ranges::any_of(map.get_drives().get_records(),
-                             [&](const auto& entry) { return entry.second.format_id() == drive.format_id(); });
-}
-
 }  // namespace
 
 Result<StateSource> choose_source(const ClusterSurvey& survey, const BackupReader* backup, RaftGroupId raft_group) {
@@ -56,8 +46,12 @@ Result<StateSource> choose_source(const ClusterSurvey& survey, const BackupReade
   if (raft_group == kManagerRaftGroup && survey.get_map().get_epoch() > 0) {
     return StateSource{.description = "from the map that the running servers have. Lost: the event log"};
   }
-  if (backup != nullptr)
-    return StateSource{.description = "empty, because it is newer than the backup. Lost: its files"};
+  if (backup != nullptr) {
+    return make_error(ErrorCode::kNotFound,
+                      "{} was or may have been added after the backup, and no replica of it is reachable: start its "
+                      "servers, or pass --discard-lost-shards to give up its files",
+                      describe_raft_group(raft_group));
+  }
   return make_error(
       ErrorCode::kNotFound, "no replica of {} is reachable: start one of its servers, or run `dcfs metadata restore`{}",
       describe_raft_group(raft_group),
@@ -130,41 +124,13 @@ uint64_t find_last_counter(const ClusterSurvey& survey, const DriveSurveys& driv
   return counter;
 }
 
-bool has_original_server(const ClusterSurvey& survey, const DriveSurveys& drives, const ClusterMap& map) {
-  const uint64_t copy_lineage_id = get_copy_lineage_id(find_lineage_id(map).value_or(0));
-  const auto is_original_replica = [&](const proto::SurveyServer::Replica& replica) {
-    return !descends_from(survey.get_generation(replica.raft_group_id()).lineage_id(), copy_lineage_id);
+uint32_t count_raft_groups(const DriveSurveys& drives, const ClusterMap& map) {
+  const auto has_own_pieces = [lineage = get_lineage(map)](const proto::SurveyDrives::Drive& drive) {
+    return !drive.slots().empty() && (drive.lineage_id() == 0 || lineage.shares_init_with(drive.lineage_id()));
   };
-  const bool has_known_drive = has_any_drive(drives, [&](const auto& drive) { return has_drive(map, drive); });
-  return std::ranges::any_of(survey.get_servers(), [&](const ClusterSurvey::Server& server) {
-    const proto::ServerRecord* known = map.get_servers().find(server.server().id());
-    const auto is_original_drive = [&](const proto::SurveyDrives::Drive& drive) {
-      if (known == nullptr)
-        return !has_known_drive && !drive.slots().empty() && shares_lineage(map, drive.lineage_id());
-      return known->address() == server.server().address() && has_drive(map, drive);
-    };
-    return std::ranges::any_of(server.replicas(), is_original_replica) ||
-           std::ranges::any_of(drives.at(server.server().id()).drives(), is_original_drive);
-  });
-}
-
-uint64_t choose_lineage_id(const DriveSurveys& drives, const ClusterMap& map,
-                           std::optional<uint64_t> surveyed_lineage_id, bool is_copy) {
-  uint64_t lineage_id = find_lineage_id(map).value_or(0);
-  if (is_copy) lineage_id = get_copy_lineage_id(lineage_id);
-  if (surveyed_lineage_id && descends_from(*surveyed_lineage_id, lineage_id)) lineage_id = *surveyed_lineage_id;
-  for (const auto& [server, survey] : drives) {
-    for (const proto::SurveyDrives::Drive& drive : survey.drives()) {
-      if (descends_from(drive.lineage_id(), lineage_id) && (is_copy || has_drive(map, drive)))
-        lineage_id = drive.lineage_id();
-    }
-  }
-  return lineage_id;
-}
-
-uint32_t count_raft_groups(const DriveSurveys& drives) {
   uint32_t count = 0;
   for (const auto& [server, drive_survey] : drives) {
+    if (std::ranges::none_of(drive_survey.drives(), has_own_pieces)) continue;
     for (const StripeId stripe : drive_survey.last_stripe_ids()) {
       count = std::max(count, get_raft_group_of_shard(get_owner_shard(stripe)) + 1);
     }

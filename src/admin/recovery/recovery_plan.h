@@ -28,14 +28,8 @@ uint64_t choose_first_term(const ClusterSurvey& survey, const DriveSurveys& driv
 uint64_t find_max_id_floor(const DriveSurveys& drives);
 // Returns the highest inode or stripe counter of `shard` that a drive or an earlier recovery shows.
 uint64_t find_last_counter(const ClusterSurvey& survey, const DriveSurveys& drives, ShardId shard);
-// True if a server of the survey belongs to the cluster of `map`: it has a replica, or both its address and a drive in
-// `map`. Drives at other addresses may be copies. Without any drive of `map`, a newer server with pieces counts too.
-bool has_original_server(const ClusterSurvey& survey, const DriveSurveys& drives, const ClusterMap& map);
-// Returns the lineage of the new generations: that of `map` or, with `is_copy`, of its copy, unless the servers or the
-// drives have since served a later copy.
-uint64_t choose_lineage_id(const DriveSurveys& drives, const ClusterMap& map,
-                           std::optional<uint64_t> surveyed_lineage_id, bool is_copy);
-// Returns the number of Raft groups that the drives' stripe ids imply.
-uint32_t count_raft_groups(const DriveSurveys& drives);
+// Returns the number of Raft groups that the drives' stripe ids imply, without the servers of another `dcfs init` than
+// `map`.
+uint32_t count_raft_groups(const DriveSurveys& drives, const ClusterMap& map);
 
 }  // namespace dcfs::recovery

@@ -62,6 +62,8 @@ Response<proto::ReleaseBackupPins> handle_request(Leadership& leadership,
 
 // In repair_handlers.cpp.
 Response<proto::RepairNamespace> handle_request(Leadership& leadership, const proto::RepairNamespace::Request& request);
+Response<proto::PurgeUnlinkedInode> handle_request(Leadership& leadership,
+                                                   const proto::PurgeUnlinkedInode::Request& request);
 Response<proto::EndNamespaceRepair> handle_request(Leadership& leadership,
                                                    const proto::EndNamespaceRepair::Request& request);
 

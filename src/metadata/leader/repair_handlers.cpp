@@ -1,3 +1,4 @@
+#include "common/timeouts.h"
 #include "metadata/leader/coordinator.h"
 #include "metadata/leader/handlers.h"
 
@@ -35,6 +36,19 @@ Response<proto::RepairNamespace> handle_request(Leadership& leadership,
   for (auto& [shard_id, change] : plan.changes) change.set_is_repair(true);
   DCFS_CO_RETURN_IF_ERROR(co_await execute_plan(leadership, proto::RequestHeader(), std::move(plan)));
   co_return proto::RepairNamespace::Response();
+}
+
+Response<proto::PurgeUnlinkedInode> handle_request(Leadership& leadership,
+                                                   const proto::PurgeUnlinkedInode::Request& request) {
+  proto::PurgeUnlinkedInode::Response response;
+  if (!leadership.orphans.contains(request.inode_id())) co_return response;
+  proto::ShardCommand command;
+  command.mutable_purge_orphans()->add_ids(request.inode_id());
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
+  // The extents of a large file are released over several log entries.
+  while (leadership.discarding_inode_ids.contains(request.inode_id())) co_await sleep_for(timeouts::kRetryDelay);
+  response.set_is_purged(true);
+  co_return response;
 }
 
 Response<proto::EndNamespaceRepair> handle_request(Leadership& leadership,

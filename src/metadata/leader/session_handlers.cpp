@@ -142,8 +142,8 @@ Response<proto::OpenSession> handle_request(Leadership& leadership, const proto:
   const TimePoint receipt_time = get_time();
   if (request.opening_id() == 0) co_return make_error(ErrorCode::kInvalidArgument, "opening_id is 0");
   DCFS_CO_RETURN_IF_ERROR(check_client_level(leadership, decode_feature_level(request.max_feature_level())));
-  if (const auto lineage_id = find_lineage_id(leadership.cluster.get_map());
-      lineage_id && request.has_lineage_id() && !descends_from(*lineage_id, request.lineage_id())) {
+  if (const Lineage lineage = get_lineage(leadership.cluster.get_map());
+      lineage.id != 0 && request.has_lineage_id() && !lineage.descends_from(request.lineage_id())) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "the client has connected to the cluster of another `dcfs init`: mount or connect again");
   }

@@ -1,3 +1,5 @@
+#include "admin/recovery/move_confirmation.h"
+#include "admin/recovery/recovery.h"
 #include "simulation/system/fault_fixture.h"
 
 namespace dcfs {
@@ -14,12 +16,28 @@ std::set<ReplicaId> list_replica_ids(ClusterWithFiles& cluster) {
   return replica_ids;
 }
 
+std::vector<Address> list_addresses(ClusterWithFiles& cluster) {
+  std::vector<Address> addresses(cluster.get_server_count());
+  for (ServerId id = 0; id < addresses.size(); ++id) addresses[id] = cluster.get_server(id).record.address();
+  return addresses;
+}
+
+Status confirm_moves(ClusterWithFiles& cluster) {
+  SimulatedClient& client = cluster.get_administrator();
+  return cluster.run(client, [&] { return recovery::confirm_moves(*client.endpoint, list_addresses(cluster)); })
+      .get_status();
+}
+
 void move_servers(ClusterWithFiles& cluster, ServerId first_id, uint32_t count) {
   std::vector<ServerId> ids(count);
   std::ranges::generate(ids, [&] { return first_id++ % cluster.get_server_count(); });
   for (const ServerId id : ids) cluster.crash_server(id);
   for (const ServerId id : ids) cluster.change_address(id);
   for (const ServerId id : ids) cluster.begin_server_start(id);
+  if (count < 3) return;
+  const auto has_started = [&](ServerId id) { return cluster.get_server(id).startup.get_task_count() == 0; };
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return std::ranges::all_of(ids, has_started); }, 1min));
+  ASSERT_EQ(confirm_moves(cluster).get_message(), "");
 }
 
 // The parameters are the seed, and how many servers move, starting with the manager's leader.
@@ -107,6 +125,38 @@ TEST_P(DuplicateServerTest, ADuplicateOfALiveServerGivesAMinorityNoQuorum) {
     }
     cluster.run_for(100ms);
   }
+}
+
+TEST(CopiedServersTest, CopiesOfThreeVotersElectNoLeaderAndAreNotConfirmed) {
+  ClusterWithFiles cluster({.server_count = 5});
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  std::vector<ServerId> copies;
+  for (ServerId original = 0; original < 3; ++original) {
+    SimulatedServer& copy = cluster.get_server(copies.emplace_back(cluster.add_server()));
+    cluster.wipe_server(copies.back());
+    copy.record.set_id(original);
+    copy.engine.restore(cluster.get_server(original).engine);
+    for (ServerId id = 0; id < 5; ++id) {
+      cluster.get_simulator().set_link_blocked(copy.host, cluster.get_server(id).host, true);
+      cluster.get_simulator().set_link_blocked(cluster.get_server(id).host, copy.host, true);
+    }
+  }
+  for (const ServerId id : copies) cluster.start_server(id);
+  const auto is_leader = [&](ServerId id) {
+    return std::ranges::any_of(cluster.get_server(id).control->list_replicas(), &proto::ReplicaReport::is_leader);
+  };
+  EXPECT_FALSE(cluster.get_simulator().run_until([&] { return std::ranges::any_of(copies, is_leader); }, 1min));
+  EXPECT_NE(confirm_moves(cluster).get_message().find("both have id"), std::string::npos);
+}
+
+TEST(AllAddressesTest, ARecoveryNamesTheConfirmationInsteadOfReplacingMovedReplicas) {
+  ClusterWithFiles cluster({.server_count = 5});
+  for (ServerId id = 0; id < 5; ++id) move_servers(cluster, id, 1);
+  cluster.run_for(5s);
+  SimulatedClient& client = cluster.add_unconnected_client(Role::kAdministrator);
+  const recovery::RecoveryOptions options{.servers = list_addresses(cluster), .report = [](const auto&) {}};
+  const Status status = cluster.run(client, [&] { return recovery::recover_metadata(*client.cluster, options); });
+  EXPECT_NE(status.get_message().find("confirm-addresses"), std::string::npos) << status.get_message();
 }
 
 TEST(AllAddressesTest, EveryServerCanMoveAgainBeforeTheFirstMoveIsRecorded) {

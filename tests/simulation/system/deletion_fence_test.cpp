@@ -195,6 +195,20 @@ TEST(DeletionFenceTest, DeletionsContinueAfterTheLossOfTwoRacksWithMostServers) 
   expect_deletions(fixture);
 }
 
+TEST(DeletionFenceTest, DeletionsContinueAfterDrainedServersOfMostRacksAreStopped) {
+  SimulatedClusterOptions options = make_options(10);
+  options.rack_count = 5;
+  RecoveryFixture fixture(options);
+  write_files(fixture);
+  SimulatedClient& client = fixture.cluster.add_rpc_client(Role::kAdministrator);
+  for (const ServerId id : list_servers(5, 8)) {
+    ASSERT_OK(fixture.cluster.run(client, [&] { return set_service_mode(*client.cluster, {id}, proto::DRAINING); }));
+    ASSERT_OK(fixture.cluster.run(client, [&] { return wait_until_drained(*client.cluster, {id}, 5min); }));
+  }
+  fixture.crash_servers(list_servers(5, 8));
+  expect_deletions(fixture);
+}
+
 TEST(DeletionFenceTest, DeletionsContinueAfterEveryWitnessHasLostItsStore) {
   RecoveryFixture fixture(make_options(12));
   write_files(fixture);

@@ -239,6 +239,22 @@ TEST(ReusedDriveTest, ABackupOfTheEarlierInitIsRefusedWithoutAnyReplica) {
   EXPECT_THAT(fixture.restore().get_message(), HasSubstr("pieces of another `dcfs init`"));
 }
 
+TEST(ReplacedDriveTest, ABackupOfTheEarlierInitRequiresAnOption) {
+  RecoveryFixture fixture;
+  ASSERT_TRUE(fixture.back_up().is_ok());
+  ASSERT_NO_FATAL_FAILURE(erase_and_initialize(fixture, /*erases_drives=*/true));
+  TestClient writer(fixture.cluster);
+  const auto write = [](FileSystem& files) { return write_file(files, kRootInode, "file", make_test_data(kMiB, 1)); };
+  ASSERT_TRUE(writer.run(write).is_ok());
+  fixture.erase_stores(fixture.list_running_servers(), "");
+  recovery::RecoveryOptions options = fixture.make_options(true);
+  EXPECT_THAT(fixture.run_recovery(options).get_message(), HasSubstr("--trust-backup"));
+  options.target = recovery::RecoveryTarget::kMove;
+  EXPECT_THAT(fixture.run_recovery(options).get_message(), HasSubstr("--trust-backup"));
+  options.trusts_backup = true;
+  EXPECT_EQ(fixture.run_recovery(options).get_message(), "");
+}
+
 TEST(EarlierClientTest, ItsDescriptorsChangeNoFileOfThePresentCluster) {
   RecoveryFixture fixture;
   const InodeId trial_inode = fixture.write_file("/trial", 100);

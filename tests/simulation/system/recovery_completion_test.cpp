@@ -136,7 +136,10 @@ TEST_F(ForgottenShardTest, TheEntriesOfOtherShardsThatLedToItAreRemoved) {
   fixture.erase_stores(fixture.list_running_servers(), "3-");
   fixture.erase_stores(fixture.list_running_servers(), "0-");
   fixture.erase_stores(fixture.list_running_servers(), "generations");
-  ASSERT_OK(fixture.restore());
+  recovery::RecoveryOptions options = fixture.make_options(true);
+  ASSERT_THAT(fixture.run_recovery(options).get_message(), HasSubstr("--discard-lost-shards"));
+  options.discards_lost_shards = true;
+  ASSERT_OK(fixture.run_recovery(options));
   std::erase_if(fixture.expected, [&](const auto& entry) { return entry.first.starts_with(directory); });
   EXPECT_TREE();
 }
@@ -147,11 +150,24 @@ TEST_F(ForgottenShardTest, ItReturnsWithItsServers) {
   fixture.crash_servers(voters);
   fixture.erase_stores(fixture.list_running_servers(), "0-");
   ASSERT_OK(fixture.restore());
-  ASSERT_THAT(fixture.output, testing::Not(HasSubstr("shard")));
+  ASSERT_THAT(fixture.output, testing::Not(HasSubstr("metadata shard")));
   fixture.run_for(30s);
   fixture.start_servers(voters);
   ASSERT_NO_FATAL_FAILURE(wait_for_third_shard());
   EXPECT_TREE();
+}
+
+TEST_F(ForgottenShardTest, NoEmptyShardReplacesItWhileItsServersAreUnknown) {
+  ASSERT_NO_FATAL_FAILURE(grow_cluster());
+  fixture.crash_servers({12, 13, 14, 15, 16, 17});
+  fixture.erase_stores(fixture.list_running_servers(), "");
+  ASSERT_OK(fixture.restore());
+  fixture.run_for(10s);
+  fixture.run_fsck();
+  for (int count = 0; count < 6; ++count) fixture.cluster.add_server();
+  fixture.run_for(30s);
+  EXPECT_EQ(fixture.writer.get_client().cluster->get_map().get_shard_count(), 2);
+  EXPECT_THAT(fixture.output, HasSubstr("metadata.shards"));
 }
 
 TEST(RecoveryCompletionTest, ATakenNameInLostAndFoundGetsASuffix) {

@@ -206,7 +206,7 @@ Task<Status> SimulatedCluster::start_services(SimulatedServer& server) {
   DCFS_CO_RETURN_IF_ERROR(server.control_endpoint->listen(server.record.address()));
   DCFS_CO_RETURN_IF_ERROR(server.data_endpoint->listen(server.record.data_address()));
   server.control = std::make_unique<ControlServices>(*server.control_endpoint, server.engine, server.record,
-                                                     list_seeds(), options_.raft);
+                                                     server.seeds.empty() ? list_seeds() : server.seeds, options_.raft);
   DCFS_CO_RETURN_IF_ERROR(co_await server.control->start());
 
   StorageOptions storage{.cluster_id = std::string(32, 'a'),

@@ -53,6 +53,7 @@ struct SimulatedServer {
   SimulatedKeyValueEngine engine;
   std::vector<std::unique_ptr<SimulatedDrive>> drives;
   uint64_t drive_bandwidth = 0;  // Takes effect at the next start.
+  std::vector<Address> seeds;    // Likewise. Empty means those of the cluster's options.
 
   std::unique_ptr<Transport> transport;
   std::unique_ptr<RpcEndpoint> control_endpoint;
