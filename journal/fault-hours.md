@@ -75,6 +75,17 @@ the checker does not model. `test_a_vectored_write_that_fills_the_cluster_stores
 The same run on e7523d8, on a loaded machine, lasted the hour with 634 faults. Its only violations were eight of P3 at 48 minutes, with calls of up to 17 s.
 Server 4 was flapping and had one unusable drive, and server 2 had lost a drive. The shard logged that too few failure domains accept writes. I did not diagnose it.
 
+Two repetitions, on 0.2.2 with dense inode numbers and a log of the writable domains, had no violation. The machine's load average was 50 to 110 on 32 cores.
+
+| Drives | Minutes | Faults | Longest write | Longest call |
+| --- | --- | --- | --- | --- |
+| 2 of 1.5 GiB | 60 | 562 | 4.17 s | 4.68 s |
+| 2 of 1 GiB | 17 | 175 | 4.01 s | 4.01 s |
+
+Five times in the first run, only two of four running domains accepted writes. Each time three servers were down to one drive, which halves the budget, and the two
+running ones among them counted as full. Their next heartbeat ended that within 0.5 s. This explains the shard's message, but not 17 s. The stored data reached 88% of the
+halved budget, so I guessed at a wait for space. The smaller drives were meant to provoke that, and did not. The cause remains unknown.
+
 ## Latency with two failed leaders
 
 `test_latency.py`, one run each on a heavily loaded host. Seconds beyond the healthy median:

@@ -81,7 +81,9 @@ void ReadAttempt::restart_with_whole_codewords() {
 bool ReadAttempt::have_members_changed() const {
   if (group_.drive_ids_size() != layout_.group_width) return true;
   for (uint32_t index = 0; index < pieces_.size(); ++index) {
-    if (pieces_[index].drive != group_.drive_ids(layout_.get_slot(parameters_.stripe, index))) return true;
+    const Piece& piece = pieces_[index];
+    const DriveId member = piece.earlier_drives.empty() ? piece.drive : piece.earlier_drives.front();
+    if (member != group_.drive_ids(layout_.get_slot(parameters_.stripe, index))) return true;
   }
   return false;
 }
@@ -200,6 +202,22 @@ void ReadAttempt::clear_transient_failures() {
   }
 }
 
+bool ReadAttempt::try_former_member(uint32_t piece_index) {
+  Piece& piece = pieces_[piece_index];
+  for (const proto::SlotAssignment& member : group_.former_members()) {
+    const DriveId drive = member.drive_id();
+    if (member.slot() != layout_.get_slot(parameters_.stripe, piece_index) || !map_.is_drive_up(drive) ||
+        drive == piece.drive || std::ranges::count(piece.earlier_drives, drive) > 0) {
+      continue;
+    }
+    piece.earlier_drives.push_back(std::exchange(piece.drive, drive));
+    piece.failure = {};
+    planner_.forget_requests(piece_index);
+    return true;
+  }
+  return false;
+}
+
 void ReadAttempt::request_ranges() {
   avoid_slow_drives();
   std::optional<StripeBlocks> feasible_plan = planner_.plan_read();
@@ -219,12 +237,14 @@ void ReadAttempt::request_ranges() {
 }
 
 Task<> ReadAttempt::run_fetch(Fetch& fetch) {
+  const DriveId drive = pieces_[fetch.piece_index].drive;
   Result<PieceRange> range = co_await read_piece(fetch);
   fetch.is_pending = false;
   if (range.is_ok()) {
     hedge_policy_.record_latency(parameters_.options.traffic_class, fetch.get_size(), get_time() - *fetch.send_time);
     assembler_.add_range(*std::move(range));
-  } else {
+  } else if (drive == pieces_[fetch.piece_index].drive &&
+             !(range.get_code() == ErrorCode::kNotFound && try_former_member(fetch.piece_index))) {
     pieces_[fetch.piece_index].failure = range.get_status();
     pieces_[fetch.piece_index].failure_time = get_time();
   }

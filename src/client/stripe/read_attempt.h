@@ -51,7 +51,8 @@ class ReadAttempt {
   };
   struct Piece {
     DriveId drive = 0;
-    bool is_retried = false;  // After a failure. It remains a last resort.
+    std::vector<DriveId> earlier_drives;  // They lack the piece. The first is the slot's member.
+    bool is_retried = false;              // After a failure. It remains a last resort.
     Status failure;
     TimePoint failure_time;
   };
@@ -72,6 +73,9 @@ class ReadAttempt {
   void try_avoid_piece(uint32_t piece_index, Duration delay, ExtraWork work);
   // Lets pieces be requested again some time after their server was unreachable or not ready.
   void clear_transient_failures();
+  // Directs the requests for a missing piece to the next reachable former member of its slot, if there is one. It can
+  // have the only copy until a task has merged its inventory.
+  bool try_former_member(uint32_t piece_index);
   void request_ranges();
   Task<> run_fetch(Fetch& fetch);
   Task<Result<PieceRange>> read_piece(Fetch& fetch);

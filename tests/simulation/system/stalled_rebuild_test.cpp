@@ -154,5 +154,29 @@ TEST(StalledRebuildTest, ASourceThatReturnsWithAnOldDiskDuringARebuildLeavesNoPi
   EXPECT_THAT(fixture.list_unreadable_files(), IsEmpty());
 }
 
+TEST(StalledRebuildTest, AReadFindsThePiecesOfFormerMembersBeforeATaskHasCopiedThem) {
+  StalledRebuildFixture fixture({.server_count = 5, .settings = {{"metadata.shards", "1"}}});
+  SimulatedCluster& cluster = fixture.cluster;
+  const SimulatedDrive old_disk = *cluster.get_server(2).drives[0];
+  fixture.write_files(60, kBlockSize);
+  for (const ServerId id : {2, 3, 4}) cluster.crash_server(id);
+  cluster.get_server(2).drives[0]->restore(old_disk);
+  cluster.start_server(2);
+  ASSERT_TRUE(fixture.wait_for_rebuild({3, 4}, 2min));
+
+  // No task can reach a source, as if its reads were queued behind others.
+  for (ServerId source = 0; source < 5; ++source) {
+    for (ServerId id = 0; id < 5; ++id) {
+      cluster.get_simulator().set_address_blocked(cluster.get_server(source).host,
+                                                  cluster.get_server(id).record.data_address(), true);
+    }
+  }
+  for (const ServerId id : {3, 4}) cluster.start_server(id);
+  EXPECT_THAT(fixture.list_unreadable_files(), IsEmpty());
+  cluster.get_simulator().unblock_all_links();
+  ASSERT_TRUE(cluster.wait_until_healthy());
+  EXPECT_THAT(fixture.list_unreadable_files(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace dcfs
