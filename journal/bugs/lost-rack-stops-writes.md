@@ -11,6 +11,10 @@ The status says how many more losses can be rebuilt. Removing a lost server now 
 
 Counting only domains that are wholly `out` was rejected: the loss of one server of a two-server rack stopped the writes too.
 
+**A regression**, found by a tester of the fix (a model). Replacements with new ids raised `df` from 464 to 557 MiB on twelve live servers, because the lost ones still counted, and users
+filled the reserve. Drives now record when they registered, and the budget is the largest of the present cluster's and of those from before each loss. Letting new capacity cancel
+lost capacity was rejected: servers that are added to other racks would then lower the budget.
+
 **Cost.** A cluster that is filled while two domains are `out` has no reserve left. `ShrunkenClusterTest` relied on one, and now removes its lost servers first.
 
-**Tests.** `LostDomainTest`, whose four cases failed before, and `RemovedDomainTest`.
+**Tests.** `LostDomainTest`, whose four cases failed before, `ReplacedDomainTest` and `RemovedDomainTest`.

@@ -510,6 +510,7 @@ void Membership::plan_new_drive(const ServerPlan& server, const proto::DriveRepo
   record.set_state(server.record.state());
   record.set_accepts_writes(accepts_writes(server, state));
   record.set_awaits_survey(report.piece_count() > 0);
+  state.set_registration_epoch(update.get_epoch());
   if (state_.find_server(server.record.id()) != nullptr) {
     update.add_event(fmt::format("{} is new, and in service", describe_drive(record)));
   }

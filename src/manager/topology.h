@@ -35,8 +35,10 @@ struct Topology {
   uint32_t parity_count = 0;
   uint64_t target_group_count = 0;
   std::map<uint64_t, uint64_t> domain_capacities;  // In service.
-  // By domain, the capacity of the drives that are OUT, and neither leaving nor replaced.
+  // By domain, how the cluster differs from the one whose budget applies: the drives that have since become OUT, and
+  // are neither leaving nor replaced, and those that were added.
   std::map<uint64_t, uint64_t> lost_capacities;
+  std::map<uint64_t, uint64_t> added_capacities;
   placement::SpaceBudget budget;
   double fill_limit = 0;          // That of the budget.
   uint64_t max_domain_bytes = 0;  // The capacity that stripes can use in one domain, however large it is.

@@ -43,6 +43,24 @@ INSTANTIATE_TEST_SUITE_P(Losses, LostDomainTest,
                                          LossCase{"HalfOfARack", 6, {0}, 1},
                                          LossCase{"TwoOfTwelveServers", 0, {0, 1}, 0}));
 
+TEST(ReplacedDomainTest, ServersThatAreAddedAfterALossFirstRestoreTheReserve) {
+  SpaceBudgetFixture fixture({.drive_size = kDriveSize});
+  const uint64_t total_bytes = fixture.get_capacity().total_bytes();
+  ASSERT_TRUE(fixture.lose_servers({10, 11}));
+  for (int count = 0; count < 2; ++count) {
+    fixture.cluster.add_server();
+    EXPECT_EQ(fixture.get_capacity().total_bytes(), total_bytes);
+  }
+  fixture.cluster.add_server();
+  const uint64_t grown_bytes = fixture.get_capacity().total_bytes();
+  EXPECT_GT(grown_bytes, total_bytes);
+  fixture.fill_until_refused();
+  fixture.run_for(1min);
+  EXPECT_EQ(fixture.cluster.get_status()->rebuildable_loss_count(), 2);
+  ASSERT_TRUE(fixture.lose_servers({0, 12}));
+  EXPECT_EQ(fixture.get_capacity().total_bytes(), grown_bytes);
+}
+
 TEST(RemovedDomainTest, ItsRemovalRestoresTheReserve) {
   SpaceBudgetFixture fixture({.server_count = 14, .drive_size = kDriveSize});
   const double total_bytes = fixture.get_capacity().total_bytes();
