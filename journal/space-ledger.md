@@ -40,6 +40,12 @@ arrival of one bounds the age of the next, without synchronized clocks.
   as the mean of its group, but a client that avoids servers leaves their slots empty. It now measures each slot while the fill limits the credit.
 - Bytes that were stored in the last second first counted against a waiting write, although heartbeats may already include them. A write was then refused 0.3 s after the moves that it had waited for.
 
+## Sweep
+
+With the fault "full cluster", on six servers and seeds 71001 to 71100, before the last three corrections above: 97 passed. Seeds 71001 and 71055 gave `ENOSPC` after the cluster was emptied.
+Both had a crashed client and took over 5 minutes to free their space, as in [a crashed client and a failover](bugs/failover-keeps-deleted-files.md). That cause is inferred, not traced.
+Seed 71042 had late calls after a power loss.
+
 ## Limits
 
 Granted credit is not revoked. A client that cannot reach more than two domains, counting those that are down, can fill the others and lose its unsynced writes.

@@ -150,7 +150,10 @@ class FileDevice final : public BlockDevice {
   }
 
   Status set_file_size(uint64_t size) {
-    DCFS_RETURN_IF_ERROR(allocate_unless_sparse(size, /*min_free_fraction=*/0));
+    if (Status status = allocate_unless_sparse(size, /*min_free_fraction=*/0); !status.is_ok()) {
+      std::ignore = ftruncate(descriptor_, static_cast<off_t>(size_));  // Frees the blocks beyond the end of the file.
+      return status;
+    }
     if (ftruncate(descriptor_, static_cast<off_t>(size)) != 0 || fsync(descriptor_) != 0) {
       return make_file_error(errno, "set the size of");
     }

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <mutex>
 
 #include "common/units.h"
 
@@ -28,6 +29,26 @@ constexpr auto kRefusedTypes = std::to_array<FileSystemType>({{FUSE_SUPER_MAGIC,
                                                               {AFS_FS_MAGIC, "AFS"},
                                                               {0x0BD00BD0, "Lustre"},
                                                               {0x47504653, "GPFS"}});
+
+constexpr uint64_t kAllocationChunkSize = 128 * kMiB;
+
+Result<uint64_t> count_missing_bytes(int descriptor, uint64_t size) {
+  struct stat file{};
+  if (fstat(descriptor, &file) != 0) return make_system_error(errno, "fstat");
+  return size - std::min<uint64_t>(size, file.st_blocks * S_BLKSIZE);
+}
+
+Status check_free_space(int descriptor, uint64_t size, double min_free_fraction) {
+  DCFS_ASSIGN_OR_RETURN(const uint64_t missing_bytes, count_missing_bytes(descriptor, size));
+  struct statfs file_system{};
+  if (fstatfs(descriptor, &file_system) != 0) return make_system_error(errno, "fstatfs");
+  const uint64_t available_bytes = file_system.f_bavail * file_system.f_frsize;
+  const uint64_t required_bytes = missing_bytes + min_free_fraction * file_system.f_blocks * file_system.f_frsize;
+  // A file system without a size limit reports no blocks.
+  if (file_system.f_blocks == 0 || available_bytes >= required_bytes) return {};
+  return make_error(ErrorCode::kNoSpace, "its file system has {} free, and needs {}", format_size(available_bytes),
+                    format_size(required_bytes));
+}
 
 }  // namespace
 
@@ -50,21 +71,20 @@ Status check_file_system_type(const std::filesystem::path& path) {
       path.native(), type->name);
 }
 
+// A failed fallocate() keeps what it has allocated, and so can leave the file system full. Threads therefore take
+// turns, and the free space is checked before each chunk, because other processes may allocate too.
 Status allocate_file(int descriptor, uint64_t size, double min_free_fraction) {
-  struct stat file{};
-  struct statfs file_system{};
-  if (fstat(descriptor, &file) != 0 || fstatfs(descriptor, &file_system) != 0) return make_system_error(errno, "stat");
-  const uint64_t missing_bytes = size - std::min<uint64_t>(size, file.st_blocks * S_BLKSIZE);
+  DCFS_ASSIGN_OR_RETURN(const uint64_t missing_bytes, count_missing_bytes(descriptor, size));
   if (missing_bytes == 0) return {};
-  // A failed fallocate() can leave the file system full. One without a size limit reports no blocks.
-  const uint64_t available_bytes = file_system.f_bavail * file_system.f_frsize;
-  const uint64_t required_bytes = missing_bytes + min_free_fraction * file_system.f_blocks * file_system.f_frsize;
-  if (file_system.f_blocks > 0 && available_bytes < required_bytes) {
-    return make_error(ErrorCode::kNoSpace, "its file system has {} free, and needs {}", format_size(available_bytes),
-                      format_size(required_bytes));
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
+  for (uint64_t offset = 0; offset < size; offset += kAllocationChunkSize) {
+    DCFS_RETURN_IF_ERROR(check_free_space(descriptor, size, min_free_fraction));
+    const auto length = static_cast<off_t>(std::min(kAllocationChunkSize, size - offset));
+    if (TEMP_FAILURE_RETRY(fallocate(descriptor, FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset), length)) != 0)
+      return make_system_error(errno, "fallocate");
   }
-  if (TEMP_FAILURE_RETRY(fallocate(descriptor, FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(size))) == 0) return {};
-  return make_system_error(errno, "fallocate");
+  return {};
 }
 
 }  // namespace dcfs::drive
