@@ -65,3 +65,21 @@ errors that the directed and random simulations had not shown.
    still failed. The trail showed that the exempted voter later acknowledged an entry of the earlier leader, which then committed it with the outdated acknowledgement of a
    rolled-back replica. Exempting only voters that had not voted since their start left 1 of 20 seeds with partial partitions without a leader.
    An exempt voter must now be in the candidate's term, with its vote unused.
+
+| Complete searches without a violation | States |
+| --- | --- |
+| `RESTARTS=2` | 0.46 million |
+| `ELECTIONS=2` | 14.8 million |
+| `COMMANDS=0 ELECTIONS=2 RESTARTS=2` | 3.4 million |
+| `COMMANDS=0 MEMBERSHIP_CHANGES=1` | 41.0 million, in 14 minutes |
+| `POWER_CUTS=1 RESTARTS=2` | 2.3 million |
+| `COMMANDS=0 ELECTIONS=2 POWER_CUTS=1` | 10.2 million |
+
+The first four ran before the second fix, which changes only runs with a power cut. Two searches were stopped before their end: a power cut with a
+membership change, and `ELECTIONS=2 POWER_CUTS=1`.
+
+## Sweeps
+
+With the final rule, 144 new seeds of `fault_simulation` from 34001 on passed, and 0 failed. Before the second fix, with `--faults "power loss,limited processor"`,
+4 of 41 seeds exceeded a latency limit, as did 4 of 42 with 0.2.2. Five real servers were rolled from 0.2.2 and back, with two power cuts after each upgrade.
+No `mkdir` was lost, and none took over 1.1 s.
