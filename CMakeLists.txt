@@ -13,8 +13,9 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 set(DCFS_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
+# The compiler cache makes source paths relative to the build directory.
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer
-                    -ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
+                    -ffile-prefix-map=${PROJECT_SOURCE_DIR}/= -fmacro-prefix-map=../../=)
 add_link_options(-fuse-ld=lld)
 if(DCFS_SANITIZERS)
   add_compile_options(-fsanitize=${DCFS_SANITIZERS} -fno-sanitize-recover=all)
