@@ -9,7 +9,7 @@
 - **Cost.** An append to a file that is open on another mount takes 751 µs instead of 79. Eight mounts extend one file at about half the
   speed.
 - **Still open.** Paused mounts, [some unprivileged ones](user-mount-cannot-open-its-files.md), and concurrent changes: see [the limits of a
-  mount](../../docs/guarantees.md#limits-of-a-mount) and `tests/cluster/test_known_issues_earlier.py`.
+  mount](../../docs/posix.md) and `tests/cluster/test_known_issues_earlier.py`.
   Nothing was tried for a paused mount, where the kernel sends no request, or for a change during a write, which makes the kernel discard the replies that lower the size (`fuse_write_update_attr`).
   Nor for the position after an append, which `generic_write_checks_count` takes from the cached size before any request.
 - **Tests.** `test_the_cached_size_follows_every_change_of_another_mount`,
