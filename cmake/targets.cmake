@@ -35,7 +35,7 @@ endfunction()
 
 # Builds tests/<kind>/<name> as the executable <kind>_<name>_test. The remaining arguments are its dependencies.
 function(dcfs_add_test kind name)
-  file(GLOB sources CONFIGURE_DEPENDS ${kind}/${name}/*.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${kind}/${name}/*.cpp)
   if(NOT sources)
     return()
   endif()

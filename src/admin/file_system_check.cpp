@@ -12,7 +12,7 @@
 #include "admin/stripe_verifier.h"
 #include "cluster/generation.h"
 #include "common/timeouts.h"
-#include "manager/stripe_lister.h"
+#include "manager/audit/stripe_lister.h"
 #include "proto/recovery.pb.h"
 
 namespace dcfs {

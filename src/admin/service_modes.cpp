@@ -7,7 +7,7 @@
 #include "admin/bootstrap.h"
 #include "cluster/witness_set.h"
 #include "common/timeouts.h"
-#include "manager/mode_rules.h"
+#include "manager/membership/mode_rules.h"
 
 namespace dcfs {
 namespace {

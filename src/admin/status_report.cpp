@@ -9,7 +9,7 @@
 #include "admin/fault_list.h"
 #include "cluster/cluster_map.h"
 #include "common/units.h"
-#include "runtime/traffic_class.h"
+#include "runtime/async/traffic_class.h"
 
 namespace dcfs {
 namespace {

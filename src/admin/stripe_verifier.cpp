@@ -6,7 +6,7 @@
 #include "cluster/drive_call.h"
 #include "common/timeouts.h"
 #include "proto/storage.pb.h"
-#include "storage/map_queries.h"
+#include "storage/drives/map_queries.h"
 
 namespace dcfs {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "admin/bootstrap.h"
 #include "common/timeouts.h"
-#include "manager/upgrade_rules.h"
+#include "manager/membership/upgrade_rules.h"
 #include "proto/metadata.pb.h"
 #include "proto/recovery.pb.h"
 

@@ -7,8 +7,8 @@
 #include "common/log.h"
 #include "common/mount_privileges.h"
 #include "fuse/fuse_mount.h"
-#include "fuse/mount_options.h"
-#include "fuse/supervisor.h"
+#include "fuse/supervisor/supervisor.h"
+#include "fuse/transport/mount_options.h"
 
 namespace dcfs {
 namespace {

@@ -6,7 +6,7 @@
 #include "admin/status_report.h"
 #include "admin/upgrade.h"
 #include "cli/command.h"
-#include "manager/upgrade_rules.h"
+#include "manager/membership/upgrade_rules.h"
 #include "server/server_runtime.h"
 
 namespace dcfs {

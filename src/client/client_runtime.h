@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "client/client_config.h"
-#include "runtime/endpoint_pool.h"
-#include "runtime/event_loop.h"
+#include "runtime/async/event_loop.h"
+#include "runtime/rpc/endpoint_pool.h"
 
 namespace dcfs {
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "client/file_types.h"
+#include "client/types/file_types.h"
 #include "cluster/cluster_client.h"
 #include "proto/manager.pb.h"
 #include "proto/metadata.pb.h"

@@ -7,7 +7,7 @@
 #include "cluster/seed_search.h"
 #include "common/timeouts.h"
 #include "proto/rpc.pb.h"
-#include "runtime/peer_health.h"
+#include "runtime/rpc/peer_health.h"
 
 namespace dcfs {
 namespace {

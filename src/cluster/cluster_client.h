@@ -7,8 +7,8 @@
 
 #include "cluster/cluster_map.h"
 #include "cluster/leader_locator.h"
-#include "runtime/mailbox.h"
-#include "runtime/rpc.h"
+#include "runtime/async/mailbox.h"
+#include "runtime/rpc/rpc.h"
 
 namespace dcfs {
 

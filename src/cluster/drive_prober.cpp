@@ -4,7 +4,7 @@
 
 #include "common/timeouts.h"
 #include "proto/storage.pb.h"
-#include "runtime/peer_health.h"
+#include "runtime/rpc/peer_health.h"
 
 namespace dcfs {
 

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "common/timeouts.h"
-#include "runtime/executor.h"
+#include "runtime/async/executor.h"
 
 namespace dcfs {
 

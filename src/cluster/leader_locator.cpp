@@ -5,7 +5,7 @@
 
 #include "cluster/lineage.h"
 #include "common/timeouts.h"
-#include "runtime/peer_health.h"
+#include "runtime/rpc/peer_health.h"
 
 namespace dcfs {
 namespace {

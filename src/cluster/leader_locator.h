@@ -6,7 +6,7 @@
 
 #include "cluster/election_wait.h"
 #include "cluster/route.h"
-#include "runtime/rpc.h"
+#include "runtime/rpc/rpc.h"
 
 namespace dcfs {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/hash.h"
-#include "runtime/executor.h"
+#include "runtime/async/executor.h"
 
 namespace dcfs {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/timeouts.h"
-#include "runtime/ping.h"
+#include "runtime/rpc/ping.h"
 
 namespace dcfs {
 namespace {

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "cluster/cluster_client.h"
-#include "runtime/endpoint_pool.h"
+#include "runtime/rpc/endpoint_pool.h"
 
 namespace dcfs {
 

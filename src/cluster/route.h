@@ -4,7 +4,7 @@
 #include <limits>
 
 #include "cluster/cluster_map.h"
-#include "runtime/rpc.h"
+#include "runtime/rpc/rpc.h"
 
 namespace dcfs {
 

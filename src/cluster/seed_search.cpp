@@ -2,7 +2,7 @@
 
 #include "common/timeouts.h"
 #include "proto/manager.pb.h"
-#include "runtime/peer_health.h"
+#include "runtime/rpc/peer_health.h"
 
 namespace dcfs {
 namespace {

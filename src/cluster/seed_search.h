@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "runtime/rpc.h"
+#include "runtime/rpc/rpc.h"
 
 namespace dcfs {
 

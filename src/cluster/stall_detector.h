@@ -1,6 +1,6 @@
 #pragma once
 
-#include "runtime/task_scope.h"
+#include "runtime/async/task_scope.h"
 
 namespace dcfs {
 

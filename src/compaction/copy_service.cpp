@@ -1,7 +1,7 @@
 #include "compaction/copy_service.h"
 
 #include "common/timeouts.h"
-#include "runtime/watchdog.h"
+#include "runtime/async/watchdog.h"
 
 namespace dcfs {
 namespace {

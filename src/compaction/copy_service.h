@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/stripe_io.h"
+#include "client/stripe/stripe_io.h"
 #include "proto/compaction.pb.h"
 
 namespace dcfs {

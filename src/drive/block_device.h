@@ -5,7 +5,7 @@
 
 #include "common/buffer.h"
 #include "common/status.h"
-#include "runtime/task.h"
+#include "runtime/async/task.h"
 
 namespace dcfs {
 

@@ -10,7 +10,7 @@
 #include "common/buffer.h"
 #include "common/files.h"
 #include "common/status.h"
-#include "runtime/event_loop.h"
+#include "runtime/async/event_loop.h"
 
 namespace dcfs::drive {
 

@@ -9,7 +9,7 @@
 #include "drive/block_device.h"
 #include "drive/extent.h"
 #include "drive/piece_types.h"
-#include "runtime/traffic_class.h"
+#include "runtime/async/traffic_class.h"
 
 namespace dcfs {
 

@@ -6,8 +6,8 @@
 #include "codec/stripe_layout.h"
 #include "common/buffer.h"
 #include "common/ids.h"
-#include "runtime/fair_queue.h"
-#include "runtime/traffic_class.h"
+#include "runtime/async/traffic_class.h"
+#include "runtime/flow/fair_queue.h"
 
 namespace dcfs {
 

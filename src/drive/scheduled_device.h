@@ -5,7 +5,7 @@
 #include "drive/block_device.h"
 #include "drive/extent.h"
 #include "drive/piece_types.h"
-#include "runtime/io_scheduler.h"
+#include "runtime/flow/io_scheduler.h"
 
 namespace dcfs::drive {
 

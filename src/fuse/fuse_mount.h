@@ -4,8 +4,8 @@
 #include <functional>
 
 #include "client/file_system.h"
-#include "fuse/mount_options.h"
-#include "runtime/event_loop.h"
+#include "fuse/transport/mount_options.h"
+#include "runtime/async/event_loop.h"
 
 namespace dcfs {
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "fuse/directory_operations.h"
-#include "fuse/file_operations.h"
-#include "fuse/running_operations.h"
-#include "runtime/event_loop.h"
+#include "fuse/operations/directory_operations.h"
+#include "fuse/operations/file_operations.h"
+#include "fuse/transport/running_operations.h"
+#include "runtime/async/event_loop.h"
 
 namespace dcfs::fuse {
 

@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <system_error>
 
-#include "client/posix_types.h"
+#include "client/types/posix_types.h"
 #include "common/inode_number.h"
 #include "library/c_api.h"
 #include "library/internal_api.h"

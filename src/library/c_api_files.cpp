@@ -1,5 +1,5 @@
 // The C functions that take a file, a directory or a read queue.
-#include "client/posix_types.h"
+#include "client/types/posix_types.h"
 #include "common/inode_number.h"
 #include "library/c_api.h"
 

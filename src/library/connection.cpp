@@ -14,9 +14,9 @@
 #include <system_error>
 #include <thread>
 
-#include "client/scope_exit.h"
 #include "common/buffer_pool.h"
 #include "common/log.h"
+#include "common/scope_exit.h"
 #include "library/heap_exhaustion.h"
 #include "runtime/tcp/socket_address.h"
 

@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "client/client_runtime.h"
-#include "library/path_operations.h"
+#include "client/path/path_operations.h"
 
 namespace dcfs::library {
 

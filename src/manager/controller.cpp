@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <bit>
 
-#include "manager/upgrade_rules.h"
-#include "runtime/executor.h"
+#include "manager/membership/upgrade_rules.h"
+#include "runtime/async/executor.h"
 
 namespace dcfs::manager {
 namespace {

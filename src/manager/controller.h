@@ -3,13 +3,13 @@
 #include <optional>
 #include <set>
 
-#include "manager/blocked_groups.h"
-#include "manager/membership.h"
-#include "manager/rebalancer.h"
-#include "manager/rebuild_planner.h"
-#include "manager/recount_tracker.h"
-#include "manager/report_tracker.h"
-#include "manager/table_maintainer.h"
+#include "manager/audit/recount_tracker.h"
+#include "manager/membership/membership.h"
+#include "manager/rebuild/blocked_groups.h"
+#include "manager/rebuild/rebalancer.h"
+#include "manager/rebuild/rebuild_planner.h"
+#include "manager/rebuild/table_maintainer.h"
+#include "manager/state/report_tracker.h"
 
 namespace dcfs::manager {
 

@@ -8,7 +8,7 @@
 #include "cluster/witness_set.h"
 #include "common/log.h"
 #include "common/timeouts.h"
-#include "manager/upgrade_rules.h"
+#include "manager/membership/upgrade_rules.h"
 
 namespace dcfs::manager {
 namespace {

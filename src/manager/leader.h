@@ -5,18 +5,18 @@
 #include <vector>
 
 #include "cluster/cluster_client.h"
+#include "manager/audit/drive_surveyor.h"
+#include "manager/audit/empty_group_auditor.h"
+#include "manager/audit/missing_stripe_auditor.h"
+#include "manager/audit/stripe_auditor.h"
 #include "manager/controller.h"
-#include "manager/drive_surveyor.h"
-#include "manager/empty_group_auditor.h"
-#include "manager/missing_stripe_auditor.h"
-#include "manager/replica_placer.h"
-#include "manager/shard_statistics.h"
-#include "manager/stripe_auditor.h"
-#include "manager/task_dispatcher.h"
-#include "manager/witness_poller.h"
+#include "manager/membership/witness_poller.h"
+#include "manager/rebuild/task_dispatcher.h"
+#include "manager/replicas/replica_placer.h"
+#include "manager/replicas/shard_statistics.h"
 #include "proto/monitoring.pb.h"
 #include "proto/recovery.pb.h"
-#include "raft/replica.h"
+#include "raft/host/replica.h"
 
 namespace dcfs::manager {
 

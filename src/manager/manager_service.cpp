@@ -2,7 +2,7 @@
 
 #include "cluster/command_fields.h"
 #include "manager/leader.h"
-#include "raft/leader_call.h"
+#include "raft/host/leader_call.h"
 
 namespace dcfs {
 namespace {

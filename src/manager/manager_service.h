@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "cluster/cluster_client.h"
-#include "raft/replica.h"
+#include "raft/host/replica.h"
 
 namespace dcfs {
 

@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "manager/leader.h"
-#include "manager/upgrade_rules.h"
+#include "manager/membership/upgrade_rules.h"
 
 namespace dcfs::manager {
 

@@ -3,15 +3,15 @@
 #include <map>
 
 #include "cluster/command_fields.h"
+#include "metadata/leader/background/compactor.h"
+#include "metadata/leader/background/maintenance.h"
 #include "metadata/leader/call_confirmation.h"
 #include "metadata/leader/client_levels.h"
-#include "metadata/leader/compactor.h"
-#include "metadata/leader/coordinator.h"
-#include "metadata/leader/handlers.h"
-#include "metadata/leader/maintenance.h"
-#include "metadata/leader/participant.h"
+#include "metadata/leader/handlers/coordinator.h"
+#include "metadata/leader/handlers/handlers.h"
+#include "metadata/leader/handlers/participant.h"
 #include "metadata/state/apply.h"
-#include "raft/leader_call.h"
+#include "raft/host/leader_call.h"
 
 namespace dcfs {
 namespace {

@@ -7,7 +7,7 @@
 #include <prometheus/text_serializer.h>
 
 #include "cluster/client_statistics.h"
-#include "runtime/traffic_class.h"
+#include "runtime/async/traffic_class.h"
 
 namespace dcfs::monitor {
 namespace {

@@ -8,7 +8,7 @@
 #include "manager/manager_service.h"
 #include "metadata/metadata_service.h"
 #include "proto/manager.pb.h"
-#include "raft/raft_host.h"
+#include "raft/host/raft_host.h"
 #include "server/generation_service.h"
 #include "server/metadata_disk_monitor.h"
 #include "server/recovery_service.h"

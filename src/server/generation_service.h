@@ -4,7 +4,7 @@
 #include <set>
 
 #include "cluster/cluster_client.h"
-#include "raft/raft_host.h"
+#include "raft/host/raft_host.h"
 
 namespace dcfs {
 

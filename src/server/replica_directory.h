@@ -3,7 +3,7 @@
 #include <map>
 
 #include "cluster/cluster_client.h"
-#include "raft/raft_host.h"
+#include "raft/host/raft_host.h"
 #include "server/generation_service.h"
 
 namespace dcfs {

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "common/files.h"
-#include "runtime/event_loop.h"
+#include "runtime/async/event_loop.h"
 #include "server/control_services.h"
 #include "server/data_services.h"
 #include "server/server_config.h"

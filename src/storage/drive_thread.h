@@ -3,11 +3,11 @@
 #include <deque>
 
 #include "cluster/peer_connector.h"
-#include "runtime/thread_bound.h"
-#include "storage/group_task_run.h"
-#include "storage/hot_piece_cache.h"
-#include "storage/scrubber.h"
-#include "storage/slot_cleaner.h"
+#include "runtime/async/thread_bound.h"
+#include "storage/pieces/hot_piece_cache.h"
+#include "storage/pieces/slot_cleaner.h"
+#include "storage/rebuild/group_task_run.h"
+#include "storage/rebuild/scrubber.h"
 
 namespace dcfs::storage {
 

@@ -4,7 +4,7 @@
 
 #include "common/log.h"
 #include "common/timeouts.h"
-#include "storage/group_task_worker.h"
+#include "storage/rebuild/group_task_worker.h"
 
 namespace dcfs::storage {
 namespace {

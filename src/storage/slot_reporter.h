@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cluster/cluster_client.h"
-#include "storage/slot_usage_table.h"
+#include "storage/drives/slot_usage_table.h"
 
 namespace dcfs::storage {
 

@@ -1,10 +1,10 @@
 #include "storage/storage_service.h"
 
-#include "storage/drive_survey_service.h"
-#include "storage/group_task_worker.h"
 #include "storage/heartbeat_sender.h"
-#include "storage/inventory_service.h"
-#include "storage/piece_service.h"
+#include "storage/pieces/drive_survey_service.h"
+#include "storage/pieces/inventory_service.h"
+#include "storage/pieces/piece_service.h"
+#include "storage/rebuild/group_task_worker.h"
 
 namespace dcfs {
 

@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "cluster/cluster_client.h"
-#include "runtime/endpoint_group.h"
-#include "storage/storage_options.h"
+#include "runtime/rpc/endpoint_group.h"
+#include "storage/drives/storage_options.h"
 
 namespace dcfs {
 

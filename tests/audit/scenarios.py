@@ -16,7 +16,7 @@ from pathlib import Path
 
 from workload import MIB, Workload, get_content
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster"))
+sys.path.append(str(Path(__file__).resolve().parents[1] / "cluster/support"))
 import harness
 
 FRAGILE_CLIENT = 3

@@ -7,7 +7,7 @@
 #include <numeric>
 
 #include "drive/piece_store.h"
-#include "runtime/event_loop.h"
+#include "runtime/async/event_loop.h"
 
 namespace dcfs {
 namespace {

@@ -1,6 +1,6 @@
 """Times the same operations through a mount, the C API and the Python package, on a local cluster of 24 servers.
 
-Usage: PYTHONPATH=tests/cluster /usr/bin/python3 tests/benchmark/interface_benchmark.py [OPTION...]
+Usage: PYTHONPATH=tests/cluster/support /usr/bin/python3 tests/benchmark/interface_benchmark.py [OPTION...]
 The C API is called through ctypes, which adds about 1 us to each call. Every byte that is read is verified.
 """
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <ctime>
 
-#include "runtime/event_loop.h"
+#include "runtime/async/event_loop.h"
 #include "support/echo_method.h"
 
 namespace dcfs {

@@ -9,7 +9,7 @@
 #include "admin/local_cluster.h"
 #include "bench/process_usage.h"
 #include "client/client_runtime.h"
-#include "client/stripe_id_allocator.h"
+#include "client/metadata/stripe_id_allocator.h"
 #include "cluster/file_range.h"
 #include "codec/stripe_layout.h"
 #include "proto/raft.pb.h"

@@ -16,7 +16,7 @@ function(dcfs_add_fuzzer name run_count)
 endfunction()
 
 add_library(dcfs_fuzz_support STATIC EXCLUDE_FROM_ALL fuzz_support.cpp message_generator.cpp
-            ../simulation/system/simulated_cluster.cpp)
+            ../simulation/system/support/simulated_cluster.cpp)
 target_include_directories(dcfs_fuzz_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(dcfs_fuzz_support PUBLIC dcfs_admin dcfs_fuse dcfs_server dcfs_simulation GTest::gtest)
 

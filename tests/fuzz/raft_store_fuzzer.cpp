@@ -1,8 +1,8 @@
 // Starts a Raft replica on a store whose hard state, log base and entries are arbitrary. It may refuse the store, but
 // must not crash, neither while it loads nor while it then campaigns and applies its log.
 #include "fuzz/message_generator.h"
-#include "raft/raft_host.h"
-#include "raft/raft_storage.h"
+#include "raft/core/raft_storage.h"
+#include "raft/host/raft_host.h"
 #include "simulation/simulated_key_value_engine.h"
 #include "simulation/simulator.h"
 

@@ -8,7 +8,7 @@
 #include "proto/compaction.pb.h"
 #include "proto/metadata_state.pb.h"
 #include "proto/storage.pb.h"
-#include "simulation/system/simulated_cluster.h"
+#include "simulation/system/support/simulated_cluster.h"
 
 namespace dcfs {
 namespace {

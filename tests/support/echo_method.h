@@ -2,7 +2,7 @@
 
 #include <google/protobuf/wrappers.pb.h>
 
-#include "runtime/rpc.h"
+#include "runtime/rpc/rpc.h"
 
 namespace dcfs {
 

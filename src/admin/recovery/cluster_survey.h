@@ -5,7 +5,7 @@
 
 #include "cluster/cluster_map.h"
 #include "proto/recovery.pb.h"
-#include "runtime/rpc.h"
+#include "runtime/rpc/rpc.h"
 
 namespace dcfs::recovery {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "proto/recovery.pb.h"
-#include "runtime/rpc.h"
+#include "runtime/rpc/rpc.h"
 
 namespace dcfs::recovery {
 

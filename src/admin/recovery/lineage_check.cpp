@@ -4,8 +4,8 @@
 
 #include "admin/recovery/remote_export.h"
 #include "cluster/generation.h"
-#include "manager/manager_state.h"
-#include "raft/memory_store.h"
+#include "kv/memory_store.h"
+#include "manager/state/manager_state.h"
 
 namespace dcfs::recovery {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cluster/generation.h"
-#include "manager/task_rules.h"
+#include "manager/rebuild/task_rules.h"
 
 namespace dcfs::recovery {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "admin/recovery/cluster_survey.h"
 #include "cluster/lineage.h"
-#include "manager/manager_state.h"
+#include "manager/state/manager_state.h"
 
 namespace dcfs::recovery {
 

@@ -19,8 +19,8 @@
 #include "cluster/generation.h"
 #include "cluster/witness_set.h"
 #include "common/timeouts.h"
+#include "kv/memory_store.h"
 #include "placement/table_shape.h"
-#include "raft/memory_store.h"
 
 namespace dcfs::recovery {
 namespace {

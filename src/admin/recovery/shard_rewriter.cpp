@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "kv/memory_store.h"
 #include "metadata/state/apply.h"
-#include "raft/memory_store.h"
-#include "runtime/executor.h"
+#include "runtime/async/executor.h"
 
 namespace dcfs::recovery {
 namespace {

@@ -4,7 +4,7 @@
 #include <bit>
 
 #include "common/timeouts.h"
-#include "runtime/peer_health.h"
+#include "runtime/rpc/peer_health.h"
 
 namespace dcfs {
 

@@ -7,9 +7,9 @@
 #include "cluster/drive_call.h"
 #include "cluster/drive_prober.h"
 #include "cluster/stall_detector.h"
-#include "runtime/endpoint_pool.h"
-#include "runtime/extra_work_budget.h"
-#include "runtime/windowed_minimum.h"
+#include "runtime/flow/extra_work_budget.h"
+#include "runtime/flow/windowed_minimum.h"
+#include "runtime/rpc/endpoint_pool.h"
 
 namespace dcfs {
 

@@ -1,6 +1,6 @@
 #include "client/stripe/fair_window.h"
 
-#include "client/scope_exit.h"
+#include "common/scope_exit.h"
 #include "common/timeouts.h"
 
 namespace dcfs {

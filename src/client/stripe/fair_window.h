@@ -1,9 +1,9 @@
 #pragma once
 
 #include "common/ids.h"
-#include "runtime/adaptive_window.h"
-#include "runtime/fair_queue.h"
-#include "runtime/synchronization.h"
+#include "runtime/async/synchronization.h"
+#include "runtime/flow/adaptive_window.h"
+#include "runtime/flow/fair_queue.h"
 
 namespace dcfs {
 

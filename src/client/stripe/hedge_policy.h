@@ -4,8 +4,8 @@
 #include <bit>
 
 #include "codec/stripe_layout.h"
-#include "runtime/peer_health.h"
-#include "runtime/traffic_class.h"
+#include "runtime/async/traffic_class.h"
+#include "runtime/rpc/peer_health.h"
 
 namespace dcfs {
 

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "client/stripe/read_planner.h"
-#include "client/stripe_io.h"
+#include "client/stripe/stripe_io.h"
 
 namespace dcfs {
 

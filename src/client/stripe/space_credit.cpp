@@ -5,7 +5,7 @@
 #include <optional>
 #include <ranges>
 
-#include "client/scope_exit.h"
+#include "common/scope_exit.h"
 #include "common/timeouts.h"
 
 namespace dcfs {

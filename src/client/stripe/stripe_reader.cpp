@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "client/stripe/read_attempt.h"
-#include "client/stripe_io.h"
+#include "client/stripe/stripe_io.h"
 #include "common/timeouts.h"
 
 namespace dcfs {

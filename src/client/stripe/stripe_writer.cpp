@@ -1,7 +1,7 @@
 #include <algorithm>
 
+#include "client/stripe/stripe_io.h"
 #include "client/stripe/write_attempt.h"
-#include "client/stripe_io.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 

@@ -3,7 +3,7 @@
 #include <functional>
 #include <map>
 
-#include "client/stripe_io.h"
+#include "client/stripe/stripe_io.h"
 #include "codec/stripe_codec.h"
 
 namespace dcfs {

@@ -8,16 +8,16 @@
 
 #include "cluster/cluster_client.h"
 #include "cluster/data_router.h"
-#include "metadata/leader/claim_table.h"
-#include "metadata/leader/inode_placer.h"
-#include "metadata/leader/keyed_mutex.h"
-#include "metadata/leader/read_lease_table.h"
-#include "metadata/leader/size_watch_table.h"
-#include "metadata/leader/stripe_history.h"
-#include "metadata/leader/write_lease_table.h"
+#include "metadata/leader/tables/claim_table.h"
+#include "metadata/leader/tables/inode_placer.h"
+#include "metadata/leader/tables/keyed_mutex.h"
+#include "metadata/leader/tables/read_lease_table.h"
+#include "metadata/leader/tables/size_watch_table.h"
+#include "metadata/leader/tables/stripe_history.h"
+#include "metadata/leader/tables/write_lease_table.h"
 #include "metadata/state/schema.h"
-#include "raft/replica.h"
-#include "runtime/task_scope.h"
+#include "raft/host/replica.h"
+#include "runtime/async/task_scope.h"
 
 namespace dcfs::metadata {
 

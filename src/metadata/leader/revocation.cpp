@@ -3,7 +3,7 @@
 #include "common/inode_number.h"
 #include "common/log.h"
 #include "common/timeouts.h"
-#include "metadata/leader/namespace_plan.h"
+#include "metadata/leader/handlers/namespace_plan.h"
 #include "proto/manager.pb.h"
 
 namespace dcfs::metadata {

@@ -7,8 +7,8 @@
 
 #include "cluster/feature_level.h"
 #include "common/ids.h"
+#include "kv/key_value_store.h"
 #include "proto/metadata_state.pb.h"
-#include "raft/key_value_store.h"
 
 namespace dcfs::metadata {
 

@@ -4,8 +4,8 @@
 
 #include "common/buffer.h"
 #include "common/status.h"
-#include "runtime/task.h"
-#include "runtime/transport.h"
+#include "runtime/async/task.h"
+#include "runtime/rpc/transport.h"
 
 namespace dcfs::tcp {
 

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "runtime/task_scope.h"
+#include "runtime/async/task_scope.h"
 
 namespace dcfs::tcp {
 

@@ -3,7 +3,7 @@
 #include <memory>
 #include <optional>
 
-#include "runtime/event_loop.h"
+#include "runtime/async/event_loop.h"
 #include "runtime/tcp/byte_stream.h"
 #include "runtime/tcp/socket_address.h"
 #include "runtime/tcp/splice_pipe.h"

@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "runtime/task_scope.h"
-#include "runtime/transport.h"
+#include "runtime/async/task_scope.h"
+#include "runtime/rpc/transport.h"
 
 // An address is "host:port" or "[IPv6 address]:port". A name's IPv4 address is preferred.
 namespace dcfs::tcp {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "runtime/executor.h"
+#include "runtime/async/executor.h"
 #include "runtime/tcp/wire_format.h"
 
 namespace dcfs::tcp {

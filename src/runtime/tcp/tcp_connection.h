@@ -4,9 +4,9 @@
 #include <list>
 #include <memory>
 
-#include "runtime/task_scope.h"
+#include "runtime/async/task_scope.h"
+#include "runtime/rpc/transport.h"
 #include "runtime/tcp/byte_stream.h"
-#include "runtime/transport.h"
 
 namespace dcfs::tcp {
 

@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "runtime/credentials.h"
-#include "runtime/openssl.h"
+#include "runtime/rpc/credentials.h"
+#include "runtime/rpc/openssl.h"
 #include "runtime/tcp/handshake_scheduler.h"
 #include "runtime/tcp/socket.h"
 

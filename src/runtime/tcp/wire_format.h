@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "runtime/frame.h"
-#include "runtime/traffic_class.h"
+#include "runtime/async/traffic_class.h"
+#include "runtime/rpc/frame.h"
 
 // The bytes on a TCP connection, as specified in docs/wire-format.md. Every function is pure.
 namespace dcfs::tcp {

@@ -1,4 +1,4 @@
-#include "client/stripe_io.h"
+#include "client/stripe/stripe_io.h"
 
 #include <gtest/gtest.h>
 

@@ -9,8 +9,8 @@
 #include <sstream>
 
 #include "common/inode_number.h"
-#include "fuse/call_classifier.h"
-#include "fuse/caller_inspector.h"
+#include "fuse/coherence/call_classifier.h"
+#include "fuse/procfs/caller_inspector.h"
 #include "simulation/simulator.h"
 
 namespace dcfs::fuse {

@@ -1,6 +1,6 @@
 #include <fcntl.h>
 
-#include "fuse/caller.h"
+#include "fuse/coherence/caller.h"
 #include "simulation/fuse/fake_caller_inspector.h"
 
 namespace dcfs::fuse {

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "proto/raft.pb.h"
-#include "raft/raft_host.h"
+#include "raft/host/raft_host.h"
 #include "simulation/simulated_key_value_engine.h"
 #include "simulation/simulator.h"
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "raft/raft_storage.h"
+#include "raft/core/raft_storage.h"
 #include "simulation/raft/raft_cluster.h"
 
 namespace dcfs::raft {

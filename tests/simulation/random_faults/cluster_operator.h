@@ -4,7 +4,7 @@
 #include <set>
 
 #include "admin/service_modes.h"
-#include "simulation/system/simulated_cluster.h"
+#include "simulation/system/support/simulated_cluster.h"
 
 namespace dcfs::faults {
 

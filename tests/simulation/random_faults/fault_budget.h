@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "simulation/system/simulated_cluster.h"
+#include "simulation/system/support/simulated_cluster.h"
 
 namespace dcfs::faults {
 

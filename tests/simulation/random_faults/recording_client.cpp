@@ -4,7 +4,7 @@
 
 #include "bench/history/write_pattern.h"
 #include "common/log.h"
-#include "simulation/system/write_request.h"
+#include "simulation/system/support/write_request.h"
 
 namespace dcfs::faults {
 

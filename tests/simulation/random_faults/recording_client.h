@@ -1,7 +1,7 @@
 #pragma once
 
 #include "bench/history/history.h"
-#include "simulation/system/simulated_cluster.h"
+#include "simulation/system/support/simulated_cluster.h"
 
 namespace dcfs::faults {
 

@@ -1,8 +1,8 @@
-#include "runtime/adaptive_window.h"
+#include "runtime/flow/adaptive_window.h"
 
 #include <gtest/gtest.h>
 
-#include "runtime/io_scheduler.h"
+#include "runtime/flow/io_scheduler.h"
 #include "simulation/simulator.h"
 
 namespace dcfs {

@@ -1,4 +1,4 @@
-#include "runtime/endpoint_group.h"
+#include "runtime/rpc/endpoint_group.h"
 
 #include <gmock/gmock.h>
 

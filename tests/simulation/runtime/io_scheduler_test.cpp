@@ -1,4 +1,4 @@
-#include "runtime/io_scheduler.h"
+#include "runtime/flow/io_scheduler.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "runtime/peer_health.h"
+#include "runtime/rpc/peer_health.h"
 
 #include <gtest/gtest.h>
 

@@ -8,7 +8,7 @@
 #include "drive/piece_store.h"
 #include "proto/manager.pb.h"
 #include "proto/metadata.pb.h"
-#include "runtime/rpc.h"
+#include "runtime/rpc/rpc.h"
 
 namespace dcfs::storage {
 

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "client/interval_map.h"
+#include "client/types/interval_map.h"
 
 namespace dcfs::client {
 namespace {

@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "runtime/event_loop.h"
+#include "runtime/async/event_loop.h"
 #include "support/test_pieces.h"
 
 namespace dcfs {

@@ -5,7 +5,7 @@
 
 #include "common/files.h"
 #include "drive/block_device.h"
-#include "runtime/event_loop.h"
+#include "runtime/async/event_loop.h"
 #include "support/test_pieces.h"
 
 namespace {

@@ -1,4 +1,4 @@
-#include "fuse/page_records.h"
+#include "fuse/coherence/page_records.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "fuse/release_responder.h"
+#include "fuse/supervisor/release_responder.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
@@ -6,7 +6,7 @@
 #include <sys/socket.h>
 
 #include "common/files.h"
-#include "runtime/event_loop.h"
+#include "runtime/async/event_loop.h"
 
 namespace dcfs::fuse {
 namespace {

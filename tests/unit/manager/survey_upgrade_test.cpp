@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "cluster/generation.h"
+#include "kv/memory_store.h"
 #include "manager/controller.h"
-#include "raft/memory_store.h"
 #include "simulation/simulator.h"
 
 namespace dcfs::manager {

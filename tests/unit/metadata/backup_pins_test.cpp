@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "kv/memory_store.h"
 #include "metadata/state/apply.h"
-#include "raft/memory_store.h"
 
 namespace dcfs::metadata {
 namespace {

@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
+#include "kv/memory_store.h"
 #include "metadata/state/apply.h"
 #include "metadata/state/extents.h"
-#include "raft/memory_store.h"
 
 namespace dcfs::metadata {
 

@@ -3,8 +3,8 @@
 
 #include <fstream>
 
-#include "raft/file_verifier.h"
-#include "raft/key_value_store.h"
+#include "kv/file_verifier.h"
+#include "kv/key_value_store.h"
 #include "simulation/simulator.h"
 #include "unit/raft/temporary_directory.h"
 

@@ -3,7 +3,7 @@
 #include <fstream>
 #include <set>
 
-#include "raft/state_cache.h"
+#include "kv/state_cache.h"
 #include "simulation/simulated_key_value_engine.h"
 #include "simulation/simulator.h"
 #include "unit/raft/temporary_directory.h"

@@ -1,4 +1,4 @@
-#include "raft/raft_core.h"
+#include "raft/core/raft_core.h"
 
 #include <gmock/gmock.h>
 

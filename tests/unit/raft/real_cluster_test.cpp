@@ -4,8 +4,8 @@
 #include <thread>
 
 #include "proto/raft.pb.h"
-#include "raft/raft_host.h"
-#include "runtime/event_loop.h"
+#include "raft/host/raft_host.h"
+#include "runtime/async/event_loop.h"
 #include "unit/raft/temporary_directory.h"
 
 namespace dcfs::raft {

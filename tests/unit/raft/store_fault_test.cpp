@@ -6,7 +6,7 @@
 #include <csignal>
 #include <fstream>
 
-#include "raft/replica_driver.h"
+#include "raft/host/replica_driver.h"
 #include "simulation/simulator.h"
 #include "unit/raft/temporary_directory.h"
 

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 #include <rocksdb/perf_context.h>
 
-#include "raft/memory_store.h"
+#include "kv/memory_store.h"
 #include "simulation/simulator.h"
 #include "unit/raft/temporary_directory.h"
 

@@ -1,4 +1,4 @@
-#include "runtime/background_limiter.h"
+#include "runtime/async/background_limiter.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "runtime/event_loop.h"
+#include "runtime/async/event_loop.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "runtime/link_estimator.h"
+#include "runtime/flow/link_estimator.h"
 
 #include <gtest/gtest.h>
 

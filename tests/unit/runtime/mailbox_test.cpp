@@ -1,13 +1,13 @@
-#include "runtime/mailbox.h"
+#include "runtime/async/mailbox.h"
 
 #include <gtest/gtest.h>
 
 #include <atomic>
 #include <deque>
 
-#include "runtime/event_loop.h"
-#include "runtime/shared_semaphore.h"
-#include "runtime/thread_bound.h"
+#include "runtime/async/event_loop.h"
+#include "runtime/async/shared_semaphore.h"
+#include "runtime/async/thread_bound.h"
 
 // These tests use real threads, for ThreadSanitizer.
 namespace dcfs {

@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "common/files.h"
-#include "runtime/endpoint_pool.h"
+#include "runtime/rpc/endpoint_pool.h"
 #include "runtime/tcp/tls_stream.h"
 #include "runtime/tcp/wire_format.h"
 #include "support/echo_method.h"

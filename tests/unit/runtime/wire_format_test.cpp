@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "runtime/event_loop.h"
+#include "runtime/async/event_loop.h"
 #include "runtime/tcp/tcp_connection.h"
 
 namespace dcfs::tcp {

@@ -6,11 +6,11 @@
 #include <map>
 
 #include "cluster/command_fields.h"
-#include "manager/manager_state.h"
+#include "kv/memory_store.h"
+#include "manager/state/manager_state.h"
 #include "metadata/state/apply.h"
-#include "raft/memory_store.h"
-#include "raft/raft_storage.h"
-#include "runtime/event_loop.h"
+#include "raft/core/raft_storage.h"
+#include "runtime/async/event_loop.h"
 #include "unit/raft/temporary_directory.h"
 
 namespace dcfs {
@@ -57,7 +57,7 @@ void check_replay(std::unique_ptr<KeyValueStore> recorded_store, RaftGroupId raf
 
 class RecordedLogTest : public testing::TestWithParam<uint32_t> {};
 
-// tests/cluster/record_logs.py makes the archive of a new level.
+// tests/cluster/operations/record_logs.py makes the archive of a new level.
 INSTANTIATE_TEST_SUITE_P(Levels, RecordedLogTest, testing::Range(kBaseFeatureLevel.number, kMaxFeatureLevel.number + 1),
                          testing::PrintToStringParamName());
 

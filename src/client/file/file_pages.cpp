@@ -1,0 +1,100 @@
+#include "client/file/file_pages.h"
+
+#include "client/file/file_leases.h"
+#include "common/inode_number.h"
+#include "common/timeouts.h"
+
+namespace dcfs::client {
+namespace {
+
+// The kernel does not report the first store to a page, so a page that it could dirty needs the write lease.
+Task<Result<LeaseKind>> lease_and_hold_pages(OpenFile& file, RangeHold& hold, Range range, bool needs_write_lease) {
+  const Semaphore::Permit lock = co_await file.lock_shared();
+  if (!needs_write_lease && !file.handles.has_open_handle_with(&OpenFlags::may_dirty_pages)) {
+    DCFS_CO_RETURN_IF_ERROR(co_await file.context.metadata.get_extents(file.inode, range, /*needs_read_lease=*/true));
+    const RangeHolds::Predicate is_conflicting = make_overlap_predicate(range);
+    while (file.holds.contains(is_conflicting)) co_await file.holds.wait_for_existing(is_conflicting);
+    if (const auto extents = file.context.metadata.find_cached_extents(file.inode, range);
+        extents && !file.handles.has_open_handle_with(&OpenFlags::may_dirty_pages)) {
+      file.size_watch.observe_size({extents->truncation_count, extents->file_size});
+      file.holds.add(hold, {.range = range, .needs_read_lease = true});
+      co_return LeaseKind::kRead;
+    }
+  }
+  DCFS_CO_ASSIGN_OR_RETURN(const Range leased, co_await lease_for_read(file, range));
+  file.holds.add(hold, {.range = leased});
+  co_return LeaseKind::kWrite;
+}
+
+// The kernel repeats no write-back, so an outage must not fail it. It then goes without space credit.
+Task<Result<WriteReservation>> reserve_for_write_back(OpenFile& file, uint64_t length) {
+  if (file.session.is_valid()) {
+    Result<WriteReservation> reservation = co_await file.context.scheduler.reserve(file.session, length);
+    const ErrorCode code = reservation.get_code();
+    if (code != ErrorCode::kIoError && code != ErrorCode::kWouldBlock) co_return reservation;
+  }
+  co_return co_await file.context.scheduler.reserve_memory(file.session, length);
+}
+
+}  // namespace
+
+// The hold only ensures progress. If it times out, a conflicting operation outdates the attempt.
+Task<Result<BufferChain>> read_leased_pages(OpenFile& file, Range range,
+                                            std::function<Task<Result<BufferChain>>(RangeHold*)> read_contents,
+                                            MutationGuard guard) {
+  CachedPages::Read read(file.pages, file.inode, range);
+  for (bool needs_write_lease = false;;) {
+    RangeHold hold;
+    DCFS_CO_ASSIGN_OR_RETURN(const LeaseKind lease,
+                             co_await lease_and_hold_pages(file, hold, range, needs_write_lease));
+    if (lease == LeaseKind::kWrite && file.pages.is_blocked(file.inode)) {
+      hold.release();
+      co_await file.pages.wait_until_unblocked(file.inode);
+      continue;
+    }
+    // Any mapping can store to a page under the write lease without a request, whichever handle has loaded it.
+    DCFS_CO_ASSIGN_OR_RETURN(const TimePoint expiry_time, guard&& lease == LeaseKind::kWrite
+                                                              ? guard(get_time())
+                                                              : Result<TimePoint>(TimePoint::max()));
+    if (get_time() >= expiry_time) {
+      // The next renewal of another session tells whether the caller still has its locks.
+      hold.release();
+      co_await sleep_for(timeouts::kRetryDelay);
+      continue;
+    }
+    read.begin_attempt(lease);
+    DCFS_CO_ASSIGN_OR_RETURN(BufferChain data, co_await read_contents(lease == LeaseKind::kRead ? &hold : nullptr));
+    // A writer can outdate each attempt that needs further extents. Under the write lease, they wait for no other
+    // client.
+    needs_write_lease |= !hold.is_active();
+    // The kernel pads a short reply with zeros up to its cached size, which can be from before a truncation.
+    if (get_total_size(data) < range.get_length()) co_await file.pages.get_kernel()->update_size(file.inode);
+    if (!read.try_finish()) continue;
+    if (const uint64_t length = get_total_size(data); length > 0) {
+      file.size_watch.observe_size({file.size_watch.get_known_size().truncation_count, range.begin + length});
+    }
+    file.last_page_read_time = get_time();
+    co_return data;
+  }
+}
+
+// A recall waits for this, so it waits for no lease, hold or renewal. The commit fails if the lease was revoked.
+Task<Status> write_back_pages(OpenFile& file, uint64_t offset, Buffer data) {
+  Result<WriteReservation> reservation = co_await reserve_for_write_back(file, data.size());
+  if (!file.pages.get_writable_pages(file.inode).covers({offset, offset + data.size()})) {
+    reservation = make_error(ErrorCode::kIoError,
+                             "the stores to {} mapped bytes at offset {} of inode {} were lost with their lease",
+                             data.size(), offset, to_inode_number(file.inode));
+  }
+  if (!reservation.is_ok()) {
+    file.record_loss(reservation.get_status());
+    // The kernel marks the pages clean, and would go on showing the lost stores.
+    file.pages.start_invalidation(file.inode, Range{offset, offset + data.size()}.expand_to_blocks(),
+                                  LeaseKind::kWrite);
+    co_return reservation.get_status();
+  }
+  file.pipeline.insert(offset, data, *std::move(reservation));
+  co_return Status();
+}
+
+}  // namespace dcfs::client

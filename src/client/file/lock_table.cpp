@@ -1,0 +1,225 @@
+#include "client/file/lock_table.h"
+
+#include "common/inode_number.h"
+#include "common/timeouts.h"
+
+namespace dcfs::client {
+namespace {
+
+Status make_lock_loss_error(InodeId inode) {
+  return make_error(ErrorCode::kIoError, "the caller has lost a lock on inode {}, and must close that file",
+                    to_inode_number(inode));
+}
+
+}  // namespace
+
+// The request outlives a cancelled call, so that a release can wait for its outcome.
+Task<LockTable::LockResult> LockTable::set_lock(proto::SetLock::Request request) {
+  ShardSession& session = sessions_.get_session(request.inode_id());
+  const TimePoint start_time = get_time();
+  const OwnerKey key{request.inode_id(), request.lock().owner(), request.lock().is_flock()};
+  DCFS_CO_RETURN_IF_ERROR(co_await session.wait_until_valid(start_time + kOperationTimeout));
+  while (owners_.contains(key) && owners_.at(key).running_release_count > 0) {
+    DCFS_CO_RETURN_IF_ERROR(session.check_reachable(start_time));
+    co_await request_finished_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+  }
+  OwnerLocks& locks = owners_[key];
+  locks.session_pin = session.pin_session();
+  ++locks.running_request_count;
+  const LockHolder holder{request.inode_id(), request.lock().process_id()};
+  const std::shared_ptr<void> waiter = std::make_shared<bool>();
+  const Future<LockResult> result;
+  tasks_.spawn([this, key, result, task = send_request(std::move(request), holder, waiter)]() mutable -> Task<> {
+    result.set(co_await task);
+    --owners_.at(key).running_request_count;
+    finish_request(key);
+  });
+  co_return co_await result.wait();
+}
+
+Task<LockTable::LockResult> LockTable::send_request(proto::SetLock::Request request, LockHolder holder,
+                                                    std::weak_ptr<void> waiter) {
+  ShardSession& session = sessions_.get_session(request.inode_id());
+  const Duration timeout = kOperationTimeout + std::chrono::milliseconds(request.wait_ms());
+  const uint64_t incarnation = session.get_incarnation();
+  const proto::FileLock& lock = request.lock();
+  const OwnerKey key{request.inode_id(), lock.owner(), lock.is_flock()};
+  OwnerLocks& locks = owners_.at(key);
+  // A successful unlock proves that the lock was held until then.
+  const MutationGuard guard = [&](TimePoint /*horizon*/) -> Result<TimePoint> {
+    DCFS_RETURN_IF_ERROR(check_not_lost(key));
+    if (waiter.expired()) return Status(ErrorCode::kIoError, "the call was cancelled");
+    return locks.ranges.is_empty() ? TimePoint::max() : session.get_expiry_time();
+  };
+  proto::SetLock::Response response;
+  // A revocation may have overtaken the response. Setting the lock again is harmless if it has not.
+  for (std::optional<uint64_t> fencing_count; fencing_count != session.get_fencing_count();) {
+    fencing_count = session.get_fencing_count();
+    auto result = co_await session.mutate<proto::SetLock>(request, timeout, guard);
+    locks.may_have_other_locks |= !result.is_ok() || fencing_count != session.get_fencing_count();
+    DCFS_CO_ASSIGN_OR_RETURN(response, std::move(result));
+    if (incarnation != session.get_incarnation()) {
+      co_return make_error(ErrorCode::kIoError, "the session ended while it locked inode {}",
+                           to_inode_number(request.inode_id()));
+    }
+  }
+
+  if (!response.has_conflict() && !request.test_only()) {
+    const Range range = lock.is_flock() ? kWholeFile : Range::from_proto(lock.range());
+    if (lock.type() == proto::FileLock::UNLOCKED) {
+      locks.ranges.remove(range);
+    } else {
+      locks.ranges.add(range);
+      locks.holder = holder;
+    }
+  }
+  co_return response;
+}
+
+Task<Status> LockTable::wait_for_process_lock(proto::SetLock::Request request, std::function<bool()> is_interrupted) {
+  LockWaits::Wait wait(waits_, request.lock().owner());
+  while (!is_interrupted()) {
+    DCFS_CO_ASSIGN_OR_RETURN(const proto::SetLock::Response response, co_await set_lock(request));
+    if (!response.has_conflict()) co_return Status();
+    if (wait.record_conflict(response.holder_chain())) {
+      co_return make_error(ErrorCode::kDeadlock, "process {} holds the lock on inode {}, and waits for the caller",
+                           response.conflict().process_id(), to_inode_number(request.inode_id()));
+    }
+  }
+  co_return make_error(ErrorCode::kInterrupted, "a signal ended the wait for a lock");
+}
+
+bool LockTable::has_owners(ShardId shard) const {
+  const auto entry = owners_.lower_bound({make_sharded_id(shard, 0), 0, false});
+  return entry != owners_.end() && get_owner_shard(std::get<0>(entry->first)) == shard;
+}
+
+std::vector<proto::LockWaitChain> LockTable::list_wait_chains(ShardId shard) const {
+  if (waits_.get_chains().empty()) return {};
+  std::set<uint64_t> holders;
+  for (auto entry = owners_.lower_bound({make_sharded_id(shard, 0), 0, false});
+       entry != owners_.end() && get_owner_shard(std::get<0>(entry->first)) == shard; ++entry) {
+    const auto [inode, owner, is_flock] = entry->first;
+    if (!is_flock && !entry->second.ranges.is_empty()) holders.insert(owner);
+  }
+  std::vector<proto::LockWaitChain> chains;
+  std::ranges::copy_if(waits_.get_chains(), std::back_inserter(chains),
+                       [&](const proto::LockWaitChain& chain) { return holders.contains(chain.waits(0).owner()); });
+  return chains;
+}
+
+Task<Status> LockTable::release_locks(InodeId inode, uint64_t owner, bool is_flock) {
+  const OwnerKey key{inode, owner, is_flock};
+  lost_locks_.erase(key);
+  const auto entry = owners_.find(key);
+  const Future<Status> result;
+  if (entry == owners_.end()) {
+    result.set(Status());
+  } else {
+    entry->second.ranges.clear();
+    ++entry->second.running_release_count;
+    tasks_.spawn(run_release(key, result));
+  }
+  return wait_for_release(inode, result);
+}
+
+Task<Status> LockTable::wait_for_release(InodeId inode, Future<Status> result) {
+  if (result.is_ready()) co_return co_await result.wait();
+  ShardSession& session = sessions_.get_session(inode);
+  const TimePoint start_time = get_time();
+  DCFS_CO_RETURN_IF_ERROR(co_await session.wait_until_valid(start_time + kOperationTimeout));
+  while (!result.is_ready()) {
+    DCFS_CO_RETURN_IF_ERROR(session.check_reachable(start_time));
+    co_await request_finished_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+  }
+  co_return co_await result.wait();
+}
+
+Task<> LockTable::run_release(OwnerKey key, Future<Status> result) {
+  const auto [inode, owner, is_flock] = key;
+  OwnerLocks& locks = owners_.at(key);
+  while (locks.running_request_count > 0) co_await request_finished_.wait();
+  locks.ranges.clear();
+  lost_locks_.erase(key);
+  proto::SetLock::Request request;
+  request.set_inode_id(inode);
+  proto::FileLock& lock = *request.mutable_lock();
+  lock.set_type(proto::FileLock::UNLOCKED);
+  *lock.mutable_range() = kWholeFile.to_proto();
+  lock.set_owner(owner);
+  lock.set_is_flock(is_flock);
+  const auto response = co_await sessions_.get_session(inode).mutate<proto::SetLock>(std::move(request), kNoTimeout);
+  result.set(response.get_code() == ErrorCode::kSessionClosed ? Status() : response.get_status());
+  locks.may_have_other_locks = false;
+  --locks.running_release_count;
+  finish_request(key);
+}
+
+void LockTable::finish_request(const OwnerKey& key) {
+  const OwnerLocks& locks = owners_.at(key);
+  if (locks.ranges.is_empty() && !locks.may_have_other_locks &&
+      locks.running_request_count + locks.running_release_count == 0) {
+    owners_.erase(key);
+  }
+  request_finished_.notify_all();
+}
+
+Status LockTable::check_not_lost(const OwnerKey& key) const {
+  return lost_locks_.contains(key) ? make_lock_loss_error(std::get<0>(key)) : Status();
+}
+
+Result<TimePoint> LockTable::get_expiry_time(const Caller& caller, TimePoint start_time, TimePoint horizon) const {
+  const auto is_callers = [&](const LockHolder& holder) { return !caller.holds_lock || caller.holds_lock(holder); };
+  for (const auto& [key, holder] : lost_locks_) {
+    if (is_callers(holder)) return make_lock_loss_error(holder.inode);
+  }
+  const auto has_callers_lock = [&](const auto& entry) {
+    return !entry.second.ranges.is_empty() && is_callers(entry.second.holder);
+  };
+  TimePoint expiry_time = TimePoint::max();
+  for (auto entry = owners_.begin(); entry != owners_.end();) {
+    const InodeId inode = std::get<0>(entry->first);
+    const auto shard_end = owners_.lower_bound({make_sharded_id(get_owner_shard(inode) + 1, 0), 0, false});
+    const ShardSession& session = sessions_.get_session(inode);
+    if (session.get_expiry_time() > horizon || std::any_of(entry, shard_end, has_callers_lock)) {
+      if (!session.is_valid()) DCFS_RETURN_IF_ERROR(session.check_reachable(start_time));
+      expiry_time = std::min(expiry_time, session.get_expiry_time());
+    }
+    entry = shard_end;
+  }
+  return expiry_time;
+}
+
+bool LockTable::drop_inode(InodeId inode) {
+  bool had_locks = false;
+  for (auto owner = owners_.lower_bound({inode, 0, false});
+       owner != owners_.end() && std::get<0>(owner->first) == inode; ++owner) {
+    OwnerLocks& locks = owner->second;
+    if (!std::exchange(locks.ranges, {}).is_empty()) {
+      had_locks = true;
+      lost_locks_[owner->first] = {.inode = inode, .process_id = locks.holder.process_id, .is_lost = true};
+    }
+    // The shard may have set a lock after the revocation, which release_locks() must still remove.
+    locks.may_have_other_locks = true;
+  }
+  return had_locks;
+}
+
+std::vector<InodeId> LockTable::drop_shard(ShardId shard) {
+  std::vector<InodeId> inodes;
+  for (const auto& [key, locks] : owners_) {
+    const InodeId inode = std::get<0>(key);
+    if (get_owner_shard(inode) == shard && !locks.ranges.is_empty() && drop_inode(inode)) inodes.push_back(inode);
+  }
+  return inodes;
+}
+
+bool LockTable::has_lost_lock(InodeId inode) const {
+  return lost_locks_.lower_bound({inode, 0, false}) != lost_locks_.lower_bound({inode + 1, 0, false});
+}
+
+void LockTable::forget_lost_locks(InodeId inode) {
+  lost_locks_.erase(lost_locks_.lower_bound({inode, 0, false}), lost_locks_.lower_bound({inode + 1, 0, false}));
+}
+
+}  // namespace dcfs::client

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "client/file/lock_waits.h"
+#include "client/metadata/shard_session.h"
+#include "client/types/file_types.h"
+#include "client/types/range_set.h"
+
+namespace dcfs::client {
+
+// Sets advisory locks, and remembers which ones this client may hold and which ones it has lost.
+class LockTable {
+ public:
+  explicit LockTable(SessionTable& sessions) : sessions_(sessions) {}
+
+  // Fails for an owner that has lost a lock on the inode.
+  Task<Result<proto::SetLock::Response>> set_lock(proto::SetLock::Request request);
+  // FileSystem::wait_for_process_lock().
+  Task<Status> wait_for_process_lock(proto::SetLock::Request request, std::function<bool()> is_interrupted);
+  // True if a lock on `shard` is held or requested.
+  bool has_owners(ShardId shard) const;
+  // Returns those whose owner holds a record lock on `shard`.
+  std::vector<proto::LockWaitChain> list_wait_chains(ShardId shard) const;
+  // For a close. It starts with the call, and after an error or a cancellation it continues in the background, before
+  // the owner's next request.
+  Task<Status> release_locks(InodeId inode, uint64_t owner, bool is_flock);
+  // Like a MutationGuard for the locks of `caller`, whose call began at `start_time`.
+  Result<TimePoint> get_expiry_time(const Caller& caller, TimePoint start_time, TimePoint horizon) const;
+
+  // Records the loss of the locks on an inode, and returns whether there were any.
+  bool drop_inode(InodeId inode);
+  // Records the loss of the locks of a fenced session, and returns the inodes that had any.
+  std::vector<InodeId> drop_shard(ShardId shard);
+  bool has_lost_lock(InodeId inode) const;
+  // For a file that has no handle any more.
+  void forget_lost_locks(InodeId inode);
+
+ private:
+  using OwnerKey = std::tuple<InodeId, uint64_t, bool>;  // The inode, the owner and is_flock.
+  using LockResult = Result<proto::SetLock::Response>;
+
+  struct OwnerLocks {
+    ShardSession::Pin session_pin;
+    LockHolder holder;
+    RangeSet ranges;
+    bool may_have_other_locks = false;  // The outcome of a request is unknown.
+    size_t running_request_count = 0;
+    size_t running_release_count = 0;
+  };
+
+  Task<LockResult> send_request(proto::SetLock::Request request, LockHolder holder, std::weak_ptr<void> waiter);
+  Task<Status> wait_for_release(InodeId inode, Future<Status> result);
+  Task<> run_release(OwnerKey key, Future<Status> result);
+  Status check_not_lost(const OwnerKey& key) const;
+  // Erases the owner's entry if it has become unnecessary.
+  void finish_request(const OwnerKey& key);
+
+  SessionTable& sessions_;
+  std::map<OwnerKey, OwnerLocks> owners_;
+  std::map<OwnerKey, LockHolder> lost_locks_;
+  LockWaits waits_;
+  Condition request_finished_;
+  TaskScope tasks_;
+};
+
+}  // namespace dcfs::client

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "client/file/cached_pages.h"
+#include "client/file/handle_list.h"
+#include "client/file/range_holds.h"
+#include "client/file/size_watch.h"
+#include "client/read/read_ahead.h"
+#include "client/write/write_leases.h"
+#include "client/write/write_pipeline.h"
+
+namespace dcfs::client {
+
+// A loss of writes that no call on their file has reported.
+struct UnseenLoss {
+  Status cause;
+  bool is_reported_by_sync_all = false;
+};
+using UnseenLosses = std::map<InodeId, UnseenLoss>;
+
+// The state that all handles of one file share on a client. The operations on it are in file_reader, file_write,
+// file_pages, file_attributes and file_leases. They keep two invariants: data enters `pipeline` only under a valid
+// write lease, and no lease is released before its data is committed.
+struct OpenFile {
+  OpenFile(WriteContext write_context, CachedPages& cached_pages, UnseenLosses& losses, InodeId inode_id);
+
+  Task<Semaphore::Permit> lock_shared() { return mutex.acquire(); }
+  Task<Semaphore::Permit> lock_exclusively() { return mutex.acquire(kMaxParallelWriteCount); }
+
+  bool is_executed() const { return handles.has_open_handle_with(&OpenFlags::is_executed); }
+  // The pages in which the kernel may have stores that this client has not seen.
+  const RangeSet& get_possibly_dirty_pages() const { return pages.get_writable_pages(inode); }
+  // False while the buffered writes may have been superseded by another client's, or a recovery may have undone
+  // commits.
+  bool may_overlay_writes() const;
+  Task<Status> wait_until_overlay_allowed();
+  // Waits until the writes so far are committed, those in held ranges included.
+  Task<Status> sync();
+  // Fails the handles, because acknowledged changes are lost.
+  void record_loss(const Status& cause);
+  // True if the shard was recovered since this client last changed the file.
+  bool needs_recovery_check() const;
+  // Records a loss if a recovery has undone a change by this client.
+  Task<Status> check_recovery();
+
+  static constexpr uint64_t kMaxParallelWriteCount = 16;
+
+  const WriteContext context;
+  CachedPages& pages;
+  UnseenLosses& unseen_losses;
+  const InodeId inode;
+  ShardSession& session;
+  HandleList handles;
+  uint64_t synced_version = 0;  // Of the last change of this client that sync() has confirmed.
+  TimePoint last_page_read_time = TimePoint::min();
+  // Orders writes and attribute changes. Writes at explicit offsets share it, so that they wait for their leases in
+  // parallel. Recalls and writes to held ranges do not take it.
+  Semaphore mutex{kMaxParallelWriteCount};
+  // Known while a write lease is held, because a chmod by another client recalls every write lease.
+  bool may_have_set_id_bits = true;
+  bool may_have_capabilities = false;  // Likewise.
+  SizeWatch size_watch;
+  WriteLeases leases;
+  WritePipeline pipeline;
+  RangeHolds holds;
+};
+
+struct Handle : HandleState {
+  Handle(std::shared_ptr<OpenFile> open_file, OpenFlags open_flags);
+  Handle(const Handle&) = delete;
+  Handle& operator=(const Handle&) = delete;
+  ~Handle() { file->handles.remove(*this); }
+
+  // Tells that an application has seen `write_error`.
+  void record_seen_loss() const;
+
+  const std::shared_ptr<OpenFile> file;
+  ReadAhead read_ahead;
+};
+
+}  // namespace dcfs::client

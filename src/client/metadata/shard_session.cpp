@@ -1,0 +1,424 @@
+#include "client/metadata/shard_session.h"
+
+#include <ranges>
+
+#include "cluster/generation.h"
+#include "common/log.h"
+#include "common/timeouts.h"
+
+namespace dcfs::client {
+namespace {
+
+using timeouts::kClientLeaseDuration;
+using timeouts::kSessionRenewalInterval;
+
+// Shorter than an operation's timeout, whose error then names the cause.
+constexpr Duration kRenewalTimeout = timeouts::kNoProgressTimeout / 2;
+constexpr Duration kMaxIdleTime = 1min;
+constexpr size_t kMaxReleasesPerRequest = 1024;
+
+}  // namespace
+
+const Duration kOperationTimeout = timeouts::kNoProgressTimeout;
+
+bool is_ordered_before(const proto::LeaseOrder& left, const proto::LeaseOrder& right) {
+  return std::pair(left.term(), left.sequence()) < std::pair(right.term(), right.sequence());
+}
+
+bool is_outcome_unknown(ErrorCode code) {
+  return code == ErrorCode::kTimeout || code == ErrorCode::kUnreachable || code == ErrorCode::kUnavailable ||
+         code == ErrorCode::kNotLeader;
+}
+
+ShardSession::ShardSession(const SessionContext& context, ShardId shard)
+    : context_(context),
+      shard_(shard),
+      observer_(context.observer),
+      lineage_id_(find_lineage_id(context.cluster.get_map())) {
+  tasks_.spawn(run());
+}
+
+Task<Status> ShardSession::wait_until_valid(TimePoint deadline) {
+  const TimePoint now = get_time();
+  return wait_for_renewal({now, std::min(deadline - now, kNoTimeout)}, /*accepts_late_renewal=*/false);
+}
+
+Task<Status> ShardSession::wait_until_listed(InodeId inode) {
+  const TimePoint start_time = get_time();
+  while (!std::ranges::binary_search(listed_inodes_, inode)) {
+    DCFS_CO_RETURN_IF_ERROR(check_reachable(start_time));
+    request_renewal();
+    co_await validity_changed_.wait_until(get_time() + timeouts::kProgressCheckInterval);
+  }
+  co_return Status();
+}
+
+Task<> ShardSession::set_pausing(bool is_pausing) {
+  is_pausing = is_pausing && is_valid() && observer_.has_locks_or_writers(shard_);
+  if (std::exchange(is_pausing_, is_pausing) == is_pausing) co_return;
+  request_renewal();
+  const TimePoint deadline = get_time() + timeouts::kStallTimeout;
+  while (is_pause_announced_ != is_pausing && co_await validity_changed_.wait_until(deadline)) {
+  }
+}
+
+Task<Status> ShardSession::wait_for_renewal(Timeout timeout, bool accepts_late_renewal) {
+  // After a failed request the kernel at once repeats it, or sends one that has waited for the same lock. Its system
+  // call has used up its timeout, so it waits only as long as a shard that has just returned needs to answer.
+  const bool follows_timeout = last_timeout_time_ >= last_answer_time_ + kRenewalTimeout &&
+                               timeout.start_time <= last_timeout_time_ + timeouts::kMinSilenceTimeout;
+  if (follows_timeout && timeout.duration <= kOperationTimeout) {
+    timeout = {get_time(), std::min(timeout.duration, timeouts::kFailoverTime)};
+  }
+  while (!is_valid() && !(accepts_late_renewal && valid_until_ >= timeout.start_time + kClientLeaseDuration)) {
+    if (is_closed_) co_return make_error(ErrorCode::kIoError, "the client has disconnected from shard {}", shard_);
+    DCFS_CO_RETURN_IF_ERROR(refusal_);
+    const Duration remaining_time = get_remaining_time(timeout, last_answer_time_);
+    if (remaining_time <= 0s) co_return record_timeout(last_error_);
+    record_use();
+    if (id_ == 0 && !std::exchange(is_requested_, true)) renewal_needed_.notify_all();
+    co_await validity_changed_.wait_until(get_time() + remaining_time);
+  }
+  co_return Status();
+}
+
+Duration ShardSession::get_remaining_time(Timeout timeout, TimePoint last_progress_time) const {
+  const TimePoint now = get_time();
+  return std::max({timeout.start_time, last_progress_time, context_.stall_detector.get_last_stall_end(),
+                   context_.cluster.get_last_election_wait_time()}) +
+         timeout.duration - now;
+}
+
+Duration ShardSession::get_remaining_call_time(Timeout timeout) const {
+  return get_remaining_time(timeout, is_other_shard_unreachable_ ? timeout.start_time : last_answer_time_);
+}
+
+Status ShardSession::check_reachable(TimePoint start) const {
+  if (get_remaining_time({start, kOperationTimeout}, last_answer_time_) > 0s) return {};
+  return make_unreachable_error(last_error_);
+}
+
+void ShardSession::observe_term(uint64_t term) {
+  if (term <= term_) return;
+  const bool is_first_term = std::exchange(term_, term) == 0;
+  last_recall_.set_term(term);
+  last_recall_.set_sequence(0);
+  if (is_first_term) return;
+  drop_read_leases();
+  // The new leader's mutations wait for our acknowledgement.
+  renewal_needed_.notify_all();
+}
+
+void ShardSession::release_lease(proto::Recall release, Duration max_delay) {
+  queued_releases_.push_back(std::move(release));
+  release_deadline_ = std::min(release_deadline_, get_time() + max_delay);
+  release_queued_.notify_all();
+}
+
+void ShardSession::return_read_lease(InodeId inode, const proto::LeaseOrder& grant) {
+  proto::Recall release;
+  release.set_inode_id(inode);
+  *release.mutable_order() = grant;
+  observer_.handle_recall(release);
+}
+
+ShardSession::Pin ShardSession::pin_writes(InodeId inode, StripeId first_id) {
+  return {this, [this, position = write_pins_.emplace(inode, first_id)](const void*) { write_pins_.erase(position); }};
+}
+
+Task<Status> ShardSession::close() {
+  is_closed_ = true;
+  tasks_.cancel();
+  validity_changed_.notify_all();
+  co_return co_await end_incarnation();
+}
+
+Task<> ShardSession::run() {
+  while (true) {
+    while (!is_requested_ && observer_.list_open_inodes(shard_).empty()) co_await renewal_needed_.wait();
+    co_await open_session();
+    if (!refusal_.is_ok()) co_return;
+    is_requested_ = false;
+    incarnation_tasks_.spawn(poll_recalls());
+    incarnation_tasks_.spawn(send_releases());
+    co_await renew_session();
+    if (id_ == 0) DCFS_LOG_WARNING("shard {} closed the session of this client", shard_);
+    std::ignore = co_await end_incarnation();  // After a failure, the shard closes the session for its silence.
+  }
+}
+
+Task<> ShardSession::open_session() {
+  proto::OpenSession::Request request;
+  *request.mutable_header() = make_header();
+  request.set_max_feature_level(kMaxFeatureLevel.number);
+  request.set_host_name(context_.host_name);
+  if (lineage_id_) request.set_lineage_id(*lineage_id_);
+  while (request.opening_id() == 0) request.set_opening_id(get_random()());
+  while (true) {
+    const std::vector<InodeId> open_inodes = observer_.list_open_inodes(shard_);
+    request.mutable_open_inode_ids()->Assign(open_inodes.begin(), open_inodes.end());
+    const TimePoint send_time = get_time();
+    const auto response = co_await call<proto::OpenSession>(request, kRenewalTimeout);
+    if (response.is_ok()) {
+      id_ = response->session_id();
+      pending_requests_.observe_leader(
+          {response->term(), response->leader_time_ns(), response->orphan_mark(), send_time, get_time()});
+      observe_term(response->term());
+      last_answer_time_ = get_time();
+      extend_validity(send_time);
+      co_return;
+    }
+    last_error_ = response.get_status();
+    if (response.get_code() == ErrorCode::kInvalidArgument) {
+      refusal_ = make_error(ErrorCode::kIoError, "shard {} refuses a session: {}", shard_, last_error_.get_message());
+      DCFS_LOG_ERROR("{}", refusal_.get_message());
+      validity_changed_.notify_all();
+      co_return;
+    }
+    co_await sleep_for(kSessionRenewalInterval);
+  }
+}
+
+Task<> ShardSession::renew_session() {
+  proto::RenewSession::Request request;
+  *request.mutable_header() = make_header();
+  request.set_max_feature_level(kMaxFeatureLevel.number);
+  uint64_t revocation_count = 0;
+  TimePoint last_use_time = get_time();
+  while (id_ != 0) {
+    if (const uint64_t term = term_; term != request.acknowledged_term()) {
+      co_await observer_.wait_for_lease_users(shard_, term);
+      request.set_is_dropping_pages(
+          !co_await observer_.wait_for_dropped_pages(shard_, get_time() + kSessionRenewalInterval));
+      if (!request.is_dropping_pages()) request.set_acknowledged_term(term);
+    }
+    describe_client_state(request);
+    const TimePoint send_time = get_time();
+    if (std::exchange(was_used_, false) || session_pin_.use_count() > 1 || !request.open_inode_ids().empty()) {
+      last_use_time = send_time;
+    }
+    if (send_time - last_use_time >= kMaxIdleTime) break;
+
+    const auto response = co_await call<proto::RenewSession>(request, kRenewalTimeout);
+    if (id_ == 0) break;
+    if (!response.is_ok()) {
+      last_error_ = response.get_status();
+      co_await renewal_needed_.wait_until(send_time + kSessionRenewalInterval);
+      continue;
+    }
+    observe_term(response->term());
+    if (response->term() != term_) continue;
+    if (std::exchange(revocation_count, response->revocation_count()) != response->revocation_count())
+      drop_read_leases();
+    apply_revocations(*response);
+    deliver_recalls(response->recalls());
+    listed_inodes_.assign(request.open_inode_ids().begin(), request.open_inode_ids().end());
+    pending_requests_.observe_leader(
+        {response->term(), response->leader_time_ns(), response->orphan_mark(), send_time, get_time()});
+    is_listing_due_ |= pending_requests_.confirm_renewal(request);
+    is_pause_announced_ = request.is_pausing();
+    is_other_shard_unreachable_ = response->is_other_shard_unreachable();
+    if (!response->is_log_stalled()) last_answer_time_ = get_time();
+    extend_validity(send_time);
+    if (request.acknowledged_term() == term_ && !is_listing_due_)
+      co_await renewal_needed_.wait_until(send_time + kSessionRenewalInterval);
+  }
+}
+
+void ShardSession::describe_client_state(proto::RenewSession::Request& request) {
+  is_listing_due_ = false;
+  const std::vector<InodeId> open_inodes = observer_.list_open_inodes(shard_);
+  request.mutable_open_inode_ids()->Assign(open_inodes.begin(), open_inodes.end());
+  if (observer_.watches_sizes()) request.set_listing_number(++listing_count_);
+  observer_.describe_kernel_state(shard_, request);
+  std::erase_if(listed_inodes_, [&](InodeId inode) { return !std::ranges::binary_search(open_inodes, inode); });
+  request.set_renewal_number(request.renewal_number() + 1);
+  pending_requests_.describe(request, revocation_index_, observer_.get_earliest_lookup_time());
+  const std::vector<proto::LockWaitChain> chains = observer_.list_lock_wait_chains(shard_);
+  request.mutable_lock_wait_chains()->Assign(chains.begin(), chains.end());
+  request.set_is_pausing(is_pausing_);
+  request.set_write_progress_count(observer_.get_write_progress_count());
+  request.set_first_pinned_stripe_id(write_pins_.empty() ? 0 : std::ranges::min(write_pins_ | std::views::values));
+  std::set<InodeId> storing_inodes;
+  for (auto pin = write_pins_.begin(); pin != write_pins_.end(); pin = write_pins_.upper_bound(pin->first)) {
+    storing_inodes.insert(pin->first);
+  }
+  if (observer_.has_queued_writes()) storing_inodes.insert(open_inodes.begin(), open_inodes.end());
+  request.mutable_storing_inode_ids()->Assign(storing_inodes.begin(), storing_inodes.end());
+  *request.mutable_last_recall() = last_recall_;
+}
+
+void ShardSession::apply_revocations(const proto::RenewSession::Response& response) {
+  const uint64_t applied_index = revocation_index_;
+  for (const proto::Revocation& revocation : response.revocations()) {
+    if (revocation.log_index() <= applied_index) continue;
+    revocation_index_ = std::max(revocation_index_, revocation.log_index());
+    ++fencing_count_;
+    observer_.handle_revocation(revocation);
+  }
+}
+
+Task<> ShardSession::poll_recalls() {
+  proto::WaitForRecalls::Request request;
+  *request.mutable_header() = make_header();
+  request.set_wait_ms(kOperationTimeout / 1ms);
+  while (true) {
+    *request.mutable_after() = last_recall_;
+    const auto response = co_await call<proto::WaitForRecalls>(request, kOperationTimeout + kRenewalTimeout);
+    if (!response.is_ok()) {
+      co_await sleep_for(kRetryDelay);
+      continue;
+    }
+    observe_term(response->term());
+    deliver_recalls(response->recalls());
+  }
+}
+
+void ShardSession::deliver_recalls(const google::protobuf::RepeatedPtrField<proto::Recall>& recalls) {
+  std::vector<InodeId> unlisted_inodes;
+  for (const proto::Recall& recall : recalls) {
+    if (!is_ordered_before(last_recall_, recall.order())) continue;
+    last_recall_ = recall.order();
+    if (recall.request_id() != 0) {
+      if (pending_requests_.is_awaited(recall.request_id())) release_lease(recall);
+      continue;
+    }
+    observer_.handle_recall(recall);
+    if (!std::ranges::binary_search(listed_inodes_, recall.inode_id())) unlisted_inodes.push_back(recall.inode_id());
+  }
+  if (unlisted_inodes.empty()) return;
+  // The recall may be for an unlink, and the shard keeps only the files that it knows to be open.
+  const std::vector<InodeId> open_inodes = observer_.list_open_inodes(shard_);
+  const auto is_open = [&](InodeId inode) { return std::ranges::binary_search(open_inodes, inode); };
+  is_listing_due_ |= std::ranges::any_of(unlisted_inodes, is_open);
+  if (is_listing_due_) renewal_needed_.notify_all();
+}
+
+Task<> ShardSession::send_releases() {
+  const proto::RequestHeader header = make_header();
+  while (true) {
+    while (get_time() < release_deadline_) co_await release_queued_.wait_until(release_deadline_);
+    proto::ReleaseLeases::Request request;
+    *request.mutable_header() = header;
+    // The newest go first, so that the answer to a recall does not wait behind a backlog of evictions.
+    for (size_t count = 0; count < kMaxReleasesPerRequest && !queued_releases_.empty(); ++count) {
+      *request.add_releases() = std::move(queued_releases_.back());
+      queued_releases_.pop_back();
+    }
+    if (queued_releases_.empty()) release_deadline_ = TimePoint::max();
+    while (!(co_await call<proto::ReleaseLeases>(request, kOperationTimeout)).is_ok()) co_await sleep_for(kRetryDelay);
+  }
+}
+
+Task<Status> ShardSession::end_incarnation() {
+  proto::CloseSession::Request request;
+  *request.mutable_header() = make_header();
+  mark_fenced();
+  observer_.handle_fencing(shard_);
+  incarnation_tasks_.cancel();
+  pending_requests_ = {};
+  revocation_index_ = 0;
+  unresolved_mutation_count_ = 0;
+  queued_releases_.clear();
+  release_deadline_ = TimePoint::max();
+  if (request.header().session_id() == 0) co_return Status();
+  const auto response = co_await call<proto::CloseSession>(std::move(request), timeouts::kCallTimeout);
+  co_return response.get_code() == ErrorCode::kSessionClosed ? Status() : response.get_status();
+}
+
+void ShardSession::mark_fenced() {
+  if (id_ == 0) return;
+  id_ = 0;
+  ++incarnation_;
+  ++fencing_count_;
+  valid_until_ = TimePoint::min();
+  drop_read_leases();
+  validity_changed_.notify_all();
+  renewal_needed_.notify_all();
+}
+
+void ShardSession::extend_validity(TimePoint send_time) {
+  if (!is_valid()) ++expiry_count_;
+  valid_until_ = send_time + kClientLeaseDuration;
+  last_error_ = {};
+  validity_changed_.notify_all();
+}
+
+void ShardSession::drop_read_leases() {
+  ++cache_generation_;
+  listed_inodes_.clear();  // The cause may be a new leader or a new session.
+  observer_.drop_read_leases(shard_);
+}
+
+proto::RequestHeader ShardSession::make_header() const {
+  proto::RequestHeader header;
+  header.set_shard_id(shard_);
+  header.set_session_id(id_);
+  return header;
+}
+
+void ShardSession::abandon_request(proto::RequestHeader& header) {
+  if (!header.has_deadline() || header.deadline().is_abandoned()) return;
+  pending_requests_.abandon(header);
+  request_renewal();
+}
+
+void ShardSession::request_renewal() {
+  is_listing_due_ = true;
+  renewal_needed_.notify_all();
+}
+
+Task<> ShardSession::withdraw_request(proto::RequestHeader& header) {
+  if (header.session_id() == id_) abandon_request(header);
+  while (header.session_id() == id_ && get_time() < pending_requests_.get_expiry_time(header.request_id())) {
+    co_await validity_changed_.wait_until(pending_requests_.get_expiry_time(header.request_id()));
+  }
+}
+
+void ShardSession::add_unlisted_open_inodes(proto::RequestHeader& header) const {
+  std::vector<InodeId> inodes;
+  std::ranges::set_difference(observer_.list_open_inodes(shard_), listed_inodes_, std::back_inserter(inodes));
+  header.mutable_unlisted_open_inode_ids()->Assign(inodes.begin(), inodes.end());
+}
+
+Status ShardSession::record_timeout(const Status& cause) {
+  last_timeout_time_ = get_time();
+  return make_unreachable_error(cause);
+}
+
+Status ShardSession::make_unreachable_error(const Status& cause) const {
+  return make_error(ErrorCode::kIoError, "metadata shard {} did not answer: {}", shard_,
+                    cause.is_ok() ? "timeout" : cause.to_string());
+}
+
+ShardSession& SessionTable::get_session(InodeId inode) {
+  const ShardId shard = get_owner_shard(inode);
+  ShardSession& session = sessions_.try_emplace(shard, context_, shard).first->second;
+  session.record_use();
+  return session;
+}
+
+TimePoint SessionTable::get_next_expiry_time() const {
+  const TimePoint now = get_time();
+  TimePoint expiry_time = TimePoint::max();
+  for (const auto& [shard, session] : sessions_) {
+    if (session.get_expiry_time() > now) expiry_time = std::min(expiry_time, session.get_expiry_time());
+  }
+  return expiry_time;
+}
+
+Task<> SessionTable::set_pausing(bool is_pausing) {
+  TaskScope calls;
+  for (auto& [shard, session] : sessions_) calls.spawn(session.set_pausing(is_pausing));
+  co_await calls.join();
+}
+
+Task<Status> SessionTable::close_all() {
+  std::vector<Task<Status>> calls;
+  calls.reserve(sessions_.size());
+  for (auto& [shard, session] : sessions_) calls.push_back(session.close());
+  for (const Status& status : co_await when_all(std::move(calls))) DCFS_CO_RETURN_IF_ERROR(status);
+  co_return Status();
+}
+
+}  // namespace dcfs::client

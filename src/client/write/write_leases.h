@@ -1,0 +1,62 @@
+#pragma once
+
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "client/metadata/metadata_client.h"
+
+namespace dcfs::client {
+
+// The byte ranges of one file in which this client may buffer new writes. The shard may count more as ours, never less.
+class WriteLeases {
+ public:
+  WriteLeases(MetadataClient& metadata, ShardSession& session, InodeId inode)
+      : metadata_(metadata), session_(session), inode_(inode) {}
+
+  bool covers(Range range) const { return ranges_.covers(range); }
+  bool is_acquiring() const { return !acquisitions_.empty(); }
+  // True if a part of `range` is being acquired, or was recalled and is not yet released.
+  bool is_changing(Range range) const;
+  Task<> wait_for_change(TimePoint deadline) { co_await changed_.wait_until(deadline); }
+
+  // Asks for `range`. A recall or a fencing may have overtaken the
+  // grant, so the caller tests covers() again.
+  Task<Result<proto::AcquireWriteLease::Response>> acquire(Range range, LeasePurpose purpose);
+  void add_grant(Range range, const proto::LeaseOrder& order);
+  // Tells where a writer is active, so that recalls of the bytes before `range` leave it alone.
+  void record_use(Range range);
+  bool is_idle() const;
+
+  // Stops new writes in the range of `recall` and after it, up to the next active writer or `max_end`. Returns the
+  // release for that range, to be passed to end_release() once its writes are committed.
+  Task<proto::Recall> begin_release(proto::Recall recall, uint64_t max_end);
+  void end_release(const proto::Recall& release);
+  // Stops all new writes. The leases stay ours until they are released.
+  void clear();
+  // Stops all new writes, and returns the order that releases every grant, if there was one.
+  std::optional<proto::LeaseOrder> release_all();
+
+ private:
+  struct Acquisition {
+    Range range;
+    std::vector<proto::Recall> releases;  // Those that began while it was in flight.
+  };
+
+  bool is_acquiring(Range range) const;
+  uint64_t find_next_writer(uint64_t offset) const;
+
+  MetadataClient& metadata_;
+  ShardSession& session_;
+  const InodeId inode_;
+
+  RangeSet ranges_;
+  RangeSet used_ranges_;
+  TimePoint last_use_time_ = TimePoint::min();
+  std::optional<proto::LeaseOrder> latest_grant_;
+  std::list<Acquisition> acquisitions_;
+  std::vector<Range> releasing_ranges_;
+  Condition changed_;
+};
+
+}  // namespace dcfs::client

@@ -1,0 +1,106 @@
+#pragma once
+
+#include <set>
+#include <unordered_map>
+
+#include "client/file_system.h"
+#include "fuse/coherence/append_offsets.h"
+#include "fuse/coherence/kernel_notifier.h"
+#include "fuse/coherence/page_truncations.h"
+
+namespace dcfs::fuse {
+
+// Keeps the kernel's cached size of each open file equal to the client's.
+//
+// The kernel uses that size, without a request, for page faults, appends, asynchronous reads, splice(2) and FIONREAD.
+// It may apply or discard any reply, so this tracks bounds, and notifies the kernel only if they allow a wrong size.
+class CachedSizes {
+ public:
+  CachedSizes(FileSystem& file_system, KernelNotifier& notifier) : file_system_(file_system), notifier_(notifier) {}
+
+  // Returns the size that the kernel should have, if the file is open.
+  std::optional<uint64_t> get_size(InodeId inode) const { return file_system_.get_known_size(inode); }
+  // True if the kernel's size may exceed get_size(), which only a reply that it applies corrects.
+  bool may_need_lowering(InodeId inode) const;
+
+  // Makes the kernel's size equal to get_size(). It can stay larger until this mount's own changes of the file pause.
+  Task<> update(InodeId inode);
+  // Makes it at least get_size(), and returns that value, which can have grown since. If it `precedes_reply` to a
+  // request for attributes, that reply can still lower a larger size.
+  Task<std::optional<uint64_t>> raise(InodeId inode, bool precedes_reply = false);
+  // Waits for a lowering that continues in the background, unless its next attempts fail too.
+  Task<> wait_for_lowering(InodeId inode);
+  // Waits until no notification is in flight that could undo the next reply.
+  Task<> wait_for_notifications(InodeId inode);
+
+  // Call it just before each reply to `thread` with `attributes`. Sets their size to get_size(): a smaller one would
+  // make the kernel drop dirty pages. So can any change of its size, which `raised_size`, from a raise() just before,
+  // avoids.
+  void prepare_reply(proto::Attributes& attributes, pid_t thread, std::optional<uint64_t> raised_size = std::nullopt);
+  // The same for SETATTR, whose reply the kernel never discards.
+  void prepare_unconditional_reply(proto::Attributes& attributes, pid_t thread);
+  // Call it just before the reply to SETATTR, LINK or CREATE. The kernel applies their size when `thread` next runs,
+  // whatever has happened since, and discards the pages beyond it, even dirty ones. So raise() waits for that.
+  void record_unversioned_reply(InodeId inode, pid_t thread, bool holds_inode_lock);
+  // A request for which the kernel has locked the inode shows that the replies under that lock have been applied.
+  void record_locking_request(InodeId inode);
+  // A request shows that its thread has applied such a reply.
+  void record_request(pid_t thread);
+  PageTruncations& get_page_truncations() { return page_truncations_; }
+  // The kernel may set its size to `size`, as after a short read of pages.
+  void record_possible_size(InodeId inode, uint64_t size);
+  // A write has succeeded, and the kernel believes that it ended at `end`. If it `may_append`, so may its next part.
+  void record_write(InodeId inode, uint64_t end, bool may_append = false);
+  // Call it before the reply to a failed write that ends at `end`. The kernel may not count the earlier parts of its
+  // call.
+  Task<> record_failed_write(InodeId inode, uint64_t end = 0);
+  // Keep the result while a writable handle of `inode` exists. `is_append` tells that the handle has O_APPEND.
+  std::shared_ptr<void> register_writer(InodeId inode, bool is_append);
+  // The result is valid while the file is open.
+  const AppendOffsets& get_append_offsets(InodeId inode) const { return files_.at(inode)->append_offsets; }
+  // Count the kernel's references: one for each reply with an entry, after prepare_reply(). The second returns true if
+  // none is left, so that the kernel has evicted the inode.
+  void add_reference(InodeId inode);
+  bool remove_references(InodeId inode, uint64_t count);
+
+ private:
+  struct File {
+    explicit File(uint64_t size) : min_size(size), max_size(size), append_offsets(size) {}
+    void add_possible_size(uint64_t size);
+    uint64_t get_certain_max_size() const { return may_exceed_max_size ? UINT64_MAX : max_size; }
+
+    uint64_t min_size;
+    uint64_t max_size;
+    AppendOffsets append_offsets;
+    uint32_t writer_count = 0;
+    uint32_t positional_writer_count = 0;  // Of the handles without O_APPEND.
+    bool is_pruning_append_offsets = false;
+    uint64_t reference_count = 0;
+    uint64_t lowering_count = 0;
+    uint64_t running_lowering_count = 0;
+    uint64_t lowering_attempt_count = 0;
+    Condition lowering_attempt_ended;
+    bool may_exceed_max_size = false;  // No lowering to it has been confirmed.
+    std::set<pid_t> replied_threads;   // They may not have applied their unversioned reply yet.
+    pid_t locking_thread = 0;          // The one of them that keeps the inode locked until then.
+    Semaphore update_mutex{1};
+    Semaphore notification_mutex{1};
+  };
+
+  std::shared_ptr<File> find_file(InodeId inode) const;
+  // Removes the earlier sizes from the append offsets, once no write call that has read one can be in progress.
+  void start_pruning_append_offsets(InodeId inode, const std::shared_ptr<File>& file);
+  Task<> prune_append_offsets(InodeId inode, std::shared_ptr<File> file);
+  // Sets `may_proceed` once it has succeeded or continues in the background.
+  Task<> lower_size(InodeId inode, std::shared_ptr<File> file, Future<bool> may_proceed);
+
+  FileSystem& file_system_;
+  KernelNotifier& notifier_;
+  std::unordered_map<InodeId, std::shared_ptr<File>> files_;  // The regular files that the kernel has cached.
+  std::unordered_map<pid_t, InodeId> replied_inodes_;  // By thread, from its unversioned reply until its next request.
+  PageTruncations page_truncations_;
+  TaskScope lowering_tasks_;
+  TaskScope pruning_tasks_;
+};
+
+}  // namespace dcfs::fuse

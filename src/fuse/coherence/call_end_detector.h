@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "fuse/coherence/call_continuation.h"
+#include "runtime/async/executor.h"
+
+namespace dcfs::fuse {
+
+// Decides, from the state of its thread, when a call that has had a reply will evidently send no further request.
+class CallEndDetector {
+ public:
+  // `length` is that of the request that has just had its reply.
+  CallEndDetector(const CallContinuation& call, uint64_t length) : call_(call), length_(length) {}
+
+  // Sleeps until the next check is due.
+  Task<> wait_for_check() const { return sleep_for(get_check_delay()); }
+  Duration get_check_delay() const;
+  // `are_requests_delayed` tells that the mount itself may be delaying the last reply or the next request.
+  // `is_wait_futile` tells that an uninterruptible sleep of the thread will be followed by no further request.
+  bool check_call_ended(bool are_requests_delayed, bool is_wait_futile = false);
+  // True if a timeout may have ended the wait, so that the thread can still be in its call.
+  bool has_timed_out() const;
+
+ private:
+  const CallContinuation call_;
+  const uint64_t length_;
+  const TimePoint reply_time_ = get_time();
+  std::optional<Duration> initial_cpu_time_;  // Of the thread, when it was first seen runnable.
+  std::optional<bool> was_in_call_;           // At the last check.
+};
+
+}  // namespace dcfs::fuse

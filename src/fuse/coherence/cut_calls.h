@@ -1,0 +1,176 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "client/file_system.h"
+#include "cluster/file_range.h"
+#include "common/scope_exit.h"
+#include "fuse/coherence/call_continuation.h"
+
+namespace dcfs::fuse {
+
+// Keeps blocks atomic, and the parts of an append adjacent, when the kernel cuts a system call into requests.
+//
+// A write that is known to continue, or that has the maximum length, is acknowledged only in whole blocks: it takes the
+// rest of its last block from the caller's memory or from the next request, or else returns a short count. A read keeps
+// the rest of its last block for the thread's next request. Any other request that may continue, and each append that
+// does, locks its range (client/file/range_holds.h) until the thread has evidently left the call.
+class CutCalls {
+  struct Cut;
+
+ public:
+  // A request from its arrival until its reply. The parts of an asynchronous call are in the mount together, among
+  // those of the thread's other calls, and only the order of arrival tells which one continues which.
+  class Arrival {
+   public:
+    Arrival(CutCalls& calls, InodeId inode, uint64_t thread_id, Range range, bool is_write);
+    Arrival(const Arrival&) = delete;
+    Arrival& operator=(const Arrival&) = delete;
+    ~Arrival();
+
+    // Returns at most `max_length` of the bytes that the call writes after this request.
+    using NextBytesReader = std::function<Task<Result<Buffer>>(uint64_t max_length)>;
+
+    // Required for a write whose call is known to continue.
+    void set_next_bytes_reader(NextBytesReader reader) { read_next_bytes_ = std::move(reader); }
+    // For a write at its offset, on arrival. Lets the request that ends there complete its last block with `payload`.
+    void offer_first_bytes(FileHandle handle, const Buffer& payload);
+
+    // Of a write that has failed: the bytes at its start that were written all the same.
+    uint64_t get_written_length() const { return written_length_; }
+
+   private:
+    friend CutCalls;
+
+    void inherit_cut(std::unique_ptr<Cut> cut);
+
+    CutCalls& calls_;
+    const std::pair<InodeId, uint64_t> caller_;  // With the thread id.
+    const uint64_t id_;
+    const Range range_;
+    const bool is_write_;
+    // Requests in progress that meet this one inside a block.
+    Arrival* previous_ = nullptr;
+    Arrival* next_ = nullptr;
+    Condition previous_finished_;
+    Condition next_arrived_;
+    NextBytesReader read_next_bytes_;
+    FileHandle offered_handle_ = 0;
+    Buffer offered_bytes_;
+    std::unique_ptr<Cut> cut_;
+    uint64_t written_length_ = 0;
+    bool is_asynchronous_ =
+        false;                     // It, or a request that it continues, was in progress together with an adjacent one.
+    bool has_stored_end_ = false;  // Of a write: its bytes in its last block are buffered, or in a cut.
+    Status previous_failure_;      // Of the write that ended where this one starts, and did not store its end.
+  };
+
+  // Makes the kernel send a request under the lock of an inode, which leads to record_inode_lock(). Returns false if
+  // the mount cannot do that.
+  using LockRequester = std::function<Task<bool>(InodeId)>;
+
+  explicit CutCalls(FileSystem& file_system, LockRequester request_inode_lock = nullptr);
+  // Ends all calls. Destroy it before FileSystem::disconnect(), which then commits their last bytes.
+  ~CutCalls();
+
+  // Like those of FileSystem, for one request of `call`. Without `arrival`, the request arrives now.
+  Task<Result<BufferChain>> read(FileHandle handle, uint64_t offset, uint64_t length, CallContinuation call,
+                                 Arrival* arrival = nullptr);
+  Task<Result<uint64_t>> write(FileHandle handle, uint64_t offset, Buffer data, CallContinuation call,
+                               FileWriteOptions options = {}, Arrival* arrival = nullptr, Caller caller = {});
+  Task<Status> close(FileHandle handle);
+  // The thread's call on `inode` does not count as ended while the result exists. Keep it while one of its requests is
+  // in the mount but outside read() and write(), because the thread then sleeps as it would in another call.
+  auto record_pending_request(InodeId inode, uint64_t thread_id) {
+    return client::ScopeExit(
+        [this, entry = pending_requests_.emplace(inode, thread_id)] { pending_requests_.erase(entry); });
+  }
+  // Spans a request that waits for the holds of writes while the kernel has locked `inode` exclusively for it. No other
+  // thread's write can continue before its reply.
+  auto record_exclusive_request(InodeId inode, uint64_t thread_id) {
+    return client::ScopeExit(
+        [this, entry = exclusive_requests_.emplace(inode, thread_id)] { exclusive_requests_.erase(entry); });
+  }
+  // Spans a read into the page cache, whose pages are locked until its reply.
+  auto record_page_read(InodeId inode, Range range) {
+    return client::ScopeExit([this, entry = page_reads_.emplace(inode, range)] { page_reads_.erase(entry); });
+  }
+  // Tells that the thread's last read or write of `inode` does not continue.
+  void end_call(InodeId inode, uint64_t thread_id);
+  // For a request that has `inode` locked exclusively. A write that still expects a part has then returned a short
+  // count, so this ends it.
+  void end_aborted_writes(InodeId inode);
+  // For a mount that reads no further request: writes the last bytes of the calls that now return a short count.
+  Task<> complete_all_writes();
+  // Tells that no append of another thread to `inode` continues.
+  void end_other_appends(InodeId inode, uint64_t thread_id);
+  // For a request that has `inode` locked exclusively. Ends the appends that have no request in progress.
+  void record_inode_lock(InodeId inode);
+
+ private:
+  struct Key {
+    InodeId inode = 0;
+    uint64_t thread_id = 0;
+    FileHandle handle = 0;
+    bool is_write = false;
+
+    auto operator<=>(const Key&) const = default;
+  };
+
+  // A write that has not stored its bytes in the block at which its call may have been cut.
+  struct FailedPart {
+    uint64_t end = 0;
+    uint64_t request_id = 0;
+    bool is_asynchronous = false;
+    Status status;
+    FileHandle handle = 0;  // If set, the record lasts until the thread's next request or the close of this handle.
+  };
+  // An append whose range lock has timed out while its thread may still have been in the call.
+  struct StalledAppend {
+    uint64_t request_end = 0;  // The kernel's offset.
+    uint64_t file_end = 0;
+  };
+
+  // Removes and returns the cut that the request continues, or else returns a new one.
+  Task<std::unique_ptr<Cut>> take_cut(const Key& key, Arrival& arrival);
+  // Leaves `cut` for the next request.
+  void store_cut(const Key& key, std::unique_ptr<Cut> cut, Arrival& arrival);
+  bool is_blocked_by_exclusive_request(const Key& key, const CallContinuation& call) const;
+  // True if others wait for the hold of the cut, and its thread sleeps outside its call, or for one of them.
+  Task<bool> is_wait_futile(Key key, CallContinuation call);
+  Task<> erase_cut_after_call(Key key, uint64_t request_id, CallContinuation call, uint64_t length);
+  Task<Result<uint64_t>> write_request(Key key, Arrival& arrival, Buffer data, CallContinuation call,
+                                       FileWriteOptions options, Caller caller);
+  // Keeps the next part of an asynchronous call, which the kernel sends all the same, from writing half a block.
+  void record_failed_part(Arrival& arrival, const CallContinuation& call, const Status& status);
+  Task<> erase_failed_part_after_call(std::pair<InodeId, uint64_t> caller, uint64_t request_id, CallContinuation call,
+                                      uint64_t length);
+  // Writes the unbuffered bytes of `cut` together with the rest of their block. On failure it drops them.
+  Task<Status> complete_last_block(Cut& cut, FileHandle handle, Arrival& arrival, CallContinuation call,
+                                   FileWriteOptions options);
+  // Returns the bytes that the thread's next request offers, or nothing if that request belongs to another call.
+  Task<Result<Buffer>> wait_for_next_part(FileHandle handle, Arrival& arrival, CallContinuation call);
+  bool is_latest(const Arrival& arrival) const;
+  // Consecutive appends that cannot be inspected look like one endless call. If others wait for `cut`, this requests
+  // the inode's lock, which the kernel grants only between two calls. If that is impossible, it fails the append in
+  // time.
+  Status limit_contended_append(InodeId inode, Cut& cut);
+
+  FileSystem& file_system_;
+  const LockRequester request_inode_lock_;
+  std::map<Key, StalledAppend> stalled_appends_;                      // Until the next write of that key.
+  std::map<std::pair<InodeId, uint64_t>, Arrival*> latest_arrivals_;  // By thread id, while in progress.
+  std::map<Key, std::unique_ptr<Cut>> cuts_;                          // Those between two requests.
+  std::map<std::pair<InodeId, uint64_t>, FailedPart> failed_parts_;   // By thread id, until its next request.
+  std::multiset<std::pair<InodeId, uint64_t>> pending_requests_;      // With their thread ids.
+  std::multiset<std::pair<InodeId, uint64_t>> exclusive_requests_;    // Likewise.
+  std::multimap<InodeId, Range> page_reads_;
+  Semaphore inspection_workers_{1};
+  uint64_t last_request_id_ = 0;
+  TaskScope timers_;
+};
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,93 @@
+#include "fuse/coherence/inode_opener.h"
+
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <array>
+#include <set>
+
+#include "common/inode_number.h"
+
+namespace dcfs::fuse {
+namespace {
+
+constexpr int kNodeHandleType = 0x81;  // FILEID_INO64_GEN
+
+// Without the mount's own, whose threads have descriptors that no application uses.
+std::vector<uint32_t> list_other_processes() {
+  std::vector<uint32_t> process_ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
+    const int64_t process_id = std::strtol(entry->path().filename().c_str(), nullptr, 10);
+    if (process_id > 0 && process_id != ::getpid()) process_ids.push_back(process_id);
+  }
+  return process_ids;
+}
+
+}  // namespace
+
+UniqueDescriptor InodeOpener::open(int flags) const {
+  if (UniqueDescriptor file = open_by_handle(flags); file.get() >= 0) return file;
+  UniqueDescriptor link = search_processes();
+  if (link.get() < 0 || flags == O_PATH) return link;
+  return UniqueDescriptor(::open(fmt::format("/proc/thread-self/fd/{}", link.get()).c_str(), flags | O_CLOEXEC));
+}
+
+UniqueDescriptor InodeOpener::duplicate_leased_descriptor() const {
+  // A write lease excludes other opens.
+  if (opener_process_ids_.size() != 1) return UniqueDescriptor();
+  const auto is_own = [this](ProcessDescriptor descriptor) { return try_open_link(descriptor).get() >= 0; };
+  auto descriptor = find_descriptor(opener_process_ids_, is_own);
+  if (!descriptor) descriptor = find_descriptor(list_other_processes(), is_own);
+  if (!descriptor || !has_lease(*descriptor)) return UniqueDescriptor();
+  const UniqueDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, descriptor->process_id, 0)));
+  UniqueDescriptor file(static_cast<int>(::syscall(SYS_pidfd_getfd, process.get(), descriptor->number, 0)));
+  return is_inode(file) ? std::move(file) : UniqueDescriptor();
+}
+
+UniqueDescriptor InodeOpener::open_by_handle(int flags) const {
+  if (!mount_point_.leads_to_mount()) return UniqueDescriptor();
+  // A file_handle with the node id and the generation.
+  std::array<uint32_t, 5> handle{3 * sizeof(uint32_t), kNodeHandleType, static_cast<uint32_t>(inode_ >> 32),
+                                 static_cast<uint32_t>(inode_), 0};
+  const UniqueDescriptor root(::open(mount_point_.get_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return UniqueDescriptor(
+      ::open_by_handle_at(root.get(), reinterpret_cast<file_handle*>(handle.data()), flags | O_CLOEXEC));
+}
+
+UniqueDescriptor InodeOpener::search_processes() const {
+  UniqueDescriptor link;
+  const auto try_open = [&](ProcessDescriptor descriptor) {
+    link = try_open_link(descriptor);
+    return link.get() >= 0;
+  };
+  // A process can have inherited or received its descriptor.
+  if (!find_descriptor(opener_process_ids_, try_open) && !opener_process_ids_.empty()) {
+    find_descriptor(list_other_processes(), try_open);
+  }
+  return link;
+}
+
+std::optional<ProcessDescriptor> InodeOpener::find_descriptor(
+    const std::vector<uint32_t>& process_ids, const std::function<bool(ProcessDescriptor)>& is_accepted) const {
+  for (const uint32_t process_id : std::set(process_ids.begin(), process_ids.end())) {
+    if (auto descriptor = index_->find_descriptor(process_id, inode_, start_time_, is_accepted)) return descriptor;
+  }
+  return std::nullopt;
+}
+
+// The process can reuse the number at any time, so the result is checked.
+UniqueDescriptor InodeOpener::try_open_link(ProcessDescriptor descriptor) const {
+  const std::string path = fmt::format("/proc/{}/fd/{}", descriptor.process_id, descriptor.number);
+  UniqueDescriptor link(::open(path.c_str(), O_PATH | O_CLOEXEC));
+  return is_inode(link) ? std::move(link) : UniqueDescriptor();
+}
+
+bool InodeOpener::is_inode(const UniqueDescriptor& file) const {
+  struct statx status{};
+  return ::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status) == 0 &&
+         makedev(status.stx_dev_major, status.stx_dev_minor) == mount_point_.get_device() &&
+         status.stx_ino == to_inode_number(inode_);
+}
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,145 @@
+#include "fuse/coherence/kernel_notifier.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+
+#include <atomic>
+
+#include "fuse/procfs/thread_inspection.h"
+#include "fuse/transport/notifications.h"
+
+namespace dcfs::fuse {
+namespace {
+
+// The kernel changes a size first and then locks pages, so a call that has not returned may have had its effect.
+constexpr Duration kSizeCheckInterval = 200us;
+constexpr Duration kWriteCheckInterval = 5ms;
+
+// Calls statx(2) with `sync_flag` on the inode. Returns zeros on failure.
+struct statx read_attributes(const InodeOpener& opener, int sync_flag) {
+  const UniqueDescriptor file = opener.open(O_PATH);
+  struct statx status{};
+  std::ignore = ::statx(file.get(), "", AT_EMPTY_PATH | sync_flag, STATX_BASIC_STATS, &status);
+  return status;
+}
+
+struct JobProgress {
+  std::atomic<pid_t> thread_id = 0;
+  bool is_running = false;
+  Condition finished;
+};
+
+void start_job(NotifierThreads& threads, const std::shared_ptr<JobProgress>& progress, NotifierThreads::Job job) {
+  progress->is_running = true;
+  threads.start(std::move(job), [progress] {
+    progress->is_running = false;
+    progress->finished.notify_all();
+  });
+}
+
+}  // namespace
+
+Task<> KernelNotifier::invalidate_pages(InodeId inode, Range range) {
+  return threads_->run([inode, range](int device) { invalidate_page_range(device, inode, range); });
+}
+
+// Unlike fsync(2), it takes no lock of the inode.
+Task<bool> KernelNotifier::try_write_back_pages(InodeId inode, DescriptorIndex::Clock::time_point start_time) {
+  const auto progress = std::make_shared<JobProgress>();
+  const auto is_written = std::make_shared<std::atomic<bool>>(false);
+  start_job(*threads_, progress, [opener = make_opener(inode, start_time), is_written](int) {
+    UniqueDescriptor file = opener.duplicate_leased_descriptor();
+    if (file.get() < 0) file = opener.open(O_RDONLY | O_NONBLOCK);
+    *is_written =
+        ::sync_file_range(file.get(), 0, 0,
+                          SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) == 0;
+  });
+  // The close of a duplicate waits for the inode's lock, which the caller's request may hold.
+  while (progress->is_running && !*is_written) co_await progress->finished.wait_until(get_time() + kWriteCheckInterval);
+  co_return is_written->load();
+}
+
+// The kernel locks the parent of an entry before it finds that it is no directory.
+void KernelNotifier::probe_inode_lock(InodeId inode, std::function<void()> on_completion) {
+  const auto probe = [inode](int device) {
+    char empty_name = 0;
+    send_notification(device, FUSE_NOTIFY_INVAL_ENTRY, fuse_notify_inval_entry_out{.parent = inode}, {&empty_name, 1});
+  };
+  threads_->start(probe, std::move(on_completion));
+}
+
+// The call needs no open file and no permission, and has no effect: the mount supports no name in this namespace.
+Task<bool> KernelNotifier::try_wait_for_write_calls(InodeId inode) {
+  const auto has_reply = std::make_shared<bool>(false);
+  co_await threads_->run([opener = make_opener(inode), has_reply](int) {
+    const UniqueDescriptor file = opener.open(O_PATH);
+    const std::string path = fmt::format("/proc/thread-self/fd/{}", file.get());
+    *has_reply = ::removexattr(path.c_str(), "system.dcfs") != 0 && errno == EOPNOTSUPP;
+  });
+  co_return *has_reply;
+}
+
+Task<> KernelNotifier::discard_attribute_replies(InodeId inode) {
+  return threads_->run([inode](int device) { invalidate_attributes(device, inode); });
+}
+
+Task<> KernelNotifier::raise_size(InodeId inode, uint64_t size, bool keeps_replies) {
+  const auto progress = std::make_shared<JobProgress>();
+  start_job(*threads_, progress, [progress, inode, size, keeps_replies](int device) {
+    if (!keeps_replies) invalidate_attributes(device, inode);
+    progress->thread_id = ::gettid();
+    // Only a STORE of at least one byte raises the size, and it does so before it copies. That byte must not replace
+    // one in a mapped page, so its source address is null and the copy fails.
+    send_notification(device, FUSE_NOTIFY_STORE, fuse_notify_store_out{.nodeid = inode, .offset = size - 1, .size = 1},
+                      {nullptr, 1});
+  });
+  while (progress->is_running && !co_await progress->finished.wait_until(get_time() + kSizeCheckInterval)) {
+    const pid_t thread_id = progress->thread_id;
+    if (thread_id != 0 && is_waiting_for_page(thread_id)) break;
+  }
+}
+
+// No notification lowers the size.
+Task<bool> KernelNotifier::try_lower_size(InodeId inode, const uint64_t& max_size) {
+  return try_refresh_attributes(inode, [&max_size](const struct statx& cached) { return cached.stx_size <= max_size; });
+}
+
+Task<bool> KernelNotifier::try_refresh_attributes(InodeId inode, std::function<bool(const struct statx&)> is_expected) {
+  const auto progress = std::make_shared<JobProgress>();
+  start_job(*threads_, progress, [progress, opener = make_opener(inode), inode](int device) {
+    invalidate_attributes(device, inode);
+    progress->thread_id = ::gettid();
+    read_attributes(opener, AT_STATX_FORCE_SYNC);
+  });
+  for (bool is_running = true; is_running;) {
+    is_running = progress->is_running && !co_await progress->finished.wait_until(get_time() + kSizeCheckInterval);
+    // It has then had its effect, and the read of that page may wait for the caller.
+    if (const pid_t thread_id = progress->thread_id; thread_id != 0 && is_waiting_for_page(thread_id))
+      is_running = false;
+    if (is_expected(co_await read_cached_attributes(inode))) co_return true;
+  }
+  co_return false;
+}
+
+Task<std::optional<uint64_t>> KernelNotifier::read_cached_size(InodeId inode) {
+  const struct statx attributes = co_await read_cached_attributes(inode);
+  if ((attributes.stx_mask & STATX_SIZE) == 0) co_return std::nullopt;
+  co_return attributes.stx_size;
+}
+
+Task<struct statx> KernelNotifier::read_cached_attributes(InodeId inode) {
+  const auto cached = std::make_shared<struct statx>();
+  co_await threads_->run(
+      [opener = make_opener(inode), cached](int) { *cached = read_attributes(opener, AT_STATX_DONT_SYNC); });
+  co_return *cached;
+}
+
+InodeOpener KernelNotifier::make_opener(InodeId inode, DescriptorIndex::Clock::time_point start_time) const {
+  std::vector<uint32_t> process_ids;
+  for (auto entry = openers_->lower_bound({inode, 0}); entry != openers_->lower_bound({inode + 1, 0}); ++entry)
+    process_ids.push_back(entry->second);
+  return {mount_point_, inode, std::move(process_ids), descriptors_, start_time};
+}
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include "cluster/file_range.h"
+#include "common/ids.h"
+#include "fuse/coherence/caller.h"
+#include "fuse/coherence/inode_opener.h"
+#include "fuse/coherence/notifier_threads.h"
+#include "fuse/coherence/read_reply_delays.h"
+
+namespace dcfs::fuse {
+
+// The ways to change what the kernel has cached of a file. Each does nothing if the kernel has evicted the inode.
+class KernelNotifier {
+ public:
+  KernelNotifier(std::unique_ptr<NotifierThreads> threads, MountPoint mount_point,
+                 std::shared_ptr<const OpenerProcessIds> openers)
+      : threads_(std::move(threads)), mount_point_(std::move(mount_point)), openers_(std::move(openers)) {}
+
+  // Unmaps the pages that overlap `range`, writes back the dirty ones, and drops them. Waits for each page's lock.
+  Task<> invalidate_pages(InodeId inode, Range range);
+
+  // Writes back the dirty pages and keeps them, because a device may be reading into them. It opens the file, from a
+  // thread of this process. Returns false on failure. The files of one request share its `start_time`.
+  Task<bool> try_write_back_pages(InodeId inode, DescriptorIndex::Clock::time_point start_time);
+
+  // Takes and releases the inode's lock, and then calls `on_completion`. Recent kernels skip the lock.
+  void probe_inode_lock(InodeId inode, std::function<void()> on_completion);
+
+  // Runs `function`, which may wait for a reply of this mount, like a NotifierThreads::Job.
+  Task<> run_function(std::function<void()> function) {
+    return threads_->run([function = std::move(function)](int) { function(); });
+  }
+  // Sends a REMOVEXATTR request under the inode's lock. When it returns true, the mount has received all requests of
+  // the write calls that were in progress. Returns false if InodeOpener fails.
+  Task<bool> try_wait_for_write_calls(InodeId inode);
+
+  // Makes the kernel discard the replies to the LOOKUP and GETATTR requests in progress.
+  Task<> discard_attribute_replies(InodeId inode);
+  // These three wait for no page. The kernel discards the replies to the LOOKUP and GETATTR requests in progress.
+  // Makes the cached size at least `size`. If it `keeps_replies`, they are discarded only if that changes the size.
+  Task<> raise_size(InodeId inode, uint64_t size, bool keeps_replies = false);
+  // Makes the kernel send GETATTR, from a thread of this process. Returns whether its cached attributes then satisfy
+  // `is_expected`. If InodeOpener fails, it does nothing, and they appear to be all zeros.
+  Task<bool> try_refresh_attributes(InodeId inode, std::function<bool(const struct statx&)> is_expected);
+  // The same for a cached size of at most `max_size`, which may change meanwhile.
+  Task<bool> try_lower_size(InodeId inode, const uint64_t& max_size);
+  // Returns nothing if the size cannot be read.
+  Task<std::optional<uint64_t>> read_cached_size(InodeId inode);
+  ReadReplyDelays& get_read_reply_delays() { return read_reply_delays_; }
+
+ private:
+  Task<struct statx> read_cached_attributes(InodeId inode);
+  InodeOpener make_opener(InodeId inode,
+                          DescriptorIndex::Clock::time_point start_time = DescriptorIndex::Clock::now()) const;
+
+  const std::unique_ptr<NotifierThreads> threads_;
+  const MountPoint mount_point_;
+  const std::shared_ptr<const OpenerProcessIds> openers_;
+  const std::shared_ptr<DescriptorIndex> descriptors_ = std::make_shared<DescriptorIndex>();
+  ReadReplyDelays read_reply_delays_;
+};
+
+}  // namespace dcfs::fuse

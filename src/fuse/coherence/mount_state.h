@@ -1,0 +1,55 @@
+#pragma once
+
+#include "fuse/coherence/caller.h"
+#include "fuse/coherence/cut_calls.h"
+#include "fuse/coherence/kernel_ownerships.h"
+#include "fuse/coherence/page_cache.h"
+#include "fuse/coherence/rename_detector.h"
+#include "fuse/coherence/truncation_guard.h"
+
+namespace dcfs::fuse {
+
+// What the operations of one mount share to keep the kernel's view of the inodes coherent.
+struct MountState {
+  MountState(FileSystem& file_system, Channel& channel, std::unique_ptr<NotifierThreads> threads,
+             std::unique_ptr<SupervisorMemory> memory, std::shared_ptr<const OpenerProcessIds> opener_ids)
+      : lock_attribution(std::make_shared<LockAttribution>(
+            channel.get_mount_point().get_device(),
+            [&file_system](FileHandle handle) { return file_system.check_readable(handle).is_ok(); })),
+        openers(std::move(opener_ids)),
+        notifier(std::move(threads), channel.get_mount_point(), openers),
+        sizes(file_system, notifier),
+        ownerships(notifier),
+        truncations(file_system, channel, sizes),
+        pages(file_system, channel, notifier, sizes, truncations, std::move(memory)),
+        cut_calls(file_system, [this](InodeId inode) { return notifier.try_wait_for_write_calls(inode); }) {}
+
+  // Count the kernel's references to a node: one for each reply with an entry. The second returns true if the kernel
+  // has evicted a regular file.
+  void add_reference(NodeId node, proto::Attributes& attributes, pid_t thread,
+                     std::optional<uint64_t> raised_size = std::nullopt) {
+    ownerships.add_reference(node, attributes);
+    if (node != attributes.inode_id()) return;
+    sizes.prepare_reply(attributes, thread, raised_size);
+    sizes.add_reference(node);
+  }
+  bool remove_references(NodeId node, uint64_t count) {
+    nodes.remove_references(node, count);
+    ownerships.remove_references(node, count);
+    return sizes.remove_references(node, count);
+  }
+
+  const std::shared_ptr<LockAttribution> lock_attribution;
+  std::shared_ptr<const OpenerProcessIds> openers;
+  DirectoryNodes nodes;
+  RenameDetector renames;
+  KernelNotifier notifier;
+  CachedSizes sizes;
+  KernelOwnerships ownerships;
+  Truncations truncations;
+  TruncationGuard truncation_guard;
+  PageCache pages;
+  CutCalls cut_calls;
+};
+
+}  // namespace dcfs::fuse

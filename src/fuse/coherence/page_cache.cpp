@@ -1,0 +1,125 @@
+#include "fuse/coherence/page_cache.h"
+
+#include "common/timeouts.h"
+
+namespace dcfs::fuse {
+namespace {
+
+// A thread that keeps an inode locked for longer than this after its reply is waiting for something else, such as a
+// page whose read waits for the recall.
+constexpr Duration kMaxWakeUpTime = 250ms;
+
+}  // namespace
+
+PageCache::PageCache(FileSystem& file_system, Channel& channel, KernelNotifier& notifier, CachedSizes& sizes,
+                     Truncations& truncations, std::unique_ptr<SupervisorMemory> memory)
+    : file_system_(file_system),
+      channel_(channel),
+      notifier_(notifier),
+      sizes_(sizes),
+      truncations_(truncations),
+      records_(std::move(memory)) {
+  file_system.set_kernel_cache(this);
+  tasks_.spawn(publish_deadlines_periodically());
+}
+
+void PageCache::record_cached_pages(InodeId inode, Range range, bool is_writable) {
+  records_.add_pages(inode, range, is_writable);
+  publish_deadline();  // The session of these pages may have become valid since the last call.
+}
+
+void PageCache::publish_deadline() {
+  const TimePoint min_deadline = get_time() + timeouts::kMountStallTimeout;
+  records_.set_invalidation_deadline(std::max(file_system_.get_page_invalidation_deadline(), min_deadline));
+}
+
+Task<> PageCache::publish_deadlines_periodically() {
+  while (true) {
+    publish_deadline();
+    co_await sleep_for(timeouts::kMountStallTimeout / 2);
+  }
+}
+
+Task<Result<BufferChain>> PageCache::read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length,
+                                          Caller caller) {
+  DCFS_CO_ASSIGN_OR_RETURN(BufferChain data,
+                           co_await file_system_.read_pages(handle, offset, length, std::move(caller)));
+  if (is_shut_down_) co_return Status(ErrorCode::kShutDown, "the mount is stopping");
+  // The kernel zeroes the part of a page that is beyond its size.
+  co_await sizes_.raise(inode);
+  if (get_total_size(data) < length) sizes_.record_possible_size(inode, offset + get_total_size(data));
+  sizes_.get_page_truncations().record_page_read(inode, {offset, offset + get_total_size(data)});
+  co_return data;
+}
+
+Task<Status> PageCache::write_back(InodeId inode, FileHandle handle, uint64_t offset, Buffer data) {
+  const client::ScopeExit finish([this, inode, entry = write_backs_.insert(inode)] {
+    write_backs_.erase(entry);
+    for (auto [barrier, end] = barriers_.equal_range(inode); barrier != end; ++barrier) barrier->second = true;
+    changed_.notify_all();
+  });
+  // The kernel's size can be too large after another client's truncation.
+  const uint64_t length =
+      Range{offset, std::min(offset + data.size(), sizes_.get_size(inode).value_or(0))}.get_length();
+  client::RangeSet ranges = sizes_.get_page_truncations().exclude_zeroed_ranges(inode, offset, data.slice(0, length));
+  while (!ranges.is_empty()) {
+    const Range range = ranges.find_run(ranges.find_next_begin(0));
+    ranges.remove(range);
+    DCFS_CO_RETURN_IF_ERROR(
+        co_await file_system_.write_back(handle, range.begin, data.slice(range.begin - offset, range.get_length())));
+  }
+  co_return Status();
+}
+
+Task<> PageCache::write_back_stores(InodeId inode, DescriptorIndex::Clock::time_point start_time) {
+  if (!file_system_.has_writable_pages(inode)) co_return;
+  if (!co_await notifier_.try_write_back_pages(inode, start_time))
+    co_return co_await file_system_.write_back_pages(inode);
+  co_await wait_for_write_backs(inode);
+}
+
+Task<> PageCache::shut_down() {
+  is_shut_down_ = true;
+  return file_system_.invalidate_accessible_pages();
+}
+
+Task<> PageCache::invalidate_pages(InodeId inode, Range range, bool may_be_dirty) {
+  Semaphore::Permit permit;
+  if (!sizes_.get_size(inode)) permit = co_await closed_file_invalidations_.acquire();
+  // The file may have been opened meanwhile, and a read of its pages can then block the notification.
+  if (sizes_.get_size(inode)) permit = {};
+  if (!may_be_dirty) co_return co_await notifier_.invalidate_pages(inode, range);
+  truncations_.notify_invalidation();
+  co_await notifier_.invalidate_pages(inode, range);
+  co_await wait_until_write_backs_unblocked(inode);
+  co_await wait_for_write_backs(inode);
+}
+
+// A truncation, fsync or close blocks the sending of write-backs for a part of the time in which it locks the inode.
+Task<> PageCache::wait_until_write_backs_unblocked(InodeId inode) {
+  if (locked_inodes_.contains(inode)) co_return;
+  const auto was_unlocked = std::make_shared<bool>(false);
+  notifier_.probe_inode_lock(inode, [this, was_unlocked] {
+    *was_unlocked = true;
+    changed_.notify_all();
+  });
+  co_await wait_for_write_backs(inode);
+  co_await truncations_.wait_for_reply(inode);
+  const TimePoint deadline = get_time() + kMaxWakeUpTime;
+  while (!*was_unlocked && !locked_inodes_.contains(inode) && co_await changed_.wait_until(deadline)) {
+  }
+}
+
+// Linux 6.12 writes back copies of pages, and an invalidation does not wait for a write-back that began before it. The
+// request may still be queued, or be sent only after the reply to another.
+Task<> PageCache::wait_for_write_backs(InodeId inode) {
+  const auto barrier = barriers_.emplace(inode, true);
+  const client::ScopeExit remove_barrier([&] { barriers_.erase(barrier); });
+  while (barrier->second || write_backs_.contains(inode)) {
+    while (write_backs_.contains(inode)) co_await changed_.wait();
+    barrier->second = false;
+    co_await channel_.wait_for_queued_requests(inode);
+  }
+}
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "client/types/kernel_cache.h"
+#include "fuse/coherence/page_records.h"
+#include "fuse/coherence/truncations.h"
+#include "fuse/transport/channel.h"
+
+namespace dcfs::fuse {
+
+// Connects the kernel's page cache to the file system's leases, for its own lifetime.
+class PageCache : public KernelCache {
+ public:
+  PageCache(FileSystem& file_system, Channel& channel, KernelNotifier& notifier, CachedSizes& sizes,
+            Truncations& truncations, std::unique_ptr<SupervisorMemory> memory);
+  PageCache(const PageCache&) = delete;
+  PageCache& operator=(const PageCache&) = delete;
+  ~PageCache() override { file_system_.set_kernel_cache(nullptr); }
+
+  Task<Result<BufferChain>> read(InodeId inode, FileHandle handle, uint64_t offset, uint64_t length, Caller caller);
+  Task<Status> write_back(InodeId inode, FileHandle handle, uint64_t offset, Buffer data);
+
+  // Makes the stores so far buffered writes. It drops the pages only if it cannot do that otherwise.
+  Task<> write_back_stores(InodeId inode,
+                           DescriptorIndex::Clock::time_point start_time = DescriptorIndex::Clock::now());
+
+  // Refuses further reads, writes back all dirty pages, and drops the pages of all open files.
+  Task<> shut_down();
+
+  // Spans a request for which the kernel has locked the inode without blocking its write-backs.
+  auto record_locking_request(InodeId inode) {
+    sizes_.record_locking_request(inode);
+    changed_.notify_all();
+    return client::ScopeExit([this, entry = locked_inodes_.insert(inode)] { locked_inodes_.erase(entry); });
+  }
+
+  bool can_dirty_pages() const override { return channel_.can_map_direct_io_files(); }
+  Task<> invalidate_pages(InodeId inode, Range range, bool may_be_dirty) override;
+  Task<> update_size(InodeId inode) override { return sizes_.update(inode); }
+  Task<> wait_for_closes(InodeId inode) override { return channel_.wait_for_queued_requests(inode); }
+  void record_open_state(InodeId inode, bool is_open) override { records_.set_open(inode, is_open); }
+  void record_cached_pages(InodeId inode, Range range, bool is_writable) override;
+  void record_absent_pages(InodeId inode, Range range) override { records_.remove_pages(inode, range); }
+
+ private:
+  // The pages of closed files are inaccessible, so their invalidations leave the other notifier threads to open files.
+  static constexpr uint64_t kMaxClosedFileInvalidationCount = 4;
+
+  void publish_deadline();
+  Task<> publish_deadlines_periodically();
+  Task<> wait_for_write_backs(InodeId inode);
+  Task<> wait_until_write_backs_unblocked(InodeId inode);
+
+  FileSystem& file_system_;
+  Channel& channel_;
+  KernelNotifier& notifier_;
+  CachedSizes& sizes_;
+  Truncations& truncations_;
+  std::multiset<InodeId> write_backs_;  // In progress.
+  // One for each barrier in flight: whether a write-back of the inode has been in progress since it was sent.
+  std::multimap<InodeId, bool> barriers_;
+  std::multiset<InodeId> locked_inodes_;
+  bool is_shut_down_ = false;
+  Condition changed_;
+  Semaphore closed_file_invalidations_{kMaxClosedFileInvalidationCount};
+  PageRecords records_;
+  TaskScope tasks_;
+};
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <unordered_map>
+#include <vector>
+
+#include "cluster/file_range.h"
+#include "common/ids.h"
+#include "fuse/supervisor/supervisor_memory.h"
+
+namespace dcfs::fuse {
+
+struct PageRange {
+  bool operator==(const PageRange&) const = default;
+
+  InodeId inode = 0;
+  Range range;
+};
+
+// Writes the open files of a mount, and the pages that its kernel may have, to the supervisor's memory. A record is
+// erased only after its replacement has been added, so that a pause between the two hides no page.
+class PageRecords {
+ public:
+  explicit PageRecords(std::unique_ptr<SupervisorMemory> memory) : memory_(std::move(memory)) {}
+
+  void set_open(InodeId inode, bool is_open);
+  void add_pages(InodeId inode, Range range, bool is_writable);
+  void remove_pages(InodeId inode, Range range);
+  void set_invalidation_deadline(TimePoint deadline) { memory_->get_header().invalidation_deadline = deadline; }
+
+ private:
+  using Kind = SupervisorMemory::RecordKind;
+
+  // Returns the index of the record.
+  size_t add_record(Kind kind, InodeId inode, Range range);
+  void erase_record(size_t index);
+
+  const std::unique_ptr<SupervisorMemory> memory_;
+  std::unordered_map<InodeId, size_t> open_file_indexes_;
+  std::map<std::pair<InodeId, uint64_t>, size_t> page_indexes_;  // By the end of each range. The ranges are disjoint.
+  std::vector<size_t> unused_indexes_;                           // Below `next_index_`.
+  size_t next_index_ = 0;
+};
+
+// For the supervisor. Returns the recorded pages of the open files, with the clean ones first. The result is consistent
+// only if Header::change_count has not changed during the call.
+std::vector<PageRange> list_pages_of_open_files(const SupervisorMemory& memory);
+
+}  // namespace dcfs::fuse

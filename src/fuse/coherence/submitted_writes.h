@@ -1,0 +1,19 @@
+#pragma once
+
+#include "common/buffer.h"
+#include "fuse/coherence/call_classifier.h"
+
+namespace dcfs::fuse {
+
+// What the caller's submissions to io_submit(2) or io_uring tell about a WRITE. Those of io_uring stay in its queue
+// after their completion, until the application reuses the entry. So a submission counts only if its buffer has the
+// bytes of the request.
+struct SubmittedWrites {
+  bool has_positional_write = false;  // One writes these bytes at this offset, or the thread splices to the file.
+  uint64_t max_append_length = 0;     // Of the appends that start with these bytes.
+};
+
+// Blocks like get_call_segments(). Finds nothing if the thread cannot be traced.
+SubmittedWrites find_submitted_writes(const Transfer& transfer, const Buffer& payload);
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,96 @@
+#include "fuse/operations/directory_operations.h"
+
+#include <unistd.h>
+
+#include "common/inode_number.h"
+#include "fuse/operations/authorizer.h"
+
+namespace dcfs::fuse {
+namespace {
+
+// rewinddir() looks like a seek to the start, after which positions stay valid. A stream that polls a changing
+// directory forgets them once this many more names have one than a whole pass has seen.
+constexpr size_t kMaxUnseenNameCount = 65536;
+
+}  // namespace
+
+Task<Status> DirectoryOperations::open(Request& request, NodeId node, fuse_file_info file) {
+  DCFS_CO_RETURN_IF_ERROR(co_await Authorizer(file_system_, state_, request).check_access(node, R_OK));
+  file.fh = next_handle_++;
+  if (fuse_reply_open(request.release(), &file) == 0) listings_[file.fh] = std::make_shared<Listing>();
+  co_return {};
+}
+
+Task<Status> DirectoryOperations::read(Request& request, NodeId node, size_t capacity, off_t offset,
+                                       fuse_file_info file) {
+  const std::shared_ptr<Listing> listing = listings_.at(file.fh);
+  DCFS_CO_ASSIGN_OR_RETURN(const size_t first_index, co_await seek(*listing, state_.nodes.get_inode(node), offset));
+  std::string reply(capacity, '\0');
+  size_t size = 0;
+  for (const Entry& entry : std::span(listing->page).subspan(first_index)) {
+    struct stat status{};
+    status.st_ino = to_inode_number(entry.inode);
+    status.st_mode = entry.file_type;
+    const std::string name(listing->positions.find_name(entry.position).value_or(""));
+    const size_t entry_size = fuse_add_direntry(request.get_native(), reply.data() + size, capacity - size,
+                                                name.c_str(), &status, entry.position);
+    if (entry_size > capacity - size) break;
+    size += entry_size;
+  }
+  request.reply_bytes(std::string_view(reply).substr(0, size));
+  co_return {};
+}
+
+Task<Result<size_t>> DirectoryOperations::seek(Listing& listing, InodeId inode, uint64_t position) {
+  if (position == 0) {
+    const std::optional<size_t> seen_count = listing.is_last_page ? listing.loaded_entry_count : std::nullopt;
+    if (seen_count && listing.positions.get_count() > *seen_count + kMaxUnseenNameCount) listing = {};
+  }
+  // A position from another stream counts the entries before it.
+  while (position != 0 && !listing.positions.find_name(position)) {
+    DCFS_CO_RETURN_IF_ERROR(co_await load_page(listing, inode, listing.positions.get_last_position()));
+    if (listing.is_last_page && !listing.positions.find_name(position)) co_return listing.page.size();
+  }
+  if (const auto entry = std::ranges::find(listing.page, position, &Entry::position); entry != listing.page.end()) {
+    const size_t next_index = entry - listing.page.begin() + 1;
+    if (next_index < listing.page.size() || listing.is_last_page) co_return next_index;
+  }
+  DCFS_CO_RETURN_IF_ERROR(co_await load_page(listing, inode, position));
+  co_return 0;
+}
+
+Task<Status> DirectoryOperations::load_page(Listing& listing, InodeId inode, uint64_t position) {
+  std::vector<Entry> page;
+  if (position == 0) page.push_back({1, inode, S_IFDIR});
+  if (position <= 1) {
+    DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await file_system_.get_attributes(inode));
+    page.push_back({2, inode == kRootInode ? inode : attributes.parent_id(), S_IFDIR});
+  }
+  const std::string after_name(
+      position < DirectoryPositions::kFirstPosition ? "" : listing.positions.find_name(position).value_or(""));
+  DCFS_CO_ASSIGN_OR_RETURN(const DirectoryPage loaded, co_await file_system_.read_directory(inode, after_name));
+  page.reserve(page.size() + loaded.entries.size());
+  for (const proto::ReadDirectory::Entry& entry : loaded.entries) {
+    page.push_back({listing.positions.add_name(entry.name(), name_chunks_), entry.inode_id(), entry.file_type()});
+  }
+  if (position == 0) {
+    listing.loaded_entry_count = loaded.entries.size();
+  } else if (listing.loaded_entry_count && !listing.page.empty() && listing.page.back().position == position) {
+    *listing.loaded_entry_count += loaded.entries.size();
+  } else {
+    listing.loaded_entry_count.reset();
+  }
+  listing.page = std::move(page);
+  listing.is_last_page = loaded.is_last;
+  co_return {};
+}
+
+// Every change of a directory is durable when it returns.
+Task<Status> DirectoryOperations::sync(Request&, NodeId, int, fuse_file_info) { co_return {}; }
+
+Task<Status> DirectoryOperations::release(Request&, NodeId, fuse_file_info file) {
+  listings_.erase(file.fh);
+  co_return {};
+}
+
+}  // namespace dcfs::fuse

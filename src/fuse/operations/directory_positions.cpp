@@ -1,0 +1,45 @@
+#include "fuse/operations/directory_positions.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace dcfs::fuse {
+
+uint64_t DirectoryPositions::add_name(std::string_view name, NameChunkPool& pool) {
+  const auto indexes = std::views::iota(size_t{0}, get_ordered_count());
+  const size_t index =
+      std::ranges::lower_bound(indexes, name, {}, [this](size_t other) { return get_ordered_name(other); }) -
+      indexes.begin();
+  if (index == get_ordered_count()) {
+    last_chunk_.add_name(name);
+    if (last_chunk_.name_ends.size() == kNamesPerChunk)
+      full_chunks_.push_back(pool.share_chunk(std::exchange(last_chunk_, {})));
+  }
+  if (get_ordered_name(index) == name) return kFirstPosition + index;
+
+  if (const auto inserted = inserted_positions_.find(name); inserted != inserted_positions_.end()) {
+    return inserted->second;
+  }
+  const uint64_t position = kFirstInsertedPosition + inserted_names_.size();
+  inserted_positions_.emplace(inserted_names_.emplace_back(name), position);
+  return position;
+}
+
+std::optional<std::string_view> DirectoryPositions::find_name(uint64_t position) const {
+  if (position == 0) return std::nullopt;
+  if (position < kFirstPosition) return position == 1 ? "." : "..";
+  if (position <= get_last_position()) return get_ordered_name(position - kFirstPosition);
+  if (position < kFirstInsertedPosition || position - kFirstInsertedPosition >= inserted_names_.size()) {
+    return std::nullopt;
+  }
+  return inserted_names_[position - kFirstInsertedPosition];
+}
+
+std::string_view DirectoryPositions::get_ordered_name(size_t index) const {
+  const size_t chunk_index = index / kNamesPerChunk;
+  return (chunk_index < full_chunks_.size() ? *full_chunks_[chunk_index] : last_chunk_)
+      .get_name(index % kNamesPerChunk);
+}
+
+}  // namespace dcfs::fuse

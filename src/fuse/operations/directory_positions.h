@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "fuse/operations/name_chunks.h"
+
+namespace dcfs::fuse {
+
+// The positions of one directory stream. Each stands for a name, so it stays valid whatever else is added or removed.
+//
+// Names that arrive in ascending order get consecutive positions. Streams of an unchanged directory therefore agree.
+class DirectoryPositions {
+ public:
+  static constexpr uint64_t kFirstPosition = 3;  // After the start, "." and "..".
+
+  // Returns the same position whenever it gets the same name.
+  uint64_t add_name(std::string_view name, NameChunkPool& pool);
+  std::optional<std::string_view> find_name(uint64_t position) const;
+  // Returns that of the greatest name, or the one before kFirstPosition.
+  uint64_t get_last_position() const { return kFirstPosition + get_ordered_count() - 1; }
+  size_t get_count() const { return get_ordered_count() + inserted_names_.size(); }
+
+ private:
+  static constexpr uint64_t kFirstInsertedPosition = uint64_t{1} << 48;
+  static constexpr size_t kNamesPerChunk = 64;
+
+  size_t get_ordered_count() const { return full_chunks_.size() * kNamesPerChunk + last_chunk_.name_ends.size(); }
+  std::string_view get_ordered_name(size_t index) const;
+
+  std::vector<std::shared_ptr<const NameChunk>> full_chunks_;
+  NameChunk last_chunk_;
+  // The names that were new when a greater one already had its position.
+  std::deque<std::string> inserted_names_;
+  std::map<std::string_view, uint64_t> inserted_positions_;
+};
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,461 @@
+#include "fuse/operations/file_operations.h"
+
+#include <linux/falloc.h>
+#include <unistd.h>
+
+#include "common/scope_exit.h"
+#include "fuse/coherence/caller.h"
+#include "fuse/operations/allocation_check.h"
+#include "fuse/operations/authorizer.h"
+#include "fuse/operations/range_copy.h"
+#include "fuse/procfs/thread_inspection.h"
+
+namespace dcfs::fuse {
+
+namespace {
+
+// Bounds the race with other mounts that keep creating and removing one name.
+constexpr int kMaxCreateAttemptCount = 16;
+constexpr size_t kMinOffloadedReplySize = 256 * kKiB;
+constexpr FileHandle kNotifierHandle = 0;  // Of the descriptors of KernelNotifier, which transfer nothing.
+constexpr int kExecuteFlag = 040;          // The kernel's __FMODE_EXEC.
+
+OpenFlags convert_kernel_flags(int flags, const Channel& channel) {
+  OpenFlags result = convert_open_flags(flags);
+  result.may_dirty_pages = (flags & O_ACCMODE) == O_RDWR && channel.can_map_direct_io_files();
+  result.is_executed = (flags & kExecuteFlag) != 0;
+  return result;
+}
+
+Transfer describe_transfer(const Request& request, InodeId inode, off_t offset, size_t length, int flags) {
+  return {.thread_id = static_cast<uint64_t>(request.get_caller().pid),
+          .inode = inode,
+          .offset = static_cast<uint64_t>(offset),
+          .length = length,
+          .flags = flags};
+}
+
+}  // namespace
+
+Task<Status> FileOperations::open(Request& request, NodeId node, fuse_file_info file) {
+  // An alias of a file is only for a rename. The kernel resolves the path again.
+  const InodeId inode = state_.nodes.get_inode(node);
+  if (node != inode) co_return make_error(ErrorCode::kStaleInode, "node {:#x} is an alias", node);
+  if (is_own_thread(request.get_caller().pid)) {
+    file.fh = kNotifierHandle;
+    file.direct_io = file.keep_cache = file.noflush = true;
+    channel_.reply_open(request, file);
+    co_return {};
+  }
+  const int access = file.flags & kExecuteFlag ? X_OK : get_required_access(file.flags);
+  DCFS_CO_RETURN_IF_ERROR(co_await Authorizer(file_system_, state_, request).check_open(node, access));
+  DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle, co_await open_inode(request, inode, file.flags));
+  co_return co_await finish_open(request, inode, handle, file, nullptr);
+}
+
+Task<Status> FileOperations::create(Request& request, NodeId directory, std::string name, mode_t mode,
+                                    fuse_file_info file) {
+  const InodeId parent = state_.nodes.get_inode(directory);
+  Authorizer authorizer(file_system_, state_, request);
+  for (int attempt = 0; attempt < kMaxCreateAttemptCount; ++attempt) {
+    Result<CreatedFile> created = CreatedFile();
+    do {
+      DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_access(directory, W_OK | X_OK));
+      NewInode inode = make_new_inode(request, mode);
+      inode.preconditions = authorizer.get_preconditions();
+      created = co_await file_system_.create_file(
+          parent, name, std::move(inode), convert_kernel_flags(file.flags, channel_), make_caller(request, state_));
+    } while (authorizer.should_repeat(created.get_status()));
+    // Another mount has created the name since the kernel looked it up.
+    if (created.get_code() == ErrorCode::kAlreadyExists && !(file.flags & O_EXCL)) {
+      created = co_await open_existing_entry(request, parent, name, file.flags);
+      if (created.get_code() == ErrorCode::kNotFound || created.get_code() == ErrorCode::kStaleInode ||
+          created.get_code() == ErrorCode::kPreconditionFailed) {
+        continue;
+      }
+    }
+    DCFS_CO_RETURN_IF_ERROR(created);
+    co_return co_await finish_open(request, created->attributes.inode_id(), created->handle, file,
+                                   &created->attributes);
+  }
+  co_return make_error(ErrorCode::kStaleInode, "entry {} is not a regular file or keeps changing", name);
+}
+
+Task<Result<FileHandle>> FileOperations::open_inode(const Request& request, InodeId inode, int flags,
+                                                    proto::Preconditions preconditions) {
+  OpenFlags open_flags = convert_kernel_flags(flags, channel_);
+  open_flags.must_clear_set_id = request.get_caller().uid != 0;
+  return file_system_.open(inode, open_flags, std::move(preconditions), make_caller(request, state_));
+}
+
+Task<Result<CreatedFile>> FileOperations::open_existing_entry(const Request& request, InodeId directory,
+                                                              std::string name, int flags) {
+  DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes attributes, co_await file_system_.lookup(directory, name));
+  // Only the kernel can follow a symlink or open a special file.
+  if (!S_ISREG(attributes.mode())) co_return make_error(ErrorCode::kStaleInode, "entry {} is not a regular file", name);
+  Authorizer authorizer(file_system_, state_, request);
+  DCFS_CO_RETURN_IF_ERROR(authorizer.check_access(attributes, get_required_access(flags)));
+  DCFS_CO_ASSIGN_OR_RETURN(const FileHandle handle,
+                           co_await open_inode(request, attributes.inode_id(), flags, authorizer.get_preconditions()));
+  if (flags & O_TRUNC) attributes.set_size(0);
+  co_return CreatedFile{std::move(attributes), handle};
+}
+
+Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHandle handle, fuse_file_info file,
+                                         proto::Attributes* attributes) {
+  const OpenFlags flags = convert_kernel_flags(file.flags, channel_);
+  file.fh = handle;
+  // Streaming through the page cache costs a copy. But each mmap(2) of a file with direct_io drops all its pages, and
+  // before Linux 6.6 a shared one fails. So a file that has been mapped and not changed since is opened without it.
+  const bool prefers_page_cache = file_system_.has_read_only_pages(inode) || !channel_.can_map_direct_io_files();
+  file.direct_io = flags.is_writable || flags.is_direct || !prefers_page_cache;
+  file.keep_cache = true;
+  // The request may be cancelled, or the kernel may no longer wait for the reply.
+  const client::ScopeExit close_if_unused([this, handle] {
+    if (!open_files_.contains(handle))
+      closes_.spawn([this, handle]() -> Task<> { std::ignore = co_await file_system_.close(handle); });
+  });
+  co_await state_.sizes.update(inode);
+  const pid_t thread_id = request.get_caller().pid;
+  const uint32_t process_id = get_process_id(thread_id);  // The thread can exit after the reply.
+  if (attributes != nullptr) {
+    co_await state_.sizes.wait_for_notifications(inode);
+    state_.add_reference(inode, *attributes, thread_id);
+    state_.sizes.record_unversioned_reply(inode, request.get_caller().pid, /*holds_inode_lock=*/false);
+  }
+  if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {
+    open_files_[handle].inode = inode;
+    open_files_[handle].flags = flags;
+    locks_.record_open(inode, handle, process_id);
+    if (file_system_.has_lost_lock(inode)) state_.lock_attribution->record_open_after_loss(inode, handle, process_id);
+    if (flags.is_writable) {
+      state_.truncation_guard.add_writable_handle(inode);
+      open_files_[handle].writer_registration = state_.sizes.register_writer(inode, flags.is_append);
+    }
+    co_return {};
+  }
+  if (attributes != nullptr) state_.remove_references(inode, 1);
+  co_return {};
+}
+
+Task<CallContinuation> FileOperations::begin_transfer(Transfer transfer) {
+  const auto pending_request = state_.cut_calls.record_pending_request(transfer.inode, transfer.thread_id);
+  co_return co_await classify_request(transfer, channel_.get_max_io_size(), inspection_workers_);
+}
+
+Task<Status> FileOperations::read(Request& request, InodeId inode, size_t length, off_t offset, fuse_file_info file) {
+  ++active_read_count_;
+  const client::ScopeExit end_read([this] { --active_read_count_; });
+  const Transfer transfer = describe_transfer(request, inode, offset, length, file.flags);
+  // Only a read into the page cache has no lock owner. It can block an invalidation until PageCache knows of it.
+  const bool reads_pages = file.lock_owner == 0;
+  if (reads_pages && open_files_.at(file.fh).flags.may_dirty_pages) mapped_handles_.insert(file.fh);
+  const auto page_read =
+      state_.cut_calls.record_page_read(reads_pages ? inode : 0, {transfer.offset, transfer.get_end()});
+  std::optional<CutCalls::Arrival> arrival;
+  std::optional<MappedBuffers::Read> mapped_read;
+  file_system_.set_direct_reads(file.fh, (file.flags & O_DIRECT) != 0);  // F_SETFL can have changed it.
+  if (!reads_pages) {
+    mapped_read.emplace(mapped_buffers_, transfer.thread_id);
+    arrival.emplace(state_.cut_calls, inode, transfer.thread_id, Range{transfer.offset, transfer.get_end()},
+                    transfer.is_write);
+  }
+  const std::optional<uint64_t> known_size = state_.sizes.get_size(inode);
+  const CallContinuation call = reads_pages ? CallContinuation() : co_await begin_transfer(transfer);
+  DCFS_CO_ASSIGN_OR_RETURN(
+      const BufferChain data,
+      co_await (reads_pages ? state_.pages.read(inode, file.fh, offset, length, make_caller(request, state_))
+                            : state_.cut_calls.read(file.fh, offset, length, call, &*arrival)));
+  arrival.reset();
+  const uint64_t end = transfer.offset + get_total_size(data);
+  if (!reads_pages && end < transfer.get_end() && end < known_size && end < state_.sizes.get_size(inode)) {
+    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+    co_await file_system_.correct_known_size(inode);
+  }
+  if (!reads_pages && !mapped_handles_.empty()) {
+    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+    co_await mapped_read->store(transfer, data, inspection_workers_);
+  }
+  // A read of pages makes the kernel discard no reply, and a refresh may wait for its locked page.
+  if (ReadReplyDelays& delays = state_.notifier.get_read_reply_delays(); !reads_pages && delays.is_delayed(inode)) {
+    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+    co_await delays.wait_for_delay_end(inode);
+  }
+  // A lone reader waits for the copy in any case, and would only lose a wake-up to the worker.
+  if (active_read_count_ > 1 && get_total_size(data) >= kMinOffloadedReplySize) {
+    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+    co_await channel_.reply_data_from_worker(request, data);
+  } else {
+    request.reply_data(data);
+  }
+  co_return {};
+}
+
+Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::WritePayload payload, off_t offset,
+                                   fuse_file_info file) {
+  const size_t length = payload.data.size();
+  if (file.writepage) {
+    request.forbid_cancellation();
+    DCFS_CO_RETURN_IF_ERROR(co_await state_.pages.write_back(inode, file.fh, offset, std::move(payload.data)));
+    fuse_reply_write(request.release(), length);
+    co_return {};
+  }
+  Transfer transfer = describe_transfer(request, inode, offset, length, file.flags);
+  transfer.is_write = true;
+  state_.sizes.record_request(request.get_caller().pid);
+  const auto inode_lock = state_.pages.record_locking_request(inode);
+  state_.truncation_guard.record_write(inode, request.get_caller().pid);
+  CutCalls::Arrival arrival(state_.cut_calls, inode, transfer.thread_id, {transfer.offset, transfer.get_end()},
+                            transfer.is_write);
+  // An append at an outdated size belongs elsewhere.
+  if (!(file.flags & O_APPEND) && (transfer.offset == state_.sizes.get_size(inode) ||
+                                   !state_.sizes.get_append_offsets(inode).contains(transfer.offset))) {
+    const OpenFile& opened = open_files_.at(file.fh);
+    arrival.offer_first_bytes(opened.flags.is_append ? opened.second_handle.value_or(0) : file.fh, payload.data);
+  }
+  OpenFile& open_file = open_files_.at(file.fh);
+  AsynchronousAppends::Write write(open_file.asynchronous_appends, state_.sizes.get_append_offsets(inode), transfer,
+                                   length == channel_.get_max_io_size());
+  if (state_.ownerships.is_updating(inode)) {
+    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+    co_await state_.ownerships.wait_for_update(inode);
+  }
+  // Each write that completes makes the kernel discard the reply that would lower its size.
+  if (ReadReplyDelays& delays = state_.notifier.get_read_reply_delays(); delays.is_delayed(inode)) {
+    const auto pending_request = state_.cut_calls.record_pending_request(inode, transfer.thread_id);
+    co_await delays.wait_for_delay_end(inode);
+  }
+  Semaphore::Permit append_lock;
+  if (file.flags & O_APPEND) {
+    const uint64_t failed_append_count = open_file.failed_append_count;
+    append_lock = co_await open_file.append_mutex.acquire();
+    // The later parts of a call must not close the gap that a failed one leaves.
+    if (open_file.failed_append_count != failed_append_count) co_return open_file.last_append_error;
+  }
+  if (const Status status = co_await write_part(file.fh, transfer, std::move(payload), arrival, write,
+                                                make_caller(request, state_, file.fh));
+      !status.is_ok()) {
+    write.record_failure(status);
+    state_.truncation_guard.record_failed_write(inode, request.get_caller().pid);
+    ++open_file.failed_append_count;
+    open_file.last_append_error = status;
+    co_await state_.sizes.record_failed_write(inode, transfer.get_end());
+    if (arrival.get_written_length() == 0) co_return status;
+    state_.sizes.record_write(inode, transfer.offset + arrival.get_written_length());
+    fuse_reply_write(request.release(), arrival.get_written_length());
+    co_return {};
+  }
+  state_.sizes.record_write(inode, transfer.get_end(), write.may_append());
+  fuse_reply_write(request.release(), length);
+  co_return {};
+}
+
+Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Channel::WritePayload payload,
+                                        CutCalls::Arrival& arrival, AsynchronousAppends::Write& write, Caller caller) {
+  WritePlacement placement{};
+  {
+    const auto pending_request = state_.cut_calls.record_pending_request(transfer.inode, transfer.thread_id);
+    DCFS_CO_ASSIGN_OR_RETURN(
+        placement, co_await write.find_placement(transfer, payload.data, state_.sizes.get_size(transfer.inode),
+                                                 inspection_workers_));
+  }
+  const bool is_append = placement == WritePlacement::kAtEnd;
+  DCFS_CO_ASSIGN_OR_RETURN(const FileHandle write_handle, co_await get_write_handle(transfer.inode, handle, is_append));
+  transfer.extends_watched_file =
+      file_system_.is_size_watched(transfer.inode) && transfer.get_end() > file_system_.get_known_size(transfer.inode);
+  CallContinuation call = co_await begin_transfer(transfer);
+  call.is_later_part = write.is_later_part();
+  if (call.will_continue)
+    arrival.set_next_bytes_reader(std::bind_front(&FileOperations::fetch_next_bytes, this, transfer));
+  {
+    // The write-backs need memory and the request queue, which writes that wait with a reservation could both block.
+    const auto pending_request = state_.cut_calls.record_pending_request(transfer.inode, transfer.thread_id);
+    co_await file_system_.invalidate_pages(transfer.inode, transfer.offset, transfer.length);
+  }
+  // The kernel locks the inode for a whole write call, and exclusively for an append.
+  state_.cut_calls.end_other_appends(transfer.inode, transfer.thread_id);
+  // An asynchronous append can have released the lock.
+  const bool is_exclusive = is_append && transfer.call && transfer.call->is_ok() && (*transfer.call)->is_write;
+  const auto exclusive_request =
+      state_.cut_calls.record_exclusive_request(is_exclusive ? transfer.inode : 0, transfer.thread_id);
+  const FileWriteOptions options{.is_synchronous = (transfer.flags & O_DSYNC) != 0,
+                                 .must_clear_set_id = payload.must_clear_set_id,
+                                 .must_start_at_end = placement == WritePlacement::kUnknown};
+  DCFS_CO_ASSIGN_OR_RETURN(const uint64_t offset,
+                           co_await state_.cut_calls.write(write_handle, transfer.offset, std::move(payload.data), call,
+                                                           options, &arrival, std::move(caller)));
+  if (is_append && call.will_continue) write.expect_next_part(transfer);
+  // Another client has appended since the call began, and the kernel counts only the bytes of this one.
+  if (offset > transfer.offset && !call.will_continue) co_await state_.sizes.raise(transfer.inode);
+  co_return {};
+}
+
+Task<Result<Buffer>> FileOperations::fetch_next_bytes(Transfer transfer, uint64_t max_length) {
+  DCFS_CO_ASSIGN_OR_RETURN(const TransferCall call,
+                           co_await wait_for_call(transfer, /*expects_sleep=*/true, inspection_workers_));
+  const auto bytes = std::make_shared<Result<Buffer>>(Buffer());
+  // The buffer can map a file of this mount.
+  co_await state_.notifier.run_function([=] { *bytes = read_next_bytes(transfer, call, max_length); });
+  co_return *bytes;
+}
+
+Task<Result<FileHandle>> FileOperations::get_write_handle(InodeId inode, FileHandle handle, bool is_append) {
+  OpenFile& open_file = open_files_.at(handle);
+  if (is_append == open_file.flags.is_append) co_return handle;
+  if (!open_file.second_handle) {
+    DCFS_CO_ASSIGN_OR_RETURN(const FileHandle opened,
+                             co_await file_system_.open(inode, {.is_writable = true, .is_append = is_append}));
+    if (!open_file.second_handle) {
+      open_file.second_handle = opened;
+    } else {
+      DCFS_CO_RETURN_IF_ERROR(co_await file_system_.close(opened));
+    }
+  }
+  co_return *open_file.second_handle;
+}
+
+Task<Status> FileOperations::copy_range(Request& request, InodeId source_inode, off_t source_offset,
+                                        fuse_file_info source, InodeId target_inode, off_t target_offset,
+                                        fuse_file_info target, size_t length, int) {
+  const auto inode_lock = state_.pages.record_locking_request(target_inode);
+  state_.truncation_guard.record_write(target_inode, request.get_caller().pid);
+  for (const InodeId inode : {source_inode, target_inode}) {
+    state_.cut_calls.end_call(inode, request.get_caller().pid);
+  }
+  DCFS_CO_ASSIGN_OR_RETURN(const FileHandle write_handle,
+                           co_await get_write_handle(target_inode, target.fh, /*is_append=*/false));
+  // A process can open and map the target at any time before the kernel has used the reply.
+  const auto may_get_store = [this, target_inode](uint64_t offset) {
+    return state_.pages.can_dirty_pages() && offset < state_.sizes.get_size(target_inode);
+  };
+  const RangeCopy copy{
+      source.fh, static_cast<uint64_t>(source_offset),    write_handle, static_cast<uint64_t>(target_offset),
+      length,    make_caller(request, state_, target.fh), may_get_store};
+  if (!should_copy_in_client(copy, state_.sizes.get_size(target_inode).value_or(0))) {
+    co_return Status(ErrorCode::kUnsupported, "the kernel copies this range itself");
+  }
+  const FileWriteOptions options{.must_clear_set_id = request.get_caller().uid != 0};
+  const Result<uint64_t> copied_length =
+      co_await copy_in_client(file_system_, copy, options, [&request] { return request.is_interrupted(); });
+  co_await state_.sizes.raise(target_inode);  // A copy that fails may have extended the file too.
+  DCFS_CO_RETURN_IF_ERROR(copied_length);
+  if (*copied_length > 0) state_.sizes.record_write(target_inode, copy.target_offset + *copied_length);
+  fuse_reply_write(request.release(), *copied_length);
+  co_return {};
+}
+
+// Stripes are written when their data is, so there is no space to set aside: allocation only checks the space, and
+// extends the file.
+Task<Status> FileOperations::allocate(Request& request, InodeId inode, int mode, off_t offset, off_t length,
+                                      fuse_file_info file) {
+  state_.truncation_guard.record_write(inode, request.get_caller().pid);
+  constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
+  if (mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) {
+    co_return make_error(ErrorCode::kUnsupported, "fallocate mode {:#x} is not supported", mode);
+  }
+  if (!(mode & FALLOC_FL_PUNCH_HOLE))
+    DCFS_CO_RETURN_IF_ERROR(co_await check_allocation(file_system_, inode, offset, length));
+  if (mode == FALLOC_FL_KEEP_SIZE) co_return {};
+  const auto exclusive_request = state_.cut_calls.record_exclusive_request(inode, request.get_caller().pid);
+  proto::SetAttributes::Request changes;
+  changes.set_inode_id(inode);
+  changes.set_clear_set_id_bits(request.get_caller().uid != 0);
+  if (!(mode & FALLOC_FL_KEEP_SIZE)) changes.set_minimum_size(offset + length);
+  if (mode & kZeroingModes) {
+    changes.mutable_punch_hole()->set_begin(offset);
+    changes.mutable_punch_hole()->set_end(offset + length);
+  }
+  DCFS_CO_RETURN_IF_ERROR(co_await file_system_.set_attributes(changes, make_caller(request, state_, file.fh)));
+  // Otherwise the kernel would drop the pages beyond its size, even dirty ones.
+  co_await state_.sizes.raise(inode);
+  state_.sizes.record_write(inode, changes.minimum_size());
+  co_return {};
+}
+
+Task<Status> FileOperations::seek(Request& request, InodeId inode, off_t offset, int whence, fuse_file_info file) {
+  state_.cut_calls.end_call(inode, request.get_caller().pid);
+  DCFS_CO_ASSIGN_OR_RETURN(const auto found, co_await file_system_.seek(file.fh, offset, whence == SEEK_HOLE));
+  if (found) {
+    fuse_reply_lseek(request.release(), static_cast<off_t>(*found));
+  } else {
+    request.reply_errno(ENXIO);
+  }
+  co_return {};
+}
+
+Task<Status> FileOperations::sync(Request& request, InodeId inode, int, fuse_file_info file) {
+  state_.cut_calls.end_call(inode, request.get_caller().pid);
+  state_.cut_calls.end_aborted_writes(inode);
+  const auto inode_lock = state_.pages.record_locking_request(inode);
+  const auto exclusive_request = state_.cut_calls.record_exclusive_request(inode, request.get_caller().pid);
+  co_return co_await file_system_.sync(file.fh);
+}
+
+Task<Status> FileOperations::sync_all(Request& request) {
+  const pid_t thread = request.get_caller().pid;
+  // sync(2) ignores the result.
+  co_return co_await commit_all(thread, co_await is_in_syncfs(thread, inspection_workers_));
+}
+
+Task<Status> FileOperations::commit_all(pid_t thread, bool is_result_seen) {
+  const auto start_time = DescriptorIndex::Clock::now();
+  std::set<InodeId> inodes;
+  for (const auto& [handle, open_file] : open_files_) {
+    if (open_file.flags.is_writable) inodes.insert(open_file.inode);
+  }
+  // The kernel only starts the write-backs of a FUSE mount.
+  for (const InodeId inode : inodes) {
+    if (thread != 0) state_.cut_calls.end_call(inode, thread);
+    co_await state_.pages.write_back_stores(inode, start_time);
+  }
+  co_return co_await file_system_.sync_all(is_result_seen);
+}
+
+Task<Status> FileOperations::flush(Request& request, InodeId inode, fuse_file_info file) {
+  // KernelNotifier can also have duplicated a descriptor.
+  if (file.fh == kNotifierHandle || is_own_thread(request.get_caller().pid)) co_return {};
+  state_.cut_calls.end_call(inode, request.get_caller().pid);
+  state_.lock_attribution->record_close(inode, file.fh, request.get_caller().pid);
+  // The locks must be released even if the request is cancelled.
+  const Future<Status> result;
+  open_files_.at(file.fh).flushes.spawn(
+      [this, inode, file, result]() -> Task<> { result.set(co_await sync_and_unlock(inode, file)); });
+  const Status status = co_await result.wait();
+  // Nobody sees the result of a close in an exit, nor of one by a child before or in its execve(2).
+  const pid_t thread_id = request.get_caller().pid;
+  if (!status.is_ok() && get_thread_status(thread_id).state != ThreadStatus::State::kExited &&
+      get_process_id(thread_id) == state_.openers->at({inode, file.fh})) {
+    file_system_.record_seen_loss(file.fh);
+  }
+  co_return status;
+}
+
+Task<Status> FileOperations::sync_and_unlock(InodeId inode, fuse_file_info file) {
+  // The process may be gone before its locks are, and a new one may get its owner id.
+  const auto release = locks_.begin_release(inode, file.lock_owner);
+  Status sync_status;
+  if (open_files_.at(file.fh).flags.is_writable) {
+    sync_status = co_await file_system_.flush(file.fh);
+  }
+  const Status unlock_status = co_await locks_.release_process_locks(inode, file);
+  co_return sync_status.is_ok() ? unlock_status : sync_status;
+}
+
+Task<Status> FileOperations::release(Request& request, InodeId inode, fuse_file_info file) {
+  request.forbid_cancellation();
+  if (file.fh == kNotifierHandle) co_return {};
+  file_system_.end_execution(file.fh);
+  co_await open_files_.at(file.fh).flushes.join();
+  mapped_handles_.erase(file.fh);
+  state_.lock_attribution->record_release(inode, file.fh);
+  if (open_files_.at(file.fh).flags.is_writable) state_.truncation_guard.remove_writable_handle(inode);
+  const std::optional<FileHandle> second_handle = open_files_.extract(file.fh).mapped().second_handle;
+  Status status = co_await locks_.release_open_file_locks(inode, file);
+  for (const std::optional<FileHandle> handle : {second_handle, std::optional(file.fh)}) {
+    const Status close_status = handle ? co_await state_.cut_calls.close(*handle) : Status();
+    if (status.is_ok()) status = close_status;
+  }
+  co_return status;
+}
+
+}  // namespace dcfs::fuse

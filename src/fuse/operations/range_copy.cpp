@@ -1,0 +1,59 @@
+#include "fuse/operations/range_copy.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace dcfs::fuse {
+namespace {
+
+constexpr uint64_t kPartSize = kMiB;
+
+Task<Result<uint64_t>> copy_part(FileSystem& file_system, RangeCopy copy, uint64_t offset, FileWriteOptions options) {
+  DCFS_CO_ASSIGN_OR_RETURN(BufferChain chain, co_await file_system.read(copy.source, copy.source_offset + offset,
+                                                                        std::min(kPartSize, copy.length - offset)));
+  // The source has shrunk since the kernel limited the length, and the page at its new end has other bytes of the
+  // target.
+  if (const uint64_t size = get_total_size(chain); size % getpagesize() != 0 && offset + size < copy.length &&
+                                                   copy.may_get_store(copy.target_offset + offset + size)) {
+    chain = slice_chain(chain, 0, align_down(size, getpagesize()));
+    if (offset + get_total_size(chain) == 0)
+      co_return Status(ErrorCode::kUnsupported, "the source ends inside its first page");
+  }
+  // The slices would keep their whole fetches in memory, outside the limit for writes.
+  Buffer data = Buffer::allocate(get_total_size(chain));
+  copy_chain(std::exchange(chain, {}), data.get_span());
+  const uint64_t length = data.size();
+  DCFS_CO_RETURN_IF_ERROR(
+      co_await file_system.write(copy.target, copy.target_offset + offset, std::move(data), options, copy.caller));
+  co_return length;
+}
+
+}  // namespace
+
+// After the reply, the kernel discards each page that the copy overlaps, so none may have other bytes of the file. A
+// copy of a few parts would lose more by its commit than it gains.
+bool should_copy_in_client(const RangeCopy& copy, uint64_t target_size) {
+  const uint64_t page_size = getpagesize();
+  return copy.source_offset % kBlockSize == 0 && copy.target_offset % page_size == 0 &&
+         (copy.length % page_size == 0 || copy.target_offset + copy.length >= target_size) &&
+         copy.length >= 4 * kPartSize;
+}
+
+Task<Result<uint64_t>> copy_in_client(FileSystem& file_system, RangeCopy copy, FileWriteOptions options,
+                                      std::function<bool()> is_interrupted) {
+  uint64_t copied_length = 0;
+  do {
+    const Result<uint64_t> length = co_await copy_part(file_system, copy, copied_length, options);
+    if (!length.is_ok() && (copied_length == 0 || length.get_code() != ErrorCode::kNoSpace)) co_return length;
+    if (length.is_ok()) copied_length += *length;
+    if (!length.is_ok() || *length < kPartSize) break;
+    co_await yield_if_due();
+  } while (copied_length < copy.length && !is_interrupted());
+  // The request does not tell whether the mount is synchronous.
+  DCFS_CO_RETURN_IF_ERROR(co_await file_system.flush(copy.target));
+  co_return copied_length;
+}
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,66 @@
+#include "fuse/transport/block_mount.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/utsname.h>
+
+#include <cstring>
+#include <future>
+
+namespace dcfs::fuse {
+namespace {
+
+// Gives the calling thread a root directory of its own, in which `path` is the block device `device`.
+Status enter_root_with_device(const std::filesystem::path& path, int device) {
+  const UniqueDescriptor context(::fsopen("tmpfs", FSOPEN_CLOEXEC));
+  if (context.get() < 0 || ::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
+    return make_system_error(errno, "cannot create a tmpfs");
+  }
+  const UniqueDescriptor root(::fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
+  if (root.get() < 0 || ::unshare(CLONE_FS) != 0 || ::fchdir(root.get()) != 0 || ::chroot(".") != 0) {
+    return make_system_error(errno, "cannot change the root directory of a thread");
+  }
+  std::error_code ignored_error;  // mknod(2) reports it.
+  std::filesystem::create_directories(path.parent_path(), ignored_error);
+  struct stat status{};
+  if (::fstat(device, &status) != 0 || ::mknod(path.c_str(), S_IFBLK | S_IRUSR | S_IWUSR, status.st_rdev) != 0) {
+    return make_system_error(errno, "cannot create a device node");
+  }
+  return {};
+}
+
+}  // namespace
+
+bool kernel_sends_syncfs() {
+  utsname system{};
+  return ::uname(&system) == 0 && ::strverscmp(system.release, "6.18") >= 0;
+}
+
+Result<UniqueDescriptor> mount_on_block_device(int device, const std::filesystem::path& mount_point,
+                                               const KernelOptions& options, uint32_t max_read_size) {
+  DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor target, open_descriptor(mount_point, O_PATH));
+  DCFS_ASSIGN_OR_RETURN(UniqueDescriptor connection, open_descriptor("/dev/fuse", O_RDWR));
+  const std::string data =
+      fmt::format("fd={},rootmode={:o},user_id=0,group_id={},default_permissions,allow_other,max_read={},blksize={}",
+                  connection.get(), S_IFDIR, ::getgid(), max_read_size, ::getpagesize());
+  // The source must be a path of the block device, but `mount -a` recognizes an entry of fstab by it.
+  const auto mount_with_source = [&]() -> Status {
+    DCFS_RETURN_IF_ERROR(enter_root_with_device(options.source, device));
+    if (::fchdir(target.get()) != 0 ||
+        ::mount(options.source.c_str(), ".", "fuseblk.dcfs", options.mount_flags, data.c_str()) != 0) {
+      return make_system_error(errno, "cannot mount the type fuseblk");
+    }
+    return {};
+  };
+  DCFS_RETURN_IF_ERROR(std::async(std::launch::async, mount_with_source).get());
+  return connection;
+}
+
+// An exit releases its namespaces before its files, and the mounts of a namespace that a file releases after them all.
+UniqueDescriptor pin_mount_namespace() {
+  return UniqueDescriptor(::open("/proc/thread-self/ns/mnt", O_RDONLY | O_CLOEXEC));
+}
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,248 @@
+#include "fuse/transport/channel.h"
+
+#include <linux/fuse.h>
+#include <poll.h>
+#include <sys/mount.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+#include <cstring>
+#include <fstream>
+
+#include "common/log.h"
+#include "fuse/transport/block_mount.h"
+#include "fuse/transport/loop_device.h"
+#include "runtime/async/executor.h"
+
+namespace dcfs::fuse {
+
+namespace {
+
+// FUSE_DIRECT_IO_ALLOW_MMAP of protocol 7.39, as a bit of `flags2`. Older kernels ignore it.
+constexpr uint32_t kAllowSharedMmapFlag = 1U << (36 - 32);
+constexpr uint32_t kDefaultPageLimit = 256;
+// The protocol's maximum. Write-backs share these slots with asynchronous calls, which may wait for those write-backs.
+constexpr uint32_t kMaxBackgroundRequestCount = UINT16_MAX;
+// Requests are read to this offset, so that the payload of a WRITE starts on a block boundary.
+constexpr size_t kRequestOffset = kBlockSize - sizeof(fuse_in_header) - sizeof(fuse_write_in);
+// A payload keeps its whole receive buffer alive, so one that leaves more than this unused is copied.
+constexpr size_t kMaxUnusedBufferBytes = 128 * kKiB;
+
+// Returns the most pages that a request may pin: those of 1 MiB at any alignment, if the kernel allows that many.
+uint32_t choose_max_page_count() {
+  uint32_t limit = 0;
+  if (!(std::ifstream("/proc/sys/fs/fuse/max_pages_limit") >> limit)) limit = kDefaultPageLimit;
+  return std::clamp<uint32_t>(limit, 2, kMiB / getpagesize() + 1);
+}
+
+}  // namespace
+
+// With one page to spare, the byte limit cuts a call before the page limit can, whatever the alignment of the caller's
+// buffer. A call at a block-aligned offset is therefore cut only on block boundaries.
+Channel::Channel(void* context)
+    : mount_namespace_(pin_mount_namespace()),
+      context_(context),
+      max_page_count_(choose_max_page_count()),
+      max_io_size_((max_page_count_ - 1) * getpagesize()) {}
+
+Channel::~Channel() {
+  if (session_ == nullptr) return;
+  worker_descriptor_.reset();
+  release_responder_.reset();
+  // libfuse unmounts by path. Once the connection has ended, it only frees memory.
+  pollfd connection{.fd = get_descriptor()};
+  const bool is_connected = ::poll(&connection, 1, 0) == 0;
+  if (sync_device_ && !is_connected) sync_device_->finish();
+  sync_device_.reset();
+  if (!is_block_mount_ && (!is_connected || mount_point_.leads_to_mount())) fuse_session_unmount(session_);
+  fuse_session_destroy(session_);
+  // The end of a block mount waits for the reply to DESTROY, unless the connection is closed.
+  if (is_block_mount_ && is_connected && mount_point_.leads_to_mount()) {
+    ::umount2(mount_point_.get_path().c_str(), MNT_DETACH);
+  }
+}
+
+Result<std::unique_ptr<Channel>> Channel::mount(const std::filesystem::path& mount_point,
+                                                const KernelOptions& fuse_options, fuse_lowlevel_ops operations,
+                                                void* context) {
+  operations.init = [](void* channel, fuse_conn_info* connection) {
+    static_cast<Channel*>(channel)->negotiate_features(*connection);
+  };
+  operations.retrieve_reply = [](fuse_req_t request, void* channel, fuse_ino_t, off_t, fuse_bufvec*) {
+    ++static_cast<Channel*>(channel)->received_barrier_count_;
+    static_cast<Channel*>(channel)->barrier_received_.notify_all();
+    fuse_reply_none(request);
+  };
+  std::unique_ptr<Channel> channel(new Channel(context));
+  DCFS_RETURN_IF_ERROR(channel->start_session(mount_point, fuse_options, operations));
+  return channel;
+}
+
+Status Channel::start_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options,
+                              const fuse_lowlevel_ops& operations) {
+  can_map_direct_io_files_ = !fuse_options.refuses_writable_mappings;
+  std::string program = "dcfs";
+  std::string options = fmt::format("-o{},max_read={}", fuse_options.libfuse_options, max_io_size_);
+  std::array argument_values{program.data(), options.data()};
+  fuse_args arguments{.argc = argument_values.size(), .argv = argument_values.data(), .allocated = 0};
+  session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
+  fuse_opt_free_args(&arguments);
+  if (session_ == nullptr) return make_error(ErrorCode::kIoError, "cannot create a FUSE session with {}", options);
+  DCFS_RETURN_IF_ERROR(mount_session(mount_point, fuse_options));
+  mount_point_ = MountPoint(mount_point);
+
+  fuse_custom_io io{};
+  io.read = [](int descriptor, void* buffer, size_t size, void*) { return ::read(descriptor, buffer, size); };
+  io.writev = [](int /*descriptor*/, iovec* segments, int count, void* channel) {
+    return static_cast<Channel*>(channel)->write_reply({segments, static_cast<size_t>(count)});
+  };
+  if (const int result = fuse_session_custom_io(session_, &io, get_descriptor()); result != 0) {
+    return make_system_error(-result, "cannot install the FUSE reply hook");
+  }
+  worker_descriptor_ = std::make_shared<UniqueDescriptor>(fcntl(get_descriptor(), F_DUPFD_CLOEXEC, 0));
+  if (worker_descriptor_->get() < 0 || fcntl(get_descriptor(), F_SETFL, O_NONBLOCK) != 0) {
+    return make_system_error(errno, "cannot configure /dev/fuse");
+  }
+  if (!sync_device_) return {};
+  release_responder_.emplace(get_descriptor(), get_receive_buffer_size() - kRequestOffset,
+                             [this] { std::ignore = dispatch_request(); });
+  return sync_device_->start();
+}
+
+Result<UniqueDescriptor> Channel::mount_on_loop_device(const std::filesystem::path& mount_point,
+                                                       const KernelOptions& fuse_options) {
+  if (::geteuid() != 0) return make_error(ErrorCode::kUnsupported, "user {} is not root", ::geteuid());
+  if (kernel_sends_syncfs() && !fuse_options.forces_sync_device) {
+    DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor device, attach_empty_loop_device());
+    return mount_on_block_device(device.get(), mount_point, fuse_options, max_io_size_);
+  }
+  DCFS_ASSIGN_OR_RETURN(std::unique_ptr<SyncDevice> device, SyncDevice::create());
+  Result<UniqueDescriptor> connection =
+      mount_on_block_device(device->get_descriptor(), mount_point, fuse_options, max_io_size_);
+  if (connection.is_ok()) sync_device_ = std::move(device);
+  return connection;
+}
+
+Status Channel::mount_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options) {
+  Result<UniqueDescriptor> connection = mount_on_loop_device(mount_point, fuse_options);
+  is_block_mount_ = connection.is_ok();
+  if (!is_block_mount_) {
+    DCFS_LOG_INFO("sync and syncfs will commit nothing on this mount: {}", connection.get_status().get_message());
+  }
+  // libfuse takes such a path for the descriptor of an existing mount.
+  const std::string path = is_block_mount_ ? fmt::format("/dev/fd/{}", connection->release()) : mount_point.string();
+  if (fuse_session_mount(session_, path.c_str()) == 0) return {};
+  return make_error(ErrorCode::kIoError,
+                    "cannot mount at {}: it needs access to /dev/fuse. A user other than root also needs fusermount3, "
+                    "write access to the directory, and for allow_other the line user_allow_other in /etc/fuse.conf",
+                    mount_point.string());
+}
+
+// Without FUSE_CAP_ATOMIC_O_TRUNC, a truncating open sends SETATTR, whose reply says what size the kernel must cache.
+void Channel::negotiate_features(fuse_conn_info& connection) {
+  connection.want = connection.capable & (FUSE_CAP_ASYNC_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_AUTO_INVAL_DATA |
+                                          FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
+  connection.max_read = connection.max_write = max_io_size_;
+  connection.max_background = connection.congestion_threshold = kMaxBackgroundRequestCount;
+  next_reply_kind_ = ReplyKind::kInit;
+}
+
+ssize_t Channel::write_reply(std::span<iovec> segments) {
+  const ReplyKind kind = std::exchange(next_reply_kind_, ReplyKind::kOther);
+  if (kind == ReplyKind::kDeferred) {
+    deferred_request_id_ = static_cast<fuse_out_header*>(segments.front().iov_base)->unique;
+    return 0;
+  }
+  amend_reply(kind, segments.back());
+  return ::writev(get_descriptor(), segments.data(), static_cast<int>(segments.size()));
+}
+
+void Channel::amend_reply(ReplyKind kind, iovec reply) const {
+  if (kind == ReplyKind::kInit && reply.iov_len == sizeof(fuse_init_out)) {
+    auto& init = *static_cast<fuse_init_out*>(reply.iov_base);
+    init.max_pages = max_page_count_;
+    init.flags |= FUSE_MAX_PAGES | FUSE_INIT_EXT;
+    if (can_map_direct_io_files_) init.flags2 |= kAllowSharedMmapFlag;
+  } else if (kind == ReplyKind::kOpen) {
+    // The replies to OPEN and CREATE both end with a fuse_open_out.
+    auto* end = reinterpret_cast<fuse_open_out*>(static_cast<char*>(reply.iov_base) + reply.iov_len);
+    end[-1].open_flags |= FOPEN_PARALLEL_DIRECT_WRITES;
+  }
+}
+
+// The kernel requires a buffer for the largest request.
+size_t Channel::get_receive_buffer_size() const { return kBlockSize + std::max<size_t>(max_io_size_, 128 * kKiB); }
+
+Result<size_t> Channel::dispatch_request() {
+  if (receive_buffer_.empty()) receive_buffer_ = Buffer::allocate(get_receive_buffer_size());
+  fuse_buf request{};
+  request.mem = receive_buffer_.data() + kRequestOffset;
+  const std::span buffer(static_cast<char*>(request.mem), receive_buffer_.size() - kRequestOffset);
+  const ssize_t size = release_responder_ ? release_responder_->read_request(buffer)
+                                          : ::read(get_descriptor(), buffer.data(), buffer.size());
+  if (size < 0) {
+    if (errno == EAGAIN) return 0;
+    if (errno == ENODEV) return make_error(ErrorCode::kNotFound, "the file system was unmounted");
+    return make_system_error(errno, "cannot read from /dev/fuse");
+  }
+  request.size = size;
+  if (auto* header = static_cast<fuse_in_header*>(request.mem); header->opcode == FUSE_INIT) {
+    const auto& init = *reinterpret_cast<const fuse_init_in*>(header + 1);
+    can_map_direct_io_files_ &= (init.flags & FUSE_INIT_EXT) && (init.flags2 & kAllowSharedMmapFlag);
+  } else if (header->opcode == FUSE_SYNCFS && !sync_device_) {  // Otherwise libfuse answers ENOSYS.
+    header->opcode = FUSE_FSYNCDIR;
+    request.size = header->len = sizeof(fuse_in_header) + sizeof(fuse_fsync_in);
+    std::memset(header + 1, 0, sizeof(fuse_fsync_in));
+  }
+  fuse_session_process_buf(session_, &request);
+  return size;
+}
+
+Channel::WritePayload Channel::take_write_payload(const char* data, size_t size) {
+  Buffer payload = receive_buffer_.slice(kBlockSize, size);
+  DCFS_CHECK(payload.get_string_view().data() == data);
+  fuse_write_in header{};
+  std::memcpy(&header, data - sizeof(header), sizeof(header));
+  if (size + kMaxUnusedBufferBytes < max_io_size_) {
+    payload = Buffer::copy_from(payload.get_span());
+  } else {
+    receive_buffer_ = {};
+  }
+  return {std::move(payload), (header.write_flags & FUSE_WRITE_KILL_SUIDGID) != 0};
+}
+
+Task<> Channel::reply_data_from_worker(Request& request, BufferChain data) {
+  // libfuse reveals a request's id only in the header of its reply.
+  next_reply_kind_ = ReplyKind::kDeferred;
+  request.reply_errno(0);
+  return run_blocking([descriptor = worker_descriptor_, id = deferred_request_id_, data = std::move(data)]() mutable {
+    if (data.size() >= IOV_MAX) data = {flatten_chain(data)};
+    fuse_out_header header{.len = static_cast<uint32_t>(sizeof(header) + get_total_size(data)), .unique = id};
+    std::vector<iovec> segments{{&header, sizeof(header)}};
+    for (const Buffer& buffer : data) segments.push_back({buffer.data(), buffer.size()});
+    // It fails only if the kernel no longer waits for the reply.
+    std::ignore = ::writev(descriptor->get(), segments.data(), static_cast<int>(segments.size()));
+  });
+}
+
+// The kernel puts its answer to an empty RETRIEVE at the end of the request queue.
+Task<> Channel::wait_for_queued_requests(InodeId inode) {
+  if (fuse_lowlevel_notify_retrieve(session_, inode, /*size=*/0, /*offset=*/0, this) != 0) co_return;
+  const uint64_t barrier_count = ++sent_barrier_count_;
+  while (received_barrier_count_ < barrier_count) co_await barrier_received_.wait();
+  co_await yield_now();
+}
+
+bool Channel::reply_open(Request& request, const fuse_file_info& file) {
+  next_reply_kind_ = ReplyKind::kOpen;
+  return fuse_reply_open(request.release(), &file) == 0;
+}
+
+bool Channel::reply_create(Request& request, const proto::Attributes& attributes, const fuse_file_info& file) {
+  const fuse_entry_param entry = make_entry(attributes);
+  next_reply_kind_ = ReplyKind::kOpen;
+  return fuse_reply_create(request.release(), &entry, &file) == 0;
+}
+
+}  // namespace dcfs::fuse

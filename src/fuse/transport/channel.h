@@ -1,0 +1,97 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "common/files.h"
+#include "common/units.h"
+#include "fuse/supervisor/release_responder.h"
+#include "fuse/transport/mount_options.h"
+#include "fuse/transport/mount_point.h"
+#include "fuse/transport/request.h"
+#include "fuse/transport/sync_device.h"
+#include "runtime/async/synchronization.h"
+
+namespace dcfs::fuse {
+
+// The connection to the kernel: a mounted libfuse session that is read without blocking, into Buffers.
+//
+// libfuse 3.14 cannot ask for some features that the mount needs, so the channel adds them to its INIT and OPEN
+// replies. Nor does it know SYNCFS, which the callbacks get as an FSYNCDIR of the handle 0.
+class Channel {
+ public:
+  // The payload of the WRITE request that is being dispatched.
+  struct WritePayload {
+    Buffer data;
+    bool must_clear_set_id = false;  // The writer lacks CAP_FSETID.
+  };
+
+  // The callbacks in `operations` get `context` from get_context().
+  static Result<std::unique_ptr<Channel>> mount(const std::filesystem::path& mount_point,
+                                                const KernelOptions& fuse_options, fuse_lowlevel_ops operations,
+                                                void* context);
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+  // Unmounts, unless the path now leads to another file system. No Request may be left.
+  ~Channel();
+
+  static void* get_context(fuse_req_t request) { return static_cast<Channel*>(fuse_req_userdata(request))->context_; }
+  const MountPoint& get_mount_point() const { return mount_point_; }
+  uint32_t get_max_io_size() const { return max_io_size_; }
+  // False before Linux 6.6, and with the option readonly_mmap. All writable descriptors have direct_io, so no mapping
+  // can then be shared and writable.
+  bool can_map_direct_io_files() const { return can_map_direct_io_files_; }
+  int get_descriptor() const { return fuse_session_fd(session_); }
+  // Null if the kernel sends SYNCFS, or if the mount has no block device.
+  SyncDevice* get_sync_device() const { return sync_device_.get(); }
+
+  // Reads one request and calls its callback. Returns its size, 0 if there is none, or kNotFound once unmounted.
+  Result<size_t> dispatch_request();
+  // For the WRITE callback, with its arguments. Copies only a payload that would waste much of the receive buffer.
+  WritePayload take_write_payload(const char* data, size_t size);
+
+  // Replies to a READ from a worker thread, so that the kernel's copy runs on another core.
+  Task<> reply_data_from_worker(Request& request, BufferChain data);
+
+  // Returns once the operations of all requests that the kernel has queued so far have started. Does nothing unless the
+  // kernel has `inode`, a regular file.
+  Task<> wait_for_queued_requests(InodeId inode);
+
+  // Both return false if the kernel no longer waits for the reply, and so will not release the handle.
+  bool reply_open(Request& request, const fuse_file_info& file);
+  bool reply_create(Request& request, const proto::Attributes& attributes, const fuse_file_info& file);
+
+ private:
+  enum class ReplyKind : uint8_t { kOther, kInit, kOpen, kDeferred };
+
+  explicit Channel(void* context);
+  Status start_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options,
+                       const fuse_lowlevel_ops& operations);
+  Result<UniqueDescriptor> mount_on_loop_device(const std::filesystem::path& mount_point,
+                                                const KernelOptions& fuse_options);
+  size_t get_receive_buffer_size() const;
+  Status mount_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options);
+  void negotiate_features(fuse_conn_info& connection);
+  ssize_t write_reply(std::span<iovec> segments);
+  void amend_reply(ReplyKind kind, iovec reply) const;
+
+  const UniqueDescriptor mount_namespace_;
+  void* context_;
+  uint32_t max_page_count_;
+  uint32_t max_io_size_;  // The kernel cuts larger read and write calls into requests of this size.
+  fuse_session* session_ = nullptr;
+  MountPoint mount_point_;
+  bool is_block_mount_ = false;
+  std::unique_ptr<SyncDevice> sync_device_;
+  std::optional<ReleaseResponder> release_responder_;  // For the same kernels.
+  Buffer receive_buffer_;
+  ReplyKind next_reply_kind_ = ReplyKind::kOther;
+  uint64_t deferred_request_id_ = 0;
+  bool can_map_direct_io_files_ = false;
+  uint64_t sent_barrier_count_ = 0;
+  uint64_t received_barrier_count_ = 0;
+  Condition barrier_received_;
+  std::shared_ptr<UniqueDescriptor> worker_descriptor_;  // A worker may outlive the session.
+};
+
+}  // namespace dcfs::fuse

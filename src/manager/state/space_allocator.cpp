@@ -1,0 +1,354 @@
+#include "manager/state/space_allocator.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "cluster/slot_retention.h"
+#include "runtime/async/executor.h"
+
+namespace dcfs::manager {
+namespace {
+
+// With less than this fraction of the usable space free, a write fails rather than outwait other clients' credit.
+constexpr double kNearlyFullFraction = 0.02;
+constexpr Duration kRefreshInterval = 100ms;
+constexpr double kMaxRebuildFill = 0.99;
+// Credit counts on each drive up to this fill. It exceeds the budget's, so that slightly uneven drives lose no
+// capacity.
+constexpr double kMaxCreditedFill = (placement::kFillAfterRebuild + placement::kMaxWritableFill) / 2;
+
+constexpr uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
+
+double get_data_fraction(GroupMonitor::Shape shape) {
+  return 1 - static_cast<double>(shape.parity_count) / shape.width;
+}
+
+}  // namespace
+
+SpaceAllocator::SpaceAllocator(const ManagerState& state, const Topology& topology, const GroupMonitor& monitor)
+    : state_(state),
+      topology_(topology),
+      monitor_(monitor),
+      ledger_(/*has_undeclared_credit=*/state.get_cluster().is_initialized()) {}
+
+void SpaceAllocator::observe_drive(DriveId drive, const proto::DriveReport& report) {
+  const uint64_t used_bytes = report.has_stored_bytes() ? report.stored_bytes() : report.used_bytes();
+  if (report.has_stored_bytes()) {
+    exhausted_drives_.insert(drive);
+  } else {
+    exhausted_drives_.erase(drive);
+  }
+  if (drive >= drives_.size()) drives_.resize(drive + 1);
+  DriveUsage& usage = drives_[drive];
+  usage.previous_report_time = std::exchange(usage.report_time, get_time());
+  if (std::exchange(usage.used_bytes, used_bytes).value_or(0) != used_bytes) last_change_time_ = get_time();
+  // After an absence, any piece may be garbage. A drive's record also changes when it becomes full.
+  const ManagerState::Drive& entry = state_.get_drive(drive);
+  const uint64_t return_epoch =
+      std::max(entry.server->record->epoch(), entry.state.is_full() ? 0 : entry.record->epoch());
+  const bool is_unchecked = report.has_garbage_check_epoch() && report.garbage_check_epoch() < return_epoch;
+  usage.reclaimable_bytes = is_unchecked ? used_bytes : std::min(used_bytes, report.obsolete_bytes());
+}
+
+void SpaceAllocator::observe_tasks(const proto::Heartbeat::Request& heartbeat) {
+  double written_bytes = 0;
+  for (const proto::TaskProgress& task : heartbeat.started_tasks()) {
+    if (task.group_id() == 0 || task.group_id() > state_.get_group_count() || task.stripe_count() == 0) continue;
+    const double progress = std::min(1.0, (task.completed_stripe_count() + 1.0) / task.stripe_count());
+    written_bytes += progress * monitor_.get_assessment(task.group_id()).slot_bytes *
+                     state_.get_group(task.group_id()).record->task_destinations_size();
+  }
+  task_bytes_[heartbeat.server().id()] = written_bytes;
+}
+
+void SpaceAllocator::observe_moves(uint64_t moved_bytes) {
+  last_move_time_ = get_time();
+  std::erase_if(recent_moves_, [&](const RecentMove& move) { return move.expiry <= last_move_time_; });
+  if (moved_bytes == 0) return;
+  recent_moves_.push_back({moved_bytes, last_move_time_ + kSlotDeletionDelay});
+  // The heartbeats of the destinations may not show them yet.
+  ledger_.record_stored_bytes(moved_bytes);
+}
+
+uint64_t SpaceAllocator::sum_recently_moved_bytes() const {
+  uint64_t moved_bytes = 0;
+  for (const RecentMove& move : recent_moves_) moved_bytes += move.expiry > get_time() ? move.bytes : 0;
+  return moved_bytes;
+}
+
+bool SpaceAllocator::has_recent_moves() const {
+  const Duration report_delay = get_max_report_delay(state_.get_settings());
+  return last_move_time_ > get_time() - (kSlotDeletionDelay + 2 * kSlotScanInterval + 2 * report_delay);
+}
+
+std::optional<uint64_t> SpaceAllocator::get_used_bytes(DriveId drive) const {
+  return drive < drives_.size() ? drives_[drive].used_bytes : std::nullopt;
+}
+
+double SpaceAllocator::get_reference_fill() {
+  std::ignore = refresh();  // Until enough drives have reported, the last value stands.
+  return reference_fill_;
+}
+
+uint64_t SpaceAllocator::get_rebuild_room(DriveId drive) const {
+  if (exhausted_drives_.contains(drive)) return 0;
+  return subtract_saturating(kMaxRebuildFill * state_.get_drive(drive).record->capacity_bytes(),
+                             get_used_bytes(drive).value_or(0));
+}
+
+uint64_t SpaceAllocator::get_unreserved_bytes(DriveId drive) const {
+  const double reserved_fill = ledger_.get_reserved_bytes() / std::max<double>(1, topology_.capacity_bytes);
+  const double excluded_fill = kMaxRebuildFill - placement::kFillAfterRebuild + reserved_fill;
+  return subtract_saturating(get_rebuild_room(drive), excluded_fill * state_.get_drive(drive).record->capacity_bytes());
+}
+
+double SpaceAllocator::compute_mean_fill() const {
+  double capacity_bytes = 0;
+  double used_bytes = 0;
+  for (const DriveId drive : topology_.up_drives) {
+    if (!get_used_bytes(drive)) continue;
+    capacity_bytes += topology_.drives[drive - 1].capacity_bytes;
+    used_bytes += *get_used_bytes(drive);
+  }
+  return used_bytes / std::max(1.0, capacity_bytes);
+}
+
+// The drives that have not reported are taken to be filled like the others.
+double SpaceAllocator::sum_stored_bytes() const {
+  double capacity_bytes = 0;
+  for (const DriveId drive : topology_.up_drives) capacity_bytes += topology_.drives[drive - 1].capacity_bytes;
+  const double used_bytes = compute_mean_fill() * capacity_bytes - sum_recently_moved_bytes();
+  return std::max(0.0, used_bytes) + monitor_.get_totals().lost_bytes + monitor_.get_totals().leaving_bytes;
+}
+
+double SpaceAllocator::sum_unusable_bytes(const Topology& topology) const {
+  double unusable_bytes = 0;
+  for (const DriveId drive : exhausted_drives_) {
+    if (std::ranges::binary_search(topology.up_drives, drive))
+      unusable_bytes += subtract_saturating(topology.drives[drive - 1].capacity_bytes, *get_used_bytes(drive));
+  }
+  return unusable_bytes;
+}
+
+// Exhausted drives leave at least as much as a cluster without them would. The smallest domain bounds the smallest
+// clusters, so those may hold more without the whole domains of these drives.
+double SpaceAllocator::compute_budgeted_free_bytes(const Topology& topology, const ClusterSettings& settings,
+                                                   double stored_bytes, double max_data_fraction) const {
+  const double unusable_bytes = sum_unusable_bytes(topology);
+  const std::vector<placement::ShapeUsage> shapes = list_shapes(stored_bytes);
+  const auto get_free_bytes = [&](const Topology& candidate, double charged_bytes) {
+    return compute_budget(candidate, settings).get_free_bytes(charged_bytes, shapes, max_data_fraction);
+  };
+  const double free_bytes = get_free_bytes(topology, stored_bytes + unusable_bytes);
+  if (unusable_bytes == 0) return free_bytes;
+  Topology other_drives = topology;
+  Topology other_domains = topology;
+  for (const DriveId id : exhausted_drives_) {
+    const placement::DriveProperties& drive = topology.drives[id - 1];
+    other_drives.domain_capacities[drive.domain] -= drive.capacity_bytes;
+    if (other_drives.domain_capacities[drive.domain] == 0) other_drives.domain_capacities.erase(drive.domain);
+    if (drive.capacity_bytes > 0 && other_domains.domain_capacities.size() > settings.parity_piece_count + 1)
+      other_domains.domain_capacities.erase(drive.domain);
+  }
+  return std::max(
+      {free_bytes, get_free_bytes(other_drives, stored_bytes), get_free_bytes(other_domains, stored_bytes)});
+}
+
+bool SpaceAllocator::can_store_on_up_drives(uint32_t data_count, uint32_t loss_count, double max_fill) const {
+  std::map<uint64_t, uint64_t> domains;
+  for (const DriveId id : topology_.up_drives) {
+    const placement::DriveProperties& drive = topology_.drives[id - 1];
+    domains[drive.domain] += exhausted_drives_.contains(id) ? *get_used_bytes(id) : drive.capacity_bytes;
+  }
+  const auto capacities = std::views::values(domains);
+  const double stored_bytes = sum_stored_bytes();
+  return placement::SpaceBudget::can_store(std::vector(capacities.begin(), capacities.end()), data_count,
+                                           topology_.parity_count, loss_count, max_fill, stored_bytes,
+                                           list_shapes(stored_bytes));
+}
+
+uint32_t SpaceAllocator::count_rebuildable_losses() const {
+  uint32_t loss_count = topology_.parity_count;
+  while (loss_count > 0 &&
+         !can_store_on_up_drives(state_.get_settings().data_piece_count, loss_count, placement::kMaxWritableFill)) {
+    --loss_count;
+  }
+  return loss_count;
+}
+
+bool SpaceAllocator::needs_wider_stripes() {
+  std::ignore = refresh();  // Until enough drives have reported, the last value stands.
+  return needs_wider_stripes_;
+}
+
+std::vector<placement::ShapeUsage> SpaceAllocator::list_shapes(double raw_bytes) const {
+  std::vector<placement::ShapeUsage> shapes;
+  for (const auto& [shape, counts] : monitor_.get_totals().shapes) {
+    if (counts.data_bytes == 0) continue;
+    shapes.push_back({shape.width, shape.parity_count, static_cast<double>(counts.raw_bytes),
+                      static_cast<double>(counts.data_bytes)});
+    raw_bytes -= counts.raw_bytes;
+  }
+  const GroupMonitor::Shape shape = get_write_shape();
+  if (raw_bytes > 0)
+    shapes.push_back({shape.width, shape.parity_count, raw_bytes, raw_bytes * get_data_fraction(shape)});
+  return shapes;
+}
+
+GroupMonitor::Shape SpaceAllocator::get_write_shape() const {
+  GroupMonitor::Shape write_shape{topology_.group_width, topology_.parity_count};
+  for (const auto& [shape, counts] : monitor_.get_totals().shapes) {
+    if (counts.open_count > 0) write_shape = std::ranges::max(write_shape, shape, {}, get_data_fraction);
+  }
+  return write_shape;
+}
+
+Status SpaceAllocator::check_budget(const Topology& topology, const ClusterSettings& settings) const {
+  const double raw_bytes = sum_stored_bytes() + ledger_.sum_buffered_bytes();
+  const double free_bytes = compute_budgeted_free_bytes(topology, settings, raw_bytes);
+  if (free_bytes >= std::min(0.0, compute_budgeted_free_bytes(topology_, state_.get_settings(), raw_bytes))) return {};
+  return make_error(ErrorCode::kNoSpace,
+                    "only {} of files would fit beside the rebuild reserve, which is {} too little",
+                    format_size(compute_budget(topology, settings).get_total_bytes()), format_size(-free_bytes));
+}
+
+bool SpaceAllocator::is_excluded_by_maintenance(DriveId drive) const {
+  return state_.get_drive(drive).server->record->mode() == proto::MAINTENANCE && topology_.is_maintenance_enforced();
+}
+
+std::vector<SpaceAllocator::DomainSpace> SpaceAllocator::list_domains(double max_fill) const {
+  const double mean_fill = compute_mean_fill();
+  std::map<uint64_t, DomainSpace> domains;
+  for (const DriveId drive : topology_.up_drives) {
+    if (is_excluded_by_maintenance(drive)) continue;
+    const placement::DriveProperties& properties = topology_.drives[drive - 1];
+    const uint64_t used_bytes = exhausted_drives_.contains(drive)
+                                    ? properties.capacity_bytes
+                                    : get_used_bytes(drive).value_or(mean_fill * properties.capacity_bytes);
+    DomainSpace& domain = domains[properties.domain];
+    domain.capacity_bytes += properties.capacity_bytes;
+    domain.used_bytes += used_bytes;
+    // The reference fill rises as far as it must, so the fill limit does not bound a single drive.
+    domain.free_bytes += subtract_saturating(max_fill * properties.capacity_bytes, used_bytes);
+  }
+  const auto spaces = std::views::values(domains);
+  return {spaces.begin(), spaces.end()};
+}
+
+double SpaceAllocator::compute_writable_bytes(double max_fill, uint32_t loss_count) const {
+  std::vector<uint64_t> free_bytes;
+  std::ranges::transform(list_domains(max_fill), std::back_inserter(free_bytes), &DomainSpace::free_bytes);
+  std::ranges::sort(free_bytes);
+  // No space helps against a loss that leaves too few domains for the narrowest stripe.
+  for (; loss_count > 0 && free_bytes.size() > topology_.parity_count + 1; --loss_count) free_bytes.pop_back();
+  return topology_.budget.get_writable_bytes(free_bytes) / data_fraction_;
+}
+
+uint32_t SpaceAllocator::count_reserved_losses() const {
+  const auto lost_domains = std::views::keys(topology_.lost_capacities);
+  std::set<uint64_t> impaired_domains(lost_domains.begin(), lost_domains.end());
+  for (const placement::DriveProperties& drive : topology_.drives) {
+    if (drive.capacity_bytes == 0) continue;
+    if (!state_.get_drive(drive.id).is_up() || exhausted_drives_.contains(drive.id) ||
+        is_excluded_by_maintenance(drive.id))
+      impaired_domains.insert(drive.domain);
+  }
+  return subtract_saturating(topology_.parity_count, impaired_domains.size());
+}
+
+double SpaceAllocator::compute_reference_fill() const {
+  std::vector<double> fills;
+  std::ranges::transform(list_domains(/*max_fill=*/1), std::back_inserter(fills),
+                         [](const DomainSpace& domain) { return domain.used_bytes / domain.capacity_bytes; });
+  std::ranges::sort(fills);
+  const size_t width = std::min<size_t>(topology_.group_width, fills.size());
+  return std::max(compute_mean_fill(), width == 0 ? 0 : fills[width - 1]);
+}
+
+uint64_t SpaceAllocator::sum_reclaimable_bytes() const {
+  uint64_t garbage_bytes = 0;
+  for (const DriveId drive : topology_.up_drives) garbage_bytes += drives_[drive].reclaimable_bytes;
+  // The stored bytes already exclude the old copies of recent moves.
+  uint64_t reclaimable_bytes = subtract_saturating(garbage_bytes, sum_recently_moved_bytes());
+  for (const auto& [server, written_bytes] : task_bytes_) {
+    if (state_.find_server(server)->record->state() == proto::UP) reclaimable_bytes += written_bytes;
+  }
+  return reclaimable_bytes;
+}
+
+Status SpaceAllocator::refresh() {
+  const TimePoint now = get_time();
+  if (now < next_refresh_time_) return {};
+  const size_t reported_count =
+      std::ranges::count_if(topology_.up_drives, [&](DriveId drive) { return get_used_bytes(drive).has_value(); });
+  if (2 * reported_count <= topology_.up_drives.size()) {
+    return make_error(ErrorCode::kUnavailable, "only {} of {} drives have reported their space to the new leader",
+                      reported_count, topology_.up_drives.size());
+  }
+  next_refresh_time_ = now + kRefreshInterval;
+
+  reference_fill_ = compute_reference_fill();
+  data_fraction_ = get_data_fraction(get_write_shape());
+  needs_wider_stripes_ = !can_store_on_up_drives(topology_.group_width - topology_.parity_count, /*loss_count=*/0,
+                                                 placement::kFillAfterRebuild);
+  FreeSpace space{.budget_bytes = compute_budgeted_free_bytes(topology_, state_.get_settings(), sum_stored_bytes(),
+                                                              data_fraction_) /
+                                  data_fraction_,
+                  .survivor_bytes = compute_writable_bytes(kMaxCreditedFill, count_reserved_losses()),
+                  .drive_bytes = compute_writable_bytes(placement::kMaxWritableFill, /*loss_count=*/0),
+                  .nearly_full_bytes = kNearlyFullFraction * topology_.budget.get_total_bytes() / data_fraction_,
+                  .capacity_bytes = topology_.capacity_bytes,
+                  .report_delay = get_max_report_delay(state_.get_settings()),
+                  .sample_time = now,
+                  .change_time = last_change_time_};
+  drives_.resize(state_.get_drive_count() + 1);
+  for (const DriveId drive : topology_.up_drives)
+    space.sample_time = std::min(space.sample_time, drives_[drive].previous_report_time);
+  ledger_.set_free_space(space);
+  reclaimable_bytes_ = sum_reclaimable_bytes();
+  // A task can end before a heartbeat shows its pieces on the destination.
+  const uint64_t unmoved_bytes = monitor_.get_totals().lost_bytes + monitor_.get_totals().leaving_bytes;
+  ledger_.record_stored_bytes(subtract_saturating(std::exchange(unmoved_bytes_, unmoved_bytes), unmoved_bytes));
+
+  // The survivors bound the credit that is outstanding at one time, so they lower `df` only once they refuse writes.
+  const bool is_nearly_full = space.survivor_bytes < space.nearly_full_bytes;
+  free_bytes_ = std::max(0.0, std::min(space.budget_bytes, is_nearly_full ? space.survivor_bytes : space.drive_bytes));
+  if (free_bytes_ > free_bytes_at_refusal_) free_bytes_at_refusal_ = 0;
+  const bool is_outage = topology_.domain_count > topology_.up_domain_count + topology_.parity_count;
+  const bool is_uneven = !is_outage && space.survivor_bytes < space.budget_bytes / 2;
+  stranded_bytes_ = is_uneven ? space.budget_bytes - space.survivor_bytes : 0;
+  return {};
+}
+
+Result<proto::AcquireSpaceCredit::Response> SpaceAllocator::acquire_credit(
+    const proto::AcquireSpaceCredit::Request& request) {
+  DCFS_RETURN_IF_ERROR(refresh());
+  return ledger_.acquire_credit(request);
+}
+
+Status SpaceAllocator::check_blocked_request(const proto::AcquireSpaceCredit::Request& request,
+                                             ReclaimableSpace reclaimable, bool may_rebalance) {
+  reclaimable.pending_bytes += reclaimable_bytes_ + (may_rebalance || has_recent_moves() ? stranded_bytes_ : 0);
+  reclaimable.is_moving_slots = !recent_moves_.empty() && recent_moves_.back().expiry > get_time();
+  Status status = ledger_.check_blocked_request(request, reclaimable);
+  if (status.get_code() == ErrorCode::kNoSpace)
+    free_bytes_at_refusal_ = std::min<uint64_t>(free_bytes_, ledger_.get_free_space().nearly_full_bytes);
+  return status;
+}
+
+bool SpaceAllocator::is_full() const {
+  const uint64_t stripe_bytes = topology_.group_width * state_.get_settings().piece_size;
+  const uint64_t nearly_full_bytes = ledger_.get_free_space().nearly_full_bytes;
+  return topology_.up_domain_count > topology_.parity_count &&
+         free_bytes_ <= std::max(free_bytes_at_refusal_, std::min(stripe_bytes, nearly_full_bytes));
+}
+
+Result<proto::GetCapacity::Response> SpaceAllocator::get_capacity() {
+  DCFS_RETURN_IF_ERROR(refresh());
+  proto::GetCapacity::Response response;
+  response.set_total_bytes(topology_.budget.get_total_bytes());
+  response.set_available_bytes(std::min<uint64_t>(response.total_bytes(), data_fraction_ * free_bytes_));
+  return response;
+}
+
+}  // namespace dcfs::manager

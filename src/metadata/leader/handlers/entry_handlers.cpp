@@ -1,0 +1,144 @@
+#include <sys/stat.h>
+
+#include "metadata/leader/handlers/coordinator.h"
+#include "metadata/leader/handlers/handlers.h"
+#include "metadata/leader/mutation.h"
+
+namespace dcfs::metadata {
+namespace {
+
+Status check_new_inode(const proto::CreateInode::Request& request) {
+  const uint32_t mode = request.mode();
+  if (!(S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) || S_ISCHR(mode) || S_ISBLK(mode) || S_ISFIFO(mode) ||
+        S_ISSOCK(mode))) {
+    return make_error(ErrorCode::kInvalidArgument, "mode {:#o} has no valid file type", mode);
+  }
+  if (request.symlink_target().size() > kMaxSymlinkLength) {
+    return make_error(ErrorCode::kNameTooLong, "symlink_target has {} bytes, expected at most {}",
+                      request.symlink_target().size(), kMaxSymlinkLength);
+  }
+  if (S_ISLNK(mode) && request.symlink_target().empty()) {
+    return make_error(ErrorCode::kNotFound, "symlink_target is empty");
+  }
+  return {};
+}
+
+proto::InodeRecord make_inode(const proto::CreateInode::Request& request, const proto::InodeRecord& parent) {
+  const bool inherits_group = (parent.attributes().mode() & S_ISGID) != 0;
+  uint32_t mode = request.mode() & (S_IFMT | ALLPERMS);
+  proto::InodeRecord inode;
+  *inode.mutable_link() = make_link_record(request.directory_id(), request.name());
+  proto::Attributes& attributes = *inode.mutable_attributes();
+  if (S_ISDIR(mode)) {
+    if (inherits_group) mode |= S_ISGID;
+    attributes.set_parent_id(request.directory_id());
+  } else if (S_ISLNK(mode)) {
+    attributes.set_symlink_target(request.symlink_target());
+    attributes.set_size(request.symlink_target().size());
+  } else if (S_ISCHR(mode) || S_ISBLK(mode)) {
+    attributes.set_device_number(request.device_number());
+  }
+  attributes.set_mode(mode);
+  attributes.set_user_id(request.user_id());
+  attributes.set_group_id(inherits_group ? parent.attributes().group_id() : request.group_id());
+  return inode;
+}
+
+proto::EntryRecord make_entry(InodeId inode_id, uint32_t mode) {
+  proto::EntryRecord entry;
+  entry.set_inode_id(inode_id);
+  entry.set_file_type(mode & S_IFMT);
+  return entry;
+}
+
+// Returns the directory, if `name` is valid and absent from it.
+Task<Result<proto::InodeRecord>> inspect_free_name(Leadership& leadership, InodeId directory_id, std::string name) {
+  DCFS_CO_ASSIGN_OR_RETURN(auto found, co_await inspect_name(leadership, directory_id, std::move(name)));
+  if (found.entry().inode_id() == 0) co_return std::move(*found.mutable_inode());
+  co_return make_error(ErrorCode::kAlreadyExists, "directory {} already has the name", directory_id);
+}
+
+Task<Result<proto::Outcome>> create_inode(Leadership& leadership, const proto::CreateInode::Request& request) {
+  DCFS_CO_RETURN_IF_ERROR(check_new_inode(request));
+  DCFS_CO_ASSIGN_OR_RETURN(const auto parent,
+                           co_await inspect_free_name(leadership, request.directory_id(), request.name()));
+  NamespacePlan plan;
+  plan.grants_write_lease = request.acquire_write_lease() && S_ISREG(request.mode());
+  InodePlacer& placer = leadership.inode_placer;
+  ShardId shard_id = leadership.shard_id;
+  if (S_ISDIR(request.mode())) shard_id = placer.place_directory(parent.attributes());
+  if (plan.grants_write_lease) shard_id = placer.place_file(request.directory_id(), request.header().session_id());
+  plan.add_set_entry(request.directory_id(), request.name(), 0, make_entry(0, request.mode()));
+  plan.add_ownership_checks(request.preconditions());
+  *plan.changes[shard_id].mutable_new_inode() = make_inode(request, parent);
+  DCFS_CO_ASSIGN_OR_RETURN(proto::Outcome outcome,
+                           co_await execute_plan(leadership, request.header(), std::move(plan)));
+  if (outcome.has_write_lease()) placer.record_leased_file(request.directory_id(), outcome.inode().inode_id());
+  co_return outcome;
+}
+
+Task<Result<proto::Attributes>> read_link_target(Leadership& leadership, InodeId inode_id) {
+  const auto found = co_await inspect_inode(leadership, inode_id, "");
+  if (found.get_code() == ErrorCode::kStaleInode)
+    co_return Status(ErrorCode::kNotFound, found.get_status().get_message());
+  DCFS_CO_RETURN_IF_ERROR(found);
+  co_return found->inode().attributes();
+}
+
+Task<Result<proto::Outcome>> link_inode(Leadership& leadership, const proto::Link::Request& request) {
+  DCFS_CO_RETURN_IF_ERROR(co_await inspect_free_name(leadership, request.directory_id(), request.name()));
+  DCFS_CO_ASSIGN_OR_RETURN(proto::Attributes target, co_await read_link_target(leadership, request.inode_id()));
+  NamespacePlan plan;
+  plan.add_set_entry(request.directory_id(), request.name(), 0, make_entry(request.inode_id(), target.mode()));
+  plan.add_change_links(request.inode_id(), 1);
+  plan.add_ownership_checks(request.preconditions());
+  target.set_link_count(target.link_count() + 1);
+  if (get_owner_shard(request.inode_id()) != leadership.shard_id) *plan.outcome.mutable_inode() = std::move(target);
+  co_return co_await execute_plan(leadership, request.header(), std::move(plan));
+}
+
+Task<Result<proto::Outcome>> remove_entry(Leadership& leadership, const proto::Remove::Request& request) {
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::EntryRecord entry,
+                           co_await inspect_existing_entry(leadership, request.directory_id(), request.name()));
+  DCFS_CO_RETURN_IF_ERROR(check_expected_entries(request.preconditions(), entry.inode_id(), /*target_id=*/0));
+  DCFS_CO_RETURN_IF_ERROR(check_entry_type(entry, request.is_directory()));
+  NamespacePlan plan;
+  plan.add_set_entry(request.directory_id(), request.name(), entry.inode_id(), std::nullopt);
+  plan.add_change_links(entry.inode_id(), -1);
+  plan.add_ownership_checks(request.preconditions());
+  co_return co_await execute_plan(leadership, request.header(), std::move(plan));
+}
+
+// Runs `attempt` as a mutation of the request's name.
+template <typename Request>
+Task<Result<proto::Outcome>> mutate_entry(Leadership& leadership, const Request& request,
+                                          Task<Result<proto::Outcome>> (*attempt)(Leadership&, const Request&)) {
+  DCFS_CO_RETURN_IF_ERROR(check_local_directory(leadership, request.directory_id()));
+  const auto guard = co_await lock_name(leadership, request.directory_id(), request.name());
+  co_return co_await run_mutation(leadership, request.header(), [&] { return attempt(leadership, request); });
+}
+
+}  // namespace
+
+Response<proto::CreateInode> handle_request(Leadership& leadership, const proto::CreateInode::Request& request) {
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Outcome outcome, co_await mutate_entry(leadership, request, create_inode));
+  proto::CreateInode::Response response;
+  *response.mutable_changes() = outcome.changes();
+  *response.mutable_inode() = lease_outcome_attributes(leadership, outcome.inode(), request.header().session_id());
+  if (outcome.has_write_lease()) *response.mutable_write_lease() = outcome.write_lease().order();
+  co_return response;
+}
+
+Response<proto::Link> handle_request(Leadership& leadership, const proto::Link::Request& request) {
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Outcome outcome, co_await mutate_entry(leadership, request, link_inode));
+  proto::Link::Response response;
+  *response.mutable_changes() = outcome.changes();
+  if (outcome.has_inode()) *response.mutable_inode() = outcome.inode();
+  co_return response;
+}
+
+Response<proto::Remove> handle_request(Leadership& leadership, const proto::Remove::Request& request) {
+  co_return make_changes_response<proto::Remove>(co_await mutate_entry(leadership, request, remove_entry));
+}
+
+}  // namespace dcfs::metadata

@@ -1,0 +1,212 @@
+#include "cluster/attribute_changes.h"
+#include "cluster/ownership.h"
+#include "common/timeouts.h"
+#include "metadata/leader/handlers/handlers.h"
+#include "metadata/leader/handlers/participant.h"
+#include "metadata/leader/mutation.h"
+#include "metadata/leader/recall.h"
+#include "metadata/leader/revocation.h"
+#include "metadata/state/attributes.h"
+#include "metadata/state/locks.h"
+
+namespace dcfs::metadata {
+namespace {
+
+// A contended write lease is not recalled for this long, so that its holder can use it before the recall arrives.
+constexpr Duration kMinimumLeaseTenure = 2ms;
+
+// Returns a claim under which no other session holds a read lease, or a write lease in `range`.
+Task<Result<Claim>> claim_for_writing(Leadership& leadership, InodeId inode_id, Range range, SessionId session_id) {
+  DCFS_CO_ASSIGN_OR_RETURN(Claim claim,
+                           co_await leadership.claims.acquire_unless_in_doubt(inode_id, ClaimMode::kWrite, range));
+  co_await recall_write_leases(leadership, inode_id, range, session_id);
+  co_await recall_read_leases(leadership, inode_id, session_id);
+  co_return std::move(claim);
+}
+
+// A writer learns of a file's capabilities with its write lease.
+Task<Result<Claim>> claim_for_extended_attribute(Leadership& leadership,
+                                                 const proto::SetExtendedAttribute::Request& request) {
+  const SessionId session_id = request.header().session_id();
+  if (request.name() == kCapabilitiesAttribute) {
+    co_return co_await claim_for_writing(leadership, request.inode_id(), kWholeFile, session_id);
+  }
+  DCFS_CO_ASSIGN_OR_RETURN(Claim claim,
+                           co_await leadership.claims.acquire_unless_in_doubt(request.inode_id(), ClaimMode::kUpdate));
+  co_await recall_read_leases(leadership, request.inode_id(), session_id);
+  co_return std::move(claim);
+}
+
+// A new leader knows the watches once the sessions have acknowledged its term.
+Task<bool> is_size_watched(Leadership& leadership, const auto& request) {
+  co_await leadership.sessions.wait_for_inherited_leases();
+  co_return leadership.size_watches.has_other_watcher(request.inode_id(), request.header().session_id());
+}
+
+// A client reports only the progress of its stores. The commits of a fragmented file can take much longer than those.
+void record_commit_progress(Leadership& leadership, const proto::Commit::Request& request) {
+  const std::shared_ptr<Session> session = leadership.sessions.find(request.header().session_id());
+  if (!session) return;
+  session->last_write_progress_time = get_time();
+  session->inherited_recall_stall = 0s;
+  // Skipping the recent recalls keeps the commits that answer a burst of them from each visiting all.
+  for (auto& [sequence, pending] : session->recalls) {
+    if (pending.time > get_time() - timeouts::kProgressCheckInterval) break;
+    if (pending.recall.has_write_range() && pending.recall.inode_id() == request.inode_id()) {
+      pending.last_progress_time = get_time();
+    }
+  }
+}
+
+Task<> hold_claim([[maybe_unused]] Claim claim, Duration duration) { co_await sleep_for(duration); }
+
+Task<Result<proto::Outcome>> acquire_write_lease(Leadership& leadership,
+                                                 const proto::AcquireWriteLease::Request& request) {
+  const InodeId inode_id = request.inode_id();
+  const SessionId session_id = request.header().session_id();
+  DCFS_CO_RETURN_IF_ERROR(check_range(request.range()));
+  const Range range = Range::from_proto(request.range()).expand_to_blocks();
+  leadership.write_leases.recall_if_fragmented(inode_id, session_id);
+  DCFS_CO_ASSIGN_OR_RETURN(Claim claim, co_await claim_for_writing(leadership, inode_id, range, session_id));
+  if (request.checks_execution())
+    DCFS_CO_RETURN_IF_ERROR(co_await check_not_executed(leadership, inode_id, session_id));
+  co_await leadership.sessions.wait_for_page_invalidations(inode_id, session_id);
+
+  proto::ShardCommand command = make_command(request.header());
+  command.mutable_grant_write_lease()->set_inode_id(inode_id);
+  proto::WriteLease& lease = *command.mutable_grant_write_lease()->mutable_lease();
+  *lease.mutable_range() =
+      claim.extend_range(leadership.write_leases.find_next_other_lease(inode_id, range.end, session_id)).to_proto();
+  *lease.mutable_order() = leadership.sessions.make_order();
+  Result<proto::Outcome> outcome = co_await leadership.propose(std::move(command));
+  if (claim.has_waiters()) leadership.scope.spawn(hold_claim(std::move(claim), kMinimumLeaseTenure));
+  co_return outcome;
+}
+
+// Returns the lock that still conflicts at `deadline`. Waits beyond it for the revocation of a silent holder's locks.
+Task<std::optional<proto::HeldLock>> wait_for_lock(Leadership& leadership, const proto::SetLock::Request& request,
+                                                   TimePoint deadline) {
+  while (true) {
+    auto conflict = find_conflicting_lock(leadership.get_state(), request.inode_id(), request.header().session_id(),
+                                          request.lock());
+    if (!conflict) co_return std::nullopt;
+    const RevocationKey key{request.inode_id(), proto::Revocation::LOCKS};
+    TimePoint wake_time = revoke_if_silent(leadership, conflict->session_id(), key);
+    const auto holder = leadership.sessions.find(conflict->session_id());
+    if (!holder || !holder->proposed_revocations.contains(key)) {
+      if (get_time() >= deadline) co_return conflict;
+      wake_time = std::min(wake_time, deadline);
+    }
+    co_await leadership.signals.wait_until(request.inode_id(), wake_time);
+  }
+}
+
+proto::LockWaitChain find_holder_chain(const Leadership& leadership, const proto::SetLock::Request& request) {
+  const auto conflict =
+      find_conflicting_lock(leadership.get_state(), request.inode_id(), request.header().session_id(), request.lock());
+  const std::shared_ptr<Session> holder = conflict ? leadership.sessions.find(conflict->session_id()) : nullptr;
+  if (!holder) return {};
+  for (const proto::LockWaitChain& chain : holder->lock_wait_chains) {
+    if (!chain.waits().empty() && chain.waits(0).owner() == conflict->lock().owner()) return chain;
+  }
+  return {};
+}
+
+}  // namespace
+
+Response<proto::SetAttributes> handle_request(Leadership& leadership, const proto::SetAttributes::Request& request) {
+  auto response = make_changes_response<proto::SetAttributes>(
+      co_await run_mutation(leadership, request.header(), [&]() -> Task<Result<proto::Outcome>> {
+        DCFS_CO_ASSIGN_OR_RETURN(
+            const Claim claim,
+            co_await claim_for_writing(leadership, request.inode_id(), kWholeFile, request.header().session_id()));
+        proto::ShardCommand command = make_command(request.header());
+        *command.mutable_set_attributes() = request;
+        if (changes_contents(request)) {
+          const SessionId session_id = request.header().session_id();
+          DCFS_CO_RETURN_IF_ERROR(co_await check_not_executed(leadership, request.inode_id(), session_id));
+          co_await leadership.sessions.wait_for_page_invalidations(request.inode_id(), session_id);
+          command.mutable_set_attributes()->set_clear_capabilities(true);
+        }
+        co_return co_await leadership.propose(std::move(command));
+      }));
+  if (response.is_ok()) response->set_is_size_watched(co_await is_size_watched(leadership, request));
+  co_return response;
+}
+
+Response<proto::SetExtendedAttribute> handle_request(Leadership& leadership,
+                                                     const proto::SetExtendedAttribute::Request& request) {
+  co_return make_changes_response<proto::SetExtendedAttribute>(
+      co_await run_mutation(leadership, request.header(), [&]() -> Task<Result<proto::Outcome>> {
+        DCFS_CO_ASSIGN_OR_RETURN(const Claim claim, co_await claim_for_extended_attribute(leadership, request));
+        proto::ShardCommand command = make_command(request.header());
+        *command.mutable_set_extended_attribute() = request;
+        co_return co_await leadership.propose(std::move(command));
+      }));
+}
+
+Response<proto::AcquireWriteLease> handle_request(Leadership& leadership,
+                                                  const proto::AcquireWriteLease::Request& request) {
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Outcome outcome, co_await run_mutation(leadership, request.header(), [&] {
+                             return acquire_write_lease(leadership, request);
+                           }));
+  proto::AcquireWriteLease::Response response;
+  response.set_is_size_watched(co_await is_size_watched(leadership, request));
+  response.set_has_capabilities(has_capabilities(leadership.get_state(), outcome.inode()));
+  *response.mutable_granted() = outcome.write_lease().range();
+  *response.mutable_write_lease() = outcome.write_lease().order();
+  *response.mutable_inode() = lease_outcome_attributes(leadership, outcome.inode(), request.header().session_id());
+  co_return response;
+}
+
+Response<proto::AnnounceSize> handle_request(Leadership& leadership, const proto::AnnounceSize::Request& request) {
+  proto::AnnounceSize::Response response;
+  response.set_is_size_watched(co_await is_size_watched(leadership, request));
+  co_await leadership.size_watches.announce(
+      request.inode_id(), request.header().session_id(),
+      request.has_size() ? std::optional(FileSize::from_proto(request.size())) : std::nullopt);
+  // A later leader may have further watchers.
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  co_return response;
+}
+
+// The write lease already excludes other sessions' read leases, and a commit cannot invalidate a prepared transaction.
+// So it waits for nothing, and its claim only keeps read leases from being granted meanwhile.
+Response<proto::Commit> handle_request(Leadership& leadership, const proto::Commit::Request& request) {
+  const Claim claim = leadership.claims.enqueue(request.inode_id(), ClaimMode::kUpdate);
+  auto response = make_changes_response<proto::Commit>(co_await run_mutation(leadership, request.header(), [&] {
+    proto::ShardCommand command = make_command(request.header());
+    *command.mutable_commit() = request;
+    return leadership.propose(std::move(command));
+  }));
+  if (response.is_ok()) response->set_term(leadership.term);
+  if (response.is_ok() && !request.extents().empty()) record_commit_progress(leadership, request);
+  co_return response;
+}
+
+Response<proto::SetLock> handle_request(Leadership& leadership, const proto::SetLock::Request& request) {
+  proto::SetLock::Response response;
+  if (request.test_only()) {
+    DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+    if (const auto held = co_await wait_for_lock(leadership, request, get_time()))
+      *response.mutable_conflict() = held->lock();
+    co_return response;
+  }
+  DCFS_CO_RETURN_IF_ERROR(co_await wait_for_creation(leadership, request.inode_id()));
+  const TimePoint deadline = get_time() + std::min<Duration>(request.wait_ms() * 1ms, timeouts::kMaxLongPollDuration);
+  DCFS_CO_ASSIGN_OR_RETURN(const proto::Outcome outcome,
+                           co_await run_mutation(leadership, request.header(), [&]() -> Task<Result<proto::Outcome>> {
+                             co_await wait_for_lock(leadership, request, deadline);
+                             proto::ShardCommand command = make_command(request.header());
+                             *command.mutable_set_lock() = request;
+                             if (get_time() >= deadline) command.mutable_set_lock()->clear_wait_ms();
+                             co_return co_await leadership.propose(std::move(command));
+                           }));
+  if (outcome.has_conflict()) {
+    *response.mutable_conflict() = outcome.conflict();
+    if (request.wait_ms() > 0) *response.mutable_holder_chain() = find_holder_chain(leadership, request);
+  }
+  co_return response;
+}
+
+}  // namespace dcfs::metadata

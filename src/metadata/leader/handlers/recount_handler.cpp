@@ -1,0 +1,53 @@
+#include "common/log.h"
+#include "common/timeouts.h"
+#include "metadata/leader/handlers/handlers.h"
+#include "metadata/state/recount.h"
+
+namespace dcfs::metadata {
+namespace {
+
+Task<std::optional<proto::ShardCommand::CorrectCounters>> find_correction(Replica& replica) {
+  const std::shared_ptr<const KeyValueReader> snapshot = replica.create_state_snapshot();
+  ShardRecount recount(*snapshot, replica.get_applied_index());
+  while (recount.count_next_page()) co_await yield_now();
+  co_return recount.make_correction();
+}
+
+// One command releases a limited number of stripes, so the recount is repeated until it finds none.
+Task<Status> recount_shard(Leadership& leadership) {
+  const KeyedMutex::Guard guard = co_await leadership.key_mutex.lock(make_key(Table::kShard));
+  while (true) {
+    const auto correction = co_await find_correction(leadership.replica);
+    DCFS_CO_RETURN_IF_ERROR(leadership.replica.check_store());
+    if (!correction) co_return Status();
+    proto::ShardCommand command;
+    *command.mutable_correct_counters() = *correction;
+    DCFS_CO_RETURN_IF_ERROR(co_await leadership.propose(std::move(command)));
+    DCFS_LOG_WARNING(
+        "shard {} corrected file_bytes by {} and stripe_count by {}, and released {} stripes without an inode",
+        leadership.shard_id, correction->file_byte_difference(), correction->stripe_count_difference(),
+        correction->leaked_stripe_ids_size());
+    if (correction->leaked_stripe_ids().empty()) co_return Status();
+  }
+}
+
+}  // namespace
+
+Response<proto::RecountShard> handle_request(Leadership& leadership, const proto::RecountShard::Request& request) {
+  DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  const auto [entry, is_new] = leadership.recounts.try_emplace(request.recount_id());
+  const Future<Status> outcome = entry->second;
+  if (is_new) {
+    leadership.scope.spawn([&leadership, outcome]() -> Task<> { outcome.set(co_await recount_shard(leadership)); });
+  }
+  const std::optional<Status> status =
+      co_await run_with_deadline(outcome.wait(), get_time() + timeouts::kProgressCheckInterval);
+  proto::RecountShard::Response response;
+  if (!status) co_return response;
+  leadership.recounts.erase(request.recount_id());
+  DCFS_CO_RETURN_IF_ERROR(*status);
+  response.set_is_finished(true);
+  co_return response;
+}
+
+}  // namespace dcfs::metadata

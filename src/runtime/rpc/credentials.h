@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "common/ids.h"
+#include "common/status.h"
+#include "runtime/rpc/role.h"
+
+struct ssl_ctx_st;
+
+namespace dcfs {
+
+// A private key, its certificate and the cluster's certificate authority, from one PEM file.
+class Credential {
+ public:
+  static Result<Credential> load(const std::filesystem::path& path);
+
+  Role get_role() const { return role_; }
+  const ClusterId& get_cluster_id() const { return cluster_id_; }
+  // An OpenSSL context that presents this credential and trusts only its authority. Shared by all copies and threads.
+  ssl_ctx_st* get_tls_context() const { return tls_context_.get(); }
+
+ private:
+  Credential() = default;
+  static Result<Credential> parse(const std::string& pem);
+
+  Role role_ = Role::kClient;
+  ClusterId cluster_id_;
+  std::shared_ptr<ssl_ctx_st> tls_context_;
+};
+
+// Creates a new cluster identity in `directory`: client.pem, administrator.pem and server.pem, each with mode 0600.
+// Refuses to overwrite a file.
+Status generate_credentials(const std::filesystem::path& directory);
+
+}  // namespace dcfs

@@ -1,0 +1,22 @@
+#include "runtime/rpc/openssl.h"
+
+#include <openssl/err.h>
+
+namespace dcfs::openssl {
+
+std::string take_error_text() {
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
+  return reason == nullptr ? "unknown OpenSSL error" : reason;
+}
+
+Result<Role> get_certificate_role(const X509* certificate) {
+  std::array<char, ub_common_name + 1> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(), name.size());
+  for (const Role role : kAllRoles) {
+    if (get_role_name(role) == name.data()) return role;
+  }
+  return make_error(ErrorCode::kPermissionDenied, "the certificate has the unknown role \"{}\"", name.data());
+}
+
+}  // namespace dcfs::openssl

@@ -1,0 +1,326 @@
+#include "runtime/rpc/paced_connection.h"
+
+#include "common/timeouts.h"
+
+namespace dcfs {
+namespace {
+
+constexpr int64_t kFrameOverhead = 128;
+// A fragment has at least this size, and an idle connection has at least this much credit for its first one.
+constexpr int64_t kMinCredit = kBlockSize;
+// A frame with a payload up to this size waits for no pacer, and may take the credit down to -kMaxOverdraft.
+constexpr size_t kMaxUnpacedPayloadSize = 8 * kKiB;
+constexpr int64_t kMaxOverdraft = 64 * kKiB;
+// The credit of a new connection is at most this plus what it has carried, because the rates may be far too high.
+constexpr int64_t kInitialWindow = 32 * kKiB;
+// With this much waiting for receive(), the peer gets no more credit.
+constexpr int64_t kMaxUnconsumedBytes = 64 * kKiB;
+// Two clocks drift apart by about 100 us in this time, so older comparisons between them are discarded.
+constexpr Duration kClockComparisonPeriod = 1s;
+// A longer round trip counts as a queue for up to twice this time, and then as a new route.
+constexpr Duration kRoundTripPeriod = 1min;
+
+// What the kernel receives for a socket that is not read, with its default settings.
+constexpr int64_t kMinSocketBufferSize = 64 * kKiB;
+
+int64_t get_cost(const Frame& frame) { return static_cast<int64_t>(frame.get_size()) + kFrameOverhead; }
+
+class ChargedConnection : public Connection {
+ public:
+  ChargedConnection(std::unique_ptr<Connection> connection, NetworkLink& link)
+      : Connection(connection->get_peer_role(), connection->get_traffic_class()),
+        connection_(std::move(connection)),
+        link_(link) {}
+
+  DeliveryState get_delivery_state() const override { return connection_->get_delivery_state(); }
+
+  Task<Status> send(std::vector<Frame> frames) override {
+    int64_t cost = 0;
+    for (const Frame& frame : frames) cost += get_cost(frame);
+    link_.outbound.count_bytes(cost);
+    link_.outbound.charge_bytes(cost, get_time());
+    Executor::get_current().record_read_stage(link_.outbound.get_backlog(get_time()));
+    return connection_->send(std::move(frames));
+  }
+
+  Task<Result<Frame>> receive() override {
+    Result<Frame> frame = co_await connection_->receive();
+    if (frame.is_ok()) {
+      link_.inbound.count_bytes(get_cost(*frame));
+      link_.inbound.charge_bytes(get_cost(*frame), get_time());
+    }
+    co_return frame;
+  }
+
+ private:
+  std::unique_ptr<Connection> connection_;
+  NetworkLink& link_;
+};
+
+}  // namespace
+
+std::unique_ptr<Connection> schedule_connection(std::unique_ptr<Connection> connection, LinkScheduler& scheduler) {
+  const TrafficClass traffic_class = connection->get_traffic_class();
+  if (is_paced(traffic_class)) return std::make_unique<PacedConnection>(std::move(connection), scheduler);
+  if (traffic_class == TrafficClass::kControl) return connection;
+  return std::make_unique<ChargedConnection>(std::move(connection), *scheduler.link);
+}
+
+PacedConnection::PacedConnection(std::unique_ptr<Connection> connection, LinkScheduler& scheduler)
+    : Connection(connection->get_peer_role(), connection->get_traffic_class()),
+      connection_(std::move(connection)),
+      scheduler_(scheduler),
+      sending_peer_count_(scheduler.link->sending_peer_counts[static_cast<size_t>(get_traffic_class())]),
+      own_credit_(kMinCredit),
+      peer_credit_(kMinCredit),
+      min_round_trip_time_(kRoundTripPeriod) {
+  scope_.spawn(read_frames(), get_traffic_class());
+  scope_.spawn(grant_credit(), get_traffic_class());
+  scope_.spawn(send_feedback(), get_traffic_class());
+}
+
+PacedConnection::~PacedConnection() {
+  if (!partial_payload_.empty()) --sending_peer_count_;
+}
+
+Task<Status> PacedConnection::send(std::vector<Frame> frames) {
+  std::vector<Frame> batch;
+  for (Frame& frame : frames) {
+    const bool is_large = get_total_size(frame.payload) > kMaxUnpacedPayloadSize;
+    if ((is_large || own_credit_ < -kMaxOverdraft) && !batch.empty()) {
+      DCFS_CO_RETURN_IF_ERROR(co_await write_frames(std::exchange(batch, {})));
+    }
+    if (is_large) {
+      DCFS_CO_RETURN_IF_ERROR(co_await send_in_fragments(std::move(frame)));
+      continue;
+    }
+    if (own_credit_ < -kMaxOverdraft) DCFS_CO_RETURN_IF_ERROR(co_await wait_for_credit(-kMaxOverdraft));
+    own_credit_ -= get_cost(frame);
+    scheduler_.link->outbound.charge_bytes(get_cost(frame), get_time());
+    batch.push_back(std::move(frame));
+  }
+  co_return batch.empty() ? Status() : co_await write_frames(std::move(batch));
+}
+
+Task<Status> PacedConnection::send_in_fragments(Frame frame) {
+  const BufferChain payload = std::exchange(frame.payload, {});
+  const size_t payload_size = get_total_size(payload);
+  const size_t queued_bytes = payload_size + frame.message.size() + frame.flow.queued_bytes;
+  for (size_t offset = 0; offset < payload_size;) {
+    if (own_credit_ <= 0) DCFS_CO_RETURN_IF_ERROR(co_await wait_for_credit(1));
+    const size_t size = std::min(
+        {payload_size - offset, align_up(own_credit_, kMinCredit), scheduler_.link->outbound.get_fragment_size()});
+    std::vector<Frame> fragment(1);
+    // The last fragment is the frame itself, with the end of its payload.
+    fragment.front() =
+        offset + size == payload_size
+            ? std::exchange(frame, {})
+            : Frame{.call_id = frame.call_id, .method_id = frame.method_id, .kind = FrameKind::kFragment};
+    fragment.front().payload = slice_chain(payload, offset, size);
+    offset += size;
+    if (offset < payload_size) fragment.front().flow.queued_bytes = queued_bytes - offset;
+    own_credit_ -= get_cost(fragment.front());
+    co_await scheduler_.outbound.wait_for_turn(get_traffic_class(), get_cost(fragment.front()));
+    DCFS_CO_RETURN_IF_ERROR(co_await write_frames(std::move(fragment)));
+  }
+  co_return Status();
+}
+
+Task<Status> PacedConnection::wait_for_credit(int64_t min_credit) {
+  is_waiting_for_credit_ = true;
+  read_needed_.notify_all();
+  while (own_credit_ < min_credit && error_.is_ok()) {
+    // After a partition the grant may wait for a retransmission, which neither side notices in silence.
+    if (!co_await credit_arrived_.wait_until(get_time() + 2 * timeouts::kStallTimeout)) request_feedback();
+  }
+  is_waiting_for_credit_ = false;
+  co_return error_;
+}
+
+Task<Status> PacedConnection::write_frames(std::vector<Frame> frames) {
+  const Semaphore::Permit permit = co_await write_lock_.acquire();
+  DCFS_CO_RETURN_IF_ERROR(error_);
+  const TimePoint now = get_time();
+  pending_feedback_.queued_bytes = frames.front().flow.queued_bytes;
+  FlowControl& flow = frames.front().flow = std::exchange(pending_feedback_, {});
+  is_feedback_due_ = false;
+  LinkRate& rate = scheduler_.link->outbound;
+  for (Frame& frame : frames) {
+    frame.flow.send_time = now;
+    const uint64_t link_offset = rate.count_bytes(get_cost(frame));
+    const size_t size = get_total_size(frame.payload);
+    if (size == 0) continue;
+    frame.flow.expected_delay = std::max(rate.get_backlog(now), rate.get_transfer_time(size));
+    unreported_frames_.push_back({size, link_offset, now, frame.flow.expected_delay});
+  }
+  if (now - kClockComparisonPeriod < last_receive_time_) flow.echo_time = now - last_transit_time_;
+  const Status status = co_await connection_->send(std::move(frames));
+  if (!status.is_ok()) record_error(status);
+  co_return status;
+}
+
+Task<Result<Frame>> PacedConnection::receive() {
+  while (received_frames_.empty() && error_.is_ok()) co_await frame_completed_.wait();
+  if (received_frames_.empty()) co_return error_;
+  Frame frame = std::move(received_frames_.front());
+  received_frames_.pop_front();
+  if (std::exchange(unconsumed_bytes_, unconsumed_bytes_ - get_cost(frame)) >= kMaxUnconsumedBytes) {
+    read_needed_.notify_all();
+    grant_needed_.notify_all();
+  }
+  co_return frame;
+}
+
+Task<> PacedConnection::read_frames() {
+  while (error_.is_ok()) {
+    // A grant may be behind frames that nobody consumes until this side has sent. The peer's credit bounds them.
+    while (unconsumed_bytes_ >= kMaxUnconsumedBytes && !is_waiting_for_credit_) co_await read_needed_.wait();
+    Result<Frame> frame = co_await connection_->receive();
+    const Status status = frame.is_ok() ? accept_frame(*std::move(frame)) : frame.get_status();
+    if (!status.is_ok()) record_error(status);
+  }
+}
+
+Status PacedConnection::accept_frame(Frame frame) {
+  record_arrival(frame);
+  accept_delay_report(frame.flow);
+  own_credit_ += frame.flow.granted_bytes;
+  if (frame.flow.granted_bytes > 0) credit_arrived_.notify_all();
+  if (frame.kind == FrameKind::kFeedback) return {};
+
+  const size_t size = get_total_size(frame.payload);
+  const bool is_fragment = frame.kind == FrameKind::kFragment;
+  partial_payload_size_ += size;
+  if (peer_credit_ < -kMaxOverdraft || partial_payload_size_ > kMaxPayloadSize || (is_fragment && size < kMinCredit)) {
+    return make_error(ErrorCode::kUnreachable, "invalid frame: {} bytes of a payload of at least {}, with credit {}",
+                      size, partial_payload_size_, peer_credit_);
+  }
+  peer_credit_ -= get_cost(frame);
+  received_bytes_ += get_cost(frame);
+  peer_queued_bytes_ = frame.flow.queued_bytes;
+  grant_needed_.notify_all();
+  if (pending_feedback_.granted_bytes > 0 && peer_credit_ <= pending_feedback_.granted_bytes) request_feedback();
+  // The sender's rate needs a sample of each fragment. A grant carries it, if one is due.
+  if ((is_fragment || !partial_payload_.empty()) && compute_grant() == 0) request_feedback();
+  if (is_fragment) {
+    if (partial_payload_.empty()) ++sending_peer_count_;
+    partial_payload_.push_back(std::move(frame.payload.front()));
+    return {};
+  }
+  if (!partial_payload_.empty()) {
+    --sending_peer_count_;
+    std::ranges::move(frame.payload, std::back_inserter(partial_payload_));
+    frame.payload = {flatten_chain(std::exchange(partial_payload_, {}))};
+  }
+  partial_payload_size_ = 0;
+  unconsumed_bytes_ += get_cost(frame);
+  received_frames_.push_back(std::move(frame));
+  frame_completed_.notify_all();
+  return {};
+}
+
+Duration PacedConnection::measure_queue_delay(const Frame& frame) {
+  constexpr int kAveragedRoundTripCount = 8;
+  const TimePoint now = last_receive_time_ = get_time();
+  last_transit_time_ = now - frame.flow.send_time;
+  const Duration transit_time = last_transit_time_ - frame.last_byte_wait;
+  base_transit_time_ = std::min(base_transit_time_, transit_time);
+  if (frame.flow.echo_time == TimePoint()) return transit_time - base_transit_time_;
+
+  // A queue also lengthens the round trip. Any delay beyond that is a drift of the clocks.
+  const Duration round_trip = std::max<Duration>(now - frame.flow.echo_time, 0s);
+  const Duration queue_delay =
+      std::min(transit_time - base_transit_time_, round_trip - min_round_trip_time_.add_sample(round_trip, now));
+  base_transit_time_ = transit_time - queue_delay;
+  // A queue must not raise the credit, which would lengthen the queue.
+  const Duration sample = std::min(round_trip - queue_delay, kClockComparisonPeriod);
+  round_trip_time_ += (sample - round_trip_time_) / (round_trip_time_ == 0s ? 1 : kAveragedRoundTripCount);
+  return queue_delay;
+}
+
+void PacedConnection::record_arrival(const Frame& frame) {
+  const Duration delay = measure_queue_delay(frame);
+  LinkRate& rate = scheduler_.link->inbound;
+  const uint64_t link_offset = rate.count_bytes(get_cost(frame));
+  const size_t size = get_total_size(frame.payload);
+  if (size == 0) return;
+  // While this process was not reading, its full socket may have held the rest of the frame back.
+  const Duration own_delay = peer_credit_ > kMinSocketBufferSize ? frame.first_byte_wait : 0s;
+  const Duration queue_delay = std::max<Duration>(delay - own_delay, 0s);
+  const TimePoint now = last_receive_time_;
+  const TimePoint arrival_time = now - frame.last_byte_wait;
+  // A pause after a burst costs bandwidth, which only the gentle classes give up for the readers' latency.
+  if (get_traffic_class() >= TrafficClass::kGentleRebuild) rate.record_arrival(size, arrival_time - queue_delay, now);
+  const Duration expected_delay = std::max(frame.flow.expected_delay, rate.get_transfer_time(size));
+  const Duration excess_delay = std::max<Duration>(queue_delay - expected_delay, 0s);
+  rate.record_sample({this, size, {link_offset, arrival_time}, queue_delay, excess_delay}, now);
+  pending_feedback_.excess_delay = excess_delay;
+  pending_feedback_.sampled_bytes += size;
+}
+
+void PacedConnection::accept_delay_report(const FlowControl& flow) {
+  LinkEstimator::Sample sample{.connection = this, .excess_delay = flow.excess_delay};
+  for (; sample.byte_count < flow.sampled_bytes && !unreported_frames_.empty(); unreported_frames_.pop_front()) {
+    const UnreportedFrame& frame = unreported_frames_.front();
+    sample.byte_count += frame.payload_size;
+    // Without an excess, the peer reports only that the delay was at most the expected one.
+    sample.queue_delay = flow.excess_delay > 0s ? frame.expected_delay + flow.excess_delay : 0s;
+    sample.delivery = {frame.link_offset, frame.send_time + sample.queue_delay};
+  }
+  if (sample.byte_count > 0) scheduler_.link->outbound.record_sample(sample, get_time());
+}
+
+int64_t PacedConnection::compute_grant() const {
+  if (unconsumed_bytes_ >= kMaxUnconsumedBytes) return 0;
+  const LinkRate& rate = scheduler_.link->inbound;
+  const auto fragment_size = static_cast<int64_t>(rate.get_fragment_size());
+  // Many idle peers may start at once, so each can send only enough to show that it has more. On a link that is fast
+  // enough for whole pieces, that round trip would cost more than it saves.
+  const int64_t idle_window =
+      fragment_size == LinkEstimator::kMaxFragmentSize ? 4 * fragment_size : std::max(fragment_size / 8, kMinCredit);
+  // Unused credit can become a queue at any time. So a peer has one fragment, and its part of what keeps the link busy
+  // while grants travel.
+  const auto pipeline_bytes =
+      fragment_size + static_cast<int64_t>(2 * rate.get_bytes_per_second() * to_seconds(round_trip_time_));
+  const auto peer_count = std::max<int64_t>(sending_peer_count_, 1);
+  const int64_t busy_window = fragment_size * (1 + pipeline_bytes / peer_count / fragment_size);
+  const int64_t window = std::min(
+      {std::max(idle_window, busy_window), idle_window + peer_queued_bytes_, kInitialWindow + received_bytes_});
+  const int64_t grant = std::min(window - peer_credit_, fragment_size + kMinCredit);
+  return grant < std::min(window, fragment_size) / 2 ? 0 : grant;
+}
+
+Task<> PacedConnection::grant_credit() {
+  while (true) {
+    const int64_t grant = compute_grant();
+    if (grant == 0) {
+      co_await grant_needed_.wait();
+      continue;
+    }
+    co_await scheduler_.inbound.wait_for_turn(get_traffic_class(), grant);
+    peer_credit_ += grant;
+    pending_feedback_.granted_bytes += grant;
+    // While the peer has enough, the grant waits for a frame that is sent anyway.
+    if (!partial_payload_.empty() || pending_feedback_.granted_bytes >= peer_credit_ / 2) request_feedback();
+  }
+}
+
+Task<> PacedConnection::send_feedback() {
+  do {
+    while (!is_feedback_due_) co_await feedback_requested_.wait();
+    scheduler_.link->outbound.charge_bytes(kFrameOverhead, get_time());
+  } while ((co_await write_frames({{.kind = FrameKind::kFeedback}})).is_ok());
+}
+
+void PacedConnection::request_feedback() {
+  is_feedback_due_ = true;
+  feedback_requested_.notify_all();
+}
+
+void PacedConnection::record_error(const Status& error) {
+  if (error_.is_ok()) error_ = error;
+  credit_arrived_.notify_all();
+  frame_completed_.notify_all();
+}
+
+}  // namespace dcfs

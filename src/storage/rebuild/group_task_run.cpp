@@ -1,0 +1,251 @@
+#include "storage/rebuild/group_task_run.h"
+
+#include <bit>
+
+#include "cluster/drive_call.h"
+#include "common/timeouts.h"
+#include "storage/drives/map_queries.h"
+#include "storage/pieces/stripe_resolver.h"
+
+namespace dcfs::storage {
+namespace {
+
+// What a piece counts for in the window at least. It bounds the number of small requests in flight.
+constexpr uint64_t kMinPieceCharge = 32 * kKiB;
+
+uint64_t get_piece_charge(const StripeLayout& layout) { return std::max<uint64_t>(layout.piece_size, kMinPieceCharge); }
+
+bool has_enough_sources(const FetchRequest& request) {
+  std::set<uint32_t> indexes;
+  for (const PieceSource& source : request.sources) indexes.insert(source.piece_index);
+  for (const PieceSource& source : request.damaged_sources) indexes.insert(source.piece_index);
+  return indexes.size() >= request.layout.data_count ||
+         std::ranges::all_of(request.target_indexes, [&](uint32_t index) { return indexes.contains(index); });
+}
+
+// Returns the slots whose piece cannot be copied, because no source has it.
+uint32_t get_lost_slots(const TaskPlan& plan, const StripeJob& job) {
+  const auto get_slots = [&](HolderMask holders) {
+    uint32_t slots = 0;
+    for (; holders != 0; holders &= holders - 1) slots |= 1U << plan.holders[std::countr_zero(holders)].slot;
+    return slots;
+  };
+  return get_slots(job.destinations) & ~get_slots(job.sources);
+}
+
+}  // namespace
+
+GroupTaskRun::GroupTaskRun(const TaskEnvironment& environment, const proto::GroupTask& task, TaskControl& control)
+    : environment_(environment), task_(task), control_(control) {}
+
+GroupTaskRun::~GroupTaskRun() { environment_.scheduler.remove_queue(*this); }
+
+Task<proto::GroupTaskResult> GroupTaskRun::run_task() {
+  result_.set_group_id(task_.group_id());
+  result_.set_group_version(task_.group_version());
+  result_.set_task_id(task_.task_id());
+  if (const Status status = co_await run_phases(); !status.is_ok()) result_.set_failure(status.to_string());
+  co_return result_;
+}
+
+Task<Status> GroupTaskRun::run_phases() {
+  if (!co_await environment_.cluster.wait_for_epoch(task_.map_epoch(), get_time() + timeouts::kNoProgressTimeout)) {
+    co_return make_error(ErrorCode::kTimeout, "the worker's map did not reach epoch {}", task_.map_epoch());
+  }
+  DCFS_CO_ASSIGN_OR_RETURN(plan_, co_await plan_task(environment_.inventories, task_));
+  co_await remove_garbage_jobs(environment_.cluster, plan_);
+  for (const Holder& holder : plan_.holders) {
+    if (holder.summary.is_ok()) result_.add_inventoried_drive_ids(holder.drive);
+  }
+  remove_infeasible_jobs();
+  DCFS_CO_RETURN_IF_ERROR(co_await transfer_stripes());
+  DCFS_CO_ASSIGN_OR_RETURN(const std::optional<StripeId> undecided_stripe, co_await resolve_incomplete_stripes());
+  co_await count_unconfirmed_reconstructions();
+  DCFS_CO_RETURN_IF_ERROR(co_await describe_destinations());
+  if (!undecided_stripe) co_return Status();
+  result_.set_has_undecided_stripes(true);
+  co_return make_error(ErrorCode::kUnavailable, "shard {} did not resolve the incomplete stripe {}",
+                       get_owner_shard(*undecided_stripe), *undecided_stripe);
+}
+
+void GroupTaskRun::remove_infeasible_jobs() {
+  std::erase_if(plan_.jobs, [&](const StripeJob& job) {
+    if (has_enough_sources(make_fetch_request(task_, plan_, job))) return false;
+    add_incomplete_stripe(job, {});
+    return true;
+  });
+}
+
+void GroupTaskRun::add_incomplete_stripe(const StripeJob& job, Status transient_error) {
+  const uint32_t slot_mask = get_slot_mask(job.stripe, job.layout);
+  for (const Holder& holder : plan_.holders) {
+    if (transient_error.is_ok() && (slot_mask >> holder.slot & 1) != 0) transient_error = holder.summary.get_status();
+  }
+  incomplete_stripes_.push_back({job.stripe, std::move(transient_error)});
+}
+
+Task<Status> GroupTaskRun::transfer_stripes() {
+  if (!plan_.jobs.empty()) environment_.scheduler.add_queue(*this);
+  transfers_.spawn(preempt_fetches_when_suspended());
+  while (ended_job_count_ < plan_.jobs.size() && store_error_.is_ok()) co_await job_ended_.wait();
+  environment_.scheduler.remove_queue(*this);
+  transfers_.cancel();
+  co_return store_error_;
+}
+
+Task<> GroupTaskRun::preempt_fetches_when_suspended() {
+  while (true) {
+    co_await environment_.scheduler.wait_for_suspension();
+    for (const auto& [job, fetch] : running_fetches_) fetch->preempt_reads();
+  }
+}
+
+bool GroupTaskRun::has_waiting_job() const {
+  return !preempted_jobs_.empty() || started_job_count_ < plan_.jobs.size();
+}
+
+const StripeJob& GroupTaskRun::get_next_job() const {
+  return preempted_jobs_.empty() ? plan_.jobs[started_job_count_] : *preempted_jobs_.back();
+}
+
+TrafficClass GroupTaskRun::get_traffic_class() const { return control_.traffic_class; }
+
+double GroupTaskRun::estimate_wait_seconds() const {
+  const FetchRequest request = make_fetch_request(task_, plan_, get_next_job());
+  const std::vector<PieceSource> sources = select_sources(request, environment_.loads);
+  double total_seconds = 0;
+  for (const PieceSource& source : sources) total_seconds += environment_.loads.estimate_wait_seconds(source.drive);
+  return total_seconds / static_cast<double>(std::max<size_t>(sources.size(), 1));
+}
+
+void GroupTaskRun::start_next_transfer() {
+  const StripeJob& job = get_next_job();
+  if (preempted_jobs_.empty()) {
+    ++started_job_count_;
+    control_.stripe_count = plan_.jobs.size();
+  } else {
+    preempted_jobs_.pop_back();
+  }
+  if (!has_waiting_job()) environment_.scheduler.remove_queue(*this);
+  const TrafficClass traffic_class = get_traffic_class();
+  // A copy reserves as much as decoding does, because it may turn into that.
+  const uint64_t piece_count = std::max<uint64_t>(job.layout.data_count, std::popcount(job.destinations));
+  auto reservation = std::make_unique<TransferScheduler::Reservation>(environment_.scheduler, traffic_class,
+                                                                      piece_count * get_piece_charge(job.layout));
+  FetchRequest request = make_fetch_request(task_, plan_, job);
+  request.traffic_class = traffic_class;
+  auto fetch = std::make_unique<StripeFetch>(environment_.cluster, environment_.loads, std::move(request));
+  running_fetches_[&job] = fetch.get();
+  transfers_.spawn(transfer_stripe(job, std::move(fetch), std::move(reservation)), traffic_class);
+}
+
+Task<> GroupTaskRun::transfer_stripe(const StripeJob& job, std::unique_ptr<StripeFetch> fetch,
+                                     std::unique_ptr<TransferScheduler::Reservation> reservation) {
+  Result<std::vector<PieceRange>> pieces = co_await fetch->wait_for_pieces();
+  if (pieces.is_ok()) reservation->record_fetch_time(fetch->get_median_read_time());
+  running_fetches_.erase(&job);
+  fetch.reset();
+  if (pieces.get_code() == ErrorCode::kInterrupted) {
+    if (!has_waiting_job()) environment_.scheduler.add_queue(*this);
+    preempted_jobs_.push_back(&job);
+    co_return;
+  }
+  if (pieces.is_ok()) {
+    reservation->shrink_to(pieces->size() * get_piece_charge(job.layout));
+    std::vector<Task<Status>> stores;
+    HolderMask destinations = job.destinations;
+    for (PieceRange& piece : *pieces) {
+      const DriveId drive = plan_.holders[std::countr_zero(destinations)].drive;
+      destinations &= destinations - 1;
+      stores.push_back(
+          store_piece({drive, task_.group_id(), task_.group_version(), job.stripe, job.layout, std::move(piece)}));
+    }
+    for (Status& status : co_await when_all(std::move(stores))) {
+      if (!status.is_ok()) store_error_ = std::move(status);
+    }
+    if (store_error_.is_ok()) count_stored_pieces(job);
+  } else {
+    add_incomplete_stripe(job, pieces.get_code() == ErrorCode::kUnavailable ? pieces.get_status() : Status());
+  }
+  control_.completed_stripe_count = ++ended_job_count_;
+  job_ended_.notify_all();
+}
+
+void GroupTaskRun::count_stored_pieces(const StripeJob& job) {
+  const uint32_t lost_slots = get_lost_slots(plan_, job);
+  const uint64_t copied_count = std::popcount(job.destinations) - std::popcount(lost_slots);
+  result_.set_copied_bytes(result_.copied_bytes() + copied_count * job.layout.piece_size);
+  if (lost_slots == 0) return;
+  uint32_t source_slots = 0;
+  for (const proto::GroupTask::Source& source : task_.sources()) source_slots |= 1U << source.slot();
+  const uint64_t bytes = uint64_t{job.layout.piece_size} * std::popcount(lost_slots);
+  if ((lost_slots & ~source_slots) == 0) {
+    unconfirmed_bytes_[job.stripe] = bytes;
+  } else {
+    result_.set_reconstructed_bytes(result_.reconstructed_bytes() + bytes);
+  }
+}
+
+// A reachable drive usually lacks a piece because the seal aborted its write, or because it has just been deleted.
+Task<> GroupTaskRun::count_unconfirmed_reconstructions() {
+  std::vector<StripeId> stripes;
+  stripes.reserve(unconfirmed_bytes_.size());
+  for (const auto& [stripe, bytes] : unconfirmed_bytes_) stripes.push_back(stripe);
+  const std::vector<StripeState> stripe_states =
+      co_await resolve_stripes(environment_.cluster, stripes, OpenRanges::kKeep);
+  for (size_t index = 0; index < stripes.size(); ++index) {
+    if (stripe_states[index] != proto::ResolveStripes::REFERENCED) continue;
+    result_.set_reconstructed_bytes(result_.reconstructed_bytes() + unconfirmed_bytes_[stripes[index]]);
+  }
+}
+
+Task<Status> GroupTaskRun::store_piece(PieceWrite write) {
+  if (environment_.drives.find_readable_drive(write.drive).is_ok()) {
+    co_return co_await environment_.writer.write_rebuilt_piece(std::move(write), get_traffic_class());
+  }
+  proto::StoreRebuiltPiece::Request request;
+  *request.mutable_piece() = serialize_piece_write(write);
+  const auto reply =
+      co_await call_drive<proto::StoreRebuiltPiece>(environment_.cluster, write.drive, std::move(request),
+                                                    {write.piece.data}, {kBackgroundTimeout, get_traffic_class()});
+  co_return reply.get_status().add_context("storing on " + describe_drive(environment_.cluster.get_map(), write.drive));
+}
+
+// Most are aborted writes, or stripes that are being deleted. Closing their ranges rules out a later commit.
+Task<Result<std::optional<StripeId>>> GroupTaskRun::resolve_incomplete_stripes() {
+  std::vector<StripeId> stripes;
+  stripes.reserve(incomplete_stripes_.size());
+  for (const IncompleteStripe& incomplete : incomplete_stripes_) stripes.push_back(incomplete.stripe);
+  const std::vector<StripeState> stripe_states =
+      co_await resolve_stripes(environment_.cluster, stripes, OpenRanges::kClose);
+  std::optional<StripeId> undecided_stripe;
+  for (size_t index = 0; index < stripes.size(); ++index) {
+    if (stripe_states[index] == proto::ResolveStripes::GARBAGE) continue;
+    DCFS_CO_RETURN_IF_ERROR(incomplete_stripes_[index].transient_error);
+    if (stripe_states[index] == proto::ResolveStripes::REFERENCED) {
+      result_.set_unavailable_stripe_count(result_.unavailable_stripe_count() + 1);
+    } else {
+      undecided_stripe = stripes[index];
+    }
+  }
+  co_return undecided_stripe;
+}
+
+Task<Status> GroupTaskRun::describe_destinations() {
+  for (int index = 0; index < task_.destinations_size(); ++index) {
+    const Holder& holder = plan_.holders[index];
+    DCFS_CO_ASSIGN_OR_RETURN(const Inventory inventory,
+                             co_await environment_.inventories.query_inventory(
+                                 make_inventory_query(task_, holder, proto::InventorySlots::FINAL)));
+    // After a restart the drive may be an older copy, without the pieces that were listed or stored.
+    if (inventory.incarnation() != holder.summary->incarnation()) {
+      co_return make_error(ErrorCode::kUnavailable, "{} has restarted",
+                           describe_drive(environment_.cluster.get_map(), holder.drive));
+    }
+    *result_.add_usage() = inventory.usage();
+    result_.add_destination_incarnations(inventory.incarnation());
+  }
+  co_return Status();
+}
+
+}  // namespace dcfs::storage

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <atomic>
+
+#include "storage/pieces/piece_writer.h"
+#include "storage/rebuild/task_plan.h"
+#include "storage/rebuild/transfer_scheduler.h"
+
+namespace dcfs::storage {
+
+// What the tasks of one thread share.
+struct TaskEnvironment {
+  ClusterClient& cluster;
+  DriveSet& drives;
+  PieceWriter& writer;
+  SourceLoadTracker& loads;
+  InventoryClient& inventories;
+  TransferScheduler& scheduler;
+};
+
+// What a run shares with the list of tasks, which may belong to another thread.
+struct TaskControl {
+  std::atomic<TrafficClass> traffic_class = TrafficClass::kGentleRebuild;  // Overrides that of the task.
+  std::atomic<uint64_t> stripe_count = 0;                                  // 0 until the first transfer has started.
+  std::atomic<uint64_t> completed_stripe_count = 0;
+};
+
+// One execution of a GroupTask, from the seal to the result.
+class GroupTaskRun : private TransferScheduler::Queue {
+ public:
+  // `task` and `control` must outlive the run.
+  GroupTaskRun(const TaskEnvironment& environment, const proto::GroupTask& task, TaskControl& control);
+  ~GroupTaskRun() override;
+
+  Task<proto::GroupTaskResult> run_task();
+
+ private:
+  // A stripe that could not be completed from the sources that answered.
+  struct IncompleteStripe {
+    StripeId stripe = 0;
+    Status transient_error;  // Not OK if a source that did not answer might have made the difference.
+  };
+
+  TrafficClass get_traffic_class() const override;
+  double estimate_wait_seconds() const override;
+  void start_next_transfer() override;
+
+  Task<Status> run_phases();
+  // Records as incomplete the stripes for which the inventories show too few pieces, and removes their jobs.
+  void remove_infeasible_jobs();
+  void add_incomplete_stripe(const StripeJob& job, Status transient_error);
+  Task<Status> transfer_stripes();
+  Task<> preempt_fetches_when_suspended();
+  bool has_waiting_job() const;
+  const StripeJob& get_next_job() const;
+  Task<> transfer_stripe(const StripeJob& job, std::unique_ptr<StripeFetch> fetch,
+                         std::unique_ptr<TransferScheduler::Reservation> reservation);
+  void count_stored_pieces(const StripeJob& job);
+  Task<> count_unconfirmed_reconstructions();
+  Task<Status> store_piece(PieceWrite write);
+  // Counts the unavailable ones. Returns one that its shard did not resolve, if any.
+  Task<Result<std::optional<StripeId>>> resolve_incomplete_stripes();
+  Task<Status> describe_destinations();
+
+  const TaskEnvironment& environment_;
+  const proto::GroupTask& task_;
+  TaskControl& control_;
+  TaskPlan plan_;
+  size_t started_job_count_ = 0;
+  size_t ended_job_count_ = 0;
+  std::vector<const StripeJob*> preempted_jobs_;  // They start again before the others.
+  std::map<const StripeJob*, StripeFetch*> running_fetches_;
+  std::vector<IncompleteStripe> incomplete_stripes_;
+  // Reconstructed for slots whose drives are reachable. They count once the shard confirms a reference to the stripe.
+  std::map<StripeId, uint64_t> unconfirmed_bytes_;
+  Status store_error_;
+  proto::GroupTaskResult result_;
+  Condition job_ended_;
+  TaskScope transfers_;
+};
+
+}  // namespace dcfs::storage

@@ -1,0 +1,113 @@
+// A client that announces a pause, as libdcfs does for a fork.
+#include <gtest/gtest-spi.h>
+
+#include "simulation/system/support/test_client.h"
+
+namespace dcfs {
+namespace {
+
+class AnnouncedPauseTest : public testing::Test {
+ protected:
+  void set_pausing(bool is_pausing) {
+    holder_.run([&](FileSystem& files) { return files.set_pausing(is_pausing); });
+  }
+
+  // Returns how long the other client waits for the holder's write.
+  Duration measure_attribute_delay() {
+    const TimePoint start_time = simulator_.get_time();
+    other_.get_attributes(file_.attributes.inode_id());
+    return simulator_.get_time() - start_time;
+  }
+
+  SimulatedCluster cluster_;
+  Simulator& simulator_ = cluster_.get_simulator();
+  TestClient holder_{cluster_};
+  TestClient other_{cluster_};
+  const CreatedFile file_ = holder_.create("file");
+  const Result<uint64_t> write_result_ = holder_.write(file_.handle, 0, "data");
+};
+
+TEST_F(AnnouncedPauseTest, ItKeepsItsBufferedWrites) {
+  set_pausing(true);
+  holder_.get_client().process->pause();
+  simulator_.schedule_event(simulator_.get_time() + 15s, [this] { holder_.get_client().process->resume(); });
+  EXPECT_EQ(other_.get_attributes(file_.attributes.inode_id()).size(), 4);
+  set_pausing(false);
+  EXPECT_TRUE(holder_.close(file_.handle).is_ok());
+}
+
+// Expected to fail. The shard cannot tell a longer pause from a crash.
+TEST_F(AnnouncedPauseTest, ItKeepsItsBufferedWritesFor22Seconds) {
+  set_pausing(true);
+  holder_.get_client().process->pause();
+  simulator_.schedule_event(simulator_.get_time() + 22s, [this] { holder_.get_client().process->resume(); });
+  const uint64_t size = other_.get_attributes(file_.attributes.inode_id()).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(size, 4), "size");
+  simulator_.run_for(22s);
+}
+
+// Expected to fail. Only the leader knows of the pause.
+TEST_F(AnnouncedPauseTest, ItKeepsItsBufferedWritesThroughAFailover) {
+  set_pausing(true);
+  holder_.get_client().process->pause();
+  simulator_.schedule_event(simulator_.get_time() + 15s, [this] { holder_.get_client().process->resume(); });
+  cluster_.crash_server(cluster_.find_leader(get_raft_group_of_shard(get_owner_shard(file_.attributes.inode_id()))));
+  const uint64_t size = other_.get_attributes(file_.attributes.inode_id()).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(size, 4), "size");
+  simulator_.run_for(15s);
+}
+
+TEST_F(AnnouncedPauseTest, ConsecutiveOnesLeaveTimeToAnswerARecall) {
+  set_pausing(true);
+  other_.spawn([inode = file_.attributes.inode_id()](FileSystem& files) -> Task<> {
+    EXPECT_EQ((co_await files.get_attributes(inode))->size(), 4);
+  });
+  // The drives are slower than the shard, so the commit does not fit between two renewals.
+  for (ServerId id = 0; id < cluster_.get_server_count(); ++id) {
+    cluster_.set_limits(cluster_.get_server(id), {.drive_speed = {.bandwidth = 64 * kKiB}});
+  }
+  for (int count = 0; count < 3; ++count) {
+    holder_.get_client().process->pause();
+    simulator_.run_for(11s);
+    holder_.get_client().process->resume();
+    set_pausing(false);
+    set_pausing(true);
+  }
+  EXPECT_TRUE(other_.is_idle());
+  EXPECT_TRUE(holder_.close(file_.handle).is_ok());
+}
+
+TEST_F(AnnouncedPauseTest, AFileWithoutBufferedWritesDelaysNobody) {
+  ASSERT_TRUE(holder_.sync(file_.handle).is_ok());
+  set_pausing(true);
+  holder_.get_client().process->pause();
+  EXPECT_LT(measure_attribute_delay(), 100ms);
+  holder_.get_client().process->resume();
+  set_pausing(false);
+  EXPECT_TRUE(holder_.write(file_.handle, 4, "more").is_ok());
+  EXPECT_EQ(other_.get_attributes(file_.attributes.inode_id()).size(), 8);
+}
+
+TEST_F(AnnouncedPauseTest, ACrashInItDelaysOthersForALimitedTime) {
+  set_pausing(true);
+  cluster_.crash_client(holder_.get_client());
+  EXPECT_LT(measure_attribute_delay(), 21s);
+}
+
+TEST_F(AnnouncedPauseTest, ACrashRightAfterItDelaysOthersForOneTerm) {
+  set_pausing(true);
+  set_pausing(false);
+  cluster_.crash_client(holder_.get_client());
+  EXPECT_LT(measure_attribute_delay(), 3100ms);
+}
+
+TEST_F(AnnouncedPauseTest, AnOutageDelaysItOnlyBriefly) {
+  simulator_.set_host_isolated(holder_.get_client().host, true);
+  const TimePoint start_time = simulator_.get_time();
+  set_pausing(true);
+  set_pausing(false);
+  EXPECT_LT(simulator_.get_time() - start_time, 1s);
+}
+
+}  // namespace
+}  // namespace dcfs

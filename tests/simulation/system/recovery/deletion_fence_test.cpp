@@ -1,0 +1,264 @@
+// A superseded generation destroys no piece, and the current one keeps deleting. See docs/recovery.md.
+#include <gmock/gmock.h>
+
+#include "admin/fault_list.h"
+#include "admin/service_modes.h"
+#include "simulation/system/support/recovery_fixture.h"
+
+namespace dcfs {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+#define ASSERT_OK(expression) ASSERT_EQ((expression).to_string(), Status().to_string()) << fixture.output
+
+constexpr int kFileCount = 60;
+constexpr RaftGroupId kShardGroup = get_raft_group_of_shard(0);
+
+SimulatedClusterOptions make_options(uint32_t server_count, uint64_t seed = 1) {
+  SimulatedClusterOptions options = RecoveryFixture::make_deployment_options(seed, server_count);
+  options.settings["metadata.shards"] = "1";
+  return options;
+}
+
+// Each file is a 3+2 stripe.
+void write_files(RecoveryFixture& fixture) {
+  for (int index = 0; index < kFileCount; ++index) fixture.write_file(fmt::format("/{}", index), 40 * kKiB);
+}
+
+// Returns three voters of each group, and further servers up to `min_count`. Two voters of each group are spared.
+std::vector<ServerId> choose_lost_servers(RecoveryFixture& fixture, size_t min_count = 0) {
+  std::set<ServerId> lost_ids;
+  std::set<ServerId> voter_ids;
+  for (const RaftGroupId raft_group : {kManagerRaftGroup, kShardGroup}) {
+    const std::vector<ServerId> voters = fixture.list_voters(raft_group);
+    voter_ids.insert(voters.begin(), voters.end());
+    const auto is_lost = [&](ServerId id) { return lost_ids.contains(id); };
+    for (auto voter = voters.begin(); std::ranges::count_if(voters, is_lost) < 3; ++voter) lost_ids.insert(*voter);
+  }
+  for (ServerId id = fixture.cluster.get_server_count() - 1; lost_ids.size() < min_count; --id) {
+    if (!voter_ids.contains(id)) lost_ids.insert(id);
+  }
+  return {lost_ids.begin(), lost_ids.end()};
+}
+
+void run_behind_partition(RecoveryFixture& fixture, const std::vector<ServerId>& servers, Duration duration) {
+  fixture.set_partition(servers, fixture.list_running_servers());
+  fixture.start_servers(servers);
+  fixture.run_for(duration);
+  fixture.cluster.get_simulator().unblock_all_links();
+  fixture.run_for(1min);
+}
+
+std::vector<ServerId> list_servers(ServerId begin, ServerId end) {
+  std::vector<ServerId> servers(end - begin);
+  std::iota(servers.begin(), servers.end(), begin);
+  return servers;
+}
+
+uint64_t count_pieces(RecoveryFixture& fixture, const std::vector<ServerId>& servers) {
+  SimulatedClient& client = fixture.cluster.get_administrator();
+  uint64_t piece_count = 0;
+  for (const ServerId id : servers) {
+    const Address& address = fixture.cluster.get_server(id).record.data_address();
+    const auto survey = fixture.cluster.run(client, [&] {
+      return client.endpoint->call<proto::SurveyDrives>(address, make_request_with_level<proto::SurveyDrives>());
+    });
+    for (const auto& drive : survey->drives()) {
+      for (const auto& slot : drive.slots()) piece_count += slot.piece_count();
+    }
+  }
+  return piece_count;
+}
+
+void expect_deletions(RecoveryFixture& fixture) {
+  ASSERT_GT(count_pieces(fixture, fixture.list_running_servers()), 0);
+  for (const auto& [path, contents] : Tree(fixture.expected)) fixture.remove_file(path);
+  fixture.run_for(1min);
+  EXPECT_EQ(fixture.get_status().deletion_suspension(), "");
+  EXPECT_EQ(count_pieces(fixture, fixture.list_running_servers()), 0);
+}
+
+std::string describe_faults(RecoveryFixture& fixture) {
+  std::string text;
+  for (const Fault& fault : list_faults(fixture.get_status())) text += fault.description + "\n";
+  return text;
+}
+
+// The superseded shard rewrites the stripes with exactly three pieces on `lost_servers`.
+TEST(DeletionFenceTest, AShardThatRanBehindAPartitionDeletesNoPiece) {
+  RecoveryFixture fixture(make_options(14));
+  write_files(fixture);
+  const std::vector<ServerId> lost_servers = choose_lost_servers(fixture);
+  fixture.crash_servers(lost_servers);
+  ASSERT_OK(fixture.recover_quorum());
+
+  run_behind_partition(fixture, lost_servers, 12min);  // The superseded manager moves slots after 10 minutes.
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
+// Seed 9 of RandomRecoveryTest first showed this sequence.
+TEST(DeletionFenceTest, FilesFromBetweenTwoRecoveriesSurviveTheGenerationsOfTheFirst) {
+  RecoveryFixture fixture(RecoveryFixture::make_deployment_options(/*seed=*/9, /*server_count=*/14));
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_OK(fixture.back_up());
+    const std::vector<ServerId> lost_servers = choose_lost_servers(fixture, 6);
+    if (round == 1) write_files(fixture);
+    fixture.crash_servers(lost_servers);
+    ASSERT_OK(fixture.recover_quorum());
+    fixture.run_for(20s);
+    fixture.write_directories(fmt::format("/after-{}-", round), 3);
+    run_behind_partition(fixture, lost_servers, 1min);
+    fixture.erase_stores(fixture.list_running_servers(), "generations");
+    ASSERT_NO_FATAL_FAILURE(fixture.expect_whole_cluster());
+  }
+}
+
+// The parameter tells whether a fenced server is wiped and joins that half, which then has most servers.
+class SupersededHalfTest : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(WipedWitness, SupersededHalfTest, testing::Bool());
+
+// The restart makes each server ask the shard about all of its pieces.
+TEST_P(SupersededHalfTest, FilesThatAreDeletedThereKeepTheirPieces) {
+  RecoveryFixture fixture(make_options(14));
+  write_files(fixture);
+  std::vector<ServerId> lost_servers = choose_lost_servers(fixture, 7);
+  fixture.crash_servers(lost_servers);
+  ASSERT_OK(fixture.recover_quorum());
+  std::vector<ServerId> fenced_servers = fixture.list_running_servers();
+  fixture.crash_servers(fenced_servers);
+  if (GetParam()) {
+    fixture.cluster.wipe_server(lost_servers.emplace_back(fenced_servers.back()));
+    fenced_servers.pop_back();
+  }
+  fixture.start_servers(lost_servers);
+  fixture.run_for(30s);
+  TestClient client(fixture.cluster);
+  for (int index = 0; index < kFileCount; ++index) ASSERT_OK(client.remove(std::to_string(index)));
+  fixture.run_for(1min);
+  fixture.crash_servers(lost_servers);
+  fixture.start_servers(lost_servers);
+  fixture.run_for(1min);
+
+  fixture.start_servers(fenced_servers);
+  fixture.run_for(1min);
+  EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
+TEST(DeletionFenceTest, ARecoveryOnAMinorityOfTheFailureDomainsRequiresForce) {
+  RecoveryFixture fixture(make_options(14));
+  write_files(fixture);
+  fixture.crash_servers(choose_lost_servers(fixture, 8));
+  recovery::RecoveryOptions options = fixture.make_options(false, fixture.list_running_servers());
+  for (const bool is_dry_run : {true, false}) {
+    options.is_dry_run = is_dry_run;
+    ASSERT_THAT(fixture.run_recovery(options).get_message(), HasSubstr("--force"));
+  }
+  options.is_forced = true;
+  ASSERT_OK(fixture.run_recovery(options));
+  fixture.run_for(30s);
+  EXPECT_THAT(describe_faults(fixture), Not(HasSubstr("deletions are suspended")));
+}
+
+TEST(DeletionFenceTest, DeletionsContinueAfterNineConsecutiveLossesAndARecoveryThenNeedsNoForce) {
+  RecoveryFixture fixture(make_options(14));
+  write_files(fixture);
+  ASSERT_OK(fixture.back_up());
+  for (const ServerId id : list_servers(5, 14)) {
+    fixture.cluster.crash_server(id);
+    ASSERT_TRUE(fixture.cluster.wait_for_server_state(id, proto::OUT));
+    fixture.run_for(30s);
+  }
+  EXPECT_EQ(fixture.get_status().deletion_suspension(), "");
+  // The witness set of the backup has 14 servers, so the recovery has to take that of the witnesses.
+  fixture.erase_stores(fixture.list_running_servers(), "0-");
+  ASSERT_OK(fixture.restore());
+  fixture.run_for(12min);
+  ASSERT_OK(fixture.back_up());
+  fixture.run_fsck();
+  expect_deletions(fixture);
+}
+
+TEST(DeletionFenceTest, DeletionsContinueAfterTheLossOfTwoRacksWithMostServers) {
+  SimulatedClusterOptions options = make_options(7);
+  options.rack_count = 7;
+  options.settings["rebuild.grace_period"] = "1h";
+  RecoveryFixture fixture(options);
+  std::vector<ServerId> lost_servers{5, 6};
+  while (lost_servers.size() < 12) lost_servers.push_back(fixture.cluster.add_server(5 + lost_servers.size() % 2));
+  fixture.run_for(30s);
+  write_files(fixture);
+  fixture.crash_servers(lost_servers);
+  expect_deletions(fixture);
+}
+
+TEST(DeletionFenceTest, DeletionsContinueAfterDrainedServersOfMostRacksAreStopped) {
+  SimulatedClusterOptions options = make_options(10);
+  options.rack_count = 5;
+  RecoveryFixture fixture(options);
+  write_files(fixture);
+  SimulatedClient& client = fixture.cluster.add_rpc_client(Role::kAdministrator);
+  for (const ServerId id : list_servers(5, 8)) {
+    ASSERT_OK(fixture.cluster.run(client, [&] { return set_service_mode(*client.cluster, {id}, proto::DRAINING); }));
+    ASSERT_OK(fixture.cluster.run(client, [&] { return wait_until_drained(*client.cluster, {id}, 5min); }));
+  }
+  fixture.crash_servers(list_servers(5, 8));
+  expect_deletions(fixture);
+}
+
+TEST(DeletionFenceTest, DeletionsContinueAfterEveryWitnessHasLostItsStore) {
+  RecoveryFixture fixture(make_options(12));
+  write_files(fixture);
+  fixture.run_for(5s);
+  fixture.erase_stores(fixture.list_running_servers(), "generations");
+  expect_deletions(fixture);
+}
+
+TEST(DeletionFenceTest, TheStatusShowsASuspensionUntilDestroyedServersAreRemoved) {
+  RecoveryFixture fixture(make_options(22));
+  write_files(fixture);
+  std::vector<ServerId> lost_servers = list_servers(0, 22);
+  for (const RaftGroupId raft_group : {kManagerRaftGroup, kShardGroup}) {
+    for (const ServerId id : fixture.list_voters(raft_group)) std::erase(lost_servers, id);
+  }
+  lost_servers.resize(11);
+  fixture.crash_servers(lost_servers);
+  ASSERT_TRUE(fixture.cluster.wait_for_server_state(lost_servers.front(), proto::OUT, 15min));
+  EXPECT_THAT(describe_faults(fixture), testing::ContainsRegex("deletions are suspended.*remove --force"));
+
+  SimulatedClient& client = fixture.cluster.add_rpc_client(Role::kAdministrator);
+  ASSERT_OK(fixture.cluster.run(client, [&] {
+    return set_service_mode(*client.cluster, {lost_servers.front()}, proto::REMOVED, /*is_forced=*/true);
+  }));
+  expect_deletions(fixture);
+}
+
+TEST(DeletionFenceTest, TheNextRunLiftsTheFenceOfARecoveryThatWasKilled) {
+  RecoveryFixture fixture(make_options(12));
+  write_files(fixture);
+  const std::vector<ServerId> lost_servers = choose_lost_servers(fixture);
+  fixture.crash_servers(lost_servers);
+  SimulatedClient& client = fixture.cluster.add_unconnected_client(Role::kAdministrator);
+  client.process->run_function([&] {
+    client.scope->spawn([&]() -> Task<> {
+      std::ignore = co_await recovery::recover_metadata(*client.cluster, fixture.make_options(false));
+    });
+  });
+  // The recovery reports this between the fence and the first activation.
+  const auto is_fenced = [&] { return fixture.output.find("The drives of") != std::string::npos; };
+  ASSERT_TRUE(fixture.cluster.get_simulator().run_until(is_fenced, 1min));
+  fixture.cluster.crash_client(client);
+  fixture.start_servers(lost_servers);
+  fixture.run_for(30s);
+  EXPECT_THAT(describe_faults(fixture), testing::ContainsRegex("deletions are suspended.*recover-quorum"));
+
+  ASSERT_OK(fixture.recover_quorum());
+  EXPECT_EQ(fixture.recover_quorum().get_code(), ErrorCode::kAlreadyExists);
+  expect_deletions(fixture);
+}
+
+}  // namespace
+}  // namespace dcfs

@@ -1,0 +1,87 @@
+// A write waits only while reclaimable bytes cover it, and copies take their space from the same ledger.
+#include "simulation/system/support/space_budget_fixture.h"
+
+namespace dcfs {
+namespace {
+
+constexpr uint64_t kDriveSize = 32 * kMiB;
+
+Duration measure_refusal(SpaceBudgetFixture& fixture) {
+  const TimePoint start_time = fixture.get_time();
+  EXPECT_EQ(fixture.add_file().get_code(), ErrorCode::kNoSpace);
+  return fixture.get_time() - start_time;
+}
+
+TEST(SpaceLedgerTest, AServerThatReturnsWithoutGarbageDelaysNoRefusal) {
+  SpaceBudgetFixture fixture({.drive_size = kDriveSize, .settings = {{"rebuild.grace_period", "1m"}}});
+  fixture.fill_until_refused();
+  fixture.cluster.crash_server(11);
+  ASSERT_TRUE(fixture.cluster.wait_for_server_state(11, proto::DOWN));
+  fixture.cluster.start_server(11);
+  ASSERT_TRUE(fixture.cluster.wait_for_server_state(11, proto::UP));
+  EXPECT_LT(measure_refusal(fixture), 5s);
+}
+
+TEST(SpaceLedgerTest, CompactionThatFreesTooLittleDelaysNoRefusal) {
+  SpaceBudgetFixture fixture({.drive_size = kDriveSize});
+  fixture.fill_until_refused();
+  TestClient truncator(fixture.cluster);
+  truncator.spawn([inode = truncator.lookup("0")->inode_id()](FileSystem& files) -> Task<> {
+    proto::SetAttributes::Request request;
+    request.set_inode_id(inode);
+    for (request.set_size(SpaceBudgetFixture::kFileSize);; co_await sleep_for(10ms)) {
+      request.set_size(request.size() - 1);
+      EXPECT_TRUE((co_await files.set_attributes(request)).is_ok());
+    }
+  });
+  EXPECT_LT(measure_refusal(fixture), 5s);
+}
+
+TEST(SpaceLedgerTest, AWriteWaitsForTheObsoleteSlotsOfAServerThatWasOut) {
+  SpaceBudgetFixture fixture({.drive_size = kDriveSize});
+  fixture.fill_to_fraction(0.96);
+  fixture.cluster.crash_server(11);
+  ASSERT_TRUE(fixture.cluster.wait_for_server_state(11, proto::OUT));
+  ASSERT_TRUE(fixture.cluster.wait_until_healthy());
+  fixture.cluster.start_server(11);
+  ASSERT_EQ(fixture.get_capacity().available_bytes(), 0);
+  EXPECT_EQ(fixture.add_file().get_message(), "");
+}
+
+// Each request replaces what the same writer declared before.
+TEST(SpaceLedgerTest, CopiesAndClientsCannotReserveTheSameSpace) {
+  SpaceBudgetFixture fixture({.drive_size = kDriveSize});
+  fixture.fill_to_fraction(0.3);
+  SimulatedClient& holder = fixture.cluster.add_rpc_client(Role::kClient);
+  const auto call_ledger = [&](const proto::AcquireSpaceCredit::Request& request) {
+    return *fixture.cluster.run(holder, [&] {
+      return holder.cluster->call_leader<proto::AcquireSpaceCredit>(kManagerRaftGroup, request, 10s);
+    });
+  };
+  const auto request_copy = [&](uint64_t growth_bytes, proto::AcquireSpaceCredit::Copy::Limit limit) {
+    proto::AcquireSpaceCredit::Request request;
+    request.set_client_id(1);
+    request.mutable_copy()->set_raw_bytes(std::max(growth_bytes, kMiB));
+    request.mutable_copy()->set_growth_bytes(growth_bytes);
+    request.mutable_copy()->set_limit(limit);
+    return call_ledger(request).copy_decision();
+  };
+  using Credit = proto::AcquireSpaceCredit;
+  fixture.run_for(5s);
+  EXPECT_EQ(request_copy(7 * kDriveSize, Credit::Copy::BUDGET), Credit::REFUSED);
+  EXPECT_EQ(request_copy(7 * kDriveSize, Credit::Copy::DRIVES), Credit::GRANTED);
+  EXPECT_EQ(request_copy(4 * kDriveSize, Credit::Copy::BUDGET), Credit::GRANTED);
+
+  Credit::Request write;
+  write.set_client_id(2);
+  write.set_requested_bytes(12 * kDriveSize);
+  EXPECT_LT(call_ledger(write).granted_bytes(), 3 * kDriveSize);
+  EXPECT_EQ(request_copy(0, Credit::Copy::BUDGET), Credit::GRANTED);
+  EXPECT_GT(call_ledger(write).granted_bytes(), 5 * kDriveSize);
+  EXPECT_EQ(request_copy(kMiB, Credit::Copy::BUDGET), Credit::DELAYED);
+  EXPECT_EQ(request_copy(7 * kDriveSize, Credit::Copy::DRIVES), Credit::DELAYED);
+  EXPECT_EQ(request_copy(0, Credit::Copy::BUDGET), Credit::GRANTED);
+}
+
+}  // namespace
+}  // namespace dcfs
