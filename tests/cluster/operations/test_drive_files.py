@@ -20,7 +20,7 @@ def cluster(prepare_cluster):
 
 def make_server_command(cluster, drives):
     config = cluster.directory / "config/server-0.toml"
-    return [DCFS, "server", "--config", config, "--drives", ",".join(map(str, drives))]
+    return [DCFS, "server", "--config", config, "--data-threads", "4", "--drives", ",".join(map(str, drives))]
 
 
 @contextlib.contextmanager
@@ -79,6 +79,23 @@ def test_a_small_file_system_refuses_a_new_drive_file_and_opens_an_existing_one(
         stack.enter_context(run_deployed_server(cluster, [disk / "existing"]))
         wait_until(lambda: any("could not be allocated" in fault for fault in cluster.get_status()["faults"]))
         wait_for_drive_states(cluster, ["up"])
+
+
+@pytest.mark.skipif(not os.access("/dev/loop-control", os.W_OK), reason="creates a loop device")
+def test_drives_that_open_concurrently_leave_a_tenth_of_their_file_system_free(cluster, tmp_path):
+    disk, image = tmp_path / "disk", tmp_path / "image"
+    drives = [disk / f"drive-{index}" for index in range(4)]
+    run_command("truncate", "--size=120G", image)
+    run_command("mkfs.ext4", "-q", "-m0", "-N", "2000", "-J", "size=8", image)
+    with contextlib.ExitStack() as stack:
+        run_command("mount", "--mkdir", "-o", "loop", image, disk)
+        stack.callback(run_command, "umount", "--lazy", disk)
+        run_command("truncate", "--size=32G", *drives)
+        cluster.kill_servers(0)
+        stack.enter_context(run_deployed_server(cluster, drives))
+        wait_until(lambda: any("could not be allocated" in fault for fault in cluster.get_status()["faults"]))
+        usage = os.statvfs(disk)
+        assert usage.f_bavail >= usage.f_blocks / 10
 
 
 def test_a_server_refuses_a_drive_file_on_fuse(cluster):
