@@ -114,6 +114,6 @@ def test_a_rehearsed_restore_does_not_supersede_a_moved_cluster(prepare_cluster,
     config.write_text(config.read_text().replace("servers = [", f'servers = ["{live_address}", '))
     rehearsal.kill_servers(0)
     start_servers(rehearsal, [0])
-    time.sleep(10)  # The server calls each of its `servers` when it starts, and then one every second.
+    time.sleep(30)  # The server calls each of its `servers` when it starts, and then one every second.
     assert list_replica_stores(moved, "superseded") == []
     assert (moved.mount() / "file").read_bytes() == data
