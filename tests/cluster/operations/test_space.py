@@ -1,6 +1,5 @@
 """A full cluster refuses writes cleanly, and the space of dead data comes back."""
 
-import contextlib
 import errno
 import itertools
 import mmap
@@ -269,6 +268,9 @@ def test_a_full_cluster_refuses_a_write_within_5_seconds_after_a_server_returns(
     with open_descriptor(mount / "file", os.O_CREAT | os.O_WRONLY) as descriptor:
         for _ in range(2):
             start_time = time.monotonic()
-            with contextlib.suppress(OSError):
+            try:
                 os.write(descriptor, bytes(MIB))
+            except OSError as error:
+                if error.errno != errno.ENOSPC:
+                    raise
             assert time.monotonic() - start_time < 5

@@ -141,16 +141,19 @@ TEST_P(SkewedWriterTest, AcceptedWritesAreStoredAfterThreeDrivesHaveTakenAllOthe
   set_blocked(true);
   // The three drives hold about 61 MiB of the file.
   constexpr uint64_t kSyncedSize = 56 * kMiB;
+  uint64_t accepted_bytes = 0;
   const auto write_range = [&](FileSystem& files, uint64_t begin, uint64_t end) -> Task<> {
     for (uint64_t offset = begin; offset < end; offset += kMiB) {
       EXPECT_EQ((co_await files.write(handle, offset, make_test_data(kMiB, 1))).get_status().get_message(), "")
           << offset;
+      accepted_bytes += kMiB;
     }
   };
   writer.run([&](FileSystem& files) { return write_range(files, 0, kSyncedSize); });
   ASSERT_EQ(writer.sync(handle).get_message(), "");
   writer.spawn([&](FileSystem& files) { return write_range(files, kSyncedSize, 70 * kMiB); });
   fixture.run_for(3s);
+  EXPECT_GE(accepted_bytes, 58 * kMiB);  // Only above 95% of those drives may a write wait for credit.
   set_blocked(false);
   ASSERT_TRUE(fixture.cluster.get_simulator().run_until([&] { return writer.is_idle(); }, 30s));
   EXPECT_EQ(writer.sync(handle).get_message(), "");
