@@ -46,6 +46,9 @@ not know about the slow source, but never makes it a destination. Each row chang
 At full size (50 MiB/s, 2 GiB lost in pieces of 1 MiB; about 25 GiB of memory), the ratio is 1.044 with readers at 20%,
 1.049 at 50%, and 1.056 with readers at 20% and the slow survivor.
 
+`IsNearTheLimitWithOneSlowSurvivor` has little margin below its limit of 1.2. One more superblock read at each drive's opening, long before the rebuild, moved its ratio from 1.123 to 1.214.
+Seeds 2 to 5 gave 1.102 to 1.153 on that code. By reading, the choice of sources ignores the time that an idle slow drive needs for the new read. No change was tried.
+
 ### With the real manager, shards and client
 
 24 servers, pieces of 128 KiB, no readers, from the server's OUT state to a healthy status, polled every 100 ms.

@@ -51,14 +51,30 @@ TEST_F(UrgentRebuildTest, StartsAfterAPowerCutFromWhichTwoServersDoNotReturn) {
 // The parameter is the number of servers that are down, which is more than the parity count.
 class DeferredStripeTest : public UrgentRebuildTest, public testing::WithParamInterface<size_t> {
  protected:
-  std::vector<ServerId> crash_servers_without_replicas(size_t server_count) {
+  std::vector<ServerId> crash_servers_without_replicas(size_t server_count, std::vector<ServerId> down_servers = {}) {
     const ClusterStatus::Response initial_status = get_status();
-    std::vector<ServerId> down_servers;
     for (ServerId id = 0; down_servers.size() < server_count; ++id) {
-      if (std::ranges::count(initial_status.replica_servers(), id) == 0) down_servers.push_back(id);
+      if (std::ranges::count(initial_status.replica_servers(), id) + std::ranges::count(down_servers, id) == 0)
+        down_servers.push_back(id);
     }
     for (const ServerId id : down_servers) cluster.crash_server(id);
     return down_servers;
+  }
+
+  // Returns the servers of the first stripe in `extents` that has no piece on a server with a replica.
+  std::vector<ServerId> find_stripe_servers(const std::vector<proto::Extent>& extents) {
+    const auto replica_servers = get_status().replica_servers();
+    const ClusterMap& map = cluster.get_administrator().cluster->get_map();
+    for (const proto::Extent& extent : extents) {
+      const StripeLayout layout = *parse_layout(extent.stripe().layout());
+      const auto& drives = map.get_groups().find(extent.stripe().group_id())->drive_ids();
+      std::vector<ServerId> servers(layout.get_piece_count());
+      for (uint32_t index = 0; index < servers.size(); ++index) {
+        servers[index] = map.find_server_of_drive(drives[layout.get_slot(extent.stripe().id(), index)])->id();
+      }
+      if (std::ranges::find_first_of(servers, replica_servers) == servers.end()) return servers;
+    }
+    return {};
   }
 };
 
@@ -92,7 +108,9 @@ TEST_P(DeferredStripeTest, AnUnavailableStripeHoldsBackNoOtherOfItsSegment) {
     ASSERT_TRUE(client.write(handle, index * kStride, contents.substr(index * kStride)).is_ok());
     ASSERT_TRUE(client.sync(handle).is_ok());
   }
-  const std::vector<ServerId> down_servers = crash_servers_without_replicas(GetParam());
+  const InodeId inode = client.lookup("file")->inode_id();
+  const auto extents = client.run([&](FileSystem& files) { return files.list_extents(inode); });
+  const std::vector<ServerId> down_servers = crash_servers_without_replicas(GetParam(), find_stripe_servers(*extents));
   ASSERT_TRUE(cluster.wait_for_status([](const auto& status) { return status.deferred_stripe_count() > 0; }, 5s));
   EXPECT_TRUE(cluster.wait_for_status([](const auto& status) { return status.two_pieces_lost_count() == 0; }, 15s))
       << get_status().two_pieces_lost_count();
