@@ -54,4 +54,4 @@ In seed 1276 the second command gave up after 30 s with "another recovery is run
 in different orders can each keep a lock that the other waits for. The unfixed loss showed in 1 of 200 seeds, so this sweep is weak evidence, and `DeletionFenceTest` is the test.
 
 With the explicit options and without draining witnesses, 74 and 76 seeds from 2001 lost no file. Seed 2015 of the first case stops 7 of 13 witnesses, so its recovery is
-refused without `--force`, as specified. The test does not expect that, and fails there.
+refused without `--force`, as specified. The test did not expect that, and failed there. It now checks that enough servers are stopped, and starts one without its replicas.

@@ -8,6 +8,8 @@
 namespace dcfs {
 namespace {
 
+constexpr uint32_t kInitialServerCount = 14;
+
 uint64_t read_variable(const char* name, uint64_t default_value) {
   const char* text = std::getenv(name);
   return text == nullptr ? default_value : std::stoull(text);
@@ -78,21 +80,35 @@ class RandomRecoveryTest : public testing::TestWithParam<uint64_t> {
 
   // The drain may be refused, and a recovery may revert it.
   void start_drain() {
+    ++drain_count;
     const ServerId id = random() % fixture.cluster.get_server_count();
     SimulatedClient& client = fixture.cluster.add_rpc_client(Role::kAdministrator);
     std::ignore = fixture.cluster.run(client, [&] { return set_service_mode(*client.cluster, {id}, proto::DRAINING); });
     fixture.cluster.crash_client(client);
   }
 
-  // The administrator's clock is wrong by up to a month. The backup is used only if a group has no replica left.
-  void recover_with_wrong_clock() {
-    SimulatedClient& client = fixture.cluster.add_unconnected_client(Role::kAdministrator);
-    client.process->step_wall_clock(draw_duration(60 * 24h) - 30 * 24h);
+  // The backup is used only if a group has no replica left.
+  Status recover_on(SimulatedClient& client) {
     Status status;
     for (const bool uses_backup : {false, true}) {
       const auto options = fixture.make_options(uses_backup, choose_servers(list_all_servers(), 9));
       status = fixture.cluster.run(client, [&] { return recovery::recover_metadata(*client.cluster, options); });
       if (status.get_code() != ErrorCode::kNotFound) break;
+    }
+    return status;
+  }
+
+  // The administrator's clock is wrong by up to a month.
+  void recover_with_wrong_clock() {
+    SimulatedClient& client = fixture.cluster.add_unconnected_client(Role::kAdministrator);
+    client.process->step_wall_clock(draw_duration(60 * 24h) - 30 * 24h);
+    Status status = recover_on(client);
+    // A drained server is no witness, so half of the servers can be a quorum. One of them then starts without its
+    // replicas, because --force would exclude the partition that follows.
+    if (status.get_message().find("cannot be fenced") != std::string::npos) {
+      ASSERT_GT(2 * list_stopped_servers().size(), kInitialServerCount - drain_count);
+      fixture.erase_stores({list_stopped_servers().back()}, "");
+      status = recover_on(client);
     }
     fixture.cluster.crash_client(client);
     ASSERT_TRUE(status.is_ok()) << status.to_string() << fixture.output;
@@ -110,8 +126,9 @@ class RandomRecoveryTest : public testing::TestWithParam<uint64_t> {
     fixture.run_for(draw_duration(20s));
   }
 
-  RecoveryFixture fixture{RecoveryFixture::make_deployment_options(GetParam(), 14)};
+  RecoveryFixture fixture{RecoveryFixture::make_deployment_options(GetParam(), kInitialServerCount)};
   std::mt19937_64 random{GetParam()};
+  uint32_t drain_count = 0;
 };
 
 TEST_P(RandomRecoveryTest, NoFileThatIsUnchangedSinceTheBackupOrNewerThanTheRecoveryIsLost) {
