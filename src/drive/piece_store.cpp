@@ -298,16 +298,11 @@ Task<Result<StoredRange>> PieceStore::read_piece(PieceKey key, uint32_t offset, 
   co_return StoredRange{flatten_chain(blocks.data), std::move(blocks.checksums)};
 }
 
-Task<Result<DriveIdentity>> PieceStore::read_identity(BlockDevice& device) {
+Task<Result<DriveIdentity>> PieceStore::read_identity(BlockDevice& device, std::vector<CommitMark>* commit_marks) {
   drive::ScheduledDevice scheduled_device(device, 0);
   DCFS_CO_ASSIGN_OR_RETURN(drive::Superblock superblock, co_await drive::load_superblock(scheduled_device));
+  if (commit_marks != nullptr) *commit_marks = std::move(superblock.commit_marks);
   co_return std::move(superblock.identity);
-}
-
-Task<Result<std::vector<CommitMark>>> PieceStore::read_commit_marks(BlockDevice& device) {
-  drive::ScheduledDevice scheduled_device(device, 0);
-  DCFS_CO_ASSIGN_OR_RETURN(drive::Superblock superblock, co_await drive::load_superblock(scheduled_device));
-  co_return std::move(superblock.commit_marks);
 }
 
 Task<Status> PieceStore::check_for_foreign_data(BlockDevice& device, uint64_t format_id) {

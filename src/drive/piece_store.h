@@ -20,9 +20,9 @@ class PieceStore {
  public:
   // Returns the identity on `device`, kNotFound if the device is blank, kUnsupported for a newer format version,
   // kCorruption for a damaged dcfs drive, and kAlreadyExists if it holds data that is not from dcfs. Writes nothing.
-  static Task<Result<DriveIdentity>> read_identity(BlockDevice& device);
-  // Fails like read_identity().
-  static Task<Result<std::vector<CommitMark>>> read_commit_marks(BlockDevice& device);
+  // If `commit_marks` is not null, it receives the marks of the same superblock.
+  static Task<Result<DriveIdentity>> read_identity(BlockDevice& device,
+                                                   std::vector<CommitMark>* commit_marks = nullptr);
   // Returns kAlreadyExists if another program has written to a drive that had `format_id`, or an unknown one if 0.
   static Task<Status> check_for_foreign_data(BlockDevice& device, uint64_t format_id);
   // Overwrites `device` with an empty store.

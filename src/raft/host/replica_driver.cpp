@@ -130,7 +130,7 @@ void ReplicaDriver::exchange_commit_marks() {
       DCFS_LOG_ERROR(
           "the store of Raft group {} was rolled back: its log ends at index {}, but this server's drives record the "
           "committed index {}. It does not vote until a leader has updated it. If the group elects none, start its "
-          "other servers or run `dcfs recover-quorum`",
+          "other servers or run `dcfs metadata recover-quorum`",
           identity_.raft_group_id, storage_->get_last_index(), mark->index);
     }
   }

@@ -16,6 +16,7 @@ constexpr Duration kDriveLockRetryDelay = 20ms;
 
 struct Probe : ProbeResult {
   std::unique_ptr<BlockDevice> device;  // Null if it could not be opened.
+  std::vector<CommitMark> commit_marks;
 };
 
 Status add_erase_advice(const Status& status, const DriveSource& source) {
@@ -27,12 +28,13 @@ Status add_erase_advice(const Status& status, const DriveSource& source) {
 Task<Probe> probe_drive(const DriveSource& source) {
   auto device = source.open_device();
   if (!device.is_ok()) co_return Probe{{.is_open = false, .identity = device.get_status()}, nullptr};
-  auto identity = co_await PieceStore::read_identity(**device);
+  std::vector<CommitMark> commit_marks;
+  auto identity = co_await PieceStore::read_identity(**device, &commit_marks);
   if (identity.get_code() == ErrorCode::kNotFound && !(*device)->is_dedicated()) {
     if (Status status = co_await check_device_is_blank(**device); !status.is_ok()) identity = std::move(status);
   }
   if (!identity.is_ok()) identity = add_erase_advice(identity.get_status(), source);
-  co_return Probe{{.is_open = true, .identity = std::move(identity)}, *std::move(device)};
+  co_return Probe{{.is_open = true, .identity = std::move(identity)}, *std::move(device), std::move(commit_marks)};
 }
 
 Task<Probe> probe_drive_once_released(const DriveSource& source) {
@@ -148,9 +150,7 @@ bool has_unusable_contents(const Probe& probe, const Status& failure) {
 Task<ProbeResult> DriveOpener::probe_device(uint32_t index) {
   Probe probe = co_await probe_drive_once_released(options_.drives[index]);
   if (probe.identity.is_ok() && check_ownership(probe, options_).is_ok()) {
-    if (const auto marks = co_await PieceStore::read_commit_marks(*probe.device); marks.is_ok()) {
-      for (const CommitMark& mark : *marks) options_.commit_marks->advance_mark(mark);
-    }
+    for (const CommitMark& mark : probe.commit_marks) options_.commit_marks->advance_mark(mark);
   }
   devices_[index] = std::move(probe.device);
   co_return ProbeResult{probe.is_open, std::move(probe.identity)};
