@@ -51,7 +51,6 @@ def measure_duration(function, *arguments):
     return time.monotonic() - start_time
 
 
-@mark_known_issue("a mapping on a paused mount shows old bytes after another mount's write has returned", is_race=True)
 def test_a_mapping_on_a_paused_mount_shows_no_old_bytes(cluster, mounts):
     first, second = mounts
     (second / "file").write_bytes(b"old")
