@@ -6,8 +6,14 @@
 #include <future>
 #include <thread>
 
+#include "common/scope_exit.h"
 #include "fuse/procfs/descriptor_table.h"
 #include "fuse/transport/request.h"
+
+#if __has_feature(thread_sanitizer)
+extern "C" void __tsan_ignore_thread_begin();
+extern "C" void __tsan_ignore_thread_end();
+#endif
 
 namespace dcfs::fuse {
 namespace {
@@ -84,6 +90,12 @@ Result<UniqueDescriptor> create_notifying_file(uint64_t size, int handler_descri
   std::thread([device = connection.get(), handler_descriptor, has_own_table = std::move(has_own_table),
                file = NotifyingFile{size, std::move(handle_write)}]() mutable {
     keep_only_descriptors({STDERR_FILENO, device, handler_descriptor});
+#if __has_feature(thread_sanitizer)
+    // ThreadSanitizer assumes one descriptor table for each process. It would report this thread's use of a descriptor
+    // as a race with another thread that closes or reuses the same number.
+    __tsan_ignore_thread_begin();
+    const client::ScopeExit end_ignoring([] { __tsan_ignore_thread_end(); });
+#endif
     has_own_table.set_value();
     serve_file(device, std::move(file));
   }).detach();
