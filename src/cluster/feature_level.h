@@ -24,7 +24,7 @@ struct FeatureLevel {
 // The level of a cluster that stores none, and of a server or client that reports none.
 inline constexpr FeatureLevel kBaseFeatureLevel{2};
 // The highest level that this program supports. A new cluster starts there.
-inline constexpr FeatureLevel kMaxFeatureLevel{3};
+inline constexpr FeatureLevel kMaxFeatureLevel{4};
 
 // Converts a field of a message, which is 0 if the sender is at the base level.
 constexpr FeatureLevel decode_feature_level(uint32_t field) {
@@ -39,6 +39,7 @@ Method::Request make_request_with_level() {
   return request;
 }
 
+// A feature that only one component uses is declared in that component.
 namespace features {
 
 // Upgrades and the state of shards.
@@ -66,18 +67,12 @@ inline constexpr Feature kJointConsensus{3};
 // Superblocks have the commit marks of the server's replicas.
 inline constexpr Feature kCommitMarks{3};
 
-// Space and compaction.
-
-// Calls, appends and locks.
-
 // Kernel caches.
 
 // A shard refuses changes of a file that a mount runs as a program, and logs the error kExecutableBusy.
 inline constexpr Feature kExecutableProtection{3};
 // A shard logs how long a mount needs to drop its kernel's pages.
 inline constexpr Feature kPageInvalidationTime{3};
-
-// Inodes, drives and rebuilds.
 
 }  // namespace features
 }  // namespace dcfs
