@@ -14,12 +14,14 @@ namespace dcfs {
 struct ClusterSettings {
   Duration grace_period = 60s;
   Duration maintenance_grace_period = 30min;
+  Duration rack_grace_period = 10min;
   Duration down_timeout = 2s;
   Duration scrub_interval = 168h;
   Duration compaction_quiet_period = 5s;
   bool is_rebalancing_enabled = true;
   uint64_t data_piece_count = 8;
   uint64_t parity_piece_count = 2;
+  uint64_t max_pieces_per_rack = 0;  // 0 means no limit.
   bool uses_clay_codec = true;
   uint64_t piece_size = kMiB;
   uint64_t cell_size = 128 * kKiB;
