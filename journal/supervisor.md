@@ -20,3 +20,5 @@ a lost lock could still store. After `SIGKILL` or `SIGTERM` the old bytes stayed
   The deadline is therefore always 0.2 s after the mount's last sign of life, or later.
 - One deadline serves all shards. The sessions of a paused mount expire within 0.5 s of each other, and a lock on one shard can guard pages of another.
 - The invalidation begins 1 s before the expiry, so a pause of about 1.5 s costs the open files their cached pages.
+- The first version never looked at its child again, so after a `SIGKILL` of the supervisor the next pause left old bytes mapped. The mount now watches a pidfd and starts another on the same
+  descriptors. Ending the mount instead would have failed its jobs for a fault that loses no state.

@@ -10,7 +10,6 @@
 #include <thread>
 
 #include "fuse/procfs/descriptor_table.h"
-#include "fuse/supervisor/supervisor.h"
 #include "runtime/async/event_loop.h"
 
 namespace dcfs::fuse {
@@ -59,11 +58,10 @@ Result<std::unique_ptr<NotifierThreads>> NotifierThreads::create(int device, con
   if (::ioctl(threads->device_.get(), FUSE_DEV_IOC_CLONE, &device) != 0) {
     return make_system_error(errno, "cannot clone /dev/fuse");
   }
-  UniqueDescriptor lifetime_reader;
-  DCFS_RETURN_IF_ERROR(create_pipe(lifetime_reader, threads->lifetime_writer_));
   DCFS_RETURN_IF_ERROR(create_pipe(threads->completion_reader_, threads->completion_writer_));
-  DCFS_RETURN_IF_ERROR(spawn_supervisor(
-      {threads->device_.get(), lifetime_reader.get(), threads->completion_reader_.get(), memory.get_descriptor()}));
+  DCFS_ASSIGN_OR_RETURN(
+      threads->supervisor_,
+      SupervisorProcess::start(threads->device_.get(), threads->completion_reader_.get(), memory.get_descriptor()));
   while (threads->thread_count_ < kBaseThreadCount) DCFS_RETURN_IF_ERROR(threads->add_thread());
   threads->tasks_.spawn(threads->receive_completions());
   threads->tasks_.spawn(threads->add_threads_while_all_are_blocked());

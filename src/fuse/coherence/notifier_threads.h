@@ -6,6 +6,7 @@
 
 #include "common/files.h"
 #include "fuse/supervisor/supervisor_memory.h"
+#include "fuse/supervisor/supervisor_process.h"
 #include "runtime/async/task_scope.h"
 
 namespace dcfs::fuse {
@@ -45,7 +46,7 @@ class NotifierThreads {
   UniqueDescriptor device_;
   UniqueDescriptor completion_reader_;
   UniqueDescriptor completion_writer_;
-  UniqueDescriptor lifetime_writer_;                               // The supervisor waits for it to close.
+  std::unique_ptr<SupervisorProcess> supervisor_;
   std::map<uint64_t, std::function<void()>> completion_handlers_;  // By job id.
   uint64_t last_job_id_ = 0;
   size_t thread_count_ = 0;

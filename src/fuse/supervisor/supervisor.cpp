@@ -67,7 +67,7 @@ Status enforce_deadlines(int device, int lifetime, SupervisorMemory& memory) {
 
 }  // namespace
 
-Status spawn_supervisor(const SupervisorDescriptors& descriptors) {
+Result<pid_t> spawn_supervisor(const SupervisorDescriptors& descriptors) {
   std::vector<std::string> arguments{"dcfs", kSupervisorCommand};
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
@@ -83,10 +83,12 @@ Status spawn_supervisor(const SupervisorDescriptors& descriptors) {
   posix_spawnattr_init(&attributes);
   posix_spawnattr_setsigmask(&attributes, &all_signals);
   posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSID);
-  const int error = posix_spawn(nullptr, "/proc/self/exe", &actions, &attributes, pointers.data(), environ);
+  pid_t process_id = 0;
+  const int error = posix_spawn(&process_id, "/proc/self/exe", &actions, &attributes, pointers.data(), environ);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
-  return error == 0 ? Status() : make_system_error(error, "cannot run /proc/self/exe");
+  if (error != 0) return make_system_error(error, "cannot run /proc/self/exe");
+  return process_id;
 }
 
 Status run_supervisor(const SupervisorDescriptors& descriptors) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <array>
 
 #include "common/status.h"
@@ -16,7 +18,7 @@ inline constexpr char kSupervisorCommand[] = "drain-requests";
 using SupervisorDescriptors = std::array<int, 4>;
 
 // Only SIGKILL ends the child early, and not one to the parent's process group.
-Status spawn_supervisor(const SupervisorDescriptors& descriptors);
+Result<pid_t> spawn_supervisor(const SupervisorDescriptors& descriptors);
 // Returns once the mount has ended and its pages are invalidated.
 Status run_supervisor(const SupervisorDescriptors& descriptors);
 

@@ -8,9 +8,10 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
-from harness import MIB, run_command
+from harness import MIB, run_command, wait_until
 from networked_cluster import NetworkedCluster, enter_namespace
 from system_calls import BLOCK_SIZE, in_each_kernel_mode, open_descriptor, requires_root
 from test_mappings import is_loadable, map_file, write_synced
@@ -46,6 +47,29 @@ def test_the_mapping_of_a_paused_mount_shows_no_old_byte(cluster, mounts):
             offsets = range(position, size, 8 * BLOCK_SIZE)
             assert {mapping[offset] for offset in offsets} == set(b"o")
             assert load_after_write_during_pause(cluster, mounts, mapping, offsets[::73]) == {b"n"}
+
+
+def list_supervisors(mount_process):
+    """Returns the process ids of the mount's children."""
+    process_ids = []
+    for thread in Path(f"/proc/{mount_process.pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            process_ids += map(int, (thread / "children").read_text().split())
+    return process_ids
+
+
+def test_a_killed_supervisor_is_replaced(cluster, mounts):
+    process = cluster.mount_processes[mounts[0]]
+    (mounts[1] / "file").write_bytes(b"o")
+    with open(mounts[0] / "file", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+        killed_ids = set()
+        for _ in range(3):
+            (supervisor_id,) = list_supervisors(process)
+            os.kill(supervisor_id, signal.SIGKILL)
+            killed_ids.add(supervisor_id)
+            wait_until(lambda: set(list_supervisors(process)) - killed_ids)
+        assert mapping[:] == b"o"
+        assert load_after_write_during_pause(cluster, mounts, mapping, [0]) == {b"n"}
 
 
 def test_the_pages_behind_the_dirty_pages_of_a_paused_mount_show_no_old_byte(cluster, mounts):
