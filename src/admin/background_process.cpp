@@ -12,6 +12,8 @@
 #include <csignal>
 #include <sstream>
 
+#include "common/pointer_array.h"
+
 namespace dcfs {
 namespace {
 
@@ -46,14 +48,6 @@ bool wait_readable(const UniqueDescriptor& descriptor, Duration timeout) {
 bool wait_for_exit(const ProcessIdentity& process, Duration timeout) {
   const UniqueDescriptor descriptor = open_process(process);
   return descriptor.get() < 0 || wait_readable(descriptor, timeout);
-}
-
-std::vector<char*> make_pointer_array(std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (std::string& text : strings) pointers.push_back(text.data());
-  pointers.push_back(nullptr);
-  return pointers;
 }
 
 // The protocol of sd_notify(3), for units of Type=notify.
@@ -134,6 +128,8 @@ void report_start(const Status& status) {
   const UniqueDescriptor pipe(kReportDescriptor);
   static_cast<void>(write_fully(pipe.get(), status.is_ok() ? kSuccessReport : status.get_message()));
 }
+
+void skip_start_report() { ::unsetenv(kReportVariable); }
 
 bool is_process_running(const ProcessIdentity& process) { return !wait_for_exit(process, 0s); }
 

@@ -36,6 +36,8 @@ class BackgroundProcess {
 
 // Tells systemd of a successful start, and the parent of a BackgroundProcess the result of the first call.
 void report_start(const Status& status);
+// For a process whose previous program has reported to the parent. Call it before starting any thread.
+void skip_start_report();
 
 bool is_process_running(const ProcessIdentity& process);
 // Does nothing if the process has ended.

@@ -1,14 +1,18 @@
 #include <csignal>
+#include <thread>
 
 #include "admin/background_process.h"
 #include "admin/mount_process.h"
 #include "cli/command.h"
 #include "client/client_runtime.h"
+#include "cluster/generation.h"
 #include "common/log.h"
 #include "common/mount_privileges.h"
+#include "common/timeouts.h"
 #include "fuse/fuse_mount.h"
 #include "fuse/supervisor/supervisor.h"
 #include "fuse/transport/mount_options.h"
+#include "fuse/upgrade/upgrade_request.h"
 
 namespace dcfs {
 namespace {
@@ -18,6 +22,7 @@ struct MountArguments {
   std::vector<std::string> options;
   std::string log_path;
   bool is_foreground = false;
+  bool is_upgrade = false;
 };
 
 Status check_mount_point(const std::filesystem::path& path) {
@@ -30,10 +35,54 @@ Status check_mount_point(const std::filesystem::path& path) {
   return make_system_error(error ? error.value() : ENOTDIR, "mount point " + path.string());
 }
 
+Lineage read_lineage(ClientRuntime& client) {
+  Lineage lineage;
+  client.get_loop().run_function([&] { lineage = get_lineage(client.get_cluster().get_map()); });
+  return lineage;
+}
+
+Status serve_mount(ClientRuntime& client, MountOptions options) {
+  client.get_loop().run_function([&] { client.open_write_connections(); });
+  options.lineage_id = read_lineage(client).id;
+  DCFS_RETURN_IF_ERROR(run_fuse_mount(client.get_loop(), client.get_file_system(), std::move(options)));
+  return client.disconnect_file_system();
+}
+
+Result<std::unique_ptr<ClientRuntime>> reconnect_cluster(const std::filesystem::path& config_path,
+                                                         uint64_t lineage_id) {
+  DCFS_ASSIGN_OR_RETURN(auto client, ClientRuntime::create(config_path, Role::kClient));
+  DCFS_RETURN_IF_ERROR(client->connect_cluster());
+  if (lineage_id == 0 || read_lineage(*client).descends_from(lineage_id)) return client;
+  return make_error(ErrorCode::kInvalidArgument, "{} names another file system than the mounted one",
+                    config_path.string());
+}
+
+// Continues the mount of the previous program of this process.
+Status resume_mount(const std::filesystem::path& config_path, const fuse::KernelOptions& fuse_options,
+                    fuse::InheritedMount inherited) {
+  skip_start_report();
+  if (inherited.is_dry_run) return reconnect_cluster(config_path, inherited.lineage_id).get_status();
+  configure_logging(LogLevel::kInfo);
+  auto client = reconnect_cluster(config_path, inherited.lineage_id);
+  // An exit would fail every open descriptor.
+  while (!client.is_ok()) {
+    DCFS_LOG_WARNING("cannot resume the mount yet: {}", client.get_status().get_message());
+    std::this_thread::sleep_for(timeouts::kProgressCheckInterval);
+    client = reconnect_cluster(config_path, inherited.lineage_id);
+  }
+  ClientRuntime& runtime = **client;
+  runtime.start_transfer_threads();
+  runtime.get_loop().run_function([&] { runtime.create_file_system(); });
+  return serve_mount(runtime, {.fuse_options = fuse_options, .inherited = std::move(inherited)});
+}
+
 Status run_mount(const std::filesystem::path& config_path, const MountArguments& arguments) {
+  if (arguments.is_upgrade) return fuse::request_upgrade(arguments.mount_point);
   // `mount -a` recognizes a mounted entry of fstab by its source.
   DCFS_ASSIGN_OR_RETURN(const fuse::KernelOptions fuse_options,
                         fuse::convert_mount_options(std::filesystem::absolute(config_path), arguments.options));
+  DCFS_ASSIGN_OR_RETURN(std::optional<fuse::InheritedMount> inherited, fuse::take_inherited_mount());
+  if (inherited) return resume_mount(config_path, fuse_options, *std::move(inherited));
   DCFS_RETURN_IF_ERROR(check_mount_point(arguments.mount_point));
   if (const Status status = check_mount_privileges(); !status.is_ok() && !fuse_options.is_unprivileged) {
     return make_error(status.get_code(),
@@ -53,11 +102,9 @@ Status run_mount(const std::filesystem::path& config_path, const MountArguments&
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config_path, Role::kClient));
   client->start_transfer_threads();
   DCFS_RETURN_IF_ERROR(client->connect_file_system());
-  client->get_loop().run_function([&] { client->open_write_connections(); });
-  DCFS_RETURN_IF_ERROR(run_fuse_mount(
-      client->get_loop(), client->get_file_system(),
-      {.mount_point = arguments.mount_point, .fuse_options = fuse_options, .on_mounted = [] { report_start({}); }}));
-  return client->disconnect_file_system();
+  return serve_mount(*client, {.mount_point = arguments.mount_point, .fuse_options = fuse_options, .on_mounted = [] {
+                                 report_start({});
+                               }});
 }
 
 }  // namespace
@@ -78,6 +125,10 @@ void add_mount_command(CLI::App& app) {
           "--log", arguments->log_path,
           "The log file of a background mount. Default: /var/log/dcfs-mount.log, or else ~/.local/state/dcfs/mount.log")
       ->excludes("--foreground");
+  command
+      .add_flag("--upgrade", arguments->is_upgrade,
+                "Make this program serve the existing mount. Open files, mappings and locks stay valid")
+      ->excludes("--foreground", "--log", "--options");
 
   const auto descriptors = std::make_shared<fuse::SupervisorDescriptors>();
   CLI::App& supervisor =

@@ -96,6 +96,11 @@ void ClientRuntime::set_pausing(bool is_pausing) {
 
 Task<Status> ClientRuntime::start_file_system() {
   DCFS_CO_RETURN_IF_ERROR(co_await cluster_->wait_for_map(kMapTimeout));
+  create_file_system();
+  co_return co_await file_system_->connect(kRootTimeout);
+}
+
+void ClientRuntime::create_file_system() {
   FileSystemOptions options = config_.file_system;
   options.transfer_threads = transfer_threads_.get();
   file_system_ = std::make_unique<FileSystem>(*cluster_, options);
@@ -103,7 +108,6 @@ Task<Status> ClientRuntime::start_file_system() {
   scope_->spawn(report_statistics());
   scope_->spawn(keep_servers_connected(
       *cluster_, {{TrafficClass::kClientRead}, {TrafficClass::kReadAhead, transfer_threads_.get()}}));
-  co_return co_await file_system_->connect(kRootTimeout);
 }
 
 Task<Status> ClientRuntime::stop_file_system() {

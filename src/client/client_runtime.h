@@ -25,6 +25,8 @@ class ClientRuntime {
   Status connect_cluster();
   // Also creates the file system client. It is disconnected on destruction.
   Status connect_file_system();
+  // Creates that client without any session. Call it on the loop, after connect_cluster().
+  void create_file_system();
   // Starts connecting to all servers for writes, which otherwise begins after the first write. Call it on the loop.
   void open_write_connections();
   // Commits the buffered writes and closes the sessions. Only the first call has an effect.

@@ -5,6 +5,7 @@
 #include "client/file/file_write.h"
 #include "client/file/lock_table.h"
 #include "client/file/open_file_table.h"
+#include "client/upgrade/client_state.h"
 #include "cluster/client_statistics.h"
 #include "common/inode_number.h"
 #include "common/timeouts.h"
@@ -92,6 +93,8 @@ struct FileSystem::Components : client::SessionObserver {
     return files.get_pages().wait_for_invalidations(inode);
   }
 
+  client::ClientTables get_tables() { return {sessions, locks, files}; }
+
   ClusterClient& cluster;
   StripeReader stripe_reader;
   StripeWriter stripe_writer;
@@ -131,6 +134,19 @@ Task<> FileSystem::set_pausing(bool is_pausing) {
     co_await run_with_deadline(components_->files.release_clean_leases(), deadline);
   }
   co_await components_->sessions.set_pausing(is_pausing);
+}
+
+Status FileSystem::check_quiescent() const { return client::check_client_quiescent(components_->get_tables()); }
+
+Task<> FileSystem::prepare_upgrade() {
+  co_await set_pausing(true);
+  co_await components_->space_credit.return_spare_credit();
+}
+
+std::string FileSystem::save_state() { return client::save_client_state(components_->get_tables()); }
+
+void FileSystem::restore_state(std::string_view state) {
+  client::restore_client_state(components_->get_tables(), state);
 }
 
 Task<Result<proto::Attributes>> FileSystem::lookup(InodeId directory, std::string name, RemoteWrites remote_writes) {

@@ -45,6 +45,16 @@ class FileSystem {
   // revoke nothing during such a pause, for a limited time. A shard that does not answer delays it only briefly.
   Task<> set_pausing(bool is_pausing);
 
+  // For the upgrade of a mount, whose next program continues the sessions, handles, locks and cached pages.
+  // Returns kBusy while a change is uncommitted or unanswered.
+  Status check_quiescent() const;
+  // Like set_pausing(true), and returns the space credit.
+  Task<> prepare_upgrade();
+  // No operation may be in progress, and check_quiescent() must have succeeded.
+  std::string save_state();
+  // Replaces connect(). Call it after set_kernel_cache().
+  void restore_state(std::string_view state);
+
   Task<Result<proto::Attributes>> lookup(InodeId directory, std::string name,
                                          RemoteWrites remote_writes = RemoteWrites::kIncluded);
   // Includes the effect of this client's buffered writes.

@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
-#include <array>
 #include <atomic>
 #include <csignal>
 #include <fstream>
@@ -16,7 +15,6 @@ namespace dcfs {
 
 namespace {
 
-constexpr std::array kStopSignals{SIGINT, SIGTERM};
 constexpr uint64_t kPageCacheReadAheadSize = 4 * kMiB;
 
 // Page faults on a mapping are served in requests of the kernel's read-ahead size, 128 KiB by default. The FUSE
@@ -42,7 +40,13 @@ class StopEvent {
       notify();
     };
     action.sa_flags = SA_RESTART;
-    for (const int signal_number : kStopSignals) sigaction(signal_number, &action, nullptr);
+    sigset_t signals;
+    sigemptyset(&signals);
+    for (const int signal_number : fuse::kStopSignals) {
+      sigaction(signal_number, &action, nullptr);
+      sigaddset(&signals, signal_number);
+    }
+    pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);  // An upgrade has blocked them.
   }
 
   // Async-signal-safe.
@@ -81,22 +85,30 @@ class RunningMount {
 
 }  // namespace
 
-Status run_fuse_mount(EventLoop& loop, FileSystem& file_system, const MountOptions& options) {
+Status run_fuse_mount(EventLoop& loop, FileSystem& file_system, MountOptions options) {
   // Unmounting needs the path again, whatever the working directory is by then.
   std::error_code error;
-  const std::filesystem::path mount_point = std::filesystem::canonical(options.mount_point, error);
+  const std::filesystem::path mount_point = options.inherited
+                                                ? std::filesystem::path(options.inherited->channel.mount_path)
+                                                : std::filesystem::canonical(options.mount_point, error);
   if (error) return make_system_error(error.value(), fmt::format("mount point {}", options.mount_point.string()));
 
   const StopEvent stop_event;
   std::optional<RunningMount> mount;
   DCFS_RETURN_IF_ERROR(loop.run_task([&]() -> Task<Status> {
-    DCFS_CO_ASSIGN_OR_RETURN(auto server, fuse::RequestServer::mount(file_system, mount_point, options.fuse_options));
+    DCFS_CO_ASSIGN_OR_RETURN(auto server,
+                             fuse::RequestServer::mount(file_system, mount_point, options.fuse_options,
+                                                        {.lineage_id = options.lineage_id}, options.inherited));
     mount.emplace(std::move(server));
     co_return {};
   }));
-  raise_kernel_read_ahead(mount_point);
-  DCFS_LOG_INFO("process {} has mounted {}", getpid(), mount_point.string());
-  if (options.on_mounted) options.on_mounted();
+  if (std::exchange(options.inherited, std::nullopt)) {
+    DCFS_LOG_INFO("process {} has upgraded the mount at {}", getpid(), mount_point.string());
+  } else {
+    raise_kernel_read_ahead(mount_point);
+    DCFS_LOG_INFO("process {} has mounted {}", getpid(), mount_point.string());
+    if (options.on_mounted) options.on_mounted();
+  }
   const int signal_number = StopEvent::wait();
   DCFS_LOG_INFO("the mount at {} ends: {}", mount_point.string(),
                 signal_number == 0 ? "the kernel has closed the connection" : fmt::format("signal {}", signal_number));

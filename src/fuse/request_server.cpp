@@ -44,17 +44,24 @@ RequestServer& get_server(fuse_req_t request) { return *static_cast<RequestServe
 
 Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_system,
                                                             const std::filesystem::path& mount_point,
-                                                            const KernelOptions& fuse_options) {
+                                                            const KernelOptions& fuse_options,
+                                                            const UpgradeOptions& upgrade_options,
+                                                            const std::optional<InheritedMount>& inherited) {
   std::unique_ptr<RequestServer> server(new RequestServer(file_system));
   server->is_unprivileged_ = fuse_options.is_unprivileged;
-  DCFS_ASSIGN_OR_RETURN(server->channel_, Channel::mount(mount_point, fuse_options, make_callbacks(), server.get()));
+  DCFS_ASSIGN_OR_RETURN(server->channel_, Channel::mount(mount_point, fuse_options, make_callbacks(), server.get(),
+                                                         inherited ? &inherited->channel : nullptr));
   DCFS_ASSIGN_OR_RETURN(auto memory, SupervisorMemory::create());
   DCFS_ASSIGN_OR_RETURN(auto threads, NotifierThreads::create(server->channel_->get_descriptor(), *memory));
+  const SupervisorProcess& supervisor = threads->get_supervisor();
   MountState& state = server->state_.emplace(file_system, *server->channel_, std::move(threads), std::move(memory),
                                              server->locks_.get_openers());
   server->names_.emplace(file_system, state);
   server->directories_.emplace(file_system, state);
   server->files_.emplace(file_system, *server->channel_, server->locks_, state);
+  server->upgrader_ =
+      std::make_unique<MountUpgrader>(*server, file_system, *server->channel_, supervisor, upgrade_options);
+  if (inherited) server->upgrader_->finish_upgrade(*inherited);
   return server;
 }
 
@@ -70,6 +77,7 @@ Task<Status> RequestServer::serve() {
     receiver.spawn(device->serve([this] { return files_->commit_all(/*thread=*/0, /*is_result_seen=*/true); }));
   }
   co_await is_stopped_.wait();
+  upgrader_->shut_down();
   // The kernel sends the stores to mappings only as requests.
   TaskScope write_backs;
   write_backs.spawn([this, receiver_status]() -> Task<> {

@@ -3,6 +3,7 @@
 #include "fuse/operations/directory_operations.h"
 #include "fuse/operations/file_operations.h"
 #include "fuse/transport/running_operations.h"
+#include "fuse/upgrade/mount_upgrader.h"
 #include "runtime/async/event_loop.h"
 
 namespace dcfs::fuse {
@@ -11,14 +12,19 @@ namespace dcfs::fuse {
 // client's caches can answer therefore involves no other thread.
 class RequestServer {
  public:
+  // With `inherited`, it continues that mount.
   static Result<std::unique_ptr<RequestServer>> mount(FileSystem& file_system, const std::filesystem::path& mount_point,
-                                                      const KernelOptions& fuse_options);
+                                                      const KernelOptions& fuse_options,
+                                                      const UpgradeOptions& upgrade_options,
+                                                      const std::optional<InheritedMount>& inherited);
 
   // Returns when the file system is unmounted, or after stop().
   Task<Status> serve();
   void stop();
 
  private:
+  friend class StateSerializer;
+
   explicit RequestServer(FileSystem& file_system) : file_system_(file_system), locks_(file_system) {}
 
   static fuse_lowlevel_ops make_callbacks();
@@ -44,6 +50,7 @@ class RequestServer {
   std::optional<FileOperations> files_;
   Future<bool> is_stopped_;
   RunningOperations operations_;
+  std::unique_ptr<MountUpgrader> upgrader_;
 };
 
 }  // namespace dcfs::fuse

@@ -94,6 +94,8 @@ class CachedPages {
   void forget_inode(InodeId inode);
 
  private:
+  friend class StateSerializer;
+
   struct Invalidation {
     Range range;
     uint64_t sequence = 0;  // Its replacements inherit it.

@@ -40,6 +40,8 @@ class LockTable {
   void forget_lost_locks(InodeId inode);
 
  private:
+  friend class StateSerializer;
+
   using OwnerKey = std::tuple<InodeId, uint64_t, bool>;  // The inode, the owner and is_flock.
   using LockResult = Result<proto::SetLock::Response>;
 

@@ -61,6 +61,8 @@ class OpenFileTable {
   Task<> wait_for_read_holds(ShardId shard, uint64_t term);
 
  private:
+  friend class StateSerializer;
+
   struct FinishedLookup {
     InodeId inode = 0;
     uint32_t mode = 0;

@@ -34,6 +34,8 @@ class SizeWatch {
   void start_announcement();
 
  private:
+  friend class StateSerializer;
+
   MetadataClient& metadata_;
   ShardSession& session_;
   const InodeId inode_;

@@ -53,6 +53,8 @@ class PendingRequests {
   bool confirm_renewal(const proto::RenewSession::Request& renewal);
 
  private:
+  friend class StateSerializer;
+
   struct Request {
     uint64_t revocation_index = 0;
     uint64_t max_orphan_mark = 0;

@@ -135,8 +135,8 @@ Task<Status> ShardSession::close() {
 
 Task<> ShardSession::run() {
   while (true) {
-    while (!is_requested_ && observer_.list_open_inodes(shard_).empty()) co_await renewal_needed_.wait();
-    co_await open_session();
+    while (id_ == 0 && !is_requested_ && observer_.list_open_inodes(shard_).empty()) co_await renewal_needed_.wait();
+    if (id_ == 0) co_await open_session();  // After an upgrade, the session of the previous program continues.
     if (!refusal_.is_ok()) co_return;
     is_requested_ = false;
     incarnation_tasks_.spawn(poll_recalls());
@@ -183,14 +183,15 @@ Task<> ShardSession::renew_session() {
   proto::RenewSession::Request request;
   *request.mutable_header() = make_header();
   request.set_max_feature_level(kMaxFeatureLevel.number);
-  uint64_t revocation_count = 0;
+  request.set_acknowledged_term(acknowledged_term_);
   TimePoint last_use_time = get_time();
   while (id_ != 0) {
     if (const uint64_t term = term_; term != request.acknowledged_term()) {
       co_await observer_.wait_for_lease_users(shard_, term);
       request.set_is_dropping_pages(
           !co_await observer_.wait_for_dropped_pages(shard_, get_time() + kSessionRenewalInterval));
-      if (!request.is_dropping_pages()) request.set_acknowledged_term(term);
+      if (!request.is_dropping_pages()) acknowledged_term_ = term;
+      request.set_acknowledged_term(acknowledged_term_);
     }
     describe_client_state(request);
     const TimePoint send_time = get_time();
@@ -208,7 +209,7 @@ Task<> ShardSession::renew_session() {
     }
     observe_term(response->term());
     if (response->term() != term_) continue;
-    if (std::exchange(revocation_count, response->revocation_count()) != response->revocation_count())
+    if (std::exchange(read_revocation_count_, response->revocation_count()) != response->revocation_count())
       drop_read_leases();
     apply_revocations(*response);
     deliver_recalls(response->recalls());
@@ -232,12 +233,12 @@ void ShardSession::describe_client_state(proto::RenewSession::Request& request) 
   if (observer_.watches_sizes()) request.set_listing_number(++listing_count_);
   observer_.describe_kernel_state(shard_, request);
   std::erase_if(listed_inodes_, [&](InodeId inode) { return !std::ranges::binary_search(open_inodes, inode); });
-  request.set_renewal_number(request.renewal_number() + 1);
+  request.set_renewal_number(++renewal_count_);
   pending_requests_.describe(request, revocation_index_, observer_.get_earliest_lookup_time());
   const std::vector<proto::LockWaitChain> chains = observer_.list_lock_wait_chains(shard_);
   request.mutable_lock_wait_chains()->Assign(chains.begin(), chains.end());
   request.set_is_pausing(is_pausing_);
-  request.set_write_progress_count(observer_.get_write_progress_count());
+  request.set_write_progress_count(inherited_progress_count_ + observer_.get_write_progress_count());
   request.set_first_pinned_stripe_id(write_pins_.empty() ? 0 : std::ranges::min(write_pins_ | std::views::values));
   std::set<InodeId> storing_inodes;
   for (auto pin = write_pins_.begin(); pin != write_pins_.end(); pin = write_pins_.upper_bound(pin->first)) {
@@ -317,7 +318,7 @@ Task<Status> ShardSession::end_incarnation() {
   observer_.handle_fencing(shard_);
   incarnation_tasks_.cancel();
   pending_requests_ = {};
-  revocation_index_ = 0;
+  revocation_index_ = renewal_count_ = acknowledged_term_ = read_revocation_count_ = 0;
   unresolved_mutation_count_ = 0;
   queued_releases_.clear();
   release_deadline_ = TimePoint::max();

@@ -160,6 +160,8 @@ class ShardSession {
   }
 
  private:
+  friend class StateSerializer;
+
   struct Timeout {
     TimePoint start_time;
     Duration duration;
@@ -293,6 +295,10 @@ class ShardSession {
   uint64_t term_ = 0;
   uint64_t expiry_count_ = 0;
   uint64_t listing_count_ = 0;
+  uint64_t renewal_count_ = 0;
+  uint64_t inherited_progress_count_ = 0;  // The `write_progress_count` of the previous program of the process.
+  uint64_t acknowledged_term_ = 0;         // By the renewals of this incarnation.
+  uint64_t read_revocation_count_ = 0;     // The `revocation_count` of its latest renewal.
   TimePoint valid_until_ = TimePoint::min();
   TimePoint last_timeout_time_ = TimePoint::min();
   TimePoint last_answer_time_ = TimePoint::min();  // Of a leader whose log advances.
@@ -335,6 +341,8 @@ class SessionTable {
   Task<Status> close_all();
 
  private:
+  friend class StateSerializer;
+
   SessionContext context_;
   std::map<ShardId, ShardSession> sessions_;
 };

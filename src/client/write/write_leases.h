@@ -38,6 +38,8 @@ class WriteLeases {
   std::optional<proto::LeaseOrder> release_all();
 
  private:
+  friend class StateSerializer;
+
   struct Acquisition {
     Range range;
     std::vector<proto::Recall> releases;  // Those that began while it was in flight.

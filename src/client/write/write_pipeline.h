@@ -86,6 +86,8 @@ class WritePipeline {
   void set_last_own_change(OwnChange change) { last_own_change_ = change; }
 
  private:
+  friend class StateSerializer;
+
   struct Batch {
     FragmentMap fragments;
     int64_t modification_time_ns = 0;

@@ -29,6 +29,8 @@ class AppendOffsets {
   void remove_outdated(uint64_t generation);
 
  private:
+  friend class StateSerializer;
+
   uint64_t generation_ = 0;
   std::map<uint64_t, uint64_t> generations_;  // By offset, the last generation in which it was a possible cached size.
   // The map has a maximum size. Offsets below `untracked_end_` were evicted from it, and all count as possible.

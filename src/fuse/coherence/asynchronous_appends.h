@@ -72,6 +72,8 @@ class AsynchronousAppends {
   };
 
  private:
+  friend class StateSerializer;
+
   // An append whose submission was found.
   struct Append {
     uint64_t thread_id = 0;

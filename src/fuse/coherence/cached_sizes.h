@@ -64,6 +64,8 @@ class CachedSizes {
   bool remove_references(InodeId inode, uint64_t count);
 
  private:
+  friend class StateSerializer;
+
   struct File {
     explicit File(uint64_t size) : min_size(size), max_size(size), append_offsets(size) {}
     void add_possible_size(uint64_t size);

@@ -36,6 +36,8 @@ class LockAttribution {
   bool is_holder(uint64_t thread_id, const LockHolder& lock) const;
 
  private:
+  friend class StateSerializer;
+
   const dev_t device_;
   const std::function<bool(FileHandle)> is_handle_usable_;
   OpenerProcessIds later_openers_;  // Of the handles that were opened after a loss, until their opener closes one.

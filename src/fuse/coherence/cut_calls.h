@@ -43,6 +43,7 @@ class CutCalls {
     uint64_t get_written_length() const { return written_length_; }
 
    private:
+    friend class StateSerializer;
     friend CutCalls;
 
     void inherit_cut(std::unique_ptr<Cut> cut);
@@ -111,6 +112,8 @@ class CutCalls {
   void record_inode_lock(InodeId inode);
 
  private:
+  friend class StateSerializer;
+
   struct Key {
     InodeId inode = 0;
     uint64_t thread_id = 0;

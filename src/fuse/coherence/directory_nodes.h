@@ -54,6 +54,8 @@ class DirectoryNodes {
   void record_rename(const Location& source, const Location& target, bool is_exchange, pid_t thread);
 
  private:
+  friend class StateSerializer;
+
   struct Node {
     InodeId inode = 0;
     uint64_t reference_count = 0;

@@ -51,6 +51,8 @@ class KernelNotifier {
   ReadReplyDelays& get_read_reply_delays() { return read_reply_delays_; }
 
  private:
+  friend class StateSerializer;
+
   Task<struct statx> read_cached_attributes(InodeId inode);
   InodeOpener make_opener(InodeId inode,
                           DescriptorIndex::Clock::time_point start_time = DescriptorIndex::Clock::now()) const;

@@ -39,6 +39,8 @@ class KernelOwnerships {
   void remove_references(NodeId node, uint64_t count);
 
  private:
+  friend class StateSerializer;
+
   enum class State : uint8_t { kCertain, kChanged, kUpdated, kUpdateFailed };
   struct Node {
     bool has_ownership(uint32_t other_mode, uint32_t other_user_id, uint32_t other_group_id) const {

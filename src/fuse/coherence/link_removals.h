@@ -25,6 +25,8 @@ class LinkRemovals {
   std::optional<uint32_t> find_required_count(const proto::Attributes& attributes, pid_t thread);
 
  private:
+  friend class StateSerializer;
+
   struct Removal {
     pid_t thread = 0;
     uint32_t link_count = 0;                 // Before it.

@@ -33,8 +33,11 @@ class NotifierThreads {
   // `on_completion` runs on this executor.
   void start(Job job, std::function<void()> on_completion);
   Task<> run(Job job);
+  const SupervisorProcess& get_supervisor() const { return *supervisor_; }
 
  private:
+  friend class StateSerializer;
+
   struct Queue;
 
   NotifierThreads();

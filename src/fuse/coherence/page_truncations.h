@@ -28,6 +28,8 @@ class PageTruncations {
   client::RangeSet exclude_zeroed_ranges(InodeId inode, uint64_t offset, const Buffer& data) const;
 
  private:
+  friend class StateSerializer;
+
   struct Reply {
     InodeId inode = 0;
     uint64_t size = 0;

@@ -24,6 +24,8 @@ class RenameDetector {
   void record_attribute_request(pid_t thread);
 
  private:
+  friend class StateSerializer;
+
   // The first name that each thread has looked up since its last GETATTR, with the latest result for that name.
   std::unordered_map<pid_t, Source> first_lookups_;
   // A thread that exits leaves its entry behind, so the entries age through this map.

@@ -30,6 +30,8 @@ class TruncationGuard {
                                             bool may_be_cached_size, Semaphore& workers);
 
  private:
+  friend class StateSerializer;
+
   struct File {
     size_t handle_count = 0;
     std::set<pid_t> announced_threads;  // Their last request for the file has read security.capability.

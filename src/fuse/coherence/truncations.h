@@ -31,6 +31,8 @@ class Truncations {
   void notify_invalidation() { changed_.notify_all(); }
 
  private:
+  friend class StateSerializer;
+
   struct Truncation {
     std::optional<Result<proto::Attributes>> result;
     bool is_withdrawn = false;

@@ -20,6 +20,8 @@ class DirectoryOperations {
   Task<Status> release(Request& request, NodeId node, fuse_file_info file);
 
  private:
+  friend class StateSerializer;
+
   struct Entry {
     uint64_t position = 0;
     InodeId inode = 0;

@@ -26,6 +26,8 @@ class DirectoryPositions {
   size_t get_count() const { return get_ordered_count() + inserted_names_.size(); }
 
  private:
+  friend class StateSerializer;
+
   static constexpr uint64_t kFirstInsertedPosition = uint64_t{1} << 48;
   static constexpr size_t kNamesPerChunk = 64;
 

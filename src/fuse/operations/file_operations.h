@@ -37,6 +37,8 @@ class FileOperations {
   Task<Status> release(Request& request, InodeId inode, fuse_file_info file);
 
  private:
+  friend class StateSerializer;
+
   struct OpenFile {
     InodeId inode = 0;
     OpenFlags flags;

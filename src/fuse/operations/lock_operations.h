@@ -41,6 +41,8 @@ class LockOperations {
   Task<Status> release_open_file_locks(InodeId inode, const fuse_file_info& file);
 
  private:
+  friend class StateSerializer;
+
   Task<Status> acquire_lock(Request& request, proto::SetLock::Request change, bool should_wait);
   bool is_owner_in_use(InodeId inode, uint64_t owner) const;
 

@@ -38,6 +38,8 @@ class NamespaceOperations {
   Task<Status> remove_extended_attribute(Request& request, NodeId node, std::string name);
 
  private:
+  friend class StateSerializer;
+
   // Answers a truncation without executing it: with success if the file has `size` bytes, and otherwise with an error.
   Task<Status> confirm_size(Request& request, InodeId inode, uint64_t size);
   // Sends the reply to SETATTR.

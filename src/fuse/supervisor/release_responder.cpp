@@ -29,6 +29,12 @@ ssize_t ReleaseResponder::read_request(std::span<char> buffer) {
   return static_cast<ssize_t>(size);
 }
 
+std::unique_lock<std::mutex> ReleaseResponder::suspend_reading(std::vector<std::string>& requests) {
+  std::unique_lock lock(mutex_);
+  requests.insert(requests.end(), queued_requests_.begin(), queued_requests_.end());
+  return lock;
+}
+
 ssize_t ReleaseResponder::read_from_device(std::span<char> buffer) const {
   const ssize_t size = ::read(device_, buffer.data(), buffer.size());
   fuse_in_header header{};

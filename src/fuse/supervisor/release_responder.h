@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "runtime/async/executor.h"
 
@@ -24,6 +25,8 @@ class ReleaseResponder {
 
   // Like read(2) on the device.
   ssize_t read_request(std::span<char> buffer);
+  // Appends the requests that are read and not dispatched to `requests`. No other is read until the result is unlocked.
+  std::unique_lock<std::mutex> suspend_reading(std::vector<std::string>& requests);
 
  private:
   ssize_t read_from_device(std::span<char> buffer) const;

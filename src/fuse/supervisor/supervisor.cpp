@@ -8,6 +8,7 @@
 #include <csignal>
 #include <future>
 
+#include "common/pointer_array.h"
 #include "common/timeouts.h"
 #include "fuse/coherence/parallel_invalidation.h"
 #include "fuse/procfs/descriptor_table.h"
@@ -75,8 +76,7 @@ Result<pid_t> spawn_supervisor(const SupervisorDescriptors& descriptors) {
     posix_spawn_file_actions_adddup2(&actions, descriptor, descriptor);
     arguments.push_back(std::to_string(descriptor));
   }
-  std::vector<char*> pointers(arguments.size() + 1);
-  std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
+  const std::vector<char*> pointers = make_pointer_array(arguments);
   sigset_t all_signals;
   sigfillset(&all_signals);
   posix_spawnattr_t attributes;

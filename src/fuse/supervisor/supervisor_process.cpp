@@ -3,6 +3,8 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <thread>
+
 #include "common/log.h"
 #include "common/timeouts.h"
 #include "fuse/procfs/descriptor_table.h"
@@ -34,6 +36,12 @@ Task<> SupervisorProcess::restart_after_each_exit() {
       }
     }
   }
+}
+
+// A supervisor can wait uninterruptibly for a reply of the calling thread.
+void kill_child(pid_t process_id) {
+  ::kill(process_id, SIGKILL);
+  std::thread([process_id] { ::waitpid(process_id, nullptr, 0); }).detach();
 }
 
 Task<int> wait_for_child(pid_t process_id) {

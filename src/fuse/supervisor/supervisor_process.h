@@ -33,5 +33,7 @@ class SupervisorProcess {
 
 // Waits until the child `process_id` has ended, and returns its status from waitpid(2).
 Task<int> wait_for_child(pid_t process_id);
+// Sends SIGKILL to the child `process_id`, and reaps it in the background.
+void kill_child(pid_t process_id);
 
 }  // namespace dcfs::fuse

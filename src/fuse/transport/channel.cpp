@@ -2,7 +2,9 @@
 
 #include <linux/fuse.h>
 #include <poll.h>
+#include <spawn.h>
 #include <sys/mount.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +13,7 @@
 #include <fstream>
 
 #include "common/log.h"
+#include "common/pointer_array.h"
 #include "fuse/transport/block_mount.h"
 #include "fuse/transport/loop_device.h"
 #include "runtime/async/executor.h"
@@ -36,14 +39,24 @@ uint32_t choose_max_page_count() {
   return std::clamp<uint32_t>(limit, 2, kMiB / getpagesize() + 1);
 }
 
+// For a mount that libfuse has not made, and so does not unmount.
+void detach_mount(const std::filesystem::path& path) {
+  if (::umount2(path.c_str(), MNT_DETACH) == 0 || errno != EPERM) return;
+  std::vector<std::string> arguments{"fusermount3", "-uqz", "--", path};
+  pid_t process_id = 0;
+  if (posix_spawnp(&process_id, "fusermount3", nullptr, nullptr, make_pointer_array(arguments).data(), environ) == 0) {
+    ::waitpid(process_id, nullptr, 0);
+  }
+}
+
 }  // namespace
 
 // With one page to spare, the byte limit cuts a call before the page limit can, whatever the alignment of the caller's
 // buffer. A call at a block-aligned offset is therefore cut only on block boundaries.
-Channel::Channel(void* context)
+Channel::Channel(void* context, uint32_t max_page_count)
     : mount_namespace_(pin_mount_namespace()),
       context_(context),
-      max_page_count_(choose_max_page_count()),
+      max_page_count_(max_page_count),
       max_io_size_((max_page_count_ - 1) * getpagesize()) {}
 
 Channel::~Channel() {
@@ -58,14 +71,14 @@ Channel::~Channel() {
   if (!is_block_mount_ && (!is_connected || mount_point_.leads_to_mount())) fuse_session_unmount(session_);
   fuse_session_destroy(session_);
   // The end of a block mount waits for the reply to DESTROY, unless the connection is closed.
-  if (is_block_mount_ && is_connected && mount_point_.leads_to_mount()) {
-    ::umount2(mount_point_.get_path().c_str(), MNT_DETACH);
+  if ((is_block_mount_ || is_inherited_) && is_connected && mount_point_.leads_to_mount()) {
+    detach_mount(mount_point_.get_path());
   }
 }
 
 Result<std::unique_ptr<Channel>> Channel::mount(const std::filesystem::path& mount_point,
                                                 const KernelOptions& fuse_options, fuse_lowlevel_ops operations,
-                                                void* context) {
+                                                void* context, const ChannelState* inherited) {
   operations.init = [](void* channel, fuse_conn_info* connection) {
     static_cast<Channel*>(channel)->negotiate_features(*connection);
   };
@@ -74,13 +87,16 @@ Result<std::unique_ptr<Channel>> Channel::mount(const std::filesystem::path& mou
     static_cast<Channel*>(channel)->barrier_received_.notify_all();
     fuse_reply_none(request);
   };
-  std::unique_ptr<Channel> channel(new Channel(context));
-  DCFS_RETURN_IF_ERROR(channel->start_session(mount_point, fuse_options, operations));
+  std::unique_ptr<Channel> channel(
+      new Channel(context, inherited ? inherited->max_page_count : choose_max_page_count()));
+  DCFS_RETURN_IF_ERROR(channel->start_session(mount_point, fuse_options, operations, inherited));
+  // The kernel ignores the second reply.
+  if (inherited) channel->dispatch_saved_request(inherited->init_request);
   return channel;
 }
 
 Status Channel::start_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options,
-                              const fuse_lowlevel_ops& operations) {
+                              const fuse_lowlevel_ops& operations, const ChannelState* inherited) {
   can_map_direct_io_files_ = !fuse_options.refuses_writable_mappings;
   std::string program = "dcfs";
   std::string options = fmt::format("-o{},max_read={}", fuse_options.libfuse_options, max_io_size_);
@@ -89,8 +105,8 @@ Status Channel::start_session(const std::filesystem::path& mount_point, const Ke
   session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
   fuse_opt_free_args(&arguments);
   if (session_ == nullptr) return make_error(ErrorCode::kIoError, "cannot create a FUSE session with {}", options);
-  DCFS_RETURN_IF_ERROR(mount_session(mount_point, fuse_options));
-  mount_point_ = MountPoint(mount_point);
+  DCFS_RETURN_IF_ERROR(inherited ? adopt_session(*inherited) : mount_session(mount_point, fuse_options));
+  mount_point_ = inherited ? MountPoint(inherited->mount_path, inherited->mount_device) : MountPoint(mount_point);
 
   fuse_custom_io io{};
   io.read = [](int descriptor, void* buffer, size_t size, void*) { return ::read(descriptor, buffer, size); };
@@ -107,7 +123,33 @@ Status Channel::start_session(const std::filesystem::path& mount_point, const Ke
   if (!sync_device_) return {};
   release_responder_.emplace(get_descriptor(), get_receive_buffer_size() - kRequestOffset,
                              [this] { std::ignore = dispatch_request(); });
-  return sync_device_->start();
+  return inherited ? Status() : sync_device_->start();
+}
+
+Status Channel::adopt_session(const ChannelState& state) {
+  is_inherited_ = true;
+  is_block_mount_ = state.is_block_mount;
+  if (state.loop_descriptor >= 0) {
+    DCFS_ASSIGN_OR_RETURN(sync_device_, SyncDevice::adopt(UniqueDescriptor(state.loop_descriptor),
+                                                          UniqueDescriptor(state.backing_connection_descriptor)));
+  }
+  if (fuse_session_mount(session_, fmt::format("/dev/fd/{}", state.connection_descriptor).c_str()) == 0) return {};
+  return make_error(ErrorCode::kIoError, "cannot use the inherited descriptor {} of /dev/fuse",
+                    state.connection_descriptor);
+}
+
+ChannelState Channel::get_state() const {
+  return {.connection_descriptor = get_descriptor(),
+          .init_request = init_request_,
+          .max_page_count = max_page_count_,
+          .mount_path = mount_point_.get_path(),
+          .mount_device = mount_point_.get_device(),
+          .is_block_mount = is_block_mount_,
+          .loop_descriptor = sync_device_ ? sync_device_->get_descriptor() : -1};
+}
+
+std::unique_lock<std::mutex> Channel::suspend_reading(std::vector<std::string>& requests) {
+  return release_responder_ ? release_responder_->suspend_reading(requests) : std::unique_lock<std::mutex>();
 }
 
 Result<UniqueDescriptor> Channel::mount_on_loop_device(const std::filesystem::path& mount_point,
@@ -154,6 +196,8 @@ ssize_t Channel::write_reply(std::span<iovec> segments) {
     deferred_request_id_ = static_cast<fuse_out_header*>(segments.front().iov_base)->unique;
     return 0;
   }
+  if (filter_ != nullptr && filter_->try_take_reply(*static_cast<fuse_out_header*>(segments.front().iov_base)))
+    return 0;
   amend_reply(kind, segments.back());
   return ::writev(get_descriptor(), segments.data(), static_cast<int>(segments.size()));
 }
@@ -174,11 +218,14 @@ void Channel::amend_reply(ReplyKind kind, iovec reply) const {
 // The kernel requires a buffer for the largest request.
 size_t Channel::get_receive_buffer_size() const { return kBlockSize + std::max<size_t>(max_io_size_, 128 * kKiB); }
 
-Result<size_t> Channel::dispatch_request() {
+std::span<char> Channel::prepare_receive_buffer() {
   if (receive_buffer_.empty()) receive_buffer_ = Buffer::allocate(get_receive_buffer_size());
-  fuse_buf request{};
-  request.mem = receive_buffer_.data() + kRequestOffset;
-  const std::span buffer(static_cast<char*>(request.mem), receive_buffer_.size() - kRequestOffset);
+  return {reinterpret_cast<char*>(receive_buffer_.data()) + kRequestOffset, receive_buffer_.size() - kRequestOffset};
+}
+
+Result<size_t> Channel::dispatch_request() {
+  if (filter_ != nullptr && !filter_->is_accepting_requests()) return 0;
+  const std::span buffer = prepare_receive_buffer();
   const ssize_t size = release_responder_ ? release_responder_->read_request(buffer)
                                           : ::read(get_descriptor(), buffer.data(), buffer.size());
   if (size < 0) {
@@ -186,8 +233,23 @@ Result<size_t> Channel::dispatch_request() {
     if (errno == ENODEV) return make_error(ErrorCode::kNotFound, "the file system was unmounted");
     return make_system_error(errno, "cannot read from /dev/fuse");
   }
-  request.size = size;
+  if (filter_ == nullptr || !filter_->try_take_request({buffer.data(), static_cast<size_t>(size)})) {
+    process_request(buffer.first(size));
+  }
+  return size;
+}
+
+void Channel::dispatch_saved_request(std::string_view request) {
+  const std::span buffer = prepare_receive_buffer();
+  process_request(buffer.first(request.copy(buffer.data(), buffer.size())));
+}
+
+void Channel::process_request(std::span<char> bytes) {
+  fuse_buf request{};
+  request.mem = bytes.data();
+  request.size = bytes.size();
   if (auto* header = static_cast<fuse_in_header*>(request.mem); header->opcode == FUSE_INIT) {
+    init_request_.assign(bytes.data(), bytes.size());
     const auto& init = *reinterpret_cast<const fuse_init_in*>(header + 1);
     can_map_direct_io_files_ &= (init.flags & FUSE_INIT_EXT) && (init.flags2 & kAllowSharedMmapFlag);
   } else if (header->opcode == FUSE_SYNCFS && !sync_device_) {  // Otherwise libfuse answers ENOSYS.
@@ -196,7 +258,6 @@ Result<size_t> Channel::dispatch_request() {
     std::memset(header + 1, 0, sizeof(fuse_fsync_in));
   }
   fuse_session_process_buf(session_, &request);
-  return size;
 }
 
 Channel::WritePayload Channel::take_write_payload(const char* data, size_t size) {

@@ -6,11 +6,14 @@
 #include "common/files.h"
 #include "common/units.h"
 #include "fuse/supervisor/release_responder.h"
+#include "fuse/transport/channel_state.h"
 #include "fuse/transport/mount_options.h"
 #include "fuse/transport/mount_point.h"
 #include "fuse/transport/request.h"
 #include "fuse/transport/sync_device.h"
 #include "runtime/async/synchronization.h"
+
+struct fuse_out_header;
 
 namespace dcfs::fuse {
 
@@ -26,10 +29,20 @@ class Channel {
     bool must_clear_set_id = false;  // The writer lacks CAP_FSETID.
   };
 
-  // The callbacks in `operations` get `context` from get_context().
+  // Sees each request before libfuse does, and each reply of libfuse. Neither goes further if the filter takes it.
+  class Filter {
+   public:
+    virtual ~Filter() = default;
+    virtual bool is_accepting_requests() const = 0;
+    virtual bool try_take_request(std::string_view request) = 0;
+    virtual bool try_take_reply(const fuse_out_header& reply) = 0;
+  };
+
+  // The callbacks in `operations` get `context` from get_context(). With `inherited`, it continues that connection
+  // instead of mounting.
   static Result<std::unique_ptr<Channel>> mount(const std::filesystem::path& mount_point,
                                                 const KernelOptions& fuse_options, fuse_lowlevel_ops operations,
-                                                void* context);
+                                                void* context, const ChannelState* inherited = nullptr);
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
   // Unmounts, unless the path now leads to another file system. No Request may be left.
@@ -47,6 +60,13 @@ class Channel {
 
   // Reads one request and calls its callback. Returns its size, 0 if there is none, or kNotFound once unmounted.
   Result<size_t> dispatch_request();
+  // Calls the callback of a request that the filter has taken. Do not call it during another dispatch.
+  void dispatch_saved_request(std::string_view request);
+  void set_filter(Filter* filter) { filter_ = filter; }
+  // Leaves `backing_connection_descriptor` unset.
+  ChannelState get_state() const;
+  // ReleaseResponder::suspend_reading(), if there is one.
+  std::unique_lock<std::mutex> suspend_reading(std::vector<std::string>& requests);
   // For the WRITE callback, with its arguments. Copies only a payload that would waste much of the receive buffer.
   WritePayload take_write_payload(const char* data, size_t size);
 
@@ -62,11 +82,16 @@ class Channel {
   bool reply_create(Request& request, const proto::Attributes& attributes, const fuse_file_info& file);
 
  private:
+  friend class StateSerializer;
+
   enum class ReplyKind : uint8_t { kOther, kInit, kOpen, kDeferred };
 
-  explicit Channel(void* context);
+  Channel(void* context, uint32_t max_page_count);
   Status start_session(const std::filesystem::path& mount_point, const KernelOptions& fuse_options,
-                       const fuse_lowlevel_ops& operations);
+                       const fuse_lowlevel_ops& operations, const ChannelState* inherited);
+  Status adopt_session(const ChannelState& state);
+  std::span<char> prepare_receive_buffer();
+  void process_request(std::span<char> bytes);
   Result<UniqueDescriptor> mount_on_loop_device(const std::filesystem::path& mount_point,
                                                 const KernelOptions& fuse_options);
   size_t get_receive_buffer_size() const;
@@ -82,6 +107,9 @@ class Channel {
   fuse_session* session_ = nullptr;
   MountPoint mount_point_;
   bool is_block_mount_ = false;
+  bool is_inherited_ = false;
+  std::string init_request_;
+  Filter* filter_ = nullptr;
   std::unique_ptr<SyncDevice> sync_device_;
   std::optional<ReleaseResponder> release_responder_;  // For the same kernels.
   Buffer receive_buffer_;

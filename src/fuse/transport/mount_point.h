@@ -14,6 +14,7 @@ class MountPoint {
   MountPoint() = default;
   // Call it just after mounting.
   explicit MountPoint(std::filesystem::path path) : path_(std::move(path)), device_(read_device()) {}
+  MountPoint(std::filesystem::path path, dev_t device) : path_(std::move(path)), device_(device) {}
 
   const std::filesystem::path& get_path() const { return path_; }
   dev_t get_device() const { return device_; }

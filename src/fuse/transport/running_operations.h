@@ -25,6 +25,8 @@ class RunningOperations {
   Task<> join();
 
  private:
+  friend class StateSerializer;
+
   struct Operation {
     explicit Operation(fuse_req_t native_request) : request(native_request) {}
 

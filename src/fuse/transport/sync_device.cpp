@@ -6,7 +6,6 @@
 
 #include "common/log.h"
 #include "fuse/transport/loop_device.h"
-#include "fuse/transport/notifying_file.h"
 #include "runtime/async/event_loop.h"
 
 namespace dcfs::fuse {
@@ -22,17 +21,22 @@ Status make_page_dirty(int device, uint64_t offset) {
   return make_system_error(errno, fmt::format("cannot write to offset {} of the mount's loop device", offset));
 }
 
-}  // namespace
-
-Result<std::unique_ptr<SyncDevice>> SyncDevice::create() {
+Status create_socket_pair(UniqueDescriptor& first, UniqueDescriptor& second) {
   std::array<int, 2> sockets{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
     return make_system_error(errno, "cannot create a socket pair");
   }
-  std::unique_ptr<SyncDevice> device(new SyncDevice());
-  device->socket_ = UniqueDescriptor(sockets[0]);
-  const UniqueDescriptor handler_socket(sockets[1]);
-  const auto handle_write = [socket = sockets[1], is_finished = device->is_finished_](uint64_t offset) {
+  first = UniqueDescriptor(sockets[0]);
+  second = UniqueDescriptor(sockets[1]);
+  return {};
+}
+
+}  // namespace
+
+Result<NotifyingFile> SyncDevice::prepare_backing_file(std::array<UniqueDescriptor, 2>& thread_sockets) {
+  DCFS_RETURN_IF_ERROR(create_socket_pair(socket_, thread_sockets[0]));
+  DCFS_RETURN_IF_ERROR(create_socket_pair(control_socket_, thread_sockets[1]));
+  const auto handle_write = [socket = thread_sockets[0].get(), is_finished = is_finished_](uint64_t offset) {
     int error_number = 0;
     if (::send(socket, &offset, sizeof(offset), MSG_NOSIGNAL) > 0 &&
         TEMP_FAILURE_RETRY(::recv(socket, &error_number, sizeof(error_number), 0)) > 0) {
@@ -40,7 +44,24 @@ Result<std::unique_ptr<SyncDevice>> SyncDevice::create() {
     }
     return *is_finished ? 0 : EIO;
   };
-  DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor file, create_notifying_file(kDeviceSize, sockets[1], handle_write));
+  return NotifyingFile{kDeviceSize, handle_write, thread_sockets[0].get(), thread_sockets[1].get()};
+}
+
+Result<std::unique_ptr<SyncDevice>> SyncDevice::adopt(UniqueDescriptor loop_device,
+                                                      UniqueDescriptor backing_connection) {
+  std::unique_ptr<SyncDevice> device(new SyncDevice());
+  std::array<UniqueDescriptor, 2> thread_sockets;
+  DCFS_ASSIGN_OR_RETURN(NotifyingFile backing_file, device->prepare_backing_file(thread_sockets));
+  serve_notifying_file(std::move(backing_connection), std::move(backing_file));
+  device->device_ = std::make_shared<UniqueDescriptor>(std::move(loop_device));
+  return device;
+}
+
+Result<std::unique_ptr<SyncDevice>> SyncDevice::create() {
+  std::unique_ptr<SyncDevice> device(new SyncDevice());
+  std::array<UniqueDescriptor, 2> thread_sockets;
+  DCFS_ASSIGN_OR_RETURN(NotifyingFile backing_file, device->prepare_backing_file(thread_sockets));
+  DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor file, create_notifying_file(std::move(backing_file)));
   DCFS_ASSIGN_OR_RETURN(UniqueDescriptor loop_device, attach_loop_device(file.get()));
   device->device_ = std::make_shared<UniqueDescriptor>(std::move(loop_device));
   return device;
@@ -69,6 +90,18 @@ Task<> SyncDevice::serve(std::function<Task<Status>()> commit) {
     std::ignore = ::send(socket_.get(), &error_number, sizeof(error_number), MSG_NOSIGNAL);
   }
 }
+
+Task<Result<UniqueDescriptor>> SyncDevice::suspend() {
+  std::ignore = ::send(control_socket_.get(), "", 1, MSG_NOSIGNAL);  // The receipt fails too.
+  DescriptorWatcher watcher(control_socket_.get());
+  while (true) {
+    co_await watcher.wait_readable();
+    Result<UniqueDescriptor> connection = receive_connection(control_socket_.get());
+    if (connection.get_code() != ErrorCode::kWouldBlock) co_return connection;
+  }
+}
+
+void SyncDevice::resume() { std::ignore = ::send(control_socket_.get(), "", 1, MSG_NOSIGNAL); }
 
 void SyncDevice::finish() {
   *is_finished_ = true;

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <functional>
 #include <memory>
 
 #include "common/files.h"
+#include "fuse/transport/notifying_file.h"
 #include "runtime/async/task.h"
 
 namespace dcfs::fuse {
@@ -18,6 +20,8 @@ namespace dcfs::fuse {
 class SyncDevice {
  public:
   static Result<std::unique_ptr<SyncDevice>> create();
+  // Continues the device of the previous program. `backing_connection` is the result of its suspend().
+  static Result<std::unique_ptr<SyncDevice>> adopt(UniqueDescriptor loop_device, UniqueDescriptor backing_connection);
   SyncDevice(const SyncDevice&) = delete;
   SyncDevice& operator=(const SyncDevice&) = delete;
   // Later write-backs fail, unless finish() was called.
@@ -28,14 +32,21 @@ class SyncDevice {
   Status start();
   // Calls `commit` for each write-back, also for the kernel's periodic ones. Its failure makes syncfs(2) return EIO.
   Task<> serve(std::function<Task<Status>()> commit);
+  // Waits for the commit in progress, and delays further write-backs. Returns the connection of the backing file.
+  Task<Result<UniqueDescriptor>> suspend();
+  // Call it once after each start of suspend(), whatever the result.
+  void resume();
   // After an unmount, writes the last dirty page back, so that the kernel logs no I/O error.
   void finish();
 
  private:
   SyncDevice() = default;
+  // Creates the sockets. The result refers to their peers in `thread_sockets`.
+  Result<NotifyingFile> prepare_backing_file(std::array<UniqueDescriptor, 2>& thread_sockets);
 
   std::shared_ptr<UniqueDescriptor> device_;  // A worker may outlive this object.
   UniqueDescriptor socket_;                   // It receives the offset of each write, and sends its errno.
+  UniqueDescriptor control_socket_;           // The peer of NotifyingFile::control_socket.
   const std::shared_ptr<std::atomic<bool>> is_finished_ = std::make_shared<std::atomic<bool>>(false);
 };
 

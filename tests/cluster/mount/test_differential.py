@@ -11,6 +11,7 @@ from pathlib import Path
 from harness import import_package
 from random_calls import USERS, CallGenerator, DirectoryClient, ReadOnlyMappingClient, Subject, compare_subjects
 from system_calls import in_each_kernel_mode, requires_root, run_in_child, switch_user
+from test_mount_upgrade import upgrade_continuously
 
 SEEDS = range(*map(int, os.environ.get("DCFS_DIFFERENTIAL_SEEDS", "0:3").split(":")))
 CALL_COUNT = 600
@@ -44,6 +45,12 @@ def test_two_mounts_behave_like_a_local_directory(mounts, common_mount_options):
 
     for seed in SEEDS:
         run_in_child(run_seed, seed)
+
+
+@in_each_kernel_mode
+def test_mounts_behave_like_a_local_directory_during_upgrades(mounts, common_mount_options):
+    with upgrade_continuously(*mounts, interval=0.25):
+        test_two_mounts_behave_like_a_local_directory(mounts, common_mount_options)
 
 
 def test_library_behaves_like_a_local_directory(cluster):

@@ -1,0 +1,145 @@
+#include "fuse/upgrade/inherited_mount.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+
+#include <boost/algorithm/string.hpp>
+#include <csignal>
+#include <fstream>
+#include <sstream>
+
+#include "client/upgrade/state_archive.h"
+#include "common/pointer_array.h"
+#include "common/scope_exit.h"
+#include "fuse/supervisor/supervisor_process.h"
+
+namespace dcfs::fuse {
+namespace {
+
+// Its value is the version of the state, a space, and the descriptor of the memfd.
+constexpr char kStateVariable[] = "DCFS_MOUNT_STATE";
+
+class MountSerializer : public client::StateArchive<MountSerializer> {
+ public:
+  void transfer_record(InheritedMount& mount) {
+    transfer(mount.lineage_id, mount.is_dry_run, mount.channel, mount.supervisor_id,
+             mount.supervisor_lifetime_descriptor, mount.upgrade_request_id, mount.deferred_requests,
+             mount.client_state, mount.tables);
+  }
+  void transfer_record(ChannelState& channel) {
+    transfer(channel.connection_descriptor, channel.init_request, channel.max_page_count, channel.mount_path,
+             channel.mount_device, channel.is_block_mount, channel.loop_descriptor,
+             channel.backing_connection_descriptor);
+  }
+};
+
+Result<UniqueDescriptor> create_memory_file(std::string_view contents) {
+  UniqueDescriptor file(::memfd_create("dcfs-upgrade", MFD_CLOEXEC));
+  if (file.get() < 0) return make_system_error(errno, "cannot create a memfd");
+  DCFS_RETURN_IF_ERROR(write_fully(file.get(), contents));
+  return file;
+}
+
+std::string get_descriptor_path(int descriptor) { return fmt::format("/proc/self/fd/{}", descriptor); }
+
+void set_close_on_exec_for_all() { ::close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_CLOEXEC); }
+
+// The arguments of execve(2).
+struct Invocation {
+  static Result<Invocation> create(InheritedMount mount) {
+    Invocation invocation;
+    const std::string state = MountSerializer().save(mount);
+    if (state.size() > INT_MAX) {
+      return make_error(ErrorCode::kOutOfRange, "the mount's state has {} bytes, above {}", state.size(), INT_MAX);
+    }
+    DCFS_ASSIGN_OR_RETURN(invocation.state_file, create_memory_file(state));
+    DCFS_ASSIGN_OR_RETURN(const std::string command_line, read_text_file("/proc/self/cmdline"));
+    std::istringstream stream(command_line);
+    for (std::string argument; std::getline(stream, argument, '\0');) invocation.arguments.push_back(argument);
+    invocation.variables = {
+        fmt::format("{}={} {}", kStateVariable, client::kStateVersion, invocation.state_file.get())};
+    for (char** variable = environ; *variable != nullptr; ++variable) invocation.variables.emplace_back(*variable);
+    return invocation;
+  }
+
+  UniqueDescriptor state_file;
+  std::vector<std::string> arguments;
+  std::vector<std::string> variables;
+};
+
+}  // namespace
+
+Result<std::optional<InheritedMount>> take_inherited_mount() {
+  const char* value = std::getenv(kStateVariable);
+  if (value == nullptr) return std::optional<InheritedMount>();
+  uint64_t version = 0;
+  int descriptor = -1;
+  std::istringstream(value) >> version >> descriptor;
+  if (version == 0 || version > client::kStateVersion) {
+    return make_error(ErrorCode::kUnsupported, "the mount's state has version {}, and this program supports 1 to {}",
+                      version, client::kStateVersion);
+  }
+  ::unsetenv(kStateVariable);
+  const UniqueDescriptor file(descriptor);
+  std::ostringstream state;
+  if (!(state << std::ifstream(get_descriptor_path(descriptor)).rdbuf())) {
+    return make_error(ErrorCode::kIoError, "cannot read the mount's state from descriptor {}", descriptor);
+  }
+  InheritedMount mount;
+  MountSerializer().load(state.view(), mount);
+  set_close_on_exec_for_all();
+  // The kernel has named the process after the descriptor of its executable.
+  ::prctl(PR_SET_NAME, program_invocation_short_name);
+  return std::optional(std::move(mount));
+}
+
+Task<Status> run_dry_run(int executable, uint64_t lineage_id) {
+  DCFS_CO_ASSIGN_OR_RETURN(Invocation invocation, Invocation::create({.lineage_id = lineage_id, .is_dry_run = true}));
+  DCFS_CO_ASSIGN_OR_RETURN(const UniqueDescriptor output, create_memory_file(""));
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, invocation.state_file.get(), invocation.state_file.get());
+  posix_spawn_file_actions_adddup2(&actions, output.get(), STDERR_FILENO);
+  pid_t process_id = 0;
+  const int error =
+      posix_spawn(&process_id, get_descriptor_path(executable).c_str(), &actions, nullptr,
+                  make_pointer_array(invocation.arguments).data(), make_pointer_array(invocation.variables).data());
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) co_return make_system_error(error, "cannot run the new program");
+  std::optional<int> wait_status;
+  const client::ScopeExit kill_if_cancelled([&] {
+    if (!wait_status) kill_child(process_id);
+  });
+  wait_status = co_await wait_for_child(process_id);
+  if (wait_status == 0) co_return Status();
+  DCFS_CO_ASSIGN_OR_RETURN(const std::string message, read_text_file(get_descriptor_path(output.get())));
+  co_return make_error(ErrorCode::kIoError, "the dry run of the new program ended with wait status {:#x}: {}",
+                       *wait_status, boost::trim_copy(message));
+}
+
+Status execute_successor(int executable, InheritedMount mount) {
+  std::vector descriptors{mount.channel.connection_descriptor, mount.channel.loop_descriptor,
+                          mount.channel.backing_connection_descriptor, mount.supervisor_lifetime_descriptor};
+  DCFS_ASSIGN_OR_RETURN(Invocation invocation, Invocation::create(std::move(mount)));
+  descriptors.push_back(invocation.state_file.get());
+  set_close_on_exec_for_all();
+  for (const int descriptor : descriptors) {
+    if (descriptor >= 0) ::fcntl(descriptor, F_SETFD, 0);
+  }
+  // These signals stay pending until the next program has installed its handlers.
+  sigset_t stop_signals;
+  sigset_t previous_mask;
+  sigemptyset(&stop_signals);
+  for (const int signal_number : kStopSignals) sigaddset(&stop_signals, signal_number);
+  pthread_sigmask(SIG_BLOCK, &stop_signals, &previous_mask);
+  ::execve(get_descriptor_path(executable).c_str(), make_pointer_array(invocation.arguments).data(),
+           make_pointer_array(invocation.variables).data());
+  Status status = make_system_error(errno, "cannot execute the new program");
+  pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
+  set_close_on_exec_for_all();
+  return status;
+}
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,182 @@
+#include "fuse/upgrade/mount_tables.h"
+
+#include "client/upgrade/state_archive.h"
+#include "fuse/request_server.h"
+
+namespace dcfs::fuse {
+
+// Lists each member that outlasts a request. That includes the records by thread, because an upgrade can come between
+// two requests of one system call.
+class StateSerializer : public client::StateArchive<StateSerializer> {
+ public:
+  static Status check_quiescent(const RequestServer& server) {
+    const MountState& state = server.state_.value();
+    const Channel& channel = *server.channel_;
+    const size_t request_count = server.operations_.operations_.size() + server.files_.value().closes_.get_task_count();
+    const size_t notification_count = state.notifier.threads_->completion_handlers_.size() +
+                                      (channel.sent_barrier_count_ - channel.received_barrier_count_);
+    size_t call_count = state.cut_calls.cuts_.size() + state.truncations.preparations_.size();
+    for (const auto& [handle, file] : server.files_.value().open_files_) call_count += file.flushes.get_task_count();
+    // A timer ends those that no handle owns.
+    for (const auto& [caller, part] : state.cut_calls.failed_parts_) call_count += part.handle == 0 ? 1 : 0;
+    if (request_count + notification_count + call_count == 0) return {};
+    return make_error(ErrorCode::kBusy, "{} requests, {} notifications and {} system calls are in progress",
+                      request_count, notification_count, call_count);
+  }
+
+  static bool is_call_in_progress(const RequestServer& server, InodeId inode, uint32_t thread_id) {
+    const MountState& state = server.state_.value();
+    const auto& split_calls = state.cut_calls.cuts_;
+    const auto call = split_calls.lower_bound({.inode = inode, .thread_id = thread_id});
+    return (call != split_calls.end() && call->first.inode == inode && call->first.thread_id == thread_id) ||
+           state.truncations.preparations_.contains({inode, thread_id}) || has_partial_block(state, inode, thread_id);
+  }
+
+  void transfer_record(RequestServer& server) {
+    MountState& state = server.state_.value();
+    transfer(state.nodes, state.renames, state.sizes, state.ownerships, state.truncation_guard, state.cut_calls,
+             *state.lock_attribution, server.locks_, server.names_.value().link_removals_, server.directories_.value(),
+             server.files_.value());
+    if (is_loading()) start_tasks(server);
+  }
+
+  void transfer_record(DirectoryNodes& nodes) {
+    transfer(nodes.nodes_, nodes.aliases_, nodes.nodes_by_location_, nodes.alias_count_, nodes.version_count_,
+             nodes.replies_);
+  }
+  void transfer_record(DirectoryNodes::Location& location) { transfer(location.parent, location.name); }
+  void transfer_record(DirectoryNodes::Move& move) { transfer(move.node, move.location_version); }
+  void transfer_record(DirectoryNodes::Node& node) {
+    transfer(node.inode, node.reference_count, node.replaced_node, node.location, node.location_version,
+             node.is_location_confirmed);
+  }
+  void transfer_record(DirectoryNodes::Reply& reply) {
+    transfer(reply.kind, reply.location, reply.call_hash, reply.node, reply.replaced_node, reply.move,
+             reply.is_latest_request);
+  }
+
+  void transfer_record(RenameDetector& renames) { transfer(renames.first_lookups_, renames.older_lookups_); }
+  void transfer_record(RenameDetector::Source& source) { transfer(source.location, source.inode); }
+
+  void transfer_record(CachedSizes& sizes) {
+    const auto transfer_file = [&](InodeId inode) {
+      std::shared_ptr<CachedSizes::File>& file = sizes.files_[inode];
+      if (!file) file = std::make_shared<CachedSizes::File>(0);
+      // CachedSizes::update() repeats an unfinished lowering if the maximum exceeds the size.
+      uint64_t max_size = file->running_lowering_count > 0 ? kMaxFileSize : file->max_size;
+      transfer(file->min_size, max_size, file->append_offsets, file->reference_count, file->may_exceed_max_size,
+               file->replied_threads, file->locking_thread);
+      if (is_loading()) file->max_size = max_size;
+    };
+    transfer(make_map_field(sizes.files_, transfer_file), sizes.replied_inodes_, sizes.page_truncations_.replies_);
+  }
+  void transfer_record(AppendOffsets& offsets) {
+    if (is_loading()) offsets.generations_.clear();
+    transfer(offsets.generation_, offsets.generations_, offsets.untracked_end_, offsets.untracked_generation_);
+  }
+  void transfer_record(PageTruncations::Reply& reply) {
+    transfer(reply.inode, reply.size, reply.cpu_time, reply.has_later_bytes);
+  }
+
+  void transfer_record(KernelOwnerships& ownerships) { transfer(ownerships.nodes_); }
+  void transfer_record(KernelOwnerships::Node& node) {
+    transfer(node.inode, node.reference_count, node.mode, node.user_id, node.group_id, node.size, node.device_number,
+             node.access_time_ns, node.modification_time_ns, node.change_time_ns, node.state);
+  }
+
+  void transfer_record(TruncationGuard& guard) { transfer(guard.files_); }
+  void transfer_record(TruncationGuard::File& file) {
+    transfer(file.handle_count, file.announced_threads, file.has_anonymous_failure);
+  }
+
+  void transfer_record(CutCalls& calls) {
+    transfer(calls.stalled_appends_, calls.failed_parts_, calls.last_request_id_);
+  }
+  void transfer_record(CutCalls::FailedPart& part) {
+    transfer(part.end, part.request_id, part.is_asynchronous, part.status, part.handle);
+  }
+  void transfer_record(CutCalls::Key& key) { transfer(key.inode, key.thread_id, key.handle, key.is_write); }
+  void transfer_record(CutCalls::StalledAppend& append) { transfer(append.request_end, append.file_end); }
+
+  void transfer_record(LockAttribution& attribution) { transfer(attribution.later_openers_); }
+  void transfer_record(LockOperations& locks) { transfer(locks.record_lock_owners_, *locks.opener_process_ids_); }
+
+  void transfer_record(LinkRemovals& removals) {
+    transfer(removals.linked_inodes_, make_map_field(removals.removals_, [&](InodeId inode) {
+               std::shared_ptr<LinkRemovals::Removal>& removal = removals.removals_[inode];
+               if (!removal) removal = std::make_shared<LinkRemovals::Removal>();
+               transfer(removal->thread, removal->link_count, removal->reply_cpu_time);
+             }));
+  }
+
+  // A stream loads its page again at its next request.
+  void transfer_record(DirectoryOperations& directories) {
+    transfer(directories.next_handle_, make_map_field(directories.listings_, [&](uint64_t handle) {
+               std::shared_ptr<DirectoryOperations::Listing>& listing = directories.listings_[handle];
+               if (!listing) listing = std::make_shared<DirectoryOperations::Listing>();
+               transfer_positions(listing->positions, directories.name_chunks_);
+             }));
+  }
+
+  void transfer_record(FileOperations& files) { transfer(files.open_files_, files.mapped_handles_); }
+  void transfer_record(FileOperations::OpenFile& file) {
+    transfer(file.inode, file.flags, file.second_handle, file.asynchronous_appends);
+  }
+  void transfer_record(AsynchronousAppends& appends) {
+    transfer(appends.last_append_, appends.failed_writes_, appends.unfinished_append_, appends.unfinished_overwrite_);
+  }
+  void transfer_record(AsynchronousAppends::Outcome& outcome) {
+    transfer(outcome.is_placement_unknown, outcome.status);
+  }
+  void transfer_record(AsynchronousAppends::Append& append) {
+    transfer(append.thread_id, append.next_offset, append.max_end, append.status);
+  }
+  void transfer_record(Transfer& part) {
+    transfer(part.thread_id, part.inode, part.offset, part.length, part.is_write, part.flags, part.appended_length);
+  }
+
+ private:
+  // True if the thread's request in progress ends inside a block, which its next request may have to complete.
+  static bool has_partial_block(const MountState& state, InodeId inode, uint32_t thread_id) {
+    const auto arrival = state.cut_calls.latest_arrivals_.find({inode, thread_id});
+    return arrival != state.cut_calls.latest_arrivals_.end() && arrival->second->range_.end % kBlockSize != 0;
+  }
+
+  static void start_tasks(RequestServer& server) {
+    CachedSizes& sizes = server.state_.value().sizes;
+    for (auto& [handle, file] : server.files_.value().open_files_) {
+      if (file.flags.is_writable) {
+        // The first registration would otherwise assume that no write call is in progress.
+        uint32_t& writer_count = ++sizes.files_.at(file.inode)->writer_count;
+        file.writer_registration = sizes.register_writer(file.inode, file.flags.is_append);
+        --writer_count;
+      }
+      sizes.lowering_tasks_.spawn(sizes.update(file.inode));
+    }
+  }
+
+  // Adding the names in the order of their positions reproduces those positions.
+  void transfer_positions(DirectoryPositions& positions, NameChunkPool& pool) {
+    std::vector<std::string> names;
+    names.reserve(positions.get_count());
+    for (size_t index = 0; index < positions.get_ordered_count(); ++index) {
+      names.emplace_back(positions.get_ordered_name(index));
+    }
+    names.insert(names.end(), positions.inserted_names_.begin(), positions.inserted_names_.end());
+    transfer(names);
+    if (!is_loading()) return;
+    for (const std::string& name : names) positions.add_name(name, pool);
+  }
+};
+
+Status check_tables_quiescent(const RequestServer& server) { return StateSerializer::check_quiescent(server); }
+
+bool is_call_in_progress(const RequestServer& server, const fuse_in_header& request) {
+  return StateSerializer::is_call_in_progress(server, request.nodeid, request.pid);
+}
+
+std::string save_tables(RequestServer& server) { return StateSerializer().save(server); }
+
+void restore_tables(RequestServer& server, std::string_view state) { StateSerializer().load(state, server); }
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <linux/fuse.h>
+
+#include <string>
+
+#include "common/status.h"
+
+// What an upgrade needs from the tables of a RequestServer.
+namespace dcfs::fuse {
+
+class RequestServer;
+
+// Returns kBusy while a request, a notification or a split call is in progress.
+Status check_tables_quiescent(const RequestServer& server);
+// True if the thread of `request` is in a call whose earlier requests have left state that expires.
+bool is_call_in_progress(const RequestServer& server, const fuse_in_header& request);
+
+// check_tables_quiescent() must have succeeded.
+std::string save_tables(RequestServer& server);
+// Call it before the first request, and after FileSystem::restore_state().
+void restore_tables(RequestServer& server, std::string_view state);
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,89 @@
+#include "fuse/upgrade/upgrade_request.h"
+
+#include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <array>
+
+#include "common/mount_privileges.h"
+#include "fuse/procfs/thread_inspection.h"
+#include "fuse/upgrade/request_gate.h"
+
+namespace dcfs::fuse {
+namespace {
+
+// Null-terminated, and empty on success.
+using ErrorMessage = std::array<char, 2048>;
+// All releases must agree on it.
+constexpr uint32_t kUpgradeCommand = _IOR(0xDC, 0xF5, ErrorMessage);
+
+Status check_caller_privileges(const fuse_in_header& request) {
+  const uint64_t capabilities = get_capabilities(::gettid(), ::geteuid(), ::getegid());
+  if (request.uid != ::geteuid() || (capabilities & ~get_capabilities(request.pid, ::geteuid(), ::getegid())) != 0) {
+    return make_error(ErrorCode::kNotPermitted, "the caller needs the mount's user id {} and capabilities {:#x}",
+                      ::geteuid(), capabilities);
+  }
+  for (const char* name : {"mnt", "pid", "user"}) {
+    std::error_code error;
+    if (!std::filesystem::equivalent(fmt::format("/proc/{}/ns/{}", request.pid, name),
+                                     fmt::format("/proc/self/ns/{}", name), error)) {
+      return make_error(ErrorCode::kNotPermitted, "the caller must be in the {} namespace of the mount's process {}",
+                        name, ::getpid());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status request_upgrade(const std::filesystem::path& mount_point) {
+  DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor directory, open_descriptor(mount_point, O_RDONLY | O_DIRECTORY));
+  const std::string context = "cannot upgrade " + mount_point.string();
+  ErrorMessage message{};
+  if (::ioctl(directory.get(), kUpgradeCommand, message.data()) != 0) {
+    if (errno != ENOTTY && errno != ENOSYS) return make_system_error(errno, context);
+    return make_error(ErrorCode::kUnsupported,
+                      "{}: it is not a dcfs mount, or one of release 0.3.0 or earlier, which needs an unmount",
+                      context);
+  }
+  message.back() = '\0';
+  if (message.front() == '\0') return {};
+  return make_error(ErrorCode::kIoError, "{}, which keeps its present program: {}", context, message.data());
+}
+
+bool is_upgrade_request(std::string_view request) {
+  return read_request_field<fuse_in_header>(request).opcode == FUSE_IOCTL &&
+         read_request_field<fuse_ioctl_in>(request, sizeof(fuse_in_header)).cmd == kUpgradeCommand;
+}
+
+// The caller cannot exit or call execve(2) before the reply, so its thread id is not reused meanwhile.
+Result<UniqueDescriptor> open_caller_executable(const fuse_in_header& request, dev_t mount_device) {
+  if (!has_proc_of_own_pid_namespace()) {
+    return Status(ErrorCode::kNotPermitted,
+                  "the mount cannot identify the caller: its /proc is of another PID namespace");
+  }
+  DCFS_RETURN_IF_ERROR(check_caller_privileges(request));
+  DCFS_ASSIGN_OR_RETURN(UniqueDescriptor file, open_descriptor(fmt::format("/proc/{}/exe", request.pid), O_PATH));
+  struct statx status{};
+  if (::statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status) != 0) {
+    return make_system_error(errno, "cannot stat the new program");
+  }
+  if (makedev(status.stx_dev_major, status.stx_dev_minor) == mount_device) {
+    return Status(ErrorCode::kInvalidArgument, "the new program is a file of this mount; copy it to a local directory");
+  }
+  return file;
+}
+
+void reply_to_upgrade_request(int device, uint64_t request_id, const Status& status) {
+  struct {
+    fuse_out_header header;
+    fuse_ioctl_out result;
+    ErrorMessage message;
+  } reply{.header = {.len = sizeof(reply), .error = 0, .unique = request_id}, .result = {}, .message = {}};
+  status.get_message().copy(reply.message.data(), reply.message.size() - 1);
+  std::ignore = ::write(device, &reply, sizeof(reply));  // It fails only if the connection has ended.
+}
+
+}  // namespace dcfs::fuse
