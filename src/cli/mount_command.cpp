@@ -99,7 +99,11 @@ Status run_mount(const std::filesystem::path& config_path, const MountArguments&
   configure_logging(LogLevel::kInfo);
   // The programs that use a mount outlive the terminal that started it.
   std::signal(SIGHUP, SIG_IGN);
-  DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config_path, Role::kClient));
+  DCFS_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(config_path));
+  if (fuse_options.io_timeout_extension) config.file_system.io_timeout_extension = *fuse_options.io_timeout_extension;
+  DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config, Role::kClient));
+  // No job depends on a new mount, so a wrong address fails it at once, whatever io_timeout is.
+  DCFS_RETURN_IF_ERROR(client->connect_cluster());
   client->start_transfer_threads();
   DCFS_RETURN_IF_ERROR(client->connect_file_system());
   return serve_mount(*client, {.mount_point = arguments.mount_point, .fuse_options = fuse_options, .on_mounted = [] {

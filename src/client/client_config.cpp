@@ -2,6 +2,7 @@
 
 #include <sys/utsname.h>
 
+#include "client/io_timeout.h"
 #include "cluster/address.h"
 
 namespace dcfs {
@@ -27,6 +28,11 @@ Result<ClientConfig> load_client_config(const std::filesystem::path& path) {
   if (config.transfer_thread_count > kMaxTransferThreadCount) {
     values.record_error("transfer_threads", make_error(ErrorCode::kInvalidArgument, "{} is above the maximum of {}",
                                                        config.transfer_thread_count, kMaxTransferThreadCount));
+  }
+  if (values.contains(kIoTimeoutName)) {
+    const Result<Duration> extension = parse_io_timeout_extension(values.get_text(kIoTimeoutName));
+    values.record_error(kIoTimeoutName, extension.get_status());
+    if (extension.is_ok()) config.file_system.io_timeout_extension = *extension;
   }
   DCFS_RETURN_IF_ERROR(values.get_status());
   utsname system{};

@@ -16,6 +16,8 @@ inline constexpr auto kClientConfigKeys = std::to_array<ConfigKey>({
      .description = "Needed by commands that change or check the cluster. Omit it on deployed clients.",
      .is_path = true},
     {.name = "memory_limit", .description = "Memory for buffered and cached data. Default 1GiB, at least 64MiB."},
+    {.name = "io_timeout",
+     .description = "How long a call waits during an outage before it fails. Default and minimum 30s, or unlimited."},
     {.name = "transfer_threads", .description = "Threads for bulk network transfers. Default 3, at most 64."},
     {.name = "encrypt_piece_traffic",
      .description = "Whether file data is encrypted even if a server does not require it. Default false."},

@@ -95,7 +95,13 @@ void ClientRuntime::set_pausing(bool is_pausing) {
 }
 
 Task<Status> ClientRuntime::start_file_system() {
-  DCFS_CO_RETURN_IF_ERROR(co_await cluster_->wait_for_map(kMapTimeout));
+  // A job starts worker processes at any time, so connecting outlasts an outage as other calls do.
+  for (const TimePoint deadline = get_time() + config_.file_system.io_timeout_extension;;) {
+    const Status status = co_await cluster_->wait_for_map(kMapTimeout);
+    if (status.is_ok()) break;
+    if (status.get_code() != ErrorCode::kUnreachable || get_time() >= deadline) co_return status;
+    DCFS_LOG_WARNING("{}; retrying until io_timeout", status.get_message());
+  }
   create_file_system();
   co_return co_await file_system_->connect(kRootTimeout);
 }

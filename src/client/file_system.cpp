@@ -31,11 +31,12 @@ uint64_t get_memory_share(const FileSystemOptions& options, uint64_t sixteenths)
 struct FileSystem::Components : client::SessionObserver {
   Components(ClusterClient& cluster_client, const FileSystemOptions& options)
       : cluster(cluster_client),
-        stripe_reader(cluster, std::make_shared<DriveMonitor>(cluster, options.transfer_threads),
+        stripe_reader(cluster,
+                      std::make_shared<DriveMonitor>(cluster, options.transfer_threads, options.io_timeout_extension),
                       get_memory_share(options, kReadShare)),
         stripe_writer(cluster, stripe_reader.get_monitor()),
         space_credit(cluster, stripe_reader.get_monitor()),
-        sessions(cluster, *this, options.host_name),
+        sessions(cluster, *this, options.host_name, options.io_timeout_extension),
         metadata_cache(sessions, get_memory_share(options, kMetadataCacheShare)),
         metadata(sessions, metadata_cache),
         locks(sessions),
@@ -430,10 +431,11 @@ Task<Result<proto::GetCapacity::Response>> FileSystem::get_capacity() {
   const TimePoint start_time = get_time();
   for (Duration timeout = client::kOperationTimeout;;) {
     auto response = co_await cluster.call_leader<proto::GetCapacity>(kManagerRaftGroup, {}, timeout);
+    const DriveMonitor& monitor = *components_->stripe_reader.get_monitor();
     const TimePoint deadline =
-        components_->stripe_reader.get_monitor()->get_deadline(start_time, client::kOperationTimeout);
+        monitor.get_deadline(start_time, client::kOperationTimeout + monitor.get_timeout_extension());
     if (response.get_code() != ErrorCode::kTimeout || get_time() >= deadline) co_return response;
-    timeout = deadline - get_time();
+    timeout = std::min(deadline - get_time(), client::kOperationTimeout);
   }
 }
 

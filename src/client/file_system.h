@@ -27,6 +27,7 @@ struct FileSystemOptions {
   uint64_t memory_limit = kGiB;  // For buffered writes, read-ahead and cached data together. At least 64 MiB.
   EndpointPool* transfer_threads = nullptr;  // Optional. It must outlive the FileSystem.
   std::string host_name = {};                // Identifies the client in the events of the cluster.
+  Duration io_timeout_extension{};  // How much longer than by default a call waits for a cluster that does not answer.
 };
 
 // One client of the file system, by inode id. It is coherent with every other client, and checks no permissions.

@@ -77,8 +77,10 @@ Task<bool> ClusterClient::wait_for_epoch(uint64_t epoch, TimePoint deadline) {
 
 Task<Status> ClusterClient::wait_for_map(Duration timeout) {
   if (co_await wait_for_epoch(1, get_time() + timeout)) co_return Status();
-  co_return make_error(ErrorCode::kUnreachable, "none of the {} configured servers returned the cluster map{}{}",
-                       seeds_.size(), last_map_error_.is_ok() ? "" : ": ", last_map_error_.get_message());
+  const bool is_refused = last_map_error_.get_code() == ErrorCode::kPermissionDenied;
+  co_return make_error(is_refused ? ErrorCode::kPermissionDenied : ErrorCode::kUnreachable,
+                       "none of the {} configured servers returned the cluster map{}{}", seeds_.size(),
+                       last_map_error_.is_ok() ? "" : ": ", last_map_error_.get_message());
 }
 
 bool ClusterClient::is_map_current() const {

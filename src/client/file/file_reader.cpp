@@ -171,6 +171,8 @@ Task<Result<FileReader::Part>> FileReader::read_part(Handle& handle, Range range
     ++failure_count;
     if (hold != nullptr) hold->release();
     metadata_cache_.evict(inode);
+    // If the shard went silent together with the drives, both waits share one timeout.
+    DCFS_CO_RETURN_IF_ERROR(co_await handle.file->session.wait_until_open(first_fetch_time));
   }
 }
 

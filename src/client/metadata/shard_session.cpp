@@ -68,7 +68,7 @@ Task<Status> ShardSession::wait_for_renewal(Timeout timeout, bool accepts_late_r
   const bool follows_timeout = last_timeout_time_ >= last_answer_time_ + kRenewalTimeout &&
                                timeout.start_time <= last_timeout_time_ + timeouts::kMinSilenceTimeout;
   if (follows_timeout && timeout.duration <= kOperationTimeout) {
-    timeout = {get_time(), std::min(timeout.duration, timeouts::kFailoverTime)};
+    timeout = {get_time(), std::min(timeout.duration, timeouts::kFailoverTime), /*is_extensible=*/false};
   }
   while (!is_valid() && !(accepts_late_renewal && valid_until_ >= timeout.start_time + kClientLeaseDuration)) {
     if (is_closed_) co_return make_error(ErrorCode::kIoError, "the client has disconnected from shard {}", shard_);
@@ -86,7 +86,7 @@ Duration ShardSession::get_remaining_time(Timeout timeout, TimePoint last_progre
   const TimePoint now = get_time();
   return std::max({timeout.start_time, last_progress_time, context_.stall_detector.get_last_stall_end(),
                    context_.cluster.get_last_election_wait_time()}) +
-         timeout.duration - now;
+         timeout.duration + (timeout.is_extensible ? context_.timeout_extension : 0s) - now;
 }
 
 Duration ShardSession::get_remaining_call_time(Timeout timeout) const {

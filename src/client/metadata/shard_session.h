@@ -59,6 +59,7 @@ struct SessionContext {
   ClusterClient& cluster;
   SessionObserver& observer;
   std::string host_name;
+  Duration timeout_extension;  // Added to the timeout of each call.
   StallDetector stall_detector;
 };
 
@@ -96,9 +97,9 @@ class ShardSession {
   uint64_t get_expiry_count() const { return expiry_count_; }
 
   Task<Status> wait_until_valid(TimePoint deadline);
-  // Waits until the session is valid, or a late renewal shows that it was open after this call began.
-  Task<Status> wait_until_open() {
-    return wait_for_renewal({get_time(), kOperationTimeout}, /*accepts_late_renewal=*/true);
+  // Waits until the session is valid, or a late renewal shows that it was open after `start_time`.
+  Task<Status> wait_until_open(TimePoint start_time = get_time()) {
+    return wait_for_renewal({start_time, kOperationTimeout}, /*accepts_late_renewal=*/true);
   }
   // Waits until the shard knows that `inode`, which must stay open meanwhile, is open.
   Task<Status> wait_until_listed(InodeId inode);
@@ -165,6 +166,7 @@ class ShardSession {
   struct Timeout {
     TimePoint start_time;
     Duration duration;
+    bool is_extensible = true;
   };
 
   template <typename Method>
@@ -330,8 +332,9 @@ class ShardSession {
 // The sessions of one client, each opened on first use.
 class SessionTable {
  public:
-  SessionTable(ClusterClient& cluster, SessionObserver& observer, std::string host_name)
-      : context_{cluster, observer, std::move(host_name), {}} {}
+  SessionTable(ClusterClient& cluster, SessionObserver& observer, std::string host_name,
+               Duration timeout_extension = 0s)
+      : context_{cluster, observer, std::move(host_name), timeout_extension, {}} {}
 
   // Returns the session with the shard that owns `inode`. It lives as long as the table.
   ShardSession& get_session(InodeId inode);

@@ -31,9 +31,10 @@ DriveMonitor::WriteReservation::~WriteReservation() {
   monitor_.write_finished_.notify_all();
 }
 
-DriveMonitor::DriveMonitor(ClusterClient& cluster, EndpointPool* transfer_threads)
+DriveMonitor::DriveMonitor(ClusterClient& cluster, EndpointPool* transfer_threads, Duration timeout_extension)
     : cluster_(cluster),
       transfer_threads_(transfer_threads),
+      timeout_extension_(timeout_extension),
       budget_(cluster.get_endpoint().get_peer_health()->get_budget()),
       prober_(cluster),
       slow_drives_(kTrafficClassCount, SlowDriveTable(cluster.get_map())) {}

@@ -47,7 +47,8 @@ class DriveMonitor {
   };
 
   // `transfer_threads`, if set, carry the read-ahead and the large writes.
-  explicit DriveMonitor(ClusterClient& cluster, EndpointPool* transfer_threads = nullptr);
+  explicit DriveMonitor(ClusterClient& cluster, EndpointPool* transfer_threads = nullptr,
+                        Duration timeout_extension = 0s);
 
   DriveProber& get_prober() { return prober_; }
   ExtraWorkBudget& get_budget() { return budget_; }
@@ -57,6 +58,8 @@ class DriveMonitor {
   }
   // A request to `drive` has been pending for an abnormal `delay`.
   void record_delay(DriveId drive, TrafficClass traffic_class, Duration delay);
+  // What FileSystemOptions adds to each timeout that ends a call during an outage.
+  Duration get_timeout_extension() const { return timeout_extension_; }
   // When this process will have run for `timeout` since `progress_time`, without a pause or an election that waits.
   TimePoint get_deadline(TimePoint progress_time, Duration timeout) const {
     return std::max({progress_time, stall_detector_.get_last_stall_end(), cluster_.get_last_election_wait_time()}) +
@@ -135,6 +138,7 @@ class DriveMonitor {
 
   ClusterClient& cluster_;
   EndpointPool* transfer_threads_;
+  Duration timeout_extension_;
   ExtraWorkBudget& budget_;
   DriveProber prober_;
   StallDetector stall_detector_;

@@ -53,12 +53,13 @@ Task<Status> SpaceCredit::reserve(int64_t raw_bytes, TimePoint deadline) {
       co_return Status(ErrorCode::kNoSpace, "no space was freed in time");
     if (!demand) demand = demands_.emplace(raw_bytes, TimePoint::max());
     demand_changed_.notify_all();
+    const Duration timeout = timeouts::kNoProgressTimeout + monitor_->get_timeout_extension();
     const auto get_timeout_time = [&] {
-      return monitor_->get_deadline(std::max(start_time, last_response_time_), timeouts::kNoProgressTimeout);
+      return monitor_->get_deadline(std::max(start_time, last_response_time_), timeout);
     };
     if (!co_await credit_changed_.wait_until(get_timeout_time()) && get_time() >= get_timeout_time()) {
       co_return make_error(ErrorCode::kTimeout, "cannot reserve {} raw bytes: the manager has not answered for {}",
-                           raw_bytes, format_duration(timeouts::kNoProgressTimeout));
+                           raw_bytes, format_duration(timeout));
     }
   }
   reserved_bytes_ += raw_bytes;

@@ -129,7 +129,8 @@ bool StripeReader::is_overdue(StripeId stripe, TimePoint progress_time) const {
 }
 
 Duration StripeReader::get_timeout(StripeId stripe, TimePoint start_time) const {
-  return was_unavailable(stripe, start_time) ? timeouts::kRepeatedReadTimeout : timeouts::kReadTimeout;
+  return was_unavailable(stripe, start_time) ? timeouts::kRepeatedReadTimeout
+                                             : timeouts::kReadTimeout + monitor_->get_timeout_extension();
 }
 
 bool StripeReader::was_unavailable(StripeId stripe, TimePoint time) const {

@@ -36,6 +36,12 @@ uint64_t sum_bytes_of_valid_sessions(const SessionCounters& counters) {
   return bytes;
 }
 
+// Full drives are not an outage, so their error is not postponed.
+Duration get_stall_timeout(const StripeWriter& writer) {
+  const bool are_drives_full = writer.get_progress().last_failure.get_code() == ErrorCode::kNoSpace;
+  return timeouts::kNoProgressTimeout + (are_drives_full ? 0s : writer.get_monitor().get_timeout_extension());
+}
+
 }  // namespace
 
 ByteCharge& ByteCharge::operator=(ByteCharge&& other) noexcept {
@@ -273,14 +279,14 @@ uint64_t WriteScheduler::count_draining_bytes() const { return sum_bytes_of_vali
 
 Status WriteScheduler::check_progress(TimePoint start) const {
   const TimePoint progress_time = std::max(start, get_progress_time());
-  return writer_.get_monitor().is_overdue(progress_time, timeouts::kNoProgressTimeout) ? make_stall_error() : Status();
+  return writer_.get_monitor().is_overdue(progress_time, get_stall_timeout(writer_)) ? make_stall_error() : Status();
 }
 
 Status WriteScheduler::make_stall_error() const {
   const Status& cause = writer_.get_progress().last_failure;
   const ErrorCode code = cause.get_code() == ErrorCode::kNoSpace ? ErrorCode::kNoSpace : ErrorCode::kIoError;
   return make_error(code, "{} of buffered writes made no progress for {}{}{}", format_size(sum_bytes(memory_)),
-                    format_duration(timeouts::kNoProgressTimeout), cause.is_ok() ? "" : ": ", cause.get_message());
+                    format_duration(get_stall_timeout(writer_)), cause.is_ok() ? "" : ": ", cause.get_message());
 }
 
 Task<Result<std::vector<StripeWriter::StoredStripe>>> WriteScheduler::store(

@@ -7,6 +7,7 @@
 #include <array>
 #include <boost/algorithm/string/replace.hpp>
 
+#include "client/io_timeout.h"
 #include "common/mount_privileges.h"
 #include "common/spelling.h"
 
@@ -66,6 +67,7 @@ Status make_unknown_option_error(std::string_view option) {
   std::vector<std::string_view> names(kKernelOptions.size());
   std::ranges::transform(kKernelOptions, names.begin(), &KernelOption::name);
   std::ranges::transform(kDaemonOptions, std::back_inserter(names), &DaemonOption::name);
+  names.push_back(kIoTimeoutName);
   names.insert(names.end(), kIgnoredOptions.begin(), kIgnoredOptions.end());
   return make_error(ErrorCode::kInvalidArgument, "unknown mount option '{}'; {}", option, suggest_name(option, names));
 }
@@ -80,6 +82,16 @@ Result<KernelOptions> convert_mount_options(const std::string& source, const std
                        .mount_flags = MS_NOSUID | MS_NODEV | MS_NOATIME};
   for (const std::string& option : options) {
     if (is_ignored(option)) continue;
+    if (const size_t separator = option.find('='); option.substr(0, separator) == kIoTimeoutName) {
+      const auto extension =
+          parse_io_timeout_extension(separator == std::string::npos ? "" : option.substr(separator + 1));
+      if (!extension.is_ok()) {
+        return make_error(extension.get_code(), "mount option {}: {}", kIoTimeoutName,
+                          extension.get_status().get_message());
+      }
+      result.io_timeout_extension = *extension;
+      continue;
+    }
     if (const auto* own = std::ranges::find(kDaemonOptions, option, &DaemonOption::name); own != kDaemonOptions.end()) {
       result.*own->flag = true;
       continue;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "common/status.h"
+#include "common/units.h"
 
 namespace dcfs::fuse {
 
@@ -14,6 +16,7 @@ struct KernelOptions {
   bool refuses_writable_mappings = false;
   bool is_unprivileged = false;  // The mount also serves callers that it cannot see or trace.
   bool forces_sync_device = false;
+  std::optional<Duration> io_timeout_extension = {};  // Overrides that of the configuration.
 };
 
 // Converts the options of mount(8). Those that only concern mount(8) or systemd are dropped, and an unknown one is an
