@@ -28,7 +28,7 @@ setup(
     name="dcfs",
     version="0.4.0",
     description="Client of the dcfs distributed file system",
-    python_requires=">=3.11",
+    python_requires=">=3.10",
     extras_require={"fsspec": ["fsspec>=2022.11"]},
     entry_points={"fsspec.specs": ["dcfs = dcfs.fsspec:DcfsFileSystem"]},
     packages=["dcfs"],

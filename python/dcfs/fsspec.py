@@ -36,7 +36,7 @@ from dcfs._fsspec_transfers import (
 from dcfs._process_exit import flush_at_exit
 
 _COPY_BUFFER_SIZE = 4 * 1024 * 1024
-_CHARACTER_CLASS = re.compile(r"\[!?+\]?+[^\]/]*\]")
+_CHARACTER_CLASS = re.compile(r"\[(?:!|(?!!))(?:\]|(?!\]))[^\]/]*\]")
 _TYPE_NAMES = {stat.S_IFREG: "file", stat.S_IFDIR: "directory"}
 # fsspec's base classes take any error for a missing path, also the EIO of an outage.
 _ABSENCE_ERRORS = {errno.ENOENT, errno.ENOTDIR, errno.ELOOP, errno.ENAMETOOLONG}

@@ -9,16 +9,18 @@
 #include <cstring>
 #include <future>
 
+#include "fuse/transport/mount_calls.h"
+
 namespace dcfs::fuse {
 namespace {
 
 // Gives the calling thread a root directory of its own, in which `path` is the block device `device`.
 Status enter_root_with_device(const std::filesystem::path& path, int device) {
-  const UniqueDescriptor context(::fsopen("tmpfs", FSOPEN_CLOEXEC));
-  if (context.get() < 0 || ::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
+  const UniqueDescriptor context(mount_calls::fsopen("tmpfs", FSOPEN_CLOEXEC));
+  if (context.get() < 0 || mount_calls::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
     return make_system_error(errno, "cannot create a tmpfs");
   }
-  const UniqueDescriptor root(::fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
+  const UniqueDescriptor root(mount_calls::fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
   if (root.get() < 0 || ::unshare(CLONE_FS) != 0 || ::fchdir(root.get()) != 0 || ::chroot(".") != 0) {
     return make_system_error(errno, "cannot change the root directory of a thread");
   }

@@ -20,6 +20,8 @@ extern "C" void __tsan_ignore_thread_begin();
 extern "C" void __tsan_ignore_thread_end();
 #endif
 
+#include "fuse/transport/mount_calls.h"
+
 namespace dcfs::fuse {
 namespace {
 
@@ -115,15 +117,16 @@ void serve_file(int connection, NotifyingFile file, bool is_initialized) {
 
 // Returns a descriptor with O_PATH.
 Result<UniqueDescriptor> mount_detached_file(int connection) {
-  const UniqueDescriptor context(::fsopen("fuse", FSOPEN_CLOEXEC));
+  const UniqueDescriptor context(mount_calls::fsopen("fuse", FSOPEN_CLOEXEC));
   const auto set_option = [&](const char* name, const std::string& value) {
-    return ::fsconfig(context.get(), FSCONFIG_SET_STRING, name, value.c_str(), 0) == 0;
+    return mount_calls::fsconfig(context.get(), FSCONFIG_SET_STRING, name, value.c_str(), 0) == 0;
   };
   if (context.get() >= 0 && set_option("fd", std::to_string(connection)) &&
       set_option("rootmode", fmt::format("{:o}", S_IFREG)) && set_option("user_id", "0") &&
-      set_option("group_id", "0") && ::fsconfig(context.get(), FSCONFIG_SET_FLAG, "allow_other", nullptr, 0) == 0 &&
-      ::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0) {
-    if (UniqueDescriptor root(::fsmount(context.get(), FSMOUNT_CLOEXEC, 0)); root.get() >= 0) return root;
+      set_option("group_id", "0") &&
+      mount_calls::fsconfig(context.get(), FSCONFIG_SET_FLAG, "allow_other", nullptr, 0) == 0 &&
+      mount_calls::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) == 0) {
+    if (UniqueDescriptor root(mount_calls::fsmount(context.get(), FSMOUNT_CLOEXEC, 0)); root.get() >= 0) return root;
   }
   return make_system_error(errno, "cannot mount the backing file of a loop device");
 }

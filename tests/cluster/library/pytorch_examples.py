@@ -7,7 +7,7 @@ import os
 import subprocess
 
 import pytest
-from harness import MIB, REPOSITORY, wait_until
+from harness import MIB, REPOSITORY, run_command, wait_until
 
 EXAMPLES = {
     "data_loader": lambda mounts: ["data_loader.py", "/shards"],
@@ -38,3 +38,21 @@ def test_example_survives_the_loss_of_two_servers(prepare_cluster, name):
             process.kill()
     assert process.returncode == 0
     assert "are equal" in output
+
+
+@pytest.mark.parametrize("dlopen_flag", ["RTLD_LOCAL", "RTLD_GLOBAL"])
+@pytest.mark.parametrize("is_dcfs_first", [False, True])
+def test_the_wheel_works_beside_other_copies_of_its_libraries(cluster, is_dcfs_first, dlopen_flag):
+    other_modules = "ssl, torch, pyarrow.parquet, google.protobuf.struct_pb2"
+    program = f"""
+import os, sys
+sys.setdlopenflags(os.RTLD_NOW | os.{dlopen_flag})
+import {f"dcfs, {other_modules}" if is_dcfs_first else f"{other_modules}, dcfs"}
+table = pyarrow.table({{"number": torch.arange(1000).numpy()}})
+client = dcfs.Client(sys.argv[1])
+with client.open("/table", "wb") as file:
+    pyarrow.parquet.write_table(table, file)
+with client.open("/table") as file:
+    assert pyarrow.parquet.read_table(pyarrow.BufferReader(file.read())) == table
+"""
+    run_command(os.environ["DCFS_PYTORCH_PYTHON"], "-c", program, cluster.config)
