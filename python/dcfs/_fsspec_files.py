@@ -105,14 +105,14 @@ class TransactionFile(io.BufferedWriter):
             return None
 
     def ignore_current_exception(self) -> None:
-        self._ignored_exception = sys.exception()
+        self._ignored_exception = sys.exc_info()[1]
 
     def close(self) -> None:
         """Fails the file if an OSError is leaving its `with` block, such as a failed read of the source of a copy.
 
         __exit__() cannot do that: text files, compressors and fsspec.open() call only close().
         """
-        if not self.closed and (exception := sys.exception()) is not self._ignored_exception:
+        if not self.closed and (exception := sys.exc_info()[1]) is not self._ignored_exception:
             self._has_failed |= isinstance(exception, OSError)
         super().close()
 

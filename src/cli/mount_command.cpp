@@ -48,9 +48,16 @@ Status serve_mount(ClientRuntime& client, MountOptions options) {
   return client.disconnect_file_system();
 }
 
+Result<std::unique_ptr<ClientRuntime>> create_client(const std::filesystem::path& config_path,
+                                                     const fuse::KernelOptions& fuse_options) {
+  DCFS_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(config_path));
+  if (fuse_options.io_timeout_extension) config.file_system.io_timeout_extension = *fuse_options.io_timeout_extension;
+  return ClientRuntime::create(config, Role::kClient);
+}
+
 Result<std::unique_ptr<ClientRuntime>> reconnect_cluster(const std::filesystem::path& config_path,
-                                                         uint64_t lineage_id) {
-  DCFS_ASSIGN_OR_RETURN(auto client, ClientRuntime::create(config_path, Role::kClient));
+                                                         const fuse::KernelOptions& fuse_options, uint64_t lineage_id) {
+  DCFS_ASSIGN_OR_RETURN(auto client, create_client(config_path, fuse_options));
   DCFS_RETURN_IF_ERROR(client->connect_cluster());
   if (lineage_id == 0 || read_lineage(*client).descends_from(lineage_id)) return client;
   return make_error(ErrorCode::kInvalidArgument, "{} names another file system than the mounted one",
@@ -61,14 +68,14 @@ Result<std::unique_ptr<ClientRuntime>> reconnect_cluster(const std::filesystem::
 Status resume_mount(const std::filesystem::path& config_path, const fuse::KernelOptions& fuse_options,
                     fuse::InheritedMount inherited) {
   skip_start_report();
-  if (inherited.is_dry_run) return reconnect_cluster(config_path, inherited.lineage_id).get_status();
+  if (inherited.is_dry_run) return reconnect_cluster(config_path, fuse_options, inherited.lineage_id).get_status();
   configure_logging(LogLevel::kInfo);
-  auto client = reconnect_cluster(config_path, inherited.lineage_id);
+  auto client = reconnect_cluster(config_path, fuse_options, inherited.lineage_id);
   // An exit would fail every open descriptor.
   while (!client.is_ok()) {
     DCFS_LOG_WARNING("cannot resume the mount yet: {}", client.get_status().get_message());
     std::this_thread::sleep_for(timeouts::kProgressCheckInterval);
-    client = reconnect_cluster(config_path, inherited.lineage_id);
+    client = reconnect_cluster(config_path, fuse_options, inherited.lineage_id);
   }
   ClientRuntime& runtime = **client;
   runtime.start_transfer_threads();
@@ -99,9 +106,7 @@ Status run_mount(const std::filesystem::path& config_path, const MountArguments&
   configure_logging(LogLevel::kInfo);
   // The programs that use a mount outlive the terminal that started it.
   std::signal(SIGHUP, SIG_IGN);
-  DCFS_ASSIGN_OR_RETURN(ClientConfig config, load_client_config(config_path));
-  if (fuse_options.io_timeout_extension) config.file_system.io_timeout_extension = *fuse_options.io_timeout_extension;
-  DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config, Role::kClient));
+  DCFS_ASSIGN_OR_RETURN(const auto client, create_client(config_path, fuse_options));
   // No job depends on a new mount, so a wrong address fails it at once, whatever io_timeout is.
   DCFS_RETURN_IF_ERROR(client->connect_cluster());
   client->start_transfer_threads();
