@@ -48,13 +48,14 @@ Task<Status> explain_manager_failure(ClientRuntime& client, Status failure) {
     ++answer;
   }
   if (is_initialized) {
-    co_return make_error(failure.get_code(), "the manager does not answer, and has probably lost its quorum. {}\n{}",
+    co_return make_error(ErrorCode::kNotLeader, "the manager does not answer, and has probably lost its quorum. {}\n{}",
                          advise_on_lost_quorum(silent_servers), failure.get_message());
   }
   if (silent_servers.size() == names.size()) co_return failure;
-  co_return make_error(
-      failure.get_code(), "the {} servers that answer have no metadata. Run `dcfs init` if the cluster is new. {}\n{}",
-      names.size() - silent_servers.size(), advise_on_lost_quorum(silent_servers), failure.get_message());
+  co_return make_error(ErrorCode::kNotLeader,
+                       "the {} servers that answer have no metadata. Run `dcfs init` if the cluster is new. {}\n{}",
+                       names.size() - silent_servers.size(), advise_on_lost_quorum(silent_servers),
+                       failure.get_message());
 }
 
 }  // namespace dcfs

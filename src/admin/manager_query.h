@@ -17,6 +17,7 @@ Task<Result<typename Method::Response>> query_manager(ClusterClient& cluster) {
 }
 
 // Returns `failure`, that of query_manager, with its likely cause and the operator's next step.
+// A lost quorum gives kNotLeader, with advice in the first line of the message and `failure` in the second.
 Task<Status> explain_manager_failure(ClientRuntime& client, Status failure);
 
 // Combines both, for a thread other than the client's.

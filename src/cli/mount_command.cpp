@@ -4,6 +4,7 @@
 #include "admin/background_process.h"
 #include "admin/mount_process.h"
 #include "cli/command.h"
+#include "cli/mount_point.h"
 #include "client/client_runtime.h"
 #include "cluster/generation.h"
 #include "common/log.h"
@@ -24,16 +25,6 @@ struct MountArguments {
   bool is_foreground = false;
   bool is_upgrade = false;
 };
-
-Status check_mount_point(const std::filesystem::path& path) {
-  std::error_code error;
-  if (std::filesystem::is_directory(path, error)) return {};
-  if (error == std::errc::not_connected) {
-    return make_error(ErrorCode::kBusy, "mount point {} has a mount whose process has ended; unmount it first",
-                      path.string());
-  }
-  return make_system_error(error ? error.value() : ENOTDIR, "mount point " + path.string());
-}
 
 Lineage read_lineage(ClientRuntime& client) {
   Lineage lineage;

@@ -78,6 +78,9 @@ Json convert_observation(const Observation& observation) {
       {"rebuild_progress", convert_optional(get_rebuild_progress(status))},
       {"is_metadata_fully_replicated", status.is_metadata_fully_replicated()},
       {"capacity", describe_capacity(status)},
+      {"usable_bytes", status.usable_bytes()},
+      {"available_bytes", status.available_bytes()},
+      {"is_full", status.is_full()},
       {"servers", servers},
       {"events", events}};
 }
@@ -91,6 +94,7 @@ std::string format_page_state(const Poller& poller, Duration after_wall_time) {
     state["cluster"] = convert_observation(**observation);
   } else {
     state["error"] = observation.get_status().get_message();
+    state["is_quorum_lost"] = observation.get_code() == ErrorCode::kNotLeader;
   }
   return dump_json(state);
 }

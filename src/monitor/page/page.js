@@ -1,6 +1,7 @@
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const MAX_SAMPLE_COUNT = 3600;
+const MAX_FAULT_COUNT = 20;
 const MAX_SAMPLE_GAP_MS = 5000; // A line is not drawn across a longer gap.
 const PLOT = { left: 74, right: 410, top: 10, bottom: 150 };
 
@@ -115,11 +116,13 @@ function updateList(id, items) {
 
 function showHealth(health, explanation, faults) {
   document.title = `dcfs: ${health}`;
-  document.body.classList.toggle("disconnected", health === "unknown");
   getElement("health").className = getElement("health").textContent = health;
   getElement("explanation").textContent = explanation;
   const createFaultItem = (fault) => createHtml("li", fault.is_notice ? { class: "notice" } : {}, fault.description);
-  updateList("faults", faults.map(createFaultItem));
+  const items = faults.slice(0, MAX_FAULT_COUNT).map(createFaultItem);
+  const omittedCount = faults.length - items.length;
+  if (omittedCount > 0) items.push(createHtml("li", {}, `${omittedCount} more: see dcfs status --json`));
+  updateList("faults", items);
 }
 
 function showCluster(cluster) {
@@ -130,10 +133,30 @@ function showCluster(cluster) {
   getElement("progress").value = cluster.rebuild_progress ?? 0;
   getElement("metadata").textContent = `${cluster.is_metadata_fully_replicated ? "" : "not "}fully replicated`;
   getElement("capacity").textContent = cluster.capacity;
+  const meter = getElement("fill");
+  meter.hidden = cluster.usable_bytes === 0;
+  meter.value = cluster.is_full ? 1 : (cluster.usable_bytes - cluster.available_bytes) / Math.max(cluster.usable_bytes, 1);
+  getElement("capacity").className = cluster.is_full ? "critical" : meter.value > meter.low ? "degraded" : "";
+  if (cluster.is_full && cluster.health === "healthy") {
+    getElement("health").className = "degraded";
+    getElement("health").textContent = "healthy, but full";
+  }
   updateList("servers", cluster.servers.map(createServerItem));
   const createEventItem = (event) =>
     createHtml("li", {}, createHtml("time", {}, new Date(event.time_ms).toLocaleString("sv")), event.description);
   updateList("events", cluster.events.map(createEventItem));
+}
+
+// The first line of an error is for the operator, and the others are its technical cause.
+function showError({ error, is_quorum_lost }) {
+  showHealth(is_quorum_lost ? "unavailable" : "unknown", error.split("\n")[0], []);
+}
+
+function showAge(isDisconnected) {
+  document.body.classList.toggle("disconnected", isDisconnected);
+  const lastTimeMs = isDisconnected ? samples.at(-1)?.time_ms : undefined;
+  const ageSeconds = Math.max(0, Math.round((Date.now() - lastTimeMs) / 1000));
+  getElement("age").textContent = lastTimeMs ? `These figures are from ${formatTime(lastTimeMs)}, ${ageSeconds} s ago.` : "";
 }
 
 async function fetchState() {
@@ -152,7 +175,8 @@ async function refreshPage() {
   setTimeout(refreshPage, POLL_INTERVAL_MS);
   samples = samples.concat(state.samples).slice(-MAX_SAMPLE_COUNT);
   if (state.cluster) showCluster(state.cluster);
-  else showHealth("unknown", state.error, []);
+  else showError(state);
+  showAge(!state.cluster);
   drawCharts();
 }
 

@@ -97,3 +97,19 @@ def test_client_credential_cannot_change_settings(cluster):
 
 def test_an_integer_with_a_leading_zero_is_decimal(cluster):
     assert_refused(cluster.run_client_command("drain", "--server", "013", check=False), "server 13")
+
+
+def test_a_second_mount_on_one_mount_point_is_refused(cluster):
+    mount_point = cluster.mount()
+    (cluster.directory / "link").symlink_to(mount_point)
+    for path in (mount_point, f"{cluster.directory}/link/"):
+        result = cluster.run_client_command("mount", path, check=False)
+        assert result.returncode == 1 and f"already mounted on {mount_point}" in result.stderr
+
+
+def test_config_get_and_locate_explain_a_wrong_name(cluster):
+    cluster.run_client_command("config set", "rebuild.grace_period", "7s")
+    assert cluster.run_client_command("config get", "Rebuild.Grace_Period").stdout == "7.00 s\n"
+    result = cluster.run_client_command("config get", "rebuild.grace_perod", check=False)
+    assert "did you mean 'rebuild.grace_period'" in result.stderr
+    assert "without a mount point" in cluster.run_client_command("locate", "/mnt/dcfs/file", check=False).stderr

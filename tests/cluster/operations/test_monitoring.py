@@ -250,6 +250,28 @@ def test_the_page_and_the_status_name_the_servers_to_restart(cluster, browser):
 
         cluster.kill_servers(*set(range(1, 12)) - set(lost))
         wait_for_both_reports(r"lost its quorum\. Restart .*127\.0\.0\.1:\d+")
+        assert browser.find_element(By.ID, "health").get_attribute("class") == "unavailable"
+        assert "dcfs.proto" not in browser.find_element(By.TAG_NAME, "body").text
+        assert re.search(r"\d+ s ago", browser.find_element(By.ID, "age").text)
+        assert float(browser.find_element(By.CLASS_NAME, "charts").value_of_css_property("opacity")) < 1
+
+
+def test_a_narrow_page_shows_a_full_cluster_and_every_fault(prepare_cluster, browser):
+    cluster = prepare_cluster()
+    cluster.create(drive_size="64MiB")
+    with expect_errno(errno.ENOSPC), open(cluster.mount() / "file", "wb", buffering=0) as file:
+        while True:
+            file.write(bytes(MIB))
+    with run_monitor(cluster) as url:
+        browser.set_window_size(360, 640)
+        browser.get(url)
+        wait_until(lambda: browser.find_element(By.ID, "health").text == "healthy, but full")
+        assert browser.find_element(By.ID, "health").get_attribute("class") == "degraded"
+        assert browser.find_element(By.ID, "fill").get_property("value") == 1
+        cluster.kill_servers(10, 11)
+        faults = browser.find_element(By.ID, "faults")
+        wait_until(lambda: faults.text.count("is down") == 2)
+        assert faults.get_property("scrollHeight") == faults.get_property("clientHeight")
 
 
 def test_markup_in_a_drive_path_stays_text(prepare_cluster, browser, tmp_path):
