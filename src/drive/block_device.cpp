@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <climits>
 
 #include "common/files.h"
@@ -89,8 +90,10 @@ class FileDevice final : public BlockDevice {
   }
 
   Task<Status> discard(uint64_t offset, uint64_t length) override {
-    return change_allocation(FileOperation::Kind::kDiscard, offset, length);
+    return is_block_device_ ? discard_device_range(offset, length)
+                            : change_allocation(FileOperation::Kind::kDiscard, offset, length);
   }
+  bool needs_discards() const override { return is_block_device_; }
 
   Status check_identity() override {
     DCFS_ASSIGN_OR_RETURN(const uint64_t size, read_size());
@@ -175,6 +178,24 @@ class FileDevice final : public BlockDevice {
       operation.start_time = get_time();
       operation.is_retry = true;
     }
+  }
+
+  // io_uring has no discard before Linux 6.12. The worker thread's descriptor keeps the exclusive claim, so nobody can
+  // open the device and write to the range before a cancelled discard has ended.
+  Task<Status> discard_device_range(uint64_t offset, uint64_t length) {
+    const auto descriptor = std::make_shared<UniqueDescriptor>(fcntl(descriptor_, F_DUPFD_CLOEXEC, 0));
+    if (descriptor->get() < 0) co_return make_file_error(errno, "discard blocks of");
+    const auto operation = std::make_shared<FileOperation>(FileOperation::Kind::kDiscard);
+    const auto result = std::make_shared<int>(0);
+    const CancellationGuard guard{*this, operation};
+    Executor::get_current().submit_blocking(
+        [descriptor, result, range = std::array{offset, length}] {
+          if (ioctl(descriptor->get(), BLKDISCARD, range.data()) != 0) *result = -errno;
+          *descriptor = UniqueDescriptor();
+        },
+        [operation, result] { operation->result.set(*result); });
+    co_await operation->result.wait();
+    co_return *result < 0 ? make_file_error(-*result, "discard blocks of") : Status();
   }
 
   // Not every file system supports it, and a write reports any other error.

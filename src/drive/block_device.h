@@ -20,12 +20,14 @@ class BlockDevice {
   virtual Task<Status> read(uint64_t offset, Buffer destination) = 0;
   // Returns kNoSpace if the storage below a sparse file or a thin device is full.
   virtual Task<Status> write(uint64_t offset, BufferChain source) = 0;
-  // Makes every write that has completed durable. Also waits for cancelled writes to take effect.
+  // Makes every write that has completed durable. Also waits for cancelled writes and discards to take effect.
   virtual Task<Status> sync() = 0;
   // Reserves the space below a range of a sparse file, or returns kNoSpace. The contents stay.
   virtual Task<Status> allocate(uint64_t /*offset*/, uint64_t /*length*/) { co_return Status(); }
-  // Frees the space below a range of a sparse file. The contents become undefined.
+  // Frees the space below a range of a sparse file or a flash device. The contents become undefined.
   virtual Task<Status> discard(uint64_t /*offset*/, uint64_t /*length*/) { co_return Status(); }
+  // True if freed ranges should always be discarded, and not only when the storage below is full.
+  virtual bool needs_discards() const { return false; }
   // Fails if the device has shrunk, or if the path no longer names the file that was opened: with kAlreadyExists if it
   // names another one.
   virtual Status check_identity() = 0;

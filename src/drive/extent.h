@@ -14,6 +14,17 @@ struct Extent {
   bool operator==(const Extent&) const = default;
 };
 
+// An extent of a piece in 8 bytes, for lists of all pieces of a drive. The order is that of the first blocks.
+struct PackedExtent {
+  static constexpr int kCountBits = 24;
+
+  explicit PackedExtent(Extent extent = {}) : bits(extent.first_block << kCountBits | extent.block_count) {}
+  Extent unpack() const { return {bits >> kCountBits, bits % (uint64_t{1} << kCountBits)}; }
+  bool operator<(const PackedExtent& other) const { return bits < other.bits; }
+
+  uint64_t bits;
+};
+
 // The blocks of one object, in logical order.
 using ExtentList = std::vector<Extent>;
 

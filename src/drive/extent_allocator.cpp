@@ -1,6 +1,7 @@
 #include "drive/extent_allocator.h"
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "common/units.h"
 
@@ -11,13 +12,14 @@ ExtentAllocator::Pin::~Pin() {
   allocator.release(std::move(deferred_extents));
 }
 
-Status ExtentAllocator::initialize(Extent area, ExtentList used_extents) {
+Status ExtentAllocator::initialize(Extent area, std::vector<PackedExtent> used_extents) {
   free_by_position_.clear();
   free_by_size_.clear();
   free_block_count_ = 0;
-  std::ranges::sort(used_extents, {}, &Extent::first_block);
+  boost::sort::pdqsort_branchless(used_extents.begin(), used_extents.end());
   uint64_t next_block = area.first_block;
-  for (const Extent& extent : used_extents) {
+  for (const PackedExtent packed_extent : used_extents) {
+    const Extent extent = packed_extent.unpack();
     if (extent.first_block < next_block || extent.get_end_block() > area.get_end_block()) {
       return make_error(ErrorCode::kCorruption, "the extent at block {} overlaps another one or leaves the data area",
                         extent.first_block);
@@ -66,13 +68,18 @@ std::shared_ptr<ExtentAllocator::Pin> ExtentAllocator::pin_allocation(const Exte
   return pin;
 }
 
-ExtentList ExtentAllocator::list_free_extents() const {
+ExtentList ExtentAllocator::list_free_extents(uint64_t first_block, size_t max_count) const {
+  auto entry = free_by_position_.upper_bound(first_block);
+  if (entry != free_by_position_.begin()) --entry;
   ExtentList extents;
-  for (const auto& [first_block, block_count] : free_by_position_) extents.push_back({first_block, block_count});
+  for (; entry != free_by_position_.end() && extents.size() < max_count; ++entry) {
+    if (entry->first + entry->second > first_block) extents.push_back({entry->first, entry->second});
+  }
   return extents;
 }
 
 void ExtentAllocator::free_extent(Extent extent) {
+  if (free_observer_) free_observer_(extent);
   if (const auto next = free_by_position_.find(extent.get_end_block()); next != free_by_position_.end()) {
     extent.block_count += next->second;
     erase_extent({next->first, next->second});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -24,7 +25,9 @@ class ExtentAllocator {
 
   // Frees all of `area` except `used_extents`. Returns kCorruption if those overlap or leave `area`, and can then be
   // called again.
-  Status initialize(Extent area, ExtentList used_extents);
+  Status initialize(Extent area, std::vector<PackedExtent> used_extents);
+  // `observer` receives each extent that becomes free afterwards.
+  void set_free_observer(std::function<void(Extent)> observer) { free_observer_ = std::move(observer); }
 
   // Returns one extent if possible. Returns kNoSpace only if fewer than `block_count` blocks are free.
   Result<ExtentList> allocate(uint64_t block_count);
@@ -32,7 +35,8 @@ class ExtentAllocator {
   void release(ExtentList extents);
   std::shared_ptr<Pin> pin_allocation(const ExtentList& extents);
 
-  ExtentList list_free_extents() const;
+  // Returns at most `max_count` free extents that end after `first_block`, in ascending order.
+  ExtentList list_free_extents(uint64_t first_block = 0, size_t max_count = SIZE_MAX) const;
   uint64_t get_free_block_count() const { return free_block_count_; }
 
  private:
@@ -44,6 +48,7 @@ class ExtentAllocator {
   std::set<std::pair<uint64_t, uint64_t>> free_by_size_;  // (Block count, first block).
   uint64_t free_block_count_ = 0;
   std::map<uint64_t, std::weak_ptr<Pin>> pins_;  // By the first block of the allocation.
+  std::function<void(Extent)> free_observer_;
 };
 
 }  // namespace dcfs::drive

@@ -42,7 +42,28 @@ void prepare_entry(io_uring_sqe* entry, int descriptor, const FileOperation& ope
   if (operation.is_retry) io_uring_sqe_set_flags(entry, IOSQE_ASYNC);
 }
 
+Result<io_uring> create_ring() {
+  io_uring ring{};
+  const auto initialize_ring = [&](unsigned flags) {
+    io_uring_params parameters{.cq_entries = kCompletionQueueSize, .flags = IORING_SETUP_CQSIZE | flags};
+    return io_uring_queue_init_params(kSubmissionQueueSize, &ring, &parameters);
+  };
+  // A completion need not interrupt the thread, which polls after every turn. Linux before 5.19 lacks the flag.
+  int result = initialize_ring(IORING_SETUP_COOP_TASKRUN);
+  if (result == -EINVAL) result = initialize_ring(0);
+  if (result == 0) return ring;
+  return make_system_error(-result,
+                           "cannot create an io_uring, which all drive I/O requires (check the sysctl "
+                           "kernel.io_uring_disabled, the seccomp profile and ulimit -l)");
+}
+
 }  // namespace
+
+Status check_io_uring_support() {
+  DCFS_ASSIGN_OR_RETURN(io_uring ring, create_ring());
+  io_uring_queue_exit(&ring);
+  return {};
+}
 
 // What must exist for as long as the kernel has an operation.
 struct IoRing::KernelState {
@@ -73,18 +94,7 @@ struct IoRing::KernelState {
 };
 
 Result<std::unique_ptr<IoRing>> IoRing::create(UniqueDescriptor file) {
-  io_uring ring{};
-  const auto initialize_ring = [&](unsigned flags) {
-    io_uring_params parameters{.cq_entries = kCompletionQueueSize, .flags = IORING_SETUP_CQSIZE | flags};
-    return io_uring_queue_init_params(kSubmissionQueueSize, &ring, &parameters);
-  };
-  // A completion need not interrupt the thread, which polls after every turn. Linux before 5.19 lacks the flag.
-  int result = initialize_ring(IORING_SETUP_COOP_TASKRUN);
-  if (result == -EINVAL) result = initialize_ring(0);
-  if (result < 0) {
-    return make_system_error(-result,
-                             "cannot create an io_uring (check the sysctl kernel.io_uring_disabled and ulimit -l)");
-  }
+  DCFS_ASSIGN_OR_RETURN(io_uring ring, create_ring());
   // All rings of a thread share the kernel's workers for calls that block. Under the default limit on their number,
   // the calls of one hung file could occupy them all.
   std::array<unsigned, 2> worker_limits{INT_MAX, 0};

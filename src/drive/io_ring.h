@@ -28,6 +28,9 @@ struct FileOperation {
   bool is_retry = false;  // A worker of the kernel runs it, which may block.
 };
 
+// Returns why this process cannot create an io_uring.
+Status check_io_uring_support();
+
 // An open file with its own io_uring, so that a file that hangs delays no other. It does not limit the operations in
 // flight: that is the scheduler's task.
 class IoRing {

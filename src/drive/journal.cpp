@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "drive/block_encoding.h"
+#include "drive/index_loader.h"
 #include "drive/journal_salvage.h"
 
 namespace dcfs::drive {
@@ -18,6 +19,8 @@ constexpr double kMaxLiveFractionForSeals = 0.75;
 constexpr uint64_t kMaxSlackBlockCount = 4 * kMiB / kBlockSize;
 constexpr uint64_t kCompactedBlocksPerCommittedBlock = 16;
 constexpr Duration kSuperblockUpdateInterval = 200ms;
+// A server reopens a read-only drive every few seconds, which must not cost the replay of a longer journal each time.
+constexpr uint64_t kMinBlockCountForWriteProbe = 1024;
 
 // Removes records from the front of `records` and distributes them over at most `max_block_count` blocks.
 std::vector<std::vector<JournalRecord>> pack_records(std::deque<JournalRecord>& records, uint64_t max_block_count) {
@@ -45,12 +48,14 @@ bool has_put_record(const std::vector<std::vector<JournalRecord>>& blocks) {
 
 Task<Status> Journal::recover() {
   const Superblock& superblock = superblock_writer_.get_superblock();
-  DCFS_CO_ASSIGN_OR_RETURN(damaged_sequences_,
-                           co_await ring_.replay(superblock.journal_bounds.head_sequence,
-                                                 [this](const JournalRecord& record, uint32_t position) {
-                                                   index_.apply_record(record, position);
-                                                 }));
-  const Extent data_area = superblock.geometry.get_data_area();
+  const JournalBounds& bounds = superblock.journal_bounds;
+  if (bounds.head_sequence > bounds.tail.sequence + kMinBlockCountForWriteProbe)
+    DCFS_CO_RETURN_IF_ERROR(co_await superblock_writer_.probe_write());
+  IndexLoader loader;
+  DCFS_CO_ASSIGN_OR_RETURN(
+      damaged_sequences_,
+      co_await ring_.replay(bounds.head_sequence, std::bind_front(&IndexLoader::add_block, &loader)));
+  DCFS_CO_RETURN_IF_ERROR(co_await loader.finish_index());
   if (!damaged_sequences_.empty()) {
     const Status status =
         co_await check_for_foreign_data(device_, superblock.identity.format_id, superblock.geometry.block_count);
@@ -60,12 +65,10 @@ Task<Status> Journal::recover() {
     DCFS_CO_RETURN_IF_ERROR(status);
     checked_sequence_ = ring_.get_bounds().head_sequence - 1;
   }
-  // A block that an earlier replay could not read may be readable again, and list extents that have since been reused.
-  std::set<uint64_t> outdated_sequences;
-  if (!allocator_.initialize(data_area, index_.list_used_extents()).is_ok()) {
-    outdated_sequences = remove_overwritten_pieces(index_, ring_);
-    DCFS_CO_RETURN_IF_ERROR(allocator_.initialize(data_area, index_.list_used_extents()));
-  }
+  DCFS_CO_ASSIGN_OR_RETURN(std::set<uint64_t> outdated_sequences,
+                           co_await loader.build_allocator(superblock.geometry.get_data_area(), ring_.get_window()));
+  index_ = loader.take_index();
+  allocator_ = loader.take_allocator();
   if (damaged_sequences_.empty()) damaged_sequences_ = std::move(outdated_sequences);
   damaged_block_count_ = damaged_sequences_.size();
   if (damaged_block_count_ > 0)
@@ -98,7 +101,7 @@ Task<Status> Journal::wait_for_commit() {
 
 Task<Result<std::optional<std::string>>> Journal::read_inline_checksums(PieceKey key, const PieceLocation& location,
                                                                         TrafficClass traffic_class) {
-  const uint64_t sequence = ring_.get_sequence(location.journal_position);
+  const uint64_t sequence = ring_.get_window().get_sequence(location.journal_position);
   DCFS_CO_ASSIGN_OR_RETURN(std::vector<JournalRing::Block> blocks, co_await read_blocks(sequence, 1, traffic_class));
   if (sequence < ring_.get_bounds().tail.sequence) co_return std::optional<std::string>();
   JournalRing::Block& block = blocks.front();

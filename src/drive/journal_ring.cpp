@@ -35,7 +35,7 @@ JournalRing::JournalRing(ScheduledDevice& device, const Superblock& superblock)
       tail_(superblock.journal_bounds.tail),
       head_(tail_) {}
 
-Task<Result<std::set<uint64_t>>> JournalRing::replay(uint64_t durable_sequence, RecordVisitor visit_record) {
+Task<Result<std::set<uint64_t>>> JournalRing::replay(uint64_t durable_sequence, BlockVisitor visit_block) {
   const uint64_t chunk_size = kBatchesPerReplayRead * get_max_batch_size();
   std::set<uint64_t> damaged_sequences;
   std::vector<uint64_t> unreadable_sequences;
@@ -58,8 +58,8 @@ Task<Result<std::set<uint64_t>>> JournalRing::replay(uint64_t durable_sequence, 
                            tail_.sequence, durable_sequence, get_capacity());
     }
     for (; !blocks.empty(); blocks.pop_front()) {
-      DCFS_CO_ASSIGN_OR_RETURN(const bool is_in_use, co_await replay_block(blocks.front(), durable_sequence,
-                                                                           visit_record, damaged_sequences));
+      DCFS_CO_ASSIGN_OR_RETURN(const bool is_in_use,
+                               co_await replay_block(blocks.front(), durable_sequence, visit_block, damaged_sequences));
       if (!is_in_use) break;
       if (!blocks.front().contents.is_ok()) unreadable_sequences.push_back(blocks.front().sequence);
     }
@@ -81,7 +81,7 @@ Task<Status> JournalRing::confirm_unreadable(uint64_t sequence) {
 }
 
 Task<Result<bool>> JournalRing::replay_block(const Block& block, uint64_t durable_sequence,
-                                             const RecordVisitor& visit_record, std::set<uint64_t>& damaged_sequences) {
+                                             const BlockVisitor& visit_block, std::set<uint64_t>& damaged_sequences) {
   const uint64_t sequence = block.sequence;
   const bool is_durable = sequence < durable_sequence;
   if (!block.contents.is_ok()) {
@@ -90,7 +90,7 @@ Task<Result<bool>> JournalRing::replay_block(const Block& block, uint64_t durabl
   }
   const std::optional<JournalBlockHeader> header =
       block.contents.is_ok() ? decode_journal_header(block.contents->get_span(), format_id_, sequence) : std::nullopt;
-  std::vector<JournalRecord> records;
+  ReplayedBlock replayed{get_position(sequence), header};
   if (header) {
     if (header->previous_checksum != head_.previous_checksum) {
       const bool follows_damage =
@@ -105,16 +105,16 @@ Task<Result<bool>> JournalRing::replay_block(const Block& block, uint64_t durabl
         co_return make_error(ErrorCode::kCorruption, "journal block {} does not continue the superblock", sequence);
       }
     }
-    DCFS_CO_ASSIGN_OR_RETURN(records, decode_journal_records(*header, block.contents->get_span()));
+    replayed.contents = *block.contents;
   } else {
     if (!is_durable) co_return false;
     damaged_sequences.insert(sequence);
     if (block.contents.is_ok()) {
-      DCFS_CO_ASSIGN_OR_RETURN(records,
+      DCFS_CO_ASSIGN_OR_RETURN(replayed.salvaged_records,
                                co_await salvage_put_records(device_, geometry_.get_data_area(), *block.contents));
     }
   }
-  for (const JournalRecord& record : records) visit_record(record, get_position(sequence));
+  DCFS_CO_RETURN_IF_ERROR(co_await visit_block(std::move(replayed)));
   head_ = {sequence + 1, header ? header->checksum : kUnknownChecksum};
   checksums_.push_back(head_.previous_checksum);
   co_return true;
@@ -215,10 +215,6 @@ void JournalRing::advance_tail(uint64_t block_count) {
 
 uint64_t JournalRing::get_max_batch_size() const {
   return std::min(kMaxBatchSize, get_capacity() / kMinBatchesPerRing);
-}
-
-uint64_t JournalRing::get_sequence(uint32_t position) const {
-  return tail_.sequence + (position + get_capacity() - get_position(tail_.sequence)) % get_capacity();
 }
 
 ExtentList JournalRing::get_extents(uint64_t first_sequence, uint64_t block_count) const {

@@ -9,6 +9,16 @@
 
 namespace dcfs::drive {
 
+// Converts the positions of the blocks in use to their sequences.
+struct JournalWindow {
+  uint64_t tail_sequence = 0;
+  uint64_t capacity = 0;
+
+  uint64_t get_sequence(uint32_t position) const {
+    return tail_sequence + (position + capacity - tail_sequence % capacity) % capacity;
+  }
+};
+
 // The journal area as a circular sequence of blocks, each chained to its predecessor by checksum. A block is written
 // once, so no write can tear a record that was acknowledged.
 class JournalRing {
@@ -22,12 +32,20 @@ class JournalRing {
     std::optional<std::vector<JournalRecord>> records;
   };
 
+  struct ReplayedBlock {
+    uint32_t position = 0;
+    std::optional<JournalBlockHeader> header;  // Nothing if the block is damaged.
+    Buffer contents;                           // Only with a header.
+    std::vector<JournalRecord> salvaged_records;
+  };
+  using BlockVisitor = std::function<Task<Status>(ReplayedBlock block)>;
+
   JournalRing(ScheduledDevice& device, const Superblock& superblock);
 
-  // Visits every record from the tail, and finds the head. Discards a torn last batch. A block is damaged instead if
+  // Visits every block from the tail, and finds the head. Discards a torn last batch. A block is damaged instead if
   // the superblock or a later block shows it to have been durable. Returns the sequences of those, and visits the put
   // records that can be salvaged from them.
-  Task<Result<std::set<uint64_t>>> replay(uint64_t durable_sequence, RecordVisitor visit_record);
+  Task<Result<std::set<uint64_t>>> replay(uint64_t durable_sequence, BlockVisitor visit_block);
   // Writes and syncs one batch: at most get_max_batch_size() blocks of records. Then advances the head and visits them.
   Task<Status> append_batch(std::vector<std::vector<JournalRecord>> blocks, RecordVisitor visit_record);
   // An I/O error affects only the blocks that cause it.
@@ -46,8 +64,7 @@ class JournalRing {
   uint64_t get_used_block_count() const { return head_.sequence - tail_.sequence; }
   uint64_t get_max_batch_size() const;
   uint32_t get_position(uint64_t sequence) const { return sequence % area_.block_count; }
-  // Returns the sequence of the block in use at `position`.
-  uint64_t get_sequence(uint32_t position) const;
+  JournalWindow get_window() const { return {tail_.sequence, get_capacity()}; }
 
  private:
   ExtentList get_extents(uint64_t first_sequence, uint64_t block_count) const;
@@ -57,7 +74,7 @@ class JournalRing {
   // Returns kIoError if the block can be read now: records are given up only for an error that persists.
   Task<Status> confirm_unreadable(uint64_t sequence);
   // Advances the head past `block`, which is at the head. Returns false if the journal may end before it.
-  Task<Result<bool>> replay_block(const Block& block, uint64_t durable_sequence, const RecordVisitor& visit_record,
+  Task<Result<bool>> replay_block(const Block& block, uint64_t durable_sequence, const BlockVisitor& visit_block,
                                   std::set<uint64_t>& damaged_sequences);
 
   ScheduledDevice& device_;

@@ -106,7 +106,7 @@ Task<Result<std::vector<JournalRecord>>> salvage_put_records(ScheduledDevice& de
   co_return records;
 }
 
-std::set<uint64_t> remove_overwritten_pieces(PieceIndex& index, const JournalRing& ring) {
+std::set<uint64_t> remove_overwritten_pieces(PieceIndex& index, JournalWindow window) {
   struct Allocation {
     Extent extent;
     PieceKey key;
@@ -117,7 +117,7 @@ std::set<uint64_t> remove_overwritten_pieces(PieceIndex& index, const JournalRin
     for (const PieceEntry& piece : index.list_pieces(slot)) {
       const PieceKey key{slot, piece.stripe};
       const PieceLocation location = index.find_location(key).value();
-      const uint64_t sequence = ring.get_sequence(location.journal_position);
+      const uint64_t sequence = window.get_sequence(location.journal_position);
       for (const Extent& extent : location.extents) allocations.push_back({extent, key, sequence});
     }
   }

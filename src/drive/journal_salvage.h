@@ -17,6 +17,6 @@ Task<Result<std::vector<JournalRecord>>> salvage_put_records(ScheduledDevice& de
 // A piece is back in `index` if its deletion is in a damaged block, or if its record was in a block that only an
 // earlier replay found damaged. Removes those whose blocks a later record has taken, and returns the sequences of their
 // records.
-std::set<uint64_t> remove_overwritten_pieces(PieceIndex& index, const JournalRing& ring);
+std::set<uint64_t> remove_overwritten_pieces(PieceIndex& index, JournalWindow window);
 
 }  // namespace dcfs::drive

@@ -9,6 +9,8 @@ namespace {
 
 // Below this load factor, a slot's table returns its unused memory.
 constexpr float kMinLoadFactor = 0.2F;
+// Above the piece count of a slot on a full 30 TB drive, so that most tables are built at once, in the cache.
+constexpr size_t kMaxQueuedChangesPerSlot = 32768;
 
 }  // namespace
 
@@ -28,6 +30,49 @@ ExtentList PieceIndex::apply_record(const JournalRecord& record, uint32_t journa
     live_weight_ -= get_record_weight(SealRecord{});
   }
   return {};
+}
+
+void PieceIndex::queue_record(const JournalRecord& record, uint32_t journal_position) {
+  const auto* put = std::get_if<PutRecord>(&record);
+  const auto* deletion = std::get_if<DeleteRecord>(&record);
+  if (put == nullptr && deletion == nullptr) {
+    apply_record(record, journal_position);
+    return;
+  }
+  const PieceKey& key = put != nullptr ? put->key : deletion->key;
+  ChangeQueue& queue = queues_[{key.slot.group, key.slot.slot}];
+  if (put != nullptr && put->extents.size() > 1) {
+    apply_queue(key.slot, queue);
+    put_piece(*put, journal_position);
+    return;
+  }
+  queue.push_back({key.stripe, put != nullptr ? make_entry(*put, journal_position) : Entry{}});
+  if (queue.size() == kMaxQueuedChangesPerSlot) apply_queue(key.slot, queue);
+}
+
+void PieceIndex::apply_queued_records() {
+  for (auto& [slot, queue] : std::exchange(queues_, {})) apply_queue({slot.first, slot.second}, queue);
+}
+
+void PieceIndex::apply_queue(SlotKey slot, ChangeQueue& queue) {
+  const ChangeQueue changes = std::exchange(queue, {});
+  const size_t deletion_count = std::ranges::count_if(changes, &QueuedChange::is_deletion);
+  if (changes.size() > 2 * deletion_count) {
+    EntryTable& table = slots_[slot];
+    // reserve() would also shrink the table, at the cost of a rehash.
+    const size_t expected_size = table.size() + changes.size() - 2 * deletion_count;
+    if (expected_size > table.max_load()) table.reserve(expected_size);
+  }
+  EntryTable* entries = nullptr;
+  for (const QueuedChange& change : changes) {
+    if (change.is_deletion()) {
+      delete_piece({slot, change.stripe});
+      entries = nullptr;  // The deletion of its last piece erases the table.
+      continue;
+    }
+    if (entries == nullptr) entries = &slots_[slot];
+    put_entry(*entries, {slot, change.stripe}, change.entry, /*extent_count=*/1);
+  }
 }
 
 bool PieceIndex::is_live(const JournalRecord& record, uint32_t journal_position) const {
@@ -83,21 +128,26 @@ std::vector<SlotKey> PieceIndex::list_slots() const {
 }
 
 std::vector<PieceEntry> PieceIndex::list_pieces(SlotKey slot) const {
+  std::vector<PieceEntry> pieces = list_unsorted_pieces(slot);
+  std::ranges::sort(pieces, {}, &PieceEntry::stripe);
+  return pieces;
+}
+
+std::vector<PieceEntry> PieceIndex::list_unsorted_pieces(SlotKey slot) const {
   const auto entries = slots_.find(slot);
   if (entries == slots_.end()) return {};
   std::vector<PieceEntry> pieces;
   pieces.reserve(entries->second.size());
   for (const auto& [stripe, entry] : entries->second) pieces.push_back({stripe, entry.get_layout()});
-  std::ranges::sort(pieces, {}, &PieceEntry::stripe);
   return pieces;
 }
 
-ExtentList PieceIndex::list_used_extents() const {
-  ExtentList used_extents;
+std::vector<PackedExtent> PieceIndex::list_used_extents() const {
+  std::vector<PackedExtent> used_extents;
   used_extents.reserve(piece_count_);
   for (const auto& [slot, entries] : slots_) {
     for (const auto& [stripe, entry] : entries) {
-      std::ranges::copy(get_extents({slot, stripe}, entry), std::back_inserter(used_extents));
+      for (const Extent& extent : get_extents({slot, stripe}, entry)) used_extents.emplace_back(extent);
     }
   }
   return used_extents;
@@ -127,22 +177,31 @@ ExtentList PieceIndex::get_extents(const PieceKey& key, const Entry& entry) cons
   return {{entry.first_block, get_piece_shape(key, entry.get_layout()).get_block_count()}};
 }
 
+PieceIndex::Entry PieceIndex::make_entry(const PutRecord& record, uint32_t journal_position) {
+  return {.first_block = record.extents.front().first_block,
+          .data_block_count = record.layout.piece_size / kBlockSize,
+          .cell_shift = static_cast<uint64_t>(std::countr_zero(record.layout.cell_size)),
+          .is_fragmented = record.extents.size() > 1,
+          .journal_position = journal_position,
+          .codec = record.layout.codec,
+          .data_count = record.layout.data_count,
+          .parity_count = record.layout.parity_count,
+          .group_width = record.layout.group_width};
+}
+
 ExtentList PieceIndex::put_piece(const PutRecord& record, uint32_t journal_position) {
-  const auto [position, is_new] = slots_[record.key.slot].try_emplace(record.key.stripe);
-  Entry& entry = position->second;
-  ExtentList replaced_extents = is_new ? ExtentList() : retire_entry(record.key, entry);
-  entry = {.first_block = record.extents.front().first_block,
-           .data_block_count = record.layout.piece_size / kBlockSize,
-           .cell_shift = static_cast<uint64_t>(std::countr_zero(record.layout.cell_size)),
-           .is_fragmented = record.extents.size() > 1,
-           .journal_position = journal_position,
-           .codec = record.layout.codec,
-           .data_count = record.layout.data_count,
-           .parity_count = record.layout.parity_count,
-           .group_width = record.layout.group_width};
+  const Entry entry = make_entry(record, journal_position);
+  ExtentList replaced_extents = put_entry(slots_[record.key.slot], record.key, entry, record.extents.size());
   if (entry.is_fragmented) fragmented_extents_.emplace(record.key, record.extents);
+  return replaced_extents;
+}
+
+ExtentList PieceIndex::put_entry(EntryTable& entries, const PieceKey& key, const Entry& entry, size_t extent_count) {
+  const auto [position, is_new] = entries.try_emplace(key.stripe, entry);
+  ExtentList replaced_extents = is_new ? ExtentList() : retire_entry(key, std::exchange(position->second, entry));
   ++piece_count_;
-  live_weight_ += get_put_record_weight(record.extents.size(), record.inline_checksums.size());
+  live_weight_ +=
+      get_put_record_weight(extent_count, get_piece_shape(key, entry.get_layout()).get_inline_checksum_size());
   return replaced_extents;
 }
 

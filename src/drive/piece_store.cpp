@@ -6,6 +6,7 @@
 
 #include "common/log.h"
 #include "drive/checksum_cache.h"
+#include "drive/extent_discarder.h"
 #include "drive/journal.h"
 
 namespace dcfs {
@@ -17,6 +18,7 @@ namespace {
 // Holds the checksums of about 3,600 data pieces of 1 MiB.
 constexpr uint64_t kChecksumCacheBytes = 4 * kMiB;
 constexpr size_t kMaxQueuedDeletionsPerCall = 4096;
+constexpr size_t kFreeExtentsPerTurn = 1024;
 
 std::string describe_key(const PieceKey& key) {
   return fmt::format("the piece of stripe {} in group {}, slot {}", key.stripe, key.slot.group, key.slot.slot);
@@ -67,6 +69,8 @@ ExtentList select_extents(const ExtentList& piece_extents, Extent range, const B
 class JournaledPieceStore final : public PieceStore {
  public:
   JournaledPieceStore(BlockDevice& device, uint64_t bandwidth) : device_(device, bandwidth) {}
+  // The pins of cancelled writes outlive the discarder.
+  ~JournaledPieceStore() override { allocator_.set_free_observer(nullptr); }
 
   Task<Status> load() {
     // Waits for the cancelled writes of an earlier store on the same device.
@@ -74,7 +78,9 @@ class JournaledPieceStore final : public PieceStore {
     DCFS_CO_ASSIGN_OR_RETURN(const Superblock superblock, co_await load_superblock(device_));
     identity_ = superblock.identity;
     capacity_bytes_ = superblock.geometry.get_data_area().block_count * kBlockSize;
-    co_return co_await journal_.emplace(device_, superblock, index_, allocator_).recover();
+    DCFS_CO_RETURN_IF_ERROR(co_await journal_.emplace(device_, superblock, index_, allocator_).recover());
+    if (device_.needs_discards()) start_discarder();
+    co_return Status();
   }
 
   Task<Status> stage_piece(PieceKey key, StripeLayout layout, StoredRange piece, IoOrigin origin) override {
@@ -82,10 +88,11 @@ class JournaledPieceStore final : public PieceStore {
     DCFS_CO_RETURN_IF_ERROR(validate_piece(key, layout, piece));
     if (is_discarding_) co_return make_error(ErrorCode::kNoSpace, "the storage below the drive is full");
     const PieceShape shape = get_piece_shape(key, layout);
-    DCFS_CO_ASSIGN_OR_RETURN(const ExtentList extents, allocator_.allocate(shape.get_block_count()));
+    DCFS_CO_ASSIGN_OR_RETURN(const ExtentList extents, allocate_extents(shape.get_block_count()));
     // Until the journal takes the extents over, an error or a cancellation frees them.
     const auto pin = allocator_.pin_allocation(extents);
     pin->deferred_extents = extents;
+    if (discarder_) co_await discarder_->wait_for_discard(extents);
     Status status = co_await journal_->reserve_blocks();
     if (status.is_ok()) status = co_await device_.write(extents, encode_piece(shape, piece), origin, pin);
     if (status.get_code() == ErrorCode::kNoSpace) {
@@ -162,6 +169,9 @@ class JournaledPieceStore final : public PieceStore {
   }
   std::vector<SlotKey> list_slots() const override { return index_.list_slots(); }
   std::vector<PieceEntry> list_pieces(SlotKey slot) const override { return index_.list_pieces(slot); }
+  std::vector<PieceEntry> list_unsorted_pieces(SlotKey slot) const override {
+    return index_.list_unsorted_pieces(slot);
+  }
   const DriveIdentity& get_identity() const override { return identity_; }
 
   DriveStatistics get_statistics() const override {
@@ -186,7 +196,7 @@ class JournaledPieceStore final : public PieceStore {
   Task<Status> check_device() override {
     DCFS_CO_RETURN_IF_ERROR(co_await journal_->verify_device());
     if (is_discarding_ || !lacks_underlying_space()) co_return Status();
-    if (std::exchange(may_have_allocated_free_extents_, false)) {
+    if (!discarder_ && std::exchange(may_have_allocated_free_extents_, false)) {
       is_discarding_ = true;
       discards_.spawn(discard_free_extents());
     } else if (refused_block_count_ > 0) {
@@ -203,6 +213,30 @@ class JournaledPieceStore final : public PieceStore {
   void set_commit_marks(std::vector<CommitMark> marks) override { journal_->set_commit_marks(std::move(marks)); }
 
  private:
+  // The allocator frees an extent only after its release is durable and its reads have ended.
+  void start_discarder() {
+    discarder_.emplace(device_, ExtentDiscarder::Options());
+    allocator_.set_free_observer([this](Extent extent) { discarder_->add_free_extent(extent); });
+    // A damaged journal block may become readable again, and list pieces in extents that seem free now.
+    if (journal_->get_damaged_block_count() == 0) discards_.spawn(queue_free_extents());
+  }
+
+  // Pending discards are not stored, and a device may have been used before its format.
+  Task<> queue_free_extents() {
+    for (uint64_t first_block = 0;; co_await yield_now()) {
+      const ExtentList extents = allocator_.list_free_extents(first_block, kFreeExtentsPerTurn);
+      if (extents.empty()) co_return;
+      for (const Extent& extent : extents) discarder_->add_free_extent(extent);
+      first_block = extents.back().get_end_block();
+    }
+  }
+
+  Result<ExtentList> allocate_extents(uint64_t block_count) {
+    DCFS_ASSIGN_OR_RETURN(ExtentList extents, allocator_.allocate(block_count));
+    if (discarder_) discarder_->remove_extents(extents);
+    return extents;
+  }
+
   bool lacks_underlying_space() const {
     return refused_block_count_ > 0 || is_discarding_ || journal_->is_waiting_for_space();
   }
@@ -217,11 +251,12 @@ class JournaledPieceStore final : public PieceStore {
   // Writes as much as the device has refused, where the next piece would go.
   Task<> probe_space() {
     if (!(co_await journal_->reserve_blocks()).is_ok() || is_discarding_) co_return;
-    const Result<ExtentList> extents = allocator_.allocate(refused_block_count_);
+    const Result<ExtentList> extents = allocate_extents(refused_block_count_);
     if (extents.is_ok()) {
       const auto pin = allocator_.pin_allocation(*extents);
       pin->deferred_extents = *extents;
-      const Buffer zeros = Buffer::allocate_zeroed(refused_block_count_ * kBlockSize);
+      if (discarder_) co_await discarder_->wait_for_discard(*extents);
+      const Buffer zeros = Buffer::allocate_zeroed(count_blocks(*extents) * kBlockSize);
       if (!(co_await device_.write(*extents, {zeros}, TrafficClass::kClientWrite, pin)).is_ok()) co_return;
     }
     refused_block_count_ = 0;
@@ -286,6 +321,7 @@ class JournaledPieceStore final : public PieceStore {
   ExtentAllocator allocator_;  // Declared before the device, whose writes hold pins.
   ScheduledDevice device_;
   std::optional<Journal> journal_;
+  std::optional<ExtentDiscarder> discarder_;  // Only if the device needs discards.
   TaskScope discards_;
 };
 

@@ -66,6 +66,7 @@ class PieceStore {
   virtual std::vector<SlotKey> list_slots() const = 0;
   // Returns the pieces of `slot` in ascending order of stripe id.
   virtual std::vector<PieceEntry> list_pieces(SlotKey slot) const = 0;
+  virtual std::vector<PieceEntry> list_unsorted_pieces(SlotKey slot) const = 0;
 
   virtual const DriveIdentity& get_identity() const = 0;
   virtual DriveStatistics get_statistics() const = 0;

@@ -269,6 +269,14 @@ Result<Superblock> create_superblock(DriveIdentity identity, uint64_t block_coun
   return Superblock{std::move(identity), {block_count, get_journal_block_count(block_count)}, 1};
 }
 
+Task<Status> SuperblockWriter::probe_write() {
+  const Extent extent{superblock_.geometry.get_superblock_index((superblock_.generation + 1) % kSuperblockCopyCount),
+                      1};
+  const Result<Buffer> block = co_await read_blocks(device_, extent);
+  if (!block.is_ok()) co_return device_.get_failure();
+  co_return device_.record_status(co_await device_.write({extent}, {*block}, TrafficClass::kControl));
+}
+
 Task<Status> SuperblockWriter::initialize_copies(JournalBounds bounds) {
   DCFS_CO_RETURN_IF_ERROR(co_await write_next_copy(bounds));
   co_return co_await write_next_copy(bounds);

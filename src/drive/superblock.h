@@ -59,7 +59,9 @@ class SuperblockWriter {
   SuperblockWriter(ScheduledDevice& device, Superblock superblock)
       : device_(device), superblock_(std::move(superblock)) {}
 
-  // Overwrites both copies, whatever they hold. Call it first.
+  // Fails if the device refuses writes. It rewrites the older copy with its own contents, unless that is unreadable.
+  Task<Status> probe_write();
+  // Overwrites both copies, whatever they hold. Call it before the methods below.
   Task<Status> initialize_copies(JournalBounds bounds);
   // Verifies both copies, so that the write cannot hide a rollback, and overwrites the older one. Do not cancel it.
   Task<Status> update_bounds(JournalBounds bounds);

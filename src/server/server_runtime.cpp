@@ -8,6 +8,7 @@
 
 #include "common/log.h"
 #include "drive/drive_file.h"
+#include "drive/io_ring.h"
 #include "drive/superblock.h"
 #include "metadata/state/schema.h"
 #include "runtime/tcp/wire_format.h"
@@ -83,6 +84,8 @@ Result<std::unique_ptr<ServerRuntime>> ServerRuntime::start(const ServerConfig& 
   if (credential.get_role() != Role::kServer) {
     return make_error(ErrorCode::kPermissionDenied, "{} is not a server credential", config.credential.string());
   }
+  // Otherwise it would report all of its drives as failed, and they would be rebuilt without a grace period.
+  DCFS_RETURN_IF_ERROR(drive::check_io_uring_support());
   std::unique_ptr<ServerRuntime> server(new ServerRuntime());
   server->control_.loop.run_function(raise_thread_priority);
   DCFS_RETURN_IF_ERROR(

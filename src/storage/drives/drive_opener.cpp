@@ -13,6 +13,8 @@ namespace {
 // The kernel can release the drives of a killed process a moment after it has ended.
 constexpr Duration kDriveLockTimeout = 3s;
 constexpr Duration kDriveLockRetryDelay = 20ms;
+// The start waits for the slowest quarter of the drives twice as long as for the others, and at least this long.
+constexpr Duration kMinLoadTimeout = 25s;
 
 struct Probe : ProbeResult {
   std::unique_ptr<BlockDevice> device;  // Null if it could not be opened.
@@ -108,7 +110,8 @@ Task<Status> check_unusable_drives(ClusterClient& cluster, const StorageOptions&
 Task<DriveState> load_drive(std::unique_ptr<BlockDevice>& device, uint64_t format_id, const StorageOptions& options) {
   auto store = co_await PieceStore::open(*device, options.drive_bandwidth);
   if (!store.is_ok()) co_return DriveState{nullptr, format_id, store.get_status()};
-  co_return DriveState{std::make_shared<LocalDrive>(std::move(device), *std::move(store)), format_id, {}};
+  std::shared_ptr<LocalDrive> drive = co_await LocalDrive::create(std::move(device), *std::move(store));
+  co_return DriveState{std::move(drive), format_id, {}};
 }
 
 Task<DriveState> format_drive(std::unique_ptr<BlockDevice> device, const StorageOptions& options) {
@@ -145,6 +148,31 @@ bool has_unusable_contents(const Probe& probe, const Status& failure) {
          (probe.has_foreign_data() && probe.device->is_dedicated());
 }
 
+// A drive that is left out counts as failed, and its DriveSet loads it in the background.
+Task<> open_devices(const std::vector<ProbeResult>& probes, DriveOpeners& openers) {
+  const TimePoint start_time = get_time();
+  const auto load_count =
+      std::ranges::count_if(probes, [](const ProbeResult& probe) { return probe.identity.is_ok(); });
+  ptrdiff_t ended_load_count = 0;
+  Condition load_ended;
+  TaskScope openings;
+  for (uint32_t index = 0; index < probes.size(); ++index) {
+    openings.spawn([&, index]() -> Task<> {
+      co_await openers[get_thread_index(index, openers.size())].call(
+          [index, probe = probes[index]](DriveOpener& opener) { return opener.open_device(index, probe); });
+      ended_load_count += probes[index].identity.is_ok();
+      load_ended.notify_all();
+    });
+  }
+  TaskScope timeout;
+  timeout.spawn([&]() -> Task<> {
+    while (4 * ended_load_count < 3 * load_count) co_await load_ended.wait();
+    co_await sleep_until(start_time + std::max(kMinLoadTimeout, 2 * (get_time() - start_time)));
+    for (ThreadBound<DriveOpener>& opener : openers) opener.send(std::mem_fn(&DriveOpener::cancel_loads));
+  });
+  co_await openings.join();
+}
+
 }  // namespace
 
 Task<ProbeResult> DriveOpener::probe_device(uint32_t index) {
@@ -157,9 +185,23 @@ Task<ProbeResult> DriveOpener::probe_device(uint32_t index) {
 }
 
 Task<> DriveOpener::open_device(uint32_t index, ProbeResult result) {
-  Probe probe{std::move(result), std::move(devices_.at(index))};
-  DriveState state = co_await open_drive(std::move(probe), options_);
-  states_[index] = std::move(state);
+  const uint64_t format_id = result.identity.is_ok() ? result.identity->format_id : 0;
+  std::optional<DriveState> state;
+  TaskScope scope;
+  scope.spawn([&]() -> Task<> {
+    Probe probe{std::move(result), std::move(devices_.at(index))};
+    state = co_await open_drive(std::move(probe), options_);
+    opening_ended_.notify_all();
+  });
+  // A format is never cancelled, because only the manager could permit another one.
+  while (!state && !(are_loads_cancelled_ && format_id != 0)) co_await opening_ended_.wait();
+  states_[index] = std::move(state).value_or(
+      DriveState{nullptr, format_id, {ErrorCode::kTimeout, "it loads far more slowly than the server's other drives"}});
+}
+
+void DriveOpener::cancel_loads() {
+  are_loads_cancelled_ = true;
+  opening_ended_.notify_all();
 }
 
 Task<Status> open_drives(ClusterClient& cluster, const StorageOptions& options, DriveOpeners& openers) {
@@ -182,13 +224,7 @@ Task<Status> open_drives(ClusterClient& cluster, const StorageOptions& options, 
   }
   options.commit_marks->finish_loading();
   DCFS_CO_RETURN_IF_ERROR(co_await check_unusable_drives(cluster, options, probes));
-
-  TaskScope openings;
-  for (uint32_t index = 0; index < probes.size(); ++index) {
-    openings.spawn(openers[get_thread_index(index, openers.size())].call(
-        [index, probe = probes[index]](DriveOpener& opener) { return opener.open_device(index, probe); }));
-  }
-  co_await openings.join();
+  co_await open_devices(probes, openers);
   co_return Status();
 }
 

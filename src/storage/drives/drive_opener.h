@@ -40,12 +40,16 @@ class DriveOpener {
   Task<ProbeResult> probe_device(uint32_t index);
   // Loads the device that probe_device() opened, or formats it if `result` shows that it is blank.
   Task<> open_device(uint32_t index, ProbeResult result);
+  // Ends the calls of open_device() that are still loading, and leaves their drives failed.
+  void cancel_loads();
   DriveStates take_states() { return std::move(states_); }
 
  private:
   const StorageOptions& options_;
   std::map<uint32_t, std::unique_ptr<BlockDevice>> devices_;
   DriveStates states_;
+  bool are_loads_cancelled_ = false;
+  Condition opening_ended_;
 };
 
 using DriveOpeners = std::deque<ThreadBound<DriveOpener>>;  // By thread index.

@@ -3,15 +3,9 @@
 #include <algorithm>
 
 #include "common/log.h"
+#include "drive/extent_interval.h"
 
 namespace dcfs::storage {
-namespace {
-
-auto to_interval(const drive::Extent& extent) {
-  return boost::icl::interval<uint64_t>::right_open(extent.first_block, extent.get_end_block());
-}
-
-}  // namespace
 
 // Reserves pieces from its admission until its destruction, which brings their usage up to date.
 class LocalDrive::Mutation {
@@ -51,11 +45,18 @@ class LocalDrive::Mutation {
 };
 
 LocalDrive::LocalDrive(std::unique_ptr<BlockDevice> device, std::unique_ptr<PieceStore> store)
-    : device_(std::move(device)), store_(std::move(store)) {
-  for (const SlotKey slot : store_->list_slots()) {
-    for (const PieceEntry& piece : store_->list_pieces(slot)) usage_->add_piece({slot, piece.stripe}, piece.layout);
+    : device_(std::move(device)),
+      store_(std::move(store)),
+      is_unverified_(store_->get_generation_marks().lineage_id != 0) {}
+
+Task<std::shared_ptr<LocalDrive>> LocalDrive::create(std::unique_ptr<BlockDevice> device,
+                                                     std::unique_ptr<PieceStore> store) {
+  std::shared_ptr<LocalDrive> drive(new LocalDrive(std::move(device), std::move(store)));
+  for (const SlotKey slot : drive->store_->list_slots()) {
+    drive->usage_->add_pieces(slot, drive->store_->list_unsorted_pieces(slot));
+    co_await yield_if_due();
   }
-  is_unverified_ = store_->get_generation_marks().lineage_id != 0;
+  co_return drive;
 }
 
 void LocalDrive::count_journal_damage() {

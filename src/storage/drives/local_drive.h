@@ -17,7 +17,9 @@ namespace dcfs::storage {
 // A mutation is admitted before its coroutine first suspends, so no other code runs between a caller's check and it.
 class LocalDrive {
  public:
-  LocalDrive(std::unique_ptr<BlockDevice> device, std::unique_ptr<PieceStore> store);
+  // Counts the usage of all slots, in steps.
+  static Task<std::shared_ptr<LocalDrive>> create(std::unique_ptr<BlockDevice> device,
+                                                  std::unique_ptr<PieceStore> store);
 
   // Do not write or delete pieces through it.
   PieceStore& get_store() { return *store_; }
@@ -47,6 +49,8 @@ class LocalDrive {
 
  private:
   class Mutation;
+
+  LocalDrive(std::unique_ptr<BlockDevice> device, std::unique_ptr<PieceStore> store);
 
   // Waits for the commit of the staged `piece`. If `is_suspect` or it has a suspect block, marks `mutation` as damaged
   // unless the drive returns that piece.

@@ -12,12 +12,19 @@ uint64_t hash_stripe(StripeId stripe, const StripeLayout& layout) {
 }  // namespace
 
 void SlotUsageTable::add_piece(const PieceKey& key, const StripeLayout& layout) {
+  add_pieces(key.slot, std::array{PieceEntry{key.stripe, layout}});
+}
+
+void SlotUsageTable::add_pieces(SlotKey slot, std::span<const PieceEntry> pieces) {
   const std::lock_guard lock(mutex_);
-  StripeClass& stripe_class = slots_[key.slot].classes[get_slot_mask(key.stripe, layout)];
-  ++stripe_class.piece_count;
-  stripe_class.piece_bytes += layout.piece_size;
-  stripe_class.digest += hash_stripe(key.stripe, layout);
-  finish_change(key.slot);
+  auto& classes = slots_[slot].classes;
+  for (const auto& [stripe, layout] : pieces) {
+    StripeClass& stripe_class = classes[get_slot_mask(stripe, layout)];
+    ++stripe_class.piece_count;
+    stripe_class.piece_bytes += layout.piece_size;
+    stripe_class.digest += hash_stripe(stripe, layout);
+  }
+  finish_change(slot);
 }
 
 void SlotUsageTable::remove_piece(const PieceKey& key, const StripeLayout& layout) {

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "drive/piece_store.h"
@@ -36,6 +37,7 @@ enum class ReportPriority {
 class SlotUsageTable {
  public:
   void add_piece(const PieceKey& key, const StripeLayout& layout);
+  void add_pieces(SlotKey slot, std::span<const PieceEntry> pieces);
   void remove_piece(const PieceKey& key, const StripeLayout& layout);
   // Does both at once, so that no report counts the piece twice.
   void replace_piece(const PieceKey& key, const std::optional<StripeLayout>& old_layout,

@@ -217,3 +217,28 @@ def check_restart_beside_hung_drive(
 
 def test_a_server_restarts_while_one_of_its_drives_hangs(cluster, create_device, tmp_path):
     check_restart_beside_hung_drive(cluster, create_device, tmp_path, signal.SIGTERM)
+
+
+def test_the_space_of_a_deleted_file_is_discarded(cluster, create_device, tmp_path):
+    def get_allocated_bytes():
+        return (tmp_path / "image-0").stat().st_blocks * 512
+
+    restart_server(cluster, 5, [create_device()])
+    wait_until(lambda: [drive["state"] for drive in get_drives(cluster, 5)] == ["up"])
+    cluster.wait_until_healthy()
+    mount = cluster.mount()
+    paths = []
+
+    def has_received_pieces():
+        paths.append(mount / str(len(paths)))
+        paths[-1].write_bytes(DATA[:MIB])
+        return get_allocated_bytes() > 12 * MIB
+
+    wait_until(has_received_pieces)
+    (mount / "kept").write_bytes(DATA[: 2 * MIB])
+    for path in paths:
+        path.unlink()
+    wait_until(lambda: get_allocated_bytes() < 6 * MIB)
+    assert (cluster.mount() / "kept").read_bytes() == DATA[: 2 * MIB]
+    cluster.wait_until_healthy()
+    cluster.run_client_command("fsck")

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <map>
 
+#include "drive/extent_discarder.h"
 #include "simulation/drive/simulated_store.h"
 
 namespace dcfs {
@@ -15,7 +16,15 @@ class ModelChecker {
   explicit ModelChecker(uint64_t seed) : store_(6 * kMiB, seed, seed % 3 == 0 ? 200 * kMiB : 0), random_(seed) {}
   ~ModelChecker() { store_.crash(); }
 
+  const FlashDevice::Controller& enable_discards() {
+    store_.flash.emplace().discard_duration = Duration(random_() % Duration(200us).count());
+    EXPECT_TRUE(is_success(store_.reopen()));
+    return *store_.flash;
+  }
+
   void run_until_crash() {
+    // The workers start just before the discards do.
+    if (store_.flash) store_.simulator.run_for(drive::ExtentDiscarder::Options().start_delay - 1ms);
     for (GroupId group = 1; group <= kWorkerCount; ++group) store_.spawn(run_worker(group));
     store_.simulator.run_for(Duration(random_() % Duration(random_() % 4 == 0 ? 300ms : 10ms).count()));
     crash();
@@ -135,6 +144,16 @@ TEST_P(PowerLoss, AcknowledgedOperationsSurviveAndOthersAreAtomic) {
     ASSERT_NO_FATAL_FAILURE(checker.recover_and_verify()) << "round " << round;
   }
   EXPECT_GT(checker.get_no_space_count(), 0);
+}
+
+TEST_P(PowerLoss, DiscardsDestroyNoPiece) {
+  ModelChecker checker(GetParam());
+  const FlashDevice::Controller& flash = checker.enable_discards();
+  for (int round = 0; round < 50; ++round) {
+    checker.run_until_crash();
+    ASSERT_NO_FATAL_FAILURE(checker.recover_and_verify()) << "round " << round;
+  }
+  EXPECT_GT(flash.discard_count, 50);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PowerLoss, testing::Range<uint64_t>(0, 12));

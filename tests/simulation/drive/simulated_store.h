@@ -1,6 +1,7 @@
 #pragma once
 
 #include "drive/superblock.h"
+#include "simulation/drive/flash_device.h"
 #include "simulation/drive/quota_device.h"
 #include "simulation/drive/read_error_device.h"
 #include "simulation/simulated_drive.h"
@@ -68,6 +69,7 @@ class SimulatedStore {
   // These take effect at the next opening.
   ReadErrorDevice::Predicate should_fail_read;
   std::optional<QuotaDevice::Quota> quota;
+  std::optional<FlashDevice::Controller> flash;
 
  private:
   BlockDevice& restart() {
@@ -75,6 +77,7 @@ class SimulatedStore {
     device_ = drive.open_device();
     if (should_fail_read) device_ = std::make_unique<ReadErrorDevice>(std::move(device_), should_fail_read);
     if (quota) device_ = std::make_unique<QuotaDevice>(std::move(device_), *quota);
+    if (flash) device_ = std::make_unique<FlashDevice>(std::move(device_), *flash);
     return *device_;
   }
 

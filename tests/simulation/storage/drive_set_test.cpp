@@ -130,6 +130,22 @@ TEST(HungDrivesTest, ThreeDelayTheStartOfTheirServerNoLongerThanOne) {
   EXPECT_EQ(cluster.get_drive_report(0, 3).failure(), "");
 }
 
+TEST(SlowDriveTest, ItsLoadingDelaysTheOtherDrivesByABoundedTime) {
+  StorageCluster cluster({.drives_per_server = 4, .drive_size = 4 * kGiB});
+  cluster.crash_server(0);
+  cluster.get_server(0).drives[1]->set_speed({.bandwidth = 38 * kKiB});
+  const TimePoint start_time = cluster.get_simulator().get_time();
+  ASSERT_EQ(cluster.start_server(0).get_message(), "");
+  EXPECT_LT(cluster.get_simulator().get_time() - start_time, 30s);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_drive_report(0, 0).failure(), "");
+  EXPECT_NE(cluster.get_drive_report(0, 1).failure(), "");
+  const uint64_t format_id = cluster.get_drive_report(0, 1).format_id();
+  cluster.run_for(3min);
+  EXPECT_EQ(cluster.get_drive_report(0, 1).failure(), "");
+  EXPECT_EQ(cluster.get_drive_report(0, 1).format_id(), format_id);
+}
+
 TEST_F(DriveSetTest, ADriveReturnsWithItsContentsAfterAnIoError) {
   const std::vector<TestStripe> stripes = commit_stripes(3);
   get_drive(0).set_failing(true);
