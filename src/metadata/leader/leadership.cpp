@@ -81,8 +81,9 @@ void Leadership::mirror_write(std::string_view key, std::optional<std::string_vi
     case Table::kSessions:
       if (value) {
         const auto record = parse_record<proto::SessionRecord>(*value);
+        const bool is_new = !sessions.get_sessions().contains(id);
         sessions.mirror(id, record);
-        if (record.is_placeholder()) expose_orphans(*this, sessions.get(id));
+        if (is_new && record.is_placeholder()) expose_orphans(*this, sessions.get(id));
       } else {
         read_leases.revoke_all(id);
         size_watches.remove_all(id);

@@ -427,6 +427,23 @@ TEST_P(SeededRecoveryTest, TheManagerRestoresAGroupThatOnlyServersThatMissedTheR
   EXPECT_TRUE(fixture.run_fsck().is_clean());
 }
 
+TEST(MetadataRecoveryTest, FilesThatAreUnlinkedSoonAfterARecoveryArePurgedAtOnce) {
+  constexpr int kFileCount = 60;
+  RecoveryFixture fixture;
+  for (int index = 0; index < kFileCount; ++index) fixture.write_file(fmt::format("/{}", index), 1);
+  ASSERT_OK(fixture.back_up());
+  fixture.erase_replicas(get_raft_group_of_shard(0));
+  ASSERT_OK(fixture.restore());
+  fixture.run_for(10s);
+  // This spans two updates of the placeholder session's record.
+  for (int index = 0; index < kFileCount; ++index) {
+    fixture.remove_file(fmt::format("/{}", index));
+    fixture.run_for(200ms);
+  }
+  fixture.run_for(5s);
+  EXPECT_EQ(fixture.run_fsck().stripe_count, 0);
+}
+
 TEST(MetadataRecoveryTest, RestoringEverythingGivesTheOldTreeAndCollectsGarbageOnlyAfterFsck) {
   RecoveryFixture fixture;
   fixture.write_directories("/d", 3);
