@@ -50,7 +50,7 @@ The goal was 2,000 new seeds of each case of `RandomRecoveryTest`. A loaded mach
 | Drains, partitions, wrong clocks and lost stores | 407 | 0 | 0 |
 | Restores beside a second command | 408 | 0 | 1 |
 
-In seed 1276 the second command gave up after 30 s with "another recovery is running", so the later checks did not run. That is open. By reading, two commands that find the servers
+In seed 1276 the second command gave up after 30 s with "another recovery is running", so the later checks did not run. That is [fixed](bugs/concurrent-recoveries.md#two-commands-waited-for-each-other). By reading, two commands that find the servers
 in different orders can each keep a lock that the other waits for. The unfixed loss showed in 1 of 200 seeds, so this sweep is weak evidence, and `DeletionFenceTest` is the test.
 
 With the explicit options and without draining witnesses, 74 and 76 seeds from 2001 lost no file. Seed 2015 of the first case stops 7 of 13 witnesses, so its recovery is

@@ -11,3 +11,11 @@
 - **Cost.** A rerun after an interruption waits up to 3 s. A server that restarts during a recovery fails it.
 - **Tests.** `ConcurrentRecoveryTest.TwoCommandsFoundAGroupOnce` and `ACommandThatWasSuspendedReplacesNothingThatAnotherHasFounded`;
   `RecoveryExclusionTest.AGroupThatReturnsWhileTheCommandIsSuspendedIsNotReplaced`.
+
+## Two commands waited for each other
+
+- **Symptom.** In seed 1276 of `RandomRecoveryTest`, a command gave up after 30 s with "another recovery is running".
+- **Cause.** Both were meant to meet at the server with the lowest id, but their surveys can differ. The second command locked a server that
+  the first had not seen, and kept renewing that lock while it waited. The first found the server in its next survey.
+- **Fix.** Locks are taken one at a time in the order of the ids. A command that has not got all of its first locks lets them expire while it waits, and then begins again.
+- **Test.** `RecoveryLockTest.AWaitingCommandKeepsNoLockThatTheRunningOneNeeds`, in which both commands failed before. It has the cause that reading found; the seed itself no longer replays.

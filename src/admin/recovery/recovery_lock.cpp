@@ -12,18 +12,31 @@ constexpr Duration kRenewalInterval = timeouts::kRecoveryLockLifetime / 4;
 
 }  // namespace
 
-// Two recoveries that start together meet at the server with the lowest id, so one of them gets all locks.
+// The locks are taken in the order of the server ids, so of two commands that start together, one gets all. Their
+// surveys can differ, and a running command locks the servers that it finds later. So a command that has not started
+// yet lets its locks expire while it waits, and then begins again.
 Task<Status> RecoveryLock::acquire(const ClusterSurvey& survey) {
   std::map<ServerId, Address> addresses;
   for (const ClusterSurvey::Server& server : survey.get_servers())
     addresses[server.server().id()] = server.server().address();
   const TimePoint deadline = get_time() + timeouts::kRecoveryStepTimeout;
-  DCFS_CO_RETURN_IF_ERROR(co_await lock_server(addresses.begin()->second, deadline));
+  const bool is_running = !addresses_.empty();
+  for (auto server = addresses.begin(); server != addresses.end();) {
+    const Address& address = (server++)->second;
+    Status status = co_await call_server(address, false);
+    if (status.get_code() == ErrorCode::kAlreadyExists) {
+      if (!is_running) {
+        renewals_.cancel();
+        renewed_addresses_.clear();
+        server = addresses.begin();
+      }
+      status = co_await wait_for_lock(address, deadline);
+    }
+    DCFS_CO_RETURN_IF_ERROR(status);
+    if (renewed_addresses_.insert(address).second) renewals_.spawn(renew_lock(address));
+  }
   addresses_.clear();
-  std::vector<Task<Status>> calls;
-  calls.reserve(addresses.size());
-  for (const auto& [id, address] : addresses) calls.push_back(lock_server(addresses_.emplace_back(address), deadline));
-  for (const Status& status : co_await when_all(std::move(calls))) DCFS_CO_RETURN_IF_ERROR(status);
+  for (const auto& [id, address] : addresses) addresses_.push_back(address);
   co_return Status();
 }
 
@@ -50,10 +63,11 @@ Task<Status> RecoveryLock::call_server(Address address, bool is_renewal) {
   co_return response.get_status().add_context(fmt::format("cannot lock the server at {}", address));
 }
 
-Task<Status> RecoveryLock::lock_server(Address address, TimePoint deadline) {
-  for (;; co_await sleep_for(timeouts::kRetryDelay)) {
+// The delay is random, so that two waiting commands do not keep exchanging their locks.
+Task<Status> RecoveryLock::wait_for_lock(Address address, TimePoint deadline) {
+  while (true) {
+    co_await sleep_for(Duration(get_random()() % (2 * timeouts::kRetryDelay).count()));
     const Status status = co_await call_server(address, false);
-    if (status.is_ok() && renewed_addresses_.insert(address).second) renewals_.spawn(renew_lock(address));
     if (status.get_code() != ErrorCode::kAlreadyExists) co_return status;
     if (get_time() >= deadline) co_return Status(ErrorCode::kUnavailable, status.get_message());
   }

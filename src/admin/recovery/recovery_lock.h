@@ -25,7 +25,7 @@ class RecoveryLock {
 
  private:
   Task<Status> call_server(Address address, bool is_renewal);
-  Task<Status> lock_server(Address address, TimePoint deadline);
+  Task<Status> wait_for_lock(Address address, TimePoint deadline);
   Task<> renew_lock(Address address);
 
   RpcEndpoint& endpoint_;

@@ -1,6 +1,7 @@
 // A recovery replaces no group that works, whether another recovery has founded it or it never lost its quorum.
 #include <gmock/gmock.h>
 
+#include "admin/recovery/recovery_lock.h"
 #include "cluster/generation.h"
 #include "simulation/system/support/recovery_fixture.h"
 
@@ -69,6 +70,36 @@ TEST_P(ConcurrentRecoveryTest, TwoCommandsFoundAGroupOnce) {
   EXPECT_THAT((std::vector{first.status->get_code(), second.status->get_code()}),
               testing::UnorderedElementsAre(ErrorCode::kOk, ErrorCode::kAlreadyExists));
   EXPECT_THAT(list_differences(fixture.read_tree(), fixture.expected), IsEmpty());
+}
+
+TEST(RecoveryLockTest, AWaitingCommandKeepsNoLockThatTheRunningOneNeeds) {
+  SimulatedCluster cluster({.server_count = 5});
+  std::vector<Address> addresses(cluster.get_server_count());
+  for (ServerId id = 0; id < addresses.size(); ++id) addresses[id] = cluster.get_server(id).record.address();
+  std::vector<std::string> errors;
+  // Like a recovery, it locks the servers again after a later survey.
+  const auto start_command = [&](SimulatedClient& client) {
+    client.process->run_function([&] {
+      client.scope->spawn([&]() -> Task<> {
+        recovery::RecoveryLock lock(client.cluster->get_endpoint());
+        recovery::ClusterSurvey survey(client.cluster->get_endpoint(), addresses);
+        for (int count = 0; count < 2; ++count) {
+          EXPECT_TRUE((co_await survey.refresh()).is_ok());
+          const Status status = co_await lock.acquire(survey);
+          errors.push_back(status.get_message());
+          co_await sleep_for(5s);
+        }
+      });
+    });
+  };
+  SimulatedClient& first = cluster.add_unconnected_client(Role::kAdministrator);
+  cluster.get_simulator().set_address_blocked(first.host, addresses[0], true);
+  start_command(first);
+  ASSERT_TRUE(cluster.get_simulator().run_until([&] { return !errors.empty(); }, 1min));
+  cluster.get_simulator().set_address_blocked(first.host, addresses[0], false);
+  start_command(cluster.add_unconnected_client(Role::kAdministrator));
+  cluster.get_simulator().run_for(90s);
+  EXPECT_THAT(errors, testing::ElementsAre("", "", "", ""));
 }
 
 TEST_P(ConcurrentRecoveryTest, ACommandThatWasSuspendedReplacesNothingThatAnotherHasFounded) {
