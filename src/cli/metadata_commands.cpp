@@ -1,4 +1,5 @@
 #include "admin/recovery/backup.h"
+#include "admin/recovery/backup_location.h"
 #include "admin/recovery/move_confirmation.h"
 #include "admin/recovery/recovery.h"
 #include "cli/command.h"
@@ -22,6 +23,7 @@ Result<std::unique_ptr<ClientRuntime>> create_administrator(const std::filesyste
 Status run_backup(const std::filesystem::path& config_path, const std::string& backup_path) {
   DCFS_ASSIGN_OR_RETURN(const auto client, create_administrator(config_path));
   DCFS_RETURN_IF_ERROR(client->connect_cluster());
+  DCFS_RETURN_IF_ERROR(recovery::check_backup_location(*client, backup_path));
   DCFS_ASSIGN_OR_RETURN(const recovery::BackupSummary summary, client->get_loop().run_task([&] {
     return recovery::back_up_metadata(client->get_cluster(), client->get_credential().get_cluster_id(), backup_path);
   }));
@@ -74,8 +76,9 @@ void add_metadata_commands(CLI::App& app) {
   CLI::App& parent =
       *app.add_subcommand("metadata", "Back up and recover the namespace and the group table")->require_subcommand(1);
   const auto arguments = std::make_shared<MetadataArguments>();
-  CLI::App& backup = add_client_command(parent, "backup", "Write a consistent backup of a running cluster",
-                                        [=](const auto& path) { return run_backup(path, arguments->backup_path); });
+  CLI::App& backup =
+      add_client_command(parent, "backup", "Back up the metadata of a running cluster, without file data",
+                         [=](const auto& path) { return run_backup(path, arguments->backup_path); });
   add_client_command(parent, "release-backup", "Free the space that the latest backup pins", run_release);
   add_client_command(parent, "confirm-addresses", "Confirm that servers at new addresses have moved, and are no copies",
                      run_move_confirmation);

@@ -84,11 +84,16 @@ Task<Status> call_shards(ClusterClient& cluster, ShardId shard_count,
 
 }  // namespace
 
-Task<Result<BackupSummary>> back_up_metadata(ClusterClient& cluster, ClusterId cluster_id, std::filesystem::path path) {
-  // The rename would replace a link, and leave its target with a backup whose pins are released.
+// The rename would replace a link, and leave its target with a backup whose pins are released.
+std::filesystem::path resolve_backup_path(std::filesystem::path path) {
   std::error_code error;
   for (int count = 0; count < MAXSYMLINKS && std::filesystem::is_symlink(path, error); ++count)
     path = path.parent_path() / std::filesystem::read_symlink(path, error);
+  return path;
+}
+
+Task<Result<BackupSummary>> back_up_metadata(ClusterClient& cluster, ClusterId cluster_id, std::filesystem::path path) {
+  path = resolve_backup_path(std::move(path));
   const Result<UniqueDescriptor> lock = co_await lock_directory(std::filesystem::absolute(path).parent_path());
   DCFS_CO_RETURN_IF_ERROR(lock.get_status().add_context(fmt::format("cannot create {}", path.string())));
   DCFS_CO_ASSIGN_OR_RETURN(const auto status, co_await get_cluster_status(cluster, timeouts::kLongCallTimeout));

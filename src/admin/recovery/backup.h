@@ -18,4 +18,7 @@ Task<Result<BackupSummary>> back_up_metadata(ClusterClient& cluster, ClusterId c
 // Frees the stripes that only the latest backup refers to, and pins no more of them.
 Task<Status> release_backup(ClusterClient& cluster);
 
+// Returns the file that a backup to `path` replaces: the target, if `path` is a symbolic link.
+std::filesystem::path resolve_backup_path(std::filesystem::path path);
+
 }  // namespace dcfs::recovery

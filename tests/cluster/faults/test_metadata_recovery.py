@@ -292,3 +292,21 @@ def test_fsck_purges_a_restored_file_that_was_deleted_before_the_backup(prepare_
     assert "Purged    1 " in cluster.run_client_command("fsck", "--purge-unlinked", check=False).stdout
     cluster.wait_until_healthy()
     cluster.run_client_command("fsck")
+
+
+def test_a_backup_into_the_cluster_itself_is_refused(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create("--set", "metadata.shards=2", servers=5, drive_size="64MiB")
+    mount = cluster.mount()
+    (mount / "backups").mkdir()
+    link = cluster.directory / "link"
+    link.symlink_to(mount / "backups/target")
+    for path in [mount / "backup", mount / "backups/backup", link]:
+        result = cluster.run_client_command("metadata backup", path, check=False)
+        assert result.returncode != 0 and "is inside the cluster" in result.stderr
+    assert list(mount.rglob("*")) == [mount / "backups"]
+
+    other_cluster = prepare_cluster()
+    other_cluster.create("--set", "metadata.shards=1", servers=5, drive_size="64MiB")
+    for path in [mount / "backup", mount / "backups/backup"]:
+        other_cluster.run_client_command("metadata backup", path)
