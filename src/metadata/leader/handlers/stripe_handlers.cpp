@@ -21,6 +21,7 @@ constexpr size_t kMaxRecordsPerExtentPage = 256;
 constexpr Duration kLookupInterval = 50us;
 constexpr Duration kMaxLookupDelay = timeouts::kNoProgressTimeout / 2;
 constexpr Duration kMaxLiveAge = 24h;
+constexpr size_t kScannedKeysPerLookup = 32;
 
 struct Resolution {
   ResolveStripes::Response response;
@@ -28,12 +29,26 @@ struct Resolution {
   int lookup_count = 0;
 };
 
+TimePoint get_live_time(const ResolveStripes::Request& request) {
+  const bool has_live_time = request.has_live_age_ms() && request.live_age_ms() < kMaxLiveAge / 1ms;
+  return has_live_time ? get_time() - std::chrono::milliseconds(request.live_age_ms()) : TimePoint::min();
+}
+
+// One range per call bounds the time in which the shard answers nothing else. Returns the cost in lookups.
+int cache_one_range(Leadership& leadership, const ResolveStripes::Request& request) {
+  const TimePoint live_time = get_live_time(request);
+  for (const StripeId stripe_id : request.stripe_ids()) {
+    if (leadership.stripe_history.is_referenced(stripe_id, live_time)) continue;
+    const auto key_count = leadership.stripe_history.cache_nearby_stripes(leadership.get_state(), stripe_id);
+    if (key_count) return static_cast<int>(1 + *key_count / kScannedKeysPerLookup);
+  }
+  return 0;
+}
+
 Resolution resolve_stripes(const Leadership& leadership, const ResolveStripes::Request& request) {
   const KeyValueReader& state = leadership.get_state();
   const StripeId last_granted_id = make_sharded_id(leadership.shard_id, read_shard_record(state).last_stripe_counter());
-  const bool has_live_time = request.has_live_age_ms() && request.live_age_ms() < kMaxLiveAge / 1ms;
-  const TimePoint live_time =
-      has_live_time ? get_time() - std::chrono::milliseconds(request.live_age_ms()) : TimePoint::min();
+  const TimePoint live_time = get_live_time(request);
   Resolution resolution;
   ResolveStripes::Response& response = resolution.response;
   response.set_term(leadership.term);
@@ -100,8 +115,9 @@ Response<ResolveStripes> handle_request(Leadership& leadership, const ResolveStr
                          leadership.shard_id);
   }
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(request.header()));
+  const int scan_cost = request.is_background() ? cache_one_range(leadership, request) : 0;
   const auto [response, open_range_ids, lookup_count] = resolve_stripes(leadership, request);
-  if (request.is_background()) co_await pace_lookups(leadership, lookup_count);
+  if (request.is_background()) co_await pace_lookups(leadership, scan_cost + lookup_count);
   if (!request.close_ranges() || open_range_ids.empty()) co_return response;
   proto::ShardCommand command;
   command.mutable_close_stripe_ranges()->mutable_ids()->Add(open_range_ids.begin(), open_range_ids.end());

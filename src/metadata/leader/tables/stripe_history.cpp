@@ -1,6 +1,7 @@
 #include "metadata/leader/tables/stripe_history.h"
 
 #include "common/timeouts.h"
+#include "metadata/state/schema.h"
 
 namespace dcfs::metadata {
 namespace {
@@ -10,6 +11,8 @@ constexpr Duration kPeriodDuration = 30min;
 // About 20 MB.
 constexpr size_t kMaxBitmapsPerPeriod = 1 << 19;
 constexpr uint64_t kIdsPerBitmap = 64;
+// About 70 MB, for 537 million ids.
+constexpr size_t kMaxCachedRangeCount = 1 << 17;
 
 uint64_t get_mask(StripeId stripe_id) { return uint64_t{1} << stripe_id % kIdsPerBitmap; }
 
@@ -17,7 +20,25 @@ uint64_t get_mask(StripeId stripe_id) { return uint64_t{1} << stripe_id % kIdsPe
 
 void StripeHistory::record_commit(StripeId stripe_id) { set_bit(stripe_id, &Bitmaps::committed); }
 
-void StripeHistory::record_removal(StripeId stripe_id) { set_bit(stripe_id, &Bitmaps::removed); }
+void StripeHistory::record_removal(StripeId stripe_id) {
+  set_bit(stripe_id, &Bitmaps::removed);
+  const auto range = cached_ranges_.find(stripe_id / kIdsPerCachedRange);
+  if (range != cached_ranges_.end()) range->second.reset(stripe_id % kIdsPerCachedRange);
+}
+
+std::optional<size_t> StripeHistory::cache_nearby_stripes(const KeyValueReader& state, StripeId stripe_id) {
+  if (cached_ranges_.size() >= kMaxCachedRangeCount) return std::nullopt;
+  const auto [entry, is_new] = cached_ranges_.try_emplace(stripe_id / kIdsPerCachedRange);
+  if (!is_new) return std::nullopt;
+  auto& bits = entry->second;
+  const StripeId first_id = align_down(stripe_id, kIdsPerCachedRange);
+  state.scan(make_key(Table::kStripes, first_id), make_key(Table::kStripes, first_id + kIdsPerCachedRange - 1) + '\0',
+             [&](std::string_view key, std::string_view) {
+               bits.set(get_key_id(key, 0) - first_id);
+               return true;
+             });
+  return bits.count();
+}
 
 void StripeHistory::set_bit(StripeId stripe_id, uint64_t Bitmaps::* bitmap) {
   if (!periods_.empty()) periods_.back().bitmaps[stripe_id / kIdsPerBitmap].*bitmap |= get_mask(stripe_id);
@@ -27,6 +48,7 @@ void StripeHistory::advance(const proto::ShardRecord& shard, StripeId first_open
   const TimePoint now = get_time();
   if (periods_.empty() || now - periods_.back().start_time >= kPeriodDuration ||
       periods_.back().bitmaps.size() >= kMaxBitmapsPerPeriod) {
+    cached_ranges_.clear();
     if (periods_.size() == 2) periods_.pop_front();
     periods_.push_back({.start_time = now, .first_open_id = first_open_id, .deletion_tail = shard.deletion_tail()});
   }
@@ -38,7 +60,8 @@ void StripeHistory::advance(const proto::ShardRecord& shard, StripeId first_open
 }
 
 bool StripeHistory::is_referenced(StripeId stripe_id, TimePoint live_time) const {
-  bool was_referenced = false;
+  const auto range = cached_ranges_.find(stripe_id / kIdsPerCachedRange);
+  bool was_referenced = range != cached_ranges_.end() && range->second.test(stripe_id % kIdsPerCachedRange);
   for (const Period& period : periods_) {
     was_referenced |= stripe_id < period.first_open_id && period.clean_time <= live_time;
     const auto entry = period.bitmaps.find(stripe_id / kIdsPerBitmap);

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <unordered_map>
 
 #include "common/ids.h"
+#include "kv/key_value_store.h"
 #include "proto/metadata_state.pb.h"
 #include "runtime/async/executor.h"
 
@@ -23,8 +25,14 @@ class StripeHistory {
   // True if the stripe is referenced, provided that it was no garbage at `live_time`, which may be TimePoint::min().
   // False means unknown.
   bool is_referenced(StripeId stripe_id, TimePoint live_time) const;
+  // For a sweep, which asks about every stripe once for each of its pieces. Scans `state` for the ids near `stripe_id`,
+  // so that is_referenced() knows them. Returns the number of keys read, or nothing if the ids are known or the cache
+  // is full.
+  std::optional<size_t> cache_nearby_stripes(const KeyValueReader& state, StripeId stripe_id);
 
  private:
+  static constexpr uint64_t kIdsPerCachedRange = 4096;
+
   struct Bitmaps {
     uint64_t committed = 0;
     uint64_t removed = 0;
@@ -42,6 +50,8 @@ class StripeHistory {
   void set_bit(StripeId stripe_id, uint64_t Bitmaps::* bitmap);
 
   std::deque<Period> periods_;  // At most two, oldest first.
+  // By stripe id / kIdsPerCachedRange: the stripes that a scan found, without those that were removed since.
+  std::unordered_map<uint64_t, std::bitset<kIdsPerCachedRange>> cached_ranges_;
 };
 
 }  // namespace dcfs::metadata

@@ -76,5 +76,47 @@ TEST_F(ShardCostTest, DeletionsArePacedByTheProcessorTimeOfTheLeader) {
   leader.run_function([&] { load.cancel(); });
 }
 
+TEST_F(ShardCostTest, ASweepAfterAFailoverIsNotLimitedByLookups) {
+  constexpr uint64_t kStripeCount = 1000;
+  proto::CreateInode::Request creation = make_create(kRootInode, "file", S_IFREG);
+  creation.set_acquire_write_lease(true);
+  proto::Commit::Request commit;
+  commit.set_inode_id(first.call<proto::CreateInode>(kRootInode, creation)->inode().attributes().inode_id());
+  proto::AllocateStripeIds::Request allocation;
+  allocation.set_count(kStripeCount);
+  const StripeId first_id = first.call<proto::AllocateStripeIds>(kRootInode, allocation)->first_id();
+  proto::ResolveStripes::Request sweep;
+  sweep.set_is_background(true);
+  for (uint64_t index = 0; index < kStripeCount; ++index) {
+    proto::Extent& extent = *commit.add_extents();
+    extent.set_file_offset(index * kMiB);
+    extent.set_length(kMiB);
+    extent.mutable_stripe()->set_id(first_id + index);
+    extent.mutable_stripe()->set_group_id(1);
+    *extent.mutable_stripe()->mutable_layout() = serialize_layout({CodecId::kReedSolomon, 1, 2, 3, kMiB, kMiB});
+    sweep.add_stripe_ids(first_id + index);
+  }
+  ASSERT_EQ(first.call<proto::Commit>(kRootInode, commit).get_status().get_message(), "");
+  cluster.crash_server(cluster.find_leader(get_raft_group_of_shard(0)));
+  get_simulator().run_for(5s);
+
+  SimulatedClient& server = cluster.add_rpc_client();
+  const auto count_referenced_stripes = [&] {
+    const auto response = cluster.run(server, [&] {
+      return server.cluster->call_leader<proto::ResolveStripes>(get_raft_group_of_shard(0), sweep, 1min);
+    });
+    return std::ranges::count(response->stripe_states(), proto::ResolveStripes::REFERENCED);
+  };
+  ASSERT_EQ(count_referenced_stripes(), kStripeCount);
+  const TimePoint start_time = get_simulated_time();
+  for (int count = 0; count < 100; ++count) ASSERT_EQ(count_referenced_stripes(), kStripeCount);
+  // Lookups in the store would take 5 s.
+  EXPECT_LT(to_seconds(get_simulated_time() - start_time), 1);
+
+  ASSERT_TRUE(first.call<proto::Remove>(kRootInode, make_remove(kRootInode, "file", false)).is_ok());
+  get_simulator().run_for(20s);
+  EXPECT_EQ(count_referenced_stripes(), 0);
+}
+
 }  // namespace
 }  // namespace dcfs::metadata
