@@ -24,6 +24,7 @@ struct CheckReport {
   }
   bool is_garbage_collection_off() const { return recovery_status && !recovery_status->is_ok(); }
 
+  bool is_quick = false;  // As in CheckOptions.
   uint64_t stripe_count = 0;
   uint64_t piece_count = 0;
   uint64_t verified_bytes = 0;

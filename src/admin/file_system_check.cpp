@@ -9,36 +9,36 @@
 #include "admin/journal_check.h"
 #include "admin/recovery/recovery_check.h"
 #include "admin/replica_check.h"
-#include "admin/stripe_verifier.h"
+#include "admin/stripe_scan.h"
 #include "cluster/generation.h"
 #include "common/timeouts.h"
-#include "manager/audit/stripe_lister.h"
 #include "proto/recovery.pb.h"
 
 namespace dcfs {
 namespace {
 
-constexpr uint32_t kStripesPerPage = 8192;
+Task<> wait_for_current_map(ClusterClient& cluster) {
+  StripeVerifier verifier(cluster);
+  std::ignore = co_await verifier.synchronize_map();
+  const TimePoint deadline = get_time() + timeouts::kRecoveryStepTimeout;
+  while (verifier.has_pending_survey()) {
+    if (!co_await cluster.wait_for_epoch(cluster.get_map().get_epoch() + 1, deadline)) break;
+  }
+}
 
 class Checker {
  public:
-  Checker(ClusterClient& cluster, FileSystem& file_system)
-      : cluster_(cluster), file_system_(file_system), verifier_(cluster) {}
+  Checker(ClusterClient& cluster, FileSystem& file_system, const CheckOptions& options)
+      : cluster_(cluster),
+        file_system_(file_system),
+        scan_(cluster, options, std::bind_front(&Checker::record_finding, this)),
+        report_{.is_quick = options.is_quick} {}
 
-  Task<CheckReport> run() {
-    co_await wait_for_current_map();
+  Task<CheckReport> run(bool should_find_paths) {
     const uint64_t recovery_term = recovery::find_unchecked_recovery(cluster_.get_map());
-    for (const Status& error : co_await verify_journals(cluster_)) record_error(error);
-    for (ShardId shard = 0; shard < cluster_.get_map().get_shard_count(); ++shard) {
-      record_error(co_await check_shard(shard));
-    }
-    for (std::string& error : co_await check_replica_stores(cluster_)) report_.errors.push_back(std::move(error));
-    if (report_.unchecked_stripe_count > 0) {
-      report_.errors.push_back(fmt::format(
-          "{} stripes may have pieces on drives that are up, but did not answer or await their survey. Run fsck again",
-          report_.unchecked_stripe_count));
-    }
-    co_await name_affected_files();
+    record_error(scan_.load_state());
+    if (report_.errors.empty()) co_await check_cluster();
+    if (should_find_paths) co_await name_affected_files();
     const auto status = co_await get_cluster_status(cluster_, timeouts::kLongCallTimeout);
     record_error(status.get_status());
     report_.is_metadata_fully_replicated = status.is_ok() && status->is_metadata_fully_replicated();
@@ -47,34 +47,40 @@ class Checker {
   }
 
  private:
+  Task<> check_cluster() {
+    for (const Status& error : co_await verify_journals(cluster_)) record_error(error);
+    TaskScope metadata_checks;
+    std::vector<Task<Status>> starts;
+    starts.reserve(cluster_.get_map().get_shard_count());
+    for (ShardId shard = 0; shard < cluster_.get_map().get_shard_count(); ++shard)
+      starts.push_back(start_shard(shard, metadata_checks));
+    for (const Status& status : co_await when_all(std::move(starts))) record_error(status);
+    for (const Status& error : co_await scan_.check_ranges()) record_error(error);
+    co_await metadata_checks.join();
+    report_.stripe_count += scan_.get_totals().stripe_count();
+    report_.piece_count = scan_.get_totals().piece_count();
+    report_.verified_bytes = scan_.get_totals().verified_bytes();
+    for (std::string& error : co_await check_replica_stores(cluster_)) report_.errors.push_back(std::move(error));
+    if (report_.unchecked_stripe_count > 0) {
+      report_.errors.push_back(fmt::format(
+          "{} stripes may have pieces on drives that are up, but did not answer or await their survey. Run fsck again",
+          report_.unchecked_stripe_count));
+    }
+  }
+
   void record_error(const Status& status) {
     if (!status.is_ok()) report_.errors.push_back(status.get_message());
   }
 
-  Task<> wait_for_current_map() {
-    std::ignore = co_await verifier_.synchronize_map();
-    const TimePoint deadline = get_time() + timeouts::kRecoveryStepTimeout;
-    while (verifier_.has_pending_survey()) {
-      if (!co_await cluster_.wait_for_epoch(cluster_.get_map().get_epoch() + 1, deadline)) break;
-    }
-  }
-
-  Task<Status> check_shard(ShardId shard) {
+  // The recount comes first, because it releases the stripes that have no inode.
+  Task<Status> start_shard(ShardId shard, TaskScope& metadata_checks) {
     DCFS_CO_ASSIGN_OR_RETURN(const auto statistics, co_await recovery::fetch_shard_statistics(cluster_, shard));
     if (statistics.awaits_repair()) co_return Status(ErrorCode::kUnavailable, describe_unfinished_recovery(shard));
-    if (cluster_.get_map().has_feature(features::kCounterCorrection)) record_error(co_await recount_shard(shard));
-    manager::StripeLister lister(cluster_, shard, kStripesPerPage);
-    while (true) {
-      DCFS_CO_ASSIGN_OR_RETURN(const auto page, co_await lister.fetch_next_page());
-      if (page.entries().empty()) co_return co_await check_extents(shard);
-      std::vector<CheckedStripe> stripes;
-      for (const auto& entry : page.entries()) {
-        DCFS_CO_ASSIGN_OR_RETURN(const StripeLayout layout, parse_layout(entry.stripe().layout()));
-        stripes.push_back({.entry = entry, .layout = layout});
-      }
-      co_await verifier_.verify_stripes(stripes);
-      for (const CheckedStripe& stripe : stripes) DCFS_CO_RETURN_IF_ERROR(co_await record_stripe(lister, stripe));
-    }
+    if (!report_.is_quick && cluster_.get_map().has_feature(features::kCounterCorrection))
+      record_error(co_await recount_shard(shard));
+    scan_.add_shard(shard, statistics.stripe_count());
+    metadata_checks.spawn([this, shard]() -> Task<> { record_error(co_await check_extents(shard)); });
+    co_return Status();
   }
 
   Task<Status> recount_shard(ShardId shard) {
@@ -112,38 +118,21 @@ class Checker {
     }
   }
 
-  Task<Status> record_stripe(manager::StripeLister& lister, const CheckedStripe& checked) {
-    const proto::Stripe& stripe = checked.entry.stripe();
-    const size_t missing_count = checked.count_pieces(PieceState::kMissing);
-    bool is_pinned = checked.entry.is_pinned();
-    if (missing_count > 0 || checked.verdict == CheckedStripe::Verdict::kUnavailable) {
-      // The stripe may have been deleted or compacted since it was listed.
-      DCFS_CO_ASSIGN_OR_RETURN(const auto page, co_await lister.fetch_page(stripe.id() - 1, 1));
-      if (page.entries().empty() || page.entries(0).stripe().id() != stripe.id()) co_return Status();
-      is_pinned = page.entries(0).is_pinned();
-    }
-    ++report_.stripe_count;
-    report_.piece_count += checked.pieces.size();
-    report_.verified_bytes += checked.count_pieces(PieceState::kIntact) * stripe.layout().piece_size();
-    report_.missing_piece_count += missing_count;
-    report_.corrupt_piece_count += checked.count_pieces(PieceState::kCorrupt);
-    report_.unreachable_piece_count += checked.count_pieces(PieceState::kUnreachable);
-    if (checked.verdict == CheckedStripe::Verdict::kIntact) co_return Status();
-    if (checked.verdict == CheckedStripe::Verdict::kUndecided) {
+  void record_finding(const proto::CheckStripes::Finding& finding) {
+    report_.missing_piece_count += finding.missing_piece_count();
+    report_.corrupt_piece_count += finding.corrupt_piece_count();
+    report_.unreachable_piece_count += finding.unreachable_piece_count();
+    const bool is_degraded = finding.verdict() == proto::CheckStripes::DEGRADED;
+    if (!is_degraded && finding.verdict() != proto::CheckStripes::UNAVAILABLE) {
       ++report_.unchecked_stripe_count;
-      co_return Status();
-    }
-    const bool is_degraded = checked.verdict == CheckedStripe::Verdict::kDegraded;
-    if (is_pinned) {
+    } else if (finding.is_pinned()) {
       ++(is_degraded ? report_.degraded_stripe_count : report_.unavailable_pinned_stripe_count);
-      co_return Status();
+    } else {
+      AffectedFile& file = affected_files_[finding.inode_id()];
+      file.inode = finding.inode_id();
+      ++(is_degraded ? file.degraded_stripe_count : file.unavailable_stripe_count);
+      ++(is_degraded ? report_.degraded_stripe_count : report_.unavailable_stripe_count);
     }
-
-    AffectedFile& file = affected_files_[checked.entry.inode_id()];
-    file.inode = checked.entry.inode_id();
-    ++(is_degraded ? file.degraded_stripe_count : file.unavailable_stripe_count);
-    ++(is_degraded ? report_.degraded_stripe_count : report_.unavailable_stripe_count);
-    co_return Status();
   }
 
   Task<> name_affected_files() {
@@ -188,16 +177,36 @@ class Checker {
 
   ClusterClient& cluster_;
   FileSystem& file_system_;
-  StripeVerifier verifier_;
+  StripeScan scan_;
   CheckReport report_;
   std::map<InodeId, AffectedFile> affected_files_;
 };
 
 }  // namespace
 
-Task<CheckReport> check_file_system(ClusterClient& cluster, FileSystem& file_system) {
-  Checker checker(cluster, file_system);
-  co_return co_await checker.run();
+Task<CheckReport> check_file_system(ClusterClient& cluster, FileSystem& file_system, CheckOptions options) {
+  co_await wait_for_current_map(cluster);
+  bool has_ended_recovery = false;
+  if (!options.is_quick && recovery::find_unchecked_recovery(cluster.get_map()) != 0 &&
+      recovery::list_absent_servers(cluster.get_map()).empty()) {
+    CheckOptions quick_options = options;
+    quick_options.is_quick = true;
+    quick_options.state_path.clear();
+    Checker quick_checker(cluster, file_system, quick_options);
+    const CheckReport quick_report = co_await quick_checker.run(/*should_find_paths=*/false);
+    has_ended_recovery = !quick_report.is_garbage_collection_off();
+    if (has_ended_recovery && options.report_recovery_end) options.report_recovery_end();
+    if (has_ended_recovery) co_await wait_for_current_map(cluster);
+  }
+  Checker checker(cluster, file_system, options);
+  CheckReport report = co_await checker.run(/*should_find_paths=*/true);
+  if (has_ended_recovery && !report.recovery_status) report.recovery_status = Status();
+  if (std::error_code error; report.errors.empty() && !options.state_path.empty() &&
+                             !std::filesystem::remove(options.state_path, error) && error) {
+    report.errors.push_back(
+        fmt::format("cannot remove the state file {}: {}", options.state_path.string(), error.message()));
+  }
+  co_return report;
 }
 
 }  // namespace dcfs

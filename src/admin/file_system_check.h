@@ -1,5 +1,6 @@
 #pragma once
 
+#include "admin/check_options.h"
 #include "admin/check_report.h"
 #include "client/file_system.h"
 
@@ -7,6 +8,7 @@ namespace dcfs {
 
 // Has the servers read and verify every piece of every referenced stripe, and repair the bad ones in the background.
 // It may run while clients write and delete. Requires the administrator role.
-Task<CheckReport> check_file_system(ClusterClient& cluster, FileSystem& file_system);
+// After a recovery it begins with a quick check, so that garbage collection need not wait for the rest.
+Task<CheckReport> check_file_system(ClusterClient& cluster, FileSystem& file_system, CheckOptions options = {});
 
 }  // namespace dcfs

@@ -46,6 +46,7 @@ void print_json_report(const CheckReport& report) {
          {"unavailable_stripes", file.unavailable_stripe_count}});
   }
   const nlohmann::ordered_json json({{"clean", report.is_clean()},
+                                     {"quick", report.is_quick},
                                      {"verified_bytes", report.verified_bytes},
                                      {"stripes",
                                       {{"total", report.stripe_count},
@@ -66,7 +67,8 @@ void print_json_report(const CheckReport& report) {
 }
 
 void print_text_report(const CheckReport& report) {
-  fmt::print("Verified  {}\n", format_size(report.verified_bytes));
+  fmt::print("Verified  {}{}\n", format_size(report.verified_bytes),
+             report.is_quick ? " (--quick reads only the stripes that lack a piece)" : "");
   fmt::print("Stripes   {}: {} degraded, {} unavailable\n", report.stripe_count, report.degraded_stripe_count,
              report.unavailable_stripe_count);
   fmt::print("Pieces    {}: {} missing, {} corrupt, {} unreachable\n", report.piece_count, report.missing_piece_count,
@@ -98,15 +100,28 @@ void print_text_report(const CheckReport& report) {
   }
 }
 
+void print_progress(const CheckProgress& progress) {
+  const std::string line = fmt::format("{} {} of about {} stripes\n", progress.is_quick ? "Located" : "Verified",
+                                       progress.checked_stripe_count, progress.stripe_count);
+  std::ignore = std::fputs(line.c_str(), stderr);
+}
+
+void print_recovery_end() {
+  std::ignore = std::fputs("Garbage collection has resumed. Reading every piece now.\n", stderr);
+}
+
 struct FsckArguments {
   bool is_json = false;
   bool purges_unlinked_files = false;
+  CheckOptions options{.report_progress = print_progress, .report_recovery_end = print_recovery_end};
 };
 
 Status run_fsck(const std::filesystem::path& config_path, const FsckArguments& arguments) {
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config_path, Role::kAdministrator));
   DCFS_RETURN_IF_ERROR(client->connect_file_system());
-  const auto run_check = [&] { return check_file_system(client->get_cluster(), client->get_file_system()); };
+  const auto run_check = [&] {
+    return check_file_system(client->get_cluster(), client->get_file_system(), arguments.options);
+  };
   CheckReport report = client->get_loop().run_task(run_check);
   if (arguments.purges_unlinked_files) {
     DCFS_ASSIGN_OR_RETURN(const size_t purged_count, client->get_loop().run_task([&] {
@@ -129,6 +144,11 @@ void add_fsck_command(CLI::App& app) {
   CLI::App& command = add_client_command(app, "fsck", "Verify every piece, and queue repairs",
                                          [arguments](const auto& path) { return run_fsck(path, *arguments); });
   command.add_flag("--json", arguments->is_json, "Print JSON");
+  command.add_flag("--quick", arguments->options.is_quick,
+                   "Check that every piece exists, and read only the stripes that lack one");
+  command
+      .add_option("--state-file", arguments->options.state_path, "Save the progress in this file, and resume from it")
+      ->option_text("FILE");
   command.add_flag("--purge-unlinked", arguments->purges_unlinked_files,
                    "Delete the unavailable files that have no link, even if they may be open");
 }

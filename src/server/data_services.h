@@ -24,6 +24,7 @@ class DataServices {
   ClusterClient cluster_;
   CopyService copy_service_{cluster_};
   std::unique_ptr<StorageService> storage_;
+  RpcService check_service_{cluster_.get_endpoint()};
 };
 
 }  // namespace dcfs

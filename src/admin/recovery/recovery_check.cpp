@@ -15,11 +15,21 @@ uint64_t find_unchecked_recovery(const ClusterMap& map) {
   return first_term;
 }
 
+std::vector<ServerId> list_absent_servers(const ClusterMap& map) {
+  std::vector<ServerId> absent_servers;
+  for (const auto& [id, server] : map.get_servers().get_records()) {
+    if (server.state() != proto::UP && server.mode() != proto::REMOVED) absent_servers.push_back(id);
+  }
+  return absent_servers;
+}
+
 Task<Status> end_recovery(ClusterClient& cluster, uint64_t first_term, const CheckReport& report) {
   if (!report.errors.empty()) co_return Status(ErrorCode::kUnavailable, "the check is incomplete");
-  std::vector<ServerId> absent_servers;
-  for (const auto& [id, server] : cluster.get_map().get_servers().get_records()) {
-    if (server.state() != proto::UP && server.mode() != proto::REMOVED) absent_servers.push_back(id);
+  const std::vector<ServerId> absent_servers = list_absent_servers(cluster.get_map());
+  if (report.is_quick && !absent_servers.empty()) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "servers {} are absent. Start or remove them, or run fsck without --quick",
+                         fmt::join(absent_servers, ", "));
   }
   if (report.unavailable_stripe_count > 0 && !absent_servers.empty()) {
     co_return make_error(ErrorCode::kUnavailable,

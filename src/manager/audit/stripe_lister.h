@@ -19,11 +19,10 @@ class StripeLister {
   Task<Result<Page>> fetch_next_page();
   // Returns up to `max_count` stripes with ids above `after_id`.
   Task<Result<Page>> fetch_page(StripeId after_id, uint32_t max_count);
-
- private:
   // Returns an id that no stripe exceeds, except those that were added during the call.
   Task<Result<StripeId>> find_last_id();
 
+ private:
   ClusterClient& cluster_;
   const ShardId shard_;
   const uint32_t page_size_;

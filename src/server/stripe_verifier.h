@@ -41,10 +41,17 @@ struct CheckedStripe {
 // Has the drives verify the pieces of stripes, while servers restart and rebuilds move the pieces.
 class StripeVerifier {
  public:
+  enum class Depth {
+    kPresence,  // A piece in the index of its drive counts as intact.
+    kContents,
+  };
+
   explicit StripeVerifier(ClusterClient& cluster) : cluster_(cluster) {}
 
   // Sets the pieces and the verdict of each stripe.
-  Task<> verify_stripes(std::span<CheckedStripe> stripes);
+  Task<> verify_stripes(std::span<CheckedStripe> stripes, Depth depth);
+  // True if a drive that is up did not answer during the last verify_stripes().
+  bool has_abandoned_drives() const { return !abandoned_drives_.empty(); }
   // Waits until the map is as new as the manager's. An older one would make moved pieces look missing.
   Task<Status> synchronize_map();
   // True if a drive that is up may have slots that a recovered manager has yet to list.
@@ -67,6 +74,7 @@ class StripeVerifier {
   CheckedStripe::Verdict judge_stripe(const CheckedStripe& stripe, bool is_map_complete) const;
 
   ClusterClient& cluster_;
+  Depth depth_ = Depth::kContents;
   std::map<DriveId, TimePoint> failure_times_;  // When the calls to each drive began to fail.
   std::set<DriveId> abandoned_drives_;          // For the present stripes.
 };

@@ -1,4 +1,4 @@
-#include "admin/stripe_verifier.h"
+#include "server/stripe_verifier.h"
 
 #include <algorithm>
 #include <ranges>
@@ -12,6 +12,7 @@ namespace dcfs {
 namespace {
 
 constexpr size_t kPiecesPerCall = 16;
+constexpr size_t kPiecesPerPresenceCall = 256;
 constexpr size_t kCallsPerDrive = 2;
 // Verification runs in the lowest traffic class, and can queue for a long time on a busy drive.
 constexpr Duration kVerifyTimeout = 5min;
@@ -37,12 +38,15 @@ size_t CheckedStripe::count_pieces(PieceState state) const {
 }
 
 // A stripe is judged by one map, which is newer than its answers and shows no drive up that has yet to be asked.
-Task<> StripeVerifier::verify_stripes(std::span<CheckedStripe> stripes) {
+Task<> StripeVerifier::verify_stripes(std::span<CheckedStripe> stripes, Depth depth) {
+  depth_ = depth;
   abandoned_drives_.clear();
   std::vector<CheckedStripe*> open_stripes;
   for (CheckedStripe& stripe : stripes) {
-    stripe.pieces.resize(stripe.layout.get_piece_count());
+    stripe.pieces.assign(stripe.layout.get_piece_count(), {});
+    stripe.group_version = 0;
     open_stripes.push_back(&stripe);
+    co_await yield_if_due();
   }
   const auto is_damaged = [](const CheckedStripe* stripe) {
     return stripe->count_pieces(PieceState::kIntact) < stripe->pieces.size();
@@ -52,11 +56,15 @@ Task<> StripeVerifier::verify_stripes(std::span<CheckedStripe> stripes) {
     if (!is_first_pass && std::ranges::any_of(open_stripes, is_damaged))
       is_map_complete = (co_await synchronize_map()).is_ok() && !has_pending_survey();
     Queues queues;
-    std::erase_if(open_stripes, [&](CheckedStripe* stripe) {
-      if (queue_pieces(*stripe, queues) || is_first_pass) return false;
-      stripe->verdict = judge_stripe(*stripe, is_map_complete);
-      return true;
-    });
+    for (CheckedStripe* stripe : std::exchange(open_stripes, {})) {
+      if (queue_pieces(*stripe, queues) || is_first_pass) {
+        open_stripes.push_back(stripe);
+      } else {
+        stripe->verdict = judge_stripe(*stripe, is_map_complete);
+      }
+      // A later pass must not suspend, because `is_map_complete` describes the present map.
+      if (is_first_pass) co_await yield_if_due();
+    }
     TaskScope scope;
     for (auto& [drive, queue] : queues) scope.spawn(verify_drive(drive, queue));
     co_await scope.join();
@@ -135,7 +143,9 @@ Task<> StripeVerifier::verify_pieces(DriveId drive, std::deque<PieceReference>& 
     std::vector<PieceReference> batch;
     proto::VerifyPieces::Request request;
     request.set_drive_id(drive);
-    for (; !queue.empty() && batch.size() < kPiecesPerCall; queue.pop_front()) {
+    request.set_checks_presence_only(depth_ == Depth::kPresence);
+    const size_t batch_size = request.checks_presence_only() ? kPiecesPerPresenceCall : kPiecesPerCall;
+    for (; !queue.empty() && batch.size() < batch_size; queue.pop_front()) {
       auto* piece = request.add_pieces();
       *piece->mutable_stripe() = queue.front().stripe->entry.stripe();
       piece->set_piece_index(queue.front().piece_index);
