@@ -5,7 +5,7 @@ dcfs_add_library(drive dcfs_runtime dcfs_codec PkgConfig::URING)
 dcfs_add_library(kv dcfs_runtime PkgConfig::ROCKSDB)
 dcfs_add_library(raft dcfs_kv)
 dcfs_add_library(placement dcfs_common)
-dcfs_add_library(cluster dcfs_runtime)
+dcfs_add_library(cluster dcfs_placement dcfs_runtime)
 
 dcfs_add_library(manager dcfs_cluster dcfs_codec dcfs_placement dcfs_raft)
 dcfs_add_library(metadata dcfs_cluster dcfs_codec dcfs_placement dcfs_raft)

@@ -47,6 +47,8 @@ foreach(first_seed 1001 1011)
   add_test(NAME RandomFaults.KeepEveryPromiseDuringFinalization/${first_seed}
            COMMAND fault_simulation --finalize-upgrade --first-seed ${first_seed} --seed-count ${seeds_per_test})
 endforeach()
+add_test(NAME RandomFaults.KeepEveryPromiseWithPlacementRacks
+         COMMAND fault_simulation --placement-racks --first-seed 2001 --seed-count ${seeds_per_test})
 add_test(NAME RandomFaults.ASeedReplaysExactly COMMAND fault_simulation --check-determinism --seed-count 2 --jobs 2)
 get_directory_property(fault_simulation_tests TESTS)
 # They take longest, so they start first.

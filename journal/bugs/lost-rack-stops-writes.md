@@ -15,6 +15,9 @@ Counting only domains that are wholly `out` was rejected: the loss of one server
 filled the reserve. Drives now record when they registered, and the budget is the largest of the present cluster's and of those from before each loss. Letting new capacity cancel
 lost capacity was rejected: servers that are added to other racks would then lower the budget.
 
+**A replacement within the grace period** still counted together with the lost server, for good, because a loss dated from when the drive became `out`. Drives now record when their outage began.
+While one is only `down`, later capacity up to its size is left out of the budget.
+
 **Cost.** A cluster that is filled while two domains are `out` has no reserve left. `ShrunkenClusterTest` relied on one, and now removes its lost servers first.
 
 **Tests.** `LostDomainTest`, whose four cases failed before, `ReplacedDomainTest` and `RemovedDomainTest`.

@@ -5,6 +5,7 @@
 
 #include "admin/recovery/cluster_survey.h"
 #include "cluster/generation.h"
+#include "cluster/racks.h"
 #include "common/hash.h"
 #include "common/timeouts.h"
 #include "proto/metadata.pb.h"
@@ -59,15 +60,21 @@ Result<std::vector<proto::RaftMember>> choose_founders(const std::vector<Descrip
                                                        const ClusterSettings& settings) {
   std::vector<proto::RaftMember> founders;
   std::set<uint64_t> domains;
+  std::map<ServerId, proto::ServerRecord> servers;
+  std::map<uint64_t, uint32_t> founder_counts;  // By rack.
   for (const Description& description : descriptions) {
     const proto::ServerRecord& server = description.server();
+    servers[server.id()] = server;
     if (!domains.insert(get_failure_domain(server)).second || founders.size() == get_raft_replica_count(settings))
+      continue;
+    if (settings.max_pieces_per_rack > 0 && founder_counts[get_rack(server)]++ >= settings.max_pieces_per_rack)
       continue;
     auto& founder = founders.emplace_back();
     founder.set_server_id(server.id());
     founder.set_address(server.address());
   }
   DCFS_RETURN_IF_ERROR(check_domain_count(settings, domains.size(), descriptions.front().server().has_rack()));
+  DCFS_RETURN_IF_ERROR(check_rack_settings(settings, servers));
   return founders;
 }
 

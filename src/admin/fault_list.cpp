@@ -6,6 +6,7 @@
 #include <map>
 #include <span>
 
+#include "admin/loss_report.h"
 #include "cluster/cluster_map.h"
 #include "cluster/generation.h"
 #include "common/units.h"
@@ -105,6 +106,7 @@ void add_cluster_faults(const ClusterStatus& status, FaultCollector& faults) {
   }
   if (!status.deletion_suspension().empty())
     faults.add(Severity::kWarning, "deletions are suspended, so no space is freed: {}", status.deletion_suspension());
+  for (const std::string& warning : list_rack_warnings(status)) faults.add(Severity::kWarning, "{}", warning);
   for (const std::string& fault : status.replica_faults()) faults.add(Severity::kFailure, "{}", fault);
   if (status.is_counting_stripes()) {
     faults.add(Severity::kNotice,

@@ -71,10 +71,11 @@ bool LocalCluster::is_present(const fs::path& directory) {
 Result<LocalCluster> LocalCluster::create(const fs::path& directory, const LocalClusterShape& shape,
                                           const std::vector<proto::SettingRecord>& settings) {
   DCFS_ASSIGN_OR_RETURN(const ClusterSettings parsed_settings, parse_settings(settings));
-  const bool has_racks = shape.rack_count > 0;
-  DCFS_RETURN_IF_ERROR(check_domain_count(parsed_settings, shape.server_count, false));
-  if (has_racks) DCFS_RETURN_IF_ERROR(check_domain_count(parsed_settings, shape.rack_count, true));
   LocalCluster cluster(directory, shape);
+  cluster.shape_.has_placement_racks = shape.rack_count > 0 && parsed_settings.max_pieces_per_rack > 0;
+  DCFS_RETURN_IF_ERROR(check_domain_count(parsed_settings, shape.server_count, false));
+  if (shape.rack_count > 0 && !cluster.shape_.has_placement_racks)
+    DCFS_RETURN_IF_ERROR(check_domain_count(parsed_settings, shape.rack_count, true));
   DCFS_RETURN_IF_ERROR(cluster.validate_shape());
 
   std::vector<fs::path> new_paths;
@@ -108,6 +109,7 @@ Result<LocalCluster> LocalCluster::open(const fs::path& directory) {
                         description.at("version").dump(), kDescriptionVersion);
     }
     LocalCluster cluster(directory, description.at("shape"));
+    cluster.shape_.has_placement_racks = description.value("placement_racks", false);
     DCFS_RETURN_IF_ERROR(cluster.validate_shape());
     cluster.is_initialized_ = description.value("initialized", true);
     for (ServerId id = 0; id < cluster.shape_.server_count; ++id) {
@@ -298,7 +300,8 @@ ConfigValues LocalCluster::make_server_config(ServerId id) const {
   ConfigValues values;
   values.set("id", {std::to_string(id)});
   values.set("address", {get_address(id)});
-  if (shape_.rack_count > 0) values.set("rack", {std::to_string(id % shape_.rack_count)});
+  if (shape_.rack_count > 0)
+    values.set(shape_.has_placement_racks ? "placement_rack" : "rack", {std::to_string(id % shape_.rack_count)});
   values.set("servers", list_addresses(kMaxSeedsPerServer));
   values.set("credential", {"../credentials/server.pem"});
   values.set("directory", {make_relative(get_server_directory(id))});
@@ -332,6 +335,7 @@ Status LocalCluster::write_configs(ServerId first_id, uint64_t drive_size) const
 
 Status LocalCluster::write_description() const {
   nlohmann::json description{{"version", kDescriptionVersion}, {"shape", shape_}, {"initialized", is_initialized_}};
+  if (shape_.has_placement_racks) description["placement_racks"] = true;
   for (ServerId id = 0; id < shape_.server_count; ++id) {
     description["servers"].push_back(
         {{"id", id},

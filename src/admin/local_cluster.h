@@ -20,6 +20,8 @@ struct LocalClusterShape {
   uint64_t drive_size = 0;
   uint64_t drive_bandwidth = 0;
   uint64_t network_bandwidth = 0;
+  // The racks are not failure domains. LocalCluster::create() sets it if layout.max_pieces_per_rack is set.
+  bool has_placement_racks = false;
   bool is_network_trusted = false;  // Turns `encrypt_piece_traffic` off. It is not stored in cluster.json.
 };
 

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "admin/fault_list.h"
+#include "admin/loss_report.h"
 #include "cluster/cluster_map.h"
 #include "common/units.h"
 #include "runtime/async/traffic_class.h"
@@ -54,6 +55,7 @@ Json convert_server(const proto::GetClusterStatus::Server& server) {
           {"state", format_state(server.record().state())},
           {"mode", format_mode(server.record().mode())},
           {"address", server.record().address()},
+          {"placement_rack", server.record().has_placement_rack() ? Json(server.record().placement_rack()) : Json()},
           {"version", server.record().version()},
           {"probation", server.is_on_probation()},
           {"metadata_disk_fault", server.metadata_disk_fault().empty() ? Json() : Json(server.metadata_disk_fault())},
@@ -224,6 +226,7 @@ Json convert_status_to_json(const ClusterStatus& status) {
         {"unavailable", status.unavailable_count()},
         {"exact", !status.is_counting_stripes() && !status.is_recounting_unavailable_stripes()}}},
       {"code", {{"current", format_code(status.current_code())}, {"stripes", stored_codes}}},
+      {"survives", convert_survivable_losses_to_json(status)},
       {"rebalance", {{"active", status.is_rebalancing()}, {"bytes_copied", status.copied_bytes()}}},
       {"rebuild",
        {{"active", status.is_rebuild_active()},
@@ -252,6 +255,9 @@ std::string format_status(const ClusterStatus& status) {
          fmt::format("Stripes   {}: {} lack one piece, {} lack more, {} are unavailable\n", status.stripe_count(),
                      status.one_piece_lost_count(), status.two_pieces_lost_count(), status.unavailable_count()) +
          fmt::format("Code      {}\n", format_codes(status)) +
+         fmt::format("Survives  {}the loss of {}\n",
+                     status.health() == proto::GetClusterStatus::HEALTHY ? "" : "once healthy, ",
+                     describe_survivable_losses(status)) +
          fmt::format("Rebuild   {}; {} rebuilt so far\n", describe_rebuild(status),
                      format_size(status.rebuilt_bytes())) +
          format_progress_bar(status) +

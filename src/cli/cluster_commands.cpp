@@ -57,7 +57,10 @@ Result<LocalCluster> start_cluster(const CLI::App& command, const ClusterArgumen
 void add_shape_options(CLI::App& command, LocalClusterShape& shape) {
   command.add_option("--servers", shape.server_count, "The number of servers")->check(CLI::Range(0U, kMaxServerCount));
   command.add_option("--drives", shape.drives_per_server, "Drives per server")->check(CLI::Range(1U, kMaxDriveCount));
-  command.add_option("--racks", shape.rack_count, "Spread the servers over this many failure domains")
+  command
+      .add_option("--racks", shape.rack_count,
+                  "Spread the servers over this many racks, which are the failure domains unless "
+                  "layout.max_pieces_per_rack is set")
       ->check(CLI::Range(1U, kMaxServerCount));
   command.add_option("--base-port", shape.base_port, "The first of 4 ports per server")->check(CLI::Range(1, 65535));
   add_size_option(command, "--drive-size", shape.drive_size, "The size of each drive file");

@@ -2,6 +2,7 @@
 
 #include "admin/background_process.h"
 #include "admin/bootstrap.h"
+#include "admin/loss_report.h"
 #include "admin/root_directory.h"
 #include "cli/command.h"
 #include "cli/stop_signals.h"
@@ -66,15 +67,21 @@ Status check_settings_are_applied(const ClusterSettings& current, const std::vec
 }
 
 Status initialize(const std::filesystem::path& config_path, const std::vector<proto::SettingRecord>& settings) {
+  constexpr Duration kInitializationTimeout = 3min;
   DCFS_ASSIGN_OR_RETURN(const ClientConfig config, load_client_config(config_path));
   DCFS_ASSIGN_OR_RETURN(const auto client, ClientRuntime::create(config, Role::kAdministrator));
   DCFS_RETURN_IF_ERROR(client->get_loop().run_task(
-      [&] { return initialize_cluster(client->get_cluster(), config.servers, settings, 3min); }));
+      [&] { return initialize_cluster(client->get_cluster(), config.servers, settings, kInitializationTimeout); }));
   DCFS_RETURN_IF_ERROR(assign_root_directory(*client));
   DCFS_RETURN_IF_ERROR(client->get_loop().run_task([&]() -> Task<Status> {
     co_return check_settings_are_applied(client->get_cluster().get_map().get_settings(), settings);
   }));
   fmt::print("The cluster of {} servers accepts writes.\n", config.servers.size());
+  DCFS_ASSIGN_OR_RETURN(const ClusterStatus status, client->get_loop().run_task([&] {
+    return get_cluster_status(client->get_cluster(), kInitializationTimeout);
+  }));
+  fmt::print("It survives the loss of {}.\n", describe_survivable_losses(status));
+  for (const std::string& warning : list_rack_warnings(status)) fmt::print("Warning: {}.\n", warning);
   return {};
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "cluster/racks.h"
+
 namespace dcfs {
 namespace {
 
@@ -12,6 +14,29 @@ bool has_most_domains(const Witnesses& witnesses, const std::set<ServerId>& serv
   for (const Witness& witness : witnesses)
     margins[witness.failure_domain()] += servers.contains(witness.server_id()) ? 1 : -1;
   return 2 * std::ranges::count_if(margins, [](const auto& entry) { return entry.second > 0; }) > std::ssize(margins);
+}
+
+// Removes servers of the largest rack until a majority of the witnesses survives the losses that the data survives: a
+// rack, and one more server for each parity piece above the rack limit.
+void limit_witnesses_per_rack(const ClusterMap& map, std::map<ServerId, uint64_t>& domains_by_server) {
+  const ClusterSettings& settings = map.get_settings();
+  if (settings.max_pieces_per_rack == 0) return;
+  std::map<uint64_t, std::vector<ServerId>> racks;
+  std::set<uint64_t> domains;
+  for (const auto& [id, domain] : domains_by_server) {
+    if (domains.insert(domain).second) racks[get_rack(*map.get_servers().find(id))].push_back(id);
+  }
+  for (size_t domain_count = domains.size(); domain_count > 0; --domain_count) {
+    std::vector<ServerId>& largest_rack =
+        std::ranges::max_element(racks, {}, [](const auto& entry) { return entry.second.size(); })->second;
+    const size_t lost_count = largest_rack.size() + settings.parity_piece_count - settings.max_pieces_per_rack;
+    if (2 * lost_count < domain_count || largest_rack.size() <= settings.max_pieces_per_rack ||
+        domain_count <= get_raft_replica_count(settings)) {
+      return;
+    }
+    domains_by_server.erase(largest_rack.back());
+    largest_rack.pop_back();
+  }
 }
 
 }  // namespace
@@ -59,6 +84,7 @@ Witnesses select_witnesses(const ClusterMap& map, const Witnesses& current,
         domains_by_server[witness.server_id()] = witness.failure_domain();
     }
   }
+  limit_witnesses_per_rack(map, domains_by_server);
   Witnesses witnesses;
   for (const auto& [id, domain] : domains_by_server) {
     Witness& witness = *witnesses.Add();

@@ -22,7 +22,7 @@ bool intersects_every_quorum(const proto::WitnessSet& set, const std::set<Server
 
 // Returns the servers of `map` that are not out, draining or in `ineligible_servers`, in the order of their ids. If
 // they have fewer failure domains than a Raft group has replicas, those of `current` in the other domains stay, unless
-// they were removed.
+// they were removed. With a rack limit, it omits servers of a rack whose loss could otherwise cost the quorum.
 Witnesses select_witnesses(const ClusterMap& map, const Witnesses& current = {},
                            const std::set<ServerId>& ineligible_servers = {});
 // Removes `server` from both lists without a quorum. That is safe only if it never runs again.

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "manager/membership/upgrade_rules.h"
+#include "manager/state/loss_tolerance.h"
 #include "runtime/async/executor.h"
 
 namespace dcfs::manager {
@@ -29,7 +30,7 @@ Controller::Controller(ManagerState& state, TaskSink& sink)
       maintainer_(get_view()),
       rebalancer_(get_view()),
       reports_(state) {
-  table_.set_drives(topology_.drives);
+  table_.set_drives(topology_.drives, state_.get_settings().max_pieces_per_rack);
   state_.set_listener([this](const proto::StateChange& change) { observe_change(change); });
 }
 
@@ -38,7 +39,7 @@ Controller::~Controller() { state_.set_listener({}); }
 void Controller::observe_change(const proto::StateChange& change) {
   if (!change.drives().empty() || !change.servers().empty() || !change.map().settings().empty()) {
     topology_ = compute_topology(state_);
-    table_.set_drives(topology_.drives);
+    table_.set_drives(topology_.drives, state_.get_settings().max_pieces_per_rack);
     space_.observe_topology();
     planner_.observe_topology();
     rebalancer_.observe_topology();
@@ -160,12 +161,17 @@ Status Controller::check_reports() {
 
 Status Controller::check_code(const ClusterSettings& settings) {
   if (settings.data_piece_count == state_.get_settings().data_piece_count &&
-      settings.parity_piece_count == state_.get_settings().parity_piece_count) {
+      settings.parity_piece_count == state_.get_settings().parity_piece_count &&
+      settings.max_pieces_per_rack == state_.get_settings().max_pieces_per_rack) {
     return {};
   }
   DCFS_RETURN_IF_ERROR(check_reports());
+  const std::string rack_limit = settings.max_pieces_per_rack == 0
+                                     ? ""
+                                     : fmt::format(" and layout.max_pieces_per_rack={}", settings.max_pieces_per_rack);
   return space_.check_budget(topology_, settings)
-      .add_context(fmt::format("with the code {}+{}", settings.data_piece_count, settings.parity_piece_count));
+      .add_context(
+          fmt::format("with the code {}+{}{}", settings.data_piece_count, settings.parity_piece_count, rack_limit));
 }
 
 Status Controller::request_mode(const proto::SetServiceMode::Request& request, bool is_metadata_redundant) {
@@ -205,7 +211,7 @@ void Controller::plan_groups(StateUpdate& update) {
   if (!assess_groups() || !state_.get_cluster().is_initialized()) return;
   const RebuildPlanner::UsageState usage_state = get_usage_state();
   planner_.plan_changes(usage_state, update);
-  if (const uint64_t moved_bytes = planner_.take_moved_bytes(); moved_bytes > 0 || rebalancer_.is_active()) {
+  if (const uint64_t moved_bytes = planner_.take_moved_bytes(); moved_bytes > 0 || is_moving_slots()) {
     space_.observe_moves(moved_bytes);
   }
   for (const GroupId group : std::exchange(cleared_groups_, {})) {
@@ -216,7 +222,11 @@ void Controller::plan_groups(StateUpdate& update) {
   store_stripe_checks(update);
   const bool is_quiet = !planner_.is_rebuilding() && usage_state == RebuildPlanner::UsageState::kComplete;
   maintainer_.plan_changes(rebalancer_.is_balanced(), is_quiet, update);
-  if (is_quiet && !maintainer_.is_filling()) rebalancer_.plan_changes(reports_.has_backlog(), update);
+  if (!is_quiet || maintainer_.is_filling()) return;
+  rack_enforcer_.plan_changes(update);
+  // These moves outdate the sizes that the rebalancer has measured, so it waits for their end.
+  if (rack_enforcer_.is_active()) rebalancer_.observe_topology();
+  rebalancer_.plan_changes(reports_.has_backlog(), update);
 }
 
 // Copies on the few drives that have room would be narrower than the budget assumes, and use up that room. So they wait
@@ -270,6 +280,7 @@ proto::GetClusterStatus::Response Controller::describe_cluster() {
     status.set_is_full(space_.is_full());
     status.set_rebuildable_loss_count(space_.count_rebuildable_losses());
   }
+  *status.mutable_loss_tolerance() = compute_loss_tolerance(state_.get_map(), totals);
   status.set_fill_limit(topology_.fill_limit);
   status.set_accepts_writes(accepts_writes() && !status.is_full());
   status.set_map_epoch(state_.get_map().get_epoch());
@@ -294,7 +305,7 @@ proto::GetClusterStatus::Response Controller::describe_cluster() {
     status.set_rebuild_eta_seconds(scheduled_bytes / *rate);
   }
   status.set_copied_bytes(state_.get_cluster().copied_bytes());
-  status.set_is_rebalancing(rebalancer_.is_active());
+  status.set_is_rebalancing(is_moving_slots());
   const uint32_t parity_count = state_.get_settings().parity_piece_count;
   *status.mutable_current_code() = describe_code({topology_.group_width, parity_count}, 0);
   for (const auto& [shape, counts] : totals.shapes) {

@@ -6,6 +6,7 @@
 #include "manager/audit/recount_tracker.h"
 #include "manager/membership/membership.h"
 #include "manager/rebuild/blocked_groups.h"
+#include "manager/rebuild/rack_limit_enforcer.h"
 #include "manager/rebuild/rebalancer.h"
 #include "manager/rebuild/rebuild_planner.h"
 #include "manager/rebuild/table_maintainer.h"
@@ -36,7 +37,7 @@ class Controller {
   void end_survey(DriveId drive) { membership_.end_survey(drive); }
   // Refuses `request`, or leaves it to the next plan_membership(), which must be applied before the next request.
   Status request_mode(const proto::SetServiceMode::Request& request, bool is_metadata_redundant);
-  // Refuses a change of the code in which the stored data does not fit.
+  // Refuses a change of the code or of the rack limit with which the stored data does not fit.
   Status check_code(const ClusterSettings& settings);
 
   // Each update must be applied before either function is called again.
@@ -73,6 +74,7 @@ class Controller {
   void observe_change(const proto::StateChange& change);
   Status check_reports();
   bool accepts_writes() const;
+  bool is_moving_slots() const { return rebalancer_.is_active() || rack_enforcer_.is_active(); }
   bool is_drive_slow(DriveId drive) const;
   bool holds_unavailable_stripes(const ManagerState::Server& server) const;
   RebuildPlanner::UsageState get_usage_state();
@@ -89,6 +91,7 @@ class Controller {
   RebuildPlanner planner_;
   TableMaintainer maintainer_;
   Rebalancer rebalancer_;
+  RackLimitEnforcer rack_enforcer_{get_view(), {}};
   ReportTracker reports_;
   RecountTracker recounts_{get_view()};
   std::optional<TimePoint> report_wait_time_;  // Since when some loss has not been fully reported.

@@ -5,6 +5,7 @@
 #include "cluster/client_statistics.h"
 #include "cluster/generation.h"
 #include "cluster/peer_connector.h"
+#include "cluster/racks.h"
 #include "cluster/witness_set.h"
 #include "common/log.h"
 #include "common/timeouts.h"
@@ -364,6 +365,11 @@ Leader::Answer<proto::SetSetting> Leader::handle(proto::SetSetting::Request requ
   if (settings.parity_piece_count > state_.get_settings().parity_piece_count) {
     DCFS_CO_RETURN_IF_ERROR(check_cluster_size(0, settings).add_context(request.key()));
   }
+  const auto get_rack_settings = [](const ClusterSettings& values) {
+    return std::tuple(values.max_pieces_per_rack, values.parity_piece_count, values.rack_grace_period);
+  };
+  if (get_rack_settings(settings) != get_rack_settings(state_.get_settings()))
+    DCFS_CO_RETURN_IF_ERROR(check_rack_settings(settings, state_.get_map().get_servers().get_records()));
   DCFS_CO_RETURN_IF_ERROR(controller_.check_code(settings));
   queue_edit([key = normalize_setting_key(request.key()), value = request.value()](StateUpdate& update) {
     update.put_setting(key, value);

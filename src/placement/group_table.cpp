@@ -22,10 +22,12 @@ std::vector<double> compute_inverse_weights(std::vector<double> capacities) {
 
 }  // namespace
 
-void GroupTable::set_drives(std::span<const DriveProperties> drives) {
+void GroupTable::set_drives(std::span<const DriveProperties> drives, uint32_t max_pieces_per_rack) {
+  max_pieces_per_rack_ = max_pieces_per_rack;
   for (const DriveProperties& drive : drives) {
     if (drive.id >= drives_.size()) drives_.resize(drive.id + 1);
     drives_[drive.id].domain = drive.domain;
+    drives_[drive.id].rack = drive.rack;
     drives_[drive.id].server_index = server_indexes_.try_emplace(drive.server, server_indexes_.size()).first->second;
   }
   servers_.resize(server_indexes_.size());
@@ -70,7 +72,9 @@ std::vector<DriveId> GroupTable::choose_members(uint32_t width, std::span<const 
   while (members.size() < width) {
     DriveId best_drive = 0;
     double best_cost = 0;
-    for (const DriveId drive : sample_drives(candidates, members, random)) {
+    std::vector<DriveId> sample = sample_drives(candidates, members, random);
+    if (sample.empty()) sample = sample_drives(candidates, members, random, RackLimit::kIgnored);
+    for (const DriveId drive : sample) {
       const double cost = get_joining_cost(drive, members);
       if (best_drive != 0 && cost >= best_cost) continue;
       best_drive = drive;
@@ -83,8 +87,8 @@ std::vector<DriveId> GroupTable::choose_members(uint32_t width, std::span<const 
 }
 
 std::vector<DriveId> GroupTable::sample_drives(std::span<const DriveId> candidates, std::span<const DriveId> members,
-                                               std::mt19937_64& random) const {
-  const auto is_eligible = [&](DriveId drive) { return !shares_domain(drive, members); };
+                                               std::mt19937_64& random, RackLimit rack_limit) const {
+  const auto is_eligible = [&](DriveId drive) { return can_join(drive, members, rack_limit); };
   std::vector<DriveId> sample;
   sample.reserve(kSampleSize);
   if (candidates.size() > 2 * kSampleSize) {
@@ -97,6 +101,15 @@ std::vector<DriveId> GroupTable::sample_drives(std::span<const DriveId> candidat
   std::ranges::copy_if(candidates, std::back_inserter(sample), is_eligible);
   std::ranges::shuffle(sample, random);  // Breaks ties.
   return sample;
+}
+
+bool GroupTable::can_join(DriveId drive, std::span<const DriveId> members, RackLimit rack_limit) const {
+  return !shares_domain(drive, members) && (rack_limit == RackLimit::kIgnored || !is_rack_at_limit(drive, members));
+}
+
+bool GroupTable::is_rack_at_limit(DriveId drive, std::span<const DriveId> members) const {
+  const auto get_rack = [&](DriveId member) { return drives_[member].rack; };
+  return max_pieces_per_rack_ > 0 && std::ranges::count(members, get_rack(drive), get_rack) >= max_pieces_per_rack_;
 }
 
 bool GroupTable::shares_domain(DriveId drive, std::span<const DriveId> members) const {

@@ -15,27 +15,35 @@ struct DriveProperties {
   ServerId server = 0;
   uint64_t domain = 0;
   uint64_t capacity_bytes = 0;  // 0 for a drive that is out of service.
+  uint64_t rack = 0;
 };
+
+enum class RackLimit : uint8_t { kEnforced, kIgnored };
 
 // The members of every group, and the two measures that keep the table balanced: each drive's memberships, and the
 // groups that each pair of servers shares. Both are relative to capacity. Even overlap is what spreads the rebuild of
 // any server evenly over all others.
 class GroupTable {
  public:
-  // Lists every drive that is or was a member. A drive's server and domain never change.
-  void set_drives(std::span<const DriveProperties> drives);
+  // Lists every drive that is or was a member. A drive's server never changes. A limit of 0 means none.
+  void set_drives(std::span<const DriveProperties> drives, uint32_t max_pieces_per_rack = 0);
   // Adds or replaces a group. No members removes it. Both measures count it `weight` times.
   void set_group(GroupId group, std::span<const DriveId> members, int64_t weight = 1);
   int64_t get_weight(GroupId group) const { return group < groups_.size() ? groups_[group].weight : 0; }
 
   // Returns `width` of the `candidates` in distinct domains, or nothing if they span too few. Each new group takes the
-  // drives with the fewest memberships, so consecutive groups share few drives.
+  // drives with the fewest memberships, so consecutive groups share few drives. It exceeds the rack limit only if the
+  // candidates leave no choice.
   std::vector<DriveId> choose_members(uint32_t width, std::span<const DriveId> candidates,
                                       std::mt19937_64& random) const;
-  // Returns a random sample of the `candidates` outside the domains of `members`. It is empty only if there are none.
+  // Returns a random sample of the `candidates` that can join `members`. It is empty only if there are none.
   std::vector<DriveId> sample_drives(std::span<const DriveId> candidates, std::span<const DriveId> members,
-                                     std::mt19937_64& random) const;
+                                     std::mt19937_64& random, RackLimit rack_limit = RackLimit::kEnforced) const;
+  // True if `drive` is outside the domains of `members`, and its rack can take another piece.
+  bool can_join(DriveId drive, std::span<const DriveId> members, RackLimit rack_limit = RackLimit::kEnforced) const;
   bool shares_domain(DriveId drive, std::span<const DriveId> members) const;
+  // True if `members` already has as many drives in the rack of `drive` as the limit permits.
+  bool is_rack_at_limit(DriveId drive, std::span<const DriveId> members) const;
 
   // Returns the drive's memberships, scaled to a drive of mean capacity.
   double get_fill(DriveId drive) const { return drives_[drive].membership_count * drives_[drive].inverse_weight; }
@@ -53,6 +61,7 @@ class GroupTable {
  private:
   struct Drive {
     uint64_t domain = 0;
+    uint64_t rack = 0;
     uint32_t server_index = 0;
     int64_t membership_count = 0;
     double inverse_weight = 1;
@@ -69,6 +78,7 @@ class GroupTable {
 
   void count_members(std::span<const DriveId> members, int64_t increment);
 
+  uint32_t max_pieces_per_rack_ = 0;
   std::vector<Drive> drives_;  // By id.
   std::vector<Server> servers_;
   std::map<ServerId, uint32_t> server_indexes_;

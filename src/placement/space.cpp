@@ -25,11 +25,22 @@ uint32_t clamp_width(uint32_t width, std::span<const uint64_t> domains) {
 }  // namespace
 
 SpaceBudget::SpaceBudget(std::span<const uint64_t> domain_capacities, uint32_t data_count, uint32_t parity_count,
-                         uint32_t loss_count, double max_fill)
+                         uint32_t loss_count, double max_fill, const RackSet& racks)
     : code_width_(data_count + parity_count),
       parity_count_(parity_count),
       group_width_(get_group_width(data_count, parity_count, domain_capacities.size() + parity_count - loss_count)),
       raw_limits_(group_width_ + 1) {
+  const uint32_t rack_width = racks.get_group_width(data_count, parity_count);
+  const bool reserves_rack = racks.can_spare_rack(rack_width);
+  if (reserves_rack) group_width_ = rack_width;
+  const RackSet surviving_racks = racks.exclude_largest_rack();
+  const std::vector<uint64_t> rack_survivors = surviving_racks.list_domain_capacities();
+  // Nothing narrows stripes because racks are unequal, so only the width of new groups counts for these two bounds.
+  const auto get_rack_bound = [&](const RackSet& set) {
+    return reserves_rack ? get_placeable_bytes(set.list_piece_capacities(), group_width_) : UINT64_MAX;
+  };
+  const uint64_t all_racks_bytes = get_rack_bound(racks);
+  const uint64_t surviving_racks_bytes = get_rack_bound(surviving_racks);
   // Less capacity never holds more, so the worst loss is that of the largest domains. No reserve helps against a loss
   // that leaves too few for the narrowest stripe.
   const std::vector<uint64_t> sorted = sort_descending(domain_capacities);
@@ -40,10 +51,14 @@ SpaceBudget::SpaceBudget(std::span<const uint64_t> domain_capacities, uint32_t d
   // A cluster that has shrunk reserves no space for narrowing its stripes to fewer domains than its metadata needs.
   reserves_narrowing_ = survivor_count > 2 * parity_count;
   for (uint32_t width = parity_count + 1; width <= group_width_; ++width) {
-    raw_limits_[width] = max_fill * get_placeable_bytes(survivors, clamp_width(width, survivors));
+    uint64_t survivor_bytes = get_placeable_bytes(survivors, clamp_width(width, survivors));
+    if (reserves_rack)
+      survivor_bytes = std::min({survivor_bytes, surviving_racks_bytes, get_placeable_bytes(rack_survivors, width)});
+    raw_limits_[width] = max_fill * survivor_bytes;
     if (raw_limits_[width] * get_data_fraction(width) <= total_bytes_) continue;
     total_bytes_ = raw_limits_[width] * get_data_fraction(width);
-    const uint64_t usable_raw_bytes = get_placeable_bytes(sorted, clamp_width(width, sorted));
+    const uint64_t usable_raw_bytes =
+        std::min(all_racks_bytes, get_placeable_bytes(sorted, clamp_width(width, sorted)));
     max_domain_raw_bytes_ = usable_raw_bytes / clamp_width(width, sorted);
     fill_limit_ = raw_limits_[width] / usable_raw_bytes;
   }
@@ -53,7 +68,7 @@ bool SpaceBudget::can_store(std::span<const uint64_t> domain_capacities, uint32_
                             uint32_t loss_count, double max_fill, double stored_raw_bytes,
                             std::span<const ShapeUsage> shapes) {
   if (domain_capacities.size() <= loss_count + parity_count) return false;
-  SpaceBudget budget(domain_capacities, data_count, parity_count, loss_count, max_fill);
+  SpaceBudget budget(domain_capacities, data_count, parity_count, loss_count, max_fill, /*racks=*/{});
   budget.reserves_narrowing_ = true;
   return budget.get_free_bytes(stored_raw_bytes, shapes) >= 0;
 }

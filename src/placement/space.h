@@ -4,6 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "placement/rack_set.h"
+
 namespace dcfs::placement {
 
 // How full the survivors may be once the reserve is used. The rest absorbs uneven fill and compaction.
@@ -24,11 +26,13 @@ struct ShapeUsage {
 // What a cluster may store, so that all of it still fits after the loss of as many failure domains as the code has
 // parity pieces. A domain holds at most one piece of a stripe, so unequal survivors may hold more in narrower stripes.
 // Restriping makes those when it must, so the best width counts. Sizes are in file bytes unless they are named raw.
+// If `racks`, which has the same domains, limits the pieces per rack, all of it also fits without the largest rack.
 class SpaceBudget {
  public:
   SpaceBudget() = default;
-  SpaceBudget(std::span<const uint64_t> domain_capacities, uint32_t data_count, uint32_t parity_count)
-      : SpaceBudget(domain_capacities, data_count, parity_count, parity_count, kFillAfterRebuild) {}
+  SpaceBudget(std::span<const uint64_t> domain_capacities, uint32_t data_count, uint32_t parity_count,
+              const RackSet& racks = {})
+      : SpaceBudget(domain_capacities, data_count, parity_count, parity_count, kFillAfterRebuild, racks) {}
 
   // True if `stored_raw_bytes`, with the growth of `shapes`, fit without the `loss_count` largest domains, in at most
   // `max_fill` of the others, and in stripes of at most `data_count` data pieces.
@@ -51,7 +55,7 @@ class SpaceBudget {
 
  private:
   SpaceBudget(std::span<const uint64_t> domain_capacities, uint32_t data_count, uint32_t parity_count,
-              uint32_t loss_count, double max_fill);
+              uint32_t loss_count, double max_fill, const RackSet& racks);
 
   double get_data_fraction(uint32_t width) const { return 1 - static_cast<double>(parity_count_) / width; }
   double get_raw_growth(const ShapeUsage& shape, uint32_t width) const;

@@ -24,11 +24,6 @@ uint32_t get_group_width(uint32_t data_count, uint32_t parity_count, uint32_t do
   return std::max(parity_count + 1, std::min(data_count + parity_count, usable_domain_count));
 }
 
-uint32_t get_writable_width(uint32_t data_count, uint32_t parity_count, uint32_t domain_count,
-                            uint32_t writable_domain_count) {
-  return std::min(get_group_width(data_count, parity_count, domain_count), writable_domain_count);
-}
-
 uint64_t get_target_group_count(uint64_t drive_count, uint64_t total_capacity_bytes, uint32_t width) {
   const uint64_t membership_count =
       std::clamp(total_capacity_bytes / kMinBytesPerMembership, drive_count * kMinMembershipsPerDrive,

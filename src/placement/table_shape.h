@@ -8,10 +8,6 @@ namespace dcfs::placement {
 // unused, to be rebuilt in. A small cluster gets fewer data pieces, but at least one, and never fewer parity pieces.
 uint32_t get_group_width(uint32_t data_count, uint32_t parity_count, uint32_t domain_count);
 
-// Returns the width of the stripes that can be written while only `writable_domain_count` of those domains take writes.
-uint32_t get_writable_width(uint32_t data_count, uint32_t parity_count, uint32_t domain_count,
-                            uint32_t writable_domain_count);
-
 // Returns the number of groups of `width` for `drive_count` drives with `total_capacity_bytes` between them.
 uint64_t get_target_group_count(uint64_t drive_count, uint64_t total_capacity_bytes, uint32_t width);
 

@@ -29,6 +29,9 @@ Result<ServerConfig> parse_server_config(ConfigValues values) {
   ServerConfig config;
   config.record.set_id(values.get_integer("id"));
   if (values.contains("rack")) config.record.set_rack(values.get_integer("rack"));
+  if (values.contains("placement_rack")) config.record.set_placement_rack(values.get_integer("placement_rack"));
+  if (config.record.has_rack() && config.record.has_placement_rack())
+    values.record_error("placement_rack", {ErrorCode::kInvalidArgument, "it cannot be set together with rack"});
   config.record.set_address(get_addresses(values, "address").front());
   config.seeds = get_addresses(values, "servers");
   config.credential = values.get_text("credential");

@@ -17,6 +17,8 @@ inline constexpr auto kServerConfigKeys = std::to_array<ConfigKey>({
     {.name = "address", .description = "HOST:PORT at which others reach this server. It also uses PORT + 1."},
     {.name = "listen_host", .description = "The local address to listen on, if it is not HOST."},
     {.name = "rack", .description = "The number of its failure domain. Default: the server is its own."},
+    {.name = "placement_rack",
+     .description = "Instead of rack: the number of its rack for layout.max_pieces_per_rack. It may change."},
     {.name = "servers", .description = "Addresses of any servers of the cluster, as HOST:PORT.", .is_list = true},
     {.name = "credential", .description = "The server credential file.", .is_path = true},
     {.name = "directory", .description = "Where it keeps its Raft replicas.", .is_path = true},

@@ -1,5 +1,6 @@
 #include <fmt/ranges.h>
 
+#include "admin/loss_report.h"
 #include "cluster/settings.h"
 #include "commands/commands.h"
 #include "projection/projection.h"
@@ -39,6 +40,7 @@ Result<projection::Code> parse_code(std::string_view text, std::string_view code
 std::string describe_codec(projection::Code code) { return code.is_clay ? "clay" : "reed-solomon"; }
 
 std::string describe_loss(const LossProjection& loss) {
+  if (loss.is_rack) return "1 rack";
   if (loss.server_count == 0) return "1 drive";
   return fmt::format("{} server{}", loss.server_count, loss.server_count > 1 ? "s" : "");
 }
@@ -62,16 +64,24 @@ std::vector<std::string> list_assumptions(const ProjectionOptions& options) {
                   options.clients.checkpoint_directory_count, options.clients.data_threads_per_server),
       fmt::format("a drive fails {:g} times a year, a server {:g} times; {:g} of the bits are unreadable",
                   rates.drive_failures_per_year, rates.server_losses_per_year, rates.unreadable_bit_fraction),
-      fmt::format("correlated: each lost server takes another with it with probability {:g}", rates.correlation)};
+      fmt::format("correlated: each lost server takes another with it with probability {:g}; the yearly probability "
+                  "omits rack losses",
+                  rates.correlation)};
 }
 
 std::string format_cpu_usage(const CpuUsage& usage) {
   return fmt::format("{:.2f} s (longest call {} ms)", to_seconds(usage.total), usage.longest_call / 1ms);
 }
 
+double get_usable_fraction(const Projection& result) {
+  return static_cast<double>(result.initial_status.usable_bytes()) / result.initial_status.raw_bytes();
+}
+
 void print_projection(const Projection& result) {
   fmt::print("\n{}+{}, {}: {} stripes in {} groups\n", result.code.data_count, result.code.parity_count,
              describe_codec(result.code), result.stripe_count, result.group_count);
+  fmt::print("  Survives the loss of {}; {:.1f}% of the raw capacity is usable\n",
+             describe_survivable_losses(result.initial_status), 100 * get_usable_fraction(result));
   constexpr std::string_view kRow = "  {:<11}{:>12}{:>11}{:>11}{:>13}{:>11}  {}\n";
   fmt::print(kRow, "loss", "lost", "exposure", "no spare", "limit ratio", "imbalance", "manager CPU");
   for (const LossProjection& loss : result.losses) {
@@ -101,6 +111,8 @@ Json convert_projection(const Projection& result) {
   return {{"codec", describe_codec(result.code)},
           {"stripes", result.stripe_count},
           {"groups", result.group_count},
+          {"survives", convert_survivable_losses_to_json(result.initial_status)},
+          {"usable_fraction", get_usable_fraction(result)},
           {"losses", losses},
           {"manager",
            {{"table_cpu_seconds", to_seconds(result.table_cpu_usage.total)},
@@ -204,6 +216,11 @@ void add_simulate_command(CLI::App& app) {
   command.add_option("--servers", options.server_count, "The number of servers")
       ->check(CLI::Range(1U, kMaxServerCount));
   command.add_option("--drives", options.drives_per_server, "Drives per server")->check(CLI::Range(1U, kMaxDriveCount));
+  command
+      .add_option("--racks", options.rack_count, "Racks, which are the failure domains without --max-pieces-per-rack")
+      ->check(CLI::Range(1U, kMaxServerCount));
+  command.add_option("--max-pieces-per-rack", options.max_pieces_per_rack, "layout.max_pieces_per_rack")
+      ->needs("--racks");
   add_size_option(command, "--drive-size", options.drive_size, "The size of each drive");
   add_bandwidth_option(command, "--drive-bandwidth", options.drive_bandwidth, "Bytes per second for each drive");
   add_bandwidth_option(command, "--network-bandwidth", options.network_bandwidth,

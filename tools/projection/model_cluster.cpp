@@ -72,10 +72,13 @@ ServerId ModelCluster::add_server(uint64_t drive_capacity) {
   const ServerId id = servers_.size();
   proto::Heartbeat::Request& heartbeat = servers_.emplace_back().heartbeat;
   heartbeat.set_incarnation(1);
+  heartbeat.set_max_feature_level(kMaxFeatureLevel.number);
   heartbeat.mutable_server()->set_id(id);
   heartbeat.mutable_server()->set_address(fmt::format("server-{}:1", id));
   heartbeat.mutable_server()->set_data_address(fmt::format("server-{}:2", id));
   if (options_.rack_count > 0) heartbeat.mutable_server()->set_rack(id % options_.rack_count);
+  if (options_.placement_rack_count > 0)
+    heartbeat.mutable_server()->set_placement_rack(id % options_.placement_rack_count);
   for (uint32_t index = 0; index < options_.drives_per_server; ++index) {
     proto::DriveReport& drive = *heartbeat.add_drives();
     drive.set_index(index);

@@ -22,6 +22,7 @@ class ModelCluster : private TaskSink {
     uint32_t drives_per_server = 1;
     uint64_t drive_capacity = 256 * kMiB;
     uint32_t rack_count = 0;
+    uint32_t placement_rack_count = 0;
     std::map<std::string, std::string> settings;
     bool keeps_store = true;  // Without the store, the state cannot be reloaded.
   };

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "cluster/racks.h"
 #include "placement/space.h"
 #include "projection/transfer_model.h"
 
@@ -23,6 +24,35 @@ uint32_t get_width(Code code) { return code.data_count + code.parity_count; }
 
 // The numbers of servers that are lost together, in turn. 0 stands for one drive.
 std::set<uint32_t> list_losses(Code code) { return {0, 1, 2, code.parity_count}; }
+
+uint32_t count_servers_per_rack(const ProjectionOptions& options) {
+  return options.rack_count == 0 ? 0 : divide_round_up(options.server_count, options.rack_count);
+}
+
+Status check_racks(const ProjectionOptions& options, Code code) {
+  if (options.rack_count == 0) return {};
+  if (options.rack_count > options.server_count) {
+    return make_error(ErrorCode::kInvalidArgument, "{} racks are more than the {} servers", options.rack_count,
+                      options.server_count);
+  }
+  const ClusterSettings settings{.parity_piece_count = code.parity_count,
+                                 .max_pieces_per_rack = options.max_pieces_per_rack,
+                                 .feature_level = kMaxFeatureLevel.number};
+  std::map<ServerId, proto::ServerRecord> servers;
+  for (ServerId id = 0; id < options.server_count; ++id) {
+    servers[id].set_id(id);
+    if (options.max_pieces_per_rack > 0) {
+      servers[id].set_placement_rack(id % options.rack_count);
+    } else {
+      servers[id].set_rack(id % options.rack_count);
+    }
+  }
+  DCFS_RETURN_IF_ERROR(check_rack_settings(settings, servers));
+  const uint32_t width = collect_racks(settings, servers).get_group_width(code.data_count, code.parity_count);
+  if (width == get_width(code)) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{0} racks narrow the code {1}+{2} to {3}+{2}; pass that as --code",
+                    options.rack_count, code.data_count, code.parity_count, width - code.parity_count);
+}
 
 uint64_t get_peak_resident_bytes() {
   rusage usage{};
@@ -67,8 +97,11 @@ class Projector {
         cluster_({.server_count = options.server_count,
                   .drives_per_server = options.drives_per_server,
                   .drive_capacity = options.drive_size,
+                  .rack_count = options.max_pieces_per_rack > 0 ? 0 : options.rack_count,
+                  .placement_rack_count = options.max_pieces_per_rack > 0 ? options.rack_count : 0,
                   .settings = {{"layout.data_pieces", std::to_string(code.data_count)},
                                {"layout.parity_pieces", std::to_string(code.parity_count)},
+                               {"layout.max_pieces_per_rack", std::to_string(options.max_pieces_per_rack)},
                                {"layout.codec", code.is_clay ? "clay" : "reed-solomon"},
                                {"rebuild.grace_period", fmt::format("{}ms", options.grace_period / 1ms)}},
                   .keeps_store = false}),
@@ -78,6 +111,7 @@ class Projector {
   Result<Projection> run() {
     Projection projection{.code = code_, .group_count = cluster_.get_state().get_group_count()};
     projection.table_cpu_usage = cluster_.take_cpu_usage();
+    projection.initial_status = cluster_.get_status();
     store_stripes();
     projection.stripe_count = cluster_.get_status().stripe_count();
     projection.failover_cpu_usage = measure_failover();
@@ -85,9 +119,13 @@ class Projector {
     projection.idle_cpu_usage = cluster_.take_cpu_usage();
     projection.memory_bytes = get_peak_resident_bytes();
     for (const uint32_t server_count : list_losses(code_)) {
-      DCFS_ASSIGN_OR_RETURN(projection.losses.emplace_back(), project_loss(server_count));
+      DCFS_ASSIGN_OR_RETURN(projection.losses.emplace_back(), project_loss({.server_count = server_count}));
     }
     estimate_durability(projection);
+    if (options_.rack_count > 0) {
+      DCFS_ASSIGN_OR_RETURN(projection.losses.emplace_back(),
+                            project_loss({.server_count = count_servers_per_rack(options_), .is_rack = true}));
+    }
     return projection;
   }
 
@@ -122,10 +160,17 @@ class Projector {
     for (; server_count > 0; --server_count) cluster_.get_server(--live_server_count_).is_silent = true;
   }
 
-  Result<LossProjection> project_loss(uint32_t server_count) {
-    LossProjection loss{.server_count = server_count};
+  // The ids of the live servers are no longer contiguous afterwards, so it must be the last loss.
+  void inject_rack_loss() {
+    const uint32_t end_id = live_server_count_;
+    for (ServerId id = 0; id < end_id; id += options_.rack_count, --live_server_count_)
+      cluster_.get_server(id).is_silent = true;
+  }
+
+  Result<LossProjection> project_loss(LossProjection loss) {
+    const uint32_t server_count = loss.server_count;
     const uint64_t earlier_bytes = cluster_.get_status().rebuilt_bytes();
-    inject_loss(server_count);
+    loss.is_rack ? inject_rack_loss() : inject_loss(server_count);
     Duration time{};
     for (; cluster_.get_tasks().empty() && time < kMaxRebuildTime; time += kMinStep) cluster_.run_for(kMinStep);
     const Duration start_time = time;
@@ -199,7 +244,8 @@ class Projector {
 }  // namespace
 
 Status check_options(const ProjectionOptions& options, Code code) {
-  uint32_t lost_count = 0;
+  DCFS_RETURN_IF_ERROR(check_racks(options, code));
+  uint32_t lost_count = count_servers_per_rack(options);
   for (const uint32_t count : list_losses(code)) lost_count += std::max(count, 1U);
   if (options.server_count < get_width(code) + lost_count) {
     return make_error(ErrorCode::kInvalidArgument, "the losses at {}+{} need at least {} servers, not {}",

@@ -19,6 +19,8 @@ inline constexpr uint64_t kTerabyte = 1000 * kGigabyte;
 struct ProjectionOptions {
   uint32_t server_count = 240;
   uint32_t drives_per_server = 24;
+  uint32_t rack_count = 0;
+  uint32_t max_pieces_per_rack = 0;  // If it is 0, the racks are the failure domains.
   uint64_t drive_size = 6400 * kGigabyte;
   uint64_t drive_bandwidth = 3 * kGigabyte;
   uint64_t network_bandwidth = 25 * kGigabyte;  // 0 means no limit.
@@ -39,6 +41,7 @@ struct Code {
 
 struct LossProjection {
   uint32_t server_count = 0;  // 0 for the loss of one drive.
+  bool is_rack = false;
   uint64_t lost_bytes = 0;
   double exposure_seconds = 0;        // From the loss to full redundancy.
   double no_spare_seconds = 0;        // From the loss until every stripe has a spare piece again.
@@ -52,11 +55,12 @@ struct Projection {
   Code code;
   uint64_t group_count = 0;
   uint64_t stripe_count = 0;
+  proto::GetClusterStatus::Response initial_status;
   manager::ModelCluster::CpuUsage table_cpu_usage;
   manager::ModelCluster::CpuUsage failover_cpu_usage;
   manager::ModelCluster::CpuUsage idle_cpu_usage;  // Per minute.
   uint64_t memory_bytes = 0;                       // The peak of the whole process so far.
-  std::vector<LossProjection> losses;              // A drive, a server, two servers, and as many as the parity count.
+  std::vector<LossProjection> losses;              // A drive; one, two and `parity_count` servers; and a rack, if any.
   double independent_loss_probability = 0;         // Per year, without correlated losses.
   double loss_probability = 0;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/generation.h"
+#include "cluster/racks.h"
 #include "manager/rebuild/task_rules.h"
 
 namespace dcfs::recovery {
@@ -84,6 +85,10 @@ class ManagerRewriter {
       proto::ServerRecord& record = servers.try_emplace(reachable.id(), reachable).first->second;
       record.set_address(reachable.address());
       record.set_data_address(reachable.data_address());
+      // The source may be from when racks were the failure domains, but groups now have several members in one.
+      if (reachable.has_placement_rack()) record.clear_rack();
+      // The next heartbeat sets it again, if the feature level permits that.
+      if (!sources_.map.has_feature(features::kPlacementRacks)) record.clear_placement_rack();
     }
     for (auto& [id, record] : servers) {
       server_domains_[id] = get_failure_domain(record);

@@ -22,6 +22,7 @@ constexpr int kSuspectTimeoutDivisor = 4;
 }  // namespace
 
 FailureDetector::FailureDetector(const ManagerState& state) : state_(state), time_(get_time()) {
+  std::set<uint64_t> down_domains;
   for (const auto& [id, server] : state.get_servers()) {
     if (server.record->state() == proto::UP) {
       record_contact(id);
@@ -31,7 +32,9 @@ FailureDetector::FailureDetector(const ManagerState& state) : state_(state), tim
       contacts_[id] = {
           .last_time = last_time, .deadline = TimePoint::min(), .is_unreachable = server.state.is_unreachable()};
     }
+    if (server.record->state() == proto::DOWN) down_domains.insert(get_failure_domain(*server.record));
   }
+  rack_outages_.observe_down_domains(std::move(down_domains), time_);
 }
 
 void FailureDetector::suspect_server(ServerId server) {
@@ -85,6 +88,8 @@ void FailureDetector::judge_probes() {
   for (const auto& [id, server] : state_.get_servers()) {
     const Contact& contact = contacts_.at(id);
     if (contact.heartbeat_time < now - down_timeout) continue;
+    // The servers of a rack that was isolated agree, wrongly, that their peers are unreachable.
+    if (rack_outages_.get_last_outage_time(id) > now - ListenerProber::kMaxReportAge) continue;
     for (const ServerId peer : contact.unreachable_peers)
       prober_domains[peer].insert(get_failure_domain(*server.record));
   }
@@ -145,7 +150,7 @@ void FailureDetector::advance() {
     }
   }
   time_ = now;
-  is_mass_failure_ = is_widespread(down_domains);
+  is_mass_failure_ = is_widespread(rack_outages_.observe_down_domains(std::move(down_domains), now));
   if (is_mass_failure_) last_mass_failure_time_ = now;
 }
 
@@ -184,7 +189,7 @@ proto::Availability FailureDetector::get_expected_state(ServerId server) const {
   return is_out ? proto::OUT : proto::DOWN;
 }
 
-// After a mass failure the servers return one by one, so the last ones get a new grace period.
+// After a mass failure or a rack outage the servers return one by one, so the last ones get a new grace period.
 TimePoint FailureDetector::get_out_time(ServerId server) const {
   const Contact& contact = contacts_.at(server);
   const ManagerState::Server* entry = state_.find_server(server);
@@ -193,8 +198,13 @@ TimePoint FailureDetector::get_out_time(ServerId server) const {
     grace_period = std::max(grace_period, state_.get_settings().maintenance_grace_period);
   }
   const TimePoint latest_time = contact.last_time + std::max(grace_period, kMassFailureDelay);
-  if (is_mass_failure_) return latest_time;
-  return std::min(latest_time, std::max(contact.last_time, last_mass_failure_time_) + grace_period);
+  const TimePoint out_time =
+      is_mass_failure_ ? latest_time
+                       : std::min(latest_time, std::max(contact.last_time, last_mass_failure_time_) + grace_period);
+  TimePoint rack_out_time = contact.last_time + state_.get_settings().rack_grace_period;
+  if (!rack_outages_.has_outage(server))
+    rack_out_time = std::min(rack_out_time, rack_outages_.get_last_outage_time(server) + grace_period);
+  return std::max(out_time, rack_out_time);
 }
 
 bool FailureDetector::has_overdue_server() const {

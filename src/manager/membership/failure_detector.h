@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "manager/membership/rack_outage_tracker.h"
 #include "manager/state/manager_state.h"
 
 namespace dcfs::manager {
@@ -44,6 +45,7 @@ class FailureDetector {
   TimePoint get_next_deadline() const;
   // True while at least two more failure domains are DOWN than there are parity pieces.
   bool is_mass_failure() const { return is_mass_failure_; }
+  const RackOutageTracker& get_rack_outages() const { return rack_outages_; }
 
  private:
   struct Contact {
@@ -68,6 +70,7 @@ class FailureDetector {
   bool are_heartbeats_delayed() const;
 
   const ManagerState& state_;
+  RackOutageTracker rack_outages_{state_.get_map()};
   std::map<ServerId, Contact> contacts_;
   std::vector<ServerId> excused_servers_;
   TimePoint time_;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "cluster/generation.h"
+#include "cluster/racks.h"
 #include "manager/membership/mode_rules.h"
 #include "runtime/async/executor.h"
 
@@ -53,6 +54,8 @@ Status validate_heartbeat(const proto::Heartbeat::Request& heartbeat) {
     return make_error(ErrorCode::kInvalidArgument, "the heartbeat of server {} lacks an address or an incarnation",
                       server.id());
   }
+  if (server.has_rack() && server.has_placement_rack())
+    return make_error(ErrorCode::kInvalidArgument, "server {} has both a rack and a placement_rack", server.id());
   std::set<uint32_t> indexes;
   std::set<uint64_t> format_ids;
   for (const proto::DriveReport& report : heartbeat.drives()) {
@@ -156,6 +159,27 @@ bool plan_metadata_disk(const proto::Heartbeat::Request& heartbeat, proto::Serve
   return true;
 }
 
+// `update` may be the one that raises the feature level.
+bool has_placement_racks(const StateUpdate& update) {
+  return FeatureLevel{update.get_change().cluster().format_version()}.has_feature(features::kPlacementRacks);
+}
+
+// Returns true if it has changed `record`. That needs no restart if the server had its rack before the finalization.
+bool plan_placement_rack(const proto::ServerRecord& claimed, proto::ServerRecord& record, StateUpdate& update) {
+  if (claimed.has_placement_rack() == record.has_placement_rack() &&
+      claimed.placement_rack() == record.placement_rack())
+    return false;
+  if (claimed.has_placement_rack()) {
+    record.clear_rack();
+    record.set_placement_rack(claimed.placement_rack());
+    update.add_event(fmt::format("server {} is in placement rack {}", record.id(), record.placement_rack()));
+  } else {
+    record.clear_placement_rack();
+    update.add_event(fmt::format("server {} no longer has a placement rack", record.id()));
+  }
+  return true;
+}
+
 // Returns the recent downtime of a server or a drive, in grace periods.
 double get_downtime_score(const auto& entry, const ClusterSettings& settings) {
   const Milliseconds unit = get_downtime_unit(settings);
@@ -211,8 +235,12 @@ Status Membership::check_identity(const proto::Heartbeat::Request& heartbeat) co
   if (server->record->mode() == proto::REMOVED) {
     return make_error(ErrorCode::kInvalidArgument, "server {} was removed; it can rejoin under a new id", claimed.id());
   }
-  if (get_failure_domain(claimed) != get_failure_domain(*server->record)) {
-    return make_error(ErrorCode::kInvalidArgument, "server {} is registered in another rack, which cannot be changed",
+  // Members in distinct racks are also on distinct servers, so a failure domain may shrink from the rack to the server.
+  const bool is_adopting_rack_limit = claimed.has_placement_rack() && state_.get_settings().max_pieces_per_rack > 0;
+  if (get_failure_domain(claimed) != get_failure_domain(*server->record) && !is_adopting_rack_limit) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "server {} is registered in another rack, which cannot be changed; "
+                      "`placement_rack` can, and may replace `rack` once layout.max_pieces_per_rack is set",
                       claimed.id());
   }
   if (heartbeat.incarnation() == server->state.incarnation()) return {};
@@ -288,6 +316,12 @@ void Membership::plan_changes(StateUpdate& update) {
   for (const auto& [id, server] : state_.get_servers()) {
     if (detector_.get_expected_state(id) != server.record->state()) changed_servers_.insert(id);
   }
+  // The servers of a new cluster register below that level, and its first groups need their racks.
+  if (has_placement_racks(update) && !state_.get_map().has_feature(features::kPlacementRacks)) {
+    for (const auto& [id, heartbeat] : heartbeats_) {
+      if (heartbeat.server().has_placement_rack()) changed_servers_.insert(id);
+    }
+  }
   if (lacks_survey_marks(state_)) {
     for (const auto& [id, server] : state_.get_servers()) changed_servers_.insert(id);
   }
@@ -342,7 +376,8 @@ Membership::ServerPlan Membership::plan_transition(const ManagerState::Server& s
   const bool has_new_state = plan.record.state() != server.record->state();
   if (has_new_state && plan.record.state() == proto::UP) {
     const Duration outage = get_time() - server.state_time + std::chrono::milliseconds(server.state.silence_ms());
-    const bool is_exempt = detector_.is_mass_failure() || plan.record.mode() == proto::MAINTENANCE;
+    const bool is_exempt = detector_.is_mass_failure() || plan.record.mode() == proto::MAINTENANCE ||
+                           detector_.get_rack_outages().get_last_outage_time(id) >= get_time() - outage;
     if (!is_exempt) downtime_score = std::max(kMinOutageScore, downtime_score + std::min(1.0, outage / unit));
     update.add_event(fmt::format("server {} is up after {}", id, format_duration(outage)));
   } else if (has_new_state) {
@@ -354,7 +389,10 @@ Membership::ServerPlan Membership::plan_transition(const ManagerState::Server& s
   if (plan.record.state() == proto::UP) plan_probation(plan, downtime_score, update);
   plan_server_mode(plan, update);
 
-  const bool has_new_record = has_new_state || plan.has_restarted || plan.record.mode() != server.record->mode();
+  const bool has_new_rack = heartbeat != nullptr && has_placement_racks(update) &&
+                            plan_placement_rack(heartbeat->server(), plan.record, update);
+  const bool has_new_record =
+      has_new_state || has_new_rack || plan.has_restarted || plan.record.mode() != server.record->mode();
   if (has_new_record) update.put_server(plan.record);
   const bool has_new_disk_state = heartbeat != nullptr && plan_metadata_disk(*heartbeat, plan.state, update);
   if (has_new_record || has_new_disk_state || plan.state.is_on_probation() != server.state.is_on_probation()) {
@@ -476,6 +514,11 @@ void Membership::plan_existing_drive(const ServerPlan& server, const ManagerStat
   plan_drive_probation(drive, has_failed, report != nullptr && report->has_unreadable_writes(), state, update);
   record.set_state(state.failure().empty() ? server.record.state() : proto::OUT);
   if (record.state() != proto::UP) state.clear_is_newer_than_outage();
+  if (record.state() == proto::UP) {
+    state.clear_outage_epoch();
+  } else if (drive.is_up() && state_.get_map().has_feature(features::kDriveOutageEpochs)) {
+    state.set_outage_epoch(update.get_epoch());
+  }
   record.set_accepts_writes(accepts_writes(server, state) && record.mode() == proto::IN_SERVICE);
   // The decay of the downtime is no change.
   const uint64_t downtime_ms = state.downtime_ms();

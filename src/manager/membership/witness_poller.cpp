@@ -212,7 +212,9 @@ std::optional<proto::WitnessSet> WitnessPoller::plan_next_set() const {
   }
   *set.mutable_next_witnesses() = select_witnesses(map, set.witnesses(), ineligible_ids);
   const bool is_unchanged =
-      std::ranges::equal(set.next_witnesses(), witness_ids, {}, &proto::WitnessSet::Witness::server_id);
+      std::ranges::equal(set.next_witnesses(), set.witnesses(), [](const auto& left, const auto& right) {
+        return left.server_id() == right.server_id() && left.failure_domain() == right.failure_domain();
+      });
   return is_unchanged || !is_quorum(set, stored_ids) ? std::nullopt : std::optional(set);
 }
 

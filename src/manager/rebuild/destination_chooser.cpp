@@ -62,7 +62,7 @@ std::vector<DriveId> DestinationChooser::sample_stable_drives(std::span<const Dr
     if (drives.empty()) continue;
     const bool has_less_load =
         least_loaded.empty() || load_.get_server_write_bytes(drives[0]) < load_.get_server_write_bytes(least_loaded[0]);
-    if (has_less_load && !view_.table.shares_domain(drives[0], other_members)) least_loaded = drives;
+    if (has_less_load && view_.table.can_join(drives[0], other_members)) least_loaded = drives;
   }
   std::vector<DriveId> sample = view_.table.sample_drives(stable_drives_, other_members, get_random());
   std::ranges::copy(view_.table.sample_drives(least_loaded, other_members, get_random()), std::back_inserter(sample));
@@ -95,11 +95,11 @@ Destinations DestinationChooser::choose_destinations(GroupId group, const TaskGo
     if (position == preferred.end()) return std::nullopt;
     const DriveId drive = position->drive_id();
     const bool is_valid = drive != record.drive_ids(slot) && view_.state.get_drive(drive).is_up() &&
-                          !view_.table.shares_domain(drive, other_members);
+                          view_.table.can_join(drive, other_members);
     return is_valid ? std::optional(drive) : std::nullopt;
   };
-  const auto choose_new = [&](uint32_t /*slot*/, std::span<const DriveId> other_members) {
-    return choose_drive(group, other_members, avoided);
+  const auto choose_new = [&](uint32_t slot, std::span<const DriveId> other_members) {
+    return choose_drive(group, slot, other_members, avoided);
   };
   // If there is room for only some slots, those that will not return come first.
   assign_slots(goal.replaced_slots, keep_preferred);
@@ -126,7 +126,8 @@ void DestinationChooser::choose_random_worker(GroupId group, Destinations& desti
   destinations.insert(destinations.begin(), make_assignment(worker_slot, members[worker_slot]));
 }
 
-std::optional<DriveId> DestinationChooser::choose_drive(GroupId group, std::span<const DriveId> other_members,
+std::optional<DriveId> DestinationChooser::choose_drive(GroupId group, uint32_t slot,
+                                                        std::span<const DriveId> other_members,
                                                         const Destinations& avoided) {
   const GroupAssessment& assessment = view_.monitor.get_assessment(group);
   const auto& members = view_.state.get_group(group).record->drive_ids();
@@ -151,6 +152,13 @@ std::optional<DriveId> DestinationChooser::choose_drive(GroupId group, std::span
   std::erase_if(sample, [&](DriveId drive) { return is_unfit(drive) || is_avoided(drive); });
   if (sample.empty()) {
     sample = view_.table.sample_drives(view_.topology.up_drives, other_members, get_random());
+    std::erase_if(sample, is_unfit);
+  }
+  // A piece above the rack limit is safer than a lost one. RackLimitEnforcer moves it once that is possible.
+  if (sample.empty() && view_.state.get_settings().max_pieces_per_rack > 0 &&
+      (assessment.unreachable_slots & get_slot_bit(slot)) != 0) {
+    sample = view_.table.sample_drives(view_.topology.up_drives, other_members, get_random(),
+                                       placement::RackLimit::kIgnored);
     std::erase_if(sample, is_unfit);
   }
   if (!std::ranges::all_of(sample, takes_reserved_space)) std::erase_if(sample, takes_reserved_space);

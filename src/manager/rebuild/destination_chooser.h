@@ -50,7 +50,7 @@ class DestinationChooser {
   // Releases the group's load, and returns a charge with the readers that decoding `replaced_slots` would have.
   Charge& reset_charge(GroupId group, SlotMask replaced_slots);
   std::vector<DriveId> sample_stable_drives(std::span<const DriveId> other_members) const;
-  std::optional<DriveId> choose_drive(GroupId group, std::span<const DriveId> other_members,
+  std::optional<DriveId> choose_drive(GroupId group, uint32_t slot, std::span<const DriveId> other_members,
                                       const Destinations& avoided);
 
   ClusterView view_;

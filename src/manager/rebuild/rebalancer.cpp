@@ -4,6 +4,7 @@
 
 #include "manager/membership/membership.h"
 #include "manager/rebuild/blocked_groups.h"
+#include "manager/rebuild/move_rules.h"
 #include "manager/rebuild/task_rules.h"
 #include "manager/state/group_coverage.h"
 #include "runtime/async/executor.h"
@@ -23,11 +24,6 @@ constexpr double kEndDeviation = 0.02;
 // and slot reports lag. Only a new drive, or one that is off by the second fraction, starts moves then.
 constexpr double kRapidGrowth = 0.05;
 constexpr double kRapidGrowthStartDeviation = 0.75;
-// Each move connects its worker to all members of the group.
-constexpr size_t kMaxMoveCount = 1024;
-constexpr size_t kMaxMovesPerDrive = 16;
-// A group takes no writes while it moves.
-constexpr size_t kGroupsPerMove = 4;
 constexpr int kSourceAttemptCount = 4;
 constexpr int kGroupSampleSize = 32;
 // Slots move back to a server that was down only once it has been stable for many grace periods.
@@ -162,7 +158,7 @@ void Rebalancer::start_moves(std::vector<DriveId> destinations, double mean_fill
     ++move_counts[destination];
     incoming_bytes_[destination] += view_.monitor.get_assessment(group).slot_bytes;
   }
-  const size_t max_move_count = std::min(kMaxMoveCount, view_.state.get_group_count() / kGroupsPerMove);
+  const size_t max_move_count = get_max_move_count(view_.state);
   const double high_fill = (1 + kEndDeviation) * mean_fill;
   const std::vector<DriveId> above_mean = list_drives_above(mean_fill);
   const std::vector<DriveId> overfull = list_drives_above(high_fill);
@@ -206,14 +202,15 @@ bool Rebalancer::start_move_from(DriveId source, DriveId destination, StateUpdat
   for (int draw = 0; draw < kGroupSampleSize && !groups.empty(); ++draw) {
     const GroupId id = groups[get_random()() % groups.size()];
     const int64_t weight = sizes_.get_weight(id) + get_excess_bytes(id, source);
-    if (weight <= 0 || weight + 1 >= max_weight || !is_movable(id, update)) continue;
+    if (weight <= 0 || weight + 1 >= max_weight || pinned_groups_.contains(id) || !is_group_movable(view_, id, update))
+      continue;
     if (incoming_bytes_[destination] + view_.monitor.sum_reported_bytes(id, source) > free_bytes) {
       awaits_space_ = true;
       continue;
     }
     std::vector<DriveId> other_members = list_future_members(*view_.state.get_group(id).record, {});
     const uint32_t slot = std::ranges::find(other_members, source) - other_members.begin();
-    if (std::erase(other_members, source) == 0 || sizes_.shares_domain(destination, other_members)) continue;
+    if (std::erase(other_members, source) == 0 || !view_.table.can_join(destination, other_members)) continue;
     const double cost = sizes_.get_overlap(destination, other_members) - sizes_.get_overlap(source, other_members);
     if (!best || cost < std::get<double>(*best)) best = {cost, id, slot};
   }
@@ -230,14 +227,6 @@ bool Rebalancer::start_move_from(DriveId source, DriveId destination, StateUpdat
   excess_bytes_[source] -= get_excess_bytes(id, source);
   excess_bytes_[destination] += get_excess_bytes(id, source);
   return true;
-}
-
-bool Rebalancer::is_movable(GroupId id, const StateUpdate& update) const {
-  const ManagerState::Group& group = view_.state.get_group(id);
-  const GroupAssessment& assessment = view_.monitor.get_assessment(id);
-  return !group.has_task() && !update.has_group(id) && !pinned_groups_.contains(id) &&
-         (assessment.unreachable_slots | assessment.hidden_slots) == 0 &&
-         get_task_goal(group, assessment, view_.topology).is_empty();
 }
 
 }  // namespace dcfs::manager

@@ -36,7 +36,6 @@ class Rebalancer {
   void start_moves(std::vector<DriveId> destinations, double mean_fill, StateUpdate& update);
   bool start_move(std::span<const DriveId> sources, DriveId destination, double min_source_fill, StateUpdate& update);
   bool start_move_from(DriveId source, DriveId destination, StateUpdate& update);
-  bool is_movable(GroupId id, const StateUpdate& update) const;
 
   ClusterView view_;
   // The table with each group weighted by its size when the current check began. It is empty between checks.

@@ -33,7 +33,7 @@ uint32_t get_restriping_width(const ClusterView& view) {
       width = std::max(width, shape.width);
   }
   const uint32_t code_width = view.state.get_settings().data_piece_count + topology.parity_count;
-  width = std::min({width, code_width, topology.writable_domain_count});
+  width = std::min({width, code_width, topology.max_writable_width});
   return width > topology.writable_width ? width : 0;
 }
 
@@ -90,7 +90,7 @@ TableMaintainer::GroupCounts TableMaintainer::count_groups() const {
       continue;
     }
     group_counts.writable_count += counts.writable_count;
-    if (shape.width >= topology.group_width && shape.width <= topology.domain_count) {
+    if (shape.width >= topology.group_width && shape.width <= topology.max_group_width) {
       group_counts.full_width_count += counts.open_count;
     }
   }
@@ -177,7 +177,7 @@ void TableMaintainer::close_groups(const GroupCounts& group_counts, const GroupC
     const GroupAssessment& assessment = view_.monitor.get_assessment(id);
     if (!assessment.is_open || update.has_group(id)) continue;
     // A group that is wider than the cluster can shed a member only by retiring, once compaction has emptied it.
-    if (assessment.slot_bytes < max_slot_bytes && assessment.width <= view_.topology.domain_count &&
+    if (assessment.slot_bytes < max_slot_bytes && assessment.width <= view_.topology.max_group_width &&
         !is_obsolete({assessment.width, assessment.parity_count}, group_counts.writable_width)) {
       if (surplus_count == 0 || !assessment.is_writable || coverage.needed_groups.contains(id)) continue;
       --surplus_count;

@@ -25,6 +25,31 @@ const proto::RaftMember* find_member_in_domain(const ClusterMap& map, const std:
   return member == members.end() ? nullptr : &*member;
 }
 
+// Returns the voter that must leave as `learner` is promoted, because their failure domain or their rack cannot have
+// both, or null. `voters` are ordered from best to worst, and those in `kept` need no replacement.
+const proto::RaftMember* find_predecessor(const ClusterMap& map, const std::vector<proto::RaftMember>& voters,
+                                          const std::vector<proto::RaftMember>& kept,
+                                          const proto::RaftMember& learner) {
+  const proto::RaftMember* predecessor = find_member_in_domain(map, voters, learner);
+  if (predecessor != nullptr || count_excess_in_rack(map, voters, learner.server_id()) == 0) return predecessor;
+  const std::vector<proto::RaftMember> rack_voters = select_members_in_rack(map, voters, learner.server_id());
+  for (const proto::RaftMember& voter : voters) {
+    if (has_replica(rack_voters, voter.replica_id()) && !has_replica(kept, voter.replica_id())) predecessor = &voter;
+  }
+  return predecessor;
+}
+
+// Returns how many of a group's voters may be down without being replaced before their grace period ends. That is one,
+// or all `down_voters` if they are in one rack and the group would survive a further loss.
+size_t count_tolerated_down_voters(const ClusterMap& map, const std::vector<proto::RaftMember>& down_voters) {
+  const ClusterSettings& settings = map.get_settings();
+  const size_t count = down_voters.size();
+  const bool is_rack_outage = count > 1 && count <= settings.max_pieces_per_rack &&
+                              count < settings.parity_piece_count &&
+                              select_members_in_rack(map, down_voters, down_voters[0].server_id()).size() == count;
+  return is_rack_outage ? count : 1;
+}
+
 }  // namespace
 
 // Voters are replaced one at a time, so that the quorum does not shrink, and a commit made while two
@@ -32,9 +57,10 @@ const proto::RaftMember* find_member_in_domain(const ClusterMap& map, const std:
 // share a failure domain: with two voters in it, the loss of that domain and one more would cost the quorum. One
 // joint change then does both.
 Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const RaftStatus& status) {
-  const std::optional<ReplicaId> ambiguous_id = find_ambiguous_voter(raft_group, status);
+  std::optional<ReplicaId> leaving_id = find_ambiguous_voter(raft_group, status);
+  if (!leaving_id) leaving_id = find_misplaced_voter(raft_group, status);
   const auto get_state = [&](const proto::RaftMember& member) {
-    return member.replica_id() == ambiguous_id ? MemberState::kDraining : monitor_.get_member_state(raft_group, member);
+    return member.replica_id() == leaving_id ? MemberState::kDraining : monitor_.get_member_state(raft_group, member);
   };
   std::vector<proto::RaftMember> voters;
   std::vector<proto::RaftMember> learners;
@@ -51,8 +77,12 @@ Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const R
   const size_t target_count = get_raft_replica_count(map_.get_settings());
   const size_t healthy_count =
       std::ranges::count_if(voters, [&](const auto& voter) { return get_state(voter) < MemberState::kDown; });
-  // One replica that is down gets the grace period. Two do not.
-  const MemberState worst_kept = healthy_count + 1 >= target_count ? MemberState::kDown : MemberState::kHealthy;
+  std::vector<proto::RaftMember> down_voters;
+  std::ranges::copy_if(voters, std::back_inserter(down_voters),
+                       [&](const auto& voter) { return get_state(voter) == MemberState::kDown; });
+  const MemberState worst_kept = healthy_count + count_tolerated_down_voters(map_, down_voters) >= target_count
+                                     ? MemberState::kDown
+                                     : MemberState::kHealthy;
   std::vector<proto::RaftMember> kept;
   std::ranges::copy_if(voters, std::back_inserter(kept), [&](const auto& voter) {
     return get_state(voter) == MemberState::kHealthy || get_state(voter) == worst_kept;
@@ -116,7 +146,7 @@ Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const R
   }
   for (const auto& learner : learners) {
     if (std::ranges::count(status.current_replica_ids(), learner.replica_id()) == 0) continue;
-    const proto::RaftMember* predecessor = find_member_in_domain(map_, voters, learner);
+    const proto::RaftMember* predecessor = find_predecessor(map_, voters, kept, learner);
     if (predecessor != nullptr && voters.size() == target_count) {
       if (map_.has_feature(features::kJointConsensus)) co_return co_await remove_member(*predecessor, &learner);
       // A draining voter may be needed for the quorum, and stays until after the promotion.
@@ -134,15 +164,39 @@ Task<Result<bool>> ReplicaRepairer::repair_group(RaftGroupId raft_group, const R
 std::optional<ReplicaId> ReplicaRepairer::find_ambiguous_voter(RaftGroupId raft_group, const RaftStatus& status) const {
   constexpr ReplicaId kMaxSequentialId = 9;
   if (raft_group != kManagerRaftGroup || !map_.has_feature(features::kUniqueReplicaIds)) return std::nullopt;
-  std::set<ReplicaId> voter_ids;
+  const std::vector<proto::RaftMember> voters = list_voters_if_healthy(raft_group, status);
+  if (voters.empty() || voters.front().replica_id() > kMaxSequentialId) return std::nullopt;
+  return voters.front().replica_id();
+}
+
+std::optional<ReplicaId> ReplicaRepairer::find_misplaced_voter(RaftGroupId raft_group, const RaftStatus& status) const {
+  if (map_.get_settings().max_pieces_per_rack == 0) return std::nullopt;
+  const std::vector<proto::RaftMember> voters = list_voters_if_healthy(raft_group, status);
+  for (const proto::RaftMember& voter : voters) {
+    // A rack above the limit has at least two voters, so the leader can stay.
+    if (voter.replica_id() == status.replica_id()) continue;
+    std::vector<proto::RaftMember> others = voters;
+    std::erase_if(others, [&](const auto& other) { return other.replica_id() == voter.replica_id(); });
+    if (count_excess_in_rack(map_, others, voter.server_id()) == 0) continue;
+    // Its successor is already promoted.
+    if (others.size() >= get_raft_replica_count(map_.get_settings())) return voter.replica_id();
+    const std::optional<proto::RaftMember> successor = choose_member(map_, others, monitor_);
+    if (successor && count_excess_in_rack(map_, others, successor->server_id()) == 0) return voter.replica_id();
+  }
+  return std::nullopt;
+}
+
+std::vector<proto::RaftMember> ReplicaRepairer::list_voters_if_healthy(RaftGroupId raft_group,
+                                                                       const RaftStatus& status) const {
+  std::vector<proto::RaftMember> voters;
   for (const proto::RaftMember& member : status.members()) {
     if (member.is_learner()) continue;
-    if (monitor_.get_member_state(raft_group, member) != MemberState::kHealthy) return std::nullopt;
-    voter_ids.insert(member.replica_id());
+    if (monitor_.get_member_state(raft_group, member) != MemberState::kHealthy) return {};
+    voters.push_back(member);
   }
-  if (voter_ids.size() < get_raft_replica_count(map_.get_settings()) || *voter_ids.begin() > kMaxSequentialId)
-    return std::nullopt;
-  return *voter_ids.begin();
+  if (voters.size() < get_raft_replica_count(map_.get_settings())) return {};
+  std::ranges::sort(voters, {}, &proto::RaftMember::replica_id);
+  return voters;
 }
 
 // A damaged or stalled voter is replaced on its own server only if no other can take the replica.

@@ -25,6 +25,11 @@ class ReplicaRepairer {
   // Returns a voter that `dcfs init` has numbered sequentially, if the group needs no other repair. Raft cannot tell it
   // from a replica of another such cluster, so it is replaced.
   std::optional<ReplicaId> find_ambiguous_voter(RaftGroupId raft_group, const RaftStatus& status) const;
+  // Returns a voter in a rack that exceeds the rack limit, if the group needs no other repair and another rack can take
+  // it.
+  std::optional<ReplicaId> find_misplaced_voter(RaftGroupId raft_group, const RaftStatus& status) const;
+  // Returns the voters by replica id, or nothing unless they are all healthy and at least as many as the target count.
+  std::vector<proto::RaftMember> list_voters_if_healthy(RaftGroupId raft_group, const RaftStatus& status) const;
   // `kept` are the members that need no replacement.
   std::optional<proto::RaftMember> choose_learner(RaftGroupId raft_group, const RaftStatus& status,
                                                   const std::vector<proto::RaftMember>& kept);

@@ -31,9 +31,19 @@ GroupCoverage check_group_coverage(const ClusterView& view, uint32_t width) {
   for (const DriveId drive : topology.writable_drives)
     masks.emplace(topology.drives[drive - 1].domain, 1U << masks.size());
   const auto get_mask = [&](DriveId drive) { return masks[topology.drives[drive - 1].domain]; };
+  const auto can_obey_rack_limit = [&](DomainMask avoided) {
+    const uint32_t limit = view.state.get_settings().max_pieces_per_rack;
+    if (limit == 0) return true;
+    placement::RackSet racks(limit);
+    for (const auto& [domain, mask] : masks) {
+      if ((mask & avoided) == 0) racks.add_capacity(topology.domain_racks.at(domain), domain, /*bytes=*/0);
+    }
+    return racks.get_max_width() >= width;
+  };
   std::vector<DomainMask> uncovered;
   for (DomainMask avoided = 1; avoided < 1U << masks.size(); ++avoided) {
-    if (std::cmp_equal(std::popcount(avoided), avoided_count)) uncovered.push_back(avoided);
+    if (std::cmp_equal(std::popcount(avoided), avoided_count) && can_obey_rack_limit(avoided))
+      uncovered.push_back(avoided);
   }
 
   GroupCoverage coverage;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "cluster/racks.h"
+
 namespace dcfs::manager {
 namespace {
 
@@ -36,6 +38,20 @@ void count_stripes(int64_t stripe_count, uint32_t lost_count, GroupAssessment& a
     if (lost_count == assessment.parity_count) counts.without_spare += stripe_count;
   }
   assessment.health = std::max(assessment.health, get_health(lost_count, assessment.parity_count));
+}
+
+uint8_t get_max_members_per_rack(const ManagerState& state, const proto::GroupRecord& record) {
+  const auto get_server = [&](DriveId drive) -> const proto::ServerRecord& {
+    return *state.get_drive(drive).server->record;
+  };
+  if (std::ranges::none_of(record.drive_ids(), &proto::ServerRecord::has_placement_rack, get_server)) return 1;
+  std::array<uint64_t, std::numeric_limits<SlotMask>::digits> racks{};
+  uint8_t max_count = 0;
+  for (int slot = 0; slot < record.drive_ids_size(); ++slot) {
+    racks.at(slot) = get_rack(get_server(record.drive_ids(slot)));
+    max_count = std::max<uint8_t>(max_count, std::ranges::count(std::span(racks).first(slot + 1), racks[slot]));
+  }
+  return max_count;
 }
 
 int64_t count_deferred_stripes(const GroupAssessment& assessment) {
@@ -186,6 +202,7 @@ GroupAssessment GroupMonitor::assess_members(const ManagerState::Group& group) c
   GroupAssessment assessment;
   assessment.width = record.drive_ids_size();
   assessment.parity_count = record.parity_count();
+  assessment.max_members_per_rack = get_max_members_per_rack(state_, record);
   assessment.is_open = !record.is_closed() && !record.is_retired();
   assessment.is_writable = assessment.is_open && !group.has_task();
   for (uint32_t slot = 0; slot < assessment.width; ++slot) {
@@ -304,6 +321,7 @@ void GroupMonitor::add_to_totals(const GroupAssessment& assessment, int sign) {
   totals_.group_counts_by_full_group_health[assessment.full_group_health] += sign;
   ShapeCounts& counts = totals_.shapes[{assessment.width, assessment.parity_count}];
   counts.group_count += sign;
+  counts.group_counts_by_members_per_rack[assessment.max_members_per_rack] += sign;
   counts.stripe_count += sign * assessment.stripes.total;
   counts.raw_bytes += sign * assessment.slot_bytes * assessment.width;
   counts.data_bytes += sign * assessment.data_bytes;

@@ -43,6 +43,7 @@ struct GroupAssessment {
   bool has_failed_holder = false;     // One has failed outside the unlisted slots, so a task can release it.
   uint8_t width = 0;
   uint8_t parity_count = 0;
+  uint8_t max_members_per_rack = 0;
   bool is_open = false;
   bool is_writable = false;
   Health health = proto::GetClusterStatus::HEALTHY;
@@ -79,6 +80,7 @@ class GroupMonitor {
     int64_t writable_count = 0;
     int64_t raw_bytes = 0;
     int64_t data_bytes = 0;
+    std::map<uint8_t, int64_t> group_counts_by_members_per_rack;  // By GroupAssessment::max_members_per_rack.
   };
   struct Totals {
     StripeCounts stripes;

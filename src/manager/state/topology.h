@@ -7,6 +7,11 @@
 #include "placement/group_table.h"
 #include "placement/space.h"
 
+namespace dcfs::features {
+// Drives have an `outage_epoch`.
+inline constexpr Feature kDriveOutageEpochs{4};
+}  // namespace dcfs::features
+
 namespace dcfs::manager {
 
 // What follows from the drive records and the settings. A drive is in service unless it is OUT or leaving.
@@ -31,25 +36,29 @@ struct Topology {
   uint32_t trusted_domain_count = 0;       // With a drive that is UP, not full and not on probation.
   uint32_t unmaintained_domain_count = 0;  // With a drive that is UP and not in maintenance.
   uint32_t writable_width = 0;
-  uint32_t group_width = 0;  // Of new groups, if enough domains are writable.
+  uint32_t group_width = 0;         // Of new groups, if enough domains are writable.
+  uint32_t max_writable_width = 0;  // That the writable drives permit, whatever the code.
+  uint32_t max_group_width = 0;     // Wider groups are closed, and their stripes rewritten.
   uint32_t parity_count = 0;
   uint64_t target_group_count = 0;
   std::map<uint64_t, uint64_t> domain_capacities;  // In service.
+  std::map<uint64_t, uint64_t> domain_racks;
   // By domain, how the cluster differs from the one whose budget applies: the drives that have since become OUT, and
   // are neither leaving nor replaced, and those that were added.
   std::map<uint64_t, uint64_t> lost_capacities;
   std::map<uint64_t, uint64_t> added_capacities;
   placement::SpaceBudget budget;
-  double fill_limit = 0;          // That of the budget.
-  uint64_t max_domain_bytes = 0;  // The capacity that stripes can use in one domain, however large it is.
+  double fill_limit = 0;                 // That of the budget.
+  uint64_t max_domain_bytes = 0;         // The capacity that stripes can use in one domain, however large it is.
+  uint64_t max_rack_bytes = UINT64_MAX;  // The same for one rack.
 };
 
 // Treats `excluded_drives` as removed.
 Topology compute_topology(const ManagerState& state, std::span<const DriveId> excluded_drives = {});
 // Returns the budget that `topology` would have with the code of `settings`. The lost capacity of as many domains as
-// the code has parity pieces is taken from the reserve, and so does not lower the budget.
+// the code has parity pieces, or of one rack, is taken from the reserve, and so does not lower the budget.
 placement::SpaceBudget compute_budget(const Topology& topology, const ClusterSettings& settings);
-// Returns the drives of `topology`, without the capacity that stripes cannot use in a domain that is too large.
+// Returns the drives of `topology`, without the capacity that stripes cannot use in a domain or rack that is too large.
 std::vector<placement::DriveProperties> list_usable_drives(const Topology& topology);
 
 }  // namespace dcfs::manager

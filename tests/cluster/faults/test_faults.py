@@ -229,6 +229,26 @@ def test_two_whole_racks_can_be_lost(prepare_cluster):
     wait_until_clean(cluster)
 
 
+def test_a_placement_rack_and_a_server_can_be_lost(prepare_cluster):
+    cluster = prepare_cluster()
+    layout = ["--set", "layout.parity_pieces=3", "--set", "layout.max_pieces_per_rack=2"]
+    grace_periods = ["--set", "rebuild.grace_period=3s", "--set", "rebuild.rack_grace_period=3s"]
+    cluster.create("--racks", 8, *layout, *grace_periods, servers=24)
+    status = cluster.get_status()
+    assert [status["survives"][key] for key in ("servers", "racks", "servers_with_racks")] == [3, 1, 1]
+    assert status["capacity"]["usable_bytes"] >= 0.58 * status["capacity"]["raw_bytes"]
+    write_files(cluster.mount() / "files")
+    racks = [server["rack"] for server in cluster.get_servers()]
+    lost_servers = [server for server, rack in enumerate(racks) if rack == racks[cluster.list_leaders_first()[0]]]
+    cluster.destroy_servers(*lost_servers, lost_servers[0] + 1)
+
+    mount = cluster.mount()
+    check_files(mount / "files")
+    write_files(mount / "new")
+    wait_until_clean(cluster)
+    assert cluster.get_status()["survives"] == status["survives"]
+
+
 @pytest.mark.parametrize("server_count", [5, 6, 7, 9, 11])
 def test_a_small_cluster_works_without_two_servers(prepare_cluster, server_count):
     cluster = prepare_cluster()

@@ -197,6 +197,15 @@ def test_simulate_projects_a_small_cluster_and_refuses_an_overloaded_one():
     assert "no bandwidth for a rebuild" in run_dcfs("simulate", *shape, check=False).stderr
 
 
+def test_the_projection_says_which_losses_racks_survive():
+    shape = ["--servers", 32, "--drives", 1, "--data-size", "10TiB", "--checkpoint-size", "100GiB"]
+    arguments = ["simulate", *shape, "--read-rate", "10GiB", "--code", "8+3", "--racks", 8]
+    code = json.loads(run_dcfs(*arguments, "--max-pieces-per-rack", 2, "--json").stdout)["codes"]["8+3"]
+    assert [code["survives"][key] for key in ("servers", "racks", "servers_with_racks")] == [3, 1, 1]
+    assert code["losses"]["1 rack"]["no_spare_seconds"] == 0
+    assert "8 racks narrow the code 8+3 to 2+3" in run_dcfs(*arguments, check=False).stderr
+
+
 def test_shards_are_added_and_their_leaders_spread_as_the_cluster_grows(cluster):
     assert len(cluster.get_status()["metadata"]["leader_servers"]) <= 3
     cluster.run_cluster_command("add", "--servers", 12)

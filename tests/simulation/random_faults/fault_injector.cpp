@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/racks.h"
 #include "common/log.h"
 #include "common/timeouts.h"
 
@@ -15,6 +16,12 @@ constexpr Duration kHarmlessClientOutage = 1500ms;
 // Stalls without progress between them could add up to the time after which a call rightly fails.
 constexpr Duration kMinStallInterval = 10s;
 
+ClusterSettings parse_settings(const SimulatedClusterOptions& options) {
+  ClusterSettings settings;
+  for (const auto& [key, value] : options.settings) DCFS_CHECK(apply_setting(settings, key, value).is_ok());
+  return settings;
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, const SimulatedClusterOptions& options, Workload& workload,
@@ -22,10 +29,11 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SimulatedClusterOp
     : cluster_(cluster),
       simulator_(cluster.get_simulator()),
       options_(options),
+      settings_(parse_settings(options)),
       workload_(workload),
       history_(history),
       random_(seed),
-      budget_(cluster),
+      budget_(cluster, settings_),
       operator_(cluster) {
   const uint32_t enabled_percent = random_.draw_element<uint32_t>({15, 30, 60});
   while (fault_types_.empty()) {
@@ -38,6 +46,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, const SimulatedClusterOp
     if (required_faults.contains(std::string(type.name)))
       fault_types_.insert(fault_types_.end(), required_weight, type);
   }
+  if (options_.placement_rack_count > 0 && random_.draw_percent(40))
+    fault_types_.insert(fault_types_.end(), 3, {"rack change", 3, &FaultInjector::change_rack});
 }
 
 std::vector<FaultInjector::FaultType> FaultInjector::list_fault_types() {
@@ -96,10 +106,17 @@ void FaultInjector::inject_faults(Duration duration) {
   }
 }
 
-void FaultInjector::run_without_two_domains(const std::function<void()>& function) {
+void FaultInjector::run_without_redundancy(const std::function<void()>& function) {
   std::set<DomainId> domains = list_domains();
   std::vector<ServerId> servers;
-  for (int count = 0; count < 2; ++count) {
+  uint64_t domain_count = settings_.parity_piece_count;
+  if (budget_.survives_rack_loss() && random_.draw_percent(60)) {
+    const ServerId id = random_.draw_element(std::vector(domains.begin(), domains.end()));
+    servers = list_servers(get_rack(cluster_.get_server(id).record));
+    for (const ServerId server : servers) domains.erase(server);
+    domain_count -= settings_.max_pieces_per_rack;
+  }
+  for (; domain_count > 0; --domain_count) {
     const DomainId domain = random_.draw_element(std::vector(domains.begin(), domains.end()));
     domains.erase(domain);
     std::ranges::copy(list_servers(domain), std::back_inserter(servers));
@@ -139,9 +156,11 @@ std::optional<FaultInjector::Victim> FaultInjector::draw_victim(uint32_t leader_
     const ServerId id = !leaders.empty() && random_.draw_percent(leader_percent)
                             ? leaders[random_.draw_integer(0, leaders.size() - 1)]
                             : random_.draw_integer(0, cluster_.get_server_count() - 1);
-    const DomainId domain = get_failure_domain(cluster_.get_server(id).record);
+    const proto::ServerRecord& record = cluster_.get_server(id).record;
+    const bool is_rack = record.has_placement_rack() && random_.draw_percent(40);
+    const DomainId domain = is_rack ? get_rack(record) : get_failure_domain(record);
     if (lost_servers_.contains(id) || !budget_.may_begin_fault(domain) || !has_known_addresses(domain)) continue;
-    return Victim{domain, random_.draw_percent(50) ? list_servers(domain) : std::vector{id}};
+    return Victim{domain, is_rack || random_.draw_percent(50) ? list_servers(domain) : std::vector{id}};
   }
   return std::nullopt;
 }
@@ -149,8 +168,7 @@ std::optional<FaultInjector::Victim> FaultInjector::draw_victim(uint32_t leader_
 std::vector<ServerId> FaultInjector::list_servers(DomainId domain) const {
   std::vector<ServerId> servers;
   for (ServerId id = 0; id < cluster_.get_server_count(); ++id) {
-    if (!lost_servers_.contains(id) && get_failure_domain(cluster_.get_server(id).record) == domain)
-      servers.push_back(id);
+    if (!lost_servers_.contains(id) && is_in_domain(cluster_.get_server(id).record, domain)) servers.push_back(id);
   }
   return servers;
 }
@@ -169,7 +187,7 @@ bool FaultInjector::can_spare_servers(const std::vector<ServerId>& servers) cons
   };
   const size_t domain_count = std::ranges::count_if(
       list_domains(), [&](DomainId domain) { return std::ranges::any_of(list_servers(domain), is_staying); });
-  return domain_count >= get_raft_replica_count(ClusterSettings());
+  return domain_count >= get_raft_replica_count(settings_);
 }
 
 void FaultInjector::impair_servers(const ServerAction& begin, const ServerAction& end, uint32_t cycle_count,
@@ -242,7 +260,7 @@ void FaultInjector::take_snapshot() {
 bool FaultInjector::has_known_addresses(DomainId domain) const {
   return std::ranges::all_of(budget_.get_last_status().servers(), [&](const auto& server) {
     const proto::ServerRecord& record = cluster_.get_server(server.record().id()).record;
-    return get_failure_domain(record) != domain || record.address() == server.record().address();
+    return !is_in_domain(record, domain) || record.address() == server.record().address();
   });
 }
 
@@ -408,6 +426,23 @@ void FaultInjector::change_addresses() {
   impair_victim(*victim, 0s, move_server, std::bind_front(&FaultInjector::start_server, this));
 }
 
+// The server restarts in a random rack. Its old rack keeps as many servers as a group may have members there.
+void FaultInjector::change_rack() {
+  const ServerId id = random_.draw_integer(0, cluster_.get_server_count() - 1);
+  if (!lost_servers_.empty() || budget_.has_impaired_rack() || !budget_.may_begin_fault(id) ||
+      !has_known_addresses(id) ||
+      list_servers(get_rack(cluster_.get_server(id).record)).size() <= settings_.max_pieces_per_rack) {
+    return;
+  }
+  const uint32_t rack = random_.draw_integer(0, options_.placement_rack_count - 1);
+  const auto move_server = [=, this](SimulatedServer& server) {
+    stop_server(server);
+    server.record.set_placement_rack(rack);
+  };
+  impair_victim({id, {id}}, 0s, move_server, std::bind_front(&FaultInjector::start_server, this));
+  budget_.begin_rack_change(id);
+}
+
 // Each pause takes about an election timeout, so that a leader may or may not be replaced.
 void FaultInjector::stall_leaders() {
   const std::optional<Victim> victim = draw_victim(/*leader_percent=*/100);
@@ -466,7 +501,7 @@ void FaultInjector::add_server() {
       budget_.is_recovering_from_power_loss())
     return;
   // A rack that was lost stays lost.
-  if (options_.rack_count > 0 && !lost_servers_.empty()) return;
+  if (options_.rack_count + options_.placement_rack_count > 0 && !lost_servers_.empty()) return;
   record_fault(fmt::format("server {} is added", cluster_.get_server_count()));
   cluster_.add_server();
 }

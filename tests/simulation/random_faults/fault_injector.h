@@ -26,8 +26,8 @@ class FaultInjector {
   // Crashes a client while a call waits for the leases of another crashed one. The shard's leader then changes, and the
   // new one waits for the later client.
   void inject_consecutive_client_crashes();
-  // Crashes two failure domains for the duration of `function`. Requires a fully recovered cluster.
-  void run_without_two_domains(const std::function<void()>& function);
+  // Crashes as many domains as the cluster survives for the duration of `function`. Requires a fully recovered cluster.
+  void run_without_redundancy(const std::function<void()>& function);
   const FaultBudget& get_budget() const { return budget_; }
   const ClusterOperator& get_operator() const { return operator_; }
   const std::vector<std::string>& get_fault_events() const { return fault_events_; }
@@ -108,6 +108,7 @@ class FaultInjector {
   void overload_server_links();
   void fill_cluster();
   void change_addresses();
+  void change_rack();
   void stall_leaders();
   void stall_cluster();
   void lose_domain();
@@ -125,6 +126,7 @@ class FaultInjector {
   SimulatedCluster& cluster_;
   Simulator& simulator_;
   const SimulatedClusterOptions options_;
+  const ClusterSettings settings_;
   Workload& workload_;
   history::History& history_;
   Random random_;

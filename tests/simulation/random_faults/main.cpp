@@ -100,6 +100,9 @@ int main(int argc, char** argv) {
                "Start at the base feature level, and finalize the upgrade during the faults");
   app.add_option("--servers", options.run.server_count, "The number of servers, instead of a random one")
       ->check(CLI::Range(5, 1000));
+  app.add_flag("--placement-racks", options.run.has_placement_racks,
+               "Limit the pieces per rack, and impair whole racks, or three servers with three parity pieces")
+      ->excludes("--finalize-upgrade", "--servers");
   app.add_option("--faults", options.run.required_faults, "Fault types that every seed uses often, besides its own")
       ->delimiter(',')
       ->check(CLI::IsMember(dcfs::faults::FaultInjector::list_fault_names()));

@@ -4,7 +4,9 @@
 #include "admin/service_modes.h"
 #include "admin/upgrade.h"
 #include "bench/history/history_checker.h"
+#include "cluster/racks.h"
 #include "codec/stripe_layout.h"
+#include "placement/rack_set.h"
 #include "server/server_config.h"
 #include "simulation/random_faults/fault_injector.h"
 
@@ -55,12 +57,22 @@ SimulatedClusterOptions draw_cluster_options(Random& random, uint32_t server_cou
   return options;
 }
 
+void draw_placement_racks(Random& random, SimulatedClusterOptions& options) {
+  options.rack_count = 0;
+  options.placement_rack_count = random.draw_element<uint32_t>({4, 5, 6, 7, 8, 8});
+  options.server_count = options.placement_rack_count * 3 - random.draw_integer(0, 1);
+  const uint32_t parity_count = random.draw_percent(80) ? 3 : 2;
+  options.settings["layout.parity_pieces"] = std::to_string(parity_count);
+  options.settings["layout.max_pieces_per_rack"] = std::to_string(random.draw_percent(80) ? 2 : parity_count);
+  options.settings["rebuild.rack_grace_period"] = random.draw_element<std::string>({"0s", "10s", "60s"});
+}
+
 std::string describe_shape(const SimulatedClusterOptions& options, Duration network_delay) {
-  std::string text =
-      fmt::format("servers={}x{} threads={} racks={} drive={}/s network={}/s delay={} raft_log={}",
-                  options.server_count, options.drives_per_server, options.max_data_thread_count, options.rack_count,
-                  format_size(options.drive_bandwidth), format_size(options.network_bandwidth),
-                  format_duration(network_delay), options.raft.retained_entry_count);
+  std::string text = fmt::format("servers={}x{} threads={} racks={} drive={}/s network={}/s delay={} raft_log={}",
+                                 options.server_count, options.drives_per_server, options.max_data_thread_count,
+                                 options.rack_count + options.placement_rack_count,
+                                 format_size(options.drive_bandwidth), format_size(options.network_bandwidth),
+                                 format_duration(network_delay), options.raft.retained_entry_count);
   for (const auto& [key, value] : options.settings) text += fmt::format(" {}={}", key, value);
   return text + " " + describe_limits(options.limits);
 }
@@ -94,6 +106,39 @@ Status verify_failure_domains(const ClusterMap& map) {
     return make_error(ErrorCode::kInternal, "P1: Raft group {} has voters in {} failure domains", id, domains.size());
   }
   return {};
+}
+
+// Every group must obey the limit, unless it is wider than the racks of the remaining servers permit.
+Status verify_rack_limit(const ClusterMap& map) {
+  const uint32_t limit = map.get_settings().max_pieces_per_rack;
+  if (limit == 0) return {};
+  placement::RackSet remaining_racks(limit);
+  for (const auto& [id, server] : map.get_servers().get_records()) {
+    if (server.state() == proto::UP) remaining_racks.add_capacity(get_rack(server), id, /*bytes=*/0);
+  }
+  const auto exceeds_limit = [&](const std::multiset<uint64_t>& racks) {
+    return racks.size() <= remaining_racks.get_max_width() &&
+           std::ranges::any_of(racks, [&](uint64_t rack) { return racks.count(rack) > limit; });
+  };
+  for (const auto& [id, group] : map.get_groups().get_records()) {
+    std::multiset<uint64_t> racks;
+    for (const DriveId drive : group.drive_ids()) racks.insert(get_rack(*map.find_server_of_drive(drive)));
+    if (exceeds_limit(racks)) return make_error(ErrorCode::kInternal, "group {} exceeds the rack limit", id);
+  }
+  for (const auto& [id, group] : map.get_raft_groups().get_records()) {
+    std::multiset<uint64_t> racks;
+    for (const proto::RaftMember& member : group.members()) {
+      if (!member.is_learner()) racks.insert(get_rack(*map.get_servers().find(member.server_id())));
+    }
+    if (exceeds_limit(racks)) return make_error(ErrorCode::kInternal, "Raft group {} exceeds the rack limit", id);
+  }
+  return {};
+}
+
+Status wait_for_rack_limit(SimulatedCluster& cluster, const ClusterMap& map) {
+  for (Duration elapsed{}; elapsed < kRecoveryTimeout && !verify_rack_limit(map).is_ok(); elapsed += 1s)
+    cluster.get_simulator().run_for(1s);
+  return verify_rack_limit(map);
 }
 
 Status verify_pieces(SimulatedCluster& cluster, SimulatedClient& administrator) {
@@ -165,7 +210,8 @@ Status verify_recovery(SimulatedCluster& cluster, Workload& workload, FaultInjec
   DCFS_RETURN_IF_ERROR(cluster.run(administrator, [&] { return administrator.file_system->connect(1min); }));
   DCFS_RETURN_IF_ERROR(verify_failure_domains(administrator.cluster->get_map()));
   DCFS_RETURN_IF_ERROR(verify_pieces(cluster, administrator));
-  injector.run_without_two_domains([&] { workload.read_everything(); });
+  DCFS_RETURN_IF_ERROR(wait_for_rack_limit(cluster, administrator.cluster->get_map()));
+  injector.run_without_redundancy([&] { workload.read_everything(); });
   workload.delete_everything();
   return wait_until_empty(cluster, administrator, budget);
 }
@@ -175,6 +221,7 @@ Status verify_recovery(SimulatedCluster& cluster, Workload& workload, FaultInjec
 RunReport run_simulation(uint64_t seed, const RunOptions& run_options) {
   Random random(seed);
   SimulatedClusterOptions options = draw_cluster_options(random, run_options.server_count);
+  if (run_options.has_placement_racks) draw_placement_racks(random, options);
   if (run_options.finalizes_upgrade) {
     options.settings[std::string(kFeatureLevelKey)] = std::to_string(kBaseFeatureLevel.number);
   }

@@ -9,7 +9,8 @@
 namespace dcfs::faults {
 
 struct RunOptions {
-  bool finalizes_upgrade = false;  // The cluster starts at the base level, and is finalized during the faults.
+  bool finalizes_upgrade = false;    // The cluster starts at the base level, and is finalized during the faults.
+  bool has_placement_racks = false;  // With a rack limit, and mostly three parity pieces.
   uint32_t fault_seconds = 45;
   uint32_t server_count = 0;  // 0 draws it.
   std::set<std::string> required_faults;

@@ -1,5 +1,6 @@
 #include "bench/faults/fault_benchmark.h"
 
+#include "admin/bootstrap.h"
 #include "bench/faults/fault_injector.h"
 #include "bench/faults/history_file.h"
 #include "bench/faults/round_checker.h"
@@ -22,6 +23,11 @@ Result<std::unique_ptr<ScratchCluster>> create_cluster(const FaultOptions& optio
   std::vector<proto::SettingRecord> settings(1);
   settings[0].set_key("rebuild.grace_period");
   settings[0].set_value(fmt::format("{}ms", options.grace_period / 1ms));
+  DCFS_ASSIGN_OR_RETURN(const ClusterSettings requested_settings, parse_settings(options.settings));
+  if (requested_settings.max_pieces_per_rack > 0) {
+    settings.emplace_back().set_key("rebuild.rack_grace_period");
+    settings.back().set_value(fmt::format("{}ms", 2 * options.grace_period / 1ms));
+  }
   settings.insert(settings.end(), options.settings.begin(), options.settings.end());
   DCFS_ASSIGN_OR_RETURN(auto scratch, ScratchCluster::create(options.directory, options.shape, settings));
   if (!options.log_directory.empty()) DCFS_RETURN_IF_ERROR(ensure_directory(options.log_directory));

@@ -10,7 +10,9 @@ namespace dcfs::bench {
 namespace {
 
 constexpr double kKillEverythingProbability = 0.06;
-constexpr double kSecondDomainProbability = 0.8;
+constexpr double kMaxLossProbability = 0.8;  // Otherwise a round impairs one domain less.
+constexpr double kRackProbability = 0.5;
+constexpr uint32_t kMinSurvivedDomainCount = 2;
 constexpr double kAbsenceProbability = 0.1;
 constexpr double kClientFaultProbability = 0.35;
 // The status can be healthy before the cluster has noticed a fault, so it must stay so for this long.
@@ -61,10 +63,20 @@ Status FaultInjector::impair_domains() {
   std::vector<Action> actions;
   if (!absent_servers_.empty()) {
     excluded = servers_.list_domain(absent_servers_[0]);
+    excluded.insert(excluded.end(), absent_servers_.begin(), absent_servers_.end());
     actions.emplace_back([this, ids = std::exchange(absent_servers_, {})] { return servers_.start_servers(ids); });
   }
   bool is_silent = false;
-  for (int count = random_.draw_boolean(kSecondDomainProbability) ? 2 : 1; count > 0; --count) {
+  const proto::GetClusterStatus::LossTolerance& tolerance = status_.loss_tolerance();
+  uint32_t domain_count = std::max(kMinSurvivedDomainCount, tolerance.domain_count());
+  if (tolerance.has_server_count_with_rack() && random_.draw_boolean(kRackProbability)) {
+    const std::vector<ServerId> victims = draw_rack(excluded);
+    excluded.insert(excluded.end(), victims.begin(), victims.end());
+    actions.push_back(plan_server_fault(victims, is_silent));
+    domain_count = tolerance.server_count_with_rack();
+  }
+  if (domain_count > 0 && !random_.draw_boolean(kMaxLossProbability)) --domain_count;
+  for (; domain_count > 0; --domain_count) {
     const std::vector<ServerId> victims = draw_victims(excluded);
     for (const ServerId id : servers_.list_domain(victims[0])) excluded.push_back(id);
     actions.push_back(plan_server_fault(victims, is_silent));
@@ -96,10 +108,17 @@ std::vector<ServerId> FaultInjector::draw_victims(const std::vector<ServerId>& e
   }
 }
 
+std::vector<ServerId> FaultInjector::draw_rack(const std::vector<ServerId>& excluded) {
+  std::vector<ServerId> victims = servers_.list_rack(draw_victims(excluded)[0]);
+  std::erase_if(victims, [&](ServerId id) { return contains(excluded, id); });
+  return victims;
+}
+
 FaultInjector::Action FaultInjector::plan_server_fault(std::vector<ServerId> victims, bool& is_silent) {
   const std::string target = fmt::format("server {}", fmt::join(victims, ", "));
   const LocalClusterShape& shape = servers_.get_cluster().get_shape();
-  const uint32_t domain_count = shape.rack_count > 0 ? shape.rack_count : shape.server_count;
+  const uint32_t domain_count =
+      shape.rack_count > 0 && !shape.has_placement_racks ? shape.rack_count : shape.server_count;
   if (domain_count >= kMinDomainCountForAbsence && absent_servers_.empty() &&
       random_.draw_boolean(kAbsenceProbability)) {
     count_fault("kill_until_rebuilt", target);

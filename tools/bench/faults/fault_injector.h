@@ -10,8 +10,9 @@
 
 namespace dcfs::bench {
 
-// Injects random faults in rounds. A round impairs at most two failure domains, and lasts until the cluster is back at
-// full redundancy. The exception is the round that kills every server, which damages nothing.
+// Injects random faults in rounds. A round impairs at most what the status says that the cluster survives, and lasts
+// until the cluster is back at full redundancy. The exception is the round that kills every server, which damages
+// nothing.
 class FaultInjector {
  public:
   // `administrator` must be connected to the file system.
@@ -30,6 +31,8 @@ class FaultInjector {
   Status impair_domains();
   // Returns the servers of a domain that is not in `excluded`. Prefers those with Raft replicas, and leaders most.
   std::vector<ServerId> draw_victims(const std::vector<ServerId>& excluded);
+  // Returns the servers of a placement rack, except those in `excluded`.
+  std::vector<ServerId> draw_rack(const std::vector<ServerId>& excluded);
   Action plan_server_fault(std::vector<ServerId> victims, bool& is_silent);
   Action plan_client_fault();
   void count_fault(std::string_view name, std::string_view target);

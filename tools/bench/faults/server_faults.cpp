@@ -147,6 +147,10 @@ std::vector<ServerId> ServerControl::list_servers() const {
 }
 
 std::vector<ServerId> ServerControl::list_domain(ServerId id) const {
+  return cluster_.get_shape().has_placement_racks ? std::vector{id} : list_rack(id);
+}
+
+std::vector<ServerId> ServerControl::list_rack(ServerId id) const {
   const uint32_t rack_count = cluster_.get_shape().rack_count;
   std::vector<ServerId> ids = list_servers();
   std::erase_if(ids,

@@ -21,6 +21,8 @@ class ServerControl {
   std::vector<ServerId> list_servers() const;
   // Returns the servers in the failure domain of `id`.
   std::vector<ServerId> list_domain(ServerId id) const;
+  // Returns the servers in the rack of `id`, or only `id` if the cluster has no racks.
+  std::vector<ServerId> list_rack(ServerId id) const;
 
   void signal_servers(std::span<const ServerId> ids, int signal_number);
   // Returns an error if one of them had already ended.
@@ -39,7 +41,7 @@ class ServerControl {
   LocalCluster& cluster_;
 };
 
-// A fault of the servers `ids`, which are in one failure domain. They run again when `inject` returns.
+// A fault of the servers `ids`, which are in one failure domain or rack. They run again when `inject` returns.
 struct ServerFault {
   std::string_view name;
   Status (*inject)(ServerControl& control, std::span<const ServerId> ids, RandomSource& random);

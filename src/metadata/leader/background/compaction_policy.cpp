@@ -3,8 +3,9 @@
 #include <map>
 #include <set>
 
+#include "cluster/racks.h"
 #include "metadata/state/extents.h"
-#include "placement/table_shape.h"
+#include "placement/rack_set.h"
 
 namespace dcfs::metadata {
 namespace {
@@ -52,25 +53,30 @@ bool TargetLayout::is_obsolete(uint32_t group_width, uint32_t parity_count) cons
 
 std::optional<TargetLayout> choose_target_layout(const ClusterMap& map) {
   std::set<uint64_t> domains;
-  std::set<uint64_t> writable_domains;
+  const ClusterSettings& settings = map.get_settings();
+  placement::RackSet racks(settings.max_pieces_per_rack);
+  placement::RackSet writable_racks(settings.max_pieces_per_rack);
   for (const auto& [id, drive] : map.get_drives().get_records()) {
     const proto::ServerRecord* server = map.find_server_of_drive(id);
     if (server == nullptr || drive.state() == proto::OUT) continue;
     if (drive.mode() == proto::DRAINING || server->mode() == proto::DRAINING) continue;
-    domains.insert(get_failure_domain(*server));
-    if (drive.state() == proto::UP && drive.accepts_writes()) writable_domains.insert(get_failure_domain(*server));
+    const uint64_t domain = get_failure_domain(*server);
+    domains.insert(domain);
+    racks.add_capacity(get_rack(*server), domain, drive.capacity_bytes());
+    if (drive.state() == proto::UP && drive.accepts_writes())
+      writable_racks.add_capacity(get_rack(*server), domain, drive.capacity_bytes());
   }
-  const ClusterSettings& settings = map.get_settings();
-  const uint32_t width = placement::get_writable_width(settings.data_piece_count, settings.parity_piece_count,
-                                                       domains.size(), writable_domains.size());
+  const uint32_t width = std::min(racks.get_group_width(settings.data_piece_count, settings.parity_piece_count),
+                                  writable_racks.get_usable_width(settings.parity_piece_count));
   if (width <= settings.parity_piece_count) return std::nullopt;
-  return TargetLayout{.full_layout = {.data_count = static_cast<uint8_t>(width - settings.parity_piece_count),
-                                      .parity_count = static_cast<uint8_t>(settings.parity_piece_count),
-                                      .group_width = static_cast<uint8_t>(width),
-                                      .piece_size = static_cast<uint32_t>(settings.piece_size),
-                                      .cell_size = static_cast<uint32_t>(settings.cell_size)},
-                      .max_width = static_cast<uint32_t>(
-                          std::min<uint64_t>(domains.size(), settings.data_piece_count + settings.parity_piece_count))};
+  return TargetLayout{
+      .full_layout = {.data_count = static_cast<uint8_t>(width - settings.parity_piece_count),
+                      .parity_count = static_cast<uint8_t>(settings.parity_piece_count),
+                      .group_width = static_cast<uint8_t>(width),
+                      .piece_size = static_cast<uint32_t>(settings.piece_size),
+                      .cell_size = static_cast<uint32_t>(settings.cell_size)},
+      .max_width = static_cast<uint32_t>(std::min<uint64_t>(
+          {domains.size(), get_max_stripe_width(map), settings.data_piece_count + settings.parity_piece_count}))};
 }
 
 std::optional<uint64_t> find_next_extent(const KeyValueReader& state, InodeId inode_id, uint64_t offset) {

@@ -61,6 +61,21 @@ TEST(ReplacedDomainTest, ServersThatAreAddedAfterALossFirstRestoreTheReserve) {
   EXPECT_EQ(fixture.get_capacity().total_bytes(), grown_bytes);
 }
 
+TEST(ReplacedDomainTest, AServerThatIsAddedDuringTheGracePeriodCountsOnlyIfTheOtherReturns) {
+  for (const bool returns : {false, true}) {
+    SCOPED_TRACE(returns);
+    SpaceBudgetFixture fixture({.drive_size = kDriveSize, .settings = {{"rebuild.grace_period", "20s"}}});
+    const uint64_t total_bytes = fixture.get_capacity().total_bytes();
+    fixture.cluster.crash_server(11);
+    ASSERT_TRUE(fixture.cluster.wait_for_server_state(11, proto::DOWN));
+    fixture.cluster.add_server();
+    EXPECT_EQ(fixture.get_capacity().total_bytes(), total_bytes);
+    if (returns) fixture.cluster.start_server(11);
+    ASSERT_TRUE(fixture.cluster.wait_for_server_state(11, returns ? proto::UP : proto::OUT));
+    EXPECT_NEAR(fixture.get_capacity().total_bytes(), total_bytes * (returns ? 1.1 : 1), kKiB);
+  }
+}
+
 TEST(RemovedDomainTest, ItsRemovalRestoresTheReserve) {
   SpaceBudgetFixture fixture({.server_count = 14, .drive_size = kDriveSize});
   const double total_bytes = fixture.get_capacity().total_bytes();

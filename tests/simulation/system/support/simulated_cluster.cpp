@@ -137,6 +137,7 @@ void SimulatedCluster::create_server() {
   server.record.set_id(id);
   set_addresses(server, kFirstPort);
   if (options_.rack_count > 0) server.record.set_rack(id % options_.rack_count);
+  if (options_.placement_rack_count > 0) server.record.set_placement_rack(id % options_.placement_rack_count);
   for (uint32_t count = 0; count < options_.drives_per_server; ++count) {
     server.drives.push_back(std::make_unique<SimulatedDrive>(get_drive_size(id)));
   }

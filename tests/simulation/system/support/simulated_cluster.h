@@ -34,6 +34,7 @@ struct SimulatedClusterOptions {
   uint32_t drives_per_server = 1;
   uint32_t max_data_thread_count = 3;  // A server has at most one for each drive.
   uint32_t rack_count = 0;
+  uint32_t placement_rack_count = 0;
   uint64_t drive_size = 256 * kMiB;
   std::map<ServerId, uint64_t> drive_sizes_by_server;  // Overrides `drive_size`, also for added servers.
   uint64_t drive_bandwidth = 0;

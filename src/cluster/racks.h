@@ -1,0 +1,30 @@
+#pragma once
+
+#include <map>
+
+#include "cluster/cluster_map.h"
+#include "placement/rack_set.h"
+
+// Racks that are not failure domains: see docs/racks.md.
+namespace dcfs {
+
+namespace features {
+// Servers have a `placement_rack`, and layout.max_pieces_per_rack and rebuild.rack_grace_period exist.
+inline constexpr Feature kPlacementRacks{4};
+}  // namespace features
+
+// Returns a number that is equal for exactly the servers of one rack. A server that names none is a rack of its own.
+uint64_t get_rack(const proto::ServerRecord& server);
+
+// Returns the racks, without capacities, of the `servers` that are neither draining nor removed.
+placement::RackSet collect_racks(const ClusterSettings& settings,
+                                 const std::map<ServerId, proto::ServerRecord>& servers);
+
+// Returns the width above which stripes are rewritten to obey the rack limit. Servers that are out count until they are
+// removed, so that no fault starts a rewrite of all data into larger stripes.
+uint32_t get_max_stripe_width(const ClusterMap& map);
+
+// Returns an error if the feature level, the code or the racks of `servers` do not permit the rack settings.
+Status check_rack_settings(const ClusterSettings& settings, const std::map<ServerId, proto::ServerRecord>& servers);
+
+}  // namespace dcfs

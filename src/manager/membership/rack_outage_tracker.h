@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cluster/cluster_map.h"
+
+namespace dcfs::manager {
+
+// Detects the outages of whole placement racks, whose likely cause is a switch or the power and not the servers. A rack
+// has an outage while it has at least two servers that are not OUT, and all of those are down. It detects none unless
+// layout.max_pieces_per_rack is set.
+class RackOutageTracker {
+ public:
+  explicit RackOutageTracker(const ClusterMap& map) : map_(map) {}
+
+  // Takes the failure domains that are down and not OUT. Returns them with only layout.max_pieces_per_rack of each rack
+  // that has an outage, because no stripe loses more pieces there.
+  std::set<uint64_t> observe_down_domains(std::set<uint64_t> down_domains, TimePoint now);
+
+  // As of the last observation.
+  bool has_outage(ServerId server) const { return get_last_outage_time(server) == observation_time_; }
+  // Returns TimePoint::min() if the rack of `server` has had no outage.
+  TimePoint get_last_outage_time(ServerId server) const;
+
+ private:
+  const ClusterMap& map_;
+  TimePoint observation_time_ = TimePoint::max();
+  std::map<ServerId, TimePoint> last_outage_times_;
+};
+
+}  // namespace dcfs::manager

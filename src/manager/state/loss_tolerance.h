@@ -1,0 +1,14 @@
+#pragma once
+
+#include "manager/state/group_monitor.h"
+
+namespace dcfs::manager {
+
+// Returns the number of groups that have more members in one rack than layout.max_pieces_per_rack.
+uint64_t count_misplaced_groups(const GroupMonitor::Totals& totals, const ClusterSettings& settings);
+
+// Derives the result from the present members of all groups, not from what the settings aim at.
+proto::GetClusterStatus::LossTolerance compute_loss_tolerance(const ClusterMap& map,
+                                                              const GroupMonitor::Totals& totals);
+
+}  // namespace dcfs::manager

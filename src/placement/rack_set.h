@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <vector>
+
+namespace dcfs::placement {
+
+// Failure domains by rack, and the stripes that fit in them with one piece per domain and at most
+// `max_pieces_per_rack` per rack. If that limit is 0, only the domains count.
+class RackSet {
+ public:
+  RackSet() = default;
+  explicit RackSet(uint32_t max_pieces_per_rack) : max_pieces_per_rack_(max_pieces_per_rack) {}
+
+  void add_capacity(uint64_t rack, uint64_t domain, uint64_t bytes) { racks_[rack][domain] += bytes; }
+
+  // Returns the width of the widest stripe that obeys the limit.
+  uint32_t get_max_width() const;
+  // The same, except that the narrowest stripe may exceed the limit, so that too few racks never stop writes.
+  uint32_t get_usable_width(uint32_t parity_count) const;
+  // Like the free function of that name, but the groups also fit without any one rack.
+  uint32_t get_group_width(uint32_t data_count, uint32_t parity_count) const;
+  // True if there is a limit, and stripes of `width` pieces can obey it without any one rack.
+  bool can_spare_rack(uint32_t width) const;
+
+  std::vector<uint64_t> list_domain_capacities() const;
+  // Divides each rack's capacity into one equal part for each piece of a stripe that it may take. Requires a limit.
+  std::vector<uint64_t> list_piece_capacities() const;
+  // Returns a copy without the rack that has the most capacity.
+  RackSet exclude_largest_rack() const;
+
+ private:
+  using DomainCapacities = std::map<uint64_t, uint64_t>;
+
+  uint32_t count_domains() const;
+  uint64_t sum_capacity(uint64_t rack) const;
+  uint32_t get_max_piece_count(const DomainCapacities& rack) const;
+  uint32_t get_max_width_without_rack() const;
+
+  uint32_t max_pieces_per_rack_ = 0;
+  std::map<uint64_t, DomainCapacities> racks_;
+};
+
+}  // namespace dcfs::placement
