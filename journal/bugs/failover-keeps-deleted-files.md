@@ -14,5 +14,7 @@ session resumes it first, so the list is never incomplete.
 entry for each lookup would tell. Purging on a full cluster instead would destroy the open files of a client that is merely paused. Neither was built.
 Such a client at least no longer [inherits the orphans of earlier ones](crashed-clients-inherit-orphans.md), so the space that it keeps is bounded.
 
+Nor does it keep [large files that were unlinked before the change](../orphan-holders.md).
+
 **Tests.** `OpenOrphanTest.AfterFailoversAClientThatWasSilentBeforeKeepsOnlyItsOwnFiles` and `AFileThatASuspendedSessionLooksUpOutlastsAFailover`.
 For the open part, `test_a_client_that_crashes_with_a_shards_leader_keeps_no_other_file`.

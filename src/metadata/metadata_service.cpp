@@ -10,6 +10,7 @@
 #include "metadata/leader/handlers/coordinator.h"
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/handlers/participant.h"
+#include "metadata/leader/orphan_holders.h"
 #include "metadata/state/apply.h"
 #include "raft/host/leader_call.h"
 
@@ -127,9 +128,13 @@ metadata::Response<Method> run_call(Leadership& leadership, typename Method::Req
     if (request.header().has_deadline()) co_await metadata::confirm_late_arrival(leadership, *request.mutable_header());
   }
   auto result = co_await metadata::handle_request(leadership, request);
-  // The response may let the client open an inode that the record of a dormant session does not list.
+  // The response may let the client open an inode that the record of its dormant session, or of that inode, omits.
   if (!kIsUrgent<Method> && result.is_ok()) {
     DCFS_CO_RETURN_IF_ERROR(co_await leadership.resume_session(request.header().session_id()));
+    if (!leadership.orphan_holders.empty()) {
+      DCFS_CO_RETURN_IF_ERROR(
+          co_await metadata::erase_incomplete_holder_lists(leadership, request.header().session_id()));
+    }
   }
   // A failed store reads as empty, which must never reach a caller as an answer.
   if (Status status = leadership.replica.check_store(); !status.is_ok()) result = std::move(status);

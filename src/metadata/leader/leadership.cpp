@@ -4,6 +4,7 @@
 
 #include "cluster/command_fields.h"
 #include "metadata/leader/call_confirmation.h"
+#include "metadata/leader/orphan_holders.h"
 #include "metadata/leader/recovery_rules.h"
 #include "metadata/state/sessions.h"
 
@@ -20,6 +21,24 @@ void inherit_exposures(Session& session, uint64_t orphan_mark,
   session.inherited_orphan_mark = orphan_mark;
   session.exposures.clear();
   for (const InodeId inode_id : inode_ids) session.exposures.emplace(inode_id, session.last_sent_mark);
+}
+
+void mirror_orphan(Leadership& leadership, InodeId inode_id, std::optional<std::string_view> value) {
+  if (!value) {
+    leadership.orphans.erase(inode_id);
+    leadership.new_orphan_ids.erase(inode_id);
+    leadership.orphan_holders.erase(inode_id);
+    return;
+  }
+  const auto [entry, is_new] = leadership.orphans.insert_or_assign(inode_id, parse_record<proto::OrphanRecord>(*value));
+  if (!is_new) return;
+  if (entry->second.has_holders()) {
+    const auto& session_ids = entry->second.holders().session_ids();
+    leadership.orphan_holders[inode_id] = {session_ids.begin(), session_ids.end()};
+  } else if (leadership.has_feature(features::kOrphanHolders)) {
+    leadership.new_orphan_ids.insert(inode_id);
+    leadership.orphan_added.notify_all();
+  }
 }
 
 }  // namespace
@@ -101,8 +120,7 @@ void Leadership::mirror_write(std::string_view key, std::optional<std::string_vi
       break;
     }
     case Table::kOrphans:
-      orphans.erase(id);
-      if (value) orphans.emplace(id, parse_record<proto::OrphanRecord>(*value));
+      mirror_orphan(*this, id, value);
       break;
     case Table::kDiscards:
       discarding_inode_ids.erase(id);
@@ -223,6 +241,7 @@ proto::LeasedAttributes Leadership::lease_attributes(const proto::Attributes& at
                            write_leases.has_other_holder(inode_id, session_id);
   auto order = is_changing ? std::nullopt : read_leases.grant(inode_id, session_id);
   if (!order) return expose_attributes(attributes, session_id);
+  record_inode_access(*this, session_id, inode_id);
   proto::LeasedAttributes result;
   *result.mutable_attributes() = attributes;
   *result.mutable_read_lease() = *std::move(order);
@@ -232,6 +251,7 @@ proto::LeasedAttributes Leadership::lease_attributes(const proto::Attributes& at
 proto::LeasedAttributes Leadership::expose_attributes(const proto::Attributes& attributes, SessionId session_id) {
   if (const auto session = sessions.find(session_id); session && S_ISREG(attributes.mode())) {
     session->record_exposure(attributes.inode_id());
+    record_inode_access(*this, session_id, attributes.inode_id());
   }
   proto::LeasedAttributes result;
   *result.mutable_attributes() = attributes;

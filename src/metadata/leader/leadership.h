@@ -93,6 +93,9 @@ struct Leadership {
   KeyedMutex key_mutex;
 
   std::map<InodeId, proto::OrphanRecord> orphans;
+  std::set<InodeId> new_orphan_ids;  // log_orphan_holders() has not processed these.
+  Condition orphan_added;
+  std::map<InodeId, std::set<SessionId>> orphan_holders;  // The lists that are stored or proposed.
   std::set<InodeId> discarding_inode_ids;
   std::map<InodeId, AllocationCount> allocation_counts;      // Of some of these.
   std::map<StripeId, StripeRangeGrant> stripe_range_grants;  // By the last id of the range.

@@ -91,6 +91,9 @@ Status apply_operation(Update& update, const Command& command) {
     case Command::kPurgeOrphans:
       purge_orphans(update, command.purge_orphans());
       break;
+    case Command::kSetOrphanHolders:
+      set_orphan_holders(update, command.set_orphan_holders());
+      break;
     case Command::kContinueDiscardInodeId:
       continue_discard(update, command.continue_discard_inode_id());
       break;

@@ -72,6 +72,17 @@ void set_session_dormancy(Update& update, SessionId session_id, bool is_dormant,
   update.put(key, *session);
 }
 
+void set_orphan_holders(Update& update, const proto::ShardCommand::SetOrphanHolders& command) {
+  for (const auto& entry : command.orphans()) {
+    const std::string key = make_key(Table::kOrphans, entry.inode_id());
+    auto orphan = read_record<proto::OrphanRecord>(update.get_state(), key);
+    if (!orphan) continue;
+    orphan->clear_holders();
+    if (entry.has_holders()) *orphan->mutable_holders() = entry.holders();
+    update.put(key, *orphan);
+  }
+}
+
 void raise_page_invalidation_time(Update& update, uint32_t seconds) {
   const std::string key = make_key(Table::kSessions, update.get_session_id());
   auto session = read_record<proto::SessionRecord>(update.get_state(), key);

@@ -10,6 +10,7 @@ void close_session(Update& update, SessionId session_id);
 // Does nothing if the session is closed.
 void set_session_dormancy(Update& update, SessionId session_id, bool is_dormant,
                           const proto::ExposedInodes* exposed_inodes = nullptr);
+void set_orphan_holders(Update& update, const proto::ShardCommand::SetOrphanHolders& command);
 // For the session of the command.
 void raise_page_invalidation_time(Update& update, uint32_t seconds);
 

@@ -6,6 +6,7 @@
 
 #include "common/timeouts.h"
 #include "metadata/leader/background/deletion_sender.h"
+#include "metadata/leader/orphan_holders.h"
 #include "metadata/leader/revocation.h"
 
 namespace dcfs::metadata {
@@ -242,6 +243,7 @@ void start_maintenance(Leadership& leadership) {
   for (const auto make_next_command : {make_range_closure, make_purge, make_discard, make_session_closure}) {
     leadership.scope.spawn(propose_periodically(leadership, make_next_command));
   }
+  leadership.scope.spawn(log_orphan_holders(leadership));
   leadership.scope.spawn(send_deletions(leadership));
 }
 

@@ -5,6 +5,7 @@
 #include "metadata/leader/client_levels.h"
 #include "metadata/leader/handlers/handlers.h"
 #include "metadata/leader/mutation.h"
+#include "metadata/leader/orphan_holders.h"
 #include "metadata/state/sessions.h"
 
 namespace dcfs::metadata {
@@ -53,8 +54,20 @@ Task<Status> extend_session(Leadership& leadership, SessionId session_id, TimePo
   co_return make_session_closed_error(session_id);
 }
 
-Task<Status> confirm_renewal(Leadership& leadership, const Session& session, const proto::RequestHeader& header) {
+// Returns once no stored list of holders omits the session for any of `open_inode_ids`.
+Task<Status> protect_open_inodes(Leadership& leadership, SessionId session_id,
+                                 const google::protobuf::RepeatedField<uint64_t>& open_inode_ids) {
+  bool is_omitted = false;
+  for (const InodeId inode_id : open_inode_ids) is_omitted |= record_inode_access(leadership, session_id, inode_id);
+  if (!is_omitted) co_return Status();
+  co_return co_await erase_incomplete_holder_lists(leadership, session_id);
+}
+
+Task<Status> confirm_renewal(Leadership& leadership, const Session& session,
+                             const proto::RenewSession::Request& request) {
   const TimePoint receipt_time = get_time();
+  const proto::RequestHeader& header = request.header();
+  DCFS_CO_RETURN_IF_ERROR(co_await protect_open_inodes(leadership, header.session_id(), request.open_inode_ids()));
   co_await leadership.sessions.wait_for_renewal_batch(session);
   DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm(header));
   co_return co_await extend_session(leadership, header.session_id(), receipt_time);
@@ -157,6 +170,7 @@ Response<proto::OpenSession> handle_request(Leadership& leadership, const proto:
   } else {
     DCFS_CO_RETURN_IF_ERROR(co_await leadership.confirm({}));
   }
+  DCFS_CO_RETURN_IF_ERROR(co_await protect_open_inodes(leadership, session_id, request.open_inode_ids()));
   DCFS_CO_RETURN_IF_ERROR(co_await extend_session(leadership, session_id, receipt_time));
   proto::OpenSession::Response response;
   response.set_session_id(session_id);
@@ -172,7 +186,7 @@ Response<proto::RenewSession> handle_request(Leadership& leadership, const proto
   leadership.size_watches.apply_renewal(request, request.acknowledged_term() >= leadership.term);
   session->was_silent_before_renewal = leadership.sessions.is_silent(*session);
   ++session->running_renewal_count;
-  const Status status = co_await confirm_renewal(leadership, *session, request.header());
+  const Status status = co_await confirm_renewal(leadership, *session, request);
   --session->running_renewal_count;
   DCFS_CO_RETURN_IF_ERROR(status);
   if (request.acknowledged_term() >= leadership.term) leadership.sessions.acknowledge_term(session_id);

@@ -56,6 +56,14 @@ SessionId ReadLeaseTable::find_other_holder(InodeId inode_id, SessionId requeste
   return 0;
 }
 
+std::set<SessionId> ReadLeaseTable::list_holders(InodeId inode_id) const {
+  std::set<SessionId> holder_ids;
+  if (const auto entry = leases_by_inode_.find(inode_id); entry != leases_by_inode_.end()) {
+    for (const auto& [session_id, lease] : entry->second) holder_ids.insert(session_id);
+  }
+  return holder_ids;
+}
+
 bool ReadLeaseTable::has_silent_holder(InodeId inode_id) const {
   const auto entry = leases_by_inode_.find(inode_id);
   return entry != leases_by_inode_.end() && std::ranges::any_of(entry->second, [this](const auto& lease) {

@@ -22,6 +22,7 @@ class ReadLeaseTable {
   SessionId find_other_holder(InodeId inode_id, SessionId requester_id) const;
   // Sessions that are absent do not count.
   bool has_silent_holder(InodeId inode_id) const;
+  std::set<SessionId> list_holders(InodeId inode_id) const;
   std::vector<InodeId> list_leased_inodes(SessionId session_id) const;
 
   void release(InodeId inode_id, SessionId session_id, Order order);

@@ -43,6 +43,12 @@ void Session::record_confirmation(uint64_t sequence) {
   call_confirmed.notify_all();
 }
 
+bool Session::may_have_opened(InodeId inode_id, const proto::OrphanRecord& orphan) const {
+  if (exposures.contains(inode_id)) return true;
+  return inode_id <= last_untracked_inode_id && orphan.log_index() > get_known_orphan_mark() &&
+         (!orphan.has_holders() || std::ranges::count(orphan.holders().session_ids(), id) > 0);
+}
+
 bool Session::may_have_listed(InodeId inode_id) const {
   if (renewal_number > 0) return std::ranges::binary_search(open_inode_ids, inode_id);
   return exposures.contains(inode_id) || inode_id <= last_untracked_inode_id;
@@ -55,6 +61,7 @@ void SessionTable::mirror(SessionId session_id, const proto::SessionRecord& reco
   std::shared_ptr<Session>& session = sessions_[session_id];
   if (!session) {
     session = std::make_shared<Session>();
+    session->id = session_id;
     session->host_name = record.host_name();
     session->opening_id = record.opening_id();
     session->expiry = get_time() + kSessionTerm;

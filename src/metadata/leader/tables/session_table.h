@@ -39,13 +39,11 @@ struct Session {
   // An inode that was unlinked up to this log index is open only if it is in `open_inode_ids` or `exposures`.
   uint64_t get_known_orphan_mark() const { return std::max(orphan_mark, inherited_orphan_mark); }
   // True if the client may have opened the unlinked inode since it made its latest list.
-  bool may_have_opened(InodeId inode_id, const proto::OrphanRecord& orphan) const {
-    return exposures.contains(inode_id) ||
-           (inode_id <= last_untracked_inode_id && orphan.log_index() > get_known_orphan_mark());
-  }
+  bool may_have_opened(InodeId inode_id, const proto::OrphanRecord& orphan) const;
   // True if the inode is in the client's latest list of open ones, or if this leader does not know that list.
   bool may_have_listed(InodeId inode_id) const;
 
+  SessionId id = 0;
   std::string host_name;
   FeatureLevel max_feature_level = kMaxFeatureLevel;  // As of its last renewal in this term.
   uint64_t opening_id = 0;
@@ -91,7 +89,8 @@ struct Session {
   // The inodes up to this id count as exposed at `untracked_mark`.
   InodeId last_untracked_inode_id = 0;
   uint64_t untracked_mark = 0;
-  uint64_t inherited_orphan_mark = 0;  // What an earlier leader has stored. The list of that time is in `exposures`.
+  uint64_t inherited_orphan_mark = 0;     // What an earlier leader has stored. The list of that time is in `exposures`.
+  std::set<InodeId> unlisted_orphan_ids;  // It may open these, and their lists of holders omit it.
 
   std::map<uint64_t, PendingRecall> recalls;  // By the sequence of their order.
   Condition call_confirmed;

@@ -52,6 +52,14 @@ bool WriteLeaseTable::has_other_holder(InodeId inode_id, SessionId requester_id)
   return file != files_.end() && file->second.holdings.size() > file->second.holdings.count(requester_id);
 }
 
+std::set<SessionId> WriteLeaseTable::list_holders(InodeId inode_id) const {
+  std::set<SessionId> holder_ids;
+  if (const auto entry = files_.find(inode_id); entry != files_.end()) {
+    for (const auto& [session_id, holding] : entry->second.holdings) holder_ids.insert(session_id);
+  }
+  return holder_ids;
+}
+
 bool WriteLeaseTable::has_silent_holder(InodeId inode_id) const {
   const auto file = files_.find(inode_id);
   return file != files_.end() && std::ranges::any_of(file->second.holdings, [&](const auto& holding) {

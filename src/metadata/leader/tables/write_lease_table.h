@@ -23,6 +23,7 @@ class WriteLeaseTable {
   bool has_other_holder(InodeId inode_id, SessionId requester_id) const;
   // True if a session that is silent, but not yet absent, has a lease. It probably has the file open.
   bool has_silent_holder(InodeId inode_id) const;
+  std::set<SessionId> list_holders(InodeId inode_id) const;
   // True if the session's leases cover every byte of `range`.
   bool holds_range(SessionId session_id, InodeId inode_id, Range range) const;
   // True if `recall`, as a release, would free anything.

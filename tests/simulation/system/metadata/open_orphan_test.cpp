@@ -408,6 +408,43 @@ TEST_F(OpenOrphanTest, AfterARecoveryAndAFailoverOnlyEarlierOrphansAreKept) {
   expect_readable(handle);
 }
 
+TEST_F(OpenOrphanTest, AClientThatPausesAtAPowerCutKeepsOnlyItsOwnOfTheLargeFilesThatWereJustUnlinked) {
+  const InodeId unknown_inode = write_file("/unknown", kMiB);
+  const FileHandle listed_handle = holder_.open(write_file("/listed", kMiB), kReadOnly);
+  const InodeId unlisted_inode = write_file("/unlisted", kMiB);
+  run_for(15s);
+  const FileHandle unlisted_handle = holder_.open(unlisted_inode, kReadOnly);
+  for (const char* path : {"/unknown", "/listed", "/unlisted"}) remove_file(path);
+  run_for(20ms);
+  ASSERT_FALSE(is_purged(unknown_inode));
+  holder_process_.pause();
+  restart_all_servers();
+  run_for(10s);
+  EXPECT_TRUE(is_purged(unknown_inode));
+  restart_all_servers();
+  run_for(10s);
+  holder_process_.resume();
+  for (const FileHandle handle : {listed_handle, unlisted_handle})
+    EXPECT_EQ(holder_.read(handle, 0, kMiB).size(), kMiB);
+}
+
+TEST_F(OpenOrphanTest, ALargeFileThatIsOpenedAfterItsUnlinkOutlastsAPauseAtAPowerCut) {
+  const InodeId inode = write_file("/large", kMiB);
+  const FileHandle first_handle = writer.open(inode, kReadOnly);
+  ASSERT_TRUE(holder_.lookup("file").is_ok());
+  run_for(15s);
+  remove_file("/large");
+  run_for(2s);
+  const FileHandle handle = holder_.open(inode, {.may_be_unlinked = true});
+  holder_process_.pause();
+  restart_all_servers();
+  ASSERT_TRUE(writer.close(first_handle).is_ok());
+  run_for(20s);
+  holder_process_.resume();
+  ASSERT_FALSE(is_purged(inode));
+  EXPECT_EQ(holder_.read(handle, 0, kMiB).size(), kMiB);
+}
+
 TEST_F(OpenOrphanTest, ClientsThatKeepConnectingDoNotDelayAPurge) {
   cluster.add_client();
   remove_file("/file");
