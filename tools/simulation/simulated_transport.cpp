@@ -28,10 +28,15 @@ class HandshakeProcessor {
  public:
   explicit HandshakeProcessor(SimulatedProcess& process) : process_(process) {}
 
-  Task<> run_handshake() {
+  void prioritize_peer(const Address& address) {
+    if (!scheduler_) scheduler_.emplace();
+    scheduler_->prioritize_peer(address);
+  }
+
+  Task<> run_handshake(Address peer_address = "") {
     if (process_.get_cpu_costs().per_handshake == 0s) co_return;
     if (!scheduler_) scheduler_.emplace();
-    const tcp::HandshakeScheduler::HandshakeId id = co_await scheduler_->start_handshake();
+    const tcp::HandshakeScheduler::HandshakeId id = co_await scheduler_->start_handshake(std::move(peer_address));
     co_await scheduler_->run_step(id, [this] { process_.consume_cpu(process_.get_cpu_costs().per_handshake); });
   }
 
@@ -218,9 +223,11 @@ class SimulatedTransport : public Transport {
         co_return Status(ErrorCode::kTimeout, "the host stopped answering during the handshake");
     }
     DCFS_CO_RETURN_IF_ERROR(co_await connection->receive());
-    co_await handshakes_.run_handshake();
+    co_await handshakes_.run_handshake(address);
     co_return std::move(connection);
   }
+
+  void prioritize_peer(const Address& address) override { handshakes_.prioritize_peer(address); }
 
   Task<bool> probe_listener(Address address) override {
     const NetworkNode local{process_.get_host()};

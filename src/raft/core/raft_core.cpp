@@ -170,9 +170,10 @@ Vote::Response RaftCore::handle_vote_request(const Vote::Request& request, TimeP
   response.set_has_better_log(can_campaign() && has_better_log(request));
   response.set_has_voted(voted_boot_id_.has_value());
   response.set_lacks_quorum_contact(!monitor_.has_quorum_contact());
-  if (!has_better_log(request) && !storage_.has_entry(request.last_index(), request.last_term())) {
-    monitor_.record_better_candidate(request);
-  }
+  const bool is_better_candidate =
+      !has_better_log(request) && !storage_.has_entry(request.last_index(), request.last_term());
+  if (is_better_candidate) monitor_.record_better_candidate(request);
+  monitor_.record_request(request.header().source_replica_id(), is_better_candidate);
   for (const ReplicaId id : monitor_.list_required_voters(request)) response.add_required_voter_ids(id);
   response.set_lacks_committed_entry(leader_ &&
                                      contradicts_committed_log(request.commit_index(), request.commit_term()) &&

@@ -73,7 +73,10 @@ void VoterMonitor::record_response(const VoteTicket& ticket, const Vote::Respons
   if (header.is_recovering() && header.boot_id() != voter.boot_id) {
     // Before its restart, it may have committed further entries with the other voters.
     count_since_restart_ = 0;
-    for (auto& [other_id, other] : voters_) other.may_have_better_log = true;
+    for (auto& [other_id, other] : voters_) {
+      other.may_have_better_log = true;
+      other.has_waived_wait = false;
+    }
   }
   // A voter that can call no quorum cannot win, so its better log must not block the other candidates forever.
   const bool is_disconnected = response.has_better_log() && response.lacks_quorum_contact();
@@ -86,6 +89,11 @@ void VoterMonitor::record_response(const VoteTicket& ticket, const Vote::Respons
            .has_voted = response.has_voted(),
            .may_have_better_log = response.has_better_log()};
   if (is_disconnected) record_probe(ticket, ProbeResult::kListening);
+}
+
+void VoterMonitor::record_request(ReplicaId voter_id, bool has_better_log) {
+  if (const auto entry = voters_.find(voter_id); entry != voters_.end())
+    entry->second.has_waived_wait = !has_better_log;
 }
 
 bool VoterMonitor::has_recovering_voter() const {

@@ -38,6 +38,8 @@ class VoterMonitor {
   TimePoint get_deadline() const { return next_count_time_; }
 
   void record_response(const VoteTicket& ticket, const Vote::Response& response);
+  // Records a vote request of the voter, which an overloaded server can send long before it answers one.
+  void record_request(ReplicaId voter_id, bool has_better_log);
   bool should_send_request(ReplicaId voter_id) const;
   bool should_probe(ReplicaId voter_id) const;
   void record_probe(const VoteTicket& ticket, ProbeResult result);
@@ -64,9 +66,10 @@ class VoterMonitor {
     bool has_voted = false;
     bool is_stopped = false;
     bool may_have_better_log = true;
+    bool has_waived_wait = false;  // A request since its last response has shown that its log is not better.
 
     // Only a voter that could reject the candidate justifies AbsenceTimeouts::listening_voter.
-    bool is_listening() const { return may_have_better_log && missed_count < listening_end_count; }
+    bool is_listening() const { return may_have_better_log && !has_waived_wait && missed_count < listening_end_count; }
   };
 
   Voter get_voter(ReplicaId voter_id) const;

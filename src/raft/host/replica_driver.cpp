@@ -36,6 +36,8 @@ ReplicaDriver::ReplicaDriver(ReplicaIdentity identity, std::unique_ptr<RaftStora
       current_sync_(make_ready_future()) {
   state_machine_ = factory_(*this);
   if (options_.commit_marks) exchange_commit_marks();
+  // After a restart the server has a backlog of handshakes, and a cold election waits for this replica's requests.
+  for (const auto& member : storage_->get_membership().members()) endpoint_.prioritize_peer(member.address());
   tasks_.spawn(run());
   tasks_.spawn(run_syncs());
   tasks_.spawn(run_verifications());

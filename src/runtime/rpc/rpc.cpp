@@ -129,6 +129,8 @@ Task<Result<Buffer>> RpcEndpoint::call_method(const Address& address, const Meth
   co_return flatten_chain(frame->payload);
 }
 
+void RpcEndpoint::prioritize_peer(const Address& address) { state_->transport.prioritize_peer(address); }
+
 Task<bool> RpcEndpoint::probe_listener(Address address) { return state_->transport.probe_listener(std::move(address)); }
 
 Task<bool> RpcEndpoint::probe_accept(Address address) { return state_->transport.probe_accept(std::move(address)); }

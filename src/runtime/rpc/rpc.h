@@ -96,6 +96,8 @@ class RpcEndpoint {
     co_return std::move(reply);
   }
 
+  // See Transport::prioritize_peer.
+  void prioritize_peer(const Address& address);
   // See Transport::probe_listener.
   Task<bool> probe_listener(Address address);
   // See Transport::probe_accept.

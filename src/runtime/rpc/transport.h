@@ -82,6 +82,8 @@ class Transport {
   // Whether the process at `address` accepts one too. It needs no handshake, and waits without limit for a slow
   // process.
   virtual Task<bool> probe_accept(Address address) { return probe_listener(std::move(address)); }
+  // The handshakes of pending and later calls of connect() to `address` precede those of all other connections.
+  virtual void prioritize_peer(const Address& /*address*/) {}
   // Calls `on_accept` with each connection that has been authenticated.
   virtual Result<std::unique_ptr<Listener>> listen(const Address& address, Listener::AcceptFunction on_accept) = 0;
 };

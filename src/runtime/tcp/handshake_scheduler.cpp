@@ -8,19 +8,31 @@ constexpr size_t kMaxStartsPerTurn = 16;
 
 }  // namespace
 
-Task<HandshakeScheduler::HandshakeId> HandshakeScheduler::start_handshake() {
-  const HandshakeId id = next_id_++;
+Task<HandshakeScheduler::HandshakeId> HandshakeScheduler::start_handshake(std::string peer_address) {
+  HandshakeId id{next_sequence_++, std::move(peer_address)};
   co_await run_step(id, nullptr);
   co_return id;
 }
 
 Task<> HandshakeScheduler::run_step(HandshakeId id, std::function<void()> function) {
   Step step;
-  step.id = id;
+  step.is_urgent = urgent_addresses_.contains(id.peer_address);
+  step.id = std::move(id);
   step.function = std::move(function);
   steps_.insert(step);
   step_added_.notify_all();
   co_await step.waiter;
+}
+
+void HandshakeScheduler::prioritize_peer(const std::string& peer_address) {
+  if (!urgent_addresses_.insert(peer_address).second) return;
+  for (auto position = steps_.begin(); position != steps_.end();) {
+    Step& step = *position++;
+    if (step.id.peer_address != peer_address) continue;
+    step.unlink();
+    step.is_urgent = true;
+    steps_.insert(step);
+  }
 }
 
 Task<> HandshakeScheduler::run_steps() {

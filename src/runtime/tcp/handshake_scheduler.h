@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <set>
+#include <string>
 
 #include "runtime/async/task_scope.h"
 
@@ -13,28 +15,37 @@ namespace dcfs::tcp {
 // delayed by one step at a time, and a saturated one still gives a share of its time to handshakes.
 class HandshakeScheduler {
  public:
-  using HandshakeId = uint64_t;
+  struct HandshakeId {
+    uint64_t sequence = 0;
+    std::string peer_address;  // Empty for an accepted connection.
+  };
 
   // Client reads go first, except for the guaranteed share of this class.
   HandshakeScheduler() { scope_.spawn(run_steps(), TrafficClass::kClientWrite); }
 
   // Waits until no started handshake has a step ready.
-  Task<HandshakeId> start_handshake();
+  Task<HandshakeId> start_handshake(std::string peer_address = "");
   // Calls `function` when it is the turn of handshake `id`.
   Task<> run_step(HandshakeId id, std::function<void()> function);
+  // Makes the waiting and later handshakes with `peer_address` precede all others.
+  void prioritize_peer(const std::string& peer_address);
 
  private:
   struct Step : SetHook {
-    bool operator<(const Step& other) const { return id < other.id; }
+    bool operator<(const Step& other) const {
+      return std::pair(!is_urgent, id.sequence) < std::pair(!other.is_urgent, other.id.sequence);
+    }
 
-    HandshakeId id = 0;
+    HandshakeId id;
+    bool is_urgent = false;
     std::function<void()> function;  // Empty for the start of a handshake.
     Waiter waiter;
   };
 
   Task<> run_steps();
 
-  HandshakeId next_id_ = 0;
+  uint64_t next_sequence_ = 0;
+  std::set<std::string> urgent_addresses_;
   IntrusiveMultiset<Step> steps_;
   Condition step_added_;
   TaskScope scope_;

@@ -161,7 +161,7 @@ class TcpTransport : public Transport {
 
   Task<Result<std::unique_ptr<Connection>>> connect(Address address, TrafficClass traffic_class) override {
     DCFS_CO_ASSIGN_OR_RETURN(const SocketAddress socket_address, co_await resolver_.resolve_address(address));
-    const HandshakeScheduler::HandshakeId id = co_await handshakes_.start_handshake();
+    const HandshakeScheduler::HandshakeId id = co_await handshakes_.start_handshake(address);
     const TimePoint earliest_timeout = get_deadline(kMinHandshakeTimeout);
     DCFS_CO_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket, co_await Socket::connect(socket_address));
     socket->set_keepalive_interval(kHandshakeKeepaliveInterval);
@@ -174,6 +174,8 @@ class TcpTransport : public Transport {
     DCFS_CO_RETURN_IF_ERROR(peer_hello);
     co_return create_connection(std::move(stream), Role::kServer, own_hello, *peer_hello);
   }
+
+  void prioritize_peer(const Address& address) override { handshakes_.prioritize_peer(address); }
 
   Task<bool> probe_listener(Address address) override {
     co_return (co_await connect_socket(std::move(address))).is_ok();
