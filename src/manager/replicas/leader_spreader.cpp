@@ -30,7 +30,6 @@ Task<bool> LeaderSpreader::evict_cut_off_leader(RaftGroupId raft_group, const Ra
     if (successor.replica_id() == status.replica_id() || !co_await can_reach(successor.address(), learner->address()))
       continue;
     if (!(co_await transfer_leadership(raft_group, successor.replica_id())).is_ok()) continue;
-    cut_links_[leader_address] = learner->server_id();
     co_await sleep_for(kReplicaCheckInterval);
     co_return true;
   }
@@ -49,10 +48,7 @@ Task<> LeaderSpreader::spread_leader(RaftGroupId raft_group, const RaftStatus& s
   for (const auto& member : status.members()) {
     if (member.is_learner() || !is_in_service(map_, member.server_id()) || lowest_led_groups.contains(member.address()))
       continue;
-    if (const auto link = cut_links_.find(member.address());
-        link != cut_links_.end() && is_server_up(map_, link->second)) {
-      if (!co_await can_reach(link->first, map_.get_servers().find(link->second)->address())) continue;
-    }
+    if (!co_await can_reach_all_members(member.address(), status)) continue;
     // The leader refuses a successor that is slow.
     if ((co_await transfer_leadership(raft_group, member.replica_id())).get_code() != ErrorCode::kUnavailable)
       co_return;
@@ -70,6 +66,14 @@ std::vector<proto::RaftMember> LeaderSpreader::list_successors(RaftGroupId raft_
 Task<bool> LeaderSpreader::can_reach(Address source, Address destination) {
   const Route route{std::move(destination), std::move(source)};
   co_return (co_await call_on_route<proto::Ping>(cluster_.get_endpoint(), route, {}, timeouts::kStallTimeout)).is_ok();
+}
+
+Task<bool> LeaderSpreader::can_reach_all_members(Address source, const RaftStatus& status) {
+  std::vector<Task<bool>> probes;
+  for (const proto::RaftMember& member : status.members()) {
+    if (member.address() != source) probes.push_back(can_reach(source, member.address()));
+  }
+  co_return std::ranges::count(co_await when_all(std::move(probes)), false) == 0;
 }
 
 Task<Status> LeaderSpreader::transfer_leadership(RaftGroupId raft_group, ReplicaId successor) {

@@ -16,20 +16,20 @@ class LeaderSpreader {
   // Moves the leadership off a server that cannot reach a failed learner, to one that can. Returns true if it has done
   // so.
   Task<bool> evict_cut_off_leader(RaftGroupId raft_group, const RaftStatus& status);
-  // Moves the leadership off a server that leads another group, if some replica's server leads none.
+  // Moves the leadership off a server that leads another group, if some replica's server leads none and reaches all
+  // members.
   Task<> spread_leader(RaftGroupId raft_group, const RaftStatus& status);
 
  private:
   // Returns the voters in service that have caught up.
   std::vector<proto::RaftMember> list_successors(RaftGroupId raft_group, const RaftStatus& status) const;
   Task<bool> can_reach(Address source, Address destination);
+  Task<bool> can_reach_all_members(Address source, const RaftStatus& status);
   Task<Status> transfer_leadership(RaftGroupId raft_group, ReplicaId successor);
 
   ClusterClient& cluster_;
   const ClusterMap& map_;
   const ReplicaMonitor& monitor_;
-  // From each leader that was evicted to the server of the learner that it could not reach.
-  std::map<Address, ServerId> cut_links_;
 };
 
 }  // namespace dcfs::manager

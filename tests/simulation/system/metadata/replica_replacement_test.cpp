@@ -195,15 +195,17 @@ class CutOffSpareTest : public testing::TestWithParam<RaftGroupId> {};
 
 INSTANTIATE_TEST_SUITE_P(RaftGroups, CutOffSpareTest, testing::Values(kManagerRaftGroup, kShard));
 
-TEST_P(CutOffSpareTest, ALostReplicaIsReplaced) {
-  ClusterWithFiles cluster(make_options(5));
+void check_replacement_on_unreachable_spare(RaftGroupId raft_group_without_link, uint64_t seed) {
+  SimulatedClusterOptions options = make_options(5);
+  options.seed = seed;
+  ClusterWithFiles cluster(options);
   cluster.write_files(2, 100 * kKiB);
   const ServerId spare = cluster.add_server();
   cluster.run_for(1min);
   ASSERT_TRUE(cluster.wait_until_healthy());
   const std::array leaders{cluster.find_leader(kManagerRaftGroup), cluster.find_leader(kShard)};
   ASSERT_NE(leaders[0], leaders[1]);
-  const std::string& leader_host = cluster.get_server(leaders.at(GetParam())).host;
+  const std::string& leader_host = cluster.get_server(leaders.at(raft_group_without_link)).host;
   cluster.get_simulator().set_link_blocked(leader_host, cluster.get_server(spare).host, true);
   cluster.get_simulator().set_link_blocked(cluster.get_server(spare).host, leader_host, true);
   cluster.run_for(30s);
@@ -216,6 +218,13 @@ TEST_P(CutOffSpareTest, ALostReplicaIsReplaced) {
     EXPECT_EQ(std::ranges::count(list_member_servers(cluster, raft_group), spare), 1);
   EXPECT_FALSE(
       cluster.wait_for_status([](const auto& status) { return !status.is_metadata_fully_replicated(); }, 2min));
+}
+
+TEST_P(CutOffSpareTest, ALostReplicaIsReplaced) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    check_replacement_on_unreachable_spare(GetParam(), seed);
+  }
 }
 
 TEST(ReplicaReplacementTest, ALeaderThatWasCutOffFromALearnerLeadsAgainOnceThatServerIsGone) {
