@@ -22,7 +22,6 @@ constexpr int kSuspectTimeoutDivisor = 4;
 }  // namespace
 
 FailureDetector::FailureDetector(const ManagerState& state) : state_(state), time_(get_time()) {
-  std::set<uint64_t> down_domains;
   for (const auto& [id, server] : state.get_servers()) {
     if (server.record->state() == proto::UP) {
       record_contact(id);
@@ -32,9 +31,9 @@ FailureDetector::FailureDetector(const ManagerState& state) : state_(state), tim
       contacts_[id] = {
           .last_time = last_time, .deadline = TimePoint::min(), .is_unreachable = server.state.is_unreachable()};
     }
-    if (server.record->state() == proto::DOWN) down_domains.insert(get_failure_domain(*server.record));
   }
-  rack_outages_.observe_down_domains(std::move(down_domains), time_);
+  // get_expected_state() may be called before the first advance().
+  detect_mass_failure();
 }
 
 void FailureDetector::suspect_server(ServerId server) {
@@ -131,7 +130,6 @@ void FailureDetector::advance() {
   }
   judge_probes();
   const bool is_overloaded = are_heartbeats_delayed();
-  std::set<uint64_t> down_domains;
   for (const auto& [id, server] : state_.get_servers()) {
     Contact& contact = contacts_.at(id);
     if (is_overloaded && contact.deadline > time_ && contact.refusal_time < contact.last_time) {
@@ -145,13 +143,20 @@ void FailureDetector::advance() {
           std::max(contact.deadline, std::min(now + get_heartbeat_interval(state_.get_settings()), latest_deadline));
       contact.excused_duration += deadline - std::exchange(contact.deadline, deadline);
     }
-    if (contact.deadline <= now && server.record->state() != proto::OUT) {
+  }
+  time_ = now;
+  detect_mass_failure();
+}
+
+void FailureDetector::detect_mass_failure() {
+  std::set<uint64_t> down_domains;
+  for (const auto& [id, server] : state_.get_servers()) {
+    if (contacts_.at(id).deadline <= time_ && server.record->state() != proto::OUT) {
       down_domains.insert(get_failure_domain(*server.record));
     }
   }
-  time_ = now;
-  is_mass_failure_ = is_widespread(rack_outages_.observe_down_domains(std::move(down_domains), now));
-  if (is_mass_failure_) last_mass_failure_time_ = now;
+  is_mass_failure_ = is_widespread(rack_outages_.observe_down_domains(std::move(down_domains), time_));
+  if (is_mass_failure_) last_mass_failure_time_ = time_;
 }
 
 bool FailureDetector::is_late(const Contact& contact) const {

@@ -65,6 +65,7 @@ class FailureDetector {
   // True if the server is UP and has used half of its timeout, without counting the leader's stalls.
   bool is_late(const Contact& contact) const;
   void judge_probes();
+  void detect_mass_failure();
   bool is_widespread(const std::set<uint64_t>& domains) const;
   // True if late heartbeats have just arrived from many failure domains, or if most servers are late now.
   bool are_heartbeats_delayed() const;

@@ -38,6 +38,14 @@ TEST_F(MembershipTest, FailoverDoesNotRestartTheGracePeriod) {
   EXPECT_EQ(cluster.get_server_state(4), proto::UP);
 }
 
+TEST_F(MembershipTest, FailoverKeepsTheExtendedGracePeriodOfAMassFailure) {
+  for (ServerId id = 0; id < 4; ++id) cluster.get_server(id).is_silent = true;
+  cluster.run_for(1min);
+  cluster.fail_over();
+  cluster.run_for(5s);
+  for (ServerId id = 0; id < 4; ++id) EXPECT_EQ(cluster.get_server_state(id), proto::DOWN) << id;
+}
+
 TEST_F(MembershipTest, StalledLeaderMarksNoServerDown) {
   const uint64_t epoch = cluster.get_state().get_map().get_epoch();
   cluster.stall_for(30s);
