@@ -34,8 +34,19 @@ class RollingRestart {
 
   void report_progress(const std::string& line) const { options_.report_progress(progress_prefix_ + line); }
 
+  // A server in manual maintenance cannot be skipped, because no other domain may enter maintenance meanwhile.
   Task<Result<proto::GetClusterStatus::Response>> fetch_status() {
-    return get_cluster_status(cluster_, timeouts::kLongCallTimeout);
+    DCFS_CO_ASSIGN_OR_RETURN(auto status, co_await get_cluster_status(cluster_, timeouts::kLongCallTimeout));
+    if (options_.ends_manual_maintenance) co_return status;
+    for (const proto::GetClusterStatus::Server& server : status.servers()) {
+      if (!server.is_in_manual_maintenance() || (options_.skips_out_servers && server.record().state() == proto::OUT))
+        continue;
+      co_return make_error(ErrorCode::kInvalidArgument,
+                           "server {0} is in a maintenance that no rolling restart began; when that work is done, run "
+                           "`dcfs maintenance leave --server {0}`, and then repeat this command",
+                           server.record().id());
+    }
+    co_return status;
   }
 
   Task<Result<proto::ServerRecord>> fetch_server(ServerId id) {
@@ -99,7 +110,7 @@ class RollingRestart {
       }
       // The restart of a server that is down costs no redundancy, and may restore it.
       if (server.state() != proto::UP) co_return true;
-      const Status status = co_await enter_maintenance(cluster_, id, options_.step_timeout);
+      const Status status = co_await enter_restart_maintenance(cluster_, id, options_.step_timeout);
       if (status.is_ok()) co_return true;
       if (status.get_code() != ErrorCode::kInvalidArgument || get_time() >= deadline) co_return status;
       if (std::exchange(last_refusal, status.get_message()) != status.get_message()) {

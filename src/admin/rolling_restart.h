@@ -16,7 +16,8 @@ struct RollingRestartOptions {
   // their restart. If it is empty, every server is restarted.
   std::string target_version;
   bool skips_out_servers = false;
-  Duration step_timeout{};  // Of each wait for the cluster.
+  bool ends_manual_maintenance = true;  // If false, a server in a maintenance that the operator began is an error.
+  Duration step_timeout{};              // Of each wait for the cluster.
 };
 
 // Restarts the servers in maintenance mode, one failure domain at a time, and waits for full redundancy before each

@@ -92,14 +92,7 @@ bool has_raft_replica(const ClusterMap& map, ServerId server) {
   });
 }
 
-}  // namespace
-
-Task<Status> set_service_mode(ClusterClient& cluster, ServerOrDrive target, proto::ServiceMode mode, bool is_forced) {
-  proto::SetServiceMode::Request request;
-  request.set_server_id(target.server);
-  if (target.drive_index) request.set_drive_index(*target.drive_index);
-  request.set_mode(mode);
-  request.set_force(is_forced);
+Task<Status> send_mode_request(ClusterClient& cluster, proto::SetServiceMode::Request request) {
   DCFS_CO_RETURN_IF_ERROR(co_await cluster.wait_for_map(kCallTimeout));
   for (const TimePoint deadline = get_time() + kCallTimeout;;) {
     request.set_known_epoch(cluster.get_map().get_epoch());
@@ -110,6 +103,39 @@ Task<Status> set_service_mode(ClusterClient& cluster, ServerOrDrive target, prot
                            response.get_status().get_message());
     }
   }
+}
+
+Task<Status> request_maintenance(ClusterClient& cluster, ServerId server, Duration timeout, bool is_rolling_restart) {
+  proto::SetServiceMode::Request request;
+  request.set_server_id(server);
+  request.set_mode(proto::MAINTENANCE);
+  request.set_is_rolling_restart(is_rolling_restart);
+  const TimePoint deadline = get_time() + timeout;
+  const auto check_handover = [server](const auto& status, const auto& entry) -> Result<std::string> {
+    if (entry.record().mode() != proto::MAINTENANCE)
+      return make_error(ErrorCode::kInvalidArgument, "server {} is not in maintenance any more", server);
+    return std::string(std::ranges::count(status.leader_servers(), server) > 0 ? "it still leads a Raft group" : "");
+  };
+  DCFS_CO_RETURN_IF_ERROR(co_await wait_for_heartbeats(cluster, server, timeout));
+  DCFS_CO_RETURN_IF_ERROR(co_await send_mode_request(cluster, request));
+  while (true) {
+    DCFS_CO_RETURN_IF_ERROR(co_await wait_for_progress(cluster, server, timeout, check_handover));
+    // Something may have failed during the handover, so the manager repeats its check.
+    const Status status = co_await send_mode_request(cluster, request);
+    if (status.get_code() != ErrorCode::kInvalidArgument || get_time() >= deadline) co_return status;
+    co_await sleep_for(timeouts::kRetryDelay);
+  }
+}
+
+}  // namespace
+
+Task<Status> set_service_mode(ClusterClient& cluster, ServerOrDrive target, proto::ServiceMode mode, bool is_forced) {
+  proto::SetServiceMode::Request request;
+  request.set_server_id(target.server);
+  if (target.drive_index) request.set_drive_index(*target.drive_index);
+  request.set_mode(mode);
+  request.set_force(is_forced);
+  return send_mode_request(cluster, std::move(request));
 }
 
 Task<Status> wait_until_drained(ClusterClient& cluster, ServerOrDrive target, Duration timeout) {
@@ -136,21 +162,11 @@ Task<Status> wait_until_drained(ClusterClient& cluster, ServerOrDrive target, Du
 }
 
 Task<Status> enter_maintenance(ClusterClient& cluster, ServerId server, Duration timeout) {
-  const TimePoint deadline = get_time() + timeout;
-  const auto check_handover = [server](const auto& status, const auto& entry) -> Result<std::string> {
-    if (entry.record().mode() != proto::MAINTENANCE)
-      return make_error(ErrorCode::kInvalidArgument, "server {} is not in maintenance any more", server);
-    return std::string(std::ranges::count(status.leader_servers(), server) > 0 ? "it still leads a Raft group" : "");
-  };
-  DCFS_CO_RETURN_IF_ERROR(co_await wait_for_heartbeats(cluster, server, timeout));
-  DCFS_CO_RETURN_IF_ERROR(co_await set_service_mode(cluster, {server, std::nullopt}, proto::MAINTENANCE));
-  while (true) {
-    DCFS_CO_RETURN_IF_ERROR(co_await wait_for_progress(cluster, server, timeout, check_handover));
-    // Something may have failed during the handover, so the manager repeats its check.
-    const Status status = co_await set_service_mode(cluster, {server, std::nullopt}, proto::MAINTENANCE);
-    if (status.get_code() != ErrorCode::kInvalidArgument || get_time() >= deadline) co_return status;
-    co_await sleep_for(timeouts::kRetryDelay);
-  }
+  return request_maintenance(cluster, server, timeout, /*is_rolling_restart=*/false);
+}
+
+Task<Status> enter_restart_maintenance(ClusterClient& cluster, ServerId server, Duration timeout) {
+  return request_maintenance(cluster, server, timeout, /*is_rolling_restart=*/true);
 }
 
 Task<Status> leave_maintenance(ClusterClient& cluster, ServerId server, Duration timeout) {

@@ -21,6 +21,8 @@ Task<Status> wait_until_drained(ClusterClient& cluster, ServerOrDrive target, Du
 
 // Returns once the server leads no Raft group, and nothing outside its failure domain lacks redundancy.
 Task<Status> enter_maintenance(ClusterClient& cluster, ServerId server, Duration timeout);
+// Like enter_maintenance(), but a later rolling restart may end this maintenance.
+Task<Status> enter_restart_maintenance(ClusterClient& cluster, ServerId server, Duration timeout);
 // Waits for a heartbeat of the server, and returns once it is in service and the next one may enter maintenance.
 Task<Status> leave_maintenance(ClusterClient& cluster, ServerId server, Duration timeout);
 

@@ -72,6 +72,7 @@ Status run_upgrade(ClientRuntime& client, const UpgradeArguments& arguments) {
                                    .report_progress = print_progress,
                                    .target_version = arguments.restarts_all ? "" : arguments.target_version,
                                    .skips_out_servers = true,
+                                   .ends_manual_maintenance = false,
                                    .step_timeout = arguments.step_timeout}));
   return print_upgrade_status(client, arguments);
 }

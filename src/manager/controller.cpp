@@ -378,6 +378,7 @@ proto::GetClusterStatus::Server Controller::describe_server(const ManagerState::
   }
   *description.mutable_record() = *server.record;
   description.set_is_on_probation(server.state.is_on_probation());
+  description.set_is_in_manual_maintenance(server.state.is_in_manual_maintenance());
   const FailureDetector& detector = membership_.get_detector();
   description.set_is_unreachable(server.state.is_unreachable());
   description.set_heartbeat_age_ms(detector.get_silence(server.record->id()) / 1ms);

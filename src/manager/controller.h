@@ -59,6 +59,7 @@ class Controller {
   const Topology& get_topology() const { return topology_; }
   const GroupMonitor& get_monitor() const { return monitor_; }
   const ReportTracker& get_reports() const { return reports_; }
+  const Membership& get_membership() const { return membership_; }
   FailureDetector& get_detector() { return membership_.get_detector(); }
   // As SpaceLedger::check_blocked_request(). `reclaimable` is that of the shards.
   Status check_blocked_write(const proto::AcquireSpaceCredit::Request& request, const ReclaimableSpace& reclaimable);

@@ -224,6 +224,11 @@ void Leader::record_refusal(const proto::ServerRecord& server, const Status& cau
 }
 
 Leader::Answer<proto::Heartbeat> Leader::handle(proto::Heartbeat::Request request) {
+  if (const auto incarnation = controller_.get_membership().find_other_incarnation(request)) {
+    proto::Heartbeat::Response challenge;
+    challenge.set_other_incarnation(*incarnation);
+    co_return challenge;
+  }
   const Result<bool> admission = controller_.admit_heartbeat(request);
   if (!admission.is_ok()) record_refusal(request.server(), admission.get_status());
   DCFS_CO_ASSIGN_OR_RETURN(const bool needs_commit, admission);

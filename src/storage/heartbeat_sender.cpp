@@ -103,6 +103,10 @@ Task<> HeartbeatSender::send_heartbeats() {
         kManagerRaftGroup, request, cluster_.get_map().get_settings().down_timeout / 2);
     if (response.is_ok()) {
       unanswered_count_ = 0;
+      if (response->other_incarnation() != 0) {
+        replaced_incarnation_ = response->other_incarnation();
+        continue;
+      }
       if (!std::exchange(logged_failures_, {}).empty()) DCFS_LOG_INFO("the manager has accepted this server");
       apply_response(*response, describe_reply(request, request_time, *response));
     } else {
@@ -135,6 +139,7 @@ Task<proto::Heartbeat::Request> HeartbeatSender::build_request() {
   proto::Heartbeat::Request request;
   *request.mutable_server() = options_.server;
   request.set_incarnation(threads_.directory.get_incarnation());
+  request.set_replaced_incarnation(replaced_incarnation_);
   request.set_max_feature_level(kMaxFeatureLevel.number);
   request.set_unanswered_count(unanswered_count_);
   for (const ServerId id : prober_.list_unreachable_servers()) request.add_unreachable_server_ids(id);

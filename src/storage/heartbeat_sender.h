@@ -35,6 +35,7 @@ class HeartbeatSender {
   const GroupTaskWorker& worker_;
   uint64_t last_sequence_ = 0;
   uint64_t report_id_ = 0;
+  uint64_t replaced_incarnation_ = 0;
   uint32_t unanswered_count_ = 0;
   std::set<std::string> logged_failures_;
   // By format id, as of the last heartbeat.

@@ -205,6 +205,18 @@ std::vector<DriveId> select_stable_drives(const ManagerState& state, const std::
 Membership::Membership(const ManagerState& state, const Topology& topology, SpaceAllocator& space)
     : state_(state), topology_(topology), space_(space), detector_(state) {}
 
+std::optional<uint64_t> Membership::find_other_incarnation(const proto::Heartbeat::Request& heartbeat) const {
+  if (!heartbeat.has_replaced_incarnation()) return std::nullopt;
+  const ManagerState::Server* server = state_.find_server(heartbeat.server().id());
+  uint64_t incarnation = server == nullptr ? 0 : server->state.incarnation();
+  // The registration of the last observed heartbeat may not be applied yet.
+  if (const auto* observed = find_heartbeat(heartbeat.server().id())) incarnation = observed->incarnation();
+  if (incarnation == 0 || incarnation == heartbeat.incarnation() || incarnation == heartbeat.replaced_incarnation()) {
+    return std::nullopt;
+  }
+  return incarnation;
+}
+
 Result<bool> Membership::observe_heartbeat(proto::Heartbeat::Request heartbeat) {
   DCFS_RETURN_IF_ERROR(validate_heartbeat(heartbeat));
   DCFS_RETURN_IF_ERROR(check_identity(heartbeat));
@@ -247,7 +259,8 @@ Status Membership::check_identity(const proto::Heartbeat::Request& heartbeat) co
   // Two live processes cannot listen on one address, so a new incarnation at the same address is a restart.
   const bool is_up = server->record->state() == proto::UP;
   const bool has_moved = claimed.address() != server->record->address() && !server->record->address().empty();
-  // A delayed heartbeat of a dead process can displace the live one, which returns once the dead one counts as down.
+  // A delayed heartbeat without `replaced_incarnation` can displace the live process, which returns once the dead one
+  // counts as down.
   const bool is_previous = heartbeat.incarnation() == server->state.previous_incarnation();
   if (is_previous ? is_up || has_moved : is_up && has_moved) {
     return make_error(ErrorCode::kAlreadyExists, "another process with server id {} is registered at {}", claimed.id(),
@@ -388,6 +401,7 @@ Membership::ServerPlan Membership::plan_transition(const ManagerState::Server& s
   }
   if (plan.record.state() == proto::UP) plan_probation(plan, downtime_score, update);
   plan_server_mode(plan, update);
+  if (plan.record.mode() != proto::MAINTENANCE) plan.state.clear_is_in_manual_maintenance();
 
   const bool has_new_rack = heartbeat != nullptr && has_placement_racks(update) &&
                             plan_placement_rack(heartbeat->server(), plan.record, update);
@@ -395,7 +409,9 @@ Membership::ServerPlan Membership::plan_transition(const ManagerState::Server& s
       has_new_state || has_new_rack || plan.has_restarted || plan.record.mode() != server.record->mode();
   if (has_new_record) update.put_server(plan.record);
   const bool has_new_disk_state = heartbeat != nullptr && plan_metadata_disk(*heartbeat, plan.state, update);
-  if (has_new_record || has_new_disk_state || plan.state.is_on_probation() != server.state.is_on_probation()) {
+  if (has_new_record || has_new_disk_state ||
+      plan.state.is_in_manual_maintenance() != server.state.is_in_manual_maintenance() ||
+      plan.state.is_on_probation() != server.state.is_on_probation()) {
     plan.state.set_is_unreachable(plan.record.state() != proto::UP && detector_.is_unreachable(id));
     plan.state.set_silence_ms(to_milliseconds(detector_.get_silence(id)));
     plan.state.set_downtime_ms(to_milliseconds(downtime_score * unit));
@@ -414,6 +430,7 @@ void Membership::plan_server_mode(ServerPlan& plan, StateUpdate& update) const {
   }
   if (!mode_change_ || mode_change_->server != plan.record.id() || mode_change_->drive) return;
   if (mode_change_->mode == proto::REMOVED) plan.record.set_state(proto::OUT);
+  if (mode_change_->is_manual_maintenance) plan.state.set_is_in_manual_maintenance(true);
   if (plan.record.mode() == mode_change_->mode) return;
   plan.record.set_mode(mode_change_->mode);
   update.add_event(fmt::format("server {} is {}", plan.record.id(), describe_mode(mode_change_->mode)));

@@ -25,6 +25,9 @@ class Membership {
   FailureDetector& get_detector() { return detector_; }
   const FailureDetector& get_detector() const { return detector_; }
 
+  // Returns the server's latest incarnation, if `heartbeat` neither is from it nor names it as replaced. The sender may
+  // then be an earlier process, so the heartbeat must not be observed.
+  std::optional<uint64_t> find_other_incarnation(const proto::Heartbeat::Request& heartbeat) const;
   // Takes note of a heartbeat, or refuses it. Returns true if it calls for a change of state,
   // which the next plan_changes() makes.
   Result<bool> observe_heartbeat(proto::Heartbeat::Request heartbeat);

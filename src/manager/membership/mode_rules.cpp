@@ -175,6 +175,8 @@ Result<ModeChange> check_mode_request(const ClusterView& view, const proto::SetS
   const ManagerState::Server* server = view.state.find_server(request.server_id());
   if (server == nullptr) return make_error(ErrorCode::kNotFound, "there is no server {}", request.server_id());
   ModeChange change{request.server_id(), std::nullopt, request.mode()};
+  change.is_manual_maintenance = request.mode() == proto::MAINTENANCE && !request.is_rolling_restart() &&
+                                 view.state.get_map().get_feature_level().has_feature(features::kManualMaintenance);
   std::string name = fmt::format("server {}", request.server_id());
   if (request.has_drive_index()) {
     change.drive = find_drive_at_index(view.state, *server, request.drive_index());

@@ -4,6 +4,13 @@
 
 #include "manager/state/cluster_view.h"
 
+namespace dcfs::features {
+
+// The manager records whether the operator or a rolling restart has put a server in maintenance.
+inline constexpr Feature kManualMaintenance{4};
+
+}  // namespace dcfs::features
+
 // When the operator may drain or remove a server or a drive, or put a server in maintenance.
 namespace dcfs::manager {
 
@@ -11,6 +18,7 @@ struct ModeChange {
   ServerId server = 0;
   std::optional<DriveId> drive;  // Unset if the change is to the server.
   proto::ServiceMode mode = proto::IN_SERVICE;
+  bool is_manual_maintenance = false;
 };
 
 // False for a server that has stayed away beyond the grace period: it is lost like any other.

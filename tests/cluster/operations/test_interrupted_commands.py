@@ -44,3 +44,19 @@ def test_a_command_fails_if_its_output_is_lost(arguments):
         result = subprocess.run([DCFS, *arguments], stdout=output, stderr=subprocess.PIPE, text=True, check=False)
     assert result.returncode == 1
     assert "cannot write" in result.stderr
+
+
+def test_an_upgrade_does_not_end_the_maintenance_that_an_operator_began(prepare_cluster):
+    cluster = prepare_cluster()
+    cluster.create(servers=5, drive_size="64MiB")
+    cluster.wait_until_healthy()
+
+    def run_upgrade():
+        return cluster.run_client_command("upgrade run", "--all", "--restart-command", "false {id}", check=False).stderr
+
+    cluster.run_client_command("maintenance enter", "--server", 2)
+    assert "dcfs maintenance leave --server 2" in run_upgrade()
+    assert [server["id"] for server in cluster.get_status()["servers"] if server["mode"] != "in_service"] == [2]
+    cluster.run_client_command("maintenance leave", "--server", 2)
+    for _ in range(2):  # The second run resumes the maintenance that the first one began.
+        assert "the restart command of server 0" in run_upgrade()

@@ -82,7 +82,7 @@ class TcpTransportTest : public testing::Test {
   Task<Result<std::unique_ptr<TlsStream>>> connect_tls(Credential credential, std::array<uint8_t, kHelloSize> hello) {
     auto stream = std::make_unique<TlsStream>(co_await connect_socket(), credential, TlsStream::Side::kConnecting);
     HandshakeScheduler handshakes;
-    DCFS_CO_RETURN_IF_ERROR(co_await stream->run_handshake(handshakes, 0));
+    DCFS_CO_RETURN_IF_ERROR(co_await stream->run_handshake(handshakes, {}));
     DCFS_CO_RETURN_IF_ERROR(co_await stream->write_all({Buffer::copy_from(hello)}));
     DCFS_CO_RETURN_IF_ERROR(co_await stream->read_some(hello, {}));
     server_hello_ = *decode_hello(hello);
@@ -119,7 +119,7 @@ TEST_F(TcpTransportTest, TlsStreamsUpdateTheirKeysWhileBothSend) {
   const auto run_peer = [&](int descriptor, TlsStream::Side side) -> Task<> {
     TlsStream stream(std::make_unique<Socket>(descriptor), credential, side, kRecordsPerKey);
     HandshakeScheduler handshakes;
-    EXPECT_TRUE((co_await stream.run_handshake(handshakes, 0)).is_ok());
+    EXPECT_TRUE((co_await stream.run_handshake(handshakes, {})).is_ok());
     stream.enable_read_ahead();
     TaskScope sender;
     sender.spawn([&]() -> Task<> { EXPECT_TRUE((co_await stream.write_all({data})).is_ok()); });
