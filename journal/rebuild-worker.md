@@ -47,7 +47,8 @@ At full size (50 MiB/s, 2 GiB lost in pieces of 1 MiB; about 25 GiB of memory), 
 1.049 at 50%, and 1.056 with readers at 20% and the slow survivor.
 
 `IsNearTheLimitWithOneSlowSurvivor` has little margin below its limit of 1.2. One more superblock read at each drive's opening, long before the rebuild, moved its ratio from 1.123 to 1.214.
-Seeds 2 to 5 gave 1.102 to 1.153 on that code. By reading, the choice of sources ignores the time that an idle slow drive needs for the new read. No change was tried.
+Seeds 2 to 5 gave 1.102 to 1.153 on that code. By reading, the choice of sources ignores the time that an idle slow drive needs for the new read. Adding that time gained nothing, and was not kept:
+seeds 1 to 8 gave 1.111 to 1.197 (mean 1.148) with it, and 1.087 to 1.216 (mean 1.140) without.
 
 ### With the real manager, shards and client
 

@@ -33,13 +33,10 @@ if(DCFS_SANITIZERS)
 else()
   set(seeds_per_test 10)
 endif()
-# E40 and E16 in docs/known-issues.md.
-set(known_failures --known-failure 171 "found 0 missing, 0 corrupt and 2 unreachable pieces, 1 errors"
-                   --known-failure 156 "handle 116 failed: no space: the cluster is full")
 foreach(index RANGE 19)
   math(EXPR first_seed "1 + ${index} * ${seeds_per_test}")
   add_test(NAME RandomFaults.KeepEveryPromise/${first_seed}
-           COMMAND fault_simulation --first-seed ${first_seed} --seed-count ${seeds_per_test} ${known_failures})
+           COMMAND fault_simulation --first-seed ${first_seed} --seed-count ${seeds_per_test})
 endforeach()
 add_test(NAME RandomFaults.ConsecutiveClientCrashesDelayACallOnlyUntilTheirLeasesEnd
          COMMAND fault_simulation --consecutive-client-crashes --first-seed 61)

@@ -28,10 +28,9 @@ struct Options {
   uint32_t job_count = 1;
   RunOptions run;
   bool check_determinism = false;
-  std::map<uint64_t, std::string> known_failures;  // By seed, text that its only failure must contain.
 };
 
-// Returns whether the seed had the expected result.
+// Returns whether the seed passed.
 bool run_seed(uint64_t seed, const Options& options) {
   RunReport report = run_simulation(seed, options.run);
   if (options.check_determinism && run_simulation(seed, options.run).trace_hash != report.trace_hash) {
@@ -46,9 +45,6 @@ bool run_seed(uint64_t seed, const Options& options) {
   if (!report.failures.empty()) text += fmt::format("  {}\n", fmt::join(report.fault_events, "\n  "));
   std::fputs(text.c_str(), stdout);
   std::fflush(stdout);
-  if (const auto known = options.known_failures.find(seed); known != options.known_failures.end()) {
-    return report.failures.size() == 1 && report.failures.front().find(known->second) != std::string::npos;
-  }
   return report.failures.empty();
 }
 
@@ -109,7 +105,6 @@ int main(int argc, char** argv) {
   app.add_flag("--consecutive-client-crashes", options.run.has_consecutive_client_crashes,
                "Instead of random faults, crash clients in turn and then change a shard's leader");
   app.add_flag("--check-determinism", options.check_determinism, "Run each seed twice and compare the traces");
-  app.add_option("--known-failure", options.known_failures, "A seed, and text that its only failure must contain");
   CLI11_PARSE(app, argc, argv);
 
   dcfs::configure_logging(dcfs::LogLevel::kError);

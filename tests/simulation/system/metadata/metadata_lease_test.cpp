@@ -138,7 +138,12 @@ TEST_F(MetadataLeaseTest, AnExpiredWriterIsFencedOnlyWhenItsLeaseIsNeeded) {
   // A delayed commit from before the revocation stays invalid under a new lease.
   ASSERT_TRUE(first.wait(start_acquire(first)).is_ok());
   EXPECT_EQ(first.wait(start_commit(first, stripe_id)).get_code(), ErrorCode::kIoError);
-  get_simulator().run_for(21s);
+  // Pins are not logged, so each leader gives a range a whole lifetime. The manager may move the leadership once.
+  const auto find_leader = [&] { return cluster.find_leader(get_raft_group_of_shard(0)); };
+  const ServerId first_leader = find_leader();
+  const TimePoint deadline = get_simulated_time() + 21s;
+  while (get_simulated_time() < deadline - 100ms && find_leader() == first_leader) get_simulator().run_for(100ms);
+  if (find_leader() != first_leader) get_simulator().run_for(21s - 100ms);
   EXPECT_EQ(resolve_stripe(stripe_id, false), ResolveStripes::GARBAGE);
 }
 
