@@ -55,6 +55,10 @@ def change_extents(root):
                 os.pwrite(file.fileno(), make_data(9 * MIB, 1), 0)
     run_command("fallocate", "--punch-hole", "--offset", KIB, "--length", 9 * MIB, root / "punched")
     (root / "removed").unlink()
+    with open(root / "large", "wb", buffering=0) as file:
+        file.write(make_data(2 * MIB, 2))
+        os.fsync(file.fileno())
+        (root / "large").unlink()
 
 
 def append_records(path):
@@ -105,6 +109,8 @@ def test_record_logs(prepare_cluster):
     cluster.wait_for_state(4, "out")
     cluster.run_cluster_command("start", "--server", 4)
     cluster.wait_until_healthy()
+    for command in ("maintenance enter", "maintenance leave"):
+        cluster.run_client_command(command, "--server", 4)
     cluster.run_client_command("fsck")
 
     # The final state includes locks, a write lease and an orphan.
