@@ -28,9 +28,46 @@ The difficulty is to refuse few plain writes. The first three options were rejec
 | **That set, pruned after a request under the inode's lock** | Only those that race with the other client's change. |
 
 An append holds the inode's lock from its choice of the offset until it has queued its requests. `FUSE_NOTIFY_INVAL_ENTRY` no longer takes that lock on recent kernels, and `lseek` or `fsync` need an open file, which breaks
-`F_SETLEASE`. `removexattr` of an unsupported name takes it through an `O_PATH` descriptor. It runs in the background, and only while a descriptor without `O_APPEND` is open for writing.
+`F_SETLEASE`. `removexattr` of an unsupported name takes it through an `O_PATH` descriptor. It runs in the background, while a descriptor is open for writing.
 
 The same call finds the boundary between two uninspected appends. That replaces a comparison with the kernel's size, which a concurrent `stat` could falsify, and a rule based on the lengths of the requests.
+
+## Disjoint writes to a new file
+
+"Only those that race" was a wrong estimate: when several mounts write interleaved ranges, each range starts where a neighbour's ends, so the race is the normal case. `fio` on two mounts
+got `EIO` in 10 of 18 runs with libaio, and plain `pwrite` on mounts that may not trace in 20 of 20. With libaio, the other mount's extension raises the cached size, the write no longer extends
+the file, and `fuse_direct_IO` lets `io_submit` return before the mount can read its control block.
+
+| Option | Verdict |
+| --- | --- |
+| Treat a write whose submitter has returned as positional | Unsafe. `generic_write_checks_count` and `fuse_direct_IO` read the size separately, and a notification can raise it between them. |
+| Raise the size only under the inode's lock | The lock's owner can wait for the client that waits for the notification. Not built. |
+| Turn `FUSE_ASYNC_DIO` off, by removing it in `Channel::negotiate_features` | Built and measured below. Every queue depth becomes 1, and it helps neither untraced callers nor io_uring's workers. |
+| Accept the write if the range reads as zeros | It would replace another client's append of zeros. |
+| **Accept the write if the range has no extent** | Chosen. |
+
+Both meanings of such a request give the same file. An extension returns only after this kernel has the new size, so an append that has read the old size began before that return. It can
+be ordered first, and then lies at its offset. No other append has that offset, or the range would have an extent. Extents have byte granularity, so unaligned ranges work too.
+
+That argument fails after a truncation, and after the session has expired, because extensions then stop waiting. A `SizeEpoch` names the period between such events. The call under the inode's lock that prunes
+the sizes also tells that no write in progress is from an earlier epoch. A failover that leaves the session valid keeps the epoch, because the watches pass to the new leader.
+
+Two weaknesses remain, both only for an uninspected `RWF_APPEND`, and neither replaces data. A reader can see the new size and zeros while the append is in progress. And a punched hole
+changes no counter, so a range that another client writes and punches during the call is accepted. A counter would need a new field in the log.
+
+Three alternating runs on a host with a load average of 56 to 67 on 32 cores, in operations a second. Only the first row's difference and the errors exceed the noise.
+
+| Workload | 0.3.0 | Without `FUSE_ASYNC_DIO` | Chosen |
+| --- | --- | --- | --- |
+| libaio, random reads of 4 KiB, depth 32 | 6,402, 9,291, 12,153 | 2,007, 2,402, 2,337 | 9,120, 10,662, 10,554 |
+| libaio, two mounts, interleaved writes of 1 MiB, depth 8 | `EIO` each time | 280, 152, 207 | 132, 774, 252 |
+| Two mounts append 100 bytes with `O_APPEND` | 296, 337, 306 | 290, 435, 293 | 336, 297, 414 |
+
+## `RWF_NOAPPEND`
+
+The search of the submissions ignored this flag, and the sizes were pruned only for descriptors without `O_APPEND`. So an asynchronous write into any range that another client had appended since this
+mount's last append was appended, however much later. Both are fixed. It still is if its submission is gone and it arrives before the pruning. `fuse_write_flags` sends only `f_flags` and the
+sync flags, so that request equals one of an ordinary append, whose submitter can have returned too (first row above). An error would fail contended `O_APPEND` writes of io_uring and of untraced callers.
 
 ## Writes that are split inside a block
 

@@ -22,3 +22,5 @@
   They now succeed only at the true end of the file, and otherwise give `EIO`. [caller-inspection.md](../caller-inspection.md) says how the objection above was met.
   Tests: `test_untraced_writes_with_the_append_flag_append_or_fail`, `test_the_first_append_of_a_descriptor_fails_at_an_outdated_size_if_its_entry_is_reused`, `AppendDetectionTest`.
 - **Tests.** `test_asynchronous_appends.py`. Four of its five cases fail without the fix, and the fifth checks that other writes do not append.
+- **Regression**, found by a tester (a model). In 0.3.0 that error also failed [disjoint writes to a new file](../caller-inspection.md#disjoint-writes-to-a-new-file). They now succeed if their range is a hole.
+  Tests: `test_two_mounts_write_disjoint_ranges_of_a_new_file`, `PossibleAppendTest`.

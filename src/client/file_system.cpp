@@ -345,6 +345,11 @@ bool FileSystem::is_size_watched(InodeId inode) const {
   return file && file->size_watch.has_other_watcher();
 }
 
+std::optional<SizeEpoch> FileSystem::get_size_epoch(InodeId inode) const {
+  const auto file = components_->files.find_file(inode);
+  return file && file->size_watch.is_current() ? file->size_watch.get_epoch() : std::nullopt;
+}
+
 bool FileSystem::is_delaying_requests() const { return components_->write_scheduler.is_delaying_requests(); }
 
 Task<> FileSystem::wait_for_write_admission() { return components_->write_scheduler.wait_for_admission(); }

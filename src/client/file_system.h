@@ -154,6 +154,8 @@ class FileSystem {
   std::optional<uint64_t> get_known_size(InodeId inode) const;
   // True if a change of the size of an open file waits for other mounts.
   bool is_size_watched(InodeId inode) const;
+  // Returns the epoch of an open file, unless get_known_size() may have missed a change.
+  std::optional<SizeEpoch> get_size_epoch(InodeId inode) const;
 
   Task<Result<std::string>> get_extended_attribute(InodeId inode, std::string name);
   Task<Result<std::vector<std::string>>> list_extended_attributes(InodeId inode);

@@ -126,7 +126,7 @@ Task<Result<uint64_t>> FileWrite::acquire_range(uint64_t offset, uint64_t length
   DCFS_CO_RETURN_IF_ERROR(check_file_size(is_append() && !hold_.is_active() ? 0 : offset, length));
   if (hold_.is_active()) {
     if (options.must_start_at_end && get_local_size(file_) != hold_.written_end)
-      co_return make_moved_end_error(file_, hold_.written_end);
+      DCFS_CO_RETURN_IF_ERROR(co_await check_fills_hole({hold_.written_end, offset + length}, options));
     co_return offset;
   }
   const Semaphore::Permit lock = co_await (
@@ -134,13 +134,46 @@ Task<Result<uint64_t>> FileWrite::acquire_range(uint64_t offset, uint64_t length
   const Range range = is_append() ? kWholeFile : Range{offset, offset + length}.expand_to_blocks();
   // With this lease, no other client has a buffered write that reaches `offset`.
   const Range tail{range.begin - std::min<uint64_t>(range.begin, kBlockSize), kWholeFile.end};
-  DCFS_CO_RETURN_IF_ERROR(co_await authorize_range(options.must_start_at_end && !is_append() ? tail : range, options));
-  DCFS_CO_RETURN_IF_ERROR(check_writable());
-  if (options.must_start_at_end && get_local_size(file_) != offset) co_return make_moved_end_error(file_, offset);
+  const auto needs_tail = [&] { return options.must_start_at_end && file_.pipeline.get_committed_size() < range.end; };
+  while (true) {
+    const bool leases_tail = needs_tail();
+    DCFS_CO_RETURN_IF_ERROR(co_await authorize_range(leases_tail ? tail : range, options));
+    DCFS_CO_RETURN_IF_ERROR(check_writable());
+    if (!leases_tail && needs_tail()) continue;  // The grant has shown a truncation.
+    if (!options.must_start_at_end || get_local_size(file_) == offset) break;
+    file_.holds.add(hold_, {.range = range, .is_write = true});
+    const Status status = co_await check_fills_hole({offset, offset + length}, options);
+    // The guard can have expired during that check, and the kernel can have read pages.
+    const Result<TimePoint> expiry_time = status.is_ok() ? guard_(get_time()) : status;
+    if (expiry_time.is_ok() && get_time() < *expiry_time && !file_.pages.overlaps(file_.inode, range)) co_return offset;
+    hold_.release();
+    DCFS_CO_RETURN_IF_ERROR(expiry_time);
+  }
   if (is_append()) offset = get_local_size(file_);
   DCFS_CO_RETURN_IF_ERROR(check_file_size(offset, length));
   file_.holds.add(hold_, {.range = range, .is_write = true});
   co_return offset;
+}
+
+Task<Status> FileWrite::check_fills_hole(Range range, FileWriteOptions options) {
+  const auto is_epoch_current = [&] {
+    return options.offset_epoch && options.offset_epoch == file_.size_watch.get_epoch();
+  };
+  if (is_append() || !is_epoch_current() || get_local_size(file_) < range.end || file_.pipeline.overlaps(range))
+    co_return make_moved_end_error(file_, range.begin);
+  if (const uint64_t committed_size = file_.pipeline.get_committed_size(); committed_size > range.begin) {
+    // The extents of the last block depend on the whole tail, and the owner of a hold must not wait for another client.
+    const Range blocks = range.expand_to_blocks();
+    if (committed_size < blocks.end && !file_.leases.covers({blocks.begin, kWholeFile.end}))
+      co_return make_moved_end_error(file_, range.begin);
+    for (Range rest = range; !rest.is_empty();) {
+      DCFS_CO_ASSIGN_OR_RETURN(const auto snapshot, co_await file_.context.metadata.get_extents(file_.inode, rest));
+      if (snapshot.extents.overlaps(rest)) co_return make_moved_end_error(file_, range.begin);
+      rest.begin = snapshot.range.end;
+    }
+  }
+  DCFS_CO_RETURN_IF_ERROR(check_writable());
+  co_return hold_.is_valid() && is_epoch_current() ? Status() : make_moved_end_error(file_, range.begin);
 }
 
 Task<Status> FileWrite::authorize_range(Range range, FileWriteOptions options) {

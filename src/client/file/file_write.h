@@ -54,6 +54,9 @@ class FileWrite {
   // Returns at a moment at which `range` is prepared, the file has no privileges to clear, and the guard holds.
   Task<Status> authorize_range(Range range, FileWriteOptions options);
   Task<Status> prepare_range(Range range);
+  // For a write that must start at the end of the file, but does not: fails unless FileWriteOptions::offset_epoch
+  // permits it. `hold_` covers `range`.
+  Task<Status> check_fills_hole(Range range, FileWriteOptions options);
   void record_written_end(uint64_t end);
 
   const std::shared_ptr<Handle> handle_;

@@ -4,12 +4,17 @@ namespace dcfs::client {
 
 Task<Status> SizeWatch::start(Duration timeout) {
   is_started_ = true;
+  if (is_current()) co_return Status();
   const uint64_t cache_generation = session_.get_cache_generation();
-  if (watched_cache_generation_ == cache_generation) co_return Status();
   DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await metadata_.watch_size(inode_, timeout));
   observe_size(FileSize::from_proto(attributes));
   watched_cache_generation_ = cache_generation;
   co_return Status();
+}
+
+std::optional<SizeEpoch> SizeWatch::get_epoch() const {
+  if (!session_.is_valid()) return std::nullopt;
+  return SizeEpoch{session_.get_incarnation(), session_.get_expiry_count(), known_size_.truncation_count};
 }
 
 void SizeWatch::set_exact_size(FileSize size) {

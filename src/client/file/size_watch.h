@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/metadata/metadata_client.h"
+#include "client/types/file_types.h"
 #include "cluster/file_size.h"
 
 namespace dcfs::client {
@@ -15,6 +16,10 @@ class SizeWatch {
   // Makes the known size follow every change by other clients. Call it again after the loss of all read leases.
   Task<Status> start(Duration timeout);
   bool is_started() const { return is_started_; }
+  // Returns nothing while the session is invalid.
+  std::optional<SizeEpoch> get_epoch() const;
+  // False from the loss of all read leases until start() has read the size again.
+  bool is_current() const { return watched_cache_generation_ == session_.get_cache_generation(); }
 
   FileSize get_known_size() const { return known_size_; }
   // The file has had `size` at some time.

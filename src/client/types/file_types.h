@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -62,10 +63,22 @@ struct FileReadOptions {
   client::RangeHold* last_block_hold = nullptr;
 };
 
+// Identifies a period in which a file is not truncated, and each extension waits for this client's size watch.
+struct SizeEpoch {
+  uint64_t session_incarnation = 0;
+  uint64_t session_expiry_count = 0;
+  uint64_t truncation_count = 0;
+
+  bool operator==(const SizeEpoch&) const = default;
+};
+
 struct FileWriteOptions {
   bool is_synchronous = false;     // Like the flag of the handle, for this write only.
   bool must_clear_set_id = false;  // The writer lacks CAP_FSETID.
   bool must_start_at_end = false;  // The write fails unless its offset equals the size of the file.
+  // The epoch in which the kernel chose that offset. While it lasts, the write also succeeds if its whole range is a
+  // hole: an append is then concurrent with all extensions beyond its offset, and is ordered before them.
+  std::optional<SizeEpoch> offset_epoch = std::nullopt;
 };
 
 // Whether attributes must reflect what other clients have buffered, which makes those clients commit it. With kIgnored,

@@ -27,7 +27,8 @@ AsynchronousAppends::Write::Write(AsynchronousAppends& appends, const AppendOffs
     : appends_(appends),
       offsets_(offsets),
       has_max_length_(has_max_length),
-      arrived_at_append_offset_(offsets.contains(transfer.offset)) {
+      arrived_at_append_offset_(transfer.flags & O_APPEND ? offsets.is_within_bounds(transfer.offset)
+                                                          : offsets.contains(transfer.offset)) {
   const auto failed = appends.failed_writes_.extract(transfer.thread_id);
   if (const auto previous = appends.writes_.find({transfer.thread_id, transfer.offset});
       previous != appends.writes_.end()) {
@@ -70,14 +71,15 @@ Task<WritePlacement> AsynchronousAppends::Write::find_placement_with_append_flag
   const bool may_append =
       !continues_overwrite && (arrived_at_append_offset_ || offsets_.is_within_bounds(transfer.offset));
   const std::optional<bool> is_append = co_await inspect_append_flag(transfer, /*may_have_returned=*/false, workers);
-  if (!is_append.value_or(may_append)) {
+  if (is_append != false && try_continue_last_append(transfer)) co_return kAtEnd;
+  SubmittedWrites submitted;
+  if (!is_append && may_append) submitted = co_await inspect_submissions(transfer, std::move(payload), workers);
+  if (!is_append.value_or(may_append) || submitted.has_positional_write) {
     if (has_max_length_) appends_.unfinished_overwrite_ = transfer;
     co_return kAtOffset;
   }
-  if (try_continue_last_append(transfer)) co_return kAtEnd;
   appends_.last_append_.reset();
-  if (!is_append)
-    begin_append(transfer, (co_await inspect_submissions(transfer, std::move(payload), workers)).max_append_length);
+  begin_append(transfer, submitted.max_append_length);
   co_return kAtEnd;
 }
 

@@ -138,6 +138,7 @@ void CachedSizes::prepare_unconditional_reply(proto::Attributes& attributes, pid
   // The kernel has locked the inode, so no append has begun.
   file->append_offsets.remove_below(UINT64_MAX);
   file->append_offsets.add(attributes.size());
+  file->offset_epoch = file_system_.get_size_epoch(attributes.inode_id());
 }
 
 void CachedSizes::record_unversioned_reply(InodeId inode, pid_t thread, bool holds_inode_lock) {
@@ -188,30 +189,34 @@ Task<> CachedSizes::record_failed_write(InodeId inode, uint64_t end) {
   file->append_offsets.add(file->min_size);
 }
 
-std::shared_ptr<void> CachedSizes::register_writer(InodeId inode, bool is_append) {
+std::shared_ptr<void> CachedSizes::register_writer(InodeId inode) {
   const std::shared_ptr<File> file = files_.at(inode);
   // Without a writable handle, no write call is in progress.
   if (file->writer_count++ == 0 && file->notification_mutex.get_used_units() == 0) {
     file->append_offsets.remove_outdated(
         file->append_offsets.mark_current(file->min_size, file->get_certain_max_size()));
+    if (file->min_size >= get_size(inode)) file->offset_epoch = get_current_epoch(inode);
   }
-  if (!is_append) ++file->positional_writer_count;
   start_pruning_append_offsets(inode, file);
-  return {nullptr, [file, is_append](void*) {
-            --file->writer_count;
-            if (!is_append) --file->positional_writer_count;
-          }};
+  return {nullptr, [file](void*) { --file->writer_count; }};
+}
+
+std::optional<SizeEpoch> CachedSizes::get_current_epoch(InodeId inode) const {
+  return may_need_lowering(inode) ? std::nullopt : file_system_.get_size_epoch(inode);
 }
 
 void CachedSizes::start_pruning_append_offsets(InodeId inode, const std::shared_ptr<File>& file) {
-  if (file->positional_writer_count > 0 &&
-      file->append_offsets.has_offset_outside(file->min_size, file->get_certain_max_size()) &&
-      !std::exchange(file->is_pruning_append_offsets, true)) {
+  const std::optional<SizeEpoch> epoch = get_current_epoch(inode);
+  const bool is_outdated = (epoch && epoch != file->offset_epoch) ||
+                           file->append_offsets.has_offset_outside(file->min_size, file->get_certain_max_size());
+  if (file->writer_count > 0 && is_outdated && !std::exchange(file->is_pruning_append_offsets, true)) {
     pruning_tasks_.spawn(prune_append_offsets(inode, file));
   }
 }
 
 Task<> CachedSizes::prune_append_offsets(InodeId inode, std::shared_ptr<File> file) {
+  const std::optional<SizeEpoch> epoch = get_current_epoch(inode);
+  if (epoch != file->offset_epoch) co_await raise(inode);
   uint64_t generation = 0;
   {
     const Semaphore::Permit lock = co_await file->notification_mutex.acquire();
@@ -221,6 +226,7 @@ Task<> CachedSizes::prune_append_offsets(InodeId inode, std::shared_ptr<File> fi
   file->is_pruning_append_offsets = false;
   if (!have_calls_ended) co_return;
   file->append_offsets.remove_outdated(generation);
+  if (epoch && epoch == file_system_.get_size_epoch(inode)) file->offset_epoch = epoch;
   start_pruning_append_offsets(inode, file);
 }
 

@@ -54,10 +54,12 @@ class CachedSizes {
   // Call it before the reply to a failed write that ends at `end`. The kernel may not count the earlier parts of its
   // call.
   Task<> record_failed_write(InodeId inode, uint64_t end = 0);
-  // Keep the result while a writable handle of `inode` exists. `is_append` tells that the handle has O_APPEND.
-  std::shared_ptr<void> register_writer(InodeId inode, bool is_append);
+  // Keep the result while a writable handle of `inode` exists.
+  std::shared_ptr<void> register_writer(InodeId inode);
   // The result is valid while the file is open.
   const AppendOffsets& get_append_offsets(InodeId inode) const { return files_.at(inode)->append_offsets; }
+  // Returns FileWriteOptions::offset_epoch for a request that arrives now.
+  std::optional<SizeEpoch> get_offset_epoch(InodeId inode) const { return files_.at(inode)->offset_epoch; }
   // Count the kernel's references: one for each reply with an entry, after prepare_reply(). The second returns true if
   // none is left, so that the kernel has evicted the inode.
   void add_reference(InodeId inode);
@@ -74,8 +76,8 @@ class CachedSizes {
     uint64_t min_size;
     uint64_t max_size;
     AppendOffsets append_offsets;
+    std::optional<SizeEpoch> offset_epoch;  // No write call in progress has read a size from before it.
     uint32_t writer_count = 0;
-    uint32_t positional_writer_count = 0;  // Of the handles without O_APPEND.
     bool is_pruning_append_offsets = false;
     uint64_t reference_count = 0;
     uint64_t lowering_count = 0;
@@ -90,7 +92,10 @@ class CachedSizes {
   };
 
   std::shared_ptr<File> find_file(InodeId inode) const;
-  // Removes the earlier sizes from the append offsets, once no write call that has read one can be in progress.
+  // Returns nothing while the kernel may have a size from before the last truncation.
+  std::optional<SizeEpoch> get_current_epoch(InodeId inode) const;
+  // Removes the earlier sizes from the append offsets, and advances `offset_epoch`, once no write call that has read
+  // such a size can be in progress.
   void start_pruning_append_offsets(InodeId inode, const std::shared_ptr<File>& file);
   Task<> prune_append_offsets(InodeId inode, std::shared_ptr<File> file);
   // Sets `may_proceed` once it has succeeded or continues in the background.

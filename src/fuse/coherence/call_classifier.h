@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "client/types/file_types.h"
 #include "common/buffer.h"
 #include "common/ids.h"
 #include "fuse/coherence/call_continuation.h"
@@ -25,6 +26,7 @@ struct Transfer {
   uint64_t appended_length = 0;       // Of an append: the bytes in the earlier requests of its call.
   bool extends_watched_file = false;  // It waits for other mounts, unless its call is known to continue.
   std::optional<Result<TransferCall>> call = std::nullopt;  // Set once its thread has been inspected.
+  std::optional<SizeEpoch> offset_epoch = std::nullopt;     // Of a write, at its arrival. See FileWriteOptions.
 };
 
 // An inspection can block its worker thread on the lock of an address space, whose owner may wait for a reply that

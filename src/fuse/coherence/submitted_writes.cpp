@@ -36,7 +36,8 @@ std::vector<TransferCall> list_aio_writes(uint64_t thread_id, const SystemCall& 
                         .address = block.aio_buf,
                         .count = block.aio_nbytes,
                         .offset = block.aio_offset,
-                        .has_append_flag = (block.aio_rw_flags & RWF_APPEND) != 0});
+                        .has_append_flag = (block.aio_rw_flags & RWF_APPEND) != 0,
+                        .has_no_append_flag = (block.aio_rw_flags & kNoAppendFlag) != 0});
     }
   }
   return writes;
@@ -64,7 +65,8 @@ std::vector<TransferCall> list_io_uring_writes(uint64_t thread_id) {
                         .address = entry.addr,
                         .count = entry.len,
                         .offset = entry.off == UINT64_MAX ? std::nullopt : std::optional<uint64_t>(entry.off),
-                        .has_append_flag = (entry.rw_flags & RWF_APPEND) != 0});
+                        .has_append_flag = (entry.rw_flags & RWF_APPEND) != 0,
+                        .has_no_append_flag = (entry.rw_flags & kNoAppendFlag) != 0});
     }
   }
   return writes;
@@ -112,7 +114,7 @@ SubmittedWrites find_submitted_writes(const Transfer& transfer, const Buffer& pa
   if (is_splice_to_file(transfer, *system_call)) return {.has_positional_write = true};
   SubmittedWrites found;
   for (TransferCall& call : list_writes(transfer.thread_id, *system_call)) {
-    call.has_append_flag |= (transfer.flags & O_APPEND) != 0;
+    call.has_append_flag |= (transfer.flags & O_APPEND) != 0 && !call.has_no_append_flag;
     const uint64_t length = match_write(transfer, payload, call);
     if (call.has_append_flag) {
       found.max_append_length = std::max(found.max_append_length, length);

@@ -130,7 +130,7 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
     if (file_system_.has_lost_lock(inode)) state_.lock_attribution->record_open_after_loss(inode, handle, process_id);
     if (flags.is_writable) {
       state_.truncation_guard.add_writable_handle(inode);
-      open_files_[handle].writer_registration = state_.sizes.register_writer(inode, flags.is_append);
+      open_files_[handle].writer_registration = state_.sizes.register_writer(inode);
     }
     co_return {};
   }
@@ -202,6 +202,7 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   }
   Transfer transfer = describe_transfer(request, inode, offset, length, file.flags);
   transfer.is_write = true;
+  transfer.offset_epoch = state_.sizes.get_offset_epoch(inode);
   state_.sizes.record_request(request.get_caller().pid);
   const auto inode_lock = state_.pages.record_locking_request(inode);
   state_.truncation_guard.record_write(inode, request.get_caller().pid);
@@ -280,7 +281,8 @@ Task<Status> FileOperations::write_part(FileHandle handle, Transfer transfer, Ch
       state_.cut_calls.record_exclusive_request(is_exclusive ? transfer.inode : 0, transfer.thread_id);
   const FileWriteOptions options{.is_synchronous = (transfer.flags & O_DSYNC) != 0,
                                  .must_clear_set_id = payload.must_clear_set_id,
-                                 .must_start_at_end = placement == WritePlacement::kUnknown};
+                                 .must_start_at_end = placement == WritePlacement::kUnknown,
+                                 .offset_epoch = transfer.offset_epoch};
   DCFS_CO_ASSIGN_OR_RETURN(const uint64_t offset,
                            co_await state_.cut_calls.write(write_handle, transfer.offset, std::move(payload.data), call,
                                                            options, &arrival, std::move(caller)));

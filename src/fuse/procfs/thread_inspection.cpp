@@ -20,8 +20,6 @@
 namespace dcfs::fuse {
 namespace {
 
-constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
-
 struct CallSignature {
   int64_t number;
   bool is_write;

@@ -83,6 +83,8 @@ enum class WaitSite : uint8_t {
   kSplice,     // sendfile(2), splice(2) or copy_file_range(2).
 };
 
+inline constexpr uint64_t kNoAppendFlag = 0x20;  // RWF_NOAPPEND of Linux 6.9.
+
 // A call of the read(2) or write(2) family.
 struct TransferCall {
   bool is_write = false;

@@ -1,17 +1,19 @@
-"""RWF_APPEND through io_submit and io_uring, which the kernel's requests do not show."""
+"""RWF_APPEND and RWF_NOAPPEND through io_submit and io_uring, which the kernel's requests do not show."""
 
 import contextlib
 import errno
 import multiprocessing
 import os
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import MIB, make_data
 from io_uring import Ring
-from system_calls import open_descriptor, requires_root, run_in_children, transfer_asynchronously
+from system_calls import KERNEL_VERSION, open_descriptor, requires_root, run_in_children, transfer_asynchronously
+from test_cached_sizes import RWF_NOAPPEND
 from test_mapping_races import repeat_in_child, requires_x86_64
 
 pytestmark = [requires_root, requires_x86_64]
@@ -156,3 +158,58 @@ def test_a_call_that_locks_the_inode_stalls_no_asynchronous_append(mounts, call)
         repeat_in_child(lambda: (call(descriptor), time.sleep(0.003))),
     ):
         assert run_in_children(count_stalled_appends, zip(mounts)) == [0, 0]
+
+
+@pytest.mark.parametrize("engine", ["libaio", "io_uring", "untraced_psync"])
+def test_two_mounts_write_disjoint_ranges_of_a_new_file(cluster, engine):
+    if engine.startswith("untraced_"):
+        cluster.drop_mount_capabilities("sys_ptrace")
+    mounts, block_count = (cluster.mount(), cluster.mount()), 16
+    for block_size in (MIB, 65536, 47008):
+        for is_strided in (True, False) * 2:
+            (mounts[0] / "checkpoint").touch()
+            command = ["fio", "--thread", f"--ioengine={engine.removeprefix('untraced_')}", "--direct=1", "--iodepth=8"]
+            command += ["--fallocate=none", "--create_on_open=1", "--invalidate=0", f"--bs={block_size}"]
+            command += [f"--io_size={block_count * block_size}", f"--size={2 * block_count * block_size}"]
+            command += [f"--rw=write:{block_size}" if is_strided else "--rw=write"]
+            run_length = block_size if is_strided else block_count * block_size
+            for index, mount in enumerate(mounts):
+                command += [f"--name=rank{index}", f"--filename={mount}/checkpoint", f"--offset={index * run_length}"]
+                command += [f"--buffer_pattern={index + 1:#04x}"]
+            result = subprocess.run(command, capture_output=True, text=True, check=False)
+            assert result.returncode == 0, result.stderr
+            expected = (b"\1" * run_length + b"\2" * run_length) * (block_count if is_strided else 1)
+            assert hash((mounts[1] / "checkpoint").read_bytes()) == hash(expected)
+            (mounts[0] / "checkpoint").unlink()
+
+
+def test_an_append_that_begins_after_an_extension_has_returned_fills_no_hole(cluster, mounts):
+    first, second = mounts
+    ring, record = Ring(4), bytearray(b"a" * 100)
+    with open_descriptor(second / "log", os.O_CREAT | os.O_WRONLY) as descriptor:
+        assert write_with_io_uring(descriptor, record, 0, 0) == len(record)
+        os.fsync(descriptor)
+        with pause_mount(cluster, second):
+            with open_descriptor(first / "log", os.O_WRONLY) as other_descriptor:
+                os.pwrite(other_descriptor, b"o", MIB)
+            ring.submit_write(descriptor, record, 0, os.RWF_APPEND)
+            ring.erase_entries()
+            time.sleep(0.2)
+        result = ring.wait_for_result()
+    assert result in (-errno.EIO, len(record))
+    expected = record.ljust(MIB, b"\0") + b"o" + record[: max(result, 0)]
+    assert hash((first / "log").read_bytes()) == hash(bytes(expected))
+
+
+@pytest.mark.skipif(KERNEL_VERSION < [6, 9], reason="needs RWF_NOAPPEND")
+@pytest.mark.parametrize("write", [write_with_io_submit, write_with_io_uring])
+def test_an_asynchronous_write_with_the_no_append_flag_overwrites_an_append_of_another_mount(mounts, write):
+    first, second = mounts
+    with open_descriptor(second / "log", os.O_CREAT | os.O_WRONLY | os.O_APPEND | os.O_DIRECT) as descriptor:
+        os.write(descriptor, b"aaaa")
+        with open(first / "log", "ab") as file:
+            file.write(b"bbbbbbbb")
+        time.sleep(1)  # The mount excludes the earlier size in the background.
+        for offset in (4, 8):
+            assert write(descriptor, bytearray(b"cc"), offset, RWF_NOAPPEND) == 2
+    assert (first / "log").read_bytes() == b"aaaaccbbccbb"

@@ -85,6 +85,14 @@ TEST_F(AppendDetectionTest, ASubmissionDecidesForAllOfItsParts) {
   EXPECT_EQ(*find_placement(kOldSize + 2 * kPartLength), kAtOffset);
 }
 
+TEST_F(AppendDetectionTest, TheNoAppendFlagOfASubmissionOverridesTheDescriptor) {
+  submit_write(kOldSize, kNoAppendFlag);
+  EXPECT_EQ(*find_placement(kOldSize, O_APPEND), kAtOffset);
+  EXPECT_EQ(*find_placement(kOldSize + kPartLength, O_APPEND), kAtOffset);
+  submit_write(kOldSize, 0);
+  EXPECT_EQ(*find_placement(kOldSize, O_APPEND), kAtEnd);
+}
+
 TEST_F(AppendDetectionTest, ThePartAfterAFailedAmbiguousOneFailsUnlessTheCallIsRepeated) {
   const Status failure(ErrorCode::kIoError, "the size has changed");
   EXPECT_EQ(*find_placement(kOldSize, 0, failure), kUnknown);

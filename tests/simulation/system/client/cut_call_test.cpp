@@ -234,6 +234,51 @@ TEST_F(DelayedCallTest, AWriteThatMustStartAtTheEndSeesTheBufferedWritesOfAnothe
   EXPECT_EQ(other_client_.read(other_handle_, kFileSize, kMiB), old_data_ + new_data_ + "x");
 }
 
+// The kernel has chosen the offset of a possible append while the file had kFileSize bytes.
+class PossibleAppendTest : public DelayedCallTest {
+ protected:
+  Status write_at_old_size(uint64_t length) {
+    return client_
+        .run([&](FileSystem&) {
+          return client_.get_cut_calls().write(file_.handle, kFileSize, Buffer::copy_from(std::string(length, 'a')),
+                                               kLastPart, {.must_start_at_end = true, .offset_epoch = epoch_});
+        })
+        .get_status();
+  }
+
+  const std::optional<SizeEpoch> epoch_ = client_.run([this](FileSystem& files) -> Task<std::optional<SizeEpoch>> {
+    EXPECT_TRUE((co_await files.renew_size_watch(file_.attributes.inode_id())).is_ok());
+    co_return files.get_size_epoch(file_.attributes.inode_id());
+  });
+};
+
+TEST_F(PossibleAppendTest, FillsAHoleButReplacesNoBufferedZeroOfAnotherClient) {
+  const std::string zeros(kFileSize, '\0');
+  ASSERT_TRUE(other_client_.write(other_handle_, kFileSize + 100, zeros).is_ok());
+  EXPECT_EQ(write_at_old_size(101).get_code(), ErrorCode::kIoError);
+  EXPECT_TRUE(write_at_old_size(100).is_ok());
+  EXPECT_EQ(write_at_old_size(100).get_code(), ErrorCode::kIoError);
+  EXPECT_EQ(other_client_.read(other_handle_, kFileSize, kMiB), std::string(100, 'a') + zeros);
+}
+
+TEST_F(PossibleAppendTest, FillsNoHoleAfterATruncation) {
+  proto::SetAttributes::Request truncation;
+  truncation.set_inode_id(file_.attributes.inode_id());
+  truncation.set_size(0);
+  ASSERT_TRUE(other_client_.run([&](FileSystem& files) { return files.set_attributes(truncation); }).is_ok());
+  ASSERT_TRUE(other_client_.write(other_handle_, 2 * kFileSize, "x").is_ok());
+  EXPECT_EQ(write_at_old_size(100).get_code(), ErrorCode::kIoError);
+}
+
+TEST_F(PossibleAppendTest, FillsNoHoleAfterAnExpiryOfTheSession) {
+  set_servers_paused(true);
+  cluster_.get_simulator().run_for(5s);
+  set_servers_paused(false);
+  ASSERT_TRUE(other_client_.write(other_handle_, 2 * kFileSize, "x").is_ok());
+  EXPECT_EQ(write_at_old_size(100).get_code(), ErrorCode::kIoError);
+  EXPECT_TRUE(client_.write(file_.handle, kFileSize, "a").is_ok());
+}
+
 TEST_F(DelayedCallTest, AContinuingReadKeepsItsCutBlockAndTheEndOfTheFile) {
   constexpr uint64_t kSize = kFileSize + 200;
   ASSERT_TRUE(client_.write(file_.handle, kFileSize, std::string(200, 'o')).is_ok());
