@@ -18,6 +18,11 @@ InodeId DirectoryNodes::get_inode(NodeId node) const {
   return entry == nodes_.end() ? node : entry->second.inode;
 }
 
+NodeId DirectoryNodes::find_node(const Location& location) const {
+  const auto entry = nodes_by_location_.find(location);
+  return entry == nodes_by_location_.end() ? 0 : entry->second;
+}
+
 NodeId DirectoryNodes::get_shared_node(InodeId directory) const {
   const auto alias = aliases_.find(directory);
   return alias == aliases_.end() ? directory : alias->second;
@@ -31,6 +36,7 @@ bool DirectoryNodes::may_need_move(InodeId directory, NodeId parent) const {
 NodeId DirectoryNodes::add_reference(InodeId directory, const Location& location, const Lookup& lookup) {
   using enum ReplyKind;
   const std::optional<Reply> previous = take_previous_reply(lookup.thread, location);
+  restore_shared_node(lookup.required_node);
   Reply reply{.kind = choose_reply_kind(directory, location, lookup, previous),
               .location = location,
               .call_hash = lookup.call_hash,
@@ -80,6 +86,7 @@ DirectoryNodes::ReplyKind DirectoryNodes::choose_reply_kind(InodeId directory, c
                                                             const std::optional<Reply>& previous) const {
   using enum ReplyKind;
   if (!may_need_move(directory, location.parent)) return kUnmoved;
+  if (lookup.required_node != 0) return kMove;
   if (lookup.is_transient) return kPrivateAlias;
   const NodeId node = get_shared_node(directory);
   if (is_ancestor(node, location.parent)) return kSharedAlias;
@@ -128,6 +135,22 @@ void DirectoryNodes::remove_references(NodeId node, uint64_t count) {
     aliases_.erase(alias);
   }
   nodes_.erase(entry);
+}
+
+bool DirectoryNodes::try_add_handle(NodeId node, pid_t thread) {
+  OpenNode& open_node = open_nodes_.try_emplace(get_inode(node), node).first->second;
+  if (open_node.node != node) {
+    restore_shared_node(open_node.node);
+    replies_.erase(thread);
+    return false;
+  }
+  ++open_node.handle_count;
+  return true;
+}
+
+void DirectoryNodes::remove_handle(NodeId node) {
+  const auto entry = open_nodes_.find(get_inode(node));
+  if (entry != open_nodes_.end() && --entry->second.handle_count == 0) open_nodes_.erase(entry);
 }
 
 void DirectoryNodes::record_use(NodeId node, pid_t thread) {

@@ -34,9 +34,15 @@ class DirectoryNodes {
     pid_t thread = 0;
     size_t call_hash = 0;       // Of the number and the arguments of its system call, or 0 if those are unknown.
     bool is_transient = false;  // The call keeps no reference to the entry, and may prevent its move.
+    NodeId required_node = 0;   // If set, the reply names this node, even if the call then gets ESTALE.
   };
 
   InodeId get_inode(NodeId node) const;
+  bool contains(NodeId node) const { return node == kRootInode || nodes_.contains(node); }
+  // Returns the node of the last reply or rename for `location`, or 0.
+  NodeId find_node(const Location& location) const;
+  // Returns the node that replies give to `directory`.
+  NodeId get_shared_node(InodeId directory) const;
   // True unless the kernel has no entry of `directory`, or certainly has it under `parent`.
   bool may_need_move(InodeId directory, NodeId parent) const;
 
@@ -46,9 +52,14 @@ class DirectoryNodes {
   // Returns a node for an inode of any type that no other reply names, and counts the kernel's reference to it.
   NodeId add_private_alias(InodeId inode);
 
+  // The kernel keeps a directory's locks for each node, so only one of its nodes may have handles. If another has some,
+  // this returns false, and the next lookup gives that node.
+  bool try_add_handle(NodeId node, pid_t thread);
+  void remove_handle(NodeId node);
+
   // Call it for each GETATTR. One for the node that `thread` was to move shows that the move has succeeded.
   void record_use(NodeId node, pid_t thread);
-  // Tells that the entry at `location` is now a private alias, so that a rename of it moves no other node.
+  // Tells that the entry at `location` is now gone or a private alias, so that a rename of it moves no other node.
   void record_replacement(const Location& location) { nodes_by_location_.erase(location); }
   // Follows a successful rename through this mount.
   void record_rename(const Location& source, const Location& target, bool is_exchange, pid_t thread);
@@ -63,6 +74,10 @@ class DirectoryNodes {
     Location location;                  // Of the last lookup or rename.
     uint64_t location_version = 0;      // Changes whenever it becomes the latest node of a name.
     bool is_location_confirmed = true;  // False while it is unknown whether the kernel has moved its entry there.
+  };
+  struct OpenNode {
+    NodeId node = 0;
+    uint64_t handle_count = 0;
   };
   struct Move {
     NodeId node = 0;
@@ -92,7 +107,6 @@ class DirectoryNodes {
   void confirm_move(const Move& move);
   // Withdraws the alias that has replaced `node`, if the kernel still has that.
   void restore_shared_node(NodeId node);
-  NodeId get_shared_node(InodeId directory) const;
   // The kernel refuses to move an entry below itself, and does not repeat that call.
   bool is_ancestor(NodeId ancestor, NodeId node) const;
   void set_location(NodeId node, const Location& location);
@@ -101,6 +115,7 @@ class DirectoryNodes {
   std::unordered_map<NodeId, Node> nodes_;
   std::unordered_map<InodeId, NodeId> aliases_;  // The shared one of each directory that has one.
   std::map<Location, NodeId> nodes_by_location_;
+  std::unordered_map<InodeId, OpenNode> open_nodes_;
   uint64_t alias_count_ = 0;
   uint64_t version_count_ = 0;
   std::unordered_map<pid_t, Reply> replies_;  // The latest to each thread.

@@ -3,6 +3,7 @@
 #include "fuse/coherence/caller.h"
 #include "fuse/coherence/cut_calls.h"
 #include "fuse/coherence/kernel_ownerships.h"
+#include "fuse/coherence/nested_mounts.h"
 #include "fuse/coherence/page_cache.h"
 #include "fuse/coherence/rename_detector.h"
 #include "fuse/coherence/truncation_guard.h"
@@ -20,6 +21,7 @@ struct MountState {
         notifier(std::move(threads), channel.get_mount_point(), openers),
         sizes(file_system, notifier),
         ownerships(notifier),
+        nested_mounts(file_system, nodes, notifier, channel.get_mount_point()),
         truncations(file_system, channel, sizes),
         pages(file_system, channel, notifier, sizes, truncations, std::move(memory)),
         cut_calls(file_system, [this](InodeId inode) { return notifier.try_wait_for_write_calls(inode); }) {}
@@ -46,6 +48,7 @@ struct MountState {
   KernelNotifier notifier;
   CachedSizes sizes;
   KernelOwnerships ownerships;
+  NestedMounts nested_mounts;
   Truncations truncations;
   TruncationGuard truncation_guard;
   PageCache pages;

@@ -16,8 +16,14 @@ constexpr size_t kMaxUnseenNameCount = 65536;
 
 Task<Status> DirectoryOperations::open(Request& request, NodeId node, fuse_file_info file) {
   DCFS_CO_RETURN_IF_ERROR(co_await Authorizer(file_system_, state_, request).check_access(node, R_OK));
+  if (!state_.nodes.try_add_handle(node, request.get_caller().pid))
+    co_return make_error(ErrorCode::kStaleInode, "the directory of node {:#x} is open through another node", node);
   file.fh = next_handle_++;
-  if (fuse_reply_open(request.release(), &file) == 0) listings_[file.fh] = std::make_shared<Listing>();
+  if (fuse_reply_open(request.release(), &file) == 0) {
+    listings_[file.fh] = std::make_shared<Listing>();
+  } else {
+    state_.nodes.remove_handle(node);
+  }
   co_return {};
 }
 
@@ -88,7 +94,8 @@ Task<Status> DirectoryOperations::load_page(Listing& listing, InodeId inode, uin
 // Every change of a directory is durable when it returns.
 Task<Status> DirectoryOperations::sync(Request&, NodeId, int, fuse_file_info) { co_return {}; }
 
-Task<Status> DirectoryOperations::release(Request&, NodeId, fuse_file_info file) {
+Task<Status> DirectoryOperations::release(Request&, NodeId node, fuse_file_info file) {
+  state_.nodes.remove_handle(node);
   listings_.erase(file.fh);
   co_return {};
 }

@@ -59,7 +59,10 @@ Task<> NamespaceOperations::reply_with_entry(Request& request, DirectoryNodes::L
     co_await state_.ownerships.update(node, attributes);
     raised_size = co_await state_.sizes.raise(node);
   }
-  if (S_ISDIR(attributes.mode())) node = nodes_.add_reference(node, location, lookup);
+  if (S_ISDIR(attributes.mode())) {
+    lookup.required_node = state_.nested_mounts.find_protected_node(node);
+    node = nodes_.add_reference(node, location, lookup);
+  }
   reply_with_node(request, node, std::move(attributes), raised_size);
 }
 
@@ -70,12 +73,24 @@ void NamespaceOperations::reply_with_node(Request& request, NodeId node, proto::
 }
 
 Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std::string name) {
-  DCFS_CO_RETURN_IF_ERROR(co_await Authorizer(file_system_, state_, request).check_access(directory, X_OK));
-  // The kernel asks again before it reports any attribute, and other clients buffer no change of the ownership.
-  const auto attributes = co_await file_system_.lookup(nodes_.get_inode(directory), name, RemoteWrites::kIgnored);
   const DirectoryNodes::Location location{directory, std::move(name)};
-  const auto source =
-      state_.renames.record_lookup(request.get_caller().pid, location, attributes.is_ok() ? attributes->inode_id() : 0);
+  const Status access = co_await Authorizer(file_system_, state_, request).check_access(directory, X_OK);
+  Result<proto::Attributes> attributes = proto::Attributes();
+  if (!access.is_ok()) {
+    attributes = access;
+  } else if (const InodeId moved = state_.nested_mounts.resolve_temporary_name(location, request.get_caller().pid)) {
+    attributes = co_await file_system_.get_attributes(moved);
+  } else {
+    // The kernel asks again before it reports any attribute, and other clients buffer no change of the ownership.
+    attributes = co_await file_system_.lookup(nodes_.get_inode(directory), location.name, RemoteWrites::kIgnored);
+  }
+  const InodeId inode = attributes.is_ok() ? attributes->inode_id() : 0;
+  if (const int error_number = co_await state_.nested_mounts.check_lookup(location, inode, request.get_caller().pid)) {
+    request.reply_errno(error_number);
+    co_return attributes.get_status();
+  }
+  DCFS_CO_RETURN_IF_ERROR(access);
+  const auto source = state_.renames.record_lookup(request.get_caller().pid, location, inode);
   link_removals_.record_lookup(request.get_caller().pid, attributes);
   DCFS_CO_RETURN_IF_ERROR(attributes);
   if (source && source->inode == attributes->inode_id()) {
@@ -116,6 +131,7 @@ Task<Status> NamespaceOperations::reply_with_rename_target(Request& request, Dir
 
 Task<Status> NamespaceOperations::get_attributes(Request& request, NodeId node, fuse_file_info file) {
   nodes_.record_use(node, request.get_caller().pid);
+  if (nodes_.contains(node)) co_await state_.nested_mounts.prepare_walk(node, request.get_caller().pid);
   const InodeId inode = nodes_.get_inode(node);
   state_.renames.record_attribute_request(request.get_caller().pid);
   // KernelNotifier asks only for the known size or the ownership, and other clients wait for it.
@@ -303,6 +319,7 @@ Task<Status> NamespaceOperations::remove_entry(Request& request, NodeId director
     DCFS_CO_RETURN_IF_ERROR(co_await authorizer.check_removal(directory, name));
     const Status status = co_await file_system_.remove(nodes_.get_inode(directory), name, is_directory,
                                                        authorizer.get_preconditions(), make_caller(request, state_));
+    if (status.is_ok() && is_directory) nodes_.record_replacement({directory, name});
     if (!authorizer.should_repeat(status)) co_return status;
   }
 }

@@ -8,21 +8,18 @@ import os
 import random
 import time
 
-from harness import MIB, make_data, run_command
+from harness import MIB, make_data
 from known_issue import expect_known_failure, mark_known_issue
 from system_calls import (
     BLOCK_SIZE,
     RENAME_EXCHANGE,
-    expect_errno,
     open_descriptor,
     rename_with_flags,
     requires_root,
     run_in_child,
     run_in_children,
     transfer_asynchronously,
-    try_lock,
 )
-from test_cached_names import mount_twice
 from test_cached_sizes import get_cached_size
 from test_limits import check_memory_of_listings
 from test_mapping_races import get_lease_after_write_backs, repeat_in_child, requires_x86_64
@@ -125,20 +122,6 @@ def test_stat_finds_directories_that_keep_moving(mounts):
         run_in_children(call_repeatedly, zip(range(6)))
 
 
-@mark_known_issue("the repetition of a rename that cannot be inspected gets a second node")
-def test_the_lock_of_a_moved_directory_survives_a_failed_rename_on_a_mount_that_cannot_trace(cluster):
-    first, second = mount_twice(cluster, can_trace=False)
-    for name in ("incoming/job", "queued", "running/job/output"):
-        (first / name).mkdir(parents=True)
-    with open_descriptor(first / "incoming/job", os.O_RDONLY) as holder:
-        fcntl.flock(holder, fcntl.LOCK_EX)
-        (second / "incoming/job").rename(second / "queued/job")
-        with expect_errno(errno.ENOTEMPTY):
-            (first / "queued/job").rename(first / "running/job")
-        with open_descriptor(first / "queued/job", os.O_RDONLY) as other, expect_known_failure():
-            assert not try_lock(lambda: fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB))
-
-
 @mark_known_issue("a mount that can open neither handles nor descriptors lowers no cached size")
 def test_the_cached_size_follows_a_truncation_on_a_mount_that_cannot_read_descriptors(cluster):
     first = cluster.mount()
@@ -162,17 +145,3 @@ def test_utimes_keeps_a_write_lease_on_a_mount_that_cannot_trace(cluster):
 @mark_known_issue("streams share their names only up to the first one that differs", is_race=True)
 def test_listings_of_a_changing_directory_stay_within_the_memory_limit(cluster):
     check_memory_of_listings(cluster, is_directory_changing=True, result_context=expect_known_failure)
-
-
-@mark_known_issue("a lookup of the old name of a directory that another mount has moved unmounts what is inside it")
-def test_a_nested_mount_follows_a_rename_by_another_mount(mounts):
-    first, second = mounts
-    (first / "old/volume").mkdir(parents=True)
-    run_command("mount", "-t", "tmpfs", "tmpfs", second / "old/volume")
-    try:
-        (first / "old").rename(first / "new")
-        assert not (second / "old").exists()
-        with expect_known_failure():
-            assert (second / "new/volume").is_mount()
-    finally:
-        run_command("umount", second / "new/volume", check=False)

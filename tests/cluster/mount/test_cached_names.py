@@ -191,6 +191,31 @@ def test_the_lock_of_a_moved_directory_excludes_others_on_its_mount(cluster, can
             fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
+def test_the_lock_of_a_moved_directory_survives_a_failed_rename_on_a_mount_that_cannot_trace(cluster):
+    first, second = mount_twice(cluster, can_trace=False)
+    for name in ("incoming/job", "queued", "running/job/output"):
+        (first / name).mkdir(parents=True)
+    with open_descriptor(first / "incoming/job", os.O_RDONLY) as holder:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        (second / "incoming/job").rename(second / "queued/job")
+        with expect_errno(errno.ENOTEMPTY):
+            (first / "queued/job").rename(first / "running/job")
+        with open_descriptor(first / "queued/job", os.O_RDONLY) as other, expect_errno(errno.EAGAIN):
+            fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_only_one_copy_of_a_moved_directory_can_be_open(cluster):
+    first, second = mount_twice(cluster, can_trace=False)
+    for name in ("incoming/job", "queued", "running/job/output"):
+        (first / name).mkdir(parents=True)
+    with open_descriptor(first / "incoming/job", os.O_PATH) as old_copy:
+        (second / "incoming/job").rename(second / "queued/job")
+        with expect_errno(errno.ENOTEMPTY):
+            (first / "queued/job").rename(first / "running/job")
+        with open_descriptor(first / "queued/job", os.O_RDONLY), expect_errno(errno.ESTALE):
+            os.open(".", os.O_RDONLY, dir_fd=old_copy)
+
+
 def test_getcwd_follows_a_move_whose_first_lookup_was_in_rename(mounts):
     first, second = mounts
     for name in ("incoming/job", "queued", "running"):

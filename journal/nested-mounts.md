@@ -1,0 +1,38 @@
+# File systems that are mounted inside a moved directory
+
+## Problem
+
+After another client had renamed a directory, a lookup of its old name unmounted every file system inside it, and later writes went to dcfs without an error. A tester (a model) showed it with a `tmpfs`.
+
+`fuse_dentry_revalidate` (fs/fuse/dir.c, 6.12) has three outcomes. The same node continues the walk, which would be a wrong answer. `EINTR` and `ENOMEM` fail the call. Any other reply leads to `d_invalidate`,
+which calls `detach_mounts`. `lookup_fast` has taken the entry before it asks, so moving the entry during that request does not save it.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Mount the file system again afterwards | Writes in between go to dcfs, and it needs to enter other namespaces. Not built. |
+| Move the entry before the other client's rename returns | The recall precedes the rename, so the new name is unknown, and a paused mount misses it. Not built. |
+| Move it at the lookup, and answer `EINTR` | Safe, but one call fails. It is the fallback. |
+| **Move it at the GETATTR of its parent** | Chosen. With `default_permissions`, a path walk sends that request before it takes the entry, so no call fails. |
+
+The mount moves an entry by looking up its new name itself. That alone fails for two exchanged directories, because each new name is the other's entry. So it first looks up a temporary name in
+the old parent, for which `__d_unalias` needs no lock. If the second step fails, the entry keeps that name until the next walk through the parent.
+
+- A thread can take the entry, and send its LOOKUP only after the move. So a former name gives `EINTR` to each thread that has sent no request since.
+- A directory above a mount point never gets an alias, because a walk through the alias would miss the mount. Its calls can get `ESTALE` instead.
+- The move can need a directory lock that the waiting thread owns. The wait therefore has a timeout, which only selects the fallback.
+
+## Finding the mount points
+
+`poll` on `/proc/self/mountinfo` reports changes of the mount's own namespace, for one system call in each GETATTR of a directory. Nothing reports a new namespace, and an open `mountinfo` would keep
+a container's mounts alive. So the other namespaces are read only when a reply would move or drop the entry of a directory that still exists, and their first lookup takes the fallback.
+
+COST
+
+## What remains
+
+- `d_splice_alias` moves only directories, so a mount on a file cannot follow the rename of that file.
+- A namespace without a process that the mount may trace is not found.
+
+Tests: `tests/cluster/mount/test_nested_mounts.py`.

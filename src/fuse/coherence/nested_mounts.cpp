@@ -1,0 +1,179 @@
+#include "fuse/coherence/nested_mounts.h"
+
+#include "common/inode_number.h"
+#include "common/log.h"
+#include "fuse/procfs/thread_inspection.h"
+
+namespace dcfs::fuse {
+namespace {
+
+// A thread that exits leaves its id behind.
+constexpr size_t kMaxThreadCount = 65536;
+// Concurrent renames can make the parents appear to form a cycle.
+constexpr size_t kMaxPathLength = 4096;
+
+Task<Result<std::string>> find_name(FileSystem& file_system, InodeId parent, InodeId inode) {
+  for (std::string after_name;;) {
+    DCFS_CO_ASSIGN_OR_RETURN(const DirectoryPage page, co_await file_system.read_directory(parent, after_name));
+    for (const proto::ReadDirectory::Entry& entry : page.entries) {
+      if (entry.inode_id() == inode) co_return entry.name();
+      after_name = entry.name();
+    }
+    if (page.is_last) co_return make_error(ErrorCode::kNotFound, "inode {} has moved again", to_inode_number(inode));
+  }
+}
+
+// Returns the path of `directory`, relative to the root directory.
+Task<Result<std::filesystem::path>> find_path(FileSystem& file_system, InodeId directory) {
+  std::filesystem::path path;
+  while (directory != kRootInode && path.native().size() < kMaxPathLength) {
+    DCFS_CO_ASSIGN_OR_RETURN(const proto::Attributes attributes, co_await file_system.get_attributes(directory));
+    DCFS_CO_ASSIGN_OR_RETURN(const std::filesystem::path name,
+                             co_await find_name(file_system, attributes.parent_id(), directory));
+    path = path.empty() ? name : name / path;
+    directory = attributes.parent_id();
+  }
+  co_return path;
+}
+
+Task<MountPointPaths> list_on_thread(KernelNotifier& notifier, MountPointPaths (*list_paths)(dev_t), dev_t device) {
+  const auto paths = std::make_shared<MountPointPaths>();
+  co_await notifier.run_function([paths, list_paths, device] { *paths = list_paths(device); });
+  co_return std::move(*paths);
+}
+
+}  // namespace
+
+Task<> NestedMounts::prepare_walk(NodeId directory, pid_t thread) {
+  if (table_watcher_.take_change()) {
+    const MountPointPaths paths = co_await list_on_thread(notifier_, list_own_mount_points, mount_point_.get_device());
+    if (std::exchange(own_mount_points_, paths) != paths) co_await refresh_entries();
+  }
+  if (entries_.empty()) co_return;
+  // A relocation that is running can have missed the latest rename, so a second one may be necessary.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    if ((co_await list_moved_entries(directory)).empty() || is_own_thread(thread) || !co_await wait_for_relocation())
+      break;
+  }
+  if (current_threads_.size() == kMaxThreadCount) current_threads_.clear();
+  if (!vacated_entries_.empty()) current_threads_.insert(thread);
+}
+
+Task<int> NestedMounts::check_lookup(Location location, InodeId inode, pid_t thread) {
+  const auto is_other_inode = [&](const Entries& entries) {
+    return entries.contains(location) && nodes_.get_inode(entries.at(location)) != inode;
+  };
+  const NodeId cached_node = nodes_.find_node(location);
+  const NodeId found_node = nodes_.get_shared_node(inode);
+  bool may_move_entry = cached_node != found_node && nodes_.contains(found_node);
+  if (!may_move_entry && cached_node != found_node && cached_node != 0)
+    may_move_entry = !co_await is_removed(cached_node);
+  // No event reports the mounts in other namespaces.
+  if (may_move_entry || is_other_inode(entries_)) co_await refresh_entries();
+  if (is_other_inode(entries_)) {
+    if (co_await is_removed(entries_.at(location))) co_return 0;
+    if (is_own_thread(thread) || !co_await wait_for_relocation() || !is_other_inode(entries_)) co_return EINTR;
+    // Programs repeat a call after EINTR without a limit.
+    DCFS_LOG_WARNING("a lookup of {} fails with ENOMEM, because another error would unmount a file system inside it",
+                     (mount_point_.get_path() / paths_.at(entries_.at(location))).string());
+    co_return ENOMEM;
+  }
+  // The reply will move the entry here, and it can move again before the next refresh.
+  if (const NodeId node = find_protected_node(inode)) entries_[location] = node;
+  const bool may_have_entry =
+      is_other_inode(vacated_entries_) && !is_own_thread(thread) && current_threads_.insert(thread).second;
+  co_return may_have_entry ? EINTR : 0;
+}
+
+NodeId NestedMounts::find_protected_node(InodeId directory) const {
+  for (const auto& [node, path] : paths_) {
+    if (nodes_.get_inode(node) == directory) return node;
+  }
+  return 0;
+}
+
+InodeId NestedMounts::resolve_temporary_name(const Location& location, pid_t thread) const {
+  const auto entry = temporary_entries_.find(location);
+  return entry != temporary_entries_.end() && is_own_thread(thread) ? nodes_.get_inode(entry->second) : 0;
+}
+
+Task<> NestedMounts::refresh_entries() {
+  const Semaphore::Permit lock = co_await refresh_mutex_.acquire();
+  const MountPointPaths paths = co_await list_on_thread(notifier_, list_all_mount_points, mount_point_.get_device());
+  const Entries previous_entries = std::exchange(entries_, {});
+  paths_.clear();
+  for (const std::filesystem::path& path : paths) {
+    NodeId node = kRootInode;
+    std::filesystem::path prefix;
+    for (const std::filesystem::path& name : path) {
+      const Location location{node, name};
+      node = nodes_.find_node(location);
+      // The kernel can have failed to move the entry to the location of its last reply.
+      if (node == 0 && previous_entries.contains(location)) node = previous_entries.at(location);
+      if (node == 0) break;
+      entries_[location] = node;
+      paths_[node] = prefix /= name;
+    }
+  }
+  for (const auto& [location, node] : previous_entries) {
+    if (!paths_.contains(node) || (entries_.contains(location) && entries_.at(location) == node)) continue;
+    vacated_entries_[location] = node;
+    current_threads_.clear();
+  }
+  std::erase_if(vacated_entries_, [this](const auto& entry) { return !paths_.contains(entry.second); });
+}
+
+Task<NestedMounts::Entries> NestedMounts::list_moved_entries(std::optional<NodeId> parent) {
+  const Entries candidates =
+      parent ? Entries(entries_.lower_bound({*parent, ""}), entries_.lower_bound({*parent + 1, ""})) : entries_;
+  Entries moved;
+  for (const auto& [location, node] : candidates) {
+    const auto found =
+        co_await file_system_.lookup(nodes_.get_inode(location.parent), location.name, RemoteWrites::kIgnored);
+    const bool is_outdated =
+        found.is_ok() ? found->inode_id() != nodes_.get_inode(node) : found.get_code() == ErrorCode::kNotFound;
+    if (is_outdated && !co_await is_removed(node)) moved[location] = node;
+  }
+  co_return moved;
+}
+
+// Linux also ends a mount whose mount point is removed in another namespace.
+Task<bool> NestedMounts::is_removed(NodeId node) {
+  const auto attributes = co_await file_system_.get_attributes(nodes_.get_inode(node));
+  co_return attributes.is_ok() ? attributes->link_count() == 0 : attributes.get_code() == ErrorCode::kStaleInode;
+}
+
+Task<bool> NestedMounts::wait_for_relocation() {
+  if (!std::exchange(is_relocating_, true)) relocations_.spawn(relocate_entries());
+  co_return co_await relocation_finished_.wait_until(get_time() + options_.relocation_timeout);
+}
+
+Task<> NestedMounts::relocate_entries() {
+  co_await refresh_entries();
+  const Entries moved = co_await list_moved_entries(std::nullopt);
+  // The kernel never fails a move inside one parent. It also frees the names of directories that were exchanged.
+  for (const auto& [location, node] : moved) {
+    if (!paths_.contains(node)) continue;
+    const std::string name = fmt::format(".dcfs-moved-{}", to_inode_number(nodes_.get_inode(node)));
+    temporary_entries_[{location.parent, name}] = node;
+    co_await look_up_path(paths_.at(node).parent_path() / name);
+  }
+  temporary_entries_.clear();
+  co_await refresh_entries();
+  for (const auto& [location, node] : moved) {
+    const auto path = co_await find_path(file_system_, nodes_.get_inode(node));
+    if (path.is_ok()) co_await look_up_path(*path);
+  }
+  co_await refresh_entries();
+  is_relocating_ = false;
+  relocation_finished_.notify_all();
+}
+
+// After a failure the entry stays protected, and the next walk through its parent starts another relocation.
+Task<> NestedMounts::look_up_path(std::filesystem::path path) {
+  return notifier_.run_function([mount_point = mount_point_, path = mount_point_.get_path() / path] {
+    if (mount_point.leads_to_mount()) std::ignore = open_descriptor(path, O_PATH | O_NOFOLLOW);
+  });
+}
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "client/file_system.h"
+#include "fuse/coherence/directory_nodes.h"
+#include "fuse/coherence/kernel_notifier.h"
+#include "fuse/procfs/mount_tables.h"
+
+namespace dcfs::fuse {
+
+struct NestedMountOptions {
+  // Bounds a request's wait for a relocation, which can need a directory lock that the request's thread owns.
+  Duration relocation_timeout = 3s;
+};
+
+// Keeps the file systems that are mounted inside this one when another client moves a directory above them.
+//
+// A protected entry is the kernel's entry of a directory on the path to a mount point. If a LOOKUP of its name gives
+// anything but its node, EINTR or ENOMEM, the kernel unmounts everything below it. So this class relocates such an
+// entry beforehand: it looks up a temporary name that yields the node, and then the directory's new path
+// (journal/nested-mounts.md).
+class NestedMounts {
+ public:
+  using Location = DirectoryNodes::Location;
+
+  NestedMounts(FileSystem& file_system, DirectoryNodes& nodes, KernelNotifier& notifier, MountPoint mount_point,
+               NestedMountOptions options = {})
+      : file_system_(file_system),
+        nodes_(nodes),
+        notifier_(notifier),
+        mount_point_(std::move(mount_point)),
+        options_(options) {}
+
+  // For each GETATTR of a directory, which a path walk sends before it takes the next entry from the kernel's cache.
+  // Relocates the protected entries in `directory` that another client has moved.
+  Task<> prepare_walk(NodeId directory, pid_t thread);
+  // For each LOOKUP, which has found `inode`, or 0 on any failure. Returns the errno that must replace its reply, or 0.
+  Task<int> check_lookup(Location location, InodeId inode, pid_t thread);
+  // Returns the node of the protected entry of `directory`, or 0. A path walk through another node would miss its
+  // mounts.
+  NodeId find_protected_node(InodeId directory) const;
+  // Returns the directory that a relocation's own LOOKUP of a temporary name must yield, and otherwise 0.
+  InodeId resolve_temporary_name(const Location& location, pid_t thread) const;
+
+ private:
+  using Entries = std::map<Location, NodeId>;
+
+  // Reads the protected entries from the mount tables of all namespaces.
+  Task<> refresh_entries();
+  // Returns the protected entries that are known not to match their names: all, or those in `parent`.
+  Task<Entries> list_moved_entries(std::optional<NodeId> parent);
+  Task<bool> is_removed(NodeId node);
+  // Starts a relocation unless one is running. Returns false on a timeout.
+  Task<bool> wait_for_relocation();
+  Task<> relocate_entries();
+  Task<> look_up_path(std::filesystem::path path);
+
+  FileSystem& file_system_;
+  DirectoryNodes& nodes_;
+  KernelNotifier& notifier_;
+  const MountPoint mount_point_;
+  const NestedMountOptions options_;
+  MountTableWatcher table_watcher_;
+  MountPointPaths own_mount_points_;
+  Entries entries_;
+  std::map<NodeId, std::filesystem::path> paths_;  // Of `entries_`, in the kernel's tree.
+  Entries temporary_entries_;                      // Of the running relocation.
+  // Former locations of protected entries. A thread may have taken the entry before its move, and revalidate it later.
+  Entries vacated_entries_;
+  // They have sent a GETATTR or a LOOKUP since the last entry was vacated, so they have no such reference.
+  std::set<pid_t> current_threads_;
+  Semaphore refresh_mutex_{1};
+  bool is_relocating_ = false;
+  Condition relocation_finished_;
+  TaskScope relocations_;
+};
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <set>
+
+#include "common/files.h"
+
+// Finds the mount points inside one file system, from /proc/PID/mountinfo.
+namespace dcfs::fuse {
+
+// Relative to the root directory of the file system, by the names that the kernel has cached.
+using MountPointPaths = std::set<std::filesystem::path>;
+
+// For the file system `device` in the mount namespace of this process.
+MountPointPaths list_own_mount_points(dev_t device);
+// The same for the namespaces of all processes that this one may trace. It can block.
+MountPointPaths list_all_mount_points(dev_t device);
+
+// Detects the changes of this process's mount namespace.
+class MountTableWatcher {
+ public:
+  MountTableWatcher();
+
+  // True on the first call, and after each change. Never blocks.
+  bool take_change();
+
+ private:
+  const UniqueDescriptor table_;
+  bool is_first_call_ = true;
+};
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,110 @@
+"""File systems that are mounted inside a directory which another client moves."""
+
+import contextlib
+import os
+import subprocess
+
+import pytest
+from harness import run_command
+from system_calls import RENAME_EXCHANGE, rename_with_flags, requires_root
+from test_mapping_races import repeat_in_child
+
+pytestmark = requires_root
+
+
+def list_mount_points(mount):
+    paths = run_command("findmnt", "--list", "--noheadings", "--output=TARGET").stdout.splitlines()
+    return sorted(path.removeprefix(f"{mount}/") for path in paths if path.startswith(f"{mount}/"))
+
+
+@pytest.fixture
+def mount_volume(mounts):
+    """Returns a function that mounts a tmpfs inside the second mount. Its file `origin` has its first path."""
+
+    def mount(path):
+        (mounts[0] / path).mkdir(parents=True)
+        run_command("mount", "-t", "tmpfs", "tmpfs", mounts[1] / path)
+        (mounts[1] / path / "origin").write_text(path)
+
+    yield mount
+    for path in list_mount_points(mounts[1]):
+        run_command("umount", mounts[1] / path)
+
+
+@pytest.mark.parametrize(
+    ("source", "target", "mount_point"),
+    [
+        ("old job", "new", "new/volume"),
+        ("old job", "archive/new", "archive/new/volume"),
+        ("old job/volume", "archive/new", "archive/new"),
+    ],
+)
+def test_a_nested_mount_follows_a_rename_by_another_mount(mounts, mount_volume, source, target, mount_point):
+    first, second = mounts
+    mount_volume("old job/volume")
+    (first / "archive").mkdir()
+    (first / source).rename(first / target)
+    assert not (second / source).exists()
+    assert list_mount_points(second) == [mount_point]
+    assert (second / mount_point).is_mount()
+
+
+def test_nested_mounts_follow_an_exchange_by_another_mount(mounts, mount_volume):
+    first, second = mounts
+    mount_volume("a/volume")
+    mount_volume("b/volume")
+    rename_with_flags(first / "a", first / "b", RENAME_EXCHANGE)
+    assert [(second / name / "volume/origin").read_text() for name in "ab"] == ["b/volume", "a/volume"]
+
+
+def test_a_nested_mount_follows_renames_of_two_directories_above_it(mounts, mount_volume):
+    first, second = mounts
+    mount_volume("a/b/volume")
+    (first / "a/b").rename(first / "b")
+    (first / "a").rename(first / "b/a")
+    assert os.listdir(second / "b/a") == []
+    assert not (second / "a").exists()
+    assert not (second / "b/a/b").exists()
+    assert list_mount_points(second) == ["b/volume"]
+
+
+def test_a_nested_mount_ends_when_another_mount_removes_its_mount_point(mounts, mount_volume):
+    first, second = mounts
+    mount_volume("volume")
+    (first / "volume").rmdir()
+    assert not (second / "volume").exists()
+    assert list_mount_points(second) == []
+
+
+def test_a_nested_mount_survives_lookups_during_renames(mounts, mount_volume):
+    first, second = mounts
+    mount_volume("a/job/volume")
+    (first / "b").mkdir()
+    names = ["a/job", "b/job", "b/other"]
+
+    def create_files():
+        for name in names:
+            with contextlib.suppress(OSError):
+                (second / name / "volume/file").touch()
+
+    with repeat_in_child(create_files), repeat_in_child(create_files), repeat_in_child(create_files):
+        for index in range(60):
+            (first / names[index % 3]).rename(first / names[(index + 1) % 3])
+            create_files()
+    assert (second / "a/job/volume").is_mount()
+    assert os.listdir(first / "a/job/volume") == []
+
+
+def test_a_mount_in_another_namespace_follows_a_rename_by_another_mount(mounts, tmp_path):
+    first, second = mounts
+    (first / "data/old/volume").mkdir(parents=True)
+    script = 'mount --bind "$0" "$1" && cd "$1" && mount -t tmpfs tmpfs old/volume && echo && read line'
+    command = ["unshare", "--mount", "sh", "-c", f"{script} && mountpoint -q new/volume", second / "data", tmp_path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as container:
+        assert container.stdout.readline() == b"\n"
+        (first / "data/old").rename(first / "data/new")
+        with contextlib.suppress(InterruptedError):
+            assert not (second / "data/old").exists()
+        assert not (second / "data/old").exists()
+        container.communicate(b"\n")
+    assert container.returncode == 0
