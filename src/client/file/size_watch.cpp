@@ -14,7 +14,7 @@ Task<Status> SizeWatch::start(Duration timeout) {
 
 std::optional<SizeEpoch> SizeWatch::get_epoch() const {
   if (!session_.is_valid()) return std::nullopt;
-  return SizeEpoch{session_.get_incarnation(), session_.get_expiry_count(), known_size_.truncation_count};
+  return SizeEpoch{session_.get_id(), session_.get_expiry_count(), known_size_.truncation_count};
 }
 
 void SizeWatch::set_exact_size(FileSize size) {

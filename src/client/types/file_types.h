@@ -65,7 +65,7 @@ struct FileReadOptions {
 
 // Identifies a period in which a file is not truncated, and each extension waits for this client's size watch.
 struct SizeEpoch {
-  uint64_t session_incarnation = 0;
+  SessionId session_id = 0;
   uint64_t session_expiry_count = 0;
   uint64_t truncation_count = 0;
 

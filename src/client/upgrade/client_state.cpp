@@ -59,7 +59,7 @@ class StateSerializer : public StateArchive<StateSerializer> {
       uint64_t progress_count = session.inherited_progress_count_ + session.observer_.get_write_progress_count();
       transfer(session.id_, session.term_, session.acknowledged_term_, session.valid_until_, session.last_answer_time_,
                session.revocation_index_, session.read_revocation_count_, session.renewal_count_,
-               session.listing_count_, session.pending_requests_, progress_count);
+               session.listing_count_, session.pending_requests_, progress_count, session.expiry_count_);
       if (is_loading()) session.inherited_progress_count_ = progress_count;
     }));
   }

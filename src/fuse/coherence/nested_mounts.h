@@ -45,6 +45,8 @@ class NestedMounts {
   InodeId resolve_temporary_name(const Location& location, pid_t thread) const;
 
  private:
+  friend class StateSerializer;
+
   using Entries = std::map<Location, NodeId>;
 
   // Reads the protected entries from the mount tables of all namespaces.

@@ -36,14 +36,15 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
     MountState& state = server.state_.value();
     transfer(state.nodes, state.renames, state.sizes, state.ownerships, state.truncation_guard, state.cut_calls,
              *state.lock_attribution, server.locks_, server.names_.value().link_removals_, server.directories_.value(),
-             server.files_.value());
+             server.files_.value(), state.nested_mounts);
     if (is_loading()) start_tasks(server);
   }
 
   void transfer_record(DirectoryNodes& nodes) {
     transfer(nodes.nodes_, nodes.aliases_, nodes.nodes_by_location_, nodes.alias_count_, nodes.version_count_,
-             nodes.replies_);
+             nodes.replies_, nodes.open_nodes_);
   }
+  void transfer_record(DirectoryNodes::OpenNode& node) { transfer(node.node, node.handle_count); }
   void transfer_record(DirectoryNodes::Location& location) { transfer(location.parent, location.name); }
   void transfer_record(DirectoryNodes::Move& move) { transfer(move.node, move.location_version); }
   void transfer_record(DirectoryNodes::Node& node) {
@@ -55,6 +56,9 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
              reply.is_latest_request);
   }
 
+  // The protected entries are read from the mount tables again.
+  void transfer_record(NestedMounts& mounts) { transfer(mounts.vacated_entries_, mounts.current_threads_); }
+
   void transfer_record(RenameDetector& renames) { transfer(renames.first_lookups_, renames.older_lookups_); }
   void transfer_record(RenameDetector::Source& source) { transfer(source.location, source.inode); }
 
@@ -65,10 +69,13 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
       // CachedSizes::update() repeats an unfinished lowering if the maximum exceeds the size.
       uint64_t max_size = file->running_lowering_count > 0 ? kMaxFileSize : file->max_size;
       transfer(file->min_size, max_size, file->append_offsets, file->reference_count, file->may_exceed_max_size,
-               file->replied_threads, file->locking_thread);
+               file->replied_threads, file->locking_thread, file->offset_epoch);
       if (is_loading()) file->max_size = max_size;
     };
     transfer(make_map_field(sizes.files_, transfer_file), sizes.replied_inodes_, sizes.page_truncations_.replies_);
+  }
+  void transfer_record(SizeEpoch& epoch) {
+    transfer(epoch.session_id, epoch.session_expiry_count, epoch.truncation_count);
   }
   void transfer_record(AppendOffsets& offsets) {
     if (is_loading()) offsets.generations_.clear();
@@ -148,7 +155,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
       if (file.flags.is_writable) {
         // The first registration would otherwise assume that no write call is in progress.
         uint32_t& writer_count = ++sizes.files_.at(file.inode)->writer_count;
-        file.writer_registration = sizes.register_writer(file.inode, file.flags.is_append);
+        file.writer_registration = sizes.register_writer(file.inode);
         --writer_count;
       }
       sizes.lowering_tasks_.spawn(sizes.update(file.inode));
