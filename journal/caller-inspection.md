@@ -50,7 +50,12 @@ Both meanings of such a request give the same file. An extension returns only af
 be ordered first, and then lies at its offset. No other append has that offset, or the range would have an extent. Extents have byte granularity, so unaligned ranges work too.
 
 That argument fails after a truncation, and after the session has expired, because extensions then stop waiting. A `SizeEpoch` names the period between such events. The call under the inode's lock that prunes
-the sizes also tells that no write in progress is from an earlier epoch. A failover that leaves the session valid keeps the epoch, because the watches pass to the new leader.
+the sizes also tells that no write in progress is from an earlier epoch. The first version waited for that call, and still failed ranks that all open with `O_TRUNC` before a barrier,
+because their first write takes the lock before it. Offsets from the first size of the new epoch upwards are therefore accepted at once.
+A failover that leaves the session valid keeps the epoch, because the watches pass to the new leader.
+
+Six untraced processes on three mounts need 5 to 28 s for 36 interleaved writes of 1,000 bytes. That looked like a deadlock in the new query of the extents, but 0.3.0 needs 10 to 20 s too. By reading, a thread that waits for the inode's lock
+keeps the timed range lock of its previous write for 2 s. The search did find a possible deadlock: the query for the last block depends on the whole tail, so the tail's lease is now kept during it.
 
 Two weaknesses remain, both only for an uninspected `RWF_APPEND`, and neither replaces data. A reader can see the new size and zeros while the append is in progress. And a punched hole
 changes no counter, so a range that another client writes and punches during the call is accepted. A counter would need a new field in the log.

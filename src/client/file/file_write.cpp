@@ -164,8 +164,11 @@ Task<Status> FileWrite::check_fills_hole(Range range, FileWriteOptions options) 
   if (const uint64_t committed_size = file_.pipeline.get_committed_size(); committed_size > range.begin) {
     // The extents of the last block depend on the whole tail, and the owner of a hold must not wait for another client.
     const Range blocks = range.expand_to_blocks();
-    if (committed_size < blocks.end && !file_.leases.covers({blocks.begin, kWholeFile.end}))
-      co_return make_moved_end_error(file_, range.begin);
+    RangeHold tail_hold;
+    if (const Range tail{blocks.begin, kWholeFile.end}; committed_size < blocks.end) {
+      if (!file_.leases.covers(tail)) co_return make_moved_end_error(file_, range.begin);
+      file_.holds.add(tail_hold, {.range = tail});
+    }
     for (Range rest = range; !rest.is_empty();) {
       DCFS_CO_ASSIGN_OR_RETURN(const auto snapshot, co_await file_.context.metadata.get_extents(file_.inode, rest));
       if (snapshot.extents.overlaps(rest)) co_return make_moved_end_error(file_, range.begin);

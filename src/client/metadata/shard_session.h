@@ -83,6 +83,7 @@ class ShardSession {
   }
   // Changes when the session closes. Write leases, locks and stripe ids belong to one incarnation.
   uint64_t get_incarnation() const { return incarnation_; }
+  SessionId get_id() const { return id_; }
   // Changes with each revocation too. A write lease or lock that was granted across a change may be lost already.
   uint64_t get_fencing_count() const { return fencing_count_; }
   // Changes whenever all read leases are dropped, which includes those in responses still in flight.

@@ -68,14 +68,15 @@ Task<std::optional<uint64_t>> CachedSizes::raise(InodeId inode, bool precedes_re
     file->replied_threads.erase(thread);
   }
   const std::optional<uint64_t> size = get_size(inode);
+  update_epoch(inode, *file);
   if (size && file->min_size < *size) {
     const bool keeps_replies = precedes_reply && may_need_lowering(inode);
     // The bounds change first, so that the replies during the notification widen them again.
     if (!keeps_replies) file->min_size = *size;
     file->add_possible_size(*size);
     co_await notifier_.raise_size(inode, *size, keeps_replies);
-    start_pruning_append_offsets(inode, file);
   }
+  start_pruning_append_offsets(inode, file);
   co_return size;
 }
 
@@ -138,7 +139,8 @@ void CachedSizes::prepare_unconditional_reply(proto::Attributes& attributes, pid
   // The kernel has locked the inode, so no append has begun.
   file->append_offsets.remove_below(UINT64_MAX);
   file->append_offsets.add(attributes.size());
-  file->offset_epoch = file_system_.get_size_epoch(attributes.inode_id());
+  update_epoch(attributes.inode_id(), *file);
+  file->min_epoch_offset = 0;
 }
 
 void CachedSizes::record_unversioned_reply(InodeId inode, pid_t thread, bool holds_inode_lock) {
@@ -195,19 +197,27 @@ std::shared_ptr<void> CachedSizes::register_writer(InodeId inode) {
   if (file->writer_count++ == 0 && file->notification_mutex.get_used_units() == 0) {
     file->append_offsets.remove_outdated(
         file->append_offsets.mark_current(file->min_size, file->get_certain_max_size()));
-    if (file->min_size >= get_size(inode)) file->offset_epoch = get_current_epoch(inode);
+    if (!may_need_lowering(inode)) file->min_epoch_offset = 0;
   }
   start_pruning_append_offsets(inode, file);
   return {nullptr, [file](void*) { --file->writer_count; }};
 }
 
-std::optional<SizeEpoch> CachedSizes::get_current_epoch(InodeId inode) const {
-  return may_need_lowering(inode) ? std::nullopt : file_system_.get_size_epoch(inode);
+std::optional<SizeEpoch> CachedSizes::get_offset_epoch(InodeId inode, uint64_t offset) const {
+  const File& file = *files_.at(inode);
+  return offset >= file.min_epoch_offset ? file.epoch : std::nullopt;
+}
+
+void CachedSizes::update_epoch(InodeId inode, File& file) {
+  const std::optional<SizeEpoch> epoch = file_system_.get_size_epoch(inode);
+  const std::optional<uint64_t> size = get_size(inode);
+  if (!epoch || !size || std::exchange(file.epoch, epoch) == epoch) return;
+  const bool may_exceed_size = may_need_lowering(inode) || file.append_offsets.has_offset_outside(0, *size);
+  file.min_epoch_offset = may_exceed_size ? UINT64_MAX : *size;
 }
 
 void CachedSizes::start_pruning_append_offsets(InodeId inode, const std::shared_ptr<File>& file) {
-  const std::optional<SizeEpoch> epoch = get_current_epoch(inode);
-  const bool is_outdated = (epoch && epoch != file->offset_epoch) ||
+  const bool is_outdated = (file->min_epoch_offset > 0 && !may_need_lowering(inode)) ||
                            file->append_offsets.has_offset_outside(file->min_size, file->get_certain_max_size());
   if (file->writer_count > 0 && is_outdated && !std::exchange(file->is_pruning_append_offsets, true)) {
     pruning_tasks_.spawn(prune_append_offsets(inode, file));
@@ -215,18 +225,18 @@ void CachedSizes::start_pruning_append_offsets(InodeId inode, const std::shared_
 }
 
 Task<> CachedSizes::prune_append_offsets(InodeId inode, std::shared_ptr<File> file) {
-  const std::optional<SizeEpoch> epoch = get_current_epoch(inode);
-  if (epoch != file->offset_epoch) co_await raise(inode);
+  std::optional<SizeEpoch> epoch;
   uint64_t generation = 0;
   {
     const Semaphore::Permit lock = co_await file->notification_mutex.acquire();
     generation = file->append_offsets.mark_current(file->min_size, file->get_certain_max_size());
+    if (!may_need_lowering(inode)) epoch = file->epoch;
   }
   const bool have_calls_ended = co_await notifier_.try_wait_for_write_calls(inode);
   file->is_pruning_append_offsets = false;
   if (!have_calls_ended) co_return;
   file->append_offsets.remove_outdated(generation);
-  if (epoch && epoch == file_system_.get_size_epoch(inode)) file->offset_epoch = epoch;
+  if (epoch == file->epoch) file->min_epoch_offset = 0;
   start_pruning_append_offsets(inode, file);
 }
 

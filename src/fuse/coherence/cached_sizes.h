@@ -58,8 +58,8 @@ class CachedSizes {
   std::shared_ptr<void> register_writer(InodeId inode);
   // The result is valid while the file is open.
   const AppendOffsets& get_append_offsets(InodeId inode) const { return files_.at(inode)->append_offsets; }
-  // Returns FileWriteOptions::offset_epoch for a request that arrives now.
-  std::optional<SizeEpoch> get_offset_epoch(InodeId inode) const { return files_.at(inode)->offset_epoch; }
+  // Returns FileWriteOptions::offset_epoch for a request at `offset` that arrives now.
+  std::optional<SizeEpoch> get_offset_epoch(InodeId inode, uint64_t offset) const;
   // Count the kernel's references: one for each reply with an entry, after prepare_reply(). The second returns true if
   // none is left, so that the kernel has evicted the inode.
   void add_reference(InodeId inode);
@@ -76,7 +76,8 @@ class CachedSizes {
     uint64_t min_size;
     uint64_t max_size;
     AppendOffsets append_offsets;
-    std::optional<SizeEpoch> offset_epoch;  // No write call in progress has read a size from before it.
+    std::optional<SizeEpoch> epoch;  // Of the last size that the kernel was given.
+    uint64_t min_epoch_offset = 0;   // An append below it may have read a size that the file has not had in `epoch`.
     uint32_t writer_count = 0;
     bool is_pruning_append_offsets = false;
     uint64_t reference_count = 0;
@@ -92,9 +93,9 @@ class CachedSizes {
   };
 
   std::shared_ptr<File> find_file(InodeId inode) const;
-  // Returns nothing while the kernel may have a size from before the last truncation.
-  std::optional<SizeEpoch> get_current_epoch(InodeId inode) const;
-  // Removes the earlier sizes from the append offsets, and advances `offset_epoch`, once no write call that has read
+  // Call it just before the kernel is given get_size().
+  void update_epoch(InodeId inode, File& file);
+  // Removes the earlier sizes from the append offsets, and clears `min_epoch_offset`, once no write call that has read
   // such a size can be in progress.
   void start_pruning_append_offsets(InodeId inode, const std::shared_ptr<File>& file);
   Task<> prune_append_offsets(InodeId inode, std::shared_ptr<File> file);

@@ -202,7 +202,7 @@ Task<Status> FileOperations::write(Request& request, InodeId inode, Channel::Wri
   }
   Transfer transfer = describe_transfer(request, inode, offset, length, file.flags);
   transfer.is_write = true;
-  transfer.offset_epoch = state_.sizes.get_offset_epoch(inode);
+  transfer.offset_epoch = state_.sizes.get_offset_epoch(inode, transfer.offset);
   state_.sizes.record_request(request.get_caller().pid);
   const auto inode_lock = state_.pages.record_locking_request(inode);
   state_.truncation_guard.record_write(inode, request.get_caller().pid);

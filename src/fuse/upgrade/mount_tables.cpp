@@ -69,7 +69,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
       // CachedSizes::update() repeats an unfinished lowering if the maximum exceeds the size.
       uint64_t max_size = file->running_lowering_count > 0 ? kMaxFileSize : file->max_size;
       transfer(file->min_size, max_size, file->append_offsets, file->reference_count, file->may_exceed_max_size,
-               file->replied_threads, file->locking_thread, file->offset_epoch);
+               file->replied_threads, file->locking_thread, file->epoch, file->min_epoch_offset);
       if (is_loading()) file->max_size = max_size;
     };
     transfer(make_map_field(sizes.files_, transfer_file), sizes.replied_inodes_, sizes.page_truncations_.replies_);
