@@ -28,7 +28,14 @@ the old parent, for which `__d_unalias` needs no lock. If the second step fails,
 `poll` on `/proc/self/mountinfo` reports changes of the mount's own namespace, for one system call in each GETATTR of a directory. Nothing reports a new namespace, and an open `mountinfo` would keep
 a container's mounts alive. So the other namespaces are read only when a reply would move or drop the entry of a directory that still exists, and their first lookup takes the fallback.
 
-COST
+Medians in three alternating runs, on a host with 900 processes and a load average of about 95 on 32 cores:
+
+| Call | 0.3.0 | This design |
+| --- | --- | --- |
+| `stat` of a path with two names, µs | 35, 48, 35 | 36, 36, 36 |
+| First `stat` of a cached directory that another mount has renamed, ms | 1.0, 1.2, 1.7 | 15.2, 13.4, 10.9 |
+
+The second row is the search of `/proc`. `NS_MNT_GET_NEXT` and `listmount` would avoid it on recent kernels, but were not tried.
 
 ## What remains
 
