@@ -20,6 +20,8 @@ The mount moves an entry by looking up its new name itself. That alone fails for
 the old parent, for which `__d_unalias` needs no lock. If the second step fails, the entry keeps that name until the next walk through the parent.
 
 - A thread can take the entry, and send its LOOKUP only after the move. So a former name gives `EINTR` to each thread that has sent no request since.
+- The first version trusted the mount table alone, and a tester (a model) lost the mount after 88 to 729 renames beside three listing threads. By reading, the kernel can apply a reply after the table was read, so a location now stays
+  protected until its thread has used the reply. The mount's own lookups were also exempt from the previous rule.
 - A directory above a mount point never gets an alias, because a walk through the alias would miss the mount. Its calls can get `ESTALE` instead.
 - The move can need a directory lock that the waiting thread owns. The wait therefore has a timeout, which only selects the fallback.
 

@@ -14,12 +14,6 @@ constexpr Duration kLoweringRetryDelay = 5ms;
 // A thread that exits after its reply leaves its entry behind.
 constexpr size_t kMaxRepliedThreadCount = 65536;
 
-// The reply has woken the thread, which sleeps interruptibly only after it has used it.
-bool has_applied_reply(pid_t thread) {
-  const ThreadStatus::State state = get_thread_status(thread).state;
-  return state == ThreadStatus::State::kSleeping || state == ThreadStatus::State::kExited;
-}
-
 // `threads` has those that have sent no request since their reply.
 Task<> wait_until_reply_applied(pid_t thread, const std::set<pid_t>& threads) {
   if (has_applied_reply(thread)) co_return;

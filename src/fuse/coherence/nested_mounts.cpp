@@ -45,6 +45,7 @@ Task<MountPointPaths> list_on_thread(KernelNotifier& notifier, MountPointPaths (
 }  // namespace
 
 Task<> NestedMounts::prepare_walk(NodeId directory, pid_t thread) {
+  pending_moves_.erase(thread);
   if (table_watcher_.take_change()) {
     const MountPointPaths paths = co_await list_on_thread(notifier_, list_own_mount_points, mount_point_.get_device());
     if (std::exchange(own_mount_points_, paths) != paths) co_await refresh_entries();
@@ -59,7 +60,8 @@ Task<> NestedMounts::prepare_walk(NodeId directory, pid_t thread) {
   if (!vacated_entries_.empty()) current_threads_.insert(thread);
 }
 
-Task<int> NestedMounts::check_lookup(Location location, InodeId inode, pid_t thread) {
+Task<int> NestedMounts::check_lookup(Location location, Result<InodeId> found, pid_t thread) {
+  const InodeId inode = found.is_ok() ? *found : 0;
   const auto is_other_inode = [&](const Entries& entries) {
     return entries.contains(location) && nodes_.get_inode(entries.at(location)) != inode;
   };
@@ -69,20 +71,29 @@ Task<int> NestedMounts::check_lookup(Location location, InodeId inode, pid_t thr
   if (!may_move_entry && cached_node != found_node && cached_node != 0)
     may_move_entry = !co_await is_removed(cached_node);
   // No event reports the mounts in other namespaces.
-  if (may_move_entry || is_other_inode(entries_)) co_await refresh_entries();
+  if (may_move_entry || is_other_inode(entries_) || pending_moves_.size() >= kMaxThreadCount)
+    co_await refresh_entries();
   if (is_other_inode(entries_)) {
     if (co_await is_removed(entries_.at(location))) co_return 0;
-    if (is_own_thread(thread) || !co_await wait_for_relocation() || !is_other_inode(entries_)) co_return EINTR;
+    if ((found.is_ok() || found.get_code() == ErrorCode::kNotFound) && mount_point_.leads_to_mount()) {
+      if (!is_own_thread(thread)) co_await wait_for_relocation();
+      co_return EINTR;
+    }
     // Programs repeat a call after EINTR without a limit.
-    DCFS_LOG_WARNING("a lookup of {} fails with ENOMEM, because another error would unmount a file system inside it",
-                     (mount_point_.get_path() / paths_.at(entries_.at(location))).string());
+    DCFS_LOG_WARNING("a lookup of {:?} fails with ENOMEM, because another error would unmount a file system inside it",
+                     location.name);
     co_return ENOMEM;
   }
-  // The reply will move the entry here, and it can move again before the next refresh.
-  if (const NodeId node = find_protected_node(inode)) entries_[location] = node;
-  const bool may_have_entry =
-      is_other_inode(vacated_entries_) && !is_own_thread(thread) && current_threads_.insert(thread).second;
-  co_return may_have_entry ? EINTR : 0;
+  if (is_other_inode(vacated_entries_) && current_threads_.insert(thread).second) co_return EINTR;
+  if (const NodeId node = find_protected_node(inode)) {
+    entries_[location] = unconfirmed_entries_[location] = node;
+    pending_moves_[thread] = {location, node};
+  }
+  co_return 0;
+}
+
+void NestedMounts::record_reply(pid_t thread) {
+  if (const auto move = pending_moves_.find(thread); move != pending_moves_.end()) move->second.has_reply = true;
 }
 
 NodeId NestedMounts::find_protected_node(InodeId directory) const {
@@ -99,6 +110,10 @@ InodeId NestedMounts::resolve_temporary_name(const Location& location, pid_t thr
 
 Task<> NestedMounts::refresh_entries() {
   const Semaphore::Permit lock = co_await refresh_mutex_.acquire();
+  std::erase_if(pending_moves_,
+                [](const auto& move) { return move.second.has_reply && has_applied_reply(move.first); });
+  const std::map<pid_t, PendingMove> earlier_moves = pending_moves_;
+  unconfirmed_entries_.clear();
   const MountPointPaths paths = co_await list_on_thread(notifier_, list_all_mount_points, mount_point_.get_device());
   const Entries previous_entries = std::exchange(entries_, {});
   paths_.clear();
@@ -114,6 +129,16 @@ Task<> NestedMounts::refresh_entries() {
       entries_[location] = node;
       paths_[node] = prefix /= name;
     }
+  }
+  for (const auto& [thread, move] : earlier_moves) {
+    if (!move.has_reply || !entries_.contains(move.location)) {
+      unconfirmed_entries_.emplace(move.location, move.node);
+    } else if (pending_moves_.contains(thread) && !unconfirmed_entries_.contains(pending_moves_.at(thread).location)) {
+      pending_moves_.erase(thread);
+    }
+  }
+  for (const auto& [location, node] : unconfirmed_entries_) {
+    if (paths_.contains(node)) entries_.emplace(location, node);
   }
   for (const auto& [location, node] : previous_entries) {
     if (!paths_.contains(node) || (entries_.contains(location) && entries_.at(location) == node)) continue;

@@ -36,8 +36,10 @@ class NestedMounts {
   // For each GETATTR of a directory, which a path walk sends before it takes the next entry from the kernel's cache.
   // Relocates the protected entries in `directory` that another client has moved.
   Task<> prepare_walk(NodeId directory, pid_t thread);
-  // For each LOOKUP, which has found `inode`, or 0 on any failure. Returns the errno that must replace its reply, or 0.
-  Task<int> check_lookup(Location location, InodeId inode, pid_t thread);
+  // For each LOOKUP, with its result. Returns the errno that must replace its reply, or 0.
+  Task<int> check_lookup(Location location, Result<InodeId> found, pid_t thread);
+  // Call it just before a reply names a directory.
+  void record_reply(pid_t thread);
   // Returns the node of the protected entry of `directory`, or 0. A path walk through another node would miss its
   // mounts.
   NodeId find_protected_node(InodeId directory) const;
@@ -48,6 +50,12 @@ class NestedMounts {
   friend class StateSerializer;
 
   using Entries = std::map<Location, NodeId>;
+  // A LOOKUP that yields a protected node. The kernel moves the entry when the thread next runs after the reply.
+  struct PendingMove {
+    Location location;
+    NodeId node = 0;
+    bool has_reply = false;
+  };
 
   // Reads the protected entries from the mount tables of all namespaces.
   Task<> refresh_entries();
@@ -73,6 +81,8 @@ class NestedMounts {
   Entries vacated_entries_;
   // They have sent a GETATTR or a LOOKUP since the last entry was vacated, so they have no such reference.
   std::set<pid_t> current_threads_;
+  std::map<pid_t, PendingMove> pending_moves_;
+  Entries unconfirmed_entries_;  // The running refresh can miss the moves to these locations, so they stay protected.
   Semaphore refresh_mutex_{1};
   bool is_relocating_ = false;
   Condition relocation_finished_;

@@ -61,6 +61,7 @@ Task<> NamespaceOperations::reply_with_entry(Request& request, DirectoryNodes::L
   }
   if (S_ISDIR(attributes.mode())) {
     lookup.required_node = state_.nested_mounts.find_protected_node(node);
+    state_.nested_mounts.record_reply(lookup.thread);
     node = nodes_.add_reference(node, location, lookup);
   }
   reply_with_node(request, node, std::move(attributes), raised_size);
@@ -85,7 +86,8 @@ Task<Status> NamespaceOperations::lookup(Request& request, NodeId directory, std
     attributes = co_await file_system_.lookup(nodes_.get_inode(directory), location.name, RemoteWrites::kIgnored);
   }
   const InodeId inode = attributes.is_ok() ? attributes->inode_id() : 0;
-  if (const int error_number = co_await state_.nested_mounts.check_lookup(location, inode, request.get_caller().pid)) {
+  const Result<InodeId> found = attributes.is_ok() ? Result<InodeId>(inode) : attributes.get_status();
+  if (const int error_number = co_await state_.nested_mounts.check_lookup(location, found, request.get_caller().pid)) {
     request.reply_errno(error_number);
     co_return attributes.get_status();
   }

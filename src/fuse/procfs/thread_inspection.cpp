@@ -86,6 +86,11 @@ Duration get_thread_cpu_time(uint64_t thread_id) {
   return std::chrono::nanoseconds(parse_decimal(read_thread_file(thread_id, "schedstat").c_str()));
 }
 
+bool has_applied_reply(pid_t thread) {
+  const ThreadStatus::State state = get_thread_status(thread).state;
+  return state == ThreadStatus::State::kSleeping || state == ThreadStatus::State::kExited;
+}
+
 bool is_thread_killed(uint64_t thread_id) {
   const std::string status = read_thread_file(thread_id, "status");
   const auto get_mask = [&](std::string_view label) {

@@ -25,6 +25,8 @@ struct ThreadStatus {
 // Needs no access rights and takes no lock of the thread. A thread that /proc hides counts as sleeping.
 ThreadStatus get_thread_status(uint64_t thread_id);
 Duration get_thread_cpu_time(uint64_t thread_id);
+// For a thread that a reply has woken. It sleeps interruptibly only after it has used that reply.
+bool has_applied_reply(pid_t thread);
 
 // True if a fatal signal is pending, or has made the thread begin to exit.
 bool is_thread_killed(uint64_t thread_id);
