@@ -160,7 +160,7 @@ RebuildAnalysis analyze_rebuild(const RideThroughOptions& options, const RideThr
 
   // The servers of one rack count as one loss.
   if (record.lost_servers.size() > 1 &&
-      (!options.is_fault_external || std::ranges::any_of(record.statuses, is_critical))) {
+      (options.second_loss_delay > 0s || std::ranges::any_of(record.statuses, is_critical))) {
     analysis.second_loss = analyze_second_loss(options, record, load);
     return analysis;
   }

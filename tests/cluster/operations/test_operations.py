@@ -199,7 +199,7 @@ def test_simulate_projects_a_small_cluster_and_refuses_an_overloaded_one():
 
 def test_the_projection_says_which_losses_racks_survive():
     shape = ["--servers", 32, "--drives", 1, "--data-size", "10TiB", "--checkpoint-size", "100GiB"]
-    arguments = ["simulate", *shape, "--read-rate", "10GiB", "--code", "8+3", "--racks", 8]
+    arguments = ["simulate", *shape, "--read-rate", "2GiB", "--code", "8+3", "--racks", 8]
     code = json.loads(run_dcfs(*arguments, "--max-pieces-per-rack", 2, "--json").stdout)["codes"]["8+3"]
     assert [code["survives"][key] for key in ("servers", "racks", "servers_with_racks")] == [3, 1, 1]
     assert code["losses"]["1 rack"]["no_spare_seconds"] == 0
