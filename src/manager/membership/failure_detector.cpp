@@ -25,6 +25,7 @@ FailureDetector::FailureDetector(const ManagerState& state) : state_(state), tim
   for (const auto& [id, server] : state.get_servers()) {
     if (server.record->state() == proto::UP) {
       record_contact(id);
+      rack_outages_.record_possible_return(*server.record, server.state_time);
       contacts_[id].deadline += kReconnectionTimePerServer * state.get_servers().size();
     } else {
       const TimePoint last_time = server.state_time - std::chrono::milliseconds(server.state.silence_ms());

@@ -7,7 +7,7 @@
 namespace dcfs::manager {
 
 std::set<uint64_t> RackOutageTracker::observe_down_domains(std::set<uint64_t> down_domains, TimePoint now) {
-  observation_time_ = now;
+  servers_with_outage_.clear();
   const auto limit = static_cast<int>(map_.get_settings().max_pieces_per_rack);
   if (limit == 0 || down_domains.size() < 2) return down_domains;
   std::map<uint32_t, std::vector<const proto::ServerRecord*>> racks;
@@ -19,11 +19,22 @@ std::set<uint64_t> RackOutageTracker::observe_down_domains(std::set<uint64_t> do
   };
   for (const auto& [rack, servers] : racks) {
     if (servers.size() < 2 || !std::ranges::all_of(servers, is_down)) continue;
-    for (const proto::ServerRecord* server : servers) last_outage_times_[server->id()] = now;
+    for (const proto::ServerRecord* server : servers) {
+      servers_with_outage_.insert(server->id());
+      last_outage_times_[server->id()] = now;
+    }
     for (const proto::ServerRecord* server : std::views::drop(servers, limit))
       down_domains.erase(get_failure_domain(*server));
   }
   return down_domains;
+}
+
+void RackOutageTracker::record_possible_return(const proto::ServerRecord& server, TimePoint time) {
+  if (map_.get_settings().max_pieces_per_rack == 0 || !server.has_placement_rack()) return;
+  for (const auto& [id, other] : map_.get_servers().get_records()) {
+    if (other.state() == proto::DOWN && other.has_placement_rack() && other.placement_rack() == server.placement_rack())
+      last_outage_times_[id] = std::max(get_last_outage_time(id), time);
+  }
 }
 
 TimePoint RackOutageTracker::get_last_outage_time(ServerId server) const {

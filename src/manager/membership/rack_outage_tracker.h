@@ -18,14 +18,17 @@ class RackOutageTracker {
   // that has an outage, because no stripe loses more pieces there.
   std::set<uint64_t> observe_down_domains(std::set<uint64_t> down_domains, TimePoint now);
 
+  // For a new leader: `server` is UP since `time` at the latest, which may have ended an outage of its rack.
+  void record_possible_return(const proto::ServerRecord& server, TimePoint time);
+
   // As of the last observation.
-  bool has_outage(ServerId server) const { return get_last_outage_time(server) == observation_time_; }
+  bool has_outage(ServerId server) const { return servers_with_outage_.contains(server); }
   // Returns TimePoint::min() if the rack of `server` has had no outage.
   TimePoint get_last_outage_time(ServerId server) const;
 
  private:
   const ClusterMap& map_;
-  TimePoint observation_time_ = TimePoint::max();
+  std::set<ServerId> servers_with_outage_;
   std::map<ServerId, TimePoint> last_outage_times_;
 };
 

@@ -116,14 +116,19 @@ TEST(RackLimitTest, ARackIsOutAfterItsOwnGracePeriodEvenWithANewLeader) {
 }
 
 TEST(RackLimitTest, AServerThatDoesNotReturnWithItsRackGetsOneGracePeriod) {
-  ModelCluster cluster(make_options(24, 8));
-  set_rack_silent(cluster, 0, true);
-  cluster.run_for(30s);
-  for (const ServerId id : {8, 16}) cluster.get_server(id).is_silent = false;
-  cluster.run_for(8s);
-  EXPECT_EQ(cluster.get_server_state(0), proto::DOWN);
-  cluster.run_for(4s);
-  EXPECT_EQ(cluster.get_server_state(0), proto::OUT);
+  for (const bool has_new_leader : {false, true}) {
+    SCOPED_TRACE(has_new_leader);
+    ModelCluster cluster(make_options(24, 8));
+    set_rack_silent(cluster, 0, true);
+    cluster.run_for(30s);
+    for (const ServerId id : {8, 16}) cluster.get_server(id).is_silent = false;
+    cluster.run_for(4s);
+    if (has_new_leader) cluster.fail_over();
+    cluster.run_for(4s);
+    EXPECT_EQ(cluster.get_server_state(0), proto::DOWN);
+    cluster.run_for(4s);
+    EXPECT_EQ(cluster.get_server_state(0), proto::OUT);
+  }
 }
 
 TEST(RackLimitTest, AServerWithoutARackVoidsThePromiseForRacks) {
