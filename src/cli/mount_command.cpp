@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include <csignal>
 #include <thread>
 
@@ -55,15 +57,44 @@ Result<std::unique_ptr<ClientRuntime>> reconnect_cluster(const std::filesystem::
                     config_path.string());
 }
 
-// Continues the mount of the previous program of this process.
+// No program serves the mount while its successor reads these files.
+Status check_outside_mount(const std::filesystem::path& path, dev_t mount_device) {
+  std::filesystem::path prefix;
+  for (const std::filesystem::path& name : path) {
+    prefix /= name;
+    if (struct stat status{}; ::stat(prefix.c_str(), &status) == 0 && status.st_dev == mount_device) {
+      return make_error(ErrorCode::kInvalidArgument, "the path {} leads through the mount itself", path.string());
+    }
+  }
+  return {};
+}
+
+Status check_takeover(const std::filesystem::path& config_path, const fuse::KernelOptions& fuse_options,
+                      const fuse::InheritedMount& mount) {
+  DCFS_ASSIGN_OR_RETURN(const auto client, reconnect_cluster(config_path, fuse_options, mount.lineage_id));
+  DCFS_RETURN_IF_ERROR(check_outside_mount(config_path, mount.channel.mount_device));
+  return check_outside_mount(client->get_config().credential, mount.channel.mount_device);
+}
+
+// Continues a mount after an upgrade or a crash.
 Status resume_mount(const std::filesystem::path& config_path, const fuse::KernelOptions& fuse_options,
                     fuse::InheritedMount inherited) {
   skip_start_report();
-  if (inherited.is_dry_run) return reconnect_cluster(config_path, fuse_options, inherited.lineage_id).get_status();
+  if (inherited.is_dry_run) return check_takeover(config_path, fuse_options, inherited);
   configure_logging(LogLevel::kInfo);
+  const Result<ClientConfig> config = load_client_config(config_path);
+  const TimePoint deadline =
+      std::chrono::steady_clock::now() + timeouts::kNoProgressTimeout +
+      fuse_options.io_timeout_extension.value_or(config.is_ok() ? config->file_system.io_timeout_extension : 0s);
   auto client = reconnect_cluster(config_path, fuse_options, inherited.lineage_id);
-  // An exit would fail every open descriptor.
+  // An exit fails every open descriptor. But no call can time out or be interrupted during this wait.
   while (!client.is_ok()) {
+    if (inherited.is_restart() && std::chrono::steady_clock::now() >= deadline) {
+      DCFS_ASSIGN_OR_RETURN(const auto memory,
+                            fuse::RestartMemory::attach(UniqueDescriptor(inherited.channel.restart_memory_descriptor)));
+      memory.get_header().is_restartable = false;
+      return client.get_status().add_context("cannot restart the crashed mount");
+    }
     DCFS_LOG_WARNING("cannot resume the mount yet: {}", client.get_status().get_message());
     std::this_thread::sleep_for(timeouts::kProgressCheckInterval);
     client = reconnect_cluster(config_path, fuse_options, inherited.lineage_id);
@@ -133,7 +164,9 @@ void add_mount_command(CLI::App& app) {
   const auto descriptors = std::make_shared<fuse::SupervisorDescriptors>();
   CLI::App& supervisor =
       *app.add_subcommand(fuse::kSupervisorCommand, "Act for a mount that is paused or has died")->group("");
-  supervisor.add_option("DESCRIPTORS", *descriptors, "The device, two pipes and the shared memory")->required();
+  supervisor.add_option("DESCRIPTORS", *descriptors, "The descriptors that the mount passes")
+      ->required()
+      ->expected(fuse::kMinSupervisorDescriptorCount, -1);
   set_action(supervisor, [descriptors] { return fuse::run_supervisor(*descriptors); });
 }
 

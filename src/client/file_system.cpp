@@ -150,6 +150,24 @@ void FileSystem::restore_state(std::string_view state) {
   client::restore_client_state(components_->get_tables(), state);
 }
 
+void FileSystem::attach_restart_log(std::shared_ptr<char> memory, size_t size) {
+  client::attach_restart_log(components_->get_tables(), std::move(memory), size);
+}
+
+client::RestartLog& FileSystem::get_restart_log() const { return components_->sessions.get_restart_log(); }
+
+void FileSystem::recover_from_crash(const KernelState& kernel) {
+  client::recover_from_crash(components_->get_tables(), kernel);
+}
+
+void FileSystem::record_crash_loss(InodeId inode) {
+  if (const auto file = components_->files.find_file(inode)) client::record_crash_loss(*file);
+}
+
+Task<> FileSystem::wait_for_previous_mutations() {
+  return client::wait_for_previous_mutations(components_->get_tables());
+}
+
 Task<Result<proto::Attributes>> FileSystem::lookup(InodeId directory, std::string name, RemoteWrites remote_writes) {
   return components_->files.lookup(directory, std::move(name), remote_writes);
 }

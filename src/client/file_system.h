@@ -16,9 +16,11 @@ namespace dcfs {
 
 class EndpointPool;
 class KernelCache;
+struct KernelState;
 namespace client {
 class FileWrite;
-}
+class RestartLog;
+}  // namespace client
 namespace proto {
 class ClientStatistics;
 }
@@ -55,6 +57,16 @@ class FileSystem {
   std::string save_state();
   // Replaces connect(). Call it after set_kernel_cache().
   void restore_state(std::string_view state);
+
+  // For the successor of a mount that crashes. From now on, keeps the state that it needs in `memory`.
+  void attach_restart_log(std::shared_ptr<char> memory, size_t size);
+  client::RestartLog& get_restart_log() const;
+  // Like restore_state(), from that log. Fails the handles of each file that had uncommitted writes.
+  void recover_from_crash(const KernelState& kernel);
+  // Fails those of a further file.
+  void record_crash_loss(InodeId inode);
+  // Waits until no change by the crashed process can take effect any more.
+  Task<> wait_for_previous_mutations();
 
   Task<Result<proto::Attributes>> lookup(InodeId directory, std::string name,
                                          RemoteWrites remote_writes = RemoteWrites::kIncluded);

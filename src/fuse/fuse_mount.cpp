@@ -40,12 +40,8 @@ class StopEvent {
       notify();
     };
     action.sa_flags = SA_RESTART;
-    sigset_t signals;
-    sigemptyset(&signals);
-    for (const int signal_number : fuse::kStopSignals) {
-      sigaction(signal_number, &action, nullptr);
-      sigaddset(&signals, signal_number);
-    }
+    for (const int signal_number : fuse::kStopSignals) sigaction(signal_number, &action, nullptr);
+    const sigset_t signals = fuse::make_stop_signal_set();
     pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);  // An upgrade has blocked them.
   }
 
@@ -102,8 +98,9 @@ Status run_fuse_mount(EventLoop& loop, FileSystem& file_system, MountOptions opt
     mount.emplace(std::move(server));
     co_return {};
   }));
-  if (std::exchange(options.inherited, std::nullopt)) {
-    DCFS_LOG_INFO("process {} has upgraded the mount at {}", getpid(), mount_point.string());
+  if (const auto inherited = std::exchange(options.inherited, std::nullopt)) {
+    DCFS_LOG_INFO("process {} has {} the mount at {}", getpid(), inherited->is_restart() ? "restarted" : "upgraded",
+                  mount_point.string());
   } else {
     raise_kernel_read_ahead(mount_point);
     DCFS_LOG_INFO("process {} has mounted {}", getpid(), mount_point.string());

@@ -2,8 +2,11 @@
 
 #include <type_traits>
 
+#include "client/upgrade/restart_log.h"
 #include "common/log.h"
 #include "common/mount_privileges.h"
+#include "fuse/restart/request_replay.h"
+#include "fuse/upgrade/mount_tables.h"
 
 namespace dcfs::fuse {
 
@@ -52,7 +55,7 @@ Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_sys
   DCFS_ASSIGN_OR_RETURN(server->channel_, Channel::mount(mount_point, fuse_options, make_callbacks(), server.get(),
                                                          inherited ? &inherited->channel : nullptr));
   DCFS_ASSIGN_OR_RETURN(auto memory, SupervisorMemory::create());
-  DCFS_ASSIGN_OR_RETURN(auto threads, NotifierThreads::create(server->channel_->get_descriptor(), *memory));
+  DCFS_ASSIGN_OR_RETURN(auto threads, NotifierThreads::create(server->channel_->get_state(), *memory));
   const SupervisorProcess& supervisor = threads->get_supervisor();
   MountState& state = server->state_.emplace(file_system, *server->channel_, std::move(threads), std::move(memory),
                                              server->locks_.get_openers());
@@ -61,8 +64,43 @@ Result<std::unique_ptr<RequestServer>> RequestServer::mount(FileSystem& file_sys
   server->files_.emplace(file_system, *server->channel_, server->locks_, state);
   server->upgrader_ =
       std::make_unique<MountUpgrader>(*server, file_system, *server->channel_, supervisor, upgrade_options);
-  if (inherited) server->upgrader_->finish_upgrade(*inherited);
+  Channel& channel = *server->channel_;
+  file_system.attach_restart_log(channel.get_restart_memory().get_log_memory(), RestartMemory::kLogSize);
+  if (inherited) {
+    DCFS_RETURN_IF_ERROR(server->take_over(*inherited, supervisor));
+    return server;
+  }
+  channel.get_restart_memory().set_responsible_supervisor(supervisor.get_lifetime_descriptor());
+  if (fuse_options.disables_restart) return server;
+  channel.set_init_handler([&channel, lineage_id = upgrade_options.lineage_id] {
+    const Status status =
+        enable_restart(channel.get_restart_memory(), {.lineage_id = lineage_id, .channel = channel.get_state()});
+    if (!status.is_ok()) DCFS_LOG_WARNING("this mount will not survive a crash: {}", status.get_message());
+  });
   return server;
+}
+
+Status RequestServer::take_over(const InheritedMount& mount, const SupervisorProcess& supervisor) {
+  if (mount.is_restart()) {
+    if (!file_system_.get_restart_log().is_complete()) return {ErrorCode::kIoError, "the restart log is incomplete"};
+    DCFS_ASSIGN_OR_RETURN(const auto page_records,
+                          SupervisorMemory::attach(UniqueDescriptor(mount.page_records_descriptor)));
+    recover_tables(*this, *page_records);
+  } else {
+    file_system_.restore_state(mount.client_state);
+    restore_tables(*this, mount.tables);
+  }
+  // The new supervisor now has the records of all pages.
+  channel_->get_restart_memory().set_responsible_supervisor(supervisor.get_lifetime_descriptor());
+  // The previous one then exits, but only after its notifications in progress, which SIGKILL could abort.
+  ::close(mount.supervisor_lifetime_descriptor);
+  if (mount.supervisor_id != 0 && !mount.is_restart()) reap_child_in_background(mount.supervisor_id);
+  if (mount.is_restart()) {
+    replay_task_.spawn(replay_requests(*channel_, file_system_));
+  } else {
+    upgrader_->finish_upgrade(mount);
+  }
+  return {};
 }
 
 Task<Status> RequestServer::serve() {
@@ -77,6 +115,7 @@ Task<Status> RequestServer::serve() {
     receiver.spawn(device->serve([this] { return files_->commit_all(/*thread=*/0, /*is_result_seen=*/true); }));
   }
   co_await is_stopped_.wait();
+  channel_->get_restart_memory().get_header().is_restartable = false;
   upgrader_->shut_down();
   // The kernel sends the stores to mappings only as requests.
   TaskScope write_backs;

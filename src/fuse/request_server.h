@@ -37,6 +37,7 @@ class RequestServer {
   // Replies with EPERM and returns true if the caller is outside the PID namespace of a privileged mount. All such
   // callers have the thread id 0, so the mount can neither distinguish nor inspect them.
   bool refuse_invisible_caller(fuse_req_t request);
+  Status take_over(const InheritedMount& mount, const SupervisorProcess& supervisor);
   Task<Status> receive_requests();
 
   FileSystem& file_system_;
@@ -51,6 +52,7 @@ class RequestServer {
   Future<bool> is_stopped_;
   RunningOperations operations_;
   std::unique_ptr<MountUpgrader> upgrader_;
+  TaskScope replay_task_;
 };
 
 }  // namespace dcfs::fuse

@@ -225,6 +225,7 @@ void FileWrite::keep_hold(uint64_t end, bool has_pending_data, bool is_call_unfi
   hold_.range.begin = align_down(end, kBlockSize);
   hold_.written_end = end;
   hold_.has_pending_data = has_pending_data;
+  file_.update_restart_record();
   hold_.is_call_unfinished = is_call_unfinished;
   record_written_end(end);
 }

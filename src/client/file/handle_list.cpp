@@ -15,6 +15,14 @@ bool HandleList::has_open_handle_with(bool OpenFlags::* flag) const {
   return std::ranges::any_of(handles_, [flag](const HandleState* handle) { return is_open_with(*handle, flag); });
 }
 
+FileHandle HandleList::get_last_failed_id() const {
+  FileHandle id = 0;
+  for (const HandleState* handle : handles_) {
+    if (!handle->write_error.is_ok()) id = std::max(id, handle->id);
+  }
+  return id;
+}
+
 void HandleList::fail_reads_and_writes(const Status& cause) {
   for (HandleState* handle : handles_) {
     handle->write_error = cause;

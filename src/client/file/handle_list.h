@@ -9,6 +9,7 @@ namespace dcfs::client {
 
 // The part of a handle that its file maintains.
 struct HandleState {
+  FileHandle id = 0;  // 0 until it is open.
   OpenFlags flags;
   Status write_error;  // Fails write and sync for good.
   Status read_error;
@@ -26,6 +27,8 @@ class HandleList {
   bool has_open_handle() const;
   bool has_open_handle_with(bool OpenFlags::* flag) const;
 
+  // Returns the highest id of a handle that has failed, or 0. All handles with a lower id have failed too.
+  FileHandle get_last_failed_id() const;
   void fail_reads_and_writes(const Status& cause);
   void clear_earlier_losses();
 

@@ -1,5 +1,6 @@
 #include "client/file/lock_table.h"
 
+#include "client/upgrade/restart_log.h"
 #include "common/inode_number.h"
 #include "common/timeouts.h"
 
@@ -26,6 +27,7 @@ Task<LockTable::LockResult> LockTable::set_lock(proto::SetLock::Request request)
   OwnerLocks& locks = owners_[key];
   locks.session_pin = session.pin_session();
   ++locks.running_request_count;
+  update_restart_record(key);
   const LockHolder holder{request.inode_id(), request.lock().process_id()};
   const std::shared_ptr<void> waiter = std::make_shared<bool>();
   const Future<LockResult> result;
@@ -120,6 +122,7 @@ Task<Status> LockTable::release_locks(InodeId inode, uint64_t owner, bool is_flo
     ++entry->second.running_release_count;
     tasks_.spawn(run_release(key, result));
   }
+  update_restart_record(key);
   return wait_for_release(inode, result);
 }
 
@@ -161,7 +164,22 @@ void LockTable::finish_request(const OwnerKey& key) {
       locks.running_request_count + locks.running_release_count == 0) {
     owners_.erase(key);
   }
+  update_restart_record(key);
   request_finished_.notify_all();
+}
+
+void LockTable::update_restart_record(const OwnerKey& key) const {
+  const auto [inode, owner, is_flock] = key;
+  const RestartKey record{RestartRecord::kLock, {inode, owner, static_cast<uint64_t>(is_flock)}};
+  RestartLog& log = sessions_.get_restart_log();
+  if (const auto lost = lost_locks_.find(key); lost != lost_locks_.end()) {
+    log.put(record, lost->second.process_id, /*is_lost*/ true);
+  } else if (const auto locks = owners_.find(key); locks != owners_.end()) {
+    log.put(record, locks->second.holder.process_id, /*is_lost*/ false, locks->second.ranges,
+            locks->second.running_release_count > 0);
+  } else {
+    log.erase(record);
+  }
 }
 
 Status LockTable::check_not_lost(const OwnerKey& key) const {
@@ -198,6 +216,7 @@ bool LockTable::drop_inode(InodeId inode) {
     if (!std::exchange(locks.ranges, {}).is_empty()) {
       had_locks = true;
       lost_locks_[owner->first] = {.inode = inode, .process_id = locks.holder.process_id, .is_lost = true};
+      update_restart_record(owner->first);
     }
     // The shard may have set a lock after the revocation, which release_locks() must still remove.
     locks.may_have_other_locks = true;
@@ -219,7 +238,8 @@ bool LockTable::has_lost_lock(InodeId inode) const {
 }
 
 void LockTable::forget_lost_locks(InodeId inode) {
-  lost_locks_.erase(lost_locks_.lower_bound({inode, 0, false}), lost_locks_.lower_bound({inode + 1, 0, false}));
+  while (has_lost_lock(inode))
+    update_restart_record(lost_locks_.extract(lost_locks_.lower_bound({inode, 0, false})).key());
 }
 
 }  // namespace dcfs::client

@@ -57,6 +57,7 @@ class LockTable {
   Task<LockResult> send_request(proto::SetLock::Request request, LockHolder holder, std::weak_ptr<void> waiter);
   Task<Status> wait_for_release(InodeId inode, Future<Status> result);
   Task<> run_release(OwnerKey key, Future<Status> result);
+  void update_restart_record(const OwnerKey& key) const;
   Status check_not_lost(const OwnerKey& key) const;
   // Erases the owner's entry if it has become unnecessary.
   void finish_request(const OwnerKey& key);

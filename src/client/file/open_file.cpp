@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "client/upgrade/restart_log.h"
 #include "cluster/generation.h"
 #include "common/inode_number.h"
 #include "common/log.h"
@@ -14,16 +15,34 @@ OpenFile::OpenFile(WriteContext write_context, CachedPages& cached_pages, Unseen
       unseen_losses(losses),
       inode(inode_id),
       session(context.sessions.get_session(inode)),
-      size_watch(context.metadata, session, inode),
+      size_watch(context.metadata, session, inode, [this] { update_restart_record(); }),
       leases(context.metadata, session, inode),
-      pipeline(context, inode,
-               [this](const Status& cause) {
-                 // Pages may show the lost writes.
-                 pages.start_invalidation(inode, kWholeFile, LeaseKind::kRead);
-                 pages.start_invalidation(inode, kWholeFile, LeaseKind::kWrite);
-                 record_loss(cause);
-               }),
+      pipeline(
+          context, inode,
+          [this](const Status& cause) {
+            // Pages may show the lost writes.
+            pages.start_invalidation(inode, kWholeFile, LeaseKind::kRead);
+            pages.start_invalidation(inode, kWholeFile, LeaseKind::kWrite);
+            record_loss(cause);
+          },
+          [this] { update_restart_record(); }),
       holds(session) {}
+
+OpenFile::~OpenFile() { context.sessions.get_restart_log().erase({RestartRecord::kFile, {inode}}); }
+
+void OpenFile::update_restart_record() const {
+  const bool has_uncommitted_writes = !pipeline.is_empty() || holds.contains(&HeldRange::has_pending_data);
+  const FileSize size = size_watch.get_known_size();
+  const WritePipeline::OwnChange& change = pipeline.get_last_own_change();
+  context.sessions.get_restart_log().put({RestartRecord::kFile, {inode}}, has_uncommitted_writes, last_failed_handle,
+                                         size.truncation_count, size.size, change.version, change.term);
+}
+
+void OpenFile::fail_handles(const Status& cause) {
+  handles.fail_reads_and_writes(cause);
+  last_failed_handle = handles.get_last_failed_id();
+  update_restart_record();
+}
 
 bool OpenFile::may_overlay_writes() const {
   if (needs_recovery_check()) return false;
@@ -49,8 +68,14 @@ Task<Status> OpenFile::sync() {
 }
 
 void OpenFile::record_loss(const Status& cause) {
-  handles.fail_reads_and_writes(cause);
+  context.sessions.get_restart_log().put({RestartRecord::kUnseenLoss, {inode}}, cause);
+  fail_handles(cause);
   unseen_losses[inode] = {cause};
+}
+
+void OpenFile::forget_unseen_loss() {
+  unseen_losses.erase(inode);
+  context.sessions.get_restart_log().erase({RestartRecord::kUnseenLoss, {inode}});
 }
 
 bool OpenFile::needs_recovery_check() const {
@@ -84,7 +109,7 @@ Handle::Handle(std::shared_ptr<OpenFile> open_file, OpenFlags open_flags) : file
 }
 
 void Handle::record_seen_loss() const {
-  if (!write_error.is_ok()) file->unseen_losses.erase(file->inode);
+  if (!write_error.is_ok()) file->forget_unseen_loss();
 }
 
 }  // namespace dcfs::client

@@ -25,6 +25,7 @@ using UnseenLosses = std::map<InodeId, UnseenLoss>;
 // write lease, and no lease is released before its data is committed.
 struct OpenFile {
   OpenFile(WriteContext write_context, CachedPages& cached_pages, UnseenLosses& losses, InodeId inode_id);
+  ~OpenFile();
 
   Task<Semaphore::Permit> lock_shared() { return mutex.acquire(); }
   Task<Semaphore::Permit> lock_exclusively() { return mutex.acquire(kMaxParallelWriteCount); }
@@ -40,6 +41,11 @@ struct OpenFile {
   Task<Status> sync();
   // Fails the handles, because acknowledged changes are lost.
   void record_loss(const Status& cause);
+  void forget_unseen_loss();
+  // Makes all I/O through the present handles fail.
+  void fail_handles(const Status& cause);
+  // Call it before acknowledging a write. If the mount then crashes before the commit, the successor records a loss.
+  void update_restart_record() const;
   // True if the shard was recovered since this client last changed the file.
   bool needs_recovery_check() const;
   // Records a loss if a recovery has undone a change by this client.
@@ -53,6 +59,7 @@ struct OpenFile {
   const InodeId inode;
   ShardSession& session;
   HandleList handles;
+  FileHandle last_failed_handle = 0;
   uint64_t synced_version = 0;  // Of the last change of this client that sync() has confirmed.
   TimePoint last_page_read_time = TimePoint::min();
   // Orders writes and attribute changes. Writes at explicit offsets share it, so that they wait for their leases in

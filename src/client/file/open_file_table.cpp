@@ -4,6 +4,7 @@
 
 #include "client/file/file_attributes.h"
 #include "client/file/file_leases.h"
+#include "client/upgrade/restart_log.h"
 #include "cluster/ownership.h"
 #include "common/inode_number.h"
 #include "common/scope_exit.h"
@@ -29,7 +30,7 @@ void fail_handles_after_lock_loss(OpenFile& file) {
   // Their mappings must fault, and so must the holder's stores to any other file.
   file.pages.start_invalidation(file.inode, kWholeFile, LeaseKind::kRead);
   file.pages.start_invalidation_of_writable_pages();
-  file.handles.fail_reads_and_writes(
+  file.fail_handles(
       make_error(ErrorCode::kIoError, "a lock on inode {} was lost with the session", to_inode_number(file.inode)));
 }
 
@@ -126,7 +127,8 @@ Task<Result<FileHandle>> OpenFileTable::open_handle(std::shared_ptr<OpenFile> fi
   if (const auto loss = unseen_losses_.find(file->inode); loss != unseen_losses_.end()) {
     handle->earlier_loss = loss->second.cause;
   }
-  handles_[++last_handle_] = std::move(handle);
+  handle->id = ++last_handle_;
+  handles_[last_handle_] = std::move(handle);
   co_return last_handle_;
 }
 
@@ -143,7 +145,7 @@ Task<Status> OpenFileTable::sync(FileHandle id) {
 
 Status OpenFileTable::take_earlier_loss(FileHandle id) {
   DCFS_ASSIGN_OR_RETURN(const auto handle, get_handle(id));
-  if (!handle->earlier_loss.is_ok()) unseen_losses_.erase(handle->file->inode);
+  if (!handle->earlier_loss.is_ok()) handle->file->forget_unseen_loss();
   return std::exchange(handle->earlier_loss, {});
 }
 
@@ -173,8 +175,10 @@ Task<Status> OpenFileTable::sync_all() {
 Status OpenFileTable::check_unseen_losses(bool is_seen) {
   Status status;
   for (auto& [inode, loss] : unseen_losses_) {
-    if (!loss.is_reported_by_sync_all) status = loss.cause;
-    loss.is_reported_by_sync_all |= is_seen;
+    if (loss.is_reported_by_sync_all) continue;
+    status = loss.cause;
+    loss.is_reported_by_sync_all = is_seen;
+    context_.sessions.get_restart_log().put({RestartRecord::kUnseenLoss, {inode}}, loss.cause, is_seen);
   }
   return status;
 }
@@ -197,6 +201,7 @@ Task<Result<proto::Attributes>> OpenFileTable::get_attributes(InodeId inode, Rem
 Task<Result<proto::Attributes>> OpenFileTable::set_attributes(const proto::SetAttributes::Request& request,
                                                               MutationGuard guard) {
   const std::shared_ptr<OpenFile> file = get_file(request.inode_id());
+  file->update_restart_record();  // A crash can come between a change of the size and its announcement.
   co_return co_await set_file_attributes(*file, request, std::move(guard));
 }
 

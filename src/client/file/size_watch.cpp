@@ -18,14 +18,16 @@ std::optional<SizeEpoch> SizeWatch::get_epoch() const {
 }
 
 void SizeWatch::set_exact_size(FileSize size) {
-  known_size_ = size;
+  set_known_size(size);
   changed_size_ = std::min(changed_size_, size);
   delivered_size_ = std::min(delivered_size_, size);
 }
 
 void SizeWatch::record_change(FileSize size) {
   // Attributes from a concurrent request can already show a truncation of this client.
-  if (size >= known_size_) known_size_ = changed_size_ = size;
+  if (size < known_size_) return;
+  changed_size_ = size;
+  set_known_size(size);
 }
 
 Task<Status> SizeWatch::announce() {

@@ -10,8 +10,9 @@ namespace dcfs::client {
 // client knows, and announces this client's changes to the other watchers.
 class SizeWatch {
  public:
-  SizeWatch(MetadataClient& metadata, ShardSession& session, InodeId inode)
-      : metadata_(metadata), session_(session), inode_(inode) {}
+  // `on_change` is called after each change of the known size.
+  SizeWatch(MetadataClient& metadata, ShardSession& session, InodeId inode, std::function<void()> on_change)
+      : metadata_(metadata), session_(session), inode_(inode), on_change_(std::move(on_change)) {}
 
   // Makes the known size follow every change by other clients. Call it again after the loss of all read leases.
   Task<Status> start(Duration timeout);
@@ -23,7 +24,7 @@ class SizeWatch {
 
   FileSize get_known_size() const { return known_size_; }
   // The file has had `size` at some time.
-  void observe_size(FileSize size) { known_size_ = std::max(known_size_, size); }
+  void observe_size(FileSize size) { set_known_size(std::max(known_size_, size)); }
   // The file has `size` now. That is less than an earlier value if another client has lost its buffered writes.
   void set_exact_size(FileSize size);
   // This client has made the size at least `size`.
@@ -41,9 +42,14 @@ class SizeWatch {
  private:
   friend class StateSerializer;
 
+  void set_known_size(FileSize size) {
+    if (std::exchange(known_size_, size) != size) on_change_();
+  }
+
   MetadataClient& metadata_;
   ShardSession& session_;
   const InodeId inode_;
+  const std::function<void()> on_change_;
   bool is_started_ = false;
   std::optional<uint64_t> watched_cache_generation_;  // Of the session, when the watch last began.
   FileSize known_size_;

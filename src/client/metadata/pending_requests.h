@@ -42,6 +42,7 @@ class PendingRequests {
   void abandon(proto::RequestHeader& header);
   // True if a call waits for the request, and its guard still allows it.
   bool is_awaited(uint64_t request_id);
+  uint64_t get_last_request_id() const { return last_request_id_; }
   void erase(uint64_t request_id) { requests_.erase(request_id); }
   // Returns the time from which no leader logs the request, unless its deadline is extended.
   TimePoint get_expiry_time(uint64_t request_id) const { return requests_.at(request_id).expiry_time; }

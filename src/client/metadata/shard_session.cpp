@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "client/upgrade/restart_log.h"
 #include "cluster/generation.h"
 #include "common/log.h"
 #include "common/timeouts.h"
@@ -29,6 +30,8 @@ bool is_outcome_unknown(ErrorCode code) {
   return code == ErrorCode::kTimeout || code == ErrorCode::kUnreachable || code == ErrorCode::kUnavailable ||
          code == ErrorCode::kNotLeader;
 }
+
+std::shared_ptr<RestartLog> create_restart_log() { return std::make_shared<RestartLog>(); }
 
 ShardSession::ShardSession(const SessionContext& context, ShardId shard)
     : context_(context),
@@ -164,6 +167,7 @@ Task<> ShardSession::open_session() {
       pending_requests_.observe_leader(
           {response->term(), response->leader_time_ns(), response->orphan_mark(), send_time, get_time()});
       observe_term(response->term());
+      update_restart_record();
       last_answer_time_ = get_time();
       extend_validity(send_time);
       co_return;
@@ -247,6 +251,14 @@ void ShardSession::describe_client_state(proto::RenewSession::Request& request) 
   if (observer_.has_queued_writes()) storing_inodes.insert(open_inodes.begin(), open_inodes.end());
   request.mutable_storing_inode_ids()->Assign(storing_inodes.begin(), storing_inodes.end());
   *request.mutable_last_recall() = last_recall_;
+  update_restart_record();
+}
+
+void ShardSession::update_restart_record() const {
+  if (id_ == 0) return;
+  context_.restart_log->put({RestartRecord::kSession, {shard_}}, id_, term_, acknowledged_term_, revocation_index_,
+                            renewal_count_, listing_count_, pending_requests_.get_last_request_id(),
+                            inherited_progress_count_ + observer_.get_write_progress_count());
 }
 
 void ShardSession::apply_revocations(const proto::RenewSession::Response& response) {
@@ -316,6 +328,7 @@ Task<Status> ShardSession::end_incarnation() {
   *request.mutable_header() = make_header();
   mark_fenced();
   observer_.handle_fencing(shard_);
+  context_.restart_log->erase({RestartRecord::kSession, {shard_}});
   incarnation_tasks_.cancel();
   pending_requests_ = {};
   revocation_index_ = renewal_count_ = acknowledged_term_ = read_revocation_count_ = 0;

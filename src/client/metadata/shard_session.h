@@ -13,6 +13,8 @@
 
 namespace dcfs::client {
 
+class RestartLog;
+
 // How long an operation waits for a shard that does not answer.
 extern const Duration kOperationTimeout;
 // For background work, which ends with an answer or with the session.
@@ -54,6 +56,8 @@ class SessionObserver {
   virtual Task<bool> wait_for_dropped_pages(ShardId /*shard*/, TimePoint /*deadline*/) { co_return true; }
 };
 
+std::shared_ptr<RestartLog> create_restart_log();
+
 // What the sessions of one client share.
 struct SessionContext {
   ClusterClient& cluster;
@@ -61,6 +65,7 @@ struct SessionContext {
   std::string host_name;
   Duration timeout_extension;  // Added to the timeout of each call.
   StallDetector stall_detector;
+  std::shared_ptr<RestartLog> restart_log = create_restart_log();
 };
 
 // Keeps a session with one shard: opens it on demand, renews it, receives its recalls, and closes it when it is idle.
@@ -183,6 +188,7 @@ class ShardSession {
       *request.mutable_header() = session.make_header();
       session.pending_requests_.add(*request.mutable_header(), session.revocation_index_,
                                     std::same_as<Method, proto::CreateInode>);
+      session.update_restart_record();
       if constexpr (std::same_as<Method, proto::Remove> || std::same_as<Method, proto::Rename>) {
         session.add_unlisted_open_inodes(*request.mutable_header());
       }
@@ -268,6 +274,8 @@ class ShardSession {
   Task<> send_releases();
   Task<Status> end_incarnation();
   void mark_fenced();
+  // Call it before sending a request with a new id or number, which the successor of a crash must exceed.
+  void update_restart_record() const;
   void request_renewal();
   void extend_validity(TimePoint send_time);
   // A late renewal does not make the session valid, but shows that it was open after `timeout.start_time`.
@@ -339,6 +347,7 @@ class SessionTable {
 
   // Returns the session with the shard that owns `inode`. It lives as long as the table.
   ShardSession& get_session(InodeId inode);
+  RestartLog& get_restart_log() const { return *context_.restart_log; }
   // Returns the earliest expiry of a valid session, or TimePoint::max().
   TimePoint get_next_expiry_time() const;
   Task<> set_pausing(bool is_pausing);

@@ -43,8 +43,9 @@ uint64_t sum_raw_bytes(const std::vector<StripeWriter::StoredStripe>& stripes) {
 
 }  // namespace
 
-WritePipeline::WritePipeline(WriteContext context, InodeId inode, LossHandler handle_loss)
-    : context_(context), inode_(inode), handle_loss_(std::move(handle_loss)) {}
+WritePipeline::WritePipeline(WriteContext context, InodeId inode, LossHandler handle_loss,
+                             std::function<void()> on_change)
+    : context_(context), inode_(inode), handle_loss_(std::move(handle_loss)), on_change_(std::move(on_change)) {}
 
 WritePipeline::~WritePipeline() { unregister_buffer(); }
 
@@ -54,6 +55,7 @@ void WritePipeline::insert(uint64_t offset, const Buffer& data, WriteReservation
   record_write_time();
   const bool replaces_writes = buffer_.get_fragments().overlaps({offset, offset + data.size()});
   buffer_.insert(offset, data, std::move(reservation));
+  on_change_();
 
   const uint64_t last_offset = offset + data.size() - 1;
   const uint64_t stripe_size = context_.scheduler.get_full_stripe_size();
@@ -144,6 +146,7 @@ void WritePipeline::insert_stored(uint64_t offset, Buffer data, StoredWrite writ
   batch.sealed_charge = context_.scheduler.charge_sealed(context_.sessions.get_session(inode_), range.get_length());
   batch.stripe_id_pin = std::move(write.stripe_id_pin);
   batch.extents = make_extents(list_runs(batch.fragments), write.stripes);
+  on_change_();
   start_commits();
 }
 
@@ -315,6 +318,7 @@ Task<> WritePipeline::run_commits() {
     next_commit_time_ = get_time() + kStreamCommitInterval;
     const Status status = co_await commit_stored_batches();
     if (!status.is_ok()) discard(status);
+    on_change_();
     progressed_.notify_all();
   }
   is_committing_ = false;

@@ -37,7 +37,8 @@ class WritePipeline {
     bool may_be_expired = false;  // It has stalled for so long that the shard may have closed its stripe id ranges.
   };
 
-  WritePipeline(WriteContext context, InodeId inode, LossHandler handle_loss);
+  // `on_change` is called after each insertion and each commit.
+  WritePipeline(WriteContext context, InodeId inode, LossHandler handle_loss, std::function<void()> on_change);
   ~WritePipeline();
 
   void insert(uint64_t offset, const Buffer& data, WriteReservation reservation);
@@ -122,6 +123,7 @@ class WritePipeline {
   const WriteContext context_;
   const InodeId inode_;
   const LossHandler handle_loss_;
+  const std::function<void()> on_change_;
 
   WriteBuffer buffer_;
   std::optional<WriteScheduler::UnsealedPosition> unsealed_position_;  // Set while `buffer_` has data.

@@ -1,5 +1,6 @@
 #include "fuse/coherence/kernel_ownerships.h"
 
+#include "client/upgrade/restart_log.h"
 #include "common/scope_exit.h"
 
 namespace dcfs::fuse {
@@ -71,6 +72,7 @@ void KernelOwnerships::record_reply(NodeId node, const proto::Attributes& attrib
   Node& cached = entry->second;
   if (!is_new && !cached.has_ownership(attributes.mode(), attributes.user_id(), attributes.group_id())) {
     cached.state = State::kChanged;
+    update_restart_record(node, cached);
   }
   cached.inode = attributes.inode_id();
   cached.mode = attributes.mode();
@@ -90,13 +92,22 @@ void KernelOwnerships::record_unconditional_reply(NodeId node, const proto::Attr
 
 void KernelOwnerships::add_reference(NodeId node, const proto::Attributes& attributes) {
   record_reply(node, attributes);
-  ++nodes_.at(node).reference_count;
+  Node& cached = nodes_.at(node);
+  ++cached.reference_count;
+  update_restart_record(node, cached);
+}
+
+void KernelOwnerships::update_restart_record(NodeId id, const Node& node) {
+  const client::RestartKey key{client::RestartRecord::kNode, {id}};
+  if (node.reference_count == 0) return restart_log_.erase(key);
+  restart_log_.put(key, node.inode, node.reference_count, node.mode, node.user_id, node.group_id, node.state);
 }
 
 void KernelOwnerships::remove_references(NodeId node, uint64_t count) {
   const auto entry = nodes_.find(node);
   if (entry == nodes_.end()) return;
   entry->second.reference_count -= std::min(count, entry->second.reference_count);
+  update_restart_record(node, entry->second);
   if (entry->second.reference_count == 0) nodes_.erase(entry);
 }
 

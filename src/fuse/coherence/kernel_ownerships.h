@@ -3,6 +3,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "client/file_system.h"
 #include "fuse/coherence/directory_nodes.h"
 #include "fuse/coherence/kernel_notifier.h"
 #include "proto/metadata.pb.h"
@@ -15,7 +16,8 @@ namespace dcfs::fuse {
 // two replies for a node have differed, either can be in use.
 class KernelOwnerships {
  public:
-  explicit KernelOwnerships(KernelNotifier& notifier) : notifier_(notifier) {}
+  KernelOwnerships(KernelNotifier& notifier, client::RestartLog& restart_log)
+      : notifier_(notifier), restart_log_(restart_log) {}
 
   // Returns attributes in which only the inode id, the mode and the owners count, unless the kernel may have checked a
   // request against other ones. If `may_overlap_update`, that includes a check that came before an update() during the
@@ -61,7 +63,10 @@ class KernelOwnerships {
     State state = State::kCertain;
   };
 
+  void update_restart_record(NodeId id, const Node& node);
+
   KernelNotifier& notifier_;
+  client::RestartLog& restart_log_;
   std::unordered_map<NodeId, Node> nodes_;
   std::set<NodeId> updated_nodes_;
   Condition update_finished_;

@@ -52,16 +52,17 @@ NotifierThreads::~NotifierThreads() {
   queue_->changed.notify_all();
 }
 
-Result<std::unique_ptr<NotifierThreads>> NotifierThreads::create(int device, const SupervisorMemory& memory) {
+Result<std::unique_ptr<NotifierThreads>> NotifierThreads::create(const ChannelState& channel,
+                                                                 const SupervisorMemory& memory) {
   std::unique_ptr<NotifierThreads> threads(new NotifierThreads());
   DCFS_ASSIGN_OR_RETURN(threads->device_, open_descriptor("/dev/fuse", O_RDWR | O_NONBLOCK));
-  if (::ioctl(threads->device_.get(), FUSE_DEV_IOC_CLONE, &device) != 0) {
+  if (::ioctl(threads->device_.get(), FUSE_DEV_IOC_CLONE, &channel.connection_descriptor) != 0) {
     return make_system_error(errno, "cannot clone /dev/fuse");
   }
   DCFS_RETURN_IF_ERROR(create_pipe(threads->completion_reader_, threads->completion_writer_));
-  DCFS_ASSIGN_OR_RETURN(
-      threads->supervisor_,
-      SupervisorProcess::start(threads->device_.get(), threads->completion_reader_.get(), memory.get_descriptor()));
+  DCFS_ASSIGN_OR_RETURN(threads->supervisor_,
+                        SupervisorProcess::start(threads->device_.get(), threads->completion_reader_.get(),
+                                                 memory.get_descriptor(), channel.list_descriptors()));
   while (threads->thread_count_ < kBaseThreadCount) DCFS_RETURN_IF_ERROR(threads->add_thread());
   threads->tasks_.spawn(threads->receive_completions());
   threads->tasks_.spawn(threads->add_threads_while_all_are_blocked());

@@ -7,6 +7,7 @@
 #include "common/files.h"
 #include "fuse/supervisor/supervisor_memory.h"
 #include "fuse/supervisor/supervisor_process.h"
+#include "fuse/transport/channel_state.h"
 #include "runtime/async/task_scope.h"
 
 namespace dcfs::fuse {
@@ -24,7 +25,7 @@ class NotifierThreads {
   using Job = std::function<void(int device)>;
 
   // Also starts the supervisor, which gets `memory`.
-  static Result<std::unique_ptr<NotifierThreads>> create(int device, const SupervisorMemory& memory);
+  static Result<std::unique_ptr<NotifierThreads>> create(const ChannelState& channel, const SupervisorMemory& memory);
   NotifierThreads(const NotifierThreads&) = delete;
   NotifierThreads& operator=(const NotifierThreads&) = delete;
   // Does not wait for running jobs.

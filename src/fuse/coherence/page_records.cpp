@@ -88,4 +88,20 @@ std::vector<PageRange> list_pages_of_open_files(const SupervisorMemory& memory) 
   return ranges;
 }
 
+std::vector<KernelState::Pages> list_cached_pages(const SupervisorMemory& memory) {
+  using Kind = SupervisorMemory::RecordKind;
+  std::vector<KernelState::Pages> files;
+  std::unordered_map<InodeId, size_t> indexes;
+  for (const SupervisorMemory::Record& record : memory.get_records()) {
+    if (record.kind != Kind::kCleanPages && record.kind != Kind::kWritablePages) continue;
+    const Range range = get_range(record);
+    const auto [index, is_new] = indexes.try_emplace(record.node_id, files.size());
+    if (is_new) files.push_back({record.node_id, range});
+    KernelState::Pages& pages = files[index->second];
+    pages.range = {std::min(pages.range.begin, range.begin), std::max(pages.range.end, range.end)};
+    pages.may_be_dirty |= record.kind == Kind::kWritablePages;
+  }
+  return files;
+}
+
 }  // namespace dcfs::fuse

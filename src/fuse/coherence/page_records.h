@@ -4,6 +4,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "client/types/kernel_state.h"
 #include "cluster/file_range.h"
 #include "common/ids.h"
 #include "fuse/supervisor/supervisor_memory.h"
@@ -45,5 +46,8 @@ class PageRecords {
 // For the supervisor. Returns the recorded pages of the open files, with the clean ones first. The result is consistent
 // only if Header::change_count has not changed during the call.
 std::vector<PageRange> list_pages_of_open_files(const SupervisorMemory& memory);
+
+// For the successor of a crash. Returns one range for each file, open or not, that covers all its recorded pages.
+std::vector<KernelState::Pages> list_cached_pages(const SupervisorMemory& memory);
 
 }  // namespace dcfs::fuse

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "client/upgrade/restart_log.h"
 #include "common/inode_number.h"
 #include "fuse/operations/authorizer.h"
 
@@ -11,6 +12,10 @@ namespace {
 // rewinddir() looks like a seek to the start, after which positions stay valid. A stream that polls a changing
 // directory forgets them once this many more names have one than a whole pass has seen.
 constexpr size_t kMaxUnseenNameCount = 65536;
+// The kernel drops the end of a reply only for a signal or a small buffer, and the stream then soon reads again.
+constexpr size_t kMaxRecentReplyCount = 16;
+
+client::RestartKey make_handle_key(uint64_t handle) { return {client::RestartRecord::kDirectoryHandle, {handle}}; }
 
 }  // namespace
 
@@ -19,6 +24,7 @@ Task<Status> DirectoryOperations::open(Request& request, NodeId node, fuse_file_
   if (!state_.nodes.try_add_handle(node, request.get_caller().pid))
     co_return make_error(ErrorCode::kStaleInode, "the directory of node {:#x} is open through another node", node);
   file.fh = next_handle_++;
+  file_system_.get_restart_log().put(make_handle_key(file.fh), node);
   if (fuse_reply_open(request.release(), &file) == 0) {
     listings_[file.fh] = std::make_shared<Listing>();
   } else {
@@ -33,6 +39,9 @@ Task<Status> DirectoryOperations::read(Request& request, NodeId node, size_t cap
   DCFS_CO_ASSIGN_OR_RETURN(const size_t first_index, co_await seek(*listing, state_.nodes.get_inode(node), offset));
   std::string reply(capacity, '\0');
   size_t size = 0;
+  // The next request starts at one of these positions, unless the application seeks.
+  std::vector<std::pair<uint64_t, std::string>> names;
+  if (const auto name = listing->positions.find_name(offset)) names.emplace_back(offset, *name);
   for (const Entry& entry : std::span(listing->page).subspan(first_index)) {
     struct stat status{};
     status.st_ino = to_inode_number(entry.inode);
@@ -42,15 +51,35 @@ Task<Status> DirectoryOperations::read(Request& request, NodeId node, size_t cap
                                                 name.c_str(), &status, entry.position);
     if (entry_size > capacity - size) break;
     size += entry_size;
+    names.emplace_back(entry.position, name);
   }
+  update_restart_record({file.fh, node, listing->positions.get_issued_count(), std::move(names)});
   request.reply_bytes(std::string_view(reply).substr(0, size));
   co_return {};
+}
+
+void DirectoryOperations::update_restart_record(Reply reply) {
+  const auto put_record = [this](const Reply& saved) {
+    file_system_.get_restart_log().put(make_handle_key(saved.handle), saved.node, saved.issued_count, saved.names);
+  };
+  put_record(reply);
+  if (!reply.names.empty()) reply.names = {reply.names.back()};
+  std::erase_if(recent_replies_,
+                [&](const Reply& other) { return other.handle == reply.handle || !listings_.contains(other.handle); });
+  recent_replies_.push_back(std::move(reply));
+  if (recent_replies_.size() <= kMaxRecentReplyCount) return;
+  put_record(recent_replies_.front());
+  recent_replies_.pop_front();
 }
 
 Task<Result<size_t>> DirectoryOperations::seek(Listing& listing, InodeId inode, uint64_t position) {
   if (position == 0) {
     const std::optional<size_t> seen_count = listing.is_last_page ? listing.loaded_entry_count : std::nullopt;
     if (seen_count && listing.positions.get_count() > *seen_count + kMaxUnseenNameCount) listing = {};
+  }
+  if (position != 0 && listing.positions.has_lost_names() && !listing.positions.find_name(position)) {
+    co_return make_error(ErrorCode::kIoError, "position {} of directory {} was lost in a crash of the mount", position,
+                         to_inode_number(inode));
   }
   // A position from another stream counts the entries before it.
   while (position != 0 && !listing.positions.find_name(position)) {
@@ -95,8 +124,8 @@ Task<Status> DirectoryOperations::load_page(Listing& listing, InodeId inode, uin
 Task<Status> DirectoryOperations::sync(Request&, NodeId, int, fuse_file_info) { co_return {}; }
 
 Task<Status> DirectoryOperations::release(Request&, NodeId node, fuse_file_info file) {
-  state_.nodes.remove_handle(node);
-  listings_.erase(file.fh);
+  if (listings_.erase(file.fh) > 0) state_.nodes.remove_handle(node);  // A restart can repeat the request.
+  file_system_.get_restart_log().erase(make_handle_key(file.fh));
   co_return {};
 }
 

@@ -35,6 +35,15 @@ class DirectoryOperations {
     std::optional<size_t> loaded_entry_count;
   };
 
+  struct Reply {
+    uint64_t handle = 0;
+    NodeId node = 0;
+    uint64_t issued_count = 0;
+    std::vector<std::pair<uint64_t, std::string>> names;  // With their positions.
+  };
+
+  // Records all names of `reply` for the successor of a crash, and reduces an older stream's record to its last name.
+  void update_restart_record(Reply reply);
   // Returns the index in the page of the entry that follows `position`. It is the page's size only at the end.
   Task<Result<size_t>> seek(Listing& listing, InodeId inode, uint64_t position);
   // Replaces the page with the entries after `position`, which is 0 or has a name.
@@ -44,6 +53,7 @@ class DirectoryOperations {
   MountState& state_;
   NameChunkPool name_chunks_;
   std::map<uint64_t, std::shared_ptr<Listing>> listings_;
+  std::deque<Reply> recent_replies_;  // Each has only its last name.
   uint64_t next_handle_ = 1;
 };
 

@@ -16,12 +16,12 @@ uint64_t DirectoryPositions::add_name(std::string_view name, NameChunkPool& pool
     if (last_chunk_.name_ends.size() == kNamesPerChunk)
       full_chunks_.push_back(pool.share_chunk(std::exchange(last_chunk_, {})));
   }
-  if (get_ordered_name(index) == name) return kFirstPosition + index;
+  if (get_ordered_name(index) == name) return kFirstPosition + skipped_count_ + index;
 
   if (const auto inserted = inserted_positions_.find(name); inserted != inserted_positions_.end()) {
     return inserted->second;
   }
-  const uint64_t position = kFirstInsertedPosition + inserted_names_.size();
+  const uint64_t position = kFirstInsertedPosition + skipped_count_ + inserted_names_.size();
   inserted_positions_.emplace(inserted_names_.emplace_back(name), position);
   return position;
 }
@@ -29,11 +29,19 @@ uint64_t DirectoryPositions::add_name(std::string_view name, NameChunkPool& pool
 std::optional<std::string_view> DirectoryPositions::find_name(uint64_t position) const {
   if (position == 0) return std::nullopt;
   if (position < kFirstPosition) return position == 1 ? "." : "..";
-  if (position <= get_last_position()) return get_ordered_name(position - kFirstPosition);
+  if (const auto name = recovered_names_.find(position); name != recovered_names_.end()) return name->second;
+  if (position < kFirstPosition + skipped_count_) return std::nullopt;
+  position -= skipped_count_;
+  if (position - kFirstPosition < get_ordered_count()) return get_ordered_name(position - kFirstPosition);
   if (position < kFirstInsertedPosition || position - kFirstInsertedPosition >= inserted_names_.size()) {
     return std::nullopt;
   }
   return inserted_names_[position - kFirstInsertedPosition];
+}
+
+void DirectoryPositions::recover(uint64_t issued_count, std::map<uint64_t, std::string> names) {
+  skipped_count_ = issued_count;
+  recovered_names_ = std::move(names);
 }
 
 std::string_view DirectoryPositions::get_ordered_name(size_t index) const {

@@ -22,8 +22,14 @@ class DirectoryPositions {
   uint64_t add_name(std::string_view name, NameChunkPool& pool);
   std::optional<std::string_view> find_name(uint64_t position) const;
   // Returns that of the greatest name, or the one before kFirstPosition.
-  uint64_t get_last_position() const { return kFirstPosition + get_ordered_count() - 1; }
+  uint64_t get_last_position() const { return kFirstPosition + skipped_count_ + get_ordered_count() - 1; }
   size_t get_count() const { return get_ordered_count() + inserted_names_.size(); }
+
+  // For the successor of a crash, which knows only the `names` of some positions. Its new positions differ from all
+  // earlier ones. `issued_count` is the last get_issued_count() of the crashed process.
+  void recover(uint64_t issued_count, std::map<uint64_t, std::string> names);
+  uint64_t get_issued_count() const { return skipped_count_ + get_count(); }
+  bool has_lost_names() const { return skipped_count_ > 0; }
 
  private:
   friend class StateSerializer;
@@ -36,6 +42,8 @@ class DirectoryPositions {
 
   std::vector<std::shared_ptr<const NameChunk>> full_chunks_;
   NameChunk last_chunk_;
+  uint64_t skipped_count_ = 0;  // At the start of both ranges of positions.
+  std::map<uint64_t, std::string> recovered_names_;
   // The names that were new when a greater one already had its position.
   std::deque<std::string> inserted_names_;
   std::map<std::string_view, uint64_t> inserted_positions_;

@@ -3,6 +3,7 @@
 #include <linux/falloc.h>
 #include <unistd.h>
 
+#include "client/upgrade/restart_log.h"
 #include "common/scope_exit.h"
 #include "fuse/coherence/caller.h"
 #include "fuse/operations/allocation_check.h"
@@ -123,6 +124,8 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
     state_.add_reference(inode, *attributes, thread_id);
     state_.sizes.record_unversioned_reply(inode, request.get_caller().pid, /*holds_inode_lock=*/false);
   }
+  const client::RestartKey record{client::RestartRecord::kFileHandle, {handle}};
+  file_system_.get_restart_log().put(record, inode, flags, process_id);
   if (attributes != nullptr ? channel_.reply_create(request, *attributes, file) : channel_.reply_open(request, file)) {
     open_files_[handle].inode = inode;
     open_files_[handle].flags = flags;
@@ -134,6 +137,7 @@ Task<Status> FileOperations::finish_open(Request& request, InodeId inode, FileHa
     }
     co_return {};
   }
+  file_system_.get_restart_log().erase(record);
   if (attributes != nullptr) state_.remove_references(inode, 1);
   co_return {};
 }
@@ -453,6 +457,7 @@ Task<Status> FileOperations::release(Request& request, InodeId inode, fuse_file_
   if (open_files_.at(file.fh).flags.is_writable) state_.truncation_guard.remove_writable_handle(inode);
   const std::optional<FileHandle> second_handle = open_files_.extract(file.fh).mapped().second_handle;
   Status status = co_await locks_.release_open_file_locks(inode, file);
+  file_system_.get_restart_log().erase({client::RestartRecord::kFileHandle, {file.fh}});
   for (const std::optional<FileHandle> handle : {second_handle, std::optional(file.fh)}) {
     const Status close_status = handle ? co_await state_.cut_calls.close(*handle) : Status();
     if (status.is_ok()) status = close_status;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/upgrade/restart_log.h"
 #include "fuse/procfs/thread_inspection.h"
 
 namespace dcfs::fuse {
@@ -28,6 +29,10 @@ proto::SetLock::Request make_lock_request(InodeId inode, uint64_t owner, const s
   return request;
 }
 
+client::RestartKey make_owner_key(InodeId inode, FileHandle handle, uint64_t owner) {
+  return {client::RestartRecord::kLockOwner, {inode, handle, owner}};
+}
+
 }  // namespace
 
 Task<Status> LockOperations::test_record_lock(Request& request, InodeId inode, fuse_file_info file, struct flock lock) {
@@ -50,6 +55,7 @@ Task<Status> LockOperations::set_record_lock(Request& request, InodeId inode, fu
                                              int should_wait) {
   while (releasing_owners_.contains({inode, file.lock_owner})) co_await owner_released_.wait();
   record_lock_owners_[{inode, file.fh}].insert(file.lock_owner);
+  file_system_.get_restart_log().put(make_owner_key(inode, file.fh, file.lock_owner));
   co_return co_await acquire_lock(request, make_lock_request(inode, file.lock_owner, lock), should_wait != 0);
 }
 
@@ -83,6 +89,7 @@ Task<Status> LockOperations::acquire_lock(Request& request, proto::SetLock::Requ
 Task<Status> LockOperations::release_process_locks(InodeId inode, const fuse_file_info& file) {
   if (const auto owners = record_lock_owners_.find({inode, file.fh}); owners != record_lock_owners_.end()) {
     owners->second.erase(file.lock_owner);
+    file_system_.get_restart_log().erase(make_owner_key(inode, file.fh, file.lock_owner));
   }
   return file_system_.release_locks(inode, file.lock_owner, /*is_flock=*/false);
 }
@@ -96,6 +103,7 @@ Task<Status> LockOperations::release_open_file_locks(InodeId inode, const fuse_f
       // The later open file has taken these locks over, and its own release ends them.
       if (!is_owner_in_use(inode, owner))
         releases.push_back(file_system_.release_locks(inode, owner, /*is_flock=*/false));
+      file_system_.get_restart_log().erase(make_owner_key(inode, file.fh, owner));
     }
   }
   for (const Status& status : co_await when_all(std::move(releases))) DCFS_CO_RETURN_IF_ERROR(status);

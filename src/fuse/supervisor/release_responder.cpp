@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "fuse/procfs/thread_inspection.h"
+#include "fuse/restart/request_slots.h"
 
 namespace dcfs::fuse {
 namespace {
@@ -15,8 +16,10 @@ constexpr Duration kCheckInterval = 20ms;
 
 }  // namespace
 
-ReleaseResponder::ReleaseResponder(int device, size_t buffer_size, std::function<void()> dispatch_request)
+ReleaseResponder::ReleaseResponder(int device, size_t buffer_size, std::function<void()> dispatch_request,
+                                   std::shared_ptr<RequestSlots> slots)
     : device_(device),
+      slots_(std::move(slots)),
       dispatch_request_(std::move(dispatch_request)),
       thread_([this, &loop = Executor::get_current(), thread_id = ::gettid(), buffer_size](
                   const std::stop_token& stop) { read_while_loop_is_blocked(stop, loop, thread_id, buffer_size); }) {}
@@ -36,7 +39,7 @@ std::unique_lock<std::mutex> ReleaseResponder::suspend_reading(std::vector<std::
 }
 
 ssize_t ReleaseResponder::read_from_device(std::span<char> buffer) const {
-  const ssize_t size = ::read(device_, buffer.data(), buffer.size());
+  const ssize_t size = slots_ ? slots_->read_request(device_, buffer) : ::read(device_, buffer.data(), buffer.size());
   fuse_in_header header{};
   if (size > 0) std::memcpy(&header, buffer.data(), sizeof(header));
   if (header.opcode == FUSE_RELEASE) {

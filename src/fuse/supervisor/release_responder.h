@@ -13,6 +13,8 @@
 
 namespace dcfs::fuse {
 
+class RequestSlots;
+
 // Reads the requests of a mount of the type fuseblk, and answers each RELEASE at once, even while the event loop is
 // blocked. The request is still dispatched, and the kernel ignores its second reply.
 //
@@ -21,7 +23,8 @@ namespace dcfs::fuse {
 class ReleaseResponder {
  public:
   // Create and use it on the event loop. `dispatch_request` must call read_request().
-  ReleaseResponder(int device, size_t buffer_size, std::function<void()> dispatch_request);
+  ReleaseResponder(int device, size_t buffer_size, std::function<void()> dispatch_request,
+                   std::shared_ptr<RequestSlots> slots = nullptr);
 
   // Like read(2) on the device.
   ssize_t read_request(std::span<char> buffer);
@@ -35,6 +38,7 @@ class ReleaseResponder {
                                   size_t buffer_size);
 
   const int device_;
+  const std::shared_ptr<RequestSlots> slots_;  // Optional.
   const std::function<void()> dispatch_request_;
   std::mutex mutex_;
   std::deque<std::string> queued_requests_;  // They precede those in the kernel.

@@ -1,5 +1,6 @@
 #include "fuse/supervisor/supervisor.h"
 
+#include <fcntl.h>
 #include <linux/fuse.h>
 #include <poll.h>
 #include <spawn.h>
@@ -8,16 +9,19 @@
 #include <csignal>
 #include <future>
 
+#include "common/log.h"
 #include "common/pointer_array.h"
 #include "common/timeouts.h"
 #include "fuse/coherence/parallel_invalidation.h"
 #include "fuse/procfs/descriptor_table.h"
+#include "fuse/upgrade/inherited_mount.h"
 
 namespace dcfs::fuse {
 namespace {
 
 // The kernel requires a buffer for the largest request.
 constexpr size_t kRequestBufferSize = 2 * kMiB;
+constexpr Duration kRestartLimitPeriod = 1min;
 
 // Returns false if the pipe still has a writer after `timeout`.
 bool wait_for_hang_up(int pipe, Duration timeout) {
@@ -41,7 +45,7 @@ void fail_requests(int device, int end_pipe) {
 
 // Invalidates the recorded pages whenever their deadline has passed, and for a last time when `lifetime` hangs up. The
 // pages of a closed file are accessible only after an OPEN request.
-Status enforce_deadlines(int device, int lifetime, SupervisorMemory& memory) {
+Status enforce_deadlines(int device, int lifetime, SupervisorMemory& memory, const std::atomic<bool>& is_responsible) {
   const auto read_state = [&memory] {
     return std::pair(memory.get_header().invalidation_deadline.load(), memory.get_header().change_count.load());
   };
@@ -63,7 +67,34 @@ Status enforce_deadlines(int device, int lifetime, SupervisorMemory& memory) {
       delay = 0s;
     }
   }
-  return invalidate_pages([] { return false; });
+  return is_responsible ? invalidate_pages([] { return false; }) : Status();
+}
+
+// A request that crashes each successor must not make its callers wait forever.
+Status restart_mount(const RestartMemory& memory, int lifetime, int page_records) {
+  auto& restart_times = memory.get_header().restart_times;
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (restart_times.front() != TimePoint() && now < restart_times.front() + kRestartLimitPeriod) {
+    return make_error(ErrorCode::kIoError, "it was restarted {} times within {}", restart_times.size(),
+                      format_duration(kRestartLimitPeriod));
+  }
+  std::shift_left(restart_times.begin(), restart_times.end(), 1);
+  restart_times.back() = now;
+  return spawn_successor(memory, lifetime, page_records);
+}
+
+// Returns once `lifetime` has hung up and no successor follows. Returns false if another supervisor is responsible.
+bool restart_after_each_crash(int device, int lifetime, int page_records, const RestartMemory& memory) {
+  while (true) {
+    pollfd mount{.fd = lifetime};
+    while (::poll(&mount, 1, -1) < 0) DCFS_CHECK(errno == EINTR);
+    if (!memory.is_responsible_supervisor(lifetime)) return false;
+    if (!memory.get_header().is_restartable || wait_for_hang_up(device, 0s)) return true;
+    if (const Status status = restart_mount(memory, lifetime, page_records); !status.is_ok()) {
+      DCFS_LOG_ERROR("cannot restart the crashed mount: {}", status.get_message());
+      return true;
+    }
+  }
 }
 
 }  // namespace
@@ -92,18 +123,31 @@ Result<pid_t> spawn_supervisor(const SupervisorDescriptors& descriptors) {
 }
 
 Status run_supervisor(const SupervisorDescriptors& descriptors) {
-  const auto [device, lifetime, completions, memory_file] = descriptors;
-  keep_only_descriptors({descriptors.begin(), descriptors.end()});
+  const auto [device, lifetime, completions, memory_file, restart_file] =
+      std::tuple(descriptors.at(0), descriptors.at(1), descriptors.at(2), descriptors.at(3), descriptors.at(4));
+  // A successor inherits the standard streams.
+  std::set kept_descriptors{STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO};
+  kept_descriptors.insert(descriptors.begin(), descriptors.end());
+  keep_only_descriptors(kept_descriptors);
+  for (const int descriptor : descriptors) ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  DCFS_ASSIGN_OR_RETURN(const RestartMemory restart_memory, RestartMemory::attach(UniqueDescriptor(restart_file)));
+  UniqueDescriptor end_reader;
+  UniqueDescriptor end_writer;
+  DCFS_RETURN_IF_ERROR(create_pipe(end_reader, end_writer));
   DCFS_ASSIGN_OR_RETURN(const auto memory, SupervisorMemory::attach(UniqueDescriptor(memory_file)));
   UniqueDescriptor invalidation_reader;
   UniqueDescriptor invalidation_writer;
   DCFS_RETURN_IF_ERROR(create_pipe(invalidation_reader, invalidation_writer));
+  std::atomic<bool> is_responsible = true;
   std::future<Status> invalidation = std::async(std::launch::async, [&] {
     const UniqueDescriptor writer = std::move(invalidation_writer);
-    return enforce_deadlines(device, lifetime, *memory);
+    return enforce_deadlines(device, end_reader.get(), *memory, is_responsible);
   });
-  pollfd mount{.fd = lifetime};
-  while (::poll(&mount, 1, -1) < 0) DCFS_CHECK(errno == EINTR);
+  is_responsible = restart_after_each_crash(device, lifetime, memory_file, restart_memory);
+  end_writer = UniqueDescriptor();
+  // This fails the requests that the mount has read, unless another supervisor has the same descriptors.
+  for (const int descriptor : std::span(descriptors).subspan(5)) ::close(descriptor);
+  if (!is_responsible) return invalidation.get();
   for (const int end_pipe : {invalidation_reader.get(), completions}) fail_requests(device, end_pipe);
   return invalidation.get();
 }

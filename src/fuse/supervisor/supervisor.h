@@ -2,20 +2,22 @@
 
 #include <sys/types.h>
 
-#include <array>
+#include <vector>
 
 #include "common/status.h"
 
 // The child process of each mount, which acts for it while it is paused and after its death. It invalidates the pages
-// whose leases the mount does not renew, and fails the requests that would keep a killed mount from exiting.
+// whose leases the mount does not renew, and starts a successor after a crash. If there is none, it fails the requests
+// that would keep a killed mount from exiting.
 namespace dcfs::fuse {
 
 // The hidden subcommand of this executable that calls run_supervisor() with its arguments.
 inline constexpr char kSupervisorCommand[] = "drain-requests";
 
 // In this order: a clone of the FUSE device, a pipe that hangs up when the mount stops serving requests, a pipe that
-// hangs up when its notifier threads have ended too, and the SupervisorMemory.
-using SupervisorDescriptors = std::array<int, 4>;
+// hangs up when its notifier threads have ended too, the SupervisorMemory, and ChannelState::list_descriptors().
+using SupervisorDescriptors = std::vector<int>;
+inline constexpr int kMinSupervisorDescriptorCount = 6;
 
 // Only SIGKILL ends the child early, and not one to the parent's process group.
 Result<pid_t> spawn_supervisor(const SupervisorDescriptors& descriptors);

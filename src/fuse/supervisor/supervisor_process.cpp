@@ -12,10 +12,12 @@
 
 namespace dcfs::fuse {
 
-Result<std::unique_ptr<SupervisorProcess>> SupervisorProcess::start(int device, int completion_reader, int memory) {
+Result<std::unique_ptr<SupervisorProcess>> SupervisorProcess::start(int device, int completion_reader, int memory,
+                                                                    const std::vector<int>& channel_descriptors) {
   std::unique_ptr<SupervisorProcess> process(new SupervisorProcess());
   DCFS_RETURN_IF_ERROR(create_pipe(process->lifetime_reader_, process->lifetime_writer_));
   process->descriptors_ = {device, process->lifetime_reader_.get(), completion_reader, memory};
+  std::ranges::copy(channel_descriptors, std::back_inserter(process->descriptors_));
   DCFS_ASSIGN_OR_RETURN(process->process_id_, spawn_supervisor(process->descriptors_));
   process->tasks_.spawn(process->restart_after_each_exit());
   return process;
@@ -39,8 +41,7 @@ Task<> SupervisorProcess::restart_after_each_exit() {
 }
 
 // A supervisor can wait uninterruptibly for a reply of the calling thread.
-void kill_child(pid_t process_id) {
-  ::kill(process_id, SIGKILL);
+void reap_child_in_background(pid_t process_id) {
   std::thread([process_id] { ::waitpid(process_id, nullptr, 0); }).detach();
 }
 

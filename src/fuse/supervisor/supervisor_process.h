@@ -14,7 +14,8 @@ class SupervisorProcess {
  public:
   // The arguments are those of SupervisorDescriptors, and must outlive the result. Its destruction tells the supervisor
   // that the mount has ended.
-  static Result<std::unique_ptr<SupervisorProcess>> start(int device, int completion_reader, int memory);
+  static Result<std::unique_ptr<SupervisorProcess>> start(int device, int completion_reader, int memory,
+                                                          const std::vector<int>& channel_descriptors);
 
   pid_t get_process_id() const { return process_id_; }
   // The supervisor acts as for a dead mount once this descriptor is closed.
@@ -33,7 +34,6 @@ class SupervisorProcess {
 
 // Waits until the child `process_id` has ended, and returns its status from waitpid(2).
 Task<int> wait_for_child(pid_t process_id);
-// Sends SIGKILL to the child `process_id`, and reaps it in the background.
-void kill_child(pid_t process_id);
+void reap_child_in_background(pid_t process_id);
 
 }  // namespace dcfs::fuse

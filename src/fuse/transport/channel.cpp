@@ -14,6 +14,7 @@
 
 #include "common/log.h"
 #include "common/pointer_array.h"
+#include "fuse/restart/request_slots.h"
 #include "fuse/transport/block_mount.h"
 #include "fuse/transport/loop_device.h"
 #include "runtime/async/executor.h"
@@ -37,6 +38,15 @@ uint32_t choose_max_page_count() {
   uint32_t limit = 0;
   if (!(std::ifstream("/proc/sys/fs/fuse/max_pages_limit") >> limit)) limit = kDefaultPageLimit;
   return std::clamp<uint32_t>(limit, 2, kMiB / getpagesize() + 1);
+}
+
+// Like writev(2). The first segment is the header.
+ssize_t send_reply(int device, RequestSlots& slots, std::span<const iovec> segments) {
+  const ssize_t result = ::writev(device, segments.data(), static_cast<int>(segments.size()));
+  const int error_number = errno;
+  slots.erase_request(static_cast<const fuse_out_header*>(segments.front().iov_base)->unique);
+  errno = error_number;
+  return result;
 }
 
 // For a mount that libfuse has not made, and so does not unmount.
@@ -105,8 +115,12 @@ Status Channel::start_session(const std::filesystem::path& mount_point, const Ke
   session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
   fuse_opt_free_args(&arguments);
   if (session_ == nullptr) return make_error(ErrorCode::kIoError, "cannot create a FUSE session with {}", options);
+  DCFS_ASSIGN_OR_RETURN(restart_memory_,
+                        inherited ? RestartMemory::attach(UniqueDescriptor(inherited->restart_memory_descriptor))
+                                  : RestartMemory::create());
   DCFS_RETURN_IF_ERROR(inherited ? adopt_session(*inherited) : mount_session(mount_point, fuse_options));
   mount_point_ = inherited ? MountPoint(inherited->mount_path, inherited->mount_device) : MountPoint(mount_point);
+  request_slots_ = restart_memory_.open_request_slots(get_descriptor());
 
   fuse_custom_io io{};
   io.read = [](int descriptor, void* buffer, size_t size, void*) { return ::read(descriptor, buffer, size); };
@@ -121,8 +135,9 @@ Status Channel::start_session(const std::filesystem::path& mount_point, const Ke
     return make_system_error(errno, "cannot configure /dev/fuse");
   }
   if (!sync_device_) return {};
-  release_responder_.emplace(get_descriptor(), get_receive_buffer_size() - kRequestOffset,
-                             [this] { std::ignore = dispatch_request(); });
+  release_responder_.emplace(
+      get_descriptor(), get_receive_buffer_size() - kRequestOffset, [this] { std::ignore = dispatch_request(); },
+      request_slots_);
   return inherited ? Status() : sync_device_->start();
 }
 
@@ -130,8 +145,9 @@ Status Channel::adopt_session(const ChannelState& state) {
   is_inherited_ = true;
   is_block_mount_ = state.is_block_mount;
   if (state.loop_descriptor >= 0) {
-    DCFS_ASSIGN_OR_RETURN(sync_device_, SyncDevice::adopt(UniqueDescriptor(state.loop_descriptor),
-                                                          UniqueDescriptor(state.backing_connection_descriptor)));
+    DCFS_ASSIGN_OR_RETURN(sync_device_,
+                          SyncDevice::adopt(UniqueDescriptor(state.loop_descriptor),
+                                            UniqueDescriptor(state.backing_connection_descriptor), restart_memory_));
   }
   if (fuse_session_mount(session_, fmt::format("/dev/fd/{}", state.connection_descriptor).c_str()) == 0) return {};
   return make_error(ErrorCode::kIoError, "cannot use the inherited descriptor {} of /dev/fuse",
@@ -145,7 +161,9 @@ ChannelState Channel::get_state() const {
           .mount_path = mount_point_.get_path(),
           .mount_device = mount_point_.get_device(),
           .is_block_mount = is_block_mount_,
-          .loop_descriptor = sync_device_ ? sync_device_->get_descriptor() : -1};
+          .loop_descriptor = sync_device_ ? sync_device_->get_descriptor() : -1,
+          .backing_connection_descriptor = sync_device_ ? sync_device_->get_backing_connection() : -1,
+          .restart_memory_descriptor = restart_memory_.get_descriptor()};
 }
 
 std::unique_lock<std::mutex> Channel::suspend_reading(std::vector<std::string>& requests) {
@@ -159,7 +177,7 @@ Result<UniqueDescriptor> Channel::mount_on_loop_device(const std::filesystem::pa
     DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor device, attach_empty_loop_device());
     return mount_on_block_device(device.get(), mount_point, fuse_options, max_io_size_);
   }
-  DCFS_ASSIGN_OR_RETURN(std::unique_ptr<SyncDevice> device, SyncDevice::create());
+  DCFS_ASSIGN_OR_RETURN(std::unique_ptr<SyncDevice> device, SyncDevice::create(restart_memory_));
   Result<UniqueDescriptor> connection =
       mount_on_block_device(device->get_descriptor(), mount_point, fuse_options, max_io_size_);
   if (connection.is_ok()) sync_device_ = std::move(device);
@@ -199,7 +217,14 @@ ssize_t Channel::write_reply(std::span<iovec> segments) {
   if (filter_ != nullptr && filter_->try_take_reply(*static_cast<fuse_out_header*>(segments.front().iov_base)))
     return 0;
   amend_reply(kind, segments.back());
-  return ::writev(get_descriptor(), segments.data(), static_cast<int>(segments.size()));
+  return send_reply(get_descriptor(), *request_slots_, segments);
+}
+
+void Channel::reply_by_id(uint64_t request_id, int error_number, std::string_view payload) {
+  fuse_out_header header{
+      .len = static_cast<uint32_t>(sizeof(header) + payload.size()), .error = -error_number, .unique = request_id};
+  std::array<iovec, 2> segments{{{&header, sizeof(header)}, {const_cast<char*>(payload.data()), payload.size()}}};
+  send_reply(get_descriptor(), *request_slots_, segments);
 }
 
 void Channel::amend_reply(ReplyKind kind, iovec reply) const {
@@ -227,7 +252,7 @@ Result<size_t> Channel::dispatch_request() {
   if (filter_ != nullptr && !filter_->is_accepting_requests()) return 0;
   const std::span buffer = prepare_receive_buffer();
   const ssize_t size = release_responder_ ? release_responder_->read_request(buffer)
-                                          : ::read(get_descriptor(), buffer.data(), buffer.size());
+                                          : request_slots_->read_request(get_descriptor(), buffer);
   if (size < 0) {
     if (errno == EAGAIN) return 0;
     if (errno == ENODEV) return make_error(ErrorCode::kNotFound, "the file system was unmounted");
@@ -244,12 +269,17 @@ void Channel::dispatch_saved_request(std::string_view request) {
   process_request(buffer.first(request.copy(buffer.data(), buffer.size())));
 }
 
+void Channel::filter_and_dispatch(std::string_view request) {
+  if (filter_ == nullptr || !filter_->try_take_request(request)) dispatch_saved_request(request);
+}
+
 void Channel::process_request(std::span<char> bytes) {
   fuse_buf request{};
   request.mem = bytes.data();
   request.size = bytes.size();
   if (auto* header = static_cast<fuse_in_header*>(request.mem); header->opcode == FUSE_INIT) {
     init_request_.assign(bytes.data(), bytes.size());
+    if (init_handler_) init_handler_();
     const auto& init = *reinterpret_cast<const fuse_init_in*>(header + 1);
     can_map_direct_io_files_ &= (init.flags & FUSE_INIT_EXT) && (init.flags2 & kAllowSharedMmapFlag);
   } else if (header->opcode == FUSE_SYNCFS && !sync_device_) {  // Otherwise libfuse answers ENOSYS.
@@ -277,13 +307,14 @@ Task<> Channel::reply_data_from_worker(Request& request, BufferChain data) {
   // libfuse reveals a request's id only in the header of its reply.
   next_reply_kind_ = ReplyKind::kDeferred;
   request.reply_errno(0);
-  return run_blocking([descriptor = worker_descriptor_, id = deferred_request_id_, data = std::move(data)]() mutable {
+  return run_blocking([descriptor = worker_descriptor_, slots = request_slots_, id = deferred_request_id_,
+                       data = std::move(data)]() mutable {
     if (data.size() >= IOV_MAX) data = {flatten_chain(data)};
     fuse_out_header header{.len = static_cast<uint32_t>(sizeof(header) + get_total_size(data)), .unique = id};
     std::vector<iovec> segments{{&header, sizeof(header)}};
     for (const Buffer& buffer : data) segments.push_back({buffer.data(), buffer.size()});
     // It fails only if the kernel no longer waits for the reply.
-    std::ignore = ::writev(descriptor->get(), segments.data(), static_cast<int>(segments.size()));
+    send_reply(descriptor->get(), *slots, segments);
   });
 }
 

@@ -5,6 +5,7 @@
 
 #include "common/files.h"
 #include "common/units.h"
+#include "fuse/restart/restart_memory.h"
 #include "fuse/supervisor/release_responder.h"
 #include "fuse/transport/channel_state.h"
 #include "fuse/transport/mount_options.h"
@@ -62,8 +63,15 @@ class Channel {
   Result<size_t> dispatch_request();
   // Calls the callback of a request that the filter has taken. Do not call it during another dispatch.
   void dispatch_saved_request(std::string_view request);
+  // The same for a request that the filter has not seen.
+  void filter_and_dispatch(std::string_view request);
+  // Answers a request that libfuse has not got.
+  void reply_by_id(uint64_t request_id, int error_number, std::string_view payload = {});
+  const RestartMemory& get_restart_memory() const { return restart_memory_; }
+  // `handler` is called once get_state() is complete, before the kernel sends any other request.
+  void set_init_handler(std::function<void()> handler) { init_handler_ = std::move(handler); }
+  RequestSlots& get_request_slots() const { return *request_slots_; }
   void set_filter(Filter* filter) { filter_ = filter; }
-  // Leaves `backing_connection_descriptor` unset.
   ChannelState get_state() const;
   // ReleaseResponder::suspend_reading(), if there is one.
   std::unique_lock<std::mutex> suspend_reading(std::vector<std::string>& requests);
@@ -109,6 +117,9 @@ class Channel {
   bool is_block_mount_ = false;
   bool is_inherited_ = false;
   std::string init_request_;
+  std::function<void()> init_handler_;
+  RestartMemory restart_memory_;
+  std::shared_ptr<RequestSlots> request_slots_;
   Filter* filter_ = nullptr;
   std::unique_ptr<SyncDevice> sync_device_;
   std::optional<ReleaseResponder> release_responder_;  // For the same kernels.

@@ -4,11 +4,20 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 namespace dcfs::fuse {
 
-// What the next program of this process needs to continue a Channel.
+// What the next program of a mount needs to continue a Channel.
 struct ChannelState {
+  // Returns the valid descriptors, in an order in which their last closes do not wait for each other.
+  std::vector<int> list_descriptors() const {
+    std::vector descriptors{restart_memory_descriptor, connection_descriptor, backing_connection_descriptor,
+                            loop_descriptor};
+    std::erase(descriptors, -1);
+    return descriptors;
+  }
+
   int connection_descriptor = -1;
   std::string init_request;  // libfuse serves nothing before it has processed one.
   uint32_t max_page_count = 0;
@@ -18,6 +27,7 @@ struct ChannelState {
   // Of the SyncDevice and its backing file, or -1 without one.
   int loop_descriptor = -1;
   int backing_connection_descriptor = -1;
+  int restart_memory_descriptor = -1;
 };
 
 }  // namespace dcfs::fuse

@@ -51,6 +51,9 @@ constexpr auto kDaemonOptions = std::to_array<DaemonOption>({
     // It receives syncfs(2) as on kernels before 6.18, and is only for testing that path. It is off because only one of
     // several concurrent calls then gets an error (journal/bugs/syncfs-commits-nothing.md).
     {"loop_syncfs", &KernelOptions::forces_sync_device},
+    // It makes a crash end the mount, and is off because every open descriptor then fails. Turn it on if another
+    // program unmounts and mounts again after a crash (journal/mount-takeover.md).
+    {"norestart", &KernelOptions::disables_restart},
 });
 // Reads never update the access time, so those options make no difference.
 constexpr auto kIgnoredOptions = std::to_array<std::string_view>(

@@ -17,6 +17,7 @@ struct KernelOptions {
   bool is_unprivileged = false;  // The mount also serves callers that it cannot see or trace.
   bool forces_sync_device = false;
   std::optional<Duration> io_timeout_extension = {};  // Overrides that of the configuration.
+  bool disables_restart = false;
 };
 
 // Converts the options of mount(8). Those that only concern mount(8) or systemd are dropped, and an unknown one is an

@@ -7,12 +7,12 @@
 #include <sys/socket.h>
 
 #include <array>
-#include <cstring>
 #include <future>
 #include <thread>
 
 #include "common/scope_exit.h"
 #include "fuse/procfs/descriptor_table.h"
+#include "fuse/restart/request_slots.h"
 #include "fuse/transport/request.h"
 
 #if __has_feature(thread_sanitizer)
@@ -25,24 +25,14 @@ extern "C" void __tsan_ignore_thread_end();
 namespace dcfs::fuse {
 namespace {
 
-// One byte, with space for one descriptor.
-struct DescriptorMessage {
-  char byte = 0;
-  iovec segment{&byte, 1};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
-  msghdr header{.msg_iov = &segment, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
-};
+// The kernel requires a buffer for the largest request.
+constexpr size_t kRequestBufferSize = 2 * kMiB;
 
 // Returns false if the peer of `socket` is closed.
-bool suspend_until_resumed(int socket, int connection) {
-  DescriptorMessage message;
-  cmsghdr* control = CMSG_FIRSTHDR(&message.header);
-  control->cmsg_len = CMSG_LEN(sizeof(connection));
-  control->cmsg_level = SOL_SOCKET;
-  control->cmsg_type = SCM_RIGHTS;
-  std::memcpy(CMSG_DATA(control), &connection, sizeof(connection));
-  const auto receive_byte = [&] { return TEMP_FAILURE_RETRY(::recv(socket, &message.byte, 1, 0)) > 0; };
-  return receive_byte() && ::sendmsg(socket, &message.header, MSG_NOSIGNAL) > 0 && receive_byte();
+bool suspend_until_resumed(int socket) {
+  char byte = 0;
+  const auto receive_byte = [&] { return TEMP_FAILURE_RETRY(::recv(socket, &byte, 1, 0)) > 0; };
+  return receive_byte() && ::send(socket, &byte, 1, MSG_NOSIGNAL) > 0 && receive_byte();
 }
 
 // libfuse serves nothing before an INIT request. The kernel ignores the reply, because no request has this id.
@@ -56,19 +46,32 @@ void simulate_init_request(fuse_session* session) {
   fuse_session_process_buf(session, &request);
 }
 
-void process_requests(fuse_session* session, int control_socket) {
+void process_requests(fuse_session* session, const NotifyingFile& file) {
   const int connection = fuse_session_fd(session);
   ::fcntl(connection, F_SETFL, O_NONBLOCK);
-  std::array<pollfd, 2> entries{{{.fd = control_socket, .events = POLLIN}, {.fd = connection, .events = POLLIN}}};
-  fuse_buf request{};
-  while (fuse_session_exited(session) == 0) {
-    if (::poll(entries.data(), entries.size(), -1) < 0) continue;
-    if (entries[0].revents != 0 && !suspend_until_resumed(control_socket, connection)) entries[0].fd = -1;
-    const int size = fuse_session_receive_buf(session, &request);
-    if (size > 0) fuse_session_process_buf(session, &request);
-    if (size < 0 && size != -EAGAIN && size != -EINTR) break;
+  const std::shared_ptr<RequestSlots> slots = file.restart_memory.open_backing_request_slots(connection);
+  const auto buffer = std::make_unique_for_overwrite<std::array<char, kRequestBufferSize>>();
+  const auto process_request = [&] {
+    const auto header = *reinterpret_cast<const fuse_in_header*>(buffer->data());
+    const fuse_buf request{.size = header.len, .mem = buffer->data()};
+    fuse_session_process_buf(session, &request);
+    slots->erase_request(header.unique);
+  };
+  // A slot lacks only the data of a write, which is ignored.
+  for (const std::string& request : slots->list_requests()) {
+    request.copy(buffer->data(), request.size());
+    process_request();
   }
-  std::free(request.mem);
+  std::array<pollfd, 2> entries{{{.fd = file.control_socket, .events = POLLIN}, {.fd = connection, .events = POLLIN}}};
+  while (true) {
+    if (::poll(entries.data(), entries.size(), -1) < 0) continue;
+    if (entries[0].revents != 0 && !suspend_until_resumed(file.control_socket)) entries[0].fd = -1;
+    if (slots->read_request(connection, *buffer) > 0) {
+      process_request();
+    } else if (errno != EAGAIN && errno != EINTR) {
+      return;
+    }
+  }
 }
 
 const NotifyingFile& get_file(fuse_req_t request) { return *static_cast<NotifyingFile*>(fuse_req_userdata(request)); }
@@ -106,11 +109,10 @@ void serve_file(int connection, NotifyingFile file, bool is_initialized) {
   fuse_opt_add_arg(&arguments, "dcfs");
   fuse_session* session = fuse_session_new(&arguments, &callbacks, sizeof(callbacks), &file);
   fuse_opt_free_args(&arguments);
-  // After a failure the thread ends, which closes the connection and fails the open of the file.
-  if (session == nullptr) return;
+  DCFS_CHECK(session != nullptr);  // It fails only without memory.
   if (fuse_session_mount(session, fmt::format("/dev/fd/{}", connection).c_str()) == 0) {
     if (is_initialized) simulate_init_request(session);
-    process_requests(session, file.control_socket);
+    process_requests(session, file);
   }
   fuse_session_destroy(session);
 }
@@ -131,10 +133,10 @@ Result<UniqueDescriptor> mount_detached_file(int connection) {
   return make_system_error(errno, "cannot mount the backing file of a loop device");
 }
 
-void start_thread(UniqueDescriptor connection, NotifyingFile file, bool is_initialized) {
+void start_thread(int connection, NotifyingFile file, bool is_initialized) {
   std::promise<void> has_own_table;
   const std::future<void> table_creation = has_own_table.get_future();
-  std::thread([device = connection.get(), is_initialized, has_own_table = std::move(has_own_table),
+  std::thread([device = connection, is_initialized, has_own_table = std::move(has_own_table),
                file = std::move(file)]() mutable {
     keep_only_descriptors({STDERR_FILENO, device, file.handler_descriptor, file.control_socket});
 #if __has_feature(thread_sanitizer)
@@ -151,28 +153,13 @@ void start_thread(UniqueDescriptor connection, NotifyingFile file, bool is_initi
 
 }  // namespace
 
-void serve_notifying_file(UniqueDescriptor connection, NotifyingFile file) {
-  start_thread(std::move(connection), std::move(file), /*is_initialized=*/true);
+void serve_notifying_file(int connection, NotifyingFile file) {
+  start_thread(connection, std::move(file), /*is_initialized=*/true);
 }
 
-Result<UniqueDescriptor> receive_connection(int socket) {
-  DescriptorMessage message;
-  if (::recvmsg(socket, &message.header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) < 0) {
-    if (errno == EAGAIN) return Status(ErrorCode::kWouldBlock, "the thread of the backing file is not suspended");
-    return make_system_error(errno, "cannot receive the connection of the backing file");
-  }
-  const cmsghdr* control = CMSG_FIRSTHDR(&message.header);
-  if (control == nullptr)
-    return Status(ErrorCode::kIoError, "no descriptor of the backing file's connection has arrived");
-  int descriptor = -1;
-  std::memcpy(&descriptor, CMSG_DATA(control), sizeof(descriptor));
-  return UniqueDescriptor(descriptor);
-}
-
-Result<UniqueDescriptor> create_notifying_file(NotifyingFile file) {
-  DCFS_ASSIGN_OR_RETURN(UniqueDescriptor connection, open_descriptor("/dev/fuse", O_RDWR));
-  DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor root, mount_detached_file(connection.get()));
-  start_thread(std::move(connection), std::move(file), /*is_initialized=*/false);
+Result<UniqueDescriptor> create_notifying_file(int connection, NotifyingFile file) {
+  DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor root, mount_detached_file(connection));
+  start_thread(connection, std::move(file), /*is_initialized=*/false);
   // Older kernels give a loop device the cached size of its file, which is 0 until this call.
   if (struct stat status{}; ::fstat(root.get(), &status) != 0) {
     return make_system_error(errno, "cannot stat the backing file of a loop device");

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "common/files.h"
+#include "fuse/restart/restart_memory.h"
 
 namespace dcfs::fuse {
 
@@ -10,22 +11,20 @@ namespace dcfs::fuse {
 // unless that is 0.
 //
 // The file is the root of a FUSE connection without a mount point. A thread serves it until the file is released, and
-// calls `handle_write`. That thread has the only descriptor of the connection, so the death of the process ends any
-// wait of another thread for the file. Of the other descriptors, it keeps copies of the two below.
+// calls `handle_write`. That thread has its own descriptor table, with copies of the connection and the two below.
 struct NotifyingFile {
   uint64_t size = 0;
   std::function<int(uint64_t offset)> handle_write;
   int handler_descriptor = -1;
-  // A message on it suspends the thread between two requests, until the next message. The thread answers the first one
-  // with its descriptor of the connection.
+  // A message on it suspends the thread between two requests, until the next message. The thread acknowledges the first
+  // one.
   int control_socket = -1;
+  RestartMemory restart_memory;
 };
 
-// Returns a descriptor of a new file.
-Result<UniqueDescriptor> create_notifying_file(NotifyingFile file);
-// Starts the thread for an existing connection.
-void serve_notifying_file(UniqueDescriptor connection, NotifyingFile file);
-// For the peer of `control_socket`. Returns kWouldBlock if the thread has not answered yet.
-Result<UniqueDescriptor> receive_connection(int socket);
+// Mounts the file on `connection`, a new descriptor of /dev/fuse, and returns a descriptor of the file.
+Result<UniqueDescriptor> create_notifying_file(int connection, NotifyingFile file);
+// Starts the thread for the connection of a previous program. It repeats the request that was in progress.
+void serve_notifying_file(int connection, NotifyingFile file);
 
 }  // namespace dcfs::fuse

@@ -1,5 +1,6 @@
 #include "fuse/transport/sync_device.h"
 
+#include <fcntl.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -33,7 +34,8 @@ Status create_socket_pair(UniqueDescriptor& first, UniqueDescriptor& second) {
 
 }  // namespace
 
-Result<NotifyingFile> SyncDevice::prepare_backing_file(std::array<UniqueDescriptor, 2>& thread_sockets) {
+Result<NotifyingFile> SyncDevice::prepare_backing_file(std::array<UniqueDescriptor, 2>& thread_sockets,
+                                                       const RestartMemory& memory) {
   DCFS_RETURN_IF_ERROR(create_socket_pair(socket_, thread_sockets[0]));
   DCFS_RETURN_IF_ERROR(create_socket_pair(control_socket_, thread_sockets[1]));
   const auto handle_write = [socket = thread_sockets[0].get(), is_finished = is_finished_](uint64_t offset) {
@@ -44,24 +46,27 @@ Result<NotifyingFile> SyncDevice::prepare_backing_file(std::array<UniqueDescript
     }
     return *is_finished ? 0 : EIO;
   };
-  return NotifyingFile{kDeviceSize, handle_write, thread_sockets[0].get(), thread_sockets[1].get()};
+  return NotifyingFile{kDeviceSize, handle_write, thread_sockets[0].get(), thread_sockets[1].get(), memory};
 }
 
-Result<std::unique_ptr<SyncDevice>> SyncDevice::adopt(UniqueDescriptor loop_device,
-                                                      UniqueDescriptor backing_connection) {
+Result<std::unique_ptr<SyncDevice>> SyncDevice::adopt(UniqueDescriptor loop_device, UniqueDescriptor backing_connection,
+                                                      const RestartMemory& memory) {
   std::unique_ptr<SyncDevice> device(new SyncDevice());
   std::array<UniqueDescriptor, 2> thread_sockets;
-  DCFS_ASSIGN_OR_RETURN(NotifyingFile backing_file, device->prepare_backing_file(thread_sockets));
-  serve_notifying_file(std::move(backing_connection), std::move(backing_file));
+  DCFS_ASSIGN_OR_RETURN(NotifyingFile backing_file, device->prepare_backing_file(thread_sockets, memory));
+  device->backing_connection_ = std::move(backing_connection);
+  serve_notifying_file(device->get_backing_connection(), std::move(backing_file));
   device->device_ = std::make_shared<UniqueDescriptor>(std::move(loop_device));
   return device;
 }
 
-Result<std::unique_ptr<SyncDevice>> SyncDevice::create() {
+Result<std::unique_ptr<SyncDevice>> SyncDevice::create(const RestartMemory& memory) {
   std::unique_ptr<SyncDevice> device(new SyncDevice());
   std::array<UniqueDescriptor, 2> thread_sockets;
-  DCFS_ASSIGN_OR_RETURN(NotifyingFile backing_file, device->prepare_backing_file(thread_sockets));
-  DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor file, create_notifying_file(std::move(backing_file)));
+  DCFS_ASSIGN_OR_RETURN(NotifyingFile backing_file, device->prepare_backing_file(thread_sockets, memory));
+  DCFS_ASSIGN_OR_RETURN(device->backing_connection_, open_descriptor("/dev/fuse", O_RDWR));
+  DCFS_ASSIGN_OR_RETURN(const UniqueDescriptor file,
+                        create_notifying_file(device->get_backing_connection(), std::move(backing_file)));
   DCFS_ASSIGN_OR_RETURN(UniqueDescriptor loop_device, attach_loop_device(file.get()));
   device->device_ = std::make_shared<UniqueDescriptor>(std::move(loop_device));
   return device;
@@ -91,13 +96,17 @@ Task<> SyncDevice::serve(std::function<Task<Status>()> commit) {
   }
 }
 
-Task<Result<UniqueDescriptor>> SyncDevice::suspend() {
-  std::ignore = ::send(control_socket_.get(), "", 1, MSG_NOSIGNAL);  // The receipt fails too.
+Task<Status> SyncDevice::suspend() {
+  if (::send(control_socket_.get(), &++suspension_count_, 1, MSG_NOSIGNAL) < 0) {
+    co_return make_system_error(errno, "cannot suspend the loop device");
+  }
   DescriptorWatcher watcher(control_socket_.get());
   while (true) {
     co_await watcher.wait_readable();
-    Result<UniqueDescriptor> connection = receive_connection(control_socket_.get());
-    if (connection.get_code() != ErrorCode::kWouldBlock) co_return connection;
+    uint8_t acknowledged_count = 0;
+    const ssize_t size = ::recv(control_socket_.get(), &acknowledged_count, 1, MSG_DONTWAIT);
+    if (size == 0) co_return Status(ErrorCode::kIoError, "the connection of the loop device has ended");
+    if (size > 0 && acknowledged_count == suspension_count_) co_return Status();
   }
 }
 

@@ -1,5 +1,6 @@
 #include "fuse/upgrade/mount_tables.h"
 
+#include "client/upgrade/restart_log.h"
 #include "client/upgrade/state_archive.h"
 #include "fuse/request_server.h"
 
@@ -30,6 +31,35 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
     const auto call = split_calls.lower_bound({.inode = inode, .thread_id = thread_id});
     return (call != split_calls.end() && call->first.inode == inode && call->first.thread_id == thread_id) ||
            state.truncations.preparations_.contains({inode, thread_id}) || has_partial_block(state, inode, thread_id);
+  }
+
+  static void recover_from_crash(RequestServer& server, const SupervisorMemory& page_records) {
+    using enum client::RestartRecord;
+    const client::RestartLog& log = server.file_system_.get_restart_log();
+    MountState& state = server.state_.value();
+    for (const auto& record : log.list_entries(kNode)) recover_node(state, record);
+    for (const auto& record : log.list_entries(kDirectoryHandle)) recover_stream(server.directories_.value(), record);
+    for (const auto& record : log.list_entries(kLockOwner)) {
+      const auto [inode, handle, owner] = record.ids;
+      server.locks_.record_lock_owners_[{inode, handle}].insert(owner);
+    }
+    KernelState kernel{.handles = {}, .pages = list_cached_pages(page_records)};
+    for (const auto& record : log.list_entries(kFileHandle)) {
+      const FileHandle handle = record.ids[0];
+      FileOperations::OpenFile& file = server.files_.value().open_files_[handle];
+      uint32_t process_id = 0;
+      record.decode(file.inode, file.flags, process_id);
+      kernel.handles.push_back({handle, file.inode, file.flags});
+      server.locks_.record_open(file.inode, handle, process_id);
+      add_file_of_unknown_size(state.sizes, file.inode);  // The FORGET can precede the end of the RELEASE.
+      if (file.flags.is_writable) state.truncation_guard.add_writable_handle(file.inode);
+    }
+    server.file_system_.recover_from_crash(kernel);
+    start_tasks(server);
+    for (const auto& [inode, file] : state.truncation_guard.files_) {
+      state.sizes.files_.at(inode)->append_offsets.untracked_end_ = UINT64_MAX;
+      state.sizes.pruning_tasks_.spawn(limit_append_offsets(state, inode, state.sizes.files_.at(inode)));
+    }
   }
 
   void transfer_record(RequestServer& server) {
@@ -143,6 +173,43 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
   }
 
  private:
+  static CachedSizes::File& add_file_of_unknown_size(CachedSizes& sizes, InodeId inode) {
+    CachedSizes::File& file = *sizes.files_.try_emplace(inode, std::make_shared<CachedSizes::File>(0)).first->second;
+    file.max_size = kMaxFileSize;
+    return file;
+  }
+
+  // A directory has no location until its next lookup, as if the kernel had not cached it.
+  static void recover_node(MountState& state, const client::RestartLog::Entry& record) {
+    const NodeId id = record.ids[0];
+    KernelOwnerships::Node& node = state.ownerships.nodes_[id];
+    record.decode(node.inode, node.reference_count, node.mode, node.user_id, node.group_id, node.state);
+    if (id != node.inode) {
+      state.nodes.nodes_[id] = {.inode = node.inode, .reference_count = node.reference_count};
+      state.nodes.alias_count_ = std::max(state.nodes.alias_count_, id);
+    } else if (S_ISREG(node.mode)) {
+      add_file_of_unknown_size(state.sizes, id).reference_count = node.reference_count;
+    }
+  }
+
+  static void recover_stream(DirectoryOperations& directories, const client::RestartLog::Entry& record) {
+    NodeId node = 0;
+    uint64_t issued_count = 0;
+    std::vector<std::pair<uint64_t, std::string>> names;
+    record.decode(node, issued_count, names);
+    const auto listing = std::make_shared<DirectoryOperations::Listing>();
+    listing->positions.recover(issued_count, {names.begin(), names.end()});
+    directories.listings_[record.ids[0]] = listing;
+    directories.next_handle_ = std::max(directories.next_handle_, record.ids[0] + 1);
+  }
+
+  // An append that began before the restart can have any offset, until it has released the inode's lock.
+  static Task<> limit_append_offsets(MountState& state, InodeId inode, std::shared_ptr<CachedSizes::File> file) {
+    co_await state.sizes.update(inode);
+    co_await state.notifier.try_wait_for_write_calls(inode);
+    file->append_offsets.untracked_end_ = 0;
+  }
+
   // True if the thread's request in progress ends inside a block, which its next request may have to complete.
   static bool has_partial_block(const MountState& state, InodeId inode, uint32_t thread_id) {
     const auto arrival = state.cut_calls.latest_arrivals_.find({inode, thread_id});
@@ -170,7 +237,7 @@ class StateSerializer : public client::StateArchive<StateSerializer> {
       names.emplace_back(positions.get_ordered_name(index));
     }
     names.insert(names.end(), positions.inserted_names_.begin(), positions.inserted_names_.end());
-    transfer(names);
+    transfer(names, positions.skipped_count_, positions.recovered_names_);
     if (!is_loading()) return;
     for (const std::string& name : names) positions.add_name(name, pool);
   }
@@ -185,5 +252,9 @@ bool is_call_in_progress(const RequestServer& server, const fuse_in_header& requ
 std::string save_tables(RequestServer& server) { return StateSerializer().save(server); }
 
 void restore_tables(RequestServer& server, std::string_view state) { StateSerializer().load(state, server); }
+
+void recover_tables(RequestServer& server, const SupervisorMemory& page_records) {
+  StateSerializer::recover_from_crash(server, page_records);
+}
 
 }  // namespace dcfs::fuse

@@ -6,10 +6,11 @@
 
 #include "common/status.h"
 
-// What an upgrade needs from the tables of a RequestServer.
+// What an upgrade or a restart needs from the tables of a RequestServer.
 namespace dcfs::fuse {
 
 class RequestServer;
+class SupervisorMemory;
 
 // Returns kBusy while a request, a notification or a split call is in progress.
 Status check_tables_quiescent(const RequestServer& server);
@@ -20,5 +21,7 @@ bool is_call_in_progress(const RequestServer& server, const fuse_in_header& requ
 std::string save_tables(RequestServer& server);
 // Call it before the first request, and after FileSystem::restore_state().
 void restore_tables(RequestServer& server, std::string_view state);
+// Rebuilds these tables and those of the file system from the restart log and the page records of a crashed process.
+void recover_tables(RequestServer& server, const SupervisorMemory& page_records);
 
 }  // namespace dcfs::fuse

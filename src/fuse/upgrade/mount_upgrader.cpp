@@ -22,15 +22,8 @@ MountUpgrader::MountUpgrader(RequestServer& server, FileSystem& file_system, Cha
 }
 
 void MountUpgrader::finish_upgrade(const InheritedMount& mount) {
-  file_system_.restore_state(mount.client_state);
-  restore_tables(server_, mount.tables);
-  // The new supervisor now has the records of all pages. The previous one must not see its pipe hang up.
-  if (mount.supervisor_id != 0) kill_child(mount.supervisor_id);
-  ::close(mount.supervisor_lifetime_descriptor);
-  reply_to_upgrade_request(channel_.get_descriptor(), mount.upgrade_request_id, {});
-  for (const std::string& request : mount.deferred_requests) {
-    if (!try_take_request(request)) channel_.dispatch_saved_request(request);
-  }
+  channel_.reply_by_id(mount.upgrade_request_id, 0, make_upgrade_reply({}));
+  for (const std::string& request : mount.deferred_requests) channel_.filter_and_dispatch(request);
 }
 
 void MountUpgrader::shut_down() {
@@ -43,7 +36,7 @@ bool MountUpgrader::try_take_request(std::string_view request) {
   if (!is_upgrade_request(request)) return gate_.try_defer_request(request);
   const auto header = read_request_field<fuse_in_header>(request);
   if (const Status status = start_upgrade(header); !status.is_ok()) {
-    reply_to_upgrade_request(channel_.get_descriptor(), header.unique, status);
+    channel_.reply_by_id(header.unique, 0, make_upgrade_reply(status));
   }
   return true;
 }
@@ -67,7 +60,7 @@ Task<> MountUpgrader::report_failure(Task<Status> upgrade) {
 
 void MountUpgrader::fail_upgrade(const Status& cause) {
   DCFS_LOG_WARNING("the upgrade has failed: {}", cause.get_message());
-  reply_to_upgrade_request(channel_.get_descriptor(), std::exchange(request_id_, 0), cause);
+  channel_.reply_by_id(std::exchange(request_id_, 0), 0, make_upgrade_reply(cause));
 }
 
 Task<Status> MountUpgrader::run_upgrade(UniqueDescriptor executable) {
@@ -75,7 +68,8 @@ Task<Status> MountUpgrader::run_upgrade(UniqueDescriptor executable) {
     return make_error(ErrorCode::kTimeout, "timeout after {}: {}", format_duration(timeout), step);
   };
   const std::optional<Status> dry_run_status = co_await run_with_deadline(
-      run_dry_run(executable.get(), options_.lineage_id), get_time() + options_.dry_run_timeout);
+      run_dry_run(executable.get(), {.lineage_id = options_.lineage_id, .channel = channel_.get_state()}),
+      get_time() + options_.dry_run_timeout);
   if (!dry_run_status) co_return make_timeout_error("the dry run has not ended", options_.dry_run_timeout);
   DCFS_CO_RETURN_IF_ERROR(*dry_run_status);
 
@@ -85,11 +79,10 @@ Task<Status> MountUpgrader::run_upgrade(UniqueDescriptor executable) {
     gate_.open();
     if (sync_device != nullptr) sync_device->resume();
   });
-  UniqueDescriptor backing_connection;
   if (sync_device != nullptr) {
-    auto connection = co_await run_with_deadline(sync_device->suspend(), deadline);
-    if (!connection) co_return make_timeout_error("a sync is in progress", options_.quiescence_timeout);
-    DCFS_CO_ASSIGN_OR_RETURN(backing_connection, *std::move(connection));
+    const std::optional<Status> status = co_await run_with_deadline(sync_device->suspend(), deadline);
+    if (!status) co_return make_timeout_error("a sync is in progress", options_.quiescence_timeout);
+    DCFS_CO_RETURN_IF_ERROR(*status);
   }
 
   gate_.close();
@@ -100,8 +93,7 @@ Task<Status> MountUpgrader::run_upgrade(UniqueDescriptor executable) {
     const Status table_status = check_tables_quiescent(server_);
     const Status status = table_status.is_ok() ? file_system_.check_quiescent() : table_status;
     if (status.is_ok()) {
-      if (std::exchange(is_pause_announced, true))
-        co_return replace_program(executable.get(), backing_connection.get());
+      if (std::exchange(is_pause_announced, true)) co_return replace_program(executable.get());
       co_await file_system_.prepare_upgrade();
       continue;
     }
@@ -120,7 +112,7 @@ Task<Status> MountUpgrader::run_upgrade(UniqueDescriptor executable) {
   }
 }
 
-Status MountUpgrader::replace_program(int executable, int backing_connection) {
+Status MountUpgrader::replace_program(int executable) {
   InheritedMount mount{.lineage_id = options_.lineage_id,
                        .channel = channel_.get_state(),
                        .supervisor_id = supervisor_.get_process_id(),
@@ -128,7 +120,6 @@ Status MountUpgrader::replace_program(int executable, int backing_connection) {
                        .upgrade_request_id = request_id_,
                        .client_state = file_system_.save_state(),
                        .tables = save_tables(server_)};
-  mount.channel.backing_connection_descriptor = backing_connection;
   mount.deferred_requests.assign(gate_.get_deferred_requests().begin(), gate_.get_deferred_requests().end());
   const std::unique_lock<std::mutex> reader_lock = channel_.suspend_reading(mount.deferred_requests);
   return execute_successor(executable, std::move(mount));

@@ -28,7 +28,7 @@ class MountUpgrader : public Channel::Filter {
                 UpgradeOptions options);
   ~MountUpgrader() override { channel_.set_filter(nullptr); }
 
-  // In the new program, before its first request.
+  // In the new program, once its tables are restored: answers the command, and dispatches the deferred requests.
   void finish_upgrade(const InheritedMount& mount);
   // Fails the upgrade in progress, and all later ones.
   void shut_down();
@@ -42,7 +42,7 @@ class MountUpgrader : public Channel::Filter {
   void fail_upgrade(const Status& cause);
   // These two return only on failure.
   Task<Status> run_upgrade(UniqueDescriptor executable);
-  Status replace_program(int executable, int backing_connection);
+  Status replace_program(int executable);
   Task<> report_failure(Task<Status> upgrade);
 
   RequestServer& server_;

@@ -13,11 +13,11 @@ uint64_t get_interrupted_id(std::string_view request) {
   return read_request_field<fuse_interrupt_in>(request, sizeof(fuse_in_header)).unique;
 }
 
+}  // namespace
+
 bool is_write_back(std::string_view request) {
   return (read_request_field<fuse_write_in>(request, sizeof(fuse_in_header)).write_flags & FUSE_WRITE_CACHE) != 0;
 }
-
-}  // namespace
 
 bool RequestGate::try_defer_request(std::string_view request) {
   if (may_pass(request, /*is_batch=*/false)) {

@@ -59,6 +59,9 @@ class RequestGate {
   TaskScope tasks_;
 };
 
+// True if a WRITE request has pages of a mapping.
+bool is_write_back(std::string_view request);
+
 // Returns the structure at `offset` of a request. Missing bytes are zero.
 template <typename T>
 T read_request_field(std::string_view request, size_t offset = 0) {

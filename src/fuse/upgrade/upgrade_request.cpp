@@ -76,14 +76,10 @@ Result<UniqueDescriptor> open_caller_executable(const fuse_in_header& request, d
   return file;
 }
 
-void reply_to_upgrade_request(int device, uint64_t request_id, const Status& status) {
-  struct {
-    fuse_out_header header;
-    fuse_ioctl_out result;
-    ErrorMessage message;
-  } reply{.header = {.len = sizeof(reply), .error = 0, .unique = request_id}, .result = {}, .message = {}};
-  status.get_message().copy(reply.message.data(), reply.message.size() - 1);
-  std::ignore = ::write(device, &reply, sizeof(reply));  // It fails only if the connection has ended.
+std::string make_upgrade_reply(const Status& status) {
+  std::string reply(sizeof(fuse_ioctl_out) + sizeof(ErrorMessage), '\0');
+  status.get_message().copy(reply.data() + sizeof(fuse_ioctl_out), sizeof(ErrorMessage) - 1);
+  return reply;
 }
 
 }  // namespace dcfs::fuse

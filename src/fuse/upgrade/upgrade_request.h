@@ -16,6 +16,7 @@ Status request_upgrade(const std::filesystem::path& mount_point);
 bool is_upgrade_request(std::string_view request);
 // Returns a descriptor of the caller's executable. Fails unless the caller has all privileges of the mount.
 Result<UniqueDescriptor> open_caller_executable(const fuse_in_header& request, dev_t mount_device);
-void reply_to_upgrade_request(int device, uint64_t request_id, const Status& status);
+// Returns the payload of the reply.
+std::string make_upgrade_reply(const Status& status);
 
 }  // namespace dcfs::fuse

@@ -6,6 +6,7 @@ import fcntl
 import functools
 import mmap
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -50,6 +51,11 @@ def upgrade_continuously(*mount_points, interval=0.05):
     assert process.returncode == 0
 
 
+def count_descriptors(process_id):
+    listing = run_command("ls", "-l", f"/proc/{process_id}/fd", check=False).stdout
+    return {name: listing.count(name) for name in ("/dev/fuse", "/dev/loop", "memfd:dcfs", "pipe:", "mnt:")}
+
+
 def is_locked(path, lock_function):
     with open_descriptor(path, os.O_RDWR) as descriptor:
         return not try_lock(lambda: lock_function(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB))
@@ -59,6 +65,7 @@ def is_locked(path, lock_function):
 def test_the_process_runs_the_program_of_the_command_and_leaks_nothing(cluster, tmp_path):
     mount = cluster.mount()
     process = cluster.mount_processes[mount]
+    initial_counts = count_descriptors(process.pid)
     program = Path(shutil.copy(DCFS, tmp_path))
     for _ in range(3):
         run_command(program, "mount", "--upgrade", mount)
@@ -66,8 +73,7 @@ def test_the_process_runs_the_program_of_the_command_and_leaks_nothing(cluster, 
     program.unlink()
     assert Path(f"/proc/{process.pid}/comm").read_text() == "dcfs\n"
     wait_until(lambda: len(list_supervisors(process)) == 1)
-    descriptors = run_command("ls", "-l", f"/proc/{process.pid}/fd", check=False).stdout
-    assert (descriptors.count("/dev/fuse"), descriptors.count("memfd:dcfs")) == (3, 1)
+    assert count_descriptors(process.pid) == initial_counts
     process.terminate()
     assert process.wait(30) == 0
     assert str(mount) not in Path("/proc/mounts").read_text()
@@ -269,6 +275,16 @@ def test_a_program_on_the_mount_itself_is_refused(cluster, tmp_path):
     run_command("strip", "-o", tmp_path / "dcfs", DCFS)
     result = run_command(shutil.move(tmp_path / "dcfs", mount), "mount", "--upgrade", mount, check=False)
     assert result.returncode == 1 and "is a file of this mount" in result.stderr
+
+
+def test_a_credential_on_the_mount_itself_is_refused(cluster):
+    mount = cluster.mount()
+    config = cluster.config.read_text()
+    path = re.search(r"(?m)^credential = .(.*).$", config)[1]
+    cluster.config.write_text(config.replace(path, shutil.copy(cluster.config.parent / path, mount)))
+    result = run_dcfs("mount", "--upgrade", mount, check=False)
+    cluster.config.write_text(config)
+    assert result.returncode == 1 and "leads through the mount itself" in result.stderr
 
 
 @requires_root

@@ -78,6 +78,8 @@ def kill_processes(pids):
 
 class Cluster:
     common_mount_options = ()
+    # In most tests, killing a mount simulates a crash of its host, so no successor may start.
+    restarts_mounts = False
 
     def __init__(self, directory, base_port):
         self.directory = directory
@@ -152,6 +154,8 @@ class Cluster:
         mount_point.mkdir()
         command = [*self.client_command, "mount", "--foreground", "--config", self.config, mount_point]
         command += [f"--options={option}" for option in (*self.common_mount_options, *self.mount_options)]
+        if not self.restarts_mounts and self.client_command[-1] == DCFS:
+            command.append("--options=norestart")
         with open(self.directory / "logs" / f"{name}.log", "w") as log:
             process = subprocess.Popen(command, stderr=log)
         self.mount_processes[mount_point] = process

@@ -161,6 +161,10 @@ Response<proto::AcquireWriteLease> handle_request(Leadership& leadership,
 
 Response<proto::AnnounceSize> handle_request(Leadership& leadership, const proto::AnnounceSize::Request& request) {
   proto::AnnounceSize::Response response;
+  if (request.has_size() && FileSize::from_proto(request.size()) == FileSize()) {
+    leadership.size_watches.announce_loss(request.inode_id());
+    co_return response;  // If this leader is deposed, all watchers read their sizes again.
+  }
   response.set_is_size_watched(co_await is_size_watched(leadership, request));
   co_await leadership.size_watches.announce(
       request.inode_id(), request.header().session_id(),

@@ -1,0 +1,82 @@
+#include "fuse/restart/request_slots.h"
+
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <map>
+
+namespace dcfs::fuse {
+namespace {
+
+// The id of an INTERRUPT is that of its target with this bit.
+constexpr uint64_t kInterruptBit = 1;
+
+// A successful reply to an INTERRUPT has no effect, but the kernel refuses it unless the target is unanswered.
+bool is_unanswered(int device, uint64_t request_id) {
+  const fuse_out_header reply{.len = sizeof(reply), .error = 0, .unique = request_id | kInterruptBit};
+  return ::write(device, &reply, sizeof(reply)) > 0;
+}
+
+}  // namespace
+
+RequestSlots::RequestSlots(std::shared_ptr<char> memory, size_t size, int device)
+    : memory_(std::move(memory)), untouched_slots_(reinterpret_cast<Slot*>(memory_.get()), size / kSlotSize) {
+  for (; !untouched_slots_.empty() && untouched_slots_[0].header.len != 0;
+       untouched_slots_ = untouched_slots_.subspan(1)) {
+    Slot& slot = untouched_slots_[0];
+    // ReleaseResponder answers a RELEASE before it is executed.
+    if (slot.header.unique != 0 && (slot.header.opcode == FUSE_RELEASE || is_unanswered(device, slot.header.unique))) {
+      used_slots_[slot.header.unique] = &slot;
+    } else {
+      free_slot(slot);
+    }
+  }
+}
+
+ssize_t RequestSlots::read_request(int device, std::span<char> buffer) {
+  std::unique_lock lock(mutex_);
+  if (free_slots_.empty()) {
+    errno = EAGAIN;
+    if (untouched_slots_.empty()) return -1;
+    free_slot(untouched_slots_[0]);
+    untouched_slots_ = untouched_slots_.subspan(1);
+  }
+  Slot& slot = *free_slots_.back();
+  free_slots_.pop_back();
+  lock.unlock();
+  const std::array<iovec, 2> segments{{{&slot, kSlotSize}, {buffer.data() + kSlotSize, buffer.size() - kSlotSize}}};
+  const ssize_t size = ::readv(device, segments.data(), segments.size());
+  if (size > 0) std::memcpy(buffer.data(), &slot, std::min<size_t>(size, kSlotSize));
+  lock.lock();
+  const uint32_t opcode = slot.header.opcode;
+  const bool needs_slot = size > 0 && opcode != FUSE_FORGET && opcode != FUSE_BATCH_FORGET &&
+                          opcode != FUSE_NOTIFY_REPLY &&
+                          (opcode != FUSE_INTERRUPT || used_slots_.contains(slot.header.unique & ~kInterruptBit));
+  if (!needs_slot || !used_slots_.try_emplace(slot.header.unique, &slot).second) free_slot(slot);
+  return size;
+}
+
+void RequestSlots::erase_request(uint64_t request_id) {
+  const std::scoped_lock lock(mutex_);
+  for (const uint64_t id : {request_id | kInterruptBit, request_id}) {
+    if (const auto entry = used_slots_.extract(id)) free_slot(*entry.mapped());
+  }
+}
+
+std::vector<std::string> RequestSlots::list_requests() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> requests;
+  for (const auto& [id, slot] : std::map(used_slots_.begin(), used_slots_.end())) {
+    requests.emplace_back(reinterpret_cast<const char*>(slot), std::min<size_t>(slot->header.len, kSlotSize));
+  }
+  return requests;
+}
+
+void RequestSlots::free_slot(Slot& slot) {
+  slot.header.unique = 0;
+  slot.header.len = sizeof(slot.header);
+  free_slots_.push_back(&slot);
+}
+
+}  // namespace dcfs::fuse

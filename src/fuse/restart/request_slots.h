@@ -1,0 +1,48 @@
+#pragma once
+
+#include <linux/fuse.h>
+#include <sys/types.h>
+
+#include <array>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+namespace dcfs::fuse {
+
+// Keeps the start of each unanswered request of one connection in shared memory. Before Linux 6.9, the kernel cannot
+// send a request again, and its caller waits forever unless somebody answers its id. The kernel itself copies each
+// request to its slot, so no crash can lose one. All methods are thread-safe.
+class RequestSlots {
+ public:
+  static constexpr size_t kSlotSize = 512;
+
+  // `memory` is zero at first. Keeps those of its requests for which `device` still expects a reply.
+  RequestSlots(std::shared_ptr<char> memory, size_t size, int device);
+
+  // Like read(2). Fails with EAGAIN while all slots are in use.
+  ssize_t read_request(int device, std::span<char> buffer);
+  // Call it after the reply.
+  void erase_request(uint64_t request_id);
+  // Returns the first kSlotSize bytes of each request, in the order of their ids.
+  std::vector<std::string> list_requests();
+
+ private:
+  struct Slot {
+    fuse_in_header header;  // `unique` is 0 in a free slot, and `len` too if no request has ever used it.
+    std::array<char, kSlotSize - sizeof(fuse_in_header)> arguments;
+  };
+
+  void free_slot(Slot& slot);
+
+  const std::shared_ptr<char> memory_;
+  std::mutex mutex_;
+  std::span<Slot> untouched_slots_;
+  std::vector<Slot*> free_slots_;
+  std::unordered_map<uint64_t, Slot*> used_slots_;  // By request id.
+};
+
+}  // namespace dcfs::fuse

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+
+#include "common/files.h"
+#include "common/units.h"
+
+namespace dcfs::fuse {
+
+class RequestSlots;
+
+// The memfd that all processes and programs of one mount share, so that a successor can continue after a crash
+// (docs/mount-restart.md). It is sparse: only the used part of each region takes memory.
+class RestartMemory {
+ public:
+  static constexpr size_t kLogSize = 2 * kGiB;
+
+  // It is zero at first. Fields may only be appended.
+  struct Header {
+    std::atomic<bool> is_restartable;  // From the INIT request until the mount begins to stop.
+    // The inode number of the lifetime pipe whose supervisor is responsible. Two supervisors exist during a takeover.
+    std::atomic<uint64_t> lifetime_pipe_id;
+    std::array<TimePoint, 10> restart_times;  // The latest ones, in ascending order.
+    uint64_t mount_size;
+    std::array<char, 256 * kKiB> mount;  // An encoded InheritedMount.
+  };
+
+  static Result<RestartMemory> create();
+  static Result<RestartMemory> attach(UniqueDescriptor file);
+
+  int get_descriptor() const { return file_->get(); }
+  Header& get_header() const { return *reinterpret_cast<Header*>(mapping_.get()); }
+  // For client::RestartLog.
+  std::shared_ptr<char> get_log_memory() const;
+  // A program calls each at most once: for the mount's connection, and for that of its SyncDevice.
+  std::shared_ptr<RequestSlots> open_request_slots(int device) const;
+  std::shared_ptr<RequestSlots> open_backing_request_slots(int device) const;
+
+  // Both take either end of a supervisor's lifetime pipe.
+  void set_responsible_supervisor(int lifetime_pipe) const;
+  bool is_responsible_supervisor(int lifetime_pipe) const;
+
+ private:
+  std::shared_ptr<char> get_region(size_t offset) const { return {mapping_, mapping_.get() + offset}; }
+
+  std::shared_ptr<UniqueDescriptor> file_;
+  std::shared_ptr<char> mapping_;
+};
+
+}  // namespace dcfs::fuse
