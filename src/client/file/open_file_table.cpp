@@ -348,7 +348,8 @@ Task<Status> OpenFileTable::release_clean_leases() {
   for (const auto& [inode, entry] : files_) {
     std::shared_ptr<OpenFile> file = entry.lock();
     if (!file->session.is_valid() || !file->pipeline.is_empty() || file->holds.contains(is_any_hold) ||
-        file->leases.is_acquiring() || pages_.overlaps(inode, kWholeFile, LeaseKind::kWrite)) {
+        file->leases.is_acquiring() || pages_.overlaps(inode, kWholeFile, LeaseKind::kWrite) ||
+        !file->get_possibly_dirty_pages().is_empty()) {
       continue;
     }
     if (const auto order = file->leases.release_all()) {
