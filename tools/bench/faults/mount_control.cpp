@@ -63,9 +63,11 @@ Status MountControl::start_daemon(size_t index) {
   const fs::path directory = config_path_.parent_path();
   const fs::path mount_point = directory / fmt::format("mount-{}", start_count_++);
   DCFS_RETURN_IF_ERROR(ensure_directory(mount_point));
-  DCFS_ASSIGN_OR_RETURN(processes_[index], start_mount_process(config_path_, mount_point,
-                                                               directory / fmt::format("logs/client-{}.log", index),
-                                                               prepare_benchmark_mount()));
+  std::vector<std::string> options = prepare_benchmark_mount();
+  options.emplace_back("norestart");  // kill_client() simulates a crash of the host.
+  DCFS_ASSIGN_OR_RETURN(
+      processes_[index],
+      start_mount_process(config_path_, mount_point, directory / fmt::format("logs/client-{}.log", index), options));
   std::error_code error;
   fs::create_symlink(mount_point, directory / "new-link", error);
   if (!error) fs::rename(directory / "new-link", mounts_[index], error);
